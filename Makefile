@@ -1,0 +1,6 @@
+.PHONY: build shim
+
+build: shim
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+shim:

@@ -1,0 +1,122 @@
+// Package cli implements the reprise command line, one file per command.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit statuses of every command except record, which exits as env(1) does.
+const (
+	exitDiverged = 1
+	exitUsage    = 2
+	exitGap      = 3
+	exitFailure  = 4
+)
+
+// Help groups.
+const (
+	groupRecord  = "record"
+	groupInspect = "inspect"
+	groupReplay  = "replay"
+	groupOperate = "operate"
+)
+
+// exitError selects the exit status. A nil cause prints no message.
+type exitError struct {
+	status int
+	cause  error
+}
+
+func (e *exitError) Error() string {
+	if e.cause == nil {
+		return fmt.Sprintf("exit status %d", e.status)
+	}
+	return e.cause.Error()
+}
+
+func (e *exitError) Unwrap() error { return e.cause }
+
+// newUsageError reports an invalid flag or argument value.
+func newUsageError(format string, arguments ...any) error {
+	return &exitError{status: exitUsage, cause: fmt.Errorf(format, arguments...)}
+}
+
+var commandConstructors []func() *cobra.Command
+
+// registerCommand adds a top-level command. Each command's file calls it from init.
+func registerCommand(constructor func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+// NewRootCommand builds the command tree.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:               "reprise",
+		Short:             "Record fleets of scripts and replay any subset of them",
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		DisableAutoGenTag: true,
+	}
+	root.AddGroup(
+		&cobra.Group{ID: groupRecord, Title: "Record:"},
+		&cobra.Group{ID: groupInspect, Title: "Inspect:"},
+		&cobra.Group{ID: groupReplay, Title: "Replay:"},
+		&cobra.Group{ID: groupOperate, Title: "Operate:"},
+	)
+	for _, constructor := range commandConstructors {
+		root.AddCommand(constructor())
+	}
+	classifyRunErrors(root)
+	return root
+}
+
+// classifyRunErrors gives exitFailure to unclassified errors of RunE. Any error
+// that remains unclassified therefore comes from parsing the command line.
+func classifyRunErrors(command *cobra.Command) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			err := run(command, arguments)
+			if _, isClassified := errors.AsType[*exitError](err); err == nil || isClassified {
+				return err
+			}
+			return &exitError{status: exitFailure, cause: err}
+		}
+	}
+	for _, child := range command.Commands() {
+		classifyRunErrors(child)
+	}
+}
+
+// newInterruptContext returns a context that SIGINT and SIGTERM cancel. Commands
+// that must clean up opt in; the others keep the default signal actions.
+func newInterruptContext(command *cobra.Command) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+}
+
+// Execute runs the command line and returns the exit status.
+func Execute(arguments []string) int {
+	root := NewRootCommand()
+	root.SetArgs(arguments)
+	command, err := root.ExecuteC()
+	if err == nil {
+		return 0
+	}
+	classified, isClassified := errors.AsType[*exitError](err)
+	if !isClassified {
+		classified = &exitError{status: exitUsage, cause: err}
+	}
+	if classified.cause != nil {
+		fmt.Fprintf(os.Stderr, "reprise: %v\n", err)
+	}
+	if classified.status == exitUsage {
+		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	return classified.status
+}

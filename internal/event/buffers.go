@@ -1,0 +1,106 @@
+package event
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"iter"
+)
+
+// Role says what a buffer holds. The values are stored in recordings.
+type Role uint8
+
+const (
+	// RolePayload is data sent, in an Entry, or received, in an Exit. Vectored I/O has
+	// one payload per message. An Entry holds at most MaxEntryPayload bytes of it.
+	RolePayload Role = iota + 1
+	// RolePayloadRest, in an Exit, is what the call sent beyond MaxEntryPayload.
+	RolePayloadRest
+	// RolePath is a file name without its terminator. rename and link have two.
+	RolePath
+	// RolePeerAddress is the sockaddr passed to connect, bind or a send, or returned
+	// by accept, a receive, getsockname or getpeername.
+	RolePeerAddress
+	// RoleStruct is any other memory that the call read or wrote, in the kernel's layout:
+	// pollfd array, fd_set, timespec, stat, wait status, the descriptors of pipe, siginfo.
+	RoleStruct
+	// RoleControl is the ancillary data of a message.
+	RoleControl
+	// RoleLength is a length or flags field that the kernel updated, as 4 bytes.
+	RoleLength
+	// RoleArgument is one element of the argv of execve.
+	RoleArgument
+	// RoleLocalAddress is the result of getsockname, which the shim adds to the Exit of
+	// connect, bind, listen and a send with a destination, and for the new socket of accept.
+	RoleLocalAddress
+	// RoleRemoteAddress is the result of getpeername for the new socket of accept.
+	RoleRemoteAddress
+	// RoleCredentials is the SO_PEERCRED (struct ucred) of the new socket of accept.
+	RoleCredentials
+	// RoleFileStatus is the struct stat of the descriptor that open returned or mmap mapped.
+	RoleFileStatus
+	// RoleFilePath is the absolute path of the descriptor that mmap mapped, or that open
+	// returned for a relative path.
+	RoleFilePath
+	// RoleFileContent is what a file mapping holds. The shim supplies the mapped range
+	// itself if the file may soon change. Otherwise the agent adds a reference to the whole file.
+	RoleFileContent
+	// RoleChild is the ProcessKey.Number of the process that a fork created, as 4 bytes.
+	RoleChild
+
+	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
+	RoleReference Role = 0x80
+)
+
+const (
+	// MaxEntryPayload bounds the payload of an Entry, so that repeated short writes
+	// of a large buffer are recorded in linear space.
+	MaxEntryPayload = 64 << 10
+	// BufferHeaderSize is the size of a buffer's role and length.
+	BufferHeaderSize = 5
+)
+
+// Hash is the SHA-256 that names an immutable blob.
+type Hash [sha256.Size]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// Buffers is a sequence of (role: 1 byte, length: 4 bytes little-endian, bytes).
+type Buffers []byte
+
+// Append adds one buffer.
+func (b Buffers) Append(role Role, content []byte) Buffers {
+	b = binary.LittleEndian.AppendUint32(append(b, byte(role)), uint32(len(content)))
+	return append(b, content...)
+}
+
+// Cut splits off the first buffer. ok is false if b is empty or truncated.
+func (b Buffers) Cut() (role Role, content []byte, rest Buffers, ok bool) {
+	if len(b) < BufferHeaderSize {
+		return 0, nil, nil, false
+	}
+	end := BufferHeaderSize + int(binary.LittleEndian.Uint32(b[1:]))
+	if end > len(b) {
+		return 0, nil, nil, false
+	}
+	return Role(b[0]), b[BufferHeaderSize:end:end], b[end:], true
+}
+
+// All iterates over the buffers in order.
+func (b Buffers) All() iter.Seq2[Role, []byte] {
+	return func(yield func(Role, []byte) bool) {
+		for role, content, rest, ok := b.Cut(); ok && yield(role, content); {
+			role, content, rest, ok = rest.Cut()
+		}
+	}
+}
+
+// Find returns the first buffer with the role, or nil.
+func (b Buffers) Find(role Role) []byte {
+	for candidate, content := range b.All() {
+		if candidate == role {
+			return content
+		}
+	}
+	return nil
+}

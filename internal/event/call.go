@@ -1,0 +1,93 @@
+package event
+
+import "fmt"
+
+// Call is a Linux x86-64 system call number (unix.SYS_READ and so on) or one of the
+// pseudo-calls below. The values are stored in recordings.
+type Call uint16
+
+// Pseudo-calls.
+const (
+	// CallSignal is an access: a signal handler runs. Arguments: signal number, handler
+	// address, 1 if it ran after the previous call and 0 if before the next. The Entry
+	// has the siginfo as RoleStruct, and the Exit follows at once.
+	CallSignal Call = 512 + iota
+	// CallImage is an input: a program starts. Arguments: entry point, stack pointer,
+	// program break, stack size. RoleStruct is the initial stack, with argv, the
+	// environment and the auxiliary vector; RolePath is the executable.
+	CallImage
+	// CallUnrecordedExec is an input between the Entry and Exit of an execve of a program
+	// that the shim cannot enter. If no Exit follows, the process became a hidden component.
+	CallUnrecordedExec
+	// CallThreadCreate is an input with the arguments of clone and the new thread ID as result.
+	CallThreadCreate
+	// CallThreadStart is the first input of a new thread.
+	CallThreadStart
+	// CallPreempt is an input: the thread was interrupted between calls.
+	CallPreempt
+	// CallFault is an input: the thread raised a synchronous signal. Argument: signal number.
+	CallFault
+	// CallUnsupported is an input: a call that is not in the table. Arguments: its
+	// number and its first arguments.
+	CallUnsupported
+	// CallTLSRead and CallTLSWrite are inputs that have a Time and follow a successful read or
+	// write of the TLS library. Arguments: session identifier, descriptor (-1 for a memory
+	// BIO). RolePayload is the plaintext.
+	CallTLSRead
+	CallTLSWrite
+	// CallRandomBytes is an input: the output of the TLS library's random generator.
+	CallRandomBytes
+	// CallSemaphoreWait and CallSemaphorePost are accesses to a process-shared semaphore;
+	// CallSemaphoreValue is an input. Argument 0 is the address of the semaphore.
+	CallSemaphoreWait
+	CallSemaphorePost
+	CallSemaphoreValue
+
+	// CallCount bounds the call numbers.
+	CallCount
+)
+
+// String returns the system call's name.
+func (c Call) String() string {
+	if name := c.GetSpec().Name; name != "" {
+		return name
+	}
+	return fmt.Sprintf("syscall_%d", uint16(c))
+}
+
+// ArgumentType says how an argument is normalized, compared and displayed.
+type ArgumentType byte
+
+// The argument types, as they are spelled in Spec.Arguments.
+const (
+	ArgumentDescriptor ArgumentType = 'd' // a file descriptor, sign-extended
+	ArgumentInt        ArgumentType = 'i' // a 32-bit integer, sign-extended
+	ArgumentLong       ArgumentType = 'l' // a 64-bit integer
+	ArgumentPointer    ArgumentType = 'p' // normalized to 1 unless it is null
+	ArgumentAddress    ArgumentType = 'a' // an address that replay needs; kept, and compared unless the source is edited
+	ArgumentIgnored    ArgumentType = '_' // possibly uninitialized; normalized to 0
+)
+
+// Normalize removes from e.Arguments what differs between equivalent calls: buffer
+// addresses, the unused halves of 32-bit registers and unused registers.
+func Normalize(e *Event) {
+	if e.Kind != KindEntry && e.Kind != KindInput {
+		return
+	}
+	types := e.GetSpec().Arguments
+	for index := range e.Arguments {
+		argumentType := ArgumentIgnored
+		if index < len(types) {
+			argumentType = ArgumentType(types[index])
+		}
+		switch argument := &e.Arguments[index]; argumentType {
+		case ArgumentDescriptor, ArgumentInt:
+			*argument = uint64(int64(int32(*argument)))
+		case ArgumentPointer:
+			*argument = min(*argument, 1)
+		case ArgumentIgnored:
+			*argument = 0
+		case ArgumentLong, ArgumentAddress:
+		}
+	}
+}

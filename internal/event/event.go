@@ -1,0 +1,95 @@
+// Package event defines what a recording holds: the events of each process, the
+// table of calls that they describe, and the interface through which they are read.
+//
+// The threads of a recorded process run one at a time, so a process has one totally
+// ordered sequence of events:
+//
+//	Start (Entry | Exit | Input | Gap)* End
+//
+// An access is an Entry and, unless the process ended inside the call, a later Exit
+// with the same access number. Events of other threads may lie between the two.
+package event
+
+import "syscall"
+
+// Kind is the type of an event. The values are stored in recordings.
+type Kind uint8
+
+const (
+	// KindStart is the first event of a process. Arguments are indexed by the Start constants.
+	KindStart Kind = iota + 1
+	// KindEntry precedes an access. It has Arguments and the buffers that the call reads.
+	KindEntry
+	// KindExit follows an access. It has Result and the buffers that the call wrote, but no Arguments.
+	KindExit
+	// KindInput is a whole call that is not an access: Arguments, Result and all buffers.
+	KindInput
+	// KindGap stands for missing events. See NewGapEvent.
+	KindGap
+	// KindEnd is the last event of a process. Result is its wait status, or UnknownStatus.
+	KindEnd
+)
+
+// Indexes into the Arguments of a KindStart event.
+const (
+	StartParent     = iota // the parent's ProcessKey.Number; 0 for the script itself
+	StartOrdinal           // 1 for the parent's first child, 2 for its second
+	StartPID               // the process ID
+	StartForkAccess        // the number of the parent's access that created the process
+	StartArgumentCount
+)
+
+// UnknownStatus is the Result of a KindEnd event whose wait status was not observed.
+const UnknownStatus = -1
+
+// ErrnoRestart is the errno of an access that a signal handler interrupted and that
+// the process then issued again as a new access. strace calls it ERESTARTSYS.
+const ErrnoRestart syscall.Errno = 512
+
+// MaxArgumentCount is the number of system call argument registers.
+const MaxArgumentCount = 6
+
+// Event is one record of one process.
+type Event struct {
+	// Index counts the events of the process from 0, including those that were lost.
+	Index uint64
+	// Access is the access number of an Entry or Exit, counted from 1 in the order
+	// of entries. It is 0 in other events.
+	Access uint64
+	// Time is the host's CLOCK_MONOTONIC in nanoseconds. It is 0 in most inputs.
+	Time int64
+	// Result is the return value, or the negated errno.
+	Result int64
+	// Arguments are in the form that Normalize gives them. Unused ones are 0.
+	Arguments [MaxArgumentCount]uint64
+	// Buffers is the memory that the call read or wrote.
+	Buffers Buffers
+	// Thread is 0 for the first thread of a program and counts up with each new thread.
+	Thread uint32
+	Call   Call
+	Kind   Kind
+}
+
+// GetErrno returns the error of a failed call, or 0.
+func (e *Event) GetErrno() syscall.Errno {
+	const maxErrno = 4095
+	if e.Result < 0 && e.Result >= -maxErrno {
+		return syscall.Errno(-e.Result)
+	}
+	return 0
+}
+
+// GetNextIndex returns the Index of the event that follows e.
+func (e *Event) GetNextIndex() uint64 {
+	if e.Kind == KindGap {
+		return e.Index + e.Arguments[gapEventCount]
+	}
+	return e.Index + 1
+}
+
+// Clone returns a copy of e that owns its buffers.
+func (e *Event) Clone() Event {
+	clone := *e
+	clone.Buffers = append(Buffers(nil), e.Buffers...)
+	return clone
+}

@@ -1,0 +1,134 @@
+package event
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// GapKind says why a recording is incomplete. The values are stored in recordings.
+type GapKind uint8
+
+// The kinds of gap.
+const (
+	GapOverflow          GapKind = iota + 1 // the ring was full
+	GapLostTail                             // the host or its agent disappeared before the process ended
+	GapStillRunning                         // the process had not ended when the run was sealed
+	GapRefused                              // the script ran unrecorded
+	GapUnsupportedCall                      // the effects of a call could not be captured
+	GapConcurrentThreads                    // a thread was preempted between calls; replay still tries
+	GapUnverified                           // too few caught-up stores confirmed that nothing else was saved
+	GapDataLoss                             // no store has events that must have existed
+)
+
+var gapKindNames = []string{"", "overflow", "lost_tail", "still_running", "refused",
+	"unsupported_call", "concurrent_threads", "unverified", "data_loss"}
+
+func (k GapKind) String() string {
+	if int(k) < len(gapKindNames) {
+		return gapKindNames[k]
+	}
+	return fmt.Sprintf("gap_%d", uint8(k))
+}
+
+// MarshalText returns the name of the kind.
+func (k GapKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText parses the name of a kind.
+func (k *GapKind) UnmarshalText(text []byte) error {
+	index := slices.Index(gapKindNames, string(text))
+	if index <= 0 {
+		return fmt.Errorf("unknown gap kind %q", text)
+	}
+	*k = GapKind(index)
+	return nil
+}
+
+// UnknownCount is the Gap.AccessCount of a gap of unknown length.
+const UnknownCount = -1
+
+// Gap is an explicit record of what is missing from one process.
+type Gap struct {
+	Kind GapKind `json:"kind"`
+	// EventIndex is the first missing event, or the event whose effects are missing.
+	EventIndex uint64 `json:"event_index"`
+	// FirstAccess is the first missing access or, if none is missing, the access that is
+	// affected or comes next.
+	FirstAccess uint64 `json:"first_access"`
+	// AccessCount is the number of missing entries, or UnknownCount.
+	AccessCount int64  `json:"access_count"`
+	Detail      string `json:"detail,omitempty"`
+}
+
+// Indexes into the Arguments of a KindGap event.
+const (
+	gapKind = iota
+	gapEventCount
+	gapFirstAccess
+	gapAccessCount
+)
+
+// NewGapEvent returns the event that stands for eventCount missing events from
+// gap.EventIndex on. eventCount is 0 for a tail of unknown length.
+func NewGapEvent(gap Gap, eventCount uint64) Event {
+	gapEvent := Event{Kind: KindGap, Index: gap.EventIndex}
+	gapEvent.Arguments[gapKind] = uint64(gap.Kind)
+	gapEvent.Arguments[gapEventCount] = eventCount
+	gapEvent.Arguments[gapFirstAccess] = gap.FirstAccess
+	gapEvent.Arguments[gapAccessCount] = uint64(gap.AccessCount)
+	if gap.Detail != "" {
+		gapEvent.Buffers = gapEvent.Buffers.Append(RoleStruct, []byte(gap.Detail))
+	}
+	return gapEvent
+}
+
+// FindGap returns the gap that e stands for or implies. accessCount is the number of
+// accesses that the process had entered before e.
+func FindGap(e *Event, accessCount uint64) (Gap, bool) {
+	switch e.Kind {
+	case KindGap:
+		return Gap{
+			Kind:        GapKind(e.Arguments[gapKind]),
+			EventIndex:  e.Index,
+			FirstAccess: e.Arguments[gapFirstAccess],
+			AccessCount: int64(e.Arguments[gapAccessCount]),
+			Detail:      string(e.Buffers.Find(RoleStruct)),
+		}, true
+	case KindInput:
+		if kind, detail := classifyInput(e); kind != 0 {
+			return Gap{Kind: kind, EventIndex: e.Index, FirstAccess: accessCount + 1, Detail: detail}, true
+		}
+	default:
+	}
+	return Gap{}, false
+}
+
+func classifyInput(e *Event) (GapKind, string) {
+	switch {
+	case e.Call == CallPreempt:
+		return GapConcurrentThreads, fmt.Sprintf("thread %d was preempted between calls", e.Thread)
+	case e.GetErrno() != 0:
+		return 0, "" // a failed call has no effect to capture
+	case e.Call == CallUnsupported:
+		return GapUnsupportedCall, fmt.Sprintf("%s(%#x, %#x) is not supported", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
+	case e.Call == unix.SYS_MMAP:
+		if detail := checkMapping(e); detail != "" {
+			return GapUnsupportedCall, detail
+		}
+	}
+	return 0, ""
+}
+
+func checkMapping(e *Event) string {
+	// sem_open maps one sem_t. The shim records the operations on it.
+	const semaphoreSize = 32
+	length, protection, flags := e.Arguments[1], e.Arguments[2], e.Arguments[3]
+	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && length != semaphoreSize {
+		return fmt.Sprintf("mmap of %d bytes of shared writable memory", length)
+	}
+	if flags&unix.MAP_ANONYMOUS == 0 && e.Buffers.Find(RoleFileContent) == nil && e.Buffers.Find(RoleFileContent|RoleReference) == nil {
+		return fmt.Sprintf("the mapped file %q could not be saved", e.Buffers.Find(RoleFilePath))
+	}
+	return ""
+}

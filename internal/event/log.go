@@ -1,0 +1,106 @@
+package event
+
+import (
+	"context"
+	"encoding/hex"
+	"time"
+)
+
+// ScriptID is the random identifier of one admitted script.
+type ScriptID [16]byte
+
+func (id ScriptID) String() string { return hex.EncodeToString(id[:]) }
+
+// ProcessKey identifies a process before sealing gives it a name.
+type ProcessKey struct {
+	Script ScriptID
+	// Number is RootProcess for the script itself and unique among its descendants.
+	Number uint32
+}
+
+// RootProcess is the ProcessKey.Number of a script's first process.
+const RootProcess = 1
+
+// Script is the registration that `reprise record` submits for admission.
+type Script struct {
+	ID               ScriptID          `json:"id"`
+	Run              string            `json:"run"`
+	Name             string            `json:"name"`
+	Labels           map[string]string `json:"labels,omitempty"`
+	Host             string            `json:"host"`
+	BootID           string            `json:"boot_id"`        // equal boot IDs share CLOCK_MONOTONIC, inodes and PIDs
+	HostAddresses    []string          `json:"host_addresses"` // the IP addresses of the host's interfaces
+	UID              uint32            `json:"uid"`
+	PID              uint32            `json:"pid"`
+	Argv             []string          `json:"argv"`
+	WorkingDirectory string            `json:"working_directory"`
+	StartTime        time.Time         `json:"start_time"`
+	Descriptors      []Inherited       `json:"descriptors"`
+}
+
+// Inherited describes a descriptor that was open when a script started.
+type Inherited struct {
+	Descriptor    int    `json:"descriptor"`
+	Mode          uint32 `json:"mode"` // st_mode
+	Device        uint64 `json:"device"`
+	Inode         uint64 `json:"inode"`
+	Path          string `json:"path"` // the target of /proc/self/fd/N
+	SocketType    int    `json:"socket_type,omitempty"`
+	LocalAddress  []byte `json:"local_address,omitempty"` // sockaddr
+	RemoteAddress []byte `json:"remote_address,omitempty"`
+}
+
+// ClockSample relates a host's CLOCK_MONOTONIC to other clocks at one instant.
+type ClockSample struct {
+	Monotonic int64 `json:"monotonic"`
+	Realtime  int64 `json:"realtime"` // the host's wall clock, in nanoseconds since the epoch
+	// Reference names a clock that is never stepped and that other hosts also measure:
+	// one store's CLOCK_MONOTONIC during one incarnation. It is empty if no store answered.
+	Reference string `json:"reference,omitempty"`
+	// The reference clock read Monotonic + Offset, within ErrorBound nanoseconds.
+	Offset     int64 `json:"offset,omitempty"`
+	ErrorBound int64 `json:"error_bound,omitempty"`
+}
+
+// NoParent is the Process.Parent of a script's first process.
+const NoParent = -1
+
+// Process summarizes one process of a recording.
+type Process struct {
+	Key    ProcessKey
+	Name   string // NAME, NAME/1, NAME/1/2
+	Script *Script
+	// Parent is an index into Log.ListProcesses, or NoParent. Parents precede their children.
+	Parent     int
+	ForkAccess uint64 // the parent's access that created the process
+	PID        uint32
+	Argv       []string // of the last successful exec; inherited across fork
+	// Recorded is false if the process became a program that the shim cannot enter,
+	// or was refused. Its events up to that exec are still present.
+	Recorded    bool
+	EventCount  uint64
+	AccessCount uint64 // saved accesses, without those in gaps
+	// WaitStatus is as wait(2) encodes it, or UnknownStatus.
+	WaitStatus int64
+	Gaps       []Gap // in order of EventIndex
+}
+
+// Log is read access to one sealed recording. It is safe for concurrent use.
+type Log interface {
+	// ListProcesses returns the processes. A process index is an index into this slice.
+	ListProcesses() []Process
+	// OpenEvents reads a process's events in order, each index once. Every hole is a KindGap event.
+	OpenEvents(ctx context.Context, processIndex int) (Reader, error)
+	// ReadBlob returns the bytes that a RoleReference buffer names. Callers do not modify them.
+	ReadBlob(ctx context.Context, hash Hash) ([]byte, error)
+	// ListClockSamples returns the samples of one Script.BootID in order of Monotonic.
+	ListClockSamples(bootID string) []ClockSample
+}
+
+// Reader iterates over the events of one process.
+type Reader interface {
+	// ReadBatch returns at least one event, or io.EOF after the last. The events and
+	// their buffers are immutable and stay valid for as long as the caller holds them.
+	ReadBatch() ([]Event, error)
+	Close() error
+}

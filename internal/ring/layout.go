@@ -1,0 +1,115 @@
+// Package ring is the shared memory through which the shim hands events to the agent.
+//
+// Each script has one ring: a sparse file on tmpfs that all of its processes map. The
+// file is a Header, padded to HeaderSize, followed by ChunkCount chunks. A process
+// owns one open chunk at a time and writes a byte stream of records through a
+// sequence of chunks, so a stopped or killed process delays no other. A record is
+//
+//	RecordHeader, ArgumentCount x 8 bytes, event.Buffers, one zero byte
+//
+// without alignment, and may span chunks.
+//
+// The shim claims the lowest free chunk by setting its bit in Header.Claimed, allocates
+// its pages with MADV_POPULATE_WRITE (which fails where a store would raise SIGBUS),
+// fills in the ChunkHeader and then stores State. It closes its previous chunk only
+// after that, so every live process has an open chunk. Readers must therefore read the
+// ChunkHeader only of claimed chunks, and tolerate a fault in them. The agent frees a closed
+// chunk by zeroing State and then clearing the bit, once every record that touches the
+// chunk is durable. A restarted agent thus finds all unsaved records in the ring.
+//
+// A process that gets no chunk within its stall bound abandons the current record and
+// only counts events, in its open chunk, until it gets one. That chunk has AfterOverflow
+// set: the partial record before it is void, and FirstEventIndex and FirstAccessCount
+// give the exact extent of the gap.
+//
+// The C declarations of these types are generated from this file.
+package ring
+
+// Geometry and identification of a ring file.
+const (
+	Magic           = 0x474e495253525052 // "RPRSRING"
+	Version         = 1
+	HeaderSize      = 4096
+	ChunkSize       = 32 << 10
+	ChunkCount      = 4096
+	ChunkHeaderSize = 128
+	ChunkCapacity   = ChunkSize - ChunkHeaderSize
+	FileSize        = HeaderSize + ChunkCount*ChunkSize
+)
+
+// Header is the control page. The agent allocates and initializes it, and allocates
+// chunk 0, which it prepares as the claimed, open and empty first chunk of
+// event.RootProcess (Process 1, Sequence 0, PID set, ExitStatus -1, FirstRecordOffset NoRecord).
+type Header struct {
+	Magic   uint64
+	Version uint32
+	// ChunkLimit is how many chunks, from the first, the shim may claim. The agent may change it at any time.
+	ChunkLimit uint32
+	// MaxStall bounds the wait for a chunk per event, and MaxStallPerSecond the sum of
+	// such waits in any second. All durations are in nanoseconds.
+	MaxStall          int64
+	MaxStallPerSecond int64
+	// TimeSlice is how long a thread waits for its turn before the running thread must yield at its next call.
+	TimeSlice int64
+	// PreemptAfter is how much CPU time a thread may use without making a call while
+	// another thread or a signal handler waits.
+	PreemptAfter int64
+	// ProcessCount is the last ProcessKey.Number that was assigned. The agent initializes it to 1.
+	ProcessCount uint32
+	// LostProcessCount counts children that run unrecorded because no chunk was free.
+	LostProcessCount uint32
+	// StallTime is the total wait of all processes.
+	StallTime int64
+	Claimed   [ChunkCount / 64]uint64
+}
+
+// Values of ChunkHeader.State.
+const (
+	ChunkFree   = 0 // free, or claimed and not yet initialized
+	ChunkOpen   = 1
+	ChunkClosed = 2 // Committed is final. A chunk that a failed fork closed is empty and has no successor
+)
+
+// NoRecord is the FirstRecordOffset of a chunk in which no record has started.
+const NoRecord = 0xffffffff
+
+// ChunkHeader starts each chunk. Offsets are relative to the end of ChunkHeaderSize.
+type ChunkHeader struct {
+	State uint32
+	// Committed is how many bytes are readable. It is a record boundary unless it is ChunkCapacity.
+	Committed uint32
+	Process   uint32 // event.ProcessKey.Number
+	Sequence  uint32 // counts the process's chunks from 0
+	// PID is 0 until the fork that the chunk was claimed for has happened.
+	PID           uint32
+	ParentProcess uint32
+	AfterOverflow uint32
+	// FirstRecordOffset locates the first record that starts in this chunk. It is
+	// stored after FirstEventIndex and FirstAccessCount, and before Committed covers it.
+	FirstRecordOffset uint32
+	FirstEventIndex   uint64 // the Index of that record
+	FirstAccessCount  uint64 // the entries that precede that record
+
+	// The remaining fields are the live state of the process, current in its open chunk.
+	// The counts include dropped events and are incremented before a record is written,
+	// so a process that is killed while writing an Entry has counted an access that it never made.
+	EventCount   uint64
+	AccessCount  uint64
+	DroppedCount uint64 // events dropped since this chunk filled; 0 unless the process is in overflow
+	// ExitStatus is the wait status once the process is exiting, even if its KindEnd was
+	// dropped; otherwise -1. The last chunk of a process stays open: the agent frees it.
+	ExitStatus int32
+	ChildCount uint32
+}
+
+// RecordHeader starts each record. The fields are those of event.Event; the Index is
+// implicit, and the arguments are not yet normalized.
+type RecordHeader struct {
+	Kind          uint8
+	ArgumentCount uint8
+	Call          uint16
+	Thread        uint32
+	Time          int64
+	Access        uint64
+	Result        int64
+}
