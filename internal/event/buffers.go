@@ -47,6 +47,8 @@ const (
 	RoleFileContent
 	// RoleChild is the ProcessKey.Number of the process that a fork created, as 4 bytes.
 	RoleChild
+	// RoleEnvironment is one element of the environment of execve.
+	RoleEnvironment
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80

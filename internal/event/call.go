@@ -9,11 +9,11 @@ type Call uint16
 // Pseudo-calls.
 const (
 	// CallSignal is an access: a signal handler runs. Arguments: signal number, handler
-	// address, 1 if it ran after the previous call and 0 if before the next. The Entry
-	// has the siginfo as RoleStruct, and the Exit follows at once.
+	// address, 1 if it ran after the previous call and 0 if before the next, restorer
+	// address. The Entry has the siginfo as RoleStruct, and the Exit follows at once.
 	CallSignal Call = 512 + iota
 	// CallImage is an input: a program starts. Arguments: entry point, stack pointer,
-	// program break, stack size. RoleStruct is the initial stack, with argv, the
+	// program break, stack size, address of the patch stubs. RoleStruct is the initial stack, with argv, the
 	// environment and the auxiliary vector; RolePath is the executable.
 	CallImage
 	// CallUnrecordedExec is an input between the Entry and Exit of an execve of a program
@@ -42,6 +42,9 @@ const (
 	CallSemaphoreWait
 	CallSemaphorePost
 	CallSemaphoreValue
+	// CallZeroMemory is an input: the loader cleared the start of a program's
+	// uninitialized data. Arguments: address, length.
+	CallZeroMemory
 
 	// CallCount bounds the call numbers.
 	CallCount

@@ -14,6 +14,7 @@ const (
 	FlagAddLocalAddress                   // the shim adds RoleLocalAddress
 	FlagAddConnection                     // the shim adds the addresses and credentials of the returned socket
 	FlagAddFileStatus                     // the shim adds RoleFileStatus and RoleFilePath of the returned descriptor
+	FlagUnsupported                       // a multiplexed call whose other variants are recorded as CallUnsupported
 )
 
 // Direction says when a buffer is captured.
