@@ -1,0 +1,124 @@
+package display
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+func TestEscapeNeutralizesTerminalControls(t *testing.T) {
+	for text, expected := range map[string]string{
+		"\x1b[2J\a":     `\x1b[2J\x07`,
+		"a\r\nb\t":      `a\r\nb\t`,
+		"\u009b31m":     `\xc2\x9b31m`,
+		"\u202egnp.exe": `\xe2\x80\xaegnp.exe`,
+		"caf\u00e9\xff": "caf\u00e9\\xff",
+	} {
+		if actual := Escape(text); actual != expected {
+			t.Errorf("Escape(%q) = %q, expected %q", text, actual, expected)
+		}
+	}
+}
+
+func TestMaskBytes(t *testing.T) {
+	var formatter Formatter
+	for _, template := range []string{
+		"*2\r\n$4\r\nAUTH\r\n$7\r\n§\r\n*1\r\n$4\r\nPING\r\n",
+		"*3\r\n$4\r\nauth\r\n$3\r\nops\r\n$7\r\n§\r\n",
+		"*5\r\n$5\r\nHELLO\r\n$1\r\n3\r\n$4\r\nAUTH\r\n$3\r\nops\r\n$7\r\n§\r\n",
+		"*3\r\n$3\r\nSET\r\n$12\r\nsw1/password\r\n$7\r\n§\r\n",
+		"AUTH §\r\n",
+		"SET sw1/password §",
+		"GET / HTTP/1.1\r\nAuthorization: §\r\nX-Api-Key: §\r\nHost: a\r\n",
+		"redis://:§@db:6379/0 https://ops:§@db/",
+		`{"user": "ops", "db_password": "§", "n": 1}`,
+		`"{\"token\": \"§\"}"`,
+		"/login?access_token=§&page=2",
+		"deploy --api-token § --force",
+		"ALTER ROLE ops PASSWORD '§';",
+		"username ops privilege 15 secret 0 §\nsnmp-server community § ro\n",
+		"<nc:password>§</nc:password>",
+		"-----BEGIN RSA PRIVATE KEY-----\n§\n-----END RSA PRIVATE KEY-----\n",
+		"p\x00\x00\x00\x0c§\x00",
+		"0\x82\x01\x2a\x02\x01\x01\x04\x07§\xa0\x1c",
+		"GET vlan/12 passed; token bucket is empty; Password: ",
+	} {
+		text, expected := strings.ReplaceAll(template, "§", "hunter2"), strings.ReplaceAll(template, "§", Mask)
+		if actual := string(formatter.MaskBytes([]byte(text))); actual != expected {
+			t.Errorf("MaskBytes(%q) = %q, expected %q", text, actual, expected)
+		}
+		if actual := string((&Formatter{Reveal: true}).MaskBytes([]byte(text))); actual != text {
+			t.Errorf("MaskBytes(%q) = %q with Reveal", text, actual)
+		}
+	}
+}
+
+func TestKnownSecretIsMaskedBeforeTruncation(t *testing.T) {
+	formatter := Formatter{PayloadLimit: 8}
+	formatter.AddEnvironmentSecrets([]string{"DEVICE_PASSWORD=opensesame", "DEVICE=sw-1"})
+	if actual, expected := formatter.FormatPayload([]byte("sw-1 opensesame\n")), `"sw-1 ***"...`; actual != expected {
+		t.Errorf("FormatPayload = %s, expected %s", actual, expected)
+	}
+}
+
+func TestMaskArgv(t *testing.T) {
+	var formatter Formatter
+	for _, template := range []string{
+		"deploy.py --password § --token=§ -p 22", "sshpass -p § ssh sw1", "/usr/bin/mysql -p§ db",
+		"env PGPASSWORD=§ psql", "redis-cli -a § -p 6379 get token",
+	} {
+		actual := formatter.MaskArgv(strings.Fields(strings.ReplaceAll(template, "§", "hunter2")))
+		if expected := strings.Fields(strings.ReplaceAll(template, "§", Mask)); !slices.Equal(actual, expected) {
+			t.Errorf("MaskArgv = %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestFormatValues(t *testing.T) {
+	for _, test := range [][2]string{
+		{FormatDuration(1234567 * time.Nanosecond), "1.23ms"},
+		{FormatDuration(time.Hour + 1500*time.Millisecond), "1h0m2s"},
+		{FormatByteCount(30e9), "30.0 GB"},
+		{FormatWaitStatus(3 << 8), "exited with 3"},
+		{FormatWaitStatus(9), "killed by SIGKILL"},
+		{FormatErrno(104), "ECONNRESET (connection reset by peer)"},
+		{FormatAddress([]byte{2, 0, 0x18, 0xeb, 10, 0, 0, 1}), "10.0.0.1:6379"},
+		{QuoteShellWord("it's $HOME"), `'it'\''s $HOME'`},
+	} {
+		if test[0] != test[1] {
+			t.Errorf("formatted %q, expected %q", test[0], test[1])
+		}
+	}
+}
+
+func TestTableEscapesCells(t *testing.T) {
+	var output strings.Builder
+	table := NewTable(&output, "NAME", "COUNT")
+	table.AddRow("a\tb\x1b", 2)
+	if err := table.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	if expected := "NAME      COUNT\na\\tb\\x1b  2\n"; output.String() != expected {
+		t.Errorf("table = %q, expected %q", output.String(), expected)
+	}
+}
+
+func checkPrintable(t *testing.T, text string) {
+	t.Helper()
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) }) {
+		t.Errorf("text %q is not printable", text)
+	}
+}
+
+func FuzzFormatPayload(f *testing.F) {
+	f.Add([]byte("AUTH \x1b]0;x\a\r\n"), 5)
+	f.Fuzz(func(t *testing.T, payload []byte, limit int) {
+		formatter := Formatter{PayloadLimit: limit % 1024}
+		checkPrintable(t, formatter.FormatPayload(payload))
+		checkPrintable(t, formatter.FormatArgv(strings.Split(string(payload), " ")))
+		checkPrintable(t, FormatAddress(payload))
+	})
+}

@@ -1,0 +1,73 @@
+package display
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+)
+
+// Table aligns columns. It escapes every cell.
+type Table struct {
+	writer *tabwriter.Writer
+}
+
+// NewTable starts a table, with a header row if there are column names.
+func NewTable(output io.Writer, columnNames ...string) *Table {
+	const columnPadding = 2
+	table := &Table{writer: tabwriter.NewWriter(output, 0, 0, columnPadding, ' ', 0)}
+	if len(columnNames) > 0 {
+		table.writeRow(columnNames)
+	}
+	return table
+}
+
+// AddRow adds one row. Cells are formatted as by fmt.Sprint.
+func (t *Table) AddRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = Escape(fmt.Sprint(cell))
+	}
+	t.writeRow(texts)
+}
+
+func (t *Table) writeRow(texts []string) {
+	// The tabwriter buffers rows, and Flush reports a failed write.
+	_, _ = io.WriteString(t.writer, strings.TrimRight(strings.Join(texts, "\t"), "\t")+"\n")
+}
+
+// Flush writes the table.
+func (t *Table) Flush() error { return t.writer.Flush() }
+
+// JSONWriter writes JSON Lines. It buffers, so callers end with Flush.
+type JSONWriter struct {
+	buffer  *bufio.Writer
+	encoder *json.Encoder
+}
+
+// NewJSONWriter returns a writer of JSON Lines to output.
+func NewJSONWriter(output io.Writer) *JSONWriter {
+	buffer := bufio.NewWriter(output)
+	encoder := json.NewEncoder(buffer)
+	encoder.SetEscapeHTML(false)
+	return &JSONWriter{buffer: buffer, encoder: encoder}
+}
+
+// WriteLine writes value as one line. A []byte becomes base64 and a time.Time RFC 3339.
+func (w *JSONWriter) WriteLine(value any) error { return w.encoder.Encode(value) }
+
+// Flush writes the buffered lines.
+func (w *JSONWriter) Flush() error { return w.buffer.Flush() }
+
+// WriteJSONLines writes each value as one line of JSON.
+func WriteJSONLines[T any](output io.Writer, values ...T) error {
+	writer := NewJSONWriter(output)
+	for _, value := range values {
+		if err := writer.WriteLine(value); err != nil {
+			return err
+		}
+	}
+	return writer.Flush()
+}
