@@ -1,0 +1,76 @@
+package protocol
+
+import "errors"
+
+// Limits on what one connection holds. Past them it is decoded as opaque.
+const (
+	// MaxBufferedSize bounds the bytes of one direction that await the rest of their
+	// message or their reply, and the state that a decoder keeps for open requests.
+	MaxBufferedSize = 64 << 20
+	// MaxBufferedChunkCount bounds the chunks that those bytes arrived in.
+	MaxBufferedChunkCount = 1 << 20
+)
+
+// ErrEncrypted is the error of a Decoder whose connection switched to TLS.
+var ErrEncrypted = errors.New("the connection is encrypted")
+
+// Conversation is the input and output of a Decoder.
+type Conversation struct {
+	Sent, Received Stream
+	Emit           Handler
+	// IsDatagram is true if each chunk is one message.
+	IsDatagram bool
+	// UndecodedSize counts the consumed bytes of requests that were emitted with IsOpaque.
+	UndecodedSize int64
+}
+
+// EmitOpaque emits a request whose meaning the decoder does not know.
+func (c *Conversation) EmitOpaque(request *Request) {
+	request.IsOpaque, request.Operations = true, nil
+	c.UndecodedSize += int64(len(request.Send.Bytes) + len(request.Reply.Bytes))
+	c.Emit(request)
+}
+
+// Decoder turns one Conversation into requests.
+type Decoder interface {
+	// Decode consumes and emits every request whose reply is complete. It is called after
+	// each chunk. After an error, only Finish is called.
+	Decode() error
+	// Finish emits the complete requests that have no complete reply, with OutcomeUnknown.
+	// The bytes that it leaves are decoded as opaque.
+	Finish()
+}
+
+// Match is the result of detection.
+type Match uint8
+
+// The results of detection.
+const (
+	MatchNo Match = iota
+	MatchUndecided
+	MatchYes
+)
+
+// MatchPrefix reports whether content starts with prefix, or may do so once it is longer.
+func MatchPrefix(content []byte, prefix string) Match {
+	size := min(len(content), len(prefix))
+	switch {
+	case string(content[:size]) != prefix[:size]:
+		return MatchNo
+	case size < len(prefix):
+		return MatchUndecided
+	default:
+		return MatchYes
+	}
+}
+
+// Protocol describes one decoder.
+type Protocol struct {
+	Name string
+	// Detect examines the first bytes of a conversation without consuming them.
+	Detect     func(*Conversation) Match
+	NewDecoder func(*Conversation) Decoder
+	// CompareReplies reports whether two Reply.Bytes of the same request are equivalent.
+	// It is nil if recorded requests cannot be sent again to another server.
+	CompareReplies func(request, recorded, actual []byte) bool
+}

@@ -1,0 +1,162 @@
+package protocol
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Kind is the type of an Operation.
+type Kind uint8
+
+const (
+	// KindRead observed Value. A conditional write that did not apply is also a read.
+	KindRead Kind = iota + 1
+	// KindWrite installed Value.
+	KindWrite
+	// KindDelete made the key absent. A delete that is known to have found nothing is a KindRead.
+	KindDelete
+	// KindCounter added Delta atomically. Value and Previous are decimal if the reply has
+	// the result. A Previous of "0" may also stand for an absent key.
+	KindCounter
+	// KindAppend appended Value to a string, whose size then was Length.
+	KindAppend
+	// KindCompareAndSet installed Value on the condition that the key had Previous, or PreviousRevision.
+	KindCompareAndSet
+	// KindPush added the element Value to a queue, whose length then was Length.
+	KindPush
+	// KindPop removed the element Value. A pop of an empty queue is a KindRead of an absent value.
+	KindPop
+	// KindPublish sent Value to the subscribers of the channel Key, of which there were Length.
+	KindPublish
+	// KindDeliver is the arrival of a published Value, or of a watch event for the write
+	// with Revision. It can lag without bound, so it precedes no later write.
+	KindDeliver
+	// KindLock installed Value on the condition that the key was absent (or, for a lock
+	// without a value, free). It is released by KindUnlock, KindDelete or expiry.
+	KindLock
+	// KindUnlock released a lock that has no value.
+	KindUnlock
+	// KindExpire set a time to live, and left the value unchanged.
+	KindExpire
+	// KindSubscribe started the deliveries for the channel Key.
+	KindSubscribe
+)
+
+var kindNames = [...]string{"", "read", "write", "delete", "counter", "append", "compare_and_set",
+	"push", "pop", "publish", "deliver", "lock", "unlock", "expire", "subscribe"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// IsMutation reports whether operations of this kind change the component's state.
+func (k Kind) IsMutation() bool { return k != KindRead && k != KindDeliver }
+
+// State says how much is known about a Value.
+type State uint8
+
+// The states of a Value.
+const (
+	StateUnknown State = iota // the traffic does not show it
+	StateAbsent               // the key did not exist
+	StateExists               // the key existed, with unknown content
+	StateKnown                // the key had the content Bytes
+)
+
+// Value is the content of a key at one instant.
+type Value struct {
+	Bytes []byte
+	State State
+}
+
+// NewValue returns a value in StateKnown.
+func NewValue(content []byte) Value { return Value{Bytes: content, State: StateKnown} }
+
+// NewExistence returns a value in StateExists or StateAbsent.
+func NewExistence(exists bool) Value {
+	if exists {
+		return Value{State: StateExists}
+	}
+	return Value{State: StateAbsent}
+}
+
+func (v Value) String() string {
+	if v.State == StateKnown {
+		return strconv.Quote(string(v.Bytes))
+	}
+	return [...]string{"unknown", "absent", "exists"}[v.State]
+}
+
+// Operation is one protocol-neutral step of a request.
+//
+// Its target is Namespace, Key and Field. An empty Field covers every field of the key,
+// and an empty Key covers every key of the namespace: deleting a hash conflicts with
+// reading one of its fields, and scanning a table conflicts with updating one of its rows.
+type Operation struct {
+	Namespace []byte // a database, an HTTP host, or ChannelNamespace; empty for the default
+	Key       []byte // a key, a URL path, a table or an OID
+	Field     []byte // a hash field, a set member, or a row and column
+	// Value is what a read observed or a mutation installed; see Kind.
+	Value Value
+	// Previous is what the mutation replaced.
+	Previous Value
+	// Revision is the version that a mutation created or a read observed, and PreviousRevision the
+	// one that it replaced. They increase with each mutation of the key. 0 means unknown.
+	Revision, PreviousRevision int64
+	// StoreRevision is, in a component with one sequence for all keys, the latest revision
+	// when the operation took effect: it precedes every mutation with a greater one. 0 means unknown.
+	StoreRevision int64
+	Delta         int64 // of a KindCounter
+	Length        int64 // see Kind; 0 if unknown
+	Kind          Kind
+	// Expires is true if the component may later delete the key by itself.
+	Expires bool
+	// MayBeStale is true for a read that is served from a snapshot, a replica or a cache.
+	MayBeStale bool
+	// IsUncertain is true for a mutation that may not have applied although the request
+	// was acknowledged, such as a key that a server-side script declared.
+	IsUncertain bool
+}
+
+// ChannelNamespace is the Namespace of publish, deliver and subscribe operations on channels.
+const ChannelNamespace = "channel"
+
+// FormatTarget returns the unescaped target, as namespace:key[field].
+func (o *Operation) FormatTarget() string {
+	target := string(o.Key)
+	if len(o.Key) == 0 {
+		target = "*"
+	}
+	if len(o.Namespace) > 0 {
+		target = string(o.Namespace) + ":" + target
+	}
+	if len(o.Field) > 0 {
+		target += "[" + string(o.Field) + "]"
+	}
+	return target
+}
+
+// String describes every field that is set.
+func (o *Operation) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s %s", o.Kind, o.FormatTarget())
+	for _, part := range []struct {
+		isSet bool
+		text  string
+	}{
+		{o.Value.State != StateUnknown, o.Value.String()},
+		{o.Previous.State != StateUnknown, "previous=" + o.Previous.String()},
+		{o.Revision != 0, fmt.Sprint("revision=", o.Revision)},
+		{o.PreviousRevision != 0, fmt.Sprint("previous_revision=", o.PreviousRevision)},
+		{o.StoreRevision != 0, fmt.Sprint("store_revision=", o.StoreRevision)},
+		{o.Delta != 0, fmt.Sprint("delta=", o.Delta)},
+		{o.Length != 0, fmt.Sprint("length=", o.Length)},
+		{o.Expires, "expires"},
+		{o.MayBeStale, "may_be_stale"},
+		{o.IsUncertain, "uncertain"},
+	} {
+		if part.isSet {
+			text.WriteString(" " + part.text)
+		}
+	}
+	return text.String()
+}

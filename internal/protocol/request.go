@@ -1,0 +1,117 @@
+// Package protocol defines what a decoder makes of the bytes that a client exchanged
+// with a hidden component: requests, each with its outcome and its operations on keys.
+// The inference rules are written over these types and know no wire format.
+//
+// Each subpackage decodes one protocol from a Conversation. Package decode selects the
+// decoder for a connection and falls back to package opaque when it fails.
+package protocol
+
+import "strconv"
+
+// Tag identifies the access that transferred a chunk. Decoders only copy it.
+// The zero Tag means "no access".
+type Tag struct {
+	Access  uint64
+	Time    int64 // of the entry for a send, of the exit for a receive
+	Process int32 // a connection can be shared across fork
+}
+
+// Chunk is the part of a stream that one access transferred.
+type Chunk struct {
+	Tag
+	End      int64  // the stream offset after its last byte
+	Sequence uint64 // orders the chunks of both directions
+}
+
+// Message is one direction of a request.
+type Message struct {
+	// Bytes is the stream from Start to End. It is nil in multiplexed protocols, where
+	// that range also holds frames of other requests.
+	Bytes []byte
+	// Chunks are the chunks that overlap Bytes.
+	Chunks     []Chunk
+	Start, End int64
+	// First and Last transferred the first and the last byte. They are zero if there is no message.
+	First, Last Tag
+}
+
+// IsPresent reports whether the message has at least one byte.
+func (m *Message) IsPresent() bool { return m.End > m.Start }
+
+// Outcome says what the client learned about a request.
+type Outcome uint8
+
+const (
+	// OutcomeUnknown means that there is no complete reply, or one that leaves the result
+	// open. The operations may have taken effect at any time after the send, or never.
+	OutcomeUnknown Outcome = iota
+	// OutcomeAcknowledged means that the operations took effect before the end of the reply.
+	OutcomeAcknowledged
+	// OutcomeFailed means that the component refused the request. It has only reads, if any.
+	OutcomeFailed
+)
+
+func (o Outcome) String() string { return [...]string{"unknown", "acknowledged", "failed"}[o] }
+
+// Request is one request and its reply. It and every slice in it are valid only during
+// the call of the Handler.
+type Request struct {
+	// Send.Last completed the request, so a decoded request takes effect after its entry.
+	// Reply.Last completed the reply, so the request took effect before its exit.
+	Send, Reply Message
+	// Operations are in the order in which the component applied them. The writes of a
+	// transaction belong to the request that commits it.
+	Operations []Operation
+	Outcome    Outcome
+	// IsNotification marks a further reply: a published message, a watch event or
+	// unsolicited bytes. Send has only the Tags of the subscribing request, if it is known.
+	IsNotification bool
+	// IsBlocking marks a request that can wait in the component for a later request of
+	// another client, such as a blocking pop or a lock.
+	IsBlocking bool
+	// IsOpaque marks a request that no decoder understood. It has no Operations, its
+	// boundaries are a guess, and it may take effect as early as the entry of Send.First.
+	IsOpaque bool
+	// Summarize returns the unescaped text for GetSummary.
+	Summarize func(*Request) string
+}
+
+// Handler receives each request when its reply is complete or its connection ends.
+type Handler func(*Request)
+
+// MaxSummaryPartSize bounds the request's and the reply's part of a summary, in bytes before escaping.
+const MaxSummaryPartSize = 100
+
+// GetSummary returns one line of printable ASCII, such as `GET vlan -> "7"`. Unlike
+// decoding it allocates, so call it only for requests that are displayed.
+func (r *Request) GetSummary() string {
+	var summary []byte
+	for _, character := range []byte(r.Summarize(r)) {
+		if character >= ' ' && character <= '~' {
+			summary = append(summary, character)
+			continue
+		}
+		quoted := strconv.QuoteToASCII(string([]byte{character}))
+		summary = append(summary, quoted[1:len(quoted)-1]...)
+	}
+	return string(summary)
+}
+
+// FormatSummary joins the descriptions of a request and its reply, and shortens both.
+func FormatSummary(r *Request, sent, received string) string {
+	switch {
+	case r.IsNotification:
+		return "<- " + shortenText(received)
+	case !r.Reply.IsPresent():
+		return shortenText(sent) + " -> (no reply)"
+	default:
+		return shortenText(sent) + " -> " + shortenText(received)
+	}
+}
+
+func shortenText(text string) string {
+	if len(text) > MaxSummaryPartSize {
+		return text[:MaxSummaryPartSize] + "..."
+	}
+	return text
+}
