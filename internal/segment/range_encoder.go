@@ -1,0 +1,232 @@
+package segment
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/event"
+)
+
+// RangeEncoder accumulates consecutive events of one process. Call Reset before the first Append.
+type RangeEncoder struct {
+	summary     Range
+	summarySize int // an upper bound on the variable part of the summary
+	blobs       map[event.Hash]struct{}
+	predictor   predictor
+	columns     [columnCount][]byte
+}
+
+// Reset starts an empty range and keeps the allocated memory. accessCount is the number
+// of accesses that the process entered before the range's first event.
+func (r *RangeEncoder) Reset(key event.ProcessKey, accessCount uint64) {
+	r.summary = Range{Key: key, FirstAccessCount: accessCount, NextAccessCount: accessCount}
+	r.summarySize, r.blobs = 0, nil
+	r.predictor = predictor{lastEntry: accessCount}
+	for index := range r.columns {
+		r.columns[index] = r.columns[index][:0]
+	}
+}
+
+// GetSummary returns the summary of the events so far. It is valid until the next Reset.
+func (r *RangeEncoder) GetSummary() *Range { return &r.summary }
+
+// GetSize returns about how many bytes the range takes before compression.
+func (r *RangeEncoder) GetSize() int {
+	return r.summarySize + len(r.columns[columnControl]) + len(r.columns[columnTimes]) + len(r.columns[columnBuffers])
+}
+
+// Append copies e into the range. It panics if e.Buffers is truncated, which no parser permits.
+func (r *RangeEncoder) Append(e *event.Event) {
+	state := &r.predictor
+	if r.summary.EventCount == 0 {
+		r.summary.FirstIndex, state.index = e.Index, e.Index
+	}
+	tagOffset := len(r.columns[columnControl])
+	tag := byte(e.Kind) & tagKindMask
+	control := binary.AppendUvarint(append(r.columns[columnControl], 0), uint64(e.Call))
+	if e.Index != state.index || e.Access != state.predictAccess(e.Kind) || e.Thread != state.thread {
+		tag |= tagIrregular
+		control = r.appendIrregularities(control, e)
+	}
+	if e.Time != 0 {
+		tag |= tagTime
+		r.columns[columnTimes] = binary.AppendVarint(r.columns[columnTimes], e.Time-state.time)
+		state.time = e.Time
+	}
+	if len(e.Buffers) != 0 {
+		tag |= tagBuffers
+		control = binary.AppendUvarint(control, r.appendBuffers(e))
+	}
+	if a := &e.Arguments; a[0]|a[1]|a[2]|a[3]|a[4]|a[5] != 0 {
+		tag |= tagArguments
+		control = r.appendArguments(control, a)
+	}
+	if e.Result != 0 {
+		tag |= tagResult
+		if e.Result == state.length {
+			control = append(control, 0)
+		} else {
+			control = binary.AppendVarint(control, e.Result)
+		}
+	}
+	control[tagOffset] = tag
+	r.columns[columnControl] = control
+	state.advance(e)
+	r.summarize(e)
+}
+
+func (r *RangeEncoder) appendIrregularities(control []byte, e *event.Event) []byte {
+	state, maskOffset := &r.predictor, len(control)
+	control = append(control, 0)
+	if e.Index != state.index {
+		control[maskOffset] |= irregularIndex
+		control = binary.AppendVarint(control, int64(e.Index-state.index))
+	}
+	if predicted := state.predictAccess(e.Kind); e.Access != predicted {
+		control[maskOffset] |= irregularAccess
+		control = binary.AppendVarint(control, int64(e.Access-predicted))
+	}
+	if e.Thread != state.thread {
+		control[maskOffset] |= irregularThread
+		control = binary.AppendUvarint(control, uint64(e.Thread))
+		state.thread = e.Thread
+	}
+	return control
+}
+
+func (r *RangeEncoder) appendArguments(control []byte, arguments *[event.MaxArgumentCount]uint64) []byte {
+	mask, maskOffset := byte(0), len(control)
+	control = append(control, 0)
+	for index, argument := range arguments {
+		switch {
+		case argument == 0:
+		case index == countArgument && argument == uint64(r.predictor.length):
+			mask |= maskCountIsLength
+		default:
+			mask |= 1 << index
+			control = binary.AppendVarint(control, int64(argument))
+		}
+	}
+	control[maskOffset] = mask
+	return control
+}
+
+// appendBuffers stores e.Buffers and returns the buffer count for the control column.
+func (r *RangeEncoder) appendBuffers(e *event.Event) (bufferCount uint64) {
+	if reading, isClockReading := parseClockReading(e); isClockReading {
+		previous := r.predictor.getClock(e)
+		r.columns[columnTimes] = binary.AppendVarint(r.columns[columnTimes], reading-*previous)
+		*previous = reading
+		return 0
+	}
+	for remaining := e.Buffers; len(remaining) != 0; bufferCount++ {
+		role, content, rest, ok := remaining.Cut()
+		if !ok {
+			panic(fmt.Sprintf("segment: buffer %d of event %d is truncated", bufferCount, e.Index))
+		}
+		if bufferCount == 0 {
+			r.predictor.length = int64(len(content))
+		}
+		if role&event.RoleReference != 0 && len(content) == len(event.Hash{}) {
+			r.addBlob(event.Hash(content))
+		}
+		remaining = rest
+	}
+	r.columns[columnBuffers] = append(r.columns[columnBuffers], e.Buffers...)
+	return bufferCount
+}
+
+func (r *RangeEncoder) addBlob(hash event.Hash) {
+	if _, isListed := r.blobs[hash]; isListed {
+		return
+	}
+	if r.blobs == nil {
+		r.blobs = map[event.Hash]struct{}{}
+	}
+	r.blobs[hash] = struct{}{}
+	r.summary.Blobs = append(r.summary.Blobs, hash)
+	r.summarySize += len(hash)
+}
+
+// noteSize bounds the fixed fields of an encoded Exec or Gap.
+const noteSize = 48
+
+func (r *RangeEncoder) summarize(e *event.Event) {
+	summary := &r.summary
+	summary.EventCount++
+	summary.NextIndex = r.predictor.index
+	isExec := e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT
+	switch e.Kind {
+	case event.KindEntry:
+		summary.NextAccessCount = e.Access
+		if isExec {
+			r.addExecEntry(e)
+		}
+	case event.KindExit:
+		if isExec {
+			r.addExecExit(e)
+		}
+	case event.KindInput, event.KindGap:
+		if e.Call == event.CallUnrecordedExec {
+			r.addExec(Exec{EventIndex: e.Index, Phase: ExecUnrecorded})
+		}
+		if gap, isGap := event.FindGap(e, summary.NextAccessCount); isGap {
+			r.addGap(e, gap)
+		}
+	case event.KindStart:
+		summary.Start = &Start{
+			Parent: uint32(e.Arguments[event.StartParent]), Ordinal: uint32(e.Arguments[event.StartOrdinal]),
+			PID: uint32(e.Arguments[event.StartPID]), ForkAccess: e.Arguments[event.StartForkAccess], Time: e.Time,
+		}
+	case event.KindEnd:
+		summary.End = &End{WaitStatus: e.Result, Time: e.Time}
+	}
+}
+
+func (r *RangeEncoder) addExec(exec Exec) {
+	r.summary.Execs = append(r.summary.Execs, exec)
+	r.summarySize += noteSize
+}
+
+// MaxSummaryTextSize bounds an Exec's Argv and a Gap's Detail. The events hold the rest.
+const MaxSummaryTextSize = 64 << 10
+
+func (r *RangeEncoder) addExecEntry(e *event.Event) {
+	exec, size := Exec{EventIndex: e.Index, Phase: ExecEntered}, 0
+	for role, content := range e.Buffers.All() {
+		if role == event.RoleArgument && size < MaxSummaryTextSize {
+			content = content[:min(len(content), MaxSummaryTextSize-size)]
+			exec.Argv = append(exec.Argv, string(content))
+			size += binary.MaxVarintLen16 + len(content)
+		}
+	}
+	r.summarySize += size
+	r.addExec(exec)
+}
+
+func (r *RangeEncoder) addExecExit(e *event.Event) {
+	execs := r.summary.Execs
+	switch last := len(execs) - 1; {
+	case e.GetErrno() == 0:
+		r.addExec(Exec{EventIndex: e.Index, Phase: ExecSucceeded})
+	case last >= 0 && execs[last].Phase == ExecEntered:
+		r.summary.Execs = execs[:last] // a PATH search fails once per directory
+	default:
+		r.addExec(Exec{EventIndex: e.Index, Phase: ExecFailed})
+	}
+}
+
+func (r *RangeEncoder) addGap(e *event.Event, found event.Gap) {
+	gap := Gap{Gap: found}
+	gap.Detail = gap.Detail[:min(len(gap.Detail), MaxSummaryTextSize)]
+	if e.Kind == event.KindGap {
+		gap.EventCount = e.GetNextIndex() - e.Index
+		if gap.AccessCount > 0 {
+			r.summary.NextAccessCount = gap.FirstAccess + uint64(gap.AccessCount) - 1
+		}
+	}
+	r.summary.Gaps = append(r.summary.Gaps, gap)
+	r.summarySize += noteSize + len(gap.Detail)
+}
