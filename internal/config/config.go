@@ -1,0 +1,161 @@
+// Package config finds the home directory and loads reprise.toml from it.
+//
+// The file describes either a fleet, by listing its groups of stores, or a local
+// cluster, whose addresses are derived from the home (see Local). In a loaded Config
+// every default is filled in and every path is absolute.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"reprise/internal/tomlfile"
+)
+
+const (
+	// Version is the format version of the configuration file.
+	Version = 1
+	// GroupSize is the number of stores in a group.
+	GroupSize = 3
+)
+
+// ErrNotConfigured reports that the home has no configuration file.
+var ErrNotConfigured = errors.New("no configuration")
+
+// Config is the content of reprise.toml.
+type Config struct {
+	// Home is the directory that holds the file. Relative paths in the file start there.
+	Home    string `toml:"-"`
+	Version int    `toml:"version"`
+	// CertificateDirectory holds the authority's certificate and this host's certificates and keys.
+	CertificateDirectory string `toml:"certificate_directory"`
+	// DataDirectory holds one directory for each node on this host; see GetNodeDirectory.
+	DataDirectory string `toml:"data_directory"`
+	// CacheDirectory holds derived data, which may be deleted at any time.
+	CacheDirectory string `toml:"cache_directory"`
+	// LogLevel is debug, info, warn or error.
+	LogLevel string `toml:"log_level"`
+
+	Local     *Local  `toml:"local"` // nil in a fleet
+	Groups    []Group `toml:"groups"`
+	Store     Store   `toml:"store"`
+	Agent     Agent   `toml:"agent"`
+	Recording Policy  `toml:"recording"`
+	Replay    Replay  `toml:"replay"`
+}
+
+// Group is three stores that replicate the same streams.
+type Group struct {
+	Name   string   `toml:"name"`
+	Stores []Member `toml:"stores"`
+}
+
+// Member is one store of a group. Its certificate is issued to Name.
+type Member struct {
+	Name    string `toml:"name"`
+	Address string `toml:"address"`
+	// ListenAddress defaults to Address, and MetricsAddress to Store.MetricsAddress.
+	ListenAddress  string `toml:"listen_address"`
+	MetricsAddress string `toml:"metrics_address"`
+}
+
+// Store holds the settings that all stores share.
+type Store struct {
+	// Retention is how long a successful run without gaps is kept.
+	Retention Duration `toml:"retention"`
+	// DiskQuota bounds the data of one store. 0 means no bound.
+	DiskQuota      Size   `toml:"disk_quota"`
+	MetricsAddress string `toml:"metrics_address"`
+}
+
+// Agent holds the settings of each host's agent.
+type Agent struct {
+	// Host is the name in recordings. Empty means the kernel's host name.
+	Host           string `toml:"host"`
+	SocketPath     string `toml:"socket_path"`
+	RingDirectory  string `toml:"ring_directory"` // on tmpfs
+	SpoolDirectory string `toml:"spool_directory"`
+	// SpoolQuota bounds the unsaved data on disk.
+	SpoolQuota Size `toml:"spool_quota"`
+	// RingQuota bounds the memory of one script's ring.
+	RingQuota Size `toml:"ring_quota"`
+	// ScriptQuota bounds the bytes that one script may record. 0 means no bound.
+	ScriptQuota Size `toml:"script_quota"`
+	// AdmissionTimeout is how long a new script waits for a quorum before it is refused.
+	AdmissionTimeout Duration `toml:"admission_timeout"`
+	MetricsAddress   string   `toml:"metrics_address"`
+}
+
+// Replay holds the settings of the replay command.
+type Replay struct {
+	// LiveAllowlist holds the hosts, HOST:PORT addresses and CIDR prefixes that live
+	// replay may connect to besides loopback.
+	LiveAllowlist []string `toml:"live_allowlist"`
+}
+
+func newDefaultConfig(home string) *Config {
+	return &Config{
+		Home:                 home,
+		Version:              Version,
+		CertificateDirectory: "certificates",
+		DataDirectory:        "data",
+		LogLevel:             "info",
+		Store:                Store{Retention: Duration{72 * time.Hour}},
+		Agent: Agent{
+			SpoolQuota:       4 * GiB,
+			RingQuota:        128 * MiB,
+			AdmissionTimeout: Duration{200 * time.Millisecond},
+		},
+		Recording: Policy{Enabled: true, Percentage: 100},
+	}
+}
+
+// Load reads the configuration of the home that FindHome returns.
+func Load() (*Config, error) {
+	home, err := FindHome()
+	if err != nil {
+		return nil, err
+	}
+	return LoadHome(home)
+}
+
+// LoadHome reads the configuration in home, an absolute path. If there is none, the
+// error wraps ErrNotConfigured.
+func LoadHome(home string) (*Config, error) {
+	config := newDefaultConfig(home)
+	document, err := tomlfile.Load(config.GetFilePath(), config)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s: run 'reprise cluster up', or set %s", ErrNotConfigured, home, HomeVariable)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := config.validate(document); err != nil {
+		return nil, err
+	}
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+// GetFilePath returns the path of the configuration file.
+func (c *Config) GetFilePath() string { return filepath.Join(c.Home, FileName) }
+
+// GetNodeDirectory returns the data directory of the node with the given name.
+func (c *Config) GetNodeDirectory(name string) string { return filepath.Join(c.DataDirectory, name) }
+
+// FindStore returns the store with the given name and its group.
+func (c *Config) FindStore(name string) (Group, Member, error) {
+	for _, group := range c.Groups {
+		for _, member := range group.Stores {
+			if member.Name == name {
+				return group, member, nil
+			}
+		}
+	}
+	return Group{}, Member{}, fmt.Errorf("%s lists no store named %q", c.GetFilePath(), name)
+}

@@ -1,0 +1,95 @@
+package config
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+)
+
+// Policy decides which scripts 'reprise record' records, so that a canary or a
+// rollback edits one file and no launcher.
+type Policy struct {
+	Enabled bool `toml:"enabled"`
+	// Include, unless it is empty, lists the only scripts to record. Exclude overrides it.
+	Include []Selector `toml:"include"`
+	Exclude []Selector `toml:"exclude"`
+	// Percentage samples runs by a hash of their name. All hosts therefore make the same
+	// choice for a run, and raising the percentage never deselects one.
+	Percentage float64 `toml:"percentage"`
+}
+
+// Script is the subject of a Policy.
+type Script struct {
+	Run     string
+	Name    string
+	Host    string
+	Command []string
+}
+
+// FindSkipReason returns the reason to run script unrecorded, or "" if it is to be recorded.
+func (p *Policy) FindSkipReason(script Script) string {
+	matchesScript := func(selector Selector) bool { return selector.matchScript(script) }
+	if !p.Enabled {
+		return "recording.enabled is false"
+	}
+	if index := slices.IndexFunc(p.Exclude, matchesScript); index >= 0 {
+		return fmt.Sprintf("recording.exclude lists %q", p.Exclude[index])
+	}
+	if len(p.Include) > 0 && !slices.ContainsFunc(p.Include, matchesScript) {
+		return "no entry of recording.include matches"
+	}
+	digest := sha256.Sum256([]byte(script.Run))
+	if percentile := float64(binary.BigEndian.Uint32(digest[:])) / (1 << 32) * 100; percentile >= p.Percentage {
+		return fmt.Sprintf("run %q is outside the sample of recording.percentage = %v", script.Run, p.Percentage)
+	}
+	return ""
+}
+
+// Selector is written FIELD=GLOB, where FIELD is name, run, host or command. A GLOB
+// alone selects by name. The command is its arguments joined by spaces, and * matches slashes too.
+type Selector struct {
+	field string
+	glob  string
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Selector) UnmarshalText(text []byte) error {
+	field, glob, hasField := strings.Cut(string(text), "=")
+	if !hasField {
+		field, glob = "name", field
+	}
+	s.field, s.glob = strings.ToLower(strings.TrimSpace(field)), strings.TrimSpace(glob)
+	if _, isKnown := (Script{}).getField(s.field); !isKnown {
+		return fmt.Errorf("invalid selector %q: expected the field name, run, host or command before '='", text)
+	}
+	if _, err := path.Match(s.glob, ""); err != nil || s.glob == "" {
+		return fmt.Errorf("invalid selector %q: the glob is empty or malformed", text)
+	}
+	return nil
+}
+
+func (s Selector) String() string { return s.field + "=" + s.glob }
+
+func (s Selector) matchScript(script Script) bool {
+	value, _ := script.getField(s.field)
+	// path.Match stops * at a slash. A zero byte, which no argument contains, substitutes for it.
+	isMatch, _ := path.Match(strings.ReplaceAll(s.glob, "/", "\x00"), strings.ReplaceAll(value, "/", "\x00"))
+	return isMatch
+}
+
+func (s Script) getField(field string) (value string, isKnown bool) {
+	switch field {
+	case "name":
+		return s.Name, true
+	case "run":
+		return s.Run, true
+	case "host":
+		return s.Host, true
+	case "command":
+		return strings.Join(s.Command, " "), true
+	}
+	return "", false
+}
