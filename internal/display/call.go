@@ -217,6 +217,14 @@ func (f *Formatter) formatBuffer(call Call, buffer argumentBuffer) string {
 			texts[index] = Quote([]byte(argument), f.PayloadLimit)
 		}
 		return "[" + strings.Join(texts, ", ") + "]"
+	case event.RoleEnvironment:
+		if !f.Reveal {
+			return "/* " + FormatCount(len(texts), "variable", "variables") + " */"
+		}
+		for index, variable := range buffer.contents {
+			texts[index] = Quote(variable, 0)
+		}
+		return "[" + strings.Join(texts, ", ") + "]"
 	case event.RolePayload:
 		for index, payload := range buffer.contents {
 			texts[index] = f.FormatPayload(payload)

@@ -223,11 +223,3 @@ func (f *Formatter) FormatArgv(argv []string) string {
 	}
 	return strings.Join(words, " ")
 }
-
-// FormatVariable returns one NAME=VALUE of an environment. Every value is masked.
-func (f *Formatter) FormatVariable(variable string) string {
-	if name, _, _ := strings.Cut(variable, "="); !f.Reveal {
-		variable = name + "=" + Mask
-	}
-	return Escape(variable)
-}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/debugger"
+	"reprise/internal/display"
+)
+
+// defaultPayloadLimit is the number of bytes shown of each payload.
+const defaultPayloadLimit = 100
+
+// inspection holds the flags that the commands of the debugger engine share.
+type inspection struct {
+	formatter       display.Formatter
+	processPatterns []string
+	isJSON          bool
+}
+
+// newInspection adds --reveal to command.
+func newInspection(command *cobra.Command) *inspection {
+	flags := &inspection{formatter: display.Formatter{PayloadLimit: defaultPayloadLimit}}
+	command.Flags().BoolVar(&flags.formatter.Reveal, "reveal", false, "show passwords, tokens and environment values")
+	return flags
+}
+
+func (i *inspection) addJSONFlag(command *cobra.Command) *inspection {
+	command.Flags().BoolVar(&i.isJSON, "json", false, "print JSON Lines")
+	return i
+}
+
+func (i *inspection) addProcessFlag(command *cobra.Command) *inspection {
+	command.Flags().StringArrayVarP(&i.processPatterns, "process", "p", nil, "select the script `NAME` and its descendants (a glob; repeatable)")
+	return i
+}
+
+// inspectedRun is an open recording with its engine and the processes that -p selected.
+type inspectedRun struct {
+	*debugger.Engine
+	selected []int
+	output   io.Writer
+}
+
+// inspectRun opens RUN and calls inspect with a buffered standard output.
+func (i *inspection) inspectRun(command *cobra.Command, run string, inspect func(*inspectedRun) error) (err error) {
+	opened, err := openRecording(command.Context(), run)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	selected, err := selectProcesses(opened, i.processPatterns)
+	if err != nil {
+		return err
+	}
+	engine, err := debugger.NewEngine(command.Context(), opened, i.formatter)
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriter(command.OutOrStdout())
+	return errors.Join(inspect(&inspectedRun{engine, selected, output}), output.Flush())
+}
+
+// writeJSONLines calls produce with a function that writes one line of JSON.
+func (r *inspectedRun) writeJSONLines(produce func(write func(any) error) error) error {
+	writer := display.NewJSONWriter(r.output)
+	return errors.Join(produce(writer.WriteLine), writer.Flush())
+}

@@ -1,0 +1,119 @@
+package debugger
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/descriptor"
+	"reprise/internal/display"
+	"reprise/internal/event"
+)
+
+var (
+	sourceExtensions = []string{".py", ".pl", ".pm", ".tcl", ".tm", ".exp", ".rb", ".sh", ".bash", ".lua", ".js"}
+	// runtimeSuffixes and runtimePrefixes identify what interpreters and libc load by themselves.
+	runtimeSuffixes = []string{".pyc", ".so", ".pth", "._pth", ".enc", ".gemspec", "/tclIndex", "/pyvenv.cfg", "/pybuilddir.txt", "/openssl.cnf"}
+	runtimePrefixes = []string{"/usr/", "/lib/", "/lib64/", "/etc/ld.so.", "/etc/localtime", "/etc/nsswitch.conf", "/etc/gai.conf", "/dev/urandom"}
+)
+
+func isSourcePath(filePath string) bool {
+	return slices.Contains(sourceExtensions, path.Ext(filePath))
+}
+
+// isCodePath reports whether a file belongs to the program rather than to its data.
+func isCodePath(filePath string) bool {
+	return isSourcePath(filePath) || strings.Contains(filePath, ".so.") || strings.Contains(filePath, "/__pycache__") ||
+		slices.ContainsFunc(runtimeSuffixes, func(suffix string) bool { return strings.HasSuffix(filePath, suffix) }) ||
+		slices.ContainsFunc(runtimePrefixes, func(prefix string) bool { return strings.HasPrefix(filePath, prefix) })
+}
+
+func isOpenCall(call event.Call) bool {
+	return call == unix.SYS_OPEN || call == unix.SYS_OPENAT
+}
+
+// isCodeLoading reports whether the record is a step of starting an interpreter or
+// loading a module, which says nothing about what the script did.
+func (r *Record) isCodeLoading() bool {
+	switch {
+	case r.Access == nil || r.Description.IsSocket():
+		return false
+	case r.Description == nil || isOpenCall(r.Access.Entry.Call):
+		filePath := string(r.Access.Entry.Buffers.Find(event.RolePath))
+		isDirectory := r.Description != nil && r.Description.Kind == descriptor.KindDirectory
+		isExec := r.Access.Entry.Call == unix.SYS_EXECVE && r.Access.GetErrno() == 0
+		return isDirectory || !isExec && isCodePath(filePath) && !r.isDataWrite()
+	default:
+		return r.Description.Kind == descriptor.KindDirectory ||
+			r.Description.Stream == descriptor.NoStream && isCodePath(r.Description.Path) && !r.isDataWrite()
+	}
+}
+
+func (r *Record) isDataWrite() bool {
+	return r.Description != nil && r.Description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY && !strings.Contains(r.Description.Path, "/__pycache__/")
+}
+
+// isTimeout reports whether the record is a wait for descriptors that blocked and then expired.
+func (r *Record) isTimeout() bool {
+	const minTimeoutNanoseconds = 1e6 // a shorter call only tested for readiness
+	if r.Access == nil || r.Access.Exit == nil || r.Access.Exit.Time-r.Access.Entry.Time < minTimeoutNanoseconds {
+		return false
+	}
+	switch entry := r.Access.Entry; {
+	case r.Access.GetErrno() == unix.EAGAIN: // SO_RCVTIMEO or SO_SNDTIMEO
+		return r.Description.IsSocket()
+	case !display.IsPollCall(entry.Call) || r.Access.Exit.Result != 0:
+		return false
+	case entry.Call == unix.SYS_SELECT || entry.Call == unix.SYS_PSELECT6:
+		return entry.Arguments[0] != 0 // select without descriptors is a sleep
+	default:
+		return entry.Arguments[1] != 0
+	}
+}
+
+// IsError reports whether the record is a gap, a timeout or a failed access. It leaves
+// out the errors of normal operation: a non-blocking call that is not ready, a search
+// for a module, and the lookup of the name service cache daemon.
+func (r *Record) IsError() bool {
+	if r.Access == nil {
+		return r.Gap != nil
+	}
+	switch r.Access.GetErrno() {
+	case 0, unix.EAGAIN:
+		return r.isTimeout()
+	case unix.EINPROGRESS, unix.ECHILD, event.ErrnoRestart:
+		return false
+	case unix.EBADF:
+		return r.Access.Entry.Call != unix.SYS_CLOSE
+	default:
+		return !r.isCodeLoading() && !strings.HasSuffix(r.Access.GetPeer().Path, "/nscd/socket")
+	}
+}
+
+// getStreamName returns "stdout" or "stderr" if the record wrote to that stream of its script.
+func (r *Record) getStreamName() string {
+	if r.Access == nil || r.Description == nil || !r.Access.IsSend() {
+		return ""
+	}
+	return map[descriptor.Stream]string{descriptor.Stdout: "stdout", descriptor.Stderr: "stderr"}[r.Description.Stream]
+}
+
+// getTarget returns the raw peer address or path of what the record operated on.
+func (r *Record) getTarget() string {
+	switch description := r.Description; {
+	case description == nil || description.Kind == descriptor.KindEpoll:
+		return ""
+	case description.Stream != descriptor.NoStream:
+		return [...]string{descriptor.Stdin: "stdin", descriptor.Stdout: "stdout", descriptor.Stderr: "stderr"}[description.Stream]
+	case description.IsSocket() && r.Access != nil:
+		return r.Access.GetPeer().String()
+	case description.IsSocket():
+		return description.Remote.String()
+	case description.Kind == descriptor.KindPipe && description.Path == "":
+		return "pipe"
+	default:
+		return description.Path
+	}
+}
