@@ -31,7 +31,7 @@ func ParseRecord(data []byte, e *event.Event) (size int, err error) {
 	buffersOffset := RecordHeaderSize + argumentSize*int(header.ArgumentCount)
 	end, err := findTerminator(data, buffersOffset)
 	if err != nil {
-		return end + 1, err
+		return max(end, len(data)) + 1, err
 	}
 	e.Kind, e.Call, e.Thread = event.Kind(header.Kind), event.Call(header.Call), header.Thread
 	e.Time, e.Access, e.Result = header.Time, header.Access, header.Result
@@ -47,14 +47,14 @@ func ParseRecord(data []byte, e *event.Event) (size int, err error) {
 }
 
 // findTerminator skips the buffers from offset on and returns the offset of the zero byte
-// that ends them. With ErrIncomplete it returns the first offset that it could not skip.
+// that ends them. With ErrIncomplete it returns the offset at which to resume.
 func findTerminator(data []byte, offset int) (int, error) {
 	for offset < len(data) {
 		if data[offset] == 0 {
 			return offset, nil
 		}
 		if offset+event.BufferHeaderSize > len(data) {
-			return offset + event.BufferHeaderSize, ErrIncomplete
+			break
 		}
 		offset += event.BufferHeaderSize + int(binary.LittleEndian.Uint32(data[offset+1:]))
 	}

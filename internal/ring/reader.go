@@ -1,0 +1,176 @@
+package ring
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// chunkKey is the position of a chunk in the byte stream of a process.
+type chunkKey struct{ process, sequence uint32 }
+
+// Reader is the agent's side of one ring. Whatever the ring holds, and whatever happens
+// to its file, each Process yields well-formed events with consecutive indexes. A Reader
+// and its processes are not safe for concurrent use.
+type Reader struct {
+	mapping   Mapping
+	processes []*Process
+	known     [ChunkCount / 64]uint64 // the initialized chunks that scan has seen
+	unread    map[chunkKey]int        // the known chunks that no Process has reached
+	usedCount int
+	// No chunk from allocatedCount on has pages, and none from peakCount on was used since the last Trim.
+	allocatedCount, peakCount int
+}
+
+// Counters are the totals that the shim keeps in the Header.
+type Counters struct {
+	LostProcessCount uint32
+	StallTime        time.Duration
+}
+
+// NewReader reads a ring from the positions that an earlier Reader released, if any.
+// The caller keeps ownership of mapping.
+func NewReader(mapping Mapping) (*Reader, error) {
+	var magic uint64
+	var version uint32
+	mapping.catchFault(func() { magic, version = mapping.GetHeader().Magic, mapping.GetHeader().Version })
+	if magic != Magic || version != Version {
+		return nil, fmt.Errorf("ring has magic %#x and version %d, expected %#x and %d", magic, version, uint64(Magic), Version)
+	}
+	r := &Reader{mapping: mapping, unread: map[chunkKey]int{}}
+	// One scan can see a chunk and miss its predecessor, which was claimed behind the scan.
+	r.scan()
+	r.scan()
+	firstSequences := map[uint32]uint32{}
+	for key := range r.unread {
+		if sequence, exists := firstSequences[key.process]; !exists || key.sequence < sequence {
+			firstSequences[key.process] = key.sequence
+		}
+	}
+	for _, process := range r.processes {
+		delete(firstSequences, process.Number)
+	}
+	for number, sequence := range firstSequences {
+		key := chunkKey{number, sequence}
+		r.processes = append(r.processes, newProcess(r, key, r.unread[key]))
+		delete(r.unread, key)
+	}
+	return r, nil
+}
+
+// ListProcesses looks for new processes and returns those that have events that are not
+// yet released. An empty result is final. The slice is not modified afterwards.
+func (r *Reader) ListProcesses() []*Process {
+	r.scan()
+	return r.processes
+}
+
+func (r *Reader) scan() {
+	var added [ChunkCount / 64]uint64
+	r.mapping.catchFault(func() {
+		claimed := &r.mapping.GetHeader().Claimed
+		for word := range claimed {
+			added[word] = atomic.LoadUint64(&claimed[word]) &^ r.known[word]
+		}
+	})
+	for word, remaining := range added {
+		for ; remaining != 0; remaining &= remaining - 1 {
+			r.addChunk(word*64 + bits.TrailingZeros64(remaining))
+		}
+	}
+}
+
+func (r *Reader) addChunk(chunk int) {
+	var key chunkKey
+	isInitialized := false
+	r.mapping.catchFault(func() {
+		header := r.mapping.GetChunkHeader(chunk)
+		if atomic.LoadUint32(&header.State) != ChunkFree {
+			key, isInitialized = chunkKey{header.Process, header.Sequence}, true
+		}
+	})
+	if !isInitialized {
+		return
+	}
+	r.known[chunk/64] |= 1 << (chunk % 64)
+	r.usedCount++
+	r.allocatedCount, r.peakCount = max(r.allocatedCount, chunk+1), max(r.peakCount, chunk+1)
+	isDuplicate := func(process *Process) bool { return process.Number == key.process }
+	if key.sequence != 0 {
+		r.unread[key] = chunk
+	} else if !slices.ContainsFunc(r.processes, isDuplicate) {
+		r.processes = append(r.processes, newProcess(r, key, chunk))
+	}
+}
+
+// takeChunk hands an unread chunk to its process.
+func (r *Reader) takeChunk(key chunkKey) (chunk int, exists bool) {
+	if _, exists := r.unread[key]; !exists {
+		r.scan()
+	}
+	chunk, exists = r.unread[key]
+	delete(r.unread, key)
+	return chunk, exists
+}
+
+func (r *Reader) freeChunk(chunk int) {
+	r.mapping.catchFault(func() { r.mapping.freeChunk(chunk) })
+	r.known[chunk/64] &^= 1 << (chunk % 64)
+	r.usedCount--
+}
+
+func (r *Reader) removeProcess(process *Process) {
+	r.processes = slices.DeleteFunc(slices.Clone(r.processes), func(other *Process) bool { return other == process })
+}
+
+// GetUsedChunkCount returns how many chunks hold events that are not yet released, or are open.
+func (r *Reader) GetUsedChunkCount() int { return r.usedCount }
+
+// GetCounters returns zeros if the control page is gone.
+func (r *Reader) GetCounters() (counters Counters) {
+	r.mapping.catchFault(func() {
+		header := r.mapping.GetHeader()
+		counters = Counters{atomic.LoadUint32(&header.LostProcessCount), time.Duration(atomic.LoadInt64(&header.StallTime))}
+	})
+	return counters
+}
+
+// SetChunkLimit changes Header.ChunkLimit.
+func (r *Reader) SetChunkLimit(chunkLimit int) {
+	r.mapping.catchFault(func() { atomic.StoreUint32(&r.mapping.GetHeader().ChunkLimit, uint32(min(chunkLimit, ChunkCount))) })
+}
+
+// StopRecording makes each process overflow, without stalls, once its open chunk is full.
+func (r *Reader) StopRecording() {
+	r.mapping.catchFault(func() { atomic.StoreInt64(&r.mapping.GetHeader().MaxStall, 0) })
+	r.SetChunkLimit(0)
+}
+
+// Trim returns to the kernel the pages of the free chunks that lie above every chunk
+// that was claimed since the previous call. Pages that a steady load reuses thus stay allocated.
+func (r *Reader) Trim() {
+	const retainedCount = 4
+	isTrimmed := true
+	for chunk := r.allocatedCount - 1; chunk >= max(r.peakCount, retainedCount); chunk-- {
+		if isTrimmed = r.trimChunk(chunk) && isTrimmed; isTrimmed {
+			r.allocatedCount = chunk
+		}
+	}
+	r.peakCount = 0
+}
+
+// trimChunk claims the chunk, as the shim would, while it removes the pages.
+func (r *Reader) trimChunk(chunk int) (isTrimmed bool) {
+	r.mapping.catchFault(func() {
+		word, bit := &r.mapping.GetHeader().Claimed[chunk/64], uint64(1)<<(chunk%64)
+		if atomic.OrUint64(word, bit)&bit == 0 {
+			isTrimmed = unix.Madvise(r.mapping[HeaderSize+chunk*ChunkSize:][:ChunkSize], unix.MADV_REMOVE) == nil
+			atomic.AndUint64(word, ^bit)
+		}
+	})
+	return isTrimmed
+}
