@@ -13,14 +13,22 @@ import (
 )
 
 var (
-	sourceExtensions = []string{".py", ".pl", ".pm", ".tcl", ".tm", ".exp", ".rb", ".sh", ".bash", ".lua", ".js"}
+	sourceExtensions   = []string{".py", ".pl", ".pm", ".tcl", ".tm", ".exp", ".rb", ".sh", ".bash", ".lua", ".js"}
+	libraryDirectories = []string{"/usr/lib/", "/usr/share/", "/usr/local/share/", "/lib/python", "/lib/perl", "/lib/ruby", "/lib/tcl", "/etc/python", "/etc/perl/"}
 	// runtimeSuffixes and runtimePrefixes identify what interpreters and libc load by themselves.
 	runtimeSuffixes = []string{".pyc", ".so", ".pth", "._pth", ".enc", ".gemspec", "/tclIndex", "/pyvenv.cfg", "/pybuilddir.txt", "/openssl.cnf"}
 	runtimePrefixes = []string{"/usr/", "/lib/", "/lib64/", "/etc/ld.so.", "/etc/localtime", "/etc/nsswitch.conf", "/etc/gai.conf", "/dev/urandom"}
 )
 
+var streamNames = [...]string{descriptor.Stdin: "stdin", descriptor.Stdout: "stdout", descriptor.Stderr: "stderr"}
+
 func isSourcePath(filePath string) bool {
 	return slices.Contains(sourceExtensions, path.Ext(filePath))
+}
+
+// isLibraryPath reports whether a file was installed with an interpreter or as a package.
+func isLibraryPath(filePath string) bool {
+	return slices.ContainsFunc(libraryDirectories, func(directory string) bool { return strings.Contains(filePath, directory) })
 }
 
 // isCodePath reports whether a file belongs to the program rather than to its data.
@@ -40,11 +48,9 @@ func (r *Record) isCodeLoading() bool {
 	switch {
 	case r.Access == nil || r.Description.IsSocket():
 		return false
-	case r.Description == nil || isOpenCall(r.Access.Entry.Call):
-		filePath := string(r.Access.Entry.Buffers.Find(event.RolePath))
-		isDirectory := r.Description != nil && r.Description.Kind == descriptor.KindDirectory
+	case r.Description == nil:
 		isExec := r.Access.Entry.Call == unix.SYS_EXECVE && r.Access.GetErrno() == 0
-		return isDirectory || !isExec && isCodePath(filePath) && !r.isDataWrite()
+		return !isExec && isCodePath(string(r.Access.Entry.Buffers.Find(event.RolePath)))
 	default:
 		return r.Description.Kind == descriptor.KindDirectory ||
 			r.Description.Stream == descriptor.NoStream && isCodePath(r.Description.Path) && !r.isDataWrite()
@@ -94,10 +100,10 @@ func (r *Record) IsError() bool {
 
 // getStreamName returns "stdout" or "stderr" if the record wrote to that stream of its script.
 func (r *Record) getStreamName() string {
-	if r.Access == nil || r.Description == nil || !r.Access.IsSend() {
+	if r.Access == nil || r.Description == nil || r.Description.Stream < descriptor.Stdout || !r.Access.IsSend() {
 		return ""
 	}
-	return map[descriptor.Stream]string{descriptor.Stdout: "stdout", descriptor.Stderr: "stderr"}[r.Description.Stream]
+	return streamNames[r.Description.Stream]
 }
 
 // getTarget returns the raw peer address or path of what the record operated on.
@@ -106,7 +112,7 @@ func (r *Record) getTarget() string {
 	case description == nil || description.Kind == descriptor.KindEpoll:
 		return ""
 	case description.Stream != descriptor.NoStream:
-		return [...]string{descriptor.Stdin: "stdin", descriptor.Stdout: "stdout", descriptor.Stderr: "stderr"}[description.Stream]
+		return streamNames[description.Stream]
 	case description.IsSocket() && r.Access != nil:
 		return r.Access.GetPeer().String()
 	case description.IsSocket():

@@ -1,0 +1,84 @@
+package debugger
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"reprise/internal/display"
+)
+
+// StreamGap is the OutputLine.Stream of a line that marks a gap.
+const StreamGap = "gap"
+
+// OutputLine is one line that a process wrote to a standard stream of its script.
+type OutputLine struct {
+	ProcessIndex int    `json:"-"`
+	Process      string `json:"process"`
+	// Access wrote the first byte of the line.
+	Access uint64    `json:"access"`
+	Time   time.Time `json:"time"`
+	// Stream is "stdout", "stderr" or StreamGap.
+	Stream string `json:"stream"`
+	// Payload is the raw line with its terminator, or the description of a gap.
+	Payload []byte `json:"payload"`
+}
+
+// ListOutput returns the output of the processes, merged by time, with their gaps marked.
+func (e *Engine) ListOutput(ctx context.Context, processIndexes []int) ([]OutputLine, error) {
+	linesByProcess, err := mapProcesses(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]OutputLine, error) {
+		return loadCached(ctx, e, "output", processIndex, e.readOutput)
+	})
+	lines := slices.Concat(linesByProcess...)
+	slices.SortStableFunc(lines, func(a, b OutputLine) int { return a.Time.Compare(b.Time) })
+	return lines, err
+}
+
+// FormatOutputLine returns the text of a line, without its terminator.
+func (e *Engine) FormatOutputLine(line *OutputLine) string {
+	return e.Formatter.FormatText(string(bytes.ReplaceAll(bytes.TrimRight(line.Payload, "\r\n"), []byte("\t"), []byte("    "))))
+}
+
+func (e *Engine) readOutput(ctx context.Context, processIndex int) ([]OutputLine, error) {
+	collector := outputCollector{processName: e.processes[processIndex].Name}
+	err := e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.addRecord(ctx, record) })
+	return collector.lines, err
+}
+
+// outputCollector joins the writes of one process into lines.
+type outputCollector struct {
+	processName string
+	lines       []OutputLine
+	// unterminated maps a stream to the index of its last line, if that has no terminator yet.
+	unterminated map[string]int
+}
+
+func (c *outputCollector) addRecord(ctx context.Context, record *Record) error {
+	stream := record.getStreamName()
+	if stream == "" && record.Gap == nil {
+		return nil
+	}
+	line := OutputLine{ProcessIndex: record.Process, Process: c.processName, Access: record.AccessNumber, Time: record.GetTime().UTC(), Stream: stream}
+	if record.Gap != nil {
+		line.Access, line.Stream, line.Payload = record.Gap.FirstAccess, StreamGap, []byte(display.FormatGap(*record.Gap))
+		c.lines, c.unterminated = append(c.lines, line), nil
+		return nil
+	}
+	if c.unterminated == nil {
+		c.unterminated = map[string]int{}
+	}
+	payload, err := record.Access.ReadPayload(ctx)
+	for text := range bytes.Lines(payload) {
+		index, isContinuation := c.unterminated[stream]
+		if !isContinuation {
+			index, c.lines = len(c.lines), append(c.lines, line)
+		}
+		c.lines[index].Payload = append(c.lines[index].Payload, text...)
+		c.unterminated[stream] = index
+		if text[len(text)-1] == '\n' {
+			delete(c.unterminated, stream)
+		}
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package debugger
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/display"
+	"reprise/internal/event"
+)
+
+// SearchOptions say what Search looks for.
+type SearchOptions struct {
+	// Pattern is matched against each payload, TLS plaintext, path, command and connect address.
+	// It does not match across two accesses.
+	Pattern   *regexp.Regexp
+	Processes []int
+	// Since and Until bound the time of a match, unless they are zero.
+	Since, Until time.Time
+	// MaxCount bounds the matches in each process. 0 is no bound.
+	MaxCount int
+}
+
+// Match is one access that a search found.
+type Match struct {
+	ProcessIndex int       `json:"-"`
+	Process      string    `json:"process"`
+	Access       uint64    `json:"access"`
+	Time         time.Time `json:"time"`
+	Call         string    `json:"call"`
+	// Target is the raw peer address or path.
+	Target string `json:"target"`
+	// Excerpt is the masked and quoted text around the match.
+	Excerpt string `json:"excerpt"`
+}
+
+// Search returns the matches in order of time. It skips the loading of code.
+func (e *Engine) Search(ctx context.Context, options SearchOptions) ([]Match, error) {
+	matchesByProcess, err := mapProcesses(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
+		if !options.Until.IsZero() && e.processes[processIndex].Script.StartTime.After(options.Until) {
+			return nil, nil
+		}
+		err = e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
+			content, err := record.findMatch(ctx, options.Pattern)
+			if content == nil || record.GetTime().Before(options.Since) {
+				return true, err
+			}
+			if !options.Until.IsZero() && record.GetTime().After(options.Until) {
+				return false, nil
+			}
+			matches = append(matches, Match{ProcessIndex: processIndex, Process: e.processes[processIndex].Name, Access: record.AccessNumber,
+				Time: record.GetTime().UTC(), Call: record.getCall().String(), Target: record.getTarget(), Excerpt: e.formatExcerpt(content, options.Pattern)})
+			return len(matches) != options.MaxCount, nil
+		})
+		return matches, err
+	})
+	matches := slices.Concat(matchesByProcess...)
+	slices.SortStableFunc(matches, func(a, b Match) int { return a.Time.Compare(b.Time) })
+	return matches, err
+}
+
+func (r *Record) getCall() event.Call {
+	if r.Access != nil {
+		return r.Access.Entry.Call
+	}
+	return r.Event.Call
+}
+
+// findMatch returns the searchable content of the record if pattern matches it, or nil.
+func (r *Record) findMatch(ctx context.Context, pattern *regexp.Regexp) (content []byte, err error) {
+	switch {
+	case r.Access == nil:
+		content = r.GetPlaintext()
+	case r.isCodeLoading():
+	case r.Access.IsSend() || r.Access.IsReceive():
+		content, err = r.Access.ReadPayload(ctx)
+	case r.Access.Entry.Call == unix.SYS_CONNECT:
+		content = []byte(r.getTarget())
+	default:
+		for role, buffer := range r.Access.Entry.Buffers.All() {
+			if role == event.RoleArgument || role == event.RolePath && r.Access.Entry.Call != unix.SYS_EXECVE {
+				content = append(append(content, buffer...), ' ')
+			}
+		}
+		content = content[:max(len(content)-1, 0)]
+	}
+	if len(content) == 0 || !pattern.Match(content) {
+		return nil, err
+	}
+	return content, err
+}
+
+// formatExcerpt masks all of content first, so that the excerpt cannot start inside a secret.
+func (e *Engine) formatExcerpt(content []byte, pattern *regexp.Regexp) string {
+	masked, limit := e.Formatter.MaskBytes(content), e.Formatter.PayloadLimit
+	if span := pattern.FindIndex(masked); span != nil && limit > 0 && span[1] > limit && span[0] > limit/3 {
+		return "..." + display.Quote(masked[span[0]-limit/3:], limit)
+	}
+	return display.Quote(masked, limit)
+}
