@@ -182,11 +182,12 @@ func (p *Process) Release(position Position) {
 	if freeCount < len(p.retired) {
 		firstRetained = p.retired[freeCount].chunk
 	}
-	p.reader.mapping.catchFault(func() { p.reader.mapping.storeCheckpoint(firstRetained, position) })
 	isFinal := p.hasEnded && position == p.delivered
-	if isFinal {
+	if isFinal { // a checkpoint past a synthetic KindEnd would let a later Reader add another
 		p.retired = append(p.retired, retiredChunk{chunk: p.chunk})
 		freeCount = len(p.retired)
+	} else {
+		p.reader.mapping.catchFault(func() { p.reader.mapping.storeCheckpoint(firstRetained, position) })
 	}
 	for _, retired := range p.retired[:freeCount] {
 		p.reader.freeChunk(retired.chunk)

@@ -58,7 +58,7 @@ type bodyDecoder struct {
 
 func newBodyDecoder(header *Header, compressed []byte) (*bodyDecoder, error) {
 	const copyMargin = 16 // lets zstd copy in whole vectors up to the end of the body
-	size := header.getBodySize()
+	size := header.GetBodySize()
 	body, err := getDecompressor().DecodeAll(compressed, make([]byte, 0, size+copyMargin))
 	if err != nil {
 		return nil, newMalformedError("body: %v", err)

@@ -12,6 +12,8 @@ const (
 	minRangeSize = 7
 	minExecSize  = 3
 	minGapSize   = 6
+	minForkSize  = 4
+	minWaitSize  = 3
 )
 
 func newMalformedError(format string, arguments ...any) error {
@@ -48,7 +50,7 @@ func (h *Header) decode(encoded []byte) (body []byte, err error) {
 	for column := range h.columnSizes {
 		h.columnSizes[column] = int(min(input.readUvarint(), MaxBodySize+1))
 	}
-	if h.getBodySize() > MaxBodySize {
+	if h.GetBodySize() > MaxBodySize {
 		return nil, newMalformedError("body exceeds %d bytes", MaxBodySize)
 	}
 	if err := h.decodeRanges(&input); err != nil {
@@ -60,7 +62,8 @@ func (h *Header) decode(encoded []byte) (body []byte, err error) {
 	return encoded[outer.offset:], nil
 }
 
-func (h *Header) getBodySize() int {
+// GetBodySize returns the size of the decompressed body.
+func (h *Header) GetBodySize() int {
 	return h.columnSizes[columnControl] + h.columnSizes[columnTimes] + h.columnSizes[columnBuffers]
 }
 
@@ -126,5 +129,15 @@ func (r *Range) decodeLists(input *scanner) {
 	var hash event.Hash
 	for range input.readCount(len(hash)) {
 		r.Blobs = append(r.Blobs, event.Hash(input.readBytes(len(hash))))
+	}
+	for range input.readCount(minForkSize) {
+		r.Forks = append(r.Forks, Fork{EventIndex: input.readUvarint(), Access: input.readUvarint(),
+			Number: uint32(input.readUvarint()), PID: uint32(input.readUvarint())})
+	}
+	for range input.readCount(minWaitSize) {
+		r.Waits = append(r.Waits, Wait{EventIndex: input.readUvarint(), PID: uint32(input.readUvarint()), WaitStatus: int64(input.readUvarint())})
+	}
+	for range input.readCount(1) {
+		r.Peers = append(r.Peers, input.readString())
 	}
 }

@@ -82,7 +82,7 @@ const (
 	rangeHasScript = 1 << iota // otherwise the script is that of the previous range
 	rangeHasStart
 	rangeHasEnd
-	rangeHasLists // Execs, Gaps and Blobs
+	rangeHasLists // Execs, Gaps, Blobs, Forks, Waits and Peers
 )
 
 func appendHeader(header []byte, metadata *Metadata, ranges []*RangeEncoder, columnSizes [columnCount]int) ([]byte, error) {
@@ -129,7 +129,7 @@ func appendRange(header []byte, summary *Range, hasScript bool) []byte {
 		header[flagsOffset] |= rangeHasEnd
 		header = appendUvarints(header, uint64(end.WaitStatus), uint64(end.Time))
 	}
-	if len(summary.Execs)+len(summary.Gaps)+len(summary.Blobs) != 0 {
+	if len(summary.Execs)+len(summary.Gaps)+len(summary.Blobs)+len(summary.Forks)+len(summary.Waits)+len(summary.Peers) != 0 {
 		header[flagsOffset] |= rangeHasLists
 		header = appendLists(header, summary)
 	}
@@ -152,6 +152,18 @@ func appendLists(header []byte, summary *Range) []byte {
 	header = appendUvarints(header, uint64(len(summary.Blobs)))
 	for index := range summary.Blobs {
 		header = append(header, summary.Blobs[index][:]...)
+	}
+	header = appendUvarints(header, uint64(len(summary.Forks)))
+	for _, fork := range summary.Forks {
+		header = appendUvarints(header, fork.EventIndex, fork.Access, uint64(fork.Number), uint64(fork.PID))
+	}
+	header = appendUvarints(header, uint64(len(summary.Waits)))
+	for _, wait := range summary.Waits {
+		header = appendUvarints(header, wait.EventIndex, uint64(wait.PID), uint64(wait.WaitStatus))
+	}
+	header = appendUvarints(header, uint64(len(summary.Peers)))
+	for _, peer := range summary.Peers {
+		header = appendString(header, peer)
 	}
 	return header
 }

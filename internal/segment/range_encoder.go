@@ -4,25 +4,20 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/event"
 )
 
 // RangeEncoder accumulates consecutive events of one process. Call Reset before the first Append.
 type RangeEncoder struct {
-	summary     Range
-	summarySize int // an upper bound on the variable part of the summary
-	blobs       map[event.Hash]struct{}
-	predictor   predictor
-	columns     [columnCount][]byte
+	summarizer
+	predictor predictor
+	columns   [columnCount][]byte
 }
 
 // Reset starts an empty range and keeps the allocated memory. accessCount is the number
 // of accesses that the process entered before the range's first event.
 func (r *RangeEncoder) Reset(key event.ProcessKey, accessCount uint64) {
-	r.summary = Range{Key: key, FirstAccessCount: accessCount, NextAccessCount: accessCount}
-	r.summarySize, r.blobs = 0, nil
+	r.summarizer = summarizer{summary: Range{Key: key, FirstAccessCount: accessCount, NextAccessCount: accessCount}}
 	r.predictor = predictor{lastEntry: accessCount}
 	for index := range r.columns {
 		r.columns[index] = r.columns[index][:0]
@@ -74,7 +69,8 @@ func (r *RangeEncoder) Append(e *event.Event) {
 	control[tagOffset] = tag
 	r.columns[columnControl] = control
 	state.advance(e)
-	r.summarize(e)
+	r.summary.NextIndex = state.index
+	r.addEvent(e)
 }
 
 func (r *RangeEncoder) appendIrregularities(control []byte, e *event.Event) []byte {
@@ -136,97 +132,4 @@ func (r *RangeEncoder) appendBuffers(e *event.Event) (bufferCount uint64) {
 	}
 	r.columns[columnBuffers] = append(r.columns[columnBuffers], e.Buffers...)
 	return bufferCount
-}
-
-func (r *RangeEncoder) addBlob(hash event.Hash) {
-	if _, isListed := r.blobs[hash]; isListed {
-		return
-	}
-	if r.blobs == nil {
-		r.blobs = map[event.Hash]struct{}{}
-	}
-	r.blobs[hash] = struct{}{}
-	r.summary.Blobs = append(r.summary.Blobs, hash)
-	r.summarySize += len(hash)
-}
-
-// noteSize bounds the fixed fields of an encoded Exec or Gap.
-const noteSize = 48
-
-func (r *RangeEncoder) summarize(e *event.Event) {
-	summary := &r.summary
-	summary.EventCount++
-	summary.NextIndex = r.predictor.index
-	isExec := e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT
-	switch e.Kind {
-	case event.KindEntry:
-		summary.NextAccessCount = e.Access
-		if isExec {
-			r.addExecEntry(e)
-		}
-	case event.KindExit:
-		if isExec {
-			r.addExecExit(e)
-		}
-	case event.KindInput, event.KindGap:
-		if e.Call == event.CallUnrecordedExec {
-			r.addExec(Exec{EventIndex: e.Index, Phase: ExecUnrecorded})
-		}
-		if gap, isGap := event.FindGap(e, summary.NextAccessCount); isGap {
-			r.addGap(e, gap)
-		}
-	case event.KindStart:
-		summary.Start = &Start{
-			Parent: uint32(e.Arguments[event.StartParent]), Ordinal: uint32(e.Arguments[event.StartOrdinal]),
-			PID: uint32(e.Arguments[event.StartPID]), ForkAccess: e.Arguments[event.StartForkAccess], Time: e.Time,
-		}
-	case event.KindEnd:
-		summary.End = &End{WaitStatus: e.Result, Time: e.Time}
-	}
-}
-
-func (r *RangeEncoder) addExec(exec Exec) {
-	r.summary.Execs = append(r.summary.Execs, exec)
-	r.summarySize += noteSize
-}
-
-// MaxSummaryTextSize bounds an Exec's Argv and a Gap's Detail. The events hold the rest.
-const MaxSummaryTextSize = 64 << 10
-
-func (r *RangeEncoder) addExecEntry(e *event.Event) {
-	exec, size := Exec{EventIndex: e.Index, Phase: ExecEntered}, 0
-	for role, content := range e.Buffers.All() {
-		if role == event.RoleArgument && size < MaxSummaryTextSize {
-			content = content[:min(len(content), MaxSummaryTextSize-size)]
-			exec.Argv = append(exec.Argv, string(content))
-			size += binary.MaxVarintLen16 + len(content)
-		}
-	}
-	r.summarySize += size
-	r.addExec(exec)
-}
-
-func (r *RangeEncoder) addExecExit(e *event.Event) {
-	execs := r.summary.Execs
-	switch last := len(execs) - 1; {
-	case e.GetErrno() == 0:
-		r.addExec(Exec{EventIndex: e.Index, Phase: ExecSucceeded})
-	case last >= 0 && execs[last].Phase == ExecEntered:
-		r.summary.Execs = execs[:last] // a PATH search fails once per directory
-	default:
-		r.addExec(Exec{EventIndex: e.Index, Phase: ExecFailed})
-	}
-}
-
-func (r *RangeEncoder) addGap(e *event.Event, found event.Gap) {
-	gap := Gap{Gap: found}
-	gap.Detail = gap.Detail[:min(len(gap.Detail), MaxSummaryTextSize)]
-	if e.Kind == event.KindGap {
-		gap.EventCount = e.GetNextIndex() - e.Index
-		if gap.AccessCount > 0 {
-			r.summary.NextAccessCount = gap.FirstAccess + uint64(gap.AccessCount) - 1
-		}
-	}
-	r.summary.Gaps = append(r.summary.Gaps, gap)
-	r.summarySize += noteSize + len(gap.Detail)
 }

@@ -102,6 +102,24 @@ type Range struct {
 	Gaps  []Gap
 	// Blobs are the distinct hashes of the range's RoleReference buffers.
 	Blobs []event.Hash
+	Forks []Fork
+	Waits []Wait
+	// Peers are the distinct sockaddrs to which the process connected or sent.
+	Peers []string
+}
+
+// Fork summarizes the Exit of a successful clone, fork or vfork in the parent.
+type Fork struct {
+	EventIndex, Access uint64
+	Number             uint32 // the child's ProcessKey.Number; 0 if it is unrecorded
+	PID                uint32
+}
+
+// Wait summarizes the Exit of a wait4 or waitid that reported the end of a child.
+type Wait struct {
+	EventIndex uint64
+	PID        uint32
+	WaitStatus int64
 }
 
 // Start summarizes a KindStart event.

@@ -1,0 +1,87 @@
+package admission
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"reprise/internal/event"
+)
+
+// ResponseMargin is how much longer than the admission timeout Admit waits for the agent.
+const ResponseMargin = 300 * time.Millisecond
+
+// ErrNoAgent says that nothing listens on the socket.
+var ErrNoAgent = errors.New("the agent is not running")
+
+// Admit registers the calling process as script and returns the path of its ring. It
+// gives script a random ID if it has none, and returns within admissionTimeout plus
+// ResponseMargin whatever the agent does. Any error is a refusal, which Admit has
+// already left for the agent to add to the run.
+func Admit(socketPath string, script *event.Script, admissionTimeout time.Duration) (ringPath string, err error) {
+	if script.ID == (event.ScriptID{}) {
+		rand.Read(script.ID[:]) // never fails
+	}
+	timeout := admissionTimeout + ResponseMargin
+	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
+	defer cancel()
+	abridged := abridgeScript(*script)
+	ringPath, err = sendRequest(ctx, socketPath, Request{Version: Version, Script: &abridged})
+	if err == nil {
+		return ringPath, nil
+	}
+	if writeError := writeRefusal(socketPath, &abridged, err.Error()); writeError != nil {
+		return "", fmt.Errorf("%w; the run will not show this refusal: %w", err, writeError)
+	}
+	return "", err
+}
+
+// abridgeScript keeps a long command line within MaxMessageSize. The script's first access holds all of it.
+func abridgeScript(script event.Script) event.Script {
+	const maxArgvSize, quotingSize = 16 << 10, 3
+	size := 0
+	for index, argument := range script.Argv {
+		if size+len(argument) > maxArgvSize {
+			script.Argv = append(script.Argv[:index:index], argument[:max(0, maxArgvSize-size)]+"...")
+			break
+		}
+		size += len(argument) + quotingSize
+	}
+	return script
+}
+
+// Flush returns once the host's agent has saved the refusals of the matching runs and all
+// that their scripts did before the call, the end of each ended process included. run is
+// a name or a path.Match pattern. ctx bounds the wait.
+func Flush(ctx context.Context, socketPath, run string) error {
+	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: run})
+	return err
+}
+
+func sendRequest(ctx context.Context, socketPath string, request Request) (ringPath string, err error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", ErrNoAgent, err)
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })()
+
+	var response Response
+	if err = json.NewEncoder(connection).Encode(request); err == nil {
+		err = readMessage(connection, &response, &response.Version)
+	}
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return "", context.Cause(ctx)
+	case err != nil:
+		return "", fmt.Errorf("request to the agent at %s: %w", socketPath, err)
+	case response.Error != "":
+		return "", errors.New(response.Error)
+	}
+	return response.RingPath, nil
+}
