@@ -6,10 +6,11 @@ import (
 
 	"reprise/internal/protocol"
 	"reprise/internal/protocol/opaque"
+	"reprise/internal/protocol/redis"
 )
 
 // protocols is in order of detection: the more specific protocol comes first.
-var protocols = []*protocol.Protocol{&opaque.Protocol}
+var protocols = []*protocol.Protocol{&redis.Protocol, &opaque.Protocol}
 
 // ListProtocolNames returns the names that FindProtocol accepts.
 func ListProtocolNames() []string {

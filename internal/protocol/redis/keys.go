@@ -1,0 +1,217 @@
+package redis
+
+import "reprise/internal/protocol"
+
+// This file interprets the commands on strings and on whole keys.
+
+func interpretGet(s *session, arguments [][]byte, reply value) {
+	s.addOperation(protocol.KindRead, arguments[1]).Value = reply.getKeyValue()
+}
+
+func interpretMultipleGet(s *session, arguments [][]byte, reply value) {
+	for _, key := range arguments[1:] {
+		element := reply.takeChild()
+		s.addOperation(protocol.KindRead, key).Value = element.getKeyValue()
+	}
+}
+
+func (s *session) addWrite(key, content []byte) *protocol.Operation {
+	operation := s.addOperation(protocol.KindWrite, key)
+	operation.Value = protocol.NewValue(content)
+	return operation
+}
+
+// applyIfAbsent completes a write that applies only to an absent target, given the state
+// that the target had, which is unknown if there is no reply.
+func applyIfAbsent(operation *protocol.Operation, previous protocol.Value) {
+	operation.Kind, operation.Previous = protocol.KindLock, protocol.NewExistence(false)
+	if previous.State == protocol.StateExists || previous.State == protocol.StateKnown {
+		convertToRead(operation, previous)
+	}
+}
+
+// getStateBeforeInsertion interprets a reply that counts how many of totalCount targets were new.
+func getStateBeforeInsertion(reply *value, totalCount int) protocol.Value {
+	insertedCount := reply.getInteger()
+	if insertedCount < 0 {
+		return protocol.Value{}
+	}
+	return getCommonState(int64(totalCount)-insertedCount, totalCount)
+}
+
+func interpretSet(s *session, arguments [][]byte, reply value) {
+	operation := s.addWrite(arguments[1], arguments[2])
+	var ifAbsent, ifPresent, returnsPrevious bool
+	for index := 3; index < len(arguments); index++ {
+		var option nameBuffer
+		switch string(option.convert(arguments[index])) {
+		case "NX":
+			ifAbsent = true
+		case "XX":
+			ifPresent = true
+		case "GET":
+			returnsPrevious = true
+		case "EX", "PX", "EXAT", "PXAT":
+			operation.Expires = true
+			index++
+		case "KEEPTTL":
+			operation.Expires = true
+		default:
+			operation.IsUncertain = true
+		}
+	}
+	switch {
+	case returnsPrevious:
+		operation.Previous = reply.getKeyValue()
+	case (ifAbsent || ifPresent) && reply.marker != markerMissing:
+		isApplied := reply.marker != markerNull
+		operation.Previous = protocol.NewExistence(isApplied == ifPresent)
+	}
+	if ifAbsent {
+		applyIfAbsent(operation, operation.Previous)
+	} else if ifPresent && operation.Previous.State == protocol.StateAbsent {
+		convertToRead(operation, operation.Previous)
+	}
+}
+
+func interpretMultipleSet(s *session, arguments [][]byte, reply value) {
+	isRefused := reply.getInteger() == 0 // MSETNX found one of the keys
+	for index := 1; index+1 < len(arguments); index += 2 {
+		if operation := s.addWrite(arguments[index], arguments[index+1]); isRefused {
+			convertToRead(operation, protocol.Value{})
+		} else if reply.marker == ':' {
+			operation.Previous = protocol.NewExistence(false)
+		}
+	}
+}
+
+func interpretSetIfAbsent(s *session, arguments [][]byte, reply value) {
+	applyIfAbsent(s.addWrite(arguments[1], arguments[2]), getStateBeforeInsertion(&reply, 1))
+}
+
+func interpretSetWithExpiry(s *session, arguments [][]byte, _ value) {
+	s.addWrite(arguments[1], arguments[3]).Expires = true
+}
+
+func interpretGetSet(s *session, arguments [][]byte, reply value) {
+	s.addWrite(arguments[1], arguments[2]).Previous = reply.getKeyValue()
+}
+
+func interpretGetDelete(s *session, arguments [][]byte, reply value) {
+	applyDeletion(s.addOperation(protocol.KindDelete, arguments[1]), reply.getKeyValue())
+}
+
+func interpretGetWithExpiry(s *session, arguments [][]byte, reply value) {
+	interpretGet(s, arguments, reply)
+	if hasTimeArgument := len(arguments) > 3; hasTimeArgument && reply.marker != markerNull {
+		s.addOperation(protocol.KindExpire, arguments[1]).Expires = true
+	}
+}
+
+func interpretAppend(s *session, arguments [][]byte, reply value) {
+	operation := s.addWrite(arguments[1], arguments[2])
+	operation.Kind, operation.Length = protocol.KindAppend, max(reply.getInteger(), 0)
+}
+
+// applyCounter completes a KindCounter. Numbers past 18 digits make it a write of the result.
+func (s *session) applyCounter(operation *protocol.Operation, amount []byte, sign int64, reply *value) {
+	delta, isDeltaValid := parseInteger(amount)
+	result, isResultValid := parseInteger(reply.content)
+	if reply.marker == ':' {
+		operation.Value = protocol.NewValue(reply.content)
+	}
+	if !isDeltaValid || reply.marker != markerMissing && !isResultValid {
+		operation.Kind = protocol.KindWrite
+		return
+	}
+	operation.Delta = sign * delta
+	if isResultValid {
+		operation.Previous = s.formatNumber(result - operation.Delta)
+	}
+}
+
+var defaultAmount = []byte("1")
+
+func interpretCounter(s *session, arguments [][]byte, reply value) {
+	amount, sign := defaultAmount, int64(1)
+	if len(arguments) > 2 {
+		amount = arguments[2]
+	}
+	if initial := arguments[0][0]; initial == 'D' || initial == 'd' {
+		sign = -1
+	}
+	s.applyCounter(s.addOperation(protocol.KindCounter, arguments[1]), amount, sign, &reply)
+}
+
+func interpretFloatCounter(s *session, arguments [][]byte, reply value) {
+	s.addOperation(protocol.KindWrite, arguments[1]).Value = reply.getKeyValue()
+}
+
+func interpretDelete(s *session, arguments [][]byte, reply value) {
+	previous := getCommonState(reply.getInteger(), len(arguments)-1)
+	for _, key := range arguments[1:] {
+		applyDeletion(s.addOperation(protocol.KindDelete, key), previous)
+	}
+}
+
+func interpretExists(s *session, arguments [][]byte, reply value) {
+	for _, key := range arguments[1:] {
+		s.addOperation(protocol.KindRead, key).Value = getCommonState(reply.getInteger(), len(arguments)-1)
+	}
+}
+
+func interpretExpire(s *session, arguments [][]byte, reply value) {
+	operation := s.addOperation(protocol.KindExpire, arguments[1])
+	operation.Expires = true
+	if hasCondition := len(arguments) > 3; reply.getInteger() == 0 && hasCondition {
+		convertToRead(operation, protocol.Value{})
+	} else if reply.getInteger() == 0 {
+		convertToRead(operation, protocol.NewExistence(false))
+	}
+}
+
+func interpretRename(s *session, arguments [][]byte, reply value) {
+	if reply.getInteger() == 0 || string(arguments[1]) == string(arguments[2]) { // RENAMENX found the destination
+		s.addOperation(protocol.KindRead, arguments[2]).Value = protocol.NewExistence(true)
+		return
+	}
+	applyDeletion(s.addOperation(protocol.KindDelete, arguments[1]), protocol.NewExistence(true))
+	s.addOperation(protocol.KindWrite, arguments[2]).Value = protocol.NewExistence(true)
+}
+
+func interpretKeyRead(s *session, arguments [][]byte, reply value) {
+	interpretKeyReads(s, arguments[:2], reply)
+}
+
+func interpretKeyReads(s *session, arguments [][]byte, _ value) {
+	for _, key := range arguments[1:] {
+		s.addOperation(protocol.KindRead, key)
+	}
+}
+
+// interpretKeyMutation is for commands whose result is not modeled.
+func interpretKeyMutation(s *session, arguments [][]byte, _ value) {
+	s.addOperation(protocol.KindWrite, arguments[1]).IsUncertain = true
+}
+
+func interpretDatabaseRead(s *session, _ [][]byte, _ value) {
+	s.addOperation(protocol.KindRead, nil).Key = nil
+}
+
+func interpretFlush(s *session, _ [][]byte, _ value) {
+	operation := s.addOperation(protocol.KindDelete, nil)
+	operation.Key, operation.Value = nil, protocol.NewExistence(false)
+}
+
+// interpretScript assumes that a script may write every key that it declares.
+func interpretScript(s *session, arguments [][]byte, _ value) {
+	keys := arguments[3:]
+	keyCount, _ := parseInteger(arguments[2])
+	if keyCount <= 0 || keyCount > int64(len(keys)) {
+		s.hasUnknownCommand = true
+		return
+	}
+	for _, key := range keys[:keyCount] {
+		s.addOperation(protocol.KindWrite, key).IsUncertain = true
+	}
+}
