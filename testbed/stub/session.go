@@ -22,7 +22,8 @@ type Session struct {
 // Apply returns false if the handler must return without a reply.
 func (s *Session) Apply(arguments [][]byte, effect func()) bool {
 	s.requestCount++
-	return s.injectFaults() && s.applyEffect(arguments, effect) && s.injectFaults()
+	faults := s.drawFaults()
+	return s.injectFault(faults[0]) && s.applyEffect(arguments, effect) && s.injectFault(faults[1])
 }
 
 func (s *Session) applyEffect(arguments [][]byte, effect func()) bool {
@@ -33,16 +34,30 @@ func (s *Session) applyEffect(arguments [][]byte, effect func()) bool {
 	return log == nil || log.appendEntry(s.Connection.RemoteAddr().String(), s.requestCount, arguments)
 }
 
-// injectFaults runs twice per request, so each call uses half of each rate.
-func (s *Session) injectFaults() bool {
+type fault struct {
+	delay   time.Duration
+	isReset bool
+}
+
+// drawFaults returns what precedes and what follows the effect of one request.
+func (s *Session) drawFaults() (faults [2]fault) {
 	config := &s.server.config
-	if s.Random.Float64() < config.ResetRate/2 {
+	for index := range faults {
+		faults[index].delay = time.Duration(s.Random.Float64() * float64(config.MaxDelay/2))
+	}
+	if s.Random.Float64() < config.LateRate {
+		faults[s.Random.IntN(2)].delay += config.LateDelay
+	}
+	if s.Random.Float64() < config.ResetRate {
+		faults[s.Random.IntN(2)].isReset = true
+	}
+	return faults
+}
+
+func (s *Session) injectFault(fault fault) bool {
+	if fault.isReset {
 		_ = s.Connection.SetLinger(0) // Close now sends RST.
 		return false
 	}
-	delay := time.Duration(s.Random.Float64() * float64(config.MaxDelay/2))
-	if s.Random.Float64() < config.LateRate/2 {
-		delay += config.LateDelay
-	}
-	return s.server.sleep(delay)
+	return s.server.sleep(fault.delay)
 }

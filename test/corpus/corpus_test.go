@@ -1,0 +1,137 @@
+package corpus
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/testbed/driver"
+	"reprise/testbed/services"
+)
+
+// haltBudget is the number of recordings per replay that may halt with a report.
+const haltBudget = 1000
+
+var (
+	recordingCount = flag.Int("recordings", 1, "number of recordings of each script")
+	jobCount       = flag.Int("jobs", runtime.NumCPU(), "number of scripts that run at once")
+	scriptPattern  = flag.String("scripts", "", "regular expression that selects scripts by KIND/FILE")
+	trialTimeout   = flag.Duration("script-timeout", 2*time.Minute, "timeout of one recording or replay")
+)
+
+// TestReplay records each script, stops the servers, replays each recording and
+// compares standard output, standard error and exit status.
+func TestReplay(t *testing.T) {
+	client, err := driver.StartCluster(t.Context(), buildReprise(t))
+	requireNoError(t, err)
+	trialDirectory := filepath.Join(client.Home, "corpus")
+	t.Cleanup(func() { requireNoError(t, client.StopCluster(t.Context())) })
+
+	trials := executeScripts(t, &client, *recordingCount, trialDirectory)
+	runTrials(t, trials, func(ctx context.Context, trial *trial) {
+		if trial.failure == nil {
+			trial.replay(ctx, client)
+		}
+		if trial.failure == nil {
+			_ = os.RemoveAll(trial.directory)
+		}
+	})
+
+	fmt.Print(formatFailures(trials), formatRates(trials))
+	counts := countOutcomes(trials)
+	if counts[reproduced] == len(trials) {
+		requireNoError(t, client.DeleteCluster(t.Context()))
+		return
+	}
+	fmt.Printf("The output of each failure is in %s/RUN. To replay one:\n    export REPRISE_HOME=%s; reprise cluster up; reprise replay RUN\n", trialDirectory, client.Home)
+	if counts[reproduced]+min(counts[halted], len(trials)/haltBudget) < len(trials) {
+		t.Errorf("%d of %d recordings reproduced; at most 1 in %d may halt, and none may fail otherwise", counts[reproduced], len(trials), haltBudget)
+	}
+}
+
+// TestNative checks the corpus itself, without Reprise. A script whose output is
+// always the same would replay identically by accident.
+func TestNative(t *testing.T) {
+	trials := executeScripts(t, nil, max(2, *recordingCount), t.TempDir())
+	if failures := formatFailures(trials); failures != "" {
+		t.Fatal(failures)
+	}
+	outputs := map[string]map[string]bool{}
+	for _, trial := range trials {
+		if outputs[trial.script.name] == nil {
+			outputs[trial.script.name] = map[string]bool{}
+		}
+		outputs[trial.script.name][trial.recorded.Stdout] = true
+	}
+	for name, distinctOutputs := range outputs {
+		if len(distinctOutputs) == 1 {
+			t.Errorf("%s printed the same output every time", name)
+		}
+	}
+}
+
+// executeScripts runs each selected script repeatCount times, and stops the servers before it returns.
+func executeScripts(t *testing.T, client *driver.Client, repeatCount int, directory string) []*trial {
+	t.Helper()
+	scripts := loadScripts(t, *scriptPattern)
+	var serviceNames []string
+	for _, script := range scripts {
+		serviceNames = append(serviceNames, script.services...)
+	}
+	probePath := buildStaticProbe(t)
+	servers, err := services.Start(t.Context(), serviceNames...)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, servers.Stop()) }()
+	environment := append(servers.GetEnvironment(), "PYTHONPATH="+getAbsolutePath(t, "library"), "STATIC_PROBE="+probePath)
+
+	var trials []*trial
+	for index := 1; index <= repeatCount; index++ {
+		for _, script := range scripts {
+			trials = append(trials, newTrial(script, index, directory))
+		}
+	}
+	runTrials(t, trials, func(ctx context.Context, trial *trial) { trial.execute(ctx, client, environment) })
+	return trials
+}
+
+func runTrials(t *testing.T, trials []*trial, step func(context.Context, *trial)) {
+	t.Helper()
+	var group errgroup.Group
+	group.SetLimit(max(1, *jobCount))
+	for _, trial := range trials {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), *trialTimeout)
+			defer cancel()
+			step(ctx, trial)
+			return nil
+		})
+	}
+	requireNoError(t, group.Wait())
+}
+
+func buildStaticProbe(t *testing.T) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "staticprobe")
+	build := exec.CommandContext(t.Context(), "go", "build", "-o", path, "./staticprobe")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("build staticprobe: %v\n%s", err, output)
+	}
+	return path
+}
+
+func buildReprise(t *testing.T) string {
+	t.Helper()
+	if output, err := exec.CommandContext(t.Context(), "make", "-s", "-C", "../..", "build").CombinedOutput(); err != nil {
+		t.Fatalf("make build: %v\n%s", err, output)
+	}
+	return "../../bin/reprise"
+}

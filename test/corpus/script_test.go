@@ -1,0 +1,87 @@
+package corpus
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var interpreters = map[string]string{
+	".exp": "/usr/bin/expect",
+	".js":  "/usr/bin/node",
+	".pl":  "/usr/bin/perl",
+	".py":  "/usr/bin/python3",
+	".rb":  "/usr/bin/ruby",
+	".sh":  "/bin/bash",
+	".tcl": "/usr/bin/tclsh",
+}
+
+var (
+	servicesHeader   = regexp.MustCompile(`(?m)^(?:#|//) services: (.+)$`)
+	exitStatusHeader = regexp.MustCompile(`(?m)^(?:#|//) exit status: (\d+)$`)
+)
+
+// script is one file scripts/KIND/FILE.
+type script struct {
+	name               string // KIND/FILE
+	kind               string
+	arguments          []string
+	services           []string
+	expectedExitStatus int
+}
+
+// loadScripts returns the scripts whose name matches pattern.
+func loadScripts(t *testing.T, pattern string) []script {
+	t.Helper()
+	filter, err := regexp.Compile(pattern)
+	requireNoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(getAbsolutePath(t, "scripts"), "*", "*"))
+	requireNoError(t, err)
+	var scripts []script
+	for _, path := range paths {
+		if loaded := loadScript(t, path); filter.MatchString(loaded.name) {
+			scripts = append(scripts, loaded)
+		}
+	}
+	if len(scripts) == 0 {
+		t.Fatalf("no script matches %q", pattern)
+	}
+	return scripts
+}
+
+func loadScript(t *testing.T, path string) script {
+	t.Helper()
+	interpreter, isKnown := interpreters[filepath.Ext(path)]
+	if !isKnown {
+		t.Fatalf("%s: no interpreter for extension %q", path, filepath.Ext(path))
+	}
+	source, err := os.ReadFile(path)
+	requireNoError(t, err)
+	kind := filepath.Base(filepath.Dir(path))
+	loaded := script{name: kind + "/" + filepath.Base(path), kind: kind, arguments: []string{interpreter, path}}
+	if match := servicesHeader.FindSubmatch(source); match != nil {
+		loaded.services = strings.Fields(string(match[1]))
+	}
+	if match := exitStatusHeader.FindSubmatch(source); match != nil {
+		loaded.expectedExitStatus, err = strconv.Atoi(string(match[1]))
+		requireNoError(t, err)
+	}
+	return loaded
+}
+
+func getAbsolutePath(t *testing.T, path string) string {
+	t.Helper()
+	absolutePath, err := filepath.Abs(path)
+	requireNoError(t, err)
+	return absolutePath
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
