@@ -1,7 +1,55 @@
-.PHONY: build shim
+# 'make help' lists the targets.
 
-build: shim
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+PREFIX ?= /usr/local
+BENCH_FLAGS ?=
+TEST_FLAGS ?=
 
-shim:
-	@if [ -f client/Makefile ]; then $(MAKE) -C client; fi
+BUILD_PACKAGES := gcc libc6-dev
+DEMO_PACKAGES := python3
+LINT_PACKAGES := flake8 mypy shellcheck
+
+SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts) -name '*.sh')
+PYTHON_SCRIPTS = $(shell find examples -name '*.py')
+
+export CGO_ENABLED := 0
+
+.PHONY: build shim demo bench test lint lint-go lint-scripts clean help
+
+build: shim ## Build bin/reprise
+	go build -trimpath -o bin/ ./cmd/reprise
+
+shim: ## Compile the C shim, which the binary embeds
+	@command -v go >/dev/null || { echo "Go 1.21 or later is required; it downloads the version in go.mod." >&2; exit 1; }
+	@scripts/install-packages.sh $(BUILD_PACKAGES)
+	@if [ -f client/Makefile ]; then $(MAKE) --no-print-directory -C client; fi
+
+demo: build ## Record a race until it fails, then replay the failure
+	@scripts/install-packages.sh $(DEMO_PACKAGES)
+	go run ./testbed/cmd/demo -reprise bin/reprise
+
+bench: build ## Measure recording and replay under a skewed load
+	@scripts/install-packages.sh $(DEMO_PACKAGES)
+	go run ./testbed/cmd/bench -reprise bin/reprise $(BENCH_FLAGS)
+
+# The race detector needs cgo. The tests that start processes use bin/reprise as released.
+test: build lint ## Run the linters, then every test with the race detector
+	@scripts/install-packages.sh
+	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" CGO_ENABLED=1 go test -race -count=1 -timeout=30m $(TEST_FLAGS) ./...
+
+lint: lint-go lint-scripts ## Check the Go, Python and shell code
+
+lint-go: shim
+	go vet ./...
+	go tool -modfile=tools/golangci-lint/go.mod golangci-lint run ./...
+
+lint-scripts: shim
+	@scripts/install-packages.sh $(LINT_PACKAGES)
+	shellcheck --external-sources --source-path=SCRIPTDIR $(SHELL_SCRIPTS)
+	/usr/bin/python3 -m flake8 --max-line-length=120 $(PYTHON_SCRIPTS)
+	/usr/bin/python3 -m mypy --cache-dir=build/mypy --check-untyped-defs --ignore-missing-imports $(PYTHON_SCRIPTS)
+
+clean: ## Delete everything that the other targets create
+	rm -rf bin build dist internal/shim/image/shim
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-10s %s\n", $$1, $$2 }' Makefile
