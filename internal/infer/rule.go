@@ -1,0 +1,137 @@
+package infer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Confidence grades an edge. A cycle loses its edge of lowest confidence.
+type Confidence uint8
+
+// The grades, in ascending order.
+const (
+	Guess Confidence = iota + 1
+	Likely
+	Proven
+	// Recorded is the grade of an edge whose two ends were matched without inference.
+	Recorded
+)
+
+func (c Confidence) String() string {
+	return [...]string{"", "guess", "likely", "proven", "recorded"}[min(c, Recorded)]
+}
+
+// Rule names the reason for an edge. The values are stored in the index.
+type Rule uint8
+
+// The rules that match two recorded ends. Their edges are inferred if the match is ambiguous.
+const (
+	RuleSendReceive Rule = iota + 1
+	RuleSendReady
+	RuleConnectAccept
+	RuleCloseEOF
+	RuleForkStart
+	RuleExitWait
+	RuleKillSignal
+)
+
+// The rules that order requests to a hidden component.
+const (
+	RuleWriteRead      Rule = iota + RuleKillSignal + 1 // a read observed the value of a write
+	RuleReadWrite                                       // a read preceded the write that replaced its value
+	RuleWriteWrite                                      // one write replaced another
+	RuleRevision                                        // revision numbers order the two
+	RuleChain                                           // a counter, append or compare-and-set continued from another
+	RuleReleaseAcquire                                  // a lock was released before it was acquired
+	RuleMessage                                         // an element or message was pushed or published before it was received
+	RuleTiming                                          // one request ended before the other began
+	RuleOverlap                                         // overlapping requests, in their estimated order
+	RuleContent                                         // an opaque reply held a token from another request
+	RuleTwoHops                                         // a token passed from one component to another
+	RuleConfigured                                      // the configuration file added the edge
+)
+
+var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",
+	"write_read", "read_write", "write_write", "revision", "chain", "release_acquire", "message", "timing", "overlap", "content",
+	"two_hops", "configured"}
+
+func (r Rule) String() string {
+	if int(r) < len(ruleNames) {
+		return ruleNames[r]
+	}
+	return fmt.Sprintf("rule_%d", uint8(r))
+}
+
+// parseRule returns 0 for an unknown name.
+func parseRule(name string) Rule { return Rule(max(slices.Index(ruleNames, name), 0)) }
+
+// Basis is the kind of evidence for an edge. The values are stored in the index.
+type Basis uint8
+
+// The kinds of evidence. Each says what Evidence.Detail holds.
+const (
+	BasisNone          Basis = iota
+	BasisOffset              // a stream offset
+	BasisAmbiguous           // the number of candidate senders or messages
+	BasisUniqueValue         // nothing: one write produced the value
+	BasisOnlyCandidate       // nothing: one write could have left the value
+	BasisRepeatedValue       // nothing: several writes could have left the value
+	BasisReplacedValue       // nothing: the write replaced the value that was read
+	BasisRevision            // a revision
+	BasisLength              // a length
+	BasisDisjoint            // the nanoseconds between two requests
+	BasisEstimate            // the nanoseconds between two estimated effects
+	BasisObservedOrder       // nothing: reads of the two values order the writes
+	BasisExclusion           // nothing: holders of a lock exclude one another
+	BasisToken               // nothing: the two share a token
+	BasisUnknownSource       // nothing: no recorded write explains the value
+)
+
+// Evidence is the compact form of the reason for an edge.
+type Evidence struct {
+	Detail uint64
+	Basis  Basis
+	// IsNearGap marks an edge whose confidence was lowered because events were lost nearby.
+	IsNearGap bool
+}
+
+// String returns one printable sentence. It does not quote values, which may be secrets.
+func (e Evidence) String() string {
+	var text string
+	switch duration := time.Duration(e.Detail); e.Basis {
+	case BasisNone:
+	case BasisOffset:
+		text = fmt.Sprintf("stream offset %d", e.Detail)
+	case BasisAmbiguous:
+		text = fmt.Sprintf("matched in time order among %d candidates", e.Detail)
+	case BasisUniqueValue:
+		text = "only this write produced the value that was observed"
+	case BasisOnlyCandidate:
+		text = "no other write of the observed value fits the times"
+	case BasisRepeatedValue:
+		text = "several writes could have produced the observed value"
+	case BasisReplacedValue:
+		text = "the read observed the value that the write replaced"
+	case BasisRevision:
+		text = fmt.Sprintf("revision %d", e.Detail)
+	case BasisLength:
+		text = fmt.Sprintf("length %d", e.Detail)
+	case BasisDisjoint:
+		text = fmt.Sprintf("answered %s before the other was sent", duration.Round(time.Microsecond))
+	case BasisEstimate:
+		text = fmt.Sprintf("the requests overlap within the clock error; their estimated effects are %s apart", duration.Round(time.Microsecond))
+	case BasisObservedOrder:
+		text = "reads of the two values order the writes"
+	case BasisExclusion:
+		text = "the lock was held until this release"
+	case BasisToken:
+		text = "the reply contains a token that this request sent"
+	case BasisUnknownSource:
+		text = "source unknown: no recorded write explains the observed value"
+	}
+	if e.IsNearGap {
+		text += "; downgraded because of a gap"
+	}
+	return text
+}

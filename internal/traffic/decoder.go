@@ -1,0 +1,280 @@
+// Package traffic turns the accesses of one process into requests to its peers. It feeds
+// each outgoing connection, or its TLS plaintext, to a protocol decoder, and presents
+// operations on files and file locks as requests to the host's file system.
+package traffic
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"reprise/internal/access"
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+	"reprise/internal/protocol"
+	"reprise/internal/protocol/decode"
+)
+
+// RequestID identifies a request within a recording.
+type RequestID struct {
+	Process int
+	// Number counts the requests of the process from 1, in the order in which they were decoded.
+	Number uint32
+}
+
+// Request is a decoded request. Like protocol.Request it is valid only during the call
+// of the handler. The times in its Tags are the host's CLOCK_MONOTONIC.
+type Request struct {
+	*protocol.Request
+	ID         RequestID
+	Connection *Connection
+}
+
+// GetAccess returns the access by which edges name the request: the send that completed
+// it, the first send of an opaque request, or the receive of a notification.
+func (r *Request) GetAccess() uint64 {
+	switch {
+	case r.IsNotification:
+		return r.Reply.Last.Access
+	case r.IsOpaque:
+		return r.Send.First.Access
+	default:
+		return r.Send.Last.Access
+	}
+}
+
+// IsOrdered reports whether the peer applies the request after the earlier ones of its connection.
+func (r *Request) IsOrdered() bool {
+	return !r.IsNotification && !r.Connection.Endpoint.IsDatagram && r.Send.Bytes != nil
+}
+
+// Connection is one process's conversation with one peer over one socket.
+type Connection struct {
+	// Number counts the connections of the process from 1. It is 0 for the file system.
+	Number   uint32
+	Channel  *Channel
+	Endpoint Endpoint
+	Local    descriptor.Address
+	// IsTLS is true if the requests are the plaintext of a TLS session.
+	IsTLS bool
+	// RequestCount and Statistics are final when Handler.OnClose is called.
+	RequestCount int64
+	Statistics   decode.Statistics
+
+	decoder *decode.Connection
+	tls     *tlsState // set if the connection began with a TLS handshake
+}
+
+// Handler receives the output of a Decoder. OnClose may be nil.
+type Handler struct {
+	OnRequest func(*Request)
+	OnClose   func(*Connection)
+}
+
+// socket holds the connections of one description: one, or one per peer of a datagram socket.
+type socket struct {
+	connections map[descriptor.Address]*Connection
+}
+
+// Decoder decodes the traffic of one process.
+type Decoder struct {
+	processIndex int
+	script       *event.Script
+	resolver     *Resolver
+	handler      Handler
+
+	sockets         map[descriptor.ID]*socket
+	connectionCount uint32
+	request         Request
+	messages        []access.Message
+	// lastDescription and lastConnection cache the look-up of a stream socket.
+	lastDescription *descriptor.Description
+	lastConnection  *Connection
+
+	sessions tlsSessions
+	files    fileState
+}
+
+// NewDecoder returns a Decoder at the start of a process.
+func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, handler Handler) *Decoder {
+	return &Decoder{
+		processIndex: processIndex, script: script, resolver: resolver, handler: handler,
+		sockets: map[descriptor.ID]*socket{}, request: Request{ID: RequestID{Process: processIndex}},
+	}
+}
+
+// AddEvent decodes one result of access.Reader.ReadEvent. table is the reader's table.
+func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
+	switch {
+	case made != nil:
+		d.files.noteEntry(current)
+		if current.Kind == event.KindExit {
+			return d.addAccess(ctx, made, table)
+		}
+	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):
+		d.addPlaintext(current, table)
+	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
+		for _, connection := range d.listConnections() {
+			connection.decoder.MarkGap()
+		}
+	}
+	return nil
+}
+
+// Release ends the connections and locks of a description. Call it from Table.OnRelease.
+func (d *Decoder) Release(description *descriptor.Description) {
+	d.releaseLock(description)
+	if released := d.sockets[description.ID]; released != nil {
+		delete(d.sockets, description.ID)
+		d.closeConnections(slices.Collect(maps.Values(released.connections)))
+	}
+}
+
+// Close ends the process. pending are the accesses that have no Exit.
+func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *descriptor.Table) error {
+	for _, unfinished := range pending {
+		if unfinished.IsSend() {
+			if err := d.addAccess(ctx, unfinished, table); err != nil {
+				return err
+			}
+		}
+	}
+	table.CloseAll()
+	d.closeConnections(d.listConnections())
+	return nil
+}
+
+func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *descriptor.Table) error {
+	if !made.Description.IsSocket() {
+		d.addFileAccess(made, table)
+		return nil
+	}
+	isSend := made.IsSend()
+	if made.Description.IsAccepted || made.Description.IsPair || !isSend && (!made.IsReceive() || made.IsPeek()) {
+		return nil
+	}
+	var err error
+	if d.messages, err = made.AppendMessages(ctx, d.messages[:0]); err != nil {
+		return err
+	}
+	tag := protocol.Tag{Access: made.GetNumber(), Time: made.Entry.Time, Process: int32(d.processIndex)}
+	if !isSend {
+		tag.Time = made.Exit.Time
+	}
+	for _, message := range d.messages {
+		if len(message.Payload) == 0 {
+			continue
+		}
+		switch connection := d.getConnection(made.Description, message, isSend, table); {
+		case connection == nil:
+		case connection.tls != nil:
+			d.addCiphertext(connection, chunk{message.Payload, tag, isSend}, made.Entry.Thread)
+		default:
+			connection.addChunk(chunk{message.Payload, tag, isSend})
+		}
+	}
+	return nil
+}
+
+// chunk is what one access transferred on one connection.
+type chunk struct {
+	content []byte
+	tag     protocol.Tag
+	isSent  bool
+}
+
+func (c *Connection) addChunk(added chunk) {
+	if added.isSent {
+		c.decoder.AddSent(added.content, added.tag)
+	} else {
+		c.decoder.AddReceived(added.content, added.tag)
+	}
+}
+
+// getConnection returns nil if the process is not the client: the socket has no named
+// peer, or a datagram came from an address to which the socket has sent nothing.
+func (d *Decoder) getConnection(description *descriptor.Description, message access.Message, isSend bool, table *descriptor.Table) *Connection {
+	if description == d.lastDescription {
+		return d.lastConnection
+	}
+	peer, isDatagram := description.Remote, description.IsDatagram()
+	if isDatagram && len(message.Address) > 0 {
+		peer = table.ResolveAddress(message.Address)
+	}
+	if peer.IsZero() {
+		return nil
+	}
+	owner := d.sockets[description.ID]
+	if owner == nil {
+		owner = &socket{connections: map[descriptor.Address]*Connection{}}
+		d.sockets[description.ID] = owner
+	}
+	connection, isKnown := owner.connections[peer]
+	switch {
+	case isKnown:
+	case isDatagram && !isSend:
+		owner.connections[peer] = nil
+	default:
+		connection = d.openConnection(description, peer)
+		if isSend && !isDatagram && isTLSHandshake(message.Payload) {
+			connection.tls = &tlsState{}
+		}
+		owner.connections[peer] = connection
+	}
+	if !isDatagram {
+		d.lastDescription, d.lastConnection = description, connection
+	}
+	return connection
+}
+
+func (d *Decoder) openConnection(description *descriptor.Description, peer descriptor.Address) *Connection {
+	d.connectionCount++
+	endpoint := NewEndpoint(d.script, peer, description.IsDatagram())
+	connection := &Connection{
+		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint), Endpoint: endpoint, Local: description.Local,
+	}
+	d.startDecoder(connection, connection.Channel.protocol)
+	return connection
+}
+
+func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protocol) {
+	options := decode.Options{Protocol: selected, IsDatagram: connection.Endpoint.IsDatagram}
+	connection.decoder = decode.NewConnection(options, func(request *protocol.Request) { d.emitRequest(connection, request) })
+}
+
+func (d *Decoder) emitRequest(connection *Connection, request *protocol.Request) {
+	connection.RequestCount++
+	d.request.ID.Number++
+	d.request.Request, d.request.Connection = request, connection
+	d.handler.OnRequest(&d.request)
+}
+
+func (d *Decoder) listConnections() []*Connection {
+	var connections []*Connection
+	for _, owner := range d.sockets {
+		connections = slices.AppendSeq(connections, maps.Values(owner.connections))
+	}
+	return sortConnections(connections)
+}
+
+// sortConnections fixes the order of map values, on which request numbers depend.
+func sortConnections(connections []*Connection) []*Connection {
+	connections = slices.DeleteFunc(connections, func(connection *Connection) bool { return connection == nil })
+	slices.SortFunc(connections, func(first, second *Connection) int { return cmp.Compare(first.Number, second.Number) })
+	return connections
+}
+
+func (d *Decoder) closeConnections(connections []*Connection) {
+	d.lastDescription, d.lastConnection = nil, nil
+	for _, connection := range sortConnections(connections) {
+		if connection.tls != nil {
+			d.closeSession(connection)
+		}
+		connection.Statistics = connection.decoder.Close()
+		connection.Statistics.IsEncrypted = connection.Statistics.IsEncrypted || connection.IsTLS
+		if d.handler.OnClose != nil {
+			d.handler.OnClose(connection)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package traffic
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/access"
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+	"reprise/internal/protocol"
+)
+
+// LockNamespace is the Namespace of operations on file locks.
+const LockNamespace = "lock"
+
+// fileState turns file accesses into requests. The key is the path, and content is not compared.
+type fileState struct {
+	connection *Connection
+	request    protocol.Request
+	// exclusiveLocks are the descriptions through which the process holds an exclusive lock.
+	exclusiveLocks map[descriptor.ID]bool
+	// lastEntry is the access that releases a lock by closing its descriptor.
+	lastEntry *event.Event
+	call      event.Call
+}
+
+func (f *fileState) noteEntry(current *event.Event) {
+	if current.Kind == event.KindEntry {
+		f.lastEntry = current
+	}
+}
+
+func (f *fileState) addOperation(kind protocol.Kind, namespace, path string, state protocol.State) {
+	if strings.HasPrefix(path, "/proc/") || strings.HasPrefix(path, "/sys/") {
+		return
+	}
+	operation := protocol.Operation{Kind: kind, Namespace: []byte(namespace), Key: []byte(path), Value: protocol.Value{State: state}}
+	f.request.Operations = append(f.request.Operations, operation)
+}
+
+func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
+	files, description := &d.files, made.Description
+	if made.Exit == nil {
+		return
+	}
+	// The script's own output is excluded: it would order every script that shares a log file.
+	isFile := description != nil && description.Kind == descriptor.KindFile && description.Stream <= descriptor.Stdin
+	switch call := made.Entry.Call; {
+	case call == unix.SYS_FLOCK || call == unix.SYS_FCNTL:
+		if description != nil && description.Path != "" {
+			files.addLockOperation(made)
+		}
+	case call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT:
+		if isFile || made.GetErrno() != 0 {
+			files.addOpenOperation(made, table)
+		}
+	case made.GetErrno() == unix.EEXIST && (call == unix.SYS_MKDIR || call == unix.SYS_MKDIRAT):
+		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
+	case made.GetErrno() != 0:
+	case isFile && made.IsReceive():
+		files.addOperation(protocol.KindRead, "", description.Path, protocol.StateUnknown)
+	case isFile && (made.IsSend() || call == unix.SYS_FTRUNCATE):
+		files.addOperation(protocol.KindWrite, "", description.Path, protocol.StateExists)
+	default:
+		files.addNameOperations(made.Entry, table)
+	}
+	d.emitFileRequest(made.Entry, made.Exit.Time)
+}
+
+// listPaths returns the absolute paths of a call, and at least two elements.
+func listPaths(entry *event.Event, table *descriptor.Table) []string {
+	spec := entry.GetSpec()
+	var paths []string
+	for role, content := range entry.Buffers.All() {
+		if role != event.RolePath || len(paths) >= len(spec.Buffers) {
+			continue
+		}
+		directory := unix.AT_FDCWD
+		if argument := int(spec.Buffers[len(paths)].Argument); argument > 0 && event.ArgumentType(spec.Arguments[argument-1]) == event.ArgumentDescriptor {
+			directory = int(entry.Arguments[argument-1])
+		}
+		paths = append(paths, table.ResolvePath(directory, string(content)))
+	}
+	return append(paths, "/proc/", "/proc/")
+}
+
+func (f *fileState) addOpenOperation(made *access.Access, table *descriptor.Table) {
+	switch errno := made.GetErrno(); {
+	case errno == unix.ENOENT:
+		f.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateAbsent)
+	case errno == unix.EEXIST:
+		f.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
+	case errno != 0:
+	case made.Description.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0:
+		f.addOperation(protocol.KindWrite, "", made.Description.Path, protocol.StateExists)
+	default:
+		f.addOperation(protocol.KindRead, "", made.Description.Path, protocol.StateExists)
+	}
+}
+
+func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Table) {
+	switch entry.Call {
+	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		paths := listPaths(entry, table)
+		f.addOperation(protocol.KindDelete, "", paths[0], protocol.StateAbsent)
+		f.addOperation(protocol.KindWrite, "", paths[1], protocol.StateExists)
+	case unix.SYS_LINK, unix.SYS_LINKAT, unix.SYS_SYMLINK, unix.SYS_SYMLINKAT:
+		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[1], protocol.StateExists)
+	case unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR:
+		f.addOperation(protocol.KindDelete, "", listPaths(entry, table)[0], protocol.StateAbsent)
+	case unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_TRUNCATE:
+		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[0], protocol.StateExists)
+	default:
+	}
+}
+
+// addLockOperation handles flock, and record locks of the whole file.
+func (f *fileState) addLockOperation(made *access.Access) {
+	operation := int(made.Entry.Arguments[1]) &^ unix.LOCK_NB
+	if made.Entry.Call == unix.SYS_FCNTL {
+		const lengthOffset = 16 // in struct flock
+		lock := made.Entry.Buffers.Find(event.RoleStruct)
+		if len(lock) < lengthOffset+8 || binary.LittleEndian.Uint64(lock[lengthOffset:]) != 0 {
+			return
+		}
+		operation = [...]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}[min(lock[0], unix.F_UNLCK)]
+	}
+	id, path := made.Description.ID, made.Description.Path
+	switch errno := made.GetErrno(); {
+	case errno == unix.EAGAIN:
+		f.addOperation(protocol.KindRead, LockNamespace, path, protocol.StateUnknown)
+	case errno != 0 || operation == unix.LOCK_EX && f.exclusiveLocks[id]:
+	case operation == unix.LOCK_EX:
+		if f.exclusiveLocks == nil {
+			f.exclusiveLocks = map[descriptor.ID]bool{}
+		}
+		f.exclusiveLocks[id], f.request.IsBlocking = true, true
+		f.addOperation(protocol.KindLock, LockNamespace, path, protocol.StateExists)
+	case f.exclusiveLocks[id]:
+		delete(f.exclusiveLocks, id)
+		f.addOperation(protocol.KindUnlock, LockNamespace, path, protocol.StateAbsent)
+	default: // a shared lock, which excludes only exclusive ones
+		f.request.IsBlocking = true
+		f.addOperation(protocol.KindRead, LockNamespace, path, protocol.StateAbsent)
+	}
+}
+
+// releaseLock unlocks a description that is being closed. The release has no reply,
+// since the access may be the exit of the process.
+func (d *Decoder) releaseLock(description *descriptor.Description) {
+	if files := &d.files; files.exclusiveLocks[description.ID] {
+		delete(files.exclusiveLocks, description.ID)
+		files.addOperation(protocol.KindUnlock, LockNamespace, description.Path, protocol.StateAbsent)
+		d.emitFileRequest(files.lastEntry, files.lastEntry.Time)
+	}
+}
+
+func (d *Decoder) emitFileRequest(entry *event.Event, exitTime int64) {
+	files, request := &d.files, &d.files.request
+	if len(request.Operations) == 0 {
+		request.IsBlocking = false
+		return
+	}
+	if files.connection == nil {
+		files.connection = &Connection{Channel: d.resolver.ResolveFileSystem(d.script)}
+		request.Summarize = func(request *protocol.Request) string {
+			return files.call.String() + " " + string(request.Operations[len(request.Operations)-1].Key)
+		}
+	}
+	sent := protocol.Tag{Access: entry.Access, Time: entry.Time, Process: int32(d.processIndex)}
+	replied := protocol.Tag{Access: entry.Access, Time: exitTime, Process: int32(d.processIndex)}
+	request.Send, request.Reply = protocol.Message{End: 1, First: sent, Last: sent}, protocol.Message{End: 1, First: replied, Last: replied}
+	request.Outcome, files.call = protocol.OutcomeAcknowledged, entry.Call
+	d.emitRequest(files.connection, request)
+	request.Operations, request.IsBlocking = request.Operations[:0], false
+}
