@@ -35,7 +35,7 @@ func defineTransfers() {
 	defineAccess(unix.SYS_SENDTO, "sendto", "dplipi", FlagSend|FlagAddLocalAddress, sent,
 		describeArray(DirectionIn, ShapeCounted, RolePeerAddress, 4, 5, 1))
 	defineAccess(unix.SYS_SENDMSG, "sendmsg", "dpi", FlagSend|FlagAddLocalAddress, describeArray(DirectionIn, ShapeMessage, RolePayload, 1, 0, 0))
-	defineAccess(unix.SYS_SENDMMSG, "sendmmsg", "dpii", FlagSend|FlagAddLocalAddress, describeArray(DirectionIn, ShapeMessageArray, RolePayload, 1, 2, 0))
+	defineAccess(unix.SYS_SENDMMSG, "sendmmsg", "dpii", FlagSend|FlagAddLocalAddress, describeArray(DirectionIn|DirectionOut, ShapeMessageArray, RolePayload, 1, 2, 0))
 
 	// These move bytes that the process never sees, so only their counts are recorded.
 	defineAccess(unix.SYS_SENDFILE, "sendfile", "ddpl", 0, describeOutput(2, sizeLong))

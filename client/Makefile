@@ -1,0 +1,26 @@
+# Builds the two shim executables that internal/shim embeds.
+
+OUTPUT := ../internal/shim/image
+HEADERS := $(wildcard *.h)
+COMMON := entry.S runtime.c calls.c patch.c hooks.c signal_frame.c
+
+# The shim runs between two instructions of the script, so it leaves the vector
+# registers alone, and it has no libc, no thread-local storage and no relocations.
+SHIM_FLAGS := -std=gnu11 -O2 -flto -fpie -ffreestanding -fno-stack-protector -fcf-protection=none \
+	-fno-asynchronous-unwind-tables -fno-strict-aliasing -fvisibility=hidden -mgeneral-regs-only \
+	-U_FORTIFY_SOURCE -D_GNU_SOURCE -Wall -Wextra -Wshadow -Werror \
+	-nostdlib -Wl,--build-id=none,-z,noexecstack,-z,norelro,-z,noseparate-code,--no-relax
+
+all: $(OUTPUT)/record $(OUTPUT)/replay
+
+$(OUTPUT)/record: $(COMMON) $(wildcard record*.c) $(HEADERS) Makefile
+	$(CC) $(SHIM_FLAGS) -static-pie -o $@ $(filter %.c %.S,$^)
+
+# The address is channel.ShimAddress.
+$(OUTPUT)/replay: $(COMMON) replay.c $(HEADERS) Makefile
+	$(CC) $(SHIM_FLAGS) -static -no-pie -Wl,-Ttext-segment=0x600000000000 -o $@ $(filter %.c %.S,$^)
+
+clean:
+	rm -f $(OUTPUT)/record $(OUTPUT)/replay
+
+.PHONY: all clean

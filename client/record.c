@@ -1,0 +1,66 @@
+// Records one call: its entry, the call itself, and its exit.
+#include "record.h"
+
+void write_event(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result) {
+  begin_record(thread, kind, call, argument_count, arguments, result, kind != KIND_INPUT);
+  end_record(thread);
+}
+
+void record_call(struct record_thread *thread) {
+  struct call call;
+  decode_call(&thread->base.frame, &call);
+  const struct call_spec *spec = call.spec;
+  bool is_access = spec->flags & FLAG_ACCESS;
+  if (is_access) {
+    begin_record(thread, KIND_ENTRY, call.number, spec->argument_count, call.arguments, 0, true);
+    visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
+    end_record(thread);
+  }
+
+  bool lets_others_run = spec->flags & FLAG_BLOCKING && thread->process->thread_count > 1;
+  if (lets_others_run) release_turn(thread->process);
+  call.result = execute_call(thread, &call);
+  if (lets_others_run) acquire_turn(thread);
+
+  if (is_access) {
+    begin_record(thread, KIND_EXIT, call.number, 0, NULL, call.result, true);
+  } else {
+    begin_record(thread, KIND_INPUT, call.number, spec->argument_count, call.arguments, call.result, spec->flags & FLAG_TIMED);
+    visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
+  }
+  visit_buffers(&thread->base, &call, get_output_directions(&call), write_piece);
+  if (has_payload_rest(&call)) write_payload_rest(&thread->base, &call);
+  annotate_call(thread, &call);
+  end_record(thread);
+  finish_call(&thread->base, &call);
+}
+
+// Records a call that the loader makes on behalf of a program that has not started.
+long record_own_call(struct record_thread *thread, uint64_t number, const uint64_t *arguments) {
+  struct frame *frame = &thread->base.frame;
+  *frame = (struct frame){.accumulator = number, .state = FRAME_PENDING};
+  memcpy(frame->arguments, arguments, sizeof frame->arguments);
+  record_call(thread);
+  return frame->accumulator;
+}
+
+void handle_call(struct thread *base) {
+  struct record_thread *thread = (struct record_thread *)base;
+  do {
+    // These two must be the next event, so that replay knows that no call precedes them.
+    uint32_t number = base->frame.accumulator;
+    bool is_interruption = number == CALL_PREEMPT || number == CALL_FAULT;
+    if (thread->process->is_handoff_requested && !is_interruption) yield_turn(thread);
+    if (thread->pending_signal && !is_interruption)
+      deliver_signal(thread, false);
+    else
+      record_call(thread);
+    while (thread->pending_signal) deliver_signal(thread, true);
+  } while (base->frame.state & FRAME_PENDING);
+}
+
+// Starts running a new program, process or thread.
+void run_script(struct record_thread *thread) {
+  while (thread->pending_signal) deliver_signal(thread, true);
+  resume_script();
+}

@@ -1,0 +1,114 @@
+// State and functions of the recording shim.
+#pragma once
+
+#include "shim.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#define SIGNAL_COUNT 65
+#define SIGNAL_BIT(number) (1ul << ((number)-1))
+// The kernel never raises SIGSTKFLT, so the shim uses it to preempt a thread.
+#define PREEMPT_SIGNAL SIGSTKFLT
+#define RESERVED_SIGNALS (SIGNAL_BIT(SIGSYS) | SIGNAL_BIT(PREEMPT_SIGNAL))
+#define NANOSECONDS 1000000000l
+#define SELF_EXECUTABLE "/proc/self/exe"
+// The last environment variable of the shim. See record_exec.c.
+#define PARAMETER_PREFIX "REPRISE_SHIM="
+
+// A vfork child shares memory with its parent, so nothing that differs between
+// processes is a global variable.
+struct process {
+  struct output output;
+  struct chunk_header *chunk;
+  struct chunk_header private_chunk; // the chunk of a process that is not recorded
+  int64_t event_stall, window_stall, window_start;
+
+  uint32_t turn; // a futex; see record_turn.c
+  uint32_t turn_count, waiter_count, is_handoff_requested;
+  int running_thread_id;
+  uint32_t thread_count, last_thread_number;
+
+  uint64_t handled_signals;
+  struct action actions[SIGNAL_COUNT]; // as the script set them
+};
+
+struct record_thread {
+  struct thread base;
+  struct process *process;
+  uint32_t number;
+  int id;
+  uint64_t access;        // the number of the access in progress
+  uint32_t child_number;  // of the process that the access in progress created
+  uint32_t *exit_futex;   // cleared when the thread exits
+  uint32_t *start_id;     // receives the thread ID when the thread starts
+  uint64_t start_arguments[START_ARGUMENT_COUNT];
+
+  volatile int pending_signal; // deferred until the next call boundary
+  volatile bool was_preempt_ignored;
+  int preempt_timer;         // -1 unless a signal is deferred
+  uint64_t saved_mask;       // the script's mask while the shim blocks more
+  uint64_t reserved_mask;    // the RESERVED_SIGNALS that the script believes to be blocked
+  uint64_t fault_context;
+  siginfo_t pending_info;
+
+  struct record_thread *next;
+  volatile uint32_t is_in_use; // the kernel clears it when the thread no longer runs in this memory
+  char *scratch;
+  size_t scratch_size;
+  struct process own_process; // used by the first thread of a process
+};
+
+extern struct ring_header *ring;
+extern char ring_path[MAX_PATH_SIZE], executable_path[MAX_PATH_SIZE];
+
+// record.c
+void record_call(struct record_thread *thread);
+long record_own_call(struct record_thread *thread, uint64_t number, const uint64_t *arguments);
+void write_event(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result);
+_Noreturn void run_script(struct record_thread *thread);
+
+// record_execute.c
+void find_clocks(const char *vdso);
+int64_t read_clock(clockid_t clock);
+long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments);
+long execute_call(struct record_thread *thread, struct call *call);
+
+// record_annotate.c
+long read_descriptor_path(int descriptor, char *path);
+void annotate_call(struct record_thread *thread, const struct call *call);
+
+// record_ring.c
+struct chunk_header *get_chunk(uint32_t index);
+uint32_t get_chunk_index(const struct chunk_header *chunk);
+struct chunk_header *wait_for_chunk(struct process *process);
+void attach_chunk(struct process *process, struct chunk_header *chunk);
+void begin_record(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result, bool is_timed);
+void end_record(struct record_thread *thread);
+
+// record_signals.c
+void initialize_signals(struct record_thread *thread);
+void set_signal_mask(struct record_thread *thread, uint64_t mask);
+long execute_sigaction(struct record_thread *thread, const uint64_t *arguments);
+long execute_sigprocmask(struct record_thread *thread, const uint64_t *arguments);
+void deliver_signal(struct record_thread *thread, bool is_after_call);
+void request_preemption(int thread_id);
+
+// record_turn.c
+void acquire_turn(struct record_thread *thread);
+void release_turn(struct process *process);
+void yield_turn(struct record_thread *thread);
+
+// record_clone.c
+long execute_clone(struct record_thread *thread, const uint64_t *arguments);
+_Noreturn void exit_thread(struct record_thread *thread, int status);
+_Noreturn void exit_process(struct record_thread *thread, int status);
+
+// record_exec.c
+struct program {
+  Elf64_Ehdr header;
+  Elf64_Phdr segments[32];
+  char interpreter[256];
+};
+bool read_program(int descriptor, struct program *program);
+long execute_exec(struct record_thread *thread, const struct call *call);

@@ -1,0 +1,90 @@
+// Adds what only the kernel knows about a call: socket addresses and file identities.
+#include "record.h"
+
+#include <sys/socket.h>
+
+// A mapped file that is this new and this small may be temporary, and be gone before
+// the agent reads it. Its content goes through the ring.
+#define NEW_FILE_AGE_SECONDS 10
+#define NEW_FILE_MAX_SIZE (4 << 20)
+#define MAX_INLINE_SIZE (1ul << 30)
+
+// Returns the length of the path, which is also terminated, or an error.
+long read_descriptor_path(int descriptor, char *path) {
+  char link[32] = "/proc/self/fd/", *end = link + measure_string(link);
+  for (int rest = descriptor; rest >= 10; rest /= 10) end++;
+  for (char *digit = end; digit == end || descriptor; descriptor /= 10) *digit-- = '0' + descriptor % 10;
+  long size = INVOKE(SYS_readlink, link, path, MAX_PATH_SIZE - 1);
+  path[size < 0 ? 0 : size] = 0;
+  return size;
+}
+
+static void add_socket_address(struct thread *thread, int role, long number, int descriptor) {
+  struct sockaddr_storage address;
+  socklen_t size = sizeof address;
+  if (!INVOKE(number, descriptor, &address, &size)) write_buffer(thread, role, &address, MIN(size, sizeof address));
+}
+
+static void add_connection(struct thread *thread, int descriptor) {
+  struct ucred credentials;
+  socklen_t size = sizeof credentials;
+  add_socket_address(thread, ROLE_LOCAL_ADDRESS, SYS_getsockname, descriptor);
+  add_socket_address(thread, ROLE_REMOTE_ADDRESS, SYS_getpeername, descriptor);
+  if (!INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size)) write_buffer(thread, ROLE_CREDENTIALS, &credentials, size);
+}
+
+static bool add_file_status(struct thread *thread, int descriptor, struct stat *status) {
+  if (INVOKE(SYS_fstat, descriptor, status)) return false;
+  write_buffer(thread, ROLE_FILE_STATUS, status, sizeof *status);
+  return true;
+}
+
+static void add_opened_file(struct thread *thread, const struct call *call) {
+  struct stat status;
+  char path[MAX_PATH_SIZE];
+  add_file_status(thread, call->result, &status);
+  if (*(char *)call->arguments[call->spec->buffers[0].argument] != '/' && read_descriptor_path(call->result, path) > 0)
+    write_buffer(thread, ROLE_FILE_PATH, path, measure_string(path));
+}
+
+static bool is_hooked_library(const char *path) {
+  const char *name = path;
+  for (; *path; path++)
+    if (*path == '/') name = path + 1;
+  for (const char *prefix = HOOKED_LIBRARIES; *prefix; prefix += measure_string(prefix) + 1)
+    if (has_prefix(name, prefix)) return true;
+  return false;
+}
+
+static void add_mapped_file(struct thread *thread, const struct call *call) {
+  // The dynamic loader maps each library several times in a row.
+  static struct stat last_status;
+  static char path[MAX_PATH_SIZE];
+  uint64_t length = call->arguments[1], protection = call->arguments[2], flags = call->arguments[3], offset = call->arguments[5];
+  struct stat status;
+  if (!add_file_status(thread, call->arguments[4], &status)) return;
+  if (memcmp(&status, &last_status, sizeof status)) read_descriptor_path(call->arguments[4], path);
+  last_status = status;
+  write_buffer(thread, ROLE_FILE_PATH, path, measure_string(path));
+
+  size_t size = (uint64_t)status.st_size > offset ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset) : 0;
+  bool is_new = status.st_ctime + NEW_FILE_AGE_SECONDS > read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS && size <= NEW_FILE_MAX_SIZE;
+  if ((is_new || !status.st_nlink || !S_ISREG(status.st_mode)) && protection & PROT_READ && size <= MAX_INLINE_SIZE)
+    write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
+  if (!offset && flags & MAP_DENYWRITE && is_hooked_library(path)) hook_library((char *)call->result, length);
+}
+
+void annotate_call(struct record_thread *thread, const struct call *call) {
+  int flags = call->spec->flags;
+  // A send without a destination uses a socket that already has its address.
+  if (flags & FLAG_ADD_LOCAL_ADDRESS && (call->number != SYS_sendto || call->arguments[4]))
+    add_socket_address(&thread->base, ROLE_LOCAL_ADDRESS, SYS_getsockname, call->arguments[0]);
+  if (is_error(call->result)) return;
+  if (flags & FLAG_ADD_CONNECTION) add_connection(&thread->base, call->result);
+  if (flags & FLAG_ADD_FILE_STATUS) add_opened_file(&thread->base, call);
+  if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS)) add_mapped_file(&thread->base, call);
+  if (thread->child_number) {
+    write_buffer(&thread->base, ROLE_CHILD, &thread->child_number, sizeof thread->child_number);
+    thread->child_number = 0;
+  }
+}

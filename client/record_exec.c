@@ -1,0 +1,168 @@
+// Replaces the script's execve by an execve of the shim, which then loads the program.
+//
+// The new shim gets its parameters in an additional, last environment variable:
+//
+//   REPRISE_SHIM=<ring descriptor><program descriptor><chunk index><path>
+//
+// with eight hexadecimal digits per number. It does not depend on the script's
+// environment, so clearing that changes nothing. A program that the shim cannot enter
+// is executed natively, after a CALL_UNRECORDED_EXEC event.
+#include "record.h"
+
+#include <unistd.h>
+
+// The kernel's limits on "#!" lines.
+#define MAX_INTERPRETER_DEPTH 4
+#define MAX_LINE_SIZE 256
+#define NOT_RECORDABLE (-ENOEXEC)
+
+static bool read_exactly(int descriptor, void *target, size_t size, size_t offset) {
+  return INVOKE(SYS_pread64, descriptor, target, size, offset) == (long)size;
+}
+
+bool read_program(int descriptor, struct program *program) {
+  const Elf64_Ehdr *header = &program->header;
+  program->interpreter[0] = 0;
+  if (!read_exactly(descriptor, &program->header, sizeof *header, 0) || memcmp(header->e_ident, ELFMAG, SELFMAG) ||
+      header->e_ident[EI_CLASS] != ELFCLASS64 || header->e_machine != EM_X86_64 || (header->e_type != ET_EXEC && header->e_type != ET_DYN) ||
+      header->e_phnum * sizeof(Elf64_Phdr) > sizeof program->segments ||
+      !read_exactly(descriptor, program->segments, header->e_phnum * sizeof(Elf64_Phdr), header->e_phoff))
+    return false;
+  for (const Elf64_Phdr *segment = program->segments; segment < program->segments + header->e_phnum; segment++)
+    if (segment->p_type == PT_INTERP)
+      return segment->p_filesz && segment->p_filesz <= sizeof program->interpreter &&
+             read_exactly(descriptor, program->interpreter, segment->p_filesz, segment->p_offset) && !program->interpreter[segment->p_filesz - 1];
+  return true;
+}
+
+static bool has_go_note(int descriptor, const Elf64_Phdr *segment) {
+  static const char go_build_id[] = {4, 0, 0, 0, 'G', 'o', 0, 0};
+  char notes[512];
+  long size = INVOKE(SYS_pread64, descriptor, notes, MIN(segment->p_filesz, sizeof notes), segment->p_offset);
+  for (long offset = 0; offset + (long)sizeof go_build_id <= size; offset += 4)
+    if (!memcmp(notes + offset, go_build_id, sizeof go_build_id)) return true;
+  return false;
+}
+
+// Static programs, Go programs and programs that gain privileges are hidden components.
+static bool is_recordable(int descriptor, const struct stat *status) {
+  struct program program;
+  if (status->st_mode & (S_ISUID | S_ISGID) || INVOKE(SYS_fgetxattr, descriptor, "security.capability", 0, 0) > 0) return false;
+  if (!read_program(descriptor, &program) || !program.interpreter[0] || INVOKE(SYS_access, program.interpreter, R_OK | X_OK)) return false;
+  for (const Elf64_Phdr *segment = program.segments; segment < program.segments + program.header.e_phnum; segment++)
+    if ((segment->p_type == PT_NOTE && has_go_note(descriptor, segment)) || (segment->p_type == PT_GNU_STACK && segment->p_flags & PF_X)) return false;
+  return true;
+}
+
+static bool is_blank(char character) { return character == ' ' || character == '\t'; }
+
+// Splits a "#!" line as the kernel does, into the interpreter and at most one argument.
+static bool parse_interpreter_line(char *line, const char **interpreter, const char **argument) {
+  char *end = line;
+  while (*end && *end != '\n') end++;
+  if (end - line == MAX_LINE_SIZE) return false;
+  while (is_blank(end[-1])) end--;
+  *end = 0;
+  for (line += 2; is_blank(*line);) line++;
+  for (*interpreter = line; *line && !is_blank(*line);) line++;
+  while (is_blank(*line)) *line++ = 0;
+  *argument = *line ? line : NULL;
+  return **interpreter;
+}
+
+// The arguments that "#!" lines put in place of argv[0], last first.
+struct prefix {
+  char lines[MAX_INTERPRETER_DEPTH + 1][MAX_LINE_SIZE + 1];
+  const char *arguments[2 * MAX_INTERPRETER_DEPTH + 3];
+  int count;
+};
+
+// Returns a descriptor of the program that path leads to, NOT_RECORDABLE, or the error of execve.
+static long open_program(const char *path, struct prefix *prefix) {
+  for (int depth = 0; depth <= MAX_INTERPRETER_DEPTH; depth++) {
+    struct stat status;
+    char *line = prefix->lines[depth];
+    long result = INVOKE(SYS_stat, path, &status);
+    if (result) return result;
+    if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS)) break;
+    long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
+    if (descriptor < 0) break;
+    long size = INVOKE(SYS_pread64, descriptor, line, MAX_LINE_SIZE, 0);
+    line[size < 0 ? 0 : size] = 0;
+    if (!has_prefix(line, "#!") && is_recordable(descriptor, &status)) return descriptor;
+    INVOKE(SYS_close, descriptor);
+    const char *interpreter, *argument;
+    if (!has_prefix(line, "#!") || !parse_interpreter_line(line, &interpreter, &argument)) break;
+    if (!depth) prefix->arguments[prefix->count++] = path;
+    if (argument) prefix->arguments[prefix->count++] = argument;
+    prefix->arguments[prefix->count++] = path = interpreter;
+  }
+  return NOT_RECORDABLE;
+}
+
+static size_t count_strings(const char **strings) {
+  size_t count = 0;
+  for (const char *string; strings && copy_checked(&string, &strings[count], sizeof string) >= 0 && string;) count++;
+  return count;
+}
+
+// The memory belongs to the thread, because a vfork child cannot unmap it after the exec.
+static bool reserve_scratch(struct record_thread *thread, size_t size) {
+  if (size <= thread->scratch_size) return true;
+  if (thread->scratch_size) INVOKE(SYS_munmap, thread->scratch, thread->scratch_size);
+  thread->scratch = (char *)INVOKE(SYS_mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  thread->scratch_size = is_error((long)thread->scratch) ? 0 : ROUND_UP(size, PAGE_SIZE);
+  return thread->scratch_size;
+}
+
+static char *append_number(char *cursor, uint32_t value) {
+  for (int shift = 28; shift >= 0; shift -= 4) *cursor++ = "0123456789abcdef"[value >> shift & 15];
+  return cursor;
+}
+
+static long execute_shim(struct record_thread *thread, int program, const struct prefix *prefix, const char *path, const char **argv, const char **environment) {
+  size_t argument_count = count_strings(argv), variable_count = count_strings(environment), skipped_count = prefix->count && argument_count;
+  char parameters[sizeof PARAMETER_PREFIX + 3 * 8 + MAX_PATH_SIZE] = PARAMETER_PREFIX;
+  if (!reserve_scratch(thread, (prefix->count + argument_count + variable_count + 3) * sizeof(char *))) return NOT_RECORDABLE;
+  long ring_descriptor = INVOKE(SYS_open, ring_path, O_RDWR);
+  if (ring_descriptor < 0) return NOT_RECORDABLE;
+  char *cursor = append_number(append_number(parameters + sizeof PARAMETER_PREFIX - 1, ring_descriptor), program);
+  memcpy(append_number(cursor, get_chunk_index(thread->process->chunk)), path, measure_string(path) + 1);
+
+  const char **new_argv = (const char **)thread->scratch, **slot = new_argv;
+  for (int index = prefix->count; index--;) *slot++ = prefix->arguments[index];
+  for (size_t index = skipped_count; index < argument_count; index++) *slot++ = argv[index];
+  *slot++ = NULL;
+  memcpy(slot, environment, variable_count * sizeof *slot);
+  slot[variable_count] = parameters;
+  slot[variable_count + 1] = NULL;
+  long result = invoke_for_script(thread, SYS_execve, ARGUMENTS(SELF_EXECUTABLE, new_argv, slot));
+  INVOKE(SYS_close, ring_descriptor);
+  return result == -ERRNO_RESTART ? result : NOT_RECORDABLE;
+}
+
+// Returns only if the exec fails.
+long execute_exec(struct record_thread *thread, const struct call *call) {
+  bool is_relative = call->number == SYS_execveat;
+  const uint64_t *arguments = call->arguments + is_relative;
+  const char *path = (const char *)arguments[0];
+  char descriptor_path[MAX_PATH_SIZE];
+  struct prefix prefix;
+  prefix.count = 0;
+  if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH && read_descriptor_path(call->arguments[0], descriptor_path) > 0)
+    path = descriptor_path; // fexecve
+
+  long result = NOT_RECORDABLE;
+  if (thread->process->chunk != &thread->process->private_chunk && (!is_relative || path == descriptor_path)) {
+    int program = result = open_program(path, &prefix);
+    if (program >= 0) {
+      result = execute_shim(thread, program, &prefix, path, (const char **)arguments[1], (const char **)arguments[2]);
+      INVOKE(SYS_close, program);
+    } else if (is_relative) {
+      result = NOT_RECORDABLE;
+    }
+  }
+  if (result != NOT_RECORDABLE) return result;
+  write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 0, NULL, 0);
+  return invoke_for_script(thread, call->number, call->arguments);
+}

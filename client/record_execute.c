@@ -1,0 +1,147 @@
+// Makes the script's calls. Most go to the kernel unchanged.
+#include "record.h"
+
+#include <asm/prctl.h>
+#include <linux/prctl.h>
+
+static long (*vdso_clock_gettime)(long, void *), (*vdso_gettimeofday)(long, long), (*vdso_time)(long);
+
+static void *find_vdso_function(const char *vdso, const char *name) {
+  Elf64_Sym *symbol = vdso ? find_symbol(vdso, SIZE_MAX, name, NULL) : NULL;
+  return symbol ? (void *)vdso + symbol->st_value : NULL;
+}
+
+// The script is not told about the vDSO, so its clock reads are calls like any other.
+void find_clocks(const char *vdso) {
+  vdso_clock_gettime = find_vdso_function(vdso, "__vdso_clock_gettime");
+  vdso_gettimeofday = find_vdso_function(vdso, "__vdso_gettimeofday");
+  vdso_time = find_vdso_function(vdso, "__vdso_time");
+}
+
+static int get_time(long clock, void *time) { return vdso_clock_gettime ? vdso_clock_gettime(clock, time) : INVOKE(SYS_clock_gettime, clock, time); }
+
+int64_t read_clock(clockid_t clock) {
+  struct timespec time;
+  return get_time(clock, &time) ? 0 : time.tv_sec * NANOSECONDS + time.tv_nsec;
+}
+
+// Makes a call that the script's signals interrupt and the shim's own do not.
+long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments) {
+  long result;
+  do {
+    thread->was_preempt_ignored = false;
+    result = invoke_cancellable(number, arguments, &thread->pending_signal);
+  } while (result == -EINTR && thread->was_preempt_ignored && !thread->pending_signal);
+  return result;
+}
+
+// The first word of glibc's sem_t: the value in the low half, the number of waiters in the high half.
+#define SEMAPHORE_WAITER (1ul << 32)
+
+static long wait_for_semaphore(struct record_thread *thread, uint64_t *semaphore, int clock, uint64_t deadline) {
+  for (;;) {
+    uint64_t state = LOAD(*semaphore);
+    if ((uint32_t)state) {
+      if (__sync_bool_compare_and_swap(semaphore, state, state - 1)) return 0;
+      continue;
+    }
+    if (clock < 0) return -EAGAIN;
+    int operation = FUTEX_WAIT_BITSET | (clock == CLOCK_REALTIME ? FUTEX_CLOCK_REALTIME : 0);
+    ADD(*semaphore, SEMAPHORE_WAITER);
+    long result = invoke_for_script(thread, SYS_futex, ARGUMENTS(semaphore, operation, 0, deadline, 0, FUTEX_BITSET_MATCH_ANY));
+    ADD(*semaphore, -SEMAPHORE_WAITER);
+    if (result && result != -EAGAIN) return result;
+  }
+}
+
+static long post_semaphore(uint64_t *semaphore) {
+  if (ADD(*semaphore, 1) >= SEMAPHORE_WAITER) INVOKE(SYS_futex, semaphore, FUTEX_WAKE, 1);
+  return 0;
+}
+
+static bool is_self_executable(uint64_t path) {
+  return measure_checked(path, sizeof SELF_EXECUTABLE) == sizeof SELF_EXECUTABLE - 1 && is_equal((char *)path, SELF_EXECUTABLE);
+}
+
+static long read_executable_link(uint64_t buffer, int capacity) {
+  long size = MIN((long)measure_string(executable_path), capacity);
+  return size <= 0 ? -EINVAL : copy_checked((void *)buffer, executable_path, size) < 0 ? -EFAULT : size;
+}
+
+// To the kernel the executable is the shim. The script gets the program that the shim loaded.
+static long execute_with_path(struct record_thread *thread, struct call *call) {
+  int index = call->spec->buffers[0].argument;
+  uint64_t *arguments = call->arguments, path = arguments[index];
+  bool is_exec = call->number == SYS_execve || call->number == SYS_execveat;
+  if (is_self_executable(path)) {
+    if (call->number == SYS_readlink || call->number == SYS_readlinkat) return read_executable_link(arguments[index + 1], arguments[index + 2]);
+    arguments[index] = (uint64_t)executable_path;
+  }
+  long result = is_exec ? execute_exec(thread, call) : invoke_for_script(thread, call->number, arguments);
+  arguments[index] = path;
+  return result;
+}
+
+long execute_call(struct record_thread *thread, struct call *call) {
+  const uint64_t *arguments = thread->base.frame.arguments;
+  if (call->spec->flags & FLAG_DISABLED) return -call->spec->error;
+  switch (call->number) {
+  case SYS_clock_gettime:
+    return get_time(arguments[0], (void *)arguments[1]);
+  case SYS_gettimeofday:
+    if (vdso_gettimeofday) return (int)vdso_gettimeofday(arguments[0], arguments[1]);
+    break;
+  case SYS_time:
+    if (vdso_time) return vdso_time(arguments[0]);
+    break;
+  case SYS_open: case SYS_openat: case SYS_stat: case SYS_newfstatat: case SYS_readlink: case SYS_readlinkat: case SYS_execve: case SYS_execveat:
+    return execute_with_path(thread, call);
+
+  case SYS_rt_sigaction:
+    return execute_sigaction(thread, arguments);
+  case SYS_rt_sigprocmask:
+    return execute_sigprocmask(thread, arguments);
+  case SYS_rt_sigreturn:
+    set_signal_mask(thread, get_saved_mask(&thread->base.frame));
+    return 0;
+
+  case SYS_clone: case CALL_THREAD_CREATE:
+    return execute_clone(thread, arguments);
+  case SYS_fork:
+    return execute_clone(thread, ARGUMENTS(SIGCHLD));
+  case SYS_vfork:
+    return execute_clone(thread, ARGUMENTS(CLONE_VM | CLONE_VFORK | SIGCHLD));
+  case SYS_set_tid_address:
+    thread->exit_futex = (uint32_t *)arguments[0];
+    return thread->id;
+  case SYS_exit:
+    exit_thread(thread, arguments[0]);
+  case SYS_exit_group:
+    exit_process(thread, arguments[0]);
+
+  case CALL_PREEMPT: case CALL_FAULT:
+    return 0;
+  case CALL_ZERO_MEMORY:
+    memset((void *)arguments[0], 0, arguments[1]);
+    return 0;
+  case CALL_TLS_READ: case CALL_TLS_WRITE:
+    return arguments[3];
+  case CALL_RANDOM_BYTES:
+    return arguments[1];
+  case CALL_SEMAPHORE_WAIT:
+    return wait_for_semaphore(thread, (uint64_t *)arguments[0], arguments[1], arguments[2]);
+  case CALL_SEMAPHORE_POST:
+    return post_semaphore((uint64_t *)arguments[0]);
+  case CALL_SEMAPHORE_VALUE:
+    return LOAD(*(uint32_t *)arguments[0]);
+
+  case CALL_UNSUPPORTED: {
+    // The shim cannot share the gs register or Syscall User Dispatch with the script.
+    long number = call->arguments[0];
+    if ((number == SYS_arch_prctl && (int)arguments[0] == ARCH_SET_GS) || (number == SYS_prctl && (int)arguments[0] == PR_SET_SYSCALL_USER_DISPATCH))
+      return -EINVAL;
+    return invoke_for_script(thread, number, arguments);
+  }
+  }
+  return invoke_for_script(thread, call->number, arguments);
+}

@@ -1,0 +1,109 @@
+// Appends records to the ring. internal/ring/layout.go describes the protocol.
+#include "record.h"
+
+#ifndef MADV_POPULATE_WRITE
+#define MADV_POPULATE_WRITE 23
+#endif
+// Timer slack makes this sleep about twice as long.
+#define STALL_SLEEP 50000
+
+struct ring_header *ring;
+
+struct chunk_header *get_chunk(uint32_t index) { return (void *)ring + RING_HEADER_SIZE + (size_t)index * CHUNK_SIZE; }
+
+uint32_t get_chunk_index(const struct chunk_header *chunk) { return ((char *)chunk - (char *)get_chunk(0)) / CHUNK_SIZE; }
+
+static char *get_data(const struct chunk_header *chunk) { return (char *)chunk + CHUNK_HEADER_SIZE; }
+
+static struct chunk_header *claim_chunk(void) {
+  uint32_t limit = MIN(LOAD(ring->chunk_limit), CHUNK_COUNT);
+  for (uint32_t word = 0; word * 64 < limit; word++) {
+    for (uint64_t free; (free = ~LOAD(ring->claimed[word]));) {
+      uint32_t index = word * 64 + __builtin_ctzl(free);
+      uint64_t bit = free & -free;
+      if (index >= limit) return NULL;
+      if (__atomic_fetch_or(&ring->claimed[word], bit, __ATOMIC_SEQ_CST) & bit) continue;
+      if (!INVOKE(SYS_madvise, get_chunk(index), CHUNK_SIZE, MADV_POPULATE_WRITE)) return get_chunk(index);
+      __atomic_fetch_and(&ring->claimed[word], ~bit, __ATOMIC_SEQ_CST);
+      return NULL;
+    }
+  }
+  return NULL;
+}
+
+// Returns NULL when the stall bound of the event or of the current second is reached.
+struct chunk_header *wait_for_chunk(struct process *process) {
+  struct chunk_header *chunk;
+  while (!(chunk = claim_chunk())) {
+    int64_t start = read_clock(CLOCK_MONOTONIC);
+    if (start - process->window_start > NANOSECONDS) process->window_start = start, process->window_stall = 0;
+    // Any second overlaps two windows, so each gets half of the budget.
+    if (process->event_stall + 4 * STALL_SLEEP > ring->max_stall || process->window_stall + 4 * STALL_SLEEP > ring->max_stall_per_second / 2) break;
+    INVOKE(SYS_nanosleep, &(struct timespec){.tv_nsec = STALL_SLEEP});
+    int64_t stall = read_clock(CLOCK_MONOTONIC) - start;
+    process->event_stall += stall;
+    process->window_stall += stall;
+    ADD(ring->stall_time, stall);
+  }
+  return chunk;
+}
+
+// A process that is dropping events, or has no chunk in the ring, has no output memory.
+void attach_chunk(struct process *process, struct chunk_header *chunk) {
+  process->chunk = chunk;
+  process->output = (struct output){get_data(chunk) + chunk->committed, get_data(chunk) + CHUNK_CAPACITY};
+  if (chunk->dropped_count || chunk == &process->private_chunk) process->output = (struct output){0};
+}
+
+static void continue_in_chunk(struct process *process, struct chunk_header *next) {
+  struct chunk_header *previous = process->chunk, header = *previous;
+  header.state = header.committed = header.dropped_count = 0;
+  header.sequence++;
+  header.after_overflow = previous->dropped_count != 0;
+  header.first_record_offset = NO_RECORD;
+  *next = header;
+  STORE(next->state, CHUNK_OPEN);
+  attach_chunk(process, next);
+  STORE(previous->state, CHUNK_CLOSED);
+}
+
+// Called when the chunk is full.
+bool extend_output(struct thread *thread) {
+  struct process *process = ((struct record_thread *)thread)->process;
+  if (!process->output.cursor) return false;
+  STORE(process->chunk->committed, CHUNK_CAPACITY);
+  struct chunk_header *next = wait_for_chunk(process);
+  if (next)
+    continue_in_chunk(process, next);
+  else
+    process->output = (struct output){0};
+  return next;
+}
+
+void begin_record(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result, bool is_timed) {
+  struct process *process = thread->process;
+  process->event_stall = 0;
+  if (process->output.cursor == process->output.limit && !extend_output(&thread->base) && process->chunk != &process->private_chunk) {
+    struct chunk_header *next = claim_chunk();
+    if (next) continue_in_chunk(process, next);
+  }
+  struct chunk_header *chunk = process->chunk;
+  if (chunk->first_record_offset == NO_RECORD && process->output.cursor) {
+    chunk->first_event_index = chunk->event_count;
+    chunk->first_access_count = chunk->access_count;
+    STORE(chunk->first_record_offset, process->output.cursor - get_data(chunk));
+  }
+  chunk->event_count++;
+  if (kind == KIND_ENTRY) thread->access = ++chunk->access_count;
+  struct record_header header = {kind, argument_count, call, thread->number, is_timed ? read_clock(CLOCK_MONOTONIC) : 0,
+                                 kind == KIND_ENTRY || kind == KIND_EXIT ? thread->access : 0, result};
+  write_header(&thread->base, &header, arguments);
+}
+
+void end_record(struct record_thread *thread) {
+  struct process *process = thread->process;
+  if (process->output.cursor == process->output.limit && !extend_output(&thread->base))
+    return STORE(process->chunk->dropped_count, process->chunk->dropped_count + 1);
+  *process->output.cursor++ = 0;
+  STORE(process->chunk->committed, process->output.cursor - get_data(process->chunk));
+}

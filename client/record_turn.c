@@ -1,0 +1,51 @@
+// Runs one thread of a process at a time. A thread holds the turn whenever it executes
+// the script or writes records, and releases it for the length of each blocking call.
+//
+// The turn is a barging futex lock. A thread that has waited for the ring's time_slice
+// asks for a handoff at the running thread's next call, and preempts that thread if it
+// uses preempt_after of CPU time without making one.
+#include "record.h"
+
+enum { TURN_FREE, TURN_HELD, TURN_CONTENDED };
+
+// The kernel's encoding of another thread's CPU clock.
+static int64_t read_thread_clock(int thread_id) { return read_clock(~(unsigned)thread_id << 3 | 6); }
+
+static void wait_for_turn(struct process *process) {
+  struct timespec time_slice = {ring->time_slice / NANOSECONDS, ring->time_slice % NANOSECONDS};
+  uint32_t observed_turn_count = LOAD(process->turn_count) - 1;
+  int64_t observed_cpu_time = 0;
+  ADD(process->waiter_count, 1);
+  while (EXCHANGE(process->turn, TURN_CONTENDED) != TURN_FREE) {
+    if (INVOKE(SYS_futex, &process->turn, FUTEX_WAIT_PRIVATE, TURN_CONTENDED, &time_slice) != -ETIMEDOUT) continue;
+    STORE(process->is_handoff_requested, true);
+    uint32_t turn_count = LOAD(process->turn_count);
+    int running_thread_id = LOAD(process->running_thread_id);
+    int64_t cpu_time = read_thread_clock(running_thread_id);
+    if (turn_count == observed_turn_count && cpu_time - observed_cpu_time < ring->preempt_after) continue;
+    if (turn_count == observed_turn_count) request_preemption(running_thread_id);
+    observed_turn_count = turn_count;
+    observed_cpu_time = cpu_time;
+  }
+  ADD(process->waiter_count, -1);
+}
+
+void acquire_turn(struct record_thread *thread) {
+  struct process *process = thread->process;
+  if (!__sync_bool_compare_and_swap(&process->turn, TURN_FREE, TURN_HELD)) wait_for_turn(process);
+  STORE(process->running_thread_id, thread->id);
+  STORE(process->turn_count, process->turn_count + 1);
+}
+
+void release_turn(struct process *process) {
+  if (EXCHANGE(process->turn, TURN_FREE) == TURN_CONTENDED) INVOKE(SYS_futex, &process->turn, FUTEX_WAKE_PRIVATE, 1);
+}
+
+void yield_turn(struct record_thread *thread) {
+  struct process *process = thread->process;
+  uint32_t turn_count = process->turn_count;
+  STORE(process->is_handoff_requested, false);
+  release_turn(process);
+  while (LOAD(process->turn_count) == turn_count && LOAD(process->waiter_count)) INVOKE(SYS_sched_yield, 0);
+  acquire_turn(thread);
+}

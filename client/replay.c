@@ -1,0 +1,237 @@
+// The replay shim: reports the script's calls to the worker and executes the worker's
+// commands. internal/channel/layout.go describes both.
+#include "shim.h"
+
+#include <asm/prctl.h>
+
+struct replay_thread {
+  struct thread base;
+  struct output output;
+  struct control *control;
+  uint32_t call_head, command_tail; // ahead of the published ones
+  uint32_t known_command_head;
+  char *output_start;
+  size_t payload_size, buffer_size; // what is unread of the command's payload and of its current buffer
+  uint64_t next_buffer;             // a buffer header that was read but not matched, or 0
+  struct robust_list_head robust_head;
+  struct robust_list robust_entry;
+};
+
+static char *get_ring(struct replay_thread *thread, size_t offset) { return (char *)thread->control + offset; }
+
+static void publish(struct replay_thread *thread) {
+  uint32_t *doorbell = (uint32_t *)(ARENA_ADDRESS + thread->control->doorbell_offset);
+  thread->call_head += thread->output.cursor - thread->output_start;
+  thread->output_start = thread->output.cursor;
+  STORE(thread->control->command_tail, thread->command_tail);
+  EXCHANGE(thread->control->call_head, thread->call_head);
+  if (LOAD(*doorbell) && EXCHANGE(*doorbell, 0)) INVOKE(SYS_futex, doorbell, FUTEX_WAKE, 1);
+}
+
+static void wait_while_equal(struct replay_thread *thread, uint32_t *variable, uint32_t value) {
+  struct control *control = thread->control;
+  if (LOAD(*variable) != value) return;
+  publish(thread);
+  for (uint32_t count = 0; LOAD(*variable) == value; count++) {
+    if (count < LOAD(control->spin_count)) {
+      __asm__ volatile("pause");
+      continue;
+    }
+    EXCHANGE(control->is_waiting, 1);
+    if (LOAD(*variable) == value) INVOKE(SYS_futex, &control->is_waiting, FUTEX_WAIT, 1, 0);
+    STORE(control->is_waiting, 0);
+  }
+}
+
+bool extend_output(struct thread *base) {
+  struct replay_thread *thread = (struct replay_thread *)base;
+  publish(thread);
+  wait_while_equal(thread, &thread->control->call_tail, thread->call_head - CHANNEL_RING_SIZE);
+  size_t offset = thread->call_head % CHANNEL_RING_SIZE, free_size = CHANNEL_RING_SIZE - (thread->call_head - LOAD(thread->control->call_tail));
+  thread->output.cursor = thread->output_start = get_ring(thread, CHANNEL_CALL_OFFSET) + offset;
+  thread->output.limit = thread->output.cursor + MIN(free_size, CHANNEL_RING_SIZE - offset);
+  return true;
+}
+
+// A null target discards the bytes.
+static void read_bytes(struct replay_thread *thread, void *target, size_t size) {
+  while (size) {
+    if (thread->known_command_head == thread->command_tail) {
+      wait_while_equal(thread, &thread->control->command_head, thread->command_tail);
+      thread->known_command_head = LOAD(thread->control->command_head);
+    }
+    size_t offset = thread->command_tail % CHANNEL_RING_SIZE;
+    size_t part = MIN(MIN(size, thread->known_command_head - thread->command_tail), CHANNEL_RING_SIZE - offset);
+    if (target) copy_checked(target, get_ring(thread, CHANNEL_COMMAND_OFFSET) + offset, part), target += part;
+    thread->command_tail += part;
+    size -= part;
+  }
+}
+
+static void read_payload(struct replay_thread *thread, void *target, size_t size) {
+  size = MIN(size, thread->payload_size);
+  thread->payload_size -= size;
+  read_bytes(thread, target, size);
+}
+
+// Copies the next buffer of the payload into the script's memory if it has the role.
+static void load_piece(struct thread *base, int role, size_t buffer_size, uint64_t address, size_t size) {
+  struct replay_thread *thread = (struct replay_thread *)base;
+  (void)buffer_size;
+  if (role) {
+    read_payload(thread, NULL, thread->buffer_size);
+    thread->buffer_size = 0;
+    if (!thread->next_buffer) read_payload(thread, &thread->next_buffer, BUFFER_HEADER_SIZE);
+    if ((uint8_t)thread->next_buffer == role) thread->buffer_size = thread->next_buffer >> 8, thread->next_buffer = 0;
+  }
+  size = MIN(size, thread->buffer_size);
+  thread->buffer_size -= size;
+  read_payload(thread, (void *)address, size);
+}
+
+static void begin_reply(struct replay_thread *thread, long result) {
+  write_header(&thread->base, &(struct record_header){.kind = KIND_EXIT, .result = result}, NULL);
+}
+
+static void end_record(struct replay_thread *thread) {
+  write_bytes(&thread->base, "", 1);
+  publish(thread);
+}
+
+static void send_reply(struct replay_thread *thread, long result) {
+  begin_reply(thread, result);
+  end_record(thread);
+}
+
+static void report_call(struct replay_thread *thread) {
+  struct call call;
+  decode_call(&thread->base.frame, &call);
+  write_header(&thread->base, &(struct record_header){.kind = KIND_ENTRY, .argument_count = call.spec->argument_count, .call = call.number}, call.arguments);
+  visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
+  end_record(thread);
+}
+
+static void answer_call(struct replay_thread *thread, long result) {
+  struct call call;
+  decode_call(&thread->base.frame, &call);
+  call.result = result;
+  thread->buffer_size = thread->next_buffer = 0;
+  visit_buffers(&thread->base, &call, get_output_directions(&call), load_piece);
+  if (has_payload_rest(&call)) {
+    begin_reply(thread, result);
+    write_payload_rest(&thread->base, &call);
+    end_record(thread);
+  }
+  finish_call(&thread->base, &call);
+}
+
+static void enter_handler(struct replay_thread *thread, uint64_t handler, uint64_t restorer, bool is_fault) {
+  struct frame *frame = &thread->base.frame;
+  siginfo_t info = {0};
+  read_payload(thread, &info, sizeof info);
+  push_signal_frame(frame, handler, restorer, &info, 0, is_fault ? frame->arguments[1] : 0);
+}
+
+static void switch_thread(struct frame *frame, struct context *saved, const struct context *loaded) {
+  __asm__ volatile("fxsave64 %0" : "=m"(saved->floating_point));
+  INVOKE(SYS_arch_prctl, ARCH_GET_FS, &saved->thread_pointer);
+  saved->frame = *frame;
+  *frame = loaded->frame;
+  INVOKE(SYS_arch_prctl, ARCH_SET_FS, loaded->thread_pointer);
+  __asm__ volatile("fxrstor64 %0" : : "m"(loaded->floating_point));
+}
+
+static struct replay_thread *prepare_thread(uint64_t channel) {
+  struct replay_thread *thread = (struct replay_thread *)(channel + CHANNEL_THREAD_OFFSET);
+  *thread = (struct replay_thread){.base = {.stack_top = (char *)channel + CHANNEL_COMMAND_OFFSET, .output = &thread->output}, .control = (struct control *)channel};
+  return thread;
+}
+
+static void run_commands(struct replay_thread *thread);
+
+static _Noreturn void start_process(struct thread *base) {
+  struct replay_thread *thread = (struct replay_thread *)base;
+  activate_thread(base);
+  thread->robust_entry.next = &thread->robust_head.list;
+  thread->robust_head = (struct robust_list_head){{&thread->robust_entry}, (char *)&thread->control->owner - (char *)&thread->robust_entry, NULL};
+  STORE(thread->control->owner, INVOKE(SYS_gettid, 0));
+  INVOKE(SYS_set_robust_list, &thread->robust_head, sizeof thread->robust_head);
+  run_commands(thread);
+  handle_call(base);
+  resume_script();
+}
+
+static long clone_process(struct replay_thread *thread, uint64_t flags, uint64_t channel) {
+  struct replay_thread *child = prepare_thread(channel);
+  child->base.frame = thread->base.frame;
+  return invoke_clone(flags, &child->base, 0, 0, 0, start_process);
+}
+
+static void run_commands(struct replay_thread *thread) {
+  struct command command;
+  const uint64_t *arguments = command.arguments;
+  do {
+    read_bytes(thread, &command, sizeof command);
+    thread->payload_size = command.payload_size;
+    switch (command.kind) {
+    case COMMAND_FINISH:
+      answer_call(thread, arguments[0]);
+      break;
+    case COMMAND_SYSTEM_CALL:
+      send_reply(thread, invoke_cancellable(arguments[0], arguments + 1, &(int){0}));
+      break;
+    case COMMAND_WRITE:
+      read_payload(thread, (void *)arguments[0], command.payload_size);
+      break;
+    case COMMAND_READ:
+      begin_reply(thread, 0);
+      write_buffer(&thread->base, ROLE_STRUCT, (void *)arguments[0], arguments[1]);
+      end_record(thread);
+      break;
+    case COMMAND_SIGNAL:
+      enter_handler(thread, arguments[0], arguments[1], arguments[2]);
+      break;
+    case COMMAND_SWITCH:
+      switch_thread(&thread->base.frame, (struct context *)arguments[0], (struct context *)arguments[1]);
+      break;
+    case COMMAND_CLONE:
+      send_reply(thread, clone_process(thread, arguments[0], arguments[1]));
+      break;
+    case COMMAND_START:
+      thread->base.frame = (struct frame){.return_address = arguments[0], .stack_pointer = arguments[1]};
+      stub_area = (char *)arguments[2];
+      break;
+    case COMMAND_HOOK:
+      hook_library((char *)arguments[0], arguments[1]);
+      break;
+    }
+    read_payload(thread, NULL, thread->payload_size);
+  } while (!command.resume);
+}
+
+void handle_call(struct thread *base) {
+  while (base->frame.state & FRAME_PENDING) {
+    report_call((struct replay_thread *)base);
+    run_commands((struct replay_thread *)base);
+  }
+}
+
+// Faults and the worker's preemption timer become calls, as they were when recorded.
+static void handle_signal(int number, siginfo_t *info, void *context) {
+  if (redirect_trap(number, info, context)) return;
+  bool is_in_script = get_thread()->is_in_script;
+  if (number != SIGPROF && !is_in_script) INVOKE(SYS_exit_group, 126);
+  if (number != SIGPROF)
+    issue_pseudo_call(number, (long)context, 0, 0, CALL_FAULT);
+  else if (is_in_script && !is_shim_address(((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP]))
+    issue_pseudo_call(0, 0, 0, 0, CALL_PREEMPT);
+}
+
+__attribute__((used)) void start_shim(uint64_t *initial_stack) {
+  static const uint8_t signals[] = {SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGPROF};
+  (void)initial_stack;
+  if (is_error(INVOKE(SYS_mmap, ARENA_ADDRESS, ARENA_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE, ARENA_DESCRIPTOR, 0)))
+    INVOKE(SYS_exit_group, 126);
+  for (size_t index = 0; index < sizeof signals; index++) install_handler(signals[index], handle_signal, SA_NODEFER | SA_RESTART, 0);
+  start_process(&prepare_thread(ARENA_ADDRESS + ARENA_HEADER_SIZE)->base);
+}

@@ -1,0 +1,154 @@
+// The shim is the code that runs inside a script's process. It is built twice: the
+// record*.c files make the recording shim and replay.c the replay shim.
+//
+// Every system call of the script arrives in enter_shim (entry.S), either through
+// Syscall User Dispatch or through a stub that patch.c installed. That saves the
+// registers in the thread's frame, which the gs register points to, switches to the
+// shim's own stack and runs handle_call. The script's stack is therefore the same, byte
+// for byte, whether it is recorded or replayed.
+#pragma once
+
+#include "generated.h"
+
+#define THREAD_ENTRY FRAME_SIZE
+#define THREAD_SELF (FRAME_SIZE + 8)
+#define THREAD_STACK_TOP (FRAME_SIZE + 16)
+#define THREAD_IS_IN_SCRIPT (FRAME_SIZE + 24)
+#define STACK_SIZE (48 << 10)
+// Distinguishes the shim's pseudo-calls from system calls with the same number.
+#define PSEUDO_CALL_BIT 32
+
+#ifndef __ASSEMBLER__
+#include <elf.h>
+#include <errno.h>
+#include <linux/futex.h>
+#include <sched.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <ucontext.h>
+
+#pragma GCC visibility push(hidden)
+
+#define PAGE_SIZE 4096ul
+#define STUB_AREA_SIZE (4 * PAGE_SIZE)
+#define MAX_PATH_SIZE 4096
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define ROUND_DOWN(value, unit) ((value) & ~((unit)-1))
+#define ROUND_UP(value, unit) ROUND_DOWN((value) + (unit)-1, unit)
+#define LOAD(variable) __atomic_load_n(&(variable), __ATOMIC_ACQUIRE)
+#define STORE(variable, value) __atomic_store_n(&(variable), value, __ATOMIC_RELEASE)
+#define EXCHANGE(variable, value) __atomic_exchange_n(&(variable), value, __ATOMIC_SEQ_CST)
+#define ADD(variable, value) __atomic_add_fetch(&(variable), value, __ATOMIC_SEQ_CST)
+
+// The unwritten part of the memory that records go to.
+struct output {
+  char *cursor, *limit;
+};
+
+struct thread {
+  struct frame frame;
+  void (*entry)(void); // the target of patch stubs
+  struct thread *self;
+  char *stack_top;
+  volatile bool is_in_script; // the selector of Syscall User Dispatch
+  struct output *output;
+};
+
+// A call as the table describes it.
+struct call {
+  const struct call_spec *spec;
+  uint64_t number;
+  uint64_t arguments[6];
+  uint32_t capacity; // of the buffer whose length the kernel overwrites
+  long result;
+};
+
+// struct sigaction in the kernel's layout.
+struct action {
+  uint64_t handler, flags, restorer, mask;
+};
+
+// Receives one contiguous piece of a call's buffer. role is 0 if the piece continues
+// the previous buffer; otherwise buffer_size is the sum of the new buffer's pieces.
+typedef void visitor(struct thread *thread, int role, size_t buffer_size, uint64_t address, size_t size);
+
+static inline struct thread *get_thread(void) {
+  struct thread *thread;
+  __asm__("mov %%gs:%c1, %0" : "=r"(thread) : "i"(THREAD_SELF));
+  return thread;
+}
+
+static inline long invoke6(long number, long a, long b, long c, long d, long e, long f) {
+  register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = f;
+  __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9) : "rcx", "r11", "memory");
+  return number;
+}
+#define PAD_ARGUMENTS(a, b, c, d, e, f, ...) (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f)
+// Makes a system call that is not recorded.
+#define INVOKE(number, ...) invoke6(number, PAD_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0))
+#define ARGUMENTS(...) ((const uint64_t[6]){PAD_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0)})
+
+static inline bool is_error(long result) { return (unsigned long)result > -4096ul; }
+
+// Defined by each of the two shims.
+_Noreturn void start_shim(uint64_t *initial_stack);
+void handle_call(struct thread *thread); // completes the pending call in thread->frame
+bool extend_output(struct thread *thread); // returns false to discard the rest of the record
+
+// entry.S
+extern char __ehdr_start[], __etext[], initial_stack_top[];
+extern char cancel_window_start[], cancel_window_end[], cancel_call[];
+extern char checked_start[], checked_end[], checked_failure[];
+void enter_shim(void), enter_shim_trapped(void), return_from_signal(void);
+_Noreturn void resume_script(void);
+long issue_pseudo_call(long a, long b, long c, long d, long number);
+// Returns -ERRNO_RESTART without making the call if *is_cancelled is set before it starts.
+long invoke_cancellable(long number, const uint64_t *arguments, const volatile int *is_cancelled);
+// The child runs start(child) on the child's stack.
+long invoke_clone(long flags, struct thread *child, long parent_id, long child_id, long thread_pointer, void (*start)(struct thread *));
+// These two return -1 if the script's pointer is invalid.
+long copy_checked(void *target, const void *source, size_t size);
+long measure_checked(uint64_t string, size_t limit);
+
+// runtime.c
+void *memcpy(void *target, const void *source, size_t size);
+void *memset(void *target, int value, size_t size);
+int memcmp(const void *left, const void *right, size_t size);
+size_t measure_string(const char *string);
+bool has_prefix(const char *string, const char *prefix);
+bool is_equal(const char *left, const char *right);
+void activate_thread(struct thread *thread);
+long install_handler(int number, void (*handler)(int, siginfo_t *, void *), uint64_t flags, uint64_t mask);
+bool is_shim_address(uint64_t address);
+bool redirect_trap(int number, const siginfo_t *info, ucontext_t *context);
+
+// calls.c
+void decode_call(const struct frame *frame, struct call *call);
+void finish_call(struct thread *thread, const struct call *call);
+void visit_buffers(struct thread *thread, const struct call *call, int directions, visitor *visit);
+int get_output_directions(const struct call *call);
+bool has_payload_rest(const struct call *call);
+void write_payload_rest(struct thread *thread, const struct call *call);
+void write_header(struct thread *thread, const struct record_header *header, const uint64_t *arguments);
+void write_bytes(struct thread *thread, const void *source, size_t size);
+void write_buffer(struct thread *thread, int role, const void *source, size_t size);
+visitor write_piece;
+
+// patch.c
+extern char *stub_area;
+void count_trap(struct frame *frame);
+void correct_return_address(struct frame *frame);
+
+// hooks.c
+Elf64_Sym *find_symbol(const char *image, size_t size, const char *name, const Elf64_Sym *after);
+void hook_library(char *image, size_t size);
+
+// signal_frame.c
+void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer, const siginfo_t *info, uint64_t mask, uint64_t fault_context);
+uint64_t get_saved_mask(const struct frame *frame);
+void pop_signal_frame(struct frame *frame);
+#endif

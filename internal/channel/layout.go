@@ -1,0 +1,118 @@
+// Package channel is the shared memory through which a replay worker drives the
+// replay shim.
+//
+// All processes of one sandbox map one arena at ArenaAddress. Its first page holds
+// the doorbells of the worker's pollers, and each process has one channel in it: a
+// Control page, the shim's thread state and stack, and two byte rings. The worker
+// writes commands, and the shim writes records in the format of package ring: one for
+// each call that the script makes and one for each command that has a reply.
+//
+// The shim decides nothing. It executes commands in order until one has Resume set,
+// runs the script up to its next call, appends that call and reads commands again.
+// The threads of a script are saved contexts of the shim's only kernel thread.
+//
+// The C declarations of these types are generated from this file.
+package channel
+
+// The address space of a replayed process. Linux maps nothing between ShimAddress and
+// ReservedEnd by itself, so recorded addresses never collide with these.
+const (
+	ShimAddress    = 0x6000_0000_0000
+	ArenaAddress   = 0x6001_0000_0000
+	ContextAddress = 0x6010_0000_0000 // an array of Context, indexed by thread
+	ScratchAddress = 0x6020_0000_0000 // mappings that only an edited script makes
+	ReservedEnd    = 0x6100_0000_0000
+)
+
+// Geometry of the arena.
+const (
+	ArenaDescriptor = 3
+	ArenaHeaderSize = 64 << 10
+	ThreadOffset    = 4096 // the shim's thread state, which starts with a Frame
+	CommandOffset   = 64 << 10
+	RingSize        = 128 << 10
+	CallOffset      = CommandOffset + RingSize
+	Size            = CallOffset + RingSize
+	MaxCount        = 32 << 10
+	ArenaSize       = ArenaHeaderSize + MaxCount*Size
+)
+
+// Control starts each channel. Heads and tails count bytes modulo 2^32. Fields that
+// different sides write are on different cache lines.
+type Control struct {
+	CommandHead uint32
+	CallTail    uint32
+	// SpinCount is how many times the shim polls before it sleeps.
+	SpinCount uint32
+	// DoorbellOffset locates a futex in the arena. The shim wakes it if it is 1.
+	DoorbellOffset uint32
+	_              [12]uint32
+
+	CommandTail uint32
+	CallHead    uint32
+	_           [14]uint32
+
+	// IsWaiting is the futex on which the shim sleeps, with the value 1.
+	IsWaiting uint32
+	// Owner is a robust futex, in which the kernel sets FUTEX_OWNER_DIED when the process ends.
+	Owner uint32
+}
+
+// Values of Command.Kind, with their arguments and payload.
+const (
+	// CommandFinish completes the script's call. Arguments: result. Payload: event.Buffers.
+	// For a send of more than event.MaxEntryPayload bytes it replies with the rest.
+	CommandFinish = 1
+	// CommandSystemCall makes a system call and replies with its result. Arguments: number, arguments.
+	CommandSystemCall = 2
+	// CommandWrite copies its payload to memory. Arguments: address.
+	CommandWrite = 3
+	// CommandRead replies with memory as an event.RoleStruct. Arguments: address, length.
+	CommandRead = 4
+	// CommandSignal enters a signal handler. Arguments: handler, restorer, 1 if the
+	// finished call was event.CallFault. Payload: siginfo.
+	CommandSignal = 5
+	// CommandSwitch saves the running thread to one Context and loads another. Arguments: their addresses.
+	CommandSwitch = 6
+	// CommandClone creates a process and replies with the result of clone. The child
+	// has a copy of the Frame. Arguments: clone flags, address of the child's channel.
+	CommandClone = 7
+	// CommandStart prepares the start of a program. Arguments: entry point, stack pointer, address of the patch stubs.
+	CommandStart = 8
+	// CommandHook interposes functions of a library. Arguments: address and length of its first mapping.
+	CommandHook = 9
+	// CommandNone only carries Resume.
+	CommandNone = 10
+)
+
+// Command is followed by PayloadSize bytes.
+type Command struct {
+	Kind        uint16
+	Resume      uint16
+	PayloadSize uint32
+	Arguments   [7]uint64
+}
+
+// Bits of Frame.State.
+const (
+	FramePending = 1 // Accumulator is the number of a call that has not been made
+	FrameTrapped = 2 // the call came through SIGSYS, not through a patch stub
+)
+
+// Frame holds the registers of a thread that is inside the shim.
+type Frame struct {
+	Arguments     [6]uint64 // rdi, rsi, rdx, r10, r8, r9
+	Accumulator   uint64    // rax
+	ReturnAddress uint64
+	StackPointer  uint64
+	Preserved     [6]uint64 // rbx, rbp, r12 to r15
+	State         uint64
+}
+
+// Context is a thread that is not running.
+type Context struct {
+	FloatingPoint [512]uint8 // the image of fxsave
+	Frame         Frame
+	ThreadPointer uint64
+	_             uint64
+}
