@@ -11,9 +11,14 @@ LINT_PACKAGES := flake8 mypy shellcheck
 SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts) -name '*.sh')
 PYTHON_SCRIPTS = $(shell find examples -name '*.py')
 
+VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/version/version.go)
+INSTALL_DIRECTORY = $(DESTDIR)$(PREFIX)
+# DIST_DIRECTORY receives the packages. Their timestamps are those of the last commit.
+DIST_DIRECTORY ?= dist
+export SOURCE_DATE_EPOCH := $(shell git log -1 --format=%ct 2>/dev/null || date +%s)
 export CGO_ENABLED := 0
 
-.PHONY: build shim demo bench test lint lint-go lint-scripts clean help
+.PHONY: build shim demo bench test lint lint-go lint-scripts docs install dist clean help
 
 build: shim ## Build bin/reprise
 	go build -trimpath -o bin/ ./cmd/reprise
@@ -47,6 +52,29 @@ lint-scripts: shim
 	shellcheck --external-sources --source-path=SCRIPTDIR $(SHELL_SCRIPTS)
 	/usr/bin/python3 -m flake8 --max-line-length=120 $(PYTHON_SCRIPTS)
 	/usr/bin/python3 -m mypy --cache-dir=build/mypy --check-untyped-defs --ignore-missing-imports $(PYTHON_SCRIPTS)
+
+docs: shim ## Regenerate docs/commands.md
+	go run ./packaging/generate reference docs/commands.md
+
+install: build ## Install under PREFIX (and DESTDIR)
+	install -D -m 755 bin/reprise "$(INSTALL_DIRECTORY)/bin/reprise"
+	umask 022 && go run ./packaging/generate share "$(INSTALL_DIRECTORY)/share"
+	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise" $(wildcard *.md)
+	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise/docs" docs/*.md
+	install -D -m 644 -t "$(INSTALL_DIRECTORY)/lib/systemd/system" packaging/systemd/*.service
+	sed -i 's|/usr/bin/reprise|$(PREFIX)/bin/reprise|' "$(INSTALL_DIRECTORY)"/lib/systemd/system/reprise-*.service
+	install -D -m 644 packaging/systemd/sysusers.conf "$(INSTALL_DIRECTORY)/lib/sysusers.d/reprise.conf"
+	install -D -m 644 packaging/systemd/tmpfiles.conf "$(INSTALL_DIRECTORY)/lib/tmpfiles.d/reprise.conf"
+
+dist: ## Build a tarball for /usr/local and a Debian package
+	rm -rf build/package build/tarball
+	$(MAKE) install DESTDIR=build/package PREFIX=/usr
+	$(MAKE) install DESTDIR=build/tarball PREFIX=/usr/local
+	gzip -9nr build/package/usr/share/man
+	mkdir -p "$(DIST_DIRECTORY)"
+	VERSION=$(VERSION) go tool -modfile=tools/nfpm/go.mod nfpm package --config packaging/deb/nfpm.yaml --packager deb --target "$(DIST_DIRECTORY)"
+	tar --create --gzip --file "$(DIST_DIRECTORY)/reprise-$(VERSION)-linux-amd64.tar.gz" --directory build/tarball/usr \
+		--sort=name --owner=0 --group=0 --numeric-owner --mtime=@$(SOURCE_DATE_EPOCH) --transform 's|^local|reprise-$(VERSION)|' local
 
 clean: ## Delete everything that the other targets create
 	rm -rf bin build dist internal/shim/image/shim

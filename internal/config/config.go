@@ -101,7 +101,6 @@ func newDefaultConfig(home string) *Config {
 		Home:                 home,
 		Version:              Version,
 		CertificateDirectory: "certificates",
-		DataDirectory:        "data",
 		LogLevel:             "info",
 		Store:                Store{Retention: Duration{72 * time.Hour}},
 		Agent: Agent{

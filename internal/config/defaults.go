@@ -48,12 +48,20 @@ func GetLocalAddress(home string) netip.Addr {
 
 // GetSharedMemoryDirectory returns the directory on tmpfs that belongs to this home.
 func (c *Config) GetSharedMemoryDirectory() string {
+	if c.Home == FleetHome {
+		return "/dev/shm/reprise"
+	}
 	digest := hashHome(c.Home)
 	return fmt.Sprintf("/dev/shm/reprise-%x", digest[:8])
 }
 
-// GetRunDirectory returns the directory of a local cluster's lock files and socket.
-func (c *Config) GetRunDirectory() string { return filepath.Join(c.Home, "run") }
+// selectDefault chooses between a system directory and a path relative to the home.
+func (c *Config) selectDefault(fleetHomePath, otherHomePath string) string {
+	if c.Home == FleetHome {
+		return fleetHomePath
+	}
+	return otherHomePath
+}
 
 func (c *Config) applyDefaults() error {
 	if c.Local != nil {
@@ -67,7 +75,7 @@ func (c *Config) applyDefaults() error {
 		}
 	}
 	c.CertificateDirectory = c.resolvePath(c.CertificateDirectory)
-	c.DataDirectory = c.resolvePath(c.DataDirectory)
+	c.DataDirectory = c.resolvePath(cmp.Or(c.DataDirectory, c.selectDefault("/var/lib/reprise", "data")))
 	c.CacheDirectory = c.resolvePath(cmp.Or(c.CacheDirectory, c.getDefaultCacheDirectory()))
 
 	agent := &c.Agent
@@ -77,7 +85,7 @@ func (c *Config) applyDefaults() error {
 		agent.SocketPath = c.resolvePath(agent.SocketPath)
 		return nil
 	}
-	agent.SocketPath = filepath.Join(c.GetRunDirectory(), "agent.sock")
+	agent.SocketPath = c.resolvePath(c.selectDefault("/run/reprise/agent.sock", "run/agent.sock"))
 	if len(agent.SocketPath) <= maxSocketPathLength {
 		return nil
 	}
@@ -104,10 +112,10 @@ func (c *Config) deriveLocalAddresses() {
 
 // getDefaultCacheDirectory gives each user of /etc/reprise, which is read-only, a cache.
 func (c *Config) getDefaultCacheDirectory() string {
-	if userCache, err := os.UserCacheDir(); err == nil && c.Home == FleetHome {
-		return filepath.Join(userCache, "reprise")
+	if userCache, err := os.UserCacheDir(); err == nil {
+		return c.selectDefault(filepath.Join(userCache, "reprise"), "cache")
 	}
-	return "cache"
+	return c.selectDefault("/var/cache/reprise", "cache")
 }
 
 func (c *Config) resolvePath(path string) string {
@@ -142,5 +150,5 @@ func (c *Config) GetLockPath(name string) string {
 	if c.Local == nil {
 		return ""
 	}
-	return filepath.Join(c.GetRunDirectory(), name+".lock")
+	return filepath.Join(c.Home, "run", name+".lock")
 }

@@ -1,6 +1,7 @@
 package tomlfile
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,21 +14,27 @@ type keyIndex struct {
 	offsets map[string]uint32
 	// elementCounts holds the length so far of each array of tables.
 	elementCounts map[string]int
+	// duplicate is the first key that has two values. In valid TOML they differ in letter case.
+	duplicate       string
+	duplicateOffset uint32
 }
 
-// findLine returns the line of key, or of its nearest ancestor, in valid TOML text, or 0.
-func findLine(text []byte, key string) int {
-	offsets := buildKeyIndex(text).offsets
+func convertOffsetToLine(text []byte, offset uint32) int {
+	return 1 + bytes.Count(text[:offset], []byte("\n"))
+}
+
+// findLine returns the line of key, or of its nearest ancestor, or 0.
+func (d *Document) findLine(key string) int {
 	for path := "." + strings.ToLower(key); path != ""; path = path[:strings.LastIndexByte(path, '.')] {
-		if offset, isPresent := offsets[path]; isPresent {
-			return 1 + strings.Count(string(text[:offset]), "\n")
+		if offset, isPresent := d.index.offsets[path]; isPresent {
+			return convertOffsetToLine(d.text, offset)
 		}
 	}
 	return 0
 }
 
-func buildKeyIndex(text []byte) keyIndex {
-	index := keyIndex{offsets: map[string]uint32{}, elementCounts: map[string]int{}}
+func buildKeyIndex(text []byte) *keyIndex {
+	index := &keyIndex{offsets: map[string]uint32{}, elementCounts: map[string]int{}}
 	var parser unstable.Parser
 	parser.Reset(text)
 	table := ""
@@ -43,9 +50,12 @@ func buildKeyIndex(text []byte) keyIndex {
 }
 
 // addKey indexes the key of a table header or a key-value pair and returns its path.
-func (index keyIndex) addKey(path string, node *unstable.Node) string {
+func (index *keyIndex) addKey(path string, node *unstable.Node) string {
 	for parts := node.Key(); parts.Next(); {
 		path += "." + strings.ToLower(string(parts.Node().Data))
+		if _, isPresent := index.offsets[path]; isPresent && node.Kind == unstable.KeyValue && parts.IsLast() && index.duplicate == "" {
+			index.duplicate, index.duplicateOffset = path[1:], parts.Node().Raw.Offset
+		}
 		index.addOffset(path, parts.Node())
 		if node.Kind == unstable.ArrayTable && parts.IsLast() {
 			index.elementCounts[path]++
@@ -58,7 +68,7 @@ func (index keyIndex) addKey(path string, node *unstable.Node) string {
 	return path
 }
 
-func (index keyIndex) addValue(path string, value *unstable.Node) {
+func (index *keyIndex) addValue(path string, value *unstable.Node) {
 	for position, children := 0, value.Children(); children.Next(); position++ {
 		child := children.Node()
 		if value.Kind == unstable.InlineTable {
@@ -71,7 +81,7 @@ func (index keyIndex) addValue(path string, value *unstable.Node) {
 	}
 }
 
-func (index keyIndex) addOffset(path string, node *unstable.Node) {
+func (index *keyIndex) addOffset(path string, node *unstable.Node) {
 	if _, isPresent := index.offsets[path]; !isPresent && node.Raw.Length > 0 {
 		index.offsets[path] = node.Raw.Offset
 	}

@@ -36,8 +36,9 @@ func (e *Error) Error() string {
 
 // Document is a decoded file. It locates the errors that the caller's validation finds.
 type Document struct {
-	path string
-	text []byte
+	path  string
+	text  []byte
+	index *keyIndex
 }
 
 // Load decodes the file at path into the struct that target points to. Fields
@@ -68,13 +69,18 @@ func Decode(path string, content []byte, target any) (*Document, error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); err != nil {
 		return nil, document.convertError(err)
 	}
+	document.index = buildKeyIndex(text)
+	if key := document.index.duplicate; key != "" {
+		cause := fmt.Sprintf("key %q is already defined in another letter case", removeIndexes(key))
+		return nil, &Error{Path: path, Line: convertOffsetToLine(text, document.index.duplicateOffset), Cause: cause}
+	}
 	return document, nil
 }
 
 // NewError reports an invalid value. key is a dotted path with array indexes, such as
 // "groups.0.name". If the file omits key, the error has the line of its nearest ancestor.
 func (d *Document) NewError(key, format string, arguments ...any) error {
-	return &Error{Path: d.path, Line: findLine(d.text, key), Cause: removeIndexes(key) + ": " + fmt.Sprintf(format, arguments...)}
+	return &Error{Path: d.path, Line: d.findLine(key), Cause: removeIndexes(key) + ": " + fmt.Sprintf(format, arguments...)}
 }
 
 func (d *Document) convertError(err error) error {

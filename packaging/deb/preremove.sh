@@ -1,0 +1,7 @@
+#!/bin/sh
+# Stops the nodes on removal, but not on an upgrade. Configuration and recordings stay.
+set -e
+if [ "$1" = remove ] && [ -d /run/systemd/system ]; then
+	systemctl stop reprise-agent.service
+	systemctl stop 'reprise-store@*.service'
+fi
