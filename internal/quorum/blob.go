@@ -1,0 +1,142 @@
+package quorum
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/object"
+	"reprise/internal/storerpc"
+)
+
+const (
+	maxLinkHashCount  = 4096
+	uploadConcurrency = 16
+	uploadBatchSize   = 1 << 20
+)
+
+// Content is the source of a large object. Each store that needs it gets its
+// own call of Open, and such a call may outlast the function that made it.
+type Content func() (io.ReadCloser, error)
+
+// NewBytesContent returns a Content that reads data.
+func NewBytesContent(data []byte) Content {
+	return func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data)), nil }
+}
+
+// Blob is content and its SHA-256.
+type Blob struct {
+	Hash Hash
+	Open Content
+}
+
+// sourceError is a failure of the caller's Content, which no retry corrects.
+type sourceError struct{ error }
+
+func (e sourceError) Unwrap() error { return e.error }
+
+// SaveBlobs links blobs to run, which keeps them for as long as the run exists,
+// and uploads them to the stores that lack them. If every store has them it
+// costs one round trip per 4,096 blobs and opens nothing.
+func (c *Client) SaveBlobs(ctx context.Context, run string, blobs []Blob) error {
+	contents := make(map[Hash]Content, len(blobs))
+	for _, blob := range blobs {
+		contents[blob.Hash] = blob.Open
+	}
+	hashes := slices.SortedFunc(maps.Keys(contents), func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
+	for batch := range slices.Chunk(hashes, maxLinkHashCount) {
+		link, end := object.EncodeEntry(Position{}, object.Entry{Data: object.EncodeHashes(batch), IsFinal: true})
+		key := object.Key{Run: run, Kind: object.KindLink, Name: end.Head.String()}
+		err := c.putObject(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+			return c.writeLink(ctx, member, newAppendRequest(key, Position{}, link), contents)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeLink returns a confirmation that one store has both the link and its blobs.
+func (c *Client) writeLink(ctx context.Context, member *member, link *storerpc.Request, contents map[Hash]Content) (*storerpc.Response, error) {
+	response, err := c.callMember(ctx, member, link)
+	if err != nil || len(response.Payload) == 0 {
+		return response, err
+	}
+	missing, err := object.DecodeHashes(response.Payload)
+	if err != nil {
+		return nil, err
+	}
+	uploads, uploadContext := errgroup.WithContext(ctx)
+	uploads.SetLimit(uploadConcurrency)
+	for _, hash := range missing {
+		uploads.Go(func() error {
+			_, err := c.uploadContent(uploadContext, member, object.GetBlobKey(hash), contents[hash])
+			return err
+		})
+	}
+	if err := uploads.Wait(); err != nil {
+		return nil, err
+	}
+	if response, err = c.callMember(ctx, member, link); err == nil && len(response.Payload) != 0 {
+		err = errors.New("blobs are still missing after their upload")
+	}
+	return response, err
+}
+
+// PutDerived saves a large immutable object of run. As with PutRecord, a name
+// that has several writers must determine its content.
+func (c *Client) PutDerived(ctx context.Context, run, name string, content Content) error {
+	key := object.Key{Run: run, Kind: object.KindDerived, Name: name}
+	return c.putObject(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+		return c.uploadContent(ctx, member, key, content)
+	})
+}
+
+// uploadContent writes content to one store in chunks. The last chunk is short, possibly empty.
+func (c *Client) uploadContent(ctx context.Context, member *member, key object.Key, content Content) (*storerpc.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if content == nil {
+		return nil, sourceError{fmt.Errorf("%s is not stored and has no content", key)}
+	}
+	reader, err := content()
+	if err != nil {
+		return nil, sourceError{fmt.Errorf("open %s: %w", key, err)}
+	}
+	defer func() { _ = reader.Close() }()
+	digest := sha256.New()
+	var chunk bytes.Buffer
+	var position Position
+	request := newAppendRequest(key, position)
+	for {
+		chunk.Reset()
+		if _, err := chunk.ReadFrom(io.LimitReader(reader, object.ChunkSize)); err != nil {
+			return nil, sourceError{fmt.Errorf("read %s: %w", key, err)}
+		}
+		var encoded []byte
+		encoded, position = object.EncodeEntry(position, object.Entry{Data: chunk.Bytes(), IsFinal: chunk.Len() < object.ChunkSize})
+		request.Payload = append(request.Payload, encoded)
+		if key.Kind == object.KindBlob {
+			digest.Write(chunk.Bytes())
+			if position.IsFinal && Hash(digest.Sum(nil)).String() != key.Name {
+				return nil, sourceError{fmt.Errorf("content of %s has the hash %x", key, digest.Sum(nil))}
+			}
+		}
+		if position.IsFinal || position.Size-request.Position.Size >= uploadBatchSize {
+			response, err := c.callMember(ctx, member, request)
+			if err != nil || position.IsFinal {
+				return response, err
+			}
+			request = newAppendRequest(key, position)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/object"
+	"reprise/internal/storerpc"
+)
+
+// Object is a listed object: the longest copy that any store reported.
+type Object struct {
+	object.Info
+	// Data is the data of a record that the listing's prefixes selected, and nil otherwise.
+	Data []byte
+	// Stores names the stores that reported this copy. A listing may not have waited for the third.
+	Stores []string
+
+	hasData bool
+	isSaved bool // two of Stores have views that form a quorum
+	group   *group
+}
+
+// GetContentSize returns the size of the content of a record or derived object.
+func (o Object) GetContentSize() int64 { return int64(o.Size - o.Length*object.EntryOverhead) }
+
+// GetRange returns the range of a whole stream.
+func (o Object) GetRange() StreamRange {
+	return StreamRange{Run: o.Run, Name: o.Name, Length: o.Length, Head: o.Head}
+}
+
+// Run is a snapshot of one run. Each slice is sorted by name.
+type Run struct {
+	Name     string
+	Streams  []Object
+	Records  []Object
+	Derived  []Object
+	IsPinned bool
+	// IsVerified is set if the snapshot provably includes everything that was
+	// saved before it was requested.
+	IsVerified bool
+
+	objects        []Object // of every kind but tombstones, in every generation
+	tombstoneCount int
+}
+
+// IsEmpty reports whether the run has no stream, record or derived object.
+func (r *Run) IsEmpty() bool { return len(r.Streams)+len(r.Records)+len(r.Derived) == 0 }
+
+// GetRun lists one run, with the data of all its records. An unknown run is empty, not an error.
+func (c *Client) GetRun(ctx context.Context, name string) (*Run, error) {
+	return c.getRun(ctx, name, "")
+}
+
+func (c *Client) getRun(ctx context.Context, name string, recordPrefixes ...string) (*Run, error) {
+	if err := (object.Key{Run: name, Kind: object.KindRecord, Name: name}).Validate(); err != nil {
+		return nil, fmt.Errorf("run name has %d bytes, expected 1 to %d", len(name), object.MaxNameSize)
+	}
+	runs, isVerified, err := c.listRuns(ctx, name, recordPrefixes)
+	if err != nil {
+		return nil, err
+	}
+	if len(runs) == 0 {
+		return &Run{Name: name, IsVerified: isVerified}, nil
+	}
+	return runs[0], nil
+}
+
+// ListRuns lists all runs that are not empty, sorted by name, with the data of
+// the records whose names start with one of recordPrefixes.
+func (c *Client) ListRuns(ctx context.Context, recordPrefixes ...string) (runs []*Run, isVerified bool, err error) {
+	runs, isVerified, err = c.listRuns(ctx, "", recordPrefixes)
+	return slices.DeleteFunc(runs, (*Run).IsEmpty), isVerified, err
+}
+
+// Repair returns once every object of the snapshot is saved. Stores that lack
+// one fetch it from their peers. Sealing calls it before it saves a manifest.
+func (c *Client) Repair(ctx context.Context, run *Run) error {
+	repairs, ctx := errgroup.WithContext(ctx)
+	repairs.SetLimit(uploadConcurrency)
+	for _, listed := range run.objects {
+		if listed.isSaved {
+			continue
+		}
+		repairs.Go(func() error {
+			return c.writeToQuorum(ctx, listed.group, listed.Key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+				return c.callMember(ctx, member, newAppendRequest(key, listed.Position))
+			})
+		})
+	}
+	return repairs.Wait()
+}
+
+func (c *Client) listRuns(ctx context.Context, name string, recordPrefixes []string) ([]*Run, bool, error) {
+	listings := make([][]listing, len(c.groups))
+	var requests errgroup.Group
+	for index, group := range c.groups {
+		requests.Go(func() (err error) {
+			listings[index], err = c.listGroup(ctx, group, storerpc.Request{Method: storerpc.MethodList, Run: name, Prefixes: recordPrefixes})
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return nil, false, err
+	}
+	var objects []Object
+	areAllVerified := true
+	for index, group := range c.groups {
+		areAllVerified = areAllVerified && areListingsVerified(listings[index])
+		for _, merged := range mergeListings(listings[index], c.isQuorum) {
+			merged.group = group
+			if !merged.hasData && storerpc.NeedsData(merged.Key, recordPrefixes) { // damaged where it was listed
+				var err error
+				if merged.Data, err = c.readData(ctx, merged.Key); err != nil {
+					return nil, false, err
+				}
+			}
+			objects = append(objects, merged)
+		}
+	}
+	runs, err := buildRuns(objects, areAllVerified)
+	return runs, areAllVerified, err
+}
+
+// listGroup returns as soon as the listings are verified, or else when every store has answered or failed.
+func (c *Client) listGroup(ctx context.Context, group *group, request storerpc.Request) ([]listing, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		listing listing
+		err     error
+	}
+	members := c.getReadMembers(group)
+	outcomes := make(chan outcome, len(members))
+	for _, member := range members {
+		go func() {
+			result, err := c.listMember(ctx, member, request)
+			outcomes <- outcome{result, member.wrapError(err)}
+		}()
+	}
+	var listings []listing
+	var failures []error
+	for range members {
+		if next := <-outcomes; next.err != nil {
+			failures = append(failures, next.err)
+		} else if listings = append(listings, next.listing); areListingsVerified(listings) {
+			break
+		}
+	}
+	if len(listings) == 0 {
+		return nil, fmt.Errorf("list runs: %w", joinErrors(failures))
+	}
+	return listings, nil
+}
+
+func (c *Client) listMember(ctx context.Context, member *member, request storerpc.Request) (listing, error) {
+	result := listing{storeName: member.name}
+	for {
+		page := request
+		response, err := c.callMember(ctx, member, &page)
+		if err != nil {
+			return listing{}, err
+		}
+		if result.view.Own == 0 {
+			result.view, result.isCaughtUp = response.View, response.IsCaughtUp
+		} else if result.view.Own != response.View.Own {
+			return listing{}, errors.New("store restarted during the listing")
+		}
+		if response.View != result.view { // the view confirms the objects only if it held throughout
+			result.view.Peers = [2]uint64{}
+		}
+		result.objects = append(result.objects, response.Objects...)
+		if !response.HasMore || len(response.Objects) == 0 {
+			return result, nil
+		}
+		request.Key = response.Objects[len(response.Objects)-1].Key
+	}
+}

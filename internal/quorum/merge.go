@@ -1,0 +1,152 @@
+package quorum
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"reprise/internal/object"
+	"reprise/internal/storerpc"
+)
+
+// listing is one store's answer, sorted by key.
+type listing struct {
+	storeName  string
+	view       storerpc.View
+	isCaughtUp bool
+	objects    []storerpc.Listed
+}
+
+// isVerified reports whether answers must include a store that holds each saved
+// object. Two caught-up stores intersect every quorum; all three include the
+// second holder if one has lost its disk.
+func isVerified(caughtUpCount, answerCount int) bool {
+	return caughtUpCount >= 2 || answerCount == GroupSize
+}
+
+func areListingsVerified(listings []listing) bool {
+	caughtUpCount := 0
+	for _, listing := range listings {
+		if listing.isCaughtUp {
+			caughtUpCount++
+		}
+	}
+	return isVerified(caughtUpCount, len(listings))
+}
+
+// reportedCopy is an object as one store listed it.
+type reportedCopy struct {
+	*storerpc.Listed
+	source *listing
+}
+
+// mergeListings returns the union of the listings of one group, sorted by key.
+func mergeListings(listings []listing, isQuorum func(first, second storerpc.View) bool) []Object {
+	var merged []Object
+	offsets := make([]int, len(listings))
+	var copies []reportedCopy
+	for {
+		copies = copies[:0]
+		for index := range listings {
+			if source := &listings[index]; offsets[index] < len(source.objects) {
+				next := reportedCopy{&source.objects[offsets[index]], source}
+				if len(copies) > 0 && next.Compare(copies[0].Key) < 0 {
+					copies = copies[:0]
+				}
+				if len(copies) == 0 || next.Key == copies[0].Key {
+					copies = append(copies, next)
+				}
+			}
+		}
+		if len(copies) == 0 {
+			return merged
+		}
+		for index := range listings {
+			if slices.ContainsFunc(copies, func(c reportedCopy) bool { return c.source == &listings[index] }) {
+				offsets[index]++
+			}
+		}
+		merged = append(merged, mergeCopies(copies, isQuorum))
+	}
+}
+
+// mergeCopies selects the longest copy of a stream. Copies of another kind
+// differ only if two writers conflicted, and then the majority wins.
+func mergeCopies(copies []reportedCopy, isQuorum func(first, second storerpc.View) bool) Object {
+	countEqual := func(candidate reportedCopy) (count int) {
+		for _, other := range copies {
+			if candidate.Kind != object.KindStream && other.Position == candidate.Position {
+				count++
+			}
+		}
+		return count
+	}
+	selected := slices.MaxFunc(copies, func(a, b reportedCopy) int {
+		return cmp.Or(cmp.Compare(countEqual(a), countEqual(b)), cmp.Compare(a.Size, b.Size), bytes.Compare(a.Head[:], b.Head[:]))
+	})
+	merged := Object{Info: selected.Info}
+	copies = slices.DeleteFunc(copies, func(c reportedCopy) bool { return c.Position != selected.Position })
+	for index, holder := range copies {
+		merged.Stores = append(merged.Stores, holder.source.storeName)
+		if !merged.hasData && holder.HasData && (Position{}).Advance(object.Entry{Data: holder.Data, IsFinal: true}) == merged.Position {
+			merged.Data, merged.hasData = holder.Data, true
+		}
+		for _, other := range copies[:index] {
+			merged.isSaved = merged.isSaved || isQuorum(holder.source.view, other.source.view)
+		}
+	}
+	slices.Sort(merged.Stores)
+	return merged
+}
+
+// buildRuns applies tombstones and divides the objects of all groups into runs.
+func buildRuns(objects []Object, isVerified bool) ([]*Run, error) {
+	removals := map[*group]object.Removals{}
+	for _, listed := range objects {
+		if listed.Kind != object.KindTombstone {
+			continue
+		}
+		if removals[listed.group] == nil {
+			removals[listed.group] = object.Removals{}
+		}
+		if err := removals[listed.group].AddTombstone(listed.Run, listed.Data); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(objects, func(a, b Object) int { return cmp.Or(a.Compare(b.Key), cmp.Compare(a.Size, b.Size)) })
+	var runs []*Run
+	for _, listed := range objects {
+		if len(runs) == 0 || runs[len(runs)-1].Name != listed.Run {
+			runs = append(runs, &Run{Name: listed.Run, IsVerified: isVerified})
+		}
+		if !removals[listed.group].Covers(listed.Info) {
+			runs[len(runs)-1].addObject(listed)
+		}
+	}
+	return runs, nil
+}
+
+// addObject adds the next object in key order. Of objects with one name, in
+// several generations or groups, the exported slices show the last.
+func (r *Run) addObject(listed Object) {
+	appendLatest := func(objects []Object) []Object {
+		if len(objects) > 0 && objects[len(objects)-1].Name == listed.Name {
+			objects = objects[:len(objects)-1]
+		}
+		return append(objects, listed)
+	}
+	switch listed.Kind {
+	case object.KindTombstone:
+		r.tombstoneCount++
+		return
+	case object.KindStream:
+		r.Streams = appendLatest(r.Streams)
+	case object.KindRecord:
+		r.Records = appendLatest(r.Records)
+	case object.KindDerived:
+		r.Derived = appendLatest(r.Derived)
+	case object.KindPin:
+		r.IsPinned = true
+	}
+	r.objects = append(r.objects, listed)
+}

@@ -1,0 +1,171 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"reprise/internal/object"
+	"reprise/internal/storerpc"
+)
+
+// A store that fails is retried with exponential backoff between these delays.
+const (
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+)
+
+func getNextRetryDelay(previous time.Duration) time.Duration {
+	return min(max(2*previous, minRetryDelay), maxRetryDelay)
+}
+
+// isPermanent reports whether a store would refuse the same request again.
+func isPermanent(err error) bool {
+	return errors.Is(err, ErrConflict) || errors.Is(err, ErrDenied) || errors.Is(err, storerpc.CodeInvalid)
+}
+
+// PutRecord saves an immutable record of at most object.MaxDataSize bytes.
+// Repeating it is harmless; other data under the same name is ErrConflict.
+// A name that has several writers must therefore determine its data.
+func (c *Client) PutRecord(ctx context.Context, run, name string, data []byte) error {
+	key := object.Key{Run: run, Kind: object.KindRecord, Name: name}
+	return c.putEntry(ctx, c.selectGroup(key), key, data)
+}
+
+// Revoke makes every store refuse the certificate with the given serial.
+func (c *Client) Revoke(ctx context.Context, serial string) error {
+	for _, group := range c.groups {
+		if err := c.putEntry(ctx, group, object.Key{Kind: object.KindRevocation, Name: serial}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// putEntry saves an object that consists of one entry.
+func (c *Client) putEntry(ctx context.Context, group *group, key object.Key, data []byte) error {
+	entry := object.Entry{Data: data, IsFinal: true}
+	if err := entry.Validate(); err != nil {
+		return fmt.Errorf("save %s: %w", key, err)
+	}
+	encoded, _ := object.EncodeEntry(Position{}, entry)
+	return c.putObject(ctx, group, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+		return c.callMember(ctx, member, newAppendRequest(key, Position{}, encoded))
+	})
+}
+
+func newAppendRequest(key object.Key, from Position, entries ...[]byte) *storerpc.Request {
+	return &storerpc.Request{Method: storerpc.MethodAppend, Key: key, Position: from, Payload: entries}
+}
+
+// writeFunc makes an object durable on one store and returns its confirmation. It is idempotent.
+type writeFunc func(context.Context, *member, object.Key) (*storerpc.Response, error)
+
+// putObject saves an object in the first generation of key that is not removed.
+func (c *Client) putObject(ctx context.Context, group *group, key object.Key, write writeFunc) error {
+	if err := key.Validate(); err != nil {
+		return err
+	}
+	for ; ; key.Generation++ {
+		if err := c.writeToQuorum(ctx, group, key, write); !errors.Is(err, ErrRemoved) {
+			return err
+		}
+	}
+}
+
+// tally holds the latest outcome of a write on each store of a group.
+type tally struct {
+	views    [GroupSize]storerpc.View
+	failures [GroupSize]error
+}
+
+func (t *tally) hasQuorum(isQuorum func(first, second storerpc.View) bool) bool {
+	return isQuorum(t.views[0], t.views[1]) || isQuorum(t.views[0], t.views[2]) || isQuorum(t.views[1], t.views[2])
+}
+
+func (t *tally) countFailures(matches func(error) bool) int {
+	count := 0
+	for _, err := range t.failures {
+		if err != nil && matches(err) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *tally) countConfirmations() int {
+	count := 0
+	for _, view := range t.views {
+		if view.Own != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// writeToQuorum repeats write on each store until two confirmations form a
+// quorum. It gives up one timeout after the first moment at which two stores
+// have answered without one, so a long upload that progresses is not cut off.
+func (c *Client) writeToQuorum(ctx context.Context, group *group, key object.Key, write writeFunc) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		index    int
+		response *storerpc.Response
+		err      error
+	}
+	outcomes := make(chan outcome, GroupSize)
+	var isRunning, hasAnswered [GroupSize]bool
+	var delays [GroupSize]time.Duration
+	startAttempt := func(index int) {
+		delay := delays[index]
+		isRunning[index], delays[index] = true, getNextRetryDelay(delay)
+		time.AfterFunc(delay, func() {
+			if delay == 0 || ctx.Err() == nil {
+				response, err := write(ctx, group.members[index], key)
+				outcomes <- outcome{index, response, err}
+			}
+		})
+	}
+	var results tally
+	var expired <-chan time.Time
+	for {
+		for index := range GroupSize {
+			// Confirmations that do not match each other are renewed: a view was stale.
+			needsAttempt := results.views[index].Own == 0 || results.countConfirmations() >= 2
+			if needsAttempt && !isRunning[index] && !isPermanent(results.failures[index]) {
+				startAttempt(index)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return newQuorumError(key, append(results.failures[:], ctx.Err()))
+		case <-expired:
+			return newQuorumError(key, append(results.failures[:], fmt.Errorf("timeout after %v", c.timeout)))
+		case next := <-outcomes:
+			if expired == nil && (hasAnswered[(next.index+1)%GroupSize] || hasAnswered[(next.index+2)%GroupSize]) {
+				expired = time.After(c.timeout)
+			}
+			isRunning[next.index], hasAnswered[next.index] = false, true
+			results.failures[next.index] = group.members[next.index].wrapError(next.err)
+			results.views[next.index] = storerpc.View{}
+			if next.err == nil {
+				results.views[next.index] = next.response.View
+			}
+			if _, isSourceError := errors.AsType[sourceError](next.err); isSourceError || errors.Is(next.err, ErrRemoved) {
+				return next.err
+			}
+		}
+		if results.hasQuorum(c.isQuorum) {
+			return nil
+		}
+		if results.countFailures(isPermanent) >= 2 {
+			return fmt.Errorf("save %s: %w", key, joinErrors(results.failures[:]))
+		}
+	}
+}
+
+func newQuorumError(key object.Key, failures []error) error {
+	return fmt.Errorf("save %s: %w: %w", key, ErrNoQuorum, joinErrors(failures))
+}

@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// Limits on what a client holds for a server that does not answer.
+const (
+	maxQueuedBytes  = 64 << 20
+	maxPendingCalls = 1 << 16
+)
+
+var (
+	errQueueFull = errors.New("send queue is full")
+	errStalled   = fmt.Errorf("no reply within %v", stallTimeout)
+)
+
+// Client calls one server. It connects on demand, and again after a failure.
+type Client struct {
+	address string
+	config  *tls.Config
+
+	mutex    sync.Mutex
+	session  *session // nil when not connected
+	isClosed bool
+}
+
+// session is one connection attempt and its calls. Client.mutex protects its fields.
+type session struct {
+	cancel      context.CancelCauseFunc
+	wakeup      chan struct{}
+	stallTimer  *time.Timer
+	lastCallID  uint64
+	queue       []frame
+	queuedBytes int
+	pending     map[uint64]func([]byte, error)
+}
+
+// NewClient returns a client of the server at address. It does no I/O.
+func NewClient(address, protocol string, config *tls.Config) *Client {
+	config = config.Clone()
+	config.NextProtos = []string{protocol}
+	return &Client{address: address, config: config}
+}
+
+// Send queues the concatenation of parts as one request and never blocks. It
+// calls onReply exactly once, from another goroutine; onReply must not block.
+// The parts must not be modified afterwards.
+func (c *Client) Send(parts [][]byte, onReply func(reply []byte, err error)) {
+	if err := c.enqueueRequest(frame{parts: parts}, onReply); err != nil {
+		go onReply(nil, err)
+	}
+}
+
+// Call sends a request and waits for its reply.
+func (c *Client) Call(ctx context.Context, parts ...[]byte) ([]byte, error) {
+	var reply []byte
+	result := make(chan error, 1)
+	c.Send(parts, func(payload []byte, err error) {
+		reply = payload
+		result <- err
+	})
+	select {
+	case err := <-result:
+		return reply, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Close fails all outstanding and future calls.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	if c.session != nil {
+		c.session.cancel(net.ErrClosed)
+	}
+}
+
+func (c *Client) enqueueRequest(request frame, onReply func([]byte, error)) error {
+	size := request.getSize()
+	if err := checkMessageSize(size); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	if c.session == nil {
+		ctx, cancel := context.WithCancelCause(context.Background())
+		c.session = &session{
+			cancel:     cancel,
+			wakeup:     make(chan struct{}, 1),
+			stallTimer: time.AfterFunc(stallTimeout, func() { cancel(errStalled) }),
+			pending:    map[uint64]func([]byte, error){},
+		}
+		go c.runSession(ctx, c.session)
+	}
+	current := c.session
+	if current.queuedBytes+size > maxQueuedBytes || len(current.pending) >= maxPendingCalls {
+		return errQueueFull
+	}
+	if len(current.pending) == 0 {
+		current.stallTimer.Reset(stallTimeout)
+	}
+	current.lastCallID++
+	request.callID = current.lastCallID
+	current.pending[request.callID] = onReply
+	current.queue = append(current.queue, request)
+	current.queuedBytes += size
+	select {
+	case current.wakeup <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (c *Client) runSession(ctx context.Context, current *session) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: c.config}
+	connection, err := dialer.DialContext(ctx, "tcp", c.address)
+	if err == nil {
+		// Closing the TLS layer would wait to send an alert to a frozen server.
+		context.AfterFunc(ctx, func() { _ = connection.(*tls.Conn).NetConn().Close() })
+		go func() { current.cancel(c.writeRequests(ctx, current, connection)) }()
+		err = c.readReplies(current, connection)
+	}
+	current.cancel(err)
+
+	c.mutex.Lock()
+	c.session = nil
+	current.stallTimer.Stop()
+	c.mutex.Unlock()
+	for _, onReply := range current.pending {
+		onReply(nil, context.Cause(ctx))
+	}
+}
+
+func (c *Client) writeRequests(ctx context.Context, current *session, connection net.Conn) error {
+	writer := bufio.NewWriterSize(connection, writeBufferSize)
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-current.wakeup:
+		}
+		c.mutex.Lock()
+		requests, size := current.queue, current.queuedBytes
+		current.queue = nil
+		c.mutex.Unlock()
+		for _, request := range requests {
+			if err := writeFrame(writer, request); err != nil {
+				return err
+			}
+		}
+		if err := writer.Flush(); err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		current.queuedBytes -= size
+		c.mutex.Unlock()
+	}
+}
+
+func (c *Client) readReplies(current *session, connection net.Conn) error {
+	for {
+		callID, size, err := readFrameHeader(connection)
+		if err != nil {
+			return err
+		}
+		reply := make([]byte, size)
+		if _, err := io.ReadFull(connection, reply); err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		onReply := current.pending[callID]
+		delete(current.pending, callID)
+		if len(current.pending) == 0 {
+			current.stallTimer.Stop()
+		} else {
+			current.stallTimer.Reset(stallTimeout)
+		}
+		c.mutex.Unlock()
+		if onReply == nil {
+			return fmt.Errorf("reply to unknown call %d", callID)
+		}
+		onReply(reply, nil)
+	}
+}
