@@ -1,0 +1,178 @@
+// Package etcd decodes the etcd v3 API over gRPC and over its JSON gateway. Both encodings
+// are read through one message interface, so each method is interpreted once, and the generated
+// etcd types, which link all of gRPC, are not needed.
+package etcd
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"path"
+	"strings"
+
+	"reprise/internal/protocol"
+	"reprise/internal/protocol/grpc"
+	"reprise/internal/protocol/http1"
+)
+
+// HTTPProtocol is HTTP/1.1 that also understands the gateway's paths, since a client
+// often starts its connection with another request, such as GET /version.
+var HTTPProtocol = http1.NewProtocol(gateway{})
+
+// Protocol is etcd in either encoding.
+var Protocol = protocol.Protocol{Name: "etcd", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: HTTPProtocol.CompareReplies}
+
+func detectProtocol(conversation *protocol.Conversation) protocol.Match {
+	sent := conversation.Sent.GetBytes()
+	if conversation.IsDatagram {
+		return protocol.MatchNo
+	}
+	if match := protocol.MatchPrefix(sent, grpc.Preface); match != protocol.MatchNo {
+		// An HTTP/2 server may send its settings first, so nothing sent is still undecided.
+		method, isDecided := grpc.FindFirstMethod(sent[min(len(sent), len(grpc.Preface)):])
+		switch {
+		case !isDecided:
+			return protocol.MatchUndecided
+		case strings.HasPrefix(method, "/etcdserverpb."), strings.HasPrefix(method, "/v3lockpb."):
+			return protocol.MatchYes
+		}
+	}
+	match := protocol.MatchNo
+	for _, service := range [...]string{"kv/", "watch ", "lease/", "lock/", "auth/"} {
+		match = max(match, protocol.MatchPrefix(sent, "POST /v3/"+service))
+	}
+	return match
+}
+
+// decoder selects the encoding by the first bytes, for a port that is configured as etcd.
+type decoder struct {
+	conversation *protocol.Conversation
+	selected     protocol.Decoder
+}
+
+func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
+	return &decoder{conversation: conversation}
+}
+
+func (d *decoder) Decode() error {
+	if d.selected == nil {
+		switch protocol.MatchPrefix(d.conversation.Sent.GetBytes(), grpc.Preface) {
+		case protocol.MatchUndecided:
+			return nil
+		case protocol.MatchYes:
+			d.selected = grpc.NewDecoder(d.conversation, service{})
+		case protocol.MatchNo:
+			d.selected = HTTPProtocol.NewDecoder(d.conversation)
+		}
+	}
+	return d.selected.Decode()
+}
+
+func (d *decoder) Finish() {
+	if d.selected != nil {
+		d.selected.Finish()
+	}
+}
+
+// service is the gRPC encoding.
+type service struct{}
+
+func (service) IsNotification(method string, response []byte) bool {
+	decoded := binaryMessage(response)
+	return path.Base(method) == methodWatch && decoded.getInteger(watchCreated) == 0 && decoded.getInteger(watchCanceled) == 0
+}
+
+func (service) InterpretCall(exchange grpc.Exchange, request *protocol.Request) {
+	var responses []message
+	if exchange.Response != nil {
+		responses = append(responses, binaryMessage(exchange.Response))
+	}
+	interpretCall(path.Base(exchange.Method), binaryMessage(exchange.Request), responses, request)
+}
+
+// gateway is the JSON encoding.
+type gateway struct{}
+
+// findGatewayMethod returns the gRPC method for a path such as /v3/kv/put, or "".
+func findGatewayMethod(request *http.Request) string {
+	version, route, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	if request.Method != http.MethodPost || version != "v3" && version != "v3beta" && version != "v3alpha" {
+		return ""
+	}
+	switch route {
+	case "kv/range":
+		return methodRange
+	case "kv/put":
+		return methodPut
+	case "kv/deleterange":
+		return methodDeleteRange
+	case "kv/txn":
+		return methodTransaction
+	case "watch":
+		return methodWatch
+	case "lease/grant":
+		return methodLeaseGrant
+	case "lease/revoke", "kv/lease/revoke":
+		return methodLeaseRevoke
+	case "lease/keepalive":
+		return methodLeaseKeepAlive
+	case "lock/lock":
+		return methodLock
+	case "lock/unlock":
+		return methodUnlock
+	case "auth/authenticate":
+		return methodAuthenticate
+	default:
+		return ""
+	}
+}
+
+func (gateway) MatchRequest(request *http.Request) (isMatch, isStreaming bool) {
+	method := findGatewayMethod(request)
+	return method != "", method == methodWatch
+}
+
+// parseJSONMessages parses a sequence of objects. Streaming methods wrap each in {"result": ...}.
+func parseJSONMessages(body []byte) (messages []message) {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber()
+	for {
+		var object jsonMessage
+		if decoder.Decode(&object) != nil {
+			return messages
+		}
+		if result, isWrapped := object["result"].(map[string]any); isWrapped {
+			object = result
+		}
+		messages = append(messages, object)
+	}
+}
+
+func (gateway) InterpretExchange(exchange *http1.Exchange, request *protocol.Request) {
+	requests := parseJSONMessages(exchange.RequestBody)
+	if request.IsOpaque = len(requests) == 0; request.IsOpaque {
+		return
+	}
+	var responses []message
+	if request.Outcome == protocol.OutcomeAcknowledged {
+		responses = parseJSONMessages(exchange.ResponseBody)
+	}
+	// The gateway reports the deadline of a write that may still apply as 408.
+	if request.Outcome == protocol.OutcomeAcknowledged && len(responses) == 0 ||
+		exchange.Response != nil && exchange.Response.StatusCode == http.StatusRequestTimeout {
+		request.Outcome = protocol.OutcomeUnknown
+	}
+	interpretCall(findGatewayMethod(exchange.Request), requests[0], responses, request)
+}
+
+// NormalizeBody keeps only the revision of the response header, which also identifies the server.
+func (gateway) NormalizeBody(body []byte) []byte {
+	messages := parseJSONMessages(body)
+	for _, response := range messages {
+		if object, _ := response.(jsonMessage); object != nil {
+			object[responseHeader.name] = getRevision(response)
+		}
+	}
+	normalized, _ := json.Marshal(messages) // they were decoded from JSON
+	return normalized
+}

@@ -1,0 +1,99 @@
+package etcd
+
+// The methods that are interpreted, by their gRPC names.
+const (
+	methodRange          = "Range"
+	methodPut            = "Put"
+	methodDeleteRange    = "DeleteRange"
+	methodTransaction    = "Txn"
+	methodWatch          = "Watch"
+	methodLeaseGrant     = "LeaseGrant"
+	methodLeaseRevoke    = "LeaseRevoke"
+	methodLeaseKeepAlive = "LeaseKeepAlive"
+	methodLock           = "Lock"
+	methodUnlock         = "Unlock"
+	methodAuthenticate   = "Authenticate"
+)
+
+// The fields that are read, each named after its message.
+var (
+	responseHeader = field{1, "header"}
+	headerRevision = field{3, "revision"}
+
+	// Range, put, delete, watch and unlock requests, and KeyValue, all start with the key.
+	commonKey      = field{1, "key"}
+	commonRangeEnd = field{2, "range_end"}
+
+	keyValueRevision = field{3, "mod_revision"}
+	keyValueValue    = field{5, "value"}
+	keyValueLease    = field{6, "lease"}
+
+	rangeRevision     = field{4, "revision"}
+	rangeSerializable = field{7, "serializable"}
+	rangeKeysOnly     = field{8, "keys_only"}
+	rangeKeyValues    = field{2, "kvs"}
+	rangeCount        = field{4, "count"}
+
+	putValue       = field{2, "value"}
+	putLease       = field{3, "lease"}
+	putPrevious    = field{4, "prev_kv"}
+	putIgnoreValue = field{5, "ignore_value"}
+	putIgnoreLease = field{6, "ignore_lease"}
+	putReplaced    = field{2, "prev_kv"}
+
+	deleteCount   = field{2, "deleted"}
+	deleteRemoved = field{3, "prev_kvs"}
+
+	transactionCompare   = field{1, "compare"}
+	transactionSuccess   = field{2, "success"}
+	transactionFailure   = field{3, "failure"}
+	transactionSucceeded = field{2, "succeeded"}
+	transactionResponses = field{3, "responses"}
+
+	compareResult         = field{1, "result"}
+	compareTarget         = field{2, "target"}
+	compareKey            = field{3, "key"}
+	compareVersion        = field{4, "version"}
+	compareCreateRevision = field{5, "create_revision"}
+	compareRevision       = field{6, "mod_revision"}
+	compareValue          = field{7, "value"}
+	compareRangeEnd       = field{64, "range_end"}
+
+	watchCreateRequest = field{1, "create_request"}
+	watchCreated       = field{3, "created"}
+	watchCanceled      = field{4, "canceled"}
+	watchEvents        = field{11, "events"}
+	eventType          = field{1, "type"}
+	eventKeyValue      = field{2, "kv"}
+
+	leaseRequestID = field{1, "ID"}
+	leaseGrantedID = field{2, "ID"}
+	lockName       = field{1, "name"}
+)
+
+// transactionSteps are the alternatives of RequestOp and ResponseOp.
+var transactionSteps = [...]struct {
+	method            string
+	request, response field
+}{
+	{methodRange, field{1, "request_range"}, field{1, "response_range"}},
+	{methodPut, field{2, "request_put"}, field{2, "response_put"}},
+	{methodDeleteRange, field{3, "request_delete_range"}, field{3, "response_delete_range"}},
+	{methodTransaction, field{4, "request_txn"}, field{4, "response_txn"}},
+}
+
+// Values of enumerations.
+const (
+	resultEqual = 0
+	eventDelete = 1
+
+	targetVersion  = 0
+	targetCreate   = 1
+	targetRevision = 2
+	targetValue    = 3
+)
+
+func getRevision(response message) int64 {
+	header, _ := findMessage(response, responseHeader)
+	return header.getInteger(headerRevision)
+}

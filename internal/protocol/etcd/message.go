@@ -1,0 +1,135 @@
+package etcd
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// field names a field of a message in etcd's rpc.proto and kv.proto.
+type field struct {
+	number protowire.Number
+	name   string
+}
+
+// message is a protobuf message in either of its encodings. A missing or malformed field has its zero value.
+type message interface {
+	getBytes(field) []byte
+	// getInteger also reads a Boolean, and an enumeration given the names of its values.
+	getInteger(f field, valueNames ...string) int64
+	listMessages(field) []message
+}
+
+// findMessage returns a singular field, or an empty message and false.
+func findMessage(parent message, f field) (message, bool) {
+	if children := parent.listMessages(f); len(children) > 0 {
+		return children[0], true
+	}
+	return binaryMessage(nil), false
+}
+
+// binaryMessage is in the protobuf wire format.
+type binaryMessage []byte
+
+// listValues returns the encoded values of a field that have the wire type.
+func (m binaryMessage) listValues(f field, expectedType protowire.Type) [][]byte {
+	var values [][]byte
+	for len(m) > 0 {
+		number, wireType, tagSize := protowire.ConsumeTag(m)
+		if tagSize < 0 || wireType == protowire.StartGroupType {
+			break
+		}
+		valueSize := protowire.ConsumeFieldValue(number, wireType, m[tagSize:])
+		if valueSize < 0 {
+			break
+		}
+		if number == f.number && wireType == expectedType {
+			values = append(values, m[tagSize:tagSize+valueSize])
+		}
+		m = m[tagSize+valueSize:]
+	}
+	return values
+}
+
+func (m binaryMessage) getBytes(f field) (content []byte) {
+	for _, encoded := range m.listValues(f, protowire.BytesType) {
+		content, _ = protowire.ConsumeBytes(encoded)
+	}
+	return content
+}
+
+func (m binaryMessage) getInteger(f field, _ ...string) int64 {
+	var number uint64
+	for _, encoded := range m.listValues(f, protowire.VarintType) {
+		number, _ = protowire.ConsumeVarint(encoded)
+	}
+	return int64(number)
+}
+
+func (m binaryMessage) listMessages(f field) (children []message) {
+	for _, encoded := range m.listValues(f, protowire.BytesType) {
+		content, _ := protowire.ConsumeBytes(encoded)
+		children = append(children, binaryMessage(content))
+	}
+	return children
+}
+
+// jsonMessage is in the protobuf JSON mapping, decoded with json.Decoder.UseNumber.
+type jsonMessage map[string]any
+
+// findValue accepts both spellings of a name: range_end and rangeEnd.
+func (m jsonMessage) findValue(f field) any {
+	if found, isFound := m[f.name]; isFound {
+		return found
+	}
+	words := strings.Split(f.name, "_")
+	for index := 1; index < len(words); index++ {
+		words[index] = strings.ToUpper(words[index][:1]) + words[index][1:]
+	}
+	return m[strings.Join(words, "")]
+}
+
+func (m jsonMessage) getBytes(f field) []byte {
+	text, _ := m.findValue(f).(string)
+	encoding := base64.RawStdEncoding
+	if strings.ContainsAny(text, "-_") {
+		encoding = base64.RawURLEncoding
+	}
+	content, _ := encoding.DecodeString(strings.TrimRight(text, "="))
+	return content
+}
+
+func (m jsonMessage) getInteger(f field, valueNames ...string) (number int64) {
+	switch found := m.findValue(f).(type) {
+	case bool:
+		if found {
+			number = 1
+		}
+	case json.Number:
+		number, _ = found.Int64()
+	case string:
+		if index := slices.Index(valueNames, found); index >= 0 {
+			return int64(index)
+		}
+		number, _ = strconv.ParseInt(found, 10, 64)
+	}
+	return number
+}
+
+func (m jsonMessage) listMessages(f field) (children []message) {
+	found := m.findValue(f)
+	elements, isArray := found.([]any)
+	if !isArray {
+		elements = []any{found}
+	}
+	for _, element := range elements {
+		if object, isObject := element.(map[string]any); isObject {
+			children = append(children, jsonMessage(object))
+		}
+	}
+	return children
+}

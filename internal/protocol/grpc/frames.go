@@ -1,0 +1,138 @@
+package grpc
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/net/http2/hpack"
+)
+
+// Preface starts the client's side of an HTTP/2 connection.
+const Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+
+// Frame types and flags of RFC 9113.
+const (
+	frameData         = 0
+	frameHeaders      = 1
+	frameResetStream  = 3
+	framePushPromise  = 5
+	frameContinuation = 9
+
+	flagEndStream  = 0x01
+	flagEndHeaders = 0x04
+	flagPadded     = 0x08
+	flagPriority   = 0x20
+
+	frameHeaderSize = 9
+	prioritySize    = 5
+)
+
+// Limits of HPACK decoding. The peers negotiate the table size, which starts at defaultTableSize.
+const (
+	defaultTableSize   = 4096
+	maxTableSize       = 1 << 20
+	maxHeaderValueSize = 64 << 10
+)
+
+// frame is an HTTP/2 frame without its padding and priority. http2.Framer is not used
+// because it reads from a blocking source and links the whole client and server.
+type frame struct {
+	payload     []byte
+	size        int // with the header
+	streamID    uint32
+	kind, flags byte
+}
+
+// parseFrame returns a frame of size 0 if content does not hold a whole one.
+func parseFrame(content []byte) (frame, error) {
+	if len(content) < frameHeaderSize {
+		return frame{}, nil
+	}
+	size := frameHeaderSize + int(binary.BigEndian.Uint32(content)>>8)
+	if len(content) < size {
+		return frame{}, nil
+	}
+	parsed := frame{payload: content[frameHeaderSize:size], size: size, kind: content[3], flags: content[4],
+		streamID: binary.BigEndian.Uint32(content[5:]) &^ (1 << 31)}
+	if parsed.kind == framePushPromise {
+		return frame{}, fmt.Errorf("stream %d uses server push", parsed.streamID)
+	}
+	prefixSize, paddingSize := 0, 0
+	if (parsed.kind == frameData || parsed.kind == frameHeaders) && parsed.flags&flagPadded != 0 && len(parsed.payload) > 0 {
+		prefixSize, paddingSize = 1, int(parsed.payload[0])
+	}
+	if parsed.kind == frameHeaders && parsed.flags&flagPriority != 0 {
+		prefixSize += prioritySize
+	}
+	if prefixSize+paddingSize > len(parsed.payload) {
+		return frame{}, fmt.Errorf("an HTTP/2 frame of %d bytes has %d bytes of padding and priority", len(parsed.payload), prefixSize+paddingSize)
+	}
+	parsed.payload = parsed.payload[prefixSize : len(parsed.payload)-paddingSize]
+	return parsed, nil
+}
+
+// headerBlock has the fields of a header block that matter.
+type headerBlock struct {
+	path, status string
+	endsStream   bool
+}
+
+// headerDecoder holds the HPACK state of one direction.
+type headerDecoder struct {
+	decoder *hpack.Decoder
+	block   headerBlock
+}
+
+func newHeaderDecoder() *headerDecoder {
+	d := &headerDecoder{}
+	d.decoder = hpack.NewDecoder(defaultTableSize, func(field hpack.HeaderField) {
+		switch field.Name {
+		case ":path":
+			d.block.path = field.Value
+		case "grpc-status":
+			d.block.status = field.Value
+		}
+	})
+	d.decoder.SetAllowedMaxDynamicTableSize(maxTableSize)
+	d.decoder.SetMaxStringLength(maxHeaderValueSize)
+	return d
+}
+
+// addFrame returns the header block that the frame completes, or nil.
+func (d *headerDecoder) addFrame(next *frame) (*headerBlock, error) {
+	if next.kind != frameHeaders && next.kind != frameContinuation {
+		return nil, nil
+	}
+	if next.kind == frameHeaders {
+		d.block = headerBlock{endsStream: next.flags&flagEndStream != 0}
+	}
+	_, err := d.decoder.Write(next.payload)
+	if err == nil && next.flags&flagEndHeaders == 0 {
+		return nil, nil
+	}
+	if err == nil {
+		err = d.decoder.Close()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("invalid HTTP/2 header block on stream %d: %w", next.streamID, err)
+	}
+	return &d.block, nil
+}
+
+// FindFirstMethod returns the path of the first call in the frames that follow the Preface.
+// isDecided is false if it needs more bytes.
+func FindFirstMethod(frames []byte) (path string, isDecided bool) {
+	headers := newHeaderDecoder()
+	for {
+		next, err := parseFrame(frames)
+		if next.size == 0 {
+			return "", err != nil
+		}
+		if block, err := headers.addFrame(&next); err != nil {
+			return "", true
+		} else if block != nil {
+			return block.path, true
+		}
+		frames = frames[next.size:]
+	}
+}

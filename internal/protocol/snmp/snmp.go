@@ -1,0 +1,207 @@
+// Package snmp decodes SNMP versions 1 and 2c over datagrams. An object identifier is a key.
+// Version 3 is left to the opaque decoder.
+//
+// A response is paired with the first datagram that has its request ID, although it may answer a
+// retransmission: the effect then still lies between that send and the response. Each
+// retransmission is a request of unknown outcome, since the agent may have applied it as well.
+package snmp
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/gosnmp/gosnmp"
+
+	"reprise/internal/protocol"
+)
+
+// Protocol is SNMP.
+var Protocol = protocol.Protocol{
+	Name:   "snmp",
+	Detect: detectProtocol,
+	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
+		return &decoder{conversation: conversation}
+	},
+	CompareReplies: compareReplies,
+}
+
+// maxOpenRequestCount bounds the requests that await a response. The oldest then gets an unknown outcome.
+const maxOpenRequestCount = 1024
+
+func detectProtocol(conversation *protocol.Conversation) protocol.Match {
+	sent := &conversation.Sent
+	if !conversation.IsDatagram {
+		return protocol.MatchNo
+	}
+	if _, err := parsePacket(sent.GetBytes()[:sent.GetChunkSize()]); err != nil {
+		return protocol.MatchNo
+	}
+	return protocol.MatchYes
+}
+
+// parsePacket does not retain datagram.
+func parsePacket(datagram []byte) (packet *gosnmp.SnmpPacket, err error) {
+	errInvalid := errors.New("the datagram is not SNMP version 1 or 2c")
+	defer func() {
+		// gosnmp indexes past the end of some truncated packets.
+		if recover() != nil {
+			packet, err = nil, errInvalid
+		}
+	}()
+	if len(datagram) == 0 || datagram[0] != byte(gosnmp.Sequence) {
+		return nil, errInvalid
+	}
+	packet, err = new(gosnmp.GoSNMP).SnmpDecodePacket(bytes.Clone(datagram))
+	if err != nil || packet.Version != gosnmp.Version1 && packet.Version != gosnmp.Version2c {
+		return nil, errInvalid
+	}
+	return packet, nil
+}
+
+// datagram is one message that outlives the Stream's buffer. packet is nil if there is none.
+type datagram struct {
+	packet  *gosnmp.SnmpPacket
+	message protocol.Message
+}
+
+type decoder struct {
+	conversation *protocol.Conversation
+	openRequests []datagram
+}
+
+func takeDatagram(stream *protocol.Stream) (taken datagram) {
+	stream.Consume(stream.GetChunkSize(), &taken.message)
+	taken.message.Bytes, taken.message.Chunks = bytes.Clone(taken.message.Bytes), slices.Clone(taken.message.Chunks)
+	taken.packet, _ = parsePacket(taken.message.Bytes)
+	return taken
+}
+
+func (d *decoder) findOpenRequest(packet *gosnmp.SnmpPacket) int {
+	return slices.IndexFunc(d.openRequests, func(open datagram) bool { return open.packet.RequestID == packet.RequestID })
+}
+
+func (d *decoder) Decode() error {
+	if !d.conversation.IsDatagram {
+		return errors.New("SNMP is decoded only on datagram sockets")
+	}
+	for d.conversation.Sent.GetSize() > 0 {
+		sent := takeDatagram(&d.conversation.Sent)
+		if sent.packet == nil || !expectsResponse(sent.packet) || d.findOpenRequest(sent.packet) >= 0 {
+			d.emitRequest(sent, datagram{})
+			continue
+		}
+		if d.openRequests = append(d.openRequests, sent); len(d.openRequests) > maxOpenRequestCount {
+			d.emitOpenRequest(0, datagram{})
+		}
+	}
+	for d.conversation.Received.GetSize() > 0 {
+		received, index := takeDatagram(&d.conversation.Received), -1
+		if received.packet != nil && received.packet.PDUType == gosnmp.GetResponse {
+			index = d.findOpenRequest(received.packet)
+		}
+		if index >= 0 {
+			d.emitOpenRequest(index, received)
+		} else {
+			d.emitRequest(datagram{}, received)
+		}
+	}
+	return nil
+}
+
+func expectsResponse(packet *gosnmp.SnmpPacket) bool {
+	return packet.PDUType != gosnmp.Trap && packet.PDUType != gosnmp.SNMPv2Trap && packet.PDUType != gosnmp.GetResponse
+}
+
+func (d *decoder) Finish() {
+	for len(d.openRequests) > 0 {
+		d.emitOpenRequest(0, datagram{})
+	}
+}
+
+func (d *decoder) emitOpenRequest(index int, received datagram) {
+	d.emitRequest(d.openRequests[index], received)
+	d.openRequests = slices.Delete(d.openRequests, index, index+1)
+}
+
+func (d *decoder) emitRequest(sent, received datagram) {
+	request := protocol.Request{Send: sent.message, Reply: received.message, IsNotification: !sent.message.IsPresent()}
+	request.Summarize = func(request *protocol.Request) string {
+		return protocol.FormatSummary(request, formatPacket(sent.packet), formatPacket(received.packet))
+	}
+	switch {
+	case sent.packet == nil && received.packet == nil:
+		d.conversation.EmitOpaque(&request)
+		return
+	case received.packet == nil, received.packet.Error == gosnmp.UndoFailed:
+	case received.packet.Error == gosnmp.NoError:
+		request.Outcome = protocol.OutcomeAcknowledged
+	default:
+		request.Outcome = protocol.OutcomeFailed
+	}
+	if sent.packet != nil && request.Outcome != protocol.OutcomeFailed {
+		request.Operations = listOperations(sent.packet, received.packet)
+	}
+	d.conversation.Emit(&request)
+}
+
+func listOperations(sent, received *gosnmp.SnmpPacket) (operations []protocol.Operation) {
+	kind, variables := protocol.KindRead, sent.Variables
+	switch isRead := sent.PDUType == gosnmp.GetRequest || sent.PDUType == gosnmp.GetNextRequest || sent.PDUType == gosnmp.GetBulkRequest; {
+	case sent.PDUType == gosnmp.SetRequest:
+		kind = protocol.KindWrite
+	case isRead && received != nil:
+		variables = received.Variables
+	default:
+		return nil
+	}
+	for _, variable := range variables {
+		if variable.Type != gosnmp.EndOfMibView {
+			operations = append(operations, protocol.Operation{Kind: kind, Key: []byte(strings.TrimPrefix(variable.Name, ".")), Value: getValue(variable)})
+		}
+	}
+	return operations
+}
+
+func getValue(variable gosnmp.SnmpPDU) protocol.Value {
+	switch variable.Type {
+	case gosnmp.Null, gosnmp.EndOfMibView:
+		return protocol.Value{}
+	case gosnmp.NoSuchObject, gosnmp.NoSuchInstance:
+		return protocol.NewExistence(false)
+	case gosnmp.Counter32, gosnmp.Counter64, gosnmp.TimeTicks: // the device changes these by itself
+		return protocol.NewExistence(true)
+	}
+	if content, isBytes := variable.Value.([]byte); isBytes {
+		return protocol.NewValue(content)
+	}
+	return protocol.NewValue(fmt.Append(nil, variable.Value))
+}
+
+// formatPacket leaves out the community, which is a password.
+func formatPacket(packet *gosnmp.SnmpPacket) string {
+	if packet == nil {
+		return "(not SNMP)"
+	}
+	if packet.Error != gosnmp.NoError {
+		return packet.Error.String()
+	}
+	words := []string{packet.PDUType.String()}
+	for _, variable := range packet.Variables {
+		word := strings.TrimPrefix(variable.Name, ".")
+		if content := getValue(variable); content.State != protocol.StateUnknown {
+			word += "=" + content.String()
+		}
+		words = append(words, word)
+	}
+	return strings.Join(words, " ")
+}
+
+// compareReplies ignores the values of counters and clocks.
+func compareReplies(_, recorded, actual []byte) bool {
+	recordedPacket, _ := parsePacket(recorded)
+	actualPacket, _ := parsePacket(actual)
+	return formatPacket(recordedPacket) == formatPacket(actualPacket)
+}
