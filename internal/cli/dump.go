@@ -69,7 +69,7 @@ func applyAccessRange(run *inspectedRun, text string, options *debugger.DumpOpti
 	}
 	options.FirstAccess, options.LastAccess, options.ShowCodeLoading = first, last, true
 	if separator >= 0 {
-		processIndex, _, err := parseAccess(run.GetLog(), text[:separator+1]+firstText)
+		processIndex, _, err := parseAccess(run.opened, text[:separator+1]+firstText)
 		if err != nil {
 			return err
 		}

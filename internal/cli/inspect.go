@@ -9,6 +9,7 @@ import (
 
 	"reprise/internal/debugger"
 	"reprise/internal/display"
+	"reprise/internal/recording"
 )
 
 // defaultPayloadLimit is the number of bytes shown of each payload.
@@ -41,6 +42,7 @@ func (i *inspection) addProcessFlag(command *cobra.Command) *inspection {
 // inspectedRun is an open recording with its engine and the processes that -p selected.
 type inspectedRun struct {
 	*debugger.Engine
+	opened   *recording.Recording
 	selected []int
 	output   io.Writer
 }
@@ -61,7 +63,18 @@ func (i *inspection) inspectRun(command *cobra.Command, run string, inspect func
 		return err
 	}
 	output := bufio.NewWriter(command.OutOrStdout())
-	return errors.Join(inspect(&inspectedRun{engine, selected, output}), output.Flush())
+	return errors.Join(inspect(&inspectedRun{engine, opened, selected, output}), output.Flush())
+}
+
+// analyzeRun is inspectRun for the commands that need the causal index.
+func (i *inspection) analyzeRun(command *cobra.Command, run string, analyze func(*inspectedRun, *debugger.Analyzer) error) error {
+	return i.inspectRun(command, run, func(run *inspectedRun) error {
+		index, err := openIndex(command.Context(), run.opened)
+		if err != nil {
+			return err
+		}
+		return errors.Join(analyze(run, debugger.NewAnalyzer(run.Engine, index)), index.Close())
+	})
 }
 
 // writeJSONLines calls produce with a function that writes one line of JSON.

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"reprise/internal/debugger"
+	"reprise/internal/display"
+)
+
+func init() { registerCommand(newDiffCommand) }
+
+func newDiffCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "diff RUN RUN",
+		Short: "Show how a failed run differs from a good one",
+		Long: `Compare the order and outcome of the requests on each key, ignoring values, identifiers and times.
+The key that explains a failure comes first; otherwise the first that differs.`,
+		Example: "  reprise diff nightly-failed nightly-passed",
+		GroupID: groupInspect,
+		Args:    cobra.ExactArgs(2),
+	}
+	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
+	limit := command.Flags().Uint16P("limit", "n", 1, "show at most `N` keys (0: all)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, first *debugger.Analyzer) error {
+			return flags.analyzeRun(command, arguments[1], func(_ *inspectedRun, second *debugger.Analyzer) error {
+				var scripts []string
+				if len(flags.processPatterns) > 0 {
+					for _, processIndex := range run.selected {
+						scripts = append(scripts, run.ListProcesses()[run.GetScriptIndex(processIndex)].Name)
+					}
+				}
+				comparison, err := debugger.CompareRuns(command.Context(), first, second, scripts)
+				if err != nil {
+					return err
+				}
+				if flags.isJSON {
+					return display.WriteJSONLines(run.output, comparison)
+				}
+				return run.WriteComparison(run.output, comparison, [2]string(arguments), int(*limit))
+			})
+		})
+	}
+	return command
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/causal"
+	"reprise/internal/debugger"
+	"reprise/internal/display"
+)
+
+func init() { registerCommand(newWhyCommand) }
+
+func newWhyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "why RUN [ACCESS]",
+		Short: "Explain a failure",
+		Long: `Explain the script that failed first, or how a process came to ACCESS (PROCESS:NUMBER).
+
+The explanation names the probable cause, lists the requests behind it with their lines of code,
+labels each link as recorded or inferred, and ends with the smallest replay that shows it.`,
+		Example: "  reprise why nightly\n  reprise why nightly check:212",
+		GroupID: groupInspect,
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	flags := newInspection(command).addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+			explanation, err := explainRun(command.Context(), run, analyzer, arguments[1:])
+			if errors.Is(err, debugger.ErrNoFailure) {
+				fmt.Fprintf(command.ErrOrStderr(), "No script failed. Name an access from 'reprise logs %[1]s', or try 'reprise races %[1]s'.\n", display.QuoteShellWord(arguments[0]))
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if err := run.GuessCode(command.Context(), explanation.Steps); err != nil {
+				return err
+			}
+			replayCommand := explanation.FormatCommand("replay", arguments[0])
+			if len(arguments) > 1 {
+				replayCommand += " --until " + display.QuoteShellWord(arguments[1])
+			}
+			if flags.isJSON {
+				return display.WriteJSONLines(run.output, struct {
+					*debugger.Explanation
+					Command string `json:"command"`
+				}{explanation, replayCommand})
+			}
+			explanation.WriteText(run.output)
+			_, err = fmt.Fprintf(run.output, "\nReplay it:        %s\nStep through it:  %s\n", replayCommand, explanation.FormatCommand("debug", arguments[0]))
+			return err
+		})
+	}
+	return command
+}
+
+// explainRun explains the access in arguments, or the failure if there is none.
+func explainRun(ctx context.Context, run *inspectedRun, analyzer *debugger.Analyzer, arguments []string) (*debugger.Explanation, error) {
+	if len(arguments) == 0 {
+		return analyzer.ExplainFailure(ctx)
+	}
+	processIndex, access, err := parseAccess(run.opened, arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	return analyzer.ExplainAccess(ctx, causal.AccessID{Process: processIndex, Number: access})
+}

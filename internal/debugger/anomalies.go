@@ -1,0 +1,272 @@
+package debugger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"reprise/internal/causal"
+	"reprise/internal/display"
+	"reprise/internal/protocol"
+)
+
+// AnomalyKind names a pattern in the history of a key.
+type AnomalyKind string
+
+// The kinds of anomaly.
+const (
+	// LostUpdate is a write that replaced a value that its writer had not read.
+	LostUpdate AnomalyKind = "lost_update"
+	// OverwrittenWrite is a script that wrote a key and then read another script's value.
+	OverwrittenWrite AnomalyKind = "overwritten_write"
+	// UnknownOutcome is a change that got no reply.
+	UnknownOutcome AnomalyKind = "unknown_outcome"
+	// HalfApplied is an UnknownOutcome that left two components with different values.
+	HalfApplied AnomalyKind = "half_applied"
+	// EarlyRead is a script's last read of a key, which another script then wrote.
+	EarlyRead AnomalyKind = "early_read"
+)
+
+// anomalyWeights rank the kinds by how seldom they occur in a run that works.
+var anomalyWeights = map[AnomalyKind]float64{LostUpdate: 4, HalfApplied: 4, UnknownOutcome: 3, OverwrittenWrite: 3, EarlyRead: 1}
+
+// anomaly is one instance of a pattern.
+type anomaly struct {
+	kind AnomalyKind
+	// key and channel are raw.
+	key, channel string
+	description  string
+	// notes holds the requests that make up the anomaly, with the role of each.
+	notes map[*Request]string
+}
+
+// keyHistory is the requests on one key in order of effect. It also holds the requests on
+// that key at other components, and on keys that mirror it.
+type keyHistory struct {
+	*Analyzer
+	steps    []keyStep
+	recorded *causal.RecordedOrder
+}
+
+type keyStep struct {
+	*Request
+	operation *Operation
+	script    int
+}
+
+func (s *keyStep) isRead() bool { return !s.operation.Kind.IsMutation() }
+
+// isBlindWrite reports whether the step replaces the value whatever it is.
+func (s *keyStep) isBlindWrite() bool {
+	return s.operation.Kind == protocol.KindWrite || s.operation.Kind == protocol.KindDelete
+}
+
+func (s *keyStep) hasSameTarget(other *keyStep) bool {
+	return s.ChannelID == other.ChannelID && s.operation.Key == other.operation.Key
+}
+
+// hasObserved reports whether the step is a read that returned what write installed.
+func (s *keyStep) hasObserved(write *keyStep) bool {
+	read, written := s.operation, write.operation
+	switch {
+	case !s.isRead() || read.State != written.State || read.State == protocol.StateUnknown:
+		return false
+	case read.IsGuessed:
+		return written.Value != "" && strings.Contains(" "+read.Value+" ", " "+written.Value+" ")
+	default:
+		return read.Value == written.Value
+	}
+}
+
+// isRelatedKey reports whether two keys are equal or one is the other under a prefix, as
+// when a device agent copies its setting NAME to the database key device:NAME.
+func isRelatedKey(first, second string) bool {
+	if len(first) < len(second) {
+		first, second = second, first
+	}
+	prefix, hasSuffix := strings.CutSuffix(first, second)
+	return hasSuffix && (prefix == "" || len(second) > 3 && strings.ContainsAny(prefix[len(prefix)-1:], ":/"))
+}
+
+// newKeyHistory selects the requests on key, which may have taken effect, from an order.
+func (a *Analyzer) newKeyHistory(order *requestOrder, key string, recorded *causal.RecordedOrder) *keyHistory {
+	history := &keyHistory{Analyzer: a, recorded: recorded}
+	for _, request := range order.requests {
+		index := slices.IndexFunc(request.Operations, func(operation Operation) bool { return isRelatedKey(operation.Key, key) })
+		if index >= 0 {
+			step := keyStep{request, request.findOperation(request.Operations[index].Key), a.GetScriptIndex(request.ID.Process)}
+			history.steps = append(history.steps, step)
+		}
+	}
+	return history
+}
+
+func (h *keyHistory) newAnomaly(kind AnomalyKind, subject *keyStep, format string, arguments ...any) *anomaly {
+	return &anomaly{kind: kind, key: subject.operation.Key, channel: subject.Channel, description: fmt.Sprintf(format, arguments...), notes: map[*Request]string{}}
+}
+
+func (h *keyHistory) formatKey(step *keyStep) string {
+	return h.Formatter.FormatText(step.operation.Key) + " on " + display.Escape(step.Channel)
+}
+
+// findPrevious returns the index of the last step before end that isMatch accepts, or -1.
+// It looks back a bounded distance, which keeps the analysis of a busy key linear.
+func (h *keyHistory) findPrevious(end int, isMatch func(*keyStep) bool) int {
+	const maxDistance = 1000
+	for index := end - 1; index >= max(end-maxDistance, 0); index-- {
+		if isMatch(&h.steps[index]) {
+			return index
+		}
+	}
+	return -1
+}
+
+// listAnomalies returns the anomalies in order of their last step.
+func (h *keyHistory) listAnomalies(ctx context.Context) ([]*anomaly, error) {
+	var anomalies []*anomaly
+	for index := range h.steps {
+		overwritten, err := h.findOverwrittenWrite(ctx, index)
+		if err != nil {
+			return nil, err
+		}
+		anomalies = append(anomalies, h.findLostUpdate(index), h.findUnknownOutcome(index), overwritten)
+	}
+	return slices.DeleteFunc(anomalies, func(found *anomaly) bool { return found == nil }), nil
+}
+
+// findLostUpdate matches: B reads, A writes, B writes. index is B's write.
+func (h *keyHistory) findLostUpdate(index int) *anomaly {
+	write := &h.steps[index]
+	if write.operation.Kind != protocol.KindWrite {
+		return nil
+	}
+	findOwnStep := func(end int) int {
+		return h.findPrevious(end, func(step *keyStep) bool { return step.script == h.steps[end].script && step.hasSameTarget(write) })
+	}
+	readIndex := findOwnStep(index)
+	if readIndex < 0 || !h.steps[readIndex].isRead() {
+		return nil
+	}
+	lostIndex := h.findPrevious(index, func(step *keyStep) bool { return !step.isRead() && step.hasSameTarget(write) })
+	if lostIndex < readIndex {
+		return nil
+	}
+	read, lost := &h.steps[readIndex], &h.steps[lostIndex]
+	if lost.Outcome != protocol.OutcomeAcknowledged || lost.operation.Kind == protocol.KindExpire || read.operation.State == protocol.StateKnown && read.hasObserved(lost) {
+		return nil
+	}
+	writer, victim := h.GetProcessName(write.script), h.GetProcessName(lost.script)
+	found := h.newAnomaly(LostUpdate, write, "%s overwrote %s's %s after a stale read.", writer, victim, h.formatKey(write))
+	found.notes[read.Request], found.notes[lost.Request], found.notes[write.Request] = "stale read", "lost write", "overwrites it"
+	if ownIndex := findOwnStep(lostIndex); ownIndex >= 0 && h.steps[ownIndex].isRead() {
+		found.notes[h.steps[ownIndex].Request] = ""
+	}
+	return found
+}
+
+// findOverwrittenWrite matches: A writes, B writes with nothing recorded between them,
+// A reads B's value. index is A's read.
+func (h *keyHistory) findOverwrittenWrite(ctx context.Context, index int) (*anomaly, error) {
+	read := &h.steps[index]
+	if !read.isRead() {
+		return nil, nil
+	}
+	ownIndex := h.findPrevious(index, func(step *keyStep) bool { return step.script == read.script })
+	if ownIndex < 0 || !h.steps[ownIndex].isBlindWrite() || read.hasObserved(&h.steps[ownIndex]) {
+		return nil, nil
+	}
+	own := &h.steps[ownIndex]
+	otherIndex := h.findPrevious(index, func(step *keyStep) bool {
+		return step.isBlindWrite() && step.hasSameTarget(own) && read.hasObserved(step)
+	})
+	if otherIndex < ownIndex {
+		return nil, nil
+	}
+	other := &h.steps[otherIndex]
+	if isIntended, err := isRecordedBefore(ctx, h.recorded, own.Request, other.Request); isIntended || err != nil {
+		return nil, err
+	}
+	reader, writer := h.GetProcessName(read.script), h.GetProcessName(other.script)
+	found := h.newAnomaly(OverwrittenWrite, own, "%s overwrote %s's %s before %s read it back.", writer, reader, h.formatKey(own), reader)
+	if !read.hasSameTarget(own) {
+		found.description += fmt.Sprintf(" The value reached %s through two hidden components, as %s.", reader, h.formatKey(read))
+	}
+	found.notes[own.Request], found.notes[other.Request], found.notes[read.Request] = "lost write", "overwrites it", "reads "+writer+"'s value"
+	return found, nil
+}
+
+// findUnknownOutcome matches a change without a reply, and adds what the first later read
+// at each component saw, and where the same change was acknowledged.
+func (h *keyHistory) findUnknownOutcome(index int) *anomaly {
+	change := &h.steps[index]
+	if change.isRead() || change.Outcome != protocol.OutcomeUnknown {
+		return nil
+	}
+	found := h.newAnomaly(UnknownOutcome, change, "%s got no reply to its change of %s.", h.GetProcessName(change.script), h.formatKey(change))
+	found.notes[change.Request] = "outcome unknown"
+	isApplied := map[string]bool{} // by channel
+	for otherIndex := range h.steps {
+		other := &h.steps[otherIndex]
+		_, isDecided := isApplied[other.Channel]
+		isSameChange := other.script == change.script && other.operation.Kind == change.operation.Kind && other.operation.Value == change.operation.Value
+		switch {
+		case isDecided || other.operation.Key != change.operation.Key || other.Outcome != protocol.OutcomeAcknowledged:
+		case isSameChange && other.ChannelID != change.ChannelID:
+			isApplied[other.Channel], found.notes[other.Request] = true, "acknowledged"
+		case isSameChange && otherIndex > index:
+			return nil // a retry succeeded
+		case otherIndex > index && other.hasObserved(change):
+			isApplied[other.Channel], found.notes[other.Request] = true, "has the change"
+		case otherIndex > index && other.isRead():
+			isApplied[other.Channel], found.notes[other.Request] = false, "lacks the change"
+		}
+	}
+	found.describeOutcome(isApplied)
+	return found
+}
+
+func (f *anomaly) describeOutcome(isApplied map[string]bool) {
+	var applied, missing []string
+	for channel, hasChange := range isApplied {
+		if hasChange {
+			applied = append(applied, display.Escape(channel))
+		} else {
+			missing = append(missing, display.Escape(channel))
+		}
+	}
+	slices.Sort(applied)
+	slices.Sort(missing)
+	switch hasChange, isDecided := isApplied[f.channel]; {
+	case !isDecided:
+		f.description += " It may have taken effect: no later read shows it."
+	case hasChange:
+		f.description += " A later read shows that it took effect anyway."
+	default:
+		f.description += " A later read did not see it."
+	}
+	if len(applied) > 0 && len(missing) > 0 {
+		f.kind = HalfApplied
+		f.description += fmt.Sprintf(" The change is half applied: %s has it and %s does not.", strings.Join(applied, ", "), strings.Join(missing, ", "))
+	} else if len(applied) > 0 && !isApplied[f.channel] {
+		f.description += " The change may be half applied: " + strings.Join(applied, ", ") + " has it."
+	}
+}
+
+// findEarlyRead matches: A reads, B then writes with nothing recorded between them, and A
+// does not use the key again. index is A's read.
+func (h *keyHistory) findEarlyRead(ctx context.Context, index int) (*anomaly, error) {
+	read, later := &h.steps[index], h.steps[index+1:]
+	writeIndex := slices.IndexFunc(later, func(step keyStep) bool { return !step.isRead() && step.hasSameTarget(read) })
+	if !read.isRead() || writeIndex < 0 || slices.ContainsFunc(later, func(step keyStep) bool { return step.script == read.script }) {
+		return nil, nil
+	}
+	write := &later[writeIndex]
+	if isIntended, err := isRecordedBefore(ctx, h.recorded, read.Request, write.Request); isIntended || err != nil {
+		return nil, err
+	}
+	found := h.newAnomaly(EarlyRead, read, "%s read %s before %s wrote it, and nothing makes it wait for that write.",
+		h.GetProcessName(read.script), h.formatKey(read), h.GetProcessName(write.script))
+	found.notes[read.Request], found.notes[write.Request] = "early read", "late write"
+	return found, nil
+}

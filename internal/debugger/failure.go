@@ -1,0 +1,121 @@
+package debugger
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise/internal/access"
+	"reprise/internal/causal"
+	"reprise/internal/display"
+	"reprise/internal/event"
+	"reprise/internal/recording"
+)
+
+// maxMessageLineCount is the number of output lines that describe a failure.
+const maxMessageLineCount = 3
+
+// Failure is where an explanation ends: the end of a failed script, or a chosen access.
+type Failure struct {
+	Process string    `json:"process"`
+	Access  uint64    `json:"access"`
+	Time    time.Time `json:"time"`
+	// Description is how the script ended, or the chosen access in the style of strace.
+	Description string `json:"description"`
+	// Output holds the last lines that the process wrote before, preferring standard error.
+	Output []string `json:"output"`
+
+	id        causal.AccessID
+	rawOutput string
+	// lastError is the last failed access or timeout, if it is among the last steps.
+	lastError *Step
+}
+
+// GetTimeSpan returns the wall-clock times of the first and last event of a process.
+func (a *Analyzer) GetTimeSpan(processIndex int) (start, end time.Time) {
+	script, span := a.processes[processIndex].Script, a.index.GetSpan(processIndex)
+	if span.LastTime == 0 {
+		return script.StartTime, script.StartTime
+	}
+	clock := access.NewClock(a.log, script)
+	return clock.GetWallTime(span.FirstTime), clock.GetWallTime(span.LastTime)
+}
+
+// ListFailures returns the last access of each script that exited nonzero or was killed,
+// earliest first. If there is none it returns the scripts whose host disappeared.
+func (a *Analyzer) ListFailures() []causal.AccessID {
+	var failed, lost []causal.AccessID
+	for index := range a.processes {
+		process := &a.processes[index]
+		end := causal.AccessID{Process: index, Number: recording.GetLastAccess(process)}
+		switch {
+		case process.Parent != event.NoParent:
+		case process.WaitStatus > 0:
+			failed = append(failed, end)
+		case slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapLostTail }):
+			lost = append(lost, end)
+		}
+	}
+	if len(failed) == 0 {
+		failed = lost
+	}
+	slices.SortStableFunc(failed, func(first, second causal.AccessID) int {
+		_, firstEnd := a.GetTimeSpan(first.Process)
+		_, secondEnd := a.GetTimeSpan(second.Process)
+		return firstEnd.Compare(secondEnd)
+	})
+	return failed
+}
+
+// readFailure reads a process up to an access.
+func (a *Analyzer) readFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
+	// An error that this many further accesses follow was handled.
+	const maxErrorDistance = 24
+	process := &a.processes[id.Process]
+	failure := &Failure{Process: process.Name, Access: id.Number, Output: []string{}, id: id}
+	var output outputCollector
+	var lastError, last Record
+	errorDistance := 0
+	err := a.visitRecords(ctx, id.Process, func(record *Record) (bool, error) {
+		if record.Access == nil || record.AccessNumber > id.Number {
+			return true, nil
+		}
+		if last = *record; record.IsError() {
+			lastError, errorDistance = *record, 0
+		} else if !record.isCodeLoading() && record.getStreamName() == "" {
+			errorDistance++
+		}
+		return record.AccessNumber != id.Number, output.addRecord(ctx, record)
+	})
+	_, failure.Time = a.GetTimeSpan(id.Process)
+	failure.Description = formatEnd(process.WaitStatus)
+	if last.Access != nil && id.Number < recording.GetLastAccess(process) {
+		failure.Time, failure.Description = last.GetTime(), a.FormatRecord(&last)
+	}
+	if lastError.Access != nil && errorDistance <= maxErrorDistance {
+		failure.lastError = a.newAccessStep(&lastError)
+		failure.lastError.Note = cmp.Or(display.GetErrnoName(lastError.Access.GetErrno()), "timeout")
+	}
+	failure.Time = failure.Time.UTC()
+	a.setFailureOutput(failure, output.lines)
+	return failure, err
+}
+
+// setFailureOutput keeps the last lines of standard error if they are among the last of
+// all lines, and otherwise the last line of standard output.
+func (a *Analyzer) setFailureOutput(failure *Failure, lines []OutputLine) {
+	const maxLineDistance, maxLineLength = 16, 400
+	lines = lines[max(len(lines)-maxLineDistance, 0):]
+	selected := slices.DeleteFunc(slices.Clone(lines), func(line OutputLine) bool { return line.Stream != "stderr" })
+	if len(selected) == 0 {
+		selected = lines[max(len(lines)-1, 0):]
+	}
+	for _, line := range selected[max(len(selected)-maxMessageLineCount, 0):] {
+		if text := a.FormatOutputLine(&line); strings.TrimSpace(text) != "" {
+			failure.Output = append(failure.Output, display.Truncate(text, maxLineLength))
+			failure.rawOutput += string(line.Payload) + "\n"
+		}
+	}
+}

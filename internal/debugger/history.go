@@ -1,0 +1,150 @@
+package debugger
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/match"
+
+	"reprise/internal/causal"
+	"reprise/internal/display"
+)
+
+// HistoryOptions select requests. Key and Peer are globs, and an empty one matches all.
+type HistoryOptions struct {
+	Key, Peer string
+	Processes []int
+	// Limit keeps only the last requests. 0 is no limit.
+	Limit int
+}
+
+// HistoryEntry is one request in the history of a key or peer.
+type HistoryEntry struct {
+	Process string    `json:"process"`
+	Access  uint64    `json:"access"`
+	Time    time.Time `json:"time"`
+	Channel string    `json:"channel"`
+	// Outcome is "acknowledged", "failed" or "unknown".
+	Outcome string `json:"outcome"`
+	Request string `json:"request"`
+	// After lists the edges from earlier entries.
+	After []Link `json:"after"`
+	// Note is the role of the request in an anomaly, such as "stale read".
+	Note string `json:"note,omitempty"`
+}
+
+// MatchKey reports whether a glob selects a key, one of its fields, or a copy of it under a prefix.
+func MatchKey(pattern, key string) bool {
+	name, _, _ := strings.Cut(key, "[")
+	return match.Match(key, pattern) || name == pattern || len(key) > len(pattern) && isRelatedKey(key, pattern)
+}
+
+// MatchPeer reports whether a glob selects an address, with or without its port.
+func MatchPeer(pattern, address string) bool {
+	address, _, _ = strings.Cut(strings.TrimPrefix(address, "@"), "@")
+	return match.Match(address, strings.TrimPrefix(pattern, "@")) || match.Match(address, pattern+":*") || match.Match(address, "["+pattern+"]:*")
+}
+
+// ListHistory returns the selected requests in the order in which they took effect.
+func (a *Analyzer) ListHistory(ctx context.Context, options HistoryOptions) ([]HistoryEntry, error) {
+	isSelectedChannel := map[uint64]bool{}
+	clients := a.listClients(func(component *causal.Component) bool {
+		isMatch := func(address string) bool { return options.Peer == component.Name || MatchPeer(options.Peer, address) }
+		isSelectedChannel[component.ChannelID] = options.Peer == "" || isMatch(component.Name) || slices.ContainsFunc(component.Addresses, isMatch)
+		return isSelectedChannel[component.ChannelID]
+	})
+	if options.Peer == "" {
+		clients = options.Processes // the file system is not a component
+	} else {
+		clients = slices.DeleteFunc(clients, func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
+	}
+	isSelectedKey := func(key string) bool { return MatchKey(options.Key, key) }
+	requests, err := a.loadRequests(ctx, clients, options.Limit, func(request *decodedRequest) bool {
+		return (options.Peer == "" || isSelectedChannel[request.Connection.Channel.ID]) && (options.Key == "" || request.hasKey(isSelectedKey))
+	})
+	if err != nil {
+		return nil, err
+	}
+	order, err := a.orderRequests(requests)
+	if err != nil {
+		return nil, err
+	}
+	if options.Limit > 0 {
+		order.requests = order.requests[max(len(order.requests)-options.Limit, 0):]
+	}
+	notes, err := a.annotateRequests(ctx, order)
+	entries := make([]HistoryEntry, len(order.requests))
+	for index, request := range order.requests {
+		entries[index] = HistoryEntry{Process: a.processes[request.ID.Process].Name, Access: request.Access, Time: request.SendTime.UTC(),
+			Channel: request.Channel, Outcome: request.Outcome.String(), Request: request.Summary, After: []Link{}, Note: notes[request]}
+		for _, edge := range order.edgesTo[request.ID] {
+			entries[index].After = append(entries[index].After, a.NewLink(&edge))
+		}
+	}
+	return entries, err
+}
+
+// groupByKey splits an order into one for each key. A key and its copies under a prefix
+// share the group of the shortest of them.
+func groupByKey(order *requestOrder) map[string]*requestOrder {
+	groups := map[string]*requestOrder{}
+	for _, request := range order.requests {
+		for _, operation := range request.Operations {
+			groups[operation.Key] = nil
+		}
+	}
+	for _, request := range order.requests {
+		for _, operation := range request.Operations {
+			key := operation.Key
+			for offset := range len(operation.Key) {
+				if _, isKey := groups[operation.Key[offset:]]; isKey && isRelatedKey(operation.Key, operation.Key[offset:]) {
+					key = operation.Key[offset:]
+				}
+			}
+			if groups[key] == nil {
+				groups[key] = &requestOrder{edgesTo: order.edgesTo}
+			}
+			if group := groups[key]; len(group.requests) == 0 || group.requests[len(group.requests)-1] != request {
+				group.requests = append(group.requests, request)
+			}
+		}
+	}
+	for key, group := range groups {
+		if group == nil {
+			delete(groups, key)
+		}
+	}
+	return groups
+}
+
+// annotateRequests returns the role of each request that is part of an anomaly.
+func (a *Analyzer) annotateRequests(ctx context.Context, order *requestOrder) (map[*Request]string, error) {
+	notes, recorded := map[*Request]string{}, a.index.NewRecordedOrder()
+	for key, group := range groupByKey(order) {
+		anomalies, err := a.newKeyHistory(group, key, recorded).listAnomalies(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, found := range anomalies {
+			for request, note := range found.notes {
+				if notes[request] == "" {
+					notes[request] = note
+				}
+			}
+		}
+	}
+	return notes, nil
+}
+
+// WriteHistoryTable writes the entries as a table.
+func WriteHistoryTable(output io.Writer, entries []HistoryEntry) error {
+	table := display.NewTable(output, "TIME", "ACCESS", "PEER", "OUTCOME", "REQUEST")
+	for _, entry := range entries {
+		table.AddRow(display.FormatTimeOfDay(entry.Time), fmt.Sprintf("%s:%d", entry.Process, entry.Access), entry.Channel, entry.Outcome, appendNote(entry.Request, entry.Note))
+	}
+	return table.Flush()
+}

@@ -1,0 +1,222 @@
+package debugger
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"reprise/internal/access"
+	"reprise/internal/causal"
+	"reprise/internal/display"
+	"reprise/internal/protocol"
+	"reprise/internal/traffic"
+)
+
+// maxValueSize bounds the bytes of a value that a Request keeps.
+const maxValueSize = 4096
+
+// Analyzer is an Engine with the causal index of its recording.
+type Analyzer struct {
+	*Engine
+	index *causal.Index
+}
+
+// NewAnalyzer returns an analyzer. The caller closes index after the last use.
+func NewAnalyzer(engine *Engine, index *causal.Index) *Analyzer { return &Analyzer{engine, index} }
+
+// GetIndex returns the causal index.
+func (a *Analyzer) GetIndex() *causal.Index { return a.index }
+
+// Operation is what a request did to one key.
+type Operation struct {
+	// Key and Value are raw. Value is empty unless State is protocol.StateKnown.
+	Key, Value string
+	Kind       protocol.Kind
+	State      protocol.State
+	// IsGuessed marks an operation that was taken from the words of a request that no decoder understood.
+	IsGuessed bool
+}
+
+// Request is one request to a hidden component, with its reply.
+type Request struct {
+	ID traffic.RequestID
+	// Access sent the request, and ReplyAccess completed the reply or is 0.
+	Access, ReplyAccess uint64
+	// ReplyTime is zero without a reply.
+	SendTime, ReplyTime time.Time
+	ChannelID           uint64
+	// Channel is the raw name of the component.
+	Channel    string
+	Outcome    protocol.Outcome
+	Operations []Operation
+	// Summary is masked and escaped, as in `GET vlan/12 -> "7"`.
+	Summary string
+}
+
+// GetAccessID returns the access by which edges name the request.
+func (r *Request) GetAccessID() causal.AccessID {
+	return causal.AccessID{Process: r.ID.Process, Number: r.Access}
+}
+
+// findOperation returns the last operation on key, preferring a mutation, or nil.
+func (r *Request) findOperation(key string) *Operation {
+	var found *Operation
+	for index := range r.Operations {
+		if operation := &r.Operations[index]; operation.Key == key && (found == nil || operation.Kind.IsMutation() || !found.Kind.IsMutation()) {
+			found = operation
+		}
+	}
+	return found
+}
+
+// IsMutation reports whether the request has an operation that changes state.
+func (r *Request) IsMutation() bool {
+	return slices.ContainsFunc(r.Operations, func(operation Operation) bool { return operation.Kind.IsMutation() })
+}
+
+// getEffectTime estimates when the component applied the request.
+func (r *Request) getEffectTime() time.Time {
+	if r.ReplyTime.IsZero() {
+		return r.SendTime
+	}
+	return r.SendTime.Add(r.ReplyTime.Sub(r.SendTime) / 2)
+}
+
+// decodedRequest is a request during its visit. Keeping it costs more than inspecting it.
+type decodedRequest struct {
+	*traffic.Request
+	clock *access.Clock
+	// operations are those of the request, or the one that guessOperation found.
+	operations []protocol.Operation
+}
+
+func (d *decodedRequest) getSendTime() time.Time {
+	if d.IsNotification {
+		return d.clock.GetWallTime(d.Reply.Last.Time)
+	}
+	return d.clock.GetWallTime(d.Send.First.Time)
+}
+
+// hasKey reports whether isMatch accepts the raw key of an operation.
+func (d *decodedRequest) hasKey(isMatch func(key string) bool) bool {
+	for index := range d.operations {
+		if isMatch(d.operations[index].FormatTarget()) {
+			return true
+		}
+	}
+	return false
+}
+
+// visitRequests decodes the requests of a process, except those that load code.
+func (a *Analyzer) visitRequests(ctx context.Context, processIndex int, visit func(*decodedRequest)) error {
+	decoded := &decodedRequest{clock: access.NewClock(a.log, a.processes[processIndex].Script)}
+	var guessed [1]protocol.Operation
+	return a.index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
+		decoded.Request, decoded.operations = request, request.Operations
+		if request.Connection.Channel.IsFile && isCodePath(string(request.Operations[0].Key)) {
+			return
+		}
+		if request.IsOpaque && guessOperation(request.Request, &guessed[0]) {
+			decoded.operations = guessed[:]
+		}
+		visit(decoded)
+	})
+}
+
+// Verbs of line protocols and device command lines.
+var (
+	readVerbs  = []string{"show", "get", "read", "display", "list", "query", "status", "check"}
+	writeVerbs = []string{"set", "put", "write", "update", "add", "create", "delete", "del", "remove", "unset", "enable", "disable"}
+)
+
+// guessOperation reads a one-line request in an unknown protocol as VERB KEY [VALUE].
+// The value of a read is its whole reply.
+func guessOperation(request *protocol.Request, operation *protocol.Operation) bool {
+	line := bytes.TrimSpace(request.Send.Bytes)
+	if len(line) > maxValueSize || bytes.ContainsFunc(line, func(character rune) bool { return !unicode.IsPrint(character) }) {
+		return false
+	}
+	verb, operands, _ := bytes.Cut(line, []byte(" "))
+	key, value, _ := bytes.Cut(operands, []byte(" "))
+	isVerb := func(candidate string) bool { return strings.EqualFold(candidate, string(verb)) }
+	switch {
+	case len(key) == 0:
+		return false
+	case slices.ContainsFunc(writeVerbs, isVerb):
+		*operation = protocol.Operation{Kind: protocol.KindWrite, Key: key, Value: protocol.NewValue(value)}
+	case slices.ContainsFunc(readVerbs, isVerb) && request.Reply.IsPresent():
+		*operation = protocol.Operation{Kind: protocol.KindRead, Key: key, Value: protocol.NewValue(bytes.TrimSpace(request.Reply.Bytes))}
+	case slices.ContainsFunc(readVerbs, isVerb):
+		*operation = protocol.Operation{Kind: protocol.KindRead, Key: key}
+	default:
+		return false
+	}
+	return true
+}
+
+// keepRequest copies a request out of its visit.
+func (a *Analyzer) keepRequest(decoded *decodedRequest) *Request {
+	channel := decoded.Connection.Channel
+	request := &Request{ID: decoded.ID, Access: decoded.GetAccess(), SendTime: decoded.getSendTime(),
+		ChannelID: channel.ID, Channel: channel.Name, Outcome: decoded.Outcome}
+	if decoded.Reply.IsPresent() {
+		request.ReplyAccess, request.ReplyTime = decoded.Reply.Last.Access, decoded.clock.GetWallTime(decoded.Reply.Last.Time)
+	}
+	for index := range decoded.operations {
+		operation := &decoded.operations[index]
+		value := operation.Value.Bytes[:min(len(operation.Value.Bytes), maxValueSize)]
+		request.Operations = append(request.Operations, Operation{operation.FormatTarget(), string(value), operation.Kind, operation.Value.State, decoded.IsOpaque})
+	}
+	request.Summary = a.summarizeRequest(decoded, request.Operations)
+	return request
+}
+
+func (a *Analyzer) summarizeRequest(decoded *decodedRequest, operations []Operation) string {
+	isSecret := func(operation Operation) bool { return display.IsSecretName(strings.TrimSuffix(operation.Key, "]")) }
+	if index := slices.IndexFunc(operations, isSecret); index >= 0 && !a.Formatter.Reveal {
+		return operations[index].Kind.String() + " " + a.Formatter.FormatText(operations[index].Key) + " " + display.Mask
+	}
+	if decoded.IsOpaque {
+		formatMessage := func(content []byte) string { return string(bytes.TrimSpace(a.Formatter.MaskBytes(content))) }
+		return display.Escape(protocol.FormatSummary(decoded.Request.Request, formatMessage(decoded.Send.Bytes), formatMessage(decoded.Reply.Bytes)))
+	}
+	sent, received, hasReply := strings.Cut(decoded.Summarize(decoded.Request.Request), " -> ")
+	if !hasReply {
+		return a.Formatter.FormatText(sent)
+	}
+	return a.Formatter.FormatText(sent) + " -> " + a.Formatter.FormatText(received)
+}
+
+// loadRequests returns the requests of the processes that isSelected accepts, by process and
+// access. If limit is positive it keeps only the last limit of each process.
+func (a *Analyzer) loadRequests(ctx context.Context, processIndexes []int, limit int, isSelected func(*decodedRequest) bool) ([]*Request, error) {
+	requestsByProcess, err := mapProcesses(ctx, processIndexes, func(ctx context.Context, processIndex int) (requests []*Request, err error) {
+		err = a.visitRequests(ctx, processIndex, func(decoded *decodedRequest) {
+			if !isSelected(decoded) {
+				return
+			}
+			if requests = append(requests, a.keepRequest(decoded)); limit > 0 && len(requests) > limit {
+				requests = requests[1:]
+			}
+		})
+		slices.SortStableFunc(requests, func(first, second *Request) int { return cmp.Compare(first.Access, second.Access) })
+		return requests, err
+	})
+	return slices.Concat(requestsByProcess...), err
+}
+
+// listClients returns, in increasing order, the processes that used a component that isSelected accepts.
+func (a *Analyzer) listClients(isSelected func(*causal.Component) bool) []int {
+	var processIndexes []int
+	for _, component := range a.index.ListComponents() {
+		if isSelected(&component) {
+			processIndexes = append(processIndexes, component.Processes...)
+		}
+	}
+	slices.Sort(processIndexes)
+	return slices.Compact(processIndexes)
+}

@@ -1,0 +1,229 @@
+package debugger
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"reprise/internal/causal"
+	"reprise/internal/protocol"
+)
+
+// Bounds on the search for a cause, which make its time independent of the size of the run.
+const (
+	maxAncestorCount = 8  // processes whose messages led to the failure
+	maxSuspectCount  = 16 // keys whose histories are examined
+	recentCount      = 24 // last requests, or edges, of each process
+	maxWriterCount   = 24 // processes found by following a key's edges
+	// maxScanEventCount is the size up to which every process is read for a key's history.
+	maxScanEventCount = 10_000_000
+	// In a larger run, the history is what lies within historyWindow of a suspect request,
+	// or within historyAccessCount accesses of an edge that leads to one.
+	historyWindow      = 10 * time.Second
+	historyAccessCount = 256
+)
+
+// ancestor is an access from which recorded edges lead to the failure.
+type ancestor struct {
+	id causal.AccessID
+	// path runs from id to the failing process.
+	path []causal.Edge
+}
+
+// suspect is a request that the failure may depend on.
+type suspect struct {
+	*Request
+	ancestor *ancestor
+	// weight is greater for a request that is closer to the failure or named in its message.
+	weight float64
+}
+
+// listRecentEdges returns the last enforced edges from other processes, up to an access, latest first.
+func (a *Analyzer) listRecentEdges(id causal.AccessID, accessCount uint64, isSelected func(*causal.Edge) bool) ([]causal.Edge, error) {
+	var edges []causal.Edge
+	for edge, err := range a.index.ReadEdgesTo(id.Process, id.Number-min(id.Number, accessCount), id.Number) {
+		if err != nil {
+			return nil, err
+		}
+		if !edge.IsRejected && edge.From.Process != id.Process && isSelected(&edge) {
+			edges = append(edges[max(len(edges)-recentCount+1, 0):], edge)
+		}
+	}
+	slices.Reverse(edges)
+	return edges, nil
+}
+
+// listAncestors follows the latest recorded edges back from the failure, breadth first.
+func (a *Analyzer) listAncestors(failure causal.AccessID) ([]*ancestor, error) {
+	const maxAccessDistance = 4096
+	ancestors := []*ancestor{{id: failure}}
+	for index := 0; index < len(ancestors); index++ {
+		edges, err := a.listRecentEdges(ancestors[index].id, maxAccessDistance, func(edge *causal.Edge) bool { return !edge.IsInferred() })
+		if err != nil {
+			return nil, err
+		}
+		for _, edge := range edges {
+			isKnown := slices.ContainsFunc(ancestors, func(known *ancestor) bool { return known.id.Process == edge.From.Process })
+			if !isKnown && len(ancestors) < maxAncestorCount {
+				ancestors = append(ancestors, &ancestor{edge.From, append([]causal.Edge{edge}, ancestors[index].path...)})
+			}
+		}
+	}
+	return ancestors, nil
+}
+
+// splitWords returns the words of a message that are long enough to identify a key or value.
+func splitWords(message string) map[string]bool {
+	const minWordLength = 4
+	words := map[string]bool{}
+	for _, word := range strings.FieldsFunc(message, func(character rune) bool {
+		return unicode.IsSpace(character) || strings.ContainsRune(`"'(),;={}`, character)
+	}) {
+		if word = strings.TrimRight(word, ".:"); len(word) >= minWordLength {
+			words[word] = true
+		}
+	}
+	return words
+}
+
+// listSuspects returns the last requests of each ancestor and those that the failure's
+// message names, by descending weight.
+func (a *Analyzer) listSuspects(ctx context.Context, failure *Failure, ancestors []*ancestor) ([]suspect, error) {
+	const edgeDiscount, mentionFactor, handledFactor = 0.6, 3, 0.5
+	words, byProcess := splitWords(failure.rawOutput), map[int]*ancestor{}
+	for _, current := range ancestors {
+		byProcess[current.id.Process] = current
+	}
+	isMentioned := func(request *decodedRequest) bool {
+		return slices.ContainsFunc(request.operations, func(operation protocol.Operation) bool {
+			return words[string(operation.Key)] || words[string(operation.Value.Bytes)]
+		})
+	}
+	requests, err := a.loadRequests(ctx, slices.Sorted(maps.Keys(byProcess)), 4*recentCount, func(request *decodedRequest) bool {
+		last := byProcess[request.ID.Process].id.Number
+		return request.GetAccess() <= last && (request.GetAccess()+historyAccessCount > last || isMentioned(request))
+	})
+	var suspects []suspect
+	rankByProcess := map[int]int{}
+	for _, request := range slices.Backward(requests) {
+		found := suspect{request, byProcess[request.ID.Process], 1 / (1 + float64(rankByProcess[request.ID.Process])/4)}
+		rankByProcess[request.ID.Process]++
+		for range found.ancestor.path {
+			found.weight *= edgeDiscount
+		}
+		if slices.ContainsFunc(request.Operations, func(operation Operation) bool { return words[operation.Key] || words[operation.Value] }) {
+			found.weight = max(found.weight*mentionFactor, 1)
+		}
+		// A request that was answered before a fatal error probably did not cause it.
+		if last := failure.lastError; last != nil && request.Outcome == protocol.OutcomeAcknowledged && request.ReplyTime.Before(last.Time) {
+			found.weight *= handledFactor
+		}
+		suspects = append(suspects, found)
+	}
+	slices.SortStableFunc(suspects, func(first, second suspect) int { return cmp.Compare(second.weight, first.weight) })
+	return suspects, err
+}
+
+// selectKeySuspects returns the first suspect on each key, up to maxSuspectCount keys.
+func selectKeySuspects(suspects []suspect) map[string]suspect {
+	byKey := map[string]suspect{}
+	for _, found := range suspects {
+		for _, operation := range found.Operations {
+			if _, isKnown := byKey[operation.Key]; !isKnown && len(byKey) < maxSuspectCount {
+				byKey[operation.Key] = found
+			}
+		}
+	}
+	return byKey
+}
+
+// listAllIfSmall returns every process if the run is small enough to read whole, and otherwise nil.
+func (e *Engine) listAllIfSmall() []int {
+	var eventCount uint64
+	processIndexes := make([]int, len(e.processes))
+	for index := range e.processes {
+		processIndexes[index], eventCount = index, eventCount+e.processes[index].EventCount
+	}
+	if eventCount > maxScanEventCount {
+		return nil
+	}
+	return processIndexes
+}
+
+// findKeyUsers returns, by process, the accesses that edges connect to the suspects on their keys.
+func (a *Analyzer) findKeyUsers(suspectsByKey map[string]suspect) (map[int][]uint64, error) {
+	type visit struct {
+		id  causal.AccessID
+		key string
+	}
+	var queue []visit
+	for key, found := range suspectsByKey {
+		queue = append(queue, visit{found.GetAccessID(), key})
+	}
+	slices.SortFunc(queue, func(first, second visit) int {
+		return cmp.Or(cmp.Compare(suspectsByKey[second.key].weight, suspectsByKey[first.key].weight), cmp.Compare(first.key, second.key))
+	})
+	accessesByProcess := map[int][]uint64{}
+	// Depth first, so that the most suspect key gets the budget.
+	for visitCount := 0; len(queue) > 0 && visitCount < 4*maxWriterCount && len(accessesByProcess) < maxWriterCount; visitCount++ {
+		current := queue[0]
+		if queue = queue[1:]; slices.Contains(accessesByProcess[current.id.Process], current.id.Number) {
+			continue
+		}
+		accessesByProcess[current.id.Process] = append(accessesByProcess[current.id.Process], current.id.Number)
+		edges, err := a.listRecentEdges(current.id, historyAccessCount, func(edge *causal.Edge) bool {
+			return edge.IsInferred() && (edge.To == current.id || isRelatedKey(edge.Key, current.key))
+		})
+		if err != nil {
+			return nil, err
+		}
+		var predecessors []visit
+		for _, edge := range edges[:min(len(edges), 3)] {
+			predecessors = append(predecessors, visit{edge.From, current.key})
+		}
+		queue = append(predecessors, queue...)
+	}
+	return accessesByProcess, nil
+}
+
+// loadSuspectHistories returns the requests on the suspects' keys, and the number of processes read.
+func (a *Analyzer) loadSuspectHistories(ctx context.Context, suspectsByKey map[string]suspect) (*requestOrder, int, error) {
+	processIndexes := a.listAllIfSmall()
+	isNearby := func(*decodedRequest, suspect) bool { return true }
+	if processIndexes == nil {
+		accessesByProcess, err := a.findKeyUsers(suspectsByKey)
+		if err != nil {
+			return nil, 0, err
+		}
+		// The readers of a change without a reply have no edge that leads to the failure.
+		processIndexes = a.listClients(func(component *causal.Component) bool {
+			return len(component.Processes) <= maxAncestorCount && slices.ContainsFunc(slices.Collect(maps.Values(suspectsByKey)), func(found suspect) bool {
+				return found.Outcome == protocol.OutcomeUnknown && found.ChannelID == component.ChannelID
+			})
+		})
+		processIndexes = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(processIndexes, maps.Keys(accessesByProcess)))))
+		isNearby = func(request *decodedRequest, found suspect) bool {
+			return found.Outcome == protocol.OutcomeUnknown || request.getSendTime().Sub(found.SendTime).Abs() < historyWindow ||
+				slices.ContainsFunc(accessesByProcess[request.ID.Process], func(number uint64) bool {
+					return max(number, request.GetAccess())-min(number, request.GetAccess()) < historyAccessCount
+				})
+		}
+	}
+	keys := slices.Sorted(maps.Keys(suspectsByKey))
+	requests, err := a.loadRequests(ctx, processIndexes, 0, func(request *decodedRequest) bool {
+		return request.hasKey(func(key string) bool {
+			return slices.ContainsFunc(keys, func(suspectKey string) bool {
+				return isRelatedKey(key, suspectKey) && isNearby(request, suspectsByKey[suspectKey])
+			})
+		})
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	order, err := a.orderRequests(requests)
+	return order, len(processIndexes), err
+}
