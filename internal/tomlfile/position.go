@@ -14,9 +14,16 @@ type keyIndex struct {
 	offsets map[string]uint32
 	// elementCounts holds the length so far of each array of tables.
 	elementCounts map[string]int
+	// expressions lists the table headers and top-level key-value pairs in order.
+	expressions []expressionPosition
 	// duplicate is the first key that has two values. In valid TOML they differ in letter case.
 	duplicate       string
 	duplicateOffset uint32
+}
+
+type expressionPosition struct {
+	key        string
+	lineOffset uint32
 }
 
 func convertOffsetToLine(text []byte, offset uint32) int {
@@ -40,11 +47,18 @@ func buildKeyIndex(text []byte) *keyIndex {
 	table := ""
 	for parser.NextExpression() {
 		expression := parser.Expression()
+		var path string
 		if expression.Kind == unstable.KeyValue {
-			index.addValue(index.addKey(table, expression), expression.Value())
+			path = index.addKey(table, expression)
+			index.addValue(path, expression.Value())
 		} else {
-			table = index.addKey("", expression)
+			path = index.addKey("", expression)
+			table = path
 		}
+		parts := expression.Key()
+		parts.Next()
+		lineOffset := bytes.LastIndexByte(text[:parts.Node().Raw.Offset], '\n') + 1
+		index.expressions = append(index.expressions, expressionPosition{path[1:], uint32(lineOffset)})
 	}
 	return index
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"sort"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -65,11 +66,10 @@ func Decode(path string, content []byte, target any) (*Document, error) {
 	if err != nil {
 		return nil, &Error{Path: path, Cause: err.Error()}
 	}
-	document := &Document{path: path, text: text}
+	document := &Document{path: path, text: text, index: buildKeyIndex(text)}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); err != nil {
-		return nil, document.convertError(err)
+		return nil, document.convertError(err, target)
 	}
-	document.index = buildKeyIndex(text)
 	if key := document.index.duplicate; key != "" {
 		cause := fmt.Sprintf("key %q is already defined in another letter case", removeIndexes(key))
 		return nil, &Error{Path: path, Line: convertOffsetToLine(text, document.index.duplicateOffset), Cause: cause}
@@ -83,10 +83,10 @@ func (d *Document) NewError(key, format string, arguments ...any) error {
 	return &Error{Path: d.path, Line: d.findLine(key), Cause: removeIndexes(key) + ": " + fmt.Sprintf(format, arguments...)}
 }
 
-func (d *Document) convertError(err error) error {
+func (d *Document) convertError(err error, target any) error {
 	decodeError, hasPosition := errors.AsType[*toml.DecodeError](err)
 	if !hasPosition {
-		return &Error{Path: d.path, Cause: strings.TrimPrefix(err.Error(), "toml: ")}
+		return d.locateError(err, target)
 	}
 	line, _ := decodeError.Position()
 	key := strings.Join(decodeError.Key(), ".")
@@ -100,9 +100,22 @@ func (d *Document) convertError(err error) error {
 	return &Error{Path: d.path, Line: line, Cause: cause}
 }
 
+// locateError finds the position that the decoder omits when UnmarshalText rejects an
+// unquoted value: the first expression after which a prefix of the file fails to decode.
+func (d *Document) locateError(err error, target any) error {
+	cause, expressions := strings.TrimPrefix(err.Error(), "toml: "), d.index.expressions
+	if len(expressions) == 0 {
+		return &Error{Path: d.path, Cause: cause}
+	}
+	failingIndex := sort.Search(len(expressions)-1, func(index int) bool {
+		return toml.Unmarshal(d.text[:expressions[index+1].lineOffset], target) != nil
+	})
+	return d.NewError(expressions[failingIndex].key, "%s", cause)
+}
+
 // removeGoNames rewrites the decoder's type mismatch message, which names a Go struct field.
 func removeGoNames(message string) string {
-	mismatch := regexp.MustCompile(`^cannot decode TOML (.+) into (?:struct field \S+ of type|a Go value of type) (.+)$`)
+	mismatch := regexp.MustCompile(`^cannot decode TOML (.+) into (?:struct field .+ of type|a Go value of type) (.+)$`)
 	match := mismatch.FindStringSubmatch(message)
 	if match == nil {
 		return message
