@@ -22,5 +22,8 @@ my $key = "device:$link.state";
 printf $store "*2\r\n\$3\r\nGET\r\n\$%d\r\n%s\r\n", length $key, $key;
 (<$store> // '') =~ /^\$\d/ or die "$key is not in the database\n";
 (my $actual = <$store>) =~ s/\r\n//;
-die "$link is $actual, expected $expected; aborting maintenance\n" if $actual ne $expected;
+if ($actual ne $expected) {
+    warn "$link is $actual, expected $expected; aborting maintenance\n";
+    exit 1;
+}
 print "$link is $actual\n";

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/testcluster"
 	"reprise/testbed/driver"
 	"reprise/testbed/services"
 )
@@ -30,7 +31,7 @@ var (
 // TestReplay records each script, stops the servers, replays each recording and
 // compares standard output, standard error and exit status.
 func TestReplay(t *testing.T) {
-	client, err := driver.StartCluster(t.Context(), buildReprise(t))
+	client, err := driver.StartCluster(t.Context(), testcluster.GetBinary(t))
 	requireNoError(t, err)
 	trialDirectory := filepath.Join(client.Home, "corpus")
 	t.Cleanup(func() { requireNoError(t, client.StopCluster(t.Context())) })
@@ -126,12 +127,4 @@ func buildStaticProbe(t *testing.T) string {
 		t.Fatalf("build staticprobe: %v\n%s", err, output)
 	}
 	return path
-}
-
-func buildReprise(t *testing.T) string {
-	t.Helper()
-	if output, err := exec.CommandContext(t.Context(), "make", "-s", "-C", "../..", "build").CombinedOutput(); err != nil {
-		t.Fatalf("make build: %v\n%s", err, output)
-	}
-	return "../../bin/reprise"
 }

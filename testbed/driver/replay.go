@@ -20,6 +20,9 @@ const (
 	ExitFailure    = 4
 )
 
+// exitRecordFailure is the lowest exit status that `reprise record` itself uses.
+const exitRecordFailure = 125
+
 // Replay is the outcome of `reprise replay`.
 type Replay struct {
 	Result
@@ -48,19 +51,28 @@ func (c Client) Replay(ctx context.Context, run, outputDirectory string, flags .
 
 // ReadScriptResult returns the output and exit status of the replayed script name.
 func (r Replay) ReadScriptResult(name string) (Result, error) {
-	var result Result
-	for extension, stream := range map[string]*string{".stdout": &result.Stdout, ".stderr": &result.Stderr} {
-		contents, err := os.ReadFile(filepath.Join(r.OutputDirectory, name+extension))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return result, err
-		}
-		*stream = string(contents)
+	result, err := readOutput(r.OutputDirectory, name)
+	if err != nil {
+		return result, err
 	}
 	index := slices.IndexFunc(r.Report.Processes, func(process Process) bool { return process.Name == name })
 	if index < 0 || r.Report.Processes[index].ExitStatus == nil {
 		return result, fmt.Errorf("the replay report has no exit status for script %q", name)
 	}
 	result.ExitStatus = *r.Report.Processes[index].ExitStatus
+	return result, nil
+}
+
+// readOutput reads NAME.stdout and NAME.stderr in directory. A missing file is empty output.
+func readOutput(directory, name string) (Result, error) {
+	var result Result
+	for extension, stream := range map[string]*string{".stdout": &result.Stdout, ".stderr": &result.Stderr} {
+		contents, err := os.ReadFile(filepath.Join(directory, name+extension))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return result, err
+		}
+		*stream = string(contents)
+	}
 	return result, nil
 }
 

@@ -1,0 +1,160 @@
+// Package loadgen runs the benchmark's load: many processes of one small,
+// dynamically linked C program, whose cost is almost all system calls.
+//
+// Each process sends 70% GET, 20% SET and 10% INCR to a key-value store, one at a
+// time, with Zipf-distributed keys (exponent 1) and a new random seed. A request
+// is two accesses. The processes also form a ring of TCP connections.
+//
+// Every answer is checked. A value carries a hash of its key, counters must grow,
+// ring messages must arrive in sequence, and at the end the stores' counters must
+// add up to the INCR requests sent. Each process prints a checksum of all its
+// replies, so identical output means that a replay served identical replies.
+package loadgen
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/testbed/driver"
+)
+
+const accessesPerRequest = 2
+
+//go:embed source/loadgen.c
+var source []byte
+
+// Workload describes a load. RegisterFlags documents each field.
+type Workload struct {
+	ProcessCount int
+	RequestCount int
+	KeyCount     int
+	AccessRate   int
+	AccessCPU    time.Duration
+	PeerInterval int
+	StoreCount   int
+}
+
+// RegisterFlags binds every field of w to a command-line flag.
+func (w *Workload) RegisterFlags(flags *flag.FlagSet) {
+	flags.IntVar(&w.ProcessCount, "processes", 16, "number of scripts")
+	flags.IntVar(&w.RequestCount, "requests", 50000, "requests per script")
+	flags.IntVar(&w.KeyCount, "keys", 10000, "number of distinct keys")
+	flags.IntVar(&w.AccessRate, "rate", 0, "sends and receives per second of each script; 0 disables pacing")
+	flags.DurationVar(&w.AccessCPU, "cpu", 0, "CPU time that a script consumes per send or receive")
+	flags.IntVar(&w.PeerInterval, "peer-interval", 20, "requests per script-to-script message; 0 disables the messages")
+	flags.IntVar(&w.StoreCount, "kvstores", 1, "number of key-value stores; each script uses one")
+}
+
+func (w *Workload) validate() error {
+	if min(w.ProcessCount, w.RequestCount, w.KeyCount, w.StoreCount) < 1 {
+		return fmt.Errorf("processes (%d), requests (%d), keys (%d) and kvstores (%d) must be positive", w.ProcessCount, w.RequestCount, w.KeyCount, w.StoreCount)
+	}
+	if min(w.AccessRate, w.PeerInterval) < 0 || w.AccessCPU < 0 {
+		return fmt.Errorf("rate (%d), peer-interval (%d) and cpu (%v) must not be negative", w.AccessRate, w.PeerInterval, w.AccessCPU)
+	}
+	return nil
+}
+
+// Generator is a compiled and calibrated load.
+type Generator struct {
+	workload           Workload
+	binary             string
+	workIterationCount int
+}
+
+// Build compiles the load generator into directory, an absolute path.
+func Build(ctx context.Context, workload Workload, directory string) (*Generator, error) {
+	if err := workload.validate(); err != nil {
+		return nil, err
+	}
+	binary := filepath.Join(directory, "loadgen")
+	if err := os.WriteFile(binary+".c", source, 0o644); err != nil {
+		return nil, err
+	}
+	compile := driver.Command{Arguments: []string{"gcc", "-O2", "-Wall", "-Wextra", "-Werror", "-o", binary, binary + ".c"}}
+	if _, err := compile.RunSuccessfully(ctx); err != nil {
+		return nil, err
+	}
+	calibration, err := driver.Command{Arguments: []string{binary, "calibrate"}}.RunSuccessfully(ctx)
+	if err != nil {
+		return nil, err
+	}
+	iterationsPerSecond, err := strconv.ParseFloat(strings.TrimSpace(calibration.Stdout), 64)
+	return &Generator{workload, binary, int(iterationsPerSecond * workload.AccessCPU.Seconds())}, err
+}
+
+// GetScriptName returns the name of the script with the given index, from 0.
+func GetScriptName(index int) string { return fmt.Sprintf("load-%04d", index) }
+
+// Result is one execution of the load.
+type Result struct {
+	Scripts []driver.Result // by index
+	// LoopDuration is the mean duration of a script's request loop, without its start.
+	LoopDuration time.Duration
+	// StartTime precedes the first script's start, and EndTime follows the last one's exit.
+	StartTime, EndTime time.Time
+}
+
+// Run executes the load against new key-value stores, checks it and stops the
+// stores. wrap may change each script's command, for example to record it.
+func (g *Generator) Run(ctx context.Context, wrap func(name string, script driver.Command) driver.Command) (result Result, err error) {
+	stores, err := startStores(g.workload.StoreCount)
+	defer func() { err = errors.Join(err, stores.close()) }()
+	if err != nil {
+		return result, err
+	}
+	result = Result{Scripts: make([]driver.Result, g.workload.ProcessCount), StartTime: time.Now()}
+	group, groupContext := errgroup.WithContext(ctx)
+	for index := range result.Scripts {
+		group.Go(func() (err error) {
+			result.Scripts[index], err = wrap(GetScriptName(index), g.newCommand(index, stores)).RunSuccessfully(groupContext)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return result, err
+	}
+	result.EndTime = time.Now()
+
+	expectedTotal := 0
+	for index, script := range result.Scripts {
+		var loopDuration time.Duration
+		var incrementCount int
+		if _, err := fmt.Sscan(script.Stdout, &loopDuration, &incrementCount); err != nil {
+			return result, fmt.Errorf("%s printed %q: %w", GetScriptName(index), script.Stdout, err)
+		}
+		result.LoopDuration += loopDuration / time.Duration(len(result.Scripts))
+		expectedTotal += incrementCount
+	}
+	total, err := stores.sumCounters(g.workload.KeyCount)
+	if err == nil && total != expectedTotal {
+		err = fmt.Errorf("the stores' counters add up to %d, expected %d", total, expectedTotal)
+	}
+	return result, err
+}
+
+func (g *Generator) newCommand(index int, stores storeSet) driver.Command {
+	workload := g.workload
+	requestInterval := 0
+	if workload.AccessRate > 0 {
+		requestInterval = accessesPerRequest * int(time.Second) / workload.AccessRate
+	}
+	arguments := []string{g.binary}
+	for _, option := range []int{
+		index, workload.ProcessCount, workload.RequestCount, workload.KeyCount, requestInterval,
+		g.workIterationCount, workload.PeerInterval, stores.getPort(0), stores.getPort(index % len(stores)),
+	} {
+		arguments = append(arguments, strconv.Itoa(option))
+	}
+	return driver.Command{Arguments: arguments}
+}

@@ -1,0 +1,41 @@
+package loadgen
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"reprise/testbed/driver"
+)
+
+func TestRunChecksAnswersWithNewData(t *testing.T) {
+	workload := Workload{ProcessCount: 3, RequestCount: 500, KeyCount: 50, AccessRate: 50000, AccessCPU: time.Microsecond, PeerInterval: 7, StoreCount: 2}
+	generator, err := Build(t.Context(), workload, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := generator.Run(t.Context(), func(_ string, script driver.Command) driver.Command { return script })
+	if err != nil {
+		t.Fatal(err)
+	}
+	checksums := map[string]bool{}
+	for _, script := range result.Scripts {
+		checksums[strings.Fields(script.Stdout)[2]] = true
+	}
+	if len(checksums) != workload.ProcessCount {
+		t.Errorf("got %d distinct checksums, expected %d", len(checksums), workload.ProcessCount)
+	}
+}
+
+func TestRunDetectsMissingIncrements(t *testing.T) {
+	generator, err := Build(t.Context(), Workload{ProcessCount: 1, RequestCount: 1, KeyCount: 1, StoreCount: 1}, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = generator.Run(t.Context(), func(string, driver.Command) driver.Command {
+		return driver.Command{Arguments: []string{"echo", "1000 5 0"}}
+	})
+	if expected := "add up to 0, expected 5"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("Run returned %v, expected an error that contains %q", err, expected)
+	}
+}

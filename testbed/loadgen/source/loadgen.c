@@ -1,0 +1,245 @@
+/* One script of the benchmark load. Package loadgen documents the workload. */
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <err.h>
+#include <errno.h>
+#include <inttypes.h>
+#include <netinet/tcp.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/random.h>
+#include <sys/socket.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { TEXT_SIZE = 256, DISCOVERY_INTERVAL_US = 20000, MINIMUM_SLEEP_NS = 1000000 };
+
+static struct {
+    uint64_t index, process_count, request_count, key_count;
+    uint64_t request_interval_ns; /* 0 disables pacing */
+    uint64_t work_iteration_count; /* per access */
+    uint64_t peer_interval; /* requests per message to the next script; 0 disables messages */
+    uint64_t coordinator_port, store_port;
+} options;
+
+static uint64_t random_state;
+static uint64_t reply_checksum;
+static uint64_t increment_count;
+
+static uint64_t mix_bits(uint64_t bits) { /* The SplitMix64 finalizer. */
+    bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
+    bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;
+    return bits ^ bits >> 31;
+}
+
+static uint64_t draw_random(void) { return mix_bits(random_state += 0x9e3779b97f4a7c15); }
+
+static uint64_t get_time_ns(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * UINT64_C(1000000000) + now.tv_nsec;
+}
+
+/* Counts iterations and not time, because a replayed clock does not measure CPU time. */
+static void consume_cpu(uint64_t iteration_count) {
+    for (uint64_t iteration = 0; iteration < iteration_count; iteration++)
+        reply_checksum = mix_bits(reply_checksum + iteration);
+}
+
+static void *allocate_array(size_t element_count, size_t element_size) {
+    void *array = calloc(element_count, element_size);
+    if (!array) err(1, "allocate %zu elements", element_count);
+    return array;
+}
+
+/* Key k, from 0, has a weight of 1 / (k + 1). */
+static double *compute_cumulative_weights(void) {
+    double *weights = allocate_array(options.key_count, sizeof *weights), total = 0;
+    for (uint64_t key = 0; key < options.key_count; key++) weights[key] = total += 1.0 / (key + 1);
+    return weights;
+}
+
+static uint64_t draw_key(const double *cumulative_weights) {
+    uint64_t low = 0, high = options.key_count - 1;
+    double target = (draw_random() >> 11) * 0x1p-53 * cumulative_weights[high];
+    while (low < high) {
+        uint64_t middle = (low + high) / 2;
+        if (cumulative_weights[middle] < target) low = middle + 1;
+        else high = middle;
+    }
+    return low;
+}
+
+static struct sockaddr_in get_loopback_address(uint16_t port) {
+    return (struct sockaddr_in){.sin_family = AF_INET, .sin_port = htons(port), .sin_addr.s_addr = htonl(INADDR_LOOPBACK)};
+}
+
+static int connect_to_port(uint16_t port) {
+    struct sockaddr_in address = get_loopback_address(port);
+    int connection = socket(AF_INET, SOCK_STREAM, 0), is_enabled = 1;
+    if (connect(connection, (struct sockaddr *)&address, sizeof address) != 0) err(1, "connect to port %u", port);
+    setsockopt(connection, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled);
+    return connection;
+}
+
+static void send_bytes(int connection, const void *bytes, size_t size) {
+    if (send(connection, bytes, size, MSG_NOSIGNAL) != (ssize_t)size) err(1, "send %zu bytes", size);
+}
+
+/* Sends one RESP command; value may be NULL. Returns the reply's text in a static
+ * buffer, or NULL for a null reply. No value contains a line break. */
+static const char *send_command(int connection, const char *command, const char *key, const char *value) {
+    static char text[TEXT_SIZE];
+    int size = sprintf(text, "*%d\r\n$%zu\r\n%s\r\n$%zu\r\n%s\r\n", value ? 3 : 2, strlen(command), command, strlen(key), key);
+    if (value) size += sprintf(text + size, "$%zu\r\n%s\r\n", strlen(value), value);
+    send_bytes(connection, text, size);
+
+    char *line = text, *line_end;
+    for (size = 0, text[0] = 0;;) {
+        if (!(line_end = strstr(line, "\r\n"))) {
+            ssize_t received_size = recv(connection, text + size, sizeof text - 1 - size, 0);
+            if (received_size <= 0) err(1, "%s %s: recv returned %zd", command, key, received_size);
+            text[size += received_size] = 0;
+        } else if (line == text && text[0] == '$' && text[1] != '-') {
+            line = line_end + 2;
+        } else {
+            break;
+        }
+    }
+    for (int offset = 0; offset < size; offset++) reply_checksum = reply_checksum * 31 + text[offset];
+    *line_end = 0;
+    if (text[0] == '-') errx(1, "%s %s: %s", command, key, text);
+    if (line != text) return line;
+    return text[0] == '$' ? NULL : text + 1;
+}
+
+static uint64_t wait_until_at_least(int coordinator, const char *key, uint64_t minimum) {
+    for (;; usleep(DISCOVERY_INTERVAL_US)) {
+        const char *reply = send_command(coordinator, "GET", key, NULL);
+        if (reply && strtoull(reply, NULL, 10) >= minimum) return strtoull(reply, NULL, 10);
+    }
+}
+
+/* The scripts form a ring. A message is one byte: its position in the stream, modulo 256. */
+static struct {
+    int next, previous;
+    uint64_t sent_count, received_count;
+} ring;
+
+static void join_ring(int coordinator) {
+    struct sockaddr_in address = get_loopback_address(0);
+    socklen_t address_size = sizeof address;
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    if (bind(listener, (struct sockaddr *)&address, address_size) != 0 || listen(listener, 1) != 0 ||
+        getsockname(listener, (struct sockaddr *)&address, &address_size) != 0)
+        err(1, "listen");
+    char key[32], port[8];
+    sprintf(key, "port:%" PRIu64, options.index);
+    sprintf(port, "%u", ntohs(address.sin_port));
+    send_command(coordinator, "SET", key, port);
+    sprintf(key, "port:%" PRIu64, (options.index + 1) % options.process_count);
+    ring.next = connect_to_port(wait_until_at_least(coordinator, key, 1));
+    if ((ring.previous = accept(listener, NULL, NULL)) < 0) err(1, "accept");
+    close(listener);
+}
+
+/* Returns false at end of file. */
+static bool receive_messages(int flags) {
+    uint8_t messages[TEXT_SIZE];
+    ssize_t size = recv(ring.previous, messages, sizeof messages, flags);
+    if (size < 0 && errno != EAGAIN) err(1, "recv from the previous script");
+    for (ssize_t offset = 0; offset < size; offset++, ring.received_count++)
+        if (messages[offset] != (uint8_t)ring.received_count)
+            errx(1, "message %" PRIu64 " is %u", ring.received_count, messages[offset]);
+    return size != 0;
+}
+
+static void exchange_messages(void) {
+    uint8_t message = ring.sent_count++;
+    send_bytes(ring.next, &message, 1);
+    receive_messages(MSG_DONTWAIT);
+}
+
+static void leave_ring(void) {
+    close(ring.next);
+    while (receive_messages(0)) continue;
+    if (ring.received_count != ring.sent_count)
+        errx(1, "received %" PRIu64 " messages, expected %" PRIu64, ring.received_count, ring.sent_count);
+}
+
+/* A value is a nonce, then a hash of the nonce and the key, so any reader can check it. */
+static void format_value(char *value, uint64_t key_index, uint64_t nonce) {
+    sprintf(value, "%016" PRIx64 " mtu=9000 state=up check=%016" PRIx64, nonce, mix_bits(nonce + key_index));
+}
+
+static void send_request(int store, uint64_t key_index, uint64_t *highest_counter) {
+    uint64_t percentile = draw_random() % 100;
+    char key[32], value[80];
+    sprintf(key, percentile < 10 ? "counter:%" PRIu64 : "config:%" PRIu64, key_index);
+    if (percentile < 10) {
+        const char *reply = send_command(store, "INCR", key, NULL);
+        uint64_t counter = reply ? strtoull(reply, NULL, 10) : 0;
+        if (counter <= *highest_counter) errx(1, "INCR %s returned %" PRIu64 " after %" PRIu64, key, counter, *highest_counter);
+        *highest_counter = counter;
+        increment_count++;
+    } else if (percentile < 30) {
+        format_value(value, key_index, draw_random());
+        const char *reply = send_command(store, "SET", key, value);
+        if (!reply || strcmp(reply, "OK") != 0) errx(1, "SET %s did not return OK", key);
+    } else {
+        const char *reply = send_command(store, "GET", key, NULL);
+        if (!reply) return;
+        format_value(value, key_index, strtoull(reply, NULL, 16));
+        if (strcmp(reply, value) != 0) errx(1, "GET %s returned \"%s\", expected \"%s\"", key, reply, value);
+    }
+}
+
+static void sleep_until(uint64_t deadline_ns) {
+    uint64_t now_ns = get_time_ns();
+    if (deadline_ns >= now_ns + MINIMUM_SLEEP_NS) usleep((deadline_ns - now_ns) / 1000);
+}
+
+static void run_load(void) {
+    double *cumulative_weights = compute_cumulative_weights();
+    uint64_t *highest_counters = allocate_array(options.key_count, sizeof *highest_counters);
+    int coordinator = connect_to_port(options.coordinator_port), store = connect_to_port(options.store_port);
+    if (options.peer_interval) join_ring(coordinator);
+    send_command(coordinator, "INCR", "ready_count", NULL);
+    wait_until_at_least(coordinator, "ready_count", options.process_count);
+
+    uint64_t start_ns = get_time_ns();
+    for (uint64_t request = 1; request <= options.request_count; request++) {
+        uint64_t key_index = draw_key(cumulative_weights);
+        send_request(store, key_index, &highest_counters[key_index]);
+        consume_cpu(2 * options.work_iteration_count);
+        if (options.peer_interval && request % options.peer_interval == 0) exchange_messages();
+        if (options.request_interval_ns) sleep_until(start_ns + request * options.request_interval_ns);
+    }
+    uint64_t end_ns = get_time_ns();
+    if (options.peer_interval) leave_ring();
+    printf("%" PRIu64 " %" PRIu64 " %016" PRIx64 "\n", end_ns - start_ns, increment_count, reply_checksum);
+}
+
+static void print_iterations_per_second(void) {
+    const uint64_t iteration_count = 20000000, start_ns = get_time_ns();
+    consume_cpu(iteration_count);
+    printf("%" PRIu64 "\n", iteration_count * 1000000000 / (get_time_ns() - start_ns));
+}
+
+int main(int argument_count, char **arguments) {
+    if (argument_count == 2 && strcmp(arguments[1], "calibrate") == 0) {
+        print_iterations_per_second();
+        return 0;
+    }
+    uint64_t *const fields[] = {&options.index, &options.process_count, &options.request_count,
+                                &options.key_count, &options.request_interval_ns, &options.work_iteration_count,
+                                &options.peer_interval, &options.coordinator_port, &options.store_port};
+    const int field_count = sizeof fields / sizeof *fields;
+    if (argument_count != 1 + field_count) errx(2, "got %d arguments, expected %d", argument_count - 1, field_count);
+    for (int index = 0; index < field_count; index++) *fields[index] = strtoull(arguments[1 + index], NULL, 10);
+    if (getrandom(&random_state, sizeof random_state, 0) != sizeof random_state) err(1, "getrandom");
+    run_load();
+    return 0;
+}
