@@ -1,5 +1,7 @@
 package driver
 
+import "fmt"
+
 // Recording is the output of `seal --json`.
 type Recording struct {
 	ID           string `json:"recording"`
@@ -7,14 +9,6 @@ type Recording struct {
 	AccessCount  int    `json:"access_count"`
 	GapCount     int    `json:"gap_count"`
 	StoredBytes  int64  `json:"stored_bytes"`
-}
-
-// Node is a line of `cluster status --json`.
-type Node struct {
-	Name          string `json:"name"`
-	Role          string `json:"role"`
-	PID           int    `json:"pid"`
-	DataDirectory string `json:"data_directory"`
 }
 
 // Process is a line of `ps --json`.
@@ -40,6 +34,9 @@ type DumpRow struct {
 	FirstAccess int    `json:"first_access"`
 	AccessCount *int   `json:"access_count"`
 }
+
+// GetAccessName returns PROCESS:NUMBER.
+func (r DumpRow) GetAccessName() string { return fmt.Sprintf("%s:%d", r.Process, r.Access) }
 
 // Edge is a line of `edges --json`. From and To are PROCESS:NUMBER.
 type Edge struct {

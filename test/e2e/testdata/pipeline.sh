@@ -1,0 +1,1 @@
+printf '%s\n' router1 "$RANDOM" | wc -c

@@ -1,0 +1,14 @@
+"""Prints the first message of a TLS handshake, sends it, and prints the start of the reply."""
+
+import os
+import socket
+import ssl
+
+outgoing = ssl.MemoryBIO()
+try:
+    ssl.create_default_context(cafile=os.environ["HTTPS_CA"]).wrap_bio(ssl.MemoryBIO(), outgoing).do_handshake()
+except ssl.SSLWantReadError:
+    client_hello = outgoing.read()
+with socket.create_connection(("127.0.0.1", int(os.environ["HTTPS_URL"].rsplit(":", 1)[1]))) as connection:
+    connection.sendall(client_hello)
+    print(client_hello.hex(), connection.recv(64).hex())
