@@ -2,7 +2,7 @@
 
 import sys
 
-import redis
+import redis  # type: ignore[import]
 
 from allocate_vlan import serve_rollout
 
