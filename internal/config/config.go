@@ -82,6 +82,8 @@ type Agent struct {
 	SpoolQuota Size `toml:"spool_quota"`
 	// RingQuota bounds the memory of one script's ring.
 	RingQuota Size `toml:"ring_quota"`
+	// HostRingQuota bounds the memory of all rings. 0 means one eighth of the host's memory.
+	HostRingQuota Size `toml:"host_ring_quota"`
 	// ScriptQuota bounds the bytes that one script may record. 0 means no bound.
 	ScriptQuota Size `toml:"script_quota"`
 	// AdmissionTimeout is how long a new script waits for a quorum before it is refused.

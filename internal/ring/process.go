@@ -27,6 +27,7 @@ type Process struct {
 	hasExited        bool
 	observedStatus   int64
 	hasEnded         bool
+	isReleased bool
 }
 
 func newProcess(reader *Reader, key chunkKey, chunk int) *Process {
@@ -52,6 +53,9 @@ func (p *Process) GetPosition() Position { return p.delivered }
 
 // HasEnded reports whether ReadEvent has returned its last event.
 func (p *Process) HasEnded() bool { return p.hasEnded }
+
+// IsReleased reports whether the process has ended and all its events are released.
+func (p *Process) IsReleased() bool { return p.isReleased }
 
 // MarkExited says that the process no longer runs. waitStatus is event.UnknownStatus if the
 // kernel did not tell. After the remaining records ReadEvent adds what they lack: a gap for
@@ -163,6 +167,9 @@ func (p *Process) readExitedTail() *event.Event {
 	// Without an overflow, at most one event is counted and not written. The process was
 	// killed while writing it, before it made the call or saw the result.
 	hasOverflowed := p.live.droppedCount != 0 || p.isSeeking && p.live.isAfterOverflow
+	if p.live.droppedCount == 0 && p.live.firstRecordOffset != NoRecord {
+		p.live.counts = p.live.first // killed while writing the record that ended the overflow
+	}
 	switch {
 	case p.delivered.EventCount == 0 && p.PID == 0:
 		p.discard() // the parent was killed before the fork
@@ -175,7 +182,7 @@ func (p *Process) readExitedTail() *event.Event {
 		return p.deliverSynthetic(start)
 	case p.live.exitStatus != event.UnknownStatus:
 		return p.deliverEnd(int64(p.live.exitStatus))
-	case p.observedStatus == event.UnknownStatus && p.lastCall != event.CallUnrecordedExec && !hasOverflowed && p.live.counts.EventCount != 0:
+	case p.observedStatus == event.UnknownStatus && p.lastCall != event.CallUnrecordedExec && !hasOverflowed && p.parsed.EventCount != 0:
 		return p.deliverEnd(int64(unix.SIGKILL)) // the shim records every other way to end
 	default:
 		return p.deliverEnd(p.observedStatus)

@@ -22,6 +22,7 @@ type Reader struct {
 	known     [ChunkCount / 64]uint64 // the initialized chunks that scan has seen
 	unread    map[chunkKey]int        // the known chunks that no Process has reached
 	usedCount int
+	isStopped bool
 	// No chunk from allocatedCount on has pages, and none from peakCount on was used since the last Trim.
 	allocatedCount, peakCount int
 }
@@ -42,6 +43,7 @@ func NewReader(mapping Mapping) (*Reader, error) {
 		return nil, fmt.Errorf("ring has magic %#x and version %d, expected %#x and %d", magic, version, uint64(Magic), Version)
 	}
 	r := &Reader{mapping: mapping, unread: map[chunkKey]int{}}
+	mapping.catchFault(func() { r.isStopped = mapping.GetHeader().ChunkLimit == 0 })
 	// One scan can see a chunk and miss its predecessor, which was claimed behind the scan.
 	r.scan()
 	r.scan()
@@ -139,8 +141,11 @@ func (r *Reader) GetCounters() (counters Counters) {
 	return counters
 }
 
-// SetChunkLimit changes Header.ChunkLimit.
+// SetChunkLimit changes Header.ChunkLimit, unless recording was stopped.
 func (r *Reader) SetChunkLimit(chunkLimit int) {
+	if r.isStopped {
+		return
+	}
 	r.mapping.catchFault(func() { atomic.StoreUint32(&r.mapping.GetHeader().ChunkLimit, uint32(min(chunkLimit, ChunkCount))) })
 }
 
@@ -148,6 +153,7 @@ func (r *Reader) SetChunkLimit(chunkLimit int) {
 func (r *Reader) StopRecording() {
 	r.mapping.catchFault(func() { atomic.StoreInt64(&r.mapping.GetHeader().MaxStall, 0) })
 	r.SetChunkLimit(0)
+	r.isStopped = true
 }
 
 // Trim returns to the kernel the pages of the free chunks that lie above every chunk

@@ -194,6 +194,7 @@ func (p *Process) Release(position Position) {
 	}
 	p.retired = p.retired[:copy(p.retired, p.retired[freeCount:])]
 	if isFinal {
+		p.isReleased = true
 		p.discardBuffer()
 		p.reader.removeProcess(p)
 	}

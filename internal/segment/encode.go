@@ -77,6 +77,16 @@ func Encode(metadata *Metadata, ranges []*RangeEncoder, level Level) ([]byte, er
 	return encoded, nil
 }
 
+// Split divides a result of Encode into the prefix that DecodeHeader needs and the rest.
+// The prefix is empty if it would exceed maxPrefixSize.
+func Split(encoded []byte, maxPrefixSize int) (prefix, rest []byte) {
+	outer := scanner{data: encoded, offset: 1}
+	if outer.readBytes(outer.readCount(1)); outer.offset > maxPrefixSize {
+		return nil, encoded
+	}
+	return encoded[:outer.offset], encoded[outer.offset:]
+}
+
 // The flags of an encoded Range say which optional parts it has.
 const (
 	rangeHasScript = 1 << iota // otherwise the script is that of the previous range

@@ -26,8 +26,8 @@ const Version = 1
 const (
 	// MaxEventCount bounds the events of all ranges.
 	MaxEventCount = 1 << 20
-	// MaxBodySize bounds the decompressed body. The largest record of a ring fits.
-	MaxBodySize = 144 << 20
+	// MaxBodySize bounds the decompressed body.
+	MaxBodySize = 32 << 20
 	// MaxHeaderSize bounds the header.
 	MaxHeaderSize = 16 << 20
 	// MaxMetadataSize bounds the JSON form of Metadata.
