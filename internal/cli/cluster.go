@@ -25,6 +25,7 @@ func newClusterCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newClusterUpCommand(), newClusterDownCommand(), newClusterStatusCommand())
+	command.AddCommand(newClusterInitCommand(), newClusterIssueCommand(), newClusterRevokeCommand())
 	return command
 }
 

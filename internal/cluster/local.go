@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -15,6 +16,7 @@ import (
 
 	"reprise/internal/atomicfile"
 	"reprise/internal/config"
+	"reprise/internal/pki"
 )
 
 // Local clusters listen below the kernel's default ephemeral range (32768 to 60999).
@@ -82,6 +84,32 @@ func loadOrCreateLocal(home string) (*config.Config, error) {
 		return nil, err
 	}
 	return loadOrCreateLocal(home)
+}
+
+// issueLocalIdentities issues the identities that are missing, or all of them if the authority is.
+func issueLocalIdentities(configuration *config.Config) error {
+	authority, err := pki.LoadAuthority(configuration.GetAuthorityDirectory())
+	isNewAuthority := errors.Is(err, fs.ErrNotExist)
+	if isNewAuthority {
+		authority, err = pki.CreateAuthority(configuration.GetAuthorityDirectory())
+	}
+	if err != nil {
+		return err
+	}
+	roles := map[string]pki.Role{config.AgentName: pki.RoleAgent, config.WorkerName: pki.RoleWorker, config.ClientName: pki.RoleAdmin}
+	for _, member := range configuration.Groups[0].Stores {
+		roles[member.Name] = pki.RoleStore
+	}
+	for name, role := range roles {
+		path := configuration.GetIdentityPath(name)
+		if _, err := os.Stat(path); err == nil && !isNewAuthority {
+			continue
+		}
+		if _, err := issueIdentity(authority, name, role, path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findFreePorts returns the first of config.LocalPortCount consecutive free ports.

@@ -70,6 +70,9 @@ func Start(ctx context.Context, home string) ([]NodeStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := issueLocalIdentities(configuration); err != nil {
+		return nil, err
+	}
 	if err := createSharedMemoryDirectory(configuration); err != nil {
 		return nil, err
 	}

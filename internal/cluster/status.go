@@ -5,7 +5,7 @@
 // holds its lock, and ready when its health endpoint says so. The home contains
 //
 //	reprise.toml
-//	certificates/
+//	authority/, certificates/
 //	data/NAME/         one node's data; may be deleted while the node is stopped
 //	logs/NAME.log
 //	run/NAME.lock      held by the node

@@ -30,7 +30,7 @@ type Config struct {
 	// Home is the directory that holds the file. Relative paths in the file start there.
 	Home    string `toml:"-"`
 	Version int    `toml:"version"`
-	// CertificateDirectory holds the authority's certificate and this host's certificates and keys.
+	// CertificateDirectory holds this host's identity files; see GetIdentityPath.
 	CertificateDirectory string `toml:"certificate_directory"`
 	// DataDirectory holds one directory for each node on this host; see GetNodeDirectory.
 	DataDirectory string `toml:"data_directory"`
@@ -134,13 +134,27 @@ func LoadHome(home string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := config.validate(document); err != nil {
+	return config.complete(document)
+}
+
+// Decode is LoadHome for a file that has not been written yet.
+func Decode(home string, content []byte) (*Config, error) {
+	config := newDefaultConfig(home)
+	document, err := tomlfile.Decode(config.GetFilePath(), content, config)
+	if err != nil {
 		return nil, err
 	}
-	if err := config.applyDefaults(); err != nil {
+	return config.complete(document)
+}
+
+func (c *Config) complete(document *tomlfile.Document) (*Config, error) {
+	if err := c.validate(document); err != nil {
 		return nil, err
 	}
-	return config, nil
+	if err := c.applyDefaults(); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 // GetFilePath returns the path of the configuration file.
@@ -148,6 +162,15 @@ func (c *Config) GetFilePath() string { return filepath.Join(c.Home, FileName) }
 
 // GetNodeDirectory returns the data directory of the node with the given name.
 func (c *Config) GetNodeDirectory(name string) string { return filepath.Join(c.DataDirectory, name) }
+
+// GetIdentityPath returns the certificate and key of a store, AgentName, WorkerName or ClientName.
+func (c *Config) GetIdentityPath(name string) string {
+	return filepath.Join(c.CertificateDirectory, name+".pem")
+}
+
+// GetAuthorityDirectory returns the directory of the certificate authority, which
+// exists only in the home that created the cluster.
+func (c *Config) GetAuthorityDirectory() string { return filepath.Join(c.Home, "authority") }
 
 // FindStore returns the store with the given name and its group.
 func (c *Config) FindStore(name string) (Group, Member, error) {

@@ -12,8 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// AgentName is the name of the agent's data directory, log and certificate on its host.
-const AgentName = "agent"
+// Names of the identity files of everything but stores, and of the agent's directory and log.
+const (
+	AgentName  = "agent"
+	WorkerName = "worker"
+	ClientName = "client" // a reader or an admin
+)
 
 // LocalPortCount is the number of consecutive ports that a local cluster listens on:
 // three stores, their three metrics endpoints and the agent's.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -119,7 +120,7 @@ func (v *validator) checkGroups(groups []Group) {
 		for storeIndex, member := range group.Stores {
 			key := fmt.Sprintf("%s.stores.%d", groupKey, storeIndex)
 			v.requireNoError(key+".name", ValidateName(member.Name))
-			v.require(member.Name != AgentName, key+".name", "the name %q is reserved", member.Name)
+			v.require(!slices.Contains([]string{AgentName, WorkerName, ClientName}, member.Name), key+".name", "the name %q is reserved", member.Name)
 			requireUnique(key+".name", "store name", member.Name)
 			v.requireNoError(key+".address", ValidateAddress(member.Address))
 			requireUnique(key+".address", "address", member.Address)
