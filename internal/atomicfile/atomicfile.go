@@ -2,7 +2,9 @@
 package atomicfile
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,12 +12,17 @@ import (
 
 // WriteFile is os.WriteFile with an atomic, durable result. The umask does not apply to mode.
 func WriteFile(path string, content []byte, mode fs.FileMode) error {
+	return WriteFrom(path, bytes.NewReader(content), mode)
+}
+
+// WriteFrom is WriteFile for content that need not fit in memory.
+func WriteFrom(path string, content io.Reader, mode fs.FileMode) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(content)
+	_, err = io.Copy(file, content)
 	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}

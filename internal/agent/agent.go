@@ -1,0 +1,193 @@
+// Package agent moves the events of a host's scripts from their rings to the log stores.
+//
+//	rings --drain--> a batch per run --encode--> stream --2 of 3--> stores
+//	  ^                                            |  \--late--> spool
+//	  '------------- release, once durable --------'
+//
+// One goroutine, the drain loop, owns all scripts, runs and ring readers; other goroutines
+// reach them by submitting tasks. It never waits for a store, a disk or a script. Each
+// stream has a goroutine that compresses, sends and spools.
+//
+// An event leaves its ring only when it is saved or in the spool, so the agent has no
+// state whose loss loses an event: a new agent resends the spool and resumes the rings.
+// Backpressure ends at the rings too, where the shim turns it into bounded stalls and exact gaps.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"reprise/internal/admission"
+	"reprise/internal/event"
+	"reprise/internal/quorum"
+	"reprise/internal/ring"
+)
+
+const (
+	// refusalInterval is the time between scans for refusal files.
+	refusalInterval = 250 * time.Millisecond
+	// shutdownTimeout bounds the wait for drained events to be saved or spooled. The rings keep the rest.
+	shutdownTimeout = 3 * time.Second
+)
+
+var errStopping = errors.New("the agent is stopping")
+
+// Options configures an Agent. Sizes are in bytes.
+type Options struct {
+	Stores *quorum.Client
+	// Host is the name in recordings. Empty means the kernel's host name.
+	Host           string
+	SocketPath     string
+	RingDirectory  string // on tmpfs
+	SpoolDirectory string
+	SpoolQuota     int64
+	RingQuota      int64 // for one script
+	HostRingQuota  int64 // for all scripts; 0 means one eighth of the host's memory
+	// ScriptQuota bounds the uncompressed events of one script. 0 means no bound.
+	ScriptQuota      int64
+	AdmissionTimeout time.Duration
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer // may be nil
+}
+
+// Agent serves one host.
+type Agent struct {
+	options     Options
+	logger      *slog.Logger
+	metrics     *metrics
+	bootID      string
+	locks       []*os.File
+	listener    *net.UnixListener
+	uploader    *uploader
+	stopUploads context.CancelFunc
+	clocks      clockProber
+	files       fileCache
+	goroutines  sync.WaitGroup
+
+	refusalMutex    sync.Mutex
+	pendingRefusals sync.Map // the paths of the refusal files that are not yet durable
+
+	tasks   chan func()
+	stopped chan struct{} // closed when the drain loop has ended
+
+	// The drain loop owns the remaining fields.
+	scripts        []*script
+	runs           map[string]*run
+	exits          *exitWatcher
+	contents       *contentCache
+	flushRequests  []*flushRequest
+	pass           uint64
+	usedChunkCount int
+	isPaused       bool // the agent is stopping and reads no further events
+}
+
+// Open takes over the directories and the socket, with whatever an earlier agent left in
+// them. The caller must then call Run.
+func Open(options Options) (*Agent, error) {
+	if options.RingQuota < minChunkLimit*ring.ChunkSize {
+		return nil, fmt.Errorf("ring_quota is %d bytes, expected at least %d", options.RingQuota, minChunkLimit*ring.ChunkSize)
+	}
+	host, hostError := os.Hostname()
+	bootID, bootError := readBootID()
+	memorySize, memoryError := getMemorySize()
+	exits, watcherError := newExitWatcher()
+	if err := errors.Join(hostError, bootError, memoryError, watcherError); err != nil {
+		return nil, err
+	}
+	options.Host, options.HostRingQuota = cmp.Or(options.Host, host), cmp.Or(options.HostRingQuota, memorySize/8)
+	const taskCapacity = 4096
+	a := &Agent{options: options, logger: options.Logger, metrics: newMetrics(options.Registerer, options.SpoolQuota), bootID: bootID,
+		clocks: clockProber{results: map[string]probeResult{}}, tasks: make(chan func(), taskCapacity), stopped: make(chan struct{}),
+		runs: map[string]*run{}, exits: exits, contents: newContentCache()}
+	a.uploader = &uploader{stores: options.Stores, logger: a.logger, metrics: a.metrics, encoderSlots: make(chan struct{}, maxEncoderCount),
+		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
+	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())
+	if err := a.takeOver(); err != nil {
+		a.close()
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *Agent) takeOver() error {
+	for path, mode := range map[string]fs.FileMode{
+		a.options.RingDirectory:                             0o711, // a script can open its own ring, and list none
+		a.options.SpoolDirectory:                            0o700,
+		admission.GetRefusalDirectory(a.options.SocketPath): admission.RefusalDirectoryMode,
+	} {
+		lock, err := lockDirectory(path, mode)
+		if err != nil {
+			return err
+		}
+		a.locks = append(a.locks, lock)
+	}
+	files, err := a.uploader.spool.recoverFiles()
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		a.getRun(file.run).events.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
+	}
+	if err := a.resumeScripts(); err != nil {
+		return err
+	}
+	a.listener, err = listen(a.options.SocketPath)
+	return err
+}
+
+// CheckHealth returns the reason why a new script would be refused now, as far as it is known.
+func (a *Agent) CheckHealth() error {
+	return cmp.Or(a.clocks.checkQuorum(a.options.Stores.GetStoreNames()), a.uploader.spool.checkHighWaterMark())
+}
+
+// Run serves until ctx is done. Scripts that still run keep their rings, for the next agent.
+func (a *Agent) Run(ctx context.Context) {
+	defer a.close()
+	for _, name := range a.options.Stores.GetStoreNames() {
+		a.goroutines.Go(func() { a.clocks.probeStore(ctx, a.options.Stores, name) })
+	}
+	a.goroutines.Go(func() { a.acceptConnections(ctx) })
+	a.goroutines.Go(func() {
+		for a.collectRefusals(); sleep(ctx, refusalInterval); {
+			a.collectRefusals()
+		}
+	})
+	a.runDrainLoop(ctx, func() bool { return false })
+
+	a.logIfFailed("cannot close the socket", a.listener.Close())
+	shutdown, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	a.runDrainLoop(shutdown, a.newShutdownCheck())
+}
+
+func (a *Agent) close() {
+	close(a.stopped)
+	a.stopUploads()
+	a.goroutines.Wait()
+	a.uploader.goroutines.Wait()
+	a.exits.close()
+	for _, s := range a.scripts {
+		if s.processes != nil {
+			a.logIfFailed("cannot unmap a ring", s.mapping.Unmap())
+		}
+	}
+	for _, lock := range a.locks {
+		a.logIfFailed("cannot unlock a directory", lock.Close())
+	}
+}
+
+func (a *Agent) logIfFailed(message string, err error) {
+	if err != nil {
+		a.logger.Warn(message, "error", err)
+	}
+}

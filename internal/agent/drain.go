@@ -1,0 +1,169 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/event"
+	"reprise/internal/ring"
+)
+
+// One visit reads at most this much of a process, so that a busy one delays no other.
+const (
+	maxVisitEventCount = 1024
+	maxVisitSize       = 256 << 10
+)
+
+// orphanTimeout is how long a child whose parent has ended may take to store its PID.
+const orphanTimeout = 5 * time.Second
+
+// drainRings is one pass over all scripts. It reports whether it left events that it could have read.
+func (a *Agent) drainRings() (hasBacklog bool) {
+	a.pass++
+	a.exits.markExitedProcesses()
+	for _, s := range a.scripts { // tasks only append
+		if s.processes != nil {
+			hasBacklog = a.drainScript(s) || hasBacklog
+			a.runSubmittedTasks()
+		}
+	}
+	a.scripts = slices.DeleteFunc(a.scripts, func(s *script) bool { return s.processes == nil })
+	return hasBacklog
+}
+
+func (a *Agent) drainScript(s *script) (hasBacklog bool) {
+	sources := s.reader.ListProcesses()
+	s.visitedPass = a.pass
+	a.reportCounters(s)
+	for _, source := range sources {
+		p := s.processes[source]
+		if p == nil {
+			p = &process{script: s, source: source, position: source.GetPosition()}
+			s.processes[source] = p
+		}
+		hasBacklog = a.drainProcess(p) || hasBacklog
+	}
+	if len(sources) == 0 && !s.hasUnsavedCounters {
+		a.removeScript(s)
+	}
+	return hasBacklog
+}
+
+// reportCounters passes on what the shim counted in the control page.
+func (a *Agent) reportCounters(s *script) {
+	counters := s.reader.GetCounters()
+	if counters.StallTime > s.counters.StallTime {
+		a.metrics.stallSeconds.Add((counters.StallTime - s.counters.StallTime).Seconds())
+		s.counters.StallTime = counters.StallTime
+	}
+	if counters.LostProcessCount > s.counters.LostProcessCount && !s.hasUnsavedCounters {
+		s.counters.LostProcessCount = counters.LostProcessCount
+		s.run.addLostChildren(s)
+	}
+}
+
+// drainProcess moves events of p from the ring to its run's batch.
+func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
+	s := p.script
+	if s.processes[p.source] == nil {
+		return false
+	}
+	isDrained := p.source.HasEnded()
+	if !isDrained && !a.isPaused && a.hasMemoryFor(s.run) {
+		isDrained = a.readEvents(p)
+		hasBacklog = !isDrained && p.heldEvent == nil
+	}
+	switch {
+	case p.source.HasEnded():
+		a.exits.forgetProcess(p)
+		if p.source.IsReleased() {
+			delete(s.processes, p.source)
+		}
+	case p.watchedPID == 0 && !p.hasExited:
+		if a.watchProcess(p); p.hasExited {
+			return true
+		}
+	}
+	if isDrained {
+		p.drainedPass = a.pass
+	}
+	if s.run.batch.isFull() {
+		a.flushRun(s.run)
+	}
+	return hasBacklog
+}
+
+// readEvents reports whether it read all the events that p has committed.
+func (a *Agent) readEvents(p *process) (isDrained bool) {
+	s, initialSize := p.script, 0
+	if p.encoder != nil {
+		initialSize = p.encoder.GetSize()
+	}
+	count, size := 0, 0
+	for ; count < maxVisitEventCount && size < maxVisitSize; count++ {
+		e := p.heldEvent
+		if e == nil {
+			if e = p.source.ReadEvent(); e == nil {
+				isDrained = true
+				break
+			}
+		}
+		size += len(e.Buffers)
+		if !a.addReferences(p, e) {
+			p.heldEvent = e
+			break
+		}
+		if p.heldEvent = nil; p.encoder == nil {
+			s.run.addRange(p)
+		}
+		p.encoder.Append(e)
+		s.run.batch.addEvent(e)
+	}
+	if p.encoder != nil {
+		summary, addedSize := p.encoder.GetSummary(), p.encoder.GetSize()-initialSize
+		p.position = ring.Position{EventCount: summary.NextIndex, AccessCount: summary.NextAccessCount}
+		s.run.batch.size += addedSize
+	}
+	a.chargeScriptQuota(s, count*ring.RecordHeaderSize+size)
+	return isDrained
+}
+
+// isUrgent reports whether e may be the start of a failure, after which the host may not last.
+func isUrgent(e *event.Event) bool {
+	if e.Kind == event.KindExit && e.Result < 0 {
+		switch e.GetErrno() {
+		case unix.ECONNREFUSED, unix.ECONNRESET, unix.ECONNABORTED, unix.EPIPE, unix.ETIMEDOUT, unix.EHOSTUNREACH, unix.ENETUNREACH:
+			return true
+		}
+	}
+	return e.Kind == event.KindEnd || e.Call == event.CallSignal || e.Call == event.CallFault
+}
+
+// watchProcess runs after the first visit, so a short-lived process needs no pidfd.
+func (a *Agent) watchProcess(p *process) {
+	pid, latestStart := p.source.PID, int64(0)
+	if p.source.Number == event.RootProcess {
+		pid, latestStart = p.script.Script.PID, p.script.AdmissionTime
+	}
+	if pid == 0 {
+		p.checkOrphan()
+	} else if err := a.exits.watchProcess(p, int(pid), latestStart); err != nil {
+		a.logger.Debug("cannot watch a process; the next pass tries again", "pid", pid, "error", err)
+	}
+}
+
+// checkOrphan ends a child whose parent was killed between claiming its chunk and the fork.
+func (p *process) checkOrphan() {
+	for source := range p.script.processes {
+		if source.Number == p.source.Parent && !source.HasEnded() {
+			return
+		}
+	}
+	if p.orphanedTime.IsZero() {
+		p.orphanedTime = time.Now()
+	} else if time.Since(p.orphanedTime) > orphanTimeout {
+		p.markExited(event.UnknownStatus)
+	}
+}

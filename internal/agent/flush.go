@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"context"
+	"path"
+	"slices"
+)
+
+// flushRequest waits for a pass that leaves nothing of some runs in the rings.
+type flushRequest struct {
+	ctx     context.Context
+	pattern string
+	pass    uint64 // the last one that started before the request
+	saved   chan []<-chan struct{}
+}
+
+// flushRuns returns once all that the matching runs have done on this host is saved.
+func (a *Agent) flushRuns(ctx context.Context, pattern string) error {
+	a.collectRefusals()
+	request := &flushRequest{ctx: ctx, pattern: pattern, saved: make(chan []<-chan struct{}, 1)}
+	a.submitTask(func() {
+		request.pass = a.pass
+		a.flushRequests = append(a.flushRequests, request)
+	})
+	var streams []<-chan struct{}
+	select {
+	case streams = <-request.saved:
+	case <-ctx.Done():
+	}
+	for _, saved := range streams {
+		select {
+		case <-saved:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (a *Agent) serveFlushRequests() {
+	a.flushRequests = slices.DeleteFunc(a.flushRequests, func(request *flushRequest) bool {
+		return request.ctx.Err() != nil || a.tryFlush(request)
+	})
+}
+
+func (a *Agent) tryFlush(request *flushRequest) (isDone bool) {
+	var runs []*run
+	for name, r := range a.runs {
+		if isMatch, _ := path.Match(request.pattern, name); isMatch || name == request.pattern {
+			if !r.isDrainedAfter(request.pass) {
+				return false
+			}
+			runs = append(runs, r)
+		}
+	}
+	var saved []<-chan struct{}
+	for _, r := range runs {
+		if len(r.scripts) != 0 {
+			a.flushRun(r)
+		}
+		saved = append(saved, r.events.notifyWhenSaved(), r.admissions.notifyWhenSaved())
+	}
+	request.saved <- saved
+	return true
+}
+
+func (r *run) isDrainedAfter(pass uint64) bool {
+	for s := range r.scripts {
+		if s.visitedPass <= pass {
+			return false
+		}
+		for _, p := range s.processes {
+			if p.drainedPass <= pass {
+				return false
+			}
+		}
+	}
+	return true
+}

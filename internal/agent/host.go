@@ -1,0 +1,71 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// lockDirectory creates a directory that belongs to the agent, sets its mode, and holds an
+// exclusive lock on it until the result is closed.
+func lockDirectory(path string, mode fs.FileMode) (*os.File, error) {
+	if err := makeTraversableDirectory(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	directory, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := claimDirectory(directory, mode); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), directory.Close())
+	}
+	return directory, nil
+}
+
+// makeTraversableDirectory is os.MkdirAll with mode 0755 whatever the umask is.
+func makeTraversableDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeTraversableDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o755)
+}
+
+func claimDirectory(directory *os.File, mode fs.FileMode) error {
+	info, err := directory.Stat()
+	if err != nil {
+		return err
+	}
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() {
+		return fmt.Errorf("the directory belongs to user %d, and the agent runs as user %d", owner, os.Geteuid())
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("another agent uses the directory: %w", err)
+	}
+	return directory.Chmod(mode)
+}
+
+func readBootID() (string, error) {
+	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(content)), err
+}
+
+func getMemorySize() (int64, error) {
+	var info unix.Sysinfo_t
+	err := unix.Sysinfo(&info)
+	return int64(info.Totalram) * int64(info.Unit), err
+}

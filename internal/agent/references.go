@@ -1,0 +1,119 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/event"
+)
+
+// maxEventSize bounds the buffers of an event, so that its segment is within the stores' limit.
+const maxEventSize = 6 << 20
+
+// mappedFileTimeout bounds how long a hung file system holds up the events of a process.
+const mappedFileTimeout = 10 * time.Second
+
+// mappedFileKey includes the credentials, because the result depends on permissions.
+type mappedFileKey struct {
+	version  fileVersion
+	uid, gid uint32
+}
+
+// mappedFile is the result, for one run, of looking up a mapped file.
+type mappedFile struct {
+	deadline time.Time
+	waiters  []*process
+	isDone   bool
+	hash     *event.Hash // nil if the lookup failed
+}
+
+// addReferences rewrites e to name code by hash. It returns false, and leaves e as it
+// is, while the file that e maps is being looked up.
+func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
+	if isCodeRead := p.code.applyEvent(e); isCodeRead || len(e.Buffers) > maxEventSize {
+		a.referenceBuffers(p.script.run, e)
+	}
+	if len(e.Buffers) > maxEventSize {
+		*e = replaceByGap(p, e)
+	}
+	return e.Call != unix.SYS_MMAP || a.referenceMappedFile(p, e)
+}
+
+// referenceBuffers moves the large payloads and mapped ranges of e into blobs.
+func (a *Agent) referenceBuffers(r *run, e *event.Event) {
+	const mappingOffsetArgument = 5
+	var rewritten event.Buffers
+	for role, content := range e.Buffers.All() {
+		offset := e.Arguments[mappingOffsetArgument]
+		switch {
+		case len(content) < minReferencedSize:
+		case role == event.RoleFileContent && offset <= uint64(maxBlobSize-len(content)):
+			content = append(make([]byte, offset, int(offset)+len(content)), content...) // a reference names a whole file
+			fallthrough
+		case role == event.RolePayload, role == event.RolePayloadRest:
+			found, isNew := a.contents.getBlob(content)
+			if r.addBlob(found); isNew {
+				r.batch.blobSize += found.size
+			}
+			role, content = role|event.RoleReference, found.hash[:]
+		}
+		rewritten = rewritten.Append(role, content)
+	}
+	e.Buffers = rewritten
+}
+
+// replaceByGap returns the gap that stands for an event that no segment can hold.
+func replaceByGap(p *process, e *event.Event) event.Event {
+	gap := event.Gap{Kind: event.GapUnsupportedCall, EventIndex: e.Index, FirstAccess: p.source.GetPosition().AccessCount + 1,
+		Detail: fmt.Sprintf("%s has %d bytes of buffers, and the limit is %d", e.Call, len(e.Buffers), maxEventSize)}
+	if e.Kind == event.KindEntry {
+		gap.FirstAccess, gap.AccessCount = e.Access, 1
+	}
+	return event.NewGapEvent(gap, 1)
+}
+
+func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
+	path, version, exists := findMappedFile(e)
+	if !exists {
+		return true
+	}
+	run, reader := p.script.run, p.script.Credentials
+	key := mappedFileKey{version: version, uid: reader.UID, gid: reader.GID}
+	file := run.mappedFiles[key]
+	if file == nil {
+		file = &mappedFile{deadline: time.Now().Add(mappedFileTimeout)}
+		run.mappedFiles[key] = file
+		go a.lookUpMappedFile(run, file, string(path), version, reader)
+	}
+	if !file.isDone && time.Now().Before(file.deadline) {
+		if p.heldEvent == nil {
+			file.waiters = append(file.waiters, p)
+		}
+		return false
+	}
+	if file.hash != nil { // without it, event.FindGap reports the mapping as a gap
+		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleFileContent|event.RoleReference, file.hash[:])
+	}
+	return true
+}
+
+func (a *Agent) lookUpMappedFile(run *run, file *mappedFile, path string, version fileVersion, reader credentials) {
+	found, err := a.files.getBlob(path, version, reader)
+	if err != nil {
+		a.logger.Warn("cannot save a mapped file", "run", run.name, "path", path, "error", err)
+	}
+	a.submitTask(func() {
+		if file.isDone = true; err == nil {
+			file.hash = new(found.hash)
+			run.addBlob(found)
+		}
+		// A program maps dozens of files as it starts, too many to wait for a poll each.
+		for _, p := range file.waiters {
+			a.drainProcess(p)
+		}
+		file.waiters = nil
+	})
+}

@@ -1,0 +1,63 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"reprise/internal/admission"
+	"reprise/internal/segment"
+)
+
+// refusalBatchSize is how many files one scan reads. The others wait until those are durable.
+const refusalBatchSize = 1024
+
+// collectRefusals hands the refusal files to their runs. Each is deleted once it is durable.
+func (a *Agent) collectRefusals() {
+	a.refusalMutex.Lock()
+	defer a.refusalMutex.Unlock()
+	directoryPath := admission.GetRefusalDirectory(a.options.SocketPath)
+	directory, err := os.Open(directoryPath)
+	if err != nil {
+		return
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(refusalBatchSize)
+	for _, name := range names {
+		path := filepath.Join(directoryPath, name)
+		if _, isPending := a.pendingRefusals.Load(path); isPending {
+			continue
+		}
+		refusal, err := admission.ReadRefusal(path)
+		if err == nil {
+			err = validateScript(&refusal.Script)
+		}
+		switch info, statError := os.Lstat(path); {
+		case statError != nil:
+		case err == nil && strings.HasSuffix(name, admission.RefusalSuffix):
+			a.addRefusal(path, refusal)
+		case strings.HasSuffix(name, admission.RefusalSuffix) || time.Since(info.ModTime()).Abs() > requestTimeout:
+			a.logger.Warn("discarding an invalid refusal file", "path", path, "error", errors.Join(err, os.Remove(path)))
+		}
+	}
+}
+
+func (a *Agent) addRefusal(path string, refusal *admission.Refusal) {
+	script := refusal.Script
+	script.Host, script.BootID = a.options.Host, cmp.Or(script.BootID, a.bootID)
+	a.metrics.refusals.Inc()
+	a.logger.Warn("a script ran unrecorded", "run", script.Run, "script", script.Name, "uid", script.UID, "reason", refusal.Reason)
+	a.pendingRefusals.Store(path, true)
+	next := &upload{metadata: segment.Metadata{Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}}
+	next.onDurable = func() {
+		if err := os.Remove(path); err != nil {
+			a.logger.Warn("cannot remove a refusal file", "error", err)
+		} else {
+			a.pendingRefusals.Delete(path)
+		}
+	}
+	a.submitTask(func() { a.getRun(script.Run).admissions.addUpload(next) })
+}

@@ -1,0 +1,175 @@
+package agent
+
+import (
+	"sync"
+	"time"
+
+	"reprise/internal/event"
+	"reprise/internal/ring"
+	"reprise/internal/segment"
+)
+
+const (
+	// flushInterval is how long an event waits for others to share its segment.
+	flushInterval = 25 * time.Millisecond
+	// maxBatchSize is the uncompressed size at which a batch is flushed early.
+	maxBatchSize = 1 << 20
+	// maxBatchBlobCount keeps the hashes of a batch within the header that stores index.
+	maxBatchBlobCount = 1024
+	// clockSampleInterval is the least time between two sets of samples in a stream.
+	clockSampleInterval = 2 * time.Second
+	// runLinger is how long the streams of a run without scripts stay open for the next one.
+	runLinger = time.Minute
+)
+
+// run is the part of a run that executes on this host.
+type run struct {
+	name string
+	// events holds the run's events. admissions holds registrations and refusals, which
+	// must not wait behind a large blob or a spooled backlog.
+	events, admissions *stream
+	scripts            map[*script]bool
+	batch              batch
+	// blobs and mappedFiles are what earlier batches have linked to the run.
+	blobs       map[event.Hash]bool
+	mappedFiles map[mappedFileKey]*mappedFile
+
+	lastFlushTime, lastSampleTime, lastUseTime time.Time
+}
+
+// batch is the content of a run's next segment.
+type batch struct {
+	processes    []*process // those that have an encoder
+	lostChildren []*script
+	blobs        []*blob
+	size         int // of the ranges
+	blobSize     int // of the blobs that are in memory because of this batch
+	startTime    time.Time
+	oldestTime   int64 // the least Event.Time, or 0
+	isUrgent     bool
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(segment.RangeEncoder) }}
+
+func (a *Agent) getRun(name string) *run {
+	r := a.runs[name]
+	if r == nil {
+		r = &run{name: name, scripts: map[*script]bool{}, lastFlushTime: time.Now()}
+		r.forgetBlobs()
+		// A stream is reopened when its run was removed, and the run's blobs went with it.
+		onReopen := func() { a.submitTask(r.forgetBlobs) }
+		r.events, r.admissions = a.uploader.startStream(name, onReopen), a.uploader.startStream(name, onReopen)
+		a.runs[name] = r
+	}
+	r.lastUseTime = time.Now()
+	return r
+}
+
+func (r *run) forgetBlobs() {
+	r.blobs, r.mappedFiles = map[event.Hash]bool{}, map[mappedFileKey]*mappedFile{}
+}
+
+func (r *run) removeScript(s *script) {
+	if delete(r.scripts, s); len(r.scripts) == 0 {
+		r.forgetBlobs()
+	}
+	r.lastUseTime = time.Now()
+}
+
+func (r *run) addBlob(added *blob) {
+	const maxKnownCount = 1 << 16
+	if len(r.blobs) >= maxKnownCount {
+		r.forgetBlobs()
+	}
+	if !r.blobs[added.hash] {
+		r.blobs[added.hash] = true
+		r.batch.blobs = append(r.batch.blobs, added)
+	}
+}
+
+func (r *run) addRange(p *process) {
+	const rangeHeaderSize = 64
+	p.encoder = encoderPool.Get().(*segment.RangeEncoder)
+	p.encoder.Reset(event.ProcessKey{Script: p.script.Script.ID, Number: p.source.Number}, p.position.AccessCount)
+	if len(r.batch.processes) == 0 {
+		r.batch.startTime = time.Now()
+	}
+	r.batch.processes = append(r.batch.processes, p)
+	r.batch.size += rangeHeaderSize
+}
+
+func (r *run) addLostChildren(s *script) {
+	s.hasUnsavedCounters, r.batch.isUrgent = true, true
+	r.batch.lostChildren = append(r.batch.lostChildren, s)
+}
+
+func (b *batch) addEvent(e *event.Event) {
+	if uint64(e.Time-1) < uint64(b.oldestTime-1) { // 0 compares as the greatest
+		b.oldestTime = e.Time
+	}
+	b.isUrgent = b.isUrgent || isUrgent(e)
+}
+
+func (b *batch) isFull() bool { return b.size >= maxBatchSize || len(b.blobs) >= maxBatchBlobCount }
+
+// flushDueRuns flushes each batch that is urgent or old enough, and writes the heartbeats.
+func (a *Agent) flushDueRuns(now time.Time) {
+	for _, r := range a.runs {
+		switch {
+		case r.batch.isUrgent, len(r.batch.processes) != 0 && now.Sub(r.batch.startTime) >= flushInterval-pollInterval:
+			a.flushRun(r)
+		case len(r.scripts) != 0 && now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-pollInterval && r.events.isIdle():
+			a.flushRun(r)
+		}
+	}
+}
+
+// removeIdleRuns closes the streams of the runs that have ended on this host.
+func (a *Agent) removeIdleRuns(now time.Time) {
+	for name, r := range a.runs {
+		if len(r.scripts) == 0 && now.Sub(r.lastUseTime) > runLinger && r.events.isIdle() && r.admissions.isIdle() {
+			r.events.stop()
+			r.admissions.stop()
+			delete(a.runs, name)
+		}
+	}
+}
+
+// flushRun hands the run's batch, which is a heartbeat if it is empty, to its event stream.
+func (a *Agent) flushRun(r *run) {
+	flushed, now := r.batch, time.Now()
+	r.batch, r.lastFlushTime = batch{}, now
+	next := &upload{blobs: flushed.blobs, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, oldestEventTime: flushed.oldestTime}
+	for s := range r.scripts {
+		next.scripts = append(next.scripts, &s.Script)
+	}
+	if now.Sub(r.lastSampleTime) >= clockSampleInterval {
+		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now
+	}
+	for _, s := range flushed.lostChildren {
+		next.metadata.LostChildren = append(next.metadata.LostChildren, segment.LostChildren{Script: s.Script.ID, Count: s.counters.LostProcessCount})
+	}
+	positions := make([]ring.Position, len(flushed.processes))
+	for index, p := range flushed.processes {
+		a.metrics.countRange(p.encoder.GetSummary())
+		next.ranges, positions[index] = append(next.ranges, p.encoder), p.position
+		p.encoder = nil
+	}
+	next.onDurable = func() { a.submitTask(func() { releaseBatch(&flushed, positions) }) }
+	r.events.addUpload(next)
+}
+
+// releaseBatch frees the ring chunks of a batch that is durable.
+func releaseBatch(durable *batch, positions []ring.Position) {
+	for index, p := range durable.processes {
+		if p.script.processes[p.source] == nil {
+			continue // the script was refused, and its ring is gone
+		}
+		if p.source.Release(positions[index]); p.source.IsReleased() {
+			delete(p.script.processes, p.source)
+		}
+	}
+	for _, s := range durable.lostChildren {
+		s.hasUnsavedCounters = false
+	}
+}

@@ -1,0 +1,104 @@
+package agent
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"reprise/internal/event"
+	"reprise/internal/object"
+)
+
+// A spool file is spoolMagic and then frames: the JSON of spoolContent, and one per segment.
+// A frame is a length and a CRC-32C, both 4 bytes little-endian, and that many bytes.
+const (
+	spoolMagic        = "RPRSPOOL\x01" // ends with the version
+	frameHeaderSize   = 8
+	maxSpoolFrameSize = 64 << 20
+)
+
+// spoolContent is consecutive segments of one run, with all that a new stream needs to save them.
+type spoolContent struct {
+	Run          string          `json:"run"`
+	Time         int64           `json:"time"` // of the last segment
+	Scripts      []*event.Script `json:"scripts"`
+	Blobs        []string        `json:"blobs"` // hexadecimal hashes
+	SegmentCount int             `json:"segment_count"`
+	segments     [][]byte
+}
+
+func (c *spoolContent) encode() ([]byte, error) {
+	c.SegmentCount = len(c.segments)
+	header, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	encoded := []byte(spoolMagic)
+	for _, frame := range append([][]byte{header}, c.segments...) {
+		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(frame)))
+		encoded = append(binary.LittleEndian.AppendUint32(encoded, object.Checksum(frame)), frame...)
+	}
+	return encoded, nil
+}
+
+// decodeSpoolHeader reads up to the first segment.
+func decodeSpoolHeader(input io.Reader) (*spoolContent, error) {
+	magic := make([]byte, len(spoolMagic))
+	if _, err := io.ReadFull(input, magic); err != nil || string(magic) != spoolMagic {
+		return nil, fmt.Errorf("spool file starts with %q, expected %q", magic, spoolMagic)
+	}
+	header, err := readFrame(input)
+	if err != nil {
+		return nil, err
+	}
+	var content spoolContent
+	err = json.Unmarshal(header, &content)
+	for _, script := range content.Scripts {
+		if script == nil {
+			return nil, errors.New("spool file has a null script")
+		}
+	}
+	for _, name := range content.Blobs {
+		if _, err := object.ParseHash(name); err != nil {
+			return nil, err
+		}
+	}
+	return &content, errors.Join(err, validateRun(content.Run))
+}
+
+// readSegments continues after decodeSpoolHeader. With an error it keeps the segments before the damage.
+func (c *spoolContent) readSegments(input io.Reader) error {
+	for index := range c.SegmentCount {
+		frame, err := readFrame(input)
+		if err == nil && (len(frame) == 0 || len(frame) > object.MaxDataSize) {
+			err = fmt.Errorf("it has %d bytes", len(frame))
+		}
+		if err != nil {
+			return fmt.Errorf("segment %d of %d: %w", index+1, c.SegmentCount, err)
+		}
+		c.segments = append(c.segments, frame)
+	}
+	return nil
+}
+
+func readFrame(input io.Reader) ([]byte, error) {
+	var header [frameHeaderSize]byte
+	if _, err := io.ReadFull(input, header[:]); err != nil {
+		return nil, fmt.Errorf("frame header: %w", err)
+	}
+	size := binary.LittleEndian.Uint32(header[:])
+	if size > maxSpoolFrameSize {
+		return nil, fmt.Errorf("frame of %d bytes exceeds %d", size, maxSpoolFrameSize)
+	}
+	var frame bytes.Buffer
+	if _, err := io.CopyN(&frame, input, int64(size)); err != nil {
+		return nil, fmt.Errorf("frame of %d bytes: %w", size, err)
+	}
+	if object.Checksum(frame.Bytes()) != binary.LittleEndian.Uint32(header[4:]) {
+		return nil, errors.New("frame does not match its checksum")
+	}
+	return frame.Bytes(), nil
+}

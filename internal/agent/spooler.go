@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"reprise/internal/event"
+)
+
+const (
+	// spoolDelay is how long an upload may stay unsaved before it is spooled, which frees
+	// its ring chunks. Stores that keep up thus cost the host no disk writes.
+	spoolDelay = 500 * time.Millisecond
+	// maxSpoolFileSize is the size of segments at which a spool file is full.
+	maxSpoolFileSize = 4 << 20
+)
+
+// spooler is the part of a stream that moves late uploads from memory to the spool.
+type spooler struct {
+	spooling      []*upload // being written, until spoolResults has the file or nil
+	spoolResults  chan *spoolFile
+	nextSpoolTime time.Time // after a failure
+}
+
+// startSpoolingIfDue returns, if it is too early, how long to wait.
+func (s *stream) startSpoolingIfDue() (delay time.Duration, isPending bool) {
+	first := len(s.queue)
+	for first > 0 && s.queue[first-1].file == nil {
+		first--
+	}
+	if s.spooling != nil || first == len(s.queue) {
+		return 0, false
+	}
+	if delay = max(spoolDelay-time.Since(s.queue[first].creationTime), time.Until(s.nextSpoolTime)); delay > 0 {
+		return delay, true
+	}
+	content, isListed, size := spoolContent{Run: s.run}, map[*event.Script]bool{}, 0
+	var blobs []*blob
+	for _, next := range s.queue[first:] {
+		s.spooling, blobs = append(s.spooling, next), append(blobs, next.blobs...)
+		content.Time, content.segments = next.metadata.Time, append(content.segments, next.segments...)
+		for _, script := range next.scripts {
+			if !isListed[script] {
+				isListed[script], content.Scripts = true, append(content.Scripts, script)
+			}
+		}
+		if size += next.getSegmentSize(); size >= maxSpoolFileSize {
+			break
+		}
+	}
+	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })
+	return 0, false
+}
+
+// finishSpooling replaces the uploads that file holds, and that are still unsaved, by one.
+func (s *stream) finishSpooling(file *spoolFile) {
+	written := s.spooling
+	s.spooling = nil
+	if file == nil {
+		s.nextSpoolTime = time.Now().Add(spoolDelay)
+		return
+	}
+	end := slices.Index(s.queue, written[len(written)-1]) + 1
+	if end == 0 {
+		s.spool.removeFile(file)
+		return
+	}
+	start, last := max(0, end-len(written)), s.queue[end-1]
+	merged := &upload{file: file, isAppended: last.isAppended, endLength: last.endLength, oldestEventTime: s.queue[start].oldestEventTime}
+	for _, spooled := range written {
+		if spooled.isAppended {
+			merged.appendedCount += len(spooled.segments)
+		} else if len(spooled.blobs) != 0 {
+			merged.blobs = s.spool.listBlobs(file)
+		}
+	}
+	for _, spooled := range s.queue[start:end] {
+		merged.batchCount += spooled.batchCount
+		s.markDurable(spooled)
+	}
+	s.queue = slices.Replace(s.queue, start, end, merged)
+}
+
+// loadUpload reads the segments of a spooled upload. It leaves it empty if the file is damaged or gone.
+func (s *stream) loadUpload(spooled *upload) {
+	if content := s.spool.readFile(spooled.file); content != nil {
+		spooled.metadata.Time, spooled.scripts, spooled.segments = content.Time, content.Scripts, content.segments
+	}
+}

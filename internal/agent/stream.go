@@ -1,0 +1,291 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/event"
+	"reprise/internal/object"
+	"reprise/internal/quorum"
+	"reprise/internal/ring"
+	"reprise/internal/segment"
+)
+
+// maxUnsavedSize bounds what a stream has in flight to the stores.
+const maxUnsavedSize = 4 << 20
+
+// stream saves uploads, in order, to one stream of a run. Its goroutine owns everything
+// from queue on, and never waits for a store or, except to read it, for the spool.
+//
+// Streams have random names and are never resumed. A new stream repeats the registrations
+// and whatever was not known to be saved, and sealing removes the overlap. No state of a
+// lost or old spool can therefore conflict with what the stores hold.
+type stream struct {
+	*uploader
+	run        string
+	onReopen   func()
+	stop       context.CancelFunc
+	memorySize atomic.Int64 // of the uploads that are not spooled
+	wakeup     chan struct{}
+
+	mutex                  sync.Mutex
+	incoming               []*upload
+	addedCount, savedCount int
+	waiters                []savedWaiter
+
+	queue      []*upload // not yet saved
+	writer     *quorum.StreamWriter
+	length     uint64 // of the writer's stream
+	registered map[event.ScriptID]bool
+	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
+	savingBlobs []*upload
+	blobsSaved  chan struct{}
+	spooler
+}
+
+type savedWaiter struct {
+	count int
+	saved chan struct{}
+}
+
+func (u *uploader) startStream(run string, onReopen func()) *stream {
+	ctx, cancel := context.WithCancel(u.ctx)
+	s := &stream{uploader: u, run: run, onReopen: onReopen, stop: cancel, wakeup: make(chan struct{}, 1),
+		blobsSaved: make(chan struct{}, 1), spooler: spooler{spoolResults: make(chan *spoolFile, 1)}}
+	s.openWriter()
+	u.goroutines.Go(func() { s.serve(ctx) })
+	return s
+}
+
+// addUpload never blocks. The caller bounds memorySize.
+func (s *stream) addUpload(added *upload) {
+	added.creationTime, added.batchCount = time.Now(), 1
+	added.metadata.Time = added.creationTime.UnixNano()
+	if added.file == nil {
+		s.volatileCount.Add(1)
+		s.addMemory(added.memorySize)
+	}
+	s.mutex.Lock()
+	s.incoming = append(s.incoming, added)
+	s.addedCount++
+	s.mutex.Unlock()
+	s.wake()
+}
+
+func (s *stream) wake() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (s *stream) addMemory(size int) {
+	s.memorySize.Add(int64(size))
+	s.uploader.memorySize.Add(int64(size))
+}
+
+func (s *stream) isIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.savedCount == s.addedCount
+}
+
+// notifyWhenSaved returns a channel that is closed once all uploads so far are saved.
+func (s *stream) notifyWhenSaved() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	saved := make(chan struct{})
+	if s.savedCount == s.addedCount {
+		close(saved)
+	} else {
+		s.waiters = append(s.waiters, savedWaiter{s.addedCount, saved})
+	}
+	return saved
+}
+
+func (s *stream) serve(ctx context.Context) {
+	defer func() { s.writer.Close() }()
+	spoolTimer := time.NewTimer(0)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.wakeup:
+			s.encodeIncoming()
+		case <-s.writer.GetNotifications():
+		case <-s.blobsSaved:
+			s.finishBlobs()
+		case file := <-s.spoolResults:
+			s.finishSpooling(file)
+		case <-spoolTimer.C:
+		}
+		s.appendUploads(ctx)
+		s.removeSaved(ctx)
+		if delay, isPending := s.startSpoolingIfDue(); isPending {
+			spoolTimer.Reset(delay)
+		} else {
+			spoolTimer.Stop()
+		}
+	}
+}
+
+// encodeIncoming takes one upload, so that confirmations are handled between two.
+func (s *stream) encodeIncoming() {
+	s.mutex.Lock()
+	if len(s.incoming) == 0 {
+		s.mutex.Unlock()
+		return
+	}
+	next := s.incoming[0]
+	s.incoming[0], s.incoming = nil, s.incoming[1:]
+	hasMore := len(s.incoming) != 0
+	s.mutex.Unlock()
+	if s.encodeUpload(s.run, next); next.file == nil {
+		encodedSize := next.blobSize + next.getSegmentSize()
+		s.addMemory(encodedSize - next.memorySize)
+		next.memorySize = encodedSize
+	}
+	s.queue = append(s.queue, next)
+	if hasMore {
+		s.wake()
+	}
+}
+
+func (s *stream) openWriter() {
+	writer, err := s.stores.OpenStream(s.run, rand.Text(), quorum.Position{})
+	if err != nil {
+		panic(err) // validateRun has accepted the run's name
+	}
+	s.writer, s.registered = writer, map[event.ScriptID]bool{}
+}
+
+// appendUploads sends the queue up to the first upload whose blobs are not saved.
+func (s *stream) appendUploads(ctx context.Context) {
+	for index, next := range s.queue {
+		if next.isAppended {
+			continue
+		}
+		if s.writer.GetUnsavedBytes() >= maxUnsavedSize {
+			return
+		}
+		if len(next.blobs) != 0 {
+			s.startSavingBlobs(ctx, s.queue[index:])
+			return
+		}
+		if next.file != nil {
+			s.loadUpload(next)
+		}
+		if s.appendUpload(next) != nil {
+			return // removeSaved replaces the writer
+		}
+	}
+}
+
+func (s *stream) appendUpload(next *upload) error {
+	const maxRegisteredCount = 1 << 14
+	if len(s.registered) > maxRegisteredCount+len(next.scripts) {
+		clear(s.registered)
+	}
+	var segments [][]byte
+	for _, script := range next.scripts {
+		if !s.registered[script.ID] {
+			s.registered[script.ID] = true
+			encoded, err := segment.Encode(&segment.Metadata{Time: next.metadata.Time, Scripts: []event.Script{*script}}, nil, segment.LevelFast)
+			if err != nil {
+				s.logger.Error("cannot encode a registration", "run", s.run, "error", err)
+				continue
+			}
+			segments = append(segments, encoded)
+		}
+	}
+	for _, encoded := range append(segments, next.segments[min(next.appendedCount, len(next.segments)):]...) {
+		header, body := segment.Split(encoded, object.MaxMetadataSize)
+		end, err := s.writer.Append(quorum.Segment{Metadata: header, Data: body})
+		if err != nil {
+			return err
+		}
+		s.length = end.Length
+		s.metrics.segmentBytes.Add(float64(len(encoded)))
+	}
+	if next.isAppended, next.endLength = true, s.length; next.file != nil {
+		next.segments, next.scripts = nil, nil
+	}
+	return nil
+}
+
+func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
+	const maxUploadCount = 64
+	if s.savingBlobs != nil {
+		return
+	}
+	s.savingBlobs = slices.Clone(candidates[:min(len(candidates), maxUploadCount)])
+	var blobs []*blob
+	for _, candidate := range s.savingBlobs {
+		blobs = append(blobs, candidate.blobs...)
+	}
+	s.goroutines.Go(func() {
+		if s.saveBlobs(ctx, s.run, blobs); ctx.Err() == nil {
+			s.blobsSaved <- struct{}{}
+		}
+	})
+}
+
+func (s *stream) finishBlobs() {
+	for _, saved := range s.savingBlobs {
+		saved.blobs = nil
+	}
+	s.savingBlobs = nil
+}
+
+// removeSaved drops the saved prefix of the queue, and replaces a writer that has failed.
+func (s *stream) removeSaved(ctx context.Context) {
+	saved, err := s.writer.GetSaved()
+	for len(s.queue) != 0 && s.queue[0].isAppended && s.queue[0].endLength <= saved.Length {
+		s.finishUpload(s.queue[0])
+		s.queue[0], s.queue = nil, s.queue[1:]
+	}
+	if err == nil {
+		return
+	}
+	s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
+	s.onReopen()
+	if saved.Length == 0 {
+		sleep(ctx, retryDelay) // the new one will probably be rejected too
+	}
+	s.openWriter()
+	s.length = 0
+	for _, unsaved := range s.queue {
+		unsaved.isAppended, unsaved.appendedCount = false, 0
+	}
+	s.wake()
+}
+
+func (s *stream) finishUpload(saved *upload) {
+	if saved.file != nil {
+		s.spool.removeFile(saved.file)
+	} else {
+		s.markDurable(saved)
+	}
+	if saved.oldestEventTime != 0 {
+		s.metrics.saveDelay.Observe(time.Duration(ring.GetMonotonicTime() - saved.oldestEventTime).Seconds())
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.savedCount += saved.batchCount
+	for len(s.waiters) != 0 && s.waiters[0].count <= s.savedCount {
+		close(s.waiters[0].saved)
+		s.waiters = s.waiters[1:]
+	}
+}
+
+func (s *stream) markDurable(durable *upload) {
+	s.addMemory(-durable.memorySize)
+	if durable.onDurable != nil {
+		durable.onDurable()
+	}
+	s.volatileCount.Add(-1)
+}
