@@ -21,7 +21,7 @@ export CGO_ENABLED := 0
 .PHONY: build shim demo bench test lint lint-go lint-scripts docs install dist clean help
 
 build: shim ## Build bin/reprise
-	go build -trimpath -o bin/ ./cmd/reprise
+	go build -trimpath -ldflags=-E=reprise/internal/shim.saveInheritedState -o bin/ ./cmd/reprise
 
 shim: ## Compile the C shim, which the binary embeds
 	@command -v go >/dev/null || { echo "Go 1.21 or later is required; it downloads the version in go.mod." >&2; exit 1; }

@@ -34,7 +34,9 @@ func (*Index) Close() error { return nil }
 func (*Index) ReadEdges() iter.Seq2[Edge, error] { return nil }
 
 // ReadEdgesTo iterates over the edges that end at accesses firstAccess to lastAccess of a process.
-func (*Index) ReadEdgesTo(processIndex int, firstAccess, lastAccess uint64) iter.Seq2[Edge, error] { return nil }
+func (*Index) ReadEdgesTo(processIndex int, firstAccess, lastAccess uint64) iter.Seq2[Edge, error] {
+	return nil
+}
 
 // ListRejected returns the rejected edges.
 func (*Index) ListRejected() ([]Edge, error) { return nil, errUnavailable }
@@ -46,7 +48,9 @@ func (*Index) ListComponents() []Component { return nil }
 func (*Index) GetSpan(processIndex int) Span { return Span{} }
 
 // ReadRequests decodes the requests of one process to hidden components and files again.
-func (*Index) ReadRequests(ctx context.Context, processIndex int, handle func(*traffic.Request)) error { return errUnavailable }
+func (*Index) ReadRequests(ctx context.Context, processIndex int, handle func(*traffic.Request)) error {
+	return errUnavailable
+}
 
 // Gate holds one event of a process until another process has entered an access.
 type Gate struct {
@@ -69,7 +73,9 @@ type Plan struct {
 }
 
 // BuildPlan projects the graph onto the selected processes.
-func (*Index) BuildPlan(ctx context.Context, selected []int, useInferred bool) (*Plan, error) { return nil, errUnavailable }
+func (*Index) BuildPlan(ctx context.Context, selected []int, useInferred bool) (*Plan, error) {
+	return nil, errUnavailable
+}
 
 // RecordedOrder answers happens-before queries from recorded edges alone.
 type RecordedOrder struct{}
@@ -78,4 +84,6 @@ type RecordedOrder struct{}
 func (*Index) NewRecordedOrder() *RecordedOrder { return nil }
 
 // IsOrdered reports whether the Entry of before precedes the Entry of after.
-func (*RecordedOrder) IsOrdered(ctx context.Context, before, after AccessID) (bool, error) { return false, errUnavailable }
+func (*RecordedOrder) IsOrdered(ctx context.Context, before, after AccessID) (bool, error) {
+	return false, errUnavailable
+}

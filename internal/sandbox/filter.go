@@ -12,6 +12,9 @@ const (
 	VforkFlags = ForkFlags | unix.CLONE_VM | unix.CLONE_VFORK
 )
 
+// AllowedAdvice lists the values of madvise that change what a process or its children read.
+var AllowedAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_DONTFORK, unix.MADV_DOFORK, unix.MADV_WIPEONFORK, unix.MADV_KEEPONFORK}
+
 // allowedCall allows a system call, if values is set only with one of them as the argument.
 type allowedCall struct {
 	number   uint32
@@ -29,7 +32,7 @@ var allowedCalls = []allowedCall{
 	{number: unix.SYS_MUNMAP},
 	{number: unix.SYS_MREMAP},
 	{number: unix.SYS_MPROTECT},
-	{number: unix.SYS_MADVISE, argument: 2, values: []uint32{unix.MADV_DONTNEED, unix.MADV_DONTFORK, unix.MADV_DOFORK, unix.MADV_WIPEONFORK, unix.MADV_KEEPONFORK}},
+	{number: unix.SYS_MADVISE, argument: 2, values: AllowedAdvice},
 	{number: unix.SYS_CLONE, argument: 0, values: []uint32{uint32(unix.SIGCHLD), uint32(ForkFlags), uint32(VforkFlags)}},
 	{number: unix.SYS_PRCTL, argument: 0, values: []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SET_PDEATHSIG}},
 	{number: unix.SYS_SETITIMER},

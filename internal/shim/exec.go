@@ -6,7 +6,6 @@ import (
 	"os"
 	"runtime"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,29 +29,23 @@ func ExecUnrecorded(path string, argv []string) error {
 	return execTransparently(path, argv, os.Environ())
 }
 
-const signalCount = 65
-
-// These return the Go runtime's copies of the signal state that the process inherited.
-// No exported API tells which signals were ignored or blocked before the runtime started.
-func getInheritedHandlers() *[signalCount]uintptr
-func getInheritedMask() *uint64
-
-// execTransparently undoes the Go runtime's changes to signal dispositions and to the
-// signal mask, both of which survive an exec, and then executes path.
 func execTransparently(path string, argv, environment []string) error {
-	const ignoreHandler, maskSize = 1, 8
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	for number, handler := range getInheritedHandlers() {
-		if handler == ignoreHandler {
-			action := [4]uint64{ignoreHandler}
-			if _, _, errno := unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(&action)), 0, maskSize, 0, 0); errno != 0 {
-				return fmt.Errorf("ignore signal %d: %w", number, errno)
-			}
-		}
-	}
-	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &unix.Sigset_t{Val: [16]uint64{*getInheritedMask()}}, nil); err != nil {
-		return fmt.Errorf("restore the signal mask: %w", err)
+	if err := restoreInheritedState(); err != nil {
+		return err
 	}
 	return syscall.Exec(path, argv, environment)
+}
+
+// CheckKernel returns an error if the shim could not run on this kernel.
+func CheckKernel() error {
+	if err := unix.Prctl(unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SYS_DISPATCH_OFF, 0, 0, 0); err != nil {
+		return fmt.Errorf("the kernel lacks Syscall User Dispatch: %w", err)
+	}
+	// With a length of 0 the kernel only validates the advice.
+	if _, _, errno := unix.RawSyscall(unix.SYS_MADVISE, 0, 0, unix.MADV_POPULATE_WRITE); errno != 0 {
+		return fmt.Errorf("the kernel lacks MADV_POPULATE_WRITE (Linux 5.14): %w", errno)
+	}
+	return nil
 }

@@ -1,0 +1,157 @@
+package cli
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/syslog"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"reprise/internal/admission"
+	"reprise/internal/cluster"
+	"reprise/internal/config"
+	"reprise/internal/event"
+	"reprise/internal/launch"
+	"reprise/internal/shim"
+)
+
+// Exit statuses of record's own failures, as in env(1).
+const (
+	exitNotRecorded   = 125
+	exitNotExecutable = 126
+	exitNotFound      = 127
+)
+
+func init() { registerCommand(newRecordCommand) }
+
+type recordFlags struct {
+	run, name  string
+	labels     []string
+	isRequired bool
+}
+
+func newRecordCommand() *cobra.Command {
+	flags := &recordFlags{}
+	command := &cobra.Command{
+		Use:     "record [flags] -- COMMAND [ARGUMENT...]",
+		Short:   "Run a command and record it",
+		GroupID: groupRecord,
+		Long: `Record becomes COMMAND: its process ID, descriptors, signals and exit status are
+those of the command. With no configuration at all it first starts a local cluster.
+
+If recording is refused, the command runs unrecorded and record says so, on the
+terminal or else to syslog. Record's own failures exit with 125, a command that cannot
+be executed with 126, and one that is not found with 127.`,
+		Example: "  reprise record --run change-4711 --name push-vlans -- ./push_vlans.py core-1",
+		RunE:    flags.recordCommand,
+	}
+	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return &exitError{status: exitNotRecorded, cause: err} })
+	command.Flags().SetInterspersed(false)
+	command.Flags().StringVar(&flags.run, "run", "", "the `RUN` to join (default: $REPRISE_RUN, or a new unique name)")
+	command.Flags().StringVar(&flags.name, "name", "", "the script's `NAME` within the run (default: its file name)")
+	command.Flags().StringArrayVar(&flags.labels, "label", nil, "attach `KEY=VALUE` to the run (repeatable)")
+	command.Flags().BoolVar(&flags.isRequired, "required", false, "exit with 125 instead of running the command unrecorded")
+	return command
+}
+
+func (f *recordFlags) recordCommand(command *cobra.Command, argv []string) error {
+	script, err := f.describeScript(argv)
+	if err != nil {
+		return &exitError{status: exitNotRecorded, cause: err}
+	}
+	path, argv, err := launch.ResolveCommand(argv)
+	if err != nil {
+		return newExecError(err)
+	}
+	err = execRecorded(command, script, path, argv)
+	if f.isRequired {
+		return &exitError{status: exitNotRecorded, cause: fmt.Errorf("cannot record %s: %w", script.Name, err)}
+	}
+	if !errors.Is(err, errSkipped) {
+		reportRefusal(fmt.Sprintf("%s of run %s runs unrecorded: %v", script.Name, script.Run, err))
+	}
+	return newExecError(fmt.Errorf("execute %s: %w", path, shim.ExecUnrecorded(path, argv)))
+}
+
+func newExecError(err error) error {
+	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+		return &exitError{status: exitNotFound, cause: err}
+	}
+	return &exitError{status: exitNotExecutable, cause: err}
+}
+
+func (f *recordFlags) describeScript(argv []string) (*event.Script, error) {
+	if len(argv) == 0 {
+		return nil, errors.New("record needs a command: reprise record [flags] -- COMMAND [ARGUMENT...]")
+	}
+	script := &event.Script{Run: f.run, Name: f.name, Argv: argv, StartTime: time.Now(), Descriptors: launch.ListInherited()}
+	script.WorkingDirectory, _ = os.Getwd() // a script may run in a directory that was deleted
+	if script.Name == "" {
+		script.Name = launch.DeriveName(argv)
+	}
+	if script.Run == "" {
+		script.Run = os.Getenv("REPRISE_RUN")
+	}
+	if script.Run == "" {
+		const suffixLength = 6
+		script.Run = fmt.Sprintf("%s-%s-%s", script.Name, script.StartTime.UTC().Format("20060102-150405"), strings.ToLower(rand.Text()[:suffixLength]))
+	}
+	for _, label := range f.labels {
+		key, value, hasValue := strings.Cut(label, "=")
+		if !hasValue || key == "" {
+			return nil, fmt.Errorf("label %q is not KEY=VALUE", label)
+		}
+		if script.Labels == nil {
+			script.Labels = map[string]string{}
+		}
+		script.Labels[key] = value
+	}
+	return script, admission.ValidateScript(script)
+}
+
+var errSkipped = errors.New("the recording policy skips it")
+
+// execRecorded returns only if the command was not started.
+func execRecorded(command *cobra.Command, script *event.Script, path string, argv []string) error {
+	configuration, err := cluster.LoadOrStart(command.Context())
+	if err != nil {
+		return err
+	}
+	host := configuration.Agent.Host
+	if host == "" {
+		host, _ = os.Hostname() // an unknown name matches no selector
+	}
+	if reason := configuration.Recording.FindSkipReason(config.Script{Run: script.Run, Name: script.Name, Host: host, Command: script.Argv}); reason != "" {
+		return fmt.Errorf("%w: %s", errSkipped, reason)
+	}
+	if err := shim.CheckKernel(); err != nil {
+		return err
+	}
+	image, err := shim.RecordImage.Open()
+	if err != nil {
+		return err
+	}
+	defer image.Close()
+	ringPath, err := admission.Admit(configuration.Agent.SocketPath, script, configuration.Agent.AdmissionTimeout.Duration)
+	if err != nil {
+		return err
+	}
+	return shim.ExecRecorded(image, ringPath, path, argv)
+}
+
+// reportRefusal leaves a redirected standard error alone, since the command's caller may parse it.
+func reportRefusal(message string) {
+	if !term.IsTerminal(int(os.Stderr.Fd())) {
+		if logger, err := syslog.New(syslog.LOG_WARNING|syslog.LOG_USER, "reprise"); err == nil && errors.Join(logger.Warning(message), logger.Close()) == nil {
+			return
+		}
+	}
+	fmt.Fprintln(os.Stderr, "reprise:", message)
+}

@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/display"
+	"reprise/internal/event"
+	"reprise/internal/recording"
+	"reprise/internal/replay"
+	"reprise/internal/replay/edit"
+	"reprise/internal/replay/report"
+)
+
+func init() { registerCommand(newReplayCommand) }
+
+type replayFlags struct {
+	*inspection
+	outputDirectory, tracePath, until string
+	sources                           []string
+	omitsInferred                     bool
+}
+
+func newReplayCommand() *cobra.Command {
+	flags := &replayFlags{}
+	command := &cobra.Command{
+		Use:     "replay RUN",
+		Short:   "Run recorded scripts again, against stand-ins",
+		GroupID: groupReplay,
+		Long: `Replay executes the recorded scripts in a sandbox with no network and no files. Every
+call is compared with the recorded one and answered from the recording, in virtual time
+and in an order that honors the recorded and inferred edges.
+
+It exits with 0 if it reproduced the recording (also if a script failed as recorded),
+1 on a divergence, 2 on bad usage, 3 at a gap and 4 on any other error.`,
+		Example: "  reprise replay change-4711 -p 'push-*'\n  reprise replay change-4711 --source /opt/net/push.py=./push.py",
+		Args:    cobra.ExactArgs(1),
+		RunE:    flags.replayRun,
+	}
+	flags.inspection = newInspection(command).addJSONFlag(command).addProcessFlag(command)
+	command.Flags().StringVar(&flags.outputDirectory, "output-directory", "", "write each script's output to `DIR`/NAME.stdout and DIR/NAME.stderr")
+	command.Flags().StringVar(&flags.tracePath, "trace", "", "write a JSON line to `FILE` for each entry and exit, in the order in which they ran")
+	command.Flags().StringVar(&flags.until, "until", "", "stop when `PROCESS:NUMBER` has completed")
+	command.Flags().StringArrayVar(&flags.sources, "source", nil, "use an edited file or directory: `RECORDED_PATH=LOCAL_PATH` (repeatable)")
+	command.Flags().BoolVar(&flags.omitsInferred, "no-inferred", false, "leave out the inferred edges")
+	return command
+}
+
+func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err error) {
+	ctx, stop := newInterruptContext(command)
+	defer stop()
+	opened, err := openRecording(ctx, arguments[0])
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	options, err := f.buildOptions(ctx, opened)
+	if err != nil {
+		return err
+	}
+	result, err := f.runSession(ctx, command, options)
+	if err != nil {
+		return err
+	}
+	if options.Sources != nil && result.Status == replay.StatusReproduced {
+		if unused := options.Sources.ListUnused(); len(unused) > 0 {
+			return newUsageError("no replayed script read the recorded path of --source %s", strings.Join(unused, ", "))
+		}
+	}
+	summary := report.NewSummary(opened, options, result, &f.formatter)
+	if f.isJSON {
+		err = display.WriteJSONLines(command.OutOrStdout(), summary)
+	} else {
+		err = summary.WriteText(command.ErrOrStderr())
+	}
+	if status := map[replay.Status]int{replay.StatusDiverged: exitDiverged, replay.StatusGap: exitGap}[result.Status]; err == nil && status != 0 {
+		return &exitError{status: status}
+	}
+	return err
+}
+
+func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Recording) (_ *replay.Options, err error) {
+	selected, err := selectProcesses(opened, f.processPatterns)
+	if err != nil {
+		return nil, err
+	}
+	processes := opened.ListProcesses()
+	options := &replay.Options{Log: opened, Selected: replay.ExpandSelection(processes, selected)}
+	if len(f.sources) > 0 {
+		if options.Sources, err = edit.ParseSources(f.sources, listWorkingDirectories(processes)); err != nil {
+			return nil, newUsageError("%w", err)
+		}
+	}
+	index, err := openIndex(ctx, opened)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, index.Close()) }()
+	if options.Plan, err = index.BuildPlan(ctx, options.Selected, !f.omitsInferred); err != nil {
+		return nil, err
+	}
+	if f.until != "" {
+		processIndex, access, err := parseAccess(opened, f.until)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(options.Selected, processIndex) {
+			return nil, newUsageError("--until %s names a process that -p does not select", f.until)
+		}
+		options.Control = replay.NewUntilControl(processIndex, access)
+	}
+	return options, nil
+}
+
+func listWorkingDirectories(processes []event.Process) []string {
+	var directories []string
+	for _, process := range processes {
+		directories = append(directories, process.Script.WorkingDirectory)
+	}
+	slices.Sort(directories)
+	return slices.Compact(directories)
+}
+
+func (f *replayFlags) runSession(ctx context.Context, command *cobra.Command, options *replay.Options) (_ *replay.Result, err error) {
+	processes := options.Log.ListProcesses()
+	if f.outputDirectory != "" {
+		files, createErr := report.CreateOutputFiles(f.outputDirectory, processes, options.Selected)
+		if createErr != nil {
+			return nil, createErr
+		}
+		defer func() { err = errors.Join(err, files.Close()) }()
+		options.WriteOutput = files.WriteOutput
+	} else if !f.isJSON {
+		console := report.NewConsole(command.OutOrStdout(), command.ErrOrStderr(), processes, options.Selected, &f.formatter)
+		defer func() { err = errors.Join(err, console.Flush()) }()
+		options.WriteOutput = console.WriteOutput
+	}
+	if f.tracePath != "" {
+		file, createErr := os.Create(f.tracePath)
+		if createErr != nil {
+			return nil, fmt.Errorf("create the trace: %w", createErr)
+		}
+		trace := report.NewTrace(file, processes)
+		defer func() { err = errors.Join(err, trace.Flush(), file.Close()) }()
+		options.Observe = trace.WriteEvent
+	}
+	session, err := replay.Start(*options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, session.Close()) }()
+	return session.Run(ctx)
+}

@@ -1,0 +1,66 @@
+// Package launch describes the command that `reprise record` is about to become.
+package launch
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// ResolveCommand finds the file and arguments to execute as execvp(3) does: it searches
+// PATH, and gives a text file without a "#!" line to the shell.
+func ResolveCommand(argv []string) (path string, resolvedArgv []string, err error) {
+	path, err = exec.LookPath(argv[0])
+	if errors.Is(err, exec.ErrDot) {
+		err = nil // PATH names the current directory
+	}
+	if err != nil {
+		return "", nil, err
+	}
+	if isPlainText(path) {
+		const shell = "/bin/sh"
+		return shell, append([]string{shell, path}, argv[1:]...), nil
+	}
+	return path, argv, nil
+}
+
+func isPlainText(path string) bool {
+	const sampleSize = 256
+	file, err := os.Open(path)
+	if err != nil {
+		return false // it may be executable without being readable
+	}
+	defer file.Close()
+	sample, err := io.ReadAll(io.LimitReader(file, sampleSize))
+	return err == nil && !bytes.HasPrefix(sample, []byte("#!")) && !bytes.Contains(sample, []byte{0})
+}
+
+// DeriveName returns the default name of a script: its file name without the extension,
+// looking past an interpreter such as python3.
+func DeriveName(argv []string) string {
+	const maxLength = 64
+	name := filepath.Base(argv[0])
+	if regexp.MustCompile(`^(python|perl|tclsh|expect|ruby|node|bash|dash|sh)[0-9.]*$`).MatchString(name) {
+		for _, argument := range argv[1:] {
+			if argument == "-c" || argument == "-e" {
+				break
+			}
+			if !strings.HasPrefix(argument, "-") {
+				name = strings.TrimSuffix(filepath.Base(argument), filepath.Ext(argument))
+				break
+			}
+		}
+	} else {
+		name = strings.TrimSuffix(name, filepath.Ext(name))
+	}
+	name = strings.TrimLeft(regexp.MustCompile(`[^A-Za-z0-9._-]+`).ReplaceAllString(name, "_"), "._-")
+	if name == "" {
+		return "script"
+	}
+	return name[:min(len(name), maxLength)]
+}

@@ -1,0 +1,74 @@
+package edit
+
+import (
+	"encoding/binary"
+	"io"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+)
+
+// isWritable reports whether a call opens its target for writing, or uses it so opened. Such a file is data, not source.
+func isWritable(call *event.Event, target target) bool {
+	switch {
+	case target.description != nil:
+		return target.description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY
+	case call.Call == unix.SYS_OPEN:
+		return call.Arguments[1]&unix.O_ACCMODE != unix.O_RDONLY
+	default:
+		return call.Call == unix.SYS_OPENAT && call.Arguments[2]&unix.O_ACCMODE != unix.O_RDONLY
+	}
+}
+
+// classifyFileCall leaves the descriptor of an edited file as it was recorded where it can, and replaces the content.
+func classifyFileCall(call *event.Event) Tolerance {
+	switch call.Call {
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_LSEEK, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT:
+		return Replaced
+	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_CLOSE, unix.SYS_IOCTL:
+		return Optional
+	default:
+		return Required
+	}
+}
+
+func newStatusAnswer(mode uint32, size int) Answer {
+	const blockSize = 4096
+	status, _ := binary.Append(nil, binary.LittleEndian, &unix.Stat_t{Nlink: 1, Mode: mode, Size: int64(size), Blksize: blockSize}) // the type has a fixed size
+	return Answer{Buffers: event.Buffers(nil).Append(event.RoleStruct, status)}
+}
+
+func newReadAnswer(content []byte, offset int64, count uint64) Answer {
+	content = content[min(uint64(offset), uint64(len(content))):]
+	content = content[:min(count, uint64(len(content)))]
+	return Answer{Result: int64(len(content)), Buffers: event.Buffers(nil).Append(event.RolePayload, content)}
+}
+
+func (p *Process) emulateFileCall(call *event.Event, target target, content []byte) Answer {
+	switch call.Call {
+	case unix.SYS_OPEN, unix.SYS_OPENAT:
+		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: -1, Ordinal: int32(p.addedCount)}, Kind: descriptor.KindFile, Path: target.path})
+	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT:
+		return newStatusAnswer(unix.S_IFREG|0o755, len(content))
+	case unix.SYS_PREAD64:
+		return newReadAnswer(content, int64(call.Arguments[3]), call.Arguments[2])
+	case unix.SYS_READ:
+		answer := newReadAnswer(content, p.offsets[target.description.ID], call.Arguments[2])
+		p.offsets[target.description.ID] += answer.Result
+		return answer
+	case unix.SYS_LSEEK:
+		origins := map[uint64]int64{io.SeekCurrent: p.offsets[target.description.ID], io.SeekEnd: int64(len(content))}
+		offset := origins[call.Arguments[2]] + int64(call.Arguments[1])
+		if offset < 0 {
+			return newFailure(unix.EINVAL)
+		}
+		p.offsets[target.description.ID] = offset
+		return Answer{Result: offset}
+	case unix.SYS_FCNTL:
+		return Answer{}
+	default:
+		return newFailure(unix.ENOTTY)
+	}
+}

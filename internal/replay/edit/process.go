@@ -1,0 +1,145 @@
+package edit
+
+import (
+	"maps"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+)
+
+// Tolerance says how a call may differ between the recording and the edited script.
+type Tolerance uint8
+
+// The tolerances.
+const (
+	// Required calls must be made exactly as recorded.
+	Required Tolerance = iota
+	// Optional calls get the recorded answer where both sides make them, and may be added or left out.
+	Optional
+	// Replaced calls never get the recorded answer.
+	Replaced
+)
+
+// Answer is the outcome of a call that the recording does not answer.
+type Answer struct {
+	Result  int64
+	Buffers event.Buffers
+	// Output is what the call wrote to Stream.
+	Output []byte
+	Stream descriptor.Stream
+}
+
+func newFailure(errno unix.Errno) Answer { return Answer{Result: -int64(errno)} }
+
+// firstAddedDescriptor lies above any recorded descriptor.
+const firstAddedDescriptor = 1 << 20
+
+// Process is the state of one process of an edited script.
+type Process struct {
+	sources *Sources
+	pid     uint32
+	// added overrides the recorded descriptor table where the edited script opened or duplicated a descriptor.
+	added           map[int]*descriptor.Description
+	addedCount      int
+	offsets         map[descriptor.ID]int64 // in edited files
+	recordedAnswers map[query]Answer
+}
+
+// NewProcess returns the state of a script's first process.
+func (s *Sources) NewProcess(pid uint32) *Process {
+	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, offsets: map[descriptor.ID]int64{}, recordedAnswers: map[query]Answer{}}
+}
+
+// Fork returns the state of a child.
+func (p *Process) Fork(pid uint32) *Process {
+	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, maps.Clone(p.offsets), maps.Clone(p.recordedAnswers)}
+}
+
+// target is what a call operates on.
+type target struct {
+	path        string
+	description *descriptor.Description // nil if the call names a path
+}
+
+func (t target) getStream() descriptor.Stream {
+	if t.description == nil || t.description.Stream == descriptor.Stdin {
+		return descriptor.NoStream
+	}
+	return t.description.Stream
+}
+
+func (p *Process) findTarget(call *event.Event, table *descriptor.Table) target {
+	number := unix.AT_FDCWD
+	if strings.HasPrefix(call.GetSpec().Arguments, string(event.ArgumentDescriptor)) {
+		number = int(call.Arguments[0])
+	}
+	if name := call.Buffers.Find(event.RolePath); len(name) > 0 {
+		return target{path: table.ResolvePath(number, string(name))}
+	}
+	description := p.added[number]
+	if description == nil {
+		description = table.Get(number)
+	}
+	if description == nil {
+		return target{}
+	}
+	return target{description.Path, description}
+}
+
+// Classify returns the tolerance of an Entry or input, recorded or not. table is the recorded descriptor table.
+func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance {
+	if isQuery(call) {
+		return Optional
+	}
+	target := p.findTarget(call, table)
+	switch {
+	case target.description != nil && int(call.Arguments[0]) >= firstAddedDescriptor:
+		return Replaced
+	case target.getStream() != descriptor.NoStream:
+		return classifyStreamCall(call)
+	case target.path == "":
+		return Required
+	case p.sources.isStaleBytecode(target.path):
+		return Replaced
+	case filepath.Base(target.path) == bytecodeDirectory || isTimeZoneFile(target.path):
+		return Optional
+	case !isWritable(call, target) && p.sources.findContent(target.path) != nil:
+		return classifyFileCall(call)
+	}
+	return Required
+}
+
+// Formatting a local time for a log line makes libc look for these.
+func isTimeZoneFile(path string) bool {
+	return path == "/etc/localtime" || strings.HasPrefix(path, "/usr/share/zoneinfo/")
+}
+
+// Emulate answers a call of the script that is not Required.
+func (p *Process) Emulate(call *event.Event, table *descriptor.Table, now Instant) Answer {
+	if isQuery(call) {
+		return p.answerQuery(call, now)
+	}
+	target := p.findTarget(call, table)
+	if call.Call == unix.SYS_CLOSE {
+		delete(p.added, int(call.Arguments[0]))
+		return Answer{}
+	}
+	if target.getStream() != descriptor.NoStream {
+		return p.emulateStreamCall(call, target, table)
+	}
+	if content := p.sources.findContent(target.path); content != nil {
+		return p.emulateFileCall(call, target, content)
+	}
+	return newFailure(unix.ENOENT)
+}
+
+func (p *Process) addDescriptor(description *descriptor.Description) Answer {
+	number := firstAddedDescriptor + p.addedCount
+	p.added[number] = description
+	p.addedCount++
+	return Answer{Result: int64(number)}
+}

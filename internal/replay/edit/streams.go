@@ -1,0 +1,50 @@
+package edit
+
+import (
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+)
+
+// classifyStreamCall covers what printing needs, including the redirection of a shell's `echo >&2`.
+func classifyStreamCall(call *event.Event) Tolerance {
+	switch call.Call {
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_IOCTL, unix.SYS_LSEEK, unix.SYS_FCNTL, unix.SYS_DUP2:
+		return Optional
+	default:
+		return Required
+	}
+}
+
+// IsRedirected reports whether a call uses a descriptor that the edited script pointed
+// elsewhere, so that an equal recorded call is a different one.
+func (p *Process) IsRedirected(call *event.Event) bool {
+	return p.added[int(call.Arguments[0])] != nil && classifyStreamCall(call) == Optional
+}
+
+func (p *Process) emulateStreamCall(call *event.Event, target target, table *descriptor.Table) Answer {
+	switch call.Call {
+	case unix.SYS_WRITE, unix.SYS_WRITEV:
+		output := append([]byte(nil), call.Buffers.Find(event.RolePayload)...)
+		return Answer{Result: int64(len(output)), Output: output, Stream: target.getStream()}
+	case unix.SYS_FSTAT, unix.SYS_NEWFSTATAT:
+		return newStatusAnswer(unix.S_IFIFO|0o600, 0)
+	case unix.SYS_LSEEK:
+		return newFailure(unix.ESPIPE)
+	case unix.SYS_FCNTL:
+		if command := call.Arguments[1]; command == unix.F_DUPFD || command == unix.F_DUPFD_CLOEXEC {
+			return p.addDescriptor(target.description)
+		}
+		return Answer{}
+	case unix.SYS_DUP2:
+		number := int(call.Arguments[1])
+		p.added[number] = target.description
+		if table.Get(number) == target.description {
+			delete(p.added, number)
+		}
+		return Answer{Result: int64(number)}
+	default:
+		return newFailure(unix.ENOTTY)
+	}
+}

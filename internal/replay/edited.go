@@ -1,0 +1,134 @@
+package replay
+
+import (
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/access"
+	"reprise/internal/channel"
+	"reprise/internal/event"
+	"reprise/internal/replay/edit"
+)
+
+// feedEdited aligns an edited script with its recording. It works in lockstep, since it
+// must see each call before it can choose the answer. An event that is not handled here
+// is fed and compared as usual.
+func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bool, err error) {
+	switch {
+	case e.Kind == event.KindExit && owner.isSkipping:
+		owner.isSkipping = false
+		p.checks.push(check{kind: checkSkipped, thread: owner, event: e})
+		return true, true, nil
+	case e.Kind == event.KindExit || !p.isMadeByScript(e) || owner.isPreempted && e.Call == unix.SYS_SCHED_YIELD:
+		return false, false, nil
+	case !p.checks.isEmpty():
+		return true, false, nil
+	}
+	actual := &owner.call
+	actualTolerance, recordedTolerance := p.classifyCall(actual), p.classifyCall(e)
+	switch {
+	case actualTolerance == edit.Replaced || p.editor.IsRedirected(actual):
+		return true, false, p.emulateCall(owner)
+	case recordedTolerance == edit.Replaced:
+		p.skipEvent(owner, e)
+		return true, true, nil
+	case isEqualCall(e, actual, !isMemoryCall(e)):
+		return p.feedMatch(owner, e)
+	case actualTolerance == edit.Optional && (recordedTolerance == edit.Required || !isMemoryCall(e)):
+		return true, false, p.emulateCall(owner)
+	case recordedTolerance == edit.Optional:
+		p.skipEvent(owner, e)
+		return true, true, nil
+	}
+	return false, false, nil
+}
+
+// isMemoryCall reports whether a call only manages private memory, of which an edited script needs other amounts.
+func isMemoryCall(call *event.Event) bool {
+	switch call.Call {
+	case unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MADVISE, unix.SYS_BRK:
+		return true
+	default:
+		return call.Call == unix.SYS_MMAP && call.Arguments[3]&unix.MAP_ANONYMOUS != 0
+	}
+}
+
+func (p *process) classifyCall(call *event.Event) edit.Tolerance {
+	switch {
+	case call.Call == unix.SYS_BRK, p.memory.isLayoutChanged && isMemoryCall(call):
+		return edit.Replaced
+	case isMemoryCall(call):
+		return edit.Optional
+	default:
+		return p.editor.Classify(call, p.table)
+	}
+}
+
+// feedMatch keeps the recorded address of a file mapping for as long as that address is known to be free.
+func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed bool, err error) {
+	if e.Kind == event.KindInput {
+		p.editor.Remember(e)
+	}
+	if e.Call != unix.SYS_MMAP || e.GetErrno() != 0 || !p.memory.isLayoutChanged {
+		return false, false, nil
+	}
+	moved := *e
+	moved.Result = p.chooseAddress(&owner.call)
+	isFed, err = p.feedInput(owner, &moved)
+	return true, isFed, err
+}
+
+func (p *process) skipEvent(owner *thread, e *event.Event) {
+	if e.Call == unix.SYS_MUNMAP || e.Call == unix.SYS_MREMAP {
+		p.memory.isLayoutChanged = true
+	}
+	if e.Kind == event.KindEntry {
+		owner.isSkipping, p.fedCount = true, e.Access
+	} else {
+		p.editor.Remember(e)
+	}
+	p.checks.push(check{kind: checkSkipped, thread: owner, event: e})
+}
+
+// chooseAddress returns the result of a memory call that the recording does not answer.
+func (p *process) chooseAddress(call *event.Event) int64 {
+	address, size := call.Arguments[0], call.Arguments[1]
+	switch {
+	case call.Call == unix.SYS_BRK && address == 0:
+		return int64(p.memory.programBreak)
+	case call.Call == unix.SYS_BRK, call.Call == unix.SYS_MMAP && call.Arguments[3]&unix.MAP_FIXED != 0:
+		return int64(address)
+	case call.Call == unix.SYS_MREMAP && call.Arguments[3]&unix.MREMAP_MAYMOVE == 0:
+		return -int64(unix.ENOMEM)
+	case call.Call == unix.SYS_MREMAP:
+		size = call.Arguments[2]
+	case call.Call != unix.SYS_MMAP:
+		return 0
+	}
+	address = channel.ScratchAddress + p.memory.scratchSize
+	if size > channel.ReservedEnd-address {
+		return -int64(unix.ENOMEM)
+	}
+	p.memory.scratchSize += roundUpToPage(size)
+	return int64(address)
+}
+
+func (p *process) emulateCall(owner *thread) error {
+	if isMemoryCall(&owner.call) {
+		answered := owner.call
+		answered.Result = p.chooseAddress(&answered)
+		if answered.GetErrno() == 0 {
+			if err := p.applyMemoryCall(&answered, &answered); err != nil {
+				return err
+			}
+		}
+		p.finishCall(owner, answered.Result, nil)
+		return nil
+	}
+	now := edit.Instant{Monotonic: p.recordedTime, Wall: access.NewClock(p.session.options.Log, p.summary.Script).GetWallTime(p.recordedTime)}
+	answer := p.editor.Emulate(&owner.call, p.table, now)
+	p.finishCall(owner, answer.Result, answer.Buffers)
+	if len(answer.Output) == 0 {
+		return nil
+	}
+	return p.output.addChunk(outputChunk{p.recordedTime, answer.Stream, answer.Output})
+}

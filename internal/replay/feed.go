@@ -1,0 +1,280 @@
+package replay
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/causal"
+	"reprise/internal/channel"
+	"reprise/internal/event"
+)
+
+// Bounds on how far the feeder runs ahead of the script, and on one step.
+const (
+	maxQueuedChecks  = 4096
+	maxEventsPerStep = 512
+)
+
+func (p *process) feedAvailable() (hasProgress bool, err error) {
+	p.state = StateRunning
+	for range maxEventsPerStep {
+		if p.checks.getLength() >= maxQueuedChecks || p.channel != nil && p.channel.GetUnsentSize() > channel.RingSize {
+			break
+		}
+		next, err := p.peekEvent()
+		if next == nil {
+			return hasProgress, err
+		}
+		isFed, err := p.feedEvent(next)
+		if err != nil || !isFed {
+			return hasProgress, err
+		}
+		p.batch, hasProgress = p.batch[1:], true
+		if p.state != StateRunning {
+			break
+		}
+	}
+	return hasProgress, nil
+}
+
+// peekEvent returns the next event, or nil if the prefetcher has not delivered it yet.
+func (p *process) peekEvent() (*event.Event, error) {
+	if len(p.batch) == 0 {
+		select {
+		case next, isOpen := <-p.events:
+			if next.err != nil {
+				return nil, next.err
+			}
+			p.batch = next.events
+			if !isOpen {
+				p.batch = []event.Event{event.NewGapEvent(p.findTrailingGap(), 0)}
+			}
+		default:
+			return nil, nil
+		}
+	}
+	return &p.batch[0], nil
+}
+
+// findTrailingGap explains why the events stop before the process's end.
+func (p *process) findTrailingGap() event.Gap {
+	if gaps := p.summary.Gaps; len(gaps) > 0 {
+		return gaps[len(gaps)-1]
+	}
+	return event.Gap{Kind: event.GapLostTail, FirstAccess: p.fedCount + 1, AccessCount: event.UnknownCount}
+}
+
+// feedEvent reports whether it consumed e. If not, it is called again with the same event.
+func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
+	if gap, isGap := event.FindGap(e, p.fedCount); isGap && gap.Kind != event.GapConcurrentThreads {
+		return p.haltAtGap(gap), nil
+	}
+	switch e.Kind {
+	case event.KindStart:
+		return true, nil
+	case event.KindEnd:
+		return p.feedEnd(e)
+	default:
+	}
+	if int(e.Thread) >= len(p.threads) {
+		return false, p.describeDamage(e, fmt.Sprintf("thread %d was never created", e.Thread))
+	}
+	owner := p.threads[e.Thread]
+	if e.Call == event.CallPreempt {
+		p.feedPreemption(owner, e)
+		return true, nil
+	}
+	// A handler that ran right after a call starts before the script continues.
+	if isSignalAfterCall := e.Call == event.CallSignal && (e.Kind == event.KindExit || e.Arguments[2] != 0); p.needsResume && !isSignalAfterCall {
+		p.resume()
+	}
+	if e.Kind != event.KindInput && !p.isPermitted(e) {
+		return false, nil
+	}
+	if p.editor != nil && !p.isLoading {
+		if isHandled, isFed, err := p.feedEdited(owner, e); isHandled {
+			return isFed, err
+		}
+	}
+	switch e.Kind {
+	case event.KindEntry:
+		return p.feedEntry(owner, e), nil
+	case event.KindExit:
+		return p.feedExit(owner, e)
+	default:
+		return p.feedInput(owner, e)
+	}
+}
+
+func (p *process) describeDamage(e *event.Event, reason string) error {
+	return fmt.Errorf("event %d (%v) of %s is invalid: %s", e.Index, e.Call, p.summary.Name, reason)
+}
+
+// haltAtGap lets earlier events be verified first, since a divergence among them comes before the gap.
+func (p *process) haltAtGap(gap event.Gap) bool {
+	if !p.checks.isEmpty() {
+		return false
+	}
+	p.state, p.gap = StateAtGap, gap
+	return true
+}
+
+// isPermitted reports whether the gates of an Entry or Exit are open and Options.Control proceeds.
+func (p *process) isPermitted(e *event.Event) bool {
+	phase := causal.PhaseEntry
+	if e.Kind == event.KindExit {
+		phase = causal.PhaseExit
+	}
+	for ; len(p.gates) > 0 && uint64(p.gates[0].Access) == e.Access && p.gates[0].Phase == phase; p.gates = p.gates[1:] {
+		gate := p.gates[0]
+		awaited := p.session.processes[gate.Process]
+		if awaited.enteredCount.Load() >= uint64(gate.EnteredAccess) {
+			continue
+		}
+		if awaited.watch(p.poller); awaited.enteredCount.Load() < uint64(gate.EnteredAccess) {
+			p.waitAt(gate, e)
+			return false
+		}
+	}
+	if control := p.session.options.Control; control != nil {
+		decision := control(p.index, e)
+		if decision == Hold {
+			p.state = StateHeld
+		}
+		return decision == Proceed
+	}
+	return true
+}
+
+func (p *process) waitAt(gate causal.Gate, e *event.Event) {
+	p.state, p.closedGate = StateWaiting, gate
+	if p.checks.isEmpty() {
+		p.advanceOutputTime(e.Time)
+	}
+}
+
+// resume runs the current thread up to its next call.
+func (p *process) resume() {
+	p.needsResume = false
+	p.channel.Resume()
+	p.checks.push(check{kind: checkCall, thread: p.thread})
+}
+
+// finishCall answers the owner's call.
+func (p *process) finishCall(owner *thread, result int64, buffers event.Buffers) {
+	p.switchTo(owner)
+	p.channel.Send(channel.CommandFinish, buffers, uint64(result))
+	p.needsResume = true
+}
+
+// isMadeByScript reports whether the script itself makes the call of an Entry or input.
+func (p *process) isMadeByScript(e *event.Event) bool {
+	return !p.isLoading && e.Call != event.CallSignal && e.Call != event.CallThreadStart && e.Call != event.CallUnrecordedExec
+}
+
+func (p *process) queueComparison(owner *thread, e *event.Event) {
+	kind := checkRecorded
+	if p.isMadeByScript(e) {
+		kind = checkEqual
+	}
+	p.checks.push(check{kind: kind, thread: owner, event: e})
+}
+
+// feedEntry creates a child at the Entry, because the Exit of a vfork follows the child's exec.
+func (p *process) feedEntry(owner *thread, e *event.Event) bool {
+	child := p.children[e.Access]
+	if child != nil && !p.checks.isEmpty() {
+		return false
+	}
+	owner.fedEntry, p.fedCount = e, e.Access
+	p.queueComparison(owner, e)
+	if child != nil {
+		p.checks.push(check{kind: checkFork, thread: owner, event: e})
+	}
+	return true
+}
+
+func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error) {
+	entry := owner.fedEntry
+	switch {
+	case entry == nil || entry.Access != e.Access || entry.Call != e.Call:
+		return false, p.describeDamage(e, "it has no Entry")
+	case p.children[e.Access] != nil && !p.isForkComplete(e):
+		return false, nil
+	case (e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT) && e.Result == 0:
+		return p.feedExec(owner, e)
+	case p.isLoading: // the command of `reprise record` could not be executed
+	case e.Call == event.CallSignal:
+		p.enterHandler(owner, entry)
+	case e.Result > event.MaxEntryPayload && e.Call.GetSpec().Flags&event.FlagSend != 0:
+		p.finishCall(owner, e.Result, nil)
+		p.checks.push(check{kind: checkPayloadRest, thread: owner, event: e})
+	default:
+		p.finishCall(owner, e.Result, e.Buffers)
+	}
+	p.checks.push(check{kind: checkRecorded, thread: owner, event: e})
+	return true, nil
+}
+
+func (p *process) feedInput(owner *thread, e *event.Event) (isFed bool, err error) {
+	switch {
+	case e.Call == event.CallUnrecordedExec:
+		return true, nil
+	case p.channel == nil:
+		return false, p.describeDamage(e, "no program has started")
+	case e.Call == unix.SYS_SCHED_YIELD && owner.isPreempted:
+		return p.endPreemption(owner), nil
+	}
+	p.queueComparison(owner, e)
+	if e.GetErrno() == 0 {
+		if err := p.applyInput(owner, e); err != nil {
+			return false, err
+		}
+	}
+	if !p.isLoading && e.Call != unix.SYS_EXIT && e.Call != event.CallImage {
+		p.finishCall(owner, e.Result, getAnswer(e))
+	}
+	return true, nil
+}
+
+// getAnswer returns the buffers that the call of an input wrote.
+func getAnswer(e *event.Event) event.Buffers {
+	if e.Call == event.CallTLSRead || e.Call == event.CallTLSWrite || e.Call == unix.SYS_MMAP {
+		return nil
+	}
+	_, answer := splitPaths(e.Buffers)
+	return answer
+}
+
+// applyInput repeats the effect that a successful input had on the process itself.
+func (p *process) applyInput(owner *thread, e *event.Event) error {
+	call := e
+	if p.editor != nil && p.isMadeByScript(e) {
+		call = &owner.call // it may have other addresses
+	}
+	switch e.Call {
+	case event.CallImage:
+		return p.startImage(e)
+	case event.CallThreadCreate:
+		return p.createThread(owner, call, uint32(e.Result))
+	case unix.SYS_EXIT:
+		p.clearExitFutex(owner)
+	case unix.SYS_SET_TID_ADDRESS:
+		owner.exitFutex = call.Arguments[0]
+	case unix.SYS_ARCH_PRCTL:
+		if e.GetSpec().Buffers == nil {
+			p.switchTo(owner)
+			p.sendSystemCall(e, 0, unix.SYS_ARCH_PRCTL, call.Arguments[0], call.Arguments[1])
+		}
+	default:
+		return p.applyMemoryCall(call, e)
+	}
+	return nil
+}
+
+// sendSystemCall makes the process execute a call that must return result. e is the event that needs it.
+func (p *process) sendSystemCall(e *event.Event, result uint64, number uint64, arguments ...uint64) {
+	p.channel.SendSystemCall(number, arguments...)
+	p.checks.push(check{kind: checkResult, event: e, result: result})
+}

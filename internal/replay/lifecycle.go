@@ -1,0 +1,146 @@
+package replay
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/causal"
+	"reprise/internal/channel"
+	"reprise/internal/event"
+	"reprise/internal/sandbox"
+)
+
+// Indexes into the arguments of clone.
+const (
+	cloneFlags = iota
+	cloneStack
+	cloneParentID
+	cloneChildID
+	cloneThreadPointer
+)
+
+func (p *process) writeUint32(address uint64, value uint32) {
+	p.channel.Send(channel.CommandWrite, binary.LittleEndian.AppendUint32(nil, value), address)
+}
+
+func (p *process) writeUint64(address, value uint64) {
+	p.channel.Send(channel.CommandWrite, binary.LittleEndian.AppendUint64(nil, value), address)
+}
+
+// openChannel prepares the commands that every new process of the sandbox runs first.
+func (p *process) openChannel(e *event.Event) (err error) {
+	if p.channel, err = p.session.sandbox.Arena.Allocate(p.poller.doorbell); err != nil {
+		return err
+	}
+	p.channel.SetSpinCount(p.session.getSpinCount())
+	p.sendSystemCall(e, 0, unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uint64(unix.SIGKILL))
+	return nil
+}
+
+// closeChannel ends the sandbox's process, which has executed all earlier commands that have a reply.
+func (p *process) closeChannel() bool {
+	if p.channel == nil {
+		return true
+	}
+	if !p.checks.isEmpty() || p.channel.GetUnsentSize() > 0 {
+		return false
+	}
+	if !p.isExitSent {
+		p.isExitSent = true
+		p.channel.SendSystemCall(unix.SYS_EXIT_GROUP)
+		if p.channel.Flush(); p.channel.GetUnsentSize() > 0 {
+			return false
+		}
+	}
+	p.session.sandbox.Arena.Release(p.channel)
+	p.channel, p.isExitSent, p.needsResume = nil, false, false
+	p.hasLeftImage.Store(true)
+	p.wakeWatchers()
+	return true
+}
+
+// forkChild runs when the Entry of the fork has been verified. A vfork child really
+// shares its parent's memory, since both may depend on what the child writes.
+func (p *process) forkChild(owner *thread, entry *event.Event) error {
+	child, arguments := p.children[entry.Access], owner.call.Arguments
+	if err := child.openChannel(entry); err != nil {
+		return err
+	}
+	child.table = p.table.Fork(child.index, child.summary.PID)
+	child.memory, child.wasPreempted = p.memory, p.wasPreempted
+	if p.editor != nil {
+		child.editor = p.editor.Fork(child.summary.PID)
+	}
+	if stack := arguments[cloneStack]; stack != 0 {
+		child.writeUint64(child.channel.GetFrameAddress()+uint64(unsafe.Offsetof(channel.Frame{}.StackPointer)), stack)
+	}
+	if arguments[cloneFlags]&unix.CLONE_CHILD_SETTID != 0 {
+		child.writeUint32(arguments[cloneChildID], child.summary.PID)
+	}
+	child.finishCall(child.thread, 0, nil)
+
+	flags := sandbox.ForkFlags
+	if entry.Call == unix.SYS_VFORK || arguments[cloneFlags]&unix.CLONE_VFORK != 0 && arguments[cloneFlags]&unix.CLONE_VM != 0 {
+		flags, p.vforkChild = sandbox.VforkFlags, child
+	}
+	p.switchTo(owner)
+	p.channel.Send(channel.CommandClone, nil, flags, child.channel.GetAddress())
+	if p.vforkChild == nil {
+		p.checks.push(check{kind: checkSuccess, event: entry})
+	}
+	if arguments[cloneFlags]&unix.CLONE_PARENT_SETTID != 0 {
+		p.writeUint32(arguments[cloneParentID], child.summary.PID)
+	}
+	child.activate(entry.Time)
+	return nil
+}
+
+// isForkComplete reports whether the Exit of a fork may be fed.
+func (p *process) isForkComplete(exit *event.Event) bool {
+	if !p.checks.isEmpty() {
+		return false
+	}
+	if child := p.vforkChild; child != nil {
+		if child.watch(p.poller); !child.hasLeftImage.Load() {
+			p.waitAt(causal.Gate{Access: uint32(exit.Access), Phase: causal.PhaseExit, Process: int32(child.index), EnteredAccess: uint32(child.enteredCount.Load() + 1)}, exit)
+			return false
+		}
+		p.vforkChild = nil
+		p.checks.push(check{kind: checkSuccess, event: exit})
+	}
+	return true
+}
+
+// feedExec replaces the sandbox's process by an empty one, which the loader's events then fill.
+func (p *process) feedExec(owner *thread, exit *event.Event) (isFed bool, err error) {
+	if !p.closeChannel() {
+		return false, nil
+	}
+	if err := p.openChannel(exit); err != nil {
+		return false, err
+	}
+	p.checks.push(check{kind: checkRecorded, thread: owner, event: exit})
+	p.resetThreads()
+	p.isLoading, p.memory = true, addressSpace{}
+	return true, p.session.sandbox.StartProcess(p.channel)
+}
+
+// feedEnd does not resume the script: it made no further call, and a signal may have ended it anywhere.
+func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
+	if !p.checks.isEmpty() || !p.closeChannel() {
+		return false, nil
+	}
+	for _, gap := range p.summary.Gaps {
+		if gap.Kind != event.GapConcurrentThreads {
+			return p.haltAtGap(gap), nil
+		}
+	}
+	p.state, p.waitStatus = StateEnded, p.summary.WaitStatus
+	p.session.liveCount.Add(-1)
+	if p.waitStatus == event.UnknownStatus {
+		p.waitStatus = end.Result
+	}
+	return true, p.output.removeProcess(p)
+}

@@ -1,0 +1,124 @@
+package replay
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/channel"
+	"reprise/internal/event"
+	"reprise/internal/sandbox"
+)
+
+const (
+	pageSize = 4096
+
+	// The kernel keeps at least minStackSize free below the stack, whatever the limit.
+	minStackSize = 64 << 20
+	maxStackSize = 1 << 30
+
+	anonymousFlags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE
+	readWrite      = unix.PROT_READ | unix.PROT_WRITE
+)
+
+func roundUpToPage(size uint64) uint64 { return (size + pageSize - 1) &^ (pageSize - 1) }
+
+// addressSpace is what replay must remember of a process's memory layout.
+type addressSpace struct {
+	programBreak uint64
+	scratchSize  uint64 // the used part of the area at channel.ScratchAddress
+	// isLayoutChanged is set once an edited script has kept memory that the recorded one released.
+	isLayoutChanged bool
+}
+
+// applyMemoryCall gives the process the layout that the successful input e gave it when it
+// was recorded. call is what the script asked for, which is e unless sources are edited.
+func (p *process) applyMemoryCall(call, e *event.Event) error {
+	address, length, result := call.Arguments[0], call.Arguments[1], uint64(e.Result)
+	switch e.Call {
+	case unix.SYS_MMAP:
+		return p.mapMemory(call, e)
+	case unix.SYS_MUNMAP:
+		p.sendSystemCall(e, 0, unix.SYS_MUNMAP, address, length)
+	case unix.SYS_MPROTECT:
+		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, address, length, call.Arguments[2]&^unix.PROT_GROWSDOWN)
+	case unix.SYS_MREMAP:
+		flags := uint64(0)
+		if result != address {
+			flags = unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED
+		}
+		p.sendSystemCall(e, result, unix.SYS_MREMAP, address, length, call.Arguments[2], flags, result)
+	case unix.SYS_MADVISE:
+		if advice := call.Arguments[2]; slices.Contains(sandbox.AllowedAdvice, uint32(advice)) {
+			p.sendSystemCall(e, 0, unix.SYS_MADVISE, address, length, advice)
+		}
+	case unix.SYS_BRK:
+		p.moveBreak(e, result)
+	case event.CallZeroMemory:
+		p.channel.Send(channel.CommandWrite, make([]byte, min(length, pageSize)), address)
+	default:
+	}
+	return nil
+}
+
+func (p *process) mapAnonymous(e *event.Event, address, length, protection, placement uint64) {
+	p.sendSystemCall(e, address, unix.SYS_MMAP, address, length, protection, anonymousFlags|placement)
+}
+
+// mapMemory makes every mapping private: nothing that is replayed shares memory.
+func (p *process) mapMemory(call, e *event.Event) error {
+	address, length, protection, flags, offset := uint64(e.Result), call.Arguments[1], call.Arguments[2], call.Arguments[3], call.Arguments[5]
+	placement := uint64(unix.MAP_FIXED_NOREPLACE)
+	if flags&unix.MAP_FIXED != 0 {
+		placement = unix.MAP_FIXED
+	}
+	if hash, isReference := findReference(e, event.RoleFileContent); isReference {
+		extent, err := p.session.loadCode(p.session.lifetime, hash)
+		if err != nil {
+			return err
+		}
+		p.sendSystemCall(e, address, unix.SYS_MMAP, address, length, protection, unix.MAP_PRIVATE|placement, sandbox.CodeDescriptor, extent.Offset+offset)
+	} else if content := e.Buffers.Find(event.RoleFileContent); len(content) > 0 {
+		p.mapAnonymous(e, address, length, readWrite, placement)
+		p.channel.Send(channel.CommandWrite, content, address)
+		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, address, length, protection)
+	} else {
+		p.mapAnonymous(e, address, length, protection, placement)
+	}
+	// Only the dynamic loader passes MAP_DENYWRITE.
+	if offset == 0 && flags&unix.MAP_DENYWRITE != 0 && isHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) {
+		p.channel.Send(channel.CommandHook, nil, address, length)
+	}
+	return nil
+}
+
+func isHookedLibrary(libraryPath string) bool {
+	return slices.ContainsFunc(event.HookedLibraries, func(prefix string) bool { return strings.HasPrefix(path.Base(libraryPath), prefix) })
+}
+
+func (p *process) moveBreak(e *event.Event, programBreak uint64) {
+	oldEnd, newEnd := roundUpToPage(p.memory.programBreak), roundUpToPage(programBreak)
+	if newEnd > oldEnd {
+		p.mapAnonymous(e, oldEnd, newEnd-oldEnd, readWrite, unix.MAP_FIXED_NOREPLACE)
+	} else if newEnd < oldEnd {
+		p.sendSystemCall(e, 0, unix.SYS_MUNMAP, newEnd, oldEnd-newEnd)
+	}
+	p.memory.programBreak = programBreak
+}
+
+// startImage rebuilds the initial stack of a program whose segments are mapped.
+func (p *process) startImage(image *event.Event) error {
+	if !p.isLoading {
+		return p.describeDamage(image, "no exec precedes it")
+	}
+	entry, stackPointer, programBreak, stackLimit, stubArea := image.Arguments[0], image.Arguments[1], image.Arguments[2], image.Arguments[3], image.Arguments[4]
+	content := image.Buffers.Find(event.RoleStruct)
+	stackEnd, stackSize := roundUpToPage(stackPointer+uint64(len(content))), roundUpToPage(min(max(stackLimit, minStackSize), maxStackSize))
+	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite, unix.MAP_FIXED_NOREPLACE)
+	p.channel.Send(channel.CommandWrite, content, stackPointer)
+	p.channel.Send(channel.CommandStart, nil, entry, stackPointer, stubArea)
+	p.memory.programBreak, p.isLoading, p.needsResume = programBreak, false, true
+	return nil
+}

@@ -1,0 +1,119 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/event"
+	"reprise/internal/sandbox"
+)
+
+const (
+	prefetchedBatchCount = 2
+	concurrentBlobReads  = 8
+)
+
+// batch is what a prefetcher delivers. It closes its channel after the last.
+type batch struct {
+	events []event.Event
+	err    error
+}
+
+// startPrefetcher reads the process's events, and the code that they name, ahead of the poller.
+func (p *process) startPrefetcher() <-chan batch {
+	batches := make(chan batch, prefetchedBatchCount)
+	ctx := p.session.lifetime
+	deliver := func(next batch) bool {
+		select {
+		case batches <- next:
+			p.poller.doorbell.Ring()
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	p.session.prefetchers.Go(func() {
+		if err := p.readEvents(ctx, deliver); err != nil {
+			deliver(batch{err: fmt.Errorf("read the events of %s: %w", p.summary.Name, err)})
+		}
+		close(batches)
+		p.poller.doorbell.Ring()
+	})
+	return batches
+}
+
+func (p *process) readEvents(ctx context.Context, deliver func(batch) bool) error {
+	reader, err := p.session.options.Log.OpenEvents(ctx, p.index)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for {
+		events, err := reader.ReadBatch()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			events, err = p.session.resolveReferences(ctx, events)
+		}
+		if err != nil || !deliver(batch{events: events}) {
+			return err
+		}
+	}
+}
+
+// resolveReferences inlines the payloads that are stored by hash, and loads mapped files into the sandbox.
+func (s *Session) resolveReferences(ctx context.Context, events []event.Event) ([]event.Event, error) {
+	var group errgroup.Group
+	group.SetLimit(concurrentBlobReads)
+	isCopy := false
+	for index := range events {
+		e := &events[index]
+		if e.Kind == event.KindInput && e.Call == unix.SYS_MMAP {
+			if hash, isReference := findReference(e, event.RoleFileContent); isReference {
+				group.Go(func() error {
+					_, err := s.loadCode(ctx, hash)
+					return err
+				})
+			}
+		} else if hash, isReference := findReference(e, event.RolePayload); isReference {
+			if !isCopy {
+				events, isCopy = slices.Clone(events), true
+			}
+			resolved := &events[index]
+			group.Go(func() error { return s.inlinePayload(ctx, resolved, hash) })
+		}
+	}
+	return events, group.Wait()
+}
+
+func findReference(e *event.Event, role event.Role) (hash event.Hash, isFound bool) {
+	isFound = copy(hash[:], e.Buffers.Find(role|event.RoleReference)) == len(hash)
+	return hash, isFound
+}
+
+func (s *Session) loadCode(ctx context.Context, hash event.Hash) (sandbox.Extent, error) {
+	return s.sandbox.Code.Add(hash, func() ([]byte, error) { return s.options.Log.ReadBlob(ctx, hash) })
+}
+
+func (s *Session) inlinePayload(ctx context.Context, e *event.Event, hash event.Hash) error {
+	payload, err := s.options.Log.ReadBlob(ctx, hash)
+	if err != nil {
+		return err
+	}
+	buffers := make(event.Buffers, 0, len(e.Buffers)+len(payload))
+	for role, content := range e.Buffers.All() {
+		if role == event.RolePayload|event.RoleReference {
+			role, content = event.RolePayload, payload
+		}
+		buffers = buffers.Append(role, content)
+	}
+	e.Buffers = buffers
+	return nil
+}

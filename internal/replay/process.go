@@ -1,0 +1,144 @@
+package replay
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/causal"
+	"reprise/internal/channel"
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+	"reprise/internal/replay/edit"
+)
+
+// process is one replayed process. Only its poller touches it once it is active,
+// except for the atomic fields.
+type process struct {
+	session  *Session
+	poller   *poller
+	index    int
+	summary  *event.Process
+	children map[uint64]*process // by the access that creates them
+	output   *scriptOutput
+
+	enteredCount   atomic.Uint64 // the counter that gates compare
+	hasLeftImage   atomic.Bool   // it has ended or executed a program, which releases a vfork parent
+	waitingPollers atomic.Uint64 // a bit for each poller to wake when either changes
+	outputTime     atomic.Int64  // no later output of this process is older
+
+	state   State
+	gap     event.Gap
+	channel *channel.Channel // nil before the first program starts and after the end
+
+	// The feeder.
+	events       <-chan batch
+	batch        []event.Event
+	gates        []causal.Gate
+	closedGate   causal.Gate
+	fedCount     uint64 // entries
+	needsResume  bool   // the running thread's call is finished
+	isLoading    bool   // between an exec and its image
+	wasPreempted bool
+	thread       *thread // the one whose registers are in the shim's frame
+	threads      []*thread
+	memory       addressSpace
+	vforkChild   *process
+	isExitSent   bool
+	editor       *edit.Process // nil unless sources are edited
+
+	// The verifier.
+	checks       checkQueue
+	table        *descriptor.Table
+	record       event.Event
+	recordedTime int64 // of the last verified event that has one
+	hasProgress  bool  // since the watchdog last looked
+	progressTime time.Time
+	waitStatus   int64
+	streamWrites []streamWrite
+}
+
+// thread is one thread of the current program.
+type thread struct {
+	number uint32
+	// call is the last call that the thread made. The feeder may read it when no check is queued.
+	call event.Event
+	// The Entry of the access in progress, as the feeder and the verifier see it.
+	fedEntry, verifiedEntry *event.Event
+	exitFutex               uint64
+	isSkipping              bool // an edited script did not make the access in progress
+	isPreempted             bool // until the sched_yield that the shim records after each preemption
+}
+
+func newProcess(session *Session, index int, summary *event.Process, poller *poller) *process {
+	created := &process{
+		session: session, poller: poller, index: index, summary: summary, children: map[uint64]*process{},
+		gates: session.options.Plan.Gates[index], waitStatus: event.UnknownStatus, isLoading: summary.Parent == event.NoParent,
+	}
+	if summary.Parent == event.NoParent && session.options.Sources != nil {
+		created.editor = session.options.Sources.NewProcess(summary.PID)
+	}
+	created.resetThreads()
+	return created
+}
+
+func (p *process) resetThreads() {
+	p.thread = &thread{}
+	p.threads = []*thread{p.thread}
+}
+
+// activate hands the process to its poller. startTime is the recorded time of its fork.
+func (p *process) activate(startTime int64) {
+	p.state, p.recordedTime, p.hasProgress = StateRunning, startTime, true
+	p.events = p.startPrefetcher()
+	p.output.addProcess(p, startTime)
+	p.session.liveCount.Add(1)
+	p.poller.addProcess(p)
+}
+
+// step verifies and feeds as much as it can without blocking.
+func (p *process) step() (hasProgress bool, err error) {
+	if p.state == StateAtGap {
+		return false, nil
+	}
+	if hasProgress, err = p.verifyAvailable(); err != nil {
+		return false, err
+	}
+	hasFed, err := p.feedAvailable()
+	hasFlushed := p.channel != nil && p.channel.Flush()
+	hasProgress = hasProgress || hasFed || hasFlushed
+	p.hasProgress = p.hasProgress || hasProgress
+	return hasProgress, err
+}
+
+// isBusy reports whether the process will advance without the help of another.
+func (p *process) isBusy() bool {
+	return p.state == StateRunning || !p.checks.isEmpty()
+}
+
+// watch makes the next change to the process's counters wake poller. The caller checks them again afterwards.
+func (p *process) watch(poller *poller) {
+	if bit := uint64(1) << poller.index; p.waitingPollers.Load()&bit == 0 {
+		p.waitingPollers.Or(bit)
+	}
+}
+
+func (p *process) wakeWatchers() {
+	if p.waitingPollers.Load() == 0 {
+		return
+	}
+	for pollers := p.waitingPollers.Swap(0); pollers != 0; pollers &= pollers - 1 {
+		p.session.pollers[bits.TrailingZeros64(pollers)].doorbell.Ring()
+	}
+}
+
+func (p *process) getStatus() ProcessStatus {
+	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus}
+	if p.state == StateWaiting || p.state == StateHeld {
+		status.Next = &p.batch[0]
+	}
+	if p.state == StateWaiting {
+		status.Gate = p.closedGate
+	}
+	return status
+}

@@ -1,0 +1,138 @@
+package report
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"golang.org/x/term"
+
+	"reprise/internal/descriptor"
+	"reprise/internal/display"
+	"reprise/internal/event"
+)
+
+type streamKey struct {
+	scriptIndex int
+	stream      descriptor.Stream
+}
+
+func listScripts(processes []event.Process, selected []int) []int {
+	var scripts []int
+	for _, index := range selected {
+		if processes[index].Parent == event.NoParent {
+			scripts = append(scripts, index)
+		}
+	}
+	return scripts
+}
+
+// OutputFiles holds the exact output of each script, in NAME.stdout and NAME.stderr.
+type OutputFiles map[streamKey]*os.File
+
+// CreateOutputFiles creates the files, which only their owner may read, and the directory.
+func CreateOutputFiles(directory string, processes []event.Process, selected []int) (OutputFiles, error) {
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return nil, fmt.Errorf("create the output directory: %w", err)
+	}
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, fmt.Errorf("open the output directory: %w", err)
+	}
+	defer root.Close()
+	files := OutputFiles{}
+	for _, index := range listScripts(processes, selected) {
+		for stream, suffix := range map[descriptor.Stream]string{descriptor.Stdout: ".stdout", descriptor.Stderr: ".stderr"} {
+			file, err := root.OpenFile(filepath.Base(processes[index].Name)+suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+			if err != nil {
+				return nil, errors.Join(fmt.Errorf("create an output file: %w", err), files.Close())
+			}
+			files[streamKey{index, stream}] = file
+		}
+	}
+	return files, nil
+}
+
+// WriteOutput is a replay.Options.WriteOutput.
+func (f OutputFiles) WriteOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
+	_, err := f[streamKey{scriptIndex, stream}].Write(content)
+	return err
+}
+
+// Close closes the files.
+func (f OutputFiles) Close() (err error) {
+	for _, file := range f {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// Console shows the scripts' output on the replay's own streams. If several scripts
+// run, each line is tagged with its script. Lines are masked and escaped, except that
+// a single script's output goes to a file or a pipe unchanged.
+type Console struct {
+	outputs   map[descriptor.Stream]io.Writer
+	processes []event.Process
+	formatter *display.Formatter
+	isTagged  bool
+
+	mutex        sync.Mutex
+	partialLines map[streamKey][]byte
+}
+
+// NewConsole returns a console. The caller ends with Flush.
+func NewConsole(stdout, stderr io.Writer, processes []event.Process, selected []int, formatter *display.Formatter) *Console {
+	return &Console{
+		outputs:   map[descriptor.Stream]io.Writer{descriptor.Stdout: stdout, descriptor.Stderr: stderr},
+		processes: processes, formatter: formatter, isTagged: len(listScripts(processes, selected)) > 1, partialLines: map[streamKey][]byte{},
+	}
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// WriteOutput is a replay.Options.WriteOutput.
+func (c *Console) WriteOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isTagged && !isTerminal(c.outputs[stream]) {
+		_, err := c.outputs[stream].Write(content)
+		return err
+	}
+	key, end := streamKey{scriptIndex, stream}, bytes.LastIndexByte(content, '\n')+1
+	if end > 0 {
+		if err := c.writeLines(key, append(c.partialLines[key], content[:end]...)); err != nil {
+			return err
+		}
+		delete(c.partialLines, key)
+	}
+	c.partialLines[key] = append(c.partialLines[key], content[end:]...)
+	return nil
+}
+
+func (c *Console) writeLines(key streamKey, content []byte) error {
+	var text strings.Builder
+	for line := range bytes.Lines(content) {
+		if c.isTagged {
+			text.WriteString("[" + display.Escape(c.processes[key.scriptIndex].Name) + "] ")
+		}
+		text.WriteString(c.formatter.FormatText(strings.TrimRight(string(line), "\r\n")) + "\n")
+	}
+	_, err := io.WriteString(c.outputs[key.stream], text.String())
+	return err
+}
+
+// Flush writes the lines that have no terminator.
+func (c *Console) Flush() (err error) {
+	for key, line := range c.partialLines {
+		err = errors.Join(err, c.writeLines(key, line))
+	}
+	return err
+}

@@ -1,0 +1,138 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"reprise/internal/display"
+	"reprise/internal/event"
+	"reprise/internal/replay"
+)
+
+// Summary is the last line of `replay --json`.
+type Summary struct {
+	Status            replay.Status    `json:"status"`
+	RecordedEdgeCount int              `json:"recorded_edge_count"`
+	InferredEdgeCount int              `json:"inferred_edge_count"`
+	Processes         []ProcessSummary `json:"processes"`
+	Divergence        *Divergence      `json:"divergence"`
+	// Gaps lists every gap of the recording, in replayed processes and elsewhere.
+	Gaps []Gap `json:"gaps"`
+}
+
+// ProcessSummary is the state in which the replay left one process.
+type ProcessSummary struct {
+	Process     string `json:"process"`
+	ExitStatus  *int   `json:"exit_status"` // nil unless the process ended
+	AccessCount uint64 `json:"access_count"`
+
+	isScript bool
+	outcome  string
+}
+
+// Divergence is a replay.Divergence in words.
+type Divergence struct {
+	Process  string `json:"process"`
+	Access   uint64 `json:"access"`
+	Expected string `json:"expected"`
+	Actual   string `json:"actual"`
+	// The exact bytes, if the calls send any.
+	ExpectedPayload []byte `json:"expected_payload,omitempty"`
+	ActualPayload   []byte `json:"actual_payload,omitempty"`
+	WasPreempted    bool   `json:"after_concurrent_threads,omitempty"`
+}
+
+// Gap is one gap of the recording.
+type Gap struct {
+	Process     string        `json:"process"`
+	Kind        event.GapKind `json:"gap"`
+	FirstAccess uint64        `json:"first_access"`
+	HasHalted   bool          `json:"halted"`
+
+	description string
+}
+
+// NewSummary describes the result of a replay.
+func NewSummary(log event.Log, options *replay.Options, result *replay.Result, formatter *display.Formatter) *Summary {
+	processes := log.ListProcesses()
+	summary := &Summary{Status: result.Status, RecordedEdgeCount: options.Plan.RecordedEdgeCount, InferredEdgeCount: options.Plan.InferredEdgeCount, Gaps: []Gap{}}
+	haltingGaps := map[int]event.Gap{}
+	for _, status := range result.Processes {
+		process := &processes[status.Process]
+		added := ProcessSummary{Process: process.Name, AccessCount: status.EnteredCount, isScript: process.Parent == event.NoParent, outcome: "did not finish"}
+		if status.State == replay.StateEnded {
+			added.ExitStatus, added.outcome = display.GetExitStatus(status.WaitStatus), display.FormatWaitStatus(status.WaitStatus)
+			if !process.Recorded {
+				added.outcome += " (an unrecorded program; not run)"
+			}
+		} else if status.State == replay.StateAtGap {
+			haltingGaps[status.Process] = status.Gap
+			summary.addGap(process, status.Gap, true)
+		}
+		summary.Processes = append(summary.Processes, added)
+	}
+	for index := range processes {
+		for _, gap := range processes[index].Gaps {
+			if halting := haltingGaps[index]; halting.Kind != gap.Kind || halting.EventIndex != gap.EventIndex {
+				summary.addGap(&processes[index], gap, false)
+			}
+		}
+	}
+	if divergence := result.Divergence; divergence != nil {
+		summary.Divergence = describeDivergence(processes[divergence.Process].Name, divergence, formatter)
+	}
+	return summary
+}
+
+func (s *Summary) addGap(process *event.Process, gap event.Gap, hasHalted bool) {
+	s.Gaps = append(s.Gaps, Gap{process.Name, gap.Kind, gap.FirstAccess, hasHalted, display.FormatGap(gap)})
+}
+
+func describeDivergence(processName string, divergence *replay.Divergence, formatter *display.Formatter) *Divergence {
+	described := &Divergence{Process: processName, Access: divergence.Access, Expected: divergence.ExpectedText, Actual: divergence.Reason, WasPreempted: divergence.WasPreempted}
+	switch {
+	case divergence.Expected != nil && divergence.Actual != nil:
+		described.Expected, described.Actual = formatter.FormatMismatch(divergence.Expected, divergence.Actual)
+		described.ExpectedPayload, described.ActualPayload = divergence.Expected.Buffers.Find(event.RolePayload), divergence.Actual.Buffers.Find(event.RolePayload)
+	case divergence.Expected != nil:
+		described.Expected = formatter.FormatEvent(divergence.Expected)
+	}
+	return described
+}
+
+// WriteText writes the summary for people.
+func (s *Summary) WriteText(output io.Writer) error {
+	const maxListedGaps = 10
+	var text strings.Builder
+	accessCount := uint64(0)
+	for _, process := range s.Processes {
+		accessCount += process.AccessCount
+		if process.isScript {
+			fmt.Fprintf(&text, "reprise: %s: %s\n", display.Escape(process.Process), process.outcome)
+		}
+	}
+	for index, gap := range s.Gaps {
+		if index == maxListedGaps {
+			fmt.Fprintf(&text, "reprise: %d more gaps; see 'reprise ps'\n", len(s.Gaps)-index)
+			break
+		}
+		verb := "has"
+		if gap.HasHalted {
+			verb = "halted at"
+		}
+		fmt.Fprintf(&text, "reprise: %s %s a gap: %s\n", display.Escape(gap.Process), verb, gap.description)
+	}
+	if divergence := s.Divergence; divergence != nil {
+		fmt.Fprintf(&text, "reprise: diverged at %s:%d\n  expected: %s\n  actual:   %s\n", display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
+		if divergence.WasPreempted {
+			text.WriteString("  The process had passed a concurrent_threads gap, which is the likely cause.\n")
+		}
+	} else {
+		headline := map[replay.Status]string{replay.StatusReproduced: "reproduced", replay.StatusGap: "halted at a gap after", replay.StatusStopped: "stopped after"}[s.Status]
+		fmt.Fprintf(&text, "reprise: %s %s of %s, ordered by %d recorded and %d inferred edges\n", headline,
+			display.FormatCount(accessCount, "access", "accesses"), display.FormatCount(len(s.Processes), "process", "processes"), s.RecordedEdgeCount, s.InferredEdgeCount)
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}

@@ -1,0 +1,118 @@
+package replay_test
+
+import (
+	"regexp"
+	"testing"
+
+	"reprise/internal/shim/shimtest"
+)
+
+// Each case exercises one mechanism of the shim. Its output must match the pattern when
+// it is recorded, and be the same when it is replayed.
+var reproductionCases = []struct {
+	name, pattern string
+	argv          []string
+}{
+	{"echo", `^hello\n$`, []string{"/bin/echo", "hello"}},
+	{"addresses", `^\d+ 0\.\d+ `, []string{python, "-c", `import random, time; print(id(object()), random.random(), time.time(), {object() for _ in range(3)})`}},
+	{"executable", `^/usr/bin/python3\S* python3\n$`, []string{python, "-c", `import os; print(os.readlink("/proc/self/exe"), open("/proc/self/comm").read().strip())`}},
+	{"environment", `^A=b\n$`, []string{"env", "-i", "A=b", "env"}},
+	{"pipeline", `^\d+ \d+\n3\n`, []string{"bash", "-c", `echo $RANDOM $$; printf 'a\nb\nc\n' | wc -l; (sleep 0.01; date +%N) & wait`}},
+	{"vfork", `^\d+\nmissing\n`, []string{python, "-c", `
+import os, subprocess
+print(subprocess.check_output(["date", "+%N"], text=True).strip())
+try: os.posix_spawn("/nonexistent", ["x"], {})
+except FileNotFoundError: print("missing")
+print(os.system("exit 3"))`}},
+	{"hot call sites", `^\d+\n$`, []string{python, "-c", `
+import os, time
+r, w = os.pipe()
+print(sum(os.write(w, b"x") + len(os.read(r, 1)) + time.monotonic_ns() % 7 for _ in range(20000)))`}},
+	{"large payloads", `^3000000 `, []string{python, "-c", `
+import os, socket, threading, zlib
+a, b = socket.socketpair()
+data = os.urandom(3000000)
+threading.Thread(target=lambda: (a.sendall(data[:2000000]), a.sendmsg([data[2000000:2050000], data[2050000:]]), a.close())).start()
+received = b.makefile("rb").read()
+print(len(received), zlib.crc32(received))`}},
+	{"threads", `^\[`, []string{python, "-c", `
+import random, time
+from concurrent.futures import ThreadPoolExecutor
+order = []
+def work(index):
+    time.sleep(random.random() / 500)
+    order.append(index)
+with ThreadPoolExecutor(8) as pool: list(pool.map(work, range(100)))
+print(order)`}},
+	{"spinning thread", `^done\n$`, []string{python, "-c", `
+import threading, time
+flag = []
+threading.Thread(target=lambda: (time.sleep(0.01), flag.append(1))).start()
+while not flag: pass
+print("done")`}},
+	{"signal in a blocked call", `^alarm\n$`, []string{python, "-c", `
+import os, signal
+def handle(*_): raise TimeoutError
+signal.signal(signal.SIGALRM, handle)
+signal.setitimer(signal.ITIMER_REAL, 0.05)
+try: os.read(os.pipe()[0], 1)
+except TimeoutError: print("alarm")`}},
+	{"signal in a spin loop", `^done\n$`, []string{python, "-c", `
+import signal
+flag = []
+signal.signal(signal.SIGALRM, lambda *_: flag.append(1))
+signal.setitimer(signal.ITIMER_REAL, 0.01)
+while not flag: pass
+print("done")`}},
+	{"restarted call", `^b'x'\n$`, []string{python, "-c", `
+import os, signal
+r, w = os.pipe()
+os.set_blocking(w, False)
+signal.set_wakeup_fd(w)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.siginterrupt(signal.SIGALRM, False)
+signal.setitimer(signal.ITIMER_REAL, 0.05)
+print(os.read(r, 1).replace(bytes([signal.SIGALRM]), b"x"))`}},
+	{"signal storm", `^\d+\n$`, []string{python, "-c", `
+import signal, time
+times = []
+signal.signal(signal.SIGALRM, lambda *_: times.append(count))
+count = 0
+signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+while len(times) < 100: count += time.monotonic_ns() % 3
+signal.setitimer(signal.ITIMER_REAL, 0)
+print(sum(times))`}},
+	{"fault handler", `^$`, []string{python, "-X", "faulthandler", "-c", `import ctypes; ctypes.string_at(0)`}},
+	{"killed", `^before\n$`, []string{"bash", "-c", `echo before; kill -9 $$`}},
+	{"terminated child", `^143\n$`, []string{"bash", "-c", `sleep 10 & sleep 0.05; kill $!; wait $!; echo $?`}},
+	{"bad pointer", `^-1 14\n$`, []string{python, "-c", `
+import ctypes, os
+libc = ctypes.CDLL(None, use_errno=True)
+print(libc.write(os.pipe()[1], ctypes.c_void_p(8), 4), ctypes.get_errno())`}},
+	{"shared semaphores", `^\[\d+`, []string{python, "-c", `
+import multiprocessing, random
+with multiprocessing.Pool(3) as pool: print(list(pool.imap_unordered(random.randrange, range(100, 120))))`}},
+	{"passed descriptor", `^b'm' b'through'\n$`, []string{python, "-c", `
+import os, socket
+a, b = socket.socketpair()
+r, w = os.pipe()
+socket.send_fds(a, [b"m"], [w])
+message, descriptors, _, _ = socket.recv_fds(b, 10, 1)
+os.write(descriptors[0], b"through")
+print(message, os.read(r, 10))`}},
+	{"static child", `^\d+\n$`, []string{"bash", "-c", `/sbin/ldconfig -p | wc -l`}},
+	{"perl", `^0\.\d+ `, []string{"perl", "-e", `my %h = map { $_ => 1 } 'a'..'z'; print rand(), " ", keys %h`}},
+}
+
+func TestReplayReproducesRecording(t *testing.T) {
+	for _, testCase := range reproductionCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			log, recorded := shimtest.Record(t, testCase.argv...)
+			if !regexp.MustCompile(testCase.pattern).MatchString(recorded.Stdout) {
+				t.Fatalf("recorded %+v, expected stdout to match %s", recorded, testCase.pattern)
+			}
+			requireReproduced(t, log, recorded)
+		})
+	}
+}

@@ -1,0 +1,117 @@
+package replay
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"reprise/internal/causal"
+	"reprise/internal/event"
+)
+
+// Status is the outcome of Run.
+type Status string
+
+// The outcomes.
+const (
+	StatusReproduced Status = "reproduced"
+	StatusDiverged   Status = "diverged"
+	StatusGap        Status = "gap"
+	StatusStopped    Status = "stopped" // Options.Control holds a process
+)
+
+// Divergence is the first difference between a replayed process and its recording.
+type Divergence struct {
+	Process int
+	// Access is the access that differs or, if an input differs, the access that follows it.
+	Access uint64
+	// Expected and Actual are calls. Actual is nil if the process made none, and Reason says why.
+	Expected, Actual *event.Event
+	Reason           string
+	// ExpectedText stands for Expected if what differs is not a call.
+	ExpectedText string
+	// WasPreempted is true if the process had passed a concurrent_threads gap, the likely cause.
+	WasPreempted bool
+}
+
+func (d *Divergence) Error() string {
+	return fmt.Sprintf("process %d diverged at access %d: %s", d.Process, d.Access, d.Reason)
+}
+
+// State says why a process is not running.
+type State uint8
+
+// The states of a process between runs.
+const (
+	StateNotStarted State = iota
+	StateRunning          // Run ended for another reason
+	StateWaiting          // at a closed gate
+	StateHeld             // by Options.Control
+	StateAtGap
+	StateEnded
+)
+
+// ProcessStatus describes one selected process.
+type ProcessStatus struct {
+	Process int
+	State   State
+	// EnteredCount is the number of the last access whose Entry was verified.
+	EnteredCount uint64
+	// Next is the event before which a waiting or held process stopped.
+	Next *event.Event
+	// Gate is what a waiting process waits for.
+	Gate causal.Gate
+	Gap  event.Gap
+	// WaitStatus is that of an ended process, and otherwise event.UnknownStatus.
+	WaitStatus int64
+}
+
+// Result is the state of a replay when Run returns.
+type Result struct {
+	Status     Status
+	Processes  []ProcessStatus // in the order of Options.Selected
+	Divergence *Divergence
+}
+
+func (s *Session) buildResult() (*Result, error) {
+	result := &Result{Status: StatusReproduced}
+	stateCounts := map[State]int{}
+	for _, index := range s.options.Selected {
+		status := s.processes[index].getStatus()
+		stateCounts[status.State]++
+		result.Processes = append(result.Processes, status)
+	}
+	failure := s.getFailure()
+	switch {
+	case errors.As(failure, &result.Divergence):
+		result.Status = StatusDiverged
+	case failure != nil:
+		return nil, failure
+	case stateCounts[StateHeld] > 0:
+		result.Status = StatusStopped
+	case stateCounts[StateAtGap] > 0:
+		result.Status = StatusGap
+	case stateCounts[StateEnded] < len(result.Processes):
+		return nil, s.describeStall(result.Processes)
+	}
+	return result, nil
+}
+
+// describeStall reports who waits for what when no process can advance.
+func (s *Session) describeStall(statuses []ProcessStatus) error {
+	summaries := s.options.Log.ListProcesses()
+	var report strings.Builder
+	report.WriteString("the replay stalled:")
+	for _, status := range statuses {
+		name, origin := summaries[status.Process].Name, "recorded"
+		if status.Gate.IsInferred {
+			origin = "inferred"
+		}
+		if status.State == StateWaiting {
+			fmt.Fprintf(&report, "\n  %s:%d waits for %s:%d (%s)", name, status.Gate.Access, summaries[status.Gate.Process].Name, status.Gate.EnteredAccess, origin)
+		} else if status.State == StateNotStarted {
+			fmt.Fprintf(&report, "\n  %s waits for the fork that starts it", name)
+		}
+	}
+	return errors.New(report.String())
+}

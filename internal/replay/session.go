@@ -1,0 +1,202 @@
+// Package replay reruns recorded scripts against their own logs.
+//
+// Each process has a feeder and a verifier, which walk its events in the same order.
+// The feeder turns events into commands for the process's shim, as far ahead as the
+// next closed gate. The verifier compares each call that the script then makes with the
+// recorded one, and only after that advances the process's counter, which opens the
+// gates of others, and releases its output. An answer that was fed to a diverging script
+// is thus never observed.
+//
+// There is no sequencer. A few pollers each step a share of the processes without
+// blocking, and a gate is one atomic load of another process's counter.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/causal"
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+	"reprise/internal/replay/edit"
+	"reprise/internal/sandbox"
+)
+
+// DefaultStallTimeout is the default of Options.StallTimeout.
+const DefaultStallTimeout = 20 * time.Second
+
+// Decision says whether the feeder may pass an event.
+type Decision uint8
+
+// The results of Options.Control.
+const (
+	// Proceed passes the event.
+	Proceed Decision = iota
+	// Hold stops the process before the event. Run returns once no process can advance.
+	Hold
+	// Wait delays the process without ending Run. Session.Wake makes it ask again.
+	Wait
+)
+
+// Options configure a Session. The functions are called concurrently for different
+// processes, and must not block.
+type Options struct {
+	Log event.Log
+	// Selected are the indexes of the processes to run, as ExpandSelection returns them.
+	Selected []int
+	Plan     *causal.Plan
+	// Sources, if not nil, replaces recorded files by edited ones.
+	Sources *edit.Sources
+	// StallTimeout is how long a script may run without making a call, in addition to ten
+	// times as long as it did when it was recorded.
+	StallTimeout time.Duration
+
+	// Control is asked before each Entry and Exit whose gates are open, and again until it
+	// proceeds. It may be ahead of Observe by any number of events.
+	Control func(processIndex int, e *event.Event) Decision
+	// Observe receives each verified Entry and Exit before any event that a gate orders
+	// after it. An error halts the replay, as a divergence if it is a *Divergence.
+	Observe func(processIndex int, e *event.Event) error
+	// WriteOutput receives what a script and its descendants wrote to its standard
+	// output and error, in the recorded order. scriptIndex is the script's first process.
+	WriteOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
+}
+
+// Session is one replay. Its methods, except Wake, must not be called concurrently.
+type Session struct {
+	options   Options
+	sandbox   *sandbox.Sandbox
+	processes []*process // by index; nil if not selected
+	pollers   []*poller
+
+	// lifetime ends the prefetchers at Close.
+	lifetime    context.Context
+	cancel      context.CancelFunc
+	prefetchers sync.WaitGroup
+
+	liveCount  atomic.Int32
+	isStopping atomic.Bool
+
+	mutex   sync.Mutex // guards failure and each poller's isIdle
+	failure error
+}
+
+// ExpandSelection returns the processes that must run so that those selected can: a
+// child starts as a copy of its parent, so scripts are replayed whole.
+func ExpandSelection(processes []event.Process, selected []int) []int {
+	scripts := map[event.ScriptID]bool{}
+	for _, index := range selected {
+		scripts[processes[index].Key.Script] = true
+	}
+	var expanded []int
+	for index := range processes {
+		if scripts[processes[index].Key.Script] {
+			expanded = append(expanded, index)
+		}
+	}
+	return expanded
+}
+
+// Start prepares a replay. Nothing runs before Run. The caller closes the session.
+func Start(options Options) (*Session, error) {
+	if options.StallTimeout == 0 {
+		options.StallTimeout = DefaultStallTimeout
+	}
+	started, err := sandbox.Start()
+	if err != nil {
+		return nil, err
+	}
+	session := &Session{options: options, sandbox: started, processes: make([]*process, len(options.Log.ListProcesses()))}
+	session.lifetime, session.cancel = context.WithCancel(context.Background())
+	const coresPerPoller, maxPollerCount = 4, 64 // process.waitingPollers has a bit for each
+	for index := range max(1, min(runtime.GOMAXPROCS(0)/coresPerPoller, len(options.Selected), maxPollerCount)) {
+		session.pollers = append(session.pollers, &poller{session: session, index: index, doorbell: started.Arena.GetDoorbell(index)})
+	}
+	session.createProcesses()
+	return session, nil
+}
+
+func (s *Session) createProcesses() {
+	summaries := s.options.Log.ListProcesses()
+	var scripts []*process
+	for ordinal, index := range s.options.Selected {
+		summary := &summaries[index]
+		created := newProcess(s, index, summary, s.pollers[ordinal%len(s.pollers)])
+		s.processes[index] = created
+		if summary.Parent == event.NoParent {
+			created.output = &scriptOutput{scriptIndex: index, write: s.options.WriteOutput}
+			created.table = descriptor.NewTable(index, summary.Script)
+			scripts = append(scripts, created)
+		} else {
+			parent := s.processes[summary.Parent]
+			parent.children[summary.ForkAccess] = created
+			created.output = parent.output
+		}
+	}
+	for _, script := range scripts {
+		script.activate(0)
+	}
+}
+
+// Run replays until every process has ended or is held, or until the first divergence.
+// After StatusStopped it may be called again.
+func (s *Session) Run(ctx context.Context) (*Result, error) {
+	if s.getFailure() == nil {
+		s.isStopping.Store(false)
+		var running sync.WaitGroup
+		for _, poller := range s.pollers {
+			running.Go(func() { poller.run(ctx) })
+		}
+		running.Wait()
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("replay interrupted: %w", err)
+	}
+	return s.buildResult()
+}
+
+// Wake makes processes that Options.Control told to Wait ask again.
+func (s *Session) Wake() {
+	for _, poller := range s.pollers {
+		poller.doorbell.Ring()
+	}
+}
+
+func (s *Session) stop() {
+	s.isStopping.Store(true)
+	s.Wake()
+}
+
+// fail halts the replay. The first failure is the one that is reported.
+func (s *Session) fail(err error) {
+	s.mutex.Lock()
+	if s.failure == nil {
+		s.failure = err
+	}
+	s.mutex.Unlock()
+	s.stop()
+}
+
+func (s *Session) getFailure() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.failure
+}
+
+// Close kills the replayed processes and writes the verified output that is still held back.
+func (s *Session) Close() error {
+	s.cancel()
+	s.prefetchers.Wait()
+	var err error
+	for _, process := range s.processes {
+		if process != nil && process.summary.Parent == event.NoParent {
+			err = errors.Join(err, process.output.flushAll())
+		}
+	}
+	return errors.Join(err, s.sandbox.Close())
+}

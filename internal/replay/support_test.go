@@ -1,0 +1,90 @@
+package replay_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/internal/causal"
+	"reprise/internal/descriptor"
+	"reprise/internal/display"
+	"reprise/internal/replay"
+	"reprise/internal/shim/shimtest"
+)
+
+const python = "/usr/bin/python3"
+
+func TestMain(m *testing.M) { shimtest.RunMain(m) }
+
+// replayer is a session that collects its output.
+type replayer struct {
+	*replay.Session
+	log     *shimtest.Log
+	streams map[descriptor.Stream]*strings.Builder
+}
+
+func startReplay(t *testing.T, log *shimtest.Log, options replay.Options) *replayer {
+	t.Helper()
+	started := &replayer{log: log, streams: map[descriptor.Stream]*strings.Builder{descriptor.Stdout: {}, descriptor.Stderr: {}}}
+	options.Log, options.Selected = log, replay.ExpandSelection(log.ListProcesses(), []int{0})
+	if options.Plan == nil {
+		options.Plan = &causal.Plan{Gates: make([][]causal.Gate, len(options.Selected))}
+	}
+	options.WriteOutput = func(_ int, stream descriptor.Stream, content []byte) error {
+		started.streams[stream].Write(content)
+		return nil
+	}
+	var err error
+	if started.Session, err = replay.Start(options); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := started.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return started
+}
+
+func (r *replayer) requireStatus(t *testing.T, expected replay.Status) *replay.Result {
+	t.Helper()
+	result, err := r.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Status != expected {
+		if divergence := result.Divergence; divergence != nil {
+			formatter := &display.Formatter{PayloadLimit: 200}
+			t.Logf("%v\nexpected event %d: %s", divergence, divergence.Expected.Index, formatter.FormatEvent(divergence.Expected))
+			if divergence.Actual != nil {
+				t.Logf("actual: %s", formatter.FormatEvent(divergence.Actual))
+			}
+		}
+		t.Fatalf("status is %s, expected %s; processes: %+v", result.Status, expected, result.Processes)
+	}
+	return result
+}
+
+func (r *replayer) getOutcome(result *replay.Result) shimtest.Outcome {
+	return shimtest.Outcome{Stdout: r.streams[descriptor.Stdout].String(), Stderr: r.streams[descriptor.Stderr].String(), WaitStatus: result.Processes[0].WaitStatus}
+}
+
+func requireReproduced(t *testing.T, log *shimtest.Log, recorded shimtest.Outcome) {
+	t.Helper()
+	session := startReplay(t, log, replay.Options{})
+	if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed != recorded {
+		t.Fatalf("replayed %+v, recorded %+v", replayed, recorded)
+	}
+}
+
+func writeFile(t *testing.T, path, content string) string {
+	t.Helper()
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(path, []byte(content), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}

@@ -1,0 +1,105 @@
+package replay
+
+import (
+	"encoding/binary"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/channel"
+	"reprise/internal/event"
+	"reprise/internal/sandbox"
+)
+
+func getContextAddress(owner *thread) uint64 {
+	return channel.ContextAddress + uint64(owner.number)*uint64(unsafe.Sizeof(channel.Context{}))
+}
+
+func (p *process) switchTo(next *thread) {
+	if p.thread != next {
+		p.channel.Send(channel.CommandSwitch, nil, getContextAddress(p.thread), getContextAddress(next))
+		p.thread = next
+	}
+}
+
+// createThread saves the creator's registers as the new thread's, which thus starts inside the same clone call.
+func (p *process) createThread(creator *thread, call *event.Event, threadID uint32) error {
+	if len(p.threads) == sandbox.MaxThreadCount {
+		return p.describeDamage(call, "the program created too many threads")
+	}
+	created, flags := &thread{number: uint32(len(p.threads))}, call.Arguments[cloneFlags]
+	p.threads = append(p.threads, created)
+	context := getContextAddress(created)
+	p.switchTo(creator)
+	p.channel.Send(channel.CommandSwitch, nil, context, context)
+	p.writeUint64(context+uint64(unsafe.Offsetof(channel.Context{}.Frame)+unsafe.Offsetof(channel.Frame{}.StackPointer)), call.Arguments[cloneStack])
+	if flags&unix.CLONE_SETTLS != 0 {
+		p.writeUint64(context+uint64(unsafe.Offsetof(channel.Context{}.ThreadPointer)), call.Arguments[cloneThreadPointer])
+	}
+	if flags&unix.CLONE_PARENT_SETTID != 0 {
+		p.writeUint32(call.Arguments[cloneParentID], threadID)
+	}
+	if flags&unix.CLONE_CHILD_SETTID != 0 {
+		p.writeUint32(call.Arguments[cloneChildID], threadID)
+	}
+	if flags&unix.CLONE_CHILD_CLEARTID != 0 {
+		created.exitFutex = call.Arguments[cloneChildID]
+	}
+	return nil
+}
+
+func (p *process) clearExitFutex(owner *thread) {
+	if owner.exitFutex != 0 {
+		p.writeUint32(owner.exitFutex, 0)
+	}
+}
+
+// enterHandler delivers the signal of entry. A call that the thread has made and that is
+// not finished stays pending, and the thread makes it again when the handler returns.
+func (p *process) enterHandler(owner *thread, entry *event.Event) {
+	const handler, restorer, signalCodeOffset = 1, 3, 8
+	info, isFault := entry.Buffers.Find(event.RoleStruct), uint64(0)
+	switch unix.Signal(entry.Arguments[0]) {
+	case unix.SIGSEGV, unix.SIGBUS, unix.SIGFPE, unix.SIGILL, unix.SIGTRAP:
+		if len(info) >= signalCodeOffset+4 && int32(binary.LittleEndian.Uint32(info[signalCodeOffset:])) > 0 {
+			isFault = 1
+		}
+	default:
+	}
+	p.switchTo(owner)
+	p.channel.Send(channel.CommandSignal, info, entry.Arguments[handler], entry.Arguments[restorer], isFault)
+	p.needsResume = true
+}
+
+// A recorded preemption has no position, so replay can only approximate it: the thread
+// runs for a fraction of the CPU time after which it was preempted, or to its next call.
+// That is exact if the other threads did not touch what it was computing, and any other
+// outcome is caught as a divergence.
+const preemptionDelay = 20 * time.Millisecond
+
+func (p *process) setPreemptionTimer(e *event.Event, period time.Duration) {
+	value := binary.LittleEndian.AppendUint64(make([]byte, 8), uint64(period.Microseconds())) // a timeval
+	p.sendSystemCall(e, 0, unix.SYS_SETITIMER, unix.ITIMER_PROF, p.channel.SendArgument(append(value, value...)))
+}
+
+func (p *process) feedPreemption(owner *thread, e *event.Event) {
+	if p.needsResume {
+		p.setPreemptionTimer(e, preemptionDelay)
+		p.resume()
+		p.setPreemptionTimer(e, 0)
+	}
+	owner.isPreempted, p.wasPreempted = true, true
+}
+
+// endPreemption lets the thread continue, unless it reached a call before the timer expired.
+func (p *process) endPreemption(owner *thread) bool {
+	if !p.checks.isEmpty() {
+		return false
+	}
+	if owner.call.Call == event.CallPreempt {
+		p.finishCall(owner, 0, nil)
+	}
+	owner.isPreempted = false
+	return true
+}

@@ -1,0 +1,199 @@
+package replay
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"reprise/internal/event"
+)
+
+type checkKind uint8
+
+const (
+	// These consume one record of the shim.
+	checkCall        checkKind = iota // the next call of thread
+	checkResult                       // a system call for event returned result
+	checkSuccess                      // a system call for event did not fail
+	checkPayloadRest                  // the script sent the RolePayloadRest of event
+
+	// These need no record.
+	checkEqual    // the call of thread equals event, which has then happened
+	checkRecorded // event has happened
+	checkSkipped  // event has happened, but an edited script's output replaces its output
+	checkFork     // the child of event starts
+)
+
+// check is one step of the verifier.
+type check struct {
+	thread *thread
+	event  *event.Event
+	result uint64
+	kind   checkKind
+}
+
+// checkQueue is a FIFO queue that reuses its memory.
+type checkQueue struct {
+	checks []check
+	head   int
+}
+
+func (q *checkQueue) getLength() int { return len(q.checks) - q.head }
+func (q *checkQueue) isEmpty() bool  { return len(q.checks) == q.head }
+
+func (q *checkQueue) push(next check) {
+	if q.head > 0 && len(q.checks) == cap(q.checks) && q.head >= q.getLength() {
+		q.checks, q.head = q.checks[:copy(q.checks, q.checks[q.head:])], 0
+	}
+	q.checks = append(q.checks, next)
+}
+
+func (p *process) verifyAvailable() (hasProgress bool, err error) {
+	for !p.checks.isEmpty() {
+		next := p.checks.checks[p.checks.head]
+		if next.kind < checkEqual {
+			isReceived, err := p.channel.Receive(&p.record)
+			if err != nil {
+				return false, p.newDivergence(p.findNextEvent(), nil, err.Error())
+			}
+			if !isReceived {
+				break
+			}
+		}
+		p.checks.head++
+		if err := p.runCheck(&next); err != nil {
+			return false, err
+		}
+		hasProgress = true
+	}
+	if hasProgress {
+		p.advanceOutputTime(p.recordedTime)
+	}
+	return hasProgress, nil
+}
+
+func (p *process) runCheck(next *check) error {
+	switch next.kind {
+	case checkCall:
+		call := &next.thread.call
+		buffers := append(call.Buffers[:0], p.record.Buffers...)
+		*call = p.record
+		call.Kind, call.Thread, call.Buffers = event.KindEntry, next.thread.number, buffers
+		event.Normalize(call)
+	case checkResult, checkSuccess:
+		if p.record.GetErrno() != 0 || next.kind == checkResult && uint64(p.record.Result) != next.result {
+			return fmt.Errorf("cannot repeat the %v at event %d of %s in the sandbox: result %#x, error %q",
+				next.event.Call, next.event.Index, p.summary.Name, p.record.Result, p.record.GetErrno().Error())
+		}
+	case checkPayloadRest:
+		if !bytes.Equal(p.record.Buffers.Find(event.RolePayloadRest), next.event.Buffers.Find(event.RolePayloadRest)) {
+			return p.newDivergence(appendPayloadRest(next.thread.verifiedEntry, next.event), appendPayloadRest(&next.thread.call, &p.record), "the call differs")
+		}
+	case checkEqual:
+		if !isEqualCall(next.event, &next.thread.call, p.editor != nil) {
+			return p.newDivergence(next.event, &next.thread.call, "the call differs")
+		}
+		return p.commitEvent(next)
+	case checkRecorded, checkSkipped:
+		return p.commitEvent(next)
+	case checkFork:
+		return p.forkChild(next.thread, next.event)
+	}
+	return nil
+}
+
+// appendPayloadRest returns a copy of entry with all that the call sent as its payload.
+func appendPayloadRest(entry, exit *event.Event) *event.Event {
+	whole := *entry
+	whole.Buffers = event.Buffers(nil).Append(event.RolePayload, append(bytes.Clone(entry.Buffers.Find(event.RolePayload)), exit.Buffers.Find(event.RolePayloadRest)...))
+	return &whole
+}
+
+// commitEvent makes a verified event visible.
+func (p *process) commitEvent(verified *check) error {
+	e, owner := verified.event, verified.thread
+	p.recordedTime = max(p.recordedTime, e.Time)
+	switch e.Kind {
+	case event.KindEntry:
+		owner.verifiedEntry = e
+		p.beginOutput(e, verified.kind == checkSkipped)
+		p.table.ApplyEntry(e)
+	case event.KindExit:
+		if err := p.endOutput(owner.verifiedEntry, e); err != nil {
+			return err
+		}
+		p.table.ApplyExit(owner.verifiedEntry, e)
+	default:
+		p.table.ApplyInput(e)
+		return nil
+	}
+	if observe := p.session.options.Observe; observe != nil {
+		if err := observe(p.index, e); err != nil {
+			return err
+		}
+	}
+	if e.Kind == event.KindEntry {
+		p.enteredCount.Store(e.Access)
+		p.wakeWatchers()
+	}
+	return nil
+}
+
+func (p *process) newDivergence(expected, actual *event.Event, reason string) *Divergence {
+	divergence := &Divergence{Process: p.index, Access: p.enteredCount.Load() + 1, Expected: expected, Reason: reason, WasPreempted: p.wasPreempted}
+	if expected != nil && expected.Access != 0 {
+		divergence.Access = expected.Access
+	}
+	if actual != nil {
+		clone := actual.Clone()
+		divergence.Actual = &clone
+	}
+	return divergence
+}
+
+// listUnverified iterates over the events that the verifier has yet to pass, as far as they are loaded.
+func (p *process) listUnverified(yield func(*event.Event) bool) {
+	for _, queued := range p.checks.checks[p.checks.head:] {
+		if queued.kind >= checkEqual && !yield(queued.event) {
+			return
+		}
+	}
+	for index := range p.batch {
+		if !yield(&p.batch[index]) {
+			return
+		}
+	}
+}
+
+func (p *process) findNextEvent() *event.Event {
+	for e := range p.listUnverified {
+		return e
+	}
+	return nil
+}
+
+// checkLiveness reports a process that has died or spins instead of making its next call.
+func (p *process) checkLiveness(now time.Time) error {
+	if p.hasProgress || p.checks.isEmpty() {
+		p.hasProgress, p.progressTime = false, now
+		return nil
+	}
+	if p.channel.HasEnded() {
+		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil {
+			return err
+		}
+		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")
+	}
+	const recordedTimeFactor = 10
+	timeout := p.session.options.StallTimeout
+	for e := range p.listUnverified {
+		if e.Time != 0 {
+			timeout += recordedTimeFactor * time.Duration(max(0, e.Time-p.recordedTime))
+			break
+		}
+	}
+	if now.Sub(p.progressTime) > timeout {
+		return p.newDivergence(p.findNextEvent(), nil, fmt.Sprintf("the process made no call for %v", timeout.Round(time.Second)))
+	}
+	return nil
+}
