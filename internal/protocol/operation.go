@@ -92,9 +92,9 @@ func (v Value) String() string {
 // and an empty Key covers every key of the namespace: deleting a hash conflicts with
 // reading one of its fields, and scanning a table conflicts with updating one of its rows.
 type Operation struct {
-	Namespace []byte // a database, an HTTP host, or ChannelNamespace; empty for the default
-	Key       []byte // a key, a URL path, a table or an OID
-	Field     []byte // a hash field, a set member, or a row and column
+	Namespace []byte // a database, a table, an HTTP host, or ChannelNamespace; empty for the default
+	Key       []byte // a key, a URL, a row or an OID
+	Field     []byte // a hash field, a set member, a JSON member or a column
 	// Value is what a read observed or a mutation installed; see Kind.
 	Value Value
 	// Previous is what the mutation replaced.

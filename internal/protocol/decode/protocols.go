@@ -5,12 +5,15 @@ import (
 	"strings"
 
 	"reprise/internal/protocol"
+	"reprise/internal/protocol/etcd"
 	"reprise/internal/protocol/opaque"
+	"reprise/internal/protocol/postgres"
 	"reprise/internal/protocol/redis"
+	"reprise/internal/protocol/snmp"
 )
 
 // protocols is in order of detection: the more specific protocol comes first.
-var protocols = []*protocol.Protocol{&redis.Protocol, &opaque.Protocol}
+var protocols = []*protocol.Protocol{&snmp.Protocol, &postgres.Protocol, &etcd.Protocol, &etcd.HTTPProtocol, &redis.Protocol, &opaque.Protocol}
 
 // ListProtocolNames returns the names that FindProtocol accepts.
 func ListProtocolNames() []string {

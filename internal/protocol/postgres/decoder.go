@@ -1,0 +1,307 @@
+// Package postgres decodes version 3 of the PostgreSQL protocol: simple and extended queries,
+// pipelines, COPY, transactions and notifications.
+//
+// A request is the client's messages up to a Query or Sync, and its reply ends with
+// ReadyForQuery. The namespace of an operation is "database.table", its key is a row such as
+// "id=7", and its field is a column. The schema is not in the traffic, so a row is named by the
+// equalities in WHERE, and an inserted row by its ON CONFLICT target or else its first column.
+// Every other statement reads or writes whole tables.
+package postgres
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"reprise/internal/protocol"
+)
+
+// Protocol is PostgreSQL.
+var Protocol = protocol.Protocol{Name: "postgres", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies}
+
+// The client's first messages have no type byte: a length and one of these codes.
+const (
+	codeVersion3   = 3 << 16 // plus the minor version
+	codeCancel     = 80877102
+	codeSSL        = 80877103
+	codeGSS        = 80877104
+	startupMinSize = 8
+	startupMaxSize = 10000 // the server's limit
+	headerSize     = 5     // type and length
+)
+
+// parseStartup returns the size and code of an untyped message, or size 0 if it is invalid.
+func parseStartup(content []byte) (size int, code uint32) {
+	size, code = int(binary.BigEndian.Uint32(content)), binary.BigEndian.Uint32(content[4:])
+	if size < startupMinSize || size > startupMaxSize || code&^0xff != codeVersion3 && (code < codeCancel || code > codeGSS) {
+		return 0, 0
+	}
+	return size, code
+}
+
+func detectProtocol(conversation *protocol.Conversation) protocol.Match {
+	sent := conversation.Sent.GetBytes()
+	if conversation.IsDatagram || len(sent) == 0 || sent[0] != 0 {
+		return protocol.MatchNo
+	}
+	if len(sent) < startupMinSize {
+		return protocol.MatchUndecided
+	}
+	if size, _ := parseStartup(sent); size == 0 {
+		return protocol.MatchNo
+	}
+	return protocol.MatchYes
+}
+
+// measureMessage returns the size of the first typed message, or 0 if it is incomplete.
+func measureMessage(content []byte) (int, error) {
+	if len(content) < headerSize {
+		return 0, nil
+	}
+	size := 1 + int(binary.BigEndian.Uint32(content[1:]))
+	if size < headerSize || size > protocol.MaxBufferedSize {
+		return 0, fmt.Errorf("PostgreSQL message %q has the size %d, expected %d to %d", content[0], size, headerSize, protocol.MaxBufferedSize)
+	}
+	if size > len(content) {
+		return 0, nil
+	}
+	return size, nil
+}
+
+// cutMessage splits off a message that measureMessage accepted.
+func cutMessage(content []byte) (messageType byte, body, rest []byte) {
+	size := 1 + int(binary.BigEndian.Uint32(content[1:]))
+	return content[0], content[headerSize:size], content[size:]
+}
+
+// messageScanner finds the end of a request or reply, resuming where it stopped.
+type messageScanner struct {
+	size       int // of the whole messages so far
+	isComplete bool
+}
+
+func (s *messageScanner) scan(content []byte, isLast func(messageType byte, body []byte) bool) error {
+	for !s.isComplete {
+		size, err := measureMessage(content[s.size:])
+		if size == 0 {
+			return err
+		}
+		messageType, body, _ := cutMessage(content[s.size:])
+		s.size, s.isComplete = s.size+size, isLast(messageType, body)
+	}
+	return nil
+}
+
+type decoder struct {
+	conversation                 *protocol.Conversation
+	isStarted                    bool // the startup message has been consumed
+	requestScanner, replyScanner messageScanner
+	copyCount                    int // CopyInResponses in the reply, less the ends of COPY data in the request
+	statements, portals          map[string]*prepared
+	session
+}
+
+func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
+	return &decoder{conversation: conversation, statements: map[string]*prepared{}, portals: map[string]*prepared{}}
+}
+
+// isEndOfReply accepts ReadyForQuery, and an authentication message that the client must answer.
+func (d *decoder) isEndOfReply(messageType byte, body []byte) bool {
+	if messageType == 'G' {
+		d.copyCount++
+	}
+	if messageType == 'R' && len(body) >= 4 {
+		method := binary.BigEndian.Uint32(body)
+		return method != pgproto3.AuthTypeOk && method != pgproto3.AuthTypeSASLFinal
+	}
+	return messageType == 'Z'
+}
+
+// scanRequest extends the request over the COPY data that its reply asked for.
+func (d *decoder) scanRequest() error {
+	sent, scanner := d.conversation.Sent.GetBytes(), &d.requestScanner
+	if !d.isStarted {
+		if len(sent) < startupMinSize {
+			return nil
+		}
+		size, _ := parseStartup(sent)
+		if size == 0 {
+			return fmt.Errorf("invalid PostgreSQL startup message %q", sent[:startupMinSize])
+		}
+		scanner.size, scanner.isComplete = size, size <= len(sent)
+		return nil
+	}
+	scanner.isComplete = scanner.isComplete && d.copyCount <= 0
+	return scanner.scan(sent, func(messageType byte, _ []byte) bool {
+		if messageType == 'c' || messageType == 'f' {
+			d.copyCount--
+			return d.copyCount == 0 && sent[0] == 'Q' // an extended query goes on to its Sync
+		}
+		return d.copyCount <= 0 && strings.IndexByte("QSFpX", messageType) >= 0
+	})
+}
+
+func (d *decoder) Decode() error {
+	sent, received := &d.conversation.Sent, &d.conversation.Received
+	for received.GetSize() > 0 {
+		if !d.isStarted {
+			if err := d.scanRequest(); !d.requestScanner.isComplete {
+				return err
+			}
+			if _, code := parseStartup(sent.GetBytes()); code == codeSSL || code == codeGSS {
+				if received.GetBytes()[0] != 'N' {
+					return protocol.ErrEncrypted
+				}
+				d.emitStartup(1)
+				continue
+			}
+		}
+		isNotification := received.GetBytes()[0] == 'A'
+		err := d.replyScanner.scan(received.GetBytes(), func(messageType byte, body []byte) bool {
+			return isNotification || d.isEndOfReply(messageType, body)
+		})
+		switch {
+		case !d.replyScanner.isComplete:
+			return err
+		case isNotification:
+			d.emitNotification()
+		default:
+			if err := d.scanRequest(); !d.requestScanner.isComplete {
+				return err
+			}
+			if err := d.emitRequest(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *decoder) Finish() {
+	for d.scanRequest() == nil && d.requestScanner.isComplete && d.emitRequest() == nil {
+		d.replyScanner = messageScanner{}
+	}
+}
+
+// startRequest consumes the scanned request and replySize bytes of its reply.
+func (d *decoder) startRequest(replySize int) *exchange {
+	d.request, d.hasUnknown = &protocol.Request{}, false
+	if d.replyScanner.isComplete {
+		d.request.Outcome = protocol.OutcomeAcknowledged
+	}
+	d.conversation.Sent.Consume(d.requestScanner.size, &d.request.Send)
+	d.conversation.Received.Consume(replySize, &d.request.Reply)
+	d.requestScanner, d.replyScanner, d.copyCount = messageScanner{}, messageScanner{}, 0
+	current := &exchange{decoder: d, reply: d.request.Reply.Bytes}
+	d.request.Summarize = current.summarizeRequest
+	return current
+}
+
+func (d *decoder) emitStartup(replySize int) {
+	current := d.startRequest(replySize)
+	current.sentTexts = []string{"(negotiation)"}
+	var startup pgproto3.StartupMessage
+	if _, code := parseStartup(d.request.Send.Bytes); code&^0xff == codeVersion3 {
+		_ = startup.Decode(d.request.Send.Bytes[4:]) // without parameters the database has no name
+		d.isStarted, d.database = true, cmp.Or(startup.Parameters["database"], startup.Parameters["user"])
+		current.sentTexts = []string{"(connect to " + d.database + ")"}
+		current.readReply("")
+	} else if replySize > 0 {
+		d.request.Outcome = protocol.OutcomeAcknowledged
+	}
+	if current.errorText != "" {
+		d.request.Outcome = protocol.OutcomeFailed
+	}
+	d.conversation.Emit(d.request)
+}
+
+func (d *decoder) emitRequest() error {
+	if !d.isStarted {
+		d.emitStartup(d.replyScanner.size)
+		return nil
+	}
+	current := d.startRequest(d.replyScanner.size)
+	request := d.request
+	for messages := request.Send.Bytes; len(messages) > 0; {
+		var messageType byte
+		var body []byte
+		messageType, body, messages = cutMessage(messages)
+		if err := current.applyMessage(messageType, body); err != nil {
+			d.conversation.EmitOpaque(request)
+			return fmt.Errorf("invalid PostgreSQL message %q: %.100q", messageType, err.Error())
+		}
+	}
+	if len(current.sentTexts) == 0 {
+		current.sentTexts = []string{cmp.Or(map[byte]string{'p': "(authenticate)", 'X': "(terminate)"}[request.Send.Bytes[0]], "(prepare)")}
+	}
+	current.readReply("")
+	d.finishTransaction(current)
+	if d.hasUnknown && len(request.Operations) == 0 {
+		d.conversation.EmitOpaque(request)
+	} else {
+		d.conversation.Emit(request)
+	}
+	return nil
+}
+
+// finishTransaction ends an implicit transaction, or one that an error or Terminate ended, and sets the outcome.
+func (d *decoder) finishTransaction(current *exchange) {
+	request, hasError := d.request, current.errorText != ""
+	isAnswered := request.Outcome == protocol.OutcomeAcknowledged
+	switch {
+	case request.Send.Bytes[0] == 'X':
+		d.endTransaction(false)
+	case isAnswered && bytes.HasSuffix(request.Reply.Bytes, []byte("I")):
+		d.endTransaction(!hasError)
+	case isAnswered:
+		d.isExplicit = request.Reply.Bytes[0] != 'R'
+	case !d.isExplicit: // a fatal error can follow the commit
+		d.endTransaction(true)
+	}
+	if isAnswered && hasError && !slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool { return operation.Kind.IsMutation() }) {
+		request.Outcome = protocol.OutcomeFailed
+	}
+}
+
+func (d *decoder) emitNotification() {
+	d.request = &protocol.Request{Outcome: protocol.OutcomeAcknowledged, IsNotification: true, Summarize: summarizeNotification}
+	d.conversation.Received.Consume(d.replyScanner.size, &d.request.Reply)
+	d.replyScanner = messageScanner{}
+	d.addDelivery(d.request.Reply.Bytes[headerSize:])
+	d.conversation.Emit(d.request)
+}
+
+func summarizeNotification(request *protocol.Request) string {
+	text := "NOTIFY"
+	for _, delivery := range request.Operations {
+		text += fmt.Sprintf(" %s %s", delivery.Key, delivery.Value)
+	}
+	return protocol.FormatSummary(request, "", text)
+}
+
+// compareReplies compares rows, command tags, error codes and the transaction status. The other
+// messages hold process IDs, object IDs and settings of the server.
+func compareReplies(_, recorded, actual []byte) bool {
+	return bytes.Equal(filterReply(recorded), filterReply(actual))
+}
+
+func filterReply(reply []byte) (filtered []byte) {
+	for {
+		size, _ := measureMessage(reply)
+		if size == 0 {
+			return append(filtered, reply...)
+		}
+		var response pgproto3.ErrorResponse
+		if messageType, body, _ := cutMessage(reply); strings.IndexByte("DCdRZ", messageType) >= 0 {
+			filtered = append(filtered, reply[:size]...)
+		} else if messageType == 'E' && response.Decode(body) == nil {
+			filtered = append(filtered, response.Code...)
+		}
+		reply = reply[size:]
+	}
+}
