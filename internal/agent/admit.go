@@ -73,6 +73,7 @@ func (a *Agent) registerScript(s *script) (saved <-chan struct{}, err error) {
 		return nil, err
 	}
 	a.addScript(s)
+	a.drainScript(s) // opens a pidfd, which has the exit status however soon the script ends
 	s.run.admissions.addUpload(&upload{isRegistrationOnly: true, scripts: []*event.Script{&s.Script}})
 	return s.run.admissions.notifyWhenSaved(), nil
 }

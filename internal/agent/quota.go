@@ -58,6 +58,9 @@ func (a *Agent) checkCapacity() error {
 	if used, limit := int64(a.usedChunkCount)*ring.ChunkSize, min(quota/2, maxRingBacklog); used > limit {
 		return fmt.Errorf("the agent is overloaded: rings hold %d bytes, and the limit for new scripts is %d", used, limit)
 	}
+	if used := a.uploader.memorySize.Load(); used > 2*maxAgentMemory {
+		return fmt.Errorf("%d bytes of segments are neither saved nor spooled", used)
+	}
 	return a.uploader.spool.checkHighWaterMark()
 }
 

@@ -29,6 +29,7 @@ type run struct {
 	// must not wait behind a large blob or a spooled backlog.
 	events, admissions *stream
 	scripts            map[*script]bool
+	hasUnlistedScripts bool // some script was in no upload of the current event stream
 	batch              batch
 	// blobs and mappedFiles are what earlier batches have linked to the run.
 	blobs       map[event.Hash]bool
@@ -57,7 +58,12 @@ func (a *Agent) getRun(name string) *run {
 		r = &run{name: name, scripts: map[*script]bool{}, lastFlushTime: time.Now()}
 		r.forgetBlobs()
 		// A stream is reopened when its run was removed, and the run's blobs went with it.
-		onReopen := func() { a.submitTask(r.forgetBlobs) }
+		onReopen := func() {
+			a.submitTask(func() {
+				r.forgetBlobs()
+				r.hasUnlistedScripts = true
+			})
+		}
 		r.events, r.admissions = a.uploader.startStream(name, onReopen), a.uploader.startStream(name, onReopen)
 		a.runs[name] = r
 	}
@@ -140,20 +146,24 @@ func (a *Agent) flushRun(r *run) {
 	flushed, now := r.batch, time.Now()
 	r.batch, r.lastFlushTime = batch{}, now
 	next := &upload{blobs: flushed.blobs, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, oldestEventTime: flushed.oldestTime}
-	for s := range r.scripts {
-		next.scripts = append(next.scripts, &s.Script)
+	if r.hasUnlistedScripts { // a heartbeat covers only the scripts that its stream has registered
+		for s := range r.scripts {
+			next.scripts = append(next.scripts, &s.Script)
+		}
+		r.hasUnlistedScripts = false
 	}
 	if now.Sub(r.lastSampleTime) >= clockSampleInterval {
 		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now
 	}
 	for _, s := range flushed.lostChildren {
+		next.scripts = append(next.scripts, &s.Script)
 		next.metadata.LostChildren = append(next.metadata.LostChildren, segment.LostChildren{Script: s.Script.ID, Count: s.counters.LostProcessCount})
 	}
 	positions := make([]ring.Position, len(flushed.processes))
 	for index, p := range flushed.processes {
 		a.metrics.countRange(p.encoder.GetSummary())
 		next.ranges, positions[index] = append(next.ranges, p.encoder), p.position
-		p.encoder = nil
+		next.scripts, p.encoder = append(next.scripts, &p.script.Script), nil
 	}
 	next.onDurable = func() { a.submitTask(func() { releaseBatch(&flushed, positions) }) }
 	r.events.addUpload(next)

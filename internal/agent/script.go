@@ -166,7 +166,7 @@ func (a *Agent) resumeScripts() error {
 // addScript starts to drain s.
 func (a *Agent) addScript(s *script) {
 	s.run = a.getRun(s.Script.Run)
-	s.run.scripts[s] = true
+	s.run.scripts[s], s.run.hasUnlistedScripts = true, true
 	a.scripts = append(a.scripts, s)
 	a.distributeRingQuota()
 }

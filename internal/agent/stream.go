@@ -15,8 +15,12 @@ import (
 	"reprise/internal/segment"
 )
 
-// maxUnsavedSize bounds what a stream has in flight to the stores.
-const maxUnsavedSize = 4 << 20
+const (
+	// maxUnsavedSize bounds what a stream has in flight to the stores.
+	maxUnsavedSize = 4 << 20
+	// uploadOverhead is about the memory of an upload besides its segment and blobs.
+	uploadOverhead = 1 << 10
+)
 
 // stream saves uploads, in order, to one stream of a run. Its goroutine owns everything
 // from queue on, and never waits for a store or, except to read it, for the spool.
@@ -145,7 +149,7 @@ func (s *stream) encodeIncoming() {
 	hasMore := len(s.incoming) != 0
 	s.mutex.Unlock()
 	if s.encodeUpload(s.run, next); next.file == nil {
-		encodedSize := next.blobSize + next.getSegmentSize()
+		encodedSize := uploadOverhead + next.blobSize + next.getSegmentSize()
 		s.addMemory(encodedSize - next.memorySize)
 		next.memorySize = encodedSize
 	}
@@ -166,6 +170,9 @@ func (s *stream) openWriter() {
 // appendUploads sends the queue up to the first upload whose blobs are not saved.
 func (s *stream) appendUploads(ctx context.Context) {
 	for index, next := range s.queue {
+		if next.isAppended && next.file != nil {
+			return // the writer's copy is not in memorySize, so only one spool file is in flight
+		}
 		if next.isAppended {
 			continue
 		}
@@ -181,6 +188,9 @@ func (s *stream) appendUploads(ctx context.Context) {
 		}
 		if s.appendUpload(next) != nil {
 			return // removeSaved replaces the writer
+		}
+		if next.file != nil {
+			return
 		}
 	}
 }
@@ -247,6 +257,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 	for len(s.queue) != 0 && s.queue[0].isAppended && s.queue[0].endLength <= saved.Length {
 		s.finishUpload(s.queue[0])
 		s.queue[0], s.queue = nil, s.queue[1:]
+		s.wake() // appendUploads may have waited for it
 	}
 	if err == nil {
 		return

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/agent"
+	"reprise/internal/config"
+	"reprise/internal/node"
+)
+
+func init() { registerCommand(newAgentCommand) }
+
+func newAgentCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "agent",
+		Short: "Run this host's agent in the foreground",
+		Long: `Run this host's agent in the foreground.
+
+The agent admits scripts, drains their rings and saves their events on the log stores.
+It may be stopped, killed or upgraded while scripts run: the next agent continues from
+the rings and the spool. It must run as root to record the scripts of other users.`,
+		GroupID: groupOperate,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			configuration, err := loadConfig()
+			if err != nil {
+				return err
+			}
+			options := node.Options{Role: "agent", Name: config.AgentName, MetricsAddress: configuration.Agent.MetricsAddress}
+			return runNode(command, configuration, options, func(ctx context.Context, host *node.Node) error {
+				return serveAgent(ctx, configuration, host)
+			})
+		},
+	}
+}
+
+func serveAgent(ctx context.Context, configuration *config.Config, host *node.Node) error {
+	stores, err := dialQuorumAs(configuration, config.AgentName)
+	if err != nil {
+		return err
+	}
+	defer stores.Close()
+	settings := &configuration.Agent
+	opened, err := agent.Open(agent.Options{
+		Stores: stores, Host: settings.Host, SocketPath: settings.SocketPath,
+		RingDirectory: settings.RingDirectory, SpoolDirectory: settings.SpoolDirectory,
+		SpoolQuota: int64(settings.SpoolQuota), RingQuota: int64(settings.RingQuota),
+		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),
+		AdmissionTimeout: settings.AdmissionTimeout.Duration, Logger: host.Logger, Registerer: host.Registerer,
+	})
+	if err != nil {
+		return err
+	}
+	// The directory exists by now, so no other user can create it after this check.
+	if err := configuration.CheckSharedMemoryOwner(); err != nil {
+		return err
+	}
+	host.SetHealthCheck(opened.CheckHealth)
+	opened.Run(ctx)
+	return nil
+}
