@@ -1,6 +1,7 @@
 # 'make help' lists the targets.
 
 PREFIX ?= /usr/local
+BINARY := bin/reprise
 BENCH_FLAGS ?=
 TEST_FLAGS ?=
 
@@ -57,7 +58,7 @@ docs: shim ## Regenerate docs/commands.md
 	go run ./packaging/generate reference docs/commands.md
 
 install: build ## Install under PREFIX (and DESTDIR)
-	install -D -m 755 bin/reprise "$(INSTALL_DIRECTORY)/bin/reprise"
+	install -D -m 755 "$(BINARY)" "$(INSTALL_DIRECTORY)/bin/reprise"
 	umask 022 && go run ./packaging/generate share "$(INSTALL_DIRECTORY)/share"
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise" $(wildcard *.md)
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise/docs" docs/*.md
@@ -66,10 +67,10 @@ install: build ## Install under PREFIX (and DESTDIR)
 	install -D -m 644 packaging/systemd/sysusers.conf "$(INSTALL_DIRECTORY)/lib/sysusers.d/reprise.conf"
 	install -D -m 644 packaging/systemd/tmpfiles.conf "$(INSTALL_DIRECTORY)/lib/tmpfiles.d/reprise.conf"
 
-dist: ## Build a tarball for /usr/local and a Debian package
+dist: build ## Build a tarball for /usr/local and a Debian package
 	rm -rf build/package build/tarball
-	$(MAKE) install DESTDIR=build/package PREFIX=/usr
-	$(MAKE) install DESTDIR=build/tarball PREFIX=/usr/local
+	$(MAKE) --assume-old=build install DESTDIR=build/package PREFIX=/usr
+	$(MAKE) --assume-old=build install DESTDIR=build/tarball PREFIX=/usr/local
 	gzip -9nr build/package/usr/share/man
 	mkdir -p "$(DIST_DIRECTORY)"
 	VERSION=$(VERSION) go tool -modfile=tools/nfpm/go.mod nfpm package --config packaging/deb/nfpm.yaml --packager deb --target "$(DIST_DIRECTORY)"

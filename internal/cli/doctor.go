@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/config"
+	"reprise/internal/display"
+	"reprise/internal/doctor"
+)
+
+func init() { registerCommand(newDoctorCommand) }
+
+func newDoctorCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "doctor [flags] [-- COMMAND...]",
+		Short: "Check that this host, and a command, can be recorded",
+		Long: `Check the kernel, clock, configuration, ring and spool directories, certificates, agent
+and stores. With COMMAND, also check that it can be recorded; it is not run.
+The exit status is 4 if a check failed, and otherwise 0.`,
+		GroupID: groupOperate,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			findings := []doctor.Finding{doctor.CheckKernel(), doctor.CheckClock()}
+			findings = append(findings, checkHome(command.Context(), arguments)...)
+			if len(arguments) > 0 {
+				findings = append(findings, doctor.CheckCommand(arguments[0]))
+			}
+			if err := printFindings(command.OutOrStdout(), findings, isJSON); err != nil {
+				return err
+			}
+			if slices.ContainsFunc(findings, func(finding doctor.Finding) bool { return finding.Status == doctor.StatusFailed }) {
+				return &exitError{status: exitFailure}
+			}
+			return nil
+		},
+	}
+	command.Flags().SetInterspersed(false)
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON Lines")
+	return command
+}
+
+// checkHome runs the checks that need the configuration.
+func checkHome(ctx context.Context, arguments []string) []doctor.Finding {
+	const check = "configuration"
+	configuration, err := loadConfig()
+	if home, _ := config.FindHome(); errors.Is(err, config.ErrNotConfigured) && home != config.FleetHome {
+		return []doctor.Finding{doctor.NewFinding(check, doctor.StatusWarning, "none in %s: the first 'reprise record' starts a local cluster", home)}
+	}
+	if err != nil {
+		return []doctor.Finding{doctor.NewFinding(check, doctor.StatusFailed, "%v", err)}
+	}
+	findings := []doctor.Finding{
+		doctor.NewFinding(check, doctor.StatusOK, "%s", configuration.GetFilePath()),
+		doctor.CheckPolicy(configuration.Recording, describeScript(configuration, arguments)),
+		doctor.CheckRingDirectory(configuration.Agent),
+		doctor.CheckSpoolDirectory(configuration.Agent),
+		doctor.CheckAgent(ctx, configuration),
+	}
+	identityFindings, identityName := doctor.CheckIdentities(configuration, time.Now())
+	findings = append(findings, identityFindings...)
+	if identityName == "" {
+		return findings
+	}
+	client, err := dialQuorumAs(configuration, identityName)
+	if err != nil {
+		return append(findings, doctor.NewFinding("quorum", doctor.StatusFailed, "%v", err))
+	}
+	defer client.Close()
+	return append(findings, doctor.CheckStores(ctx, configuration.Groups, client)...)
+}
+
+func describeScript(configuration *config.Config, arguments []string) config.Script {
+	host, _ := os.Hostname()
+	return config.Script{Run: os.Getenv("REPRISE_RUN"), Host: cmp.Or(configuration.Agent.Host, host), Command: arguments}
+}
+
+func printFindings(output io.Writer, findings []doctor.Finding, isJSON bool) error {
+	if isJSON {
+		return display.WriteJSONLines(output, findings...)
+	}
+	table := display.NewTable(output)
+	for _, finding := range findings {
+		table.AddRow(finding.Status, finding.Check, finding.Detail)
+	}
+	return table.Flush()
+}
