@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 
@@ -23,7 +22,7 @@ func validateScript(script *event.Script) error {
 	if len(encoded) > admission.MaxMessageSize {
 		return fmt.Errorf("the script's description has %d bytes, and the limit is %d", len(encoded), admission.MaxMessageSize)
 	}
-	return errors.Join(err, validateRun(script.Run))
+	return cmp.Or(err, admission.ValidateScript(script), validateRun(script.Run))
 }
 
 // admitScript calls respond once the script has a ring and its registration is saved.
