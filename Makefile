@@ -21,13 +21,14 @@ export CGO_ENABLED := 0
 
 .PHONY: build shim demo bench test lint lint-go lint-scripts docs install dist clean help
 
+# The entry point saves the process state that the Go runtime changes, so that record can restore it.
 build: shim ## Build bin/reprise
 	go build -trimpath -ldflags=-E=reprise/internal/shim.saveInheritedState -o bin/ ./cmd/reprise
 
 shim: ## Compile the C shim, which the binary embeds
 	@command -v go >/dev/null || { echo "Go 1.21 or later is required; it downloads the version in go.mod." >&2; exit 1; }
 	@scripts/install-packages.sh $(BUILD_PACKAGES)
-	@if [ -f client/Makefile ]; then $(MAKE) --no-print-directory -C client; fi
+	@$(MAKE) --no-print-directory -C client
 
 demo: build ## Record a race until it fails, then replay the failure
 	@scripts/install-packages.sh $(DEMO_PACKAGES)
@@ -78,7 +79,8 @@ dist: build ## Build a tarball for /usr/local and a Debian package
 		--sort=name --owner=0 --group=0 --numeric-owner --mtime=@$(SOURCE_DATE_EPOCH) --transform 's|^local|reprise-$(VERSION)|' local
 
 clean: ## Delete everything that the other targets create
-	rm -rf bin build dist internal/shim/image/shim
+	rm -rf bin build dist
+	$(MAKE) -C client clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-10s %s\n", $$1, $$2 }' Makefile

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -14,6 +13,7 @@ import (
 	"reprise/internal/config"
 	"reprise/internal/display"
 	"reprise/internal/doctor"
+	"reprise/internal/launch"
 )
 
 func init() { registerCommand(newDoctorCommand) }
@@ -78,8 +78,11 @@ func checkHome(ctx context.Context, arguments []string) []doctor.Finding {
 }
 
 func describeScript(configuration *config.Config, arguments []string) config.Script {
-	host, _ := os.Hostname()
-	return config.Script{Run: os.Getenv("REPRISE_RUN"), Host: cmp.Or(configuration.Agent.Host, host), Command: arguments}
+	script := config.Script{Run: os.Getenv("REPRISE_RUN"), Host: configuration.GetHostName(), Command: arguments}
+	if len(arguments) > 0 {
+		script.Name = launch.DeriveName(arguments)
+	}
+	return script
 }
 
 func printFindings(output io.Writer, findings []doctor.Finding, isJSON bool) error {

@@ -6,9 +6,11 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -171,6 +173,12 @@ func (c *Config) GetIdentityPath(name string) string {
 // GetAuthorityDirectory returns the directory of the certificate authority, which
 // exists only in the home that created the cluster.
 func (c *Config) GetAuthorityDirectory() string { return filepath.Join(c.Home, "authority") }
+
+// GetHostName returns this host's name in recordings, or "" if the kernel's is unavailable.
+func (c *Config) GetHostName() string {
+	kernelName, _ := os.Hostname()
+	return cmp.Or(c.Agent.Host, kernelName)
+}
 
 // FindStore returns the store with the given name and its group.
 func (c *Config) FindStore(name string) (Group, Member, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -167,4 +168,22 @@ func FuzzParseValues(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestManualDescribesEverySetting(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/configuration.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, example, _ := strings.Cut(string(manual), "```toml\n")
+	example, _, _ = strings.Cut(example, "```")
+	requireConfig(t, t.TempDir(), example)
+	for _, table := range []any{Config{}, Local{}, Group{}, Member{}, Store{}, Agent{}, Policy{}, Replay{}} {
+		for field := range reflect.TypeOf(table).Fields() {
+			key := field.Tag.Get("toml")
+			if key != "-" && !strings.Contains(string(manual), "`"+key+"`") && !strings.Contains(string(manual), "["+key+"]") {
+				t.Errorf("docs/configuration.md does not describe %s", key)
+			}
+		}
+	}
 }

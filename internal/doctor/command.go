@@ -14,6 +14,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"reprise/internal/launch"
 )
 
 const (
@@ -36,8 +38,8 @@ func CheckCommand(program string) Finding {
 
 // resolveProgram appends program and its interpreters to chain. An error concerns the last element.
 func resolveProgram(program string, chain []string) ([]string, error) {
-	path, err := exec.LookPath(program)
-	if lookupError, isLookupError := errors.AsType[*exec.Error](err); isLookupError && !errors.Is(err, exec.ErrDot) {
+	path, _, err := launch.ResolveCommand([]string{program})
+	if lookupError, isLookupError := errors.AsType[*exec.Error](err); isLookupError {
 		return append(chain, program), lookupError.Err
 	}
 	chain = append(chain, path)
@@ -69,10 +71,8 @@ func parseShebang(header []byte) (string, error) {
 	line, hasShebang := strings.CutPrefix(firstLine, "#!")
 	words := strings.Fields(line)
 	switch {
-	case strings.HasPrefix(firstLine, "\ufeff#!"):
-		return "", errors.New("a byte order mark precedes the #! line, so the kernel ignores that line")
 	case !hasShebang || len(words) == 0:
-		return "", errors.New("neither an ELF file nor a script with a #! line: name its interpreter in the command")
+		return "", errors.New("neither an ELF file nor a script with a #! line")
 	case strings.HasSuffix(line, "\r") && (len(words) == 1 || filepath.Base(words[0]) == "env"):
 		return "", errors.New("the #! line ends with a carriage return: convert the file to LF line endings")
 	}

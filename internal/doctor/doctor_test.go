@@ -37,10 +37,10 @@ func TestCheckCommand(t *testing.T) {
 		writeProgram("nested", "#! "+staticPath+" -x\n", 0o700):             "static: it is statically linked",
 		writeProgram("cycle", "#!"+directory+"/cycle\n", 0o700):             "too many levels",
 		writeProgram("crlf", "#!/bin/sh\r\n", 0o700):                        "carriage return",
-		writeProgram("bom", "\ufeff#!/bin/sh\n", 0o700):                     "byte order mark",
-		writeProgram("text", "echo\n", 0o700):                               "neither an ELF file nor",
+		writeProgram("text", "echo\n", 0o700):                               "/bin/sh can be recorded",
 		writeProgram("truncated", string(dynamicContent[:100]), 0o700):      "invalid ELF file",
 		writeProgram("setuid", string(dynamicContent), 0o700|fs.ModeSetuid): "setuid",
+		writeProgram("binary", "\x00\x01", 0o700):                           "neither an ELF file nor",
 		writeProgram("data", "#!/bin/sh\n", 0o600):                          "permission denied",
 		"/proc/self/exe": "Go program",
 		"reprise-absent": "not found",
@@ -48,14 +48,6 @@ func TestCheckCommand(t *testing.T) {
 		finding := CheckCommand(program)
 		if !strings.Contains(finding.Detail, expected) || (finding.Status == StatusOK) != strings.HasSuffix(expected, "can be recorded") {
 			t.Errorf("%s: %+v, expected %q", program, finding, expected)
-		}
-	}
-}
-
-func TestKernelRelease(t *testing.T) {
-	for release, expected := range map[string]bool{"4.19.0": false, "5.13.19": false, "5.14.0-70.el9": true, "6.1.0-13-amd64": true, "": false} {
-		if isSupportedRelease(release) != expected {
-			t.Errorf("release %q: expected supported = %v", release, expected)
 		}
 	}
 }

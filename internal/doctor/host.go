@@ -2,7 +2,6 @@ package doctor
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"time"
 
@@ -10,15 +9,10 @@ import (
 
 	"reprise/internal/config"
 	"reprise/internal/display"
+	"reprise/internal/shim"
 )
 
-// The shim allocates ring pages with MADV_POPULATE_WRITE, which appeared in Linux 5.14.
-const (
-	minKernelMajor = 5
-	minKernelMinor = 14
-)
-
-// CheckKernel checks the kernel's version and that Syscall User Dispatch is available.
+// CheckKernel checks for the kernel features that the shim needs, which Linux 5.14 and later have.
 func CheckKernel() Finding {
 	const check = "kernel"
 	var system unix.Utsname
@@ -26,19 +20,10 @@ func CheckKernel() Finding {
 		return NewFinding(check, StatusFailed, "uname: %v", err)
 	}
 	release := unix.ByteSliceToString(system.Release[:])
-	if !isSupportedRelease(release) {
-		return NewFinding(check, StatusFailed, "Linux %s is older than %d.%d", release, minKernelMajor, minKernelMinor)
-	}
-	if err := unix.Prctl(unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SYS_DISPATCH_OFF, 0, 0, 0); err != nil {
-		return NewFinding(check, StatusFailed, "Linux %s, or a seccomp filter, refuses Syscall User Dispatch: %v", release, err)
+	if err := shim.CheckKernel(); err != nil {
+		return NewFinding(check, StatusFailed, "Linux %s: %v", release, err)
 	}
 	return NewFinding(check, StatusOK, "Linux %s with Syscall User Dispatch", release)
-}
-
-func isSupportedRelease(release string) bool {
-	var major, minor int
-	_, err := fmt.Sscanf(release, "%d.%d", &major, &minor)
-	return err == nil && (major > minKernelMajor || major == minKernelMajor && minor >= minKernelMinor)
 }
 
 // CheckClock checks that something disciplines the clock. Only inference from timing depends on it.

@@ -16,7 +16,7 @@ var layers = [][]string{
 	{"atomicfile", "tomlfile", "version"},
 	{"config", "node", "pki"},
 	{"event", "display"},
-	{"ring", "shim", "admission", "segment"},
+	{"ring", "shim", "launch", "admission", "segment"},
 	{"object", "transport", "storerpc", "store", "quorum"},
 	{"agent"},
 	{"recording"},
