@@ -14,7 +14,7 @@ const (
 	// RolePayload is data sent, in an Entry, or received, in an Exit. Vectored I/O has
 	// one payload per message. An Entry holds at most MaxEntryPayload bytes of it.
 	RolePayload Role = iota + 1
-	// RolePayloadRest, in an Exit, is what the call sent beyond MaxEntryPayload.
+	// RolePayloadRest is what the call of an Exit sent beyond MaxEntryPayload.
 	RolePayloadRest
 	// RolePath is a file name without its terminator. rename and link have two.
 	RolePath

@@ -31,6 +31,13 @@ type addressSpace struct {
 	scratchSize  uint64 // the used part of the area at channel.ScratchAddress
 	// isLayoutChanged is set once an edited script has kept memory that the recorded one released.
 	isLayoutChanged bool
+	objects         []mappedObject // shared with forked children, so never appended to in place
+}
+
+// mappedObject is the start of a mapped file, which may be a program or a library.
+type mappedObject struct {
+	hash    event.Hash
+	address uint64
 }
 
 // applyMemoryCall gives the process the layout that the successful input e gave it when it
@@ -74,12 +81,16 @@ func (p *process) mapMemory(call, e *event.Event) error {
 	if flags&unix.MAP_FIXED != 0 {
 		placement = unix.MAP_FIXED
 	}
-	if hash, isReference := findReference(e, event.RoleFileContent); isReference {
+	if reference := e.Buffers.Find(event.RoleFileContent | event.RoleReference); len(reference) == len(event.Hash{}) {
+		hash := event.Hash(reference)
 		extent, err := p.session.loadCode(p.session.lifetime, hash)
 		if err != nil {
 			return err
 		}
 		p.sendSystemCall(e, address, unix.SYS_MMAP, address, length, protection, unix.MAP_PRIVATE|placement, sandbox.CodeDescriptor, extent.Offset+offset)
+		if offset == 0 && protection&unix.PROT_WRITE == 0 && (p.isLoading || flags&unix.MAP_DENYWRITE != 0) {
+			p.memory.objects = append(slices.Clip(p.memory.objects), mappedObject{hash, address})
+		}
 	} else if content := e.Buffers.Find(event.RoleFileContent); len(content) > 0 {
 		p.mapAnonymous(e, address, length, readWrite, placement)
 		p.channel.Send(channel.CommandWrite, content, address)

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"reprise/internal/event"
 	"reprise/internal/sandbox"
@@ -75,44 +74,44 @@ func (s *Session) resolveReferences(ctx context.Context, events []event.Event) (
 	isCopy := false
 	for index := range events {
 		e := &events[index]
-		if e.Kind == event.KindInput && e.Call == unix.SYS_MMAP {
-			if hash, isReference := findReference(e, event.RoleFileContent); isReference {
+		for role, content := range e.Buffers.All() {
+			if role&event.RoleReference == 0 {
+				continue
+			}
+			if len(content) != len(event.Hash{}) {
+				return nil, errors.Join(fmt.Errorf("event %d has a reference of %d bytes", e.Index, len(content)), group.Wait())
+			}
+			if role == event.RoleFileContent|event.RoleReference {
 				group.Go(func() error {
-					_, err := s.loadCode(ctx, hash)
+					_, err := s.loadCode(ctx, event.Hash(content))
 					return err
 				})
+				break
 			}
-		} else if hash, isReference := findReference(e, event.RolePayload); isReference {
 			if !isCopy {
 				events, isCopy = slices.Clone(events), true
 			}
 			resolved := &events[index]
-			group.Go(func() error { return s.inlinePayload(ctx, resolved, hash) })
+			group.Go(func() error { return s.inlinePayloads(ctx, resolved) })
+			break
 		}
 	}
 	return events, group.Wait()
-}
-
-func findReference(e *event.Event, role event.Role) (hash event.Hash, isFound bool) {
-	isFound = copy(hash[:], e.Buffers.Find(role|event.RoleReference)) == len(hash)
-	return hash, isFound
 }
 
 func (s *Session) loadCode(ctx context.Context, hash event.Hash) (sandbox.Extent, error) {
 	return s.sandbox.Code.Add(hash, func() ([]byte, error) { return s.options.Log.ReadBlob(ctx, hash) })
 }
 
-func (s *Session) inlinePayload(ctx context.Context, e *event.Event, hash event.Hash) error {
-	payload, err := s.options.Log.ReadBlob(ctx, hash)
-	if err != nil {
-		return err
-	}
-	buffers := make(event.Buffers, 0, len(e.Buffers)+len(payload))
+func (s *Session) inlinePayloads(ctx context.Context, e *event.Event) (err error) {
+	var buffers event.Buffers
 	for role, content := range e.Buffers.All() {
-		if role == event.RolePayload|event.RoleReference {
-			role, content = event.RolePayload, payload
+		if role&event.RoleReference != 0 && len(content) == len(event.Hash{}) {
+			if content, err = s.options.Log.ReadBlob(ctx, event.Hash(content)); err != nil {
+				return err
+			}
 		}
-		buffers = buffers.Append(role, content)
+		buffers = buffers.Append(role&^event.RoleReference, content)
 	}
 	e.Buffers = buffers
 	return nil

@@ -107,10 +107,12 @@ func (s *Session) describeStall(statuses []ProcessStatus) error {
 		if status.Gate.IsInferred {
 			origin = "inferred"
 		}
-		if status.State == StateWaiting {
+		switch status.State {
+		case StateWaiting:
 			fmt.Fprintf(&report, "\n  %s:%d waits for %s:%d (%s)", name, status.Gate.Access, summaries[status.Gate.Process].Name, status.Gate.EnteredAccess, origin)
-		} else if status.State == StateNotStarted {
+		case StateNotStarted:
 			fmt.Fprintf(&report, "\n  %s waits for the fork that starts it", name)
+		default:
 		}
 	}
 	return errors.New(report.String())

@@ -101,6 +101,8 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 		return Replaced
 	case target.getStream() != descriptor.NoStream:
 		return classifyStreamCall(call)
+	case target.description != nil && target.description.Kind == descriptor.KindPipe && (call.Call == unix.SYS_FSTAT || call.Call == unix.SYS_NEWFSTATAT):
+		return Optional // stdio sizes its buffer at the first output, which an added line moves
 	case target.path == "":
 		return Required
 	case p.sources.isStaleBytecode(target.path):

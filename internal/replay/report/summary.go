@@ -61,14 +61,16 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	for _, status := range result.Processes {
 		process := &processes[status.Process]
 		added := ProcessSummary{Process: process.Name, AccessCount: status.EnteredCount, isScript: process.Parent == event.NoParent, outcome: "did not finish"}
-		if status.State == replay.StateEnded {
+		switch status.State {
+		case replay.StateEnded:
 			added.ExitStatus, added.outcome = display.GetExitStatus(status.WaitStatus), display.FormatWaitStatus(status.WaitStatus)
 			if !process.Recorded {
 				added.outcome += " (an unrecorded program; not run)"
 			}
-		} else if status.State == replay.StateAtGap {
+		case replay.StateAtGap:
 			haltingGaps[status.Process] = status.Gap
 			summary.addGap(process, status.Gap, true)
+		default:
 		}
 		summary.Processes = append(summary.Processes, added)
 	}

@@ -1,0 +1,163 @@
+package replay
+
+import (
+	"bytes"
+	"context"
+	"debug/elf"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/channel"
+	"reprise/internal/event"
+	"reprise/internal/replay/edit"
+	"reprise/internal/sandbox"
+)
+
+const (
+	probeDoorbell  = sandbox.TemplateDoorbell - 1
+	probeTimeout   = 30 * time.Second
+	probeStackSize = 8 << 20
+	// returnCall is an unassigned system call number, with which a called function's result reaches the worker.
+	returnCall = 511
+)
+
+// returnCode is where a called function returns to: mov %rax, %rdi; mov $returnCall, %eax; syscall.
+var returnCode = []byte{0x48, 0x89, 0xc7, 0xb8, returnCall & 0xff, returnCall >> 8, 0, 0, 0x0f, 0x05}
+
+// Probe is a disposable copy of a stopped process, in the same sandbox, in which a
+// debugger calls functions. Nothing that happens in it affects the replay.
+type Probe struct {
+	process      *process
+	doorbell     *channel.Doorbell
+	stackPointer uint64
+}
+
+// OpenProbe copies a process that is stopped between two runs. Only the thread of its
+// next event runs in the copy. One probe may be open at a time; the caller closes it.
+func (s *Session) OpenProbe(processIndex int) (*Probe, error) {
+	original := s.processes[processIndex]
+	if original == nil || original.channel == nil || original.isLoading || original.vforkChild != nil || !original.checks.isEmpty() {
+		return nil, errors.New("the process is not stopped inside a program")
+	}
+	probe := &Probe{doorbell: s.sandbox.Arena.GetDoorbell(probeDoorbell)}
+	probe.process = &process{session: s, summary: original.summary, memory: original.memory, poller: &poller{doorbell: probe.doorbell}}
+	probe.process.resetThreads()
+	origin := &event.Event{Call: unix.SYS_FORK}
+	if err := probe.process.openChannel(origin); err != nil {
+		return nil, err
+	}
+	running := original.thread
+	if len(original.batch) > 0 && int(original.batch[0].Thread) < len(original.threads) {
+		original.switchTo(original.threads[original.batch[0].Thread])
+	}
+	original.channel.Send(channel.CommandClone, nil, sandbox.ForkFlags, probe.process.channel.GetAddress())
+	original.switchTo(running)
+	var reply event.Event
+	if err := original.channel.Await(original.poller.doorbell, &reply, probeTimeout); err != nil {
+		return nil, fmt.Errorf("copy the process: %w", err)
+	}
+	if errno := reply.GetErrno(); errno != 0 {
+		return nil, fmt.Errorf("copy the process: %w", errno)
+	}
+	stackTop := probe.allocate(probeStackSize, readWrite) + probeStackSize
+	probe.stackPointer = stackTop - 8 // as after a call instruction
+	returnAddress := probe.allocate(pageSize, readWrite|unix.PROT_EXEC)
+	probe.process.channel.Send(channel.CommandWrite, returnCode, returnAddress)
+	probe.process.writeUint64(probe.stackPointer, returnAddress)
+	return probe, nil
+}
+
+func (p *Probe) allocate(size, protection uint64) uint64 {
+	call := &event.Event{Call: unix.SYS_MMAP, Arguments: [event.MaxArgumentCount]uint64{0, size}}
+	address := uint64(p.process.chooseAddress(call))
+	p.process.mapAnonymous(call, address, size, protection, unix.MAP_FIXED_NOREPLACE)
+	return address
+}
+
+// AddString places text, with a terminator, in the copy and returns its address.
+func (p *Probe) AddString(text string) uint64 {
+	address := p.allocate(uint64(len(text)+1), readWrite)
+	p.process.channel.Send(channel.CommandWrite, []byte(text), address)
+	return address
+}
+
+// FindSymbol returns the address of a dynamic symbol of the program or its libraries, or 0.
+func (p *Probe) FindSymbol(ctx context.Context, name string) (uint64, error) {
+	for _, object := range p.process.memory.objects {
+		content, err := p.process.session.options.Log.ReadBlob(ctx, object.hash)
+		if err != nil {
+			return 0, err
+		}
+		file, err := elf.NewFile(bytes.NewReader(content))
+		if err != nil {
+			continue // a mapped data file
+		}
+		symbols, _ := file.DynamicSymbols() // an object without any defines nothing
+		for _, symbol := range symbols {
+			if symbol.Name != name || symbol.Section == elf.SHN_UNDEF {
+				continue
+			}
+			if file.Type == elf.ET_EXEC {
+				return symbol.Value, nil
+			}
+			return object.address + symbol.Value, nil
+		}
+	}
+	return 0, nil
+}
+
+// CallFunction calls the function at address with up to three integer arguments and
+// returns its result. serve answers the calls that it makes, other than those that manage
+// private memory, and may block. After an error the probe can only be closed.
+func (p *Probe) CallFunction(serve func(call *event.Event) (edit.Answer, error), address uint64, arguments ...uint64) (uint64, error) {
+	frame := channel.Frame{ReturnAddress: address, StackPointer: p.stackPointer}
+	copy(frame.Arguments[:3], arguments)
+	encoded, _ := binary.Append(make([]byte, 0, unsafe.Sizeof(frame)), binary.LittleEndian, &frame) // the type has a fixed size
+	p.process.channel.Send(channel.CommandWrite, encoded, p.process.channel.GetFrameAddress())
+	for owner := p.process.thread; ; {
+		p.process.resume()
+		if err := p.awaitChecks(); err != nil {
+			return 0, err
+		}
+		switch call := &owner.call; {
+		case call.Call == event.CallUnsupported && call.Arguments[0] == returnCall:
+			return call.Arguments[1], nil
+		case call.Call == event.CallFault:
+			return 0, fmt.Errorf("the copy of the process crashed with signal %d", call.Arguments[0])
+		case isMemoryCall(call):
+			if err := p.process.emulateCall(owner); err != nil {
+				return 0, err
+			}
+		default:
+			answer, err := serve(call)
+			if err != nil {
+				return 0, err
+			}
+			p.process.finishCall(owner, answer.Result, answer.Buffers)
+		}
+	}
+}
+
+func (p *Probe) awaitChecks() error {
+	for checks := &p.process.checks; !checks.isEmpty(); checks.head++ {
+		if err := p.process.channel.Await(p.doorbell, &p.process.record, probeTimeout); err != nil {
+			return err
+		}
+		if err := p.process.runCheck(&checks.checks[checks.head]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close ends the copy. One that no longer makes calls ends with the session.
+func (p *Probe) Close() {
+	p.process.channel.SendSystemCall(unix.SYS_EXIT_GROUP)
+	p.process.channel.Flush()
+	p.process.session.sandbox.Arena.Release(p.process.channel)
+}
