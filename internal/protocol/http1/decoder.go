@@ -103,7 +103,7 @@ func (d *decoder) Decode() error {
 		if err := d.responseScanner.scanResponse(d.conversation.Received.GetBytes(), &d.exchange); err != nil {
 			return err
 		}
-		if _, isStreaming := selectAPI(d.api, d.exchange.Request); isStreaming {
+		if d.responseScanner.state != stateChunkData { // the end of a chunk belongs with its lines
 			d.emitLines()
 		}
 		if len(d.responseScanner.body) > protocol.MaxBufferedSize {
@@ -125,6 +125,7 @@ func (d *decoder) Finish() {
 		if d.exchange.Response == nil {
 			d.responseScanner = messageScanner{} // leave a partial or invalid header to the opaque decoder
 		}
+		d.emitLines()
 		d.finishExchange()
 	}
 }
@@ -141,6 +142,9 @@ func (d *decoder) scanRequest() (isComplete bool, err error) {
 // emitLines emits the complete lines of a streamed response as one reply or notification.
 func (d *decoder) emitLines() {
 	scanner := &d.responseScanner
+	if _, isStreaming := selectAPI(d.api, d.exchange.Request); !isStreaming {
+		return
+	}
 	if size := bytes.LastIndexByte(scanner.body, '\n') + 1; size > 0 && scanner.state != stateComplete {
 		d.exchange.ResponseBody, scanner.body = scanner.body[:size], scanner.body[size:]
 		d.emitRequest()

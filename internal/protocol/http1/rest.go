@@ -127,6 +127,7 @@ func (restAPI) InterpretExchange(exchange *Exchange, request *protocol.Request) 
 	case !slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPatch, http.MethodPost, http.MethodDelete}, method):
 		request.IsOpaque = true
 	case (status == http.StatusNotFound || status == http.StatusGone) && method != http.MethodPost:
+		request.Outcome = protocol.OutcomeAcknowledged
 		target.addOperation(protocol.Operation{Kind: protocol.KindRead, Value: protocol.NewExistence(false)})
 	case status == http.StatusPreconditionFailed, status == http.StatusConflict:
 		target.addOperation(protocol.Operation{Kind: protocol.KindRead})

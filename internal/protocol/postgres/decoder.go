@@ -241,6 +241,9 @@ func (d *decoder) emitRequest() error {
 	}
 	current.readReply("")
 	d.finishTransaction(current)
+	for _, body := range current.notifications { // the server sends them after the commit
+		d.addDelivery(body)
+	}
 	if d.hasUnknown && len(request.Operations) == 0 {
 		d.conversation.EmitOpaque(request)
 	} else {

@@ -33,6 +33,7 @@ type prepared struct {
 type exchange struct {
 	*decoder
 	reply            []byte // the unread messages
+	notifications    [][]byte
 	errorText        string
 	sentTexts, notes []string // for the summary
 }
@@ -49,7 +50,7 @@ func (x *exchange) readReply(types string) (byte, []byte) {
 			_ = response.Decode(body) // the fields before a malformed one are still useful
 			x.errorText = fmt.Sprintf("error %s: %s", response.Code, response.Message)
 		case messageType == 'A':
-			x.addDelivery(body)
+			x.notifications = append(x.notifications, body)
 		case strings.IndexByte(types, messageType) >= 0:
 			return messageType, body
 		}

@@ -191,8 +191,8 @@ func (e *execution) listInsertOperations() (operations []protocol.Operation) {
 			continue
 		}
 		// The columns that are not listed get their defaults, so the whole row is written first.
-		rowWrite := protocol.Operation{Kind: protocol.KindWrite, Key: key, Value: protocol.NewExistence(true)}
-		rowWrite.IsUncertain = e.isAnswered && e.rowCount != len(e.rows)
+		isUncertain := e.isAnswered && e.rowCount != len(e.rows)
+		rowWrite := protocol.Operation{Kind: protocol.KindWrite, Key: key, Value: protocol.NewExistence(true), IsUncertain: isUncertain || e.updatesConflict}
 		if e.ignoresConflict {
 			rowWrite.Kind, rowWrite.Previous = protocol.KindLock, protocol.NewExistence(false)
 		}
@@ -200,7 +200,7 @@ func (e *execution) listInsertOperations() (operations []protocol.Operation) {
 		for _, inserted := range row {
 			if !slices.Contains(e.keyColumns, inserted.column) {
 				write := e.newColumnWrite(key, inserted)
-				write.IsUncertain = rowWrite.IsUncertain
+				write.IsUncertain = isUncertain
 				operations = append(operations, write)
 			}
 		}

@@ -46,6 +46,7 @@ type statement struct {
 	readTables, writtenTables []string
 	locksRow                  bool // SELECT FOR UPDATE
 	ignoresConflict           bool // ON CONFLICT DO NOTHING
+	updatesConflict           bool // ON CONFLICT DO UPDATE
 	usesSnapshot              bool // REPEATABLE READ or SERIALIZABLE
 }
 
@@ -255,18 +256,17 @@ func parseAssignments(p *parser) (assignments []term, isValid bool) {
 			return nil, false
 		}
 		expression := p.takeExpression("where", "returning", "from")
-		if rest := *expression; rest.takeName() == assignment.column {
-			if rest.accept("+") {
-				assignment.deltaSign, expression = 1, &rest
-			} else if rest.accept("-") {
-				assignment.deltaSign, expression = -1, &rest
-			}
-		} else if rest := *expression; rest.accept("excluded", ".") && rest.takeName() == assignment.column && rest.isAtEnd() {
+		isExcluded := expression.peekToken() == excludedValue
+		switch rest := *expression; {
+		case rest.takeName() != assignment.column:
+			assignment.operand = parseOperand(expression)
+		case isExcluded && rest.isAtEnd():
 			assignment.operand = excludedValue
-			assignments = append(assignments, assignment)
-			continue
+		case rest.accept("+"):
+			assignment.deltaSign, assignment.operand = 1, parseOperand(&rest)
+		case rest.accept("-"):
+			assignment.deltaSign, assignment.operand = -1, parseOperand(&rest)
 		}
-		assignment.operand = parseOperand(expression)
 		assignments = append(assignments, assignment)
 	}
 	return assignments, len(assignments) > 0
@@ -322,8 +322,9 @@ func (s *statement) parseConflictClause(p *parser) bool {
 	if s.ignoresConflict = p.accept("do", "nothing"); s.ignoresConflict || !p.accept("do", "update") {
 		return s.ignoresConflict
 	}
+	s.updatesConflict = true
 	assignments, isValid := parseAssignments(p)
-	if len(s.rows[0])*len(assignments) > maxTokenCount {
+	if len(s.rows)*len(s.rows[0])*len(assignments) > maxTokenCount {
 		return false
 	}
 	for _, assignment := range assignments {
