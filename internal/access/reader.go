@@ -21,10 +21,10 @@ type Reader struct {
 	events  event.Reader
 	table   *descriptor.Table
 
-	batch        []event.Event
-	unused       []Access
-	pending      []*Access // entered and not exited, by ascending number
-	enteredCount uint64
+	batch     []event.Event
+	unused    []Access
+	pending   []*Access // entered and not exited, by ascending number
+	lastEntry *event.Event
 
 	queue   []Item // ReadItem: items that wait for an earlier access to exit
 	isAtEnd bool
@@ -40,7 +40,11 @@ type Item struct {
 func (r *Reader) GetTable() *descriptor.Table { return r.table }
 
 // GetEnteredCount returns the number of the last access that was entered.
-func (r *Reader) GetEnteredCount() uint64 { return r.enteredCount }
+func (r *Reader) GetEnteredCount() uint64 { return r.lastEntry.Access }
+
+// GetLastEntry returns the latest Entry, or a zero Event. During Table.OnRelease it is the
+// access that closes the descriptor.
+func (r *Reader) GetLastEntry() *event.Event { return r.lastEntry }
 
 // ListPending returns the accesses that have been entered and have not exited.
 func (r *Reader) ListPending() []*Access { return r.pending }
@@ -81,8 +85,8 @@ func (r *Reader) applyEntry(entry *event.Event) *Access {
 	if hasDescriptorArgument(entry.Call) {
 		entered.Description = r.table.Get(int(entry.Arguments[0]))
 	}
+	r.lastEntry = entry
 	r.table.ApplyEntry(entry)
-	r.enteredCount = entry.Access
 	r.pending = append(r.pending, entered)
 	if children := r.source.children[r.process.index]; children != nil {
 		if childIndex, isFork := children[entry.Access]; isFork {
@@ -137,7 +141,7 @@ func (r *Reader) ReadItem() (Item, error) {
 		case current.Kind == event.KindEntry:
 			r.queue = append(r.queue, Item{Access: entered})
 		default:
-			if gap, isGap := event.FindGap(current, r.enteredCount); isGap {
+			if gap, isGap := event.FindGap(current, r.GetEnteredCount()); isGap {
 				r.queue = append(r.queue, Item{Gap: new(gap)})
 			}
 		}

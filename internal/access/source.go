@@ -53,7 +53,7 @@ func (s *Source) Open(ctx context.Context, processIndex int) (*Reader, error) {
 		return nil, fmt.Errorf("open events of process %s: %w", process.Name, err)
 	}
 	state := &processState{index: processIndex, log: s.log, clock: NewClock(s.log, process.Script)}
-	return &Reader{source: s, process: state, events: events, table: table}, nil
+	return &Reader{source: s, process: state, events: events, table: table, lastEntry: &event.Event{}}, nil
 }
 
 // NewStartTable returns the descriptor table with which a process starts. It is empty if
@@ -87,7 +87,7 @@ func (s *Source) readForks(ctx context.Context, parentIndex int) error {
 	if err != nil {
 		return err
 	}
-	for err == nil && reader.enteredCount < lastFork {
+	for err == nil && reader.GetEnteredCount() < lastFork {
 		_, _, err = reader.ReadEvent()
 	}
 	if errors.Is(err, io.EOF) {

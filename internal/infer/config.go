@@ -1,29 +1,23 @@
 package infer
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/netip"
-	"os"
+	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/tidwall/match"
 
 	"reprise/internal/descriptor"
 	"reprise/internal/protocol/decode"
+	"reprise/internal/tomlfile"
 	"reprise/internal/traffic"
 )
 
 // ConfigFileName is the name of the inference configuration in the Reprise home directory.
 const ConfigFileName = "inference.toml"
-
-const maxConfigSize = 1 << 20
 
 // Config holds what only the user knows. The zero Config is valid.
 type Config struct {
@@ -61,59 +55,36 @@ type VetoConfig struct {
 
 // LoadConfig reads and validates a configuration file. A missing file is the zero Config.
 func LoadConfig(path string) (Config, error) {
-	file, err := os.Open(path)
+	var config Config
+	document, err := tomlfile.Load(path, &config)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Config{}, nil
 	} else if err != nil {
 		return Config{}, err
 	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxConfigSize+1))
-	if err != nil {
-		return Config{}, err
-	}
-	config, err := ParseConfig(content)
-	if err != nil {
-		return Config{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return config, nil
+	return config, config.validateEntries(document)
 }
 
-// ParseConfig decodes and validates TOML.
-func ParseConfig(content []byte) (Config, error) {
-	if len(content) > maxConfigSize {
-		return Config{}, fmt.Errorf("the file exceeds %d bytes", maxConfigSize)
+func (c *Config) validateEntries(document *tomlfile.Document) error {
+	for index, service := range c.Services {
+		if _, err := service.parseService(); err != nil {
+			return document.NewError(fmt.Sprint("service.", index), "%v", err)
+		}
 	}
-	var config Config
-	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\ufeff")))).DisallowUnknownFields().Decode(&config)
-	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
-		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	} else if malformed, isMalformed := errors.AsType[*toml.DecodeError](err); isMalformed {
-		line, _ := malformed.Position()
-		return Config{}, fmt.Errorf("line %d: %w", line, err)
-	} else if err != nil {
-		return Config{}, err
-	}
-	return config, config.validateEntries()
-}
-
-func (c *Config) validateEntries() error {
 	for index, edge := range c.Edges {
 		if edge.Run == "" || edge.From == "" || edge.To == "" {
-			return fmt.Errorf("edge %d: run, from and to are required", index+1)
+			return document.NewError(fmt.Sprint("edge.", index), "run, from and to are required")
 		}
 	}
 	for index, veto := range c.Vetoes {
 		if veto == (VetoConfig{}) {
-			return fmt.Errorf("veto %d is empty and would remove every inferred edge", index+1)
+			return document.NewError(fmt.Sprint("veto.", index), "an empty veto would remove every inferred edge")
 		}
-		if veto.Rule != "" && parseRule(strings.ToLower(veto.Rule)) == 0 {
-			return fmt.Errorf("veto %d: unknown rule %q: expected one of %s", index+1, veto.Rule, strings.Join(ruleNames[1:], ", "))
+		if veto.Rule != "" && !slices.Contains(ruleNames, strings.ToLower(veto.Rule)) {
+			return document.NewError(fmt.Sprint("veto.", index, ".rule"), "unknown rule %q: expected one of %s", veto.Rule, strings.Join(ruleNames[1:], ", "))
 		}
 	}
-	_, err := c.ListServices()
-	return err
+	return nil
 }
 
 // ListServices returns the service entries in the form that package traffic uses.
@@ -156,21 +127,19 @@ func (s *ServiceConfig) parseService() (traffic.Service, error) {
 	return service, err
 }
 
-// ComputeHash returns a hash that changes whenever the configuration does.
-func (c *Config) ComputeHash() [sha256.Size]byte {
-	encoded, _ := json.Marshal(c) // a struct of strings always encodes
-	return sha256.Sum256(encoded)
-}
-
 // EdgeLabels are the texts of an edge that a veto matches.
 type EdgeLabels struct {
-	Run, From, To, Channel, Key string
-	Rule                        Rule
+	Runs                   []string
+	From, To, Channel, Key string
+	Rule                   Rule
 }
 
 // MatchEdge reports whether the veto removes an edge.
 func (v *VetoConfig) MatchEdge(labels *EdgeLabels) bool {
-	for _, pair := range [...][2]string{{v.Run, labels.Run}, {v.From, labels.From}, {v.To, labels.To}, {v.Channel, labels.Channel}, {v.Key, labels.Key}} {
+	if v.Run != "" && !slices.ContainsFunc(labels.Runs, func(run string) bool { return match.Match(run, v.Run) }) {
+		return false
+	}
+	for _, pair := range [...][2]string{{v.From, labels.From}, {v.To, labels.To}, {v.Channel, labels.Channel}, {v.Key, labels.Key}} {
 		if pair[0] != "" && !match.Match(pair[1], pair[0]) {
 			return false
 		}

@@ -2,7 +2,6 @@ package infer
 
 import (
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -62,9 +61,6 @@ func (r Rule) String() string {
 	}
 	return fmt.Sprintf("rule_%d", uint8(r))
 }
-
-// parseRule returns 0 for an unknown name.
-func parseRule(name string) Rule { return Rule(max(slices.Index(ruleNames, name), 0)) }
 
 // Basis is the kind of evidence for an edge. The values are stored in the index.
 type Basis uint8

@@ -107,11 +107,8 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 // AddEvent decodes one result of access.Reader.ReadEvent. table is the reader's table.
 func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
 	switch {
-	case made != nil:
-		d.files.noteEntry(current)
-		if current.Kind == event.KindExit {
-			return d.addAccess(ctx, made, table)
-		}
+	case made != nil && current.Kind == event.KindExit:
+		return d.addAccess(ctx, made, table)
 	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):
 		d.addPlaintext(current, table)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
@@ -122,9 +119,10 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 	return nil
 }
 
-// Release ends the connections and locks of a description. Call it from Table.OnRelease.
-func (d *Decoder) Release(description *descriptor.Description) {
-	d.releaseLock(description)
+// Release ends the connections and locks of a description. Call it from Table.OnRelease,
+// with the reader's last Entry.
+func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.Event) {
+	d.releaseLock(description, lastEntry)
 	if released := d.sockets[description.ID]; released != nil {
 		delete(d.sockets, description.ID)
 		d.closeConnections(slices.Collect(maps.Values(released.connections)))

@@ -21,15 +21,7 @@ type fileState struct {
 	request    protocol.Request
 	// exclusiveLocks are the descriptions through which the process holds an exclusive lock.
 	exclusiveLocks map[descriptor.ID]bool
-	// lastEntry is the access that releases a lock by closing its descriptor.
-	lastEntry *event.Event
-	call      event.Call
-}
-
-func (f *fileState) noteEntry(current *event.Event) {
-	if current.Kind == event.KindEntry {
-		f.lastEntry = current
-	}
+	call           event.Call
 }
 
 func (f *fileState) addOperation(kind protocol.Kind, namespace, path string, state protocol.State) {
@@ -147,13 +139,13 @@ func (f *fileState) addLockOperation(made *access.Access) {
 	}
 }
 
-// releaseLock unlocks a description that is being closed. The release has no reply,
-// since the access may be the exit of the process.
-func (d *Decoder) releaseLock(description *descriptor.Description) {
+// releaseLock unlocks a description that is being closed. The access may be the exit of
+// the process, so the release is timed at its Entry.
+func (d *Decoder) releaseLock(description *descriptor.Description, lastEntry *event.Event) {
 	if files := &d.files; files.exclusiveLocks[description.ID] {
 		delete(files.exclusiveLocks, description.ID)
 		files.addOperation(protocol.KindUnlock, LockNamespace, description.Path, protocol.StateAbsent)
-		d.emitFileRequest(files.lastEntry, files.lastEntry.Time)
+		d.emitFileRequest(lastEntry, lastEntry.Time)
 	}
 }
 

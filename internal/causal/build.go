@@ -1,0 +1,202 @@
+package causal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/access"
+	"reprise/internal/event"
+	"reprise/internal/infer"
+	"reprise/internal/spill"
+	"reprise/internal/traffic"
+)
+
+const (
+	// maxAccessNumber leaves two bits of a 32-bit counter for flags.
+	maxAccessNumber = 1<<30 - 1
+	// defaultMemoryBudget is what each stage may keep in memory before it spills.
+	defaultMemoryBudget = 128 << 20
+	// eventsPerPartition and maxPartitionCount size the partitions of keys and of edges.
+	eventsPerPartition = 50_000
+	maxPartitionCount  = 256
+	maxWorkerCount     = 32
+)
+
+// builder holds the state that the stages of one build share. The package comment describes them.
+type builder struct {
+	log       event.Log
+	processes []event.Process
+	options   *Options
+	file      *blockFile
+	metadata  metadata
+
+	source   *access.Source
+	resolver *traffic.Resolver
+	clocks   map[string]*infer.HostClock
+	hosts    hostTable
+	labels   *labelTable
+	scopes   scopeTable
+	workers  []worker
+
+	// scanStore is freed after inference, edgeStore after compilation and stepStore after the sweep.
+	scanStore, edgeStore, stepStore *spill.Store
+
+	scans          []processScan
+	keys, tokens   operationPartitions
+	opaqueRequests *spill.Partitions[infer.Operation]
+	datagrams      *spill.Partitions[datagram]
+	edges          *spill.Partitions[infer.Edge] // by the process of To
+	sources        *spill.Partitions[sourceMark] // by the process of From
+	programs       []spill.List[step]            // by process
+}
+
+// worker is the state of one goroutine of a stage.
+type worker struct {
+	index      int
+	labelCache labelCache
+	orderer    *infer.Orderer
+	compiler   compiler
+}
+
+// buildIndex writes the index of log to file and returns its metadata.
+func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) (_ *metadata, err error) {
+	b := newBuilder(log, options, resolver, file)
+	defer func() { err = errors.Join(err, b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close()) }()
+	for _, stage := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"scan", b.scanProcesses},
+		{"match", b.matchRecordedEdges},
+		{"infer", b.inferEdges},
+		{"compile", b.compilePrograms},
+		{"sweep", b.sweepGraph},
+	} {
+		if options.OnStage != nil {
+			options.OnStage(stage.name)
+		}
+		if err := cmp.Or(stage.run(ctx), b.scanStore.GetError(), b.edgeStore.GetError(), b.stepStore.GetError()); err != nil {
+			return nil, fmt.Errorf("build the causal index: %w", err)
+		}
+	}
+	return &b.metadata, nil
+}
+
+func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) *builder {
+	processes := log.ListProcesses()
+	var eventCount uint64
+	for _, process := range processes {
+		eventCount += process.EventCount
+	}
+	partitionCount := int(min(eventCount/eventsPerPartition+1, maxPartitionCount))
+	workerCount := min(runtime.GOMAXPROCS(0), maxWorkerCount, max(partitionCount, len(processes)))
+	budget := cmp.Or(options.MemoryBudget, defaultMemoryBudget)
+	b := &builder{
+		log: log, processes: processes, options: options, file: file, resolver: resolver,
+		metadata: metadata{Processes: make([]processMetadata, len(processes))},
+		source:   access.NewSource(log), clocks: infer.NewHostClocks(log), hosts: newHostTable(processes), labels: &labelTable{},
+		workers:   make([]worker, workerCount),
+		scanStore: spill.NewStore(options.CacheDirectory, budget), edgeStore: spill.NewStore(options.CacheDirectory, budget),
+		stepStore: spill.NewStore(options.CacheDirectory, budget),
+		scans:     make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
+	}
+	for index := range b.workers {
+		b.workers[index].index = index
+	}
+	newOperations := func() *spill.Partitions[infer.Operation] {
+		return spill.NewPartitions[infer.Operation](b.scanStore, workerCount, partitionCount)
+	}
+	b.keys, b.tokens = operationPartitions{newOperations(), newOperations()}, operationPartitions{newOperations(), newOperations()}
+	b.opaqueRequests = newOperations()
+	b.datagrams = spill.NewPartitions[datagram](b.scanStore, workerCount, partitionCount)
+	b.edges = spill.NewPartitions[infer.Edge](b.edgeStore, workerCount, 2*partitionCount)
+	b.sources = spill.NewPartitions[sourceMark](b.edgeStore, workerCount, 2*partitionCount)
+	return b
+}
+
+// runParallel calls run for each task from 0 to taskCount, in that order, on all workers.
+func (b *builder) runParallel(ctx context.Context, taskCount int, run func(w *worker, task int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var nextTask atomic.Int64
+	for index := range min(len(b.workers), taskCount) {
+		group.Go(func() error {
+			for task := int(nextTask.Add(1)) - 1; task < taskCount; task = int(nextTask.Add(1)) - 1 {
+				if err := cmp.Or(ctx.Err(), run(&b.workers[index], task)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// listLargestFirst returns the numbers below count by descending size, so that the
+// longest task of a stage does not start last.
+func listLargestFirst(count int, getSize func(int) int) []int {
+	tasks, sizes := make([]int, count), make([]int, count)
+	for task := range tasks {
+		tasks[task], sizes[task] = task, getSize(task)
+	}
+	slices.SortStableFunc(tasks, func(first, second int) int { return cmp.Compare(sizes[second], sizes[first]) })
+	return tasks
+}
+
+// sourceMark says that one edge starts at a node.
+type sourceMark struct {
+	process uint32
+	node    nodeKey
+}
+
+// nodeKey identifies, within its process, an Entry by access number or an effect by its number.
+type nodeKey uint32
+
+func getEntryKey(accessNumber uint32) nodeKey { return nodeKey(accessNumber << 1) }
+func getEffectKey(effect uint32) nodeKey      { return nodeKey(effect<<1 | 1) }
+
+func getNodeKey(node infer.Node) nodeKey {
+	if node.Effect != 0 {
+		return getEffectKey(node.Effect)
+	}
+	return getEntryKey(node.Access)
+}
+
+// addEdge adds an edge to the graph, unless the configuration vetoes it.
+func (b *builder) addEdge(w *worker, edge *infer.Edge) {
+	if len(b.options.Config.Vetoes) > 0 && b.isVetoed(edge) {
+		return
+	}
+	b.edges.Append(w.index, edge.To.Process, edge)
+	b.sources.Append(w.index, edge.From.Process, &sourceMark{edge.From.Process, getNodeKey(edge.From)})
+}
+
+// addAccessEdge adds an edge between accesses of different processes.
+func (b *builder) addAccessEdge(w *worker, from, to accessTime, edge infer.Edge) {
+	if from.process != to.process && from.access != 0 && to.access != 0 {
+		edge.From, edge.To = infer.Node{Process: from.process, Access: from.access}, infer.Node{Process: to.process, Access: to.access}
+		b.addEdge(w, &edge)
+	}
+}
+
+// accessTime is an access with the CLOCK_MONOTONIC of its Entry, if it is the start of an
+// edge, or of its Exit, if it is the end.
+type accessTime struct {
+	time            int64
+	process, access uint32
+}
+
+// isImpossible reports whether an edge would run backward on the clock of one host.
+func (b *builder) isImpossible(from, to accessTime) bool {
+	return from.time > to.time && b.processes[from.process].Script.BootID == b.processes[to.process].Script.BootID
+}
+
+func (b *builder) getClock(process uint32) *infer.HostClock {
+	return b.clocks[b.processes[process].Script.BootID]
+}

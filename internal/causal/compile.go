@@ -1,0 +1,265 @@
+package causal
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"reprise/internal/infer"
+)
+
+type stepKind uint8
+
+// The kinds of step. Those at an Entry come in this order, and so do those at an Exit.
+const (
+	// stepWaitEntry holds the Entry for an edge. Unless it is a fork, the sweep may drop it.
+	stepWaitEntry stepKind = iota
+	// stepSave makes the Entry available to count edges.
+	stepSave
+	// stepDeclare creates the effect node, which count edges start from.
+	stepDeclare
+	// stepRetry holds the Exit of a send for the edges that could not hold its Entry.
+	stepRetry
+	// stepWaitExit holds the Exit for an edge.
+	stepWaitExit
+	// stepReply holds the Exit for the effect node.
+	stepReply
+)
+
+// step is one instruction of a process's program, which lists its nodes in event order.
+type step struct {
+	access uint32
+	// process and node are the start of an edge. In stepDeclare, process is the previous effect.
+	process uint32
+	node    nodeKey
+	// operand is the target effect in stepWaitEntry, the reply in stepDeclare, and at an
+	// Exit the number of entered accesses.
+	operand uint32
+	// count is the ordinal of an edge among those that end in this process.
+	count      uint32
+	kind       stepKind
+	confidence infer.Confidence
+	// isConfigured marks the two steps of a configured edge.
+	isConfigured bool
+}
+
+type placedStep struct {
+	position position
+	step
+}
+
+// compiler holds the buffers that one worker reuses from process to process.
+type compiler struct {
+	edges, sortedEdges []infer.Edge
+	steps, sortedSteps []placedStep
+	offsets            []uint32
+	// entryCounts and effectCounts are the edges that start at each node.
+	entryCounts, effectCounts []uint32
+	// survivors holds, for each effect, itself if it has edges and otherwise its nearest such predecessor.
+	survivors  []uint32
+	lateExits  map[uint32]position
+	usedLabels map[uint64]struct{}
+	encoded    []byte
+}
+
+// compilePrograms stores the edges of each process and turns them into its program.
+func (b *builder) compilePrograms(ctx context.Context) error {
+	partitionCount := b.edges.GetPartitionCount()
+	tasks := listLargestFirst(partitionCount, b.edges.GetCount)
+	err := b.runParallel(ctx, partitionCount, func(w *worker, task int) error {
+		partition, c := tasks[task], &w.compiler
+		c.edges = slices.Grow(c.edges[:0], b.edges.GetCount(partition))
+		for edge := range b.edges.All(partition) {
+			c.edges = append(c.edges, *edge)
+		}
+		sources := make([]sourceMark, 0, b.sources.GetCount(partition))
+		for source := range b.sources.All(partition) {
+			sources = append(sources, *source)
+		}
+		b.edges.Discard(partition)
+		b.sources.Discard(partition)
+		edges := c.edges
+		if partition+partitionCount < len(b.processes) { // several processes share the partition
+			rankCount := len(b.processes)/partitionCount + 1
+			edges = sortByCounting(nil, edges, &c.offsets, rankCount, func(edge *infer.Edge) uint32 { return edge.To.Process / uint32(partitionCount) })
+			sources = sortByCounting(nil, sources, &c.offsets, rankCount, func(source *sourceMark) uint32 { return source.process / uint32(partitionCount) })
+		}
+		for process := uint32(partition); int(process) < len(b.processes); process += uint32(partitionCount) {
+			edgeCount, _ := slices.BinarySearchFunc(edges, process+1, func(edge infer.Edge, next uint32) int { return cmp.Compare(edge.To.Process, next) })
+			sourceCount, _ := slices.BinarySearchFunc(sources, process+1, func(source sourceMark, next uint32) int { return cmp.Compare(source.process, next) })
+			if edgeCount+sourceCount > 0 {
+				if err := b.compileProcess(c, process, edges[:edgeCount], sources[:sourceCount]); err != nil {
+					return err
+				}
+			}
+			edges, sources = edges[edgeCount:], sources[sourceCount:]
+		}
+		return nil
+	})
+	labels := map[uint64]label{}
+	for index := range b.workers {
+		for hash := range b.workers[index].compiler.usedLabels {
+			labels[hash] = b.labels.getLabel(hash)
+		}
+	}
+	b.workers, b.labels, b.scans = nil, nil, nil
+	if err == nil {
+		b.metadata.Labels, err = b.file.writeValue(labels)
+	}
+	return cmp.Or(err, b.edgeStore.Close())
+}
+
+// sortByCounting stably sorts elements into output by a key below keyCount.
+func sortByCounting[T any](output, elements []T, offsets *[]uint32, keyCount int, getKey func(*T) uint32) []T {
+	starts := resetCounts(*offsets, keyCount+1)
+	*offsets = starts
+	for index := range elements {
+		starts[getKey(&elements[index])+1]++
+	}
+	for key := range keyCount {
+		starts[key+1] += starts[key]
+	}
+	output = slices.Grow(output[:0], len(elements))[:len(elements)]
+	for index := range elements {
+		start := &starts[getKey(&elements[index])]
+		output[*start] = elements[index]
+		*start++
+	}
+	return output
+}
+
+func resetCounts(counts []uint32, size int) []uint32 {
+	counts = slices.Grow(counts[:0], size)[:size]
+	clear(counts)
+	return counts
+}
+
+func compareEdges(first, second infer.Edge) int {
+	return cmp.Or(
+		cmp.Compare(first.To.Effect, second.To.Effect), cmp.Compare(first.From.Process, second.From.Process),
+		cmp.Compare(first.From.Access, second.From.Access), cmp.Compare(first.From.Effect, second.From.Effect),
+		cmp.Compare(first.Rule, second.Rule), cmp.Compare(first.Label, second.Label), cmp.Compare(first.To.Request, second.To.Request),
+	)
+}
+
+func (b *builder) compileProcess(c *compiler, process uint32, edges []infer.Edge, sources []sourceMark) error {
+	scan := &b.scans[process]
+	accessLimit := int(scan.lastEntry.access) + 1
+	c.sortedEdges = sortByCounting(c.sortedEdges, edges, &c.offsets, accessLimit, func(edge *infer.Edge) uint32 { return edge.To.Access })
+	for run := range splitRuns(c.sortedEdges, func(edge *infer.Edge) uint32 { return edge.To.Access }) {
+		if len(run) > 1 {
+			slices.SortFunc(run, compareEdges)
+		}
+	}
+	c.lateExits = make(map[uint32]position, scan.lateExits.GetCount())
+	for late := range scan.lateExits.All(b.edgeStore) {
+		c.lateExits[late.access] = late.position
+	}
+	c.entryCounts, c.effectCounts = resetCounts(c.entryCounts, accessLimit), resetCounts(c.effectCounts, scan.effects.GetCount()+1)
+	c.survivors, c.steps = resetCounts(c.survivors, len(c.effectCounts)), c.steps[:0]
+	for _, source := range sources {
+		if number := uint32(source.node >> 1); source.node == getEffectKey(number) {
+			c.effectCounts[number]++
+			c.survivors[number] = number
+		} else {
+			c.entryCounts[number]++
+		}
+	}
+	c.addEdgeSteps()
+	for number, count := range c.entryCounts {
+		if count > 0 {
+			c.addEntryStep(step{kind: stepSave, access: uint32(number), count: count})
+		}
+	}
+	effect := uint32(0)
+	for record := range scan.effects.All(b.edgeStore) {
+		effect++
+		c.addEffectSteps(effect, record)
+	}
+	b.writeProgram(c, process, accessLimit)
+	return b.writeEdges(c, process)
+}
+
+func (c *compiler) getExitPosition(accessNumber uint32) position {
+	if late, isLate := c.lateExits[accessNumber]; isLate {
+		return late
+	}
+	return newPosition(accessNumber, 1)
+}
+
+func (c *compiler) addEntryStep(added step) {
+	c.steps = append(c.steps, placedStep{newPosition(added.access, 0), added})
+}
+
+// addExitStep reports whether the access has an Exit.
+func (c *compiler) addExitStep(added step) bool {
+	exit := c.getExitPosition(added.access)
+	if exit != noPosition {
+		added.operand = exit.getEnteredCount()
+		c.steps = append(c.steps, placedStep{exit, added})
+	}
+	return exit != noPosition
+}
+
+func (c *compiler) addEdgeSteps() {
+	lastRetry := uint32(0)
+	for ordinal := range c.sortedEdges {
+		edge := &c.sortedEdges[ordinal]
+		wait := step{
+			kind: stepWaitEntry, access: edge.To.Access, process: edge.From.Process, node: getNodeKey(edge.From), operand: edge.To.Effect,
+			count: uint32(ordinal), confidence: edge.Confidence,
+		}
+		switch {
+		case edge.To.Effect != 0:
+			c.addEntryStep(wait)
+			if c.survivors[edge.To.Effect] = edge.To.Effect; lastRetry != wait.access {
+				c.addExitStep(step{kind: stepRetry, access: wait.access})
+				lastRetry = wait.access
+			}
+		case edge.Rule == infer.RuleForkStart:
+			c.addEntryStep(wait)
+		case edge.Rule == infer.RuleConfigured:
+			entryWait := wait
+			wait.kind, wait.isConfigured = stepWaitExit, true
+			entryWait.isConfigured = c.addExitStep(wait)
+			c.addEntryStep(entryWait)
+		default:
+			wait.kind = stepWaitExit
+			c.addExitStep(wait)
+		}
+	}
+}
+
+// addEffectSteps leaves out an effect that no edge touches.
+func (c *compiler) addEffectSteps(effect uint32, record *effectRecord) {
+	previous := c.survivors[record.previous]
+	if c.survivors[effect] == 0 {
+		c.survivors[effect] = previous
+		return
+	}
+	declaration := step{kind: stepDeclare, access: record.sendAccess, node: getEffectKey(effect), process: previous, count: c.effectCounts[effect]}
+	// A server can reply before the request is complete. That reply says nothing about the effect.
+	if reply := record.replyAccess; reply != 0 && c.getExitPosition(reply) > newPosition(record.sendAccess, 0) {
+		if c.addExitStep(step{kind: stepReply, access: reply, node: declaration.node}) {
+			declaration.operand = reply
+		}
+	}
+	c.addEntryStep(declaration)
+}
+
+func compareSteps(first, second placedStep) int {
+	return cmp.Or(cmp.Compare(first.position, second.position), cmp.Compare(first.kind, second.kind))
+}
+
+func (b *builder) writeProgram(c *compiler, process uint32, accessLimit int) {
+	getEnteredCount := func(placed *placedStep) uint32 { return placed.position.getEnteredCount() }
+	c.sortedSteps = sortByCounting(c.sortedSteps, c.steps, &c.offsets, accessLimit, getEnteredCount)
+	program := &b.programs[process]
+	for run := range splitRuns(c.sortedSteps, getEnteredCount) {
+		slices.SortStableFunc(run, compareSteps)
+		for index := range run {
+			program.Append(b.stepStore, run[index].step)
+		}
+	}
+	program.Flush(b.stepStore)
+}

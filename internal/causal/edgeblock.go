@@ -1,0 +1,118 @@
+package causal
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"reprise/internal/infer"
+)
+
+// An edge block holds edges that end in one process, by ascending access. Each is a run of
+// unsigned varints; differences are from the previous edge of the block and zigzag-encoded:
+//
+//	rule | confidence<<5 | basis<<8 | flags   To.Access difference   To.Request difference
+//	From.Process   From.Access   From.Request   detail   label: its index in the block, and
+//	the hash itself if that index is new
+const (
+	edgesPerBlock = 4096
+
+	confidenceShift = 5
+	basisShift      = 8
+	edgeNearGapFlag = 1 << 12
+	edgeEffectFlag  = 1 << 13 // To is an effect
+)
+
+type edgeBlock struct {
+	Location                blockLocation
+	FirstAccess, LastAccess uint32
+}
+
+func (b *builder) writeEdges(c *compiler, process uint32) error {
+	stored, counts := &b.metadata.Processes[process], map[uint32]*edgeCount{}
+	for edges := range slices.Chunk(c.sortedEdges, edgesPerBlock) {
+		location, err := b.file.writeBlock(c.encodeEdges(edges))
+		if err != nil {
+			return err
+		}
+		stored.EdgeBlocks = append(stored.EdgeBlocks, edgeBlock{location, edges[0].To.Access, edges[len(edges)-1].To.Access})
+	}
+	for index := range c.sortedEdges {
+		edge := &c.sortedEdges[index]
+		count := counts[edge.From.Process]
+		if count == nil {
+			count = &edgeCount{From: edge.From.Process}
+			counts[edge.From.Process] = count
+		}
+		if edge.Confidence == infer.Recorded {
+			count.Recorded++
+		} else {
+			count.Inferred++
+		}
+	}
+	for _, from := range slices.Sorted(maps.Keys(counts)) {
+		stored.EdgeCounts = append(stored.EdgeCounts, *counts[from])
+	}
+	return nil
+}
+
+func (c *compiler) encodeEdges(edges []infer.Edge) []byte {
+	if c.usedLabels == nil {
+		c.usedLabels = map[uint64]struct{}{}
+	}
+	encoded, labelIndexes := c.encoded[:0], make(map[uint64]uint64, len(edges)/2)
+	var previous infer.Node
+	for index := range edges {
+		edge := &edges[index]
+		header := uint64(edge.Rule) | uint64(edge.Confidence)<<confidenceShift | uint64(edge.Basis)<<basisShift
+		if edge.IsNearGap {
+			header |= edgeNearGapFlag
+		}
+		if edge.To.Effect != 0 {
+			header |= edgeEffectFlag
+		}
+		requestDifference := int64(edge.To.Request) - int64(previous.Request)
+		labelIndex, isKnown := labelIndexes[edge.Label]
+		if !isKnown {
+			labelIndex = uint64(len(labelIndexes))
+			labelIndexes[edge.Label], c.usedLabels[edge.Label] = labelIndex, struct{}{}
+		}
+		for _, value := range [...]uint64{
+			header, uint64(edge.To.Access - previous.Access), uint64(requestDifference<<1 ^ requestDifference>>63),
+			uint64(edge.From.Process), uint64(edge.From.Access), uint64(edge.From.Request), edge.Detail, labelIndex,
+		} {
+			encoded = binary.AppendUvarint(encoded, value)
+		}
+		if previous = edge.To; !isKnown {
+			encoded = binary.AppendUvarint(encoded, edge.Label)
+		}
+	}
+	c.encoded = encoded
+	return encoded
+}
+
+// decodeEdges returns edges whose To.Effect is only 0 or 1, and whose From.Effect is 0.
+func decodeEdges(content []byte, process uint32) []infer.Edge {
+	var edges []infer.Edge
+	var labels []uint64
+	to := infer.Node{Process: process}
+	for reader := (varintReader{content: content}); reader.hasMore(); {
+		header := reader.readNumber()
+		to.Access += reader.readNumber()
+		zigzag := reader.readUnsigned()
+		to.Request += uint32(zigzag>>1 ^ -(zigzag & 1))
+		to.Effect = header / edgeEffectFlag & 1
+		edge := infer.Edge{
+			To: to, From: infer.Node{Process: reader.readNumber(), Access: reader.readNumber(), Request: reader.readNumber()}, Detail: reader.readUnsigned(),
+			Rule: infer.Rule(header % (1 << confidenceShift)), Confidence: infer.Confidence(header % (1 << basisShift) >> confidenceShift),
+			Basis: infer.Basis(header % edgeNearGapFlag >> basisShift), IsNearGap: header&edgeNearGapFlag != 0,
+		}
+		labelIndex := min(reader.readUnsigned(), uint64(len(labels)))
+		if labelIndex == uint64(len(labels)) {
+			labels = append(labels, reader.readUnsigned())
+		}
+		edge.Label = labels[labelIndex]
+		edges = append(edges, edge)
+	}
+	return edges
+}

@@ -1,0 +1,135 @@
+package causal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"slices"
+	"sync/atomic"
+)
+
+// An index file is a sequence of blocks and a footer:
+//
+//	edge blocks | label block | order blocks | metadata block | offset: 8, size: 8, checksum: 4, magic: 8
+//
+// The footer locates the metadata, which locates every other block. Labels and metadata are gobs.
+const (
+	// fileMagic ends with the version of the format and of the rules. Increase it when either changes.
+	fileMagic  = "rprsidx1"
+	footerSize = 20 + len(fileMagic)
+)
+
+var errCorruptIndex = errors.New("the cached causal index is damaged")
+
+type blockLocation struct {
+	Offset, Size int64
+	Checksum     uint32
+}
+
+// edgeID identifies an edge by its position among those that end in a process.
+type edgeID struct {
+	Process, Ordinal uint32
+}
+
+type rejection struct {
+	Cycle      []edgeID // starts with the rejected edge
+	From       uint32   // the process in which that edge starts
+	IsRecorded bool
+}
+
+type edgeCount struct {
+	From               uint32
+	Recorded, Inferred int
+}
+
+type processMetadata struct {
+	Span       Span
+	EdgeBlocks []edgeBlock
+	EdgeCounts []edgeCount
+	// MovedGates maps the ordinal of an edge that does not hold the Entry of its send to
+	// the access whose Exit it holds, or to 0.
+	MovedGates map[uint32]uint32
+}
+
+type metadata struct {
+	Processes  []processMetadata
+	Components []Component
+	Rejections []rejection
+	Labels     blockLocation
+	Order      []blockLocation
+	SlotCount  int
+}
+
+// blockFile reads and appends checksummed blocks. It is safe for concurrent use.
+type blockFile struct {
+	file *os.File
+	size atomic.Int64
+}
+
+func (f *blockFile) writeBlock(content []byte) (blockLocation, error) {
+	size := int64(len(content))
+	location := blockLocation{f.size.Add(size) - size, size, crc32.ChecksumIEEE(content)}
+	_, err := f.file.WriteAt(content, location.Offset)
+	return location, err
+}
+
+// readBlock reuses buffer if it is large enough.
+func (f *blockFile) readBlock(location blockLocation, buffer []byte) ([]byte, error) {
+	if location.Offset < 0 || location.Size < 0 || location.Size > f.size.Load()-location.Offset {
+		return nil, errCorruptIndex
+	}
+	content := slices.Grow(buffer[:0], int(location.Size))[:location.Size]
+	if _, err := f.file.ReadAt(content, location.Offset); err != nil {
+		return nil, fmt.Errorf("%w: %w", errCorruptIndex, err)
+	}
+	if crc32.ChecksumIEEE(content) != location.Checksum {
+		return nil, errCorruptIndex
+	}
+	return content, nil
+}
+
+func (f *blockFile) writeValue(value any) (blockLocation, error) {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(value); err != nil {
+		return blockLocation{}, err
+	}
+	return f.writeBlock(encoded.Bytes())
+}
+
+func (f *blockFile) writeFooter(root *metadata) error {
+	location, err := f.writeValue(root)
+	if err != nil {
+		return err
+	}
+	footer, err := binary.Append(nil, binary.LittleEndian, location)
+	if err == nil {
+		_, err = f.writeBlock(append(footer, fileMagic...))
+	}
+	return err
+}
+
+func (f *blockFile) readMetadata() (*metadata, error) {
+	status, err := f.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	f.size.Store(status.Size())
+	footer := make([]byte, footerSize)
+	if _, err := f.file.ReadAt(footer, status.Size()-int64(footerSize)); err != nil || !bytes.HasSuffix(footer, []byte(fileMagic)) {
+		return nil, errCorruptIndex
+	}
+	var location blockLocation
+	if _, err := binary.Decode(footer, binary.LittleEndian, &location); err != nil {
+		return nil, err
+	}
+	content, err := f.readBlock(location, nil)
+	if err != nil {
+		return nil, err
+	}
+	var root metadata
+	return &root, gob.NewDecoder(bytes.NewReader(content)).Decode(&root)
+}

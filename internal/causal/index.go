@@ -1,0 +1,309 @@
+// Package causal builds, caches and queries the graph that orders the accesses of a recording.
+//
+// The nodes are the Entry and Exit of each access, and the effect of each operation on a hidden
+// component, which lies between the Entry of its send and the Exit of its reply. A build has
+// five stages. They pass fixed-size records through package spill, so memory stays bounded:
+//
+//  1. scan reads each process once, in parallel, and decodes its traffic.
+//  2. match pairs the two recorded ends of pipes, sockets, forks and signals.
+//  3. infer applies package infer to each key, in parallel.
+//  4. compile stores the edges of each process and lists its nodes in event order, in parallel.
+//  5. sweep sorts the nodes topologically, rejects the weakest edge of each cycle, and writes
+//     the order log, from which BuildPlan derives the gates of any subset of processes.
+package causal
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"reprise/internal/access"
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+	"reprise/internal/infer"
+	"reprise/internal/traffic"
+)
+
+// Options configure Open.
+type Options struct {
+	// CacheDirectory holds the index of this recording. If it is empty, nothing is cached.
+	CacheDirectory string
+	Config         infer.Config
+	// Runs are the names of the recording's runs, which select entries of Config.
+	Runs []string
+	// MemoryBudget is the number of bytes that a stage keeps before it spills. 0 selects a default.
+	MemoryBudget int64
+	// OnStage, if set, is called with the name of each stage of a build as it starts.
+	OnStage func(name string)
+}
+
+// Index is the causal graph of one recording. It is safe for concurrent use.
+type Index struct {
+	processes []event.Process
+	source    *access.Source
+	resolver  *traffic.Resolver
+	file      *blockFile
+	path      string // empty if the index is not cached
+	metadata  *metadata
+
+	cycles      map[edgeID][]edgeID
+	hasOutgoing []bool
+	readLabels  func() (map[uint64]label, error)
+}
+
+const fileNamePrefix = "causal-"
+
+// Open loads the index of log from the cache. It builds the index if that is missing or
+// damaged, or was built with another configuration.
+func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
+	services, err := options.Config.ListServices()
+	if err != nil {
+		return nil, err
+	}
+	processes := log.ListProcesses()
+	index := &Index{processes: processes, source: access.NewSource(log), resolver: traffic.NewResolver(processes, services)}
+	if options.CacheDirectory != "" {
+		hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", fileMagic, options.Config, options.Runs))
+		index.path = filepath.Join(options.CacheDirectory, fmt.Sprintf("%s%x.index", fileNamePrefix, hash[:8]))
+	}
+	if !index.loadFile() {
+		if err := index.buildFile(ctx, log, &options); err != nil {
+			return nil, err
+		}
+	}
+	index.cycles, index.hasOutgoing = map[edgeID][]edgeID{}, make([]bool, len(processes))
+	for _, rejected := range index.metadata.Rejections {
+		index.cycles[rejected.Cycle[0]] = rejected.Cycle
+	}
+	for _, process := range index.metadata.Processes {
+		for _, count := range process.EdgeCounts {
+			index.hasOutgoing[count.From] = true
+		}
+	}
+	index.readLabels = sync.OnceValues(func() (labels map[uint64]label, err error) {
+		content, err := index.readBlock(index.metadata.Labels, nil)
+		if err != nil {
+			return nil, err
+		}
+		return labels, gob.NewDecoder(bytes.NewReader(content)).Decode(&labels)
+	})
+	return index, nil
+}
+
+// loadFile reports whether the cache has a valid index.
+func (i *Index) loadFile() bool {
+	file, err := os.Open(i.path)
+	if err != nil {
+		return false
+	}
+	i.file = &blockFile{file: file}
+	if i.metadata, err = i.file.readMetadata(); err == nil && len(i.metadata.Processes) == len(i.processes) && i.verifySmallFile() {
+		return true
+	}
+	_ = file.Close() // it was only read
+	return false
+}
+
+// verifySmallFile checks every block of a file for which that costs little.
+func (i *Index) verifySmallFile() bool {
+	const maxVerifiedSize = 16 << 20
+	if i.file.size.Load() > maxVerifiedSize {
+		return true
+	}
+	locations := append([]blockLocation{i.metadata.Labels}, i.metadata.Order...)
+	for _, process := range i.metadata.Processes {
+		for _, block := range process.EdgeBlocks {
+			locations = append(locations, block.Location)
+		}
+	}
+	var content []byte
+	return !slices.ContainsFunc(locations, func(location blockLocation) bool {
+		var err error
+		content, err = i.file.readBlock(location, content)
+		return err != nil
+	})
+}
+
+// buildFile builds under a temporary name, so that concurrent builds do not conflict.
+// The file is not synchronized: its checksums detect a crash.
+func (i *Index) buildFile(ctx context.Context, log event.Log, options *Options) error {
+	file, err := os.CreateTemp(options.CacheDirectory, fileNamePrefix+"*.partial")
+	if err != nil {
+		return fmt.Errorf("create the causal index: %w", err)
+	}
+	defer os.Remove(file.Name()) // fails once the file is renamed
+	i.file = &blockFile{file: file}
+	if i.metadata, err = buildIndex(ctx, log, options, i.resolver, i.file); err == nil && i.path != "" {
+		superseded, _ := filepath.Glob(filepath.Join(options.CacheDirectory, fileNamePrefix+"*.index"))
+		for _, path := range superseded {
+			_ = os.Remove(path) // a leftover only takes space
+		}
+		if err = i.file.writeFooter(i.metadata); err == nil {
+			err = os.Rename(file.Name(), i.path)
+		}
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return nil
+}
+
+// readBlock removes a damaged file, so that the next Open rebuilds it.
+func (i *Index) readBlock(location blockLocation, buffer []byte) ([]byte, error) {
+	content, err := i.file.readBlock(location, buffer)
+	if err != nil && i.path != "" && os.Remove(i.path) == nil {
+		err = fmt.Errorf("%w; it has been removed, so run the command again", err)
+	}
+	return content, err
+}
+
+// Close releases the index.
+func (i *Index) Close() error { return i.file.file.Close() }
+
+// ListComponents returns the hidden components, by name.
+func (i *Index) ListComponents() []Component { return i.metadata.Components }
+
+// GetSpan returns the times of a process.
+func (i *Index) GetSpan(processIndex int) Span { return i.metadata.Processes[processIndex].Span }
+
+// ReadEdges iterates over all edges, by process and access of To. An error ends the iteration.
+func (i *Index) ReadEdges() iter.Seq2[Edge, error] {
+	return func(yield func(Edge, error) bool) {
+		for processIndex := range i.processes {
+			for edge, err := range i.ReadEdgesTo(processIndex, 0, math.MaxUint64) {
+				if !yield(edge, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ReadEdgesTo iterates over the edges that end at accesses firstAccess to lastAccess of a process.
+func (i *Index) ReadEdgesTo(processIndex int, firstAccess, lastAccess uint64) iter.Seq2[Edge, error] {
+	return func(yield func(Edge, error) bool) {
+		for blockIndex, block := range i.metadata.Processes[processIndex].EdgeBlocks {
+			if uint64(block.LastAccess) < firstAccess || uint64(block.FirstAccess) > lastAccess {
+				continue
+			}
+			edges, err := i.readEdgeBlock(uint32(processIndex), blockIndex)
+			for offset := 0; offset < len(edges) && err == nil; offset++ {
+				edge := edges[offset]
+				if edge.To.Number < firstAccess || edge.To.Number > lastAccess {
+					continue
+				}
+				if edge.IsRejected {
+					edge.Cycle, err = i.readCycle(i.cycles[edgeID{uint32(processIndex), uint32(blockIndex*edgesPerBlock + offset)}])
+				}
+				if err == nil && !yield(edge, nil) {
+					return
+				}
+			}
+			if err != nil {
+				yield(Edge{}, err)
+				return
+			}
+		}
+	}
+}
+
+// ListRejected returns the rejected edges.
+func (i *Index) ListRejected() ([]Edge, error) {
+	var edges []Edge
+	for _, rejected := range i.metadata.Rejections {
+		cycle, err := i.readCycle(rejected.Cycle)
+		if err != nil {
+			return nil, err
+		}
+		edges = append(edges, cycle[0])
+		edges[len(edges)-1].Cycle = cycle
+	}
+	return edges, nil
+}
+
+func (i *Index) readCycle(ids []edgeID) ([]Edge, error) {
+	cycle := make([]Edge, len(ids))
+	for position, id := range ids {
+		edges, err := i.readEdgeBlock(id.Process, int(id.Ordinal/edgesPerBlock))
+		if err != nil {
+			return nil, err
+		}
+		cycle[position] = edges[id.Ordinal%edgesPerBlock]
+	}
+	return cycle, nil
+}
+
+// readEdgeBlock returns edges without their Cycle.
+func (i *Index) readEdgeBlock(process uint32, blockIndex int) ([]Edge, error) {
+	labels, err := i.readLabels()
+	if err != nil {
+		return nil, err
+	}
+	stored := &i.metadata.Processes[process]
+	content, err := i.readBlock(stored.EdgeBlocks[blockIndex].Location, nil)
+	decoded := decodeEdges(content, process)
+	edges := make([]Edge, len(decoded))
+	for offset := range decoded {
+		source, id := &decoded[offset], edgeID{process, uint32(blockIndex*edgesPerBlock + offset)}
+		edge, name := &edges[offset], labels[source.Label]
+		*edge = Edge{
+			From: getAccessID(source.From), To: getAccessID(source.To),
+			FromRequest: traffic.RequestID{Process: int(source.From.Process), Number: source.From.Request},
+			ToRequest:   traffic.RequestID{Process: int(process), Number: source.To.Request},
+			Rule:        source.Rule, Confidence: source.Confidence, Channel: name.Channel, Key: name.Key,
+			Evidence:   infer.Evidence{Detail: source.Detail, Basis: source.Basis, IsNearGap: source.IsNearGap},
+			GateAccess: uint64(source.To.Access), GatePhase: PhaseExit, IsRejected: i.cycles[id] != nil,
+		}
+		if moved, isMoved := stored.MovedGates[id.Ordinal]; edge.IsRejected {
+			edge.GateAccess = 0
+		} else if isMoved {
+			edge.GateAccess = uint64(moved)
+		} else if source.To.Effect != 0 || source.Rule == infer.RuleForkStart || source.Rule == infer.RuleConfigured {
+			edge.GatePhase = PhaseEntry
+		}
+	}
+	return edges, err
+}
+
+// ReadRequests decodes the requests of one process to hidden components and files again,
+// with the IDs that edges have. Different processes may be read concurrently.
+func (i *Index) ReadRequests(ctx context.Context, processIndex int, handle func(*traffic.Request)) error {
+	isHidden := map[uint64]bool{}
+	for _, component := range i.metadata.Components {
+		isHidden[component.ChannelID] = true
+	}
+	reader, err := i.source.Open(ctx, processIndex)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	decoder := traffic.NewDecoder(processIndex, i.processes[processIndex].Script, i.resolver, traffic.Handler{OnRequest: func(request *traffic.Request) {
+		if channel := request.Connection.Channel; channel.IsFile || isHidden[channel.ID] {
+			handle(request)
+		}
+	}})
+	table := reader.GetTable()
+	table.OnRelease = func(description *descriptor.Description) { decoder.Release(description, reader.GetLastEntry()) }
+	for {
+		current, made, err := reader.ReadEvent()
+		if errors.Is(err, io.EOF) {
+			return decoder.Close(ctx, reader.ListPending(), table)
+		}
+		if err == nil {
+			err = decoder.AddEvent(ctx, current, made, table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,248 @@
+package causal
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"reprise/internal/event"
+	"reprise/internal/infer"
+	"reprise/internal/spill"
+)
+
+// maxLoadedOperationCount bounds the operations that all workers hold at once. A larger
+// partition, which one key fills, is ordered alone.
+const maxLoadedOperationCount = 8 << 20
+
+// operationPartitions keeps reads apart from writes, so that the reads of a key that
+// nothing writes are never loaded.
+type operationPartitions struct {
+	writes, reads *spill.Partitions[infer.Operation]
+}
+
+func (p operationPartitions) addOperation(w *worker, operation *infer.Operation) {
+	target := p.reads
+	if operation.IsMutation() {
+		target = p.writes
+	}
+	target.Append(w.index, uint32(operation.Key>>16), operation)
+}
+
+// inference is the state of the infer stage.
+type inference struct {
+	*builder
+	// isRecorded is indexed by scope.
+	isRecorded []bool
+	memory     *semaphore.Weighted
+
+	mutex      sync.Mutex
+	minEffects map[infer.Node]int64
+}
+
+func (b *builder) inferEdges(ctx context.Context) error {
+	if err := b.addConfiguredEdges(); err != nil {
+		return err
+	}
+	classes := b.classifyChannels()
+	state := &inference{builder: b, memory: semaphore.NewWeighted(maxLoadedOperationCount), minEffects: map[infer.Node]int64{}}
+	ruleContext := &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps()}
+	for _, current := range b.scopes.scopes {
+		state.isRecorded = append(state.isRecorded, classes[current.channel].isRecorded)
+		ruleContext.HasOpaque = append(ruleContext.HasOpaque, classes[current.channel].hasOpaque)
+	}
+	for index := range b.workers {
+		w := &b.workers[index]
+		w.orderer = infer.NewOrderer(ruleContext, func(edge *infer.Edge) { b.addEdge(w, edge) })
+		if len(b.metadata.Components) > 1 {
+			w.orderer.EmitToken = func(token *infer.Operation) { b.tokens.addOperation(w, token) }
+		}
+	}
+	for _, round := range []struct {
+		partitions operationPartitions
+		order      func(*infer.Orderer, []infer.Operation)
+	}{
+		{b.keys, func(orderer *infer.Orderer, group []infer.Operation) {
+			orderer.OrderKey(group, b.scopes.scopes[group[0].Scope].operations)
+		}},
+		{b.tokens, func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, state.noteOverlap) }},
+		{operationPartitions{b.opaqueRequests, spill.NewPartitions[infer.Operation](b.scanStore, 0, b.opaqueRequests.GetPartitionCount())},
+			func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, state.minEffects) }},
+	} {
+		if err := state.orderPartitions(ctx, round.partitions, round.order); err != nil {
+			return err
+		}
+	}
+	for index := range b.workers {
+		b.workers[index].orderer = nil
+	}
+	return b.scanStore.Close()
+}
+
+func (i *inference) noteOverlap(receiver infer.Node, senderEffect int64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if known, isKnown := i.minEffects[receiver]; !isKnown || senderEffect > known {
+		i.minEffects[receiver] = senderEffect
+	}
+}
+
+// mergeGaps returns the disjoint intervals in which some process lost events.
+func (b *builder) mergeGaps() []infer.Interval {
+	var gaps, merged []infer.Interval
+	for index := range b.scans {
+		gaps = append(gaps, b.scans[index].gaps...)
+	}
+	slices.SortFunc(gaps, func(first, second infer.Interval) int { return cmp.Compare(first.Start, second.Start) })
+	for _, gap := range gaps {
+		if last := len(merged) - 1; last >= 0 && gap.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, gap.End)
+		} else {
+			merged = append(merged, gap)
+		}
+	}
+	return merged
+}
+
+// orderPartitions calls order for each key that has a write.
+func (i *inference) orderPartitions(ctx context.Context, partitions operationPartitions, order func(*infer.Orderer, []infer.Operation)) error {
+	tasks := listLargestFirst(partitions.writes.GetPartitionCount(), func(partition int) int {
+		return partitions.writes.GetCount(partition) + partitions.reads.GetCount(partition)
+	})
+	return i.runParallel(ctx, len(tasks), func(w *worker, task int) error {
+		groups, operationCount := i.measureGroups(w, partitions, tasks[task])
+		weight := int64(min(operationCount, maxLoadedOperationCount))
+		if err := i.memory.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		defer i.memory.Release(weight)
+		for _, group := range i.loadGroups(partitions, tasks[task], groups, operationCount) {
+			order(w.orderer, group.operations)
+		}
+		w.orderer.ReleaseBuffers()
+		return nil
+	})
+}
+
+// keyGroup holds the operations of one key.
+type keyGroup struct {
+	operations []infer.Operation
+	count      int
+}
+
+// measureGroups counts the operations of each written key. Reads of other keys may show
+// a value that arrived through another component, so they become tokens.
+func (i *inference) measureGroups(w *worker, partitions operationPartitions, partition int) (groups map[uint64]*keyGroup, operationCount int) {
+	groups = map[uint64]*keyGroup{}
+	for operation := range partitions.writes.All(partition) {
+		if i.isRecorded[operation.Scope] {
+			continue
+		}
+		group := groups[operation.Key]
+		if group == nil {
+			group = &keyGroup{}
+			groups[operation.Key] = group
+		}
+		group.count++
+		operationCount++
+	}
+	var recentTokens labelCache
+	for operation := range partitions.reads.All(partition) {
+		if group := groups[operation.Key]; group != nil && !i.isRecorded[operation.Scope] {
+			group.count++
+			operationCount++
+		} else if partitions == i.keys && w.orderer.EmitToken != nil && !i.isRecorded[operation.Scope] {
+			token, isToken := operation.GetObservedToken()
+			if isToken && recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
+				w.orderer.EmitToken(&token)
+			}
+		}
+	}
+	return groups, operationCount
+}
+
+func (i *inference) loadGroups(partitions operationPartitions, partition int, groups map[uint64]*keyGroup, operationCount int) map[uint64]*keyGroup {
+	operations := make([]infer.Operation, operationCount)
+	for _, group := range groups {
+		group.operations, operations = operations[:0:group.count], operations[group.count:]
+	}
+	for _, source := range []*spill.Partitions[infer.Operation]{partitions.writes, partitions.reads} {
+		if operationCount > 0 {
+			for operation := range source.All(partition) {
+				if group := groups[operation.Key]; group != nil && !i.isRecorded[operation.Scope] {
+					group.operations = append(group.operations, *operation)
+				}
+			}
+		}
+		source.Discard(partition)
+	}
+	for key, group := range groups {
+		if len(group.operations) == 0 { // a spilled block could not be read
+			delete(groups, key)
+		}
+	}
+	return groups
+}
+
+// splitRuns iterates over the runs of consecutive elements that have equal keys.
+func splitRuns[T any, K comparable](elements []T, getKey func(*T) K) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for start, end := 0, 0; start < len(elements); start = end {
+			for key := getKey(&elements[start]); end < len(elements) && getKey(&elements[end]) == key; {
+				end++
+			}
+			if !yield(elements[start:end]) {
+				return
+			}
+		}
+	}
+}
+
+func (b *builder) addConfiguredEdges() error {
+	for index, configured := range b.options.Config.Edges {
+		if !slices.Contains(b.options.Runs, configured.Run) {
+			continue
+		}
+		from, fromErr := b.parseAccess(configured.From)
+		to, toErr := b.parseAccess(configured.To)
+		if err := cmp.Or(fromErr, toErr); err != nil {
+			return fmt.Errorf("%s: edge %d: %w", infer.ConfigFileName, index+1, err)
+		}
+		if from.process == to.process {
+			return fmt.Errorf("%s: edge %d: %q and %q are in the same process", infer.ConfigFileName, index+1, configured.From, configured.To)
+		}
+		b.addAccessEdge(&b.workers[0], from, to, infer.Edge{Label: b.labels.addChannel(infer.ConfigFileName), Rule: infer.RuleConfigured, Confidence: infer.Likely})
+	}
+	return nil
+}
+
+func (b *builder) parseAccess(text string) (accessTime, error) {
+	separator := strings.LastIndexByte(text, ':')
+	name := text[:max(separator, 0)]
+	number, err := strconv.ParseUint(text[separator+1:], 10, 32)
+	process := slices.IndexFunc(b.processes, func(process event.Process) bool { return process.Name == name })
+	if err != nil || process < 0 || number == 0 || number > uint64(b.scans[process].lastEntry.access) {
+		return accessTime{}, fmt.Errorf("the recording has no access %q", text)
+	}
+	return accessTime{process: uint32(process), access: uint32(number)}, nil
+}
+
+func (b *builder) isVetoed(edge *infer.Edge) bool {
+	if edge.Confidence == infer.Recorded {
+		return false
+	}
+	name := b.labels.getLabel(edge.Label)
+	labels := infer.EdgeLabels{
+		Runs: b.options.Runs, Channel: name.Channel, Key: name.Key, Rule: edge.Rule,
+		From: getAccessID(edge.From).Format(b.processes), To: getAccessID(edge.To).Format(b.processes),
+	}
+	return slices.ContainsFunc(b.options.Config.Vetoes, func(veto infer.VetoConfig) bool { return veto.MatchEdge(&labels) })
+}
+
+func getAccessID(node infer.Node) AccessID { return AccessID{int(node.Process), uint64(node.Access)} }

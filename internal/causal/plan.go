@@ -1,0 +1,220 @@
+package causal
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Gate holds one event of a process until another process has entered an access.
+type Gate struct {
+	// Access and Phase are the event that waits.
+	Access uint32
+	// EnteredAccess is the access that Process must have entered.
+	EnteredAccess uint32
+	Process       int32
+	Phase         Phase
+	// IsInferred is true if every path that the gate stands for has an inferred edge.
+	IsInferred bool
+}
+
+// Plan holds the gates of one replay. Together with the event order of each process they
+// have no cycle, and they imply every path of the graph between selected processes.
+type Plan struct {
+	// Gates is indexed by process, and each list is in that process's event order.
+	Gates [][]Gate
+	// RecordedEdgeCount and InferredEdgeCount count the enforced edges between selected processes.
+	RecordedEdgeCount, InferredEdgeCount int
+}
+
+// columnCount is the number of processes that one pass over the order log follows.
+// The components of a vector clock are independent, so passes run in parallel.
+const columnCount = 16
+
+// clock holds, for each followed process, the latest access that precedes a node, shifted
+// left by two and combined with flags. Joining two clocks is then an element-wise maximum.
+type clock [columnCount]uint32
+
+const (
+	// clockRecorded says that a path of recorded edges leads from the access.
+	clockRecorded = 1
+	// clockImplied says that a path leads through an Entry of another selected process,
+	// so that a gate on that process implies a gate on this one.
+	clockImplied = 2
+	clockShift   = 2
+)
+
+// projection is one pass over the order log.
+type projection struct {
+	isSelected  []bool
+	columns     []int // the followed processes
+	useInferred bool
+	// addGate receives each gate of a selected process, with the number of waits of that
+	// process so far and the number of accesses that it has entered.
+	addGate func(process uint32, gate Gate, waitCount, enteredCount uint32)
+	// impliedFlag is clockImplied, or 0 to report implied gates too.
+	impliedFlag uint32
+
+	processClocks, slots []clock
+	ownColumns           []int8
+	waitCounts           []uint32
+}
+
+func (i *Index) runProjection(ctx context.Context, p *projection) error {
+	p.processClocks, p.slots = make([]clock, len(i.processes)), make([]clock, i.metadata.SlotCount)
+	p.ownColumns, p.waitCounts = slices.Repeat([]int8{-1}, len(i.processes)), make([]uint32, len(i.processes))
+	for column, process := range p.columns {
+		p.ownColumns[process] = int8(column)
+	}
+	var reader varintReader
+	for _, location := range i.metadata.Order {
+		content, err := i.readBlock(location, reader.content)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		for reader = (varintReader{content: content}); reader.hasMore(); {
+			p.executeInstruction(&reader)
+		}
+	}
+	return nil
+}
+
+func (p *projection) executeInstruction(reader *varintReader) {
+	opcode, first, second := reader.readNumber(), reader.readNumber(), reader.readNumber()
+	switch opcode & opcodeMask {
+	case opcodeSave:
+		saved := &p.slots[reader.readNumber()]
+		if *saved = p.processClocks[first]; p.isSelected[first] {
+			for column := range p.columns {
+				saved[column] |= p.impliedFlag
+			}
+		}
+		if column := p.ownColumns[first]; column >= 0 {
+			saved[column] = second<<clockShift | clockRecorded
+		}
+	case opcodeJoin:
+		if p.useInferred {
+			p.slots[first].joinClock(&p.slots[second], ^uint32(clockRecorded))
+		}
+	default:
+		enteredCount, awaited, mask := second+reader.readNumber(), &p.slots[reader.readNumber()], ^uint32(0)
+		if opcode&opcodeInferredFlag != 0 {
+			if mask = ^uint32(clockRecorded); !p.useInferred {
+				return
+			}
+		}
+		known := &p.processClocks[first]
+		if p.isSelected[first] {
+			p.waitCounts[first]++
+			for column, process := range p.columns {
+				if value := awaited[column] & mask; value>>clockShift > known[column]>>clockShift && value&clockImplied == 0 && process != int(first) {
+					gate := Gate{second, value >> clockShift, int32(process), Phase(opcode / opcodeExitFlag & 1), value&clockRecorded == 0}
+					p.addGate(first, gate, p.waitCounts[first], enteredCount)
+				}
+			}
+		}
+		known.joinClock(awaited, mask)
+	}
+}
+
+func (c *clock) joinClock(other *clock, mask uint32) {
+	for column := range c {
+		c[column] = max(c[column], other[column]&mask)
+	}
+}
+
+// BuildPlan projects the graph onto the selected processes. Order that passes through other
+// processes or through effects becomes a direct gate, and gates that others imply are dropped.
+func (i *Index) BuildPlan(ctx context.Context, selected []int, useInferred bool) (*Plan, error) {
+	isSelected := make([]bool, len(i.processes))
+	for _, process := range selected {
+		isSelected[process] = true
+	}
+	plan := &Plan{Gates: make([][]Gate, len(i.processes))}
+	if err := i.countEdges(plan, isSelected, useInferred); err != nil || len(selected) < 2 {
+		return plan, err
+	}
+	// A process that no edge starts from needs no column.
+	followed := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(selected))), func(process int) bool { return !i.hasOutgoing[process] })
+	type rankedGate struct {
+		Gate
+		waitCount uint32
+	}
+	var mutex sync.Mutex
+	passResults := make([][][]rankedGate, len(i.processes))
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for columns := range slices.Chunk(followed, columnCount) {
+		group.Go(func() error {
+			gates := make([][]rankedGate, len(i.processes))
+			err := i.runProjection(groupContext, &projection{
+				isSelected: isSelected, columns: columns, useInferred: useInferred, impliedFlag: clockImplied,
+				addGate: func(process uint32, gate Gate, waitCount, _ uint32) {
+					gates[process] = append(gates[process], rankedGate{gate, waitCount})
+				},
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			for process, found := range gates {
+				if len(found) > 0 {
+					passResults[process] = append(passResults[process], found)
+				}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	var merges errgroup.Group
+	merges.SetLimit(runtime.GOMAXPROCS(0))
+	for process, results := range passResults {
+		if len(results) == 0 {
+			continue
+		}
+		passResults[process] = nil
+		merges.Go(func() error {
+			ranked := slices.Concat(results...)
+			slices.SortFunc(ranked, func(first, second rankedGate) int {
+				return cmp.Or(cmp.Compare(first.waitCount, second.waitCount), cmp.Compare(first.Process, second.Process))
+			})
+			plan.Gates[process] = make([]Gate, len(ranked))
+			for index := range ranked {
+				plan.Gates[process][index] = ranked[index].Gate
+			}
+			return nil
+		})
+	}
+	return plan, merges.Wait()
+}
+
+func (i *Index) countEdges(plan *Plan, isSelected []bool, useInferred bool) error {
+	for process := range i.metadata.Processes {
+		for _, count := range i.metadata.Processes[process].EdgeCounts {
+			if isSelected[process] && isSelected[count.From] && int(count.From) != process {
+				plan.RecordedEdgeCount += count.Recorded
+				plan.InferredEdgeCount += count.Inferred
+			}
+		}
+	}
+	for _, rejected := range i.metadata.Rejections {
+		to := rejected.Cycle[0].Process
+		if !isSelected[to] || !isSelected[rejected.From] || to == rejected.From {
+			continue
+		}
+		if rejected.IsRecorded {
+			return fmt.Errorf("recorded edges from %s to %s form a cycle, which is a bug in reprise; `reprise edges --rejected` lists it",
+				i.processes[rejected.From].Name, i.processes[to].Name)
+		}
+		plan.InferredEdgeCount--
+	}
+	if !useInferred {
+		plan.InferredEdgeCount = 0
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package causal
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise/internal/infer"
+)
+
+// streamEvent is a transfer together with its process.
+type streamEvent struct {
+	accessTime
+	readyAccess uint32
+	size        uint32
+	kind        transferKind
+}
+
+// streamSide is what the processes of one side did to one direction of a stream.
+type streamSide struct {
+	// transfers are the sends or the receives up to the first gap, by time.
+	transfers []streamEvent
+	// closings end the stream: the first shutdown, or else every release.
+	closings []accessTime
+	size     uint64
+	// processCount is the number of processes that transferred bytes.
+	processCount int
+	hasGap       bool
+}
+
+func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
+	var events []streamEvent
+	for _, user := range users {
+		for made := range user.transfers.All(b.scanStore) {
+			if isReceive := made.kind == transferReceive || made.kind == transferEOF; isReceive != isSender || made.kind == transferGap {
+				events = append(events, streamEvent{accessTime{made.time, user.process, made.access}, made.readyAccess, made.size, made.kind})
+			}
+		}
+	}
+	if len(users) > 1 { // they share a host, and therefore a clock
+		slices.SortStableFunc(events, func(first, second streamEvent) int {
+			return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process))
+		})
+	}
+	loaded, isShutDown, processes := streamSide{transfers: events[:0]}, false, []uint32(nil)
+	for _, current := range events {
+		switch {
+		case current.kind == transferGap:
+			loaded.hasGap = true
+		case current.kind == transferShutdown && !isShutDown:
+			loaded.closings, isShutDown = []accessTime{current.accessTime}, true
+		case current.kind == transferRelease && !isShutDown:
+			loaded.closings = append(loaded.closings, current.accessTime)
+		case current.kind == transferEOF || current.kind <= transferReceive && !loaded.hasGap:
+			loaded.transfers = append(loaded.transfers, current)
+			if loaded.size += uint64(current.size); current.size > 0 && !slices.Contains(processes, current.process) {
+				processes = append(processes, current.process)
+			}
+		}
+	}
+	loaded.processCount = len(processes)
+	return loaded
+}
+
+// matchStream adds the edges of one direction of a stream, by byte offset.
+// template has their label and their best confidence.
+func (b *builder) matchStream(w *worker, senders, receivers side, template infer.Edge) {
+	sent, received := b.loadStreamSide(senders, true), b.loadStreamSide(receivers, false)
+	closing, edge := template, template
+	closing.Rule = infer.RuleCloseEOF
+	switch {
+	case received.size > sent.size && !sent.hasGap: // an unrecorded program also wrote
+		edge.Confidence, edge.Basis, edge.Detail = infer.Guess, infer.BasisAmbiguous, uint64(sent.processCount+1)
+	case sent.processCount > 1 || received.processCount > 1:
+		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(max(sent.processCount, received.processCount))
+	}
+	sends, sendOffset, offset := sent.transfers, uint64(0), uint64(0)
+	for _, receive := range received.transfers {
+		// With several readers, a poll may have announced what another process then read.
+		ready := accessTime{receive.time, receive.process, receive.readyAccess}
+		if received.processCount > 1 {
+			ready.access = 0
+		}
+		if receive.kind == transferEOF {
+			b.addClosingEdges(w, sent.closings, receive.accessTime, ready, closing)
+			continue
+		}
+		end := offset + uint64(max(receive.size, 1)) // a final poll has no size
+		for len(sends) > 0 && sendOffset < end && !b.isImpossible(sends[0].accessTime, receive.accessTime) {
+			send, sendEnd := &sends[0], sendOffset+uint64(sends[0].size)
+			if edge.Confidence == infer.Recorded {
+				edge.Basis, edge.Detail = infer.BasisOffset, max(sendOffset, offset)
+			}
+			if sendOffset <= offset && sendEnd > offset {
+				edge.Rule = infer.RuleSendReady
+				b.addAccessEdge(w, send.accessTime, ready, edge)
+			}
+			// The edge from a later send of the same process implies this one.
+			if sendEnd > offset && (sendEnd >= end || len(sends) == 1 || sends[1].process != send.process) {
+				edge.Rule = infer.RuleSendReceive
+				b.addAccessEdge(w, send.accessTime, receive.accessTime, edge)
+			}
+			if sendEnd > offset+uint64(receive.size) {
+				break
+			}
+			sends, sendOffset = sends[1:], sendEnd
+		}
+		offset += uint64(receive.size)
+	}
+}
+
+func (b *builder) addClosingEdges(w *worker, closings []accessTime, receive, ready accessTime, edge infer.Edge) {
+	for _, closing := range closings {
+		if !b.isImpossible(closing, receive) {
+			b.addAccessEdge(w, closing, receive, edge)
+			b.addAccessEdge(w, closing, ready, edge)
+		}
+	}
+}
+
+// matchDatagrams links each received message to a send of the same content to the same port.
+func (b *builder) matchDatagrams(w *worker, partition int) {
+	messages := make([]datagram, 0, b.datagrams.GetCount(partition))
+	for message := range b.datagrams.All(partition) {
+		messages = append(messages, *message)
+	}
+	b.datagrams.Discard(partition)
+	slices.SortFunc(messages, func(first, second datagram) int {
+		return cmp.Or(cmp.Compare(first.key, second.key), cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process))
+	})
+	for group := range splitRuns(messages, func(message *datagram) uint64 { return message.key }) {
+		if slices.ContainsFunc(group, func(message datagram) bool { return message.source == 0 }) {
+			b.matchEqualDatagrams(w, group)
+			continue
+		}
+		slices.SortStableFunc(group, func(first, second datagram) int { return cmp.Compare(first.source, second.source) })
+		for fromOneSource := range splitRuns(group, func(message *datagram) uint64 { return message.source }) {
+			b.matchEqualDatagrams(w, fromOneSource)
+		}
+	}
+}
+
+// matchEqualDatagrams links the n-th receive to the n-th send, which it follows even if
+// some were lost. Only a single send is a recorded edge.
+func (b *builder) matchEqualDatagrams(w *worker, messages []datagram) {
+	sends := slices.DeleteFunc(slices.Clone(messages), func(message datagram) bool { return !message.isSend })
+	if len(sends) == 0 {
+		return
+	}
+	edge, position := infer.Edge{Label: sends[0].label, Confidence: infer.Recorded}, -1
+	if len(sends) > 1 {
+		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(len(sends))
+		if slices.ContainsFunc(sends, func(send datagram) bool { return send.process != sends[0].process }) {
+			edge.Confidence = infer.Guess
+		}
+	}
+	for _, receive := range messages {
+		if receive.isSend {
+			continue
+		}
+		// Otherwise the network duplicated the previous one.
+		if position+1 < len(sends) && !b.isImpossible(sends[position+1].accessTime, receive.accessTime) {
+			position++
+		}
+		if position >= 0 {
+			edge.Rule = infer.RuleSendReceive
+			b.addAccessEdge(w, sends[position].accessTime, receive.accessTime, edge)
+			edge.Rule = infer.RuleSendReady
+			b.addAccessEdge(w, sends[position].accessTime, accessTime{process: receive.process, access: receive.readyAccess}, edge)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package infer
+
+import "slices"
+
+// maxTimingEdgeCount bounds the timing edges into one request. The chain of estimated
+// effects implies the others.
+const maxTimingEdgeCount = 16
+
+// OrderOpaque orders the undecoded requests of one component, any two of which may conflict.
+// minEffects holds lower bounds on the estimated effects that OrderToken found.
+func (o *Orderer) OrderOpaque(operations []Operation, minEffects map[Node]int64) {
+	o.setGroup(operations)
+	o.orderDisjoint()
+	keys := o.sortKeys[:0]
+	for index := range operations {
+		if operation := &operations[index]; operation.End != NoEnd {
+			estimate := operation.estimateEffect()
+			if minEffect, isBounded := minEffects[operation.Node]; isBounded {
+				estimate = max(estimate, minEffect+1)
+			}
+			keys = append(keys, sortKey{estimate, int32(index)})
+		}
+	}
+	o.sortByTime(keys)
+	for position := 1; position < len(keys); position++ {
+		from, to := &operations[keys[position-1].index], &operations[keys[position].index]
+		// Requests that overlap only because of the clock error stay unordered.
+		if graded := gradeByTime(RuleOverlap, from, to); graded.confidence == Guess && from.End >= to.Start {
+			o.addEdge(from, to, graded)
+		}
+	}
+}
+
+// orderDisjoint emits the transitive reduction of isBefore.
+func (o *Orderer) orderDisjoint() {
+	var recent []*Operation // the requests that may directly precede a later one, by Start
+	for index := range o.operations {
+		operation := &o.operations[index]
+		var latest *Operation // the predecessor that started last
+		edgeCount := 0
+		for _, other := range slices.Backward(recent) {
+			if !isBefore(other, operation) || latest != nil && isBefore(other, latest) {
+				continue
+			}
+			if latest == nil {
+				latest = other
+			}
+			o.addEdge(other, operation, gradeByTime(RuleTiming, other, operation))
+			if edgeCount++; edgeCount == maxTimingEdgeCount {
+				break
+			}
+		}
+		recent = o.dropSettled(recent, operation.Start)
+		if operation.End != NoEnd {
+			recent = append(recent[max(len(recent)-maxWindowSize, 0):], operation)
+		}
+	}
+}
+
+// dropSettled removes the requests that precede one which certainly ended before now on every host.
+func (o *Orderer) dropSettled(recent []*Operation, now int64) []*Operation {
+	for _, settled := range slices.Backward(recent) {
+		if settled.End+o.slack < now {
+			return slices.DeleteFunc(recent, func(other *Operation) bool { return isBefore(other, settled) })
+		}
+	}
+	return recent
+}

@@ -1,0 +1,282 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise/internal/protocol"
+)
+
+// Interval is a range of the common clock.
+type Interval struct {
+	Start, End int64
+}
+
+// Context is what the rules know about the recording as a whole.
+type Context struct {
+	ProcessCount int
+	// Gaps are the intervals in which some process lost events.
+	Gaps []Interval
+	// HasOpaque is indexed by Operation.Scope. It is true if some request to the channel
+	// was not decoded, and so may have written any key.
+	HasOpaque []bool
+}
+
+// Orderer applies the rules to one group of operations at a time. It reuses its
+// buffers, so each goroutine needs its own.
+type Orderer struct {
+	context *Context
+	// EmitEdge receives each edge. EmitToken, if set, receives operations for OrderToken:
+	// the values that were written, and the values that were read and that no write explains.
+	EmitEdge  func(*Edge)
+	EmitToken func(*Operation)
+
+	operations []Operation // the current group, by Start
+	// slack bounds the error of comparing any two times of the group.
+	slack    int64
+	edge     Edge
+	sortKeys []sortKey
+	// lastEdges holds, by process, the latest edge that may imply the next one.
+	lastEdges []lastEdge
+	epoch     uint64
+
+	history history
+	search  search
+}
+
+// NewOrderer returns an Orderer that passes its edges to emitEdge.
+func NewOrderer(context *Context, emitEdge func(*Edge)) *Orderer {
+	return &Orderer{context: context, EmitEdge: emitEdge, lastEdges: make([]lastEdge, context.ProcessCount)}
+}
+
+// ReleaseBuffers frees the buffers if a large group has grown them.
+func (o *Orderer) ReleaseBuffers() {
+	const maxIdleCapacity = 1 << 16
+	if o.operations = nil; cap(o.sortKeys) > maxIdleCapacity {
+		o.sortKeys, o.history, o.search = nil, history{}, search{}
+	}
+}
+
+type sortKey struct {
+	time  int64
+	index int32
+}
+
+// setGroup sorts operations in place and makes them the current group.
+func (o *Orderer) setGroup(operations []Operation) {
+	o.operations, o.slack, o.sortKeys = operations, 0, o.sortKeys[:0]
+	var maxError uint32
+	for index := range operations {
+		operation := &operations[index]
+		o.sortKeys = append(o.sortKeys, sortKey{operation.Start, int32(index)})
+		if maxError = max(maxError, operation.ClockError); operation.Host != operations[0].Host || o.slack > 0 {
+			o.slack = 2*int64(maxError) + 1
+		}
+	}
+	o.sortByTime(o.sortKeys)
+	// Apply the permutation one cycle at a time, so that a large group is not copied.
+	for start := range o.sortKeys {
+		if o.sortKeys[start].index == int32(start) {
+			continue
+		}
+		displaced, index := operations[start], int32(start)
+		for source := o.sortKeys[index].index; source != int32(start); source = o.sortKeys[index].index {
+			operations[index], o.sortKeys[index].index = operations[source], index
+			index = source
+		}
+		operations[index], o.sortKeys[index].index = displaced, index
+	}
+}
+
+// sortByTime breaks ties by node, so that the result does not depend on the order of input.
+func (o *Orderer) sortByTime(keys []sortKey) {
+	slices.SortFunc(keys, func(first, second sortKey) int {
+		if first.time != second.time {
+			return cmp.Compare(first.time, second.time)
+		}
+		left, right := &o.operations[first.index], &o.operations[second.index]
+		return cmp.Or(cmp.Compare(left.Process, right.Process), cmp.Compare(left.Request, right.Request), cmp.Compare(left.Effect, right.Effect))
+	})
+}
+
+// grade is the part of an edge that a rule decides.
+type grade struct {
+	rule       Rule
+	confidence Confidence
+	basis      Basis
+	detail     int64
+}
+
+// gradeByTime orders two operations for which there is no evidence but their times.
+// The confidence is 0 if they overlap and their clocks were not compared.
+func gradeByTime(rule Rule, from, to *Operation) grade {
+	switch {
+	case isBefore(from, to):
+		return grade{rule, Likely, BasisDisjoint, max(to.Start-from.End, 0)}
+	case isMeasured(from, to):
+		return grade{rule, Guess, BasisEstimate, getDistance(from.estimateEffect(), to.estimateEffect())}
+	default:
+		return grade{}
+	}
+}
+
+// addEdge emits an edge, unless program order implies it or the times contradict it.
+func (o *Orderer) addEdge(from, to *Operation, graded grade) {
+	if graded.confidence == 0 || from.Effect == 0 || from.Process == to.Process && isBefore(from, to) || isBefore(to, from) {
+		return
+	}
+	o.edge = Edge{
+		From: from.Node, To: to.Node, Label: to.GetLabel(),
+		Detail: uint64(graded.detail), Basis: graded.basis, Rule: graded.rule, Confidence: graded.confidence,
+	}
+	switch graded.basis {
+	case BasisUniqueValue, BasisOnlyCandidate, BasisReplacedValue, BasisObservedOrder, BasisToken:
+		// A lost write could explain the same values.
+		if graded.confidence > Guess && o.isNearGap(from, to, graded.confidence) {
+			o.edge.IsNearGap = true
+			if o.edge.Confidence--; isBefore(from, to) {
+				o.edge.Confidence = Likely
+			}
+		}
+	default:
+	}
+	if graded.rule == RuleContent || graded.rule == RuleTwoHops {
+		o.edge.Label = to.Field
+	}
+	o.EmitEdge(&o.edge)
+}
+
+// isNearGap reports whether a gap overlaps an edge. Any earlier gap refutes a proof of uniqueness.
+func (o *Orderer) isNearGap(from, to *Operation, confidence Confidence) bool {
+	return slices.ContainsFunc(o.context.Gaps, func(gap Interval) bool {
+		return gap.Start <= to.End && (confidence == Proven || gap.End >= min(from.Start, to.Start))
+	})
+}
+
+// lastEdge remembers an edge between a mutation and an operation of some process.
+type lastEdge struct {
+	epoch               uint64
+	mutation, operation int32
+	confidence          Confidence
+}
+
+// startPass forgets the edges that addEdgeTo and addEdgeFrom remember.
+func (o *Orderer) startPass() { o.epoch++ }
+
+// addEdgeTo adds an edge from a mutation to an observer, unless an edge to an earlier
+// observer in the same process implies it. Observers are passed in ascending order.
+func (o *Orderer) addEdgeTo(mutation, observer int32, graded grade) {
+	target := &o.operations[observer]
+	last := &o.lastEdges[target.Process]
+	if last.epoch != o.epoch || last.mutation != mutation || last.confidence < graded.confidence || !isBefore(&o.operations[last.operation], target) {
+		*last = lastEdge{o.epoch, mutation, observer, graded.confidence}
+		o.addEdge(&o.operations[mutation], target, graded)
+	}
+}
+
+// addEdgeFrom is addEdgeTo for edges from reads, which are passed in descending order.
+func (o *Orderer) addEdgeFrom(read, mutation int32, graded grade) {
+	source := &o.operations[read]
+	last := &o.lastEdges[source.Process]
+	if last.epoch != o.epoch || last.mutation != mutation || last.confidence < graded.confidence || !isBefore(source, &o.operations[last.operation]) {
+		*last = lastEdge{o.epoch, mutation, read, graded.confidence}
+		o.addEdge(source, &o.operations[mutation], graded)
+	}
+}
+
+// maxCopyCount bounds the copies of whole-key operations that the fields of one key receive.
+const maxCopyCount = 1 << 22
+
+// OrderKey orders the operations of one key, and reorders the slice. namespaceOperations
+// are those that cover every key of its namespace.
+func (o *Orderer) OrderKey(operations, namespaceOperations []Operation) {
+	if len(namespaceOperations) == 0 && !slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Field != 0 }) {
+		o.orderTarget(operations)
+		return
+	}
+	slices.SortFunc(operations, func(first, second Operation) int { return cmp.Compare(first.Field, second.Field) })
+	var fields [][]Operation
+	for start, end := 0, 0; start < len(operations); start = end {
+		for end < len(operations) && operations[end].Field == operations[start].Field {
+			end++
+		}
+		fields = append(fields, operations[start:end])
+	}
+	var wholeKey []Operation
+	if fields[0][0].Field == 0 {
+		wholeKey, fields = fields[0], fields[1:]
+	}
+	covering := slices.Concat(wholeKey, namespaceOperations)
+	if len(covering)*len(fields) > maxCopyCount {
+		covering = slices.DeleteFunc(covering, func(operation Operation) bool { return !operation.IsMutation() })
+		covering = covering[:min(len(covering), maxCopyCount/len(fields))]
+	}
+	for _, field := range fields {
+		o.orderTarget(appendCovering(field, covering))
+	}
+	if len(wholeKey) > 0 {
+		if len(fields) > 0 { // writes of fields create the key
+			for index := range wholeKey {
+				wholeKey[index].Observed = digestUnknown
+			}
+		}
+		o.orderTarget(appendCovering(wholeKey, namespaceOperations))
+	}
+}
+
+// appendCovering returns the operations of one target together with those of a wider target,
+// of which only absence says anything about the narrower one.
+func appendCovering(operations, covering []Operation) []Operation {
+	if len(covering) == 0 {
+		return operations
+	}
+	requests := map[[2]uint32]bool{}
+	for index := range operations {
+		requests[[2]uint32{operations[index].Process, operations[index].Request}] = true
+	}
+	combined := slices.Clone(operations)
+	for _, operation := range covering {
+		if !operation.IsMutation() && requests[[2]uint32{operation.Process, operation.Request}] {
+			continue // the request also read the narrower target
+		}
+		operation.Key, operation.Field = operations[0].Key, operations[0].Field
+		if operation.hasFlag(flagLength) {
+			operation.Revision = 0
+		}
+		operation.flags &^= flagLength | flagToken
+		if operation.Observed != digestAbsent {
+			operation.Observed = digestUnknown
+		}
+		if operation.Installed != digestAbsent {
+			operation.Installed = digestUnknown
+		}
+		if operation.IsMutation() {
+			operation.Kind = protocol.KindWrite
+		}
+		combined = append(combined, operation)
+	}
+	return combined
+}
+
+// orderTarget orders the operations of one key or field.
+func (o *Orderer) orderTarget(operations []Operation) {
+	o.setGroup(operations)
+	var kinds uint32
+	for index := range operations {
+		operation := &operations[index]
+		kinds |= 1 << operation.Kind
+		if o.EmitToken != nil && operation.IsMutation() && operation.Kind != protocol.KindPop {
+			o.emitValueToken(operation, operation.Installed, true)
+		}
+	}
+	const messageKinds = 1<<protocol.KindPush | 1<<protocol.KindPop | 1<<protocol.KindPublish | 1<<protocol.KindDeliver
+	o.history.reset(len(operations))
+	if o.orderByRevision() {
+		return
+	}
+	if kinds&messageKinds != 0 {
+		o.matchMessages()
+	}
+	o.findSources()
+	o.emitLinearization(o.findLinearization())
+}

@@ -1,0 +1,225 @@
+// Package spill provides append-only lists of fixed-size records that stay in memory up to
+// a budget and go to unlinked temporary files beyond it. A small job touches no file.
+package spill
+
+import (
+	"fmt"
+	"iter"
+	"os"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+const (
+	blockSize = 16 << 10
+	// fileCount spreads the writes, since the kernel serializes those to one file.
+	fileCount = 64
+)
+
+// Store holds the blocks of many lists. It is safe for concurrent use.
+// I/O errors are sticky: lists then lose records, and GetError reports the first error.
+type Store struct {
+	directory       string
+	availableMemory atomic.Int64
+	writeCount      atomic.Uint32
+	files           [fileCount]temporaryFile
+	firstError      atomic.Pointer[error]
+}
+
+type temporaryFile struct {
+	mutex sync.Mutex
+	file  *os.File
+	size  int64
+}
+
+// NewStore returns a store that spills to directory, or to os.TempDir if that is empty.
+func NewStore(directory string, memoryBudget int64) *Store {
+	store := &Store{directory: directory}
+	store.availableMemory.Store(memoryBudget)
+	return store
+}
+
+// GetError returns the first I/O error.
+func (s *Store) GetError() error {
+	if err := s.firstError.Load(); err != nil {
+		return fmt.Errorf("temporary file: %w", *err)
+	}
+	return nil
+}
+
+// Close frees the files and returns GetError. It may be called again.
+func (s *Store) Close() error {
+	var group sync.WaitGroup
+	for index := range s.files {
+		if file := s.files[index].file; file != nil {
+			s.files[index].file = nil
+			group.Go(func() { s.setError(file.Close()) }) // closing frees the pages, which is slow
+		}
+	}
+	group.Wait()
+	return s.GetError()
+}
+
+func (s *Store) setError(err error) {
+	if err != nil {
+		s.firstError.CompareAndSwap(nil, new(err))
+	}
+}
+
+// lockFile returns a locked file, and prefers an idle one.
+func (s *Store) lockFile() *temporaryFile {
+	for range fileCount {
+		if target := &s.files[s.writeCount.Add(1)%fileCount]; target.mutex.TryLock() {
+			return target
+		}
+	}
+	s.files[0].mutex.Lock()
+	return &s.files[0]
+}
+
+func (s *Store) writeBlock(content []byte) (*os.File, int64) {
+	target := s.lockFile()
+	defer target.mutex.Unlock()
+	if target.file == nil {
+		file, err := os.CreateTemp(s.directory, "spill-")
+		if err != nil {
+			s.setError(err)
+			return nil, 0
+		}
+		s.setError(os.Remove(file.Name()))
+		target.file = file
+	}
+	offset := target.size
+	target.size += int64(len(content))
+	_, err := target.file.WriteAt(content, offset)
+	s.setError(err)
+	return target.file, offset
+}
+
+// block is a run of records, in memory or in a file.
+type block[T any] struct {
+	records []T
+	file    *os.File
+	offset  int64
+	count   int
+}
+
+// List is a sequence of records. T must not contain pointers. A List has one writer,
+// and may be read concurrently once that has finished. The zero List is empty.
+type List[T any] struct {
+	blocks      []block[T]
+	tail        []T
+	sealedCount int
+}
+
+func viewBytes[T any](records []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(records))), len(records)*GetRecordSize[T]())
+}
+
+// GetRecordSize returns the size of T in bytes.
+func GetRecordSize[T any]() int {
+	var record T
+	return int(unsafe.Sizeof(record))
+}
+
+// Append adds a record.
+func (l *List[T]) Append(store *Store, record T) {
+	l.tail = append(l.tail, record)
+	if (len(l.tail)+1)*GetRecordSize[T]() > blockSize {
+		l.sealTail(store)
+	}
+}
+
+// Flush frees the write buffer. Call it when a list will not grow for a long time.
+func (l *List[T]) Flush(store *Store) {
+	if len(l.tail) > 0 {
+		l.sealTail(store)
+	}
+	l.tail = nil
+}
+
+func (l *List[T]) sealTail(store *Store) {
+	sealed := block[T]{count: len(l.tail)}
+	if size := int64(cap(l.tail) * GetRecordSize[T]()); store.availableMemory.Load() >= size {
+		store.availableMemory.Add(-size)
+		sealed.records, l.tail = l.tail, make([]T, 0, len(l.tail))
+	} else {
+		sealed.file, sealed.offset = store.writeBlock(viewBytes(l.tail))
+		l.tail = l.tail[:0]
+	}
+	l.blocks = append(l.blocks, sealed)
+	l.sealedCount += sealed.count
+}
+
+// GetCount returns the number of records.
+func (l *List[T]) GetCount() int { return l.sealedCount + len(l.tail) }
+
+// NewCursor returns a cursor at the first record.
+func (l *List[T]) NewCursor(store *Store) Cursor[T] { return Cursor[T]{store: store, list: l} }
+
+// All iterates over the records. Each pointer is valid until the next iteration.
+func (l *List[T]) All(store *Store) iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		cursor := l.NewCursor(store)
+		cursor.yieldRecords(yield)
+	}
+}
+
+// Cursor reads a List sequentially.
+type Cursor[T any] struct {
+	store      *Store
+	list       *List[T]
+	blockIndex int
+	unread     []T
+	buffer     []T
+}
+
+// Peek returns the current record, which is valid until Advance, or nil at the end.
+func (c *Cursor[T]) Peek() *T {
+	if len(c.unread) > 0 {
+		return &c.unread[0]
+	}
+	return c.readBlock()
+}
+
+// Advance moves past the record that Peek returned.
+func (c *Cursor[T]) Advance() { c.unread = c.unread[1:] }
+
+func (c *Cursor[T]) yieldRecords(yield func(*T) bool) bool {
+	for c.readBlock() != nil {
+		for index := range c.unread {
+			if !yield(&c.unread[index]) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (c *Cursor[T]) readBlock() *T {
+	blocks := c.list.blocks
+	switch c.unread = nil; {
+	case c.blockIndex > len(blocks):
+	case c.blockIndex == len(blocks):
+		c.unread = c.list.tail
+	case blocks[c.blockIndex].records != nil:
+		c.unread = blocks[c.blockIndex].records
+	default:
+		source := &blocks[c.blockIndex]
+		if cap(c.buffer) < source.count {
+			c.buffer = make([]T, source.count)
+		}
+		if _, err := source.file.ReadAt(viewBytes(c.buffer[:source.count]), source.offset); err != nil {
+			c.store.setError(err)
+			c.blockIndex = len(blocks) + 1
+			return nil
+		}
+		c.unread = c.buffer[:source.count]
+	}
+	c.blockIndex++
+	if len(c.unread) == 0 {
+		return nil
+	}
+	return &c.unread[0]
+}
