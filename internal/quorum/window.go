@@ -56,6 +56,11 @@ func (w *window) getPosition(length uint64) Position {
 	return w.entries[length-w.base.Length-1].end
 }
 
+// getLengthAt returns the length of the last position in the window that is not past size.
+func (w *window) getLengthAt(size uint64) uint64 {
+	return w.base.Length + uint64(sort.Search(len(w.entries), func(index int) bool { return w.entries[index].end.Size > size }))
+}
+
 func (w *window) getEnd() Position { return w.getPosition(w.base.Length + uint64(len(w.entries))) }
 
 // takeRequest returns the next request for a store, or nil.
@@ -91,7 +96,11 @@ func (w *window) handleOutcome(sent attempt, response *storerpc.Response, err er
 	replica.requestCount--
 	replica.failure = err
 	if err == nil {
-		replica.isProbing, replica.confirmedLength, replica.view = false, sent.endLength, response.View
+		if replica.isProbing { // the store may have fetched more from its peers
+			replica.sentLength = max(replica.sentLength, w.getLengthAt(response.Size))
+		}
+		replica.isProbing = replica.isProbing && replica.sentLength > sent.endLength && replica.sentLength == w.getEnd().Length
+		replica.confirmedLength, replica.view = sent.endLength, response.View
 		return w.advanceSaved(), nil
 	}
 	if errors.Is(err, ErrRemoved) {
@@ -105,8 +114,7 @@ func (w *window) handleOutcome(sent attempt, response *storerpc.Response, err er
 		return nil, nil
 	}
 	if errors.Is(err, storerpc.CodeBehind) && response.Size >= w.base.Size {
-		heldCount := sort.Search(len(w.entries), func(index int) bool { return w.entries[index].end.Size > response.Size })
-		replica.restartAt(w.base.Length + uint64(heldCount))
+		replica.restartAt(w.getLengthAt(response.Size))
 		return nil, nil
 	}
 	// The store is unreachable, or lacks saved segments that only its peers still have.

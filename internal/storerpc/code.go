@@ -25,6 +25,9 @@ const (
 var codeNames = [...]string{"ok", "not found", "unknown until caught up", "behind", "conflict", "removed",
 	"damaged", "permission denied", "invalid request", "unavailable"}
 
+// CodeCount is the number of codes.
+const CodeCount = len(codeNames)
+
 // Error returns the name of the code.
 func (c Code) Error() string { return codeNames[c] }
 

@@ -28,12 +28,13 @@ const (
 	// MethodRead returns whole entries of Key from offset Position.Size: at
 	// least one, if there is one, and otherwise at most Limit bytes.
 	MethodRead
-	// MethodReadMetadata is MethodRead with the data of each entry replaced by its hash.
+	// MethodReadMetadata is MethodRead with the data of each entry replaced by its size and hash.
 	MethodReadMetadata
 	// MethodList returns the objects of Run, or of all runs, that follow Key. It
 	// includes the data of tombstones, and of records that match Prefixes.
 	MethodList
-	// MethodListChanges returns the objects that changed after Cursor.
+	// MethodListChanges returns the objects that changed after Cursor, but
+	// only if the response's View names the caller's Incarnation.
 	MethodListChanges
 	// MethodGetStatus returns a JSON Status as the Payload.
 	MethodGetStatus
@@ -43,14 +44,15 @@ const maxPrefixCount = 64
 
 // Request is a message to a store.
 type Request struct {
-	Method   Method
-	Key      object.Key
-	Position object.Position
-	Limit    uint64
-	Cursor   uint64
-	Run      string
-	Prefixes []string
-	Payload  [][]byte // concatenated on the wire; a decoded request has one part
+	Method      Method
+	Key         object.Key
+	Position    object.Position
+	Limit       uint64
+	Cursor      uint64
+	Incarnation uint64
+	Run         string
+	Prefixes    []string
+	Payload     [][]byte // concatenated on the wire; a decoded request has one part
 }
 
 // View is the incarnation of a store and the latest that it knows of each
@@ -83,6 +85,7 @@ type Response struct {
 	IsCaughtUp bool
 	Size       uint64 // of the object on this store
 	Cursor     uint64 // where the next MethodListChanges resumes
+	Generation uint64 // of the object that was read
 	HasMore    bool   // the listing or object continues
 	Objects    []Listed
 	Payload    []byte
@@ -110,6 +113,7 @@ func (r *Request) Encode() [][]byte {
 	encoder.PutPosition(r.Position)
 	encoder.PutUint(r.Limit)
 	encoder.PutUint(r.Cursor)
+	encoder.PutUint(r.Incarnation)
 	encoder.PutString(r.Run)
 	encoder.PutUint(uint64(len(r.Prefixes)))
 	for _, prefix := range r.Prefixes {
@@ -123,7 +127,7 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	decoder := object.Decoder{Buffer: encoded}
 	request := &Request{
 		Method: Method(decoder.GetUint()), Key: decoder.GetKey(), Position: decoder.GetPosition(),
-		Limit: decoder.GetUint(), Cursor: decoder.GetUint(), Run: decoder.GetString(),
+		Limit: decoder.GetUint(), Cursor: decoder.GetUint(), Incarnation: decoder.GetUint(), Run: decoder.GetString(),
 	}
 	prefixCount := decoder.GetUint()
 	if prefixCount > maxPrefixCount {
@@ -150,6 +154,7 @@ func (r *Response) Encode() [][]byte {
 	encoder.PutBool(r.IsCaughtUp)
 	encoder.PutUint(r.Size)
 	encoder.PutUint(r.Cursor)
+	encoder.PutUint(r.Generation)
 	encoder.PutBool(r.HasMore)
 	encoder.PutUint(uint64(len(r.Objects)))
 	for _, listed := range r.Objects {
@@ -166,7 +171,8 @@ func DecodeResponse(encoded []byte) (*Response, error) {
 	response := &Response{
 		Code: Code(decoder.GetUint()), Message: decoder.GetString(),
 		View:       View{Own: decoder.GetUint(), Peers: [2]uint64{decoder.GetUint(), decoder.GetUint()}},
-		IsCaughtUp: decoder.GetBool(), Size: decoder.GetUint(), Cursor: decoder.GetUint(), HasMore: decoder.GetBool(),
+		IsCaughtUp: decoder.GetBool(), Size: decoder.GetUint(), Cursor: decoder.GetUint(),
+		Generation: decoder.GetUint(), HasMore: decoder.GetBool(),
 	}
 	for count := decoder.GetUint(); count > 0 && decoder.Err == nil; count-- {
 		response.Objects = append(response.Objects, Listed{Info: decoder.GetInfo(), HasData: decoder.GetBool(), Data: decoder.GetBytes()})
@@ -174,7 +180,7 @@ func DecodeResponse(encoded []byte) (*Response, error) {
 	if decoder.Err != nil {
 		return nil, fmt.Errorf("malformed response: %w", decoder.Err)
 	}
-	if int(response.Code) >= len(codeNames) {
+	if int(response.Code) >= CodeCount {
 		return nil, errors.New("malformed response: unknown code")
 	}
 	response.Payload = decoder.Buffer

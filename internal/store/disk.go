@@ -1,0 +1,139 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Disk is a directory tree, addressed by relative paths. Nothing is durable
+// before Sync, and a new file also needs a Sync of its directory.
+type Disk interface {
+	// ReadAt fills buffer as io.ReaderAt does.
+	ReadAt(path string, buffer []byte, offset int64) (int, error)
+	// WriteAt creates the file only if offset is 0.
+	WriteAt(path string, data []byte, offset int64) error
+	Truncate(path string, size int64) error
+	Sync(path string) error
+	Remove(path string) error
+	GetSize(path string) (int64, error)
+	// ListDirectory creates the directory if needed and returns its sorted file names.
+	ListDirectory(path string) ([]string, error)
+	GetFreeBytes() (uint64, error)
+}
+
+// osDisk opens a file for each operation, which costs a few microseconds and
+// leaves the number of objects independent of the descriptor limit.
+type osDisk struct {
+	root string
+	lock *os.File
+}
+
+func openDisk(root string) (*osDisk, error) {
+	if err := os.MkdirAll(root, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.OpenFile(filepath.Join(root, "store.lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	disk := &osDisk{root: root, lock: lock}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s is in use by another store: %w", root, err), lock.Close())
+	}
+	if err := disk.Sync(".."); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return disk, nil
+}
+
+func (d *osDisk) useFile(operation, path string, flags int, use func(descriptor int) error) error {
+	path = d.root + "/" + path
+	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
+	if err == nil {
+		err = use(descriptor)
+		if closeErr := unix.Close(descriptor); err == nil {
+			err = closeErr
+		}
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return &fs.PathError{Op: operation, Path: path, Err: err}
+	}
+	return err
+}
+
+func (d *osDisk) ReadAt(path string, buffer []byte, offset int64) (total int, err error) {
+	err = d.useFile("read", path, unix.O_RDONLY, func(descriptor int) error {
+		for total < len(buffer) {
+			count, err := unix.Pread(descriptor, buffer[total:], offset+int64(total))
+			if err != nil {
+				return err
+			}
+			if count == 0 {
+				return io.EOF
+			}
+			total += count
+		}
+		return nil
+	})
+	return total, err
+}
+
+func (d *osDisk) WriteAt(path string, data []byte, offset int64) error {
+	flags := unix.O_WRONLY
+	if offset == 0 {
+		flags |= unix.O_CREAT
+	}
+	return d.useFile("write", path, flags, func(descriptor int) error {
+		for len(data) > 0 {
+			count, err := unix.Pwrite(descriptor, data, offset)
+			if err != nil {
+				return err
+			}
+			data, offset = data[count:], offset+int64(count)
+		}
+		return nil
+	})
+}
+
+func (d *osDisk) Truncate(path string, size int64) error {
+	return os.Truncate(filepath.Join(d.root, path), size)
+}
+
+func (d *osDisk) Sync(path string) error {
+	return d.useFile("sync", path, unix.O_RDONLY, unix.Fdatasync)
+}
+
+func (d *osDisk) Remove(path string) error { return os.Remove(filepath.Join(d.root, path)) }
+
+func (d *osDisk) GetSize(path string) (int64, error) {
+	info, err := os.Stat(filepath.Join(d.root, path))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (d *osDisk) ListDirectory(path string) ([]string, error) {
+	path = filepath.Join(d.root, path)
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(path)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+func (d *osDisk) GetFreeBytes() (uint64, error) {
+	var statistics unix.Statfs_t
+	err := unix.Fstatfs(int(d.lock.Fd()), &statistics)
+	return statistics.Bavail * uint64(statistics.Bsize), err
+}

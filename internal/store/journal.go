@@ -1,0 +1,229 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/object"
+	"reprise/internal/storerpc"
+)
+
+const (
+	journalDirectory     = "journal"
+	journalVersion       = 1
+	journalHeaderSize    = 8
+	maxJournalSize       = 64 << 20 // starts a checkpoint
+	checkpointSyncCount  = 16       // files that a checkpoint syncs concurrently
+	maxJournalRecordSize = 1 << 20
+)
+
+// journal makes small appends to any number of files durable with one sync.
+type journal struct {
+	engine           *engine
+	checkpointWakeup signal
+
+	mutex      sync.Mutex
+	buffer     []byte
+	waiters    []journalWaiter
+	isFlushing bool
+	current    *journalFile
+}
+
+// journalFile is used by one flush at a time.
+type journalFile struct {
+	number uint64
+	size   int64
+	err    error // of the first failed flush; later records would follow a hole
+}
+
+type journalWaiter struct {
+	file      *objectFile
+	end       object.Position
+	onDurable func(error)
+}
+
+func getJournalPath(number uint64) string { return fmt.Sprintf("%s/%020d", journalDirectory, number) }
+
+func appendJournalRecord(buffer []byte, key object.Key, from object.Position, entries []byte) []byte {
+	start := len(buffer)
+	encoder := object.Encoder{Buffer: binary.LittleEndian.AppendUint64(buffer, 0)}
+	encoder.PutUint(journalVersion)
+	encoder.PutInfo(object.Info{Key: key, Position: from})
+	buffer = append(encoder.Buffer, entries...)
+	binary.LittleEndian.PutUint32(buffer[start+4:], uint32(len(buffer)-start-journalHeaderSize))
+	binary.LittleEndian.PutUint32(buffer[start:], object.Checksum(buffer[start+4:]))
+	return buffer
+}
+
+// decodeJournal returns the operations before the first torn or damaged record.
+func decodeJournal(contents []byte) (operations []appendOperation) {
+	for len(contents) > journalHeaderSize {
+		end := journalHeaderSize + int(binary.LittleEndian.Uint32(contents[4:]))
+		if contents[journalHeaderSize] != journalVersion || end <= journalHeaderSize || end > min(len(contents), maxJournalRecordSize) ||
+			object.Checksum(contents[4:end]) != binary.LittleEndian.Uint32(contents) {
+			// Recorded bytes could imitate a record, so nothing after damage is trusted.
+			return operations
+		}
+		decoder := object.Decoder{Buffer: contents[journalHeaderSize+1 : end]}
+		info := decoder.GetInfo()
+		if operation, err := parseAppend(info.Key, info.Position, decoder.Buffer); err == nil {
+			operations = append(operations, operation)
+		}
+		contents = contents[end:]
+	}
+	return operations
+}
+
+// addRecord queues entries that were just written to file at from. The caller holds file.mutex.
+func (j *journal) addRecord(file *objectFile, from object.Position, entries []byte, onDurable func(error)) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.buffer = appendJournalRecord(j.buffer, file.key, from, entries)
+	j.waiters = append(j.waiters, journalWaiter{file: file, end: file.written, onDurable: onDurable})
+	if !j.isFlushing {
+		j.isFlushing = true
+		j.engine.tasks.running.Go(j.flushRecords)
+	}
+}
+
+func (e *engine) markDirty(file *objectFile) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.dirty[file] = struct{}{}
+}
+
+// flushRecords is the group commit: what arrives during one sync shares the next.
+func (j *journal) flushRecords() {
+	var buffer []byte
+	for {
+		j.mutex.Lock()
+		waiters, target := j.waiters, j.current
+		buffer, j.buffer, j.waiters = j.buffer, buffer[:0], nil
+		if j.isFlushing = len(waiters) > 0; !j.isFlushing {
+			j.mutex.Unlock()
+			return
+		}
+		for _, waiter := range waiters {
+			j.engine.markDirty(waiter.file)
+		}
+		j.mutex.Unlock()
+		if target.err == nil {
+			target.err = j.writeRecords(target, buffer)
+		}
+		if target.err != nil || target.size >= maxJournalSize {
+			j.checkpointWakeup.notify()
+		}
+		for _, waiter := range waiters {
+			if target.err == nil {
+				j.engine.publishPosition(waiter.file, waiter.end)
+				waiter.onDurable(nil)
+			}
+		}
+		if target.err != nil {
+			// The object files have the same bytes. Later records depend on these, so they wait.
+			var syncs sync.WaitGroup
+			for _, waiter := range waiters {
+				syncs.Go(func() { waiter.onDurable(j.engine.syncAndWait(waiter.file)) })
+			}
+			syncs.Wait()
+		}
+	}
+}
+
+func (j *journal) writeRecords(target *journalFile, records []byte) error {
+	e, path := j.engine, getJournalPath(target.number)
+	err := e.disk.WriteAt(path, records, target.size)
+	if err == nil {
+		err = e.syncPath(path)
+	}
+	if err == nil && target.size == 0 {
+		err = e.syncPath(journalDirectory)
+	}
+	if err != nil {
+		e.logger.Warn("journal write failed; syncing object files instead", "error", err)
+	}
+	target.size += int64(len(records))
+	return err
+}
+
+func (e *engine) syncAndWait(file *objectFile) error {
+	result := make(chan error, 1)
+	file.mutex.Lock()
+	e.requestSync(file, func(err error) { result <- err })
+	file.mutex.Unlock()
+	return <-result
+}
+
+// writeCheckpoint starts a new journal file, syncs the object files that
+// earlier ones cover, and deletes those.
+func (j *journal) writeCheckpoint() error {
+	e := j.engine
+	j.mutex.Lock()
+	e.mutex.Lock()
+	files := slices.Collect(maps.Keys(e.dirty))
+	clear(e.dirty)
+	e.mutex.Unlock()
+	j.current = &journalFile{number: j.current.number + 1}
+	currentPath := getJournalPath(j.current.number)
+	j.mutex.Unlock()
+
+	var syncs errgroup.Group
+	syncs.SetLimit(checkpointSyncCount)
+	for _, file := range files {
+		syncs.Go(func() error {
+			if err := e.syncAndWait(file); !errors.Is(err, storerpc.CodeRemoved) {
+				return err
+			}
+			return nil
+		})
+	}
+	if err := syncs.Wait(); err != nil {
+		return err
+	}
+	names, err := e.disk.ListDirectory(journalDirectory)
+	for _, name := range names {
+		if path := journalDirectory + "/" + name; err == nil && path < currentPath {
+			err = e.disk.Remove(path)
+		}
+	}
+	return err
+}
+
+// replayRecords writes the records of all journal files to their objects again.
+func (j *journal) replayRecords() error {
+	e := j.engine
+	j.current = &journalFile{}
+	names, err := e.disk.ListDirectory(journalDirectory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		number, err := strconv.ParseUint(name, 10, 64)
+		if err != nil {
+			continue
+		}
+		j.current.number = number
+		size, err := e.disk.GetSize(getJournalPath(number))
+		contents := make([]byte, size)
+		if err == nil {
+			_, err = e.disk.ReadAt(getJournalPath(number), contents, 0)
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			e.logger.Error("journal file is unreadable; peers must supply its records", "error", err)
+		}
+		for _, operation := range decodeJournal(contents) {
+			if err := e.replayOperation(operation); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

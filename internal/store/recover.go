@@ -1,0 +1,168 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/object"
+	"reprise/internal/storerpc"
+)
+
+const loadConcurrency = 32
+
+// recoverState builds the engine's state from the object files and the journal.
+// There is no index that could be damaged: each file describes itself.
+func (e *engine) recoverState() error {
+	paths := make(chan string, loadConcurrency)
+	var loads errgroup.Group
+	var writeErr error
+	var writeErrOnce sync.Once
+	for range loadConcurrency {
+		loads.Go(func() error {
+			for path := range paths {
+				if err := e.loadFile(path); err != nil {
+					writeErrOnce.Do(func() { writeErr = err })
+				}
+			}
+			return nil
+		})
+	}
+	var listErr error
+	for index := range directoryCount {
+		names, err := e.disk.ListDirectory(getDirectoryName(index))
+		listErr = errors.Join(listErr, err)
+		for _, name := range names {
+			paths <- getDirectoryName(index) + "/" + name
+		}
+	}
+	close(paths)
+	_ = loads.Wait()
+	err := errors.Join(listErr, writeErr, e.journal.replayRecords())
+	if err == nil {
+		err = e.syncPath(".")
+	}
+	if err == nil {
+		err = e.journal.writeCheckpoint()
+	}
+	e.applyAllContent()
+	return err
+}
+
+// loadFile adds one object. A file that cannot be identified is left in place:
+// catch-up restores the object, and only then overwrites it.
+func (e *engine) loadFile(path string) error {
+	header := make([]byte, maxHeaderSize)
+	count, err := e.disk.ReadAt(path, header, 0)
+	var key object.Key
+	var synced object.Position
+	var fileSize int64
+	if errors.Is(err, io.EOF) {
+		fileSize, err = int64(count), nil
+	} else if err == nil {
+		fileSize, err = e.disk.GetSize(path)
+	}
+	if err == nil {
+		key, synced, err = decodeHeader(header[:count])
+	}
+	file := newObjectFile(key)
+	if err == nil && file.path != path {
+		err = fmt.Errorf("file holds %s, whose path is %s", key, file.path)
+	}
+	if err != nil {
+		e.logger.Warn("ignoring unreadable object file", "path", path, "error", err)
+		return nil
+	}
+	file.written, file.syncedSize, file.journaledSize = synced, synced.Size, synced.Size
+	e.mutex.Lock()
+	e.addFileLocked(file)
+	e.mutex.Unlock()
+	e.publishPosition(file, synced)
+	size := uint64(fileSize - file.dataOffset)
+	if size < synced.Size {
+		e.markSuspect(file)
+	}
+	if size <= synced.Size {
+		return nil
+	}
+	return e.recoverTail(file, size)
+}
+
+// recoverTail keeps the valid entries after the slot's position and cuts off the
+// rest. It writes them again, because after a failed sync the page cache can
+// hold bytes that the disk lacks and no later sync would write.
+func (e *engine) recoverTail(file *objectFile, size uint64) error {
+	for file.written.Size < size {
+		entries, err := file.readEntries(e.disk, file.written.Size, size, scanBatchSize)
+		if err != nil {
+			break
+		}
+		end, verifyErr := object.VerifyEntries(file.written, entries, nil)
+		if file.written.Size == 0 {
+			err = e.disk.WriteAt(file.path, encodeHeader(file.key, object.Position{}), 0)
+		}
+		if err == nil {
+			err = e.disk.WriteAt(file.path, entries[:end.Size-file.written.Size], file.dataOffset+int64(file.written.Size))
+		}
+		if err != nil {
+			return err
+		}
+		if file.written = end; verifyErr != nil {
+			break
+		}
+	}
+	if file.key.Kind != object.KindStream && !file.written.IsFinal {
+		return e.resetFile(file)
+	}
+	if file.written.Size > 0 {
+		e.markDirty(file)
+	}
+	return e.disk.Truncate(file.path, file.dataOffset+int64(file.written.Size))
+}
+
+// replayOperation repeats a journaled append. Only an error of the disk stops
+// recovery; any other means that the object has lost an earlier part.
+func (e *engine) replayOperation(operation appendOperation) error {
+	file, err := e.lockFile(operation)
+	if err == nil {
+		var added []byte
+		operation.isReplayed = true
+		if added, err = e.writeEntries(file, operation); len(added) > 0 {
+			e.markDirty(file)
+		}
+		file.mutex.Unlock()
+	}
+	if _, hasCode := errors.AsType[storerpc.Code](err); hasCode {
+		return nil
+	}
+	return err
+}
+
+// applyAllContent applies the links and then the tombstones that were loaded.
+func (e *engine) applyAllContent() {
+	for _, kind := range []object.Kind{object.KindLink, object.KindTombstone} {
+		var loads errgroup.Group
+		loads.SetLimit(loadConcurrency)
+		for _, file := range e.selectFiles(func(file *objectFile) bool { return file.key.Kind == kind }) {
+			loads.Go(func() error { return e.applyContent(file) })
+		}
+		if err := loads.Wait(); err != nil {
+			e.logger.Warn("object is unreadable and awaits repair", "error", err)
+		}
+	}
+}
+
+// selectFiles returns the durable objects that match. It calls matches with e.mutex held.
+func (e *engine) selectFiles(matches func(*objectFile) bool) (files []*objectFile) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, next := range e.changes {
+		if !next.isStale() && matches(next.file) {
+			files = append(files, next.file)
+		}
+	}
+	return files
+}
