@@ -249,6 +249,12 @@ func (e *engine) checkFreeSpace(kind object.Kind) error {
 	if kind >= object.KindPin {
 		return nil
 	}
+	e.mutex.Lock()
+	storedBytes := e.storedBytes
+	e.mutex.Unlock()
+	if quota := e.options.MaxStoredBytes; quota > 0 && storedBytes >= quota {
+		return fmt.Errorf("disk is full: %d bytes are stored, and the quota is %d", storedBytes, quota)
+	}
 	freeBytes, err := e.disk.GetFreeBytes()
 	if err == nil && freeBytes < e.options.MinFreeBytes {
 		err = fmt.Errorf("disk is full: %d bytes are free, and %d are reserved", freeBytes, e.options.MinFreeBytes)

@@ -73,6 +73,8 @@ type Options struct {
 	RevocationPath string
 	// MinFreeBytes is the free space below which new data is refused. The default is 256 MiB.
 	MinFreeBytes uint64
+	// MaxStoredBytes is the size of all objects from which new data is refused. The default is no limit.
+	MaxStoredBytes uint64
 	// ScrubInterval is the pause between scrubs of all objects. The default is 24 hours.
 	ScrubInterval time.Duration
 	// ScrubBytesPerSecond limits a scrub. The default is 32 MiB.

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/config"
+	"reprise/internal/node"
+	"reprise/internal/pki"
+	"reprise/internal/quorum"
+	"reprise/internal/store"
+)
+
+// runStoreMaintenance, if set, runs beside each store until ctx ends. Its client has the store's identity.
+var runStoreMaintenance func(ctx context.Context, configuration *config.Config, storeName string, client *quorum.Client, logger *slog.Logger)
+
+func init() { registerCommand(newStoreCommand) }
+
+func newStoreCommand() *cobra.Command {
+	var name string
+	command := &cobra.Command{
+		Use:   "store --name NAME",
+		Short: "Run a log store in the foreground",
+		Long: `Run a log store in the foreground.
+
+The store may start with an old or empty data directory: it then catches up from
+the other two stores of its group.`,
+		GroupID: groupOperate,
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runStore(command, name) },
+	}
+	command.Flags().StringVar(&name, "name", "", "the store's `NAME` in the configuration")
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	return command
+}
+
+func runStore(command *cobra.Command, name string) error {
+	configuration, err := loadConfig()
+	if err != nil {
+		return err
+	}
+	group, member, err := configuration.FindStore(name)
+	if err != nil {
+		return err
+	}
+	options := store.Options{
+		Name:           name,
+		Directory:      configuration.GetNodeDirectory(name),
+		RevocationPath: pki.GetRevocationPath(configuration.GetAuthorityDirectory()),
+		MaxStoredBytes: uint64(configuration.Store.DiskQuota),
+	}
+	if options.Identity, err = loadIdentity(configuration, name); err != nil {
+		return err
+	}
+	for _, peer := range group.Stores {
+		if peer.Name != name {
+			options.Peers = append(options.Peers, quorum.Endpoint{Name: peer.Name, Address: peer.Address})
+		}
+	}
+	client, err := dialQuorumAs(configuration, name)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+
+	nodeOptions := node.Options{Role: "store", Name: name, MetricsAddress: member.MetricsAddress}
+	return runNode(command, configuration, nodeOptions, func(ctx context.Context, running *node.Node) error {
+		options.Logger, options.Registerer = running.Logger, running.Registerer
+		opened, err := store.Open(options)
+		if err != nil {
+			return err
+		}
+		listener, err := net.Listen("tcp", cmp.Or(member.ListenAddress, member.Address))
+		if err != nil {
+			return fmt.Errorf("store %s: %w", name, err)
+		}
+		running.SetHealthCheck(opened.CheckHealth)
+		var maintenance sync.WaitGroup
+		defer maintenance.Wait()
+		if runStoreMaintenance != nil {
+			maintenance.Go(func() { runStoreMaintenance(ctx, configuration, name, client, running.Logger) })
+		}
+		opened.Serve(ctx, listener)
+		return nil
+	})
+}
