@@ -27,7 +27,7 @@ type Process struct {
 	hasExited        bool
 	observedStatus   int64
 	hasEnded         bool
-	isReleased bool
+	isReleased       bool
 }
 
 func newProcess(reader *Reader, key chunkKey, chunk int) *Process {

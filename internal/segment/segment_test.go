@@ -197,6 +197,29 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+// FuzzDecodeColumns reaches the event decoder without having to mutate a zstd frame.
+func FuzzDecodeColumns(f *testing.F) {
+	var encoder RangeEncoder
+	for _, e := range append(buildLifecycle(), ringtest.NewWorkload(1).GenerateRequest()...) {
+		encoder.Append(&e)
+	}
+	f.Add(encoder.columns[columnControl], encoder.columns[columnTimes], encoder.columns[columnBuffers], uint8(encoder.summary.EventCount))
+	f.Fuzz(func(t *testing.T, control, times, buffers []byte, eventCount uint8) {
+		decoder := bodyDecoder{control: scanner{data: control}, times: scanner{data: times}, buffers: scanner{data: buffers}}
+		events := make([]event.Event, int(eventCount)+1)
+		decoder.decodeRange(&Range{}, events)
+		for _, e := range events {
+			size := 0
+			for _, content := range e.Buffers.All() {
+				size += event.BufferHeaderSize + len(content)
+			}
+			if size != len(e.Buffers) {
+				t.Fatalf("event has %d bytes of buffers, of which %d are well-formed", len(e.Buffers), size)
+			}
+		}
+	})
+}
+
 // BenchmarkCodec reports the time and stored size per event for three shapes of segment.
 func BenchmarkCodec(b *testing.B) {
 	for _, shape := range []struct {

@@ -1,0 +1,53 @@
+package admission
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/internal/event"
+)
+
+func TestRefusalFileHasAbridgedScriptAndRealOwner(t *testing.T) {
+	socketPath := filepath.Join(t.TempDir(), "run", "agent.sock")
+	script := event.Script{Run: "run", UID: uint32(os.Getuid()) + 1, Argv: []string{"command", strings.Repeat("<", 1<<20), "last"}}
+	if _, err := Admit(socketPath, &script, 0); !errors.Is(err, ErrNoAgent) {
+		t.Fatalf("Admit returned %v, expected ErrNoAgent", err)
+	}
+	refusal, err := ReadRefusal(filepath.Join(GetRefusalDirectory(socketPath), script.ID.String()+RefusalSuffix))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if saved := refusal.Script; saved.Run != "run" || int(saved.UID) != os.Getuid() || len(saved.Argv) != 2 || len(script.Argv) != 3 {
+		t.Errorf("the refusal has run %q, user %d and %d arguments, expected run, %d and 2", saved.Run, saved.UID, len(saved.Argv), os.Getuid())
+	}
+}
+
+func TestRefusalIsNotReadThroughSymbolicLink(t *testing.T) {
+	target := filepath.Join(t.TempDir(), "target")
+	if err := errors.Join(os.WriteFile(target, []byte(`{"version":1}`), 0o600), os.Symlink(target, target+RefusalSuffix)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ReadRefusal(target + RefusalSuffix); err == nil {
+		t.Error("ReadRefusal followed a symbolic link")
+	}
+}
+
+func TestOversizedRequestIsRejected(t *testing.T) {
+	if _, err := ReadRequest(strings.NewReader(`{"version":1,"flush_run":"` + strings.Repeat("x", MaxMessageSize) + `"}`)); err == nil {
+		t.Errorf("ReadRequest accepted more than %d bytes", MaxMessageSize)
+	}
+}
+
+func FuzzReadRequest(f *testing.F) {
+	f.Add([]byte(`{"version":1,"script":{"run":"run","argv":["a"]}}`))
+	f.Add([]byte(`{"version":1,"flush_run":"*"}`))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if request, err := ReadRequest(bytes.NewReader(encoded)); err == nil && (request.Version != Version || (request.Script == nil) == (request.FlushRun == "")) {
+			t.Fatalf("ReadRequest accepted %+v", request)
+		}
+	})
+}
