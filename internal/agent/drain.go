@@ -82,9 +82,9 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 			delete(s.processes, p.source)
 		}
 	case p.watchedPID == 0 && !p.hasExited:
-		if a.watchProcess(p); p.hasExited {
-			return true
-		}
+		a.watchProcess(p)
+		hasBacklog = hasBacklog || p.hasExited
+		isDrained = isDrained && p.watchedPID == 0 && !p.hasExited // only the next pass sees whether it is a zombie
 	}
 	if isDrained {
 		p.drainedPass = a.pass
