@@ -160,5 +160,5 @@ func openIndex(ctx context.Context, opened *recording.Recording) (*causal.Index,
 	if err != nil {
 		return nil, err
 	}
-	return causal.Open(ctx, opened.Log, causal.Options{CacheDirectory: cacheDirectory, Config: inference, Runs: opened.Runs})
+	return causal.Open(ctx, opened, causal.Options{CacheDirectory: cacheDirectory, Config: inference, Runs: opened.Runs})
 }

@@ -2,16 +2,80 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 
+	"github.com/spf13/cobra"
+
+	"reprise/internal/admission"
+	"reprise/internal/config"
+	"reprise/internal/display"
 	"reprise/internal/event"
 	"reprise/internal/recording"
 )
 
+// openCatalog returns the catalog of the current home, and a function that closes its
+// connections. A home without a cluster has a catalog too, for imports and export files.
+func openCatalog() (*recording.Catalog, func(), error) {
+	configuration, err := loadConfig()
+	options := recording.Options{Notify: printNotice, ClientError: err}
+	switch {
+	case errors.Is(err, config.ErrNotConfigured):
+		if configuration, err = config.LoadDefaults(); err != nil {
+			return nil, nil, err
+		}
+	case err != nil:
+		return nil, nil, err
+	default:
+		options.Client, options.ClientError = dialQuorum(configuration)
+		options.Flush = func(ctx context.Context, runPattern string) error {
+			if err := admission.Flush(ctx, configuration.Agent.SocketPath, runPattern); !errors.Is(err, admission.ErrNoAgent) {
+				return err
+			}
+			return nil
+		}
+	}
+	options.CacheDirectory, options.CacheSize = configuration.CacheDirectory, int64(configuration.CacheSize)
+	options.ImportDirectory, options.Retention = configuration.GetImportDirectory(), configuration.Store.Retention.Duration
+	return recording.NewCatalog(options), func() {
+		if options.Client != nil {
+			options.Client.Close()
+		}
+	}, nil
+}
+
+func printNotice(message string) { fmt.Fprintln(os.Stderr, "reprise:", display.Escape(message)) }
+
+// runWithCatalog adapts a function to cobra.Command.RunE. An interrupt cancels its
+// context, so that it removes partial files.
+func runWithCatalog(run func(ctx context.Context, catalog *recording.Catalog, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		catalog, closeCatalog, err := openCatalog()
+		if err != nil {
+			return err
+		}
+		defer closeCatalog()
+		ctx, cancel := newInterruptContext(command)
+		defer cancel()
+		return run(ctx, catalog, arguments)
+	}
+}
+
 // openRecording opens RUN: a run name, a recording ID or a unique prefix of one, or the
 // path of an export file. A run with newer data is sealed first. The caller closes the result.
-func openRecording(_ context.Context, runOrID string) (*recording.Recording, error) {
-	return nil, fmt.Errorf("no run or recording is named %q", runOrID)
+func openRecording(ctx context.Context, runOrID string) (*recording.Recording, error) {
+	catalog, closeCatalog, err := openCatalog()
+	if err != nil {
+		return nil, err
+	}
+	opened, err := catalog.OpenRecording(ctx, runOrID)
+	if err != nil {
+		closeCatalog()
+		return nil, err
+	}
+	opened.AddCleanup(closeCatalog)
+	return opened, nil
 }
 
 // selectProcesses resolves the values of -p to process indexes, descendants included.

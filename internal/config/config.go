@@ -38,6 +38,8 @@ type Config struct {
 	DataDirectory string `toml:"data_directory"`
 	// CacheDirectory holds derived data, which may be deleted at any time.
 	CacheDirectory string `toml:"cache_directory"`
+	// CacheSize bounds the cache, apart from the recordings that are open.
+	CacheSize Size `toml:"cache_size"`
 	// LogLevel is debug, info, warn or error.
 	LogLevel string `toml:"log_level"`
 
@@ -105,6 +107,7 @@ func newDefaultConfig(home string) *Config {
 		Home:                 home,
 		Version:              Version,
 		CertificateDirectory: "certificates",
+		CacheSize:            32 * GiB,
 		LogLevel:             "info",
 		Store:                Store{Retention: Duration{72 * time.Hour}},
 		Agent: Agent{
@@ -123,6 +126,16 @@ func Load() (*Config, error) {
 		return nil, err
 	}
 	return LoadHome(home)
+}
+
+// LoadDefaults returns the settings of a home that has no configuration file, and so no stores.
+func LoadDefaults() (*Config, error) {
+	home, err := FindHome()
+	if err != nil {
+		return nil, err
+	}
+	config := newDefaultConfig(home)
+	return config, config.applyDefaults()
 }
 
 // LoadHome reads the configuration in home, an absolute path. If there is none, the
@@ -161,6 +174,16 @@ func (c *Config) complete(document *tomlfile.Document) (*Config, error) {
 
 // GetFilePath returns the path of the configuration file.
 func (c *Config) GetFilePath() string { return filepath.Join(c.Home, FileName) }
+
+// GetImportDirectory returns the directory of imported recordings. Each user of
+// /etc/reprise, which is read-only, has one in the home that they would otherwise use.
+func (c *Config) GetImportDirectory() string {
+	home := c.Home
+	if userHome, err := findDataHome(); err == nil && home == FleetHome {
+		home = userHome
+	}
+	return filepath.Join(home, "imports")
+}
 
 // GetNodeDirectory returns the data directory of the node with the given name.
 func (c *Config) GetNodeDirectory(name string) string { return filepath.Join(c.DataDirectory, name) }

@@ -29,6 +29,10 @@ func findHome(fleetHome string) (string, error) {
 	if _, err := os.Stat(fleetHome); err == nil {
 		return fleetHome, nil
 	}
+	return findDataHome()
+}
+
+func findDataHome() (string, error) {
 	// The XDG specification says to ignore a relative path.
 	if dataHome := os.Getenv("XDG_DATA_HOME"); filepath.IsAbs(dataHome) {
 		return filepath.Join(dataHome, "reprise"), nil

@@ -1,31 +1,212 @@
-// Package recording turns what the log stores hold for a run into an immutable recording.
+// Package recording turns what the log stores hold for a run into an immutable recording,
+// and reads it.
+//
+//	streams ─scan headers─▶ manifest ─repack─▶ pack ─▶ event.Reader
+//
+// Sealing takes a snapshot of a run's streams and derives a Manifest from their segment
+// headers alone (scan.go, merge.go, tree.go, build.go). The manifest names the stream that
+// supplies each event, and lists everything else as a gap. Its hash is the recording's ID,
+// and it holds the hash of every stream and blob, so the ID determines every byte.
+//
+// Streams interleave all processes of a host in millions of small segments. Readers
+// therefore use a pack, which regroups the events by process into indexed blocks (repack.go,
+// pack.go). A pack is derived data: it is built in the local cache or, for a large run that
+// is kept, published beside the stores, from where a reader fetches only the chunks of the
+// processes that it opens.
+//
+// A Catalog resolves names, and lists, exports, imports and expires recordings.
+// docs/recordings.md gives the formats.
 package recording
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/event"
 )
 
 // Recording is an open recording. It is safe for concurrent use.
 type Recording struct {
-	event.Log
 	// ID is the hash of the manifest.
 	ID event.Hash
 	// Runs are the names of the runs that the recording combines; usually one.
 	Runs []string
 
-	cacheDirectory string
+	*resolved
+	catalog   *Catalog
+	processes []event.Process
+	// directory is the recording's locked directory in the cache.
+	directory *os.File
+	pack      atomic.Pointer[pack]
+
+	mutex sync.Mutex
+	// cleanups run in Close. They close every pack, since a reader may still use a replaced one.
+	cleanups []func()
 }
+
+var _ event.Log = (*Recording)(nil)
+
+// OpenRecording opens a run name, a recording ID or a unique prefix of one, or the path of
+// an export file. A run that has newer data is sealed first.
+func (c *Catalog) OpenRecording(ctx context.Context, name string) (*Recording, error) {
+	found, err := c.resolveName(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := c.openResolved(ctx, found)
+	if err != nil {
+		return nil, err
+	}
+	if c.needsPublishedPack(found) && !hasRecord(found.runs[0], repackPrefix+opened.ID.String()) {
+		// Without the record, other hosts merely build their own pack.
+		_ = c.client.PutRecord(ctx, opened.Runs[0], repackPrefix+opened.ID.String(), nil)
+	}
+	return opened, nil
+}
+
+// openResolved takes ownership of found.
+func (c *Catalog) openResolved(ctx context.Context, found *resolved) (_ *Recording, err error) {
+	opened := &Recording{ID: found.manifest.id, Runs: found.manifest.Runs, resolved: found, catalog: c, processes: found.manifest.listProcesses()}
+	opened.AddCleanup(found.close)
+	if opened.directory, err = c.cache.lockRecording(opened.ID); err == nil {
+		err = opened.loadPack(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open recording %s: %w", FormatID(opened.ID), err), opened.Close())
+	}
+	return opened, nil
+}
+
+func (r *Recording) getPackPath() string { return filepath.Join(r.directory.Name(), packVersion) }
+
+// loadPack prefers the pack in the cache to a published one, and that to building one.
+func (r *Recording) loadPack(ctx context.Context) error {
+	loaded, err := openLocalPack(r.getPackPath())
+	if err != nil {
+		loaded, err = r.fetchPublishedPack(ctx)
+	}
+	if err != nil {
+		loaded, err = r.buildPack(ctx, nil)
+	}
+	if err == nil {
+		r.usePack(loaded)
+	}
+	return err
+}
+
+func (r *Recording) usePack(loaded *pack) {
+	r.pack.Store(loaded)
+	if loaded.file != nil {
+		r.cleanups = append(r.cleanups, func() { _ = loaded.file.Close() })
+	}
+}
+
+// replacePack returns a pack that was built from the segments after damaged failed.
+func (r *Recording) replacePack(ctx context.Context, damaged *pack) (*pack, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if current := r.pack.Load(); current != damaged {
+		return current, nil
+	}
+	rebuilt, err := r.buildPack(ctx, damaged.file)
+	if err == nil {
+		r.usePack(rebuilt)
+	}
+	return rebuilt, err
+}
+
+// buildPack writes the local pack, unless another command does so meanwhile. The file
+// damaged, if not nil, does not count as such a pack.
+func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, error) {
+	path := r.getPackPath()
+	lock, err := lockPath(path+".lock", os.O_RDONLY|os.O_CREATE, unix.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if !isFileAt(damaged, path) {
+		if existing, err := openLocalPack(path); err == nil {
+			return existing, nil
+		}
+	}
+	if summary := r.manifest.computeSummary(); summary.StoredBytes >= 8*r.catalog.largeRunSize {
+		r.catalog.notify("repacking %d accesses of recording %s; later commands reuse the result", summary.AccessCount, FormatID(r.ID))
+	}
+	// The name is fixed, so that a command that is killed leaves at most one partial file.
+	partial, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, privateFileMode)
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(partial.Name())
+	size, err := repack(ctx, r.manifest.Manifest, r.source, partial)
+	if err = errors.Join(err, partial.Close()); err == nil {
+		err = os.Rename(partial.Name(), path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.catalog.cache.addedByteCount.Add(size)
+	return openLocalPack(path)
+}
+
+func isFileAt(file *os.File, path string) bool {
+	opened, openedErr := file.Stat()
+	named, namedErr := os.Stat(path)
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
+}
+
+// ListProcesses implements event.Log.
+func (r *Recording) ListProcesses() []event.Process { return r.processes }
+
+// ListClockSamples implements event.Log.
+func (r *Recording) ListClockSamples(bootID string) []event.ClockSample {
+	return r.pack.Load().ClockSamples[bootID]
+}
+
+// ReadBlob implements event.Log. Only the blobs that the manifest lists can be read.
+func (r *Recording) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
+	if _, isListed := slices.BinarySearchFunc(r.manifest.Blobs, Hash(hash), compareHashes); !isListed {
+		return nil, fmt.Errorf("blob %s is not part of recording %s", hash, FormatID(r.ID))
+	}
+	return r.source.readBlob(ctx, hash)
+}
+
+// GetSummary returns the counts and times of the recording.
+func (r *Recording) GetSummary() Summary { return r.manifest.computeSummary() }
 
 // GetCacheDirectory creates and returns a private directory for data derived from the
 // recording. It may be evicted when no command has the recording open.
-func (r *Recording) GetCacheDirectory() (string, error) { return r.cacheDirectory, nil }
-
-// OpenEventsAt is OpenEvents from a position at or shortly before the entry of access.
-func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, _ uint64) (event.Reader, error) {
-	return r.OpenEvents(ctx, processIndex)
+func (r *Recording) GetCacheDirectory() (string, error) {
+	path := filepath.Join(r.directory.Name(), "derived")
+	return path, os.MkdirAll(path, privateDirectoryMode)
 }
 
-// Close releases the recording's files and connections.
-func (r *Recording) Close() error { return nil }
+// AddCleanup registers a function that Close calls.
+func (r *Recording) AddCleanup(cleanup func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cleanups = append(r.cleanups, cleanup)
+}
+
+// Close releases the recording's files. Its readers must be closed first.
+func (r *Recording) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, cleanup := range r.cleanups {
+		cleanup()
+	}
+	r.cleanups = nil
+	if r.directory == nil {
+		return nil
+	}
+	r.catalog.cache.evictIfDue()
+	return r.directory.Close()
+}

@@ -94,6 +94,10 @@ func GetLastAccess(process *event.Process) uint64 {
 // HasFailedScript reports whether a script, not a child, exited nonzero or was killed.
 func HasFailedScript(processes []event.Process) bool {
 	return slices.ContainsFunc(processes, func(process event.Process) bool {
-		return process.Parent == event.NoParent && process.WaitStatus > 0
+		if process.Parent != event.NoParent || process.WaitStatus != event.UnknownStatus {
+			return process.Parent == event.NoParent && process.WaitStatus != 0
+		}
+		// A recorded process that is known to have ended, yet did not exit, was killed.
+		return process.Recorded && !slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.AccessCount == event.UnknownCount })
 	})
 }

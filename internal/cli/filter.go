@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/config"
+	"reprise/internal/recording"
+)
+
+const timeFormsHelp = `A time is an age ("90m", "2h", "7d"), a local time of day ("02:10", the latest one that has
+passed), a local date with an optional time ("2026-01-31", "2026-01-31 02:10"), or RFC 3339.`
+
+// runFilterFlags are the flags with which commands select runs.
+type runFilterFlags struct {
+	filter             recording.Filter
+	since, until, peer string
+}
+
+func addRunFilterFlags(command *cobra.Command) *runFilterFlags {
+	values, flags := &runFilterFlags{}, command.Flags()
+	flags.StringVar(&values.filter.RunPattern, "runs", "", "only runs whose name matches `GLOB`")
+	flags.StringVar(&values.since, "since", "", "only runs that were active at or after `TIME`")
+	flags.StringVar(&values.until, "until", "", "only runs that started at or before `TIME`")
+	flags.StringVar(&values.filter.HostPattern, "host", "", "only runs with a script on `HOST` (a name or glob)")
+	flags.StringVar(&values.peer, "peer", "", "only runs that connected or sent to `PEER` (HOST, HOST:PORT, :PORT, CIDR or socket path)")
+	flags.StringArrayVar(&values.filter.Labels, "label", nil, "only runs with a script that has the label `KEY=VALUE`; may be repeated")
+	return values
+}
+
+// isEmpty reports whether no flag restricts the selection.
+func (f *runFilterFlags) isEmpty() bool {
+	return f.filter.RunPattern+f.since+f.until+f.filter.HostPattern+f.peer == "" && len(f.filter.Labels) == 0
+}
+
+// parseFilter validates the flags and resolves the name of a peer.
+func (f *runFilterFlags) parseFilter(ctx context.Context) (filter recording.Filter, err error) {
+	filter = f.filter
+	for _, pattern := range []string{filter.RunPattern, filter.HostPattern} {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return filter, newUsageError("glob %q: %w", pattern, err)
+		}
+	}
+	if filter.Since, filter.Until, err = parseTimeRange(f.since, f.until, time.Now()); err != nil {
+		return filter, newUsageError("%w", err)
+	}
+	if f.peer != "" {
+		if filter.Peers, err = resolvePeer(ctx, f.peer); err != nil {
+			return filter, newUsageError("--peer %q: %w", f.peer, err)
+		}
+	}
+	return filter, nil
+}
+
+func parseTimeRange(sinceText, untilText string, now time.Time) (since, until time.Time, err error) {
+	if since, err = parseTime(sinceText, now); err != nil {
+		return since, until, fmt.Errorf("--since: %w", err)
+	}
+	if until, err = parseTime(untilText, now); err != nil {
+		return since, until, fmt.Errorf("--until: %w", err)
+	}
+	if !until.IsZero() && until.Before(since) {
+		// At 02:15, "--since 02:00 --until 02:30" means today for both.
+		if until, _ = parseTime(untilText, since.AddDate(0, 0, 1)); until.Before(since) || !strings.Contains(untilText, ":") {
+			return since, until, fmt.Errorf("--until %q is before --since %q", untilText, sinceText)
+		}
+	}
+	return since, until, nil
+}
+
+// parseTime accepts the forms in timeFormsHelp. The empty string is the zero time.
+func parseTime(text string, now time.Time) (time.Time, error) {
+	if text = strings.TrimSpace(text); text == "" {
+		return time.Time{}, nil
+	}
+	var age config.Duration
+	if age.UnmarshalText([]byte(strings.TrimSuffix(text, " ago"))) == nil {
+		return now.Add(-age.Duration), nil
+	}
+	normalized := strings.Replace(strings.ToUpper(text), " ", "T", 1)
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		if parsed, err := time.ParseInLocation(layout, normalized, now.Location()); err == nil {
+			return parsed, nil
+		}
+	}
+	for _, layout := range []string{time.TimeOnly, "15:04"} {
+		if clock, err := time.Parse(layout, text); err == nil {
+			parsed := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), now.Location())
+			if parsed.After(now) {
+				parsed = parsed.AddDate(0, 0, -1)
+			}
+			return parsed, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf(`invalid time %q: expected a form such as "2h", "02:10", "2026-01-31 02:10" or RFC 3339`, text)
+}
+
+// resolvePeer returns the recording.Filter.Peers for the value of --peer.
+func resolvePeer(ctx context.Context, peer string) ([]string, error) {
+	if _, err := netip.ParsePrefix(peer); err == nil || strings.Contains(peer, "/") || strings.HasPrefix(peer, "@") {
+		return []string{peer}, nil
+	}
+	host, port, err := net.SplitHostPort(peer)
+	if err != nil {
+		host = strings.Trim(peer, "[]")
+	}
+	if host == "" {
+		return []string{peer}, nil
+	}
+	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	var patterns []string
+	for _, address := range addresses {
+		if port == "" {
+			patterns = append(patterns, address.Unmap().String())
+		} else {
+			patterns = append(patterns, net.JoinHostPort(address.Unmap().String(), port))
+		}
+	}
+	return patterns, err
+}

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/display"
+	"reprise/internal/recording"
+)
+
+func init() { registerCommand(newLsCommand) }
+
+func newLsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "ls",
+		Short: "List runs, newest first",
+		Long: `Ls lists the runs in the stores and the recordings imported on this host. A run has failed
+if a script exited nonzero or was killed, or if someone marked it. A run expires only if all
+its scripts succeeded and it has no gap.
+
+` + timeFormsHelp,
+		Example: "  reprise ls --failed --since 12h\n  reprise ls --peer switch-17 --label ticket=CHG-4711 --json",
+		GroupID: groupInspect,
+		Args:    cobra.NoArgs,
+	}
+	filterFlags, isJSON := addRunFilterFlags(command), addJSONFlag(command)
+	command.Flags().BoolVar(&filterFlags.filter.OnlyFailed, "failed", false, "only runs that failed")
+	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, _ []string) error {
+		filter, err := filterFlags.parseFilter(ctx)
+		if err != nil {
+			return err
+		}
+		statuses, err := catalog.ListRuns(ctx, filter)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return writeRunRecords(command.OutOrStdout(), statuses)
+		}
+		return writeRunTable(command.OutOrStdout(), statuses)
+	})
+	return command
+}
+
+// runRecord is the JSON output of ls.
+type runRecord struct {
+	Run string `json:"run"`
+	// Recording is null while the saved data has not been sealed.
+	Recording *recording.Hash `json:"recording"`
+	StartTime time.Time       `json:"start_time"`
+	EndTime   *time.Time      `json:"end_time"`
+	Failed    bool            `json:"failed"`
+	GapCount  int             `json:"gap_count"`
+	// Expires is null for a run that is kept.
+	Expires      *time.Time `json:"expires"`
+	State        string     `json:"state"`
+	Pinned       bool       `json:"pinned"`
+	Imported     bool       `json:"imported"`
+	Runs         []string   `json:"runs"`
+	Hosts        []string   `json:"hosts"`
+	Labels       []string   `json:"labels"`
+	ProcessCount int        `json:"process_count"`
+	AccessCount  uint64     `json:"access_count"`
+	StoredBytes  uint64     `json:"stored_bytes"`
+}
+
+func writeRunRecords(output io.Writer, statuses []recording.RunStatus) error {
+	records := make([]runRecord, len(statuses))
+	for index := range statuses {
+		status, record := &statuses[index], &records[index]
+		*record = runRecord{
+			Run: status.Name, StartTime: status.StartTime, Failed: status.IsFailed(), GapCount: status.GapCount, State: getRunState(status),
+			Pinned: status.IsPinned, Imported: status.IsImported, Runs: status.Runs,
+			Hosts: append([]string{}, status.Hosts...), Labels: append([]string{}, status.Labels...),
+			ProcessCount: status.ProcessCount, AccessCount: status.AccessCount, StoredBytes: status.StoredBytes,
+		}
+		if status.IsSealed {
+			record.Recording = &status.Recording
+		}
+		if !status.IsRunning {
+			record.EndTime = &status.EndTime
+		}
+		if !status.ExpiryTime.IsZero() {
+			record.Expires = &status.ExpiryTime
+		}
+	}
+	return display.WriteJSONLines(output, records...)
+}
+
+func getRunState(status *recording.RunStatus) string {
+	switch {
+	case status.IsFailed():
+		return "failed"
+	case status.IsRunning:
+		return "running"
+	case status.HasSucceeded:
+		return "succeeded"
+	default:
+		return "unknown"
+	}
+}
+
+func writeRunTable(output io.Writer, statuses []recording.RunStatus) error {
+	table := display.NewTable(output, "RUN", "RECORDING", "STARTED", "DURATION", "STATE", "PROCESSES", "GAPS", "SIZE", "EXPIRES", "HOSTS")
+	for index := range statuses {
+		status, id := &statuses[index], "-"
+		if status.IsSealed {
+			id = recording.FormatID(status.Recording)
+		}
+		table.AddRow(status.Name, id, display.FormatTime(status.StartTime), display.FormatDuration(status.EndTime.Sub(status.StartTime)),
+			getRunState(status), status.ProcessCount, status.GapCount, display.FormatByteCount(int64(status.StoredBytes)),
+			formatExpiry(status), formatHosts(status.Hosts))
+	}
+	return table.Flush()
+}
+
+func formatExpiry(status *recording.RunStatus) string {
+	switch {
+	case status.IsImported:
+		return "never (imported)"
+	case status.IsPinned:
+		return "never (pinned)"
+	case status.IsAlias:
+		return "with its runs"
+	case status.ExpiryTime.IsZero():
+		return "never"
+	default:
+		return display.FormatTime(status.ExpiryTime)
+	}
+}
+
+func formatHosts(hosts []string) string {
+	const shownCount = 2
+	if len(hosts) > shownCount {
+		return fmt.Sprintf("%s and %d more", hosts[0], len(hosts)-1)
+	}
+	return strings.Join(hosts, ", ")
+}

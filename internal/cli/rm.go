@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/recording"
+)
+
+func init() { registerCommand(newRmCommand) }
+
+func newRmCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rm RUN...",
+		Short: "Remove runs with all their recordings",
+		Long: `Rm removes runs from all stores, and from this host's cache. Given a recording ID, it removes
+the run of that recording. Given the name of a combination, it removes only that name. Code
+that other runs use stays. The removal cannot be undone.`,
+		Example: "  reprise rm nightly",
+		GroupID: groupOperate,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	force := command.Flags().BoolP("force", "f", false, "also remove pinned runs, and all runs of a combined recording")
+	command.RunE = runForEachRun(func(catalog *recording.Catalog, ctx context.Context, name string) error {
+		return catalog.RemoveRun(ctx, name, *force)
+	})
+	return command
+}

@@ -1,0 +1,165 @@
+package recording
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+)
+
+// scanSet is everything that a manifest is a function of.
+type scanSet struct {
+	// scans are sorted by run and name.
+	scans []*streamScan
+	// runs are sorted.
+	runs []runState
+	// isLive reports whether a stream grew while it was observed.
+	isLive func(*Stream) bool
+}
+
+// runState is how far the stores vouch for the streams of one run.
+type runState struct {
+	name string
+	// isVerified says that no saved segment can be missing from the scans.
+	isVerified bool
+	// loss, unless it is empty, describes saved segments that no store has any longer.
+	loss string
+}
+
+// buildManifest is deterministic: it reads no clock, and iterates over no map in map order.
+func buildManifest(set *scanSet) *Manifest {
+	manifest := &Manifest{Version: manifestVersion}
+	blobs, peers := map[event.Hash]bool{}, map[string]bool{}
+	for _, scan := range set.scans {
+		manifest.Streams = append(manifest.Streams, scan.Stream)
+		maps.Copy(blobs, scan.Blobs)
+		for sockaddr := range scan.Peers {
+			if address := descriptor.ParseAddress([]byte(sockaddr)); !address.IsZero() {
+				peers[address.String()] = true
+			}
+		}
+	}
+	for hash := range blobs {
+		manifest.Blobs = append(manifest.Blobs, Hash(hash))
+	}
+	slices.SortFunc(manifest.Blobs, compareHashes)
+	manifest.Peers = slices.Sorted(maps.Keys(peers))
+
+	trees := collectTrees(set)
+	for _, run := range set.runs {
+		manifest.Runs = append(manifest.Runs, run.name)
+		if !run.isVerified {
+			trees = append(trees, newMissingScripts(run.name, event.GapUnverified, "too few caught-up stores answered to exclude further scripts or events"))
+		}
+		if run.loss != "" {
+			trees = append(trees, newMissingScripts(run.name, event.GapDataLoss, run.loss))
+		}
+	}
+	assignNames(trees)
+	for index, tree := range trees {
+		tree.scriptIndex = index
+		manifest.Scripts = append(manifest.Scripts, tree.script)
+		manifest.Processes = tree.appendProcesses(manifest.Processes)
+	}
+	return manifest
+}
+
+// newMissingScripts returns the entry that stands for whatever scripts are missing entirely.
+func newMissingScripts(run string, kind event.GapKind, detail string) *processTree {
+	return &processTree{script: event.Script{Run: run, Name: kind.String()}, wholeGap: &event.Gap{Kind: kind, Detail: detail}}
+}
+
+// collectTrees groups the scans by script, in order of start time.
+func collectTrees(set *scanSet) []*processTree {
+	trees := map[event.ScriptID]*processTree{}
+	for streamIndex, scan := range set.scans {
+		getTree := func(id event.ScriptID) *processTree {
+			if trees[id] == nil {
+				// The name remains only if the registration has been lost.
+				script := event.Script{ID: id, Run: scan.Stream.Run, Name: "unregistered", BootID: scan.Stream.BootID}
+				trees[id] = &processTree{script: script, nodes: map[uint32]*processNode{}, tailGap: set.getTailGap(scan.Stream.Run)}
+			}
+			if set.isLive(&scan.Stream) {
+				trees[id].tailGap = event.Gap{Kind: event.GapStillRunning}
+			}
+			return trees[id]
+		}
+		for id, script := range scan.Scripts {
+			getTree(id).script = script
+		}
+		for id, refusal := range scan.Refusals {
+			tree := getTree(id)
+			tree.script, tree.wholeGap = refusal.Script, &event.Gap{Kind: event.GapRefused, Detail: refusal.Reason}
+		}
+		for id, count := range scan.LostChildren {
+			tree := getTree(id)
+			tree.lostChildCount = max(tree.lostChildCount, count)
+		}
+		for key, process := range scan.Processes {
+			getTree(key.Script).getNode(max(key.Number, event.RootProcess)).addScan(process, streamIndex)
+		}
+	}
+	return slices.SortedFunc(maps.Values(trees), func(a, b *processTree) int {
+		return cmp.Or(a.script.StartTime.Compare(b.script.StartTime), bytes.Compare(a.script.ID[:], b.script.ID[:]))
+	})
+}
+
+// getTailGap explains a process of run that has no end, and none of whose streams is live.
+func (s *scanSet) getTailGap(run string) event.Gap {
+	index, _ := slices.BinarySearchFunc(s.runs, run, func(state runState, name string) int { return strings.Compare(state.name, name) })
+	switch state := s.runs[index]; {
+	case !state.isVerified:
+		return event.Gap{Kind: event.GapUnverified, Detail: "a store that did not answer may have more events"}
+	case state.loss != "":
+		return event.Gap{Kind: event.GapDataLoss, Detail: state.loss}
+	default:
+		return event.Gap{Kind: event.GapLostTail, Detail: "the host stopped saving events before the process ended"}
+	}
+}
+
+// assignNames gives the first script with each name that name, and later ones NAME-2,
+// NAME-3 and so on, skipping names that other scripts were given explicitly.
+func assignNames(trees []*processTree) {
+	owners, suffixes := map[string]*processTree{}, map[string]int{}
+	for _, tree := range trees {
+		tree.name = sanitizeName(tree.script.Name)
+		owners[tree.name] = cmp.Or(owners[tree.name], tree)
+	}
+	for _, tree := range trees {
+		for base := tree.name; owners[tree.name] != tree; {
+			suffixes[base]++
+			tree.name = fmt.Sprintf("%s-%d", base, suffixes[base]+1)
+			owners[tree.name] = cmp.Or(owners[tree.name], tree)
+		}
+	}
+}
+
+// maxScriptNameLength leaves room in a file name for a suffix and an extension.
+const maxScriptNameLength = 200
+
+// sanitizeName makes a script's name usable as one component of a process name or path.
+func sanitizeName(name string) string {
+	name = strings.ToValidUTF8(name[:min(len(name), maxScriptNameLength)], "_")
+	name = strings.Map(func(character rune) rune {
+		if isInvalidInName(character) {
+			return '_'
+		}
+		return character
+	}, name)
+	if !isValidNameComponent(name) {
+		return "script"
+	}
+	return name
+}
+
+func isInvalidInName(character rune) bool { return character == '/' || !unicode.IsPrint(character) }
+
+func isValidNameComponent(component string) bool {
+	return strings.Trim(component, ".") != "" && !strings.ContainsFunc(component, isInvalidInName)
+}

@@ -1,0 +1,77 @@
+package recording
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise/internal/event"
+)
+
+// maxCombinedRunCount bounds a combination, whose summary is saved in each of its runs.
+const maxCombinedRunCount = 4096
+
+// CombineRuns writes one recording of all runs in the stores that match filter. If name is
+// a run, that run is included. Any other name but "" becomes a name of the combination.
+func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (Summary, error) {
+	runNames, isAlias, err := c.selectRuns(ctx, name, filter)
+	if err != nil {
+		return Summary{}, err
+	}
+	runs, err := c.getMemberRuns(ctx, name, runNames)
+	if err != nil {
+		return Summary{}, err
+	}
+	manifest, err := c.sealRuns(ctx, runs)
+	if err != nil {
+		return Summary{}, err
+	}
+	if manifest.countGaps(event.GapUnverified) > 0 {
+		return Summary{}, errors.New("too few stores are up and caught up to know which runs match")
+	}
+	summary := manifest.computeSummary()
+	if !isAlias {
+		return summary, nil
+	}
+	encoded, err := json.Marshal(summary)
+	if err != nil {
+		return Summary{}, err
+	}
+	return summary, c.client.PutRecord(ctx, name, fmt.Sprintf("%s%020d", aliasPrefix, time.Now().UnixNano()), encoded)
+}
+
+// selectRuns returns the sorted names of the runs to combine, and whether name is none of them.
+func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (runNames []string, isAlias bool, err error) {
+	statuses, err := c.listStoredRuns(ctx, filter.RunPattern)
+	if err == nil {
+		statuses, err = c.filterRuns(ctx, statuses, filter)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	for _, status := range statuses {
+		if !status.IsAlias {
+			runNames = append(runNames, status.Name)
+		}
+	}
+	if len(runNames) == 0 {
+		return nil, false, fmt.Errorf("%w matches the selection; 'reprise ls' lists the runs", ErrNotFound)
+	}
+	if len(runNames) > maxCombinedRunCount {
+		return nil, false, fmt.Errorf("%d runs match the selection; at most %d can be combined", len(runNames), maxCombinedRunCount)
+	}
+	if name != "" {
+		run, err := c.getFlushedRun(ctx, name)
+		if err != nil {
+			return nil, false, err
+		}
+		if isAlias = len(run.Streams) == 0; !isAlias {
+			runNames = append(runNames, name)
+		}
+	}
+	slices.Sort(runNames)
+	return slices.Compact(runNames), isAlias, nil
+}

@@ -1,0 +1,133 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"reprise/internal/event"
+	"reprise/internal/quorum"
+)
+
+// ExportRecording writes the recording that name stands for to output as one self-contained
+// file. If storeName is not empty, all segments and blobs come from that store.
+func (c *Catalog) ExportRecording(ctx context.Context, name, storeName string, output io.Writer) (Summary, error) {
+	found, err := c.findTarget(ctx, name)
+	if err != nil {
+		return Summary{}, err
+	}
+	if storeName != "" {
+		if err := c.prepareStoreExport(ctx, found, name); err != nil {
+			return Summary{}, err
+		}
+	}
+	exported, err := c.resolveTarget(ctx, found)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer exported.close()
+	if storeName != "" {
+		if exported.source, err = c.newStoreSource(exported.manifest.Manifest, storeName); err != nil {
+			return Summary{}, err
+		}
+	}
+	return exported.manifest.computeSummary(), writeArchive(ctx, output, exported.manifest, exported.source)
+}
+
+// prepareStoreExport lets the only store that is up serve the recording that it has of a
+// run, which a new seal would replace by an unverified one.
+func (c *Catalog) prepareStoreExport(ctx context.Context, found *target, name string) (err error) {
+	if found.runs == nil {
+		return fmt.Errorf("recording %q is in a file on this host, not in a store", name)
+	}
+	summary, exists := findFinalSummary(listSummaries(found.runs[0], summaryPrefix), hashSnapshot(found.runs))
+	if found.manifest == nil && exists && !areVerified(found.runs) {
+		c.notify("too few stores answered to verify that recording %s is the latest of %q", FormatID(summary.Recording), name)
+		found.manifest, err = c.fetchManifest(ctx, event.Hash(summary.Recording))
+	}
+	return err
+}
+
+// ExportToFile is ExportRecording to path, which only its owner can read. The file appears
+// once it is complete and durable.
+func (c *Catalog) ExportToFile(ctx context.Context, name, storeName, path string) (summary Summary, err error) {
+	if status, err := os.Stat(path); err == nil && !status.Mode().IsRegular() {
+		// A rename would replace a device or FIFO, such as /dev/null.
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return summary, err
+		}
+		summary, err = c.ExportRecording(ctx, name, storeName, file)
+		return summary, errors.Join(err, file.Close())
+	}
+	err = replaceFile(path, func(file *os.File) error {
+		if summary, err = c.ExportRecording(ctx, name, storeName, file); err != nil {
+			return err
+		}
+		return file.Sync()
+	})
+	return summary, err
+}
+
+// CopyReport is the result of verifying one copy of a recording.
+type CopyReport struct {
+	// Location is the name of a store or the path of an export file.
+	Location string
+	// Err is nil if the copy is complete and has the recording's hashes.
+	Err error
+}
+
+// VerifyRecording reads every byte of the recording from each store separately. Copies
+// that pass are identical, since the ID determines them.
+func (c *Catalog) VerifyRecording(ctx context.Context, name string) (Summary, []CopyReport, error) {
+	found, err := c.resolveName(ctx, name)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	defer found.close()
+	summary := found.manifest.computeSummary()
+	if found.archive != nil {
+		return summary, []CopyReport{{found.archive.name, found.archive.verifyContent(ctx)}}, nil
+	}
+	storeNames := c.client.GetStoreNames()
+	reports := make([]CopyReport, len(storeNames))
+	var group sync.WaitGroup
+	for index, storeName := range storeNames {
+		group.Go(func() { reports[index] = CopyReport{storeName, c.verifyStore(ctx, found.manifest, storeName)} })
+	}
+	group.Wait()
+	return summary, reports, ctx.Err()
+}
+
+func (c *Catalog) verifyStore(ctx context.Context, manifest *sealedManifest, storeName string) error {
+	from, err := c.newStoreSource(manifest.Manifest, storeName)
+	if err != nil {
+		return err
+	}
+	if manifest.countGaps(event.GapUnverified) == 0 {
+		if _, err := from.readBlob(ctx, manifest.id); err != nil {
+			return fmt.Errorf("manifest: %w", err)
+		}
+	}
+	return verifySource(ctx, manifest.Manifest, from)
+}
+
+// verifySource reads every stream and blob of manifest, which checks its hash.
+func verifySource(ctx context.Context, manifest *Manifest, from source) error {
+	const blobConcurrency = 4 // each blob is held in memory
+	err := forEach(ctx, len(manifest.Streams), func(ctx context.Context, index int) error {
+		return from.readStream(ctx, index, func(quorum.Segment, quorum.Position) error { return nil })
+	})
+	if err != nil {
+		return err
+	}
+	return forEach(ctx, blobConcurrency, func(ctx context.Context, first int) (err error) {
+		for index := first; index < len(manifest.Blobs) && err == nil; index += blobConcurrency {
+			_, err = from.readBlob(ctx, event.Hash(manifest.Blobs[index]))
+		}
+		return err
+	})
+}

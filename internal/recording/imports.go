@@ -1,0 +1,132 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"reprise/internal/atomicfile"
+)
+
+// The files of an imported recording are named by its ID and these extensions.
+const (
+	archiveExtension = ".reprise"
+	summaryExtension = ".json"   // written last: it makes the recording visible
+	markExtension    = ".failed" // exists if someone marked the recording as failed
+)
+
+// importDirectory holds imported recordings. They stay on this host, so an untrusted file
+// can add nothing to a run in the stores, and they never expire.
+type importDirectory string
+
+func (d importDirectory) getPath(id Hash, extension string) string {
+	return filepath.Join(string(d), id.String()+extension)
+}
+
+// getSibling returns the path of another file of the recording at archivePath.
+func getSibling(archivePath, extension string) string {
+	return strings.TrimSuffix(archivePath, archiveExtension) + extension
+}
+
+func (d importDirectory) listSummaries() ([]Summary, error) {
+	files, err := os.ReadDir(string(d))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var summaries []Summary
+	for _, file := range files {
+		if filepath.Ext(file.Name()) != summaryExtension {
+			continue
+		}
+		var summary Summary
+		path := filepath.Join(string(d), file.Name())
+		encoded, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(encoded, &summary)
+		}
+		if err == nil && len(summary.Runs) > 0 {
+			summaries = append(summaries, summary)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%s is damaged; remove it and import the recording again", path)
+		}
+	}
+	return summaries, nil
+}
+
+// findArchive returns the imported recording that has the ID prefix or, of those that
+// include the named run, the one with the fewest runs and the most segments. It may return "".
+func (d importDirectory) findArchive(name string) (string, error) {
+	summaries, err := d.listSummaries()
+	if err != nil {
+		return "", err
+	}
+	slices.SortStableFunc(summaries, func(a, b Summary) int {
+		return cmp.Or(cmp.Compare(len(a.Runs), len(b.Runs)), cmp.Compare(b.SegmentCount, a.SegmentCount))
+	})
+	var ids []Hash
+	for _, summary := range summaries {
+		if slices.Contains(summary.Runs, name) {
+			return d.getPath(summary.Recording, archiveExtension), nil
+		}
+		if isIDPrefix(name) && strings.HasPrefix(summary.Recording.String(), strings.ToLower(name)) {
+			ids = append(ids, summary.Recording)
+		}
+	}
+	switch len(ids) {
+	case 0:
+		return "", nil
+	case 1:
+		return d.getPath(ids[0], archiveExtension), nil
+	default:
+		return "", newAmbiguityError(name, ids)
+	}
+}
+
+// ImportFile checks an untrusted export file completely and keeps a copy of it, which
+// commands then find by run name or ID. A file that fails a check changes nothing.
+func (c *Catalog) ImportFile(ctx context.Context, path string) (Summary, error) {
+	found, err := c.resolveTarget(ctx, &target{archivePath: path})
+	if err != nil {
+		return Summary{}, err
+	}
+	// Building the pack decodes every event, and proves that the manifest's spans exist.
+	opened, err := c.openResolved(ctx, found)
+	if err != nil {
+		return Summary{}, fmt.Errorf("export file %s: %w", path, err)
+	}
+	defer opened.Close()
+	summary := opened.GetSummary()
+	encoded, err := json.Marshal(summary)
+	if err != nil {
+		return Summary{}, fmt.Errorf("export file %s: %w", path, err)
+	}
+	if err := os.MkdirAll(string(c.imports), privateDirectoryMode); err != nil {
+		return Summary{}, err
+	}
+	err = replaceFile(c.imports.getPath(summary.Recording, archiveExtension), func(file *os.File) error {
+		// Copying verifies again, so a file that changes meanwhile is not imported.
+		return cmp.Or(writeArchive(ctx, file, opened.manifest, opened.source), file.Sync())
+	})
+	if err != nil {
+		return Summary{}, err
+	}
+	return summary, atomicfile.WriteFile(c.imports.getPath(summary.Recording, summaryExtension), encoded, privateFileMode)
+}
+
+func removeImport(archivePath string) error {
+	for _, extension := range []string{summaryExtension, markExtension, archiveExtension} {
+		if err := os.Remove(getSibling(archivePath, extension)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

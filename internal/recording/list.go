@@ -1,0 +1,241 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise/internal/event"
+	"reprise/internal/quorum"
+)
+
+// listedPrefixes select the records whose data a listing needs.
+var listedPrefixes = []string{summaryPrefix, aliasPrefix}
+
+// silentRunAge is how old the last segment of a run with an unfinished process is before a
+// listing, which does not wait for heartbeats, stops calling the run running.
+const silentRunAge = time.Minute
+
+// RunStatus is one row of a listing.
+type RunStatus struct {
+	Name string
+	// Summary covers everything that is saved. Its Recording is zero if IsSealed is false.
+	Summary
+	IsSealed bool
+	IsMarked bool
+	IsPinned bool
+	// IsImported says that the recording is in the import directory, not in the stores.
+	IsImported bool
+	// IsAlias says that the name stands for a combination of the runs in Summary.Runs.
+	IsAlias bool
+	// ExpiryTime is zero if the run is kept.
+	ExpiryTime time.Time
+}
+
+// IsFailed reports whether a script failed or someone marked the run.
+func (s *RunStatus) IsFailed() bool { return s.HasFailed || s.IsMarked }
+
+// Filter selects runs. Zero fields select all; the others must all match.
+type Filter struct {
+	// RunPattern is a glob of run names.
+	RunPattern string
+	// Since and Until select the runs that were active at some time between them.
+	Since, Until time.Time
+	// HostPattern is a glob that matches a host's name or its first component.
+	HostPattern string
+	// Peers are alternatives, each IP:PORT, IP, :PORT, a CIDR prefix or a Unix socket path.
+	Peers []string
+	// Labels are each KEY=VALUE, or KEY for any value.
+	Labels     []string
+	OnlyFailed bool
+}
+
+// ListRuns returns the runs in the stores and the imported recordings that match filter,
+// newest first. Runs that have ended and that nobody has sealed are sealed on the way.
+func (c *Catalog) ListRuns(ctx context.Context, filter Filter) ([]RunStatus, error) {
+	statuses, err := c.listImports()
+	if err != nil {
+		return nil, err
+	}
+	stored, err := c.listStoredRuns(ctx, filter.RunPattern)
+	if err != nil && (len(statuses) == 0 || ctx.Err() != nil) {
+		return nil, err
+	} else if err != nil && c.client != nil {
+		c.notify("only imported recordings are listed: %v", err)
+	}
+	return c.filterRuns(ctx, append(stored, statuses...), filter)
+}
+
+func (c *Catalog) filterRuns(ctx context.Context, statuses []RunStatus, filter Filter) ([]RunStatus, error) {
+	statuses = slices.DeleteFunc(statuses, func(status RunStatus) bool { return !filter.matchesSummary(&status) })
+	if len(filter.Peers) > 0 {
+		isMatch := make([]bool, len(statuses))
+		err := forEach(ctx, len(statuses), func(ctx context.Context, index int) (err error) {
+			isMatch[index], err = c.matchesPeers(ctx, &statuses[index], filter.Peers)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		var matches []RunStatus
+		for index := range statuses {
+			if isMatch[index] {
+				matches = append(matches, statuses[index])
+			}
+		}
+		statuses = matches
+	}
+	slices.SortFunc(statuses, func(a, b RunStatus) int { return cmp.Or(b.StartTime.Compare(a.StartTime), cmp.Compare(a.Name, b.Name)) })
+	return statuses, nil
+}
+
+func (c *Catalog) listImports() (statuses []RunStatus, err error) {
+	summaries, err := c.imports.listSummaries()
+	for _, summary := range summaries {
+		_, markErr := os.Stat(c.imports.getPath(summary.Recording, markExtension))
+		statuses = append(statuses, RunStatus{Name: summary.Runs[0], Summary: summary, IsSealed: true, IsImported: true, IsMarked: markErr == nil})
+	}
+	return statuses, err
+}
+
+func (c *Catalog) listStoredRuns(ctx context.Context, runPattern string) ([]RunStatus, error) {
+	if c.client == nil {
+		return nil, c.options.ClientError
+	}
+	// A listing is cheap to repeat, so it gives a busy agent less time than a seal does.
+	flushContext, cancel := context.WithTimeout(ctx, c.timeouts.settle)
+	defer cancel()
+	c.flushAgent(flushContext, cmp.Or(runPattern, "*"))
+	runs, isVerified, err := c.client.ListRuns(ctx, listedPrefixes...)
+	if err != nil {
+		return nil, err
+	}
+	if !isVerified {
+		c.notify("too few stores are up and caught up: the listing may lack runs and events")
+	}
+	statuses := make([]RunStatus, len(runs))
+	err = forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
+		if matchesGlob(runPattern, runs[index].Name) {
+			// One unreadable run must not hide the others.
+			if statuses[index], err = c.getRunStatus(ctx, runs[index]); err != nil && ctx.Err() == nil {
+				c.notify("run %q is not listed: %v", runs[index].Name, err)
+			}
+		}
+		return nil
+	})
+	return slices.DeleteFunc(statuses, func(status RunStatus) bool { return status.Name == "" }), err
+}
+
+// getRunStatus returns the zero RunStatus for a run that has neither streams nor an alias.
+func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run) (RunStatus, error) {
+	status := newRunStatus(run)
+	if status.Summary, status.IsAlias = findAlias(run); status.IsAlias {
+		status.IsSealed = true
+		return status, nil
+	}
+	if len(run.Streams) == 0 {
+		return RunStatus{}, nil
+	}
+	summaries := listSummaries(run, summaryPrefix)
+	if status.Summary, status.IsSealed = findFinalSummary(summaries, hashSnapshot([]*quorum.Run{run})); !status.IsSealed {
+		if err := c.summarizeUnsealed(ctx, run, &status); err != nil {
+			return RunStatus{}, err
+		}
+	}
+	status.ExpiryTime = getExpiryTime(&status, summaries, c.options.Retention)
+	return status, nil
+}
+
+func newRunStatus(run *quorum.Run) RunStatus {
+	return RunStatus{Name: run.Name, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned}
+}
+
+// summarizeUnsealed scans a run without waiting, and seals it if all its processes have ended.
+func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status *RunStatus) error {
+	sealer := c.newSealer(1)
+	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
+		return err
+	}
+	manifest := sealer.buildManifest(func(*Stream) bool { return true })
+	if manifest.countGaps(event.GapStillRunning) == 0 && run.IsVerified {
+		if sealed, err := sealer.saveManifest(ctx, manifest); err == nil {
+			status.Summary, status.IsSealed = sealed.computeSummary(), true
+			return nil
+		}
+	}
+	sealer.saveCheckpoints(ctx)
+	status.Summary = (&sealedManifest{Manifest: manifest}).computeSummary()
+	status.Peers = manifest.Peers
+	status.IsRunning = status.IsRunning && time.Since(status.EndTime) < silentRunAge
+	return nil
+}
+
+// matchesGlob reports whether name is, or matches, pattern. The empty pattern matches
+// every name, and a wildcard also matches "/".
+func matchesGlob(pattern, name string) bool {
+	if pattern == "" || pattern == name {
+		return true
+	}
+	isMatch, _ := path.Match(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(name, "/", "\x00"))
+	return isMatch
+}
+
+func (f *Filter) matchesSummary(status *RunStatus) bool {
+	isMissing := func(label string) bool {
+		return !slices.ContainsFunc(status.Labels, func(actual string) bool {
+			key, _, _ := strings.Cut(actual, "=")
+			return actual == label || key == label
+		})
+	}
+	matchesHost := func(host string) bool {
+		pattern, host := strings.ToLower(f.HostPattern), strings.ToLower(host)
+		shortName, _, _ := strings.Cut(host, ".")
+		return matchesGlob(pattern, host) || matchesGlob(pattern, shortName)
+	}
+	return matchesGlob(f.RunPattern, status.Name) &&
+		(status.IsRunning || !status.EndTime.Before(f.Since)) &&
+		(f.Until.IsZero() || !status.StartTime.After(f.Until)) &&
+		(f.HostPattern == "" || slices.ContainsFunc(status.Hosts, matchesHost)) &&
+		(!f.OnlyFailed || status.IsFailed()) &&
+		!slices.ContainsFunc(f.Labels, isMissing)
+}
+
+// matchesPeers reads the manifest only if the summary's partial list does not decide.
+func (c *Catalog) matchesPeers(ctx context.Context, status *RunStatus, patterns []string) (bool, error) {
+	isMatch := func(peer string) bool {
+		return slices.ContainsFunc(patterns, func(pattern string) bool { return matchesPeer(pattern, peer) })
+	}
+	if hasMatch := slices.ContainsFunc(status.Peers, isMatch); hasMatch || len(status.Peers) == status.PeerCount {
+		return hasMatch, nil
+	}
+	if status.IsImported {
+		opened, err := openArchive(c.imports.getPath(status.Recording, archiveExtension))
+		if err != nil {
+			return false, err
+		}
+		defer opened.close()
+		return slices.ContainsFunc(opened.manifest.Peers, isMatch), nil
+	}
+	manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording))
+	if err != nil {
+		return false, fmt.Errorf("run %q: %w", status.Name, err)
+	}
+	return slices.ContainsFunc(manifest.Peers, isMatch), nil
+}
+
+func matchesPeer(pattern, peer string) bool {
+	address, err := netip.ParseAddrPort(peer)
+	if err != nil || pattern == peer {
+		return pattern == peer
+	}
+	if prefix, err := netip.ParsePrefix(pattern); err == nil {
+		return prefix.Contains(address.Addr())
+	}
+	return pattern == address.Addr().String() || pattern == fmt.Sprintf(":%d", address.Port())
+}

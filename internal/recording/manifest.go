@@ -1,0 +1,243 @@
+package recording
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"reprise/internal/event"
+)
+
+const (
+	manifestVersion = 1
+	// maxManifestSize allows for about 500,000 processes.
+	maxManifestSize = 128 << 20
+)
+
+// Hash is an event.Hash that is hexadecimal in JSON.
+type Hash event.Hash
+
+func (h Hash) String() string { return event.Hash(h).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(h)) {
+		return fmt.Errorf("hash has %d digits, expected %d", len(text), hex.EncodedLen(len(h)))
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
+func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
+
+// Manifest defines a recording. The SHA-256 of its JSON form is the recording's ID.
+type Manifest struct {
+	Version int      `json:"version"`
+	Runs    []string `json:"runs"`
+	Streams []Stream `json:"streams"`
+	// Blobs are the hashes of all RoleReference buffers, sorted.
+	Blobs []Hash `json:"blobs"`
+	// Peers are the addresses to which any process connected or sent, sorted.
+	Peers     []string       `json:"peers"`
+	Scripts   []event.Script `json:"scripts"`
+	Processes []ProcessEntry `json:"processes"`
+}
+
+// StreamKey names a stream.
+type StreamKey struct {
+	Run  string `json:"run"`
+	Name string `json:"name"`
+}
+
+// Stream is a prefix of the segments that one start of one agent wrote for one run.
+type Stream struct {
+	StreamKey
+	SegmentCount uint64 `json:"segment_count"`
+	// Head is the hash chain over the segments.
+	Head      Hash   `json:"head"`
+	ByteCount uint64 `json:"byte_count"`
+	BootID    string `json:"boot_id"`
+	// LastTime is the host's wall clock at the last segment, in nanoseconds since the epoch.
+	LastTime int64 `json:"last_time"`
+}
+
+// ProcessEntry is the stored form of an event.Process. Its spans and gaps cover the event
+// indexes from 0 to EventCount, each once.
+type ProcessEntry struct {
+	Name        string     `json:"name"`
+	Script      int        `json:"script"` // an index into Manifest.Scripts
+	Number      uint32     `json:"number"`
+	Parent      int        `json:"parent"`
+	ForkAccess  uint64     `json:"fork_access"`
+	PID         uint32     `json:"pid"`
+	Argv        []string   `json:"argv"`
+	Recorded    bool       `json:"recorded"`
+	EventCount  uint64     `json:"event_count"`
+	AccessCount uint64     `json:"access_count"`
+	WaitStatus  int64      `json:"wait_status"`
+	Spans       []Span     `json:"spans"`
+	Gaps        []GapEntry `json:"gaps,omitempty"`
+}
+
+// Span names the stream that supplies the events [FirstIndex, NextIndex) of a process.
+type Span struct {
+	Stream     int    `json:"stream"` // an index into Manifest.Streams
+	FirstIndex uint64 `json:"first_index"`
+	NextIndex  uint64 `json:"next_index"`
+}
+
+// GapEntry is a gap and the number of event indexes that it stands for, which is 0 for a
+// tail and for a gap that a saved event implies.
+type GapEntry struct {
+	event.Gap
+	EventCount uint64 `json:"event_count"`
+}
+
+// sealedManifest is a manifest with the bytes that define it.
+type sealedManifest struct {
+	*Manifest
+	id      event.Hash
+	encoded []byte
+}
+
+// sealManifest encodes manifest. The result is decoded from those bytes, so that it is the
+// same, invalid UTF-8 included, as in every later command.
+func sealManifest(manifest *Manifest) (*sealedManifest, error) {
+	encoded, err := json.Marshal(manifest)
+	if err != nil {
+		return nil, fmt.Errorf("encode manifest: %w", err)
+	}
+	return parseManifest(encoded)
+}
+
+// parseManifest decodes and validates untrusted bytes.
+func parseManifest(encoded []byte) (*sealedManifest, error) {
+	if len(encoded) > maxManifestSize {
+		return nil, fmt.Errorf("manifest of %d bytes exceeds the limit of %d", len(encoded), maxManifestSize)
+	}
+	// An object decodes to as much as 250 bytes, however short its text is. Real ones have
+	// more than 32 bytes of text, and a null only follows a key.
+	objectCount := bytes.Count(encoded, []byte("{")) + bytes.Count(encoded, []byte("null")) - bytes.Count(encoded, []byte(":null"))
+	if objectLimit := 1<<16 + len(encoded)/32; objectCount > objectLimit {
+		return nil, fmt.Errorf("manifest of %d bytes has more than %d objects", len(encoded), objectLimit)
+	}
+	var manifest Manifest
+	err := json.Unmarshal(encoded, &manifest)
+	if manifest.Version != manifestVersion && (err == nil || manifest.Version != 0) {
+		return nil, fmt.Errorf("manifest has version %d; this program reads version %d", manifest.Version, manifestVersion)
+	}
+	if err == nil {
+		err = manifest.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("invalid manifest: %w", err)
+	}
+	return &sealedManifest{Manifest: &manifest, id: sha256.Sum256(encoded), encoded: encoded}, nil
+}
+
+func (m *Manifest) validate() error {
+	if len(m.Runs) == 0 {
+		return errors.New("it names no run")
+	}
+	for index := 1; index < len(m.Blobs); index++ {
+		if compareHashes(m.Blobs[index-1], m.Blobs[index]) >= 0 {
+			return fmt.Errorf("blob %d is out of order", index)
+		}
+	}
+	names := make(map[string]bool, len(m.Processes))
+	for index := range m.Processes {
+		process := &m.Processes[index]
+		if err := m.validateProcess(index); err != nil {
+			return fmt.Errorf("process %d: %w", index, err)
+		}
+		if names[process.Name] {
+			return fmt.Errorf("two processes are named %q", process.Name)
+		}
+		names[process.Name] = true
+	}
+	return nil
+}
+
+func (m *Manifest) validateProcess(index int) error {
+	process := &m.Processes[index]
+	if process.Script < 0 || process.Script >= len(m.Scripts) {
+		return fmt.Errorf("script %d does not exist", process.Script)
+	}
+	if parent := process.Parent; parent < event.NoParent || parent >= index || parent != event.NoParent && m.Processes[parent].Script != process.Script {
+		return fmt.Errorf("parent %d is not an earlier process of the same script", parent)
+	}
+	// Commands print names and derive file names from them.
+	for component := range strings.SplitSeq(process.Name, "/") {
+		if !isValidNameComponent(component) || process.Parent == event.NoParent && component != process.Name {
+			return fmt.Errorf("name %q is invalid", process.Name)
+		}
+	}
+	return m.validateCoverage(process)
+}
+
+func (m *Manifest) validateCoverage(process *ProcessEntry) error {
+	intervals, savedCount := slices.Clone(process.Spans), uint64(0)
+	for index, span := range process.Spans {
+		if span.Stream < 0 || span.Stream >= len(m.Streams) || span.NextIndex <= span.FirstIndex || index > 0 && span.FirstIndex < process.Spans[index-1].NextIndex {
+			return fmt.Errorf("span %+v is empty, out of order or in no stream", span)
+		}
+		savedCount += span.NextIndex - span.FirstIndex
+	}
+	for index, gap := range process.Gaps {
+		if index > 0 && gap.EventIndex < process.Gaps[index-1].EventIndex || gap.AccessCount < event.UnknownCount {
+			return fmt.Errorf("gap %d is out of order or has a negative count", index)
+		}
+		if gap.EventCount > 0 {
+			intervals = append(intervals, Span{FirstIndex: gap.EventIndex, NextIndex: gap.EventIndex + gap.EventCount})
+		}
+	}
+	slices.SortFunc(intervals, func(a, b Span) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
+	nextIndex := uint64(0)
+	for _, interval := range intervals {
+		if interval.FirstIndex != nextIndex || interval.NextIndex < nextIndex {
+			return fmt.Errorf("event %d is not in exactly one span or gap", min(nextIndex, interval.FirstIndex))
+		}
+		nextIndex = interval.NextIndex
+	}
+	if nextIndex != process.EventCount || process.AccessCount > savedCount {
+		return fmt.Errorf("%d events and %d accesses do not match its spans and gaps", process.EventCount, process.AccessCount)
+	}
+	return nil
+}
+
+func (m *Manifest) listProcesses() []event.Process {
+	processes := make([]event.Process, len(m.Processes))
+	for index, entry := range m.Processes {
+		script := &m.Scripts[entry.Script]
+		processes[index] = event.Process{
+			Key: event.ProcessKey{Script: script.ID, Number: entry.Number}, Name: entry.Name, Script: script,
+			Parent: entry.Parent, ForkAccess: entry.ForkAccess, PID: entry.PID, Argv: entry.Argv, Recorded: entry.Recorded,
+			EventCount: entry.EventCount, AccessCount: entry.AccessCount, WaitStatus: entry.WaitStatus,
+		}
+		for _, gap := range entry.Gaps {
+			processes[index].Gaps = append(processes[index].Gaps, gap.Gap)
+		}
+	}
+	return processes
+}
+
+// countGaps returns the number of gaps of the kind in all processes.
+func (m *Manifest) countGaps(kind event.GapKind) (gapCount int) {
+	for index := range m.Processes {
+		for _, gap := range m.Processes[index].Gaps {
+			if gap.Kind == kind {
+				gapCount++
+			}
+		}
+	}
+	return gapCount
+}

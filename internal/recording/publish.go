@@ -1,0 +1,135 @@
+package recording
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"reprise/internal/event"
+	"reprise/internal/quorum"
+)
+
+const (
+	// chunkSize is the least size of a chunk, the unit in which a published pack is fetched,
+	// unless it is the last one of its script.
+	chunkSize = 1 << 20
+	// chunkBatchCount is how many chunks are held in memory and saved together.
+	chunkBatchCount = 64
+)
+
+var errNotPublished = errors.New("the pack is not published")
+
+func getPackRecordPrefix(id event.Hash) string { return packPrefix + id.String() + "/" }
+
+// needsPublishedPack reports whether the recording is large, final and not yet published.
+func (c *Catalog) needsPublishedPack(found *resolved) bool {
+	if found.runs == nil || !areVerified(found.runs) || hasRecord(found.runs[0], getPackRecordPrefix(found.manifest.id)) {
+		return false
+	}
+	summary := found.manifest.computeSummary()
+	return summary.StoredBytes >= c.largeRunSize && !summary.IsRunning
+}
+
+// fetchPublishedPack fetches only the index.
+func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack, error) {
+	if r.runs == nil {
+		return nil, errNotPublished
+	}
+	var indexHash Hash
+	if text, _ := findRecord(r.runs[0], getPackRecordPrefix(r.ID)); indexHash.UnmarshalText([]byte(text)) != nil {
+		return nil, errNotPublished
+	}
+	encoded, err := r.catalog.fetchBlob(ctx, event.Hash(indexHash))
+	if err != nil {
+		return nil, err
+	}
+	var published pack
+	if err := decodeGob(encoded, &published.packIndex); err != nil {
+		return nil, err
+	}
+	return &published, published.validate(len(r.processes))
+}
+
+// validate checks the bounds on which readers rely.
+func (p *packIndex) validate(processCount int) error {
+	isInvalid := func(block packedBlock) bool {
+		return block.Chunk < 0 || block.Chunk >= len(p.Chunks) || block.Offset < 0 || block.Size < 0 || block.Size > maxBlobSize
+	}
+	if len(p.Blocks) != processCount || slices.ContainsFunc(p.Blocks, func(blocks []packedBlock) bool { return slices.ContainsFunc(blocks, isInvalid) }) {
+		return errors.New("the published pack does not match the manifest")
+	}
+	return nil
+}
+
+// packPublisher uploads the blocks of a pack in process order, so that a chunk belongs to
+// one script and a reader needs consecutive chunks.
+type packPublisher struct {
+	client  *quorum.Client
+	run     string
+	index   packIndex
+	chunk   []byte
+	pending []quorum.Blob
+}
+
+// publishPack saves the recording's pack in the stores, and last the record that announces it.
+func (r *Recording) publishPack(ctx context.Context) error {
+	local := r.pack.Load()
+	publisher := packPublisher{client: r.catalog.client, run: r.Runs[0], index: packIndex{ClockSamples: local.ClockSamples}}
+	for processIndex, blocks := range local.Blocks {
+		if r.processes[processIndex].Parent == event.NoParent {
+			publisher.endChunk()
+		}
+		blocks = slices.Clone(blocks)
+		for index := range blocks {
+			encoded, err := r.readEncodedBlock(ctx, local, &blocks[index])
+			if err == nil {
+				err = publisher.addBlock(ctx, &blocks[index], encoded)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		publisher.index.Blocks = append(publisher.index.Blocks, blocks)
+	}
+	publisher.endChunk()
+	encodedIndex, err := encodeGob(&publisher.index)
+	if err != nil {
+		return err
+	}
+	indexHash := publisher.addBlob(encodedIndex)
+	if err := publisher.saveBlobs(ctx); err != nil {
+		return err
+	}
+	return publisher.client.PutRecord(ctx, publisher.run, getPackRecordPrefix(r.ID)+indexHash.String(), nil)
+}
+
+// addBlock appends a block to the current chunk and sets its location.
+func (p *packPublisher) addBlock(ctx context.Context, block *packedBlock, encoded []byte) error {
+	block.Chunk, block.Offset = len(p.index.Chunks), int64(len(p.chunk))
+	if p.chunk = append(p.chunk, encoded...); len(p.chunk) >= chunkSize {
+		p.endChunk()
+	}
+	if len(p.pending) < chunkBatchCount {
+		return nil
+	}
+	return p.saveBlobs(ctx)
+}
+
+func (p *packPublisher) endChunk() {
+	if len(p.chunk) > 0 {
+		p.index.Chunks, p.chunk = append(p.index.Chunks, p.addBlob(p.chunk)), nil
+	}
+}
+
+func (p *packPublisher) addBlob(content []byte) event.Hash {
+	hash := sha256.Sum256(content)
+	p.pending = append(p.pending, quorum.Blob{Hash: hash, Open: quorum.NewBytesContent(content)})
+	return hash
+}
+
+func (p *packPublisher) saveBlobs(ctx context.Context) error {
+	pending := p.pending
+	p.pending = nil
+	return p.client.SaveBlobs(ctx, p.run, pending)
+}

@@ -1,0 +1,156 @@
+package recording
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sort"
+
+	"reprise/internal/event"
+)
+
+// OpenEvents implements event.Log.
+func (r *Recording) OpenEvents(ctx context.Context, processIndex int) (event.Reader, error) {
+	return r.openBlock(ctx, processIndex, func(*Block) bool { return true })
+}
+
+// OpenEventsAt is OpenEvents from the start of the block that has the entry of access, or
+// of the last block before it. The first events may be exits of earlier accesses.
+func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error) {
+	return r.openBlock(ctx, processIndex, func(block *Block) bool { return block.FirstAccess > access })
+}
+
+// OpenEventsAtTime is OpenEventsAt for the first event whose Time is at least monotonicTime.
+func (r *Recording) OpenEventsAtTime(ctx context.Context, processIndex int, monotonicTime int64) (event.Reader, error) {
+	return r.openBlock(ctx, processIndex, func(block *Block) bool { return block.FirstTime >= monotonicTime })
+}
+
+// ListBlocks returns the blocks of a process in event order, without reading them.
+func (r *Recording) ListBlocks(processIndex int) []Block {
+	packed := r.pack.Load().Blocks[processIndex]
+	blocks := make([]Block, len(packed))
+	for index := range packed {
+		blocks[index] = packed[index].Block
+	}
+	return blocks
+}
+
+// openBlock starts at the block before the first one that is too late, or else at index 0.
+func (r *Recording) openBlock(ctx context.Context, processIndex int, isTooLate func(*Block) bool) (event.Reader, error) {
+	if processIndex < 0 || processIndex >= len(r.processes) {
+		return nil, fmt.Errorf("process index %d is outside [0, %d)", processIndex, len(r.processes))
+	}
+	cursor := &eventCursor{recording: r, processIndex: processIndex, gaps: r.manifest.Processes[processIndex].Gaps}
+	for _, block := range r.pack.Load().Blocks[processIndex] {
+		if isTooLate(&block.Block) {
+			break
+		}
+		cursor.index = block.FirstIndex
+	}
+	for len(cursor.gaps) > 0 && cursor.gaps[0].EventIndex < cursor.index {
+		cursor.gaps = cursor.gaps[1:]
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	return &eventReader{ctx: ctx, cancel: cancel, cursor: cursor}, nil
+}
+
+// eventCursor interleaves the blocks of a process with the gaps that the manifest lists.
+type eventCursor struct {
+	recording    *Recording
+	processIndex int
+	index        uint64
+	gaps         []GapEntry
+}
+
+// skipImpliedGaps reports whether a gap remains, and makes it the first.
+func (c *eventCursor) skipImpliedGaps() bool {
+	for len(c.gaps) > 0 && isImplied(c.gaps[0].Kind, c.gaps[0].EventCount) {
+		c.gaps = c.gaps[1:]
+	}
+	return len(c.gaps) > 0
+}
+
+func (c *eventCursor) isAtEnd() bool {
+	return c.index >= c.recording.processes[c.processIndex].EventCount && !c.skipImpliedGaps()
+}
+
+func (c *eventCursor) readBatch(ctx context.Context) ([]event.Event, error) {
+	process := &c.recording.processes[c.processIndex]
+	if c.skipImpliedGaps() && (c.gaps[0].EventIndex <= c.index || c.index >= process.EventCount) {
+		gapEvent := event.NewGapEvent(c.gaps[0].Gap, c.gaps[0].EventCount)
+		c.gaps, c.index = c.gaps[1:], max(c.index, gapEvent.GetNextIndex())
+		return []event.Event{gapEvent}, nil
+	}
+	current := c.recording.pack.Load()
+	events, err := c.readFromPack(ctx, current)
+	if err != nil && ctx.Err() == nil {
+		// A pack is derived data, so the segments can replace one that is damaged or gone.
+		if current, err = c.recording.replacePack(ctx, current); err == nil {
+			events, err = c.readFromPack(ctx, current)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read event %d of process %s: %w", c.index, process.Name, err)
+	}
+	c.index += uint64(len(events))
+	return events, nil
+}
+
+func (c *eventCursor) readFromPack(ctx context.Context, source *pack) ([]event.Event, error) {
+	blocks := source.Blocks[c.processIndex]
+	index := sort.Search(len(blocks), func(index int) bool { return blocks[index].NextIndex > c.index })
+	if index == len(blocks) || blocks[index].FirstIndex > c.index {
+		return nil, fmt.Errorf("the pack has no block for event %d", c.index)
+	}
+	events, err := c.recording.readBlock(ctx, source, &blocks[index])
+	if err != nil {
+		return nil, err
+	}
+	return events[c.index-blocks[index].FirstIndex:], nil
+}
+
+// eventReader fetches and decodes the next batch while its caller uses the current one.
+type eventReader struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	// cursor belongs to the prefetching goroutine while prefetched is not nil.
+	cursor     *eventCursor
+	prefetched chan batchResult
+}
+
+type batchResult struct {
+	events []event.Event
+	err    error
+}
+
+func (r *eventReader) ReadBatch() ([]event.Event, error) {
+	var result batchResult
+	switch {
+	case r.ctx.Err() != nil:
+		return nil, r.ctx.Err()
+	case r.prefetched != nil:
+		result, r.prefetched = <-r.prefetched, nil
+	case r.cursor.isAtEnd():
+		return nil, io.EOF
+	default:
+		result.events, result.err = r.cursor.readBatch(r.ctx)
+	}
+	if result.err == nil && !r.cursor.isAtEnd() {
+		prefetched := make(chan batchResult, 1)
+		r.prefetched = prefetched
+		go func() {
+			events, err := r.cursor.readBatch(r.ctx)
+			prefetched <- batchResult{events, err}
+		}()
+	}
+	return result.events, result.err
+}
+
+func (r *eventReader) Close() error {
+	r.cancel()
+	if r.prefetched != nil {
+		<-r.prefetched
+		r.prefetched = nil
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package recording
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"reprise/internal/atomicfile"
+	"reprise/internal/event"
+)
+
+// getExpiryTime is the retention policy. It returns the zero time for a run that is kept.
+//
+// A run expires only if there is proof that nobody needs it: all its scripts exited with
+// status 0, it has no gap, and nobody pinned or marked it. A run is also kept if it is part
+// of a combined recording that failed, since the race that made it fail needs both sides.
+// summaries are those of all recordings that include the run.
+func getExpiryTime(status *RunStatus, summaries []Summary, retention time.Duration) time.Time {
+	isInFailedCombination := slices.ContainsFunc(summaries, func(summary Summary) bool { return len(summary.Runs) > 1 && summary.HasFailed })
+	if retention == 0 || !status.HasSucceeded || status.GapCount > 0 || status.IsPinned || status.IsMarked || isInFailedCombination {
+		return time.Time{}
+	}
+	return status.EndTime.Add(retention)
+}
+
+// findChangeable resolves a name whose retention is to change. An export file has none.
+func (c *Catalog) findChangeable(ctx context.Context, name string) (*target, error) {
+	found, err := c.findTarget(ctx, name)
+	if err == nil && found.archivePath != "" && !found.isImported {
+		return nil, fmt.Errorf("%s is an export file, not a run in the stores or an imported recording", name)
+	}
+	return found, err
+}
+
+// changeRuns applies change to each run of a recording, and to the name of a combination.
+func (t *target) changeRuns(ctx context.Context, change func(ctx context.Context, run string) error) error {
+	names := getRunNames(t.runs)
+	if t.alias != "" {
+		names = append(names, t.alias)
+	}
+	return forEach(ctx, len(names), func(ctx context.Context, index int) error { return change(ctx, names[index]) })
+}
+
+// PinRun exempts the runs that name stands for from expiry. An imported recording never expires.
+func (c *Catalog) PinRun(ctx context.Context, name string) error {
+	found, err := c.findChangeable(ctx, name)
+	if err != nil {
+		return err
+	}
+	return found.changeRuns(ctx, c.client.Pin)
+}
+
+// UnpinRun withdraws the pins of the runs that name stands for.
+func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
+	found, err := c.findChangeable(ctx, name)
+	if err != nil {
+		return err
+	}
+	return found.changeRuns(ctx, c.client.Unpin)
+}
+
+// MarkFailed makes the runs that name stands for count as failed, which also keeps them.
+func (c *Catalog) MarkFailed(ctx context.Context, name string) error {
+	found, err := c.findChangeable(ctx, name)
+	if err != nil {
+		return err
+	}
+	if found.isImported {
+		return atomicfile.WriteFile(getSibling(found.archivePath, markExtension), nil, privateFileMode)
+	}
+	return found.changeRuns(ctx, c.markRun)
+}
+
+// markRun holds a pin while it saves the mark, which every later expiry sees. A confirmed
+// mark therefore never loses to an expiry, just as a confirmed pin does not.
+func (c *Catalog) markRun(ctx context.Context, name string) error {
+	before, err := c.client.GetRun(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := c.client.Pin(ctx, name); err != nil {
+		return err
+	}
+	if err := c.client.PutRecord(ctx, name, markRecord, nil); err != nil || before.IsPinned {
+		return err
+	}
+	return c.client.Unpin(ctx, name)
+}
+
+// RemoveRun removes a run with all its recordings, an imported recording, or the name of a
+// combination. Unless force is set, it refuses a pinned run and a combination's ID.
+func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error {
+	if c.client != nil && name != "" {
+		// The name of a combination can be removed even after one of its runs has been.
+		if run, err := c.client.GetRun(ctx, name); err == nil && len(run.Streams) == 0 && hasRecord(run, aliasPrefix) {
+			return c.client.Remove(ctx, name)
+		}
+	}
+	found, err := c.findChangeable(ctx, name)
+	if err != nil {
+		return err
+	}
+	if found.isImported {
+		var id Hash
+		if id.UnmarshalText([]byte(filepath.Base(getSibling(found.archivePath, "")))) == nil {
+			c.cache.removeRecording(event.Hash(id))
+		}
+		return removeImport(found.archivePath)
+	}
+	if len(found.runs) > 1 && !force {
+		return fmt.Errorf("recording %q combines %d runs; --force removes all of them", name, len(found.runs))
+	}
+	for _, run := range found.runs {
+		if run.IsPinned && !force {
+			return fmt.Errorf("run %q is pinned; unpin it, or pass --force", run.Name)
+		}
+		for _, summary := range listSummaries(run, summaryPrefix) {
+			c.cache.removeRecording(event.Hash(summary.Recording))
+		}
+	}
+	return found.changeRuns(ctx, c.client.Remove)
+}

@@ -1,0 +1,147 @@
+package recording
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise/internal/event"
+	"reprise/internal/quorum"
+)
+
+// maxBlobSize bounds one code file. Blobs are held in memory.
+const maxBlobSize = 1 << 30
+
+type segmentVisitor func(quorum.Segment, quorum.Position) error
+
+// source supplies the data that one manifest names. Only a nil error proves that
+// what was read has the hash in the manifest.
+type source interface {
+	readStream(ctx context.Context, streamIndex int, visit segmentVisitor) error
+	readBlob(ctx context.Context, hash event.Hash) ([]byte, error)
+}
+
+// joinSegment returns the encoded segment. Agents store its header as metadata where it fits.
+func joinSegment(stored quorum.Segment) []byte {
+	if len(stored.Metadata) == 0 {
+		return stored.Data
+	}
+	return slices.Concat(stored.Metadata, stored.Data)
+}
+
+func (s *Stream) getEnd() quorum.Position {
+	return quorum.Position{Length: s.SegmentCount, Size: s.ByteCount, Head: quorum.Hash(s.Head)}
+}
+
+func (s *Stream) getRange(from quorum.Position) quorum.StreamRange {
+	return quorum.StreamRange{Run: s.Run, Name: s.Name, From: from, Length: s.SegmentCount, Head: quorum.Hash(s.Head)}
+}
+
+// quorumSource reads from whichever store answers, and blobs through the cache.
+type quorumSource struct {
+	catalog  *Catalog
+	manifest *Manifest
+}
+
+func (s quorumSource) readStream(ctx context.Context, streamIndex int, visit segmentVisitor) error {
+	return s.catalog.client.ReadStream(ctx, s.manifest.Streams[streamIndex].getRange(quorum.Position{}), visit)
+}
+
+func (s quorumSource) readBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
+	return s.catalog.fetchBlob(ctx, hash)
+}
+
+// fetchBlob returns a blob of the stores. Concurrent requests for one blob share a transfer.
+func (c *Catalog) fetchBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
+	results := c.blobFetches.DoChan(string(hash[:]), func() (any, error) {
+		// The transfer outlives a canceled caller, since others may be waiting for it.
+		return c.cache.readBlob(hash, func() ([]byte, error) { return downloadBlob(context.WithoutCancel(ctx), c.client, hash) })
+	})
+	select {
+	case result := <-results:
+		content, _ := result.Val.([]byte)
+		return content, result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func downloadBlob(ctx context.Context, client *quorum.Client, hash event.Hash) ([]byte, error) {
+	var content boundedBuffer
+	err := client.ReadBlob(ctx, quorum.Hash(hash), &content)
+	return content.buffer.Bytes(), err
+}
+
+type boundedBuffer struct{ buffer bytes.Buffer }
+
+func (b *boundedBuffer) Write(chunk []byte) (int, error) {
+	if b.buffer.Len()+len(chunk) > maxBlobSize {
+		return 0, fmt.Errorf("blob exceeds the limit of %d bytes", maxBlobSize)
+	}
+	return b.buffer.Write(chunk)
+}
+
+const lagRetryInterval = 100 * time.Millisecond
+
+// storeSource reads from one store and bypasses the cache. Data is saved once two stores
+// have it, so the third may lag: while it is up, reads are retried until lagTimeout.
+type storeSource struct {
+	client     *quorum.Client
+	storeName  string
+	manifest   *Manifest
+	lagTimeout time.Duration
+}
+
+func (c *Catalog) newStoreSource(manifest *Manifest, storeName string) (*storeSource, error) {
+	client, err := c.client.WithStore(storeName)
+	return &storeSource{client: client, storeName: storeName, manifest: manifest, lagTimeout: c.timeouts.lag}, err
+}
+
+func (s *storeSource) readStream(ctx context.Context, streamIndex int, visit segmentVisitor) error {
+	var position quorum.Position
+	var visitErr error
+	err := s.retryRead(ctx, func() error {
+		err := s.client.ReadStream(ctx, s.manifest.Streams[streamIndex].getRange(position), func(stored quorum.Segment, end quorum.Position) error {
+			position, visitErr = end, visit(stored, end)
+			return visitErr
+		})
+		if visitErr != nil {
+			return nil
+		}
+		return err
+	})
+	return cmp.Or(visitErr, err)
+}
+
+func (s *storeSource) readBlob(ctx context.Context, hash event.Hash) (content []byte, err error) {
+	err = s.retryRead(ctx, func() error {
+		content, err = downloadBlob(ctx, s.client, hash)
+		return err
+	})
+	return content, err
+}
+
+func (s *storeSource) retryRead(ctx context.Context, read func() error) error {
+	err := read()
+	for deadline := time.Now().Add(s.lagTimeout); err != nil && time.Now().Before(deadline); err = read() {
+		if _, statusErr := s.client.GetStatus(ctx, s.storeName); statusErr != nil {
+			return statusErr
+		}
+		if err := sleepFor(ctx, lagRetryInterval); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

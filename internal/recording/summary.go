@@ -1,0 +1,160 @@
+package recording
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise/internal/event"
+	"reprise/internal/quorum"
+)
+
+// The records that this package saves in a run. Each name determines its data.
+const (
+	// summaryPrefix and an ID name the Summary of a recording, in each of its runs.
+	summaryPrefix = "seal1/"
+	// aliasPrefix and a time name the Summary of a combination, in a run without streams.
+	aliasPrefix = "alias1/"
+	// markRecord says that someone marked the run as failed.
+	markRecord = "mark/failed"
+	// repackPrefix and an ID ask the stores to publish the pack of a recording.
+	repackPrefix = "repack/"
+	// packPrefix, an ID, "/" and the hash of an index blob announce a published pack.
+	packPrefix = packVersion + "/"
+)
+
+// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
+const maxSummaryPeerCount = 64
+
+// Summary is what listings show of a recording, derived from its manifest.
+type Summary struct {
+	Recording Hash     `json:"recording"`
+	Runs      []string `json:"runs"`
+	// Input identifies the segments that the recording covers.
+	Input        Hash   `json:"input"`
+	SegmentCount uint64 `json:"segment_count"`
+	// StoredBytes is the size of one copy of the segments, without code.
+	StoredBytes  uint64    `json:"stored_bytes"`
+	StartTime    time.Time `json:"start_time"`
+	EndTime      time.Time `json:"end_time"`
+	ScriptCount  int       `json:"script_count"`
+	ProcessCount int       `json:"process_count"`
+	AccessCount  uint64    `json:"access_count"`
+	GapCount     int       `json:"gap_count"`
+	HasFailed    bool      `json:"failed,omitempty"`
+	// HasSucceeded says that every script is known to have exited with status 0.
+	HasSucceeded bool     `json:"succeeded,omitempty"`
+	IsRunning    bool     `json:"running,omitempty"`
+	Hosts        []string `json:"hosts"`
+	// Labels are the distinct KEY=VALUE of all scripts.
+	Labels []string `json:"labels,omitempty"`
+	// Peers are the first of the PeerCount elements of Manifest.Peers.
+	Peers     []string `json:"peers,omitempty"`
+	PeerCount int      `json:"peer_count,omitempty"`
+}
+
+func (m *sealedManifest) computeSummary() Summary {
+	processes := m.listProcesses()
+	summary := Summary{
+		Recording: Hash(m.id), Runs: m.Runs, Input: hashInput(m.Streams), ScriptCount: len(m.Scripts), ProcessCount: len(processes),
+		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, IsRunning: m.countGaps(event.GapStillRunning) > 0,
+		Peers: m.Peers[:min(len(m.Peers), maxSummaryPeerCount)], PeerCount: len(m.Peers),
+	}
+	lastTime := int64(0)
+	for _, stream := range m.Streams {
+		summary.SegmentCount += stream.SegmentCount
+		summary.StoredBytes += stream.ByteCount
+		lastTime = max(lastTime, stream.LastTime)
+	}
+	summary.EndTime = time.Unix(0, lastTime).UTC()
+	summary.StartTime = summary.EndTime
+	hosts, labels := map[string]bool{}, map[string]bool{}
+	for _, script := range m.Scripts {
+		if !script.StartTime.IsZero() && script.StartTime.Before(summary.StartTime) {
+			summary.StartTime = script.StartTime.UTC()
+		}
+		hosts[script.Host] = true
+		for key, value := range script.Labels {
+			labels[key+"="+value] = true
+		}
+	}
+	delete(hosts, "")
+	summary.Hosts, summary.Labels = slices.Sorted(maps.Keys(hosts)), slices.Sorted(maps.Keys(labels))
+	for _, process := range processes {
+		summary.AccessCount += process.AccessCount
+		summary.GapCount += len(process.Gaps)
+		if process.Parent == event.NoParent && process.WaitStatus != 0 {
+			summary.HasSucceeded = false
+		}
+	}
+	return summary
+}
+
+func hashInput(streams []Stream) Hash {
+	digest := sha256.New()
+	for _, stream := range streams {
+		_, _ = fmt.Fprintf(digest, "%q %q %s\n", stream.Run, stream.Name, stream.Head)
+	}
+	return Hash(digest.Sum(nil))
+}
+
+// hashSnapshot returns the Summary.Input of a recording of everything in runs.
+func hashSnapshot(runs []*quorum.Run) Hash {
+	var streams []Stream
+	for _, run := range runs {
+		for _, stream := range run.Streams {
+			streams = append(streams, Stream{StreamKey: StreamKey{Run: run.Name, Name: stream.Name}, Head: Hash(stream.Head)})
+		}
+	}
+	return hashInput(streams)
+}
+
+// listSummaries decodes the run's records that have the prefix, in order of name. It skips
+// malformed ones: without its summary a run is sealed again, and never expires.
+func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
+	for _, record := range run.Records {
+		var summary Summary
+		if strings.HasPrefix(record.Name, prefix) && json.Unmarshal(record.Data, &summary) == nil && len(summary.Runs) > 0 {
+			summaries = append(summaries, summary)
+		}
+	}
+	return summaries
+}
+
+// findFinalSummary returns the saved recording that covers exactly the input. One of a
+// running script is not final: if its host has died since, the gap is of another kind.
+func findFinalSummary(summaries []Summary, input Hash) (Summary, bool) {
+	index := slices.IndexFunc(summaries, func(summary Summary) bool { return summary.Input == input && !summary.IsRunning })
+	if index < 0 {
+		return Summary{}, false
+	}
+	return summaries[index], true
+}
+
+// findAlias returns the latest combination that a run without streams names.
+func findAlias(run *quorum.Run) (Summary, bool) {
+	aliases := listSummaries(run, aliasPrefix)
+	if len(run.Streams) > 0 || len(aliases) == 0 {
+		return Summary{}, false
+	}
+	return aliases[len(aliases)-1], true
+}
+
+// findRecord returns the rest of the name of the run's first record that has the prefix.
+func findRecord(run *quorum.Run, prefix string) (suffix string, isPresent bool) {
+	for _, record := range run.Records {
+		if suffix, isPresent = strings.CutPrefix(record.Name, prefix); isPresent {
+			return suffix, true
+		}
+	}
+	return "", false
+}
+
+func hasRecord(run *quorum.Run, prefix string) bool {
+	_, isPresent := findRecord(run, prefix)
+	return isPresent
+}

@@ -1,0 +1,202 @@
+package recording
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"reprise/internal/event"
+	"reprise/internal/segment"
+)
+
+// maxProcessNameLength bounds hierarchical names, which grow with every generation of a
+// daemon that forks and exits repeatedly. Deeper processes are named SCRIPT/#NUMBER.
+const maxProcessNameLength = 1024
+
+// processNode is a process of one script that has events, or that a fork event announces.
+type processNode struct {
+	processScan
+	number uint32
+	// fork is the parent's event that created the process, as far as it is known.
+	fork     segment.Fork
+	parent   uint32
+	children []*processNode
+	// isLost says that the child ran unrecorded, because its script's ring was full.
+	isLost bool
+}
+
+// processTree derives the processes of one script.
+type processTree struct {
+	scriptIndex    int
+	script         event.Script
+	name           string
+	nodes          map[uint32]*processNode
+	lostChildCount uint32
+	// wholeGap, unless it is nil, says why the script has no events at all.
+	wholeGap *event.Gap
+	// tailGap is the gap of each process that has no end.
+	tailGap event.Gap
+}
+
+func (t *processTree) getNode(number uint32) *processNode {
+	if t.nodes[number] == nil {
+		t.nodes[number] = &processNode{number: number}
+	}
+	return t.nodes[number]
+}
+
+// linkNodes adds the expected children and attaches every node to its parent.
+func (t *processTree) linkNodes() {
+	t.getNode(event.RootProcess).fork.PID = t.script.PID
+	unusedNumber := uint32(math.MaxUint32)
+	for _, number := range slices.Sorted(maps.Keys(t.nodes)) {
+		node := t.nodes[number]
+		node.removeDuplicates()
+		if start := node.Start; start != nil {
+			node.parent, node.fork.Access, node.fork.PID = start.Parent, start.ForkAccess, start.PID
+		}
+		for _, fork := range node.Forks {
+			isLost := fork.Number == 0
+			if isLost {
+				fork.Number = unusedNumber
+				unusedNumber--
+				t.lostChildCount -= min(t.lostChildCount, 1)
+			}
+			if fork.Number > number {
+				child := t.getNode(fork.Number)
+				child.parent, child.fork, child.isLost = number, fork, isLost
+			}
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(t.nodes)) {
+		if node := t.nodes[number]; number != event.RootProcess {
+			// Numbers are assigned in the order of forks, so this also excludes cycles.
+			if node.parent >= number || node.parent == 0 || t.nodes[node.parent] == nil {
+				node.parent, node.fork.Access = event.RootProcess, 0
+			}
+			t.nodes[node.parent].children = append(t.nodes[node.parent].children, node)
+		}
+	}
+}
+
+// appendProcesses appends the script's processes, each directly before its descendants.
+func (t *processTree) appendProcesses(processes []ProcessEntry) []ProcessEntry {
+	root := ProcessEntry{Name: t.name, Script: t.scriptIndex, Number: event.RootProcess, Parent: event.NoParent,
+		PID: t.script.PID, Argv: t.script.Argv, WaitStatus: event.UnknownStatus}
+	if t.wholeGap != nil {
+		root.Gaps = []GapEntry{newWholeProcessGap(t.wholeGap.Kind, t.wholeGap.Detail)}
+		return append(processes, root)
+	}
+	t.linkNodes()
+	rootIndex := len(processes)
+	processes = t.appendSubtree(processes, t.nodes[event.RootProcess], root)
+	if t.lostChildCount > 0 {
+		// The forks of these children lie in gaps, or happened in other unrecorded children.
+		root.Parent = rootIndex
+		root.Name, root.Number, root.PID, root.Argv = t.name+"/lost", 0, 0, nil
+		root.Gaps = []GapEntry{newWholeProcessGap(event.GapOverflow, fmt.Sprintf("%d descendants ran unrecorded because the ring was full", t.lostChildCount))}
+		processes = append(processes, root)
+	}
+	return processes
+}
+
+func newWholeProcessGap(kind event.GapKind, detail string) GapEntry {
+	return GapEntry{Gap: event.Gap{Kind: kind, FirstAccess: 1, AccessCount: event.UnknownCount, Detail: detail}}
+}
+
+// appendSubtree completes and appends process, which has what it inherits, and then its descendants.
+func (t *processTree) appendSubtree(processes []ProcessEntry, node *processNode, process ProcessEntry) []ProcessEntry {
+	inheritedArgv, observedStatus := process.Argv, process.WaitStatus
+	tailGap := t.tailGap
+	if node.isLost {
+		tailGap = event.Gap{Kind: event.GapOverflow, Detail: "the process ran unrecorded because the ring was full"}
+	}
+	mergeEvents(&process, &node.processScan, tailGap)
+	if process.WaitStatus == event.UnknownStatus {
+		process.WaitStatus = observedStatus
+	}
+	program := programState{argv: inheritedArgv, execs: node.Execs}
+	process.PID = node.fork.PID
+	process.Argv = program.advance(math.MaxUint64)
+	process.Recorded = !program.isUnrecorded && !node.isLost
+	processIndex := len(processes)
+	processes = append(processes, process)
+
+	program = programState{argv: inheritedArgv, execs: node.Execs}
+	statuses := findChildStatuses(node)
+	ordinal := uint32(0)
+	for _, child := range sortChildren(node.children) {
+		ordinal++
+		if child.Start != nil {
+			ordinal = max(ordinal, child.Start.Ordinal)
+		}
+		entry := ProcessEntry{Name: fmt.Sprintf("%s/%d", process.Name, ordinal), Script: t.scriptIndex, Number: child.number,
+			Parent: processIndex, ForkAccess: child.fork.Access, WaitStatus: event.UnknownStatus}
+		if len(entry.Name) > maxProcessNameLength {
+			entry.Name = fmt.Sprintf("%s/#%d", t.name, child.number)
+		}
+		// A fork without an Exit, as when the parent died in vfork, is the parent's last access.
+		entry.Argv = program.advance(cmp.Or(child.fork.EventIndex, math.MaxUint64))
+		if status, wasObserved := statuses[child.number]; wasObserved {
+			entry.WaitStatus = status
+		}
+		processes = t.appendSubtree(processes, child, entry)
+	}
+	return processes
+}
+
+// sortChildren orders children by their fork. Those whose parent is unknown come last.
+func sortChildren(children []*processNode) []*processNode {
+	slices.SortStableFunc(children, func(a, b *processNode) int {
+		return cmp.Compare(cmp.Or(a.fork.Access, math.MaxUint64), cmp.Or(b.fork.Access, math.MaxUint64))
+	})
+	return children
+}
+
+// findChildStatuses returns, by process number, the wait statuses that parent observed. A
+// PID may be reused, so each wait belongs to the latest earlier fork that returned its PID.
+func findChildStatuses(parent *processNode) map[uint32]int64 {
+	statuses, numbers := map[uint32]int64{}, map[uint32]uint32{}
+	children := slices.SortedStableFunc(slices.Values(parent.children), func(a, b *processNode) int {
+		return cmp.Compare(a.fork.EventIndex, b.fork.EventIndex)
+	})
+	for _, wait := range parent.Waits {
+		for ; len(children) > 0 && children[0].fork.EventIndex < wait.EventIndex; children = children[1:] {
+			numbers[children[0].fork.PID] = children[0].number
+		}
+		if number, isChild := numbers[wait.PID]; isChild {
+			statuses[number] = wait.WaitStatus
+			delete(numbers, wait.PID)
+		}
+	}
+	return statuses
+}
+
+// programState follows the execs of one process.
+type programState struct {
+	argv, enteredArgv []string
+	isUnrecorded      bool
+	execs             []segment.Exec // not yet applied
+}
+
+// advance applies the execs before eventIndex and returns the argv of the running program.
+func (p *programState) advance(eventIndex uint64) []string {
+	for ; len(p.execs) > 0 && p.execs[0].EventIndex < eventIndex; p.execs = p.execs[1:] {
+		switch p.execs[0].Phase {
+		case segment.ExecEntered:
+			p.enteredArgv = p.execs[0].Argv
+		case segment.ExecUnrecorded:
+			p.isUnrecorded = true
+		case segment.ExecSucceeded:
+			p.argv, p.isUnrecorded = p.enteredArgv, false
+		case segment.ExecFailed:
+			p.isUnrecorded = false
+		}
+	}
+	if p.isUnrecorded {
+		return p.enteredArgv
+	}
+	return p.argv
+}
