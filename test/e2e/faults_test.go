@@ -141,7 +141,7 @@ func TestReplayHaltsAtRunningScript(t *testing.T) {
 // must together be exactly the accesses of a run that did not overflow.
 func TestOverflowIsCountedExactly(t *testing.T) {
 	t.Parallel()
-	const writeCount, floodSize = 3000, 64 << 10 // 2 x 188 MiB of events, against a ring of 128 MiB
+	const writeCount, floodSize = 3000, 64 << 10 // 188 MiB of payloads; the default ring_quota is 128 MiB
 	f := newFixture(t)
 	control := f.startRemoteScript("control")
 	control.requestWrites(writeCount, 1)

@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -81,10 +82,12 @@ func startHTTPS(_ context.Context, set *Set) error {
 	if err != nil {
 		return err
 	}
-	server := httptest.NewTLSServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		byteCount, _ := io.Copy(io.Discard, request.Body)
 		_ = json.NewEncoder(response).Encode(map[string]any{"path": request.URL.Path, "received": byteCount, "token": rand.Text()})
 	}))
+	server.Config.ErrorLog = log.New(io.Discard, "", 0) // Some scripts abandon a handshake.
+	server.StartTLS()
 	set.addStopFunction(func() error { server.Close(); return nil })
 	certificatePath := filepath.Join(directory, "ca.pem")
 	set.setVariable("HTTPS_URL", server.URL)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -30,7 +31,7 @@ func (d *demo) explainFailure(ctx context.Context) error {
 	if len(edges) == 0 {
 		return fmt.Errorf("run %s has no inferred edge on a key that starts with %q", d.run, tableKeyPrefix)
 	}
-	requests, err := d.loadRequests(ctx, edges)
+	requests, programOrder, err := d.loadRequests(ctx, edges[0].Key)
 	if err != nil {
 		return err
 	}
@@ -42,7 +43,7 @@ func (d *demo) explainFailure(ctx context.Context) error {
 		fmt.Fprintf(table, "  %s\t-> %s\t%s\t%s\n", edge.From, edge.To, edge.Confidence, edge.Rule)
 	}
 	fmt.Fprintln(table, "\nThe requests, in that order:")
-	for _, access := range sortTopologically(slices.Sorted(maps.Keys(requests)), edges) {
+	for _, access := range sortTopologically(slices.Sorted(maps.Keys(requests)), append(programOrder, edges...)) {
 		fmt.Fprintf(table, "  %s\t%s\n", access, requests[access])
 	}
 	fmt.Fprintln(table, "\nBoth allocators read the table before either wrote it, so the second SET erased the first.")
@@ -51,21 +52,25 @@ func (d *demo) explainFailure(ctx context.Context) error {
 	return err
 }
 
-// loadRequests returns the text of the request at each end of edges, by access.
-func (d *demo) loadRequests(ctx context.Context, edges []driver.Edge) (map[string]string, error) {
+// loadRequests returns the text of each request on key, by access, and an edge
+// between consecutive requests of each process.
+func (d *demo) loadRequests(ctx context.Context, key string) (map[string]string, []driver.Edge, error) {
 	rows, err := driver.Query[driver.DumpRow](ctx, d.client, "dump", d.run)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	requests := map[string]string{}
+	requests, previousAccesses := map[string]string{}, map[string]string{}
+	var programOrder []driver.Edge
 	for _, row := range rows {
-		access := row.GetAccessName()
-		if !slices.ContainsFunc(edges, func(edge driver.Edge) bool { return edge.From == access || edge.To == access }) {
+		if row.Peer == "" || !bytes.Contains(row.Payload, []byte(key)) {
 			continue
 		}
+		access := row.GetAccessName()
+		programOrder = append(programOrder, driver.Edge{From: previousAccesses[row.Process], To: access})
+		previousAccesses[row.Process] = access
 		request, err := redcon.Parse(row.Payload)
 		if err != nil {
-			return nil, fmt.Errorf("payload of %s: %w", access, err)
+			return nil, nil, fmt.Errorf("payload of %s: %w", access, err)
 		}
 		var words []string
 		for _, argument := range request.Args {
@@ -77,7 +82,7 @@ func (d *demo) loadRequests(ctx context.Context, edges []driver.Edge) (map[strin
 		}
 		requests[access] = strings.Join(words, " ")
 	}
-	return requests, nil
+	return requests, programOrder, nil
 }
 
 // sortTopologically consumes accesses. Edges that are not rejected have no cycle.
