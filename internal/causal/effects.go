@@ -27,7 +27,9 @@ func (s *sweep) declareEffect(cursor *processCursor, current *step) {
 		cursor.retries[current.access] = append(cursor.retries[current.access], effect)
 	}
 	for index := range dependencies {
-		s.moveGate(dependencies[index].edge, current.operand)
+		if !dependencies[index].isGated {
+			s.moveGate(dependencies[index].edge, current.operand)
+		}
 	}
 	if cursor.effects == nil {
 		cursor.effects = map[nodeKey]*openEffect{}
@@ -40,15 +42,14 @@ func (s *sweep) retryEdges(cursor *processCursor, current *step) bool {
 	for _, effect := range cursor.retries[current.access] {
 		for index := range effect.dependencies {
 			awaited := &effect.dependencies[index]
-			if awaited.isRetried || awaited.isRejected {
+			if awaited.isGated || awaited.isRejected {
 				continue
 			}
-			result := s.awaitDependency(awaited, strengthExitGate, false)
+			result := s.gateEvent(cursor, current, awaited, strengthExitGate)
 			if result == waitUnwinding {
 				return false
 			}
-			if awaited.isRetried = true; result == waitSatisfied && !awaited.isRejected {
-				s.writeWait(cursor, current, awaited, true)
+			if awaited.isGated = true; result == waitSatisfied {
 				s.moveGate(awaited.edge, current.access)
 			}
 		}
@@ -66,8 +67,10 @@ func (s *sweep) awaitReply(cursor *processCursor, current *step) bool {
 		return false
 	}
 	s.order.writeWait(cursor.index, current.access, PhaseExit, current.operand, effect.slot, true)
-	for index := range effect.dependencies {
-		s.releaseDependency(&effect.dependencies[index])
+	for _, awaited := range effect.dependencies {
+		if awaited.isHeld {
+			s.order.releaseSlot(awaited.slot)
+		}
 	}
 	s.order.releaseSlot(effect.slot)
 	effect.dependencies = nil
@@ -100,7 +103,7 @@ func (s *sweep) completeEffect(cursor *processCursor, effect *openEffect) bool {
 	}
 	for index := range effect.dependencies {
 		if awaited := &effect.dependencies[index]; !awaited.isRejected {
-			switch s.awaitDependency(awaited, awaited.strength, false) {
+			switch s.awaitDependency(awaited) {
 			case waitUnwinding:
 				return false
 			case waitBroken:

@@ -31,8 +31,9 @@ type dependency struct {
 	node     nodeKey
 	strength strength
 
-	slot                          uint32 // valid once isHeld
-	isHeld, isRetried, isRejected bool
+	slot uint32 // valid once isHeld
+	// isGated means that the Entry or Exit of the send waits, or has been found unable to.
+	isHeld, isGated, isRejected bool
 }
 
 // waitFrame is an element of the stack.
@@ -174,49 +175,86 @@ func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
 	awaited := dependency{
 		edge: edgeID{cursor.index, current.count}, process: current.process, node: current.node, strength: strengthEdge + 2*strength(current.confidence),
 	}
+	if current.kind == stepWaitEntry && (current.operand != 0 || current.isConfigured) {
+		return s.gateEntry(cursor, current, &awaited)
+	}
 	if current.isConfigured {
 		awaited.strength--
 	}
-	isEntry, waitStrength := current.kind == stepWaitEntry, awaited.strength
-	isPreference := isEntry && (current.operand != 0 || current.isConfigured)
-	if isPreference {
-		waitStrength = strengthEntryGate
+	switch s.awaitDependency(&awaited) {
+	case waitUnwinding:
+		return false
+	case waitBroken:
+		s.rejectDependency(&awaited)
+	case waitSatisfied:
+		if awaited.isHeld {
+			s.writeWait(cursor, current, awaited.slot, current.confidence != infer.Recorded)
+			s.order.releaseSlot(awaited.slot)
+		}
 	}
-	result := s.awaitDependency(&awaited, waitStrength, isEntry && current.isConfigured)
+	return true
+}
+
+// gateEntry holds an Entry until the start of an inferred edge is entered, if that makes no cycle.
+func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *dependency) bool {
+	result := s.gateEvent(cursor, current, awaited, strengthEntryGate)
 	switch {
 	case result == waitUnwinding:
 		return false
-	case result == waitSatisfied:
-		s.writeWait(cursor, current, &awaited, current.confidence != infer.Recorded)
-		s.releaseDependency(&awaited)
-	case !isPreference:
-		s.rejectDependency(&awaited)
-	case current.isConfigured:
-		s.moveGate(awaited.edge, current.access)
+	case current.isConfigured: // a later step holds the Exit
+		if result == waitBroken {
+			s.moveGate(awaited.edge, current.access)
+		}
+	case result == waitSatisfied && s.holdSource(awaited):
+		s.order.releaseSlot(awaited.slot) // the effect inherits the edge from its Entry
 	default:
 		if cursor.deferred == nil {
 			cursor.deferred, cursor.retries = map[nodeKey][]dependency{}, map[uint32][]*openEffect{}
 		}
 		key := getEffectKey(current.operand)
-		cursor.deferred[key] = append(cursor.deferred[key], awaited)
+		awaited.isGated = result == waitSatisfied
+		cursor.deferred[key] = append(cursor.deferred[key], *awaited)
 	}
 	return true
 }
 
-func (s *sweep) writeWait(cursor *processCursor, current *step, awaited *dependency, isInferred bool) {
-	if !awaited.isHeld {
-		return
+// gateEvent holds the current event until the access at the start of an edge is entered.
+// The effect of that access may still be open.
+func (s *sweep) gateEvent(cursor *processCursor, current *step, awaited *dependency, gateStrength strength) waitResult {
+	owner := &s.cursors[awaited.process]
+	slot, isEntered := owner.findSlot(awaited)
+	if !isEntered {
+		s.stack = append(s.stack, waitFrame{awaited.edge, gateStrength})
+		if result := s.popWait(s.advanceProcess(owner, awaited.node)); result != waitSatisfied {
+			return result
+		}
+		slot, isEntered = owner.findSlot(awaited)
 	}
-	if current.kind == stepWaitEntry {
-		s.order.writeWait(cursor.index, current.access, PhaseEntry, current.access, awaited.slot, isInferred)
-	} else {
-		s.order.writeWait(cursor.index, current.access, PhaseExit, current.operand, awaited.slot, isInferred)
+	if isEntered && !awaited.isRejected {
+		s.writeWait(cursor, current, slot, true)
 	}
+	return waitSatisfied
 }
 
-func (s *sweep) releaseDependency(awaited *dependency) {
+// findSlot returns the slot of a node that has been declared.
+func (c *processCursor) findSlot(awaited *dependency) (uint32, bool) {
 	if awaited.isHeld {
-		s.order.releaseSlot(awaited.slot)
+		return awaited.slot, true
+	}
+	if found, isComplete := c.sources[awaited.node]; isComplete {
+		return found.slot, true
+	}
+	if effect := c.effects[awaited.node]; effect != nil {
+		return effect.slot, true
+	}
+	return 0, false
+}
+
+func (s *sweep) writeWait(cursor *processCursor, current *step, slot uint32, isInferred bool) {
+	if current.kind == stepWaitEntry {
+		s.order.writeWait(cursor.index, current.access, PhaseEntry, current.access, slot, isInferred)
+	} else {
+		s.order.writeWait(cursor.index, current.access, PhaseExit, current.operand, slot, isInferred)
 	}
 }
 
@@ -234,32 +272,39 @@ func (s *sweep) moveGate(edge edgeID, accessNumber uint32) {
 	process.MovedGates[edge.Ordinal] = accessNumber
 }
 
-// awaitDependency completes the start of an edge and holds its slot. Unless isNeededAgain,
-// that uses up one of the node's edges.
-func (s *sweep) awaitDependency(awaited *dependency, waitStrength strength, isNeededAgain bool) waitResult {
-	owner := &s.cursors[awaited.process]
-	found, isComplete := owner.sources[awaited.node]
-	if !isComplete && !awaited.isHeld {
-		s.stack = append(s.stack, waitFrame{awaited.edge, waitStrength})
-		if result := s.popWait(s.completeNode(owner, awaited)); result != waitSatisfied {
-			return result
-		}
-		found, isComplete = owner.sources[awaited.node]
-	}
-	if !isComplete || awaited.isHeld {
+// awaitDependency completes the start of an edge and holds its slot.
+func (s *sweep) awaitDependency(awaited *dependency) waitResult {
+	if awaited.isHeld || s.holdSource(awaited) {
 		return waitSatisfied
 	}
-	awaited.slot, awaited.isHeld = found.slot, true
-	switch {
-	case isNeededAgain:
-		s.order.retainSlot(found.slot)
-	case found.remainingCount == 1:
+	owner := &s.cursors[awaited.process]
+	s.stack = append(s.stack, waitFrame{awaited.edge, awaited.strength})
+	isComplete := owner.effects[awaited.node] != nil || s.advanceProcess(owner, awaited.node)
+	if effect := owner.effects[awaited.node]; isComplete && effect != nil {
+		isComplete = s.completeEffect(owner, effect)
+	}
+	result := s.popWait(isComplete)
+	if result == waitSatisfied {
+		s.holdSource(awaited)
+	}
+	return result
+}
+
+// holdSource uses up one edge of a complete node and takes a reference to its slot.
+// It returns false if the node is not complete.
+func (s *sweep) holdSource(awaited *dependency) bool {
+	owner := &s.cursors[awaited.process]
+	found, isComplete := owner.sources[awaited.node]
+	if !isComplete {
+		return false
+	}
+	if awaited.slot, awaited.isHeld = found.slot, true; found.remainingCount == 1 {
 		delete(owner.sources, awaited.node) // the dependency takes over its reference
-	default:
+	} else {
 		s.order.retainSlot(found.slot)
 		owner.sources[awaited.node] = source{found.slot, found.remainingCount - 1}
 	}
-	return waitSatisfied
+	return true
 }
 
 func (s *sweep) popWait(isSatisfied bool) waitResult {
@@ -274,24 +319,18 @@ func (s *sweep) popWait(isSatisfied bool) waitResult {
 	}
 }
 
-// completeNode runs owner up to the start of an edge. It returns false if it found a cycle.
-func (s *sweep) completeNode(owner *processCursor, awaited *dependency) bool {
-	for {
-		if effect := owner.effects[awaited.node]; effect != nil {
-			return s.completeEffect(owner, effect)
-		}
-		if owner.depth != notWaiting {
-			return s.breakCycle(owner.depth)
-		}
-		for next := owner.steps.Peek(); next != nil && !next.hasNode(awaited.node); next = owner.steps.Peek() {
-			if !s.executeStep(owner) {
-				return false
-			}
-		}
-		if s.executeStep(owner); owner.effects[awaited.node] == nil {
-			return true
+// advanceProcess runs owner through the step that creates a node. It returns false if it found a cycle.
+func (s *sweep) advanceProcess(owner *processCursor, node nodeKey) bool {
+	if owner.depth != notWaiting {
+		return s.breakCycle(owner.depth)
+	}
+	for next := owner.steps.Peek(); next != nil; next = owner.steps.Peek() {
+		isLast := next.hasNode(node)
+		if isDone := s.executeStep(owner); isLast || !isDone {
+			return isDone
 		}
 	}
+	return true
 }
 
 func (s *step) hasNode(key nodeKey) bool {

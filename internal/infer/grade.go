@@ -48,8 +48,6 @@ func (o *Orderer) gradeObservation(write, observer int32) grade {
 	rule := selectRule(from, to)
 	graded := gradeByTime(rule, from, to)
 	switch {
-	case current.source == write && from.hasFlag(flagUncertain) && !current.isUnique:
-		return grade{rule, Guess, BasisOnlyCandidate, 0}
 	case current.source == write && current.isUnique:
 		return grade{rule, Likely, BasisUniqueValue, 0}
 	case current.source == write:

@@ -69,7 +69,9 @@ func (o *Orderer) listConsumers() []int32 {
 }
 
 func (o *Orderer) replaceMessageByLength(index int32) {
-	switch operation := &o.operations[index]; operation.Kind {
+	operation := &o.operations[index]
+	o.history.entries[index].element = operation.Installed
+	switch operation.Kind {
 	case protocol.KindPush:
 		o.history.isQueue = true
 		operation.Observed, operation.Installed = digestUnknown, digestExists

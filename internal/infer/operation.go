@@ -95,6 +95,7 @@ const (
 	flagDecrement           // a counter with a negative delta
 	flagToken               // the value is long enough to be followed to another component
 	flagOpaque
+	flagAssumed // the mutation has no reply, and is only the most plausible source of a value
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.

@@ -125,6 +125,9 @@ func (o *Orderer) addEdge(from, to *Operation, graded grade) {
 	if graded.confidence == 0 || from.Effect == 0 || from.Process == to.Process && isBefore(from, to) || isBefore(to, from) {
 		return
 	}
+	if from.hasFlag(flagAssumed) {
+		graded.confidence = Guess
+	}
 	o.edge = Edge{
 		From: from.Node, To: to.Node, Label: to.GetLabel(),
 		Detail: uint64(graded.detail), Basis: graded.basis, Rule: graded.rule, Confidence: graded.confidence,

@@ -14,6 +14,8 @@ const (
 	maxBacktrackCount = 256
 	// maxBacktrackDistance is the number of steps that backtracking may undo.
 	maxBacktrackDistance = 1024
+	// maxForcedShare is the number of operations per forced step below which a model is dropped.
+	maxForcedShare = 100
 )
 
 // search finds a linearization of one key by depth-first search, as Wing and Gong do. Reads
@@ -26,6 +28,9 @@ type search struct {
 	choices []choice
 	options []sortKey
 	position
+	// isFIFO requires each pop to return the oldest element, which is pushed[poppedCount].
+	isFIFO bool
+	pushed []Digest
 }
 
 type link struct {
@@ -40,6 +45,8 @@ type position struct {
 	owner int32
 	// awaitedCount is the number of unordered operations whose source is owner.
 	awaitedCount int32
+	// pushedCount and poppedCount are the ends of a queue in search.pushed.
+	pushedCount, poppedCount int32
 }
 
 // choice is a step at which another mutation can be tried.
@@ -49,8 +56,21 @@ type choice struct {
 }
 
 // findLinearization returns the operations that are not excluded, in a plausible order of effect.
-// Where no order explains the values, it orders operations by End and continues.
 func (o *Orderer) findLinearization() []int32 {
+	// A queue is first assumed to start empty and to be first in, first out. If that fails
+	// often, only its length is modeled.
+	o.search.isFIFO = o.history.isQueue
+	if forcedCount := o.runSearch(); o.search.isFIFO && forcedCount*maxForcedShare > len(o.search.order) {
+		o.search.isFIFO = false
+		o.runSearch()
+	}
+	o.sortEqualValues()
+	return o.search.order
+}
+
+// runSearch fills search.order. Where no order explains the values it takes the operation
+// that ended first, and it returns the number of such steps.
+func (o *Orderer) runSearch() (forcedCount int) {
 	s := &o.search
 	total := o.resetSearch()
 	deepest, forcedUntil, backtrackCount, firstOption := 0, 0, 0, 0
@@ -75,19 +95,18 @@ func (o *Orderer) findLinearization() []int32 {
 			firstOption = s.undoChoice()
 			continue
 		}
-		forcedUntil, s.choices = deepest+1, s.choices[:0]
+		forcedUntil, s.choices, forcedCount = deepest+1, s.choices[:0], forcedCount+1
 		o.takeOperation(o.findEarliestEnd())
 	}
-	o.sortEqualValues()
-	return s.order
+	return forcedCount
 }
 
 func (o *Orderer) resetSearch() (operationCount int) {
 	s, head := &o.search, int32(len(o.operations))
 	s.order, s.choices = s.order[:0], s.choices[:0]
 	s.links = slices.Grow(s.links[:0], int(head)+1)[:head+1]
-	s.position = position{o.history.initial, sourceInitial, o.history.initialObserverCount}
-	if o.history.isQueue {
+	s.position = position{state: o.history.initial, owner: sourceInitial, awaitedCount: o.history.initialObserverCount}
+	if o.history.isQueue && !s.isFIFO {
 		s.state = digestUnknown
 	}
 	last := head
@@ -135,6 +154,9 @@ func (o *Orderer) isApplicable(index int32) bool {
 	case sourceUnknown:
 		return true
 	case sourceAmbiguous:
+		if s := &o.search; s.isFIFO && o.operations[index].Kind == protocol.KindPop {
+			return s.poppedCount < s.pushedCount && matchDigests(s.pushed[s.poppedCount], o.history.entries[index].element)
+		}
 		return matchDigests(o.search.state, o.operations[index].Observed)
 	default:
 		return source == o.search.owner
@@ -202,11 +224,14 @@ func (o *Orderer) takeOperation(index int32) {
 	s.order = append(s.order, index)
 	switch {
 	case operation.Kind == protocol.KindPop:
-		s.position = position{getStateAfterPop(s.state), index, 0}
+		s.state, s.owner, s.poppedCount = getStateAfterPop(s.state), index, min(s.poppedCount+1, s.pushedCount)
+	case operation.Kind == protocol.KindPush:
+		s.pushed = append(s.pushed[:s.pushedCount], current.element)
+		s.state, s.owner, s.pushedCount = operation.Installed, index, s.pushedCount+1
 	case operation.IsMutation():
-		s.position = position{operation.Installed, index, current.observerCount}
+		s.position = position{operation.Installed, index, current.observerCount, s.pushedCount, s.pushedCount}
 	case current.source == sourceUnknown:
-		s.position = position{operation.Observed, sourceUnknown, 0}
+		s.state, s.owner, s.awaitedCount = operation.Observed, sourceUnknown, 0
 	default:
 		if current.source == s.owner {
 			s.awaitedCount--

@@ -30,6 +30,8 @@ type entry struct {
 	source int32
 	// producer is the push that a pop must follow, or -1.
 	producer int32
+	// element is what a push or pop carried.
+	element Digest
 	// observerCount is the number of operations whose source this is.
 	observerCount int32
 	// earliestEnd and latestStart are operations among this one and its observers.
@@ -282,7 +284,7 @@ func (o *Orderer) attributeToUncertainWrite(index int32, canBeInitial bool) bool
 		return false
 	}
 	if write := &o.operations[source]; h.entries[source].isExcluded {
-		// The connection no longer orders it: it may have landed after later requests.
+		write.setFlag(flagAssumed, len(h.listWritesOf(operation.Observed)) != 1)
 		h.entries[source].isExcluded, write.Installed, write.Observed = false, operation.Observed, digestUnknown
 		write.End, write.flags = max(operation.End+o.slack, write.Start), write.flags|flagBlocking|flagUncertain
 	}

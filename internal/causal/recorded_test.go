@@ -1,0 +1,169 @@
+package causal_test
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/causal"
+	"reprise/internal/event"
+	"reprise/internal/event/eventtest"
+)
+
+// connectScripts joins descriptor 3 of a client to descriptor 4 of a server on another host.
+func connectScripts(s *scenario) (client, server *eventtest.Process) {
+	server = s.AddScript("server", "10.0.0.2").ListenSocket(3, "0.0.0.0:7000")
+	client = s.AddScript("client", "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", "10.0.0.2:7000")
+	s.nameAccess("connect", client)
+	s.nameAccess("accept", server.AcceptConnection(3, 4, "10.0.0.2:7000", "10.0.0.1:40000"))
+	return client, server
+}
+
+const connectEdge = "connect -> accept connect_accept recorded"
+
+func TestStreamIsMatchedByOffset(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	s.nameAccess("short-send", client.SendPayload(3, "abcdef").SetResult(4))
+	s.nameAccess("second-send", client.SendPayload(3, "efgh"))
+	s.nameAccess("poll", server.PollDescriptor(4, unix.POLLIN, unix.POLLIN))
+	s.nameAccess("first-read", server.ReceivePayload(4, "ab"))
+	s.nameAccess("second-read", server.ReceivePayload(4, "cdefgh"))
+	s.nameAccess("answer", server.SendPayload(4, "ok"))
+	s.nameAccess("close", server.CloseDescriptor(4))
+	s.nameAccess("third-read", client.ReceivePayload(3, "ok"))
+	s.nameAccess("eof", client.ReceivePayload(3, ""))
+	s.requireEdges(t, connectEdge, "short-send -> poll send_ready recorded", "short-send -> first-read send_receive recorded",
+		"second-send -> second-read send_receive recorded", "answer -> third-read send_receive recorded", "close -> eof close_eof recorded")
+	if components := openIndex(t, s.Log, s.config).ListComponents(); len(components) != 0 {
+		t.Errorf("a recorded server is listed as hidden: %+v", components)
+	}
+}
+
+func TestSendWithoutExitStillReachesItsReceiver(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	s.nameAccess("send", client.EnterAccess(unix.SYS_WRITE, eventtest.NewBuffers(event.RolePayload, "half"), 3, 1, 4).EndProcess(int64(unix.SIGKILL)))
+	s.nameAccess("read", server.ReceivePayload(4, "half"))
+	s.requireEdges(t, connectEdge, "send -> read send_receive recorded")
+}
+
+func TestOffsetsAfterGapAreNotMatched(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	s.nameAccess("send", client.SendPayload(3, "a"))
+	client.AddGap(event.GapOverflow, 1).SendPayload(3, "c")
+	s.nameAccess("read", server.ReceivePayload(4, "a"))
+	server.ReceivePayload(4, "b").ReceivePayload(4, "c")
+	s.requireEdges(t, connectEdge, "send -> read send_receive recorded")
+}
+
+func TestReusedPortsArePairedInOrder(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	s.nameAccess("second-connect", client.CloseDescriptor(3).ConnectSocket(3, "10.0.0.1:40000", "10.0.0.2:7000"))
+	s.nameAccess("second-accept", server.AcceptConnection(3, 5, "10.0.0.2:7000", "10.0.0.1:40000"))
+	s.requireEdges(t, connectEdge, "second-connect -> second-accept connect_accept recorded")
+}
+
+func TestUnixSocket(t *testing.T) {
+	s := newScenario()
+	server := s.AddScript("server", "10.0.0.1").ListenSocket(3, "/run/lock.sock")
+	s.AddScript("elsewhere", "10.0.0.2").ConnectSocket(3, "", "/run/lock.sock")
+	client := s.AddScript("client", "10.0.0.1").ConnectSocket(3, "", "/run/lock.sock")
+	s.nameAccess("connect", client)
+	s.nameAccess("accept", server.AcceptConnection(3, 4, "/run/lock.sock", ""))
+	s.nameAccess("send", client.SendPayload(3, "x"))
+	s.nameAccess("read", server.ReceivePayload(4, "x"))
+	s.requireEdges(t, connectEdge, "send -> read send_receive recorded")
+}
+
+func TestPipeAcrossFork(t *testing.T) {
+	s := newScenario()
+	parent := s.AddScript("parent", "10.0.0.1").CreatePipe(3, 4)
+	child := parent.ForkChild()
+	s.nameAccess("fork", parent)
+	s.nameAccess("start", child.DuplicateDescriptor(4, 1))
+	s.nameAccess("parent-close", parent.CloseDescriptor(4))
+	s.nameAccess("write", child.CloseDescriptor(4).WritePayload(1, "output"))
+	s.nameAccess("exit", child.ExitProcess(0))
+	s.nameAccess("read", parent.ReadPayload(3, "output"))
+	s.nameAccess("eof", parent.ReadPayload(3, ""))
+	s.nameAccess("wait", parent.WaitChild(child))
+	s.requireEdges(t, "fork -> start fork_start recorded", "write -> read send_receive recorded",
+		"exit -> eof close_eof recorded", "exit -> wait exit_wait recorded")
+}
+
+func TestPipeWithSeveralWritersIsInferred(t *testing.T) {
+	s := newScenario()
+	parent := s.AddScript("parent", "10.0.0.1").CreatePipe(3, 4)
+	for _, name := range []string{"a", "b"} {
+		child := parent.ForkChild()
+		s.nameAccess("fork-"+name, parent)
+		s.nameAccess("write-"+name, child.WritePayload(4, name))
+	}
+	s.nameAccess("read", parent.ReadPayload(3, "ab"))
+	s.requireEdges(t, "fork-a -> write-a fork_start recorded", "fork-b -> write-b fork_start recorded",
+		"write-a -> read send_receive likely", "write-b -> read send_receive likely")
+}
+
+func TestSocketPairAndSignal(t *testing.T) {
+	s := newScenario()
+	parent := s.AddScript("parent", "10.0.0.1").CreateSocketPair(3, 4)
+	child := parent.ForkChild()
+	s.nameAccess("fork", parent)
+	s.nameAccess("send", child.SendPayload(3, "ready"))
+	s.nameAccess("read", parent.ReceivePayload(4, "ready"))
+	s.nameAccess("kill", parent.SendSignal(child, unix.SIGUSR1))
+	s.nameAccess("signal", child.HandleSignal(unix.SIGUSR1, parent))
+	s.requireEdges(t, "fork -> send fork_start recorded", "send -> read send_receive recorded", "kill -> signal kill_signal recorded")
+}
+
+func TestDuplicateDatagramsAreInferred(t *testing.T) {
+	const source, destination = "10.0.0.1:5000", "10.0.0.2:6000"
+	s := newScenario()
+	receiver := s.AddScript("receiver", "10.0.0.2").BindDatagramSocket(3, "0.0.0.0:6000")
+	sender := s.AddScript("sender", "10.0.0.1").BindDatagramSocket(3, source)
+	s.nameAccess("first-beat", sender.SendDatagram(3, destination, "beat"))
+	s.nameAccess("second-beat", sender.SendDatagram(3, destination, "beat"))
+	s.nameAccess("unique", sender.SendDatagram(3, destination, "unique"))
+	s.nameAccess("read-unique", receiver.ReceiveDatagram(3, source, "unique"))
+	s.nameAccess("read-duplicate", receiver.ReceiveDatagram(3, source, "unique"))
+	s.nameAccess("read-beat", receiver.ReceiveDatagram(3, source, "beat"))
+	s.requireEdges(t, "unique -> read-unique send_receive recorded", "unique -> read-duplicate send_receive recorded",
+		"first-beat -> read-beat send_receive likely")
+}
+
+func TestSharedFileAndLock(t *testing.T) {
+	s := newScenario()
+	p, q := s.AddScript("p", "10.0.0.1"), s.AddScript("q", "10.0.0.1")
+	p.OpenFile(3, "/run/lock", unix.O_RDONLY).LockFile(3, unix.LOCK_EX)
+	q.OpenFile(3, "/run/lock", unix.O_RDONLY).EnterAccess(unix.SYS_FLOCK, nil, 3, unix.LOCK_EX)
+	s.nameAccess("acquire", q)
+	s.nameAccess("write", p.OpenFile(4, "/var/state", unix.O_WRONLY|unix.O_TRUNC).WritePayload(4, "1"))
+	s.nameAccess("release", p.CloseDescriptor(3))
+	s.nameAccess("open", q.ExitAccess(0, nil).OpenFile(4, "/var/state", unix.O_RDONLY))
+	q.ReadPayload(4, "1")
+	s.AddScript("elsewhere", "10.0.0.2").OpenFile(4, "/var/state", unix.O_RDONLY)
+	s.requireEdges(t, "release -> acquire release_acquire likely", "write -> open write_read likely")
+}
+
+func TestRecordedOrder(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	getID := func(process *eventtest.Process) causal.AccessID {
+		return causal.AccessID{Process: process.Index, Number: process.GetLastAccess()}
+	}
+	send, laterSend := getID(client.SendPayload(3, "a")), getID(client.SendPayload(3, "b"))
+	read := getID(server.ReceivePayload(4, "a"))
+	inChild := getID(server.ForkChild().CloseDescriptor(4))
+	order := openIndex(t, s.Log, s.config).NewRecordedOrder()
+	for _, query := range []struct {
+		before, after causal.AccessID
+		expected      bool
+	}{{send, inChild, true}, {send, read, false}, {laterSend, inChild, false}, {inChild, send, false}, {send, laterSend, true}} {
+		if actual, err := order.IsOrdered(t.Context(), query.before, query.after); err != nil || actual != query.expected {
+			t.Errorf("IsOrdered(%v, %v) = %t, %v; expected %t", query.before, query.after, actual, err, query.expected)
+		}
+	}
+}
