@@ -1,0 +1,83 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"reprise/internal/testcluster"
+)
+
+// generousAdmissionTimeout keeps a slow test machine from refusing scripts.
+const generousAdmissionTimeout = "[agent]\nadmission_timeout = '30s'"
+
+// counterScript writes consecutive numbers until the file in its argument exists.
+const counterScript = `for (my $n = 0; !-e $ARGV[0]; $n++) { syswrite STDOUT, "$n\n"; select undef, undef, undef, 0.001 }`
+
+func TestRollingRestartUnderLoadLosesNothing(t *testing.T) {
+	const scriptCount = 8
+	home := testcluster.Start(t)
+	home.AppendConfig(generousAdmissionTimeout)
+	home.StopNode("agent")
+	home.StartNodes()
+
+	recorded, replayed := t.TempDir(), t.TempDir()
+	stopPath := filepath.Join(recorded, "stop")
+	outputs := map[string]*os.File{}
+	var scripts []*exec.Cmd
+	startScript := func(name string) {
+		output, err := os.Create(filepath.Join(recorded, name))
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = output.Close() })
+		script := home.NewCommand("record", "--required", "--run", "rolling", "--name", name, "--", "perl", "-e", counterScript, stopPath)
+		script.Stdout, script.Stderr = output, os.Stderr
+		requireNoError(t, script.Start())
+		outputs[name], scripts = output, append(scripts, script)
+	}
+	for index := range scriptCount {
+		startScript(fmt.Sprint("counter", index))
+	}
+	waitForProgress(t, outputs)
+	for _, name := range []string{"store1", "store2", "store3", "agent"} {
+		home.StopNode(name)
+		if name != "agent" {
+			startScript("without-" + name)
+		}
+		waitForProgress(t, outputs)
+		home.StartNodes()
+		waitForProgress(t, outputs)
+	}
+	requireNoError(t, os.WriteFile(stopPath, nil, 0o600))
+	for _, script := range scripts {
+		requireNoError(t, script.Wait())
+	}
+
+	if summary := sealRun(t, home, "rolling"); summary.ProcessCount != len(scripts) || summary.GapCount != 0 {
+		t.Fatalf("sealed %+v, expected %d processes and no gap", summary, len(scripts))
+	}
+	home.RequireSuccess("replay", "rolling", "--output-directory", replayed)
+	for name, output := range outputs {
+		testcluster.RequireOutput(t, home.NewProgramCommand("cmp", output.Name(), filepath.Join(replayed, name+".stdout")))
+	}
+	home.RequireSuccess("verify", "rolling")
+}
+
+// waitForProgress returns once every script has written a few hundred more lines.
+func waitForProgress(t *testing.T, outputs map[string]*os.File) {
+	t.Helper()
+	const progressSize = 1000
+	getSize := func(file *os.File) int64 {
+		information, err := file.Stat()
+		requireNoError(t, err)
+		return information.Size()
+	}
+	targetSizes := map[string]int64{}
+	for name, output := range outputs {
+		targetSizes[name] = getSize(output) + progressSize
+	}
+	for name, output := range outputs {
+		testcluster.WaitUntil(t, name+" has made progress", func() bool { return getSize(output) >= targetSizes[name] })
+	}
+}
