@@ -37,9 +37,6 @@ func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) 
 	return engine, engine.collectSecrets(ctx)
 }
 
-// GetLog returns the recording.
-func (e *Engine) GetLog() event.Log { return e.log }
-
 // ListProcesses returns the processes of the recording.
 func (e *Engine) ListProcesses() []event.Process { return e.processes }
 

@@ -23,10 +23,19 @@ const maxValueSize = 4096
 type Analyzer struct {
 	*Engine
 	index *causal.Index
+	// isHidden holds the channels of the hidden components. Other peers are recorded scripts.
+	isHidden map[uint64]bool
+	lanes    laneCache
 }
 
 // NewAnalyzer returns an analyzer. The caller closes index after the last use.
-func NewAnalyzer(engine *Engine, index *causal.Index) *Analyzer { return &Analyzer{engine, index} }
+func NewAnalyzer(engine *Engine, index *causal.Index) *Analyzer {
+	analyzer := &Analyzer{Engine: engine, index: index, isHidden: map[uint64]bool{}}
+	for _, component := range index.ListComponents() {
+		analyzer.isHidden[component.ChannelID] = true
+	}
+	return analyzer
+}
 
 // GetIndex returns the causal index.
 func (a *Analyzer) GetIndex() *causal.Index { return a.index }
@@ -111,13 +120,13 @@ func (d *decodedRequest) hasKey(isMatch func(key string) bool) bool {
 	return false
 }
 
-// visitRequests decodes the requests of a process, except those that load code.
+// visitRequests decodes the requests of a process to hidden components and data files.
 func (a *Analyzer) visitRequests(ctx context.Context, processIndex int, visit func(*decodedRequest)) error {
 	decoded := &decodedRequest{clock: access.NewClock(a.log, a.processes[processIndex].Script)}
 	var guessed [1]protocol.Operation
 	return a.index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
 		decoded.Request, decoded.operations = request, request.Operations
-		if request.Connection.Channel.IsFile && isCodePath(string(request.Operations[0].Key)) {
+		if channel := request.Connection.Channel; channel.IsFile && isCodePath(string(request.Operations[0].Key)) || !channel.IsFile && !a.isHidden[channel.ID] {
 			return
 		}
 		if request.IsOpaque && guessOperation(request.Request, &guessed[0]) {
