@@ -102,6 +102,29 @@ func (l *lane) findMark(accessNumber uint64, isBackward bool) (*Mark, error) {
 	return &marks[position], nil
 }
 
+// findMarkByTime returns the first mark that starts after instant or, if isBackward is
+// true, the last that starts before it. It returns nil if there is none.
+func (l *lane) findMarkByTime(instant int64, isBackward bool) (*Mark, error) {
+	if isBackward {
+		instant--
+	}
+	index := sort.Search(len(l.Chunks), func(index int) bool { return l.Chunks[index].Start > instant })
+	if index == 0 && isBackward {
+		return nil, nil
+	} else if index == 0 {
+		return l.findMark(0, false)
+	}
+	marks, err := l.Chunks[index-1].decodeMarks()
+	if err != nil {
+		return nil, err
+	}
+	last := &marks[max(sort.Search(len(marks), func(index int) bool { return marks[index].Start > instant }), 1)-1]
+	if isBackward {
+		return last, nil
+	}
+	return l.findMark(last.Access+1, false)
+}
+
 func compareMarkAccess(mark Mark, accessNumber uint64) int { return cmp.Compare(mark.Access, accessNumber) }
 
 // laneCache holds the lanes that were used last.

@@ -1,0 +1,259 @@
+package debugger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"reprise/internal/causal"
+	"reprise/internal/display"
+	"reprise/internal/protocol"
+	"reprise/internal/recording"
+)
+
+// maxConditionLength bounds the text of a breakpoint.
+const maxConditionLength = 4096
+
+// ConditionKinds are the words that start a condition. A condition may also be PROCESS:NUMBER.
+var ConditionKinds = []string{"key", "write", "peer", "payload", "errno", "call", "error"}
+
+// Breakpoint stops the replay where all of its conditions hold at once, each in another process.
+//
+// A replay repeats its recording, so the accesses that match are found in the recording
+// beforehand. That makes a breakpoint free while the replay runs, and lets it work backward.
+type Breakpoint struct {
+	Number int
+	// Text is escaped.
+	Text string
+	// hits holds, for each condition, the matching accesses in order of time.
+	hits [][]target
+}
+
+// GetHitCounts returns the number of matching accesses of each condition.
+func (b *Breakpoint) GetHitCounts() []int {
+	counts := make([]int, len(b.hits))
+	for index, hits := range b.hits {
+		counts[index] = len(hits)
+	}
+	return counts
+}
+
+// condition is KIND [OPERAND] [in PROCESS], or an access if kind is empty.
+type condition struct{ kind, operand, processPattern string }
+
+// parseConditions parses CONDITION [and CONDITION]...
+func parseConditions(text string) ([]condition, error) {
+	if len(text) > maxConditionLength {
+		return nil, fmt.Errorf("the breakpoint has %d bytes and the limit is %d", len(text), maxConditionLength)
+	}
+	var conditions []condition
+	for _, part := range regexp.MustCompile(`\s+(?:and|&&)\s+`).Split(strings.TrimSpace(text), -1) {
+		var parsed condition
+		if index := strings.LastIndex(part, " in "); index >= 0 {
+			part, parsed.processPattern = part[:index], strings.TrimSpace(part[index+len(" in "):])
+		}
+		kind, operand, _ := strings.Cut(strings.TrimSpace(part), " ")
+		parsed.kind, parsed.operand = kind, strings.TrimSpace(operand)
+		switch isKind := slices.Contains(ConditionKinds, kind); {
+		case !isKind && strings.Contains(part, ":") && parsed.processPattern == "":
+			parsed.kind, parsed.operand = "", strings.TrimSpace(part)
+		case !isKind:
+			return nil, fmt.Errorf("condition %q is neither PROCESS:NUMBER nor starts with one of %s", part, strings.Join(ConditionKinds, ", "))
+		case kind == "error" && parsed.operand != "":
+			return nil, fmt.Errorf("condition %q: error takes no operand; use errno NAME", part)
+		case kind != "error" && parsed.operand == "":
+			return nil, fmt.Errorf("condition %q needs an operand", part)
+		}
+		conditions = append(conditions, parsed)
+	}
+	return conditions, nil
+}
+
+// AddBreakpoint parses text and searches the replayed processes for the accesses that match.
+func (p *Player) AddBreakpoint(ctx context.Context, text string) (*Breakpoint, error) {
+	conditions, err := parseConditions(text)
+	if err != nil {
+		return nil, err
+	}
+	breakpoint := &Breakpoint{Number: p.lastBreakpoint + 1, Text: display.Escape(strings.TrimSpace(text))}
+	for _, parsed := range conditions {
+		hits, err := p.findHits(ctx, parsed)
+		if err != nil {
+			return nil, err
+		}
+		if len(hits) == 0 {
+			return nil, fmt.Errorf("no access of a replayed process matches %q", strings.TrimSpace(parsed.kind+" "+parsed.operand))
+		}
+		slices.SortStableFunc(hits, compareTargetTimes)
+		breakpoint.hits = append(breakpoint.hits, slices.Compact(hits))
+	}
+	p.lastBreakpoint, p.breakpoints = breakpoint.Number, append(p.breakpoints, breakpoint)
+	return breakpoint, nil
+}
+
+// ListBreakpoints returns the breakpoints in order of number.
+func (p *Player) ListBreakpoints() []*Breakpoint { return p.breakpoints }
+
+// DeleteBreakpoint deletes one breakpoint, or all if number is 0.
+func (p *Player) DeleteBreakpoint(number int) error {
+	remaining := slices.DeleteFunc(slices.Clone(p.breakpoints), func(breakpoint *Breakpoint) bool { return number == 0 || breakpoint.Number == number })
+	if number != 0 && len(remaining) == len(p.breakpoints) {
+		return fmt.Errorf("there is no breakpoint %d", number)
+	}
+	p.breakpoints = remaining
+	return nil
+}
+
+func (p *Player) findHits(ctx context.Context, parsed condition) ([]target, error) {
+	if parsed.kind == "" {
+		processIndex, number, err := recording.ParseAccess(p.processes, parsed.operand)
+		if err != nil || !slices.Contains(p.selected, processIndex) {
+			return nil, err
+		}
+		id := causal.AccessID{Process: processIndex, Number: number}
+		instant, err := p.readEntryTime(ctx, id)
+		return []target{{id, instant}}, err
+	}
+	processIndexes := p.selected
+	if parsed.processPattern != "" {
+		matches, err := recording.SelectProcesses(p.processes, []string{parsed.processPattern})
+		if err != nil {
+			return nil, err
+		}
+		processIndexes = slices.DeleteFunc(matches, func(index int) bool { return !slices.Contains(p.selected, index) })
+	}
+	isMatch, err := newRecordMatcher(ctx, parsed)
+	if err != nil {
+		return nil, err
+	}
+	hitsByProcess, err := mapProcesses(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]target, error) {
+		if isMatch == nil {
+			return p.findKeyHits(ctx, processIndex, parsed)
+		}
+		return p.findRecordHits(ctx, processIndex, isMatch)
+	})
+	return slices.Concat(hitsByProcess...), err
+}
+
+// newRecordMatcher returns nil for a condition on decoded requests.
+func newRecordMatcher(ctx context.Context, parsed condition) (func(*Record) (bool, error), error) {
+	var isMatch func(*Record) bool
+	switch parsed.kind {
+	case "payload":
+		pattern, err := regexp.Compile(parsed.operand)
+		return func(record *Record) (bool, error) {
+			content, err := record.findMatch(ctx, pattern)
+			return content != nil, err
+		}, err
+	case "peer":
+		isMatch = func(record *Record) bool {
+			return record.Description.IsSocket() && MatchPeer(parsed.operand, record.getTarget())
+		}
+	case "errno":
+		isMatch = func(record *Record) bool {
+			return strings.EqualFold(display.GetErrnoName(record.Access.GetErrno()), parsed.operand) && !record.isCodeLoading()
+		}
+	case "call":
+		isMatch = func(record *Record) bool { return record.getCall().String() == parsed.operand && !record.isCodeLoading() }
+	case "error":
+		isMatch = (*Record).IsError
+	default:
+		return nil, nil
+	}
+	return func(record *Record) (bool, error) { return record.Access != nil && isMatch(record), nil }, nil
+}
+
+// findRecordHits attributes TLS plaintext to the access before it, which carried its ciphertext.
+func (p *Player) findRecordHits(ctx context.Context, processIndex int, isMatch func(*Record) (bool, error)) (hits []target, err error) {
+	var last *Record
+	var lastCopy Record
+	err = p.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
+		if record.Access != nil {
+			lastCopy, last = *record, &lastCopy
+		}
+		isHit, err := isMatch(record)
+		if isHit && last != nil {
+			hits = append(hits, target{causal.AccessID{Process: processIndex, Number: last.AccessNumber}, last.Access.GetEntryTime()})
+		}
+		return true, err
+	})
+	return hits, err
+}
+
+func (p *Player) findKeyHits(ctx context.Context, processIndex int, parsed condition) (hits []target, err error) {
+	err = p.visitRequests(ctx, processIndex, func(request *decodedRequest) {
+		if slices.ContainsFunc(request.operations, func(operation protocol.Operation) bool {
+			return (parsed.kind == "key" || operation.Kind.IsMutation()) && MatchKey(parsed.operand, operation.FormatTarget())
+		}) {
+			hits = append(hits, target{causal.AccessID{Process: processIndex, Number: request.GetAccess()}, request.getSendTime()})
+		}
+	})
+	return hits, err
+}
+
+// findNextTargets returns the first hit of each condition that lies ahead and is not
+// excluded, or nil if a condition has none.
+func (p *Player) findNextTargets(breakpoint *Breakpoint, isExcluded map[causal.AccessID]bool) []target {
+	var targets []target
+	for _, hits := range breakpoint.hits {
+		index := slices.IndexFunc(hits, func(hit target) bool {
+			return !hit.time.Before(p.stop.time) && !p.isPassed(hit.AccessID) && !isExcluded[hit.AccessID] &&
+				!slices.ContainsFunc(targets, func(other target) bool { return other.Process == hit.Process })
+		})
+		if index < 0 {
+			return nil
+		}
+		targets = append(targets, hits[index])
+	}
+	return targets
+}
+
+func compareTargetTimes(first, second target) int { return first.time.Compare(second.time) }
+
+// Continue runs to the next breakpoint and returns it, or runs to the end and returns nil.
+func (p *Player) Continue(ctx context.Context) (*Breakpoint, error) {
+	isExcluded := map[causal.AccessID]bool{{Process: p.stop.current, Number: p.getStepOrigin(p.stop.current)}: !p.stop.time.IsZero() || len(p.stop.targets) > 0}
+	for {
+		var best *Breakpoint
+		var bestTargets []target
+		for _, breakpoint := range p.breakpoints {
+			targets := p.findNextTargets(breakpoint, isExcluded)
+			if targets != nil && (best == nil || slices.MaxFunc(targets, compareTargetTimes).time.Before(slices.MaxFunc(bestTargets, compareTargetTimes).time)) {
+				best, bestTargets = breakpoint, targets
+			}
+		}
+		if best == nil {
+			return nil, p.RunToEnd(ctx)
+		}
+		// A hit that must be passed before another can be reached is part of no later stop either.
+		err := p.movePlayer(func() error { return p.runToTargets(ctx, bestTargets) })
+		conflict, isConflict := errors.AsType[*pinConflictError](err)
+		if !isConflict {
+			return best, err
+		}
+		isExcluded[conflict.passed] = true
+	}
+}
+
+// ContinueBack returns to the previous hit of a breakpoint that has one condition, or to the start.
+func (p *Player) ContinueBack(ctx context.Context) (*Breakpoint, error) {
+	var best *Breakpoint
+	var bestHit target
+	for _, breakpoint := range p.breakpoints {
+		for _, hit := range breakpoint.hits[0] {
+			if len(breakpoint.hits) == 1 && p.isPassed(hit.AccessID) && hit.time.After(bestHit.time) {
+				best, bestHit = breakpoint, hit
+			}
+		}
+	}
+	if best == nil {
+		return nil, p.Restart(ctx)
+	}
+	return best, p.movePlayer(func() error { return p.runToTargets(ctx, []target{bestHit}) })
+}
+
+// ListTargets returns the accesses that the last move was to stop before.
+func (p *Player) ListTargets() []causal.AccessID { return p.stop.targets }
