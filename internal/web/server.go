@@ -1,0 +1,189 @@
+// Package web serves the timeline of one recording to a browser.
+//
+// The page is plain HTML, CSS and JavaScript, embedded in the binary, and draws on a canvas.
+// It requests only the lanes and the time window that are visible, at a level of detail that
+// fits the screen, so the size of a response does not depend on the size of the run.
+//
+// Every URL starts with a random token, since other users of the machine can reach a loopback
+// port and a recording holds secrets. A cookie would not do: browsers send it to every port.
+// Recorded text reaches the page only as JSON strings, which the page sets as text content.
+package web
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"reprise/internal/causal"
+	"reprise/internal/debugger"
+	"reprise/internal/recording"
+)
+
+//go:embed static
+var embeddedFiles embed.FS
+
+// Server is the http.Handler of one recording.
+type Server struct {
+	analyzer *debugger.Analyzer
+	runName  string
+	selected []int
+	token    string
+	routes   *http.ServeMux
+	// origin is the start of the run. Times in the API are milliseconds since then.
+	origin time.Time
+
+	playerMutex sync.Mutex
+	player      *debugger.Player // nil until the first replay request
+}
+
+// NewServer returns a server for the selected processes. The caller closes it.
+func NewServer(analyzer *debugger.Analyzer, runName string, selected []int) (*Server, error) {
+	staticFiles, err := fs.Sub(embeddedFiles, "static")
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{analyzer: analyzer, runName: runName, selected: selected, token: rand.Text(), routes: http.NewServeMux()}
+	server.origin, _ = analyzer.GetRunSpan()
+	server.routes.Handle("GET /", http.FileServerFS(staticFiles))
+	server.routes.HandleFunc("GET /api/perfetto", server.servePerfetto)
+	for pattern, compute := range map[string]func(context.Context, *query) (any, error){
+		"GET /api/run":     server.getRun,
+		"GET /api/why":     server.getExplanation,
+		"GET /api/window":  server.getWindow,
+		"GET /api/access":  server.getAccess,
+		"GET /api/search":  server.getMatches,
+		"POST /api/replay": server.moveReplay,
+	} {
+		server.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			response, err := compute(request.Context(), &query{server: server, request: request})
+			if err != nil {
+				writeError(writer, err)
+				return
+			}
+			writer.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(writer).Encode(response) // it fails only if the browser has gone
+		})
+	}
+	return server, nil
+}
+
+// GetPath returns the path of the page, which holds the token.
+func (s *Server) GetPath() string { return "/" + s.token + "/" }
+
+// Close ends the replay that the page started, if any.
+func (s *Server) Close() error {
+	s.playerMutex.Lock()
+	defer s.playerMutex.Unlock()
+	if s.player == nil {
+		return nil
+	}
+	return s.player.Close()
+}
+
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	header := writer.Header()
+	header.Set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("Cache-Control", "no-store")
+	token, _, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	switch {
+	case subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) != 1:
+		http.Error(writer, "Open the address that 'reprise view' printed. It contains the access token.", http.StatusForbidden)
+	case !hasSlash:
+		http.Redirect(writer, request, s.GetPath(), http.StatusFound)
+	default:
+		http.StripPrefix("/"+s.token, s.routes).ServeHTTP(writer, request)
+	}
+}
+
+// errInvalidParameter marks an error of the request rather than of the server.
+var errInvalidParameter = errors.New("invalid parameter")
+
+func writeError(writer http.ResponseWriter, err error) {
+	status := http.StatusInternalServerError
+	if errors.Is(err, errInvalidParameter) {
+		status = http.StatusBadRequest
+	}
+	http.Error(writer, err.Error(), status)
+}
+
+// query parses the parameters of a request and keeps the first error.
+type query struct {
+	server  *Server
+	request *http.Request
+	err     error
+}
+
+func (q *query) getText(name string) string { return q.request.URL.Query().Get(name) }
+
+func (q *query) parseNumber(name, text string, minimum, maximum float64) float64 {
+	number, err := strconv.ParseFloat(text, 64)
+	if err == nil && number >= minimum && number <= maximum {
+		return number
+	}
+	if q.err == nil {
+		q.err = fmt.Errorf("%w: %s is %q, expected a number from %g to %g", errInvalidParameter, name, text, minimum, maximum)
+	}
+	return minimum
+}
+
+func (q *query) getInteger(name string, minimum, maximum int) int {
+	return int(q.parseNumber(name, q.getText(name), float64(minimum), float64(maximum)))
+}
+
+// getTimeRange parses start and end.
+func (q *query) getTimeRange() (start, end time.Time) {
+	const maxMilliseconds = 1e11 // three years
+	startOffset := q.parseNumber("start", q.getText("start"), -maxMilliseconds, maxMilliseconds)
+	endOffset := q.parseNumber("end", q.getText("end"), startOffset, maxMilliseconds)
+	return q.server.origin.Add(time.Duration(startOffset * 1e6)), q.server.origin.Add(time.Duration(endOffset * 1e6))
+}
+
+// getProcesses parses a list of process indexes.
+func (q *query) getProcesses() []int {
+	const maxProcessCount = 128
+	var processIndexes []int
+	for text := range strings.FieldsFuncSeq(q.getText("processes"), func(character rune) bool { return character == ',' }) {
+		processIndexes = append(processIndexes, int(q.parseNumber("processes", text, 0, float64(len(q.server.analyzer.ListProcesses())-1))))
+	}
+	if len(processIndexes) > maxProcessCount && q.err == nil {
+		q.err = fmt.Errorf("%w: processes has %d elements and the limit is %d", errInvalidParameter, len(processIndexes), maxProcessCount)
+	}
+	return processIndexes
+}
+
+// getAccessID parses process and access.
+func (q *query) getAccessID() causal.AccessID {
+	processes := q.server.analyzer.ListProcesses()
+	id := causal.AccessID{Process: q.getInteger("process", 0, len(processes)-1)}
+	if q.err == nil {
+		id.Number = uint64(q.getInteger("access", 1, int(recording.GetLastAccess(&processes[id.Process]))))
+	}
+	return id
+}
+
+// getOffset converts an instant to milliseconds since the start of the run.
+func (s *Server) getOffset(instant time.Time) float64 { return s.getUnixOffset(instant.UnixNano()) }
+
+func (s *Server) getUnixOffset(nanoseconds int64) float64 {
+	return float64(nanoseconds-s.origin.UnixNano()) / 1e6
+}
+
+// getOptionalOffset returns nil, which JSON omits, for 0.
+func (s *Server) getOptionalOffset(nanoseconds int64) *float64 {
+	if nanoseconds == 0 {
+		return nil
+	}
+	return new(s.getUnixOffset(nanoseconds))
+}

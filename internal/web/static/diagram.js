@@ -1,0 +1,236 @@
+// The space-time diagram. Time runs to the right, and each process and hidden component has a lane.
+// A request runs from its process to a dot on its component, which stands for its effect, and back.
+
+import { LabelLayer } from "./labels.js";
+import { Painter } from "./painter.js";
+import { AXIS_HEIGHT, HEADER_WIDTH, formatDuration } from "./viewport.js";
+
+const KIND_COLORS = { read: "read", write: "write", error: "error", request: "muted", output: "text" };
+const DASH = [6, 4];
+
+export function getMarkKey(mark) {
+  return `${mark.process}:${mark.access}`;
+}
+
+export class Diagram {
+  // window is the last response of api/window, with the times that it was requested for.
+  window = { lanes: [], edges: [] };
+  explanation = null;
+  replayStop = null;
+  selectedKey = null;
+  #targets = [];
+  #stepByKey = new Map();
+
+  constructor(canvas, viewport) {
+    this.painter = new Painter(canvas);
+    this.viewport = viewport;
+  }
+
+  // Returns the mark that is nearest to a point, if one is within reach.
+  findMark(x, y) {
+    const getDistance = (target) => Math.hypot(target.x - x, target.y - y) - target.priority;
+    return this.#targets.filter((target) => getDistance(target) < 9).sort((a, b) => getDistance(a) - getDistance(b))[0]?.mark;
+  }
+
+  drawFrame() {
+    const { viewport, painter } = this;
+    painter.startFrame(viewport.width, viewport.height);
+    this.#targets = [];
+    this.#stepByKey = new Map(this.explanation?.steps.map((step, index) => [getMarkKey(step), { ...step, number: index + 1 }]));
+    const labels = new LabelLayer(painter, viewport);
+    const lanes = viewport.listVisibleLanes();
+    const loadedLanes = this.window.lanes.filter((loaded) => lanes.includes(viewport.findLane(loaded.process)));
+    const marks = loadedLanes.flatMap((loaded) => loaded.marks ?? []);
+    lanes.forEach((lane) => this.#drawLane(lane, labels));
+    this.#drawStaleIntervals();
+    loadedLanes.forEach((loaded) => this.#drawSummary(loaded, labels));
+    marks.forEach((mark) => this.#drawAccess(mark, labels));
+    this.window.edges.forEach((edge) => this.#drawEdge(edge));
+    marks.filter((mark) => mark.channel).forEach((mark) => this.#drawRequest(mark));
+    this.#addStepLabels(marks, labels);
+    labels.drawLabels();
+    this.#drawCut(lanes);
+    this.#drawHeaders(lanes);
+    this.#drawAxis();
+  }
+
+  #getPoint(laneKey, time) {
+    const lane = this.viewport.findLane(laneKey);
+    // The canvas drops shapes whose coordinates are far outside of it.
+    return lane && { x: Math.max(-1e5, Math.min(1e5, this.viewport.getX(time))), y: this.viewport.getY(lane) };
+  }
+
+  // The effect of a request lies between its send and its reply. Without a reply it is drawn just after the send.
+  #getEffectPoint(mark) {
+    const point = this.#getPoint(mark.channel, (mark.start + (mark.reply ?? mark.start)) / 2);
+    return point && mark.reply === undefined ? { x: point.x + 14, y: point.y } : point;
+  }
+
+  #drawLane(lane, labels) {
+    const { viewport, painter } = this;
+    const [y, height] = [viewport.getY(lane), viewport.getLaneHeight()];
+    if (lane.component) {
+      painter.fillRectangle(0, y - height / 2, viewport.width, height, { color: "component" });
+      painter.drawLine([{ x: 0, y }, { x: viewport.width, y }], { color: "faint", lineWidth: 2 });
+      return;
+    }
+    const { process } = lane;
+    const [start, end] = [this.#getPoint(lane.key, process.start), this.#getPoint(lane.key, process.end)];
+    painter.drawLine([{ x: 0, y: y + height / 2 }, { x: viewport.width, y: y + height / 2 }], { color: "border" });
+    painter.drawLine([start, end], { color: "muted", lineWidth: 2 });
+    painter.fillRectangle(end.x - 2, y - 9, 4, 18, { color: process.hasFailed ? "error" : "muted" });
+    if (process.hasFailed) labels.addLabel({ point: end, text: process.status, color: "error", priority: 2, side: 1 });
+  }
+
+  // Shades the time during which a script acted on a stale read.
+  #drawStaleIntervals() {
+    const steps = this.explanation?.steps ?? [];
+    const read = steps.find((step) => step.note === "stale read");
+    const write = steps.find((step) => step.note === "overwrites it");
+    const [start, end] = [read && this.#getPoint(read.process, read.time), write && this.#getPoint(write.process, write.time)];
+    if (!start || !end) return;
+    this.painter.fillRectangle(start.x, AXIS_HEIGHT, end.x - start.x, this.viewport.height, { color: "warning-surface", alpha: 0.55 });
+    const text = `${formatDuration(write.time - read.time)} from read to write, unprotected`;
+    if (this.painter.measureText(text, {}) < end.x - start.x) {
+      this.painter.drawText(text, (start.x + end.x) / 2, AXIS_HEIGHT + 12, { color: "write", align: "center" });
+    }
+  }
+
+  // Draws the gaps of a lane, and its activity if it has too many accesses to draw each.
+  #drawSummary(loaded, labels) {
+    const { viewport, painter } = this;
+    const y = viewport.getY(viewport.findLane(loaded.process));
+    const bins = loaded.bins ?? [];
+    const [left, maxCount] = [viewport.getX(this.window.start), Math.max(1, ...bins)];
+    const binWidth = (viewport.getX(this.window.end) - left) / bins.length;
+    bins.forEach((count, index) => {
+      const height = count && 3 + 0.4 * viewport.getLaneHeight() * Math.sqrt(count / maxCount);
+      painter.fillRectangle(left + index * binWidth, y - height / 2, binWidth * 0.8, height, { color: "faint" });
+    });
+    for (const time of loaded.errorTimes ?? []) painter.drawDiamond({ x: viewport.getX(time), y }, 6, { color: "error" });
+    for (const gap of loaded.gaps ?? []) {
+      const start = Math.max(viewport.getX(gap.start), 0);
+      const width = Math.max(8, Math.min(viewport.getX(gap.end ?? viewport.end), viewport.width) - start);
+      painter.fillRectangle(start, y - 14, width, 28, { color: "error-surface", border: "error" });
+      painter.fillStripes(start, y - 14, width, 28, "error");
+      labels.addLabel({ point: { x: Math.max(start, HEADER_WIDTH), y }, text: gap.text, color: "error", priority: 3, side: 1 });
+    }
+  }
+
+  #drawAccess(mark, labels) {
+    const { painter } = this;
+    const [start, end] = [this.#getPoint(mark.process, mark.start), this.#getPoint(mark.process, mark.end)];
+    const [key, isError] = [getMarkKey(mark), mark.kind === "error"];
+    const color = mark.isRefused ? "error" : KIND_COLORS[mark.kind] ?? "faint";
+    painter.fillRectangle(start.x - 1, start.y - 4, Math.max(2, end.x - start.x), 8, { color: isError ? "error" : "faint", alpha: isError ? 0.35 : 0.7 });
+    const point = isError ? end : start;
+    if (isError) painter.drawDiamond(point, 8, { color });
+    else if (mark.label) painter.drawDot(point, 2.5, { color });
+    if (key === this.selectedKey) painter.drawDot(point, 10, { color: "read", alpha: 0.3 });
+    this.#targets.push({ ...point, mark, priority: mark.label ? 4 : 0 });
+    if (mark.label && !this.#stepByKey.has(key)) {
+      labels.addLabel({ point, text: mark.label, color: color === "error" ? color : "muted", priority: isError ? 2 : 0, side: this.#getLabelSide(mark) });
+    }
+  }
+
+  // A label goes on the side of the lane that its request does not cross.
+  #getLabelSide(mark) {
+    const component = this.viewport.findLane(mark.channel) ?? this.viewport.lanes.find((lane) => lane.component);
+    return component?.position < this.viewport.findLane(mark.process).position ? 1 : -1;
+  }
+
+  #drawRequest(mark) {
+    const { painter } = this;
+    const effect = this.#getEffectPoint(mark);
+    if (!effect || effect.y < 0 || effect.y > this.viewport.height) return;
+    const isStep = this.#stepByKey.has(getMarkKey(mark));
+    const color = mark.isRefused ? "error" : KIND_COLORS[mark.kind];
+    const alpha = isStep ? 1 : this.#stepByKey.size ? 0.25 : 0.6;
+    const radius = isStep ? 6 : 3;
+    painter.drawArrow(this.#getPoint(mark.process, mark.start), effect, { color, alpha, lineWidth: isStep ? 2 : 1, inset: radius + 1 });
+    if (mark.reply !== undefined) painter.drawLine([effect, this.#getPoint(mark.process, mark.reply)], { color, alpha: alpha * 0.5 });
+    else painter.drawText("no reply", effect.x + 11, effect.y - 12, { color: "error", isBold: true });
+    painter.drawDot(effect, radius, { color, alpha: isStep ? 1 : 0.6, isHollow: mark.kind !== "write" });
+    this.#targets.push({ ...effect, mark, priority: 4 });
+  }
+
+  #drawEdge(edge) {
+    const toStep = this.#stepByKey.get(getMarkKey(edge.to));
+    const fromStep = this.#stepByKey.get(getMarkKey(edge.from));
+    const isEmphasized = toStep?.after.some((link) => link.from === fromStep?.location);
+    const from = (edge.isInferred && edge.from.channel && this.#getEffectPoint(edge.from)) || this.#getPoint(edge.from.process, edge.from.start);
+    const to = (edge.isInferred && edge.to.channel && this.#getEffectPoint(edge.to)) || this.#getPoint(edge.to.process, edge.to.end);
+    if (!from || !to) return;
+    // Arcs along one lane alternate sides, so that consecutive edges stay apart.
+    const side = (toStep?.number ?? 0) % 2 ? -1 : 1;
+    const bend = from.y === to.y ? side * Math.min(0.3 * this.viewport.getLaneHeight(), 14 + Math.abs(to.x - from.x) / 8) : 0;
+    const color = edge.isRejected ? "error" : edge.isInferred ? "inferred" : "recorded";
+    const alpha = isEmphasized ? 1 : this.#stepByKey.size ? 0.3 : 0.7;
+    this.painter.drawArrow(from, to, { color, alpha, bend, dash: edge.isInferred ? DASH : [], lineWidth: isEmphasized ? 2.2 : 1, inset: isEmphasized ? 8 : 3 });
+    if ((isEmphasized || edge.isRejected) && Math.abs(to.x - from.x) > 70) {
+      const text = edge.isRejected ? "rejected" : edge.confidence;
+      this.painter.drawText(text, (from.x + to.x) / 2, (from.y + to.y) / 2 + bend + 11 * Math.sign(bend || -1), { color, align: "center", size: 11 });
+    }
+  }
+
+  #addStepLabels(marks, labels) {
+    const markByKey = new Map(marks.map((mark) => [getMarkKey(mark), mark]));
+    for (const [key, step] of this.#stepByKey) {
+      const [mark, point] = [markByKey.get(key) ?? step, this.#getPoint(step.process, step.time)];
+      if (!point) continue;
+      labels.addLabel({ point, text: mark.label ?? step.text, note: step.note, number: step.number,
+        color: KIND_COLORS[mark.kind] ?? "text", priority: 4, side: this.#getLabelSide(mark) });
+    }
+  }
+
+  // Draws where the replay stands in each lane, and fades what it has not run yet.
+  #drawCut(lanes) {
+    const { replayStop, viewport, painter } = this;
+    if (!replayStop || replayStop.hasEnded) return;
+    const height = viewport.getLaneHeight();
+    const points = lanes.flatMap((lane) => {
+      const position = replayStop.positions.find((candidate) => candidate.process === lane.key);
+      const point = this.#getPoint(lane.key, Math.min(position?.time ?? Infinity, replayStop.time));
+      painter.fillRectangle(point.x, point.y - height / 2, 2e5, height, { color: "background", alpha: 0.6 });
+      if (lane.key === replayStop.current) painter.drawDot(point, 5, { color: "text" });
+      return [{ x: point.x, y: point.y - height / 2 }, { x: point.x, y: point.y + height / 2 }];
+    });
+    painter.drawLine(points, { color: "text", lineWidth: 2 });
+  }
+
+  #drawHeaders(lanes) {
+    const { viewport, painter } = this;
+    painter.fillRectangle(-1, 0, HEADER_WIDTH + 1, viewport.height + 1, { color: "background", border: "border" });
+    for (const lane of lanes) {
+      const { process, component } = lane;
+      const [y, height] = [viewport.getY(lane), viewport.getLaneHeight()];
+      if (component) painter.fillRectangle(0, y - height / 2, HEADER_WIDTH - 1, height, { color: "component" });
+      const lines = [
+        [(process ?? component).name, { color: "text", size: 13, isBold: true }],
+        [component ? `hidden · ${component.protocol}` : process.host, { color: "muted", size: 11 }],
+        [[process?.hasFailed && process.status, process?.gapCount && `${process.gapCount} gaps`].filter(Boolean).join(", "), { color: "error", size: 11, isBold: true }],
+      ];
+      lines.forEach(([text, style], index) => painter.drawText(painter.shortenText(text, HEADER_WIDTH - 22, style), 14, y - 8 + 17 * index, style));
+    }
+    const visibleFraction = (viewport.height - AXIS_HEIGHT) / (viewport.lanes.length * viewport.getLaneHeight());
+    if (visibleFraction < 1) {
+      const length = Math.max(20, (viewport.height - AXIS_HEIGHT) * visibleFraction);
+      painter.fillRectangle(2, AXIS_HEIGHT + viewport.scrollTop * visibleFraction, 4, length, { color: "faint", radius: 2 });
+    }
+  }
+
+  // The bar above the times shows which part of the run is visible.
+  #drawAxis() {
+    const { viewport, painter } = this;
+    painter.fillRectangle(-1, -1, viewport.width + 2, AXIS_HEIGHT + 1, { color: "background", border: "border" });
+    for (const { x, label } of viewport.listTicks()) {
+      painter.drawLine([{ x, y: AXIS_HEIGHT - 6 }, { x, y: AXIS_HEIGHT }], { color: "muted" });
+      painter.drawText(label, x, AXIS_HEIGHT - 15, { color: "muted", size: 11, align: "center" });
+    }
+    const getOverviewX = (time) => HEADER_WIDTH + Math.max(0, Math.min(1, time / viewport.run.duration)) * (viewport.width - HEADER_WIDTH - 10);
+    const [left, right] = [getOverviewX(viewport.start), getOverviewX(viewport.end)];
+    painter.fillRectangle(HEADER_WIDTH, 7, viewport.width - HEADER_WIDTH - 10, 5, { color: "component", radius: 2 });
+    painter.fillRectangle(left, 7, Math.max(4, right - left), 5, { color: "muted", radius: 2 });
+    painter.drawText(`${formatDuration(viewport.end - viewport.start)} shown`, 14, 11, { color: "muted", size: 11 });
+  }
+}

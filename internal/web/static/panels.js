@@ -1,0 +1,77 @@
+// The side panels. Recorded text is only ever appended as text nodes, never parsed as HTML.
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children.filter(Boolean));
+  return element;
+}
+
+function createButton(className, onClick, ...children) {
+  const button = createElement("button", className, ...children);
+  button.addEventListener("click", onClick);
+  return button;
+}
+
+function showPanel(id, ...children) {
+  const panel = document.getElementById(id);
+  panel.replaceChildren(...children.filter(Boolean));
+  panel.hidden = !panel.hasChildNodes();
+}
+
+function createLink(link, from = link.from) {
+  const grade = link.origin === "inferred" ? `inferred, ${link.confidence}` : link.origin;
+  const element = createElement("div", `link ${link.origin}`, `after ${from} (${grade})`);
+  element.title = link.evidence ?? link.rule;
+  return element;
+}
+
+function createStepCard(step, index, steps, onSelect) {
+  const findNumber = (location) => steps.findIndex((other) => other.location === location) + 1;
+  return createButton("card", () => onSelect(step),
+    createElement("div", "", createElement("span", "badge", String(index + 1)), createElement("strong", "", step.location), createElement("span", "note", step.note)),
+    createElement("div", "code", step.text),
+    step.code.length && createElement("div", "code muted", step.code.at(step.code.length > 1 ? 1 : 0)),
+    ...step.after.map((link) => createLink(link, findNumber(link.from))));
+}
+
+export function showExplanation(explanation, onSelect) {
+  showPanel("banner", explanation?.title && createElement("strong", "", explanation.title), explanation?.description);
+  if (!explanation) {
+    showPanel("explanation-panel", createElement("h2", "", "No script failed"),
+      createElement("p", "muted", "Drag to pan, and use the wheel to zoom. Click an access to see its payload, or to ask what led to it."));
+    return;
+  }
+  showPanel("explanation-panel",
+    createElement("h2", "failure", explanation.failure),
+    explanation.output.length && createElement("div", "code output", explanation.output.join("\n")),
+    ...explanation.steps.map((step, index, steps) => createStepCard(step, index, steps, onSelect)),
+    ...explanation.caveats.map((caveat) => createElement("p", "muted", caveat)),
+    createElement("p", "code muted", `$ ${explanation.command}`));
+}
+
+export function showAccess(detail, actions) {
+  showPanel("access-panel", ...detail ? [
+    createElement("h2", "", detail.location),
+    detail.request && createElement("p", "code", detail.request),
+    createElement("p", "code muted", detail.text),
+    ...detail.after.map((link) => createLink(link)),
+    createElement("div", "group", createButton("", actions.seek, "Replay to here"), createButton("", actions.explain, "Why?")),
+  ] : []);
+}
+
+export function showMatches(matches, onSelect) {
+  showPanel("search-panel", ...matches ? [
+    createElement("h2", "", matches.length ? "First matches" : "No payload matches"),
+    ...matches.map((match) => createButton("card", () => onSelect(match), createElement("strong", "", match.location), createElement("div", "code", match.text))),
+  ] : []);
+}
+
+export function showReplayStop(stop) {
+  const maxPositionCount = 12;
+  const positions = stop.positions.filter((position) => position.time !== undefined || stop.hasEnded).slice(0, maxPositionCount);
+  showPanel("replay-panel",
+    createElement("h2", "", stop.hasEnded ? "The replay has ended" : "Replay"),
+    ...positions.map((position) => createElement("div", position.process === stop.current ? "" : "muted", position.description)),
+    stop.stack.length && createElement("p", "code", stop.stack.join("\n")));
+}
