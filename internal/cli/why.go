@@ -27,6 +27,7 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	flags := newInspection(command).addJSONFlag(command)
+	readsStacks := command.Flags().Bool("stacks", false, "replay the Python scripts to read their stacks (default: if the scripts are short)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
 			explanation, err := explainRun(command.Context(), run, analyzer, arguments[1:])
@@ -36,7 +37,11 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 			} else if err != nil {
 				return err
 			}
-			if err := run.GuessCode(command.Context(), explanation.Steps); err != nil {
+			mode := debugger.StacksIfQuick
+			if command.Flags().Changed("stacks") {
+				mode = map[bool]debugger.StackMode{true: debugger.StacksAlways, false: debugger.StacksNever}[*readsStacks]
+			}
+			if err := analyzer.LocateCode(command.Context(), explanation, mode); err != nil {
 				return err
 			}
 			replayCommand := explanation.FormatCommand("replay", arguments[0])

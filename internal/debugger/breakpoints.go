@@ -157,7 +157,9 @@ func newRecordMatcher(ctx context.Context, parsed condition) (func(*Record) (boo
 			return strings.EqualFold(display.GetErrnoName(record.Access.GetErrno()), parsed.operand) && !record.isCodeLoading()
 		}
 	case "call":
-		isMatch = func(record *Record) bool { return record.getCall().String() == parsed.operand && !record.isCodeLoading() }
+		isMatch = func(record *Record) bool {
+			return record.getCall().String() == parsed.operand && !record.isCodeLoading()
+		}
 	case "error":
 		isMatch = (*Record).IsError
 	default:

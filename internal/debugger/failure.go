@@ -19,15 +19,15 @@ const maxMessageLineCount = 3
 
 // Failure is where an explanation ends: the end of a failed script, or a chosen access.
 type Failure struct {
-	Process string    `json:"process"`
-	Access  uint64    `json:"access"`
-	Time    time.Time `json:"time"`
+	ID      causal.AccessID `json:"-"`
+	Process string          `json:"process"`
+	Access  uint64          `json:"access"`
+	Time    time.Time       `json:"time"`
 	// Description is how the script ended, or the chosen access in the style of strace.
 	Description string `json:"description"`
 	// Output holds the last lines that the process wrote before, preferring standard error.
 	Output []string `json:"output"`
 
-	id        causal.AccessID
 	rawOutput string
 	// lastError is the last failed access or timeout, if it is among the last steps.
 	lastError *Step
@@ -74,7 +74,7 @@ func (a *Analyzer) readFailure(ctx context.Context, id causal.AccessID) (*Failur
 	// An error that this many further accesses follow was handled.
 	const maxErrorDistance = 24
 	process := &a.processes[id.Process]
-	failure := &Failure{Process: process.Name, Access: id.Number, Output: []string{}, id: id}
+	failure := &Failure{Process: process.Name, Access: id.Number, Output: []string{}, ID: id}
 	var output outputCollector
 	var lastError, last Record
 	errorDistance := 0

@@ -125,7 +125,9 @@ func (l *lane) findMarkByTime(instant int64, isBackward bool) (*Mark, error) {
 	return l.findMark(last.Access+1, false)
 }
 
-func compareMarkAccess(mark Mark, accessNumber uint64) int { return cmp.Compare(mark.Access, accessNumber) }
+func compareMarkAccess(mark Mark, accessNumber uint64) int {
+	return cmp.Compare(mark.Access, accessNumber)
+}
 
 // laneCache holds the lanes that were used last.
 type laneCache struct {

@@ -19,6 +19,8 @@ type Frame struct {
 	Text string `json:"text,omitempty"`
 	// IsGuess marks a line that was chosen for its resemblance to the request, not read from a stack.
 	IsGuess bool `json:"guess,omitempty"`
+
+	rawPath string
 }
 
 // FormatLine returns FILE:LINE and the source text.
@@ -33,9 +35,9 @@ func (f *Frame) FormatLine() string {
 	return text + ": " + f.Text
 }
 
-// GuessCode sets the Code of each request step that has none to the line of the script that
+// guessCode sets the Code of each request step that has none to the line of the script that
 // best resembles the request. It needs no replay and works for every language.
-func (e *Engine) GuessCode(ctx context.Context, steps []*Step) error {
+func (e *Engine) guessCode(ctx context.Context, steps []*Step) error {
 	var scriptIndexes []int
 	for _, step := range steps {
 		if script := e.GetScriptIndex(step.ID.Process); step.request != nil && step.Code == nil && !slices.Contains(scriptIndexes, script) {
@@ -67,7 +69,7 @@ func splitLetterWords(text string) []string {
 
 // guessFrame returns the line that has the request's verb and more of its other words than
 // any other line, or nil if there is no such line.
-func (e *Engine) guessFrame(files []*CodeFile, request *Request) []Frame {
+func (e *Engine) guessFrame(files []*CodeFile, request *Request) *Frame {
 	sent, _, _ := strings.Cut(request.Summary, " -> ")
 	words := splitLetterWords(sent)
 	if len(words) == 0 {
@@ -104,9 +106,9 @@ func (e *Engine) guessFrame(files []*CodeFile, request *Request) []Frame {
 	if len(best) != 1 {
 		return nil
 	}
-	return best
+	return &best[0]
 }
 
 func (e *Engine) formatSourceLine(line string) string {
-	return e.Formatter.FormatText(strings.ReplaceAll(strings.TrimRight(line, "\r\n"), "\t", "    "))
+	return e.Formatter.FormatLines(strings.TrimRight(line, "\r\n"))
 }

@@ -41,6 +41,7 @@ type Player struct {
 
 	breakpoints    []*Breakpoint
 	lastBreakpoint int
+	filesByProcess map[int][]*CodeFile
 }
 
 // processLimit says how far one process may run. Only that process's poller writes it during a run.
@@ -82,7 +83,7 @@ func (a *Analyzer) NewPlayer(ctx context.Context, processIndexes []int) (*Player
 		return nil, errors.New("the recording has no process to replay")
 	}
 	player := &Player{Analyzer: a, selected: replay.ExpandSelection(a.processes, processIndexes), limits: make([]processLimit, len(a.processes))}
-	player.stop.current = player.selected[0]
+	player.stop.current, player.filesByProcess = player.selected[0], map[int][]*CodeFile{}
 	var err error
 	if player.plan, err = a.index.BuildPlan(ctx, player.selected, true); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"reprise/internal/causal"
@@ -178,8 +179,13 @@ type Position struct {
 	// Description completes a sentence that starts with the name of the process.
 	Description string
 	// Awaited is the access that holds the process at a gate, or nil.
-	Awaited  *causal.AccessID
-	HasEnded bool
+	Awaited                     *causal.AccessID
+	IsInside, IsAtGap, HasEnded bool
+}
+
+// HasLiveProcess reports whether any process can still run.
+func (p *Player) HasLiveProcess() bool {
+	return slices.ContainsFunc(p.selected, func(processIndex int) bool { return p.statuses[processIndex].Next != nil })
 }
 
 // GetPosition returns where a replayed process stands.
@@ -190,7 +196,7 @@ func (p *Player) GetPosition(processIndex int) Position {
 	case status.State == replay.StateNotStarted:
 		position.Description = "has not started"
 	case status.State == replay.StateAtGap:
-		position.Description = "stopped at a " + display.FormatGap(status.Gap)
+		position.Description, position.IsAtGap = "stopped at a "+display.FormatGap(status.Gap), true
 	case status.State == replay.StateEnded:
 		position.Description, position.HasEnded = formatEnd(status.WaitStatus), true
 	case status.Next == nil:
@@ -198,7 +204,7 @@ func (p *Player) GetPosition(processIndex int) Position {
 	default:
 		position.Access, position.Time = status.Next.Access, p.limits[processIndex].clock.GetWallTime(status.Next.Time)
 		position.Description = fmt.Sprintf("is before access %d (%s)", position.Access, status.Next.Call)
-		if status.Next.Kind != event.KindEntry {
+		if position.IsInside = status.Next.Kind != event.KindEntry; position.IsInside {
 			position.Description = fmt.Sprintf("is inside access %d (%s)", position.Access, status.Next.Call)
 		}
 	}

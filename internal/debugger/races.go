@@ -84,7 +84,7 @@ func (a *Analyzer) newRaceRanker(ctx context.Context) (*raceRanker, error) {
 	for _, step := range explanation.Steps {
 		ranker.causeSteps[step.ID] = explanation.Cause != nil && explanation.Cause.Kind != KindError
 	}
-	ancestors, err := a.listAncestors(explanation.Failure.id)
+	ancestors, err := a.listAncestors(explanation.Failure.ID)
 	for _, found := range ancestors {
 		ranker.bearingByScript[a.GetScriptIndex(found.id.Process)] = BearingUpstream
 	}

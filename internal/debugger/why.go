@@ -57,8 +57,9 @@ type Step struct {
 	Note string `json:"note,omitempty"`
 	// After holds the links from earlier steps of other processes.
 	After []Link `json:"after"`
-	// Code is where the script made the access, innermost call first. See LocateCode.
-	Code []Frame `json:"code,omitempty"`
+	// Code is the line of the script that made the access, and Stack every frame, innermost first. See LocateCode.
+	Code  *Frame  `json:"code,omitempty"`
+	Stack []Frame `json:"stack,omitempty"`
 
 	request *Request
 }
@@ -273,7 +274,7 @@ func (a *Analyzer) addRecentSteps(ctx context.Context, explanation *Explanation,
 	const maxEdgeCount = 3
 	failure := explanation.Failure
 	var path []causal.Edge
-	for id := failure.id; len(path) < maxEdgeCount; id = path[0].From {
+	for id := failure.ID; len(path) < maxEdgeCount; id = path[0].From {
 		edges, err := a.listRecentEdges(id, historyAccessCount, func(*causal.Edge) bool { return true })
 		if err != nil {
 			return err
@@ -288,11 +289,11 @@ func (a *Analyzer) addRecentSteps(ctx context.Context, explanation *Explanation,
 	}
 	var last *Request
 	for _, found := range suspects {
-		if found.ID.Process == failure.id.Process && (last == nil || found.Access > last.Access) {
+		if found.ID.Process == failure.ID.Process && (last == nil || found.Access > last.Access) {
 			last = found.Request
 		}
 	}
-	name := a.GetProcessName(failure.id.Process)
+	name := a.GetProcessName(failure.ID.Process)
 	if last != nil {
 		insertStep(explanation, a.newRequestStep(last, ""))
 	}
@@ -326,7 +327,7 @@ func insertStep(explanation *Explanation, step *Step) {
 // completeExplanation names the scripts and the gaps that bear on the explanation.
 func (a *Analyzer) completeExplanation(explanation *Explanation) {
 	const maxGapCount = 3
-	isInvolved := map[int]bool{a.GetScriptIndex(explanation.Failure.id.Process): true}
+	isInvolved := map[int]bool{a.GetScriptIndex(explanation.Failure.ID.Process): true}
 	for _, step := range explanation.Steps {
 		isInvolved[a.GetScriptIndex(step.ID.Process)] = true
 	}

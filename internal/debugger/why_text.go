@@ -90,8 +90,8 @@ func (x *Explanation) writeSteps(output io.Writer) {
 			from := slices.IndexFunc(x.Steps, func(other *Step) bool { return other.FormatLocation() == link.From })
 			fmt.Fprintf(output, "%safter %d (%s)\n", indent, from+1, link.FormatReason())
 		}
-		for frameIndex, frame := range step.Code {
-			fmt.Fprintf(output, "%s%s %s\n", indent, []string{"at", "from"}[min(frameIndex, 1)], frame.FormatLine())
+		if step.Code != nil {
+			fmt.Fprintf(output, "%sat %s\n", indent, step.Code.FormatLine())
 		}
 	}
 }

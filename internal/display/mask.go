@@ -196,6 +196,15 @@ func findArgvSecrets(argv []string) map[int]int {
 // FormatText masks and escapes text.
 func (f *Formatter) FormatText(text string) string { return Escape(string(f.MaskBytes([]byte(text)))) }
 
+// FormatLines is FormatText, except that it keeps line feeds and turns tabs into spaces.
+func (f *Formatter) FormatLines(text string) string {
+	lines := strings.Split(strings.ReplaceAll(string(f.MaskBytes([]byte(text))), "\t", "    "), "\n")
+	for index, line := range lines {
+		lines[index] = Escape(strings.TrimSuffix(line, "\r"))
+	}
+	return strings.Join(lines, "\n")
+}
+
 // FormatPayload masks payload, truncates it to PayloadLimit and quotes it.
 func (f *Formatter) FormatPayload(payload []byte) string {
 	// A secret that starts inside the limit is still recognized from this much context.

@@ -94,7 +94,9 @@ func (s *Server) describeStop(ctx context.Context) (*replayResponse, error) {
 	}
 	// Most processes have no Python stack, and the stop is of use without one.
 	if frames, err := s.player.ReadStack(ctx); err == nil {
-		response.Stack = formatFrames(debugger.SelectScriptFrames(frames))
+		for _, frame := range debugger.SelectScriptFrames(frames) {
+			response.Stack = append(response.Stack, frame.FormatLine())
+		}
 	}
 	return response, nil
 }

@@ -88,7 +88,7 @@ type stepResponse struct {
 	Text     string          `json:"text"`
 	Note     string          `json:"note"`
 	After    []debugger.Link `json:"after"`
-	Code     []string        `json:"code"`
+	Code     string          `json:"code"`
 }
 
 // getExplanation explains the given access, or else the failure. It returns null if nothing failed.
@@ -120,18 +120,14 @@ func (s *Server) getExplanation(ctx context.Context, parameters *query) (any, er
 		response.Title, response.Description = cause.Kind.FormatTitle(), cause.Description
 	}
 	for _, step := range explanation.Steps {
+		code := ""
+		if step.Code != nil {
+			code = step.Code.FormatLine()
+		}
 		response.Steps = append(response.Steps, stepResponse{step.ID.Process, step.Access, step.FormatLocation(), s.getOffset(step.Time),
-			display.Escape(step.Channel), step.Text, step.Note, step.After, formatFrames(step.Code)})
+			display.Escape(step.Channel), step.Text, step.Note, step.After, code})
 	}
 	return response, nil
-}
-
-func formatFrames(frames []debugger.Frame) []string {
-	lines := []string{}
-	for _, frame := range frames {
-		lines = append(lines, frame.FormatLine())
-	}
-	return lines
 }
 
 func (s *Server) getAccess(ctx context.Context, parameters *query) (any, error) {

@@ -31,7 +31,7 @@ function createStepCard(step, index, steps, onSelect) {
   return createButton("card", () => onSelect(step),
     createElement("div", "", createElement("span", "badge", String(index + 1)), createElement("strong", "", step.location), createElement("span", "note", step.note)),
     createElement("div", "code", step.text),
-    step.code.length && createElement("div", "code muted", step.code.at(step.code.length > 1 ? 1 : 0)),
+    step.code && createElement("div", "code muted", step.code),
     ...step.after.map((link) => createLink(link, findNumber(link.from))));
 }
 

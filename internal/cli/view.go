@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/debugger"
+	"reprise/internal/web"
+)
+
+func init() { registerCommand(newViewCommand) }
+
+type viewFlags struct {
+	*inspection
+	port         uint16
+	perfettoPath string
+	from, to     time.Duration
+}
+
+func newViewCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "view RUN",
+		Short: "Show the timeline of a run in a browser",
+		Long: `Serve a space-time diagram of the run until interrupted, and print its address. The server listens only on
+loopback and the address holds a random token. From another machine, forward the port with ssh -L.
+
+With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
+		Example: "  reprise view nightly\n  reprise view nightly -p 'push-*' --perfetto trace.json --from 10m --to 10m5s",
+		GroupID: groupReplay,
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := &viewFlags{inspection: newInspection(command).addProcessFlag(command)}
+	command.Flags().Uint16Var(&flags.port, "port", 0, "listen on `PORT` (default: any free port)")
+	command.Flags().StringVar(&flags.perfettoPath, "perfetto", "", "write a trace to `FILE` and exit")
+	command.Flags().DurationVar(&flags.from, "from", 0, "start the trace this `DURATION` after the start of the run")
+	command.Flags().DurationVar(&flags.to, "to", 0, "end the trace this `DURATION` after the start of the run (default: at its end)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if flags.from < 0 || flags.to != 0 && flags.to <= flags.from || flags.perfettoPath == "" && (flags.from != 0 || flags.to != 0) {
+			return newUsageError("--from %s and --to %s must be increasing offsets, and need --perfetto", flags.from, flags.to)
+		}
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+			if flags.perfettoPath != "" {
+				return flags.writeTrace(command.Context(), analyzer, run.selected)
+			}
+			page, err := web.NewServer(analyzer, arguments[0], run.selected)
+			if err != nil {
+				return err
+			}
+			return errors.Join(flags.servePage(command, page), page.Close())
+		})
+	}
+	return command
+}
+
+func (f *viewFlags) writeTrace(ctx context.Context, analyzer *debugger.Analyzer, selected []int) error {
+	start, end := analyzer.GetRunSpan()
+	if f.to != 0 {
+		end = start.Add(f.to)
+	}
+	var trace bytes.Buffer
+	if err := analyzer.WritePerfettoTrace(ctx, &trace, selected, start.Add(f.from), end); err != nil {
+		return err
+	}
+	return os.WriteFile(f.perfettoPath, trace.Bytes(), 0o600)
+}
+
+func (f *viewFlags) servePage(command *cobra.Command, page *web.Server) error {
+	const readHeaderTimeout = 10 * time.Second
+	ctx, stop := newInterruptContext(command)
+	defer stop()
+	listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), f.port)))
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: page, ReadHeaderTimeout: readHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
+	fmt.Fprintf(command.OutOrStdout(), "http://%s%s\n", listener.Addr(), page.GetPath())
+	fmt.Fprintln(command.ErrOrStderr(), "Open this address in a browser. Press Ctrl-C to stop.")
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+		stop()
+		// The requests are canceled. They must end before the recording is closed.
+		return server.Shutdown(context.WithoutCancel(ctx))
+	}
+}

@@ -1,0 +1,142 @@
+package prompt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"reprise/internal/causal"
+	"reprise/internal/debugger"
+	"reprise/internal/recording"
+)
+
+// finishMove shows the stop, also after an interruption, and returns the error of the move.
+func (i *Interpreter) finishMove(ctx context.Context, err error) error {
+	i.frameIndex = -1
+	i.flushScriptOutput()
+	if err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return errors.Join(err, i.printStop(context.WithoutCancel(ctx), ""))
+}
+
+func (i *Interpreter) repeatMove(ctx context.Context, countText string, move func(context.Context) error) (err error) {
+	count := uint64(1)
+	if countText != "" {
+		if count, err = strconv.ParseUint(countText, 10, 32); err != nil || count == 0 {
+			return fmt.Errorf("COUNT is %q, expected a positive number", countText)
+		}
+	}
+	for ; count > 0 && err == nil; count-- {
+		if err = move(ctx); !i.player.HasLiveProcess() {
+			break
+		}
+	}
+	return i.finishMove(ctx, err)
+}
+
+func (i *Interpreter) stepFleet(ctx context.Context, count string) error {
+	return i.repeatMove(ctx, count, func(ctx context.Context) error { return i.player.StepFleet(ctx, false) })
+}
+
+func (i *Interpreter) stepFleetBack(ctx context.Context, count string) error {
+	return i.repeatMove(ctx, count, func(ctx context.Context) error { return i.player.StepFleet(ctx, true) })
+}
+
+func (i *Interpreter) stepProcess(ctx context.Context, count string) error {
+	return i.repeatMove(ctx, count, i.player.StepProcess)
+}
+
+func (i *Interpreter) stepProcessBack(ctx context.Context, count string) error {
+	return i.repeatMove(ctx, count, i.player.StepProcessBack)
+}
+
+func (i *Interpreter) undoMove(ctx context.Context, _ string) error {
+	return i.finishMove(ctx, i.player.Undo(ctx))
+}
+
+func (i *Interpreter) restartReplay(ctx context.Context, _ string) error {
+	return i.finishMove(ctx, i.player.Restart(ctx))
+}
+
+func (i *Interpreter) runToBreakpoint(ctx context.Context, move func(context.Context) (*debugger.Breakpoint, error)) error {
+	breakpoint, err := move(ctx)
+	if i.flushScriptOutput(); breakpoint != nil && err == nil {
+		i.printLine("Breakpoint %d: %s", breakpoint.Number, breakpoint.Text)
+	}
+	return i.finishMove(ctx, err)
+}
+
+func (i *Interpreter) continueForward(ctx context.Context, _ string) error {
+	return i.runToBreakpoint(ctx, i.player.Continue)
+}
+
+func (i *Interpreter) continueBackward(ctx context.Context, _ string) error {
+	return i.runToBreakpoint(ctx, i.player.ContinueBack)
+}
+
+// parseAccess parses PROCESS:NUMBER, or the number of a step of the last explanation.
+func (i *Interpreter) parseAccess(ctx context.Context, text string) (causal.AccessID, error) {
+	number, err := strconv.Atoi(text)
+	if err != nil {
+		processIndex, accessNumber, err := recording.ParseAccess(i.player.ListProcesses(), text)
+		return causal.AccessID{Process: processIndex, Number: accessNumber}, err
+	}
+	if i.explanation == nil {
+		if i.explanation, err = i.player.ExplainFailure(ctx); err != nil {
+			return causal.AccessID{}, fmt.Errorf("%q is not of the form PROCESS:NUMBER, and is no step of why: %w", text, err)
+		}
+	}
+	if number < 1 || number > len(i.explanation.Steps) {
+		return causal.AccessID{}, fmt.Errorf("why has steps 1 to %d, not %d; an access is PROCESS:NUMBER", len(i.explanation.Steps), number)
+	}
+	return i.explanation.Steps[number-1].ID, nil
+}
+
+func (i *Interpreter) seekAccess(ctx context.Context, text string) error {
+	id, err := i.parseAccess(ctx, text)
+	if err != nil {
+		return err
+	}
+	return i.finishMove(ctx, i.player.Seek(ctx, id))
+}
+
+func (i *Interpreter) addBreakpoint(ctx context.Context, text string) error {
+	breakpoint, err := i.player.AddBreakpoint(ctx, text)
+	if err == nil {
+		i.printBreakpoint(breakpoint)
+	}
+	return err
+}
+
+func (i *Interpreter) addWatchpoint(ctx context.Context, key string) error {
+	return i.addBreakpoint(ctx, "write "+key)
+}
+
+func (i *Interpreter) printBreakpoint(breakpoint *debugger.Breakpoint) {
+	var counts []string
+	for _, count := range breakpoint.GetHitCounts() {
+		counts = append(counts, strconv.Itoa(count))
+	}
+	i.printLine("Breakpoint %d: %s (matching accesses: %s)", breakpoint.Number, breakpoint.Text, strings.Join(counts, " and "))
+}
+
+func (i *Interpreter) printBreakpoints(context.Context, string) error {
+	for _, breakpoint := range i.player.ListBreakpoints() {
+		i.printBreakpoint(breakpoint)
+	}
+	if len(i.player.ListBreakpoints()) == 0 {
+		i.printLine("No breakpoints.")
+	}
+	return nil
+}
+
+func (i *Interpreter) deleteBreakpoint(_ context.Context, numberText string) error {
+	number, err := strconv.Atoi(numberText)
+	if numberText != "" && (err != nil || number < 1) {
+		return fmt.Errorf("NUMBER is %q, expected the number of a breakpoint", numberText)
+	}
+	return i.player.DeleteBreakpoint(number)
+}
