@@ -18,14 +18,14 @@ type SearchOptions struct {
 	// It does not match across two accesses.
 	Pattern   *regexp.Regexp
 	Processes []int
-	// Since and Until bound the time of a match, unless they are zero.
-	Since, Until time.Time
 	// MaxCount bounds the matches in each process. 0 is no bound.
 	MaxCount int
 }
 
 // Match is one access that a search found.
 type Match struct {
+	// Run is for callers that search several runs to set.
+	Run          string    `json:"run,omitempty"`
 	ProcessIndex int       `json:"-"`
 	Process      string    `json:"process"`
 	Access       uint64    `json:"access"`
@@ -37,19 +37,21 @@ type Match struct {
 	Excerpt string `json:"excerpt"`
 }
 
+// FormatText returns the call, its target and the excerpt.
+func (m *Match) FormatText() string {
+	if m.Target == "" {
+		return m.Call + " " + m.Excerpt
+	}
+	return m.Call + " <" + display.Escape(m.Target) + "> " + m.Excerpt
+}
+
 // Search returns the matches in order of time. It skips the loading of code.
 func (e *Engine) Search(ctx context.Context, options SearchOptions) ([]Match, error) {
 	matchesByProcess, err := mapProcesses(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
-		if !options.Until.IsZero() && e.processes[processIndex].Script.StartTime.After(options.Until) {
-			return nil, nil
-		}
 		err = e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
 			content, err := record.findMatch(ctx, options.Pattern)
-			if content == nil || record.GetTime().Before(options.Since) {
+			if content == nil {
 				return true, err
-			}
-			if !options.Until.IsZero() && record.GetTime().After(options.Until) {
-				return false, nil
 			}
 			matches = append(matches, Match{ProcessIndex: processIndex, Process: e.processes[processIndex].Name, Access: record.AccessNumber,
 				Time: record.GetTime().UTC(), Call: record.getCall().String(), Target: record.getTarget(), Excerpt: e.formatExcerpt(content, options.Pattern)})

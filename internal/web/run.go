@@ -159,7 +159,7 @@ func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error)
 	response := []matchResponse{}
 	for _, match := range matches[:min(len(matches), maxMatchCount)] {
 		response = append(response, matchResponse{match.ProcessIndex, match.Access, s.analyzer.FormatAccess(match.ProcessIndex, match.Access),
-			s.getOffset(match.Time), match.Call + " " + match.Excerpt})
+			s.getOffset(match.Time), match.FormatText()})
 	}
 	return response, err
 }
