@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -57,6 +59,19 @@ func claimDirectory(directory *os.File, mode fs.FileMode) error {
 		return fmt.Errorf("another agent uses the directory: %w", err)
 	}
 	return directory.Chmod(mode)
+}
+
+// ConfigureRuntime tunes the Go runtime for a process that runs only an agent, as far as
+// the environment does not. journal/agent-pipeline.md has the gain of each setting.
+func ConfigureRuntime() {
+	const maxProcessorCount, gcPercent, memoryLimit = 4, 400, 200 << 20
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))
+	}
+	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(gcPercent)
+		debug.SetMemoryLimit(memoryLimit)
+	}
 }
 
 func readBootID() (string, error) {

@@ -7,7 +7,7 @@ import (
 
 const (
 	// pollInterval is the time between passes over the rings. The shim makes no system call to wake the agent.
-	pollInterval = 5 * time.Millisecond
+	pollInterval = 10 * time.Millisecond
 	// quotaInterval and cleanupInterval are the periods of the drain loop's other work.
 	quotaInterval   = 20 * time.Millisecond
 	cleanupInterval = time.Second

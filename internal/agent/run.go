@@ -11,7 +11,7 @@ import (
 
 const (
 	// flushInterval is how long an event waits for others to share its segment.
-	flushInterval = 25 * time.Millisecond
+	flushInterval = 30 * time.Millisecond
 	// maxBatchSize is the uncompressed size at which a batch is flushed early.
 	maxBatchSize = 1 << 20
 	// maxBatchBlobCount keeps the hashes of a batch within the header that stores index.

@@ -45,8 +45,8 @@ func NewReader(mapping Mapping) (*Reader, error) {
 	r := &Reader{mapping: mapping, unread: map[chunkKey]int{}}
 	mapping.catchFault(func() { r.isStopped = mapping.GetHeader().ChunkLimit == 0 })
 	// One scan can see a chunk and miss its predecessor, which was claimed behind the scan.
-	r.scan()
-	r.scan()
+	r.scan(ChunkCount)
+	r.scan(ChunkCount)
 	firstSequences := map[uint32]uint32{}
 	for key := range r.unread {
 		if sequence, exists := firstSequences[key.process]; !exists || key.sequence < sequence {
@@ -67,19 +67,25 @@ func NewReader(mapping Mapping) (*Reader, error) {
 // ListProcesses looks for new processes and returns those that have events that are not
 // yet released. An empty result is final. The slice is not modified afterwards.
 func (r *Reader) ListProcesses() []*Process {
-	r.scan()
+	r.scan(r.allocatedCount)
 	return r.processes
 }
 
-func (r *Reader) scan() {
+// scan looks for new chunks among the first minCount, and beyond them as far as any is claimed.
+func (r *Reader) scan(minCount int) {
 	var added [ChunkCount / 64]uint64
+	wordCount := 0
 	r.mapping.catchFault(func() {
 		claimed := &r.mapping.GetHeader().Claimed
-		for word := range claimed {
-			added[word] = atomic.LoadUint64(&claimed[word]) &^ r.known[word]
+		for ; wordCount < len(claimed); wordCount++ {
+			current := atomic.LoadUint64(&claimed[wordCount])
+			if current == 0 && wordCount*64 >= minCount {
+				break // the shim claims the lowest free chunk, and none of these was ever in use
+			}
+			added[wordCount] = current &^ r.known[wordCount]
 		}
 	})
-	for word, remaining := range added {
+	for word, remaining := range added[:wordCount] {
 		for ; remaining != 0; remaining &= remaining - 1 {
 			r.addChunk(word*64 + bits.TrailingZeros64(remaining))
 		}
@@ -112,7 +118,7 @@ func (r *Reader) addChunk(chunk int) {
 // takeChunk hands an unread chunk to its process.
 func (r *Reader) takeChunk(key chunkKey) (chunk int, exists bool) {
 	if _, exists := r.unread[key]; !exists {
-		r.scan()
+		r.scan(r.allocatedCount)
 	}
 	chunk, exists = r.unread[key]
 	delete(r.unread, key)

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"sync"
+	"runtime"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -25,11 +25,35 @@ type compressor struct {
 }
 
 // maxPooledSize keeps the buffers of an unusually large segment out of the pool.
-const maxPooledSize = 16 << 20
+const maxPooledSize = 4 << 20
 
-var compressors = [...]sync.Pool{
-	LevelFast:    {New: func() any { return newCompressor(zstd.SpeedFastest, 1<<20) }},
-	LevelCompact: {New: func() any { return newCompressor(zstd.SpeedBetterCompression, 4<<20) }},
+// idleCompressors are free lists. A sync.Pool would hold one compressor of several
+// megabytes per processor, and rebuild them after garbage collections.
+var idleCompressors = [...]chan *compressor{
+	LevelFast:    make(chan *compressor, runtime.NumCPU()),
+	LevelCompact: make(chan *compressor, runtime.NumCPU()),
+}
+
+func acquireCompressor(level Level) *compressor {
+	select {
+	case idle := <-idleCompressors[level]:
+		return idle
+	default:
+	}
+	if level == LevelCompact {
+		return newCompressor(zstd.SpeedBetterCompression, 4<<20)
+	}
+	return newCompressor(zstd.SpeedFastest, 1<<20)
+}
+
+func releaseCompressor(level Level, released *compressor) {
+	if cap(released.body) > maxPooledSize {
+		released.body, released.output = nil, nil
+	}
+	select {
+	case idleCompressors[level] <- released:
+	default:
+	}
 }
 
 func newCompressor(level zstd.EncoderLevel, windowSize int) *compressor {
@@ -45,7 +69,8 @@ func newCompressor(level zstd.EncoderLevel, windowSize int) *compressor {
 // Encode returns the segment of the ranges, none of which may be empty. It fails if the
 // segment would exceed a limit. It is safe for concurrent use.
 func Encode(metadata *Metadata, ranges []*RangeEncoder, level Level) ([]byte, error) {
-	state := compressors[level].Get().(*compressor)
+	state := acquireCompressor(level)
+	defer releaseCompressor(level, state)
 	body, eventCount := state.body[:0], 0
 	var columnSizes [columnCount]int
 	for column := range columnCount {
@@ -71,9 +96,7 @@ func Encode(metadata *Metadata, ranges []*RangeEncoder, level Level) ([]byte, er
 	}
 	encoded := append(make([]byte, 0, 1+binary.MaxVarintLen32+len(output)), Version)
 	encoded = append(binary.AppendUvarint(encoded, uint64(len(header))), output...)
-	if state.body, state.output = body, output; cap(body) <= maxPooledSize {
-		compressors[level].Put(state)
-	}
+	state.body, state.output = body, output
 	return encoded, nil
 }
 
