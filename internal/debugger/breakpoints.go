@@ -196,13 +196,13 @@ func (p *Player) findKeyHits(ctx context.Context, processIndex int, parsed condi
 	return hits, err
 }
 
-// findNextTargets returns the first hit of each condition that lies ahead and is not
-// excluded, or nil if a condition has none.
-func (p *Player) findNextTargets(breakpoint *Breakpoint, isExcluded map[causal.AccessID]bool) []target {
+// findNextTargets returns the first hit of each condition that lies ahead and has
+// not been reported, or nil if a condition has none.
+func (p *Player) findNextTargets(breakpoint *Breakpoint) []target {
 	var targets []target
 	for _, hits := range breakpoint.hits {
 		index := slices.IndexFunc(hits, func(hit target) bool {
-			return !hit.time.Before(p.stop.time) && !p.isPassed(hit.AccessID) && !isExcluded[hit.AccessID] &&
+			return !p.isPassed(hit.AccessID) && !p.isReported[hit.AccessID] &&
 				!slices.ContainsFunc(targets, func(other target) bool { return other.Process == hit.Process })
 		})
 		if index < 0 {
@@ -217,12 +217,11 @@ func compareTargetTimes(first, second target) int { return first.time.Compare(se
 
 // Continue runs to the next breakpoint and returns it, or runs to the end and returns nil.
 func (p *Player) Continue(ctx context.Context) (*Breakpoint, error) {
-	isExcluded := map[causal.AccessID]bool{{Process: p.stop.current, Number: p.getStepOrigin(p.stop.current)}: !p.stop.time.IsZero() || len(p.stop.targets) > 0}
 	for {
 		var best *Breakpoint
 		var bestTargets []target
 		for _, breakpoint := range p.breakpoints {
-			targets := p.findNextTargets(breakpoint, isExcluded)
+			targets := p.findNextTargets(breakpoint)
 			if targets != nil && (best == nil || slices.MaxFunc(targets, compareTargetTimes).time.Before(slices.MaxFunc(bestTargets, compareTargetTimes).time)) {
 				best, bestTargets = breakpoint, targets
 			}
@@ -230,13 +229,13 @@ func (p *Player) Continue(ctx context.Context) (*Breakpoint, error) {
 		if best == nil {
 			return nil, p.RunToEnd(ctx)
 		}
-		// A hit that must be passed before another can be reached is part of no later stop either.
-		err := p.movePlayer(func() error { return p.runToTargets(ctx, bestTargets) })
+		err := p.movePlayer(func() error { return p.runToTargets(ctx, bestTargets, targetsAhead) })
 		conflict, isConflict := errors.AsType[*pinConflictError](err)
 		if !isConflict {
 			return best, err
 		}
-		isExcluded[conflict.passed] = true
+		// A hit that must be passed before another can be reached is part of no later stop either.
+		p.isReported[conflict.passed] = true
 	}
 }
 
@@ -254,7 +253,7 @@ func (p *Player) ContinueBack(ctx context.Context) (*Breakpoint, error) {
 	if best == nil {
 		return nil, p.Restart(ctx)
 	}
-	return best, p.movePlayer(func() error { return p.runToTargets(ctx, []target{bestHit}) })
+	return best, p.movePlayer(func() error { return p.runToTargets(ctx, []target{bestHit}, targetsAtTheirTime) })
 }
 
 // ListTargets returns the accesses that the last move was to stop before.

@@ -17,7 +17,9 @@ var (
 	libraryDirectories = []string{"/usr/lib/", "/usr/share/", "/usr/local/share/", "/lib/python", "/lib/perl", "/lib/ruby", "/lib/tcl", "/etc/python", "/etc/perl/"}
 	// runtimeSuffixes and runtimePrefixes identify what interpreters and libc load by themselves.
 	runtimeSuffixes = []string{".pyc", ".so", ".pth", "._pth", ".enc", ".gemspec", "/tclIndex", "/pyvenv.cfg", "/pybuilddir.txt", "/openssl.cnf"}
-	runtimePrefixes = []string{"/usr/", "/lib/", "/lib64/", "/etc/ld.so.", "/etc/localtime", "/etc/nsswitch.conf", "/etc/gai.conf", "/dev/urandom"}
+	runtimePrefixes = []string{"/usr/lib", "/usr/share/", "/usr/bin/", "/usr/local/lib", "/usr/local/share/", "/usr/local/bin/", "/lib/", "/lib64/",
+		"/etc/ld.so.", "/etc/localtime", "/etc/nsswitch.conf", "/etc/gai.conf", "/etc/host.conf", "/etc/ssl/certs/", "/etc/passwd", "/etc/group",
+		"/etc/services", "/etc/protocols", "/dev/urandom"}
 )
 
 var streamNames = [...]string{descriptor.Stdin: "stdin", descriptor.Stdout: "stdout", descriptor.Stderr: "stderr"}
@@ -46,8 +48,10 @@ func isOpenCall(call event.Call) bool {
 // loading a module, which says nothing about what the script did.
 func (r *Record) isCodeLoading() bool {
 	switch {
-	case r.Access == nil || r.Description.IsSocket():
+	case r.Access == nil:
 		return false
+	case r.Description.IsSocket():
+		return r.isNameServiceSetup()
 	case r.Description == nil:
 		isExec := r.Access.Entry.Call == unix.SYS_EXECVE && r.Access.GetErrno() == 0
 		return !isExec && isCodePath(string(r.Access.Entry.Buffers.Find(event.RolePath)))
@@ -55,6 +59,14 @@ func (r *Record) isCodeLoading() bool {
 		return r.Description.Kind == descriptor.KindDirectory ||
 			r.Description.Stream == descriptor.NoStream && isCodePath(r.Description.Path) && !r.isDataWrite()
 	}
+}
+
+// isNameServiceSetup reports whether libc is looking for the name service cache daemon.
+func (r *Record) isNameServiceSetup() bool {
+	if entry := r.Access.Entry; entry.Call == unix.SYS_SOCKET {
+		return entry.Arguments[0] == unix.AF_UNIX && entry.Arguments[1] == unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC
+	}
+	return strings.HasSuffix(r.Description.Remote.Path, "/nscd/socket")
 }
 
 func (r *Record) isDataWrite() bool {
@@ -80,8 +92,8 @@ func (r *Record) isTimeout() bool {
 }
 
 // IsError reports whether the record is a gap, a timeout or a failed access. It leaves
-// out the errors of normal operation: a non-blocking call that is not ready, a search
-// for a module, and the lookup of the name service cache daemon.
+// out the errors of normal operation: a non-blocking call that is not ready, and the
+// searches of an interpreter's start-up.
 func (r *Record) IsError() bool {
 	if r.Access == nil {
 		return r.Gap != nil
@@ -94,7 +106,9 @@ func (r *Record) IsError() bool {
 	case unix.EBADF:
 		return r.Access.Entry.Call != unix.SYS_CLOSE
 	default:
-		return !r.isCodeLoading() && !strings.HasSuffix(r.Access.GetPeer().Path, "/nscd/socket")
+		// getaddrinfo probes routes by connecting to port 0.
+		isRouteProbe := r.Description.IsDatagram() && r.Access.Entry.Call == unix.SYS_CONNECT && r.Access.GetPeer().IP.Port() == 0 && r.Access.GetPeer().Path == ""
+		return !isRouteProbe && !r.isCodeLoading()
 	}
 }
 

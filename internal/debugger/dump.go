@@ -83,7 +83,7 @@ func (e *Engine) Dump(ctx context.Context, options DumpOptions, write func(DumpL
 	}
 	return e.mergeRecords(ctx, options.Processes, newFilter, func(record *Record) (bool, error) {
 		if series := &seriesByProcess[record.Process]; series.firstAccess != 0 {
-			text := fmt.Sprintf("... accesses %d-%d load code (see --all)", series.firstAccess, series.lastAccess)
+			text := fmt.Sprintf("... accesses %d-%d load code and system files (see --all)", series.firstAccess, series.lastAccess)
 			*series = codeLoadingSeries{}
 			if err := write(DumpLine{record.GetTime(), e.GetProcessName(record.Process), text}); err != nil {
 				return false, err

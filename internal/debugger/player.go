@@ -41,6 +41,8 @@ type Player struct {
 
 	breakpoints    []*Breakpoint
 	lastBreakpoint int
+	// isReported holds the accesses before which this replay has already stopped.
+	isReported map[causal.AccessID]bool
 	filesByProcess map[int][]*CodeFile
 }
 
@@ -70,6 +72,18 @@ type target struct {
 	causal.AccessID
 	time time.Time
 }
+
+// targetMode refines runToTargets.
+type targetMode uint8
+
+const (
+	// targetsAhead never goes back, also for a target that a gate has held past its recorded time.
+	targetsAhead targetMode = iota
+	// targetsWithGatesOpen also runs whatever must precede the targets' accesses.
+	targetsWithGatesOpen
+	// targetsAtTheirTime returns to the recorded time of the targets, which a gate may then hold.
+	targetsAtTheirTime
+)
 
 // pinConflictError says that one target can be reached only after another is passed.
 type pinConflictError struct{ passed causal.AccessID }
@@ -123,7 +137,7 @@ func (p *Player) SetCurrent(processIndex int) error {
 
 // restartSession starts a new replay and runs it to cut, which is nil for the start.
 func (p *Player) restartSession(ctx context.Context, cut []uint64) error {
-	p.isMuted = true
+	p.isMuted, p.isReported = true, map[causal.AccessID]bool{}
 	err := p.Close()
 	if err != nil {
 		return err
@@ -238,14 +252,17 @@ func (p *Player) isReached(id causal.AccessID) bool {
 
 // runToTargets stops each target's process before its access, and every other process at
 // the recorded time of the earliest target, or later if a target depends on it.
-func (p *Player) runToTargets(ctx context.Context, targets []target) error {
+func (p *Player) runToTargets(ctx context.Context, targets []target, mode targetMode) error {
 	earliest := slices.MinFunc(targets, compareTargetTimes)
-	if earliest.time.Before(p.stop.time) || slices.ContainsFunc(targets, func(t target) bool { return p.isPassed(t.AccessID) }) {
+	if mode != targetsAhead && earliest.time.Before(p.stop.time) || slices.ContainsFunc(targets, func(t target) bool { return p.isPassed(t.AccessID) }) {
 		if err := p.restartSession(ctx, nil); err != nil {
 			return err
 		}
 	}
-	p.timeLimit, p.stop.time, p.stop.current, p.stop.targets = earliest.time, earliest.time, earliest.Process, nil
+	if mode != targetsAhead || earliest.time.After(p.stop.time) {
+		p.stop.time = earliest.time
+	}
+	p.timeLimit, p.stop.current, p.stop.targets = p.stop.time, earliest.Process, nil
 	for _, current := range targets {
 		p.limits[current.Process].pin, p.stop.targets = current.Number, append(p.stop.targets, current.AccessID)
 	}
@@ -253,8 +270,11 @@ func (p *Player) runToTargets(ctx context.Context, targets []target) error {
 		if err := p.runSession(ctx); err != nil {
 			return err
 		}
-		index := slices.IndexFunc(p.stop.targets, func(id causal.AccessID) bool { return !p.isReached(id) })
+		index := slices.IndexFunc(p.stop.targets, func(id causal.AccessID) bool {
+			return !p.isReached(id) || mode == targetsWithGatesOpen && p.statuses[id.Process].State == replay.StateWaiting
+		})
 		if index < 0 {
+			p.isReported[earliest.AccessID] = true
 			return nil
 		}
 		if err := p.releaseBlocker(p.stop.targets[index]); err != nil {

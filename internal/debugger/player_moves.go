@@ -26,7 +26,7 @@ func (p *Player) Seek(ctx context.Context, id causal.AccessID) error {
 	if err != nil {
 		return err
 	}
-	return p.movePlayer(func() error { return p.runToTargets(ctx, []target{{id, instant}}) })
+	return p.movePlayer(func() error { return p.runToTargets(ctx, []target{{id, instant}}, targetsWithGatesOpen) })
 }
 
 // readEntryTime returns the time of an access, or of the next one if it lies in a gap.
@@ -65,7 +65,8 @@ func (p *Player) StepProcess(ctx context.Context) error {
 		pin = mark.Access
 	}
 	return p.movePlayer(func() error {
-		p.limits[current].pin, p.stop.targets = pin, []causal.AccessID{{Process: current, Number: pin}}
+		id := causal.AccessID{Process: current, Number: pin}
+		p.limits[current].pin, p.stop.targets, p.isReported[id] = pin, []causal.AccessID{id}, true
 		return p.runSession(ctx)
 	})
 }
@@ -80,7 +81,7 @@ func (p *Player) StepProcessBack(ctx context.Context) error {
 	if mark == nil {
 		return ErrNoEarlierStop
 	}
-	return p.movePlayer(func() error { return p.runToTargets(ctx, []target{newTarget(current, mark)}) })
+	return p.movePlayer(func() error { return p.runToTargets(ctx, []target{newTarget(current, mark)}, targetsWithGatesOpen) })
 }
 
 func newTarget(processIndex int, mark *Mark) target {
@@ -103,7 +104,7 @@ func (p *Player) StepFleet(ctx context.Context, isBackward bool) error {
 	}
 	switch {
 	case best >= 0:
-		return p.movePlayer(func() error { return p.runToTargets(ctx, []target{newTarget(p.selected[best], candidates[best])}) })
+		return p.movePlayer(func() error { return p.runToTargets(ctx, []target{newTarget(p.selected[best], candidates[best])}, targetsAtTheirTime) })
 	case isBackward:
 		return ErrNoEarlierStop
 	default:
@@ -163,7 +164,11 @@ func (p *Player) Undo(ctx context.Context) error {
 	remaining, previous := p.history[:len(p.history)-1], p.history[len(p.history)-1]
 	err := p.movePlayer(func() error {
 		p.stop = previous
-		return p.restartSession(ctx, previous.cut)
+		err := p.restartSession(ctx, previous.cut)
+		for _, id := range previous.targets {
+			p.isReported[id] = id.Process == previous.current
+		}
+		return err
 	})
 	p.history = remaining
 	return err

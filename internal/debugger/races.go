@@ -208,6 +208,9 @@ func (a *Analyzer) confirmRaces(ctx context.Context, batch []*raceCandidates, li
 			}
 			if !isOrdered {
 				race.ConflictCount, race.First, race.Second = batch[examinedCount].count, a.newRequestStep(first, ""), a.newRequestStep(second, "")
+				if race.Key == "" && len(second.Operations) > 0 {
+					race.Key = second.Operations[0].Key
+				}
 				race.Second.After = append(race.Second.After, a.NewLink(&race.edge))
 				races = append(races, race)
 				break

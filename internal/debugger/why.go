@@ -237,11 +237,13 @@ func (a *Analyzer) linkStep(ctx context.Context, order *requestOrder, earlier []
 		if from == nil || !from.IsMutation() && !step.request.IsMutation() {
 			continue
 		}
-		if from.ID.Process == step.ID.Process {
+		if from.ID.Process == step.ID.Process && from.IsMutation() {
 			return nil
+		} else if from.ID.Process == step.ID.Process {
+			continue
 		}
 		link, err := a.linkRequests(ctx, order, from, step.request)
-		if link.Origin != OriginUnordered || from.ChannelID == step.request.ChannelID || !step.request.IsMutation() && step.Note != "lacks the change" {
+		if link.Origin != OriginUnordered || from.ChannelID == step.request.ChannelID {
 			step.After = append(step.After, link)
 		}
 		return err

@@ -88,7 +88,11 @@ func (x *Explanation) writeSteps(output io.Writer) {
 		fmt.Fprintf(output, "\n  %2d.  %s  %-*s  %s\n", index+1, display.FormatTimeOfDay(step.Time), width, step.FormatLocation(), text)
 		for _, link := range step.After {
 			from := slices.IndexFunc(x.Steps, func(other *Step) bool { return other.FormatLocation() == link.From })
-			fmt.Fprintf(output, "%safter %d (%s)\n", indent, from+1, link.FormatReason())
+			relation := "after"
+			if from >= 0 && step.request != nil && step.Time.Before(x.Steps[from].Time) {
+				relation = "sent first, but took effect after"
+			}
+			fmt.Fprintf(output, "%s%s %d (%s)\n", indent, relation, from+1, link.FormatReason())
 		}
 		if step.Code != nil {
 			fmt.Fprintf(output, "%sat %s\n", indent, step.Code.FormatLine())

@@ -154,7 +154,7 @@ type argumentBuffer struct {
 }
 
 // matchBuffers assigns the buffers of a call to its pointer arguments, by argument index.
-// What the call wrote replaces what it read, as in the pollfd array of poll.
+// What the call wrote replaces what it read, as in the pollfd array of poll, except for a timeout.
 func matchBuffers(spec *event.Spec, call Call) map[int]argumentBuffer {
 	matches := map[int]argumentBuffer{}
 	match := func(buffers event.Buffers, directions event.Direction) event.Buffers {
@@ -163,7 +163,9 @@ func matchBuffers(spec *event.Spec, call Call) map[int]argumentBuffer {
 				continue
 			}
 			var buffer argumentBuffer
-			if buffer, buffers = cutArgumentBuffer(buffers, bufferSpec); buffer.contents != nil {
+			_, isInput := matches[int(bufferSpec.Argument)]
+			isTimeout := isInput && bufferSpec.Shape == event.ShapeFixed
+			if buffer, buffers = cutArgumentBuffer(buffers, bufferSpec); buffer.contents != nil && !isTimeout {
 				matches[int(bufferSpec.Argument)] = buffer
 			}
 		}

@@ -46,7 +46,11 @@ func (i *Interpreter) stepFleetBack(ctx context.Context, count string) error {
 }
 
 func (i *Interpreter) stepProcess(ctx context.Context, count string) error {
-	return i.repeatMove(ctx, count, i.player.StepProcess)
+	err := i.repeatMove(ctx, count, i.player.StepProcess)
+	if err == nil && i.player.GetPosition(i.player.GetCurrent()).Awaited != nil {
+		i.printLine("  It cannot step alone: step that process, or run the fleet with next.")
+	}
+	return err
 }
 
 func (i *Interpreter) stepProcessBack(ctx context.Context, count string) error {
