@@ -2,10 +2,13 @@ package replay
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
@@ -92,6 +95,19 @@ func (p *process) findStream(call *event.Event) descriptor.Stream {
 		}
 	}
 	return descriptor.NoStream
+}
+
+// findOutputGap reports an access that moved bytes to a standard stream within the kernel, unrecorded.
+func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
+	if exit.Result <= 0 || entry.Call != unix.SYS_SENDFILE && entry.Call != unix.SYS_SPLICE {
+		return event.Gap{}, false
+	}
+	write := event.Event{Call: unix.SYS_WRITE, Arguments: entry.Arguments}
+	if entry.Call == unix.SYS_SPLICE {
+		write.Arguments[0] = entry.Arguments[2]
+	}
+	detail := fmt.Sprintf("%v wrote %d bytes of output that are not recorded", entry.Call, exit.Result)
+	return event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: detail}, p.findStream(&write) != descriptor.NoStream
 }
 
 func (p *process) beginOutput(entry *event.Event, isReplaced bool) {

@@ -101,8 +101,8 @@ func (p *process) step() (hasProgress bool, err error) {
 	if p.state == StateAtGap {
 		return false, nil
 	}
-	if hasProgress, err = p.verifyAvailable(); err != nil {
-		return false, err
+	if hasProgress, err = p.verifyAvailable(); err != nil || p.state == StateAtGap {
+		return hasProgress, err
 	}
 	hasFed, err := p.feedAvailable()
 	hasFlushed := p.channel != nil && p.channel.Flush()

@@ -119,6 +119,10 @@ func (p *process) commitEvent(verified *check) error {
 		p.beginOutput(e, verified.kind == checkSkipped)
 		p.table.ApplyEntry(e)
 	case event.KindExit:
+		if gap, isGap := p.findOutputGap(owner.verifiedEntry, e); isGap {
+			p.state, p.gap, p.checks = StateAtGap, gap, checkQueue{}
+			return nil
+		}
 		if err := p.endOutput(owner.verifiedEntry, e); err != nil {
 			return err
 		}
