@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/causal"
 	"reprise/internal/display"
 	"reprise/internal/event"
 	"reprise/internal/recording"
@@ -25,6 +26,8 @@ type replayFlags struct {
 	outputDirectory, tracePath, until string
 	sources                           []string
 	omitsInferred                     bool
+
+	rejectedEdges []causal.Edge // found by buildOptions
 }
 
 func newReplayCommand() *cobra.Command {
@@ -74,6 +77,7 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 		}
 	}
 	summary := report.NewSummary(opened, options, result, &f.formatter)
+	summary.AddRejectedEdges(opened.ListProcesses(), f.rejectedEdges)
 	if f.isJSON {
 		err = display.WriteJSONLines(command.OutOrStdout(), summary)
 	} else {
@@ -104,6 +108,11 @@ func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Record
 	defer func() { err = errors.Join(err, index.Close()) }()
 	if options.Plan, err = index.BuildPlan(ctx, options.Selected, !f.omitsInferred); err != nil {
 		return nil, err
+	}
+	if !f.omitsInferred {
+		if f.rejectedEdges, err = index.ListRejected(); err != nil {
+			return nil, err
+		}
 	}
 	if f.until != "" {
 		processIndex, access, err := parseAccess(opened, f.until)

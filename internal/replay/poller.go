@@ -74,8 +74,7 @@ func (p *poller) stepAll() (hasProgress bool) {
 	for _, process := range p.processes {
 		hasProcessProgress, err := process.step()
 		if err != nil {
-			p.session.fail(err)
-			return false
+			process.fail(err)
 		}
 		hasProgress = hasProgress || hasProcessProgress
 		hasEndedProcess = hasEndedProcess || process.state == StateEnded
@@ -115,7 +114,7 @@ func (p *poller) runWatchdog(ctx context.Context, now time.Time) {
 	spinCount := p.session.getSpinCount()
 	for _, process := range p.processes {
 		if err := process.checkLiveness(now); err != nil {
-			p.session.fail(err)
+			process.fail(err)
 		}
 		if process.channel != nil {
 			process.channel.SetSpinCount(spinCount)

@@ -98,7 +98,7 @@ func (p *process) activate(startTime int64) {
 
 // step verifies and feeds as much as it can without blocking.
 func (p *process) step() (hasProgress bool, err error) {
-	if p.state == StateAtGap {
+	if p.state == StateAtGap || p.state == StateFailed {
 		return false, nil
 	}
 	if hasProgress, err = p.verifyAvailable(); err != nil || p.state == StateAtGap {
@@ -109,6 +109,12 @@ func (p *process) step() (hasProgress bool, err error) {
 	hasProgress = hasProgress || hasFed || hasFlushed
 	p.hasProgress = p.hasProgress || hasProgress
 	return hasProgress, err
+}
+
+// fail halts the replay, and discards the checks that follow the failed one.
+func (p *process) fail(err error) {
+	p.state, p.checks = StateFailed, checkQueue{}
+	p.session.fail(err)
 }
 
 // isBusy reports whether the process will advance without the help of another.

@@ -48,6 +48,7 @@ const (
 	StateWaiting          // at a closed gate
 	StateHeld             // by Options.Control
 	StateAtGap
+	StateFailed // it diverged or met an error
 	StateEnded
 )
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 
+	"reprise/internal/causal"
 	"reprise/internal/display"
 	"reprise/internal/event"
 	"reprise/internal/replay"
@@ -19,6 +20,9 @@ type Summary struct {
 	Divergence        *Divergence      `json:"divergence"`
 	// Gaps lists every gap of the recording, in replayed processes and elsewhere.
 	Gaps []Gap `json:"gaps"`
+	// RejectedCycles has, for each inferred edge that is not enforced, the edges of the
+	// cycle that it would close, itself first.
+	RejectedCycles [][]string `json:"rejected_cycles,omitempty"`
 }
 
 // ProcessSummary is the state in which the replay left one process.
@@ -87,6 +91,17 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	return summary
 }
 
+// AddRejectedEdges reports the inferred edges that the plan leaves out.
+func (s *Summary) AddRejectedEdges(processes []event.Process, rejected []causal.Edge) {
+	for index := range rejected {
+		var cycle []string
+		for _, edge := range rejected[index].Cycle {
+			cycle = append(cycle, fmt.Sprintf("%s -> %s (%s)", edge.From.Format(processes), edge.To.Format(processes), edge.GetOrigin()))
+		}
+		s.RejectedCycles = append(s.RejectedCycles, cycle)
+	}
+}
+
 func (s *Summary) addGap(process *event.Process, gap event.Gap, hasHalted bool) {
 	s.Gaps = append(s.Gaps, Gap{process.Name, gap.Kind, gap.FirstAccess, hasHalted, display.FormatGap(gap)})
 }
@@ -105,7 +120,7 @@ func describeDivergence(processName string, divergence *replay.Divergence, forma
 
 // WriteText writes the summary for people.
 func (s *Summary) WriteText(output io.Writer) error {
-	const maxListedGaps = 10
+	const maxListedCount = 10
 	var text strings.Builder
 	accessCount := uint64(0)
 	for _, process := range s.Processes {
@@ -115,7 +130,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 		}
 	}
 	for index, gap := range s.Gaps {
-		if index == maxListedGaps {
+		if index == maxListedCount {
 			fmt.Fprintf(&text, "reprise: %d more gaps; see 'reprise ps'\n", len(s.Gaps)-index)
 			break
 		}
@@ -124,6 +139,13 @@ func (s *Summary) WriteText(output io.Writer) error {
 			verb = "halted at"
 		}
 		fmt.Fprintf(&text, "reprise: %s %s a gap: %s\n", display.Escape(gap.Process), verb, gap.description)
+	}
+	for index, cycle := range s.RejectedCycles {
+		if index == maxListedCount {
+			fmt.Fprintf(&text, "reprise: %d more rejected edges; see 'reprise edges'\n", len(s.RejectedCycles)-index)
+			break
+		}
+		fmt.Fprintf(&text, "reprise: rejected the first edge of this cycle: %s\n", display.Escape(strings.Join(cycle, ", ")))
 	}
 	if divergence := s.Divergence; divergence != nil {
 		fmt.Fprintf(&text, "reprise: diverged at %s:%d\n  expected: %s\n  actual:   %s\n", display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
