@@ -31,8 +31,9 @@ type fixture struct {
 
 func newFixture(t *testing.T, serviceNames ...string) fixture {
 	t.Helper()
-	cluster := testcluster.Start(t)
+	cluster := testcluster.New(t)
 	f := fixture{T: t, cluster: cluster, client: driver.Client{Binary: cluster.Binary, Home: cluster.Home}}
+	f.requireNoError(f.client.CreateCluster(f.newContext()))
 	var err error
 	f.servers, err = services.Start(t.Context(), serviceNames...)
 	f.requireNoError(err)

@@ -29,7 +29,7 @@ func (f fixture) switchToUnprivilegedCluster() (_ fixture, directory string) {
 		f.requireNoError(os.Chown(directory, unprivilegedID, unprivilegedID))
 	}
 	f.Cleanup(func() { f.requireNoError(client.StopCluster(f.Context())) })
-	f.requireSuccess(client.NewCommand("cluster", "up"))
+	f.requireNoError(client.CreateCluster(f.newContext()))
 	f.client, f.cluster = client, nil
 	return f, directory
 }

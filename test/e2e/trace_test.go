@@ -35,6 +35,7 @@ type traceVerdict struct {
 
 // checkTrace requires entry(from) before exit(to) for every edge that is not
 // rejected, and for every path of edges whose inner processes are not in the trace.
+// It also requires entry(from) before the gate that the edge names, which may be earlier.
 func checkTrace(trace []traceLine, edges []driver.Edge) traceVerdict {
 	var verdict traceVerdict
 	positions, previousLines := map[traceLine]int{}, map[string]traceLine{}
@@ -49,6 +50,13 @@ func checkTrace(trace []traceLine, edges []driver.Edge) traceVerdict {
 		positions[line], previousLines[line.Process] = position, line
 	}
 	isReplayed := func(line traceLine) bool { return previousLines[line.Process].Access > 0 }
+	requireOrder := func(from, to traceLine) {
+		fromPosition, hasFrom := positions[from]
+		toPosition, hasTo := positions[to]
+		if !hasFrom || !hasTo || fromPosition > toPosition {
+			verdict.violations = append(verdict.violations, fmt.Sprintf("%v does not precede %v", from, to))
+		}
+	}
 
 	edges = slices.DeleteFunc(slices.Clone(edges), func(edge driver.Edge) bool { return edge.IsRejected })
 	for _, first := range edges {
@@ -65,11 +73,10 @@ func checkTrace(trace []traceLine, edges []driver.Edge) traceVerdict {
 			} else {
 				verdict.indirectCount++
 			}
-			fromPosition, hasFrom := positions[from]
-			toPosition, hasTo := positions[to]
-			if !hasFrom || !hasTo || fromPosition > toPosition {
-				verdict.violations = append(verdict.violations, fmt.Sprintf("%v does not precede %v", from, to))
-			}
+			requireOrder(from, to)
+		}
+		if gate := parseEndpoint(first.Gate, first.GatePhase); isReplayed(gate) {
+			requireOrder(from, gate)
 		}
 	}
 	return verdict
@@ -138,6 +145,7 @@ func TestTraceCheckerFindsViolations(t *testing.T) {
 	}{
 		"honored edge":         {inOrder, []driver.Edge{{From: "a:1", To: "b:1"}}, 0},
 		"violated edge":        {reversed, []driver.Edge{{From: "a:1", To: "b:1"}}, 1},
+		"violated gate":        {inOrder, []driver.Edge{{From: "b:1", To: "a:1", Gate: "a:1", GatePhase: "entry"}}, 1},
 		"rejected edge":        {reversed, []driver.Edge{{From: "a:1", To: "b:1", IsRejected: true}}, 0},
 		"missing access":       {inOrder, []driver.Edge{{From: "a:1", To: "b:2"}}, 1},
 		"honored path":         {inOrder, throughRelay, 0},

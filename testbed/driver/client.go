@@ -34,10 +34,30 @@ func StartCluster(ctx context.Context, binary string) (Client, error) {
 		return Client{}, err
 	}
 	client := Client{Binary: binary, Home: home}
-	if _, err := client.NewCommand("cluster", "up").RunSuccessfully(ctx); err != nil {
+	if err := client.CreateCluster(ctx); err != nil {
 		return Client{}, errors.Join(err, client.DeleteCluster(ctx))
 	}
 	return client, nil
+}
+
+// CreateCluster starts a local cluster in c.Home, which has no configuration yet.
+// It raises admission_timeout, because an overloaded machine can exceed the
+// default, and a refused script would make a result depend on the machine's load.
+func (c Client) CreateCluster(ctx context.Context) error {
+	start := c.NewCommand("cluster", "up")
+	if _, err := start.RunSuccessfully(ctx); err != nil {
+		return err
+	}
+	configuration, err := os.OpenFile(filepath.Join(c.Home, "reprise.toml"), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = configuration.WriteString("\n[agent]\nadmission_timeout = \"1m\"\n")
+	if err := errors.Join(err, configuration.Close(), c.StopCluster(ctx)); err != nil {
+		return err
+	}
+	_, err = start.RunSuccessfully(ctx)
+	return err
 }
 
 // StopCluster stops the local cluster, even if ctx has ended, and keeps its data.

@@ -47,6 +47,9 @@ type Edge struct {
 	Confidence string `json:"confidence"`
 	Key        string `json:"key"`
 	IsRejected bool   `json:"rejected"`
+	// Gate is the access, and GatePhase its "entry" or "exit", that replay holds until the entry of From.
+	Gate      string `json:"gate"`
+	GatePhase string `json:"gate_phase"`
 }
 
 // ReplayReport is the last line of `replay --json`.
