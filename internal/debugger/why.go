@@ -347,6 +347,7 @@ func (a *Analyzer) completeExplanation(explanation *Explanation) {
 			explanation.Caveats = append(explanation.Caveats, a.GetProcessName(index)+" has a "+display.FormatGap(gap)+".")
 		}
 	}
+	slices.Sort(explanation.Scripts)
 	if unlistedCount > 0 {
 		explanation.Caveats = append(explanation.Caveats, display.FormatCount(unlistedCount, "other gap", "other gaps")+" may hide requests; see dump --errors.")
 	}

@@ -41,8 +41,9 @@ export class Diagram {
     const lanes = viewport.listVisibleLanes();
     const loadedLanes = this.window.lanes.filter((loaded) => lanes.includes(viewport.findLane(loaded.process)));
     const marks = loadedLanes.flatMap((loaded) => loaded.marks ?? []);
+    lanes.filter((lane) => lane.component).forEach((lane) => this.#fillLane(lane, viewport.width));
+    this.#drawStaleInterval();
     lanes.forEach((lane) => this.#drawLane(lane, labels));
-    this.#drawStaleIntervals();
     loadedLanes.forEach((loaded) => this.#drawSummary(loaded, labels));
     marks.forEach((mark) => this.#drawAccess(mark, labels));
     this.window.edges.forEach((edge) => this.#drawEdge(edge));
@@ -66,11 +67,15 @@ export class Diagram {
     return point && mark.reply === undefined ? { x: point.x + 14, y: point.y } : point;
   }
 
+  #fillLane(lane, width) {
+    const height = this.viewport.getLaneHeight();
+    this.painter.fillRectangle(0, this.viewport.getY(lane) - height / 2, width, height - 1, { color: "component" });
+  }
+
   #drawLane(lane, labels) {
     const { viewport, painter } = this;
     const [y, height] = [viewport.getY(lane), viewport.getLaneHeight()];
     if (lane.component) {
-      painter.fillRectangle(0, y - height / 2, viewport.width, height, { color: "component" });
       painter.drawLine([{ x: 0, y }, { x: viewport.width, y }], { color: "faint", lineWidth: 2 });
       return;
     }
@@ -83,13 +88,13 @@ export class Diagram {
   }
 
   // Shades the time during which a script acted on a stale read.
-  #drawStaleIntervals() {
+  #drawStaleInterval() {
     const steps = this.explanation?.steps ?? [];
     const read = steps.find((step) => step.note === "stale read");
     const write = steps.find((step) => step.note === "overwrites it");
     const [start, end] = [read && this.#getPoint(read.process, read.time), write && this.#getPoint(write.process, write.time)];
     if (!start || !end) return;
-    this.painter.fillRectangle(start.x, AXIS_HEIGHT, end.x - start.x, this.viewport.height, { color: "warning-surface", alpha: 0.55 });
+    this.painter.fillRectangle(start.x, AXIS_HEIGHT, end.x - start.x, this.viewport.height, { color: "warning-surface", alpha: 0.7 });
     const text = `${formatDuration(write.time - read.time)} from read to write, unprotected`;
     if (this.painter.measureText(text, {}) < end.x - start.x) {
       this.painter.drawText(text, (start.x + end.x) / 2, AXIS_HEIGHT + 12, { color: "write", align: "center" });
@@ -149,7 +154,7 @@ export class Diagram {
     const radius = isStep ? 6 : 3;
     painter.drawArrow(this.#getPoint(mark.process, mark.start), effect, { color, alpha, lineWidth: isStep ? 2 : 1, inset: radius + 1 });
     if (mark.reply !== undefined) painter.drawLine([effect, this.#getPoint(mark.process, mark.reply)], { color, alpha: alpha * 0.5 });
-    else painter.drawText("no reply", effect.x + 11, effect.y - 12, { color: "error", isBold: true });
+    else painter.drawText("no reply", effect.x, effect.y + 18, { color: "error", isBold: true, align: "center" });
     painter.drawDot(effect, radius, { color, alpha: isStep ? 1 : 0.6, isHollow: mark.kind !== "write" });
     this.#targets.push({ ...effect, mark, priority: 4 });
   }
@@ -169,14 +174,19 @@ export class Diagram {
     this.painter.drawArrow(from, to, { color, alpha, bend, dash: edge.isInferred ? DASH : [], lineWidth: isEmphasized ? 2.2 : 1, inset: isEmphasized ? 8 : 3 });
     if ((isEmphasized || edge.isRejected) && Math.abs(to.x - from.x) > 70) {
       const text = edge.isRejected ? "rejected" : edge.confidence;
-      this.painter.drawText(text, (from.x + to.x) / 2, (from.y + to.y) / 2 + bend + 11 * Math.sign(bend || -1), { color, align: "center", size: 11 });
+      const [x, y] = [(from.x + to.x) / 2, (from.y + to.y) / 2];
+      this.painter.drawText(text, bend ? x : x + 14, y + bend + 11 * Math.sign(bend), { color, align: bend ? "center" : "left", size: 11 });
     }
   }
 
   #addStepLabels(marks, labels) {
     const markByKey = new Map(marks.map((mark) => [getMarkKey(mark), mark]));
     for (const [key, step] of this.#stepByKey) {
-      const [mark, point] = [markByKey.get(key) ?? step, this.#getPoint(step.process, step.time)];
+      const mark = markByKey.get(key) ?? step;
+      // Steps that coincide in their process are told apart by their components.
+      const isCrowded = [...this.#stepByKey.values()].some((other) => other.process === step.process && other.channel !== step.channel &&
+        Math.abs(this.viewport.getX(other.time) - this.viewport.getX(step.time)) < 20);
+      const point = (isCrowded && mark.kind && this.#getEffectPoint(mark)) || this.#getPoint(step.process, step.time);
       if (!point) continue;
       labels.addLabel({ point, text: mark.label ?? step.text, note: step.note, number: step.number,
         color: KIND_COLORS[mark.kind] ?? "text", priority: 4, side: this.#getLabelSide(mark) });
@@ -192,7 +202,7 @@ export class Diagram {
       const position = replayStop.positions.find((candidate) => candidate.process === lane.key);
       const point = this.#getPoint(lane.key, Math.min(position?.time ?? Infinity, replayStop.time));
       painter.fillRectangle(point.x, point.y - height / 2, 2e5, height, { color: "background", alpha: 0.6 });
-      if (lane.key === replayStop.current) painter.drawDot(point, 5, { color: "text" });
+      if (lane.key === replayStop.current) painter.drawDot(point, 13, { color: "text", alpha: 0.25 });
       return [{ x: point.x, y: point.y - height / 2 }, { x: point.x, y: point.y + height / 2 }];
     });
     painter.drawLine(points, { color: "text", lineWidth: 2 });
@@ -203,12 +213,12 @@ export class Diagram {
     painter.fillRectangle(-1, 0, HEADER_WIDTH + 1, viewport.height + 1, { color: "background", border: "border" });
     for (const lane of lanes) {
       const { process, component } = lane;
-      const [y, height] = [viewport.getY(lane), viewport.getLaneHeight()];
-      if (component) painter.fillRectangle(0, y - height / 2, HEADER_WIDTH - 1, height, { color: "component" });
+      const y = viewport.getY(lane);
+      if (component) this.#fillLane(lane, HEADER_WIDTH - 1);
       const lines = [
         [(process ?? component).name, { color: "text", size: 13, isBold: true }],
         [component ? `hidden · ${component.protocol}` : process.host, { color: "muted", size: 11 }],
-        [[process?.hasFailed && process.status, process?.gapCount && `${process.gapCount} gaps`].filter(Boolean).join(", "), { color: "error", size: 11, isBold: true }],
+        [[process?.hasFailed && process.status, process?.gapCount && `gaps: ${process.gapCount}`].filter(Boolean).join(", "), { color: "error", size: 11, isBold: true }],
       ];
       lines.forEach(([text, style], index) => painter.drawText(painter.shortenText(text, HEADER_WIDTH - 22, style), 14, y - 8 + 17 * index, style));
     }

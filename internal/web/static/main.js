@@ -5,7 +5,7 @@ import { Diagram, getMarkKey } from "./diagram.js";
 import { showAccess, showExplanation, showMatches, showReplayStop } from "./panels.js";
 import { Viewport, formatDuration } from "./viewport.js";
 
-const PLAY_INTERVAL_MILLISECONDS = 350;
+const PLAY_INTERVAL_MILLISECONDS = 250;
 const PIXELS_PER_BIN = 4;
 
 const getElement = (id) => document.getElementById(id);

@@ -17,6 +17,7 @@ function showPanel(id, ...children) {
   const panel = document.getElementById(id);
   panel.replaceChildren(...children.filter(Boolean));
   panel.hidden = !panel.hasChildNodes();
+  panel.firstElementChild?.scrollIntoView({ block: "nearest" });
 }
 
 function createLink(link, from = link.from) {

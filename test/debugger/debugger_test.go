@@ -1,0 +1,34 @@
+// Package debugger_test tests the inspection commands, the prompt and the page on real recordings.
+package debugger_test
+
+import (
+	"flag"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/internal/testcluster"
+)
+
+var screenshotDirectory = flag.String("screenshots", "", "save screenshots of the page in this `directory`")
+
+func requireContains(t *testing.T, text string, expectedTexts ...string) {
+	t.Helper()
+	for _, expected := range expectedTexts {
+		if !strings.Contains(text, expected) {
+			t.Fatalf("expected %q in:\n%s", expected, text)
+		}
+	}
+}
+
+// TestIncidents records the tutorial's runs once, for all of its subtests.
+func TestIncidents(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	testcluster.RequireOutput(t, cluster.NewProgramCommand(filepath.Join(testcluster.GetRepositoryRoot(t), "examples", "record_incidents.sh")))
+	for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
+		"Page":          testPage,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, cluster) })
+	}
+}
