@@ -71,6 +71,6 @@ type Protocol struct {
 	Detect     func(*Conversation) Match
 	NewDecoder func(*Conversation) Decoder
 	// CompareReplies reports whether two Reply.Bytes of the same request are equivalent.
-	// It is nil if recorded requests cannot be sent again to another server.
+	// Both are whole replies that the decoder framed.
 	CompareReplies func(request, recorded, actual []byte) bool
 }

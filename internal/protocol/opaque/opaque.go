@@ -82,10 +82,11 @@ func (d *decoder) emitRequest() {
 	if request.Reply.IsPresent() {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}
-	request.Summarize = summarizeRequest
+	request.Summarize = SummarizeRequest
 	d.conversation.EmitOpaque(request)
 }
 
-func summarizeRequest(request *protocol.Request) string {
+// SummarizeRequest is the protocol.Request.Summarize of opaque requests: the bytes themselves.
+func SummarizeRequest(request *protocol.Request) string {
 	return protocol.FormatSummary(request, string(request.Send.Bytes), string(request.Reply.Bytes))
 }

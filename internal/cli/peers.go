@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/causal"
+	"reprise/internal/display"
+)
+
+func init() { registerCommand(newPeersCommand) }
+
+// peerRow is the JSON form of a hidden component.
+type peerRow struct {
+	Peer            string   `json:"peer"`
+	Addresses       []string `json:"addresses"`
+	Decoder         string   `json:"decoder"`
+	ProcessCount    int      `json:"process_count"`
+	ConnectionCount int64    `json:"connection_count"`
+	RequestCount    int64    `json:"request_count"`
+	DecodedBytes    int64    `json:"decoded_bytes"`
+	UndecodedBytes  int64    `json:"undecoded_bytes"`
+	UndecodedShare  float64  `json:"undecoded_share"`
+	IsEncrypted     bool     `json:"encrypted"`
+	FallbackReason  string   `json:"fallback_reason,omitempty"`
+}
+
+func newPeersCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "peers RUN",
+		Short: "List the hidden components of a run, and how much of their traffic was decoded",
+		Long: `Peers lists what the scripts talked to and that was not recorded itself. Undecoded traffic
+has no keys, so it is ordered only by content and timing, and races in it can be missed.`,
+		Example: "  reprise peers nightly\n  reprise peers nightly --json",
+		GroupID: groupInspect,
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := newInspection(command).addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.inspectRun(command, arguments[0], func(run *inspectedRun) error {
+			index, err := openIndex(command.Context(), run.opened)
+			if err != nil {
+				return err
+			}
+			defer index.Close()
+			rows := listPeerRows(index.ListComponents(), &flags.formatter)
+			if flags.isJSON {
+				return display.WriteJSONLines(run.output, rows...)
+			}
+			return writePeerTable(run.output, rows)
+		})
+	}
+	return command
+}
+
+func listPeerRows(components []causal.Component, formatter *display.Formatter) []peerRow {
+	var rows []peerRow
+	for _, component := range components {
+		if len(component.Addresses) == 0 { // the file system
+			continue
+		}
+		statistics := component.Statistics
+		rows = append(rows, peerRow{
+			Peer: component.Name, Addresses: component.Addresses, Decoder: statistics.Protocol, ProcessCount: len(component.Processes),
+			ConnectionCount: component.ConnectionCount, RequestCount: component.RequestCount,
+			DecodedBytes: statistics.DecodedSize, UndecodedBytes: statistics.UndecodedSize,
+			UndecodedShare: float64(statistics.UndecodedSize) / float64(max(statistics.DecodedSize+statistics.UndecodedSize, 1)),
+			IsEncrypted:    statistics.IsEncrypted, FallbackReason: string(formatter.MaskBytes([]byte(statistics.FallbackReason))),
+		})
+	}
+	return rows
+}
+
+// formatShare rounds up, so that only a share of zero is shown as 0%.
+func formatShare(share float64) string { return fmt.Sprintf("%g%%", math.Ceil(share*1000)/10) }
+
+func writePeerTable(output io.Writer, rows []peerRow) error {
+	table := display.NewTable(output, "PEER", "DECODER", "PROCESSES", "CONNECTIONS", "REQUESTS", "BYTES", "UNDECODED", "NOTES")
+	for _, row := range rows {
+		var notes []string
+		if row.IsEncrypted {
+			notes = append(notes, "encrypted")
+		}
+		if !slices.Equal(row.Addresses, []string{row.Peer}) {
+			notes = append(notes, "at "+strings.Join(row.Addresses, ", "))
+		}
+		if row.FallbackReason != "" {
+			notes = append(notes, "fell back: "+row.FallbackReason)
+		}
+		table.AddRow(row.Peer, row.Decoder, row.ProcessCount, row.ConnectionCount, row.RequestCount,
+			display.FormatByteCount(row.DecodedBytes+row.UndecodedBytes), formatShare(row.UndecodedShare), cmp.Or(strings.Join(notes, "; "), "-"))
+	}
+	return table.Flush()
+}

@@ -1,0 +1,164 @@
+package live
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/event"
+	"reprise/internal/protocol"
+	"reprise/internal/protocol/decode"
+	"reprise/internal/traffic"
+)
+
+const (
+	// maxHeldSize bounds the memory for the requests and replies of all routes.
+	maxHeldSize = 4 << 30
+	// effectOverhead is charged for each request besides its bytes.
+	effectOverhead = 512
+)
+
+// effect is one recorded request, to be forwarded once.
+type effect struct {
+	id          traffic.RequestID
+	connection  *scratchConnection
+	sent, reply []byte
+	summary     string
+	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess
+	// is 0 if the script did not wait for a reply.
+	sendAccess, replyAccess        uint64
+	recordedDuration               time.Duration
+	hasReply, isOpaque, isBlocking bool
+	isLastOfConnection             bool
+
+	// These are guarded by StandIn.mutex.
+	prerequisiteCount int
+	successors        []*effect
+	isComplete        bool
+}
+
+func (e *effect) addSuccessor(successor *effect) {
+	e.successors = append(e.successors, successor)
+	successor.prerequisiteCount++
+}
+
+// connectionLoader is the state of one recorded connection while its process is read.
+type connectionLoader struct {
+	effects []*effect
+	// unsolicited is what an opaque peer sent by itself, such as a greeting. It is expected before the next reply.
+	unsolicited     []byte
+	isMultiplexed   bool
+	hasSubscription bool
+}
+
+func (l *connectionLoader) addRequest(request *traffic.Request) {
+	if request.IsNotification {
+		if request.IsOpaque && !request.Connection.Endpoint.IsDatagram {
+			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)
+		}
+		return
+	}
+	added := &effect{
+		id: request.ID, sent: bytes.Clone(request.Send.Bytes), reply: append(l.unsolicited, request.Reply.Bytes...), summary: request.GetSummary(),
+		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: request.IsOpaque, isBlocking: request.IsBlocking,
+	}
+	// A server may refuse a request before all of it has been sent.
+	if duration := request.Reply.Last.Time - request.Send.Last.Time; added.hasReply && duration >= 0 {
+		added.replyAccess, added.recordedDuration = request.Reply.Last.Access, time.Duration(duration)
+	}
+	l.effects, l.unsolicited = append(l.effects, added), nil
+	l.isMultiplexed = l.isMultiplexed || request.Send.Bytes == nil
+	l.hasSubscription = l.hasSubscription || slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
+		return operation.Kind == protocol.KindSubscribe
+	})
+}
+
+// linkEffects orders the requests of a stream. Each datagram gets a socket of its own.
+func (l *connectionLoader) linkEffects(recorded *traffic.Connection, target *route, owner *process) error {
+	if l.isMultiplexed {
+		return newRefusal("the requests to %q use gRPC, whose frames cannot be forwarded one request at a time", target.component.Name)
+	}
+	selected, err := decode.FindProtocol(recorded.Statistics.Protocol)
+	if err != nil {
+		return err
+	}
+	for index, current := range l.effects {
+		if index == 0 || recorded.Endpoint.IsDatagram {
+			current.connection = &scratchConnection{route: target, protocol: selected, isDatagram: recorded.Endpoint.IsDatagram}
+		} else {
+			current.connection = l.effects[index-1].connection
+			l.effects[index-1].addSuccessor(current)
+		}
+		// Publishers learn the number of subscribers, so a subscription outlasts its last request.
+		current.isLastOfConnection = recorded.Endpoint.IsDatagram || index == len(l.effects)-1 && !l.hasSubscription
+		owner.addEffect(current)
+	}
+	return nil
+}
+
+// loadEffects reads the requests of every process that used a routed component.
+func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) error {
+	var heldSize atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, owner := range s.clients {
+		group.Go(func() error {
+			loaders := map[*traffic.Connection]*connectionLoader{}
+			err := s.options.Index.ReadRequests(ctx, owner.index, func(request *traffic.Request) {
+				if routes[request.Connection.Channel.ID] == nil || heldSize.Add(int64(effectOverhead+len(request.Send.Bytes)+len(request.Reply.Bytes))) > maxHeldSize {
+					return
+				}
+				if loaders[request.Connection] == nil {
+					loaders[request.Connection] = &connectionLoader{}
+				}
+				loaders[request.Connection].addRequest(request)
+			})
+			if heldSize.Load() > maxHeldSize {
+				return newRefusal("the requests and replies exceed %d bytes", maxHeldSize)
+			}
+			for recorded, loader := range loaders {
+				if err == nil {
+					err = loader.linkEffects(recorded, routes[recorded.Channel.ID], owner)
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// loadEdges orders the effects by the inferred edges that were not rejected.
+func (s *StandIn) loadEdges() error {
+	effects := map[traffic.RequestID]*effect{}
+	for _, owner := range s.clients {
+		for _, current := range owner.effects {
+			effects[current.id] = current
+		}
+	}
+	for _, owner := range s.clients {
+		for edge, err := range s.options.Index.ReadEdgesTo(owner.index, 1, s.summaries[owner.index].AccessCount) {
+			if err != nil {
+				return err
+			}
+			if from, to := effects[edge.FromRequest], effects[edge.ToRequest]; from != nil && to != nil && from != to && !edge.IsRejected {
+				from.addSuccessor(to)
+			}
+		}
+	}
+	return nil
+}
+
+// checkGaps refuses a process that would stop before requests that others wait for.
+func checkGaps(summary *event.Process) error {
+	for _, gap := range summary.Gaps {
+		if gap.Kind != event.GapConcurrentThreads {
+			return newRefusal("%q has a gap (%s) at access %d, so requests may be missing", summary.Name, gap.Kind, gap.FirstAccess)
+		}
+	}
+	return nil
+}
