@@ -28,6 +28,7 @@ type replayFlags struct {
 	omitsInferred                     bool
 
 	rejectedEdges []causal.Edge // found by buildOptions
+	live          liveReplay
 }
 
 func newReplayCommand() *cobra.Command {
@@ -52,6 +53,8 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 	command.Flags().StringVar(&flags.until, "until", "", "stop when `PROCESS:NUMBER` has completed")
 	command.Flags().StringArrayVar(&flags.sources, "source", nil, "use an edited file or directory: `RECORDED_PATH=LOCAL_PATH` (repeatable)")
 	command.Flags().BoolVar(&flags.omitsInferred, "no-inferred", false, "leave out the inferred edges")
+	command.Flags().StringArrayVar(&flags.live.routes, "live", nil, "forward a peer's requests to a scratch copy and compare the replies: `RECORDED_ADDRESS=SCRATCH_ADDRESS` (repeatable)")
+	command.MarkFlagsMutuallyExclusive("live", "until")
 	return command
 }
 
@@ -78,6 +81,7 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 	}
 	summary := report.NewSummary(opened, options, result, &f.formatter)
 	summary.AddRejectedEdges(opened.ListProcesses(), f.rejectedEdges)
+	summary.LiveRequestCount = f.live.forwardedCount
 	if f.isJSON {
 		err = display.WriteJSONLines(command.OutOrStdout(), summary)
 	} else {
@@ -113,6 +117,9 @@ func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Record
 		if f.rejectedEdges, err = index.ListRejected(); err != nil {
 			return nil, err
 		}
+	}
+	if err := f.live.prepareStandIn(ctx, options, index, !f.omitsInferred); err != nil {
+		return nil, err
 	}
 	if f.until != "" {
 		processIndex, access, err := parseAccess(opened, f.until)
@@ -158,6 +165,9 @@ func (f *replayFlags) runSession(ctx context.Context, command *cobra.Command, op
 		trace := report.NewTrace(file, processes)
 		defer func() { err = errors.Join(err, trace.Flush(), file.Close()) }()
 		options.Observe = trace.WriteEvent
+	}
+	if f.live.standIn != nil {
+		return f.live.runSession(ctx, *options, &f.formatter)
 	}
 	session, err := replay.Start(*options)
 	if err != nil {

@@ -148,13 +148,15 @@ func (s *StandIn) Start(ctx context.Context, wakeReplay func()) {
 			continue
 		}
 		wakeups := make(chan struct{}, 1)
-		client.wake = func() {
-			select {
-			case wakeups <- struct{}{}:
-			default:
-			}
-		}
+		client.wake = func() { signalWakeup(wakeups) }
 		s.running.Go(func() { s.fail(s.walkProcess(client.index, wakeups)) })
+	}
+}
+
+func signalWakeup(wakeups chan<- struct{}) {
+	select {
+	case wakeups <- struct{}{}:
+	default:
 	}
 }
 

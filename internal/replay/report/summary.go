@@ -23,6 +23,8 @@ type Summary struct {
 	// RejectedCycles has, for each inferred edge that is not enforced, the edges of the
 	// cycle that it would close, itself first.
 	RejectedCycles [][]string `json:"rejected_cycles,omitempty"`
+	// LiveRequestCount is the number of requests that scratch services answered as recorded.
+	LiveRequestCount int `json:"live_request_count,omitempty"`
 }
 
 // ProcessSummary is the state in which the replay left one process.
@@ -146,6 +148,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 			break
 		}
 		fmt.Fprintf(&text, "reprise: rejected the first edge of this cycle: %s\n", display.Escape(strings.Join(cycle, ", ")))
+	}
+	if s.LiveRequestCount > 0 {
+		fmt.Fprintf(&text, "reprise: scratch services answered %s as recorded\n", display.FormatCount(s.LiveRequestCount, "request", "requests"))
 	}
 	if divergence := s.Divergence; divergence != nil {
 		fmt.Fprintf(&text, "reprise: diverged at %s:%d\n  expected: %s\n  actual:   %s\n", display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)

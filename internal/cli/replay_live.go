@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"reprise/internal/causal"
+	"reprise/internal/display"
+	"reprise/internal/event"
+	"reprise/internal/live"
+	"reprise/internal/replay"
+)
+
+// liveReplay is the part of the replay command behind --live.
+type liveReplay struct {
+	routes         []string
+	standIn        *live.StandIn // nil without routes
+	forwardedCount int
+}
+
+func (l *liveReplay) prepareStandIn(ctx context.Context, options *replay.Options, index *causal.Index, useInferred bool) error {
+	if len(l.routes) == 0 {
+		return nil
+	}
+	configuration, err := loadConfig()
+	if err != nil {
+		return err
+	}
+	l.standIn, err = live.Prepare(ctx, live.Options{
+		Log: options.Log, Index: index, Selected: options.Selected, Routes: l.routes,
+		Allowlist: configuration.Replay.LiveAllowlist, UseInferred: useInferred,
+	})
+	if _, isRefused := errors.AsType[*live.RefusalError](err); isRefused {
+		return newUsageError("%w", err)
+	}
+	return err
+}
+
+func (l *liveReplay) runSession(ctx context.Context, options replay.Options, formatter *display.Formatter) (result *replay.Result, err error) {
+	observe := options.Observe
+	options.Control = l.standIn.Control
+	options.Observe = func(processIndex int, e *event.Event) error {
+		if err := l.standIn.Observe(processIndex, e); err != nil || observe == nil {
+			return err
+		}
+		return observe(processIndex, e)
+	}
+	session, err := replay.Start(options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, session.Close()) }()
+	l.standIn.Start(ctx, session.Wake)
+	result, runErr := session.Run(ctx)
+	l.forwardedCount, err = l.standIn.Finish(result)
+	if result != nil && result.Divergence != nil {
+		for _, text := range []*string{&result.Divergence.ExpectedText, &result.Divergence.Reason} {
+			*text = string(formatter.MaskBytes([]byte(*text)))
+		}
+	}
+	return result, errors.Join(runErr, err)
+}

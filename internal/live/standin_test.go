@@ -1,0 +1,176 @@
+package live
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise/internal/event/eventtest"
+)
+
+func TestLostUpdateRecursForEverySelection(t *testing.T) {
+	scratch := startRedis(t)
+	for _, selected := range [][]int{{0, 1, 2}, {0, 1}, {0}, {1}, {2}} {
+		options := newOptions(t, newLostUpdateLog(), string(scratch), selected...)
+		for range 10 {
+			scratch.runCommand(t, "FLUSHALL")
+			requireReproduced(t, options, 5)
+			if table := scratch.runCommand(t, "GET table"); table != "globex" {
+				t.Fatalf("with the processes %v the table is %q, expected globex", selected, table)
+			}
+		}
+	}
+}
+
+func TestDifferentReplyIsDivergence(t *testing.T) {
+	scratch := startRedis(t)
+	scratch.runCommand(t, "SET table seeded")
+	result, _, err := simulateReplay(t, newOptions(t, newLostUpdateLog(), string(scratch), 2))
+	requireNoError(t, err)
+	const replyAccess = 5 // after execve, socket, connect and sendto
+	if divergence := result.Divergence; divergence == nil || divergence.Access != replyAccess ||
+		divergence.ExpectedText != "GET table -> nil" || !strings.HasPrefix(divergence.Reason, `GET table -> "seeded"`) {
+		t.Fatalf("divergence is %#v", divergence)
+	}
+	if table := scratch.runCommand(t, "GET table"); table != "seeded" {
+		t.Errorf("a request after the divergence was forwarded: the table is %q", table)
+	}
+}
+
+func TestBlockingPopAndSubscriptionWaitForTheirCounterparts(t *testing.T) {
+	log := eventtest.NewLog()
+	consumer, subscriber, producer := addClient(log, "consumer"), addClient(log, "subscriber"), addClient(log, "producer")
+	consumer.SendPayload(socketDescriptor, encodeCommand("BLPOP jobs 0"))
+	addCommand(subscriber, "SUBSCRIBE news", "*3\r\n$9\r\nsubscribe\r\n$4\r\nnews\r\n:1")
+	addCommand(producer, "RPUSH jobs first", ":1")
+	consumer.ReceivePayload(socketDescriptor, encodeCommand("jobs first"))
+	addCommand(producer, "PUBLISH news done", ":1")
+	subscriber.ReceivePayload(socketDescriptor, encodeCommand("message news done"))
+	consumer.SendPayload(socketDescriptor, encodeCommand("BLPOP jobs 0")).EndProcess(9)
+	subscriber.ExitProcess(0)
+	producer.ExitProcess(0)
+	scratch := startRedis(t)
+	options := newOptions(t, log, string(scratch), 0, 1, 2)
+	for range 20 {
+		requireReproduced(t, options, 5)
+	}
+}
+
+// Clients read, write and increment a few keys with repeated values, and their requests overlap.
+func TestRandomHistoriesEnd(t *testing.T) {
+	scratch := startRedis(t)
+	for seed := range uint64(20) {
+		log, requestCount := newRandomLog(rand.New(rand.NewPCG(seed, 0)))
+		scratch.runCommand(t, "FLUSHALL")
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { requireReproduced(t, newOptions(t, log, string(scratch), 0, 1), requestCount) })
+	}
+}
+
+func newRandomLog(random *rand.Rand) (*eventtest.Log, int) {
+	const clientCount, requestCount = 4, 200
+	log, values, counter := eventtest.NewLog(), map[string]string{}, 0
+	var clients []*eventtest.Process
+	for index := range clientCount {
+		clients = append(clients, addClient(log, fmt.Sprint("client", index)))
+	}
+	pendingReplies := make([]string, clientCount)
+	receiveReply := func(index int) {
+		if pendingReplies[index] != "" {
+			clients[index].ReceivePayload(socketDescriptor, pendingReplies[index]+"\r\n")
+		}
+	}
+	for requestIndex := range requestCount {
+		index, key := random.IntN(clientCount), fmt.Sprint("key", random.IntN(3))
+		receiveReply(index)
+		command, reply := "GET "+key, "$-1"
+		switch choice := random.IntN(4); {
+		case choice == 0:
+			values[key] = fmt.Sprint("value", requestIndex)
+			command, reply = "SET "+key+" "+values[key], "+OK"
+		case choice == 1:
+			counter++
+			command, reply = "INCR counter", fmt.Sprint(":", counter)
+		case values[key] != "":
+			reply = encodeBulk(values[key])
+		}
+		clients[index].SendPayload(socketDescriptor, encodeCommand(command))
+		pendingReplies[index] = reply
+	}
+	for index, client := range clients {
+		receiveReply(index)
+		client.ExitProcess(0)
+	}
+	return log, requestCount
+}
+
+// startServer serves each connection with handle.
+func startServer(t *testing.T, handle func(net.Conn)) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer connection.Close()
+				handle(connection)
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func newExchangeLog(greeting string, payloads ...string) *eventtest.Log {
+	log := eventtest.NewLog()
+	client := addClient(log, "client")
+	if greeting != "" {
+		client.ReceivePayload(socketDescriptor, greeting)
+	}
+	for index := 0; index < len(payloads); index += 2 {
+		client.SendPayload(socketDescriptor, payloads[index]).ReceivePayload(socketDescriptor, payloads[index+1])
+	}
+	client.ExitProcess(0)
+	return log
+}
+
+func TestOpaqueRepliesAreComparedByteForByte(t *testing.T) {
+	scratch := startServer(t, func(connection net.Conn) {
+		_, _ = io.Copy(connection, io.MultiReader(strings.NewReader("router> "), connection))
+	})
+	requireReproduced(t, newOptions(t, newExchangeLog("router> ", "show a\n", "show a\n", "show b\n", "show b\n"), scratch, 0), 2)
+	result, forwardedCount, err := simulateReplay(t, newOptions(t, newExchangeLog("router> ", "show a\n", "show a\n", "show b\n", "up\n"), scratch, 0))
+	if err != nil || forwardedCount != 1 || result.Divergence == nil || result.Divergence.ExpectedText != `show b\n -> up\n` {
+		t.Fatalf("forwarded %d requests; error %v; divergence %#v", forwardedCount, err, result.Divergence)
+	}
+}
+
+func TestHTTPRepliesAreComparedWithoutHeaders(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { fmt.Fprint(response, `{"b": 2, "a": 1}`) }))
+	defer server.Close()
+	log := newExchangeLog("", "GET /port HTTP/1.0\r\n\r\n", "HTTP/1.0 200 OK\r\nDate: yesterday\r\n\r\n"+`{"a":1,"b":2}`)
+	requireReproduced(t, newOptions(t, log, server.Listener.Addr().String(), 0), 1)
+}
+
+func TestMissingReplyIsDivergence(t *testing.T) {
+	for expected, handle := range map[string]func(net.Conn){
+		"no complete reply within": func(connection net.Conn) { _, _ = io.Copy(io.Discard, connection) },
+		"no complete reply: ":      func(net.Conn) {},
+	} {
+		options := newOptions(t, newLostUpdateLog(), startServer(t, handle), 0)
+		if strings.HasSuffix(expected, "within") {
+			options.ReplyTimeout = time.Millisecond
+		}
+		if result, _, err := simulateReplay(t, options); err != nil || result.Divergence == nil || !strings.HasPrefix(result.Divergence.Reason, expected) {
+			t.Errorf("error %v; divergence %#v, expected %q", err, result.Divergence, expected)
+		}
+	}
+}
