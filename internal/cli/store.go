@@ -4,21 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
 	"sync"
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/config"
 	"reprise/internal/node"
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
 	"reprise/internal/store"
 )
-
-// runStoreMaintenance, if set, runs beside each store until ctx ends. Its client has the store's identity.
-var runStoreMaintenance func(ctx context.Context, configuration *config.Config, storeName string, client *quorum.Client, logger *slog.Logger)
 
 func init() { registerCommand(newStoreCommand) }
 
@@ -83,9 +78,7 @@ func runStore(command *cobra.Command, name string) error {
 		running.SetHealthCheck(opened.CheckHealth)
 		var maintenance sync.WaitGroup
 		defer maintenance.Wait()
-		if runStoreMaintenance != nil {
-			maintenance.Go(func() { runStoreMaintenance(ctx, configuration, name, client, running.Logger) })
-		}
+		maintenance.Go(func() { runStoreMaintenance(ctx, configuration, name, client, running.Logger) })
 		opened.Serve(ctx, listener)
 		return nil
 	})

@@ -22,13 +22,19 @@ var errNotPublished = errors.New("the pack is not published")
 
 func getPackRecordPrefix(id event.Hash) string { return packPrefix + id.String() + "/" }
 
-// needsPublishedPack reports whether the recording is large, final and not yet published.
-func (c *Catalog) needsPublishedPack(found *resolved) bool {
-	if found.runs == nil || !areVerified(found.runs) || hasRecord(found.runs[0], getPackRecordPrefix(found.manifest.id)) {
-		return false
+// needsPublishedPack reports whether a recording is large, final and not yet published in
+// run, its first one.
+func (c *Catalog) needsPublishedPack(summary *Summary, run *quorum.Run) bool {
+	return summary.StoredBytes >= c.largeRunSize && !summary.IsRunning && !hasRecord(run, getPackRecordPrefix(event.Hash(summary.Recording)))
+}
+
+// requestPublishedPack asks the stores to publish the pack. If it fails, other hosts merely
+// build their own.
+func (r *Recording) requestPublishedPack(ctx context.Context) {
+	summary, name := r.GetSummary(), repackPrefix+r.ID.String()
+	if r.runs != nil && areVerified(r.runs) && r.catalog.needsPublishedPack(&summary, r.runs[0]) && !hasRecord(r.runs[0], name) {
+		_ = r.catalog.client.PutRecord(ctx, r.Runs[0], name, nil)
 	}
-	summary := found.manifest.computeSummary()
-	return summary.StoredBytes >= c.largeRunSize && !summary.IsRunning
 }
 
 // fetchPublishedPack fetches only the index.

@@ -65,10 +65,7 @@ func (c *Catalog) OpenRecording(ctx context.Context, name string) (*Recording, e
 	if err != nil {
 		return nil, err
 	}
-	if c.needsPublishedPack(found) && !hasRecord(found.runs[0], repackPrefix+opened.ID.String()) {
-		// Without the record, other hosts merely build their own pack.
-		_ = c.client.PutRecord(ctx, opened.Runs[0], repackPrefix+opened.ID.String(), nil)
-	}
+	opened.requestPublishedPack(ctx)
 	return opened, nil
 }
 

@@ -91,7 +91,7 @@ type decodedRange struct {
 // repackStream collects each batch of a stream while the previous one is being written.
 func (p *repacker) repackStream(ctx context.Context, from source, streamIndex int, routes map[event.ProcessKey]*processRoute) error {
 	stream := &p.manifest.Streams[streamIndex]
-	var batch [][]byte
+	var batch []quorum.Segment
 	var memory int
 	var writer errgroup.Group
 	startBatch := func() error {
@@ -110,8 +110,7 @@ func (p *repacker) repackStream(ctx context.Context, from source, streamIndex in
 		return nil
 	}
 	err := from.readStream(ctx, streamIndex, func(stored quorum.Segment, _ quorum.Position) error {
-		encoded := joinSegment(stored)
-		header, err := segment.DecodeHeader(encoded)
+		header, err := decodeHeader(stored)
 		if err != nil {
 			return err
 		}
@@ -119,7 +118,7 @@ func (p *repacker) repackStream(ctx context.Context, from source, streamIndex in
 		if len(header.Ranges) == 0 {
 			return nil
 		}
-		batch, memory = append(batch, encoded), memory+len(encoded)+header.GetBodySize()+decodedSegmentSize
+		batch, memory = append(batch, stored), memory+len(stored.Data)+header.GetBodySize()+decodedSegmentSize
 		for index := range header.Ranges {
 			memory += header.Ranges[index].EventCount * decodedEventSize
 		}
@@ -137,10 +136,10 @@ func (p *repacker) repackStream(ctx context.Context, from source, streamIndex in
 	return nil
 }
 
-func (p *repacker) writeBatch(batch [][]byte, routes map[event.ProcessKey]*processRoute) error {
+func (p *repacker) writeBatch(batch []quorum.Segment, routes map[event.ProcessKey]*processRoute) error {
 	decoded := make([]*segment.Segment, len(batch))
 	err := p.runInParallel(len(batch), func(index int) (err error) {
-		decoded[index], err = segment.Decode(batch[index])
+		decoded[index], err = segment.Decode(joinSegment(batch[index]))
 		return err
 	})
 	if err != nil {

@@ -1,6 +1,8 @@
 package recording
 
 import (
+	"fmt"
+
 	"reprise/internal/event"
 	"reprise/internal/quorum"
 	"reprise/internal/segment"
@@ -63,8 +65,12 @@ func newStreamScan(key StreamKey) *streamScan {
 	}
 }
 
-// addHeader adds the header of the segment that ends at end.
-func (s *streamScan) addHeader(header *segment.Header, end quorum.Position) {
+// addSegment adds the segment that ends at end. It needs the Data only if there is no Metadata.
+func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) error {
+	header, err := decodeHeader(stored)
+	if err != nil {
+		return fmt.Errorf("segment %d of stream %q of run %q: %w", end.Length-1, s.Stream.Name, s.Stream.Run, err)
+	}
 	s.Stream.SegmentCount, s.Stream.ByteCount, s.Stream.Head = end.Length, end.Size, Hash(end.Head)
 	s.Stream.LastTime = header.Time
 	for _, script := range header.Scripts {
@@ -91,6 +97,7 @@ func (s *streamScan) addHeader(header *segment.Header, end quorum.Position) {
 			s.Peers[peer] = true
 		}
 	}
+	return nil
 }
 
 // isImplied reports whether a gap is derived from an event that is present.

@@ -14,14 +14,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/quorum"
-	"reprise/internal/segment"
 )
 
 const (
 	// checkpointPrefix starts the name of a derived object: prefix, scanned bytes, "-", SHA-256.
 	checkpointPrefix = "scan1/"
 	// checkpointInterval is how many bytes of segments a scan covers before it is worth saving.
-	checkpointInterval = 16 << 20
+	checkpointInterval = 4 << 20
 	// streamConcurrency bounds the streams of one run that are read at once.
 	streamConcurrency = 32
 )
@@ -60,24 +59,16 @@ func (s *runScanner) scanRun(ctx context.Context, run *quorum.Run) error {
 var errHeaderInData = errors.New("the segment header is not in the metadata")
 
 func (s *runScanner) scanStream(ctx context.Context, scan *streamScan, selected quorum.StreamRange) error {
-	addSegment := func(stored quorum.Segment, end quorum.Position) error {
-		header, err := segment.DecodeHeader(joinSegment(stored))
-		if err != nil {
-			return fmt.Errorf("segment %d of stream %q of run %q: %w", end.Length-1, selected.Name, selected.Run, err)
-		}
-		scan.addHeader(header, end)
-		return nil
-	}
 	selected.From = scan.Stream.getEnd()
 	err := s.client.ReadStreamMetadata(ctx, selected, func(stored quorum.Segment, end quorum.Position) error {
 		if len(stored.Metadata) == 0 {
 			return errHeaderInData
 		}
-		return addSegment(stored, end)
+		return scan.addSegment(stored, end)
 	})
 	if errors.Is(err, errHeaderInData) {
 		selected.From = scan.Stream.getEnd()
-		return s.client.ReadStream(ctx, selected, addSegment)
+		return s.client.ReadStream(ctx, selected, scan.addSegment)
 	}
 	return err
 }
@@ -95,6 +86,18 @@ func (s *runScanner) getScannedSize() (byteCount uint64) {
 
 func listCheckpoints(run *quorum.Run) []quorum.Object {
 	return slices.DeleteFunc(slices.Clone(run.Derived), func(derived quorum.Object) bool { return !strings.HasPrefix(derived.Name, checkpointPrefix) })
+}
+
+// needsCheckpoint reports whether the run has grown by interval bytes since its latest checkpoint.
+func needsCheckpoint(run *quorum.Run, interval uint64) bool {
+	var size, checkpointSize uint64
+	for _, stream := range run.Streams {
+		size += stream.Size
+	}
+	for _, checkpoint := range listCheckpoints(run) {
+		_, _ = fmt.Sscanf(checkpoint.Name, checkpointPrefix+"%d-", &checkpointSize)
+	}
+	return size >= checkpointSize+interval
 }
 
 // loadCheckpoint returns the scans of the latest checkpoint that are prefixes of the run's

@@ -10,6 +10,7 @@ import (
 
 	"reprise/internal/event"
 	"reprise/internal/quorum"
+	"reprise/internal/segment"
 )
 
 // maxBlobSize bounds one code file. Blobs are held in memory.
@@ -30,6 +31,13 @@ func joinSegment(stored quorum.Segment) []byte {
 		return stored.Data
 	}
 	return slices.Concat(stored.Metadata, stored.Data)
+}
+
+func decodeHeader(stored quorum.Segment) (*segment.Header, error) {
+	if len(stored.Metadata) == 0 {
+		return segment.DecodeHeader(stored.Data)
+	}
+	return segment.DecodeHeader(stored.Metadata)
 }
 
 func (s *Stream) getEnd() quorum.Position {

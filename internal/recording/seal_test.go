@@ -1,0 +1,200 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise/internal/event"
+	"reprise/internal/event/eventtest"
+	"reprise/internal/pki"
+	"reprise/internal/quorum"
+	"reprise/internal/segment"
+)
+
+func requireError(t testing.TB, err error, expectedText string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Fatalf("error is %v, expected one with %q", err, expectedText)
+	}
+}
+
+func TestRunOpensByNameIDAndPrefixOnAnyHost(t *testing.T) {
+	f := startFixture(t)
+	script := f.saveRun("nightly", 1)
+	reader := f.newCatalog()
+	reader.client = f.NewClient(pki.RoleReader)
+	id := f.openRecording(reader, "nightly").ID
+	for _, name := range []string{"nightly", id.String(), FormatID(id), strings.ToUpper(id.String()[:minPrefixLength])} {
+		opened := f.openRecording(f.newCatalog(), name)
+		requireEqual(t, "ID", opened.ID, id)
+		requireSameEvents(t, readEvents(t, opened, 0), script.Events)
+		code, err := opened.ReadBlob(f.ctx, event.Hash(opened.manifest.Blobs[0]))
+		requireNoError(t, err)
+		requireEqual(t, "code", string(code), testCode)
+		_, err = opened.ReadBlob(f.ctx, id)
+		requireError(t, err, "is not part of recording")
+	}
+	for _, name := range []string{"", "other", "0000", strings.Repeat("0", 64)} {
+		if _, err := reader.OpenRecording(f.ctx, name); !errors.Is(err, ErrNotFound) {
+			t.Errorf("opening %q gave %v, expected %v", name, err, ErrNotFound)
+		}
+	}
+}
+
+func TestLateTailGivesANewRecordingAndAltersNoOldOne(t *testing.T) {
+	f := startFixture(t)
+	script := newScript(eventtest.NewLog(), "script", 10, 1)
+	f.saveStream("run", (&streamBuilder{name: "first"}).addScript(script).addEvents(script, 0, 20, 3))
+	early := f.openRecording(f.newCatalog(), "run")
+	requireEqual(t, "gaps", listGapKinds(early), map[string][]event.GapKind{"script": {event.GapLostTail}})
+
+	f.saveStream("run", (&streamBuilder{name: "restarted"}).addScript(script).addEvents(script, 15, len(script.Events), 4))
+	late := f.openRecording(f.newCatalog(), "run")
+	requireSameEvents(t, readEvents(t, late, 0), script.Events)
+	reopened := f.openRecording(f.newCatalog(), early.ID.String())
+	requireEqual(t, "processes of the old recording", reopened.ListProcesses(), early.ListProcesses())
+	requireEqual(t, "events of the old recording", readEvents(t, reopened, 0), readEvents(t, early, 0))
+}
+
+func TestSealWaitsForWhatHappensAfterItsSnapshot(t *testing.T) {
+	f := startFixture(t)
+	script := newScript(eventtest.NewLog(), "script", 3, 0)
+	for name, testCase := range map[string]struct {
+		extendStream func(*streamBuilder)
+		settle       time.Duration
+		expectedGaps map[string][]event.GapKind
+	}{
+		"end":       {func(b *streamBuilder) { b.addEvents(script, 5, len(script.Events), 4) }, time.Hour, map[string][]event.GapKind{}},
+		"heartbeat": {func(b *streamBuilder) { b.addSegment(segment.Metadata{}) }, 0, map[string][]event.GapKind{"script": {event.GapStillRunning}}},
+	} {
+		stream := (&streamBuilder{name: "first"}).addScript(script).addEvents(script, 0, 5, 5)
+		f.saveStream(name, stream)
+		catalog := f.newCatalog()
+		catalog.timeouts = timeouts{settle: testCase.settle, silence: time.Hour}
+		snapshot, err := catalog.findTarget(f.ctx, name)
+		requireNoError(t, err)
+		testCase.extendStream(stream)
+		f.saveStream(name, stream)
+		found, err := catalog.resolveTarget(f.ctx, snapshot)
+		requireNoError(t, err)
+		requireEqual(t, name+": gaps", listGapKinds(f.openRecording(catalog, found.manifest.id.String())), testCase.expectedGaps)
+	}
+	requireEqual(t, "gaps once the heartbeats have stopped", listGapKinds(f.openRecording(f.newCatalog(), "heartbeat")),
+		map[string][]event.GapKind{"script": {event.GapLostTail}})
+}
+
+func TestSealFlushesTheLocalAgentFirst(t *testing.T) {
+	f := startFixture(t)
+	catalog := f.newCatalog()
+	catalog.options.Flush = func(_ context.Context, runPattern string) error {
+		requireEqual(t, "pattern", runPattern, `a\[1]`)
+		f.saveRun("a[1]", 0)
+		return nil
+	}
+	requireEqual(t, "names", listNames(f.openRecording(catalog, "a[1]")), []string{"a[1]"})
+}
+
+func TestSealSurvivesTheLossOfAnyStore(t *testing.T) {
+	f := startFixture(t)
+	for index, run := range []string{"a", "b", "c"} {
+		script := f.saveRun(run, 0)
+		f.StopStore(index)
+		opened := f.openRecording(f.newCatalog(), run)
+		requireEqual(t, "gaps", listGapKinds(opened), map[string][]event.GapKind{})
+		requireSameEvents(t, readEvents(t, opened, 0), script.Events)
+		f.StartStore(index)
+		f.WaitUntilReplicated()
+	}
+}
+
+func TestOneStoreGivesAnUnverifiedRecording(t *testing.T) {
+	f := startFixture(t)
+	script := f.saveRun("run", 0)
+	sealed := f.openRecording(f.newCatalog(), "run")
+	f.WaitUntilReplicated()
+	f.StopStore(0)
+	f.StopStore(1)
+	catalog := f.newCatalog()
+	unverified := f.openRecording(catalog, "run")
+	requireEqual(t, "gaps", listGapKinds(unverified), map[string][]event.GapKind{"unverified": {event.GapUnverified}})
+	requireSameEvents(t, readEvents(t, f.openRecording(catalog, unverified.ID.String()), 0), script.Events)
+	requireEqual(t, "gaps of the sealed recording", listGapKinds(f.openRecording(f.newCatalog(), sealed.ID.String())), map[string][]event.GapKind{})
+	_, err := catalog.OpenRecording(f.ctx, "other")
+	requireError(t, err, "too few of them are up")
+}
+
+func TestSegmentsThatEveryStoreLostAreAGap(t *testing.T) {
+	f := startFixture(t)
+	log := eventtest.NewLog()
+	f.saveStream("run", newStream("kept", newScript(log, "kept", 1, 0)))
+	f.saveStream("run", newStream("lost", newScript(log, "lost", 1, 0)))
+	sealed := f.openRecording(f.newCatalog(), "run")
+	run, err := f.client.GetRun(f.ctx, "run")
+	requireNoError(t, err)
+	requireNoError(t, f.client.RemoveObjects(f.ctx, run.Streams[1:]))
+	f.WaitUntilReplicated()
+
+	requireEqual(t, "gaps", listGapKinds(f.openRecording(f.newCatalog(), "run")), map[string][]event.GapKind{"data_loss": {event.GapDataLoss}})
+	_, err = f.newCatalog().OpenRecording(f.ctx, sealed.ID.String())
+	requireError(t, err, `stream "lost"`)
+}
+
+func TestCheckpointsAndHeaderPlacementDoNotChangeTheProcesses(t *testing.T) {
+	f := startFixture(t)
+	log := eventtest.NewLog()
+	script := log.AddScript("script", "10.0.0.1")
+	child := script.ForkChild().AddGap(event.GapOverflow, 2).ExitProcess(0)
+	script.WaitChild(child).ExitProcess(0)
+	stream := newStream("first", script, child)
+	inData := &stream.segments[3]
+	*inData = quorum.Segment{Data: joinSegment(*inData)}
+	for length := range stream.segments {
+		f.saveStream("test", &streamBuilder{name: stream.name, segments: stream.segments[:length+1]})
+		catalog := f.newCatalog()
+		catalog.checkpointInterval = 1
+		_, err := catalog.SealRun(f.ctx, "test")
+		requireNoError(t, err)
+	}
+	run, err := f.client.GetRun(f.ctx, "test")
+	requireNoError(t, err)
+	requireEqual(t, "checkpoint count", len(listCheckpoints(run)), 1)
+	checkpoint := (&runScanner{client: f.client}).loadCheckpoint(f.ctx, run)
+	requireEqual(t, "segments in the checkpoint", checkpoint["first"].Stream.SegmentCount, uint64(len(stream.segments)))
+	opened := f.openRecording(f.newCatalog(), "test")
+	requireEqual(t, "ID", opened.ID, (&memorySource{streams: []*streamBuilder{stream}}).sealSource(t).id)
+	requireEqual(t, "processes", opened.ListProcesses(), log.ListProcesses())
+}
+
+func TestReaderOfAPublishedPackFetchesOnlyItsOwnScript(t *testing.T) {
+	f := startFixture(t)
+	log := eventtest.NewLog()
+	scripts := []*eventtest.Process{newScript(log, "a", 3000, 1), newScript(log, "b", 3000, 0), newScript(log, "c", 1, 0)}
+	f.saveStream("failed", newStream("first", scripts...))
+	f.saveRun("passed", 0)
+	f.saveRun("opened", 0)
+	makeEveryRunLarge := func(catalog *Catalog) { catalog.largeRunSize = 0 }
+	catalog := f.newCatalog()
+	makeEveryRunLarge(catalog)
+	f.openRecording(catalog, "opened")
+	f.runMaintenance(eventtest.StartTime, makeEveryRunLarge)
+	for run, expected := range map[string]bool{"failed": true, "opened": true, "passed": false} {
+		requireEqual(t, "whether the pack of "+run+" is published", f.openRecording(f.newCatalog(), run).pack.Load().file == nil, expected)
+	}
+
+	catalog = f.newCatalog()
+	opened := f.openRecording(catalog, "failed")
+	requireSameEvents(t, readEvents(t, opened, 1), scripts[1].Events)
+	var isCached []bool
+	for _, hash := range opened.pack.Load().Chunks {
+		_, err := os.Stat(catalog.cache.getBlobPath(hash))
+		isCached = append(isCached, err == nil)
+	}
+	requireEqual(t, "whether each chunk was fetched", isCached, []bool{false, true, false})
+
+	opened.pack.Load().Chunks[0] = event.Hash{} // no store has this blob
+	requireSameEvents(t, readEvents(t, opened, 0), scripts[0].Events)
+}
