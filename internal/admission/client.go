@@ -27,6 +27,9 @@ func Admit(socketPath string, script *event.Script, admissionTimeout time.Durati
 	if script.ID == (event.ScriptID{}) {
 		rand.Read(script.ID[:]) // never fails
 	}
+	if script.PID == 0 {
+		script.PID = uint32(os.Getpid()) // the agent compares it with the PID in its own namespace
+	}
 	timeout := admissionTimeout + ResponseMargin
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/event"
@@ -20,8 +21,9 @@ const (
 
 // clockProber measures the host's clock against each store's, and so also knows which stores answer.
 type clockProber struct {
-	mutex   sync.Mutex
-	results map[string]probeResult // by store name
+	mutex     sync.Mutex
+	results   map[string]probeResult // by store name
+	hasQuorum atomic.Bool            // checkQuorum succeeded after the latest probe
 }
 
 type probeResult struct {
@@ -35,10 +37,11 @@ func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, nam
 		c.mutex.Lock()
 		c.results[name] = result
 		c.mutex.Unlock()
+		c.hasQuorum.Store(c.checkQuorum(stores.GetStoreNames()) == nil)
 		if result.err == nil {
 			delay = probeInterval
 		} else { // a starting cluster is noticed quickly, and a dead store costs little
-			delay = min(delay+delay/4+pollInterval, probeInterval)
+			delay = min(delay+delay/4+5*time.Millisecond, probeInterval)
 		}
 	}
 }

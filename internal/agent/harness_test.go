@@ -49,18 +49,22 @@ func startHarness(t *testing.T, agentSettings ...string) *harness {
 	h.StopNode(config.AgentName)
 	h.AppendConfig("[agent]\n" + strings.Join(agentSettings, "\n"))
 	h.StartNodes()
+	h.settings, h.stores = h.LoadConfig().Agent, h.dialStores(config.ClientName)
+	return h
+}
+
+func (h *harness) dialStores(identityName string) *quorum.Client {
 	configuration := h.LoadConfig()
-	identity, err := pki.LoadIdentity(configuration.GetIdentityPath(config.ClientName))
+	identity, err := pki.LoadIdentity(configuration.GetIdentityPath(identityName))
 	h.requireNoError(err)
 	group := quorum.Group{Name: configuration.Groups[0].Name}
 	for _, member := range configuration.Groups[0].Stores {
 		group.Stores = append(group.Stores, quorum.Endpoint{Name: member.Name, Address: member.Address})
 	}
-	h.settings = configuration.Agent
-	h.stores, err = quorum.NewClient(quorum.Config{Groups: []quorum.Group{group}, Identity: identity})
+	stores, err := quorum.NewClient(quorum.Config{Groups: []quorum.Group{group}, Identity: identity})
 	h.requireNoError(err)
-	t.Cleanup(h.stores.Close)
-	return h
+	h.t.Cleanup(stores.Close)
+	return stores
 }
 
 func (h *harness) requireNoError(err error) {

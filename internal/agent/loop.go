@@ -9,7 +9,7 @@ const (
 	// pollInterval is the time between passes over the rings. The shim makes no system call to wake the agent.
 	pollInterval = 10 * time.Millisecond
 	// quotaInterval and cleanupInterval are the periods of the drain loop's other work.
-	quotaInterval   = 20 * time.Millisecond
+	quotaInterval   = 25 * time.Millisecond
 	cleanupInterval = time.Second
 )
 
@@ -51,6 +51,7 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 		a.serveFlushRequests()
 		if now.Sub(lastQuotaTime) >= quotaInterval {
 			a.distributeRingQuota()
+			a.updatePressure()
 			lastQuotaTime = now
 		}
 		if now.Sub(lastCleanupTime) >= cleanupInterval {

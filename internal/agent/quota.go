@@ -49,6 +49,19 @@ func (a *Agent) distributeRingQuota() {
 	a.metrics.ringBytes.Set(float64(a.usedChunkCount * ring.ChunkSize))
 }
 
+// updatePressure has runs spool early if the stores are down, or a quarter of a ring or of their memory is in use.
+func (a *Agent) updatePressure() {
+	isHostPressed := a.isPaused || !a.clocks.hasQuorum.Load() || a.uploader.memorySize.Load() > maxAgentMemory/2
+	for _, r := range a.runs {
+		isPressed := isHostPressed || r.events.memorySize.Load() > maxRunMemory/4
+		for s := range r.scripts {
+			isPressed = isPressed || s.reader.GetUsedChunkCount() > s.chunkLimit/4
+		}
+		r.events.setPressure(isPressed)
+		r.admissions.setPressure(isHostPressed)
+	}
+}
+
 // checkCapacity returns the reason to refuse a new script, if any.
 func (a *Agent) checkCapacity() error {
 	quota := a.options.HostRingQuota

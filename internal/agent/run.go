@@ -12,6 +12,10 @@ import (
 const (
 	// flushInterval is how long an event waits for others to share its segment.
 	flushInterval = 30 * time.Millisecond
+	// slowFlushInterval applies while maxUnsavedCount segments await confirmation, so that
+	// stores that fall behind get fewer and larger segments.
+	slowFlushInterval = 200 * time.Millisecond
+	maxUnsavedCount   = 2
 	// maxBatchSize is the uncompressed size at which a batch is flushed early.
 	maxBatchSize = 1 << 20
 	// maxBatchBlobCount keeps the hashes of a batch within the header that stores index.
@@ -121,13 +125,22 @@ func (b *batch) isFull() bool { return b.size >= maxBatchSize || len(b.blobs) >=
 // flushDueRuns flushes each batch that is urgent or old enough, and writes the heartbeats.
 func (a *Agent) flushDueRuns(now time.Time) {
 	for _, r := range a.runs {
-		switch {
-		case r.batch.isUrgent, len(r.batch.processes) != 0 && now.Sub(r.batch.startTime) >= flushInterval-pollInterval:
-			a.flushRun(r)
-		case len(r.scripts) != 0 && now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-pollInterval && r.events.isIdle():
+		if r.isFlushDue(now) {
 			a.flushRun(r)
 		}
 	}
+}
+
+func (r *run) isFlushDue(now time.Time) bool {
+	if r.batch.isUrgent {
+		return true
+	}
+	if len(r.batch.processes) == 0 {
+		return len(r.scripts) != 0 && now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-pollInterval && r.events.isIdle()
+	}
+	// The first events were up to one poll old, and the next pass is one poll away.
+	age := now.Sub(r.batch.startTime) + pollInterval*3/2
+	return age >= flushInterval && r.events.getUnsavedCount() < maxUnsavedCount || age >= slowFlushInterval
 }
 
 // removeIdleRuns closes the streams of the runs that have ended on this host.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/event"
@@ -9,8 +10,10 @@ import (
 
 const (
 	// spoolDelay is how long an upload may stay unsaved before it is spooled, which frees
-	// its ring chunks. Stores that keep up thus cost the host no disk writes.
-	spoolDelay = 500 * time.Millisecond
+	// its ring chunks. Stores that are briefly slow thus cost the host no disk writes.
+	// shortSpoolDelay applies while waiting is futile or would cause an overflow.
+	spoolDelay      = 2 * time.Second
+	shortSpoolDelay = 250 * time.Millisecond
 	// maxSpoolFileSize is the size of segments at which a spool file is full.
 	maxSpoolFileSize = 4 << 20
 )
@@ -20,6 +23,14 @@ type spooler struct {
 	spooling      []*upload // being written, until spoolResults has the file or nil
 	spoolResults  chan *spoolFile
 	nextSpoolTime time.Time // after a failure
+	isPressed     atomic.Bool
+}
+
+// setPressure selects shortSpoolDelay or spoolDelay. Any goroutine may call it.
+func (s *stream) setPressure(isPressed bool) {
+	if s.isPressed.Swap(isPressed) != isPressed {
+		s.wake()
+	}
 }
 
 // startSpoolingIfDue returns, if it is too early, how long to wait.
@@ -31,7 +42,10 @@ func (s *stream) startSpoolingIfDue() (delay time.Duration, isPending bool) {
 	if s.spooling != nil || first == len(s.queue) {
 		return 0, false
 	}
-	if delay = max(spoolDelay-time.Since(s.queue[first].creationTime), time.Until(s.nextSpoolTime)); delay > 0 {
+	if delay = spoolDelay; s.isPressed.Load() {
+		delay = shortSpoolDelay
+	}
+	if delay = max(delay-time.Since(s.queue[first].creationTime), time.Until(s.nextSpoolTime)); delay > 0 {
 		return delay, true
 	}
 	content, isListed, size := spoolContent{Run: s.run}, map[*event.Script]bool{}, 0
@@ -57,7 +71,7 @@ func (s *stream) finishSpooling(file *spoolFile) {
 	written := s.spooling
 	s.spooling = nil
 	if file == nil {
-		s.nextSpoolTime = time.Now().Add(spoolDelay)
+		s.nextSpoolTime = time.Now().Add(shortSpoolDelay)
 		return
 	}
 	end := slices.Index(s.queue, written[len(written)-1]) + 1

@@ -92,11 +92,13 @@ func (s *stream) addMemory(size int) {
 	s.uploader.memorySize.Add(int64(size))
 }
 
-func (s *stream) isIdle() bool {
+func (s *stream) getUnsavedCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.savedCount == s.addedCount
+	return s.addedCount - s.savedCount
 }
+
+func (s *stream) isIdle() bool { return s.getUnsavedCount() == 0 }
 
 // notifyWhenSaved returns a channel that is closed once all uploads so far are saved.
 func (s *stream) notifyWhenSaved() <-chan struct{} {
@@ -265,7 +267,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 	s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
 	s.onReopen()
 	if saved.Length == 0 {
-		sleep(ctx, retryDelay) // the new one will probably be rejected too
+		sleep(ctx, time.Second) // the new one will probably be rejected too
 	}
 	s.openWriter()
 	s.length = 0

@@ -63,6 +63,9 @@ func (u *uploader) encodeUpload(run string, batch *upload) {
 	u.encoderSlots <- struct{}{}
 	encoded, err := segment.Encode(&batch.metadata, batch.ranges, segment.LevelFast)
 	<-u.encoderSlots
+	if err == nil { // a segment that no store accepts would block its stream
+		err = quorum.Segment{Data: encoded}.Validate()
+	}
 	if err != nil {
 		u.logger.Error("cannot encode a segment; its run will show a gap", "run", run, "error", err)
 	} else {
