@@ -94,7 +94,7 @@ func (a *Analyzer) newKeyHistory(order *requestOrder, key string, recorded *caus
 	history := &keyHistory{Analyzer: a, recorded: recorded}
 	for _, request := range order.requests {
 		index := slices.IndexFunc(request.Operations, func(operation Operation) bool { return isRelatedKey(operation.Key, key) })
-		if index >= 0 {
+		if index >= 0 && (request.Outcome != protocol.OutcomeFailed || !request.Operations[index].IsGuessed) {
 			step := keyStep{request, request.findOperation(request.Operations[index].Key), a.GetScriptIndex(request.ID.Process)}
 			history.steps = append(history.steps, step)
 		}

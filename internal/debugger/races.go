@@ -157,7 +157,7 @@ func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit in
 	}
 	ranked := slices.SortedFunc(maps.Values(byKey), func(first, second *raceCandidates) int {
 		a, b := &first.races[0], &second.races[0]
-		return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(second.count, first.count), cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Key, b.Key))
+		return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(second.count, first.count), cmp.Compare(a.edge.Rule, b.edge.Rule), cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Key, b.Key))
 	})
 	var races []Race
 	for len(ranked) > 0 && (limit <= 0 || len(races) < limit) {

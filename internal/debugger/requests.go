@@ -46,7 +46,7 @@ type Operation struct {
 	Key, Value string
 	Kind       protocol.Kind
 	State      protocol.State
-	// IsGuessed marks an operation that was taken from the words of a request that no decoder understood.
+	// IsGuessed marks an operation that was taken from the words of a request, not from a decoder.
 	IsGuessed bool
 }
 
@@ -99,7 +99,7 @@ func (r *Request) getEffectTime() time.Time {
 type decodedRequest struct {
 	*traffic.Request
 	clock *access.Clock
-	// operations are those of the request, or the one that guessOperation found.
+	// operations are those of the request, or the one that was guessed.
 	operations []protocol.Operation
 }
 
@@ -129,7 +129,7 @@ func (a *Analyzer) visitRequests(ctx context.Context, processIndex int, visit fu
 		if channel := request.Connection.Channel; channel.IsFile && isCodePath(string(request.Operations[0].Key)) || !channel.IsFile && !a.isHidden[channel.ID] {
 			return
 		}
-		if request.IsOpaque && guessOperation(request.Request, &guessed[0]) {
+		if request.IsOpaque && guessOperation(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
 			decoded.operations = guessed[:]
 		}
 		visit(decoded)
@@ -167,6 +167,20 @@ func guessOperation(request *protocol.Request, operation *protocol.Operation) bo
 	return true
 }
 
+// guessRefusedKey takes the first operand of a refused request as its key. Decoders give such
+// a request no operation, since it had no effect, but it belongs in the history of the key.
+func (a *Analyzer) guessRefusedKey(request *protocol.Request, operation *protocol.Operation) bool {
+	if request.Outcome != protocol.OutcomeFailed || len(request.Operations) > 0 {
+		return false
+	}
+	sent, _, _ := strings.Cut(request.Summarize(request), " -> ")
+	words := bytes.Fields(a.Formatter.MaskBytes([]byte(sent)))
+	if len(words) > 1 {
+		*operation = protocol.Operation{Kind: protocol.KindRead, Key: words[1]}
+	}
+	return len(words) > 1
+}
+
 // keepRequest copies a request out of its visit.
 func (a *Analyzer) keepRequest(decoded *decodedRequest) *Request {
 	channel := decoded.Connection.Channel
@@ -178,7 +192,7 @@ func (a *Analyzer) keepRequest(decoded *decodedRequest) *Request {
 	for index := range decoded.operations {
 		operation := &decoded.operations[index]
 		value := operation.Value.Bytes[:min(len(operation.Value.Bytes), maxValueSize)]
-		request.Operations = append(request.Operations, Operation{operation.FormatTarget(), string(value), operation.Kind, operation.Value.State, decoded.IsOpaque})
+		request.Operations = append(request.Operations, Operation{operation.FormatTarget(), string(value), operation.Kind, operation.Value.State, len(decoded.Operations) == 0})
 	}
 	request.Summary = a.summarizeRequest(decoded, request.Operations)
 	return request

@@ -305,7 +305,7 @@ func (a *Analyzer) addRecentSteps(ctx context.Context, explanation *Explanation,
 	case last != nil && last.Outcome == protocol.OutcomeFailed && (lastError == nil || lastError.Access < last.Access):
 		explanation.Cause = &Cause{Kind: KindError, Channel: last.Channel, Description: fmt.Sprintf("%s refused %s's request: %s", display.Escape(last.Channel), name, last.Summary)}
 	case lastError != nil:
-		explanation.Cause = &Cause{Kind: KindError, Description: fmt.Sprintf("the last error of %s was %s", name, lastError.Text)}
+		explanation.Cause = &Cause{Kind: KindError, Description: fmt.Sprintf("The last error of %s was %s", name, lastError.Text)}
 	}
 	if failure.lastError != nil {
 		insertStep(explanation, failure.lastError)
