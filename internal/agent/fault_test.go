@@ -273,5 +273,8 @@ func TestRemovedRunCanBeRecordedAgain(t *testing.T) {
 	h := startHarness(t)
 	h.finishScript(h.admitScript("run"))
 	h.requireNoError(h.stores.Remove(t.Context(), "run"))
-	h.finishScript(h.admitScript("run"))
+	saved := h.finishScript(h.admitScript("run"))
+	if len(saved.scripts) != 1 || !slices.ContainsFunc(saved.metadata, func(element segment.Metadata) bool { return element.ClockSamples != nil }) {
+		t.Errorf("the new run has %+v, expected one script and clock samples", saved.metadata)
+	}
 }

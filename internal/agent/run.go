@@ -20,7 +20,7 @@ const (
 	maxBatchSize = 1 << 20
 	// maxBatchBlobCount keeps the hashes of a batch within the header that stores index.
 	maxBatchBlobCount = 1024
-	// clockSampleInterval is the least time between two sets of samples in a stream.
+	// clockSampleInterval is the time between two sets of samples in a stream. A new script also gets one.
 	clockSampleInterval = 2 * time.Second
 	// runLinger is how long the streams of a run without scripts stay open for the next one.
 	runLinger = time.Minute
@@ -159,14 +159,14 @@ func (a *Agent) flushRun(r *run) {
 	flushed, now := r.batch, time.Now()
 	r.batch, r.lastFlushTime = batch{}, now
 	next := &upload{blobs: flushed.blobs, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, oldestEventTime: flushed.oldestTime}
+	if r.hasUnlistedScripts || now.Sub(r.lastSampleTime) >= clockSampleInterval {
+		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now
+	}
 	if r.hasUnlistedScripts { // a heartbeat covers only the scripts that its stream has registered
 		for s := range r.scripts {
 			next.scripts = append(next.scripts, &s.Script)
 		}
 		r.hasUnlistedScripts = false
-	}
-	if now.Sub(r.lastSampleTime) >= clockSampleInterval {
-		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now
 	}
 	for _, s := range flushed.lostChildren {
 		next.scripts = append(next.scripts, &s.Script)
