@@ -103,7 +103,7 @@ func (a *Analyzer) listSuspects(ctx context.Context, failure *Failure, ancestors
 			return words[string(operation.Key)] || words[string(operation.Value.Bytes)]
 		})
 	}
-	requests, err := a.loadRequests(ctx, slices.Sorted(maps.Keys(byProcess)), 4*recentCount, func(request *decodedRequest) bool {
+	requests, err := a.loadRequests(ctx, slices.Sorted(maps.Keys(byProcess)), 2*historyAccessCount, func(request *decodedRequest) bool {
 		last := byProcess[request.ID.Process].id.Number
 		return request.GetAccess() <= last && (request.GetAccess()+historyAccessCount > last || isMentioned(request))
 	})

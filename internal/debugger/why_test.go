@@ -199,7 +199,7 @@ func TestHistoryFollowsEffectsAndShowsOutcomes(t *testing.T) {
 		}
 		return lines
 	}
-	requireLines(t, list(HistoryOptions{Key: "k"}), "acknowledged GET k -> nil", "unknown SET k late -> (no reply)", "failed GET k -> -WRONGTYPE", `acknowledged GET k -> "late"`)
+	requireLines(t, list(HistoryOptions{Key: "k"}), "acknowledged GET k -> nil", "unknown SET k late -> (no reply)", "failed GET k -> WRONGTYPE", `acknowledged GET k -> "late"`)
 	requireLines(t, list(HistoryOptions{Peer: "10.0.0.9", Limit: 1}), "acknowledged read db/password ***")
 	requireLines(t, list(HistoryOptions{Peer: "10.0.0.99"}))
 }
