@@ -64,6 +64,7 @@ static long clone_child(struct record_thread *parent, struct record_thread *chil
     child->process = parent->process;
     child->number = parent->process->last_thread_number + 1;
   } else {
+    if (flags & CLONE_NEWPID) write_event(parent, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, flags), 0);
     prepare_process(parent, child);
     if (!(flags & (CLONE_PARENT_SETTID | CLONE_PIDFD))) flags |= CLONE_PARENT_SETTID, parent_id = (uint64_t)&child->process->chunk->pid;
   }

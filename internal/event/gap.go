@@ -112,6 +112,10 @@ func classifyInput(e *Event) (GapKind, string) {
 		return 0, "" // a failed call has no effect to capture
 	case e.Call == CallUnsupported:
 		return GapUnsupportedCall, fmt.Sprintf("%s(%#x, %#x) is not supported", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
+	case e.Call == unix.SYS_UNSHARE && e.Arguments[0]&unix.CLONE_NEWPID != 0,
+		e.Call == unix.SYS_SETNS && (e.Arguments[1] == 0 || e.Arguments[1]&unix.CLONE_NEWPID != 0):
+		// The agent could not tell which of the descendants are alive.
+		return GapUnsupportedCall, fmt.Sprintf("%v may enter another PID namespace", e.Call)
 	case e.Call == unix.SYS_MMAP:
 		if detail := checkMapping(e); detail != "" {
 			return GapUnsupportedCall, detail

@@ -106,6 +106,7 @@ func TestOverflowIsCountedExactly(t *testing.T) {
 func TestUncapturedEffectsAreGaps(t *testing.T) {
 	for detail, script := range map[string]string{
 		"shared writable memory": `import mmap; mmap.mmap(-1, 4096)`,
+		"PID namespace":          `import ctypes; assert ctypes.CDLL(None).unshare(0x30000000) == 0`,
 		"is not supported":       `import ctypes; ctypes.CDLL(None).mincore(0, 0, 0)`,
 	} {
 		log, _ := shimtest.Record(t, python, "-c", script)
