@@ -57,7 +57,7 @@ type connectionLoader struct {
 }
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
-	if request.IsNotification {
+	if request.IsNotification || request.AnswersChallenge {
 		if request.IsOpaque && !request.Connection.Endpoint.IsDatagram {
 			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)
 		}

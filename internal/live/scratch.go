@@ -161,7 +161,7 @@ func (c *scratchConnection) compareOpaqueReply(current *effect) error {
 }
 
 func describeMismatch(current *effect, summary string, actual []byte) error {
-	if summary != current.summary {
+	if summary != current.summary || bytes.Equal(actual, current.reply) {
 		return &mismatchError{summary}
 	}
 	offset := 0

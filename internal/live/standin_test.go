@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,8 +63,8 @@ func TestBlockingPopAndSubscriptionWaitForTheirCounterparts(t *testing.T) {
 	}
 }
 
-// Clients read, write and increment a few keys with repeated values, and their requests overlap.
-func TestRandomHistoriesEnd(t *testing.T) {
+// Clients read, write and increment a few keys, and their requests overlap.
+func TestRandomHistoriesReproduce(t *testing.T) {
 	scratch := startRedis(t)
 	for seed := range uint64(20) {
 		log, requestCount := newRandomLog(rand.New(rand.NewPCG(seed, 0)))
@@ -107,6 +108,70 @@ func newRandomLog(random *rand.Rand) (*eventtest.Log, int) {
 		client.ExitProcess(0)
 	}
 	return log, requestCount
+}
+
+// The replies are random, so no order explains them and inference makes cycles. The scratch
+// service repeats each client's recorded replies, so only a deadlock could keep a request back.
+func TestImpossibleHistoriesEnd(t *testing.T) {
+	const clientCount, requestCount = 4, 120
+	rejectedCount := 0
+	for seed := range uint64(100) {
+		random, log := rand.New(rand.NewPCG(seed, 1)), eventtest.NewLog()
+		var clients []*eventtest.Process
+		var commands, replies [clientCount][]string
+		addRequest := func(index int, command, reply string) {
+			commands[index], replies[index] = append(commands[index], encodeCommand(command)), append(replies[index], reply+"\r\n")
+			clients[index].SendPayload(socketDescriptor, encodeCommand(command))
+		}
+		receiveReplies := func(index, receivedCount int) {
+			if pending := strings.Join(replies[index][receivedCount:], ""); pending != "" {
+				clients[index].ReceivePayload(socketDescriptor, pending)
+			}
+		}
+		for index := range clientCount {
+			clients = append(clients, addClient(log, fmt.Sprint("client", index)))
+			addRequest(index, fmt.Sprint("ECHO ", index), "+OK")
+		}
+		var receivedCounts [clientCount]int
+		for requestIndex := range requestCount {
+			index, key, observed := random.IntN(clientCount), random.IntN(2), random.IntN(requestCount)
+			if isPipelined := random.IntN(3) == 0; !isPipelined {
+				receiveReplies(index, receivedCounts[index])
+				receivedCounts[index] = len(replies[index])
+			}
+			choices := [][2]string{
+				{fmt.Sprint("SET key", key, " ", requestIndex), "+OK"}, {fmt.Sprint("GET key", key), encodeBulk(fmt.Sprint(observed))},
+				{"INCR counter", fmt.Sprint(":", observed)}, {fmt.Sprint("RPUSH queue ", requestIndex), ":1"},
+				{"BLPOP queue 0", strings.TrimSpace(encodeCommand(fmt.Sprint("queue ", observed)))},
+			}
+			choice := choices[random.IntN(len(choices))]
+			addRequest(index, choice[0], choice[1])
+		}
+		for index, client := range clients {
+			receiveReplies(index, receivedCounts[index])
+			client.ExitProcess(0)
+		}
+		scratch := startServer(t, func(connection net.Conn) {
+			first := make([]byte, len(commands[0][0]))
+			_, _ = io.ReadFull(connection, first)
+			index := slices.IndexFunc(commands[:], func(sent []string) bool { return sent[0] == string(first) })
+			for requestIndex, reply := range replies[index] {
+				if requestIndex > 0 {
+					_, _ = io.CopyN(io.Discard, connection, int64(len(commands[index][requestIndex])))
+				}
+				_, _ = io.WriteString(connection, reply)
+			}
+		})
+		options := newOptions(t, log, scratch, 0)
+		requireReproduced(t, options, clientCount+requestCount)
+		rejected, err := options.Index.ListRejected()
+		requireNoError(t, err)
+		rejectedCount += len(rejected)
+	}
+	if rejectedCount == 0 {
+		t.Error("no history had a cycle")
+	}
+	t.Logf("%d edges were rejected", rejectedCount)
 }
 
 // startServer serves each connection with handle.

@@ -69,6 +69,8 @@ type Request struct {
 	// IsBlocking marks a request that can wait in the component for a later request of
 	// another client, such as a blocking pop or a lock.
 	IsBlocking bool
+	// AnswersChallenge marks an authentication step that no other server would accept.
+	AnswersChallenge bool
 	// IsOpaque marks a request that no decoder understood. It has no Operations, its
 	// boundaries are a guess, and it may take effect as early as the entry of Send.First.
 	IsOpaque bool

@@ -30,14 +30,16 @@ func TestUnusualConversations(t *testing.T) {
 		"request and reply split over accesses": {newCapture(">"+getCommand[:9], ">"+getCommand[9:]+setCommand, "<$1\r\n", "<v\r\n+O", "<K\r\n"),
 			"1-2 3-4 acknowledged: GET k -> \"v\"\n    read k \"v\"\n2-2 4-5 acknowledged: SET k v -> OK\n"},
 		"reply recorded before the exit of its send": {newCapture(">"+getCommand, "<$-1\r\n", "<+OK\r\n", ">"+setCommand), "4-4 3-3 acknowledged: SET k v -> OK"},
-		"RESP3 attribute":     {newCapture(">"+getCommand, "<|1\r\n+ttl\r\n*1\r\n:1\r\n$1\r\nv\r\n"), "read k \"v\""},
-		"EXEC with no reply":  {newCapture(">*1\r\n$5\r\nMULTI\r\n" + setCommand + "*1\r\n$4\r\nEXEC\r\n"), "unknown: SET k v -> (no reply)\n1-1 0-0 unknown: EXEC -> (no reply)\n    write k \"v\"\n"},
-		"invalid reply":       {newCapture(">"+setCommand, "<?\r\n", ">next", "<reply"), "write k \"v\"\n0-0 2-2 acknowledged opaque: <- ?\\r\\n\n3-3 4-4 acknowledged opaque: next -> reply\n{Protocol:redis DecodedSize:27 UndecodedSize:12 FallbackReason:unknown RESP type"},
-		"MONITOR":             {newCapture(">*1\r\n$7\r\nMONITOR\r\n", "<+OK\r\n"), "DecodedSize:0 UndecodedSize:22 FallbackReason:after the command \"MONITOR\""},
-		"line protocol's GET": {newCapture(">GET mtu\n", "<1500\n"), "{Protocol:opaque"},
-		"greeting":            {newCapture("<login: ", ">ad", ">min\n", "<ok", "<\x1b[2J"), "0-0 1-1 acknowledged opaque: <- login: \n2-3 4-5 acknowledged opaque: admin\\n -> ok\\x1b[2J\n"},
-		"TLS":                 {newCapture(">\x16\x03\x01", "<\x16\x03\x03"), "{Protocol:opaque DecodedSize:0 UndecodedSize:6 FallbackReason: IsEncrypted:true}"},
-		"PostgreSQL with TLS": {newCapture(">\x00\x00\x00\x08\x04\xd2\x16\x2f", "<S", ">\x16\x03\x01"), "FallbackReason:the connection is encrypted IsEncrypted:true}"},
+		"RESP3 reply that resembles a message":       {newCapture(">SUBSCRIBE c\r\nMGET k\r\n", "<>3\r\n+subscribe\r\n+c\r\n:1\r\n*1\r\n+message\r\n"), "read k \"message\""},
+		"RESP2 reply after RESET":                    {newCapture(">SUBSCRIBE c\r\nRESET\r\nMGET k\r\n", "<*3\r\n+subscribe\r\n+c\r\n:1\r\n+RESET\r\n*1\r\n+message\r\n"), "read k \"message\""},
+		"RESP3 attribute":                            {newCapture(">"+getCommand, "<|1\r\n+ttl\r\n*1\r\n:1\r\n$1\r\nv\r\n"), "read k \"v\""},
+		"EXEC with no reply":                         {newCapture(">*1\r\n$5\r\nMULTI\r\n" + setCommand + "*1\r\n$4\r\nEXEC\r\n"), "unknown: SET k v -> (no reply)\n1-1 0-0 unknown: EXEC -> (no reply)\n    write k \"v\"\n"},
+		"invalid reply":                              {newCapture(">"+setCommand, "<?\r\n", ">next", "<reply"), "write k \"v\"\n0-0 2-2 acknowledged opaque: <- ?\\r\\n\n3-3 4-4 acknowledged opaque: next -> reply\n{Protocol:redis DecodedSize:27 UndecodedSize:12 FallbackReason:unknown RESP type"},
+		"MONITOR":                                    {newCapture(">*1\r\n$7\r\nMONITOR\r\n", "<+OK\r\n"), "DecodedSize:0 UndecodedSize:22 FallbackReason:after the command \"MONITOR\""},
+		"line protocol's GET":                        {newCapture(">GET mtu\n", "<1500\n"), "{Protocol:opaque"},
+		"greeting":                                   {newCapture("<login: ", ">ad", ">min\n", "<ok", "<\x1b[2J"), "0-0 1-1 acknowledged opaque: <- login: \n2-3 4-5 acknowledged opaque: admin\\n -> ok\\x1b[2J\n"},
+		"TLS":                                        {newCapture(">\x16\x03\x01", "<\x16\x03\x03"), "{Protocol:opaque DecodedSize:0 UndecodedSize:6 FallbackReason: IsEncrypted:true}"},
+		"PostgreSQL with TLS":                        {newCapture(">\x00\x00\x00\x08\x04\xd2\x16\x2f", "<S", ">\x16\x03\x01"), "FallbackReason:the connection is encrypted IsEncrypted:true}"},
 		"HTTP pipeline": {newCapture(">GET /a HTTP/1.1\r\nHost: A.test:80\r\n\r\nPUT /b HTTP/1.1\r\nContent-Length: 1\r\n\r\nx", "<HTTP/1.1 200 OK\r\nAge: 5\r\nContent-Length: 1\r\n\r\n7HTTP/1.1 504 Timeout\r\nContent-Length: 0\r\n\r\n"),
 			"    read a.test:/a \"7\" may_be_stale\n1-1 2-2 unknown: PUT /b x -> 504\n    write /b \"x\"\n"},
 		"HTTP body until close": {newCapture(">GET /a HTTP/1.0\n\n", "<HTTP/1.0 200 OK\n\nu", "<p\n"), "1-1 2-3 acknowledged: GET /a -> 200 up\n    read /a \"up\"\n"},
@@ -153,5 +155,35 @@ func BenchmarkCapture(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(requestCount), "ns/request")
 		})
+	}
+}
+
+func TestCompareRepliesIgnoresOnlyServerDetails(t *testing.T) {
+	const (
+		challenge = "R\x00\x00\x00\x0c\x00\x00\x00\x05salt"
+		ready     = "Z\x00\x00\x00\x05I"
+		etcdPut   = "POST /v3/kv/put HTTP/1.1\r\n\r\n"
+		httpOK    = "HTTP/1.0 200 OK\r\n\r\n"
+	)
+	for _, test := range []struct {
+		name, request, recorded, actual string
+		isEqual                         bool
+	}{
+		{"redis", getCommand, "$1\r\na\r\n", "$1\r\nb\r\n", false},
+		{"redis", "TTL k\r\n", ":10\r\n", ":9\r\n", true},
+		{"redis", "TTL k\r\n", ":10\r\n", ":-2\r\n", false},
+		{"redis", "SMEMBERS k\r\n", "*2\r\n+a\r\n+b\r\n", "*2\r\n+b\r\n+a\r\n", true},
+		{"redis", "HGETALL k\r\n", "*2\r\n+a\r\n+b\r\n", "*2\r\n+b\r\n+a\r\n", false},
+		{"http", "GET / HTTP/1.0\r\n\r\n", httpOK + "a", "HTTP/1.0 404 Not Found\r\n\r\na", false},
+		{"etcd", etcdPut, httpOK + `{"header":{"member_id":"1","revision":"2"}}`, httpOK + `{"header":{"member_id":"7","revision":"2"}}`, true},
+		{"etcd", etcdPut, httpOK + `{"header":{"revision":"2"}}`, httpOK + `{"header":{"revision":"3"}}`, false},
+		{"postgres", "", challenge, "R\x00\x00\x00\x08\x00\x00\x00\x00" + ready, true},
+		{"postgres", "", challenge, challenge, false},
+		{"postgres", "", "C\x00\x00\x00\x0dUPDATE 1\x00" + ready, "C\x00\x00\x00\x0dUPDATE 0\x00" + ready, false},
+	} {
+		selected, _ := FindProtocol(test.name)
+		if selected.CompareReplies([]byte(test.request), []byte(test.recorded), []byte(test.actual)) != test.isEqual {
+			t.Errorf("%+v gives %t", test, !test.isEqual)
+		}
 	}
 }

@@ -210,7 +210,9 @@ func (d *decoder) emitStartup(replySize int) {
 		_ = startup.Decode(d.request.Send.Bytes[4:]) // without parameters the database has no name
 		d.isStarted, d.database = true, cmp.Or(startup.Parameters["database"], startup.Parameters["user"])
 		current.sentTexts = []string{"(connect to " + d.database + ")"}
-		current.readReply("")
+		if current.readReply(""); !isReady(d.request.Reply.Bytes) {
+			current.notes = []string{"password required"}
+		}
 	} else if replySize > 0 {
 		d.request.Outcome = protocol.OutcomeAcknowledged
 	}
@@ -225,8 +227,12 @@ func (d *decoder) emitRequest() error {
 		d.emitStartup(d.replyScanner.size)
 		return nil
 	}
+	if d.uncommittedSize > protocol.MaxBufferedSize {
+		return fmt.Errorf("the writes of a transaction exceed %d bytes", protocol.MaxBufferedSize)
+	}
 	current := d.startRequest(d.replyScanner.size)
 	request := d.request
+	request.AnswersChallenge = request.Send.Bytes[0] == 'p'
 	for messages := request.Send.Bytes; len(messages) > 0; {
 		var messageType byte
 		var body []byte
@@ -259,7 +265,7 @@ func (d *decoder) finishTransaction(current *exchange) {
 	switch {
 	case request.Send.Bytes[0] == 'X':
 		d.endTransaction(false)
-	case isAnswered && bytes.HasSuffix(request.Reply.Bytes, []byte("I")):
+	case isAnswered && isReady(request.Reply.Bytes):
 		d.endTransaction(!hasError)
 	case isAnswered:
 		d.isExplicit = request.Reply.Bytes[0] != 'R'
@@ -287,9 +293,16 @@ func summarizeNotification(request *protocol.Request) string {
 	return protocol.FormatSummary(request, "", text)
 }
 
+// isReady reports whether a reply ends with ReadyForQuery outside a transaction.
+func isReady(reply []byte) bool { return bytes.HasSuffix(reply, []byte("Z\x00\x00\x00\x05I")) }
+
 // compareReplies compares rows, command tags, error codes and the transaction status. The other
-// messages hold process IDs, object IDs and settings of the server.
+// messages hold process IDs, object IDs and settings of the server. Where the recorded server
+// asked for a password, the other must not, since answers to a challenge cannot be repeated.
 func compareReplies(_, recorded, actual []byte) bool {
+	if bytes.HasPrefix(recorded, []byte("R")) {
+		return isReady(actual)
+	}
 	return bytes.Equal(filterReply(recorded), filterReply(actual))
 }
 

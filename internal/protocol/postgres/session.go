@@ -33,6 +33,7 @@ type session struct {
 type transaction struct {
 	isExplicit, usesSnapshot bool
 	uncommitted              []protocol.Operation
+	uncommittedSize          int
 	savepoints               []savepoint
 	written                  map[target]bool
 	locks                    []protocol.Operation
@@ -59,10 +60,10 @@ func (s *session) applyExecution(e *execution) {
 		s.rollBackToSavepoint(e.name)
 	case statementListen:
 		channel.Kind = protocol.KindSubscribe
-		s.uncommitted = append(s.uncommitted, channel)
+		s.addUncommitted(channel)
 	case statementNotify:
 		channel.Kind, channel.Value = protocol.KindPublish, e.evaluateOperand(e.operand)
-		s.uncommitted = append(s.uncommitted, channel)
+		s.addUncommitted(channel)
 	case statementAdvisoryLock, statementAdvisoryUnlock:
 		lock := protocol.Operation{Kind: protocol.KindUnlock, Namespace: []byte(lockNamespace), Key: e.evaluateOperand(e.operand).Bytes}
 		if e.kind == statementAdvisoryLock {
@@ -128,7 +129,13 @@ func (s *session) addDataOperation(table string, operation protocol.Operation) {
 		return
 	}
 	s.markWritten(row)
-	s.uncommitted = append(s.uncommitted, operation)
+	s.addUncommitted(operation)
+}
+
+func (t *transaction) addUncommitted(operation protocol.Operation) {
+	const operationSize = 200
+	t.uncommitted = append(t.uncommitted, operation)
+	t.uncommittedSize += operationSize + len(operation.Key) + len(operation.Value.Bytes) + len(operation.Previous.Bytes)
 }
 
 func (t *transaction) markWritten(row target) {

@@ -139,6 +139,7 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 		if reply.marker == markerNull {
 			request.Outcome = protocol.OutcomeFailed
 		}
+		d.isSubscribed = d.isSubscribed && string(name) != "RESET"
 	case request.Outcome == protocol.OutcomeFailed:
 	case d.transaction.isOpen:
 		d.transaction.queueCommand(request.Send.Bytes)

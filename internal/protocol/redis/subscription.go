@@ -8,6 +8,7 @@ import (
 
 // subscription tells pushed frames from replies. RESP2 does not mark them.
 type subscription struct {
+	// isSubscribed is true only in RESP2, where a subscriber can send no command that returns data.
 	isSubscribed bool
 	// confirmationCount is the number of further confirmations that the last (un)subscribe
 	// command causes: the server sends one per channel.
@@ -43,7 +44,7 @@ func (s *subscription) applyConfirmation(confirmation value) {
 	confirmation.takeChild()
 	confirmation.takeChild()
 	remaining := confirmation.takeChild()
-	s.isSubscribed = remaining.getInteger() > 0 || s.confirmationCount > 0
+	s.isSubscribed = confirmation.marker == '*' && (remaining.getInteger() > 0 || s.confirmationCount > 0)
 }
 
 func (d *decoder) emitNotification(frame value, size int) {
