@@ -21,6 +21,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -119,6 +120,7 @@ func NewClient(config Config) (*Client, error) {
 		for index, endpoint := range configured.Stores {
 			added.members[index] = &member{name: endpoint.Name, connection: config.Dialer(endpoint)}
 		}
+		added.preferred.Store(rand.Int32N(GroupSize)) // spreads the readers
 		client.groups = append(client.groups, added)
 	}
 	names := slices.Sorted(slices.Values(client.GetStoreNames()))

@@ -44,8 +44,8 @@ type Run struct {
 	// saved before it was requested.
 	IsVerified bool
 
-	objects        []Object // of every kind but tombstones, in every generation
-	tombstoneCount int
+	objects  []Object // of every kind but tombstones, in every generation
+	removals map[*group]object.Removals
 }
 
 // IsEmpty reports whether the run has no stream, record or derived object.
@@ -57,7 +57,7 @@ func (c *Client) GetRun(ctx context.Context, name string) (*Run, error) {
 }
 
 func (c *Client) getRun(ctx context.Context, name string, recordPrefixes ...string) (*Run, error) {
-	if err := (object.Key{Run: name, Kind: object.KindRecord, Name: name}).Validate(); err != nil {
+	if name == "" || len(name) > object.MaxNameSize {
 		return nil, fmt.Errorf("run name has %d bytes, expected 1 to %d", len(name), object.MaxNameSize)
 	}
 	runs, isVerified, err := c.listRuns(ctx, name, recordPrefixes)

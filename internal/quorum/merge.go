@@ -119,6 +119,7 @@ func buildRuns(objects []Object, isVerified bool) ([]*Run, error) {
 		if len(runs) == 0 || runs[len(runs)-1].Name != listed.Run {
 			runs = append(runs, &Run{Name: listed.Run, IsVerified: isVerified})
 		}
+		runs[len(runs)-1].removals = removals
 		if !removals[listed.group].Covers(listed.Info) {
 			runs[len(runs)-1].addObject(listed)
 		}
@@ -137,7 +138,6 @@ func (r *Run) addObject(listed Object) {
 	}
 	switch listed.Kind {
 	case object.KindTombstone:
-		r.tombstoneCount++
 		return
 	case object.KindStream:
 		r.Streams = appendLatest(r.Streams)

@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"reprise/internal/object"
@@ -33,7 +34,8 @@ func (c *Client) Pin(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if len(after.selectObjects(object.KindExpiry)) > 0 || !after.includesData(before, false) {
+	isRemoved := func(listed Object) bool { return after.removals[listed.group].Covers(listed.Info) }
+	if len(after.selectObjects(object.KindExpiry)) > 0 || slices.ContainsFunc(before.selectObjects(object.KindStream, object.KindRecord), isRemoved) {
 		return fmt.Errorf("pin run %q: %w", name, ErrExpiring)
 	}
 	return nil
@@ -64,7 +66,7 @@ func (c *Client) Expire(ctx context.Context, run *Run) error {
 		err = checkExpirable(run, current)
 	}
 	if err != nil {
-		return errors.Join(err, c.RemoveObjects(ctx, []Object{intent}))
+		return errors.Join(err, c.RemoveObjects(context.WithoutCancel(ctx), []Object{intent}))
 	}
 	// The intent goes last: while it exists no pin is confirmed. Intents of
 	// other attempts go too, since those can remove nothing that is left.
@@ -79,6 +81,9 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 	run, err := c.getExistingRun(ctx, name)
 	if err != nil {
 		return err
+	}
+	for index := range run.objects {
+		run.objects[index].Size = math.MaxUint64 // also what a stream has gained since the listing
 	}
 	return c.RemoveObjects(ctx, run.objects)
 }
@@ -137,7 +142,7 @@ func checkExpirable(decided, current *Run) error {
 		err = ErrNoQuorum
 	case current.IsPinned:
 		err = ErrPinned
-	case !decided.includesData(current, true):
+	case !decided.includesData(current):
 		err = ErrRunChanged
 	default:
 		return nil
@@ -153,15 +158,11 @@ func (r *Run) selectData() []Object {
 	return r.selectObjects(object.KindStream, object.KindRecord, object.KindDerived, object.KindLink)
 }
 
-// includesData reports whether r has every data object of other and, if
-// compareSizes is set, no shorter. Without it, only saved objects count.
-func (r *Run) includesData(other *Run, compareSizes bool) bool {
+// includesData reports whether r has every data object of other, and no shorter.
+func (r *Run) includesData(other *Run) bool {
 	sizes := map[object.Key]uint64{}
 	for _, listed := range r.objects {
 		sizes[listed.Key] = listed.Size
 	}
-	return !slices.ContainsFunc(other.selectData(), func(listed Object) bool {
-		size, isPresent := sizes[listed.Key]
-		return !isPresent || (compareSizes && size < listed.Size)
-	})
+	return !slices.ContainsFunc(other.selectData(), func(listed Object) bool { return sizes[listed.Key] < listed.Size })
 }

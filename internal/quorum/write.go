@@ -121,14 +121,15 @@ func (c *Client) writeToQuorum(ctx context.Context, group *group, key object.Key
 	startAttempt := func(index int) {
 		delay := delays[index]
 		isRunning[index], delays[index] = true, getNextRetryDelay(delay)
-		time.AfterFunc(delay, func() {
-			if delay == 0 || ctx.Err() == nil {
+		go func() {
+			if time.Sleep(delay); delay == 0 || ctx.Err() == nil {
 				response, err := write(ctx, group.members[index], key)
 				outcomes <- outcome{index, response, err}
 			}
-		})
+		}()
 	}
 	var results tally
+	var sizes [GroupSize]uint64
 	var expired <-chan time.Time
 	for {
 		for index := range GroupSize {
@@ -146,6 +147,9 @@ func (c *Client) writeToQuorum(ctx context.Context, group *group, key object.Key
 		case next := <-outcomes:
 			if expired == nil && (hasAnswered[(next.index+1)%GroupSize] || hasAnswered[(next.index+2)%GroupSize]) {
 				expired = time.After(c.timeout)
+			}
+			if errors.Is(next.err, storerpc.CodeBehind) && next.response != nil && next.response.Size > sizes[next.index] { // it is fetching from a peer
+				sizes[next.index], expired = next.response.Size, time.After(c.timeout)
 			}
 			isRunning[next.index], hasAnswered[next.index] = false, true
 			results.failures[next.index] = group.members[next.index].wrapError(next.err)

@@ -15,11 +15,13 @@ import (
 // has lost a write; the Store then recovers a new one from the disk.
 type engine struct {
 	*Store
-	ctx     context.Context // ends with the incarnation
-	fail    context.CancelCauseFunc
-	tasks   taskGroup
-	journal *journal
-	peers   [2]*peer
+	ctx  context.Context // ends with the incarnation
+	fail context.CancelCauseFunc
+	// recoveryErr is set if the disk may hold confirmed data that this incarnation does not show.
+	recoveryErr error
+	tasks       taskGroup
+	journal     *journal
+	peers       [2]*peer
 
 	mutex sync.Mutex
 	view  storerpc.View

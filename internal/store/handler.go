@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -113,7 +112,7 @@ func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Respo
 		return e.readObject(request, response)
 	case storerpc.MethodList:
 		e.listObjects(request, response)
-		return nil
+		return e.recoveryErr
 	case storerpc.MethodListChanges:
 		if !slices.Contains(response.View.Peers[:], request.Incarnation) {
 			for _, peer := range e.peers {
@@ -122,8 +121,7 @@ func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Respo
 			return nil
 		}
 		e.listChanges(request.Cursor, response)
-		// An incarnation that has failed may not have recovered all that its disk holds.
-		return context.Cause(e.ctx)
+		return e.recoveryErr
 	default:
 		return storerpc.CodeInvalid.Errorf("unknown method %d", request.Method)
 	}

@@ -21,6 +21,8 @@ func (e *engine) readObject(request *storerpc.Request, response *storerpc.Respon
 	file, end := e.resolveGeneration(request.Key)
 	offset := request.Position.Size
 	switch {
+	case file == nil && e.recoveryErr != nil:
+		return e.recoveryErr
 	case file == nil && response.IsCaughtUp:
 		return storerpc.CodeAbsent.Errorf("%s", request.Key)
 	case file == nil:

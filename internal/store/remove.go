@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -113,14 +114,18 @@ func (e *engine) removeFile(file *objectFile, isRemovable func() bool) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	var linkData []byte
+	var readErr error
 	if file.key.Kind == object.KindLink && file.written.IsFinal {
-		// If the link is unreadable, its blobs stay until the next start counts references again.
-		linkData, _ = file.readData(e.disk, file.written)
+		linkData, readErr = file.readData(e.disk, file.written)
 	}
 	e.mutex.Lock()
 	if file.isRemoved || !isRemovable() {
 		e.mutex.Unlock()
 		return
+	}
+	if readErr != nil && file.isApplied {
+		// Its blobs could never be freed, but recovery counts all references again.
+		e.fail(fmt.Errorf("remove %s: %w", file.key, readErr))
 	}
 	if file.durable.Size > 0 {
 		e.objectCount--

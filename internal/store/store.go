@@ -136,12 +136,12 @@ func Open(options Options) (*Store, error) {
 }
 
 // recoverEngine starts a new incarnation. If the disk refuses writes, the
-// incarnation has failed from the start and serves only reads.
+// incarnation has failed from the start and serves only reads of what it has.
 func (s *Store) recoverEngine() {
 	start := time.Now()
 	e := newEngine(s)
-	if err := e.recoverState(); err != nil {
-		e.fail(err)
+	if e.recoveryErr = e.recoverState(); e.recoveryErr != nil {
+		e.fail(e.recoveryErr)
 	}
 	s.engine.Store(e)
 	status := e.getStatus()

@@ -1,0 +1,93 @@
+package quorum_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"reprise/internal/pki"
+	"reprise/internal/quorum"
+	"reprise/internal/store"
+	"reprise/internal/store/storetest"
+)
+
+func TestFailedSyncIsNeverConfirmed(t *testing.T) {
+	t.Parallel()
+	for directory, segmentSize := range map[string]int{"journal/": 100, "objects-": 300 << 10} {
+		t.Run(directory, func(t *testing.T) {
+			var hasFailed atomic.Bool
+			failing := storetest.NewMemoryDisk()
+			failing.BeforeSync = func(path string) error {
+				if strings.HasPrefix(path, directory) && !hasFailed.Swap(true) {
+					return syscall.EIO
+				}
+				return nil
+			}
+			f := newFaultFixture(t, failing)
+			f.StopStore(2)
+			f.appendSegments(5, segmentSize)
+			if !hasFailed.Load() {
+				t.Fatal("no sync failed")
+			}
+			f.cutPower(0)
+			f.EraseStore(1)
+			f.StartStore(0)
+			requireSegments(t, f.client, f.saved, f.segments)
+		})
+	}
+}
+
+func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.appendSegments(5, 100)
+	f.requireThreeCopies()
+	before := f.saved
+	f.disks[0].SetFull(true)
+	f.appendSegments(5, 100)
+	requireSegments(t, restrictToStore(t, f.client, 0), before, f.segments[:5])
+	if size := f.GetStatus(0).StoredBytes; size >= f.end.Size {
+		t.Fatalf("a full store claims %d bytes", size)
+	}
+	f.disks[0].SetFull(false)
+	f.requireThreeCopies()
+}
+
+func TestRemovalWorksAtTheQuota(t *testing.T) {
+	t.Parallel()
+	cluster := storetest.StartGroups(t, 1, func(_ int, options *store.Options) { options.MaxStoredBytes = 10000 })
+	client := cluster.NewClient(pki.RoleAdmin)
+	requireSuccess(t, client.PutRecord(t.Context(), "large", "record", make([]byte, 10000)))
+	cluster.WaitUntilReplicated()
+	if cluster.GetStatus(0).IsWritable {
+		t.Error("a store at its quota is writable")
+	}
+	requireSuccess(t, client.Remove(t.Context(), "large"))
+	requireSuccess(t, client.PutRecord(t.Context(), "next", "record", nil))
+}
+
+func TestFrozenStoreCostsBoundedMemoryAndRejoins(t *testing.T) {
+	f := newFaultFixture(t)
+	f.FreezeStore(0)
+	writer, err := f.client.OpenStream("run", "stream", quorum.Position{})
+	requireSuccess(t, err)
+	segment := generateSegments(1, 1<<20)[0]
+	appendSegment := func() {
+		end, err := writer.Append(segment)
+		requireSuccess(t, err)
+		requireSuccess(t, writer.WaitUntilSaved(t.Context(), end.Length))
+	}
+	for range quorum.MaxClientRetainedBytes>>20 + 12 {
+		appendSegment()
+		if size := f.client.GetRetainedBytes(); size > quorum.MaxClientRetainedBytes {
+			t.Fatalf("client retains %d bytes, the limit is %d", size, quorum.MaxClientRetainedBytes)
+		}
+	}
+	f.ResumeStore(0)
+	f.StopStore(1)
+	appendSegment() // needs store 0, which must first fetch what the writer has dropped
+	writer.Close()
+	if size := f.client.GetRetainedBytes(); size != 0 {
+		t.Errorf("client retains %d bytes after Close", size)
+	}
+}

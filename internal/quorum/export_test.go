@@ -1,0 +1,12 @@
+package quorum
+
+import "reprise/internal/storerpc"
+
+// SetQuorumRule replaces isQuorum, so that a test can show that a weaker rule loses data.
+func (c *Client) SetQuorumRule(rule func(first, second storerpc.View) bool) { c.isQuorum = rule }
+
+// GetRetainedBytes returns the size of the saved segments that are kept for lagging stores.
+func (c *Client) GetRetainedBytes() int64 { return c.retainedBytes.Load() }
+
+// MaxClientRetainedBytes is the limit on GetRetainedBytes.
+const MaxClientRetainedBytes = maxClientRetainedBytes

@@ -1,0 +1,268 @@
+package quorum_test
+
+// The simulation runs the real stores and clients in a synctest bubble, on
+// simulated disks and a simulated network. A seeded scheduler decides when each
+// message arrives, each sync completes and each fault happens. Goroutines that
+// one event wakes still run in the Go runtime's order, so a seed repeats a
+// schedule closely but not always exactly.
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"reprise/internal/pki"
+	"reprise/internal/quorum"
+	"reprise/internal/store"
+	"reprise/internal/store/storetest"
+	"reprise/internal/storerpc"
+)
+
+var (
+	scheduleCount  = flag.Int("schedules", 100, "number of schedules in TestSimulation")
+	firstSeed      = flag.Int("first-seed", 1, "seed of the first schedule, to divide a long run among processes")
+	simulationSeed = flag.Int("seed", -1, "repeat only this seed in TestSimulation, and print the trace of a failure")
+)
+
+// mutation weakens the protocol.
+type mutation struct {
+	quorumRule  func(first, second storerpc.View) bool
+	ignoresSync bool
+}
+
+type simulation struct {
+	mutation
+	ctx                context.Context
+	random             *rand.Rand
+	group              quorum.Group
+	stores             []*simulatedStore
+	rates              map[string]float64
+	failureProbability float64
+	directSyncSize     int
+	tasks              sync.WaitGroup
+	trace              []string
+	// lossyStore has lost data, and no other may until it has caught up.
+	lossyStore  *simulatedStore
+	isCorrupted bool // lossyStore may have damage that it has not found
+
+	mutex   sync.Mutex
+	events  []pendingEvent
+	history history
+}
+
+type simulatedStore struct {
+	name    string
+	disk    *storetest.MemoryDisk
+	backup  *storetest.MemoryDisk
+	process atomic.Pointer[store.Store] // nil while stopped or starting
+	kill    context.CancelFunc          // nil while stopped
+}
+
+func (s *simulation) tracef(format string, arguments ...any) {
+	if *simulationSeed >= 0 {
+		s.trace = append(s.trace, time.Now().Format("05.000 ")+fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (s *simulation) findStore(name string) *simulatedStore {
+	return s.stores[slices.IndexFunc(s.stores, func(node *simulatedStore) bool { return node.name == name })]
+}
+
+func (s *simulation) startStore(node *simulatedStore) {
+	if node.kill != nil {
+		return
+	}
+	s.tracef("start %s", node.name)
+	ctx, cancel := context.WithCancel(s.ctx)
+	node.kill = cancel
+	node.disk.IgnoresSync = s.ignoresSync
+	node.disk.BeforeSync = func(path string) error {
+		result := make(chan bool, 1)
+		s.addEvent(node.name+" disk", path, func(hasFailed bool) { result <- hasFailed })
+		if <-result {
+			return errSimulatedFailure
+		}
+		return nil
+	}
+	options := store.Options{
+		Name: node.name, Disk: node.disk, Dialer: s.newDialer(pki.Principal{Name: node.name, Role: pki.RoleStore}),
+		Peers:          slices.DeleteFunc(slices.Clone(s.group.Stores), func(e quorum.Endpoint) bool { return e.Name == node.name }),
+		DirectSyncSize: s.directSyncSize, ScrubInterval: 2 * time.Second,
+	}
+	s.tasks.Go(func() {
+		process, err := store.Open(options)
+		if err != nil {
+			panic(err)
+		}
+		if ctx.Err() == nil {
+			node.process.Store(process)
+		}
+		process.Run(ctx)
+	})
+}
+
+// killStore stops a store. Its goroutines wind down on the old disk, and the next process gets nextDisk.
+func (s *simulation) killStore(node *simulatedStore, reason string, nextDisk *storetest.MemoryDisk) {
+	s.tracef("%s of %s", reason, node.name)
+	node.process.Store(nil)
+	if node.disk = nextDisk; node.kill != nil {
+		node.kill()
+		node.kill = nil
+	}
+}
+
+func (s *simulation) injectFault() {
+	synctest.Wait()
+	if lossy := s.lossyStore; lossy != nil && !s.isCorrupted {
+		if process := lossy.process.Load(); process != nil && process.GetStatus().IsCaughtUp {
+			s.lossyStore = nil
+		}
+	}
+	node := s.stores[s.random.IntN(len(s.stores))]
+	mayLoseData := s.lossyStore == nil || s.lossyStore == node
+	switch choice := s.random.IntN(12); {
+	case choice == 0:
+		s.killStore(node, "crash", node.disk.Clone())
+	case choice == 1:
+		s.killStore(node, "power loss", node.disk.CloneAfterPowerLoss(s.random, s.random.Float64()))
+	case choice == 2:
+		for _, node := range s.stores {
+			s.killStore(node, "power loss", node.disk.CloneAfterPowerLoss(s.random, s.random.Float64()))
+		}
+	case choice <= 4 && mayLoseData:
+		s.lossyStore = node
+		s.killStore(node, "wipe", storetest.NewMemoryDisk())
+	case choice == 5 && mayLoseData:
+		s.lossyStore = node
+		s.killStore(node, "rollback", node.backup.Clone())
+	case choice == 6 && mayLoseData:
+		s.tracef("corruption of %s", node.name)
+		s.lossyStore, s.isCorrupted = node, true
+		node.disk.CorruptFile(s.random)
+	case choice == 7:
+		s.tracef("full disk of %s", node.name)
+		node.disk.SetFull(true)
+	case choice == 8:
+		node.backup = node.disk.CloneAfterPowerLoss(s.random, 1)
+	default:
+		clear(s.rates)
+	}
+}
+
+func (s *simulation) healStore(node *simulatedStore) {
+	synctest.Wait()
+	node.disk.SetFull(false)
+	s.startStore(node)
+}
+
+// runSchedule returns the first broken promise. It must run in a bubble.
+func runSchedule(seed int, weakened mutation) (err error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	s := &simulation{
+		mutation: weakened, ctx: ctx, random: random, rates: map[string]float64{},
+		failureProbability: []float64{0, 0.005, 0.03}[random.IntN(3)], directSyncSize: []int{1, 150, 1 << 20}[random.IntN(3)],
+	}
+	for _, name := range []string{"A", "B", "C"} {
+		s.stores = append(s.stores, &simulatedStore{name: name, disk: storetest.NewMemoryDisk(), backup: storetest.NewMemoryDisk()})
+		s.group.Stores = append(s.group.Stores, quorum.Endpoint{Name: name})
+	}
+	for _, node := range s.stores {
+		s.startStore(node)
+	}
+	defer func() {
+		cancel()
+		s.waitForTasks()
+		if err != nil {
+			err = fmt.Errorf("%sseed %d: %w", strings.Join(append(s.trace, ""), "\n"), seed, err)
+		}
+	}()
+	s.startWorkload()
+	faultInterval := 30 << random.IntN(4)
+	for range 200 + random.IntN(800) {
+		s.runStep(true)
+		hasFault := random.IntN(faultInterval) == 0
+		if hasFault {
+			s.injectFault()
+		}
+		if random.IntN(8) == 0 {
+			s.healStore(s.stores[random.IntN(len(s.stores))])
+		}
+		if err := s.checkListings(hasFault || random.IntN(100) == 0); err != nil {
+			return err
+		}
+	}
+	for _, node := range s.stores {
+		s.healStore(node)
+	}
+	return s.waitForConvergence()
+}
+
+func (s *simulation) waitForTasks() {
+	var isDone atomic.Bool
+	go func() {
+		s.tasks.Wait()
+		isDone.Store(true)
+	}()
+	for synctest.Wait(); !isDone.Load() || len(s.events) > 0; synctest.Wait() {
+		s.runStep(false)
+	}
+	time.Sleep(time.Second) // virtual; ends the backoff of abandoned retries
+}
+
+// findViolation runs schedules on all cores until one breaks a promise.
+func findViolation(t *testing.T, count int, getSeed func(index int) int, weakened mutation) error {
+	var nextIndex atomic.Int64
+	var violation atomic.Pointer[error]
+	t.Run("schedules", func(t *testing.T) {
+		for range runtime.GOMAXPROCS(0) {
+			t.Run("worker", func(t *testing.T) {
+				t.Parallel()
+				for index := int(nextIndex.Add(1)); index <= count && violation.Load() == nil; index = int(nextIndex.Add(1)) {
+					synctest.Test(t, func(*testing.T) {
+						if err := runSchedule(getSeed(index), weakened); err != nil {
+							violation.CompareAndSwap(nil, &err)
+						}
+					})
+				}
+			})
+		}
+	})
+	if err := violation.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func TestSimulation(t *testing.T) {
+	getSeed := func(index int) int {
+		if *simulationSeed >= 0 {
+			return *simulationSeed
+		}
+		return *firstSeed + index - 1
+	}
+	requireSuccess(t, findViolation(t, *scheduleCount, getSeed, mutation{}))
+}
+
+func TestSimulationDetectsWeakenedProtocols(t *testing.T) {
+	for name, weakened := range map[string]mutation{
+		"quorum of one":        {quorumRule: func(first, second storerpc.View) bool { return first.Own != 0 || second.Own != 0 }},
+		"fsync skipped":        {ignoresSync: true},
+		"incarnations ignored": {quorumRule: func(first, second storerpc.View) bool { return first.Own != 0 && second.Own != 0 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := findViolation(t, 20000, func(index int) int { return index }, weakened)
+			requireError(t, err, errDataLoss)
+			t.Log(err)
+		})
+	}
+}

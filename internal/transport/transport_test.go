@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+
+	"reprise/internal/pki"
+)
+
+const testProtocol = "test/1"
+
+// startServer returns a client of a new server.
+func startServer(t *testing.T, handler Handler) *Client {
+	directory := t.TempDir()
+	authority, err := pki.CreateAuthority(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	identity, issueErr := authority.Issue("worker", pki.RoleWorker, filepath.Join(directory, "worker.pem"))
+	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
+	if err := errors.Join(issueErr, listenErr); err != nil {
+		t.Fatal(err)
+	}
+	server := Server{Identity: identity, Protocol: testProtocol, Handler: handler, Logger: slog.New(slog.DiscardHandler)}
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(t.Context(), listener) })
+	client := NewClient(listener.Addr().String(), testProtocol, identity.NewClientConfig(pki.RoleWorker, "worker"))
+	t.Cleanup(serving.Wait)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func echoRequest(_ pki.Principal, request []byte, reply func(...[]byte)) { go reply(request) }
+
+func TestRequestsArriveInOrderAndRepliesMatch(t *testing.T) {
+	nextIndex := 0
+	client := startServer(t, func(caller pki.Principal, request []byte, reply func(...[]byte)) {
+		if expected := strconv.Itoa(nextIndex); string(request) != expected || caller.Name != "worker" {
+			t.Errorf("request is %q from %q, expected %q", request, caller.Name, expected)
+		}
+		nextIndex++
+		echoRequest(caller, request, reply)
+	})
+	var calls sync.WaitGroup
+	for index := range 10 * maxConnectionCalls {
+		calls.Add(1)
+		client.Send([][]byte{[]byte(strconv.Itoa(index))}, func(reply []byte, err error) {
+			defer calls.Done()
+			if err != nil || string(reply) != strconv.Itoa(index) {
+				t.Errorf("reply %d is %q, %v", index, reply, err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func TestOversizedMessagesAreRefused(t *testing.T) {
+	client := startServer(t, echoRequest)
+	if _, err := client.Call(t.Context(), make([]byte, MaxMessageSize), []byte{0}); err == nil {
+		t.Error("client sent an oversized request")
+	}
+	connection, err := (&tls.Dialer{Config: client.config}).DialContext(t.Context(), "tcp", client.address)
+	if err == nil {
+		defer connection.Close()
+		_, err = connection.Write(bytes.Repeat([]byte{0xff}, frameHeaderSize))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if reply, _ := io.ReadAll(connection); len(reply) != 0 {
+		t.Errorf("server answered an oversized frame with %q", reply)
+	}
+	if reply, err := client.Call(t.Context(), make([]byte, MaxMessageSize)); err != nil || len(reply) != MaxMessageSize {
+		t.Errorf("largest request gave %d bytes, %v", len(reply), err)
+	}
+}
+
+func TestQueueForASilentServerIsBounded(t *testing.T) {
+	client := startServer(t, func(pki.Principal, []byte, func(...[]byte)) {})
+	const callCount = 16
+	results, request := make(chan error, callCount), make([]byte, MaxMessageSize)
+	for range callCount {
+		client.Send([][]byte{request}, func(_ []byte, err error) { results <- err })
+	}
+	if err := <-results; !errors.Is(err, errQueueFull) {
+		t.Errorf("first result is %v, expected %v", err, errQueueFull)
+	}
+	client.Close()
+	for range callCount - 1 {
+		if err := <-results; err == nil {
+			t.Error("a call succeeded without a reply")
+		}
+	}
+	if _, err := client.Call(context.Background()); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("call after Close gave %v", err)
+	}
+}
+
+func FuzzReadFrameHeader(f *testing.F) {
+	var encoded bytes.Buffer
+	writer := bufio.NewWriter(&encoded)
+	if err := errors.Join(writeFrame(writer, frame{callID: 1, parts: [][]byte{{2}}}), writer.Flush()); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encoded.Bytes())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if _, size, err := readFrameHeader(bytes.NewReader(encoded)); err == nil && (size < 0 || size > MaxMessageSize) {
+			t.Errorf("accepted size %d", size)
+		}
+	})
+}
