@@ -136,7 +136,7 @@ func (a *Agent) takeOver() error {
 		return err
 	}
 	for _, file := range files {
-		a.getRun(file.run).events.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
+		a.resendSpoolFile(file)
 	}
 	if err := a.resumeScripts(); err != nil {
 		return err

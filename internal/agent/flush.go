@@ -57,7 +57,9 @@ func (a *Agent) tryFlush(request *flushRequest) (isDone bool) {
 		if len(r.scripts) != 0 {
 			a.flushRun(r)
 		}
-		saved = append(saved, r.events.notifyWhenSaved(), r.admissions.notifyWhenSaved())
+		for _, s := range r.listStreams() {
+			saved = append(saved, s.notifyWhenSaved())
+		}
 	}
 	request.saved <- saved
 	return true

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,9 @@ type run struct {
 	// events holds the run's events. admissions holds registrations and refusals, which
 	// must not wait behind a large blob or a spooled backlog.
 	events, admissions *stream
+	// recovered, unless it is nil, resends the spool of an earlier agent. In events, the
+	// heartbeats would also vouch for scripts that a reboot has ended.
+	recovered          *stream
 	scripts            map[*script]bool
 	hasUnlistedScripts bool // some script was in no upload of the current event stream
 	batch              batch
@@ -73,6 +77,22 @@ func (a *Agent) getRun(name string) *run {
 	}
 	r.lastUseTime = time.Now()
 	return r
+}
+
+func (r *run) listStreams() []*stream {
+	if r.recovered == nil {
+		return []*stream{r.events, r.admissions}
+	}
+	return []*stream{r.events, r.admissions, r.recovered}
+}
+
+// resendSpoolFile queues a file that an earlier agent wrote.
+func (a *Agent) resendSpoolFile(file *spoolFile) {
+	r := a.getRun(file.run)
+	if r.recovered == nil {
+		r.recovered = a.uploader.startStream(r.name, func() {})
+	}
+	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
 }
 
 func (r *run) forgetBlobs() {
@@ -145,10 +165,12 @@ func (r *run) isFlushDue(now time.Time) bool {
 
 // removeIdleRuns closes the streams of the runs that have ended on this host.
 func (a *Agent) removeIdleRuns(now time.Time) {
+	isBusy := func(s *stream) bool { return !s.isIdle() }
 	for name, r := range a.runs {
-		if len(r.scripts) == 0 && now.Sub(r.lastUseTime) > runLinger && r.events.isIdle() && r.admissions.isIdle() {
-			r.events.stop()
-			r.admissions.stop()
+		if len(r.scripts) == 0 && now.Sub(r.lastUseTime) > runLinger && !slices.ContainsFunc(r.listStreams(), isBusy) {
+			for _, s := range r.listStreams() {
+				s.stop()
+			}
 			delete(a.runs, name)
 		}
 	}
