@@ -24,6 +24,8 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    misspell:
+      ignore-rules: [rela] # the ELF relocation type
     nolintlint:
       require-explanation: true
       require-specific: true
