@@ -128,10 +128,17 @@ func (p *Player) GetTime() time.Time { return p.stop.time }
 
 // SetCurrent selects the process that Step and the Python commands act on.
 func (p *Player) SetCurrent(processIndex int) error {
+	err := p.checkSelected(processIndex)
+	if err == nil {
+		p.stop.current = processIndex
+	}
+	return err
+}
+
+func (p *Player) checkSelected(processIndex int) error {
 	if _, isSelected := slices.BinarySearch(p.selected, processIndex); !isSelected {
 		return fmt.Errorf("%s is not being replayed; select it with -p", p.GetProcessName(processIndex))
 	}
-	p.stop.current = processIndex
 	return nil
 }
 

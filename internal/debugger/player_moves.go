@@ -19,7 +19,7 @@ var ErrNoEarlierStop = errors.New("the replay is at its start")
 
 // Seek stops the fleet just before an access, forward or backward.
 func (p *Player) Seek(ctx context.Context, id causal.AccessID) error {
-	if err := p.SetCurrent(id.Process); err != nil {
+	if err := p.checkSelected(id.Process); err != nil {
 		return err
 	}
 	instant, err := p.readEntryTime(ctx, id)

@@ -27,7 +27,15 @@ func TestIncidents(t *testing.T) {
 	cluster := testcluster.Start(t)
 	testcluster.RequireOutput(t, cluster.NewProgramCommand(filepath.Join(testcluster.GetRepositoryRoot(t), "examples", "record_incidents.sh")))
 	for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
-		"Page":          testPage,
+		"Tutorial":                         testTutorial,
+		"Page":                             testPage,
+		"GoingBackRestoresTheCut":          testGoingBackRestoresTheCut,
+		"Breakpoints":                      testBreakpoints,
+		"EdgeHoldsASteppedProcess":         testEdgeHoldsASteppedProcess,
+		"PythonLeavesTheReplayUndisturbed": testPythonLeavesTheReplayUndisturbed,
+		"CommandFileErrorsNameTheLine":     testCommandFileErrorsNameTheLine,
+		"Terminal":                         testTerminal,
+		"RecordedBytesStayTextAndSecretsStayMasked": testRecordedBytesStayTextAndSecretsStayMasked,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster) })
 	}
