@@ -47,7 +47,7 @@ func TestFailureRates(t *testing.T) {
 				}
 			}
 			native, recorded := estimateProportion(failureCounts[0], runCount), estimateProportion(failureCounts[1], runCount)
-			f.Logf("failure rate over %d runs: native %s, recorded %s", runCount, native, recorded)
+			f.Logf("%s: failure rate over %d runs: native %s, recorded %s", example.name, runCount, native, recorded)
 			if recorded.upperBound < native.lowerBound {
 				f.Error("the interval of the recorded runs is entirely below that of the native runs")
 			}
