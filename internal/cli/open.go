@@ -96,6 +96,3 @@ func parseAccess(log event.Log, text string) (processIndex int, access uint64, e
 	}
 	return processIndex, access, nil
 }
-
-// hasFailed reports whether a script of the recording exited nonzero or was killed.
-func hasFailed(log event.Log) bool { return recording.HasFailedScript(log.ListProcesses()) }

@@ -283,8 +283,9 @@ func (c *Catalog) resolveTarget(ctx context.Context, found *target) (*resolved, 
 		}
 		return &resolved{manifest: opened.manifest, source: opened, archive: opened}, nil
 	}
-	manifest, err := found.manifest, error(nil)
+	manifest := found.manifest
 	if manifest == nil {
+		var err error
 		if manifest, err = c.sealRuns(ctx, found.runs); err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -40,10 +41,13 @@ func requireEqual[T any](t testing.TB, description string, actual, expected T) {
 type streamBuilder struct {
 	name     string
 	segments []quorum.Segment
+	time     time.Time // of every segment; the default is testEndTime
 }
 
+var testEndTime = eventtest.StartTime.Add(time.Minute)
+
 func (b *streamBuilder) addSegment(metadata segment.Metadata, ranges ...*segment.RangeEncoder) *streamBuilder {
-	metadata.Time = eventtest.StartTime.Add(time.Minute).UnixNano()
+	metadata.Time = cmp.Or(b.time, testEndTime).UnixNano()
 	encoded, err := segment.Encode(&metadata, ranges, segment.LevelFast)
 	if err != nil {
 		panic(err)

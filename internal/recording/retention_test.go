@@ -10,9 +10,6 @@ import (
 	"reprise/internal/event/eventtest"
 )
 
-// testEndTime is the time of every segment that a streamBuilder writes.
-var testEndTime = eventtest.StartTime.Add(time.Minute)
-
 func TestOnlySuccessfulRunsWithoutGapsExpire(t *testing.T) {
 	f := startFixture(t)
 	catalog := f.newCatalog()
