@@ -39,8 +39,8 @@ type step struct {
 	count      uint32
 	kind       stepKind
 	confidence infer.Confidence
-	// isConfigured marks the two steps of a configured edge.
-	isConfigured bool
+	// isConfigured marks the two steps of a configured edge, whose access may lack an Exit.
+	isConfigured, hasExit bool
 }
 
 type placedStep struct {
@@ -219,10 +219,10 @@ func (c *compiler) addEdgeSteps() {
 		case edge.Rule == infer.RuleForkStart:
 			c.addEntryStep(wait)
 		case edge.Rule == infer.RuleConfigured:
-			entryWait := wait
-			wait.kind, wait.isConfigured = stepWaitExit, true
-			entryWait.isConfigured = c.addExitStep(wait)
-			c.addEntryStep(entryWait)
+			wait.isConfigured, wait.hasExit = true, c.getExitPosition(wait.access) != noPosition
+			c.addEntryStep(wait)
+			wait.kind = stepWaitExit
+			c.addExitStep(wait)
 		default:
 			wait.kind = stepWaitExit
 			c.addExitStep(wait)

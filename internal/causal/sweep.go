@@ -202,8 +202,10 @@ func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *depende
 	case result == waitUnwinding:
 		return false
 	case current.isConfigured: // a later step holds the Exit
-		if result == waitBroken {
+		if result == waitBroken && current.hasExit {
 			s.moveGate(awaited.edge, current.access)
+		} else if result == waitBroken {
+			s.moveGate(awaited.edge, 0)
 		}
 	case result == waitSatisfied && s.holdSource(awaited):
 		s.order.releaseSlot(awaited.slot) // the effect inherits the edge from its Entry
