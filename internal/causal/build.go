@@ -67,6 +67,9 @@ type worker struct {
 
 // buildIndex writes the index of log to file and returns its metadata.
 func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) (_ *metadata, err error) {
+	if processCount := len(log.ListProcesses()); processCount > maxProcessCount {
+		return nil, fmt.Errorf("the recording has %d processes, and the causal index holds at most %d", processCount, maxProcessCount)
+	}
 	b := newBuilder(log, options, resolver, file)
 	defer func() { err = errors.Join(err, b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close()) }()
 	for _, stage := range []struct {

@@ -116,3 +116,24 @@ func decodeEdges(content []byte, process uint32) []infer.Edge {
 	}
 	return edges
 }
+
+// varintReader decodes a block whose checksum has been verified. Past the end it returns zeros.
+type varintReader struct {
+	content []byte
+	offset  int
+}
+
+func (r *varintReader) hasMore() bool { return r.offset < len(r.content) }
+
+func (r *varintReader) readUnsigned() (value uint64) {
+	for shift := uint(0); r.offset < len(r.content); shift += 7 {
+		current := r.content[r.offset]
+		r.offset++
+		if value |= uint64(current&0x7f) << (shift & 63); current < 0x80 {
+			break
+		}
+	}
+	return value
+}
+
+func (r *varintReader) readNumber() uint32 { return uint32(r.readUnsigned()) }

@@ -11,7 +11,7 @@ func (s *sweep) declareEffect(cursor *processCursor, current *step) {
 	}
 	if dependencies == nil && previous == nil {
 		if current.count > 0 {
-			cursor.addSource(current.node, source{s.order.writeSave(cursor.index, current.access), current.count})
+			cursor.sources.addSource(current.node, source{s.order.writeSave(cursor.index, current.access), current.count})
 		}
 		return
 	}
@@ -119,7 +119,7 @@ func (s *sweep) completeEffect(cursor *processCursor, effect *openEffect) bool {
 	}
 	if effect.isComplete = true; effect.sourceCount > 0 {
 		s.order.retainSlot(effect.slot)
-		cursor.addSource(effect.key, source{effect.slot, effect.sourceCount})
+		cursor.sources.addSource(effect.key, source{effect.slot, effect.sourceCount})
 	}
 	return true
 }

@@ -7,21 +7,28 @@ import (
 
 // The order log lists the graph in topological order, as instructions for a machine that
 // keeps a vector clock for each process and for each slot. A slot holds the clock of a node
-// while edges from it remain. Each instruction is an opcode byte and unsigned varints:
+// while edges from it remain. An instruction is three little-endian 32-bit words:
 //
-//	opcodeSave  process, access, slot                  slot = the process's clock at that Entry
-//	opcodeJoin  target slot, slot                      an inferred edge into an open effect
-//	opcodeWait  process, access, entered-access, slot  an edge into an Entry or Exit
+//	opcodeSave | process<<8   access        slot   slot = the process's clock at that Entry
+//	opcodeJoin                target slot   slot   an inferred edge into an open effect
+//	opcodeWait | process<<8   access        slot   an edge into an Entry or Exit
+//	opcodeEntered             count         0      the next wait follows that many entries, not its own access
+//
+// Fixed-width words take more space than varints, but let the reader load slots ahead.
 const (
 	opcodeSave = iota
 	opcodeJoin
 	opcodeWait
+	opcodeEntered
 	opcodeMask = 3
 
 	opcodeExitFlag     = 4
 	opcodeInferredFlag = 8
+	processShift       = 8
+	maxProcessCount    = 1 << (32 - processShift)
 
-	orderBlockSize = 256 << 10
+	instructionSize = 12
+	orderBlockSize  = 256 << 10
 )
 
 // orderWriter writes the order log and allocates its slots by reference count.
@@ -43,7 +50,7 @@ func (w *orderWriter) writeSave(process, accessNumber uint32) uint32 {
 	} else {
 		w.referenceCounts = append(w.referenceCounts, 1)
 	}
-	w.writeInstruction(opcodeSave, process, accessNumber, slot)
+	w.writeInstruction(process<<processShift|opcodeSave, accessNumber, slot)
 	return slot
 }
 
@@ -58,22 +65,19 @@ func (w *orderWriter) releaseSlot(slot uint32) {
 func (w *orderWriter) writeJoin(target, slot uint32) { w.writeInstruction(opcodeJoin, target, slot) }
 
 func (w *orderWriter) writeWait(process, accessNumber uint32, phase Phase, enteredCount, slot uint32, isInferred bool) {
-	opcode := byte(opcodeWait)
-	if phase == PhaseExit {
-		opcode |= opcodeExitFlag
+	if enteredCount != accessNumber {
+		w.writeInstruction(opcodeEntered, enteredCount, 0)
 	}
+	header := process<<processShift | opcodeWait | uint32(phase)*opcodeExitFlag
 	if isInferred {
-		opcode |= opcodeInferredFlag
+		header |= opcodeInferredFlag
 	}
-	w.writeInstruction(opcode, process, accessNumber, enteredCount-accessNumber, slot)
+	w.writeInstruction(header, accessNumber, slot)
 }
 
-func (w *orderWriter) writeInstruction(opcode byte, operands ...uint32) {
-	buffer := append(w.buffer, opcode)
-	for _, operand := range operands {
-		buffer = binary.AppendUvarint(buffer, uint64(operand))
-	}
-	if w.buffer = buffer; len(buffer) >= orderBlockSize {
+func (w *orderWriter) writeInstruction(header, operand, slot uint32) {
+	w.buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(w.buffer, uint64(header)|uint64(operand)<<32), slot)
+	if len(w.buffer) >= orderBlockSize {
 		w.flushBlock()
 	}
 }
@@ -87,24 +91,3 @@ func (w *orderWriter) finishLog() (blocks []blockLocation, slotCount int, err er
 	w.flushBlock()
 	return w.blocks, len(w.referenceCounts), w.err
 }
-
-// varintReader decodes a block whose checksum has been verified. Past the end it returns zeros.
-type varintReader struct {
-	content []byte
-	offset  int
-}
-
-func (r *varintReader) hasMore() bool { return r.offset < len(r.content) }
-
-func (r *varintReader) readUnsigned() (value uint64) {
-	for shift := uint(0); r.offset < len(r.content); shift += 7 {
-		current := r.content[r.offset]
-		r.offset++
-		if value |= uint64(current&0x7f) << (shift & 63); current < 0x80 {
-			break
-		}
-	}
-	return value
-}
-
-func (r *varintReader) readNumber() uint32 { return uint32(r.readUnsigned()) }

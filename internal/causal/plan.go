@@ -3,6 +3,7 @@ package causal
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"runtime"
 	"slices"
@@ -63,68 +64,88 @@ type projection struct {
 	processClocks, slots []clock
 	ownColumns           []int8
 	waitCounts           []uint32
+	enteredCount         uint32 // the operand of a pending opcodeEntered, or 0
+	prefetchSum          uint32
 }
 
 func (i *Index) runProjection(ctx context.Context, p *projection) error {
-	p.processClocks, p.slots = make([]clock, len(i.processes)), make([]clock, i.metadata.SlotCount)
+	p.processClocks, p.slots = make([]clock, len(i.processes)), make([]clock, i.metadata.SlotCount+1)
 	p.ownColumns, p.waitCounts = slices.Repeat([]int8{-1}, len(i.processes)), make([]uint32, len(i.processes))
 	for column, process := range p.columns {
 		p.ownColumns[process] = int8(column)
 	}
-	var reader varintReader
+	var content []byte
 	for _, location := range i.metadata.Order {
-		content, err := i.readBlock(location, reader.content)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
+		var err error
+		if content, err = i.readBlock(location, content); cmp.Or(err, ctx.Err()) != nil {
+			return cmp.Or(err, ctx.Err())
 		}
-		for reader = (varintReader{content: content}); reader.hasMore(); {
-			p.executeInstruction(&reader)
+		for batch := range slices.Chunk(content, prefetchStepCount*instructionSize) {
+			p.executeBatch(batch)
 		}
 	}
 	return nil
 }
 
-func (p *projection) executeInstruction(reader *varintReader) {
-	opcode, first, second := reader.readNumber(), reader.readNumber(), reader.readNumber()
-	switch opcode & opcodeMask {
-	case opcodeSave:
-		saved := &p.slots[reader.readNumber()]
-		if *saved = p.processClocks[first]; p.isSelected[first] {
-			for column := range p.columns {
-				saved[column] |= p.impliedFlag
+// executeBatch first loads the slots of all its instructions, so that their cache misses overlap.
+func (p *projection) executeBatch(batch []byte) {
+	sum := p.prefetchSum
+	for rest := batch; len(rest) >= instructionSize; rest = rest[instructionSize:] {
+		sum += p.slots[binary.LittleEndian.Uint32(rest[8:])][0]
+	}
+	for p.prefetchSum = sum; len(batch) >= instructionSize; batch = batch[instructionSize:] {
+		header, operand, slot := binary.LittleEndian.Uint32(batch), binary.LittleEndian.Uint32(batch[4:]), &p.slots[binary.LittleEndian.Uint32(batch[8:])]
+		switch process := header >> processShift; header & opcodeMask {
+		case opcodeSave:
+			if *slot = p.processClocks[process]; p.isSelected[process] {
+				p.markEntry(slot, process, operand)
 			}
-		}
-		if column := p.ownColumns[first]; column >= 0 {
-			saved[column] = second<<clockShift | clockRecorded
-		}
-	case opcodeJoin:
-		if p.useInferred {
-			p.slots[first].joinClock(&p.slots[second], ^uint32(clockRecorded))
-		}
-	default:
-		enteredCount, awaited, mask := second+reader.readNumber(), &p.slots[reader.readNumber()], ^uint32(0)
-		if opcode&opcodeInferredFlag != 0 {
-			if mask = ^uint32(clockRecorded); !p.useInferred {
-				return
+		case opcodeJoin:
+			if p.useInferred {
+				p.slots[operand].joinClock(slot, ^uint32(clockRecorded))
 			}
-		}
-		known := &p.processClocks[first]
-		if p.isSelected[first] {
-			p.waitCounts[first]++
-			for column, process := range p.columns {
-				if value := awaited[column] & mask; value>>clockShift > known[column]>>clockShift && value&clockImplied == 0 && process != int(first) {
-					gate := Gate{second, value >> clockShift, int32(process), Phase(opcode / opcodeExitFlag & 1), value&clockRecorded == 0}
-					p.addGate(first, gate, p.waitCounts[first], enteredCount)
+		case opcodeEntered:
+			p.enteredCount = operand
+		default:
+			if isInferred := header&opcodeInferredFlag != 0; p.useInferred || !isInferred {
+				mask := ^(header / opcodeInferredFlag & clockRecorded)
+				if p.isSelected[process] {
+					p.addGates(process, Gate{Access: operand, Phase: Phase(header / opcodeExitFlag & 1)}, slot, mask)
 				}
+				p.processClocks[process].joinClock(slot, mask)
 			}
+			p.enteredCount = 0
 		}
-		known.joinClock(awaited, mask)
+	}
+}
+
+// markEntry turns the clock of a selected process into that of its Entry.
+func (p *projection) markEntry(saved *clock, process, accessNumber uint32) {
+	for column := range saved {
+		saved[column] |= p.impliedFlag
+	}
+	if column := p.ownColumns[process]; column >= 0 {
+		saved[column] = accessNumber<<clockShift | clockRecorded
+	}
+}
+
+// addGates reports the components of awaited that a process does not yet follow and that no other implies.
+func (p *projection) addGates(process uint32, gate Gate, awaited *clock, mask uint32) {
+	p.waitCounts[process]++
+	known := &p.processClocks[process]
+	for column, followed := range p.columns {
+		if value := awaited[column] & mask; value&clockImplied == 0 && value>>clockShift > known[column]>>clockShift && followed != int(process) {
+			gate.EnteredAccess, gate.Process, gate.IsInferred = value>>clockShift, int32(followed), value&clockRecorded == 0
+			p.addGate(process, gate, p.waitCounts[process], max(p.enteredCount, gate.Access))
+		}
 	}
 }
 
 func (c *clock) joinClock(other *clock, mask uint32) {
-	for column := range c {
-		c[column] = max(c[column], other[column]&mask)
+	for column := 0; column < columnCount; column += 4 {
+		target, joined := (*[4]uint32)(c[column:]), (*[4]uint32)(other[column:])
+		target[0], target[1] = max(target[0], joined[0]&mask), max(target[1], joined[1]&mask)
+		target[2], target[3] = max(target[2], joined[2]&mask), max(target[3], joined[3]&mask)
 	}
 }
 

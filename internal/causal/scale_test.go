@@ -31,8 +31,9 @@ type generatedLog struct {
 	*eventtest.Log
 	prologues [][]event.Event
 	// keys and values are by request. A write has writeFlag set in its value, and 0 is absent.
-	keys   []uint32
-	values []uint8
+	keys        []uint32
+	values      []uint8
+	hasMessages bool
 }
 
 const (
@@ -44,9 +45,9 @@ const (
 	messagePeriod = 20
 )
 
-// generateLog draws Zipf keys and 16 values.
+// generateLog draws Zipf keys and 16 values. A run without writes has no messages either.
 func generateLog(processCount, eventCount, keyCount, writePercent int) *generatedLog {
-	log := &generatedLog{Log: eventtest.NewLog(), keys: make([]uint32, eventCount/4), values: make([]uint8, eventCount/4)}
+	log := &generatedLog{Log: eventtest.NewLog(), keys: make([]uint32, eventCount/4), values: make([]uint8, eventCount/4), hasMessages: writePercent > 0}
 	getHost := func(process int) string {
 		return fmt.Sprintf("10.1.%d.%d", process%processCount/200, 1+process%processCount%200)
 	}
@@ -106,7 +107,7 @@ func (r *generatedReader) ReadBatch() ([]event.Event, error) {
 	for processCount := len(r.log.prologues); r.request < len(r.log.keys) && len(r.batch) < batchSize; r.request += processCount {
 		effect, value := epoch+int64(r.request)*requestInterval, r.log.values[r.request]
 		start := effect - int64(uint32(r.request)*2654435761)%roundTrip
-		if phase := r.request / processCount % messagePeriod; phase < 2 {
+		if phase := r.request / processCount % messagePeriod; phase < 2 && r.log.hasMessages {
 			for range 2 { // two sends, which the next process receives in the next round
 				r.addAccess([]event.Call{unix.SYS_WRITE, unix.SYS_READ}[phase], 5+uint64(phase), start, append(text[:0], "ping"...))
 			}
@@ -189,7 +190,7 @@ func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer index.Close()
-		if requestCount := index.ListComponents()[0].RequestCount; requestCount != readCount*(messagePeriod-2)/messagePeriod {
+		if requestCount := index.ListComponents()[0].RequestCount; requestCount != readCount {
 			t.Errorf("the store has %d requests", requestCount)
 		}
 	})

@@ -63,11 +63,6 @@ type openEffect struct {
 	isComplete   bool
 }
 
-// source is a completed node that edges still start from.
-type source struct {
-	slot, remainingCount uint32
-}
-
 // processCursor is the state of one process in the sweep.
 type processCursor struct {
 	index      uint32
@@ -75,7 +70,7 @@ type processCursor struct {
 	stepCount  int // executed
 	depth      int // of its wait on the stack, or notWaiting
 	isFinished bool
-	sources    map[nodeKey]source
+	sources    sourceTable
 	effects    map[nodeKey]*openEffect
 	// deferred holds the edges that could not hold the current Entry, by effect.
 	deferred map[nodeKey][]dependency
@@ -91,10 +86,15 @@ type sweep struct {
 	brokenDepth int
 	// cycle holds the edges of the last cycle, starting with the broken one.
 	cycle []edgeID
+	// prefetchSum keeps the compiler from removing the loads of prefetchSources.
+	prefetchSum uint32
 }
 
-// stepsPerTurn keeps the processes roughly level, which bounds the number of live slots.
-const stepsPerTurn = 256
+const (
+	// stepsPerTurn keeps the processes roughly level, which bounds the number of live slots.
+	stepsPerTurn      = 256
+	prefetchStepCount = 64
+)
 
 func (b *builder) sweepGraph(ctx context.Context) error {
 	s := &sweep{metadata: &b.metadata, order: orderWriter{file: b.file}, cursors: make([]processCursor, len(b.programs))}
@@ -143,13 +143,16 @@ func (s *sweep) executeStep(cursor *processCursor) bool {
 		cursor.isFinished = true
 		return true
 	}
+	if cursor.stepCount%prefetchStepCount == 0 {
+		s.prefetchSources(cursor)
+	}
 	isDone := true
 	cursor.depth = len(s.stack)
 	switch current.kind {
 	case stepWaitEntry, stepWaitExit:
 		isDone = s.executeWait(cursor, current)
 	case stepSave:
-		cursor.addSource(getEntryKey(current.access), source{s.order.writeSave(cursor.index, current.access), current.count})
+		cursor.sources.addSource(getEntryKey(current.access), source{s.order.writeSave(cursor.index, current.access), current.count})
 	case stepDeclare:
 		s.declareEffect(cursor, current)
 	case stepRetry:
@@ -164,14 +167,27 @@ func (s *sweep) executeStep(cursor *processCursor) bool {
 	return isDone
 }
 
-func (c *processCursor) addSource(key nodeKey, added source) {
-	if c.sources == nil {
-		c.sources = map[nodeKey]source{}
+// prefetchSources loads the sources of the next steps. The loads are independent, so their
+// cache misses overlap.
+func (s *sweep) prefetchSources(cursor *processCursor) {
+	upcoming := cursor.steps.ListBuffered()
+	upcoming = upcoming[:min(len(upcoming), prefetchStepCount)]
+	for index := range upcoming {
+		if next := &upcoming[index]; next.kind == stepWaitEntry {
+			s.prefetchSum += s.cursors[next.process].sources.loadCount(next.node)
+		}
 	}
-	c.sources[key] = added
 }
 
 func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
+	sources := &s.cursors[current.process].sources
+	if found := sources.findSource(current.node); found != nil && !current.isConfigured {
+		s.writeWait(cursor, current, found.slot, current.confidence != infer.Recorded)
+		if sources.useEdge(current.node, found) {
+			s.order.releaseSlot(found.slot)
+		}
+		return true
+	}
 	awaited := dependency{
 		edge: edgeID{cursor.index, current.count}, process: current.process, node: current.node, strength: strengthEdge + 2*strength(current.confidence),
 	}
@@ -243,7 +259,7 @@ func (c *processCursor) findSlot(awaited *dependency) (uint32, bool) {
 	if awaited.isHeld {
 		return awaited.slot, true
 	}
-	if found, isComplete := c.sources[awaited.node]; isComplete {
+	if found := c.sources.findSource(awaited.node); found != nil {
 		return found.slot, true
 	}
 	if effect := c.effects[awaited.node]; effect != nil {
@@ -296,15 +312,12 @@ func (s *sweep) awaitDependency(awaited *dependency) waitResult {
 // It returns false if the node is not complete.
 func (s *sweep) holdSource(awaited *dependency) bool {
 	owner := &s.cursors[awaited.process]
-	found, isComplete := owner.sources[awaited.node]
-	if !isComplete {
+	found := owner.sources.findSource(awaited.node)
+	if found == nil {
 		return false
 	}
-	if awaited.slot, awaited.isHeld = found.slot, true; found.remainingCount == 1 {
-		delete(owner.sources, awaited.node) // the dependency takes over its reference
-	} else {
-		s.order.retainSlot(found.slot)
-		owner.sources[awaited.node] = source{found.slot, found.remainingCount - 1}
+	if awaited.slot, awaited.isHeld = found.slot, true; !owner.sources.useEdge(awaited.node, found) {
+		s.order.retainSlot(awaited.slot)
 	}
 	return true
 }

@@ -1,0 +1,153 @@
+package causal_test
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"net"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/event"
+	"reprise/internal/recording"
+	"reprise/internal/testcluster"
+	"reprise/testbed/device"
+	"reprise/testbed/kvstore"
+	"reprise/testbed/services"
+	"reprise/testbed/stub"
+)
+
+// These tests record real scripts through a real cluster, and score the edges against the
+// service's own order.
+
+var (
+	scriptCount  = flag.Int("scripts", 4, "number of scripts in the accuracy tests")
+	requestCount = flag.Int("requests", 500, "number of requests of each script in the accuracy tests")
+	thinkTime    = flag.Duration("think", 2*time.Millisecond, "mean pause between the requests of a script in the accuracy tests")
+)
+
+// recordClients runs testdata/client.py and returns the recording and each script's output.
+func recordClients(t *testing.T, cluster *testcluster.Cluster, protocolName, address string) (event.Log, []string) {
+	t.Helper()
+	var group errgroup.Group
+	outputs := make([]string, *scriptCount)
+	script := filepath.Join(testcluster.GetRepositoryRoot(t), "internal/causal/testdata/client.py")
+	for index := range outputs {
+		command := cluster.NewCommand("record", "--required", "--run", testRun, "--name", fmt.Sprint("p", index), "--",
+			"/usr/bin/python3", script, protocolName, address, fmt.Sprint(index), fmt.Sprint(*requestCount), fmt.Sprint(thinkTime.Seconds()))
+		group.Go(func() error {
+			output, err := command.CombinedOutput()
+			if outputs[index] = string(output); err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "run.reprise")
+	cluster.RequireSuccess("export", testRun, "-o", path)
+	opened, err := recording.NewCatalog(recording.Options{CacheDirectory: t.TempDir(), CacheSize: 1 << 32}).OpenRecording(t.Context(), path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = opened.Close() })
+	return opened, outputs
+}
+
+func startService(t *testing.T, name string) *services.Set {
+	t.Helper()
+	started, err := services.Start(t.Context(), name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = started.Stop() })
+	return started
+}
+
+// Recall depends on how often requests overlap, and so on the load of the machine. The
+// simulated tests assert it; these assert precision and report recall.
+
+func TestAccuracyAgainstOrderLog(t *testing.T) {
+	for name, start := range map[string]func(stub.Config) (*stub.Server, error){
+		"redis":  kvstore.Start,
+		"device": func(config stub.Config) (*stub.Server, error) { return device.Start(config, "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "order.jsonl")
+			server, err := start(stub.Config{OrderLogPath: path, MaxDelay: 500 * time.Microsecond})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer server.Close()
+			log, _ := recordClients(t, testcluster.Start(t), name, server.GetAddress())
+			if err := server.Close(); err != nil {
+				t.Fatal(err)
+			}
+			entries, err := stub.ReadOrderLog(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var truth []trueRequest
+			for _, entry := range entries {
+				truth = append(truth, trueRequest{entry.Client, entry.Request, entry.Arguments[1], isWriteCommand(entry.Arguments[0])})
+			}
+			scoreIndex(t, log, truth).requirePrecision(t)
+		})
+	}
+}
+
+func isWriteCommand(name string) bool { return name != "GET" && name != "show" }
+
+func TestAccuracyAgainstRedisMonitor(t *testing.T) {
+	address := startService(t, services.Redis).GetVariable("REDIS")
+	monitor, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer monitor.Close()
+	lines := bufio.NewScanner(monitor)
+	if _, err := monitor.Write([]byte(encodeCommands("MONITOR"))); err != nil || !lines.Scan() {
+		t.Fatalf("MONITOR failed: %v, %v", err, lines.Err())
+	}
+	log, _ := recordClients(t, testcluster.Start(t), "redis", address)
+	var truth []trueRequest
+	pattern, counts := regexp.MustCompile(`\[0 (\S+)\] "(\w+)" "([^"]+)"`), map[string]int{}
+	for len(truth) < *scriptCount**requestCount && lines.Scan() {
+		fields := pattern.FindStringSubmatch(lines.Text())
+		counts[fields[1]]++
+		truth = append(truth, trueRequest{fields[1], counts[fields[1]], fields[3], isWriteCommand(fields[2])})
+	}
+	scoreIndex(t, log, truth).requirePrecision(t)
+}
+
+// The scripts print the revision of each reply. Inference reads the same numbers from the
+// traffic, so this checks the decoder and the rule, and is not independent evidence.
+func TestAccuracyAgainstEtcdRevisions(t *testing.T) {
+	address := strings.TrimPrefix(startService(t, services.Etcd).GetVariable("ETCD_URL"), "http://")
+	log, outputs := recordClients(t, testcluster.Start(t), "etcd", address)
+	var truth []trueRequest
+	ranks := map[trueRequest]int{} // a read follows the write whose revision it reports
+	for _, output := range outputs {
+		for ordinal, line := range strings.Split(strings.TrimSpace(output), "\n") {
+			fields := strings.Fields(line)
+			request := trueRequest{fields[0], ordinal + 1, fields[1], fields[2] == "put"}
+			revision, _ := strconv.Atoi(fields[3])
+			if truth, ranks[request] = append(truth, request), 2*revision; !request.isWrite {
+				ranks[request]++
+			}
+		}
+	}
+	slices.SortStableFunc(truth, func(first, second trueRequest) int { return ranks[first] - ranks[second] })
+	result := scoreIndex(t, log, truth)
+	result.requirePrecision(t)
+	result.requireRecall(t, 100)
+}
