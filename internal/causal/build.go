@@ -88,6 +88,9 @@ func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *
 		if err := cmp.Or(stage.run(ctx), b.scanStore.GetError(), b.edgeStore.GetError(), b.stepStore.GetError()); err != nil {
 			return nil, fmt.Errorf("build the causal index: %w", err)
 		}
+		if b.edges.GetPartitionCount() >= maxPartitionCount {
+			runtime.GC() // otherwise the next stage's heap grows on top of this one's garbage
+		}
 	}
 	return &b.metadata, nil
 }
@@ -119,8 +122,9 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	b.keys, b.tokens = operationPartitions{newOperations(), newOperations()}, operationPartitions{newOperations(), newOperations()}
 	b.opaqueRequests = newOperations()
 	b.datagrams = spill.NewPartitions[datagram](b.scanStore, workerCount, partitionCount)
-	b.edges = spill.NewPartitions[infer.Edge](b.edgeStore, workerCount, 2*partitionCount)
-	b.sources = spill.NewPartitions[sourceMark](b.edgeStore, workerCount, 2*partitionCount)
+	edgePartitionCount := max(min(2*partitionCount, len(processes)), 1)
+	b.edges = spill.NewPartitions[infer.Edge](b.edgeStore, workerCount, edgePartitionCount)
+	b.sources = spill.NewPartitions[sourceMark](b.edgeStore, workerCount, edgePartitionCount)
 	return b
 }
 

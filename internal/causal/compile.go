@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"reprise/internal/infer"
 )
@@ -29,9 +30,9 @@ const (
 // step is one instruction of a process's program, which lists its nodes in event order.
 type step struct {
 	access uint32
-	// process and node are the start of an edge. In stepDeclare, process is the previous effect.
-	process uint32
-	node    nodeKey
+	// process, node and sourceAccess are the start of an edge. In stepDeclare, process is the previous effect.
+	process, sourceAccess uint32
+	node                  nodeKey
 	// operand is the target effect in stepWaitEntry, the reply in stepDeclare, and at an
 	// Exit the number of entered accesses.
 	operand uint32
@@ -50,9 +51,11 @@ type placedStep struct {
 
 // compiler holds the buffers that one worker reuses from process to process.
 type compiler struct {
-	edges, sortedEdges []infer.Edge
-	steps, sortedSteps []placedStep
-	offsets            []uint32
+	edges, sortedEdges     []infer.Edge
+	sources                []sourceMark
+	steps                  []placedStep
+	stepRanks, sortedRanks []stepRank
+	offsets                []uint32
 	// entryCounts and effectCounts are the edges that start at each node.
 	entryCounts, effectCounts []uint32
 	// survivors holds, for each effect, itself if it has edges and otherwise its nearest such predecessor.
@@ -62,40 +65,16 @@ type compiler struct {
 	encoded    []byte
 }
 
+// compileMemoryBudget bounds the buffers of all compilers. bytesPerEdge estimates them,
+// with the steps of the effects that the edges touch.
+const compileMemoryBudget, bytesPerEdge = 1 << 30, 256
+
 // compilePrograms stores the edges of each process and turns them into its program.
 func (b *builder) compilePrograms(ctx context.Context) error {
 	partitionCount := b.edges.GetPartitionCount()
 	tasks := listLargestFirst(partitionCount, b.edges.GetCount)
-	err := b.runParallel(ctx, partitionCount, func(w *worker, task int) error {
-		partition, c := tasks[task], &w.compiler
-		c.edges = slices.Grow(c.edges[:0], b.edges.GetCount(partition))
-		for edge := range b.edges.All(partition) {
-			c.edges = append(c.edges, *edge)
-		}
-		sources := make([]sourceMark, 0, b.sources.GetCount(partition))
-		for source := range b.sources.All(partition) {
-			sources = append(sources, *source)
-		}
-		b.edges.Discard(partition)
-		b.sources.Discard(partition)
-		edges := c.edges
-		if partition+partitionCount < len(b.processes) { // several processes share the partition
-			rankCount := len(b.processes)/partitionCount + 1
-			edges = sortByCounting(nil, edges, &c.offsets, rankCount, func(edge *infer.Edge) uint32 { return edge.To.Process / uint32(partitionCount) })
-			sources = sortByCounting(nil, sources, &c.offsets, rankCount, func(source *sourceMark) uint32 { return source.process / uint32(partitionCount) })
-		}
-		for process := uint32(partition); int(process) < len(b.processes); process += uint32(partitionCount) {
-			edgeCount, _ := slices.BinarySearchFunc(edges, process+1, func(edge infer.Edge, next uint32) int { return cmp.Compare(edge.To.Process, next) })
-			sourceCount, _ := slices.BinarySearchFunc(sources, process+1, func(source sourceMark, next uint32) int { return cmp.Compare(source.process, next) })
-			if edgeCount+sourceCount > 0 {
-				if err := b.compileProcess(c, process, edges[:edgeCount], sources[:sourceCount]); err != nil {
-					return err
-				}
-			}
-			edges, sources = edges[edgeCount:], sources[sourceCount:]
-		}
-		return nil
-	})
+	b.workers = b.workers[:max(min(len(b.workers), compileMemoryBudget/bytesPerEdge/(b.edges.GetCount(tasks[0])+1)), 1)]
+	err := b.runParallel(ctx, partitionCount, func(w *worker, task int) error { return b.compilePartition(&w.compiler, tasks[task]) })
 	labels := map[uint64]label{}
 	for index := range b.workers {
 		for hash := range b.workers[index].compiler.usedLabels {
@@ -107,6 +86,35 @@ func (b *builder) compilePrograms(ctx context.Context) error {
 		b.metadata.Labels, err = b.file.writeValue(labels)
 	}
 	return cmp.Or(err, b.edgeStore.Close())
+}
+
+func (b *builder) compilePartition(c *compiler, partition int) error {
+	c.edges, c.sources = slices.Grow(c.edges[:0], b.edges.GetCount(partition)), c.sources[:0]
+	for edge := range b.edges.All(partition) {
+		c.edges = append(c.edges, *edge)
+	}
+	for source := range b.sources.All(partition) {
+		c.sources = append(c.sources, *source)
+	}
+	b.edges.Discard(partition)
+	b.sources.Discard(partition)
+	edges, sources, stride := c.edges, c.sources, uint32(b.edges.GetPartitionCount())
+	if partition+int(stride) < len(b.processes) { // several processes share the partition
+		rankCount := len(b.processes)/int(stride) + 1
+		edges = sortByCounting(nil, edges, &c.offsets, rankCount, func(edge *infer.Edge) uint32 { return edge.To.Process / stride })
+		sources = sortByCounting(nil, sources, &c.offsets, rankCount, func(source *sourceMark) uint32 { return source.process / stride })
+	}
+	for process := uint32(partition); int(process) < len(b.processes); process += stride {
+		edgeCount := sort.Search(len(edges), func(index int) bool { return edges[index].To.Process > process })
+		sourceCount := sort.Search(len(sources), func(index int) bool { return sources[index].process > process })
+		if edgeCount+sourceCount > 0 {
+			if err := b.compileProcess(c, process, edges[:edgeCount], sources[:sourceCount]); err != nil {
+				return err
+			}
+		}
+		edges, sources = edges[edgeCount:], sources[sourceCount:]
+	}
+	return nil
 }
 
 // sortByCounting stably sorts elements into output by a key below keyCount.
@@ -156,7 +164,8 @@ func (b *builder) compileProcess(c *compiler, process uint32, edges []infer.Edge
 		c.lateExits[late.access] = late.position
 	}
 	c.entryCounts, c.effectCounts = resetCounts(c.entryCounts, accessLimit), resetCounts(c.effectCounts, scan.effects.GetCount()+1)
-	c.survivors, c.steps = resetCounts(c.survivors, len(c.effectCounts)), c.steps[:0]
+	c.survivors = resetCounts(c.survivors, len(c.effectCounts))
+	c.steps = slices.Grow(c.steps[:0], 2*len(edges)+len(sources))
 	for _, source := range sources {
 		if number := uint32(source.node >> 1); source.node == getEffectKey(number) {
 			c.effectCounts[number]++
@@ -207,7 +216,7 @@ func (c *compiler) addEdgeSteps() {
 		edge := &c.sortedEdges[ordinal]
 		wait := step{
 			kind: stepWaitEntry, access: edge.To.Access, process: edge.From.Process, node: getNodeKey(edge.From), operand: edge.To.Effect,
-			count: uint32(ordinal), confidence: edge.Confidence,
+			sourceAccess: edge.From.Access, count: uint32(ordinal), confidence: edge.Confidence,
 		}
 		switch {
 		case edge.To.Effect != 0:
@@ -247,18 +256,29 @@ func (c *compiler) addEffectSteps(effect uint32, record *effectRecord) {
 	c.addEntryStep(declaration)
 }
 
-func compareSteps(first, second placedStep) int {
-	return cmp.Or(cmp.Compare(first.position, second.position), cmp.Compare(first.kind, second.kind))
+// stepRank sorts a step without moving it.
+type stepRank struct {
+	enteredCount, index uint32
 }
 
 func (b *builder) writeProgram(c *compiler, process uint32, accessLimit int) {
-	getEnteredCount := func(placed *placedStep) uint32 { return placed.position.getEnteredCount() }
-	c.sortedSteps = sortByCounting(c.sortedSteps, c.steps, &c.offsets, accessLimit, getEnteredCount)
+	c.stepRanks = slices.Grow(c.stepRanks[:0], len(c.steps))
+	for index := range c.steps {
+		c.stepRanks = append(c.stepRanks, stepRank{c.steps[index].position.getEnteredCount(), uint32(index)})
+	}
+	getEnteredCount := func(rank *stepRank) uint32 { return rank.enteredCount }
+	c.sortedRanks = sortByCounting(c.sortedRanks, c.stepRanks, &c.offsets, accessLimit, getEnteredCount)
 	program := &b.programs[process]
-	for run := range splitRuns(c.sortedSteps, getEnteredCount) {
-		slices.SortStableFunc(run, compareSteps)
-		for index := range run {
-			program.Append(b.stepStore, run[index].step)
+	for run := range splitRuns(c.sortedRanks, getEnteredCount) {
+		slices.SortStableFunc(run, func(first, second stepRank) int {
+			left, right := &c.steps[first.index], &c.steps[second.index]
+			if left.position != right.position {
+				return cmp.Compare(left.position, right.position)
+			}
+			return int(left.kind) - int(right.kind)
+		})
+		for _, rank := range run {
+			program.Append(b.stepStore, c.steps[rank.index].step)
 		}
 	}
 	program.Flush(b.stepStore)

@@ -1,7 +1,17 @@
 package causal
 
-// This file is the part of the sweep that handles effects. An effect whose edges all held the
-// Entry of its send takes place at that Entry. Any other stays open until something needs it.
+// This file is the part of the sweep that handles effects. An effect whose predecessors were all
+// complete at the Entry of its send takes place at that Entry. Any other stays open, up to its
+// reply, until something needs it.
+
+type openEffect struct {
+	node         nodeID
+	dependencies []dependency
+	// previous precedes the effect in its request or connection, if it is open too.
+	previous   *openEffect
+	depth      int // of its wait on the stack, or notWaiting
+	isComplete bool
+}
 
 func (s *sweep) declareEffect(cursor *processCursor, current *step) {
 	var dependencies []dependency
@@ -9,26 +19,24 @@ func (s *sweep) declareEffect(cursor *processCursor, current *step) {
 	if len(cursor.deferred)+len(cursor.effects) > 0 {
 		dependencies, previous = cursor.deferred[current.node], cursor.effects[getEffectKey(current.process)]
 	}
+	node := nodeID{cursor.index, current.node}
 	if dependencies == nil && previous == nil {
 		if current.count > 0 {
-			cursor.sources.addSource(current.node, source{s.order.writeSave(cursor.index, current.access), current.count})
+			s.order.writeSave(node, current.access, current.count)
 		}
 		return
 	}
-	effect := &openEffect{
-		key: current.node, slot: s.order.writeSave(cursor.index, current.access), sourceCount: current.count,
-		dependencies: dependencies, previous: previous, depth: notWaiting,
-	}
-	if previous != nil {
-		s.order.retainSlot(previous.slot)
+	effect := &openEffect{node: node, dependencies: dependencies, previous: previous, depth: notWaiting}
+	if s.order.writeSave(node, current.access, current.count+1); previous != nil { // the reply is one more use
+		s.order.retainNode(previous.node)
 	}
 	if dependencies != nil {
 		delete(cursor.deferred, current.node)
 		cursor.retries[current.access] = append(cursor.retries[current.access], effect)
 	}
-	for index := range dependencies {
-		if !dependencies[index].isGated {
-			s.moveGate(dependencies[index].edge, current.operand)
+	for _, awaited := range dependencies {
+		if !awaited.isGated {
+			s.moveGate(awaited.edge, current.operand)
 		}
 	}
 	if cursor.effects == nil {
@@ -37,7 +45,7 @@ func (s *sweep) declareEffect(cursor *processCursor, current *step) {
 	cursor.effects[current.node] = effect
 }
 
-// retryEdges holds the Exit of a send for each deferred edge for which that makes no cycle.
+// retryEdges holds the Exit of a send for each edge that could not hold its Entry, if that makes no cycle.
 func (s *sweep) retryEdges(cursor *processCursor, current *step) bool {
 	for _, effect := range cursor.retries[current.access] {
 		for index := range effect.dependencies {
@@ -45,11 +53,12 @@ func (s *sweep) retryEdges(cursor *processCursor, current *step) bool {
 			if awaited.isGated || awaited.isRejected {
 				continue
 			}
-			result := s.gateEvent(cursor, current, awaited, strengthExitGate)
+			result := s.awaitEntry(awaited, strengthExitGate)
 			if result == waitUnwinding {
 				return false
 			}
-			if awaited.isGated = true; result == waitSatisfied {
+			if awaited.isGated = true; result == waitSatisfied && !awaited.isRejected {
+				s.order.writeWait(cursor.index, current, awaited.source, true, false)
 				s.moveGate(awaited.edge, current.access)
 			}
 		}
@@ -63,28 +72,27 @@ func (s *sweep) awaitReply(cursor *processCursor, current *step) bool {
 	if effect == nil {
 		return true
 	}
-	if !s.awaitOwnEffect(cursor, effect) {
+	if !s.awaitOwnEffect(effect) {
 		return false
 	}
-	s.order.writeWait(cursor.index, current.access, PhaseExit, current.operand, effect.slot, true)
+	s.order.writeWait(cursor.index, current, effect.node, true, true)
 	for _, awaited := range effect.dependencies {
-		if awaited.isHeld {
-			s.order.releaseSlot(awaited.slot)
+		if !awaited.isRejected {
+			s.order.releaseNode(awaited.source)
 		}
 	}
-	s.order.releaseSlot(effect.slot)
 	effect.dependencies = nil
 	delete(cursor.effects, current.node)
 	return true
 }
 
-func (s *sweep) awaitOwnEffect(cursor *processCursor, effect *openEffect) bool {
+func (s *sweep) awaitOwnEffect(effect *openEffect) bool {
 	s.stack = append(s.stack, waitFrame{strength: strengthStructure})
-	return s.popWait(s.completeEffect(cursor, effect)) == waitSatisfied
+	return s.popWait(s.completeEffect(effect)) == waitSatisfied
 }
 
 // completeEffect completes everything that precedes an effect. It returns false if the stack is unwinding.
-func (s *sweep) completeEffect(cursor *processCursor, effect *openEffect) bool {
+func (s *sweep) completeEffect(effect *openEffect) bool {
 	if effect.isComplete {
 		return true
 	}
@@ -94,32 +102,23 @@ func (s *sweep) completeEffect(cursor *processCursor, effect *openEffect) bool {
 	effect.depth = len(s.stack)
 	defer func() { effect.depth = notWaiting }()
 	if previous := effect.previous; previous != nil {
-		if !s.awaitOwnEffect(cursor, previous) {
+		if !s.awaitOwnEffect(previous) {
 			return false
 		}
-		s.order.writeJoin(effect.slot, previous.slot)
-		s.order.releaseSlot(previous.slot)
+		s.order.writeJoin(effect.node, previous.node)
+		s.order.releaseNode(previous.node)
 		effect.previous = nil
 	}
 	for index := range effect.dependencies {
-		if awaited := &effect.dependencies[index]; !awaited.isRejected {
-			switch s.awaitDependency(awaited) {
-			case waitUnwinding:
-				return false
-			case waitBroken:
-				s.rejectDependency(awaited)
-			case waitSatisfied:
-			}
+		if awaited := &effect.dependencies[index]; !awaited.isRejected && s.awaitDependency(awaited) == waitUnwinding {
+			return false
 		}
 	}
-	for index := range effect.dependencies {
-		if awaited := &effect.dependencies[index]; awaited.isHeld && !awaited.isRejected {
-			s.order.writeJoin(effect.slot, awaited.slot)
+	for _, awaited := range effect.dependencies {
+		if !awaited.isRejected {
+			s.order.writeJoin(effect.node, awaited.source)
 		}
 	}
-	if effect.isComplete = true; effect.sourceCount > 0 {
-		s.order.retainSlot(effect.slot)
-		cursor.sources.addSource(effect.key, source{effect.slot, effect.sourceCount})
-	}
+	effect.isComplete = true
 	return true
 }

@@ -79,10 +79,13 @@ func (b *builder) inferEdges(ctx context.Context) error {
 			return err
 		}
 	}
-	for index := range b.workers {
-		b.workers[index].orderer = nil
-	}
-	return b.scanStore.Close()
+	err := b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
+		b.workers[writer].orderer = nil
+		b.edges.Flush(writer)
+		b.sources.Flush(writer)
+		return nil
+	})
+	return cmp.Or(err, b.scanStore.Close())
 }
 
 func (i *inference) noteOverlap(receiver infer.Node, senderEffect int64) {

@@ -80,7 +80,7 @@ func (i *Index) runProjection(ctx context.Context, p *projection) error {
 		if content, err = i.readBlock(location, content); cmp.Or(err, ctx.Err()) != nil {
 			return cmp.Or(err, ctx.Err())
 		}
-		for batch := range slices.Chunk(content, prefetchStepCount*instructionSize) {
+		for batch := range slices.Chunk(content, prefetchCount*instructionSize) {
 			p.executeBatch(batch)
 		}
 	}

@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,12 +80,17 @@ type scanner struct {
 
 func (b *builder) scanProcesses(ctx context.Context) error {
 	// Parents precede their children, so a child's descriptor table is usually known by its turn.
-	return b.runParallel(ctx, len(b.processes), func(w *worker, processIndex int) error {
+	err := b.runParallel(ctx, len(b.processes), func(w *worker, processIndex int) error {
 		if err := b.scanProcess(ctx, w, processIndex); err != nil {
 			return fmt.Errorf("process %s: %w", b.processes[processIndex].Name, err)
 		}
 		return nil
 	})
+	return cmp.Or(err, b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
+		b.keys.reads.Flush(writer)
+		b.keys.writes.Flush(writer)
+		return nil
+	}))
 }
 
 func (b *builder) scanProcess(ctx context.Context, w *worker, processIndex int) error {

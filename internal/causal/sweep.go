@@ -2,6 +2,7 @@ package causal
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"reprise/internal/infer"
@@ -11,7 +12,9 @@ import (
 // The sweep is a depth-first topological sort. It runs a process's program until a step needs a
 // node of another process, and then runs that process up to the node. Needing a node of a process
 // or effect that is itself waiting means that the waits on the stack form a cycle: the weakest is
-// broken and the stack unwinds to it. Each satisfied wait is written to the order log.
+// broken and the stack unwinds to it. Each satisfied wait goes to the order log.
+//
+// Whether a node exists follows from one counter per process, so the sweep has no table of nodes.
 
 // strength ranks the waits of a cycle.
 type strength uint8
@@ -26,14 +29,12 @@ const (
 
 // dependency is an edge into a node.
 type dependency struct {
-	edge     edgeID
-	process  uint32
-	node     nodeKey
-	strength strength
-
-	slot uint32 // valid once isHeld
+	edge         edgeID
+	source       nodeID
+	sourceAccess uint32
+	strength     strength
 	// isGated means that the Entry or Exit of the send waits, or has been found unable to.
-	isHeld, isGated, isRejected bool
+	isGated, isRejected bool
 }
 
 // waitFrame is an element of the stack.
@@ -52,27 +53,16 @@ const (
 
 const notWaiting = -1
 
-// openEffect is an effect that could not take place at the Entry of its send, up to its reply.
-type openEffect struct {
-	key          nodeKey
-	slot         uint32
-	sourceCount  uint32
-	dependencies []dependency
-	previous     *openEffect
-	depth        int
-	isComplete   bool
-}
-
 // processCursor is the state of one process in the sweep.
 type processCursor struct {
-	index      uint32
-	steps      spill.Cursor[step]
-	stepCount  int // executed
-	depth      int // of its wait on the stack, or notWaiting
-	isFinished bool
-	sources    sourceTable
-	effects    map[nodeKey]*openEffect
-	// deferred holds the edges that could not hold the current Entry, by effect.
+	index uint32
+	// enteredCount is the last access whose Entry and effects have been created.
+	enteredCount uint32
+	steps        spill.Cursor[step]
+	stepCount    int // executed
+	depth        int // of its wait on the stack, or notWaiting
+	effects      map[nodeKey]*openEffect
+	// deferred holds the edges into effects of the current Entry whose start is not complete.
 	deferred map[nodeKey][]dependency
 	// retries holds the effects with such edges, by the access of their send.
 	retries map[uint32][]*openEffect
@@ -80,24 +70,19 @@ type processCursor struct {
 
 type sweep struct {
 	metadata    *metadata
-	order       orderWriter
+	order       *orderWriter
 	cursors     []processCursor
 	stack       []waitFrame
 	brokenDepth int
 	// cycle holds the edges of the last cycle, starting with the broken one.
 	cycle []edgeID
-	// prefetchSum keeps the compiler from removing the loads of prefetchSources.
-	prefetchSum uint32
 }
 
-const (
-	// stepsPerTurn keeps the processes roughly level, which bounds the number of live slots.
-	stepsPerTurn      = 256
-	prefetchStepCount = 64
-)
+// stepsPerTurn keeps the processes roughly level, which bounds the number of live slots.
+const stepsPerTurn = 256
 
-func (b *builder) sweepGraph(ctx context.Context) error {
-	s := &sweep{metadata: &b.metadata, order: orderWriter{file: b.file}, cursors: make([]processCursor, len(b.programs))}
+func (b *builder) sweepGraph(ctx context.Context) (err error) {
+	s := &sweep{metadata: &b.metadata, order: newOrderWriter(b.file, len(b.programs)), cursors: make([]processCursor, len(b.programs))}
 	var unfinished []*processCursor
 	roundCount := 1
 	for index := range s.cursors {
@@ -105,56 +90,39 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 		unfinished = append(unfinished, &s.cursors[index])
 		roundCount = max(roundCount, b.programs[index].GetCount()/stepsPerTurn)
 	}
-	for round := 1; round <= roundCount; round++ {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
+	for round := 1; round <= roundCount && ctx.Err() == nil; round++ {
 		for _, cursor := range unfinished {
-			for limit := max(b.programs[cursor.index].GetCount()*round/roundCount, stepsPerTurn); cursor.stepCount <= limit && !cursor.isFinished; {
-				s.executeStep(cursor)
+			for limit := max(b.programs[cursor.index].GetCount()*round/roundCount, stepsPerTurn); cursor.stepCount < limit && cursor.steps.Peek() != nil; {
+				s.executeStep(cursor, cursor.steps.Peek())
 			}
 		}
-		unfinished = slices.DeleteFunc(unfinished, func(cursor *processCursor) bool { return cursor.isFinished })
+		unfinished = slices.DeleteFunc(unfinished, func(cursor *processCursor) bool { return cursor.steps.Peek() == nil })
 	}
 	// An effect without a reply is not needed by its process, but its edges can still form a cycle.
 	for index := range s.cursors {
-		for _, effect := range s.cursors[index].listEffects() {
-			s.completeEffect(&s.cursors[index], effect)
+		for _, key := range slices.Sorted(maps.Keys(s.cursors[index].effects)) {
+			if effect := s.cursors[index].effects[key]; effect != nil && ctx.Err() == nil {
+				s.completeEffect(effect)
+			}
 		}
 	}
-	var err error
-	b.metadata.Order, b.metadata.SlotCount, err = s.order.finishLog()
-	return err
+	if b.metadata.Order, b.metadata.SlotCount, err = s.order.finishLog(); err != nil {
+		return err
+	}
+	return ctx.Err()
 }
 
-func (c *processCursor) listEffects() []*openEffect {
-	var effects []*openEffect
-	for _, effect := range c.effects {
-		effects = append(effects, effect)
-	}
-	slices.SortFunc(effects, func(first, second *openEffect) int { return int(first.key) - int(second.key) })
-	return effects
-}
-
-// executeStep executes the next step of a process. It returns false if the stack is unwinding.
-func (s *sweep) executeStep(cursor *processCursor) bool {
-	current := cursor.steps.Peek()
-	if current == nil {
-		cursor.isFinished = true
-		return true
-	}
-	if cursor.stepCount%prefetchStepCount == 0 {
-		s.prefetchSources(cursor)
-	}
+// executeStep executes the current step of a process. It returns false if the stack is unwinding.
+func (s *sweep) executeStep(cursor *processCursor, current *step) bool {
 	isDone := true
 	cursor.depth = len(s.stack)
 	switch current.kind {
 	case stepWaitEntry, stepWaitExit:
 		isDone = s.executeWait(cursor, current)
-	case stepSave:
-		cursor.sources.addSource(getEntryKey(current.access), source{s.order.writeSave(cursor.index, current.access), current.count})
-	case stepDeclare:
-		s.declareEffect(cursor, current)
+	case stepSave, stepDeclare:
+		s.enterAccess(cursor, current)
+		cursor.depth = notWaiting
+		return true
 	case stepRetry:
 		isDone = len(cursor.retries) == 0 || s.retryEdges(cursor, current)
 	case stepReply:
@@ -167,29 +135,40 @@ func (s *sweep) executeStep(cursor *processCursor) bool {
 	return isDone
 }
 
-// prefetchSources loads the sources of the next steps. The loads are independent, so their
-// cache misses overlap.
-func (s *sweep) prefetchSources(cursor *processCursor) {
-	upcoming := cursor.steps.ListBuffered()
-	upcoming = upcoming[:min(len(upcoming), prefetchStepCount)]
-	for index := range upcoming {
-		if next := &upcoming[index]; next.kind == stepWaitEntry {
-			s.prefetchSum += s.cursors[next.process].sources.loadCount(next.node)
+// enterAccess creates all the nodes of one Entry. None of these steps waits.
+func (s *sweep) enterAccess(cursor *processCursor, current *step) {
+	cursor.enteredCount = current.access
+	for ; current != nil && current.access == cursor.enteredCount; current = cursor.steps.Peek() {
+		switch current.kind {
+		case stepSave:
+			s.order.writeSave(nodeID{cursor.index, getEntryKey(current.access)}, current.access, current.count)
+		case stepDeclare:
+			s.declareEffect(cursor, current)
+		default:
+			return
 		}
+		cursor.steps.Advance()
+		cursor.stepCount++
 	}
 }
 
+// isComplete reports whether a node of the process, whose Entry has been created, is not an open effect.
+func (c *processCursor) isComplete(key nodeKey) bool {
+	if len(c.effects) == 0 {
+		return true
+	}
+	effect := c.effects[key]
+	return effect == nil || effect.isComplete
+}
+
 func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
-	sources := &s.cursors[current.process].sources
-	if found := sources.findSource(current.node); found != nil && !current.isConfigured {
-		s.writeWait(cursor, current, found.slot, current.confidence != infer.Recorded)
-		if sources.useEdge(current.node, found) {
-			s.order.releaseSlot(found.slot)
-		}
+	source, isInferred := nodeID{current.process, current.node}, current.confidence != infer.Recorded
+	if owner := &s.cursors[source.process]; owner.enteredCount >= current.sourceAccess && owner.isComplete(source.key) && !current.isConfigured {
+		s.order.writeWait(cursor.index, current, source, isInferred, true)
 		return true
 	}
 	awaited := dependency{
-		edge: edgeID{cursor.index, current.count}, process: current.process, node: current.node, strength: strengthEdge + 2*strength(current.confidence),
+		edge: edgeID{cursor.index, current.count}, source: source, sourceAccess: current.sourceAccess, strength: strengthEdge + 2*strength(current.confidence),
 	}
 	if current.kind == stepWaitEntry && (current.operand != 0 || current.isConfigured) {
 		return s.gateEntry(cursor, current, &awaited)
@@ -197,88 +176,38 @@ func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
 	if current.isConfigured {
 		awaited.strength--
 	}
-	switch s.awaitDependency(&awaited) {
-	case waitUnwinding:
-		return false
-	case waitBroken:
-		s.rejectDependency(&awaited)
-	case waitSatisfied:
-		if awaited.isHeld {
-			s.writeWait(cursor, current, awaited.slot, current.confidence != infer.Recorded)
-			s.order.releaseSlot(awaited.slot)
-		}
+	result := s.awaitDependency(&awaited)
+	if result == waitSatisfied {
+		s.order.writeWait(cursor.index, current, source, isInferred, true)
 	}
-	return true
+	return result != waitUnwinding
 }
 
 // gateEntry holds an Entry until the start of an inferred edge is entered, if that makes no cycle.
 func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *dependency) bool {
-	result := s.gateEvent(cursor, current, awaited, strengthEntryGate)
+	result := s.awaitEntry(awaited, strengthEntryGate)
+	// An effect inherits the edge from its Entry if the start is complete.
+	isInherited := result == waitSatisfied && !current.isConfigured && s.cursors[awaited.source.process].isComplete(awaited.source.key)
+	if result == waitSatisfied {
+		s.order.writeWait(cursor.index, current, awaited.source, true, isInherited)
+	}
 	switch {
 	case result == waitUnwinding:
 		return false
-	case current.isConfigured: // a later step holds the Exit
-		if result == waitBroken && current.hasExit {
-			s.moveGate(awaited.edge, current.access)
-		} else if result == waitBroken {
-			s.moveGate(awaited.edge, 0)
-		}
-	case result == waitSatisfied && s.holdSource(awaited):
-		s.order.releaseSlot(awaited.slot) // the effect inherits the edge from its Entry
-	default:
+	case isInherited:
+	case !current.isConfigured:
 		if cursor.deferred == nil {
 			cursor.deferred, cursor.retries = map[nodeKey][]dependency{}, map[uint32][]*openEffect{}
 		}
 		key := getEffectKey(current.operand)
 		awaited.isGated = result == waitSatisfied
 		cursor.deferred[key] = append(cursor.deferred[key], *awaited)
+	case result == waitBroken && current.hasExit: // a later step holds the Exit
+		s.moveGate(awaited.edge, current.access)
+	case result == waitBroken:
+		s.moveGate(awaited.edge, 0)
 	}
 	return true
-}
-
-// gateEvent holds the current event until the access at the start of an edge is entered.
-// The effect of that access may still be open.
-func (s *sweep) gateEvent(cursor *processCursor, current *step, awaited *dependency, gateStrength strength) waitResult {
-	owner := &s.cursors[awaited.process]
-	slot, isEntered := owner.findSlot(awaited)
-	if !isEntered {
-		s.stack = append(s.stack, waitFrame{awaited.edge, gateStrength})
-		if result := s.popWait(s.advanceProcess(owner, awaited.node)); result != waitSatisfied {
-			return result
-		}
-		slot, isEntered = owner.findSlot(awaited)
-	}
-	if isEntered && !awaited.isRejected {
-		s.writeWait(cursor, current, slot, true)
-	}
-	return waitSatisfied
-}
-
-// findSlot returns the slot of a node that has been declared.
-func (c *processCursor) findSlot(awaited *dependency) (uint32, bool) {
-	if awaited.isHeld {
-		return awaited.slot, true
-	}
-	if found := c.sources.findSource(awaited.node); found != nil {
-		return found.slot, true
-	}
-	if effect := c.effects[awaited.node]; effect != nil {
-		return effect.slot, true
-	}
-	return 0, false
-}
-
-func (s *sweep) writeWait(cursor *processCursor, current *step, slot uint32, isInferred bool) {
-	if current.kind == stepWaitEntry {
-		s.order.writeWait(cursor.index, current.access, PhaseEntry, current.access, slot, isInferred)
-	} else {
-		s.order.writeWait(cursor.index, current.access, PhaseExit, current.operand, slot, isInferred)
-	}
-}
-
-func (s *sweep) rejectDependency(awaited *dependency) {
-	awaited.isRejected = true
-	s.metadata.Rejections = append(s.metadata.Rejections, rejection{slices.Clone(s.cycle), awaited.process, awaited.strength > strengthEdge+2*strength(infer.Proven)})
 }
 
 // moveGate notes that an edge holds the Exit of accessNumber, or nothing if that is 0.
@@ -290,36 +219,24 @@ func (s *sweep) moveGate(edge edgeID, accessNumber uint32) {
 	process.MovedGates[edge.Ordinal] = accessNumber
 }
 
-// awaitDependency completes the start of an edge and holds its slot.
-func (s *sweep) awaitDependency(awaited *dependency) waitResult {
-	if awaited.isHeld || s.holdSource(awaited) {
-		return waitSatisfied
-	}
-	owner := &s.cursors[awaited.process]
-	s.stack = append(s.stack, waitFrame{awaited.edge, awaited.strength})
-	isComplete := owner.effects[awaited.node] != nil || s.advanceProcess(owner, awaited.node)
-	if effect := owner.effects[awaited.node]; isComplete && effect != nil {
-		isComplete = s.completeEffect(owner, effect)
-	}
-	result := s.popWait(isComplete)
-	if result == waitSatisfied {
-		s.holdSource(awaited)
-	}
-	return result
+// awaitEntry runs until the access at the start of an edge is entered. Its effect may still be open.
+func (s *sweep) awaitEntry(awaited *dependency, waitStrength strength) waitResult {
+	s.stack = append(s.stack, waitFrame{awaited.edge, waitStrength})
+	return s.popWait(s.advanceProcess(&s.cursors[awaited.source.process], awaited.sourceAccess))
 }
 
-// holdSource uses up one edge of a complete node and takes a reference to its slot.
-// It returns false if the node is not complete.
-func (s *sweep) holdSource(awaited *dependency) bool {
-	owner := &s.cursors[awaited.process]
-	found := owner.sources.findSource(awaited.node)
-	if found == nil {
-		return false
+// awaitDependency completes the start of an edge, or rejects the edge.
+func (s *sweep) awaitDependency(awaited *dependency) waitResult {
+	owner := &s.cursors[awaited.source.process]
+	s.stack = append(s.stack, waitFrame{awaited.edge, awaited.strength})
+	result := s.popWait(s.advanceProcess(owner, awaited.sourceAccess) &&
+		(owner.isComplete(awaited.source.key) || s.completeEffect(owner.effects[awaited.source.key])))
+	if result == waitBroken {
+		awaited.isRejected = true
+		isRecorded := awaited.strength > strengthEdge+2*strength(infer.Proven)
+		s.metadata.Rejections = append(s.metadata.Rejections, rejection{slices.Clone(s.cycle), owner.index, isRecorded})
 	}
-	if awaited.slot, awaited.isHeld = found.slot, true; !owner.sources.useEdge(awaited.node, found) {
-		s.order.retainSlot(awaited.slot)
-	}
-	return true
+	return result
 }
 
 func (s *sweep) popWait(isSatisfied bool) waitResult {
@@ -334,22 +251,21 @@ func (s *sweep) popWait(isSatisfied bool) waitResult {
 	}
 }
 
-// advanceProcess runs owner through the step that creates a node. It returns false if it found a cycle.
-func (s *sweep) advanceProcess(owner *processCursor, node nodeKey) bool {
-	if owner.depth != notWaiting {
+// advanceProcess runs owner until it has entered an access. It returns false if it found a cycle.
+func (s *sweep) advanceProcess(owner *processCursor, accessNumber uint32) bool {
+	if owner.enteredCount < accessNumber && owner.depth != notWaiting {
 		return s.breakCycle(owner.depth)
 	}
-	for next := owner.steps.Peek(); next != nil; next = owner.steps.Peek() {
-		isLast := next.hasNode(node)
-		if isDone := s.executeStep(owner); isLast || !isDone {
-			return isDone
+	for owner.enteredCount < accessNumber {
+		current := owner.steps.Peek()
+		if current == nil { // a spilled block could not be read, which fails the build
+			break
+		}
+		if !s.executeStep(owner, current) {
+			return false
 		}
 	}
 	return true
-}
-
-func (s *step) hasNode(key nodeKey) bool {
-	return s.kind == stepDeclare && s.node == key || s.kind == stepSave && getEntryKey(s.access) == key
 }
 
 // breakCycle selects the weakest wait from depth up, and always returns false.
@@ -360,7 +276,7 @@ func (s *sweep) breakCycle(depth int) bool {
 			s.brokenDepth = candidate
 		}
 	}
-	// Each wait is for an edge into the node that the wait below it needs, so edges follow one another down the stack.
+	// Each edge ends at the node that the wait below it needs, so the cycle runs down the stack.
 	s.cycle = s.cycle[:0]
 	for offset, size := 0, len(s.stack)-depth; offset < size; offset++ {
 		if frame := s.stack[depth+(s.brokenDepth-depth-offset+size)%size]; frame.strength != strengthStructure {

@@ -25,6 +25,13 @@ func (p *Partitions[T]) Append(writer int, key uint32, record *T) {
 	p.lists[writer][key%uint32(p.count)].Append(p.store, *record)
 }
 
+// Flush frees the write buffers of a writer.
+func (p *Partitions[T]) Flush(writer int) {
+	for partition := range p.lists[writer] {
+		p.lists[writer][partition].Flush(p.store)
+	}
+}
+
 // GetCount returns the number of records in a partition.
 func (p *Partitions[T]) GetCount(partition int) int {
 	count := 0

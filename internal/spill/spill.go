@@ -183,9 +183,6 @@ func (c *Cursor[T]) Peek() *T {
 	return c.readBlock()
 }
 
-// ListBuffered returns the records from the current one to the end of its block.
-func (c *Cursor[T]) ListBuffered() []T { return c.unread }
-
 // Advance moves past the record that Peek returned.
 func (c *Cursor[T]) Advance() { c.unread = c.unread[1:] }
 
