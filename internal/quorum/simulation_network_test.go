@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing/synctest"
 	"time"
 
@@ -33,6 +34,12 @@ func (s *simulation) addEvent(channel, description string, complete func(hasFail
 // getRate returns the relative speed of a channel. The range is wide, so that
 // some channels stand still while others complete whole exchanges.
 func (s *simulation) getRate(channel string) float64 {
+	if s.isIsolating { // clients reach one store quickly and the others rarely
+		if strings.HasPrefix(channel, "client") && !strings.HasSuffix(channel, s.stores[0].name) {
+			return 0.02
+		}
+		return 1
+	}
 	if s.rates[channel] == 0 {
 		s.rates[channel] = math.Pow(30, -float64(max(0, s.random.IntN(8)-4)))
 	}
@@ -41,8 +48,21 @@ func (s *simulation) getRate(channel string) float64 {
 
 // runStep lets all goroutines block, and then completes one event or advances the clock.
 func (s *simulation) runStep(areFaultsEnabled bool) {
-	const clockRate = 0.1
 	synctest.Wait()
+	event, isFound := s.takeEvent(areFaultsEnabled)
+	if !isFound {
+		time.Sleep(time.Millisecond << s.random.IntN(8))
+		return
+	}
+	hasFailed := areFaultsEnabled && s.random.Float64() < s.failureProbability
+	s.tracef("%s: %s (failed: %t)", event.channel, event.description, hasFailed)
+	event.complete(hasFailed)
+}
+
+func (s *simulation) takeEvent(areFaultsEnabled bool) (event pendingEvent, isFound bool) {
+	const clockRate = 0.1
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	slices.SortStableFunc(s.events, func(a, b pendingEvent) int { return cmp.Compare(a.channel, b.channel) })
 	selected := -1
 	if areFaultsEnabled {
@@ -58,15 +78,11 @@ func (s *simulation) runStep(areFaultsEnabled bool) {
 	} else if len(s.events) > 0 {
 		selected = s.random.IntN(len(s.events))
 	}
-	if selected < 0 {
-		time.Sleep(time.Millisecond << s.random.IntN(8))
-		return
+	if selected >= 0 {
+		event = s.events[selected]
+		s.events = slices.Delete(s.events, selected, selected+1)
 	}
-	event := s.events[selected]
-	s.events = slices.Delete(s.events, selected, selected+1)
-	hasFailed := areFaultsEnabled && s.random.Float64() < s.failureProbability
-	s.tracef("%s: %s (failed: %t)", event.channel, event.description, hasFailed)
-	event.complete(hasFailed)
+	return event, selected >= 0
 }
 
 // simulatedConnection passes encoded messages through the scheduler.

@@ -28,7 +28,7 @@ import (
 )
 
 var (
-	scheduleCount  = flag.Int("schedules", 100, "number of schedules in TestSimulation")
+	scheduleCount  = flag.Int("schedules", 60, "number of schedules in TestSimulation")
 	firstSeed      = flag.Int("first-seed", 1, "seed of the first schedule, to divide a long run among processes")
 	simulationSeed = flag.Int("seed", -1, "repeat only this seed in TestSimulation, and print the trace of a failure")
 )
@@ -48,8 +48,10 @@ type simulation struct {
 	rates              map[string]float64
 	failureProbability float64
 	directSyncSize     int
-	tasks              sync.WaitGroup
-	trace              []string
+	// isIsolating concentrates confirmations and data loss on the first store.
+	isIsolating bool
+	tasks       sync.WaitGroup
+	trace       []string
 	// lossyStore has lost data, and no other may until it has caught up.
 	lossyStore  *simulatedStore
 	isCorrupted bool // lossyStore may have damage that it has not found
@@ -128,8 +130,12 @@ func (s *simulation) injectFault() {
 		}
 	}
 	node := s.stores[s.random.IntN(len(s.stores))]
+	choice := s.random.IntN(12)
+	if s.isIsolating && s.random.IntN(4) > 0 {
+		node, choice = s.stores[0], 3+s.random.IntN(3)
+	}
 	mayLoseData := s.lossyStore == nil || s.lossyStore == node
-	switch choice := s.random.IntN(12); {
+	switch {
 	case choice == 0:
 		s.killStore(node, "crash", node.disk.Clone())
 	case choice == 1:
@@ -169,7 +175,7 @@ func runSchedule(seed int, weakened mutation) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	random := rand.New(rand.NewPCG(uint64(seed), 0))
 	s := &simulation{
-		mutation: weakened, ctx: ctx, random: random, rates: map[string]float64{},
+		mutation: weakened, ctx: ctx, random: random, rates: map[string]float64{}, isIsolating: seed%4 == 0,
 		failureProbability: []float64{0, 0.005, 0.03}[random.IntN(3)], directSyncSize: []int{1, 150, 1 << 20}[random.IntN(3)],
 	}
 	for _, name := range []string{"A", "B", "C"} {
@@ -187,6 +193,7 @@ func runSchedule(seed int, weakened mutation) (err error) {
 		}
 	}()
 	s.startWorkload()
+	checkedCount := 0
 	faultInterval := 30 << random.IntN(4)
 	for range 200 + random.IntN(800) {
 		s.runStep(true)
@@ -197,8 +204,11 @@ func runSchedule(seed int, weakened mutation) (err error) {
 		if random.IntN(8) == 0 {
 			s.healStore(s.stores[random.IntN(len(s.stores))])
 		}
-		if err := s.checkListings(hasFault || random.IntN(100) == 0); err != nil {
-			return err
+		if promised := s.getHistory(); hasFault || random.IntN(100) == 0 || promised.changeCount > checkedCount {
+			if err := s.checkListings(promised); err != nil {
+				return err
+			}
+			checkedCount = promised.changeCount
 		}
 	}
 	for _, node := range s.stores {
@@ -213,18 +223,18 @@ func (s *simulation) waitForTasks() {
 		s.tasks.Wait()
 		isDone.Store(true)
 	}()
-	for synctest.Wait(); !isDone.Load() || len(s.events) > 0; synctest.Wait() {
+	for !isDone.Load() {
 		s.runStep(false)
 	}
 	time.Sleep(time.Second) // virtual; ends the backoff of abandoned retries
 }
 
-// findViolation runs schedules on all cores until one breaks a promise.
+// findViolation runs schedules concurrently until one breaks a promise.
 func findViolation(t *testing.T, count int, getSeed func(index int) int, weakened mutation) error {
 	var nextIndex atomic.Int64
 	var violation atomic.Pointer[error]
 	t.Run("schedules", func(t *testing.T) {
-		for range runtime.GOMAXPROCS(0) {
+		for range min(runtime.GOMAXPROCS(0), 4) {
 			t.Run("worker", func(t *testing.T) {
 				t.Parallel()
 				for index := int(nextIndex.Add(1)); index <= count && violation.Load() == nil; index = int(nextIndex.Add(1)) {
@@ -260,7 +270,7 @@ func TestSimulationDetectsWeakenedProtocols(t *testing.T) {
 		"incarnations ignored": {quorumRule: func(first, second storerpc.View) bool { return first.Own != 0 && second.Own != 0 }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			err := findViolation(t, 20000, func(index int) int { return index }, weakened)
+			err := findViolation(t, 5000, func(index int) int { return 4 * index }, weakened)
 			requireError(t, err, errDataLoss)
 			t.Log(err)
 		})

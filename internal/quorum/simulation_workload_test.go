@@ -32,15 +32,15 @@ var (
 
 // history is what the clients have been told.
 type history struct {
-	changeCount, checkedCount int
-	runningCount              int
-	savedLength               uint64
-	savedRecords              []string // each is its own data
-	isSharedBlobSaved         bool
-	isOldRunSaved             bool
-	isPinned                  bool
-	isExpiryStarted           bool
-	isExpired                 bool
+	changeCount       int
+	runningCount      int
+	savedLength       uint64
+	savedRecords      []string // each is its own data
+	isSharedBlobSaved bool
+	isOldRunSaved     bool
+	isPinned          bool
+	isExpiryStarted   bool
+	isExpired         bool
 }
 
 func (s *simulation) updateHistory(update func(*history)) {
@@ -48,6 +48,14 @@ func (s *simulation) updateHistory(update func(*history)) {
 	defer s.mutex.Unlock()
 	update(&s.history)
 	s.history.changeCount++
+}
+
+// getHistory waits until all goroutines block and returns the history.
+func (s *simulation) getHistory() history {
+	synctest.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.history
 }
 
 func (s *simulation) newClient(dialer storerpc.Dialer) *quorum.Client {
@@ -193,12 +201,7 @@ func (s *simulation) newChecker(excluded *simulatedStore) *quorum.Client {
 }
 
 // checkListings holds every verified listing that is possible now against the history.
-func (s *simulation) checkListings(isForced bool) error {
-	synctest.Wait()
-	promised := s.history
-	if s.history.checkedCount = promised.changeCount; promised.checkedCount == promised.changeCount && !isForced {
-		return nil
-	}
+func (s *simulation) checkListings(promised history) error {
 	for _, excluded := range append([]*simulatedStore{nil}, s.stores...) {
 		checker := s.newChecker(excluded)
 		if runs, isVerified, err := checker.ListRuns(s.ctx, ""); err == nil && isVerified {
@@ -247,19 +250,18 @@ func (s *simulation) waitForConvergence() (err error) {
 		for range 50 {
 			s.runStep(false)
 		}
-		if err := s.checkListings(false); err != nil {
+		promised := s.getHistory()
+		if err := s.checkListings(promised); err != nil {
 			return err
 		}
-		if err = s.checkConvergence(); err == nil {
+		if err = s.checkConvergence(promised); err == nil {
 			return nil
 		}
 	}
 	return fmt.Errorf("no convergence without faults: %w", err)
 }
 
-func (s *simulation) checkConvergence() error {
-	synctest.Wait()
-	promised := s.history
+func (s *simulation) checkConvergence(promised history) error {
 	if promised.runningCount > 0 {
 		return fmt.Errorf("clients are still running: %+v", promised)
 	}

@@ -36,9 +36,7 @@ type peer struct {
 	index          int
 	identifyWakeup signal
 	pullWakeup     signal
-	// isRecognized is set once the two stores know each other's incarnations.
-	isRecognized atomic.Bool
-	// isCaughtUp is set once this store has all that the peer had at that time.
+	// isCaughtUp is set once this store has all that the peer had when it learned of this incarnation.
 	isCaughtUp atomic.Bool
 
 	mutex     sync.Mutex
@@ -138,9 +136,6 @@ func (p *peer) readChanges() error {
 		}
 		if !p.backlog.acceptPage(own, response, !p.isCaughtUp.Load(), e.isLacking) {
 			return errPeerChanged
-		}
-		if own.Recognizes(response.View) {
-			p.isRecognized.Store(true)
 		}
 		if !response.HasMore {
 			return nil

@@ -85,11 +85,12 @@ func (e *engine) changeReferences(link *objectFile, data []byte, delta int) erro
 	for _, hash := range hashes {
 		count := e.blobReferences[hash] + delta
 		e.blobReferences[hash] = count
-		if count == 0 {
+		switch count {
+		case 0:
 			delete(e.blobReferences, hash)
 			delete(e.missingBlobs, hash)
 			e.needsSweep = true
-		} else if count == 1 {
+		case 1:
 			if blob, _ := e.findFileLocked(object.GetBlobKey(hash)); blob == nil {
 				e.missingBlobs[hash] = struct{}{}
 			}

@@ -251,11 +251,17 @@ func (s *Store) loadRevocations() (err error) {
 // GetStatus describes the current incarnation.
 func (s *Store) GetStatus() storerpc.Status { return s.engine.Load().getStatus() }
 
-// CheckHealth returns nil if the store's confirmations can be part of a quorum.
+// CheckHealth returns nil if the store accepts writes and has caught up from
+// both peers. From then on the group survives the loss of another disk.
 func (s *Store) CheckHealth() error {
 	e := s.engine.Load()
-	if !e.peers[0].isRecognized.Load() && !e.peers[1].isRecognized.Load() {
-		return cmp.Or(context.Cause(e.ctx), errors.New("no peer knows this incarnation yet"))
+	if err := context.Cause(e.ctx); err != nil {
+		return err
 	}
-	return cmp.Or(context.Cause(e.ctx), e.checkFreeSpace(object.KindStream))
+	for index, peer := range e.peers {
+		if !peer.isCaughtUp.Load() {
+			return fmt.Errorf("catching up from %s", s.options.Peers[index].Name)
+		}
+	}
+	return e.checkFreeSpace(object.KindStream)
 }
