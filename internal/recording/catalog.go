@@ -1,12 +1,11 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
-	"strings"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -67,6 +66,7 @@ type Catalog struct {
 	timeouts           timeouts
 	checkpointInterval uint64
 	largeRunSize       uint64
+	repackCoreCount    int
 }
 
 // NewCatalog returns a catalog. It does no I/O.
@@ -77,7 +77,7 @@ func NewCatalog(options Options) *Catalog {
 		timeouts: timeouts{
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
 		},
-		checkpointInterval: checkpointInterval, largeRunSize: defaultLargeRunSize,
+		checkpointInterval: checkpointInterval, largeRunSize: defaultLargeRunSize, repackCoreCount: runtime.GOMAXPROCS(0),
 	}
 }
 
@@ -90,168 +90,14 @@ func (c *Catalog) notify(format string, arguments ...any) {
 	}
 }
 
-// target is what a RUN argument names. Exactly one of runs and archivePath is set.
-type target struct {
-	// runs are snapshots, sorted by name.
-	runs []*quorum.Run
-	// manifest is set if the argument named one recording in the stores and not a run.
-	manifest *sealedManifest
-	// alias is the run without streams through which runs were found, or "".
-	alias string
-	// archivePath is an export file, which isImported says is in the import directory.
-	archivePath string
-	isImported  bool
-}
-
-// findTarget resolves a run name, a recording ID or a unique prefix of one, or the path
-// of an export file. Names in the stores come first. It seals nothing.
-func (c *Catalog) findTarget(ctx context.Context, name string) (*target, error) {
-	if name == "" {
-		return nil, fmt.Errorf("%w has an empty name", ErrNotFound)
-	}
-	status, err := os.Stat(name)
-	isFile := err == nil && status.Mode().IsRegular()
-	if isFile && hasArchiveMagic(name) {
-		return &target{archivePath: name}, nil
-	}
-	found, storeErr := c.findInStores(ctx, name)
-	if storeErr == nil || ctx.Err() != nil {
-		return found, storeErr
-	}
-	switch path, err := c.imports.findArchive(name); {
-	case err != nil:
-		return nil, err
-	case path != "":
-		return &target{archivePath: path, isImported: true}, nil
-	case isFile:
-		return nil, fmt.Errorf("%w, and the file of that name is not an export file", storeErr)
-	default:
-		return nil, storeErr
-	}
-}
-
-func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error) {
-	if c.client == nil {
-		return nil, fmt.Errorf("%w is named %q: %w", ErrNotFound, name, c.options.ClientError)
-	}
-	run, err := c.getFlushedRun(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	if len(run.Streams) > 0 {
-		return &target{runs: []*quorum.Run{run}}, nil
-	}
-	if alias, isAlias := findAlias(run); isAlias {
-		c.flushAgent(ctx, "*")
-		runs, err := c.getMemberRuns(ctx, name, alias.Runs)
-		return &target{runs: runs, alias: name}, err
-	}
-	if isIDPrefix(name) {
-		if found, err := c.findRecording(ctx, strings.ToLower(name)); found != nil || err != nil {
-			return found, err
-		}
-	}
-	if !run.IsVerified {
-		return nil, fmt.Errorf("run %q is not on the stores that answered, but too few of them are up and caught up to be sure that it does not exist", name)
-	}
-	return nil, fmt.Errorf("%w is named %q; 'reprise ls' lists the runs", ErrNotFound, name)
-}
-
-// getFlushedRun takes a snapshot that includes all that this host's scripts have done so far.
-func (c *Catalog) getFlushedRun(ctx context.Context, name string) (*quorum.Run, error) {
-	// Without a quorum the agent can save nothing, so there is nothing to wait for.
-	run, err := c.client.GetRun(ctx, name)
-	if err != nil || !run.IsVerified || c.options.Flush == nil {
-		return run, err
-	}
-	c.flushAgent(ctx, globEscaper.Replace(name))
-	return c.client.GetRun(ctx, name)
-}
-
-var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
-
-// flushAgent only warns of a failure, because whatever is not saved becomes a gap.
-func (c *Catalog) flushAgent(ctx context.Context, runPattern string) {
-	if c.options.Flush == nil {
-		return
-	}
-	flushContext, cancel := context.WithTimeout(ctx, c.timeouts.flush)
-	defer cancel()
-	if err := c.options.Flush(flushContext, runPattern); err != nil && ctx.Err() == nil {
-		c.notify("this host's agent may have unsaved events: %v", err)
-	}
-}
-
-// getMemberRuns takes snapshots of the runs of a recording, all of which must still exist.
-func (c *Catalog) getMemberRuns(ctx context.Context, name string, runNames []string) ([]*quorum.Run, error) {
-	runs, err := c.getRuns(ctx, runNames)
-	if err != nil {
-		return nil, err
-	}
-	if index := slices.IndexFunc(runs, func(run *quorum.Run) bool { return run.IsVerified && len(run.Streams) == 0 }); index >= 0 {
-		return nil, fmt.Errorf("%w is named %q any longer: its run %q has expired or been removed", ErrNotFound, name, runNames[index])
-	}
-	return runs, nil
-}
-
-func isIDPrefix(text string) bool {
-	return len(text) >= minPrefixLength && len(text) <= 2*len(Hash{}) && strings.Trim(text, "0123456789abcdefABCDEF") == ""
-}
-
-// findRecording returns nil if no recording in the stores has the ID prefix.
-func (c *Catalog) findRecording(ctx context.Context, prefix string) (*target, error) {
-	var id Hash
-	if id.UnmarshalText([]byte(prefix)) != nil {
-		ids, err := c.listIDs(ctx, prefix)
-		if err != nil || len(ids) == 0 {
-			return nil, err
-		}
-		if id = ids[0]; len(ids) > 1 {
-			return nil, newAmbiguityError(prefix, ids)
-		}
-	}
-	encoded, err := c.fetchBlob(ctx, event.Hash(id))
-	if errors.Is(err, quorum.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("recording %s: %w", FormatID(id), err)
-	}
-	manifest, err := parseManifest(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("recording %s: %w", FormatID(id), err)
-	}
-	runs, err := c.getMemberRuns(ctx, prefix, manifest.Runs)
-	if err != nil {
-		return nil, err
-	}
-	// The cache may outlive a run whose name has been used again.
-	if runs[0].IsVerified && !hasRecord(runs[0], summaryPrefix+id.String()) && manifest.countGaps(event.GapUnverified) == 0 {
-		return nil, nil
-	}
-	return &target{runs: runs, manifest: manifest}, nil
-}
-
-func (c *Catalog) listIDs(ctx context.Context, prefix string) (ids []Hash, err error) {
-	runs, _, err := c.client.ListRuns(ctx, summaryPrefix+prefix)
-	for _, run := range runs {
-		for _, summary := range listSummaries(run, summaryPrefix+prefix) {
-			ids = append(ids, summary.Recording)
-		}
-	}
-	slices.SortFunc(ids, compareHashes)
-	return slices.Compact(ids), err
-}
-
-func newAmbiguityError(prefix string, ids []Hash) error {
-	return fmt.Errorf("%d recordings have the ID prefix %q, among them %s and %s", len(ids), prefix, ids[0], ids[1])
-}
-
 // resolved is a recording and where its data is.
 type resolved struct {
 	manifest *sealedManifest
 	source   source
 	runs     []*quorum.Run // nil for an export file
 	archive  *archive      // nil unless it is an export file
+	// saveErr says why the stores lack a manifest that has just been sealed.
+	saveErr error
 }
 
 func (r *resolved) close() {
@@ -283,26 +129,32 @@ func (c *Catalog) resolveTarget(ctx context.Context, found *target) (*resolved, 
 		}
 		return &resolved{manifest: opened.manifest, source: opened, archive: opened}, nil
 	}
-	manifest := found.manifest
-	if manifest == nil {
-		var err error
-		if manifest, err = c.sealRuns(ctx, found.runs); err != nil {
-			return nil, err
+	result := &resolved{manifest: found.manifest, runs: found.runs}
+	if result.manifest == nil {
+		// Stores that are full or lack a quorum must not keep anyone from reading what they have.
+		result.manifest, result.saveErr = c.sealRuns(ctx, found.runs)
+		if result.manifest == nil || ctx.Err() != nil {
+			return nil, cmp.Or(result.saveErr, ctx.Err())
 		}
 	}
-	return &resolved{manifest: manifest, source: quorumSource{c, manifest.Manifest}, runs: found.runs}, nil
+	if result.saveErr != nil {
+		c.notify("%v", result.saveErr)
+	}
+	result.source = quorumSource{c, result.manifest.Manifest}
+	return result, nil
 }
 
 // SealRun returns the summary of the recording that name stands for, after writing a new
-// recording if name is a run with newer data.
+// recording if name is a run with newer data. A recording that the stores cannot save is
+// an error, unless its unverified gap says so: that one is in this host's cache only.
 func (c *Catalog) SealRun(ctx context.Context, name string) (Summary, error) {
 	found, err := c.resolveName(ctx, name)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer found.close()
-	if found.manifest.countGaps(event.GapUnverified) > 0 && found.archive == nil {
-		c.notify("too few stores are up and caught up: the recording has an unverified gap and exists only in this host's cache")
+	if found.saveErr != nil && found.manifest.countGaps(event.GapUnverified) == 0 {
+		return Summary{}, fmt.Errorf("seal %q: %w", name, errNotSaved)
 	}
 	return found.manifest.computeSummary(), nil
 }

@@ -3,12 +3,9 @@ package recording
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
-
-	"reprise/internal/event"
 )
 
 // maxCombinedRunCount bounds a combination, whose summary is saved in each of its runs.
@@ -28,9 +25,6 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 	manifest, err := c.sealRuns(ctx, runs)
 	if err != nil {
 		return Summary{}, err
-	}
-	if manifest.countGaps(event.GapUnverified) > 0 {
-		return Summary{}, errors.New("too few stores are up and caught up to know which runs match")
 	}
 	summary := manifest.computeSummary()
 	if !isAlias {

@@ -121,7 +121,7 @@ func (s *memorySource) readBlob(ctx context.Context, hash event.Hash) ([]byte, e
 // sealSource returns the manifest of a verified run none of whose streams is live.
 func (s *memorySource) sealSource(t testing.TB) *sealedManifest {
 	t.Helper()
-	set := scanSet{runs: []runState{{name: "test", isVerified: true}}, isLive: func(*Stream) bool { return false }}
+	set := scanSet{runs: []runState{{name: "test", isVerified: true}}, isLive: isNeverLive}
 	for index, stream := range s.streams {
 		scan := newStreamScan(StreamKey{Run: "test", Name: stream.name})
 		requireNoError(t, s.readStream(context.Background(), index, scan.addSegment))

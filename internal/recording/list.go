@@ -162,7 +162,7 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return err
 	}
-	manifest := sealer.buildManifest(func(*Stream) bool { return true })
+	manifest := sealer.buildManifest(isAlwaysLive)
 	if manifest.countGaps(event.GapStillRunning) == 0 && run.IsVerified {
 		if sealed, err := sealer.saveManifest(ctx, manifest); err == nil {
 			status.Summary, status.IsSealed = sealed.computeSummary(), true

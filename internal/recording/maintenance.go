@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -39,6 +40,7 @@ type Maintainer struct {
 
 // NewMaintainer returns the maintainer of one store. The catalog's client needs every permission.
 func NewMaintainer(catalog *Catalog, storeName string, logger *slog.Logger) *Maintainer {
+	catalog.repackCoreCount = max(1, catalog.repackCoreCount/2) // the store has to go on confirming segments
 	return &Maintainer{catalog: catalog, storeName: storeName, logger: logger}
 }
 
@@ -77,7 +79,7 @@ func (m *Maintainer) runPass(ctx context.Context, now time.Time) error {
 		}
 		return nil
 	})
-	// Repacking uses every core, so packs are published one at a time.
+	// Repacking is parallel, so packs are published one at a time.
 	for _, summary := range slices.Concat(unpublished...) {
 		failures = append(failures, m.publishPack(ctx, summary))
 	}
@@ -118,7 +120,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, run *quorum.Run, isUnchang
 	}
 	expiryTime := getExpiryTime(&status, summaries, m.catalog.options.Retention)
 	if !expiryTime.IsZero() && expiryTime.Before(now) {
-		return nil, m.expireRun(ctx, run)
+		return nil, m.confirmAndExpire(ctx, run, now)
 	}
 	isKept := status.IsFailed() || status.IsPinned || status.GapCount > 0
 	return slices.DeleteFunc(summaries, func(summary Summary) bool {
@@ -140,11 +142,27 @@ func (m *Maintainer) scanRun(ctx context.Context, run *quorum.Run, isUnchanged b
 	if !isUnchanged {
 		return sealer.scanners[0].saveCheckpoint(ctx, m.catalog.checkpointInterval)
 	}
-	sealed, err := sealer.saveManifest(ctx, sealer.buildManifest(func(*Stream) bool { return false }))
+	sealed, err := sealer.saveManifest(ctx, sealer.buildManifest(isNeverLive))
 	if err == nil {
 		m.catalog.cache.removeRecording(sealed.id)
 	}
 	return err
+}
+
+// confirmAndExpire applies the policy again to a fresh scan. Summaries and checkpoints are
+// derived data that any reader may write, so only the segments can justify a deletion.
+func (m *Maintainer) confirmAndExpire(ctx context.Context, run *quorum.Run, now time.Time) error {
+	sealer := m.catalog.newSealer(1)
+	sealer.scanners[0].scans = map[string]*streamScan{}
+	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
+		return err
+	}
+	status := newRunStatus(run)
+	status.Summary = (&sealedManifest{Manifest: sealer.buildManifest(isNeverLive)}).computeSummary()
+	if expiryTime := getExpiryTime(&status, nil, m.catalog.options.Retention); expiryTime.IsZero() || !expiryTime.Before(now) {
+		return fmt.Errorf("run %q is kept: its summary says that it has expired, but its segments do not", run.Name)
+	}
+	return m.expireRun(ctx, run)
 }
 
 func (m *Maintainer) expireRun(ctx context.Context, run *quorum.Run) error {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// chunkSize is the least size of a chunk, the unit in which a published pack is fetched,
-	// unless it is the last one of its script.
+	// unless it is the first or last one of its script.
 	chunkSize = 1 << 20
 	// chunkBatchCount is how many chunks are held in memory and saved together.
 	chunkBatchCount = 64
@@ -32,7 +32,7 @@ func (c *Catalog) needsPublishedPack(summary *Summary, run *quorum.Run) bool {
 // build their own.
 func (r *Recording) requestPublishedPack(ctx context.Context) {
 	summary, name := r.GetSummary(), repackPrefix+r.ID.String()
-	if r.runs != nil && areVerified(r.runs) && r.catalog.needsPublishedPack(&summary, r.runs[0]) && !hasRecord(r.runs[0], name) {
+	if r.runs != nil && r.saveErr == nil && areVerified(r.runs) && r.catalog.needsPublishedPack(&summary, r.runs[0]) && !hasRecord(r.runs[0], name) {
 		_ = r.catalog.client.PutRecord(ctx, r.Runs[0], name, nil)
 	}
 }
@@ -83,7 +83,8 @@ func (r *Recording) publishPack(ctx context.Context) error {
 	local := r.pack.Load()
 	publisher := packPublisher{client: r.catalog.client, run: r.Runs[0], index: packIndex{ClockSamples: local.ClockSamples}}
 	for processIndex, blocks := range local.Blocks {
-		if r.processes[processIndex].Parent == event.NoParent {
+		isScript := r.processes[processIndex].Parent == event.NoParent
+		if isScript {
 			publisher.endChunk()
 		}
 		blocks = slices.Clone(blocks)
@@ -94,6 +95,9 @@ func (r *Recording) publishPack(ctx context.Context) error {
 			}
 			if err != nil {
 				return err
+			}
+			if isScript && index == 0 {
+				publisher.endChunk() // inspection reads the execve of every script, and nothing else of most
 			}
 		}
 		publisher.index.Blocks = append(publisher.index.Blocks, blocks)

@@ -109,13 +109,15 @@ func (c *eventCursor) readFromPack(ctx context.Context, source *pack) ([]event.E
 	return events[c.index-blocks[index].FirstIndex:], nil
 }
 
-// eventReader fetches and decodes the next batch while its caller uses the current one.
+// eventReader fetches and decodes the next batch while its caller uses the current one. It
+// starts to do so after the second batch, since many callers need only the first.
 type eventReader struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// cursor belongs to the prefetching goroutine while prefetched is not nil.
 	cursor     *eventCursor
 	prefetched chan batchResult
+	batchCount int
 }
 
 type batchResult struct {
@@ -135,7 +137,7 @@ func (r *eventReader) ReadBatch() ([]event.Event, error) {
 	default:
 		result.events, result.err = r.cursor.readBatch(r.ctx)
 	}
-	if result.err == nil && !r.cursor.isAtEnd() {
+	if r.batchCount++; r.batchCount > 1 && result.err == nil && !r.cursor.isAtEnd() {
 		prefetched := make(chan batchResult, 1)
 		r.prefetched = prefetched
 		go func() {

@@ -143,7 +143,7 @@ func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, err
 		return nil, err
 	}
 	defer os.Remove(partial.Name())
-	size, err := repack(ctx, r.manifest.Manifest, r.source, partial)
+	size, err := repack(ctx, r.manifest.Manifest, r.source, partial, r.catalog.repackCoreCount)
 	if err = errors.Join(err, partial.Close()); err == nil {
 		err = os.Rename(partial.Name(), path)
 	}

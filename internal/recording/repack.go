@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -48,8 +47,7 @@ type repacker struct {
 }
 
 // repack writes the pack of manifest to file, and returns the size of its blocks.
-func repack(ctx context.Context, manifest *Manifest, from source, file *os.File) (int64, error) {
-	coreCount := runtime.GOMAXPROCS(0)
+func repack(ctx context.Context, manifest *Manifest, from source, file *os.File, coreCount int) (int64, error) {
 	packer := &repacker{manifest: manifest, file: file, spans: make([][]*spanWriter, len(manifest.Processes)),
 		cores: make(chan struct{}, coreCount), decodedMemory: semaphore.NewWeighted(decodedMemoryLimit),
 		batchMemory: decodedMemoryLimit / max(8, min(coreCount, len(manifest.Streams))), clockSamples: map[string][]event.ClockSample{}}

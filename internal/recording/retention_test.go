@@ -1,13 +1,16 @@
 package recording
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
+	"reprise/internal/quorum"
 )
 
 func TestOnlySuccessfulRunsWithoutGapsExpire(t *testing.T) {
@@ -75,4 +78,16 @@ func TestRemovedRunIsGoneAlsoFromCaches(t *testing.T) {
 	f.saveStream("run", newStream("second", newScript(eventtest.NewLog(), "again", 1, 0)))
 	requireNotFound(id)
 	requireEqual(t, "names", listNames(f.openRecording(otherHost, "run")), []string{"again"})
+}
+
+func TestWrongSummaryCausesNoExpiry(t *testing.T) {
+	f := startFixture(t)
+	f.saveRun("failed", 1)
+	run, err := f.client.GetRun(f.ctx, "failed")
+	requireNoError(t, err)
+	wrong, err := json.Marshal(Summary{Runs: []string{"failed"}, Input: hashSnapshot([]*quorum.Run{run}), HasSucceeded: true, EndTime: testEndTime})
+	requireNoError(t, errors.Join(err, f.client.PutRecord(f.ctx, "failed", summaryPrefix+Hash{}.String(), wrong)))
+	maintainer := NewMaintainer(f.newCatalog(), selectStore(f.client.GetStoreNames(), "failed"), slog.New(slog.DiscardHandler))
+	requireError(t, maintainer.runPass(f.ctx, testEndTime.Add(2*testRetention)), `run "failed" is kept`)
+	requireEqual(t, "HasFailedScript", HasFailedScript(f.openRecording(f.newCatalog(), "failed").ListProcesses()), true)
 }

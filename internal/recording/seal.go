@@ -21,16 +21,20 @@ const (
 	runConcurrency = 32
 )
 
+var errNotSaved = errors.New("the recording is not saved in the stores")
+
 // sealer derives the manifest of one or more runs.
 type sealer struct {
 	catalog  *Catalog
 	scanners []*runScanner // sorted by run name
-	// losses describes, by run name, the saved segments that have disappeared.
-	losses map[string]string
+	// losses describes, for each scanner, the saved segments that have disappeared.
+	losses []string
+	// repairErr says why segments that were scanned may be on one store only.
+	repairErr error
 }
 
 func (c *Catalog) newSealer(runCount int) *sealer {
-	created := &sealer{catalog: c, losses: map[string]string{}}
+	created := &sealer{catalog: c}
 	for range runCount {
 		created.scanners = append(created.scanners, &runScanner{client: c.client})
 	}
@@ -68,12 +72,12 @@ func areVerified(runs []*quorum.Run) bool {
 }
 
 // sealRuns returns the recording of everything that is saved of runs, which are sorted. It
-// writes one unless that recording exists. An unverified recording is only cached, since
-// the stores that cannot verify it cannot save it either.
+// writes one unless that recording exists. If the stores cannot save it, the error wraps
+// errNotSaved and the manifest is returned too.
 func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedManifest, error) {
 	if summary, exists := findFinalSummary(listSummaries(runs[0], summaryPrefix), hashSnapshot(runs)); exists && areVerified(runs) {
 		// If the manifest is unreadable, sealing again restores it.
-		if manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording)); err == nil {
+		if manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording)); err == nil && hashInput(manifest.Streams) == summary.Input {
 			return manifest, nil
 		}
 	}
@@ -108,7 +112,7 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 		if err := s.scanRuns(ctx, runs); err != nil {
 			return nil, err
 		}
-		ifAllLive := s.buildManifest(func(*Stream) bool { return true })
+		ifAllLive := s.buildManifest(isAlwaysLive)
 		openCount := ifAllLive.countGaps(event.GapStillRunning)
 		if openCount == 0 {
 			return ifAllLive, nil
@@ -128,85 +132,111 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 	}
 }
 
-// scanRuns brings the scanners up to the snapshots, and makes sure that what they cover is saved.
+// scanRuns brings the scanners up to the snapshots, and copies what only one store has to a second.
 func (s *sealer) scanRuns(ctx context.Context, runs []*quorum.Run) error {
-	runs = slices.Clone(runs)
-	for index, run := range runs {
-		if loss := describeLoss(run); loss != "" {
-			// A listing is not atomic: only one that starts after the summary was seen proves the loss.
-			current, err := s.catalog.client.GetRun(ctx, run.Name)
-			if err != nil {
-				return err
-			}
-			if runs[index] = current; describeLoss(current) == loss {
-				s.losses[run.Name] = loss
-			}
+	losses, repairErrs := make([]string, len(runs)), make([]error, len(runs))
+	err := forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
+		run := runs[index]
+		if losses[index], err = s.catalog.describeLoss(ctx, run); err != nil {
+			return err
 		}
-	}
-	return forEach(ctx, len(runs), func(ctx context.Context, index int) error {
-		if runs[index].IsVerified {
-			if err := s.catalog.client.Repair(ctx, runs[index]); err != nil {
-				return err
-			}
+		if run.IsVerified && s.repairErr == nil {
+			repairErrs[index] = s.catalog.client.Repair(ctx, run)
 		}
-		return s.scanners[index].scanRun(ctx, runs[index])
+		return s.scanners[index].scanRun(ctx, run)
 	})
+	s.losses, s.repairErr = losses, cmp.Or(s.repairErr, cmp.Or(repairErrs...))
+	return err
 }
 
 // describeLoss returns "" unless an earlier recording proves that the run had more segments.
-func describeLoss(run *quorum.Run) (description string) {
-	var segmentCount, missingCount uint64
+func (c *Catalog) describeLoss(ctx context.Context, run *quorum.Run) (string, error) {
+	var longest Summary
+	for _, summary := range listSummaries(run, summaryPrefix) {
+		if len(summary.Runs) == 1 && summary.SegmentCount > longest.SegmentCount {
+			longest = summary
+		}
+	}
+	segmentCount := uint64(0)
 	for _, stream := range run.Streams {
 		segmentCount += stream.Length
 	}
-	for _, summary := range listSummaries(run, summaryPrefix) {
-		if run.IsVerified && len(summary.Runs) == 1 && summary.SegmentCount > segmentCount+missingCount {
-			missingCount = summary.SegmentCount - segmentCount
-			description = fmt.Sprintf("no store has %d of the segments of recording %s", missingCount, FormatID(summary.Recording))
-		}
+	if !run.IsVerified || longest.SegmentCount <= segmentCount {
+		return "", nil
 	}
-	return description
+	// A listing is not atomic: only one that starts after the summary was seen proves a loss.
+	current, err := c.client.GetRun(ctx, run.Name)
+	if err != nil || !current.IsVerified {
+		return "", err
+	}
+	earlier, err := c.fetchManifest(ctx, event.Hash(longest.Recording))
+	if err != nil {
+		return fmt.Sprintf("no store has the manifest or all segments of recording %s", FormatID(longest.Recording)), ctx.Err()
+	}
+	lengths, missingCount, isSameRun := map[string]uint64{}, uint64(0), false
+	for _, stream := range current.Streams {
+		lengths[stream.Name] = stream.Length
+	}
+	for _, stream := range earlier.Streams {
+		missingCount += stream.SegmentCount - min(stream.SegmentCount, lengths[stream.Name])
+		isSameRun = isSameRun || lengths[stream.Name] > 0
+	}
+	// A seal that raced with a removal leaves its summary to the next run of that name.
+	if missingCount == 0 || !isSameRun {
+		return "", nil
+	}
+	return fmt.Sprintf("no store has %d of the segments of recording %s", missingCount, FormatID(longest.Recording)), nil
 }
+
+func isAlwaysLive(*Stream) bool { return true }
+func isNeverLive(*Stream) bool  { return false }
 
 func (s *sealer) buildManifest(isLive func(*Stream) bool) *Manifest {
 	set := scanSet{isLive: isLive}
-	for _, scanner := range s.scanners {
+	for index, scanner := range s.scanners {
 		set.scans = append(set.scans, scanner.listScans()...)
-		set.runs = append(set.runs, runState{name: scanner.run.Name, isVerified: scanner.run.IsVerified, loss: s.losses[scanner.run.Name]})
+		set.runs = append(set.runs, runState{name: scanner.run.Name, isVerified: scanner.run.IsVerified, loss: s.losses[index]})
 	}
 	return buildManifest(&set)
 }
 
-// saveManifest saves the manifest and then, in each run, the summary that announces it.
+// saveManifest returns the sealed manifest also with an error that wraps errNotSaved.
 func (s *sealer) saveManifest(ctx context.Context, manifest *Manifest) (*sealedManifest, error) {
 	sealed, err := sealManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
-	cacheErr := s.catalog.cache.writeFile(s.catalog.cache.getBlobPath(sealed.id), sealed.encoded)
-	if manifest.countGaps(event.GapUnverified) > 0 {
-		return sealed, cacheErr
+	_ = s.catalog.cache.writeFile(s.catalog.cache.getBlobPath(sealed.id), sealed.encoded) // saves the next command a fetch
+	if err = s.repairErr; manifest.countGaps(event.GapUnverified) > 0 {
+		err = errors.New("too few of them are up and caught up, so it has an unverified gap")
 	}
+	if err == nil {
+		err = s.catalog.announceManifest(ctx, sealed)
+	}
+	if err != nil {
+		return sealed, fmt.Errorf("%w: %w", errNotSaved, err)
+	}
+	s.saveCheckpoints(ctx)
+	return sealed, nil
+}
+
+// announceManifest saves, in each of its runs, the manifest and then the summary that names it.
+func (c *Catalog) announceManifest(ctx context.Context, sealed *sealedManifest) error {
 	summary, err := json.Marshal(sealed.computeSummary())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	client, blobs := s.catalog.client, []quorum.Blob{{Hash: quorum.Hash(sealed.id), Open: quorum.NewBytesContent(sealed.encoded)}}
-	err = forEach(ctx, len(manifest.Runs), func(ctx context.Context, index int) error {
-		if err := client.SaveBlobs(ctx, manifest.Runs[index], blobs); err != nil {
+	blobs := []quorum.Blob{{Hash: quorum.Hash(sealed.id), Open: quorum.NewBytesContent(sealed.encoded)}}
+	return forEach(ctx, len(sealed.Runs), func(ctx context.Context, index int) error {
+		if err := c.client.SaveBlobs(ctx, sealed.Runs[index], blobs); err != nil {
 			return err
 		}
 		// Another version of this program may have summarized the same manifest differently.
-		if err := client.PutRecord(ctx, manifest.Runs[index], summaryPrefix+sealed.id.String(), summary); !errors.Is(err, quorum.ErrConflict) {
+		if err := c.client.PutRecord(ctx, sealed.Runs[index], summaryPrefix+sealed.id.String(), summary); !errors.Is(err, quorum.ErrConflict) {
 			return err
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, fmt.Errorf("save recording %s: %w", FormatID(sealed.id), err)
-	}
-	s.saveCheckpoints(ctx)
-	return sealed, nil
 }
 
 // saveCheckpoints ignores failures, which only make a later scan longer.

@@ -13,6 +13,8 @@ import (
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
 	"reprise/internal/segment"
+	"reprise/internal/store"
+	"reprise/internal/store/storetest"
 )
 
 func requireError(t testing.TB, err error, expectedText string) {
@@ -193,8 +195,37 @@ func TestReaderOfAPublishedPackFetchesOnlyItsOwnScript(t *testing.T) {
 		_, err := os.Stat(catalog.cache.getBlobPath(hash))
 		isCached = append(isCached, err == nil)
 	}
-	requireEqual(t, "whether each chunk was fetched", isCached, []bool{false, true, false})
+	requireEqual(t, "whether each chunk was fetched", isCached, []bool{false, false, true, true, false})
 
 	opened.pack.Load().Chunks[0] = event.Hash{} // no store has this blob
 	requireSameEvents(t, readEvents(t, opened, 0), scripts[0].Events)
+}
+
+func TestRunIsReadableWhenTheStoresAreFull(t *testing.T) {
+	var maxStoredBytes uint64
+	cluster := storetest.StartGroups(t, 1, func(_ int, options *store.Options) { options.MaxStoredBytes = maxStoredBytes })
+	client := cluster.NewConfiguredClient(quorum.Config{Groups: cluster.Groups, Identity: cluster.IssueIdentity("user", pki.RoleAdmin), Timeout: 2 * time.Second})
+	f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), client: client}
+	script := f.saveRun("run", 1)
+	f.WaitUntilReplicated()
+	maxStoredBytes = 1
+	for index := range quorum.GroupSize {
+		f.StopStore(index)
+		f.StartStore(index)
+		f.WaitUntilCaughtUp()
+	}
+	requireSameEvents(t, readEvents(t, f.openRecording(f.newCatalog(), "run"), 0), script.Events)
+	if _, err := f.newCatalog().SealRun(f.ctx, "run"); !errors.Is(err, errNotSaved) {
+		t.Fatalf("error is %v, expected %v", err, errNotSaved)
+	}
+}
+
+func TestSummaryOfARemovedRunIsNoEvidenceOfLoss(t *testing.T) {
+	f := startFixture(t)
+	f.saveStream("run", newStream("removed", newScript(eventtest.NewLog(), "removed", 20, 0), newScript(eventtest.NewLog(), "other", 20, 0)))
+	catalog := f.newCatalog()
+	removed := f.openRecording(catalog, "run")
+	requireNoError(t, errors.Join(catalog.RemoveRun(f.ctx, "run", false), catalog.announceManifest(f.ctx, removed.manifest)))
+	f.saveRun("run", 0)
+	requireEqual(t, "gaps", listGapKinds(f.openRecording(f.newCatalog(), "run")), map[string][]event.GapKind{})
 }
