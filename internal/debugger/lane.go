@@ -11,7 +11,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"reprise/internal/display"
 	"reprise/internal/protocol"
@@ -66,7 +66,7 @@ type laneChunk struct {
 }
 
 func (c *laneChunk) decodeMarks() (marks []Mark, err error) {
-	content, err := s2.Decode(nil, c.Encoded)
+	content, err := snappy.Decode(nil, c.Encoded)
 	if err == nil {
 		err = gob.NewDecoder(bytes.NewReader(content)).Decode(&marks)
 	}
@@ -244,7 +244,7 @@ func newLane(marks []Mark) (*lane, error) {
 		if err := gob.NewEncoder(&buffer).Encode(marks); err != nil {
 			return nil, err
 		}
-		chunk.End, chunk.Encoded = end, bytes.Clone(s2.EncodeBetter(nil, buffer.Bytes()))
+		chunk.End, chunk.Encoded = end, bytes.Clone(snappy.Encode(nil, buffer.Bytes()))
 		built.Chunks = append(built.Chunks, chunk)
 	}
 	return built, nil

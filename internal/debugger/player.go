@@ -42,7 +42,7 @@ type Player struct {
 	breakpoints    []*Breakpoint
 	lastBreakpoint int
 	// isReported holds the accesses before which this replay has already stopped.
-	isReported map[causal.AccessID]bool
+	isReported     map[causal.AccessID]bool
 	filesByProcess map[int][]*CodeFile
 }
 

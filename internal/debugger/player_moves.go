@@ -104,7 +104,9 @@ func (p *Player) StepFleet(ctx context.Context, isBackward bool) error {
 	}
 	switch {
 	case best >= 0:
-		return p.movePlayer(func() error { return p.runToTargets(ctx, []target{newTarget(p.selected[best], candidates[best])}, targetsAtTheirTime) })
+		return p.movePlayer(func() error {
+			return p.runToTargets(ctx, []target{newTarget(p.selected[best], candidates[best])}, targetsAtTheirTime)
+		})
 	case isBackward:
 		return ErrNoEarlierStop
 	default:

@@ -48,7 +48,9 @@ func (c client) readKey(key, value string) string {
 	return c.sendCommand(fmt.Sprintf("$%d\r\n%s\r\n", len(value), value), "GET", key)
 }
 
-func (c client) writeKey(key, value string) string { return c.sendCommand("+OK\r\n", "SET", key, value) }
+func (c client) writeKey(key, value string) string {
+	return c.sendCommand("+OK\r\n", "SET", key, value)
+}
 
 // requireValue returns value, and fails the test with a panic if there is an error.
 func requireValue[T any](value T, err error) T {

@@ -44,10 +44,9 @@ func appendNote(text, note string) string {
 // WriteText writes the explanation for people.
 func (x *Explanation) WriteText(output io.Writer) {
 	writeFailure(output, "Failure", x.Failure)
-	switch {
-	case x.Cause == nil:
+	if x.Cause == nil {
 		fmt.Fprintln(output, "\nNo race, timeout or error precedes it. The cause may be in the script's own logic or input.")
-	default:
+	} else {
 		fmt.Fprintf(output, "\nProbable cause: %s\n", x.Cause.Kind.FormatTitle())
 		for sentence := range strings.SplitAfterSeq(x.Cause.Description, ". ") {
 			fmt.Fprintf(output, "  %s\n", strings.TrimSpace(sentence))
