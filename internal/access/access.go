@@ -123,7 +123,7 @@ func (a *Access) ReadPayload(ctx context.Context) ([]byte, error) {
 func (a *Access) AppendMessages(ctx context.Context, messages []Message) ([]Message, error) {
 	source, first := a.Entry, len(messages)
 	switch {
-	case a.GetErrno() != 0:
+	case a.Exit != nil && a.Exit.Result < 0:
 		return messages, nil
 	case a.IsReceive() && a.Exit != nil:
 		source = a.Exit

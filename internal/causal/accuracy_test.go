@@ -55,12 +55,17 @@ func recordClients(t *testing.T, cluster *testcluster.Cluster, protocolName, add
 	}
 	path := filepath.Join(t.TempDir(), "run.reprise")
 	cluster.RequireSuccess("export", testRun, "-o", path)
-	opened, err := recording.NewCatalog(recording.Options{CacheDirectory: t.TempDir(), CacheSize: 1 << 32}).OpenRecording(t.Context(), path)
+	return openExport(t, path), outputs
+}
+
+func openExport(t testing.TB, path string) event.Log {
+	t.Helper()
+	opened, err := recording.NewCatalog(recording.Options{CacheDirectory: t.TempDir(), CacheSize: 1 << 40}).OpenRecording(t.Context(), path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = opened.Close() })
-	return opened, outputs
+	return opened
 }
 
 func startService(t *testing.T, name string) *services.Set {

@@ -17,7 +17,7 @@ import (
 //
 // Fixed-width words take more space than varints, but let the reader load slots ahead.
 const (
-	opcodeSave = iota
+	opcodeSave = iota + 1
 	opcodeJoin
 	opcodeWait
 	opcodeEntered

@@ -139,13 +139,10 @@ func newChecker(t *testing.T, log event.Log, index *causal.Index) *checker {
 	t.Helper()
 	c := &checker{t: t, edges: listEdges(t, index), effects: graph{}}
 	for process := range log.ListProcesses() {
-		reader, _ := log.OpenEvents(t.Context(), process)
 		var sequence []vertex
-		for batch, err := reader.ReadBatch(); err == nil; batch, err = reader.ReadBatch() {
-			for _, current := range batch {
-				if current.Kind == event.KindEntry || current.Kind == event.KindExit {
-					sequence = append(sequence, vertex{process, current.Access, causal.Phase(current.Kind - event.KindEntry)})
-				}
+		for _, current := range readAllEvents(t, log, process) {
+			if current.Kind == event.KindEntry || current.Kind == event.KindExit {
+				sequence = append(sequence, vertex{process, current.Access, causal.Phase(current.Kind - event.KindEntry)})
 			}
 		}
 		c.events = append(c.events, sequence)

@@ -148,6 +148,21 @@ func TestSharedFileAndLock(t *testing.T) {
 	s.requireEdges(t, "release -> acquire release_acquire likely", "write -> open write_read likely")
 }
 
+func TestLockOnInheritedDescriptionOutlivesTheChild(t *testing.T) {
+	s := newScenario()
+	shell, other := s.AddScript("shell", "10.0.0.1").OpenFile(9, "/run/lock", unix.O_RDONLY), s.AddScript("other", "10.0.0.1")
+	locker := shell.ForkChild()
+	s.nameAccess("first-fork", shell)
+	s.nameAccess("lock", locker.LockFile(9, unix.LOCK_EX))
+	locker.ExitProcess(0)
+	unlocker := shell.ForkChild()
+	s.nameAccess("second-fork", shell)
+	s.nameAccess("unlock", unlocker.LockFile(9, unix.LOCK_UN))
+	s.nameAccess("acquire", other.OpenFile(3, "/run/lock", unix.O_RDONLY).LockFile(3, unix.LOCK_EX))
+	s.requireEdges(t, "first-fork -> lock fork_start recorded", "second-fork -> unlock fork_start recorded",
+		"lock -> unlock write_write likely", "unlock -> acquire release_acquire likely")
+}
+
 func TestRecordedOrder(t *testing.T) {
 	s := newScenario()
 	client, server := connectScripts(s)

@@ -23,7 +23,10 @@ import (
 	"reprise/internal/event/eventtest"
 )
 
-var benchmarkEventCount = flag.Int("events", 3_000_000, "number of events in BenchmarkBuild")
+var (
+	benchmarkEventCount = flag.Int("events", 3_000_000, "number of events in BenchmarkBuild")
+	benchmarkRecording  = flag.String("recording", "", "export file that BenchmarkBuild indexes instead of a generated run")
+)
 
 // generatedLog produces its events on demand, so that a large run needs little memory.
 // Request n of the run belongs to process n modulo the process count. Each makes four events.
@@ -201,14 +204,23 @@ func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 
 // BenchmarkBuild indexes a run of 400 processes on 400 hosts, and plans two replays.
 func BenchmarkBuild(b *testing.B) {
-	log := generateLog(400, *benchmarkEventCount, 100_000, 10)
+	var log event.Log
+	if *benchmarkRecording != "" {
+		log = openExport(b, *benchmarkRecording)
+	} else {
+		log = generateLog(400, *benchmarkEventCount, 100_000, 10)
+	}
 	for b.Loop() {
-		measureIndex(b, log, *benchmarkEventCount)
+		measureIndex(b, log)
 	}
 }
 
-func measureIndex(b *testing.B, log event.Log, eventCount int) {
+func measureIndex(b *testing.B, log event.Log) {
 	b.Helper()
+	var eventCount uint64
+	for _, process := range log.ListProcesses() {
+		eventCount += process.EventCount
+	}
 	var index *causal.Index
 	var elapsed time.Duration
 	stage, stageStart, report := "", time.Now(), ""

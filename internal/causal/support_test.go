@@ -43,6 +43,20 @@ func listEdges(t testing.TB, index *causal.Index) []causal.Edge {
 	return edges
 }
 
+func readAllEvents(t *testing.T, log event.Log, process int) []event.Event {
+	t.Helper()
+	reader, err := log.OpenEvents(t.Context(), process)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	var events []event.Event
+	for batch, err := reader.ReadBatch(); err == nil; batch, err = reader.ReadBatch() {
+		events = append(events, batch...)
+	}
+	return events
+}
+
 // scenario is a log in which a test gives names to accesses.
 type scenario struct {
 	*eventtest.Log

@@ -192,6 +192,10 @@ func (o *Operation) hasFlag(flag flags) bool { return o.flags&flag != 0 }
 // IsMutation reports whether the operation changes its key.
 func (o *Operation) IsMutation() bool { return o.Kind.IsMutation() }
 
+// effectDivisor puts the estimated effect early in the round trip, because a reply also waits
+// for its client to be scheduled. journal/inference.md has the alternatives.
+const effectDivisor = 8
+
 // estimateEffect returns the most plausible time of the effect.
 func (o *Operation) estimateEffect() int64 {
 	switch {
@@ -200,7 +204,7 @@ func (o *Operation) estimateEffect() int64 {
 	case o.hasFlag(flagBlocking):
 		return o.End
 	default:
-		return o.Start + (o.End-o.Start)/2
+		return o.Start + (o.End-o.Start)/effectDivisor
 	}
 }
 

@@ -25,7 +25,7 @@ type fileState struct {
 }
 
 func (f *fileState) addOperation(kind protocol.Kind, namespace, path string, state protocol.State) {
-	if strings.HasPrefix(path, "/proc/") || strings.HasPrefix(path, "/sys/") {
+	if path == "" || strings.HasPrefix(path, "/proc/") || strings.HasPrefix(path, "/sys/") {
 		return
 	}
 	operation := protocol.Operation{Kind: kind, Namespace: []byte(namespace), Key: []byte(path), Value: protocol.Value{State: state}}
@@ -42,7 +42,7 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	switch call := made.Entry.Call; {
 	case call == unix.SYS_FLOCK || call == unix.SYS_FCNTL:
 		if description != nil && description.Path != "" {
-			files.addLockOperation(made)
+			files.addLockOperation(made, int(description.ID.Process) != d.processIndex)
 		}
 	case call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT:
 		if isFile || made.GetErrno() != 0 {
@@ -61,7 +61,7 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	d.emitFileRequest(made.Entry, made.Exit.Time)
 }
 
-// listPaths returns the absolute paths of a call, and at least two elements.
+// listPaths returns the absolute paths of a call, followed by two empty ones.
 func listPaths(entry *event.Event, table *descriptor.Table) []string {
 	spec := entry.GetSpec()
 	var paths []string
@@ -75,7 +75,7 @@ func listPaths(entry *event.Event, table *descriptor.Table) []string {
 		}
 		paths = append(paths, table.ResolvePath(directory, string(content)))
 	}
-	return append(paths, "/proc/", "/proc/")
+	return append(paths, "", "")
 }
 
 func (f *fileState) addOpenOperation(made *access.Access, table *descriptor.Table) {
@@ -108,8 +108,9 @@ func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Tabl
 	}
 }
 
-// addLockOperation handles flock, and record locks of the whole file.
-func (f *fileState) addLockOperation(made *access.Access) {
+// addLockOperation handles flock, and record locks of the whole file. A lock on an inherited
+// description outlives this process's descriptors, as in the shell idiom `exec 9>FILE; flock 9`.
+func (f *fileState) addLockOperation(made *access.Access, isInherited bool) {
 	operation := int(made.Entry.Arguments[1]) &^ unix.LOCK_NB
 	if made.Entry.Call == unix.SYS_FCNTL {
 		const lengthOffset = 16 // in struct flock
@@ -117,6 +118,7 @@ func (f *fileState) addLockOperation(made *access.Access) {
 		if len(lock) < lengthOffset+8 || binary.LittleEndian.Uint64(lock[lengthOffset:]) != 0 {
 			return
 		}
+		isInherited = false // a record lock belongs to the process
 		operation = [...]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}[min(lock[0], unix.F_UNLCK)]
 	}
 	id, path := made.Description.ID, made.Description.Path
@@ -128,9 +130,9 @@ func (f *fileState) addLockOperation(made *access.Access) {
 		if f.exclusiveLocks == nil {
 			f.exclusiveLocks = map[descriptor.ID]bool{}
 		}
-		f.exclusiveLocks[id], f.request.IsBlocking = true, true
+		f.exclusiveLocks[id], f.request.IsBlocking = !isInherited, true
 		f.addOperation(protocol.KindLock, LockNamespace, path, protocol.StateExists)
-	case f.exclusiveLocks[id]:
+	case f.exclusiveLocks[id] || isInherited && operation == unix.LOCK_UN:
 		delete(f.exclusiveLocks, id)
 		f.addOperation(protocol.KindUnlock, LockNamespace, path, protocol.StateAbsent)
 	default: // a shared lock, which excludes only exclusive ones
