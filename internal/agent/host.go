@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"strings"
 	"syscall"
@@ -61,15 +60,11 @@ func claimDirectory(directory *os.File, mode fs.FileMode) error {
 	return directory.Chmod(mode)
 }
 
-// ConfigureRuntime tunes the Go runtime for a process that runs only an agent, as far as
-// the environment does not. journal/agent-pipeline.md has the gain of each setting.
-func ConfigureRuntime() {
-	const maxProcessorCount, gcPercent, memoryLimit = 4, 400, 200 << 20
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))
-	}
-	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetGCPercent(gcPercent)
+// LimitMemory sets the garbage collector's soft limit, unless GOMEMLIMIT does, for a process
+// that runs only an agent. What the agent keeps alive is bounded well below it.
+func LimitMemory() {
+	const memoryLimit = 200 << 20
+	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit)
 	}
 }

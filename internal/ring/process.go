@@ -91,12 +91,12 @@ func (p *Process) acceptRecord(size int) bool {
 	e := &p.event
 	p.consume(size)
 	e.Index = p.parsed.EventCount
-	p.parsed.EventCount++
+	next := Position{e.Index + 1, p.parsed.AccessCount}
 	p.lastCall = e.Call
 	switch e.Kind {
 	case event.KindEntry:
-		if p.parsed.AccessCount++; e.Access != p.parsed.AccessCount {
-			p.markDamaged(fmt.Sprintf("event %d has access number %d, expected %d", e.Index, e.Access, p.parsed.AccessCount))
+		if next.AccessCount++; e.Access != next.AccessCount {
+			p.markDamaged(fmt.Sprintf("event %d has access number %d, expected %d", e.Index, e.Access, next.AccessCount))
 			return false
 		}
 	case event.KindGap:
@@ -104,14 +104,14 @@ func (p *Process) acceptRecord(size int) bool {
 		return false
 	default:
 	}
-	if e.Index < p.delivered.EventCount { // an earlier Reader released it
+	if p.parsed = next; e.Index < p.delivered.EventCount { // an earlier Reader released it
 		if e.Kind == event.KindEnd {
 			p.discard()
 		}
 		return false
 	}
 	p.hasEnded = e.Kind == event.KindEnd
-	p.delivered = p.parsed
+	p.delivered = next
 	event.Normalize(e)
 	return true
 }

@@ -256,6 +256,22 @@ func TestDamageBecomesDataLossGap(t *testing.T) {
 	}
 }
 
+func BenchmarkReadEvent(b *testing.B) {
+	f, cleanup := newFixture(b, ring.ChunkCount)
+	defer cleanup()
+	workload := ringtest.NewWorkload(1)
+	for range 2000 {
+		for _, e := range workload.GenerateRequest() {
+			f.writer.WriteEvent(&e)
+		}
+	}
+	for b.Loop() {
+		if f.root.ReadEvent() == nil {
+			f.openReader()
+		}
+	}
+}
+
 // FuzzReader overwrites bytes of a valid ring, between reads. Each patch is a chunk, an offset and a value.
 func FuzzReader(f *testing.F) {
 	f.Add([]byte{0, 4, 200, 1, 0, 2, 2, 130, 9})

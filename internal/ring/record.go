@@ -24,20 +24,21 @@ func ParseRecord(data []byte, e *event.Event) (size int, err error) {
 	if len(data) < RecordHeaderSize {
 		return RecordHeaderSize + 1, ErrIncomplete
 	}
-	header := *(*RecordHeader)(unsafe.Pointer(unsafe.SliceData(data))) // x86-64 permits unaligned loads
-	if kind := event.Kind(header.Kind); kind < event.KindStart || kind > event.KindEnd || header.ArgumentCount > event.MaxArgumentCount {
-		return 0, fmt.Errorf("invalid record of kind %d with %d arguments", header.Kind, header.ArgumentCount)
+	header := (*RecordHeader)(unsafe.Pointer(unsafe.SliceData(data))) // x86-64 permits unaligned loads
+	kind, argumentCount := event.Kind(header.Kind), int(header.ArgumentCount)
+	if kind < event.KindStart || kind > event.KindEnd || argumentCount > event.MaxArgumentCount {
+		return 0, newInvalidRecordError(kind, argumentCount)
 	}
-	buffersOffset := RecordHeaderSize + argumentSize*int(header.ArgumentCount)
-	end, err := findTerminator(data, buffersOffset)
-	if err != nil {
-		return max(end, len(data)) + 1, err
+	buffersOffset := RecordHeaderSize + argumentSize*argumentCount
+	end := findTerminator(data, buffersOffset)
+	if !isTerminator(data, end) {
+		return max(end, len(data)) + 1, ErrIncomplete
 	}
-	e.Kind, e.Call, e.Thread = event.Kind(header.Kind), event.Call(header.Call), header.Thread
+	e.Kind, e.Call, e.Thread = kind, event.Call(header.Call), header.Thread
 	e.Time, e.Access, e.Result = header.Time, header.Access, header.Result
 	e.Arguments = [event.MaxArgumentCount]uint64{}
-	for index := range int(header.ArgumentCount) {
-		e.Arguments[index] = binary.LittleEndian.Uint64(data[RecordHeaderSize+argumentSize*index:])
+	for index, argument := range unsafe.Slice((*uint64)(unsafe.Pointer(&data[RecordHeaderSize])), argumentCount) {
+		e.Arguments[index] = argument
 	}
 	e.Buffers = nil
 	if end != buffersOffset {
@@ -46,20 +47,20 @@ func ParseRecord(data []byte, e *event.Event) (size int, err error) {
 	return end + 1, nil
 }
 
-// findTerminator skips the buffers from offset on and returns the offset of the zero byte
-// that ends them. With ErrIncomplete it returns the offset at which to resume.
-func findTerminator(data []byte, offset int) (int, error) {
-	for offset < len(data) {
-		if data[offset] == 0 {
-			return offset, nil
-		}
-		if offset+event.BufferHeaderSize > len(data) {
-			break
-		}
+func newInvalidRecordError(kind event.Kind, argumentCount int) error {
+	return fmt.Errorf("invalid record of kind %d with %d arguments", kind, argumentCount)
+}
+
+// findTerminator skips the buffers from offset on. It returns the offset of the zero byte
+// that ends them or, if data ends first, the offset at which to resume.
+func findTerminator(data []byte, offset int) int {
+	for offset+event.BufferHeaderSize <= len(data) && data[offset] != 0 {
 		offset += event.BufferHeaderSize + int(binary.LittleEndian.Uint32(data[offset+1:]))
 	}
-	return offset, ErrIncomplete
+	return offset
 }
+
+func isTerminator(data []byte, offset int) bool { return offset < len(data) && data[offset] == 0 }
 
 // AppendRecord appends the record of e, without its trailing zero arguments.
 func AppendRecord(destination []byte, e *event.Event) []byte {

@@ -59,8 +59,8 @@ func (s *stream) getUnparsed() []byte {
 func (s *stream) parseRecord(e *event.Event) (size int, err error) {
 	data := s.getUnparsed()
 	if s.scanOffset != 0 {
-		if s.scanOffset, err = findTerminator(data, s.scanOffset); err != nil {
-			return 0, err
+		if s.scanOffset = findTerminator(data, s.scanOffset); !isTerminator(data, s.scanOffset) {
+			return 0, ErrIncomplete
 		}
 	}
 	size, err = ParseRecord(data, e)
