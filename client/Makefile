@@ -18,7 +18,7 @@ $(OUTPUT)/record: $(COMMON) $(wildcard record*.c) $(HEADERS) Makefile
 
 # The address is channel.ShimAddress.
 $(OUTPUT)/replay: $(COMMON) replay.c $(HEADERS) Makefile
-	$(CC) $(SHIM_FLAGS) -DIS_REPLAY -static -no-pie -Wl,-Ttext-segment=0x600000000000 -o $@ $(filter %.c %.S,$^)
+	$(CC) $(SHIM_FLAGS) -static -no-pie -Wl,-Ttext-segment=0x600000000000 -o $@ $(filter %.c %.S,$^)
 
 clean:
 	rm -f $(OUTPUT)/record $(OUTPUT)/replay

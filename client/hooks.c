@@ -9,8 +9,7 @@
 typedef int function(long, long, long, long);
 
 enum { SSL_READ, SSL_WRITE, SSL_READ_EX, SSL_WRITE_EX, SSL_GET_FD, RAND_BYTES, RAND_PRIVATE_BYTES, RAND_BYTES_EX, RAND_PRIVATE_BYTES_EX,
-       SEM_WAIT, SEM_TRYWAIT, SEM_TIMEDWAIT, SEM_CLOCKWAIT, SEM_POST, SEM_GETVALUE, ERRNO_LOCATION,
-       MUTEX_LOCK, MUTEX_TRYLOCK, MUTEX_UNLOCK, READ_LOCK, WRITE_LOCK, JOIN, CONDITION_WAIT, CONDITION_TIMEDWAIT, CONDITION_CLOCKWAIT, FUNCTION_COUNT };
+       SEM_WAIT, SEM_TRYWAIT, SEM_TIMEDWAIT, SEM_CLOCKWAIT, SEM_POST, SEM_GETVALUE, ERRNO_LOCATION, FUNCTION_COUNT };
 static function *originals[FUNCTION_COUNT];
 
 static const Elf64_Phdr *find_segment(const char *image, uint32_t type) {
@@ -77,38 +76,6 @@ DEFINE_RANDOM_HOOK(hook_private_random_ex, RAND_PRIVATE_BYTES_EX, b, c)
 // The third word of glibc's sem_t is nonzero if other processes may use it.
 static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; }
 
-// Recording logs each acquisition after it happened. Replay waits for that event, and then
-// acquires the lock, which is free by then.
-static int order_acquisition(int index, int replay_index, long object, long b, long c, long d) {
-  bool is_condition = index >= CONDITION_WAIT, is_semaphore = index < ERRNO_LOCATION;
-  int *error = ((int *(*)(void))(void *)originals[ERRNO_LOCATION])();
-#ifdef IS_REPLAY
-  (void)d;
-  if (is_condition) originals[MUTEX_UNLOCK](b, 0, 0, 0);
-  long result = issue_pseudo_call(object, 0, 1, 0, CALL_SEMAPHORE_VALUE);
-  if (is_condition) originals[MUTEX_LOCK](b, 0, 0, 0);
-  else if (!result) originals[replay_index](object, b, c, 0);
-  if (is_semaphore && result) *error = result;
-  return is_semaphore && result ? -1 : result;
-#else
-  (void)replay_index, (void)is_condition;
-  int result = originals[index](object, b, c, d);
-  issue_pseudo_call(object, is_semaphore && result ? *error : result, 1, 0, CALL_SEMAPHORE_VALUE);
-  return result;
-#endif
-}
-
-#define DEFINE_LOCK_HOOK(name, index) \
-  static int name(long a, long b, long c, long d) { return order_acquisition(index, index, a, b, c, d); }
-DEFINE_LOCK_HOOK(hook_lock, MUTEX_LOCK)
-DEFINE_LOCK_HOOK(hook_try_lock, MUTEX_TRYLOCK)
-DEFINE_LOCK_HOOK(hook_read_lock, READ_LOCK)
-DEFINE_LOCK_HOOK(hook_write_lock, WRITE_LOCK)
-DEFINE_LOCK_HOOK(hook_join, JOIN)
-DEFINE_LOCK_HOOK(hook_condition, CONDITION_WAIT)
-DEFINE_LOCK_HOOK(hook_timed_condition, CONDITION_TIMEDWAIT)
-DEFINE_LOCK_HOOK(hook_clock_condition, CONDITION_CLOCKWAIT)
-
 static int issue_semaphore_call(int call, long semaphore, long clock, long deadline) {
   long result = issue_pseudo_call(semaphore, clock, deadline, 0, call);
   if (!is_error(result)) return result;
@@ -118,7 +85,7 @@ static int issue_semaphore_call(int call, long semaphore, long clock, long deadl
 
 #define DEFINE_SEMAPHORE_HOOK(name, index, call, clock, deadline)                    \
   static int name(long semaphore, long b, long c) {                                  \
-    if (!is_shared_semaphore(semaphore)) return index == SEM_POST ? originals[index](semaphore, b, c, 0) : order_acquisition(index, SEM_TRYWAIT, semaphore, b, c, 0); \
+    if (!is_shared_semaphore(semaphore)) return originals[index](semaphore, b, c, 0); \
     return issue_semaphore_call(call, semaphore, clock, deadline);                   \
   }
 DEFINE_SEMAPHORE_HOOK(hook_wait, SEM_WAIT, CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0)
@@ -137,7 +104,6 @@ static int hook_get_value(long semaphore, int *value) {
 static void hook_function(char *image, size_t size, int index, const char *name, void *hook) {
   if (originals[index]) return;
   for (Elf64_Sym *symbol = NULL; (symbol = find_symbol(image, size, name, symbol));) {
-    if (index >= CONDITION_WAIT && symbol->st_size < 256) continue; // the wrappers for the condition variables of glibc 2.2
     if (!originals[index]) originals[index] = (function *)(image + symbol->st_value);
     if (!hook || originals[index] != (function *)(image + symbol->st_value)) continue;
     uint64_t page = ROUND_DOWN((uint64_t)&symbol->st_value, PAGE_SIZE);
@@ -165,13 +131,4 @@ void hook_library(char *image, size_t size) {
   hook_function(image, size, SEM_CLOCKWAIT, "sem_clockwait", hook_clock_wait);
   hook_function(image, size, SEM_POST, "sem_post", hook_post);
   hook_function(image, size, SEM_GETVALUE, "sem_getvalue", hook_get_value);
-  hook_function(image, size, MUTEX_UNLOCK, "pthread_mutex_unlock", NULL);
-  hook_function(image, size, MUTEX_LOCK, "pthread_mutex_lock", hook_lock);
-  hook_function(image, size, MUTEX_TRYLOCK, "pthread_mutex_trylock", hook_try_lock);
-  hook_function(image, size, READ_LOCK, "pthread_rwlock_rdlock", hook_read_lock);
-  hook_function(image, size, WRITE_LOCK, "pthread_rwlock_wrlock", hook_write_lock);
-  hook_function(image, size, JOIN, "pthread_join", hook_join);
-  hook_function(image, size, CONDITION_WAIT, "pthread_cond_wait", hook_condition);
-  hook_function(image, size, CONDITION_TIMEDWAIT, "pthread_cond_timedwait", hook_timed_condition);
-  hook_function(image, size, CONDITION_CLOCKWAIT, "pthread_cond_clockwait", hook_clock_condition);
 }

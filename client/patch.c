@@ -46,10 +46,7 @@ static bool has_branch_into(const uint8_t *site, size_t size) {
 static bool write_code(void *address, const void *code, size_t size) {
   uint64_t start = ROUND_DOWN((uint64_t)address, PAGE_SIZE), length = (uint64_t)address + size - start;
   if (INVOKE(SYS_mprotect, start, length, PROT_READ | PROT_WRITE | PROT_EXEC)) return false;
-  // Other threads may be executing the site, so the jump is written with one store.
-  uint64_t word = *(uint64_t *)address;
-  memcpy(size == JUMP_SIZE ? (void *)&word : address, code, size);
-  if (size == JUMP_SIZE) *(volatile uint64_t *)address = word;
+  memcpy(address, code, size);
   INVOKE(SYS_mprotect, start, length, PROT_READ | PROT_EXEC);
   return true;
 }
@@ -61,7 +58,7 @@ static void install_stub(uint8_t *site, uint8_t *return_address, size_t epilogue
       0x48, 0x8d, 0x0d, 0x08, 0x00, 0x00, 0x00,       // lea STUB_RETURN_OFFSET(%rip), %rcx
       0x65, 0xff, 0x24, 0x25, THREAD_ENTRY, 0, 0, 0}; // jmp *%gs:THREAD_ENTRY
   char *stub = stub_area + stub_count * STUB_SIZE;
-  if ((uint64_t)site % 64 > 56 || *site == JUMP_OPCODE || !stub_area || stub_count == STUB_AREA_SIZE / STUB_SIZE || !is_jump_in_range(site, stub)) return;
+  if (!stub_area || stub_count == STUB_AREA_SIZE / STUB_SIZE || !is_jump_in_range(site, stub)) return;
   if (!epilogue_size) memcpy(code, site, JUMP_SIZE);
   memcpy(code + STUB_RETURN_OFFSET, return_address, epilogue_size);
   encode_jump(code + STUB_RETURN_OFFSET + epilogue_size, stub + STUB_RETURN_OFFSET + epilogue_size, return_address + epilogue_size);

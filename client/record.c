@@ -46,30 +46,21 @@ long record_own_call(struct record_thread *thread, uint64_t number, const uint64
 
 void handle_call(struct thread *base) {
   struct record_thread *thread = (struct record_thread *)base;
-  // Threads run freely, and the turn only guards the log. Contention for a lock is not recorded.
-  if (base->frame.accumulator == SYS_futex) {
-    const uint64_t *arguments = base->frame.arguments;
-    base->frame.accumulator = INVOKE(SYS_futex, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
-    base->frame.state &= ~FRAME_PENDING;
-    return;
-  }
-  acquire_turn(thread);
   do {
     // These two must be the next event, so that replay knows that no call precedes them.
     uint32_t number = base->frame.accumulator;
     bool is_interruption = number == CALL_PREEMPT || number == CALL_FAULT;
+    if (thread->process->is_handoff_requested && !is_interruption) yield_turn(thread);
     if (thread->pending_signal && !is_interruption)
       deliver_signal(thread, false);
     else
       record_call(thread);
     while (thread->pending_signal) deliver_signal(thread, true);
   } while (base->frame.state & FRAME_PENDING);
-  release_turn(thread->process);
 }
 
 // Starts running a new program, process or thread.
 void run_script(struct record_thread *thread) {
   while (thread->pending_signal) deliver_signal(thread, true);
-  release_turn(thread->process);
   resume_script();
 }

@@ -133,7 +133,7 @@ long execute_call(struct record_thread *thread, struct call *call) {
   case CALL_SEMAPHORE_POST:
     return post_semaphore((uint64_t *)arguments[0]);
   case CALL_SEMAPHORE_VALUE:
-    return arguments[2] ? arguments[1] : LOAD(*(uint32_t *)arguments[0]);
+    return LOAD(*(uint32_t *)arguments[0]);
 
   case CALL_UNSUPPORTED: {
     // The shim cannot share the gs register or Syscall User Dispatch with the script.

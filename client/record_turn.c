@@ -32,7 +32,6 @@ static void wait_for_turn(struct process *process) {
 
 void acquire_turn(struct record_thread *thread) {
   struct process *process = thread->process;
-  for (int count = 0; count < 100 && LOAD(process->turn); count++) __asm__ volatile("pause");
   if (!__sync_bool_compare_and_swap(&process->turn, TURN_FREE, TURN_HELD)) wait_for_turn(process);
   STORE(process->running_thread_id, thread->id);
   STORE(process->turn_count, process->turn_count + 1);

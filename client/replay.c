@@ -210,10 +210,6 @@ static void run_commands(struct replay_thread *thread) {
 }
 
 void handle_call(struct thread *base) {
-  // A wake has no effect. A wait is reported, as a divergence: the lock's holder is not running.
-  int operation = base->frame.arguments[1] & 0x7f;
-  if (base->frame.state & FRAME_PENDING && base->frame.accumulator == SYS_futex && operation != FUTEX_WAIT && operation != FUTEX_WAIT_BITSET)
-    base->frame.accumulator = 0, base->frame.state &= ~FRAME_PENDING;
   while (base->frame.state & FRAME_PENDING) {
     report_call((struct replay_thread *)base);
     run_commands((struct replay_thread *)base);

@@ -64,8 +64,7 @@ bool redirect_trap(int number, const siginfo_t *info, ucontext_t *context) {
 }
 
 __attribute__((used)) void dispatch_call(struct thread *thread) {
-  static int is_patching;
-  if (thread->frame.state & FRAME_TRAPPED && !EXCHANGE(is_patching, 1)) count_trap(&thread->frame), STORE(is_patching, 0);
+  if (thread->frame.state & FRAME_TRAPPED) count_trap(&thread->frame);
   handle_call(thread);
   if (thread->frame.state & FRAME_TRAPPED) correct_return_address(&thread->frame);
 }
