@@ -85,7 +85,7 @@ func (c *cache) writeFile(path string, content []byte) error {
 func replaceFile(path string, write func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
-		return err
+		return fmt.Errorf("create %s: %w", path, cmp.Or(errors.Unwrap(err), err))
 	}
 	if err = errors.Join(write(file), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"reprise/internal/atomicfile"
 	"reprise/internal/event"
+	"reprise/internal/quorum"
 )
 
 // getExpiryTime is the retention policy. It returns the zero time for a run that is kept.
@@ -86,7 +88,11 @@ func (c *Catalog) markRun(ctx context.Context, name string) error {
 	if err := c.client.PutRecord(ctx, name, markRecord, nil); err != nil || before.IsPinned {
 		return err
 	}
-	return c.client.Unpin(ctx, name)
+	// A reader may pin but not unpin, and the pin is harmless on a run that is kept anyway.
+	if err := c.client.Unpin(ctx, name); !errors.Is(err, quorum.ErrDenied) {
+		return err
+	}
+	return nil
 }
 
 // RemoveRun removes a run with all its recordings, an imported recording, or the name of a
