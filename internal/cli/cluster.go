@@ -65,14 +65,18 @@ func newClusterDownCommand() *cobra.Command {
 		Short: "Stop the local cluster and keep its data",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			configuration, err := loadConfig()
+			home, err := config.FindHome()
+			if err != nil {
+				return err
+			}
+			if err := cluster.Stop(command.Context(), home); err != nil {
+				return err
+			}
+			configuration, err := config.LoadHome(home)
 			if errors.Is(err, config.ErrNotConfigured) {
 				return nil
 			}
 			if err != nil {
-				return err
-			}
-			if err := cluster.Stop(command.Context(), configuration); err != nil {
 				return err
 			}
 			return printClusterStatus(command, configuration, isJSON)

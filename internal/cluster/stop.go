@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,27 +19,30 @@ import (
 // stopTimeout is how long a node has after SIGTERM before it gets SIGKILL.
 const stopTimeout = 15 * time.Second
 
-// Stop ends the nodes of a local cluster and keeps their data. The agent stops first,
-// so that it can save what it has drained.
-func Stop(ctx context.Context, configuration *config.Config) error {
-	if err := requireLocal(configuration); err != nil {
-		return err
+// Stop ends the nodes of the local cluster in home and keeps their data. The agent stops
+// first, so that it can save what it has drained. Stop does not read the configuration
+// file, so a mistake in it cannot keep the nodes running.
+func Stop(ctx context.Context, home string) error {
+	layout := config.Config{Home: home, Local: &config.Local{}}
+	agentLockPath := layout.GetLockPath(config.AgentName)
+	if _, err := os.Stat(filepath.Dir(agentLockPath)); errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	unlock, err := lockCluster(ctx, configuration.Home)
+	unlock, err := lockCluster(ctx, home)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	agentError := stopNode(configuration.GetLockPath(config.AgentName))
+	agentError := stopNode(agentLockPath)
 	var stores errgroup.Group
-	for _, member := range configuration.Groups[0].Stores {
-		stores.Go(func() error { return stopNode(configuration.GetLockPath(member.Name)) })
+	for index := range config.GroupSize {
+		stores.Go(func() error { return stopNode(layout.GetLockPath(config.GetLocalStoreName(index))) })
 	}
 	err = errors.Join(agentError, stores.Wait())
 	// The directories are not empty while a ring holds unsaved events, and then they stay.
-	_ = os.Remove(configuration.Agent.RingDirectory)
-	_ = os.Remove(configuration.GetSharedMemoryDirectory())
-	_ = os.Remove(getFirstStartPath(configuration.Home))
+	_ = os.Remove(layout.GetDefaultRingDirectory())
+	_ = os.Remove(layout.GetSharedMemoryDirectory())
+	_ = os.Remove(getFirstStartPath(home))
 	return err
 }
 

@@ -59,6 +59,14 @@ func (c *Config) GetSharedMemoryDirectory() string {
 	return fmt.Sprintf("/dev/shm/reprise-%x", digest[:8])
 }
 
+// GetDefaultRingDirectory returns the default of Agent.RingDirectory.
+func (c *Config) GetDefaultRingDirectory() string {
+	return filepath.Join(c.GetSharedMemoryDirectory(), "rings")
+}
+
+// GetLocalStoreName returns the name of a local cluster's store. index starts at 0.
+func GetLocalStoreName(index int) string { return fmt.Sprintf("store%d", index+1) }
+
 // selectDefault chooses between a system directory and a path relative to the home.
 func (c *Config) selectDefault(fleetHomePath, otherHomePath string) string {
 	if c.Home == FleetHome {
@@ -84,7 +92,7 @@ func (c *Config) applyDefaults() error {
 
 	agent := &c.Agent
 	agent.SpoolDirectory = c.resolvePath(cmp.Or(agent.SpoolDirectory, c.GetNodeDirectory(AgentName)))
-	agent.RingDirectory = c.resolvePath(cmp.Or(agent.RingDirectory, filepath.Join(c.GetSharedMemoryDirectory(), "rings")))
+	agent.RingDirectory = c.resolvePath(cmp.Or(agent.RingDirectory, c.GetDefaultRingDirectory()))
 	if agent.SocketPath != "" {
 		agent.SocketPath = c.resolvePath(agent.SocketPath)
 		return nil
@@ -105,7 +113,7 @@ func (c *Config) deriveLocalAddresses() {
 	group := Group{Name: "local"}
 	for index := range GroupSize {
 		group.Stores = append(group.Stores, Member{
-			Name:           fmt.Sprintf("store%d", index+1),
+			Name:           GetLocalStoreName(index),
 			Address:        formatAddress(index),
 			MetricsAddress: formatAddress(GroupSize + index),
 		})

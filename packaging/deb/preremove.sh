@@ -4,4 +4,5 @@ set -e
 if [ "$1" = remove ] && [ -d /run/systemd/system ]; then
 	systemctl stop reprise-agent.service
 	systemctl stop 'reprise-store@*.service'
+	systemctl disable reprise-agent.service reprise-store@.service
 fi

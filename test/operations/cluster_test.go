@@ -69,6 +69,19 @@ func TestDownStopsPausedNodesAndUpResumes(t *testing.T) {
 	requireState(t, home, node.StateReady)
 }
 
+func TestDownWorksWithAnInvalidConfiguration(t *testing.T) {
+	home := testcluster.Start(t)
+	configuration := home.LoadConfig()
+	home.AppendConfig("[misspelled]")
+	if result := home.RunCommand("cluster", "down"); !strings.Contains(result.Stderr, `unknown key "misspelled"`) {
+		t.Errorf("result %+v, expected the mistake", result)
+	}
+	nodes, err := cluster.GetStatus(t.Context(), configuration)
+	if err != nil || slices.ContainsFunc(nodes, func(status cluster.NodeStatus) bool { return status.PID != 0 }) {
+		t.Errorf("nodes %+v, error %v, expected all to be stopped", nodes, err)
+	}
+}
+
 func TestCopiedHomeRunsBesideTheOriginal(t *testing.T) {
 	original, duplicate := testcluster.Start(t), testcluster.New(t)
 	original.RequireSuccess("cluster", "down")
@@ -121,6 +134,19 @@ func TestNodesExitWhenTheHomeIsDeleted(t *testing.T) {
 			return err != nil
 		})
 	}
+}
+
+func TestRecordObeysThePolicyAndLeavesAStoppedClusterDown(t *testing.T) {
+	home := testcluster.Start(t)
+	home.AppendConfig("[recording]\nexclude = ['skipped']")
+	if output := home.RequireSuccess("record", "--name", "skipped", "--", "echo", "ran"); output != "ran\n" || home.RequireSuccess("ls", "--json") != "" {
+		t.Errorf("output %q, expected an excluded script to run and leave no run", output)
+	}
+	home.RequireSuccess("cluster", "down")
+	if result := home.RunCommand("record", "--required", "--", "true"); result.ExitStatus != 125 {
+		t.Errorf("result %+v, expected status 125", result)
+	}
+	requireState(t, home, cluster.StateStopped)
 }
 
 func TestConcurrentFirstRecordsShareOneCluster(t *testing.T) {
