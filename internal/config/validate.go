@@ -78,6 +78,7 @@ func (c *Config) validate(document *tomlfile.Document) error {
 	} else {
 		v.checkGroups(c.Groups)
 	}
+	v.require(c.CacheSize >= 0, "cache_size", "expected a size of at least 0, found %d", c.CacheSize)
 	v.require(c.Store.Retention.Duration > 0, "store.retention", "expected a positive duration")
 	v.require(c.Store.DiskQuota >= 0, "store.disk_quota", "expected a size of at least 0, found %d", c.Store.DiskQuota)
 	v.checkListenAddress("store.metrics_address", c.Store.MetricsAddress)
