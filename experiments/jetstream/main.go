@@ -59,32 +59,41 @@ func main() {
 			log.Fatal(selected.serve(*nodeIndex, flag.Arg(0), flag.Args()[1:]))
 		}
 	}
-	rates := make([][]float64, len(systems))
+	rates, costs := make([][]float64, len(systems)), make([][]float64, len(systems))
 	for range *roundCount {
 		for index, selected := range systems {
-			rate, err := measureSystem(selected)
+			before := getProcessorTime()
+			megabytes, elapsed, err := measureSystem(selected)
 			if err != nil {
 				log.Fatalf("%s: %v", selected.name, err)
 			}
-			rates[index] = append(rates[index], rate)
+			rates[index] = append(rates[index], megabytes/elapsed.Seconds())
+			costs[index] = append(costs[index], (getProcessorTime()-before).Seconds()/megabytes*1000)
 		}
 	}
 	for index, selected := range systems {
-		fmt.Printf("%-10s %.0f MB/s\n", selected.name, rates[index])
+		fmt.Printf("%-10s %.0f MB/s, %.1f CPU s/GB\n", selected.name, rates[index], costs[index])
 		slices.Sort(rates[index])
 	}
 	fmt.Printf("ratio of medians %.2f\n", rates[0][*roundCount/2]/rates[1][*roundCount/2])
 }
 
-func measureSystem(selected system) (megabytesPerSecond float64, err error) {
+func getProcessorTime() time.Duration {
+	var own, children syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own)
+	_ = syscall.Getrusage(syscall.RUSAGE_CHILDREN, &children)
+	return time.Duration(own.Utime.Nano() + own.Stime.Nano() + children.Utime.Nano() + children.Stime.Nano())
+}
+
+func measureSystem(selected system) (megabytes float64, elapsed time.Duration, err error) {
 	directory, err := os.MkdirTemp("", "jetstream-comparison")
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer os.RemoveAll(directory)
 	addresses, err := findFreeAddresses(2 * nodeCount)
 	if err := errors.Join(err, selected.prepare(directory)); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), *duration+2*time.Minute)
 	defer cancel()
@@ -92,14 +101,14 @@ func measureSystem(selected system) (megabytesPerSecond float64, err error) {
 		node := exec.Command("/proc/self/exe", append([]string{"-serve", selected.name, "-index", fmt.Sprint(index), directory}, addresses...)...)
 		node.Stderr, node.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := node.Start(); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		defer node.Wait()
 		defer node.Process.Kill()
 	}
 	streams, err := selected.openStreams(ctx, directory, addresses)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	counts := make([]uint64, len(streams))
 	var writers errgroup.Group
@@ -111,16 +120,16 @@ func measureSystem(selected system) (megabytesPerSecond float64, err error) {
 		})
 	}
 	if err := writers.Wait(); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	elapsed := time.Since(start)
+	elapsed = time.Since(start)
 	for index, target := range streams {
 		if stored, err := target.countStored(); err != nil || stored != counts[index] {
-			return 0, errors.Join(err, fmt.Errorf("stream %d holds %d segments, expected %d", index, stored, counts[index]))
+			return 0, 0, errors.Join(err, fmt.Errorf("stream %d holds %d segments, expected %d", index, stored, counts[index]))
 		}
-		megabytesPerSecond += float64(counts[index]) * float64(*segmentSize) / 1e6 / elapsed.Seconds()
+		megabytes += float64(counts[index]) * float64(*segmentSize) / 1e6
 	}
-	return megabytesPerSecond, nil
+	return megabytes, elapsed, nil
 }
 
 // writeSegments keeps the window full until deadline, drains it and returns the number of confirmations.

@@ -99,24 +99,28 @@ func (b *backlog) addMissingBlobs(getMissingBlobs func() []object.Hash, isCatchi
 	}
 }
 
-// takeDue returns the items of a phase that catch-up needs, that a writer has
-// requested, or that have been queued for one antiEntropyInterval.
-func (b *backlog) takeDue(phase int, requested map[object.Key]struct{}, now time.Time) (due []*backlogItem) {
+// takeDue returns the items of a phase that a writer has requested, then those that
+// catch-up needs or that have been queued for one antiEntropyInterval.
+func (b *backlog) takeDue(phase int, requested map[object.Key]struct{}, now time.Time) []*backlogItem {
+	var urgent, due []*backlogItem
 	for key, item := range b.items {
 		if getPhase(key.Kind) != phase {
 			continue
 		}
-		if _, isRequested := requested[key]; isRequested || item.requiredSize > 0 || phase == phaseRemovals {
+		_, isRequested := requested[key]
+		if isRequested || item.requiredSize > 0 || phase == phaseRemovals {
 			item.dueTime, item.dueSize = now, 0
 		} else if item.dueTime.IsZero() {
 			item.dueTime, item.dueSize = now.Add(antiEntropyInterval), item.Size
 		}
-		if !item.dueTime.After(now) {
+		if isRequested {
+			urgent = append(urgent, item)
+		} else if !item.dueTime.After(now) {
 			due = append(due, item)
 		}
 	}
 	slices.SortFunc(due, func(a, b *backlogItem) int { return a.Compare(b.Key) })
-	return due
+	return append(urgent, due...)
 }
 
 // getTarget returns the copy whose absence justifies a pull. A stream that has

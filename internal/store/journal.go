@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -116,25 +118,22 @@ func (j *journal) flushRecords() {
 		}
 		j.mutex.Unlock()
 		if target.err == nil {
-			target.err = j.writeRecords(target, buffer)
+			target.err = cmp.Or(context.Cause(j.engine.ctx), j.writeRecords(target, buffer))
 		}
 		if target.err != nil || target.size >= maxJournalSize {
 			j.checkpointWakeup.notify()
 		}
+		// After a failure the object files, which have the same bytes, are synced instead.
+		var syncs sync.WaitGroup
 		for _, waiter := range waiters {
 			if target.err == nil {
 				j.engine.publishPosition(waiter.file, waiter.end)
 				waiter.onDurable(nil)
-			}
-		}
-		if target.err != nil {
-			// The object files have the same bytes. Later records depend on these, so they wait.
-			var syncs sync.WaitGroup
-			for _, waiter := range waiters {
+			} else {
 				syncs.Go(func() { waiter.onDurable(j.engine.syncAndWait(waiter.file)) })
 			}
-			syncs.Wait()
 		}
+		syncs.Wait() // later records continue these
 	}
 }
 

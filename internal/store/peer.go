@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -24,8 +25,10 @@ const (
 	minPeerRetryDelay   = 5 * time.Millisecond
 	pullConcurrency     = 16
 	// maxPullSize bounds one object's share of a pass, so that a long stream delays no other.
-	maxPullSize     = 64 << 20
-	maxRequestCount = 1 << 16
+	maxPullSize = 64 << 20
+	// maxPhaseDuration keeps a long catch-up from delaying objects for which a writer waits.
+	maxPhaseDuration = 2 * time.Second
+	maxRequestCount  = 1 << 16
 )
 
 var errPeerChanged = errors.New("peer does not know this incarnation yet, or has restarted")
@@ -165,37 +168,56 @@ func (p *peer) pullBacklog() error {
 	var firstErr error
 	for phase := range phaseCount {
 		if phase == phaseBlobs {
-			p.backlog.addMissingBlobs(func() []object.Hash {
-				e.mutex.Lock()
-				defer e.mutex.Unlock()
-				return slices.Collect(maps.Keys(e.missingBlobs))
-			}, !p.isCaughtUp.Load())
+			p.backlog.addMissingBlobs(e.listMissingBlobs, !p.isCaughtUp.Load())
 		}
-		due := p.backlog.takeDue(phase, requested, time.Now())
-		var pulls errgroup.Group
-		pulls.SetLimit(pullConcurrency)
-		var isUnreachable atomic.Bool
-		for _, item := range due {
-			pulls.Go(func() error {
-				if isUnreachable.Load() {
-					return errPeerChanged
-				}
-				err := p.pullObject(item)
-				if _, hasCode := errors.AsType[storerpc.Code](err); err != nil && !hasCode {
-					isUnreachable.Store(true)
-				}
-				return err
-			})
-		}
-		if err := pulls.Wait(); firstErr == nil {
-			firstErr = err
-		}
-		p.backlog.dropSatisfied(due, e.isLacking)
-		if isUnreachable.Load() {
+		isReachable, err := p.pullItems(p.backlog.takeDue(phase, requested, time.Now()))
+		if firstErr = cmp.Or(firstErr, err); !isReachable {
 			break
 		}
 	}
 	return firstErr
+}
+
+// pullItems pulls items in order for up to maxPhaseDuration, and leaves the rest to the next pass.
+func (p *peer) pullItems(items []*backlogItem) (isReachable bool, err error) {
+	var pulls errgroup.Group
+	pulls.SetLimit(pullConcurrency)
+	var isUnreachable atomic.Bool
+	deadline := time.Now().Add(maxPhaseDuration)
+	for index, item := range items {
+		if isUnreachable.Load() {
+			items = items[:index]
+			break
+		}
+		if time.Now().After(deadline) {
+			items = items[:index]
+			p.pullWakeup.notify()
+			break
+		}
+		pulls.Go(func() error {
+			err := p.pullObject(item)
+			if _, hasCode := errors.AsType[storerpc.Code](err); err != nil && !hasCode {
+				isUnreachable.Store(true)
+			}
+			return err
+		})
+	}
+	err = pulls.Wait()
+	p.backlog.dropSatisfied(items, p.engine.isLacking)
+	return !isUnreachable.Load(), err
+}
+
+// listMissingBlobs returns the blobs that links name and this store lacks.
+func (e *engine) listMissingBlobs() []object.Hash {
+	if !e.isCaughtUp() {
+		// Catch-up must not miss a link that has just become durable through another goroutine.
+		for _, link := range e.selectFiles(isUnappliedLink) {
+			_ = e.applyContent(link) // a failure schedules its repair
+		}
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Collect(maps.Keys(e.missingBlobs))
 }
 
 // lockPull keeps the two peers from sending the same bytes.

@@ -1,10 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"sync"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,36 +13,31 @@ import (
 	"reprise/internal/storerpc"
 )
 
-const loadConcurrency = 32
+const (
+	loadConcurrency = 32
+	loadBatchSize   = 64
+)
 
 // recoverState builds the engine's state from the object files and the journal.
 // There is no index that could be damaged: each file describes itself.
 func (e *engine) recoverState() error {
-	paths := make(chan string, loadConcurrency)
 	var loads errgroup.Group
-	var writeErr error
-	var writeErrOnce sync.Once
-	for range loadConcurrency {
-		loads.Go(func() error {
-			for path := range paths {
-				if err := e.loadFile(path); err != nil {
-					writeErrOnce.Do(func() { writeErr = err })
-				}
-			}
-			return nil
-		})
-	}
+	loads.SetLimit(loadConcurrency)
 	var listErr error
 	for index := range directoryCount {
-		names, err := e.disk.ListDirectory(getDirectoryName(index))
+		directory := getDirectoryName(index)
+		names, err := e.disk.ListDirectory(directory)
 		listErr = errors.Join(listErr, err)
-		for _, name := range names {
-			paths <- getDirectoryName(index) + "/" + name
+		for batch := range slices.Chunk(names, loadBatchSize) {
+			loads.Go(func() (err error) {
+				for _, name := range batch {
+					err = cmp.Or(err, e.loadFile(directory+"/"+name))
+				}
+				return err
+			})
 		}
 	}
-	close(paths)
-	_ = loads.Wait()
-	err := errors.Join(listErr, writeErr, e.journal.replayRecords())
+	err := errors.Join(listErr, loads.Wait(), e.journal.replayRecords())
 	if err == nil {
 		err = e.syncPath(".")
 	}

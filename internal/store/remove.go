@@ -150,6 +150,10 @@ func (e *engine) removeFile(file *objectFile, isRemovable func() bool) {
 	_ = e.changeReferences(file, linkData, -1)
 }
 
+func isUnappliedLink(file *objectFile) bool {
+	return file.key.Kind == object.KindLink && !file.isApplied
+}
+
 // sweepFiles deletes abandoned uploads, and blobs that no link names. A store
 // that may lack a link, because it is not caught up or cannot read one, keeps all blobs.
 func (e *engine) sweepFiles() {
@@ -161,8 +165,7 @@ func (e *engine) sweepFiles() {
 			return file.key.Kind != object.KindStream && !file.written.IsFinal && time.Since(file.writeTime) > uploadTimeout
 		})
 	}
-	isUnread := func(file *objectFile) bool { return file.key.Kind == object.KindLink && !file.isApplied }
-	if !needsSweep || !e.isCaughtUp() || len(e.selectFiles(isUnread)) > 0 {
+	if !needsSweep || !e.isCaughtUp() || len(e.selectFiles(isUnappliedLink)) > 0 {
 		return
 	}
 	e.mutex.Lock()

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -126,11 +125,8 @@ func (c *Client) enqueueRequest(request frame, onReply func([]byte, error)) erro
 }
 
 func (c *Client) runSession(ctx context.Context, current *session) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: c.config}
-	connection, err := dialer.DialContext(ctx, "tcp", c.address)
+	connection, err := c.dialServer(ctx)
 	if err == nil {
-		// Closing the TLS layer would wait to send an alert to a frozen server.
-		context.AfterFunc(ctx, func() { _ = connection.(*tls.Conn).NetConn().Close() })
 		go func() { current.cancel(c.writeRequests(ctx, current, connection)) }()
 		err = c.readReplies(current, connection)
 	}
@@ -145,8 +141,25 @@ func (c *Client) runSession(ctx context.Context, current *session) {
 	}
 }
 
-func (c *Client) writeRequests(ctx context.Context, current *session, connection net.Conn) error {
-	writer := bufio.NewWriterSize(connection, writeBufferSize)
+// dialServer returns a connection that is closed when ctx ends.
+func (c *Client) dialServer(ctx context.Context) (*tls.Conn, error) {
+	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(handshakeContext, "tcp", c.address)
+	if err != nil {
+		return nil, err
+	}
+	// Closing the TLS layer would wait to send an alert to a frozen server.
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	connection := tls.Client(newSocket(raw), c.config)
+	if err := connection.HandshakeContext(handshakeContext); err != nil {
+		return nil, fmt.Errorf("TLS handshake with %s: %w", c.address, err)
+	}
+	return connection, nil
+}
+
+func (c *Client) writeRequests(ctx context.Context, current *session, connection *tls.Conn) error {
+	writer := newFrameWriter(connection)
 	for {
 		select {
 		case <-ctx.Done():
@@ -157,12 +170,7 @@ func (c *Client) writeRequests(ctx context.Context, current *session, connection
 		requests, size := current.queue, current.queuedBytes
 		current.queue = nil
 		c.mutex.Unlock()
-		for _, request := range requests {
-			if err := writeFrame(writer, request); err != nil {
-				return err
-			}
-		}
-		if err := writer.Flush(); err != nil {
+		if err := writer.writeFrames(requests); err != nil {
 			return err
 		}
 		c.mutex.Lock()

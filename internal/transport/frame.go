@@ -23,7 +23,6 @@ const MaxMessageSize = 16 << 20
 
 const (
 	frameHeaderSize  = 12
-	writeBufferSize  = 16 << 10 // one TLS record
 	handshakeTimeout = 5 * time.Second
 	// stallTimeout closes a connection that has outstanding work and makes no progress.
 	stallTimeout = 15 * time.Second
@@ -32,6 +31,8 @@ const (
 type frame struct {
 	callID uint64
 	parts  [][]byte
+	// request is the buffer to release once a reply, which may alias it, is written.
+	request []byte
 }
 
 func (f frame) getSize() int {
@@ -42,13 +43,13 @@ func (f frame) getSize() int {
 	return size
 }
 
-func writeFrame(writer *bufio.Writer, message frame) error {
+// writeFrame leaves any error for writer.Flush to report.
+func writeFrame(writer *bufio.Writer, message frame) {
 	header := binary.LittleEndian.AppendUint32(writer.AvailableBuffer(), uint32(message.getSize()))
-	_, err := writer.Write(binary.LittleEndian.AppendUint64(header, message.callID))
+	_, _ = writer.Write(binary.LittleEndian.AppendUint64(header, message.callID))
 	for _, part := range message.parts {
-		_, err = writer.Write(part) // bufio.Writer repeats its first error
+		_, _ = writer.Write(part)
 	}
-	return err
 }
 
 func readFrameHeader(reader io.Reader) (callID uint64, size int, err error) {

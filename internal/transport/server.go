@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,6 +26,7 @@ const (
 
 // Handler serves one request. It runs on the connection's read loop, so slow
 // work belongs in a goroutine. It must call reply exactly once; reply never blocks.
+// The request's bytes are reused afterwards.
 type Handler func(caller pki.Principal, request []byte, reply func(parts ...[]byte))
 
 // Server accepts connections from holders of certificates of its authority.
@@ -47,7 +47,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	for {
-		socket, err := listener.Accept()
+		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -57,8 +57,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 			continue
 		}
 		connections.Go(func() {
-			err := s.serveConnection(ctx, tls.Server(socket, config), memory)
-			s.Logger.Debug("connection closed", "address", socket.RemoteAddr(), "error", err)
+			err := s.serveConnection(ctx, tls.Server(newSocket(raw), config), memory)
+			s.Logger.Debug("connection closed", "address", raw.RemoteAddr(), "error", err)
 		})
 	}
 }
@@ -93,7 +93,7 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, serv
 		if calls.Acquire(ctx, 1) != nil || memory.Acquire(ctx, int64(size)) != nil || serverMemory.Acquire(ctx, int64(size)) != nil {
 			return ctx.Err()
 		}
-		request := make([]byte, size)
+		request := allocateBuffer(size)
 		_ = connection.SetReadDeadline(time.Now().Add(stallTimeout))
 		if _, err := io.ReadFull(connection, request); err != nil {
 			serverMemory.Release(int64(size))
@@ -102,23 +102,31 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, serv
 		s.Handler(caller, request, func(parts ...[]byte) {
 			serverMemory.Release(int64(size))
 			memory.Release(int64(size))
-			replies <- frame{callID: callID, parts: parts}
+			replies <- frame{callID: callID, parts: parts, request: request}
 		})
 	}
 }
 
-func writeReplies(ctx context.Context, connection net.Conn, replies <-chan frame, calls *semaphore.Weighted) {
-	writer := bufio.NewWriterSize(connection, writeBufferSize)
+func writeReplies(ctx context.Context, connection *tls.Conn, replies <-chan frame, calls *semaphore.Weighted) {
+	writer := newFrameWriter(connection)
 	for {
+		var batch []frame
 		select {
 		case <-ctx.Done():
 			return
 		case reply := <-replies:
-			_ = connection.SetWriteDeadline(time.Now().Add(stallTimeout))
-			if writeFrame(writer, reply) != nil || (len(replies) == 0 && writer.Flush() != nil) {
-				return
-			}
-			calls.Release(1)
+			batch = append(batch, reply)
 		}
+		for size := batch[0].getSize(); len(replies) > 0 && size < socketWriteSize; size += batch[len(batch)-1].getSize() {
+			batch = append(batch, <-replies)
+		}
+		_ = connection.SetWriteDeadline(time.Now().Add(stallTimeout))
+		if writer.writeFrames(batch) != nil {
+			return
+		}
+		for _, reply := range batch {
+			releaseBuffer(reply.request)
+		}
+		calls.Release(int64(len(batch)))
 	}
 }

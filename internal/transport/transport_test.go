@@ -109,7 +109,8 @@ func TestQueueForASilentServerIsBounded(t *testing.T) {
 func FuzzReadFrameHeader(f *testing.F) {
 	var encoded bytes.Buffer
 	writer := bufio.NewWriter(&encoded)
-	if err := errors.Join(writeFrame(writer, frame{callID: 1, parts: [][]byte{{2}}}), writer.Flush()); err != nil {
+	writeFrame(writer, frame{callID: 1, parts: [][]byte{{2}}})
+	if err := writer.Flush(); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(encoded.Bytes())
