@@ -51,7 +51,7 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 			if flags.perfettoPath != "" {
 				return flags.writeTrace(command.Context(), analyzer, run.selected)
 			}
-			page, err := web.NewServer(analyzer, arguments[0], run.selected)
+			page, err := web.NewServer(command.Context(), analyzer, arguments[0], run.selected)
 			if err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/snappy"
+	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/display"
 	"reprise/internal/protocol"
@@ -168,26 +169,31 @@ func (a *Analyzer) hashComponents() (hash uint64) {
 }
 
 func (a *Analyzer) buildLane(ctx context.Context, processIndex int) (*lane, error) {
-	var marks []Mark
-	err := a.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
-		if record.Access == nil || record.isCodeLoading() {
-			return true, nil
-		}
-		mark, err := a.newMark(ctx, record)
-		marks = append(marks, mark)
-		return true, err
+	var marks, requestMarks []Mark
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return a.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
+			if record.Access == nil || record.isCodeLoading() {
+				return true, nil
+			}
+			mark, err := a.newMark(ctx, record)
+			marks = append(marks, mark)
+			return true, err
+		})
 	})
-	if err != nil {
+	group.Go(func() error {
+		return a.visitRequests(ctx, processIndex, func(decoded *decodedRequest) {
+			requestMarks = append(requestMarks, newRequestMark(a.keepRequest(decoded)))
+		})
+	})
+	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(marks, func(first, second Mark) int { return compareMarkAccess(first, second.Access) })
-	err = a.visitRequests(ctx, processIndex, func(decoded *decodedRequest) {
-		if index, isFound := slices.BinarySearchFunc(marks, decoded.GetAccess(), compareMarkAccess); isFound && marks[index].Kind != MarkError {
-			marks[index].addRequest(a.keepRequest(decoded))
+	for _, request := range requestMarks {
+		if index, isFound := slices.BinarySearchFunc(marks, request.Access, compareMarkAccess); isFound && marks[index].Kind != MarkError {
+			marks[index].addRequest(&request)
 		}
-	})
-	if err != nil {
-		return nil, err
 	}
 	return newLane(marks)
 }
@@ -211,22 +217,26 @@ func (a *Analyzer) newMark(ctx context.Context, record *Record) (Mark, error) {
 	return mark, nil
 }
 
-// addRequest makes the mark stand for a request. One send may complete several.
-func (m *Mark) addRequest(request *Request) {
-	switch {
-	case request.IsMutation():
-		m.Kind = MarkWrite
-	case m.Kind == MarkWrite:
-	case len(request.Operations) > 0:
-		m.Kind = MarkRead
-	default:
-		m.Kind = MarkRequest
+func newRequestMark(request *Request) Mark {
+	mark := Mark{Access: request.Access, Kind: MarkRequest, Label: request.Summary, ChannelID: request.ChannelID, Outcome: request.Outcome}
+	if request.IsMutation() {
+		mark.Kind = MarkWrite
+	} else if len(request.Operations) > 0 {
+		mark.Kind = MarkRead
 	}
-	m.Label = display.Truncate(strings.TrimPrefix(m.Label+"; "+request.Summary, "; "), maxLabelLength)
-	m.ChannelID, m.Outcome = request.ChannelID, request.Outcome
 	if !request.ReplyTime.IsZero() {
-		m.ReplyTime = request.ReplyTime.UnixNano()
+		mark.ReplyTime = request.ReplyTime.UnixNano()
 	}
+	return mark
+}
+
+// addRequest makes the mark of an access stand for a request. One send may complete several.
+func (m *Mark) addRequest(request *Mark) {
+	if m.Kind != MarkWrite {
+		m.Kind = request.Kind
+	}
+	m.Label = display.Truncate(strings.TrimPrefix(m.Label+"; "+request.Label, "; "), maxLabelLength)
+	m.ChannelID, m.ReplyTime, m.Outcome = request.ChannelID, request.ReplyTime, request.Outcome
 }
 
 func newLane(marks []Mark) (*lane, error) {

@@ -61,6 +61,8 @@ type processLimit struct {
 type stop struct {
 	// cut holds the next event of each process.
 	cut []uint64
+	// enteredCounts holds, by process, the last access that was entered.
+	enteredCounts []uint64
 	// time is the recorded time of the cut. A process that was stepped alone may be ahead of it.
 	time    time.Time
 	targets []causal.AccessID
@@ -97,12 +99,13 @@ func (a *Analyzer) NewPlayer(ctx context.Context, processIndexes []int) (*Player
 		return nil, errors.New("the recording has no process to replay")
 	}
 	player := &Player{Analyzer: a, selected: replay.ExpandSelection(a.processes, processIndexes), limits: make([]processLimit, len(a.processes))}
+	player.stop.enteredCounts = make([]uint64, len(a.processes))
 	player.stop.current, player.filesByProcess = player.selected[0], map[int][]*CodeFile{}
 	var err error
 	if player.plan, err = a.index.BuildPlan(ctx, player.selected, true); err != nil {
 		return nil, err
 	}
-	if err = player.restartSession(ctx, nil); err != nil {
+	if err = player.restartSession(ctx, player.plan, nil); err != nil {
 		return nil, errors.Join(err, player.Close())
 	}
 	return player, nil
@@ -142,20 +145,21 @@ func (p *Player) checkSelected(processIndex int) error {
 	return nil
 }
 
-// restartSession starts a new replay and runs it to cut, which is nil for the start.
-func (p *Player) restartSession(ctx context.Context, cut []uint64) error {
+// restartSession starts a new replay and runs each process until it has entered the access
+// in enteredCounts, which is nil for the start.
+func (p *Player) restartSession(ctx context.Context, plan *causal.Plan, enteredCounts []uint64) error {
 	p.isMuted, p.isReported = true, map[causal.AccessID]bool{}
 	err := p.Close()
 	if err != nil {
 		return err
 	}
-	for position, processIndex := range p.selected {
+	for _, processIndex := range p.selected {
 		p.limits[processIndex] = processLimit{clock: access.NewClock(p.log, p.processes[processIndex].Script)}
-		if cut != nil {
-			p.limits[processIndex].eventIndex = cut[position]
+		if enteredCounts != nil {
+			p.limits[processIndex].requiredAccess = enteredCounts[processIndex]
 		}
 	}
-	p.session, err = replay.Start(replay.Options{Log: p.log, Selected: p.selected, Plan: p.plan, Control: p.controlEvent, WriteOutput: p.writeOutput})
+	p.session, err = replay.Start(replay.Options{Log: p.log, Selected: p.selected, Plan: plan, Control: p.controlEvent, WriteOutput: p.writeOutput})
 	if err != nil {
 		return err
 	}
@@ -232,7 +236,7 @@ func (p *Player) movePlayer(move func() error) error {
 	p.isMuted = false
 	err := move()
 	p.clearLimits()
-	p.stop.cut = make([]uint64, len(p.selected))
+	p.stop.cut, p.stop.enteredCounts = make([]uint64, len(p.selected)), p.listEnteredCounts()
 	for position, processIndex := range p.selected {
 		switch status := p.statuses[processIndex]; {
 		case status.Next != nil:
@@ -262,7 +266,7 @@ func (p *Player) isReached(id causal.AccessID) bool {
 func (p *Player) runToTargets(ctx context.Context, targets []target, mode targetMode) error {
 	earliest := slices.MinFunc(targets, compareTargetTimes)
 	if mode != targetsAhead && earliest.time.Before(p.stop.time) || slices.ContainsFunc(targets, func(t target) bool { return p.isPassed(t.AccessID) }) {
-		if err := p.restartSession(ctx, nil); err != nil {
+		if err := p.rewindBefore(ctx, earliest, targets); err != nil {
 			return err
 		}
 	}

@@ -154,7 +154,7 @@ func (p *Player) RunToEnd(ctx context.Context) error {
 func (p *Player) Restart(ctx context.Context) error {
 	return p.movePlayer(func() error {
 		p.stop.time, p.stop.targets = time.Time{}, nil
-		return p.restartSession(ctx, nil)
+		return p.restartSession(ctx, p.plan, nil)
 	})
 }
 
@@ -166,11 +166,16 @@ func (p *Player) Undo(ctx context.Context) error {
 	remaining, previous := p.history[:len(p.history)-1], p.history[len(p.history)-1]
 	err := p.movePlayer(func() error {
 		p.stop = previous
-		err := p.restartSession(ctx, previous.cut)
+		if err := p.rewindSession(ctx, previous.enteredCounts); err != nil {
+			return err
+		}
+		for position, eventIndex := range previous.cut {
+			p.limits[p.selected[position]].eventIndex = eventIndex
+		}
 		for _, id := range previous.targets {
 			p.isReported[id] = id.Process == previous.current
 		}
-		return err
+		return p.runSession(ctx)
 	})
 	p.history = remaining
 	return err

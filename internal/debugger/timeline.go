@@ -2,6 +2,7 @@ package debugger
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -16,16 +17,18 @@ type WindowOptions struct {
 	Start, End time.Time
 	// A process with more than MaxMarkCount marks in the window is summarized in BinCount bins.
 	MaxMarkCount, BinCount int
+	// Pinned are accesses whose marks and edges are returned also in a summarized lane.
+	Pinned []causal.AccessID
 }
 
 // Window is part of the timeline. Its cost depends on its options, not on the size of the run.
 type Window struct {
 	Lanes []WindowLane
-	// Edges join marks of the lanes. They end in lanes that are not summarized.
+	// Edges join marks of the lanes.
 	Edges []WindowEdge
 }
 
-// WindowLane is one process in a window: either Marks, or Bins and ErrorTimes.
+// WindowLane is one process in a window: either all of its Marks, or Bins, ErrorTimes and the pinned Marks.
 type WindowLane struct {
 	Process int
 	Marks   []Mark
@@ -50,22 +53,41 @@ type WindowEdge struct {
 // ReadWindow returns the marks, gaps and edges of some processes between two times.
 func (a *Analyzer) ReadWindow(ctx context.Context, options WindowOptions) (*Window, error) {
 	lanes, err := mapProcesses(ctx, options.Processes, func(ctx context.Context, processIndex int) (WindowLane, error) {
-		return a.readWindowLane(ctx, processIndex, &options)
+		current, err := a.readWindowLane(ctx, processIndex, &options)
+		if err == nil && current.Bins != nil {
+			current.Marks, err = a.findPinnedMarks(ctx, processIndex, options.Pinned)
+		}
+		return current, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	window, marksByProcess := &Window{Lanes: lanes}, map[int][]Mark{}
 	for _, current := range lanes {
-		if current.Bins == nil {
-			marksByProcess[current.Process] = current.Marks
-		}
+		marksByProcess[current.Process] = current.Marks
 	}
 	edges, err := mapProcesses(ctx, options.Processes, func(ctx context.Context, processIndex int) ([]WindowEdge, error) {
 		return a.readWindowEdges(ctx, processIndex, marksByProcess)
 	})
 	window.Edges = slices.Concat(edges...)
 	return window, err
+}
+
+func (a *Analyzer) findPinnedMarks(ctx context.Context, processIndex int, pinned []causal.AccessID) (marks []Mark, err error) {
+	for _, id := range pinned {
+		if id.Process != processIndex {
+			continue
+		}
+		mark, err := a.FindMark(ctx, id, false)
+		if err != nil {
+			return nil, err
+		}
+		if mark != nil && mark.Access == id.Number {
+			marks = append(marks, *mark)
+		}
+	}
+	slices.SortFunc(marks, func(first, second Mark) int { return compareMarkAccess(first, second.Access) })
+	return marks, nil
 }
 
 func (a *Analyzer) readWindowLane(ctx context.Context, processIndex int, options *WindowOptions) (WindowLane, error) {
@@ -175,7 +197,7 @@ func (a *Analyzer) readWindowEdges(ctx context.Context, processIndex int, marksB
 	}
 	var edges []WindowEdge
 	outsideCount := 0
-	for edge, err := range a.index.ReadEdgesTo(processIndex, marks[0].Access, marks[len(marks)-1].Access) {
+	for edge, err := range a.readEdgesToMarks(processIndex, marks) {
 		if err != nil {
 			return nil, err
 		}
@@ -197,6 +219,24 @@ func (a *Analyzer) readWindowEdges(ctx context.Context, processIndex int, marksB
 		}
 	}
 	return edges, nil
+}
+
+// readEdgesToMarks iterates over the edges that end in or between marks, and skips long
+// ranges of accesses that have none.
+func (a *Analyzer) readEdgesToMarks(processIndex int, marks []Mark) iter.Seq2[causal.Edge, error] {
+	return func(yield func(causal.Edge, error) bool) {
+		for first, index := 0, 0; index < len(marks); index++ {
+			if index+1 < len(marks) && marks[index+1].Access-marks[index].Access < marksPerChunk {
+				continue
+			}
+			for edge, err := range a.index.ReadEdgesTo(processIndex, marks[first].Access, marks[index].Access) {
+				if !yield(edge, err) {
+					return
+				}
+			}
+			first = index + 1
+		}
+	}
 }
 
 // FindMark returns the first access at or after id that does not load code or, if

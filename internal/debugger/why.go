@@ -125,24 +125,23 @@ func (a *Analyzer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Expl
 	if err != nil {
 		return nil, err
 	}
-	suspectsByKey := selectKeySuspects(suspects)
-	order, readCount, err := a.loadSuspectHistories(ctx, suspectsByKey)
-	if err != nil {
-		return nil, err
+	// The first suspect usually has an anomaly that no other can outrank, and few processes use its key.
+	best, err := a.findBestCandidate(ctx, selectKeySuspects(suspects[:min(len(suspects), 1)]))
+	if err == nil && len(suspects) > 1 && best.score < anomalyWeights[LostUpdate]*suspects[1].weight {
+		best, err = a.findBestCandidate(ctx, selectKeySuspects(suspects))
 	}
-	best, err := a.findBestCandidate(ctx, order, suspectsByKey)
 	if err != nil {
 		return nil, err
 	}
 	explanation := &Explanation{Failure: failure, Steps: []*Step{}, OtherFailures: []*Failure{}, Caveats: []string{}}
 	if best.anomaly != nil {
-		err = a.addAnomalySteps(ctx, explanation, order, best)
+		err = a.addAnomalySteps(ctx, explanation, best)
 	} else {
 		err = a.addRecentSteps(ctx, explanation, suspects)
 	}
-	if readCount < len(a.processes) {
+	if best.readCount > 0 && best.readCount < len(a.processes) {
 		explanation.Caveats = append(explanation.Caveats, fmt.Sprintf(
-			"Only the %d of %d processes that edges connect to the failure were read; history --key reads all.", readCount, len(a.processes)))
+			"Only the %d of %d processes that edges connect to the failure were read; history --key reads all.", best.readCount, len(a.processes)))
 	}
 	a.completeExplanation(explanation)
 	return explanation, err
@@ -155,12 +154,22 @@ type candidate struct {
 	// request is the suspect's own request in the history.
 	request *Request
 	score   float64
+	// order holds the histories that were examined, from readCount processes.
+	order     *requestOrder
+	readCount int
 }
 
-func (a *Analyzer) findBestCandidate(ctx context.Context, order *requestOrder, suspectsByKey map[string]suspect) (candidate, error) {
+func (a *Analyzer) findBestCandidate(ctx context.Context, suspectsByKey map[string]suspect) (candidate, error) {
 	// An EarlyRead must be the last request before the failure, or be named in its message.
 	const minScore = 0.9
-	best, recorded := candidate{score: minScore}, a.index.NewRecordedOrder()
+	if len(suspectsByKey) == 0 {
+		return candidate{}, nil
+	}
+	order, readCount, err := a.loadSuspectHistories(ctx, suspectsByKey)
+	if err != nil {
+		return candidate{}, err
+	}
+	best, recorded := candidate{score: minScore, order: order, readCount: readCount}, a.index.NewRecordedOrder()
 	for _, key := range slices.Sorted(maps.Keys(suspectsByKey)) {
 		found, history := suspectsByKey[key], a.newKeyHistory(order, key, recorded)
 		index := slices.IndexFunc(history.steps, func(step keyStep) bool { return step.ID == found.ID })
@@ -172,7 +181,7 @@ func (a *Analyzer) findBestCandidate(ctx context.Context, order *requestOrder, s
 			return best, err
 		}
 		if related != nil && anomalyWeights[related.kind]*found.weight > best.score {
-			best = candidate{related, found, history.steps[index].Request, anomalyWeights[related.kind] * found.weight}
+			best = candidate{related, found, history.steps[index].Request, anomalyWeights[related.kind] * found.weight, order, readCount}
 		}
 	}
 	return best, nil
@@ -207,8 +216,8 @@ func (h *keyHistory) findRelatedAnomaly(ctx context.Context, index int) (*anomal
 	return h.findEarlyRead(ctx, index)
 }
 
-func (a *Analyzer) addAnomalySteps(ctx context.Context, explanation *Explanation, order *requestOrder, best candidate) error {
-	found := best.anomaly
+func (a *Analyzer) addAnomalySteps(ctx context.Context, explanation *Explanation, best candidate) error {
+	found, order := best.anomaly, best.order
 	explanation.Cause = &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: found.description}
 	if _, isPart := found.notes[best.request]; !isPart {
 		found.notes[best.request] = "sees the result"

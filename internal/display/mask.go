@@ -73,7 +73,14 @@ var passwordOptions = map[string][]string{
 var snmpOptions = []string{"-c", "-A", "-X"}
 
 // IsSecretName reports whether a variable, option or key with this name holds a secret.
-func IsSecretName(name string) bool { return getSecretNamePattern().MatchString(name) }
+func IsSecretName(name string) bool {
+	return hasSecretHint(name) && getSecretNamePattern().MatchString(name)
+}
+
+func hasSecretHint(text string) bool {
+	lowercase := strings.ToLower(text)
+	return slices.ContainsFunc(secretHints, func(hint string) bool { return strings.Contains(lowercase, hint) })
+}
 
 // Formatter formats recorded data. The zero value masks secrets and truncates nothing.
 type Formatter struct {
@@ -140,8 +147,7 @@ func (f *Formatter) findSecrets(content []byte) (spans [][2]int) {
 			spans = append(spans, [2]int{offset - len(secret), offset})
 		}
 	}
-	lowercase := strings.ToLower(string(content))
-	if !slices.ContainsFunc(secretHints, func(hint string) bool { return strings.Contains(lowercase, hint) }) {
+	if !hasSecretHint(string(content)) {
 		return spans
 	}
 	for _, pattern := range getSecretPatterns() {

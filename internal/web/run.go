@@ -93,17 +93,20 @@ type stepResponse struct {
 
 // getExplanation explains the given access, or else the failure. It returns null if nothing failed.
 func (s *Server) getExplanation(ctx context.Context, parameters *query) (any, error) {
-	explain := s.analyzer.ExplainFailure
-	if parameters.getText("process") != "" {
-		id := parameters.getAccessID()
-		explain = func(ctx context.Context) (*debugger.Explanation, error) { return s.analyzer.ExplainAccess(ctx, id) }
+	if parameters.getText("process") == "" {
+		return s.explainFailure()
 	}
+	id := parameters.getAccessID()
 	if parameters.err != nil {
 		return nil, parameters.err
 	}
+	return s.buildExplanation(ctx, func(ctx context.Context) (*debugger.Explanation, error) { return s.analyzer.ExplainAccess(ctx, id) })
+}
+
+func (s *Server) buildExplanation(ctx context.Context, explain func(context.Context) (*debugger.Explanation, error)) (*explanationResponse, error) {
 	explanation, err := explain(ctx)
 	if errors.Is(err, debugger.ErrNoFailure) {
-		return (*explanationResponse)(nil), nil
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -111,7 +114,7 @@ func (s *Server) getExplanation(ctx context.Context, parameters *query) (any, er
 		return nil, err
 	}
 	failure := explanation.Failure
-	response := explanationResponse{
+	response := &explanationResponse{
 		Failure: s.analyzer.FormatAccess(failure.ID.Process, failure.Access) + " " + failure.Description, Process: failure.ID.Process,
 		Time: s.getOffset(failure.Time), Output: failure.Output, Steps: []stepResponse{}, Caveats: explanation.Caveats,
 		Command: explanation.FormatCommand("replay", s.runName),

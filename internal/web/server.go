@@ -42,12 +42,16 @@ type Server struct {
 	// origin is the start of the run. Times in the API are milliseconds since then.
 	origin time.Time
 
+	// explainFailure computes its result once, and starts before the browser asks for it.
+	explainFailure func() (*explanationResponse, error)
+	cancel         context.CancelFunc
+
 	playerMutex sync.Mutex
 	player      *debugger.Player // nil until the first replay request
 }
 
 // NewServer returns a server for the selected processes. The caller closes it.
-func NewServer(analyzer *debugger.Analyzer, runName string, selected []int) (*Server, error) {
+func NewServer(ctx context.Context, analyzer *debugger.Analyzer, runName string, selected []int) (*Server, error) {
 	staticFiles, err := fs.Sub(embeddedFiles, "static")
 	if err != nil {
 		return nil, err
@@ -74,6 +78,9 @@ func NewServer(analyzer *debugger.Analyzer, runName string, selected []int) (*Se
 			_ = json.NewEncoder(writer).Encode(response) // it fails only if the browser has gone
 		})
 	}
+	ctx, server.cancel = context.WithCancel(ctx)
+	server.explainFailure = sync.OnceValues(func() (*explanationResponse, error) { return server.buildExplanation(ctx, analyzer.ExplainFailure) })
+	go func() { _, _ = server.explainFailure() }() // api/why reports the error
 	return server, nil
 }
 
@@ -82,6 +89,8 @@ func (s *Server) GetPath() string { return "/" + s.token + "/" }
 
 // Close ends the replay that the page started, if any.
 func (s *Server) Close() error {
+	s.cancel()
+	_, _ = s.explainFailure() // it must end before the recording is closed
 	s.playerMutex.Lock()
 	defer s.playerMutex.Unlock()
 	if s.player == nil {
@@ -150,27 +159,48 @@ func (q *query) getTimeRange() (start, end time.Time) {
 	return q.server.origin.Add(time.Duration(startOffset * 1e6)), q.server.origin.Add(time.Duration(endOffset * 1e6))
 }
 
-// getProcesses parses a list of process indexes.
-func (q *query) getProcesses() []int {
-	const maxProcessCount = 128
-	var processIndexes []int
-	for text := range strings.FieldsFuncSeq(q.getText("processes"), func(character rune) bool { return character == ',' }) {
-		processIndexes = append(processIndexes, int(q.parseNumber("processes", text, 0, float64(len(q.server.analyzer.ListProcesses())-1))))
+// getList splits a parameter at its commas.
+func (q *query) getList(name string) []string {
+	const maxElementCount = 128
+	elements := strings.FieldsFunc(q.getText(name), func(character rune) bool { return character == ',' })
+	if len(elements) > maxElementCount && q.err == nil {
+		q.err = fmt.Errorf("%w: %s has %d elements and the limit is %d", errInvalidParameter, name, len(elements), maxElementCount)
 	}
-	if len(processIndexes) > maxProcessCount && q.err == nil {
-		q.err = fmt.Errorf("%w: processes has %d elements and the limit is %d", errInvalidParameter, len(processIndexes), maxProcessCount)
+	return elements
+}
+
+func (q *query) parseProcess(text string) int {
+	return int(q.parseNumber("process", text, 0, float64(len(q.server.analyzer.ListProcesses())-1)))
+}
+
+// getProcesses parses a list of process indexes.
+func (q *query) getProcesses() (processIndexes []int) {
+	for _, text := range q.getList("processes") {
+		processIndexes = append(processIndexes, q.parseProcess(text))
 	}
 	return processIndexes
 }
 
-// getAccessID parses process and access.
-func (q *query) getAccessID() causal.AccessID {
-	processes := q.server.analyzer.ListProcesses()
-	id := causal.AccessID{Process: q.getInteger("process", 0, len(processes)-1)}
+func (q *query) parseAccessID(processText, accessText string) causal.AccessID {
+	id := causal.AccessID{Process: q.parseProcess(processText)}
 	if q.err == nil {
-		id.Number = uint64(q.getInteger("access", 1, int(recording.GetLastAccess(&processes[id.Process]))))
+		id.Number = uint64(q.parseNumber("access", accessText, 1, float64(recording.GetLastAccess(&q.server.analyzer.ListProcesses()[id.Process]))))
 	}
 	return id
+}
+
+// getAccessID parses process and access.
+func (q *query) getAccessID() causal.AccessID {
+	return q.parseAccessID(q.getText("process"), q.getText("access"))
+}
+
+// getAccessIDs parses a list of INDEX:NUMBER.
+func (q *query) getAccessIDs(name string) (ids []causal.AccessID) {
+	for _, text := range q.getList(name) {
+		processText, accessText, _ := strings.Cut(text, ":")
+		ids = append(ids, q.parseAccessID(processText, accessText))
+	}
+	return ids
 }
 
 // getOffset converts an instant to milliseconds since the start of the run.

@@ -29,10 +29,11 @@ func newServer(t *testing.T) *web.Server {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, err := web.NewServer(debugger.NewAnalyzer(engine, index), "run", []int{0, 1})
+	page, err := web.NewServer(t.Context(), debugger.NewAnalyzer(engine, index), "run", []int{0, 1})
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { _ = page.Close() })
 	return page
 }
 

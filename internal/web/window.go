@@ -60,6 +60,7 @@ func (s *Server) newMarkResponse(processIndex int, mark *debugger.Mark) markResp
 func (s *Server) getWindow(ctx context.Context, parameters *query) (any, error) {
 	const maxBinCount = 4096
 	options := debugger.WindowOptions{Processes: parameters.getProcesses(), MaxMarkCount: maxMarkCount, BinCount: parameters.getInteger("bins", 1, maxBinCount)}
+	options.Pinned = parameters.getAccessIDs("pinned")
 	if options.Start, options.End = parameters.getTimeRange(); parameters.err != nil {
 		return nil, parameters.err
 	}

@@ -20,6 +20,8 @@ export class Diagram {
   selectedKey = null;
   #targets = [];
   #stepByKey = new Map();
+  // Requests and edges outside the explanation fade beside it, and when there are many.
+  #contextAlpha = 1;
 
   constructor(canvas, viewport) {
     this.painter = new Painter(canvas);
@@ -41,6 +43,8 @@ export class Diagram {
     const lanes = viewport.listVisibleLanes();
     const loadedLanes = this.window.lanes.filter((loaded) => lanes.includes(viewport.findLane(loaded.process)));
     const marks = loadedLanes.flatMap((loaded) => loaded.marks ?? []);
+    const isStepVisible = this.explanation?.steps.some((step) => step.time >= viewport.start && step.time <= viewport.end);
+    this.#contextAlpha = (isStepVisible ? 0.3 : 0.7) * Math.min(1, 12 / Math.sqrt(marks.length + 1));
     lanes.filter((lane) => lane.component).forEach((lane) => this.#fillLane(lane, viewport.width));
     this.#drawStaleInterval();
     lanes.forEach((lane) => this.#drawLane(lane, labels));
@@ -150,7 +154,7 @@ export class Diagram {
     if (!effect || effect.y < 0 || effect.y > this.viewport.height) return;
     const isStep = this.#stepByKey.has(getMarkKey(mark));
     const color = mark.isRefused ? "error" : KIND_COLORS[mark.kind];
-    const alpha = isStep ? 1 : this.#stepByKey.size ? 0.25 : 0.6;
+    const alpha = isStep ? 1 : this.#contextAlpha;
     const radius = isStep ? 6 : 3;
     painter.drawArrow(this.#getPoint(mark.process, mark.start), effect, { color, alpha, lineWidth: isStep ? 2 : 1, inset: radius + 1 });
     if (mark.reply !== undefined) painter.drawLine([effect, this.#getPoint(mark.process, mark.reply)], { color, alpha: alpha * 0.5 });
@@ -170,7 +174,7 @@ export class Diagram {
     const side = (toStep?.number ?? 0) % 2 ? -1 : 1;
     const bend = from.y === to.y ? side * Math.min(0.3 * this.viewport.getLaneHeight(), 14 + Math.abs(to.x - from.x) / 8) : 0;
     const color = edge.isRejected ? "error" : edge.isInferred ? "inferred" : "recorded";
-    const alpha = isEmphasized ? 1 : this.#stepByKey.size ? 0.3 : 0.7;
+    const alpha = isEmphasized ? 1 : this.#contextAlpha;
     this.painter.drawArrow(from, to, { color, alpha, bend, dash: edge.isInferred ? DASH : [], lineWidth: isEmphasized ? 2.2 : 1, inset: isEmphasized ? 8 : 3 });
     if ((isEmphasized || edge.isRejected) && Math.abs(to.x - from.x) > 70) {
       const text = edge.isRejected ? "rejected" : edge.confidence;

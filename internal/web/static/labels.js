@@ -39,9 +39,14 @@ export class LabelLayer {
       if (label.number) this.#drawStep(label, box);
       else this.painter.drawText(box.text, box.x + PADDING, box.y + box.height / 2, { ...TEXT_STYLE, color: label.color, isBold: label.priority > 0 });
     }
+    const badgePoints = [];
     for (const label of labels.filter((candidate) => candidate.number)) {
-      this.painter.drawDot(label.point, BADGE_RADIUS, { color: "text" });
-      this.painter.drawText(String(label.number), label.point.x, label.point.y + 0.5, { color: "background", align: "center", isBold: true });
+      // A badge that would cover an earlier one moves to its right.
+      const point = { ...label.point };
+      for (const other of badgePoints) if (other.y === point.y && Math.abs(other.x - point.x) < 2 * BADGE_RADIUS) point.x = other.x + 2 * BADGE_RADIUS + 1;
+      badgePoints.push(point);
+      this.painter.drawDot(point, BADGE_RADIUS, { color: "text" });
+      this.painter.drawText(String(label.number), point.x, point.y + 0.5, { color: "background", align: "center", isBold: true });
     }
   }
 

@@ -44,7 +44,8 @@ function refreshDiagram() {
     try {
       while (isWindowStale) {
         isWindowStale = false;
-        const parameters = { ...getWindowParameters(), bins: Math.max(1, Math.round(viewport.width / PIXELS_PER_BIN)) };
+        const parameters = { ...getWindowParameters(), bins: Math.max(1, Math.round(viewport.width / PIXELS_PER_BIN)),
+          pinned: diagram.explanation?.steps.map(getMarkKey) ?? [] };
         diagram.window = { ...await fetchJSON("window", parameters), start: parameters.start, end: parameters.end };
         diagram.drawFrame();
       }

@@ -1,0 +1,95 @@
+package debugger
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"reprise/internal/causal"
+)
+
+// rewindSession starts a new replay and runs it until each process has entered at most the
+// access in enteredCounts, which is indexed by process.
+//
+// A process's state depends only on its own log, so any schedule that ends at a consistent
+// cut reaches the same state. The processes therefore run there without gates, in parallel,
+// instead of handing off at every edge. The gates after the cut stay in force.
+// See journal/going-back.md.
+func (p *Player) rewindSession(ctx context.Context, enteredCounts []uint64) error {
+	enteredCounts = findConsistentCut(p.plan, p.selected, enteredCounts)
+	plan := &causal.Plan{Gates: make([][]causal.Gate, len(p.processes))}
+	for _, processIndex := range p.selected {
+		plan.Gates[processIndex] = slices.DeleteFunc(slices.Clone(p.plan.Gates[processIndex]), func(gate causal.Gate) bool {
+			return isGatePassed(gate, enteredCounts[processIndex])
+		})
+	}
+	err := p.restartSession(ctx, plan, enteredCounts)
+	isShort := func(processIndex int) bool {
+		return p.statuses[processIndex].EnteredCount < enteredCounts[processIndex]
+	}
+	if err != nil || slices.ContainsFunc(p.selected, isShort) {
+		// Short of the cut, the state may be one that the gates forbid.
+		return errors.Join(err, p.restartSession(context.WithoutCancel(ctx), p.plan, nil))
+	}
+	return nil
+}
+
+// isGatePassed reports whether a gate may precede the Entry of the access enteredCount.
+func isGatePassed(gate causal.Gate, enteredCount uint64) bool {
+	return uint64(gate.Access) < enteredCount || uint64(gate.Access) == enteredCount && gate.Phase == causal.PhaseEntry
+}
+
+// findConsistentCut lowers enteredCounts until every gate before the cut is open within it.
+func findConsistentCut(plan *causal.Plan, selected []int, enteredCounts []uint64) []uint64 {
+	cut := slices.Clone(enteredCounts)
+	for isLowered := true; isLowered; {
+		isLowered = false
+		for _, processIndex := range selected {
+			for _, gate := range plan.Gates[processIndex] {
+				if !isGatePassed(gate, cut[processIndex]) || uint64(gate.EnteredAccess) <= cut[gate.Process] {
+					continue
+				}
+				if cut[processIndex], isLowered = uint64(gate.Access), true; gate.Phase == causal.PhaseEntry {
+					cut[processIndex]--
+				}
+			}
+		}
+	}
+	return cut
+}
+
+// listEnteredCounts returns, by process, the last access that the replay has entered.
+func (p *Player) listEnteredCounts() []uint64 {
+	enteredCounts := make([]uint64, len(p.processes))
+	for _, processIndex := range p.selected {
+		enteredCounts[processIndex] = p.statuses[processIndex].EnteredCount
+	}
+	return enteredCounts
+}
+
+// rewindBefore starts a new replay and runs it to a cut that precedes the targets.
+func (p *Player) rewindBefore(ctx context.Context, earliest target, targets []target) error {
+	enteredCounts := p.listEnteredCounts()
+	_, err := mapProcesses(ctx, p.selected, func(ctx context.Context, processIndex int) (*Mark, error) {
+		if enteredCounts[processIndex] == 0 {
+			return nil, nil
+		}
+		loaded, err := p.getLane(ctx, processIndex)
+		if err != nil {
+			return nil, err
+		}
+		mark, err := loaded.findMarkByTime(earliest.time.UnixNano(), true)
+		if mark == nil {
+			mark = &Mark{}
+		}
+		enteredCounts[processIndex] = min(enteredCounts[processIndex], mark.Access)
+		return mark, err
+	})
+	if err != nil {
+		return err
+	}
+	for _, current := range targets {
+		enteredCounts[current.Process] = min(enteredCounts[current.Process], current.Number-1)
+	}
+	return p.rewindSession(ctx, enteredCounts)
+}
