@@ -19,7 +19,7 @@ import (
 // The footer locates the metadata, which locates every other block. Labels and metadata are gobs.
 const (
 	// fileMagic ends with the version of the format and of the rules. Increase it when either changes.
-	fileMagic  = "rprsidx4"
+	fileMagic  = "rprsidx6"
 	footerSize = 20 + len(fileMagic)
 )
 

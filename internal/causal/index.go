@@ -20,12 +20,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"reprise/internal/access"
 	"reprise/internal/descriptor"
@@ -144,10 +144,7 @@ func (i *Index) buildFile(ctx context.Context, log event.Log, options *Options) 
 	defer os.Remove(file.Name()) // fails once the file is renamed
 	i.file = &blockFile{file: file}
 	if i.metadata, err = buildIndex(ctx, log, options, i.resolver, i.file); err == nil && i.path != "" {
-		superseded, _ := filepath.Glob(filepath.Join(options.CacheDirectory, fileNamePrefix+"*.index"))
-		for _, path := range superseded {
-			_ = os.Remove(path) // a leftover only takes space
-		}
+		removeSuperseded(options.CacheDirectory)
 		if err = i.file.writeFooter(i.metadata); err == nil {
 			err = os.Rename(file.Name(), i.path)
 		}
@@ -156,6 +153,17 @@ func (i *Index) buildFile(ctx context.Context, log event.Log, options *Options) 
 		return errors.Join(err, file.Close())
 	}
 	return nil
+}
+
+// removeSuperseded removes the indexes of other configurations, and the files of killed builds.
+func removeSuperseded(directory string) {
+	entries, _ := os.ReadDir(directory) // a leftover only takes space, so errors are ignored
+	for _, entry := range entries {
+		status, err := entry.Info()
+		if err == nil && strings.HasPrefix(entry.Name(), fileNamePrefix) && (strings.HasSuffix(entry.Name(), ".index") || time.Since(status.ModTime()) > time.Hour) {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
 }
 
 // readBlock removes a damaged file, so that the next Open rebuilds it.
@@ -175,105 +183,6 @@ func (i *Index) ListComponents() []Component { return i.metadata.Components }
 
 // GetSpan returns the times of a process.
 func (i *Index) GetSpan(processIndex int) Span { return i.metadata.Processes[processIndex].Span }
-
-// ReadEdges iterates over all edges, by process and access of To. An error ends the iteration.
-func (i *Index) ReadEdges() iter.Seq2[Edge, error] {
-	return func(yield func(Edge, error) bool) {
-		for processIndex := range i.processes {
-			for edge, err := range i.ReadEdgesTo(processIndex, 0, math.MaxUint64) {
-				if !yield(edge, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
-}
-
-// ReadEdgesTo iterates over the edges that end at accesses firstAccess to lastAccess of a process.
-func (i *Index) ReadEdgesTo(processIndex int, firstAccess, lastAccess uint64) iter.Seq2[Edge, error] {
-	return func(yield func(Edge, error) bool) {
-		for blockIndex, block := range i.metadata.Processes[processIndex].EdgeBlocks {
-			if uint64(block.LastAccess) < firstAccess || uint64(block.FirstAccess) > lastAccess {
-				continue
-			}
-			edges, err := i.readEdgeBlock(uint32(processIndex), blockIndex)
-			for offset := 0; offset < len(edges) && err == nil; offset++ {
-				edge := edges[offset]
-				if edge.To.Number < firstAccess || edge.To.Number > lastAccess {
-					continue
-				}
-				if edge.IsRejected {
-					edge.Cycle, err = i.readCycle(i.cycles[edgeID{uint32(processIndex), uint32(blockIndex*edgesPerBlock + offset)}])
-				}
-				if err == nil && !yield(edge, nil) {
-					return
-				}
-			}
-			if err != nil {
-				yield(Edge{}, err)
-				return
-			}
-		}
-	}
-}
-
-// ListRejected returns the rejected edges.
-func (i *Index) ListRejected() ([]Edge, error) {
-	var edges []Edge
-	for _, rejected := range i.metadata.Rejections {
-		cycle, err := i.readCycle(rejected.Cycle)
-		if err != nil {
-			return nil, err
-		}
-		edges = append(edges, cycle[0])
-		edges[len(edges)-1].Cycle = cycle
-	}
-	return edges, nil
-}
-
-func (i *Index) readCycle(ids []edgeID) ([]Edge, error) {
-	cycle := make([]Edge, len(ids))
-	for position, id := range ids {
-		edges, err := i.readEdgeBlock(id.Process, int(id.Ordinal/edgesPerBlock))
-		if err != nil {
-			return nil, err
-		}
-		cycle[position] = edges[id.Ordinal%edgesPerBlock]
-	}
-	return cycle, nil
-}
-
-// readEdgeBlock returns edges without their Cycle.
-func (i *Index) readEdgeBlock(process uint32, blockIndex int) ([]Edge, error) {
-	labels, err := i.readLabels()
-	if err != nil {
-		return nil, err
-	}
-	stored := &i.metadata.Processes[process]
-	content, err := i.readBlock(stored.EdgeBlocks[blockIndex].Location, nil)
-	decoded := decodeEdges(content, process)
-	edges := make([]Edge, len(decoded))
-	for offset := range decoded {
-		source, id := &decoded[offset], edgeID{process, uint32(blockIndex*edgesPerBlock + offset)}
-		edge, name := &edges[offset], labels[source.Label]
-		*edge = Edge{
-			From: getAccessID(source.From), To: getAccessID(source.To),
-			FromRequest: traffic.RequestID{Process: int(source.From.Process), Number: source.From.Request},
-			ToRequest:   traffic.RequestID{Process: int(process), Number: source.To.Request},
-			Rule:        source.Rule, Confidence: source.Confidence, Channel: name.Channel, Key: name.Key,
-			Evidence:   infer.Evidence{Detail: source.Detail, Basis: source.Basis, IsNearGap: source.IsNearGap},
-			GateAccess: uint64(source.To.Access), GatePhase: PhaseExit, IsRejected: i.cycles[id] != nil,
-		}
-		if moved, isMoved := stored.MovedGates[id.Ordinal]; edge.IsRejected {
-			edge.GateAccess = 0
-		} else if isMoved {
-			edge.GateAccess = uint64(moved)
-		} else if source.To.Effect != 0 || source.Rule == infer.RuleForkStart || source.Rule == infer.RuleConfigured {
-			edge.GatePhase = PhaseEntry
-		}
-	}
-	return edges, err
-}
 
 // ReadRequests decodes the requests of one process to hidden components and files again,
 // with the IDs that edges have. Different processes may be read concurrently.

@@ -17,7 +17,7 @@ import (
 	"reprise/internal/traffic"
 )
 
-var caseCount = flag.Int("cases", 300, "number of seeded cases of TestPlansWithWrongEdges")
+var caseCount = flag.Int("cases", 300, "number of seeded cases of each property test")
 
 // simulatedThread runs one call at a time, in steps that interleave with other threads.
 type simulatedThread struct {

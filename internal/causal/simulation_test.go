@@ -224,7 +224,7 @@ func TestProvenEdgesDoNotDependOnClocks(t *testing.T) {
 
 // Live replay sends the requests to an empty store in any order that the edges allow.
 func TestEveryAllowedOrderReproducesTheReplies(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(*caseCount) {
 		load := workload{
 			seed: seed, processCount: 2 + int(seed%5), requestCount: 40, keyCount: 2, valueCount: 2 + int(seed%3), latency: time.Millisecond,
 			hostCount: 1 + int(seed%2), clockError: 200 * time.Microsecond, commands: [][]string{registerCommands, mixedCommands[:9], mixedCommands}[seed%3],

@@ -37,6 +37,8 @@ func (o *Orderer) matchMessages() {
 		switch {
 		case len(candidates) > 1 && isBefore(producer, operation):
 			graded = gradeByTime(RuleMessage, producer, operation)
+		case len(candidates) > 1 && operation.Kind == protocol.KindPop:
+			continue // the linearization decides
 		case len(candidates) > 1:
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
 		case o.context.HasOpaque[operation.Scope]:

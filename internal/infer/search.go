@@ -1,17 +1,14 @@
 package infer
 
-import (
-	"slices"
-
-	"reprise/internal/protocol"
-)
+import "slices"
 
 // Bounds that keep the search linear in the number of operations.
 const (
 	// maxWindowSize is the number of unordered operations that one step examines.
 	maxWindowSize = 512
-	// maxBacktrackCount is the number of dead ends after which the search forces a step.
-	maxBacktrackCount = 256
+	// The search forces a step after maxBacktrackCount dead ends. Each new step restores backtracksPerStep.
+	backtracksPerStep = 32
+	maxBacktrackCount = 4096
 	// maxBacktrackDistance is the number of steps that backtracking may undo.
 	maxBacktrackDistance = 1024
 	// maxForcedShare is the number of operations per forced step below which a model is dropped.
@@ -31,6 +28,12 @@ type search struct {
 	// isFIFO requires each pop to return the oldest element, which is pushed[poppedCount].
 	isFIFO bool
 	pushed []Digest
+	// refuted holds the hashes of positions from which every option failed, as in Lowe's algorithm.
+	refuted map[uint64]struct{}
+	// deepest is the longest order so far. If hasDiverged, order equals it only up to divergence.
+	deepest     []int32
+	divergence  choice
+	hasDiverged bool
 }
 
 type link struct {
@@ -47,6 +50,8 @@ type position struct {
 	awaitedCount int32
 	// pushedCount and poppedCount are the ends of a queue in search.pushed.
 	pushedCount, poppedCount int32
+	// orderedHash identifies the set of ordered operations, and the order of a queue's elements.
+	orderedHash uint64
 }
 
 // choice is a step at which another mutation can be tried.
@@ -73,37 +78,63 @@ func (o *Orderer) findLinearization() []int32 {
 func (o *Orderer) runSearch() (forcedCount int) {
 	s := &o.search
 	total := o.resetSearch()
-	deepest, forcedUntil, backtrackCount, firstOption := 0, 0, 0, 0
+	backtrackCount, firstOption := 0, 0
 	for len(s.order) < total {
-		if len(s.order) > deepest {
-			deepest, backtrackCount = len(s.order), 0
+		if firstOption == 0 {
+			if read := o.findMatchingRead(); read >= 0 {
+				o.takeOperation(read)
+				continue
+			}
 		}
-		if read := o.findMatchingRead(); read >= 0 {
-			o.takeOperation(read)
-			continue
-		}
-		if o.listOptions(); firstOption < len(s.options) {
-			if firstOption+1 < len(s.options) && len(s.order) >= forcedUntil {
+		if o.listOptions(); firstOption < len(s.options) && (len(s.options) == 1 || !s.isRefuted()) {
+			if len(s.options) > 1 {
 				s.choices = append(s.choices, choice{s.position, len(s.order), firstOption + 1})
 			}
 			o.takeOperation(s.options[firstOption].index)
 			firstOption = 0
 			continue
 		}
-		last := len(s.choices) - 1
-		if backtrackCount++; last >= 0 && backtrackCount <= maxBacktrackCount && deepest-s.choices[last].orderSize <= maxBacktrackDistance {
-			firstOption = s.undoChoice()
+		if firstOption > 0 {
+			s.refutePosition()
+		}
+		if progress := len(s.order) - len(s.deepest); progress > 0 {
+			backtrackCount = max(backtrackCount-progress*backtracksPerStep, 0)
+			s.saveDeepest()
+		}
+		if last := len(s.choices) - 1; last >= 0 && backtrackCount < maxBacktrackCount && len(s.deepest)-s.choices[last].orderSize <= maxBacktrackDistance {
+			s.undoSteps(s.choices[last])
+			firstOption, backtrackCount, s.choices = s.choices[last].nextOption, backtrackCount+1, s.choices[:last]
 			continue
 		}
-		forcedUntil, s.choices, forcedCount = deepest+1, s.choices[:0], forcedCount+1
+		o.restoreDeepest()
 		o.takeOperation(o.findEarliestEnd())
+		s.choices, forcedCount, firstOption = s.choices[:0], forcedCount+1, 0
 	}
 	return forcedCount
 }
 
+// saveDeepest makes the current order the longest that has been found.
+func (s *search) saveDeepest() {
+	commonSize := len(s.deepest)
+	if s.hasDiverged {
+		commonSize = s.divergence.orderSize
+	}
+	s.deepest, s.hasDiverged = append(s.deepest[:commonSize], s.order[commonSize:]...), false
+}
+
+func (o *Orderer) restoreDeepest() {
+	if s := &o.search; s.hasDiverged {
+		s.undoSteps(s.divergence)
+		for _, index := range s.deepest[len(s.order):] {
+			o.takeOperation(index)
+		}
+		s.hasDiverged = false
+	}
+}
+
 func (o *Orderer) resetSearch() (operationCount int) {
 	s, head := &o.search, int32(len(o.operations))
-	s.order, s.choices = s.order[:0], s.choices[:0]
+	s.order, s.choices, s.refuted, s.deepest, s.hasDiverged = s.order[:0], s.choices[:0], nil, s.deepest[:0], false
 	s.links = slices.Grow(s.links[:0], int(head)+1)[:head+1]
 	s.position = position{state: o.history.initial, owner: sourceInitial, awaitedCount: o.history.initialObserverCount}
 	if o.history.isQueue && !s.isFIFO {
@@ -120,138 +151,40 @@ func (o *Orderer) resetSearch() (operationCount int) {
 	return operationCount
 }
 
-// scanWindow calls visit for the unordered operations that can be next as far as their
-// Start shows, until visit returns false.
-func (o *Orderer) scanWindow(visit func(index int32) bool) {
-	links, head := o.search.links, int32(len(o.operations))
-	earliestEnd := int64(NoEnd)
-	for index, count := links[head].next, 0; index != head && count < maxWindowSize; index, count = links[index].next, count+1 {
-		operation := &o.operations[index]
-		if operation.Start > earliestEnd+o.slack || !visit(index) {
-			return
-		}
-		earliestEnd = min(earliestEnd, operation.End)
+// mixBits is the finalizer of SplitMix64.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+// hashPosition leaves out the owner, which matters only while an operation must observe it.
+func (s *search) hashPosition() uint64 {
+	return s.orderedHash + mixBits(uint64(s.state)+uint64(max(s.awaitedCount, 0)))
+}
+
+func (s *search) isRefuted() bool {
+	_, isRefuted := s.refuted[s.hashPosition()]
+	return isRefuted
+}
+
+func (s *search) refutePosition() {
+	if s.refuted == nil || len(s.refuted) > 2*maxBacktrackCount {
+		s.refuted = map[uint64]struct{}{}
 	}
+	s.refuted[s.hashPosition()] = struct{}{}
 }
 
-// isMinimal reports whether no unordered operation must precede the one at index.
-func (o *Orderer) isMinimal(index int32) bool {
-	links, head := o.search.links, int32(len(o.operations))
-	if producer := o.history.entries[index].producer; producer >= 0 && !links[producer].isOrdered {
-		return false
-	}
-	for other := links[head].next; other != index; other = links[other].next {
-		if isBefore(&o.operations[other], &o.operations[index]) {
-			return false
-		}
-	}
-	return true
-}
-
-// isApplicable reports whether the operation at index can have found the current state.
-func (o *Orderer) isApplicable(index int32) bool {
-	switch source := o.history.entries[index].source; source {
-	case sourceUnknown:
-		return true
-	case sourceAmbiguous:
-		if s := &o.search; s.isFIFO && o.operations[index].Kind == protocol.KindPop {
-			return s.poppedCount < s.pushedCount && matchDigests(s.pushed[s.poppedCount], o.history.entries[index].element)
-		}
-		return matchDigests(o.search.state, o.operations[index].Observed)
-	default:
-		return source == o.search.owner
-	}
-}
-
-// findMatchingRead returns a read that can be next, or -1. Taking it never excludes a solution.
-func (o *Orderer) findMatchingRead() int32 {
-	found := int32(-1)
-	o.scanWindow(func(index int32) bool {
-		operation := &o.operations[index]
-		if !operation.IsMutation() && o.history.entries[index].source != sourceUnknown && o.isApplicable(index) && o.isMinimal(index) &&
-			(operation.Observed.isDefinite() && o.search.state.isDefinite() || o.history.entries[index].source != sourceAmbiguous || !o.hasEarlierOption(index)) {
-			found = index
-		}
-		return found < 0
-	})
-	return found
-}
-
-// hasEarlierOption reports whether a read that says little about its position should wait
-// for a mutation that was estimated earlier and whose result it also matches.
-func (o *Orderer) hasEarlierOption(read int32) bool {
-	o.listOptions()
-	if len(o.search.options) == 0 {
-		return false
-	}
-	first, operation := o.search.options[0], &o.operations[read]
-	return first.time < operation.estimateEffect() && matchDigests(o.operations[first.index].Installed, operation.Observed)
-}
-
-// listOptions sets search.options to the operations that can change the state next.
-func (o *Orderer) listOptions() {
-	s := &o.search
-	s.options = s.options[:0]
-	o.scanWindow(func(index int32) bool {
-		operation, source := &o.operations[index], o.history.entries[index].source
-		isLastObserver := s.awaitedCount <= 0 || s.awaitedCount == 1 && source == s.owner
-		if (operation.IsMutation() || source == sourceUnknown) && isLastObserver && o.isApplicable(index) && o.isMinimal(index) {
-			s.options = append(s.options, sortKey{operation.estimateEffect(), index})
-		}
-		return true
-	})
-	if len(s.options) > 1 {
-		o.sortByTime(s.options)
-	}
-}
-
-// findEarliestEnd returns the operation that ended first, or one that must precede it.
-func (o *Orderer) findEarliestEnd() int32 {
-	earliest := o.search.links[len(o.operations)].next
-	o.scanWindow(func(index int32) bool {
-		if o.operations[index].End < o.operations[earliest].End && o.isMinimal(index) {
-			earliest = index
-		}
-		return true
-	})
-	return earliest
-}
-
-func (o *Orderer) takeOperation(index int32) {
-	s, operation, current := &o.search, &o.operations[index], &o.history.entries[index]
-	taken := &s.links[index]
-	s.links[taken.previous].next, s.links[taken.next].previous, taken.isOrdered = taken.next, taken.previous, true
-	s.order = append(s.order, index)
-	switch {
-	case operation.Kind == protocol.KindPop:
-		s.state, s.owner, s.poppedCount = getStateAfterPop(s.state), index, min(s.poppedCount+1, s.pushedCount)
-	case operation.Kind == protocol.KindPush:
-		s.pushed = append(s.pushed[:s.pushedCount], current.element)
-		s.state, s.owner, s.pushedCount = operation.Installed, index, s.pushedCount+1
-	case operation.IsMutation():
-		s.position = position{operation.Installed, index, current.observerCount, s.pushedCount, s.pushedCount}
-	case current.source == sourceUnknown:
-		s.state, s.owner, s.awaitedCount = operation.Observed, sourceUnknown, 0
-	default:
-		if current.source == s.owner {
-			s.awaitedCount--
-		}
-		if !s.state.isDefinite() && operation.Observed != digestUnknown {
-			s.state = operation.Observed
-		}
-	}
-}
-
-// undoChoice returns to the latest choice and returns the option to try there.
-func (s *search) undoChoice() int {
-	last := s.choices[len(s.choices)-1]
-	s.choices = s.choices[:len(s.choices)-1]
-	for _, index := range slices.Backward(s.order[last.orderSize:]) {
+// undoSteps returns to a choice.
+func (s *search) undoSteps(target choice) {
+	for _, index := range slices.Backward(s.order[target.orderSize:]) {
 		restored := &s.links[index]
 		s.links[restored.previous].next, s.links[restored.next].previous, restored.isOrdered = index, index, false
 	}
-	s.order, s.position = s.order[:last.orderSize], last.position
-	return last.nextOption
+	s.order, s.position = s.order[:target.orderSize], target.position
+	if !s.hasDiverged || target.orderSize < s.divergence.orderSize {
+		s.divergence, s.hasDiverged = target, true
+	}
 }
 
 // sortEqualValues moves each read past the following writes of the value that it observed,

@@ -58,7 +58,7 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	default:
 		files.addNameOperations(made.Entry, table)
 	}
-	d.emitFileRequest(made.Entry, made.Exit.Time)
+	d.emitFileRequest(made.Entry, made.Entry.Time, made.Exit.Time)
 }
 
 // listPaths returns the absolute paths of a call, followed by two empty ones.
@@ -142,16 +142,17 @@ func (f *fileState) addLockOperation(made *access.Access, isInherited bool) {
 }
 
 // releaseLock unlocks a description that is being closed. The access may be the exit of
-// the process, so the release is timed at its Entry.
+// the process, so the release is timed at its Entry, or after the previous request.
 func (d *Decoder) releaseLock(description *descriptor.Description, lastEntry *event.Event) {
 	if files := &d.files; files.exclusiveLocks[description.ID] {
 		delete(files.exclusiveLocks, description.ID)
 		files.addOperation(protocol.KindUnlock, LockNamespace, description.Path, protocol.StateAbsent)
-		d.emitFileRequest(lastEntry, lastEntry.Time)
+		releaseTime := max(lastEntry.Time, files.request.Reply.Last.Time+1)
+		d.emitFileRequest(lastEntry, releaseTime, releaseTime)
 	}
 }
 
-func (d *Decoder) emitFileRequest(entry *event.Event, exitTime int64) {
+func (d *Decoder) emitFileRequest(entry *event.Event, entryTime, exitTime int64) {
 	files, request := &d.files, &d.files.request
 	if len(request.Operations) == 0 {
 		request.IsBlocking = false
@@ -163,7 +164,7 @@ func (d *Decoder) emitFileRequest(entry *event.Event, exitTime int64) {
 			return files.call.String() + " " + string(request.Operations[len(request.Operations)-1].Key)
 		}
 	}
-	sent := protocol.Tag{Access: entry.Access, Time: entry.Time, Process: int32(d.processIndex)}
+	sent := protocol.Tag{Access: entry.Access, Time: entryTime, Process: int32(d.processIndex)}
 	replied := protocol.Tag{Access: entry.Access, Time: exitTime, Process: int32(d.processIndex)}
 	request.Send, request.Reply = protocol.Message{End: 1, First: sent, Last: sent}, protocol.Message{End: 1, First: replied, Last: replied}
 	request.Outcome, files.call = protocol.OutcomeAcknowledged, entry.Call
