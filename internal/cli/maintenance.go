@@ -15,7 +15,7 @@ func runStoreMaintenance(ctx context.Context, configuration *config.Config, stor
 	catalog := recording.NewCatalog(recording.Options{
 		Client: client, Retention: configuration.Store.Retention.Duration,
 		// The cache holds a pack only until it is published.
-		CacheDirectory: filepath.Join(configuration.DataDirectory, storeName+".cache"),
+		CacheDirectory: filepath.Join(configuration.GetNodeDirectory(storeName), "repack"),
 	})
 	recording.NewMaintainer(catalog, storeName, logger).RunPasses(ctx)
 }
