@@ -165,14 +165,31 @@ func (gateway) InterpretExchange(exchange *http1.Exchange, request *protocol.Req
 	interpretCall(findGatewayMethod(exchange.Request), requests[0], responses, request)
 }
 
-// NormalizeBody keeps only the revision of the response header, which also identifies the server.
+// NormalizeBody removes the response headers, which identify the server, and the revisions.
+// They count the writes of all keys, and inference orders only the requests to one key.
 func (gateway) NormalizeBody(body []byte) []byte {
 	messages := parseJSONMessages(body)
 	for _, response := range messages {
-		if object, _ := response.(jsonMessage); object != nil {
-			object[responseHeader.name] = getRevision(response)
-		}
+		object, _ := response.(jsonMessage)
+		removeRevisions(map[string]any(object))
 	}
 	normalized, _ := json.Marshal(messages) // they were decoded from JSON
 	return normalized
+}
+
+func removeRevisions(decoded any) {
+	switch decoded := decoded.(type) {
+	case map[string]any:
+		for name, member := range decoded {
+			if name == responseHeader.name || name == keyValueRevision.name || name == compareCreateRevision.name {
+				delete(decoded, name)
+			} else {
+				removeRevisions(member)
+			}
+		}
+	case []any:
+		for _, element := range decoded {
+			removeRevisions(element)
+		}
+	}
 }
