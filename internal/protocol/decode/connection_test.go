@@ -142,8 +142,8 @@ func BenchmarkRedisRequest(b *testing.B) {
 
 func BenchmarkCapture(b *testing.B) {
 	for _, name := range []string{"http", "etcd_grpc", "etcd_gateway", "postgres_psql", "snmp"} {
-		captures, requestCount := readCaptures(b, name)["testdata/"+name], 0
 		b.Run(name, func(b *testing.B) {
+			captures, requestCount := readCaptures(b, name)["testdata/"+name], 0
 			for b.Loop() {
 				for _, input := range captures {
 					connection := NewConnection(input.options, func(*protocol.Request) { requestCount++ })

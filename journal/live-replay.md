@@ -1,0 +1,38 @@
+# Live replay
+
+## Problem
+
+Stand-ins return recorded values in any order, so "the bug came back" says nothing about inference. Live replay sends the requests to a real
+service and compares the replies. To be a test, it must enforce the inferred order and no more.
+
+## Options
+
+1. Forward the requests in one topological order of the whole graph. It always reproduces, but the scratch service would then run ahead of the
+   scripts and independently of them, and any tie-break by time would hide missing edges. Not built.
+2. Forward each request synchronously from the replay's observer at the entry of its send. The gates only promise that one send is entered before
+   another's reply, a blocking pop would block a poller that other processes share, and unreplayed scripts have no observer. Not built.
+3. Give each request a count of prerequisites (its send, the previous request of its connection, its inferred predecessors), forward it when that
+   reaches zero, and hold the exit of its reply until it has been compared. Built.
+
+For scripts that are not replayed, option 3 walks their recorded accesses through the same two functions that the replay calls, under a plan
+that includes them. Every wait is then an edge of the acyclic graph, so there is no watchdog. 100 seeded histories with random, impossible replies
+(64 edges rejected) all forwarded every request.
+
+## Wrong guess: the lost update would be rare without inferred edges
+
+It is not. With `--no-inferred`, three failing recordings lost an update in 89, 94 and 93 of 100 replays, and reproduced the recorded replies and
+table in only 39, 47 and 48. With inferred edges all were 100. The example's allocators are released by the same script and differ only by a random
+sleep, which takes no time in a replay, so colliding is their natural schedule. The order shows in which update is lost, and in the passing
+recordings, which reproduced 100 times with inferred edges and 13, 4 and 14 times without. The example was left as it is.
+
+## What real services showed
+
+| Trial | Result | Change |
+|---|---|---|
+| psycopg2 against a second PostgreSQL | Diverged at the SCRAM answer, which holds the recorded server's nonce | Answers to a challenge are not forwarded, and the scratch server must trust the client |
+| Three clients, 120 read-then-update transactions on two rows | All 496 requests as recorded in each of 3 replays, row locks included; diverged with `--no-inferred` | None |
+| Three clients, 240 etcd gateway requests on two keys | Diverged on revision numbers: they count the writes of all keys, and inference orders each key alone | Revisions are not compared; then 240 of 240 in each of 2 replays |
+| `SET NX PX 30` from consecutive `redis-cli` processes | Diverged: the key had expired in the replay | None; documented |
+
+Ordering all etcd requests by revision inside the stand-in would keep revisions comparable. It was rejected because those waits would be outside
+the graph that was checked for cycles.
