@@ -15,8 +15,8 @@ import (
 
 const jemallocPath = "/usr/lib/x86_64-linux-gnu/libjemalloc.so.2"
 
-// Each input here broke another record-and-replay tool. docs/testing.md maps the
-// remaining reports to their tests.
+// Each input here broke another record-and-replay tool.
+// Those that need a fault or an edit are in the other files of this package.
 func TestInputsThatBrokeOtherTools(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, services.Store, services.HTTPS)
