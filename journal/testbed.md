@@ -30,7 +30,7 @@ recorded replies in any order, so "the bug came back" holds with no inferred edg
 ## What went wrong
 
 - The first stub drew each fault twice, before and after the effect, at half the rate. A "silent" device with rate 1 then answered one
-  request in four, and a script that expects a timeout passed in 2 of 10 native runs. The stub now draws once and then picks the side.
+  request in four, and a script that expects a timeout got a reply in 2 of 10 native runs. The stub now draws once and then picks the side.
 - At a load average above 100, 1 of 116 recordings was refused, because no quorum confirmed its registration within the default 200 ms.
   That is permitted behavior, but it made the corpus measure the machine. Test clusters now wait one minute, so these tests do not
   measure the refusal rate.
