@@ -154,7 +154,7 @@ func newRecordMatcher(ctx context.Context, parsed condition) (func(*Record) (boo
 		}
 	case "errno":
 		isMatch = func(record *Record) bool {
-			return strings.EqualFold(display.GetErrnoName(record.Access.GetErrno()), parsed.operand) && !record.isCodeLoading()
+			return strings.EqualFold(display.GetErrnoName(record.getErrno()), parsed.operand) && !record.isCodeLoading()
 		}
 	case "call":
 		isMatch = func(record *Record) bool {
@@ -165,10 +165,12 @@ func newRecordMatcher(ctx context.Context, parsed condition) (func(*Record) (boo
 	default:
 		return nil, nil
 	}
-	return func(record *Record) (bool, error) { return record.Access != nil && isMatch(record), nil }, nil
+	return func(record *Record) (bool, error) {
+		return (record.Access != nil || record.getErrno() != 0) && isMatch(record), nil
+	}, nil
 }
 
-// findRecordHits attributes TLS plaintext to the access before it, which carried its ciphertext.
+// findRecordHits attributes TLS plaintext and the error of a socket to the access before them.
 func (p *Player) findRecordHits(ctx context.Context, processIndex int, isMatch func(*Record) (bool, error)) (hits []target, err error) {
 	var last *Record
 	var lastCopy Record

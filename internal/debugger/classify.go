@@ -1,9 +1,12 @@
 package debugger
 
 import (
+	"cmp"
+	"encoding/binary"
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +22,7 @@ var (
 	runtimeSuffixes = []string{".pyc", ".so", ".pth", "._pth", ".enc", ".gemspec", "/tclIndex", "/pyvenv.cfg", "/pybuilddir.txt", "/openssl.cnf"}
 	runtimePrefixes = []string{"/usr/lib", "/usr/share/", "/usr/bin/", "/usr/local/lib", "/usr/local/share/", "/usr/local/bin/", "/lib/", "/lib64/",
 		"/etc/ld.so.", "/etc/localtime", "/etc/nsswitch.conf", "/etc/gai.conf", "/etc/host.conf", "/etc/ssl/certs/", "/etc/passwd", "/etc/group",
-		"/etc/services", "/etc/protocols", "/dev/urandom"}
+		"/etc/services", "/etc/protocols", "/dev/urandom", "/var/lib/gems/"}
 )
 
 var streamNames = [...]string{descriptor.Stdin: "stdin", descriptor.Stdout: "stdout", descriptor.Stderr: "stderr"}
@@ -91,18 +94,41 @@ func (r *Record) isTimeout() bool {
 	}
 }
 
+// getErrno returns the error of an access. A non-blocking connect fails later, and reports
+// its error in a getsockopt of SO_ERROR, which is an input.
+func (r *Record) getErrno() syscall.Errno {
+	if r.Access != nil {
+		return r.Access.GetErrno()
+	}
+	input := r.Event
+	if input == nil || input.Kind != event.KindInput || input.Call != unix.SYS_GETSOCKOPT || input.Arguments[1] != unix.SOL_SOCKET || input.Arguments[2] != unix.SO_ERROR {
+		return 0
+	}
+	if value := input.Buffers.Find(event.RoleStruct); len(value) == 4 {
+		return syscall.Errno(binary.LittleEndian.Uint32(value))
+	}
+	return 0
+}
+
+// getErrorName returns the errno of a record for which IsError is true, or "timeout".
+func (r *Record) getErrorName() string { return cmp.Or(display.GetErrnoName(r.getErrno()), "timeout") }
+
 // IsError reports whether the record is a gap, a timeout or a failed access. It leaves
 // out the errors of normal operation: a non-blocking call that is not ready, and the
 // searches of an interpreter's start-up.
 func (r *Record) IsError() bool {
 	if r.Access == nil {
-		return r.Gap != nil
+		return r.Gap != nil || r.getErrno() != 0
 	}
 	switch r.Access.GetErrno() {
 	case 0, unix.EAGAIN:
 		return r.isTimeout()
 	case unix.EINPROGRESS, unix.ECHILD, event.ErrnoRestart:
 		return false
+	case unix.ENXIO: // a shell tests for a controlling terminal
+		return string(r.Access.Entry.Buffers.Find(event.RolePath)) != "/dev/tty"
+	case unix.EIO: // the end of a pseudo-terminal's output
+		return r.getTarget() != "/dev/ptmx"
 	case unix.EBADF:
 		return r.Access.Entry.Call != unix.SYS_CLOSE
 	default:

@@ -77,7 +77,7 @@ func (e *Engine) Dump(ctx context.Context, options DumpOptions, write func(DumpL
 				series.lastAccess = record.AccessNumber
 				return false, nil
 			default:
-				return options.ShowInputs || record.Event == nil || record.Event.Kind != event.KindInput || record.Gap != nil || record.GetPlaintext() != nil, nil
+				return options.ShowInputs || record.Event == nil || record.Event.Kind != event.KindInput || record.IsError() || record.GetPlaintext() != nil, nil
 			}
 		}
 	}
@@ -110,6 +110,8 @@ func (e *Engine) FormatRecord(record *Record) string {
 		return fmt.Sprintf("%s(%s, %s)", record.Event.Call, display.Escape(record.getTarget()), e.Formatter.FormatPayload(record.GetPlaintext()))
 	case record.Access != nil:
 		return e.formatAccessRecord(record)
+	case record.getErrno() != 0:
+		return fmt.Sprintf("getsockopt(%d<%s>, SO_ERROR) reports %s", record.Event.Arguments[0], display.Escape(record.getTarget()), display.FormatErrno(record.getErrno()))
 	case record.Event.Kind == event.KindEnd:
 		return "+++ " + formatEnd(record.Event.Result) + " +++"
 	default:

@@ -1,16 +1,18 @@
 package debugger
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/access"
 	"reprise/internal/causal"
 	"reprise/internal/display"
 	"reprise/internal/event"
+	"reprise/internal/infer"
 	"reprise/internal/recording"
 )
 
@@ -31,6 +33,8 @@ type Failure struct {
 	rawOutput string
 	// lastError is the last failed access or timeout, if it is among the last steps.
 	lastError *Step
+	// origin is the process itself, or the descendant whose failure it passed on.
+	origin int
 }
 
 // GetTimeSpan returns the wall-clock times of the first and last event of a process.
@@ -69,34 +73,59 @@ func (a *Analyzer) ListFailures() []causal.AccessID {
 	return failed
 }
 
-// readFailure reads a process up to an access.
+// readFailure reads a process up to an access. If the last child that it waited for failed,
+// as under `set -e`, the child's output and error are part of the failure.
 func (a *Analyzer) readFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
-	// An error that this many further accesses follow was handled.
-	const maxErrorDistance = 24
+	const maxWaitDistance = 32
+	failure, err := a.readOwnFailure(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	waits, err := a.listRecentEdges(id, maxWaitDistance, func(edge *causal.Edge) bool {
+		return edge.Rule == infer.RuleExitWait && a.processes[edge.From.Process].Parent == id.Process
+	})
+	if err != nil || len(waits) == 0 || a.processes[waits[0].From.Process].WaitStatus <= 0 || failure.lastError != nil && failure.lastError.Access > waits[0].To.Number {
+		return failure, err
+	}
+	child, err := a.readFailure(ctx, waits[0].From)
+	if err != nil {
+		return nil, err
+	}
+	failure.origin, failure.lastError = child.origin, child.lastError
+	failure.Output, failure.rawOutput = append(child.Output, failure.Output...), child.rawOutput+failure.rawOutput
+	return failure, nil
+}
+
+func (a *Analyzer) readOwnFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
+	// An error that this many further accesses follow was handled. Programs look for many optional files.
+	const maxErrorDistance, maxMissingFileDistance = 24, 4
 	process := &a.processes[id.Process]
-	failure := &Failure{Process: process.Name, Access: id.Number, Output: []string{}, ID: id}
+	failure := &Failure{Process: process.Name, Access: id.Number, Output: []string{}, ID: id, origin: id.Process}
 	var output outputCollector
 	var lastError, last Record
-	errorDistance := 0
+	remainingDistance := -1
 	err := a.visitRecords(ctx, id.Process, func(record *Record) (bool, error) {
-		if record.Access == nil || record.AccessNumber > id.Number {
+		if record.Access == nil && record.getErrno() == 0 || record.AccessNumber > id.Number {
 			return true, nil
 		}
 		if last = *record; record.IsError() {
-			lastError, errorDistance = *record, 0
+			lastError, remainingDistance = *record, maxErrorDistance
+			if record.getErrno() == unix.ENOENT {
+				remainingDistance = maxMissingFileDistance
+			}
 		} else if !record.isCodeLoading() && record.getStreamName() == "" {
-			errorDistance++
+			remainingDistance--
 		}
 		return record.AccessNumber != id.Number, output.addRecord(ctx, record)
 	})
 	_, failure.Time = a.GetTimeSpan(id.Process)
 	failure.Description = formatEnd(process.WaitStatus)
-	if last.Access != nil && id.Number < recording.GetLastAccess(process) {
+	if last.Access != nil && (id.Number < recording.GetLastAccess(process) || process.WaitStatus == event.UnknownStatus) {
 		failure.Time, failure.Description = last.GetTime(), a.FormatRecord(&last)
 	}
-	if lastError.Access != nil && errorDistance <= maxErrorDistance {
+	if remainingDistance >= 0 {
 		failure.lastError = a.newAccessStep(&lastError)
-		failure.lastError.Note = cmp.Or(display.GetErrnoName(lastError.Access.GetErrno()), "timeout")
+		failure.lastError.Note = lastError.getErrorName()
 	}
 	failure.Time = failure.Time.UTC()
 	a.setFailureOutput(failure, output.lines)

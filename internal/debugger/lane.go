@@ -173,6 +173,9 @@ func (a *Analyzer) buildLane(ctx context.Context, processIndex int) (*lane, erro
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return a.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
+			if record.Access == nil && record.getErrno() != 0 && len(marks) > 0 {
+				marks[len(marks)-1].Kind, marks[len(marks)-1].Label = MarkError, display.Escape(record.getTarget())+": "+record.getErrorName()
+			}
 			if record.Access == nil || record.isCodeLoading() {
 				return true, nil
 			}
@@ -206,7 +209,7 @@ func (a *Analyzer) newMark(ctx context.Context, record *Record) (Mark, error) {
 	}
 	switch {
 	case record.IsError():
-		mark.Kind, mark.Label = MarkError, mark.Call+": "+cmp.Or(display.GetErrnoName(recorded.GetErrno()), "timeout")
+		mark.Kind, mark.Label = MarkError, mark.Call+": "+record.getErrorName()
 	case record.getStreamName() != "":
 		payload, err := recorded.ReadPayload(ctx)
 		mark.Kind, mark.Label = MarkOutput, display.Truncate(a.FormatOutputLine(&OutputLine{Payload: payload}), maxLabelLength)

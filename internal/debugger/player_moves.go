@@ -128,6 +128,9 @@ func (p *Player) findAdjacentMark(ctx context.Context, processIndex int, isBackw
 		instant = p.stop.time.UnixNano()
 	}
 	mark, err := loaded.findMarkByTime(instant, isBackward)
+	if mark != nil && isBackward && mark.Access > status.EnteredCount {
+		return loaded.findMark(status.EnteredCount, true)
+	}
 	firstAccess := status.EnteredCount + 1
 	if processIndex == p.stop.current {
 		firstAccess = p.getStepOrigin(processIndex) + 1

@@ -101,7 +101,8 @@ def run_pdb(_frames, frame, _argument):
         import linecache
         import pdb
     except ImportError as error:
-        raise RuntimeError("pdb needs the standard library of Python %d.%d on this machine: %s"
+        raise RuntimeError("pdb needs the standard library of Python %d.%d on this machine, and can load no extension "
+                           "module that the script did not load: %s"
                            % (sys.version_info[0], sys.version_info[1], error))
     linecache.getlines = read_recorded_lines
     sys.stdin = sys.stdout = sys.stderr = console = Console()

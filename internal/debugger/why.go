@@ -300,11 +300,11 @@ func (a *Analyzer) addRecentSteps(ctx context.Context, explanation *Explanation,
 	}
 	var last *Request
 	for _, found := range suspects {
-		if found.ID.Process == failure.ID.Process && (last == nil || found.Access > last.Access) {
+		if found.ID.Process == failure.origin && (a.isHidden[found.ChannelID] || found.IsMutation()) && (last == nil || found.Access > last.Access) {
 			last = found.Request
 		}
 	}
-	name := a.GetProcessName(failure.ID.Process)
+	name := a.GetProcessName(failure.origin)
 	if last != nil {
 		insertStep(explanation, a.newRequestStep(last, ""))
 	}
@@ -314,7 +314,7 @@ func (a *Analyzer) addRecentSteps(ctx context.Context, explanation *Explanation,
 	case last != nil && last.Outcome == protocol.OutcomeFailed && (lastError == nil || lastError.Access < last.Access):
 		explanation.Cause = &Cause{Kind: KindError, Channel: last.Channel, Description: fmt.Sprintf("%s refused %s's request: %s", display.Escape(last.Channel), name, last.Summary)}
 	case lastError != nil:
-		explanation.Cause = &Cause{Kind: KindError, Description: fmt.Sprintf("The last error of %s was %s", name, lastError.Text)}
+		explanation.Cause = &Cause{Kind: KindError, Description: fmt.Sprintf("%s: %s", lastError.FormatLocation(), lastError.Text)}
 	}
 	if failure.lastError != nil {
 		insertStep(explanation, failure.lastError)

@@ -146,7 +146,25 @@ func TestWhyReportsTheLastError(t *testing.T) {
 	log := eventtest.NewLog()
 	log.AddScript("push", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5000", "10.1.0.1:22").SetErrno(unix.ECONNREFUSED).ExitProcess(1)
 	requireLines(t, summarizeExplanation(t, log),
-		"error: The last error of push was connect(3, 10.1.0.1:22, 16) = -1 ECONNREFUSED (connection refused) <1ms>", "push:3 ECONNREFUSED")
+		"error: push:3: connect(3, 10.1.0.1:22, 16) = -1 ECONNREFUSED (connection refused) <1ms>", "push:3 ECONNREFUSED")
+}
+
+func TestWhyReportsTheErrorOfANonBlockingConnect(t *testing.T) {
+	log := eventtest.NewLog()
+	log.AddScript("push", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5000", "10.1.0.1:22").SetErrno(unix.EINPROGRESS).PollDescriptor(3, unix.POLLOUT, unix.POLLERR).
+		AddInput(unix.SYS_GETSOCKOPT, 0, eventtest.NewBuffers(event.RoleStruct, []byte{byte(unix.ECONNREFUSED), 0, 0, 0}), 3, unix.SOL_SOCKET, unix.SO_ERROR, 1, 1).
+		CloseDescriptor(3).ExitProcess(1)
+	requireLines(t, summarizeExplanation(t, log),
+		"error: push:4: getsockopt(3<10.1.0.1:22>, SO_ERROR) reports ECONNREFUSED (connection refused)", "push:4 ECONNREFUSED")
+}
+
+func TestWhyDescendsIntoAFailedChild(t *testing.T) {
+	log := eventtest.NewLog()
+	shell := log.AddScript("shell", "10.0.0.1")
+	child := shell.ForkChild().ConnectSocket(3, "10.0.0.1:5000", "10.1.0.1:22").SetErrno(unix.EHOSTUNREACH).WritePayload(2, "no route\n").ExitProcess(255)
+	shell.WaitChild(child).ExitProcess(255)
+	requireLines(t, summarizeExplanation(t, log)[1:], "shell:2", "shell/1:1 (recorded after shell:2)", "shell/1:2 EHOSTUNREACH", "shell/1:4", "shell:3 (recorded after shell/1:4)")
+	requireLines(t, requireValue(newTestAnalyzer(t, log).ExplainFailure(t.Context())).Failure.Output, "no route")
 }
 
 func TestWhyMentionsGapsAndNeedsAFailure(t *testing.T) {

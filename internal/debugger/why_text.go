@@ -11,10 +11,14 @@ import (
 
 // FormatTitle returns the kind as a heading, such as "lost update".
 func (k AnomalyKind) FormatTitle() string {
-	if k == HalfApplied {
+	switch k {
+	case HalfApplied:
 		return "half-applied change"
+	case KindError:
+		return "the last error, since no race was found"
+	default:
+		return strings.ReplaceAll(string(k), "_", " ")
 	}
-	return strings.ReplaceAll(string(k), "_", " ")
 }
 
 // FormatCommand returns the reprise command that runs only the scripts of the explanation.

@@ -44,6 +44,7 @@ func TestMaskBytes(t *testing.T) {
 		"-----BEGIN RSA PRIVATE KEY-----\n§\n-----END RSA PRIVATE KEY-----\n",
 		"p\x00\x00\x00\x0c§\x00",
 		"0\x82\x01\x2a\x02\x01\x01\x04\x07§\xa0\x1c",
+		"Login failed: bad user\ntoken: expired\nlogin §",
 		"GET vlan/12 passed; token bucket is empty; Password: ",
 	} {
 		text, expected := strings.ReplaceAll(template, "§", "hunter2"), strings.ReplaceAll(template, "§", Mask)

@@ -64,6 +64,9 @@ var getSecretNamePattern = sync.OnceValue(func() *regexp.Regexp {
 var secretHints = []string{"pass", "auth", "secret", "token", "key", "community", "credential",
 	"login", "cookie", "bearer", "://", "identified", "p\x00\x00", "\x02\x01"}
 
+var statusWords = []string{"failed", "failure", "error", "denied", "refused", "rejected", "invalid", "incorrect", "expired",
+	"required", "missing", "succeeded", "successful", "ok", "none", "null"}
+
 // passwordOptions lists, for each program, the short options that take a password.
 var passwordOptions = map[string][]string{
 	"sshpass": {"-p"}, "mysql": {"-p"}, "ipmitool": {"-P"}, "redis-cli": {"-a"}, "curl": {"-u", "--user"},
@@ -153,13 +156,19 @@ func (f *Formatter) findSecrets(content []byte) (spans [][2]int) {
 	for _, pattern := range getSecretPatterns() {
 		for _, match := range pattern.FindAllSubmatchIndex(content, -1) {
 			for index := 2; index < len(match); index += 2 {
-				if match[index] < match[index+1] {
+				if match[index] < match[index+1] && !isStatusText(content[match[index]:match[index+1]]) {
 					spans = append(spans, [2]int{match[index], match[index+1]})
 				}
 			}
 		}
 	}
 	return spans
+}
+
+// isStatusText keeps messages such as "login failed" and "token: expired" readable.
+func isStatusText(value []byte) bool {
+	word, _, _ := bytes.Cut(value, []byte(" "))
+	return slices.Contains(statusWords, strings.ToLower(string(bytes.TrimRight(word, ":.,"))))
 }
 
 // MaskArgv returns a copy of argv with the secrets masked and nothing escaped.
