@@ -61,7 +61,9 @@ func TestSpansAndGapsCoverEveryEventOnce(t *testing.T) {
 				}
 			}
 		}
-		checkCoverage(generator, openStreams(t, catalog, streams...), script, isSaved)
+		opened := openStreams(t, catalog, streams...)
+		defer opened.Close()
+		checkCoverage(generator, opened, script, isSaved)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/event"
@@ -120,10 +121,11 @@ func (c *Catalog) listStoredRuns(ctx context.Context, runPattern string) ([]RunS
 		c.notify("too few stores are up and caught up: the listing may lack runs and events")
 	}
 	statuses := make([]RunStatus, len(runs))
+	var hasSaveFailed atomic.Bool
 	err = forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
 		if matchesGlob(runPattern, runs[index].Name) {
 			// One unreadable run must not hide the others.
-			if statuses[index], err = c.getRunStatus(ctx, runs[index]); err != nil && ctx.Err() == nil {
+			if statuses[index], err = c.getRunStatus(ctx, runs[index], &hasSaveFailed); err != nil && ctx.Err() == nil {
 				c.notify("run %q is not listed: %v", runs[index].Name, err)
 			}
 		}
@@ -133,7 +135,7 @@ func (c *Catalog) listStoredRuns(ctx context.Context, runPattern string) ([]RunS
 }
 
 // getRunStatus returns the zero RunStatus for a run that has neither streams nor an alias.
-func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run) (RunStatus, error) {
+func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFailed *atomic.Bool) (RunStatus, error) {
 	status := newRunStatus(run)
 	if status.Summary, status.IsAlias = findAlias(run); status.IsAlias {
 		status.IsSealed = true
@@ -144,7 +146,7 @@ func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run) (RunStatus,
 	}
 	summaries := listSummaries(run, summaryPrefix)
 	if status.Summary, status.IsSealed = findFinalSummary(summaries, hashSnapshot([]*quorum.Run{run})); !status.IsSealed {
-		if err := c.summarizeUnsealed(ctx, run, &status); err != nil {
+		if err := c.summarizeUnsealed(ctx, run, &status, hasSaveFailed); err != nil {
 			return RunStatus{}, err
 		}
 	}
@@ -157,19 +159,26 @@ func newRunStatus(run *quorum.Run) RunStatus {
 }
 
 // summarizeUnsealed scans a run without waiting, and seals it if all its processes have ended.
-func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status *RunStatus) error {
+// After one failure to save it writes nothing, or full stores would cost a timeout per run.
+func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status *RunStatus, hasSaveFailed *atomic.Bool) error {
 	sealer := c.newSealer(1)
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return err
 	}
 	manifest := sealer.buildManifest(isAlwaysLive)
-	if manifest.countGaps(event.GapStillRunning) == 0 && run.IsVerified {
+	switch {
+	case hasSaveFailed.Load() || !run.IsVerified:
+	case manifest.countGaps(event.GapStillRunning) > 0:
+		if sealer.scanners[0].saveCheckpoint(ctx, c.checkpointInterval) != nil {
+			hasSaveFailed.Store(true)
+		}
+	default:
 		if sealed, err := sealer.saveManifest(ctx, manifest); err == nil {
 			status.Summary, status.IsSealed = sealed.computeSummary(), true
 			return nil
 		}
+		hasSaveFailed.Store(true)
 	}
-	sealer.saveCheckpoints(ctx)
 	status.Summary = (&sealedManifest{Manifest: manifest}).computeSummary()
 	status.Peers = manifest.Peers
 	status.IsRunning = status.IsRunning && time.Since(status.EndTime) < silentRunAge

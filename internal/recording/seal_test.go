@@ -215,6 +215,7 @@ func TestRunIsReadableWhenTheStoresAreFull(t *testing.T) {
 		f.WaitUntilCaughtUp()
 	}
 	requireSameEvents(t, readEvents(t, f.openRecording(f.newCatalog(), "run"), 0), script.Events)
+	requireEqual(t, "failed runs", f.listRunNames(f.newCatalog(), Filter{OnlyFailed: true}), []string{"run"})
 	if _, err := f.newCatalog().SealRun(f.ctx, "run"); !errors.Is(err, errNotSaved) {
 		t.Fatalf("error is %v, expected %v", err, errNotSaved)
 	}
