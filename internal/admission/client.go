@@ -68,6 +68,9 @@ func Flush(ctx context.Context, socketPath, run string) error {
 
 func sendRequest(ctx context.Context, socketPath string, request Request) (ringPath string, err error) {
 	connection, err := new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	if os.IsTimeout(err) { // which includes the EAGAIN of a full accept queue
+		return "", fmt.Errorf("the agent did not accept the connection: %w", err)
+	}
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", ErrNoAgent, err)
 	}
