@@ -42,4 +42,4 @@ and decoding is about 5% of it. Merging the scan and the parse into one pass was
 - Reading the golden file showed that `SET vlan = EXCLUDED.vlan` lost its value: the qualified name was taken for the column itself.
 - Rereading the Redis code showed that a RESP3 subscriber's ordinary array reply that starts with "message" was taken for a delivery, which
   would have shifted every later reply by one request.
-- Fuzzing each decoder for 25 s found nothing. That is a short run.
+- Fuzzing each decoder for about two minutes found no failing input. That is a short run.

@@ -136,14 +136,16 @@ def run_redis_library(port, server_port):
 def capture_redis():
     server_port = find_free_port()
     with run_server(f"redis-server --bind {HOST} --port {server_port} --save ''", f"redis-cli -p {server_port} ping"):
-        run_client(f"redis-cli -p {server_port} acl setuser default -command")  # COMMAND DOCS has a 200 KB reply
+        # The reply to COMMAND DOCS would dominate the capture.
+        run_client(f"redis-cli -p {server_port} acl setuser default -command")
         for name, option in (("redis_resp2", ""), ("redis_resp3", "-3")):
             with capture_traffic(name, server_port) as port:
                 run_client(f"redis-cli {option} -p {port} 2>/dev/null", REDIS_COMMANDS)
         with capture_traffic("redis_library", server_port) as port:
             run_redis_library(port, server_port)
         with capture_traffic("redis_inline", server_port) as port, socket.create_connection((HOST, port)) as client:
-            client.sendall(b'set name "a b\\x21"\n\r\nGET name\r\nHELLO 3\r\nSUBSCRIBE c\r\nPUBLISH c hi\r\nGET none\r\n')
+            client.sendall(b'set name "a b\\x21"\n\r\nGET name\r\n'
+                           b'HELLO 3\r\nSUBSCRIBE c\r\nPUBLISH c hi\r\nGET none\r\n')
             time.sleep(0.2)
 
 
@@ -236,8 +238,9 @@ def capture_etcd(directory):
                     f"etcdctl --endpoints {url} endpoint health"):
         with capture_traffic("etcd_grpc", server_port) as port:
             etcdctl = f"etcdctl --endpoints {HOST}:{port} "
-            for command in ("get vlan", "put vlan 7", "put --prev-kv vlan 8", "get --consistency s vlan", "put vlan2 x",
-                            "get --prefix vlan", "put --lease 99 vlan 9", "del vlan2", "member list", "lock deploy true"):
+            for command in ("get vlan", "put vlan 7", "put --prev-kv vlan 8", "get --consistency s vlan",
+                            "put vlan2 x", "get --prefix vlan", "put --lease 99 vlan 9", "del vlan2", "member list",
+                            "lock deploy true"):
                 run_client(etcdctl + command)
             for _ in range(2):
                 run_client(etcdctl + "txn", 'value("vlan") = "8"\n\nput vlan 9\nput owner a\n\nget vlan\n\n')
@@ -294,7 +297,8 @@ def capture_snmp(directory):
     with run_server(f"/usr/sbin/snmpd -f -C '--rwcommunity=private {HOST}' --sysName=router udp:{HOST}:{server_port}",
                     f"snmpget -v2c -c private {HOST}:{server_port} {location}"):
         with capture_traffic("snmp", server_port, is_datagram=True) as port:
-            for program, variables in (("snmpset -v2c -c private", location + " s rack7"), ("snmpget -v1 -c private", location),
+            for program, variables in (("snmpset -v2c -c private", location + " s rack7"),
+                                       ("snmpget -v1 -c private", location),
                                        ("snmpget -v2c -c private", "1.3.6.1.2.1.1.3.0 1.3.6.1.2.1.1.99.0"),
                                        ("snmpbulkget -v2c -Cr2 -c private", "1.3.6.1.2.1.1.5"),
                                        ("snmpset -v2c -c private", "1.3.6.1.2.1.1.5.0 s other"),
