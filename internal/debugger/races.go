@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"reprise/internal/causal"
 	"reprise/internal/display"
@@ -49,16 +50,19 @@ type raceRanker struct {
 	*Analyzer
 	bearingByScript map[int]string
 	causeSteps      map[causal.AccessID]bool
+
+	mutex sync.RWMutex
+	byKey map[raceKey]*raceCandidates
 }
 
 // isConflict excludes the edges of queues, locks and atomic updates, whose order is meant to vary.
-func isConflict(edge *causal.Edge) bool {
-	return edge.FromRequest.Number != 0 && edge.ToRequest.Number != 0 && !edge.IsRejected &&
+func (r *raceRanker) isConflict(edge *causal.Edge) bool {
+	return edge.FromRequest.Number != 0 && edge.ToRequest.Number != 0 && !edge.IsRejected && r.GetScriptIndex(edge.From.Process) != r.GetScriptIndex(edge.To.Process) &&
 		!slices.Contains([]infer.Rule{infer.RuleChain, infer.RuleReleaseAcquire, infer.RuleMessage, infer.RuleConfigured}, edge.Rule)
 }
 
-// rankEdge returns the bearing of an edge and a score that is greater for a more relevant one.
-func (r *raceRanker) rankEdge(edge *causal.Edge) (string, int) {
+// newRace gives a conflict its bearing, and a score that is greater for a more relevant one.
+func (r *raceRanker) newRace(edge *causal.Edge) *Race {
 	getRank := func(id causal.AccessID) int {
 		return slices.Index(bearings, cmp.Or(r.bearingByScript[r.GetScriptIndex(id.Process)], BearingNone))
 	}
@@ -70,11 +74,11 @@ func (r *raceRanker) rankEdge(edge *causal.Edge) (string, int) {
 	if edge.Rule == infer.RuleWriteWrite {
 		score++
 	}
-	return bearings[rank], score
+	return &Race{Channel: edge.Channel, Key: edge.Key, Bearing: bearings[rank], edge: *edge, score: score}
 }
 
 func (a *Analyzer) newRaceRanker(ctx context.Context) (*raceRanker, error) {
-	ranker := &raceRanker{Analyzer: a, bearingByScript: map[int]string{}, causeSteps: map[causal.AccessID]bool{}}
+	ranker := &raceRanker{Analyzer: a, bearingByScript: map[int]string{}, causeSteps: map[causal.AccessID]bool{}, byKey: map[raceKey]*raceCandidates{}}
 	explanation, err := a.ExplainFailure(ctx)
 	if errors.Is(err, ErrNoFailure) {
 		return ranker, nil
@@ -94,44 +98,58 @@ func (a *Analyzer) newRaceRanker(ctx context.Context) (*raceRanker, error) {
 	return ranker, err
 }
 
-// collectRaces groups the conflicts that end in one process. For each key it keeps the
-// last few of the highest score, since only those are tested for a recorded order.
-func (r *raceRanker) collectRaces(_ context.Context, processIndex int) (map[raceKey]*raceCandidates, error) {
-	byKey := map[raceKey]*raceCandidates{}
+// collectRaces groups the conflicts that end in one process by key, and returns their number.
+func (r *raceRanker) collectRaces(_ context.Context, processIndex int) (conflictCount int, _ error) {
 	for edge, err := range r.index.ReadEdgesTo(processIndex, 0, math.MaxUint32) {
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		if !isConflict(&edge) || r.GetScriptIndex(edge.From.Process) == r.GetScriptIndex(processIndex) {
-			continue
+		if r.isConflict(&edge) {
+			r.getCandidates(raceKey{edge.Channel, edge.Key}).addRace(r.newRace(&edge))
+			conflictCount++
 		}
-		key := raceKey{edge.Channel, edge.Key}
-		if byKey[key] == nil {
-			byKey[key] = &raceCandidates{}
-		}
-		race := Race{Channel: edge.Channel, Key: edge.Key, edge: edge}
-		race.Bearing, race.score = r.rankEdge(&edge)
-		byKey[key].addRaces(1, race)
 	}
-	return byKey, nil
+	return conflictCount, nil
 }
 
-// raceCandidates holds the best conflicts on one key.
+func (r *raceRanker) getCandidates(key raceKey) *raceCandidates {
+	r.mutex.RLock()
+	candidates := r.byKey[key]
+	r.mutex.RUnlock()
+	if candidates != nil {
+		return candidates
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.byKey[key] = cmp.Or(r.byKey[key], &raceCandidates{})
+	return r.byKey[key]
+}
+
+// raceCandidates holds the best few conflicts on one key.
 type raceCandidates struct {
+	mutex sync.Mutex
 	count int
 	races []Race
 }
 
-func (c *raceCandidates) addRaces(count int, races ...Race) {
-	const maxCandidateCount = 8
-	c.count += count
-	for _, race := range races {
-		index := slices.IndexFunc(c.races, func(other Race) bool { return other.score <= race.score })
-		if index < 0 {
-			index = len(c.races)
-		}
-		c.races = slices.Insert(c.races, index, race)
-		c.races = c.races[:min(len(c.races), maxCandidateCount)]
+// compareRaces puts a higher score first, and then a later access, whatever the order of arrival.
+func compareRaces(first, second *Race) int {
+	a, b := &first.edge, &second.edge
+	return cmp.Or(cmp.Compare(second.score, first.score), cmp.Compare(b.To.Number, a.To.Number), cmp.Compare(a.To.Process, b.To.Process),
+		cmp.Compare(a.From.Process, b.From.Process), cmp.Compare(b.From.Number, a.From.Number))
+}
+
+func (c *raceCandidates) addRace(race *Race) {
+	const maxCandidateCount = 4
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.count++
+	index := len(c.races)
+	for index > 0 && compareRaces(race, &c.races[index-1]) < 0 {
+		index--
+	}
+	if index < maxCandidateCount {
+		c.races = slices.Insert(c.races[:min(len(c.races), maxCandidateCount-1)], index, *race)
 	}
 }
 
@@ -142,20 +160,10 @@ func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit in
 	if err != nil {
 		return nil, 0, err
 	}
-	groups, err := mapProcesses(ctx, processIndexes, ranker.collectRaces)
-	if err != nil {
+	if _, err := mapProcesses(ctx, processIndexes, ranker.collectRaces); err != nil {
 		return nil, 0, err
 	}
-	byKey := map[raceKey]*raceCandidates{}
-	for _, group := range groups {
-		for key, candidates := range group {
-			if byKey[key] == nil {
-				byKey[key] = &raceCandidates{}
-			}
-			byKey[key].addRaces(candidates.count, candidates.races...)
-		}
-	}
-	ranked := slices.SortedFunc(maps.Values(byKey), func(first, second *raceCandidates) int {
+	ranked := slices.SortedFunc(maps.Values(ranker.byKey), func(first, second *raceCandidates) int {
 		a, b := &first.races[0], &second.races[0]
 		return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(second.count, first.count), cmp.Compare(a.edge.Rule, b.edge.Rule), cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Key, b.Key))
 	})
@@ -163,7 +171,10 @@ func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit in
 	for len(ranked) > 0 && (limit <= 0 || len(races) < limit) {
 		batch := ranked
 		if limit > 0 {
-			batch = ranked[:min(len(ranked), max(limit, 64))]
+			batch = ranked[:min(len(ranked), 2*limit)]
+		}
+		if err := ranker.addUnorderedConflicts(ctx, processIndexes, batch); err != nil {
+			return nil, 0, err
 		}
 		confirmed, examinedCount, err := a.confirmRaces(ctx, batch, limit-len(races))
 		if err != nil {
@@ -172,6 +183,41 @@ func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit in
 		races, ranked = append(races, confirmed...), ranked[examinedCount:]
 	}
 	return races, len(ranked), nil
+}
+
+// addUnorderedConflicts searches all conflicts of each key whose best ones are ordered by
+// recorded edges, and adds the first that is not. One such pair makes the key a race.
+func (r *raceRanker) addUnorderedConflicts(ctx context.Context, processIndexes []int, batch []*raceCandidates) error {
+	recorded, undecided := r.index.NewRecordedOrder(), map[raceKey]*raceCandidates{}
+	for _, candidates := range batch {
+		best := &candidates.races[0].edge
+		isOrdered, err := recorded.IsOrdered(ctx, best.From, best.To)
+		if err != nil {
+			return err
+		}
+		if isOrdered && candidates.count > len(candidates.races) {
+			undecided[raceKey{best.Channel, best.Key}] = candidates
+		}
+	}
+	for _, processIndex := range processIndexes {
+		if len(undecided) == 0 {
+			break
+		}
+		for edge, err := range r.index.ReadEdgesTo(processIndex, 0, math.MaxUint32) {
+			key, isOrdered := raceKey{edge.Channel, edge.Key}, true
+			if err == nil && undecided[key] != nil && r.isConflict(&edge) {
+				isOrdered, err = recorded.IsOrdered(ctx, edge.From, edge.To)
+			}
+			if err != nil {
+				return err
+			}
+			if !isOrdered {
+				undecided[key].races = append(undecided[key].races, *r.newRace(&edge))
+				delete(undecided, key)
+			}
+		}
+	}
+	return nil
 }
 
 // confirmRaces returns the first pair of each key that no recorded edges order. It stops

@@ -201,6 +201,28 @@ func TestRacesLeaveOutOrderedConflictsAndRankTheCauseFirst(t *testing.T) {
 	requireLines(t, lines, "vlan/12 cause", "harmless none")
 }
 
+func TestRacesFindOneUnorderedConflictAmongManyOrdered(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := addClient(log, "a"), addClient(log, "b")
+	b.ListenSocket(4, "10.0.0.1:80")
+	a.ConnectSocket(4, "10.0.0.1:5000", "10.0.0.1:80")
+	b.AcceptConnection(4, 5, "10.0.0.1:80", "10.0.0.1:5000")
+	a.writeKey("k", "unannounced")
+	b.readKey("k", "unannounced")
+	for index := range 20 {
+		b.SendPayload(5, "ready")
+		a.ReceivePayload(4, "ready")
+		a.writeKey("k", fmt.Sprint("value-", index))
+		a.SendPayload(4, "written")
+		b.ReceivePayload(5, "written")
+		b.readKey("k", fmt.Sprint("value-", index))
+	}
+	races, _, err := newTestAnalyzer(t, log).ListRaces(t.Context(), listAllProcesses(log), 0)
+	if err != nil || len(races) != 1 || !strings.Contains(races[0].First.Text, "unannounced") {
+		t.Errorf("races are %+v with error %v, expected the unannounced write", races, err)
+	}
+}
+
 func TestHistoryFollowsEffectsAndShowsOutcomes(t *testing.T) {
 	log := eventtest.NewLog()
 	a, b := addClient(log, "a"), addClient(log, "b")

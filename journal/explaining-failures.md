@@ -1,0 +1,50 @@
+# Explaining a failure
+
+## Problem
+
+`why` must turn "the script exited with 1" into a sentence such as "B overwrote A's key after a stale read", in 2 s on a run of 300 million
+events. The causal index stores edges by their end, and no requests: storing them would double a recording. Decoding the requests of one typical
+process again takes about 0.3 s.
+
+## Options
+
+1. **Print the causal past of the failure.** Not built. In a busy run that is nearly every access, and it names no fault.
+2. **Index requests by key.** Not built, for its size. `history --key` pays for this with a full scan: 2.8 s for 22 million events.
+3. **Rank suspects, then match patterns in their keys' histories.** Chosen. Suspects are the last requests of the failing process and of its
+   recorded senders, and those that the failure message names. In a large run the key's inferred edges say which processes to decode.
+
+Device protocols have no decoder, so their requests have no keys. Reading one-line requests as `VERB KEY VALUE` let the same patterns explain the
+half-applied change and the two-hop race. The guess is confined to display: a wrong one cannot add an edge or change a replay.
+
+## Accuracy
+
+Each example ran 100 times against the stub services, with random delays of up to 5 ms in the store and late replies from both devices.
+
+| Example | Failed runs | `why` said |
+|---|---|---|
+| lost update | 40 | `lost_update` in all; the write that it blamed had the value that the audit read |
+| half-applied | 52 | `half_applied` in 35, `unknown_outcome` in 17. In the two of those that were inspected, the second device timed out and both ends had the change |
+| two hops | 23 | `overwritten_write` in all |
+
+The patterns were written with these examples in view, so this shows robustness to timing, not coverage of other bugs.
+
+## Speed
+
+400 scripts, 24 of them of typical length; load average about 45; three alternating runs each.
+
+| Version | Wall time | User CPU |
+|---|---|---|
+| Histories of 16 suspect keys at once (24 processes decoded) | 4.70, 4.02, 3.41 s | 11.8 s |
+| The first suspect alone, then the rest only if one could outrank it (3 processes) | 1.56, 1.13, 1.21 s | 2.7 s |
+| The same with `GOGC=400`; not adopted, for up to three times the memory | 1.17, 1.10, 0.93 s | 1.9 s |
+
+`races` first kept candidates per process and merged them at the end: 1.8 to 2.0 GB. One shared table takes 0.16 to 0.31 GB, with times within the noise.
+
+## Wrong guesses
+
+- That a failed `connect` is an access with an errno. Python with a timeout and curl connect without blocking, and the error arrives in
+  `getsockopt(SO_ERROR)`, an unnumbered input. For a refused curl, `why` blamed a missing `.curlrc`. That input now counts as an error.
+- That the last failed call is informative. Run over the script corpus, it was often bash probing `/dev/tty`, or the `EIO` that ends a pty.
+- That a key's history can use decoded operations alone. A refused request has none, so `history` showed no failed request.
+- That a mention in the failure message is enough. The limit on recent requests evicted the mentioned one.
+- That masking `AUTH .*` and `LOGIN .*` is harmless. It hid "AUTH failed: ...", the message that an engineer most needs.

@@ -1,0 +1,29 @@
+# The timeline
+
+## Problem
+
+Draw a run of 300 million events in a browser, with pan and zoom in 200 ms, so that a race is obvious.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Decode the visible window on each request | Not built. Descriptor tables and protocol decoders need a process from its start: 0.2 to 0.5 s per lane |
+| Precompute every lane with the index | Not built. At 10 MB per typical process it adds 4 GB to a run, for lanes that nobody scrolls to |
+| Build a lane on first display and cache it | Chosen. Chunks of 256 marks; their headers give the overview, and a window decodes at most 24 of them |
+
+On 400 scripts, 24 of typical length, at a load average of about 70: pan and zoom took a median of 24 to 45 ms and at most 172 ms. The cost is the first
+display of a long lane, 2.7 s at a load average of 100.
+
+The first paint took 3.7 s at a load average of 170 while the page asked for the explanation itself. The server now starts it before the browser opens, and
+the page paints in 0.3 to 0.8 s once it is done.
+
+## What the screenshots showed
+
+- The opening view is the steps of `why`, with the component between the racing scripts and the interval from stale read to write shaded.
+- Two reads 1 ms apart in a 700 ms window covered each other. Their labels now move to their components' lanes.
+- In a large run, the lane with the lost write had too many accesses and became a histogram, which hid the write and its edges. The steps of the
+  explanation are now returned at every level of detail.
+
+The Perfetto export is Chrome JSON rather than protobuf, as it needs no schema and is limited to a million accesses. A test checks its structure; it has
+not been loaded in the Perfetto UI.
