@@ -42,6 +42,7 @@ type Workload struct {
 	AccessCPU    time.Duration
 	PeerInterval int
 	StoreCount   int
+	HasFailure   bool
 }
 
 // RegisterFlags binds every field of w to a command-line flag.
@@ -53,11 +54,15 @@ func (w *Workload) RegisterFlags(flags *flag.FlagSet) {
 	flags.DurationVar(&w.AccessCPU, "cpu", 0, "CPU time that a script consumes per send or receive")
 	flags.IntVar(&w.PeerInterval, "peer-interval", 20, "requests per script-to-script message; 0 disables the messages")
 	flags.IntVar(&w.StoreCount, "kvstores", 1, "number of key-value stores; each script uses one")
+	flags.BoolVar(&w.HasFailure, "fail", false, "make the first script exit with 1, because of a late write by the second")
 }
 
 func (w *Workload) validate() error {
 	if min(w.ProcessCount, w.RequestCount, w.KeyCount, w.StoreCount) < 1 {
 		return fmt.Errorf("processes (%d), requests (%d), keys (%d) and kvstores (%d) must be positive", w.ProcessCount, w.RequestCount, w.KeyCount, w.StoreCount)
+	}
+	if w.HasFailure && w.ProcessCount < 2 {
+		return fmt.Errorf("fail needs 2 or more processes, got %d", w.ProcessCount)
 	}
 	if min(w.AccessRate, w.PeerInterval) < 0 || w.AccessCPU < 0 {
 		return fmt.Errorf("rate (%d), peer-interval (%d) and cpu (%v) must not be negative", w.AccessRate, w.PeerInterval, w.AccessCPU)
@@ -117,7 +122,12 @@ func (g *Generator) Run(ctx context.Context, wrap func(name string, script drive
 	group, groupContext := errgroup.WithContext(ctx)
 	for index := range result.Scripts {
 		group.Go(func() (err error) {
-			result.Scripts[index], err = wrap(GetScriptName(index), g.newCommand(index, stores)).RunSuccessfully(groupContext)
+			command := wrap(GetScriptName(index), g.newCommand(index, stores))
+			if index == 0 && g.workload.HasFailure {
+				result.Scripts[index], err = command.Run(groupContext)
+			} else {
+				result.Scripts[index], err = command.RunSuccessfully(groupContext)
+			}
 			return err
 		})
 	}
@@ -145,14 +155,17 @@ func (g *Generator) Run(ctx context.Context, wrap func(name string, script drive
 
 func (g *Generator) newCommand(index int, stores storeSet) driver.Command {
 	workload := g.workload
-	requestInterval := 0
+	requestInterval, leaseRequest := 0, 0
+	if workload.HasFailure {
+		leaseRequest = workload.RequestCount - workload.RequestCount/100
+	}
 	if workload.AccessRate > 0 {
 		requestInterval = accessesPerRequest * int(time.Second) / workload.AccessRate
 	}
 	arguments := []string{g.binary}
 	for _, option := range []int{
 		index, workload.ProcessCount, workload.RequestCount, workload.KeyCount, requestInterval,
-		g.workIterationCount, workload.PeerInterval, stores.getPort(0), stores.getPort(index % len(stores)),
+		g.workIterationCount, workload.PeerInterval, stores.getPort(0), stores.getPort(index % len(stores)), leaseRequest,
 	} {
 		arguments = append(arguments, strconv.Itoa(option))
 	}

@@ -22,6 +22,7 @@ static struct {
     uint64_t work_iteration_count; /* per access */
     uint64_t peer_interval; /* requests per message to the next script; 0 disables messages */
     uint64_t coordinator_port, store_port;
+    uint64_t lease_request; /* the request after which script 1 takes the lease of script 0; 0 is never */
 } options;
 
 static uint64_t random_state;
@@ -36,11 +37,13 @@ static uint64_t mix_bits(uint64_t bits) { /* The SplitMix64 finalizer. */
 
 static uint64_t draw_random(void) { return mix_bits(random_state += 0x9e3779b97f4a7c15); }
 
-static uint64_t get_time_ns(void) {
+static uint64_t read_clock_ns(clockid_t clock) {
     struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
+    clock_gettime(clock, &now);
     return now.tv_sec * UINT64_C(1000000000) + now.tv_nsec;
 }
+
+static uint64_t get_time_ns(void) { return read_clock_ns(CLOCK_MONOTONIC); }
 
 /* Counts iterations and not time, because a replayed clock does not measure CPU time. */
 static void consume_cpu(uint64_t iteration_count) {
@@ -215,17 +218,19 @@ static void run_load(void) {
         send_request(store, key_index, &highest_counters[key_index]);
         consume_cpu(2 * options.work_iteration_count);
         if (options.peer_interval && request % options.peer_interval == 0) exchange_messages();
+        if (options.index == 1 && request == options.lease_request) send_command(coordinator, "SET", "lease", "1");
         if (options.request_interval_ns) sleep_until(start_ns + request * options.request_interval_ns);
     }
     uint64_t end_ns = get_time_ns();
     if (options.peer_interval) leave_ring();
     printf("%" PRIu64 " %" PRIu64 " %016" PRIx64 "\n", end_ns - start_ns, increment_count, reply_checksum);
+    if (options.index == 0 && options.lease_request) errx(1, "script %" PRIu64 " took the lease", wait_until_at_least(coordinator, "lease", 1));
 }
 
 static void print_iterations_per_second(void) {
-    const uint64_t iteration_count = 20000000, start_ns = get_time_ns();
+    const uint64_t iteration_count = 20000000, start_ns = read_clock_ns(CLOCK_THREAD_CPUTIME_ID);
     consume_cpu(iteration_count);
-    printf("%" PRIu64 "\n", iteration_count * 1000000000 / (get_time_ns() - start_ns));
+    printf("%" PRIu64 "\n", iteration_count * 1000000000 / (read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - start_ns));
 }
 
 int main(int argument_count, char **arguments) {
@@ -235,7 +240,8 @@ int main(int argument_count, char **arguments) {
     }
     uint64_t *const fields[] = {&options.index, &options.process_count, &options.request_count,
                                 &options.key_count, &options.request_interval_ns, &options.work_iteration_count,
-                                &options.peer_interval, &options.coordinator_port, &options.store_port};
+                                &options.peer_interval, &options.coordinator_port, &options.store_port,
+                                &options.lease_request};
     const int field_count = sizeof fields / sizeof *fields;
     if (argument_count != 1 + field_count) errx(2, "got %d arguments, expected %d", argument_count - 1, field_count);
     for (int index = 0; index < field_count; index++) *fields[index] = strtoull(arguments[1 + index], NULL, 10);
