@@ -47,6 +47,21 @@ Seven runs each, in new homes, on a shared 32-core VM at a load average of about
 | `cluster down` | 35 | 32 to 44 |
 | 50 concurrent first `record --required -- true` (none of 350 refused) | 618 | 414 to 661 |
 
+## The admission timeout
+
+With the whole test suite running on two cores, 8 of 50 concurrent first `record`s were refused at the fleet's timeout of 200 ms. Local
+stores share the scripts' CPU and disk, which a fleet's do not. Eight busy loops alone reproduced no refusal. Six busy loops in sessions
+of their own, and two writers that sync 32 MiB in a loop, all on the same two cores, did. Four alternating runs of 50 scripts each:
+
+| Variant | Refused | Seconds for all 50 |
+|---|---|---|
+| 200 ms | 5, 1, 15, 3 | 6.7 to 8.9 |
+| 200 ms, and only one `record` runs `cluster up` while the others sleep on a lock | 9, 11, 7, 1 | 6.0 to 8.8 |
+| The same with 1 s | 0, 0, 0, 0 | 5.8 to 9.3 |
+
+The first guess, that the 49 redundant `cluster up` processes starve the stores, was wrong, and that change was dropped. A local cluster
+now waits 1 s. The cost is that a script starts up to 0.8 s later while two stores are frozen.
+
 ## Mistakes
 
 - A store first counted as ready once it could confirm writes. Then `cluster up` could return, and a rolling restart proceed, while an

@@ -91,6 +91,7 @@ type Agent struct {
 	// ScriptQuota bounds the bytes that one script may record. 0 means no bound.
 	ScriptQuota Size `toml:"script_quota"`
 	// AdmissionTimeout is how long a new script waits for a quorum before it is refused.
+	// 0 means the default.
 	AdmissionTimeout Duration `toml:"admission_timeout"`
 	MetricsAddress   string   `toml:"metrics_address"`
 }
@@ -111,9 +112,8 @@ func newDefaultConfig(home string) *Config {
 		LogLevel:             "info",
 		Store:                Store{Retention: Duration{72 * time.Hour}},
 		Agent: Agent{
-			SpoolQuota:       4 * GiB,
-			RingQuota:        128 * MiB,
-			AdmissionTimeout: Duration{200 * time.Millisecond},
+			SpoolQuota: 4 * GiB,
+			RingQuota:  128 * MiB,
 		},
 		Recording: Policy{Enabled: true, Percentage: 100},
 	}

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,13 @@ const (
 // LocalPortCount is the number of consecutive ports that a local cluster listens on:
 // three stores, their three metrics endpoints and the agent's.
 const LocalPortCount = 2*GroupSize + 1
+
+// Defaults of Agent.AdmissionTimeout. Local stores compete with the scripts for CPU, so a
+// burst of scripts delays their confirmations (journal/local-cluster.md).
+const (
+	fleetAdmissionTimeout = 200 * time.Millisecond
+	localAdmissionTimeout = time.Second
+)
 
 // maxSocketPathLength is the size of sockaddr_un.sun_path less the terminating zero.
 const maxSocketPathLength = 107
@@ -91,6 +99,11 @@ func (c *Config) applyDefaults() error {
 	c.CacheDirectory = c.resolvePath(cmp.Or(c.CacheDirectory, c.getDefaultCacheDirectory()))
 
 	agent := &c.Agent
+	defaultTimeout := fleetAdmissionTimeout
+	if c.Local != nil {
+		defaultTimeout = localAdmissionTimeout
+	}
+	agent.AdmissionTimeout.Duration = cmp.Or(agent.AdmissionTimeout.Duration, defaultTimeout)
 	agent.SpoolDirectory = c.resolvePath(cmp.Or(agent.SpoolDirectory, c.GetNodeDirectory(AgentName)))
 	agent.RingDirectory = c.resolvePath(cmp.Or(agent.RingDirectory, c.GetDefaultRingDirectory()))
 	if agent.SocketPath != "" {

@@ -102,7 +102,6 @@ func (v *validator) checkAgent(agent *Agent) {
 	v.require(agent.RingQuota >= minRingQuota, "agent.ring_quota", "expected at least %d bytes, found %d", minRingQuota, agent.RingQuota)
 	v.require(agent.HostRingQuota >= 0, "agent.host_ring_quota", "expected a size of at least 0, found %d", agent.HostRingQuota)
 	v.require(agent.ScriptQuota >= 0, "agent.script_quota", "expected a size of at least 0, found %d", agent.ScriptQuota)
-	v.require(agent.AdmissionTimeout.Duration > 0, "agent.admission_timeout", "expected a positive duration")
 	v.checkListenAddress("agent.metrics_address", agent.MetricsAddress)
 }
 
