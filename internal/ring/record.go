@@ -37,8 +37,8 @@ func ParseRecord(data []byte, e *event.Event) (size int, err error) {
 	e.Kind, e.Call, e.Thread = kind, event.Call(header.Call), header.Thread
 	e.Time, e.Access, e.Result = header.Time, header.Access, header.Result
 	e.Arguments = [event.MaxArgumentCount]uint64{}
-	for index, argument := range unsafe.Slice((*uint64)(unsafe.Pointer(&data[RecordHeaderSize])), argumentCount) {
-		e.Arguments[index] = argument
+	for index := range argumentCount {
+		e.Arguments[index] = binary.LittleEndian.Uint64(data[RecordHeaderSize+argumentSize*index:])
 	}
 	e.Buffers = nil
 	if end != buffersOffset {
