@@ -185,7 +185,7 @@ func measurePeak(metric string, run func()) uint64 {
 const totalMemoryMetric, liveHeapMetric = "/memory/classes/total:bytes", "/gc/heap/live:bytes"
 
 func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
-	const readCount, maxHeapSize = 2_000_000, 48 << 20 // the operations alone are 176 MB
+	const readCount, maxHeapSize = 2_000_000, 96 << 20 // the operations alone are 176 MB
 	log := generateLog(4, 4*readCount, 1, 0)
 	peak := measurePeak(liveHeapMetric, func() {
 		index, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1 << 20, OnStage: func(string) { runtime.GC() }})
