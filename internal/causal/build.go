@@ -36,6 +36,8 @@ type builder struct {
 	options   *Options
 	file      *blockFile
 	metadata  metadata
+	// isLarge is true if the recording is large enough for the garbage collector to need tuning.
+	isLarge bool
 
 	source   *access.Source
 	resolver *traffic.Resolver
@@ -88,7 +90,7 @@ func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *
 		if err := cmp.Or(stage.run(ctx), b.scanStore.GetError(), b.edgeStore.GetError(), b.stepStore.GetError()); err != nil {
 			return nil, fmt.Errorf("build the causal index: %w", err)
 		}
-		if b.edges.GetPartitionCount() >= maxPartitionCount {
+		if b.isLarge {
 			runtime.GC() // otherwise the next stage's heap grows on top of this one's garbage
 		}
 	}
@@ -105,7 +107,7 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	workerCount := min(runtime.GOMAXPROCS(0), maxWorkerCount, max(partitionCount, len(processes)))
 	budget := cmp.Or(options.MemoryBudget, defaultMemoryBudget)
 	b := &builder{
-		log: log, processes: processes, options: options, file: file, resolver: resolver,
+		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
 		metadata: metadata{Processes: make([]processMetadata, len(processes))},
 		source:   access.NewSource(log), clocks: infer.NewHostClocks(log), hosts: newHostTable(processes), labels: &labelTable{},
 		workers:   make([]worker, workerCount),

@@ -127,11 +127,12 @@ type nodeState struct {
 	useCount int32
 }
 
-const nodePageSize = 512
+// nodePageSize is large enough for the lists of pages to stay in the cache.
+const nodePageSize = 8192
 
 // nodeTable holds the entries, or the effects, of one process, in pages that are freed when unused.
 type nodeTable struct {
-	pages      []*[nodePageSize]nodeState
+	pages      [][]nodeState
 	liveCounts []int32
 }
 
@@ -158,10 +159,12 @@ func (a *slotAllocator) getState(node nodeID) *nodeState {
 		if last := len(table.pages) - 1; last >= 0 && table.liveCounts[last] == 0 {
 			table.pages[last] = nil
 		}
-		table.pages, table.liveCounts = append(table.pages, make([]*[nodePageSize]nodeState, missingCount)...), append(table.liveCounts, make([]int32, missingCount)...)
+		table.pages, table.liveCounts = append(table.pages, make([][]nodeState, missingCount)...), append(table.liveCounts, make([]int32, missingCount)...)
 	}
-	if table.pages[page] == nil {
-		table.pages[page] = new([nodePageSize]nodeState)
+	if size := len(table.pages[page]); offset >= size && page == 0 { // most processes need only a few nodes
+		table.pages[0] = append(table.pages[0], make([]nodeState, offset+1-size)...)
+	} else if size == 0 {
+		table.pages[page] = make([]nodeState, nodePageSize)
 	}
 	return &table.pages[page][offset]
 }
@@ -171,7 +174,7 @@ func (a *slotAllocator) writeBatch(batch []instruction) {
 	for group := range slices.Chunk(batch, prefetchCount) {
 		sum := a.prefetchSum
 		for index := range group {
-			if table, page, offset := a.locateNode(group[index].node); page < len(table.pages) && table.pages[page] != nil {
+			if table, page, offset := a.locateNode(group[index].node); page < len(table.pages) && offset < len(table.pages[page]) {
 				sum += table.pages[page][offset].slot
 			}
 		}

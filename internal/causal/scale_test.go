@@ -215,6 +215,12 @@ func BenchmarkBuild(b *testing.B) {
 	}
 }
 
+func getCPUTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func measureIndex(b *testing.B, log event.Log) {
 	b.Helper()
 	var eventCount uint64
@@ -223,12 +229,12 @@ func measureIndex(b *testing.B, log event.Log) {
 	}
 	var index *causal.Index
 	var elapsed time.Duration
-	stage, stageStart, report := "", time.Now(), ""
+	stage, stageStart, stageCPU, report := "", time.Now(), getCPUTime(), ""
 	startStage := func(name string) {
 		if stage != "" {
-			report += fmt.Sprintf(" %s %.2fs", stage, time.Since(stageStart).Seconds())
+			report += fmt.Sprintf(" %s %.2fs (CPU %.1fs)", stage, time.Since(stageStart).Seconds(), (getCPUTime() - stageCPU).Seconds())
 		}
-		stage, stageStart = name, time.Now()
+		stage, stageStart, stageCPU = name, time.Now(), getCPUTime()
 	}
 	directory := b.TempDir()
 	peak := measurePeak(totalMemoryMetric, func() {
