@@ -78,7 +78,12 @@ func BenchmarkSaveLatency(b *testing.B) {
 			segment, latencies := generateSegments(1, 2048)[0], make([]time.Duration, streamCount*segmentCount)
 			var clients []*quorum.Client
 			for range streamCount / 10 {
-				clients = append(clients, cluster.NewClient(pki.RoleAgent))
+				client := cluster.NewClient(pki.RoleAgent)
+				for _, name := range client.GetStoreNames() { // connects, as a running agent has
+					_, err := client.GetStatus(b.Context(), name)
+					requireSuccess(b, err)
+				}
+				clients = append(clients, client)
 			}
 			var writers sync.WaitGroup
 			start := time.Now()

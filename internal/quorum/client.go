@@ -11,7 +11,7 @@
 // listings ask all groups, so adding a group moves nothing and hides nothing.
 //
 // The decisions are functions without I/O or a clock: isQuorum, window,
-// mergeListings and the checks in retention.go.
+// mergeListings and checkExpirable.
 package quorum
 
 import (

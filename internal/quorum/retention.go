@@ -30,12 +30,18 @@ func (c *Client) Pin(ctx context.Context, name string) error {
 	if _, err := c.putIntent(ctx, name, object.KindPin); err != nil {
 		return err
 	}
+	intents, err := c.getVerifiedRun(ctx, name)
+	if err != nil {
+		return err
+	}
+	// A listing is not atomic across stores: it can show that an expiry withdrew
+	// its intent and miss the removal that came before. A later one cannot.
 	after, err := c.getVerifiedRun(ctx, name)
 	if err != nil {
 		return err
 	}
 	isRemoved := func(listed Object) bool { return after.removals[listed.group].Covers(listed.Info) }
-	if len(after.selectObjects(object.KindExpiry)) > 0 || slices.ContainsFunc(before.selectObjects(object.KindStream, object.KindRecord), isRemoved) {
+	if len(intents.selectObjects(object.KindExpiry)) > 0 || slices.ContainsFunc(before.selectObjects(object.KindStream, object.KindRecord), isRemoved) {
 		return fmt.Errorf("pin run %q: %w", name, ErrExpiring)
 	}
 	return nil

@@ -116,7 +116,11 @@ func (a actor) writeStream() {
 				a.pause()
 			}
 		}
-		ctx, cancel := context.WithTimeout(a.ctx, 10*time.Millisecond<<a.random.IntN(10))
+		timeout := 10 * time.Millisecond << a.random.IntN(10)
+		if a.random.IntN(2) == 0 {
+			timeout = time.Hour // a restart would hide a writer that has stalled
+		}
+		ctx, cancel := context.WithTimeout(a.ctx, timeout)
 		for length := start.Length + 1; length <= end.Length && writer.WaitUntilSaved(ctx, length) == nil; length++ {
 			a.updateHistory(func(h *history) { h.savedLength = max(h.savedLength, length) })
 		}

@@ -34,7 +34,7 @@ type windowEntry struct {
 type replica struct {
 	sentLength      uint64
 	confirmedLength uint64
-	view            storerpc.View // of the latest confirmation
+	view            storerpc.View // of the confirmation of confirmedLength
 	requestCount    int           // in flight in this epoch
 	epoch           int           // responses to earlier epochs are ignored
 	isProbing       bool          // send one empty append, to learn the store's position
@@ -100,7 +100,9 @@ func (w *window) handleOutcome(sent attempt, response *storerpc.Response, err er
 			replica.sentLength = max(replica.sentLength, w.getLengthAt(response.Size))
 		}
 		replica.isProbing = replica.isProbing && replica.sentLength > sent.endLength && replica.sentLength == w.getEnd().Length
-		replica.confirmedLength, replica.view = sent.endLength, response.View
+		if sent.endLength >= replica.confirmedLength { // responses may come in any order
+			replica.confirmedLength, replica.view = sent.endLength, response.View
+		}
 		return w.advanceSaved(), nil
 	}
 	if errors.Is(err, ErrRemoved) {

@@ -48,7 +48,7 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 			allowed []pki.Role
 		}{
 			{appendKind("run", object.KindStream), []pki.Role{pki.RoleAgent, pki.RoleAdmin}},
-			{appendKind("run", object.KindRecord), []pki.Role{pki.RoleAgent, pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
+			{appendKind("run", object.KindRecord), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindPin), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindExpiry), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindTombstone), []pki.Role{pki.RoleStore, pki.RoleAdmin}},

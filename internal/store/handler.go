@@ -15,7 +15,7 @@ import (
 
 // writableKinds lists what each role may append.
 var writableKinds = map[pki.Role][]object.Kind{
-	pki.RoleAgent:  {object.KindStream, object.KindRecord, object.KindBlob, object.KindLink},
+	pki.RoleAgent:  {object.KindStream, object.KindBlob, object.KindLink},
 	pki.RoleReader: {object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin},
 	pki.RoleStore: {object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin,
 		object.KindExpiry, object.KindTombstone},
