@@ -19,19 +19,20 @@ struct replay_thread {
 
 static char *get_ring(struct replay_thread *thread, size_t offset) { return (char *)thread->control + offset; }
 
-static void publish(struct replay_thread *thread) {
+// Rings a doorbell that is armed with at least the level.
+static void publish(struct replay_thread *thread, uint32_t level) {
   uint32_t *doorbell = (uint32_t *)(ARENA_ADDRESS + thread->control->doorbell_offset);
   thread->call_head += thread->output.cursor - thread->output_start;
   thread->output_start = thread->output.cursor;
   STORE(thread->control->command_tail, thread->command_tail);
   EXCHANGE(thread->control->call_head, thread->call_head);
-  if (LOAD(*doorbell) && EXCHANGE(*doorbell, 0)) INVOKE(SYS_futex, doorbell, FUTEX_WAKE, 1);
+  if (LOAD(*doorbell) >= level && EXCHANGE(*doorbell, 0)) INVOKE(SYS_futex, doorbell, FUTEX_WAKE, 1);
 }
 
 static void wait_while_equal(struct replay_thread *thread, uint32_t *variable, uint32_t value) {
   struct control *control = thread->control;
   if (LOAD(*variable) != value) return;
-  publish(thread);
+  publish(thread, WAKE_ON_BLOCK);
   for (uint32_t count = 0; LOAD(*variable) == value; count++) {
     if (count < LOAD(control->spin_count)) {
       __asm__ volatile("pause");
@@ -45,7 +46,7 @@ static void wait_while_equal(struct replay_thread *thread, uint32_t *variable, u
 
 bool extend_output(struct thread *base) {
   struct replay_thread *thread = (struct replay_thread *)base;
-  publish(thread);
+  publish(thread, WAKE_ON_RECORD);
   wait_while_equal(thread, &thread->control->call_tail, thread->call_head - CHANNEL_RING_SIZE);
   size_t offset = thread->call_head % CHANNEL_RING_SIZE, free_size = CHANNEL_RING_SIZE - (thread->call_head - LOAD(thread->control->call_tail));
   thread->output.cursor = thread->output_start = get_ring(thread, CHANNEL_CALL_OFFSET) + offset;
@@ -95,7 +96,7 @@ static void begin_reply(struct replay_thread *thread, long result) {
 
 static void end_record(struct replay_thread *thread) {
   write_bytes(&thread->base, "", 1);
-  publish(thread);
+  publish(thread, WAKE_ON_RECORD);
 }
 
 static void send_reply(struct replay_thread *thread, long result) {

@@ -5,11 +5,11 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
 )
 
 // Gate holds one event of a process until another process has entered an access.
@@ -64,27 +64,37 @@ type projection struct {
 	processClocks, slots []clock
 	ownColumns           []int8
 	waitCounts           []uint32
+	coveredCounts        []uint32 // as GateUpdate.CoveredCount
 	enteredCount         uint32 // the operand of a pending opcodeEntered, or 0
 	prefetchSum          uint32
 }
 
-func (i *Index) runProjection(ctx context.Context, p *projection) error {
+func (i *Index) allocateClocks(p *projection) {
+	p.coveredCounts = make([]uint32, len(i.processes))
 	p.processClocks, p.slots = make([]clock, len(i.processes)), make([]clock, i.metadata.SlotCount+1)
 	p.ownColumns, p.waitCounts = slices.Repeat([]int8{-1}, len(i.processes)), make([]uint32, len(i.processes))
 	for column, process := range p.columns {
 		p.ownColumns[process] = int8(column)
 	}
+}
+
+func (i *Index) runProjection(ctx context.Context, p *projection) error {
+	i.allocateClocks(p)
 	var content []byte
 	for _, location := range i.metadata.Order {
 		var err error
 		if content, err = i.readBlock(location, content); cmp.Or(err, ctx.Err()) != nil {
 			return cmp.Or(err, ctx.Err())
 		}
-		for batch := range slices.Chunk(content, prefetchCount*instructionSize) {
-			p.executeBatch(batch)
-		}
+		p.executeBlock(content)
 	}
 	return nil
+}
+
+func (p *projection) executeBlock(content []byte) {
+	for batch := range slices.Chunk(content, prefetchCount*instructionSize) {
+		p.executeBatch(batch)
+	}
 }
 
 // executeBatch first loads the slots of all its instructions, so that their cache misses overlap.
@@ -121,6 +131,7 @@ func (p *projection) executeBatch(batch []byte) {
 
 // markEntry turns the clock of a selected process into that of its Entry.
 func (p *projection) markEntry(saved *clock, process, accessNumber uint32) {
+	p.coveredCounts[process] = accessNumber
 	for column := range saved {
 		saved[column] |= p.impliedFlag
 	}
@@ -132,6 +143,7 @@ func (p *projection) markEntry(saved *clock, process, accessNumber uint32) {
 // addGates reports the components of awaited that a process does not yet follow and that no other implies.
 func (p *projection) addGates(process uint32, gate Gate, awaited *clock, mask uint32) {
 	p.waitCounts[process]++
+	p.coveredCounts[process] = max(p.coveredCounts[process]+1, gate.Access) - 1
 	known := &p.processClocks[process]
 	for column, followed := range p.columns {
 		if value := awaited[column] & mask; value&clockImplied == 0 && value>>clockShift > known[column]>>clockShift && followed != int(process) {
@@ -149,69 +161,121 @@ func (c *clock) joinClock(other *clock, mask uint32) {
 	}
 }
 
-// BuildPlan projects the graph onto the selected processes. Order that passes through other
-// processes or through effects becomes a direct gate, and gates that others imply are dropped.
-func (i *Index) BuildPlan(ctx context.Context, selected []int, useInferred bool) (*Plan, error) {
+// rankedGate is a gate with its position among the waits of its process.
+type rankedGate struct {
+	Gate
+	waitCount uint32
+}
+
+// planPass is a projection that collects its gates.
+type planPass struct {
+	projection
+	gates [][]rankedGate // by process
+}
+
+func (i *Index) markProcesses(selected []int) []bool {
 	isSelected := make([]bool, len(i.processes))
 	for _, process := range selected {
 		isSelected[process] = true
 	}
-	plan := &Plan{Gates: make([][]Gate, len(i.processes))}
-	if err := i.countEdges(plan, isSelected, useInferred); err != nil || len(selected) < 2 {
-		return plan, err
+	return isSelected
+}
+
+// newPlanPasses divides the selected processes among passes, in ascending order.
+func (i *Index) newPlanPasses(selected []int, useInferred bool) (passes []*planPass) {
+	if len(selected) < 2 {
+		return nil
 	}
+	isSelected := i.markProcesses(selected)
 	// A process that no edge starts from needs no column.
 	followed := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(selected))), func(process int) bool { return !i.hasOutgoing[process] })
-	type rankedGate struct {
-		Gate
-		waitCount uint32
-	}
-	var mutex sync.Mutex
-	passResults := make([][][]rankedGate, len(i.processes))
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
 	for columns := range slices.Chunk(followed, columnCount) {
-		group.Go(func() error {
-			gates := make([][]rankedGate, len(i.processes))
-			err := i.runProjection(groupContext, &projection{
-				isSelected: isSelected, columns: columns, useInferred: useInferred, impliedFlag: clockImplied,
-				addGate: func(process uint32, gate Gate, waitCount, _ uint32) {
-					gates[process] = append(gates[process], rankedGate{gate, waitCount})
-				},
-			})
-			mutex.Lock()
-			defer mutex.Unlock()
-			for process, found := range gates {
-				if len(found) > 0 {
-					passResults[process] = append(passResults[process], found)
-				}
+		pass := &planPass{projection: projection{isSelected: isSelected, columns: columns, useInferred: useInferred, impliedFlag: clockImplied}}
+		pass.addGate = func(process uint32, gate Gate, waitCount, _ uint32) {
+			if pass.gates == nil {
+				pass.gates = make([][]rankedGate, len(isSelected))
 			}
-			return err
+			pass.gates[process] = append(pass.gates[process], rankedGate{gate, waitCount})
+		}
+		passes = append(passes, pass)
+	}
+	return passes
+}
+
+// takeGates returns the gates by process that were found since the last call, or nil.
+func (p *planPass) takeGates() (gates [][]rankedGate) {
+	gates, p.gates = p.gates, nil
+	return gates
+}
+
+func forEachIndex(count int, run func(index int)) {
+	var next atomic.Int64
+	var running sync.WaitGroup
+	for range min(count, runtime.GOMAXPROCS(0)) {
+		running.Go(func() {
+			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+				run(index)
+			}
 		})
 	}
-	if err := group.Wait(); err != nil {
+	running.Wait()
+}
+
+// mergeGates orders the gates of each process by their wait, and then by pass. It is a
+// counting sort, since the waits of a process are numbered densely.
+func mergeGates(byPass [][][]rankedGate, processCount int) [][]Gate {
+	merged := make([][]Gate, processCount)
+	forEachIndex(processCount, func(process int) {
+		var lists [][]rankedGate
+		firstWait, lastWait := uint32(math.MaxUint32), uint32(0)
+		for _, gates := range byPass {
+			if gates != nil && len(gates[process]) > 0 {
+				list := gates[process]
+				lists, firstWait, lastWait = append(lists, list), min(firstWait, list[0].waitCount), max(lastWait, list[len(list)-1].waitCount)
+			}
+		}
+		if lists == nil {
+			return
+		}
+		offsets := make([]uint32, lastWait-firstWait+2)
+		for _, list := range lists {
+			for index := range list {
+				offsets[list[index].waitCount-firstWait+1]++
+			}
+		}
+		for index := range len(offsets) - 1 {
+			offsets[index+1] += offsets[index]
+		}
+		merged[process] = make([]Gate, offsets[len(offsets)-1])
+		for _, list := range lists {
+			for index := range list {
+				offset := &offsets[list[index].waitCount-firstWait]
+				merged[process][*offset] = list[index].Gate
+				*offset++
+			}
+		}
+	})
+	return merged
+}
+
+// BuildPlan projects the graph onto the selected processes. Order that passes through other
+// processes or through effects becomes a direct gate, and gates that others imply are dropped.
+func (i *Index) BuildPlan(ctx context.Context, selected []int, useInferred bool) (*Plan, error) {
+	plan, err := i.CountEdges(selected, useInferred)
+	if err != nil {
 		return nil, err
 	}
-	var merges errgroup.Group
-	merges.SetLimit(runtime.GOMAXPROCS(0))
-	for process, results := range passResults {
-		if len(results) == 0 {
-			continue
-		}
-		passResults[process] = nil
-		merges.Go(func() error {
-			ranked := slices.Concat(results...)
-			slices.SortFunc(ranked, func(first, second rankedGate) int {
-				return cmp.Or(cmp.Compare(first.waitCount, second.waitCount), cmp.Compare(first.Process, second.Process))
-			})
-			plan.Gates[process] = make([]Gate, len(ranked))
-			for index := range ranked {
-				plan.Gates[process][index] = ranked[index].Gate
-			}
-			return nil
-		})
+	passes := i.newPlanPasses(selected, useInferred)
+	gates, failures := make([][][]rankedGate, len(passes)), make([]error, len(passes))
+	forEachIndex(len(passes), func(index int) {
+		failures[index] = i.runProjection(ctx, &passes[index].projection)
+		gates[index], passes[index] = passes[index].gates, nil
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
 	}
-	return plan, merges.Wait()
+	plan.Gates = mergeGates(gates, len(i.processes))
+	return plan, nil
 }
 
 func (i *Index) countEdges(plan *Plan, isSelected []bool, useInferred bool) error {

@@ -79,6 +79,7 @@ const DoorbellCount = ArenaHeaderSize / cacheLineSize
 // Doorbell wakes one poller. The poller arms it, checks its channels once more, and waits.
 type Doorbell struct {
 	offset  uint32
+	level   uint32
 	isArmed *uint32
 }
 
@@ -87,8 +88,12 @@ func (a *Arena) GetDoorbell(index int) *Doorbell {
 	return &Doorbell{offset: uint32(index * cacheLineSize), isArmed: (*uint32)(unsafe.Pointer(&a.memory[index*cacheLineSize]))}
 }
 
-// Arm asks for a wake-up at the next Ring, or at the next record of any shim that uses this doorbell.
-func (d *Doorbell) Arm() { atomic.StoreUint32(d.isArmed, 1) }
+// Arm asks for a wake-up at the next Ring, or from any shim that uses this doorbell.
+// level is WakeOnBlock or WakeOnRecord.
+func (d *Doorbell) Arm(level uint32) {
+	d.level = level
+	atomic.StoreUint32(d.isArmed, level)
+}
 
 // Disarm withdraws Arm.
 func (d *Doorbell) Disarm() { atomic.StoreUint32(d.isArmed, 0) }
@@ -104,7 +109,7 @@ func (d *Doorbell) Wait(timeout time.Duration) {
 	const futexWait = 0
 	timespec := unix.NsecToTimespec(int64(timeout))
 	// Every error (interruption, timeout, changed value) means that the caller checks again.
-	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(d.isArmed)), futexWait, 1, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(d.isArmed)), futexWait, uintptr(d.level), uintptr(unsafe.Pointer(&timespec)), 0, 0)
 }
 
 func wakeIfSet(futex *uint32) {

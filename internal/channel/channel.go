@@ -48,6 +48,9 @@ func (c *Channel) HasEnded() bool {
 	return atomic.LoadUint32(&c.control.Owner)&futexOwnerDied != 0
 }
 
+// IsShimWaiting reports whether the shim sleeps.
+func (c *Channel) IsShimWaiting() bool { return atomic.LoadUint32(&c.control.IsWaiting) != 0 }
+
 // Send queues a command until Flush.
 func (c *Channel) Send(kind uint16, payload []byte, arguments ...uint64) {
 	command := Command{Kind: kind, PayloadSize: uint32(len(payload))}
@@ -150,7 +153,7 @@ func (c *Channel) Await(doorbell *Doorbell, record *event.Event, timeout time.Du
 	const checkInterval = 10 * time.Millisecond
 	defer doorbell.Disarm()
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
-		doorbell.Arm()
+		doorbell.Arm(WakeOnRecord)
 		hasEnded := c.HasEnded()
 		c.Flush()
 		if isReceived, err := c.Receive(record); isReceived || err != nil {

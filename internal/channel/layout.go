@@ -44,7 +44,7 @@ type Control struct {
 	CallTail    uint32
 	// SpinCount is how many times the shim polls before it sleeps.
 	SpinCount uint32
-	// DoorbellOffset locates a futex in the arena. The shim wakes it if it is 1.
+	// DoorbellOffset locates a futex in the arena. See WakeOnBlock.
 	DoorbellOffset uint32
 	_              [12]uint32
 
@@ -57,6 +57,12 @@ type Control struct {
 	// Owner is a robust futex, in which the kernel sets FUTEX_OWNER_DIED when the process ends.
 	Owner uint32
 }
+
+// The values of an armed doorbell, which say when a shim rings it.
+const (
+	WakeOnBlock  = 1 // when it has run out of commands or of space for records
+	WakeOnRecord = 2 // also at each record
+)
 
 // Values of Command.Kind, with their arguments and payload.
 const (

@@ -25,7 +25,7 @@ type replayFlags struct {
 	*inspection
 	outputDirectory, tracePath, until string
 	sources                           []string
-	omitsInferred                     bool
+	omitsInferred, isLockstep         bool
 
 	rejectedEdges []causal.Edge // found by buildOptions
 	live          liveReplay
@@ -54,6 +54,7 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 	command.Flags().StringArrayVar(&flags.sources, "source", nil, "use an edited file or directory: `RECORDED_PATH=LOCAL_PATH` (repeatable)")
 	command.Flags().BoolVar(&flags.omitsInferred, "no-inferred", false, "leave out the inferred edges")
 	command.Flags().StringArrayVar(&flags.live.routes, "live", nil, "forward a peer's requests to a scratch copy and compare the replies: `RECORDED_ADDRESS=SCRATCH_ADDRESS` (repeatable)")
+	command.Flags().BoolVar(&flags.isLockstep, "lockstep", false, "do not let a script compute past a closed gate; slower, with the same result")
 	command.MarkFlagsMutuallyExclusive("live", "until")
 	return command
 }
@@ -66,7 +67,16 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 		return err
 	}
 	defer func() { err = errors.Join(err, opened.Close()) }()
-	options, err := f.buildOptions(ctx, opened)
+	selected, err := selectProcesses(opened, f.processPatterns)
+	if err != nil {
+		return err
+	}
+	index, err := openIndex(ctx, opened)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, index.Close()) }()
+	options, err := f.buildOptions(ctx, opened, index, selected)
 	if err != nil {
 		return err
 	}
@@ -93,25 +103,19 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 	return err
 }
 
-func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Recording) (_ *replay.Options, err error) {
-	selected, err := selectProcesses(opened, f.processPatterns)
-	if err != nil {
-		return nil, err
-	}
+func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Recording, index *causal.Index, selected []int) (_ *replay.Options, err error) {
 	processes := opened.ListProcesses()
-	options := &replay.Options{Log: opened, Selected: replay.ExpandSelection(processes, selected)}
+	options := &replay.Options{Log: opened, Selected: replay.ExpandSelection(processes, selected), RunsAhead: !f.isLockstep && len(f.live.routes) == 0}
 	if len(f.sources) > 0 {
 		if options.Sources, err = edit.ParseSources(f.sources, listWorkingDirectories(processes)); err != nil {
 			return nil, newUsageError("%w", err)
 		}
 	}
-	index, err := openIndex(ctx, opened)
-	if err != nil {
+	if options.Plan, err = index.CountEdges(options.Selected, !f.omitsInferred); err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, index.Close()) }()
-	if options.Plan, err = index.BuildPlan(ctx, options.Selected, !f.omitsInferred); err != nil {
-		return nil, err
+	options.StreamGates = func(ctx context.Context, deliver func([]causal.GateUpdate) error) error {
+		return index.StreamGates(ctx, options.Selected, !f.omitsInferred, deliver)
 	}
 	if !f.omitsInferred {
 		if f.rejectedEdges, err = index.ListRejected(); err != nil {

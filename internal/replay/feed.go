@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/causal"
 	"reprise/internal/channel"
 	"reprise/internal/event"
 )
@@ -18,8 +17,12 @@ const (
 
 func (p *process) feedAvailable() (hasProgress bool, err error) {
 	p.state = StateRunning
+	// Refilling in bursts wakes the script once for hundreds of calls.
+	if p.isQueueFull && p.checks.getLength() > maxQueuedChecks/2 {
+		return false, nil
+	}
 	for range maxEventsPerStep {
-		if p.checks.getLength() >= maxQueuedChecks || p.channel != nil && p.channel.GetUnsentSize() > channel.RingSize {
+		if p.isQueueFull = p.checks.getLength() >= maxQueuedChecks; p.isQueueFull || p.channel != nil && p.channel.GetUnsentSize() > channel.RingSize {
 			break
 		}
 		next, err := p.peekEvent()
@@ -89,8 +92,14 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if isSignalAfterCall := e.Call == event.CallSignal && (e.Kind == event.KindExit || e.Arguments[2] != 0); p.needsResume && !isSignalAfterCall {
 		p.resume()
 	}
-	if e.Kind != event.KindInput && !p.isPermitted(e) {
-		return false, nil
+	if e.Kind != event.KindInput && !p.session.options.RunsAhead {
+		var isPermitted bool
+		if isPermitted, p.state = p.checkGates(e, p.fedCount); !isPermitted {
+			if p.state == StateWaiting && p.checks.isEmpty() {
+				p.advanceOutputTime(e.Time)
+			}
+			return false, nil
+		}
 	}
 	if p.editor != nil && !p.isLoading {
 		if isHandled, isFed, err := p.feedEdited(owner, e); isHandled {
@@ -118,40 +127,6 @@ func (p *process) haltAtGap(gap event.Gap) bool {
 	}
 	p.state, p.gap = StateAtGap, gap
 	return true
-}
-
-// isPermitted reports whether the gates of an Entry or Exit are open and Options.Control proceeds.
-func (p *process) isPermitted(e *event.Event) bool {
-	phase := causal.PhaseEntry
-	if e.Kind == event.KindExit {
-		phase = causal.PhaseExit
-	}
-	for ; len(p.gates) > 0 && uint64(p.gates[0].Access) == e.Access && p.gates[0].Phase == phase; p.gates = p.gates[1:] {
-		gate := p.gates[0]
-		awaited := p.session.processes[gate.Process]
-		if awaited.enteredCount.Load() >= uint64(gate.EnteredAccess) {
-			continue
-		}
-		if awaited.watch(p.poller); awaited.enteredCount.Load() < uint64(gate.EnteredAccess) {
-			p.waitAt(gate, e)
-			return false
-		}
-	}
-	if control := p.session.options.Control; control != nil {
-		decision := control(p.index, e)
-		if decision == Hold {
-			p.state = StateHeld
-		}
-		return decision == Proceed
-	}
-	return true
-}
-
-func (p *process) waitAt(gate causal.Gate, e *event.Event) {
-	p.state, p.closedGate = StateWaiting, gate
-	if p.checks.isEmpty() {
-		p.advanceOutputTime(e.Time)
-	}
 }
 
 // resume runs the current thread up to its next call.

@@ -57,7 +57,7 @@ func (p *process) closeChannel() bool {
 	p.session.sandbox.Arena.Release(p.channel)
 	p.channel, p.isExitSent, p.needsResume = nil, false, false
 	p.hasLeftImage.Store(true)
-	p.wakeWatchers()
+	p.counter.wakeWatchers(p.session)
 	return true
 }
 
@@ -103,8 +103,9 @@ func (p *process) isForkComplete(exit *event.Event) bool {
 		return false
 	}
 	if child := p.vforkChild; child != nil {
-		if child.watch(p.poller); !child.hasLeftImage.Load() {
-			p.waitAt(causal.Gate{Access: uint32(exit.Access), Phase: causal.PhaseExit, Process: int32(child.index), EnteredAccess: uint32(child.enteredCount.Load() + 1)}, exit)
+		if child.counter.watch(p.poller); !child.hasLeftImage.Load() {
+			p.state, p.gates.closed = StateWaiting, causal.Gate{Access: uint32(exit.Access), Phase: causal.PhaseExit, Process: int32(child.index), EnteredAccess: uint32(child.counter.enteredCount.Load() + 1)}
+			p.advanceOutputTime(exit.Time)
 			return false
 		}
 		p.vforkChild = nil

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,15 +10,33 @@ import (
 	"reprise/internal/channel"
 )
 
+// The measurements behind these values are in journal/gating.md and journal/replay-scale.md.
 const (
 	// A hand-off costs under a microsecond between spinning threads and tens of
 	// microseconds through a futex, but spinning collapses once threads outnumber cores.
-	// See journal/gating.md.
-	pollerSpinTime = 200 * time.Microsecond
-	shimSpinCount  = 4000
+	lockstepSpinTime = 200 * time.Microsecond
+	shimSpinCount    = 4000
+	// When scripts run ahead, a poller spins only for another poller's counters. It collects
+	// the calls of its scripts once per round, instead of being woken for each.
+	runAheadSpinTime = 50 * time.Microsecond
+	roundInterval    = 500 * time.Microsecond
+	// partialIdleTime keeps the pollers of a partial session alive between counters from elsewhere.
+	partialIdleTime = 50 * time.Millisecond
 
 	watchdogInterval = 20 * time.Millisecond
+
+	coresPerPoller             = 4
+	runAheadProcessesPerPoller = 8
+	maxPollerCount             = 64 // counter.waitingPollers has a bit for each
 )
+
+func choosePollerCount(options *Options) int {
+	usefulCount := len(options.Selected)
+	if options.RunsAhead {
+		usefulCount = (usefulCount + runAheadProcessesPerPoller - 1) / runAheadProcessesPerPoller
+	}
+	return max(1, min(options.CoreCount/coresPerPoller, usefulCount, maxPollerCount))
+}
 
 // poller steps a share of the processes.
 type poller struct {
@@ -27,11 +44,21 @@ type poller struct {
 	index     int
 	doorbell  *channel.Doorbell
 	processes []*process
-	isIdle    bool // guarded by session.mutex
+	// knownCounts are earlier values of the counters, which open most gates without a cache miss.
+	knownCounts []uint32
+	round       uint64
+	isArmed     bool
+
+	_      [cacheLineSize]byte // other threads write the rest
+	isIdle bool                // guarded by session.mutex
 
 	arrivalMutex sync.Mutex
 	arrivals     []*process
 	hasArrivals  atomic.Bool
+}
+
+func newPoller(session *Session, index int) *poller {
+	return &poller{session: session, index: index, doorbell: session.sandbox.Arena.GetDoorbell(index), knownCounts: make([]uint32, len(session.counters))}
 }
 
 func (p *poller) addProcess(arrival *process) {
@@ -43,24 +70,31 @@ func (p *poller) addProcess(arrival *process) {
 }
 
 func (p *poller) run(ctx context.Context) {
-	lastProgress := time.Now()
-	nextWatchdog := lastProgress
+	startTime := time.Now()
 	for _, process := range p.processes {
-		process.progressTime = lastProgress
+		process.progressTime = startTime
 	}
+	var lastProgress, nextRound, nextWatchdog time.Duration
 	for !p.session.isStopping.Load() {
-		hasProgress, now := p.stepAll(), time.Now()
-		if now.After(nextWatchdog) {
-			nextWatchdog = now.Add(watchdogInterval)
-			p.runWatchdog(ctx, now)
+		hasProgress, now := p.stepAll(), time.Since(startTime)
+		if now >= nextRound {
+			nextRound, p.round = now+roundInterval, p.round+1
 		}
-		switch {
-		case hasProgress:
+		if now >= nextWatchdog {
+			nextWatchdog = now + watchdogInterval
+			p.runWatchdog(ctx, startTime.Add(now))
+		}
+		if idleTime := now - lastProgress; hasProgress || !p.shouldSpin(idleTime) && p.sleep(idleTime) {
 			lastProgress = now
-		case now.Sub(lastProgress) > pollerSpinTime:
-			p.sleep()
 		}
 	}
+}
+
+func (p *poller) shouldSpin(idleTime time.Duration) bool {
+	if !p.session.options.RunsAhead {
+		return idleTime < lockstepSpinTime
+	}
+	return idleTime < runAheadSpinTime && len(p.session.pollers) > 1
 }
 
 func (p *poller) stepAll() (hasProgress bool) {
@@ -87,17 +121,28 @@ func (p *poller) stepAll() (hasProgress bool) {
 
 // sleep waits for the doorbell. The poller that is last to become idle ends the run: a
 // doorbell that is still armed has not been rung since its poller found nothing to do.
-func (p *poller) sleep() {
-	p.doorbell.Arm()
-	defer p.doorbell.Disarm()
-	if p.stepAll() || p.session.isStopping.Load() {
-		return
+func (p *poller) sleep(idleTime time.Duration) (hasProgress bool) {
+	level, timeout := uint32(channel.WakeOnRecord), watchdogInterval
+	if p.session.options.RunsAhead && idleTime < roundInterval {
+		level, timeout = channel.WakeOnBlock, roundInterval
+	} else {
+		p.round++ // the last look at the channels must not be skipped
 	}
-	if !slices.ContainsFunc(p.processes, (*process).isBusy) && p.setIdle(true) {
+	p.doorbell.Arm(level)
+	defer p.doorbell.Disarm()
+	p.isArmed = true
+	hasProgress, p.isArmed = p.stepAll(), false
+	if hasProgress || p.session.isStopping.Load() {
+		return hasProgress
+	}
+	mayEnd := !p.session.options.IsPartial || idleTime >= partialIdleTime || p.session.liveCount.Load() == 0
+	if mayEnd && !slices.ContainsFunc(p.processes, (*process).isBusy) && p.setIdle(true) {
 		p.session.stop()
 	}
-	p.doorbell.Wait(watchdogInterval)
+	p.doorbell.Wait(timeout)
 	p.setIdle(false)
+	p.round++
+	return false
 }
 
 func (p *poller) setIdle(isIdle bool) (areAllIdle bool) {
@@ -123,7 +168,7 @@ func (p *poller) runWatchdog(ctx context.Context, now time.Time) {
 }
 
 func (s *Session) getSpinCount() uint32 {
-	if int(s.liveCount.Load())+len(s.pollers) > runtime.GOMAXPROCS(0) {
+	if s.options.RunsAhead || int(s.liveCount.Load())+len(s.pollers) > s.options.CoreCount {
 		return 0
 	}
 	return shimSpinCount

@@ -1,11 +1,9 @@
 package replay
 
 import (
-	"math/bits"
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/causal"
 	"reprise/internal/channel"
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
@@ -22,20 +20,19 @@ type process struct {
 	children map[uint64]*process // by the access that creates them
 	output   *scriptOutput
 
-	enteredCount   atomic.Uint64 // the counter that gates compare
-	hasLeftImage   atomic.Bool   // it has ended or executed a program, which releases a vfork parent
-	waitingPollers atomic.Uint64 // a bit for each poller to wake when either changes
-	outputTime     atomic.Int64  // no later output of this process is older
+	counter      *counter
+	hasLeftImage atomic.Bool  // it has ended or executed a program, which releases a vfork parent
+	outputTime   atomic.Int64 // no later output of this process is older
 
 	state   State
 	gap     event.Gap
 	channel *channel.Channel // nil before the first program starts and after the end
 
+	gates gateList // the verifier's if the script runs ahead, and otherwise the feeder's
+
 	// The feeder.
 	events       <-chan batch
 	batch        []event.Event
-	gates        []causal.Gate
-	closedGate   causal.Gate
 	fedCount     uint64 // entries
 	needsResume  bool   // the running thread's call is finished
 	isLoading    bool   // between an exec and its image
@@ -45,10 +42,15 @@ type process struct {
 	memory       addressSpace
 	vforkChild   *process
 	isExitSent   bool
+	isQueueFull  bool          // until half of the checks have run
 	editor       *edit.Process // nil unless sources are edited
 
 	// The verifier.
 	checks       checkQueue
+	enteredCount uint64 // ahead of counter within one step
+	isAtGate     bool   // the next check may not run yet, for the reason in gateState
+	gateState    State
+	polledRound  uint64 // the poller's round in which the channel was last found empty
 	table        *descriptor.Table
 	record       event.Event
 	recordedTime int64 // of the last verified event that has one
@@ -73,11 +75,12 @@ type thread struct {
 func newProcess(session *Session, index int, summary *event.Process, poller *poller) *process {
 	created := &process{
 		session: session, poller: poller, index: index, summary: summary, children: map[uint64]*process{},
-		gates: session.options.Plan.Gates[index], waitStatus: event.UnknownStatus, isLoading: summary.Parent == event.NoParent,
+		counter: &session.counters[index], waitStatus: event.UnknownStatus, isLoading: summary.Parent == event.NoParent,
 	}
 	if summary.Parent == event.NoParent && session.options.Sources != nil {
 		created.editor = session.options.Sources.NewProcess(summary.PID)
 	}
+	created.gates.current = session.options.Plan.Gates[index]
 	created.resetThreads()
 	return created
 }
@@ -113,38 +116,28 @@ func (p *process) step() (hasProgress bool, err error) {
 
 // fail halts the replay, and discards the checks that follow the failed one.
 func (p *process) fail(err error) {
-	p.state, p.checks = StateFailed, checkQueue{}
+	p.state, p.checks, p.isAtGate = StateFailed, checkQueue{}, false
 	p.session.fail(err)
 }
 
 // isBusy reports whether the process will advance without the help of another.
 func (p *process) isBusy() bool {
+	if p.isAtGate {
+		return p.gateState == StateRunning
+	}
 	return p.state == StateRunning || !p.checks.isEmpty()
 }
 
-// watch makes the next change to the process's counters wake poller. The caller checks them again afterwards.
-func (p *process) watch(poller *poller) {
-	if bit := uint64(1) << poller.index; p.waitingPollers.Load()&bit == 0 {
-		p.waitingPollers.Or(bit)
-	}
-}
-
-func (p *process) wakeWatchers() {
-	if p.waitingPollers.Load() == 0 {
-		return
-	}
-	for pollers := p.waitingPollers.Swap(0); pollers != 0; pollers &= pollers - 1 {
-		p.session.pollers[bits.TrailingZeros64(pollers)].doorbell.Ring()
-	}
-}
-
 func (p *process) getStatus() ProcessStatus {
-	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus}
-	if p.state == StateWaiting || p.state == StateHeld {
-		status.Next = &p.batch[0]
+	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.enteredCount, Gap: p.gap, WaitStatus: p.waitStatus}
+	if p.isAtGate {
+		status.State = p.gateState
 	}
-	if p.state == StateWaiting {
-		status.Gate = p.closedGate
+	if status.State == StateWaiting || status.State == StateHeld {
+		status.Next = p.findNextEvent()
+	}
+	if status.State == StateWaiting {
+		status.Gate = p.gates.closed
 	}
 	return status
 }

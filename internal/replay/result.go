@@ -3,6 +3,7 @@ package replay
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"reprise/internal/causal"
@@ -75,32 +76,44 @@ type Result struct {
 }
 
 func (s *Session) buildResult() (*Result, error) {
-	result := &Result{Status: StatusReproduced}
-	stateCounts := map[State]int{}
+	var statuses []ProcessStatus
 	for _, index := range s.options.Selected {
-		status := s.processes[index].getStatus()
-		stateCounts[status.State]++
-		result.Processes = append(result.Processes, status)
+		statuses = append(statuses, s.processes[index].getStatus())
 	}
 	failure := s.getFailure()
-	switch {
-	case errors.As(failure, &result.Divergence):
-		result.Status = StatusDiverged
-	case failure != nil:
+	divergence, isDivergence := errors.AsType[*Divergence](failure)
+	if failure != nil && !isDivergence {
 		return nil, failure
+	}
+	if s.options.IsPartial && divergence == nil && slices.ContainsFunc(statuses, func(status ProcessStatus) bool { return status.State == StateWaiting }) {
+		return &Result{Status: StatusStopped, Processes: statuses}, nil
+	}
+	return NewResult(s.options.Log.ListProcesses(), statuses, divergence)
+}
+
+// NewResult derives the outcome of a replay in which no process advances any more, or
+// reports its stall. divergence may be nil.
+func NewResult(summaries []event.Process, statuses []ProcessStatus, divergence *Divergence) (*Result, error) {
+	result := &Result{Status: StatusReproduced, Processes: statuses, Divergence: divergence}
+	stateCounts := map[State]int{}
+	for _, status := range statuses {
+		stateCounts[status.State]++
+	}
+	switch {
+	case divergence != nil:
+		result.Status = StatusDiverged
 	case stateCounts[StateHeld] > 0:
 		result.Status = StatusStopped
 	case stateCounts[StateAtGap] > 0:
 		result.Status = StatusGap
-	case stateCounts[StateEnded] < len(result.Processes):
-		return nil, s.describeStall(result.Processes)
+	case stateCounts[StateEnded] < len(statuses):
+		return nil, describeStall(summaries, statuses)
 	}
 	return result, nil
 }
 
 // describeStall reports who waits for what when no process can advance.
-func (s *Session) describeStall(statuses []ProcessStatus) error {
-	summaries := s.options.Log.ListProcesses()
+func describeStall(summaries []event.Process, statuses []ProcessStatus) error {
 	var report strings.Builder
 	report.WriteString("the replay stalled:")
 	for _, status := range statuses {

@@ -7,11 +7,16 @@
 // gates of others, and releases its output. An answer that was fed to a diverging script
 // is thus never observed.
 //
+// With Options.RunsAhead the verifier waits at the gates instead of the feeder. What a script
+// computes depends only on its own log, so it may compute early, in long bursts, while the
+// gates decide when each of its calls takes effect. See journal/replay-scale.md.
+//
 // There is no sequencer. A few pollers each step a share of the processes without
 // blocking, and a gate is one atomic load of another process's counter.
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +55,16 @@ type Options struct {
 	// Selected are the indexes of the processes to run, as ExpandSelection returns them.
 	Selected []int
 	Plan     *causal.Plan
+	// StreamGates, if not nil, supplies the gates during the replay, like causal.Index.StreamGates.
+	StreamGates func(ctx context.Context, deliver func([]causal.GateUpdate) error) error
+	// RunsAhead lets a script compute past a closed gate or a Hold. Its calls still take effect
+	// only after the gate has opened, but a stopped process cannot be probed. Edited sources exclude it.
+	RunsAhead bool
+	// IsPartial says that gates also name processes that run elsewhere, whose counters arrive
+	// through SetCounter. Run then returns StatusStopped for as long as a process waits.
+	IsPartial bool
+	// CoreCount is the number of cores to plan for. The default is GOMAXPROCS.
+	CoreCount int
 	// Sources, if not nil, replaces recorded files by edited ones.
 	Sources *edit.Sources
 	// StallTimeout is how long a script may run without making a call, in addition to ten
@@ -62,17 +77,23 @@ type Options struct {
 	// Observe receives each verified Entry and Exit before any event that a gate orders
 	// after it. An error halts the replay, as a divergence if it is a *Divergence.
 	Observe func(processIndex int, e *event.Event) error
+	// Advance receives the counter of a process when it has grown, after Observe and before the gates see it.
+	Advance func(processIndex int, enteredCount uint64)
 	// WriteOutput receives what a script and its descendants wrote to its standard
 	// output and error, in the recorded order. scriptIndex is the script's first process.
 	WriteOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
 }
 
-// Session is one replay. Its methods, except Wake, must not be called concurrently.
+// Session is one replay. Its methods, except Wake, SetCounter and GetProgress,
+// must not be called concurrently.
 type Session struct {
 	options   Options
 	sandbox   *sandbox.Sandbox
 	processes []*process // by index; nil if not selected
+	counters  []counter  // by index
 	pollers   []*poller
+	// isGateListComplete is set once Options.StreamGates has delivered every gate.
+	isGateListComplete atomic.Bool
 
 	// lifetime ends the prefetchers at Close.
 	lifetime    context.Context
@@ -107,17 +128,20 @@ func Start(options Options) (*Session, error) {
 	if options.StallTimeout == 0 {
 		options.StallTimeout = DefaultStallTimeout
 	}
+	options.CoreCount = cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
+	options.RunsAhead = options.RunsAhead && options.Sources == nil
 	started, err := sandbox.Start()
 	if err != nil {
 		return nil, err
 	}
 	session := &Session{options: options, sandbox: started, processes: make([]*process, len(options.Log.ListProcesses()))}
 	session.lifetime, session.cancel = context.WithCancel(context.Background())
-	const coresPerPoller, maxPollerCount = 4, 64 // process.waitingPollers has a bit for each
-	for index := range max(1, min(runtime.GOMAXPROCS(0)/coresPerPoller, len(options.Selected), maxPollerCount)) {
-		session.pollers = append(session.pollers, &poller{session: session, index: index, doorbell: started.Arena.GetDoorbell(index)})
+	session.counters = make([]counter, len(session.processes))
+	for index := range choosePollerCount(&options) {
+		session.pollers = append(session.pollers, newPoller(session, index))
 	}
 	session.createProcesses()
+	session.startGateStream()
 	return session, nil
 }
 

@@ -72,9 +72,11 @@ func (r *replayer) getOutcome(result *replay.Result) shimtest.Outcome {
 
 func requireReproduced(t *testing.T, log *shimtest.Log, recorded shimtest.Outcome) {
 	t.Helper()
-	session := startReplay(t, log, replay.Options{})
-	if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed != recorded {
-		t.Fatalf("replayed %+v, recorded %+v", replayed, recorded)
+	for _, runsAhead := range []bool{false, true} {
+		session := startReplay(t, log, replay.Options{RunsAhead: runsAhead})
+		if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed != recorded {
+			t.Fatalf("with RunsAhead %v replayed %+v, recorded %+v", runsAhead, replayed, recorded)
+		}
 	}
 }
 

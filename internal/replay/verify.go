@@ -48,28 +48,52 @@ func (q *checkQueue) push(next check) {
 	q.checks = append(q.checks, next)
 }
 
+// maxChecksPerStep bounds the delay before other processes see the counter.
+const maxChecksPerStep = 256
+
 func (p *process) verifyAvailable() (hasProgress bool, err error) {
-	for !p.checks.isEmpty() {
+	if p.isAtGate && p.gateState == StateWaiting && !p.poller.isGateOpen(&p.gates.closed) {
+		return false, nil
+	}
+	p.isAtGate = false
+	checkCount := 0
+	for ; checkCount < maxChecksPerStep && !p.checks.isEmpty() && err == nil; checkCount++ {
 		next := p.checks.checks[p.checks.head]
-		if next.kind < checkEqual {
-			isReceived, err := p.channel.Receive(&p.record)
-			if err != nil {
-				return false, p.newDivergence(p.findNextEvent(), nil, err.Error())
-			}
-			if !isReceived {
-				break
-			}
+		var isReady bool
+		if isReady, err = p.prepareCheck(&next); !isReady {
+			break
 		}
 		p.checks.head++
-		if err := p.runCheck(&next); err != nil {
-			return false, err
-		}
-		hasProgress = true
+		err = p.runCheck(&next)
 	}
-	if hasProgress {
+	if checkCount > 0 {
 		p.advanceOutputTime(p.recordedTime)
+		p.publishCounter()
 	}
-	return hasProgress, nil
+	return checkCount > 0, err
+}
+
+// prepareCheck reports whether the record of a check has arrived and its gates are open.
+func (p *process) prepareCheck(next *check) (isReady bool, err error) {
+	runsAhead := p.session.options.RunsAhead
+	switch {
+	case next.kind < checkEqual:
+		if runsAhead && p.polledRound == p.poller.round && (!p.poller.isArmed || !p.channel.IsShimWaiting()) {
+			return false, nil
+		}
+		if isReady, err = p.channel.Receive(&p.record); err != nil {
+			return false, p.newDivergence(p.findNextEvent(), nil, err.Error())
+		} else if !isReady {
+			p.polledRound = p.poller.round
+		}
+		return isReady, nil
+	case runsAhead && next.kind != checkFork && next.event.Kind != event.KindInput:
+		if isReady, p.gateState = p.checkGates(next.event, p.enteredCount); !isReady {
+			p.isAtGate, p.recordedTime = true, max(p.recordedTime, next.event.Time)
+		}
+		return isReady, nil
+	}
+	return true, nil
 }
 
 func (p *process) runCheck(next *check) error {
@@ -137,14 +161,13 @@ func (p *process) commitEvent(verified *check) error {
 		}
 	}
 	if e.Kind == event.KindEntry {
-		p.enteredCount.Store(e.Access)
-		p.wakeWatchers()
+		p.enteredCount = e.Access
 	}
 	return nil
 }
 
 func (p *process) newDivergence(expected, actual *event.Event, reason string) *Divergence {
-	divergence := &Divergence{Process: p.index, Access: p.enteredCount.Load() + 1, Expected: expected, Reason: reason, WasPreempted: p.wasPreempted}
+	divergence := &Divergence{Process: p.index, Access: p.enteredCount + 1, Expected: expected, Reason: reason, WasPreempted: p.wasPreempted}
 	if expected != nil && expected.Access != 0 {
 		divergence.Access = expected.Access
 	}
@@ -178,11 +201,12 @@ func (p *process) findNextEvent() *event.Event {
 
 // checkLiveness reports a process that has died or spins instead of making its next call.
 func (p *process) checkLiveness(now time.Time) error {
-	if p.hasProgress || p.checks.isEmpty() {
+	if p.hasProgress || p.isAtGate || p.checks.isEmpty() {
 		p.hasProgress, p.progressTime = false, now
 		return nil
 	}
 	if p.channel.HasEnded() {
+		p.poller.round++
 		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil {
 			return err
 		}

@@ -91,6 +91,8 @@ var constants = []struct {
 	{"CHANNEL_COMMAND_OFFSET", uint64(channel.CommandOffset)},
 	{"CHANNEL_CALL_OFFSET", uint64(channel.CallOffset)},
 	{"CHANNEL_RING_SIZE", uint64(channel.RingSize)},
+	{"WAKE_ON_BLOCK", uint64(channel.WakeOnBlock)},
+	{"WAKE_ON_RECORD", uint64(channel.WakeOnRecord)},
 	{"COMMAND_FINISH", uint64(channel.CommandFinish)},
 	{"COMMAND_SYSTEM_CALL", uint64(channel.CommandSystemCall)},
 	{"COMMAND_WRITE", uint64(channel.CommandWrite)},

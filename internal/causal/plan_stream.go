@@ -1,0 +1,146 @@
+package causal
+
+import (
+	"context"
+	"math"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxStreamMemory bounds the clocks of the passes that StreamGates runs side by side.
+	maxStreamMemory = 4 << 30
+	// blocksPerUpdate is the part of the order log that one call of deliver covers, about 3 MB.
+	blocksPerUpdate = 16
+)
+
+// AllCovered is the CoveredCount of a process that has no further gate.
+const AllCovered = math.MaxUint32
+
+// GateUpdate continues the gates of one process.
+type GateUpdate struct {
+	Process int
+	Gates   []Gate
+	// CoveredCount says that no later update has a gate at or before the Entry of that access.
+	CoveredCount uint32
+}
+
+// CountEdges returns the Plan of the selected processes without its gates.
+func (i *Index) CountEdges(selected []int, useInferred bool) (*Plan, error) {
+	plan := &Plan{Gates: make([][]Gate, len(i.processes))}
+	return plan, i.countEdges(plan, i.markProcesses(selected), useInferred)
+}
+
+// CountEdgesTo returns the number of edges into a process, by the process in which they start.
+func (i *Index) CountEdgesTo(process int) map[int]int {
+	counts := map[int]int{}
+	for _, count := range i.metadata.Processes[process].EdgeCounts {
+		counts[int(count.From)] += count.Recorded + count.Inferred
+	}
+	return counts
+}
+
+// StreamGates passes the gates of BuildPlan to deliver while it reads the order log, so that
+// a replay can start at once. When it returns nil, every gate has been delivered.
+func (i *Index) StreamGates(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
+	passes := i.newPlanPasses(selected, useInferred)
+	if len(passes)*(i.metadata.SlotCount+len(i.processes))*int(unsafe.Sizeof(clock{})) > maxStreamMemory {
+		return i.deliverWholePlan(ctx, selected, useInferred, deliver)
+	}
+	if len(passes) == 0 {
+		return nil
+	}
+	for _, pass := range passes {
+		i.allocateClocks(&pass.projection)
+	}
+	// Reading, projecting and merging overlap.
+	group, ctx := errgroup.WithContext(ctx)
+	read, spare := make(chan [][]byte, 1), make(chan [][]byte, 3)
+	group.Go(func() error {
+		defer close(read)
+		return i.readOrderBlocks(ctx, read, spare)
+	})
+	projected := make(chan projectedPart, 1)
+	group.Go(func() error {
+		defer close(projected)
+		for blocks := range read {
+			projected <- projectBlocks(passes, blocks)
+			spare <- blocks
+		}
+		return nil
+	})
+	group.Go(func() (err error) {
+		deliveredCounts := make([]uint32, len(i.processes))
+		for part := range projected { // drained also after an error, which unblocks the other stages
+			if err == nil {
+				err = deliver(part.listUpdates(deliveredCounts))
+			}
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+func (i *Index) deliverWholePlan(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
+	plan, err := i.BuildPlan(ctx, selected, useInferred)
+	if err != nil {
+		return err
+	}
+	var updates []GateUpdate
+	for _, process := range selected {
+		updates = append(updates, GateUpdate{process, plan.Gates[process], AllCovered})
+	}
+	return deliver(updates)
+}
+
+// readOrderBlocks reuses the buffers that come back through spare.
+func (i *Index) readOrderBlocks(ctx context.Context, read chan<- [][]byte, spare <-chan [][]byte) (err error) {
+	for locations := range slices.Chunk(i.metadata.Order, blocksPerUpdate) {
+		var blocks [][]byte
+		select {
+		case blocks = <-spare:
+		default:
+			blocks = make([][]byte, blocksPerUpdate)
+		}
+		for index, location := range locations {
+			if blocks[index], err = i.readBlock(location, blocks[index]); err != nil {
+				return err
+			}
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		read <- blocks[:len(locations)]
+	}
+	return nil
+}
+
+// projectedPart is what the passes found in some blocks of the order log.
+type projectedPart struct {
+	gates         [][][]rankedGate // by pass and process
+	coveredCounts []uint32
+}
+
+func projectBlocks(passes []*planPass, blocks [][]byte) projectedPart {
+	part := projectedPart{gates: make([][][]rankedGate, len(passes))}
+	forEachIndex(len(passes), func(index int) {
+		for _, block := range blocks {
+			passes[index].executeBlock(block)
+		}
+		part.gates[index] = passes[index].takeGates()
+	})
+	part.coveredCounts = slices.Clone(passes[0].coveredCounts)
+	return part
+}
+
+// listUpdates leaves out the processes that have no news, and advances deliveredCounts.
+func (p projectedPart) listUpdates(deliveredCounts []uint32) (updates []GateUpdate) {
+	for process, gates := range mergeGates(p.gates, len(deliveredCounts)) {
+		if covered := p.coveredCounts[process]; len(gates) > 0 || covered > deliveredCounts[process] {
+			updates, deliveredCounts[process] = append(updates, GateUpdate{process, gates, covered}), covered
+		}
+	}
+	return updates
+}

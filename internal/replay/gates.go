@@ -1,0 +1,178 @@
+package replay
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"reprise/internal/causal"
+	"reprise/internal/event"
+)
+
+const cacheLineSize = 64
+
+// counter is what the gates of other processes read. Each fills one cache line.
+type counter struct {
+	enteredCount atomic.Uint64
+	// waitingPollers has a bit for each poller to wake when enteredCount or process.hasLeftImage changes.
+	waitingPollers atomic.Uint64
+	_              [cacheLineSize - 16]byte
+}
+
+// watch makes the next change wake poller. The caller checks its condition again afterwards.
+func (c *counter) watch(poller *poller) {
+	if bit := uint64(1) << poller.index; c.waitingPollers.Load()&bit == 0 {
+		c.waitingPollers.Or(bit)
+	}
+}
+
+func (c *counter) wakeWatchers(session *Session) {
+	if c.waitingPollers.Load() == 0 {
+		return
+	}
+	for pollers := c.waitingPollers.Swap(0); pollers != 0; pollers &= pollers - 1 {
+		session.pollers[bits.TrailingZeros64(pollers)].doorbell.Ring()
+	}
+}
+
+func (p *process) publishCounter() {
+	known := &p.poller.knownCounts[p.index]
+	if uint64(*known) == p.enteredCount {
+		return
+	}
+	if advance := p.session.options.Advance; advance != nil {
+		advance(p.index, p.enteredCount)
+	}
+	*known = uint32(p.enteredCount)
+	p.counter.enteredCount.Store(p.enteredCount)
+	p.counter.wakeWatchers(p.session)
+}
+
+// SetCounter says that a process that runs elsewhere has entered an access. A value below
+// an earlier one is ignored. It must not be called during or after Close.
+func (s *Session) SetCounter(processIndex int, enteredCount uint64) {
+	target := &s.counters[processIndex]
+	for previous := target.enteredCount.Load(); previous < enteredCount; previous = target.enteredCount.Load() {
+		if target.enteredCount.CompareAndSwap(previous, enteredCount) {
+			target.wakeWatchers(s)
+		}
+	}
+}
+
+// GetProgress returns the number of accesses that the selected processes have entered.
+func (s *Session) GetProgress() (accessCount uint64) {
+	for _, index := range s.options.Selected {
+		accessCount += s.counters[index].enteredCount.Load()
+	}
+	return accessCount
+}
+
+// gateList holds the gates that a process has yet to pass.
+type gateList struct {
+	current      []causal.Gate
+	coveredCount uint64      // as causal.GateUpdate.CoveredCount, for current
+	closed       causal.Gate // where the process last waited
+
+	mutex      sync.Mutex
+	updates    []causal.GateUpdate
+	hasUpdates atomic.Bool
+}
+
+func (l *gateList) addUpdate(update causal.GateUpdate) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.updates = append(l.updates, update)
+	l.hasUpdates.Store(true)
+}
+
+// takeUpdate replaces current, which is empty, and reports whether there was an update.
+func (l *gateList) takeUpdate() bool {
+	if !l.hasUpdates.Load() {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.current, l.coveredCount = l.updates[0].Gates, uint64(l.updates[0].CoveredCount)
+	l.updates[0], l.updates = causal.GateUpdate{}, l.updates[1:]
+	l.hasUpdates.Store(len(l.updates) > 0)
+	return true
+}
+
+func (s *Session) startGateStream() {
+	if s.options.StreamGates == nil {
+		s.isGateListComplete.Store(true)
+		return
+	}
+	s.prefetchers.Go(func() {
+		err := s.options.StreamGates(s.lifetime, func(updates []causal.GateUpdate) error {
+			for _, update := range updates {
+				s.processes[update.Process].gates.addUpdate(update)
+			}
+			s.Wake()
+			return nil
+		})
+		if err != nil {
+			s.fail(fmt.Errorf("plan the replay: %w", err))
+			return
+		}
+		s.isGateListComplete.Store(true)
+		s.Wake()
+	})
+}
+
+// checkGates reports whether the gates of an Entry or Exit are open and Options.Control
+// proceeds. enteredCount is the number of entries before the event. A process that is not
+// permitted but StateRunning waits for its gates to be planned, or for Session.Wake.
+func (p *process) checkGates(e *event.Event, enteredCount uint64) (isPermitted bool, state State) {
+	phase := causal.PhaseEntry
+	if e.Kind == event.KindExit {
+		phase = causal.PhaseExit
+	}
+	for gates := &p.gates; ; {
+		if len(gates.current) == 0 {
+			if enteredCount < gates.coveredCount {
+				break
+			}
+			isComplete := p.session.isGateListComplete.Load()
+			if gates.takeUpdate() {
+				continue
+			}
+			if !isComplete {
+				return false, StateRunning
+			}
+			gates.coveredCount = causal.AllCovered
+			break
+		}
+		gate := &gates.current[0]
+		if uint64(gate.Access) != e.Access || gate.Phase != phase {
+			break
+		}
+		if !p.poller.isGateOpen(gate) {
+			gates.closed = *gate
+			return false, StateWaiting
+		}
+		gates.current = gates.current[1:]
+	}
+	if control := p.session.options.Control; control != nil {
+		if decision := control(p.index, e); decision == Hold {
+			return false, StateHeld
+		} else if decision == Wait {
+			return false, StateRunning
+		}
+	}
+	return true, StateRunning
+}
+
+// isGateOpen also asks for a wake-up if the gate is closed and the poller is about to sleep.
+func (p *poller) isGateOpen(gate *causal.Gate) bool {
+	known := &p.knownCounts[gate.Process]
+	if *known < gate.EnteredAccess {
+		awaited := &p.session.counters[gate.Process]
+		if p.isArmed {
+			awaited.watch(p)
+		}
+		*known = uint32(awaited.enteredCount.Load())
+	}
+	return *known >= gate.EnteredAccess
+}
