@@ -105,16 +105,13 @@ static void hook_function(char *image, size_t size, int index, const char *name,
   if (originals[index]) return;
   for (Elf64_Sym *symbol = NULL; (symbol = find_symbol(image, size, name, symbol));) {
     if (!originals[index]) originals[index] = (function *)(image + symbol->st_value);
-    if (!hook || originals[index] != (function *)(image + symbol->st_value)) continue;
-    uint64_t page = ROUND_DOWN((uint64_t)&symbol->st_value, PAGE_SIZE);
-    if (INVOKE(SYS_mprotect, page, PAGE_SIZE, PROT_READ | PROT_WRITE)) return;
-    symbol->st_value = (char *)hook - image;
-    INVOKE(SYS_mprotect, page, PAGE_SIZE, PROT_READ | (find_segment(image, PT_LOAD)->p_flags & PF_X ? PROT_EXEC : 0));
+    if (hook && originals[index] == (function *)(image + symbol->st_value)) symbol->st_value = (char *)hook - image;
   }
 }
 
 void hook_library(char *image, size_t size) {
-  if (memcmp(image, ELFMAG, SELFMAG)) return;
+  const Elf64_Phdr *first_segment = memcmp(image, ELFMAG, SELFMAG) ? NULL : find_segment(image, PT_LOAD);
+  if (!first_segment || INVOKE(SYS_mprotect, image, first_segment->p_filesz, PROT_READ | PROT_WRITE)) return;
   hook_function(image, size, SSL_GET_FD, "SSL_get_fd", NULL);
   hook_function(image, size, SSL_READ, "SSL_read", hook_ssl_read);
   hook_function(image, size, SSL_WRITE, "SSL_write", hook_ssl_write);
@@ -131,4 +128,5 @@ void hook_library(char *image, size_t size) {
   hook_function(image, size, SEM_CLOCKWAIT, "sem_clockwait", hook_clock_wait);
   hook_function(image, size, SEM_POST, "sem_post", hook_post);
   hook_function(image, size, SEM_GETVALUE, "sem_getvalue", hook_get_value);
+  INVOKE(SYS_mprotect, image, first_segment->p_filesz, PROT_READ | (first_segment->p_flags & PF_X ? PROT_EXEC : 0));
 }

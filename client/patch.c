@@ -9,7 +9,8 @@
 // while it is written. Other sites keep trapping, which is slower and equivalent.
 #include "shim.h"
 
-#define TRAPS_BEFORE_PATCH 8
+// A patch costs about as much as this many traps.
+#define TRAPS_BEFORE_PATCH 32
 #define JUMP_OPCODE 0xe9
 #define JUMP_SIZE 5
 #define SYSCALL_SIZE 2
