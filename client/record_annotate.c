@@ -39,12 +39,17 @@ static bool add_file_status(struct thread *thread, int descriptor, struct stat *
   return true;
 }
 
+// The file that was last opened or mapped. A mapping usually follows its open, and then needs no lookup in /proc.
+static struct stat last_status;
+static char last_path[MAX_PATH_SIZE];
+
 static void add_opened_file(struct thread *thread, const struct call *call) {
-  struct stat status;
-  char path[MAX_PATH_SIZE];
-  add_file_status(thread, call->result, &status);
-  if (*(char *)call->arguments[call->spec->buffers[0].argument] != '/' && read_descriptor_path(call->result, path) > 0)
-    write_buffer(thread, ROLE_FILE_PATH, path, measure_string(path));
+  const char *path = (char *)call->arguments[call->spec->buffers[0].argument];
+  add_file_status(thread, call->result, &last_status);
+  if (*path == '/' && !has_prefix(path, "/proc/") && !has_prefix(path, "/dev/"))
+    memcpy(last_path, path, measure_string(path) + 1);
+  else if (read_descriptor_path(call->result, last_path) > 0 && *path != '/')
+    write_buffer(thread, ROLE_FILE_PATH, last_path, measure_string(last_path));
 }
 
 static bool is_hooked_library(const char *path) {
@@ -57,21 +62,19 @@ static bool is_hooked_library(const char *path) {
 }
 
 static void add_mapped_file(struct thread *thread, const struct call *call) {
-  // The dynamic loader maps each library several times in a row.
-  static struct stat last_status;
-  static char path[MAX_PATH_SIZE];
   uint64_t length = call->arguments[1], protection = call->arguments[2], flags = call->arguments[3], offset = call->arguments[5];
   struct stat status;
   if (!add_file_status(thread, call->arguments[4], &status)) return;
-  if (memcmp(&status, &last_status, sizeof status)) read_descriptor_path(call->arguments[4], path);
+  if (status.st_ino != last_status.st_ino || status.st_dev != last_status.st_dev || status.st_ctim.tv_nsec != last_status.st_ctim.tv_nsec)
+    read_descriptor_path(call->arguments[4], last_path);
   last_status = status;
-  write_buffer(thread, ROLE_FILE_PATH, path, measure_string(path));
+  write_buffer(thread, ROLE_FILE_PATH, last_path, measure_string(last_path));
 
   size_t size = (uint64_t)status.st_size > offset ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset) : 0;
   bool is_new = status.st_ctime + NEW_FILE_AGE_SECONDS > read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS && size <= NEW_FILE_MAX_SIZE;
   if ((is_new || !status.st_nlink || !S_ISREG(status.st_mode)) && protection & PROT_READ && size <= MAX_INLINE_SIZE)
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
-  if (!offset && flags & MAP_DENYWRITE && is_hooked_library(path)) hook_library((char *)call->result, length);
+  if (!offset && flags & MAP_DENYWRITE && is_hooked_library(last_path)) hook_library((char *)call->result, length);
 }
 
 void annotate_call(struct record_thread *thread, const struct call *call) {
