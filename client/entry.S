@@ -52,7 +52,7 @@ save_frame:
   mov %r11, %gs:FRAME_STATE
   mov %gs:THREAD_STACK_TOP, %rsp
   mov %gs:THREAD_SELF, %rdi
-  call dispatch_call
+  call handle_call
 LABEL(resume_script)
   mov ARGUMENT(0), %rdi
   mov ARGUMENT(1), %rsi
@@ -94,7 +94,9 @@ LABEL(cancel_window_start)
   jne cancel_call
   syscall
 LABEL(cancel_window_end)
-  ret
+  // Kernel mitigations empty the processor's return predictor, which this jump does not use.
+  pop %rcx
+  jmp *%rcx
 LABEL(cancel_call)
   mov $-ERRNO_RESTART, %rax
   ret

@@ -69,7 +69,8 @@ static void install_stub(uint8_t *site, uint8_t *return_address, size_t epilogue
 
 void count_trap(struct frame *frame) {
   uint8_t *next = (uint8_t *)frame->return_address, *syscall = next - SYSCALL_SIZE, code[13];
-  // A child of clone starts outside dispatch_call, where nothing corrects its return address.
+  if (!(frame->state & FRAME_TRAPPED)) return;
+  // The child of a clone does not know that it trapped.
   if (frame->accumulator == SYS_clone || frame->accumulator == SYS_fork || frame->accumulator == SYS_vfork) return;
   if (++trap_counts[frame->return_address % sizeof trap_counts] % TRAPS_BEFORE_PATCH) return;
   if (copy_checked(code, syscall - JUMP_SIZE, sizeof code) < 0) return;
@@ -79,8 +80,9 @@ void count_trap(struct frame *frame) {
 }
 
 // A thread that trapped at a site whose cmp has since been overwritten returns into the stub.
-void correct_return_address(struct frame *frame) {
+void leave_shim(struct frame *frame) {
   const uint8_t *site = (uint8_t *)frame->return_address - SYSCALL_SIZE;
-  if (*site == JUMP_OPCODE) frame->return_address = (uint64_t)site + JUMP_SIZE + *(int32_t *)(site + 1) + STUB_RETURN_OFFSET;
-  frame->state &= ~FRAME_TRAPPED;
+  if (frame->state & FRAME_TRAPPED && *site == JUMP_OPCODE)
+    frame->return_address = (uint64_t)site + JUMP_SIZE + *(int32_t *)(site + 1) + STUB_RETURN_OFFSET;
+  resume_script();
 }

@@ -6,7 +6,7 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
   end_record(thread);
 }
 
-void record_call(struct record_thread *thread) {
+static inline __attribute__((always_inline)) void record_call(struct record_thread *thread) {
   struct call call;
   decode_call(&thread->base.frame, &call);
   const struct call_spec *spec = call.spec;
@@ -44,8 +44,9 @@ long record_own_call(struct record_thread *thread, uint64_t number, const uint64
   return frame->accumulator;
 }
 
-void handle_call(struct thread *base) {
+__attribute__((used)) void handle_call(struct thread *base) {
   struct record_thread *thread = (struct record_thread *)base;
+  count_trap(&base->frame);
   do {
     // These two must be the next event, so that replay knows that no call precedes them.
     uint32_t number = base->frame.accumulator;
@@ -57,6 +58,7 @@ void handle_call(struct thread *base) {
       record_call(thread);
     while (thread->pending_signal) deliver_signal(thread, true);
   } while (base->frame.state & FRAME_PENDING);
+  leave_shim(&base->frame);
 }
 
 // Starts running a new program, process or thread.

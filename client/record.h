@@ -63,7 +63,6 @@ extern struct ring_header *ring;
 extern char ring_path[MAX_PATH_SIZE], executable_path[MAX_PATH_SIZE];
 
 // record.c
-void record_call(struct record_thread *thread);
 long record_own_call(struct record_thread *thread, uint64_t number, const uint64_t *arguments);
 void write_event(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result);
 _Noreturn void run_script(struct record_thread *thread);

@@ -26,7 +26,7 @@ int64_t read_clock(clockid_t clock) {
 }
 
 // Makes a call that the script's signals interrupt and the shim's own do not.
-long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments) {
+__attribute__((always_inline)) inline long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments) {
   long result;
   do {
     thread->was_preempt_ignored = false;
@@ -82,7 +82,7 @@ static long execute_with_path(struct record_thread *thread, struct call *call) {
   return result;
 }
 
-long execute_call(struct record_thread *thread, struct call *call) {
+__attribute__((always_inline)) inline long execute_call(struct record_thread *thread, struct call *call) {
   const uint64_t *arguments = thread->base.frame.arguments;
   if (call->spec->flags & FLAG_DISABLED) return -call->spec->error;
   switch (call->number) {

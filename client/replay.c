@@ -158,8 +158,8 @@ static _Noreturn void start_process(struct thread *base) {
   STORE(thread->control->owner, INVOKE(SYS_gettid, 0));
   INVOKE(SYS_set_robust_list, &thread->robust_head, sizeof thread->robust_head);
   run_commands(thread);
+  base->frame.state &= ~FRAME_TRAPPED;
   handle_call(base);
-  resume_script();
 }
 
 static long clone_process(struct replay_thread *thread, uint64_t flags, uint64_t channel) {
@@ -210,11 +210,13 @@ static void run_commands(struct replay_thread *thread) {
   } while (!command.resume);
 }
 
-void handle_call(struct thread *base) {
+__attribute__((used)) void handle_call(struct thread *base) {
+  count_trap(&base->frame);
   while (base->frame.state & FRAME_PENDING) {
     report_call((struct replay_thread *)base);
     run_commands((struct replay_thread *)base);
   }
+  leave_shim(&base->frame);
 }
 
 // Faults and the worker's preemption timer become calls, as they were when recorded.

@@ -62,9 +62,3 @@ bool redirect_trap(int number, const siginfo_t *info, ucontext_t *context) {
   }
   return false;
 }
-
-__attribute__((used)) void dispatch_call(struct thread *thread) {
-  if (thread->frame.state & FRAME_TRAPPED) count_trap(&thread->frame);
-  handle_call(thread);
-  if (thread->frame.state & FRAME_TRAPPED) correct_return_address(&thread->frame);
-}

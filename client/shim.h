@@ -96,7 +96,8 @@ static inline bool is_error(long result) { return (unsigned long)result > -4096u
 
 // Defined by each of the two shims.
 _Noreturn void start_shim(uint64_t *initial_stack);
-void handle_call(struct thread *thread); // completes the pending call in thread->frame
+// Completes the pending call in thread->frame. It ends in leave_shim, as a return would be mispredicted.
+_Noreturn void handle_call(struct thread *thread);
 bool extend_output(struct thread *thread); // returns false to discard the rest of the record
 
 // entry.S
@@ -141,7 +142,7 @@ visitor write_piece;
 // patch.c
 extern char *stub_area;
 void count_trap(struct frame *frame);
-void correct_return_address(struct frame *frame);
+_Noreturn void leave_shim(struct frame *frame);
 
 // hooks.c
 Elf64_Sym *find_symbol(const char *image, size_t size, const char *name, const Elf64_Sym *after);
