@@ -8,7 +8,7 @@ Draw a run of 300 million events in a browser, with pan and zoom in 200 ms, so t
 
 | Option | Verdict |
 |---|---|
-| Decode the visible window on each request | Not built. Descriptor tables and protocol decoders need a process from its start: 0.2 to 0.5 s per lane |
+| Decode the visible window on each request | Not built. Descriptor tables and protocol decoders need a process from its start: 0.2 to 0.3 s per lane |
 | Precompute every lane with the index | Not built. At 10 MB per typical process it adds 4 GB to a run, for lanes that nobody scrolls to |
 | Build a lane on first display and cache it | Chosen. Chunks of 256 marks; their headers give the overview, and a window decodes at most 24 of them |
 

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/causal"
+	"reprise/internal/debugger"
 	"reprise/internal/display"
 	"reprise/internal/event"
 	"reprise/internal/recording"
@@ -106,6 +107,9 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Recording, index *causal.Index, selected []int) (_ *replay.Options, err error) {
 	processes := opened.ListProcesses()
 	options := &replay.Options{Log: opened, Selected: replay.ExpandSelection(processes, selected), RunsAhead: !f.isLockstep && len(f.live.routes) == 0}
+	if err := debugger.AddRecordedSecrets(ctx, &f.formatter, opened, options.Selected); err != nil {
+		return nil, err
+	}
 	if len(f.sources) > 0 {
 		if options.Sources, err = edit.ParseSources(f.sources, listWorkingDirectories(processes)); err != nil {
 			return nil, newUsageError("%w", err)

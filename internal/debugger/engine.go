@@ -31,10 +31,19 @@ type Engine struct {
 // NewEngine returns an engine that formats recorded data as formatter does.
 func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) (*Engine, error) {
 	engine := &Engine{Formatter: formatter, log: log, processes: log.ListProcesses(), source: access.NewSource(log)}
-	if formatter.Reveal {
-		return engine, nil
+	processIndexes := make([]int, len(engine.processes))
+	for index := range processIndexes {
+		processIndexes[index] = index
 	}
-	return engine, engine.collectSecrets(ctx)
+	return engine, engine.collectSecrets(ctx, processIndexes)
+}
+
+// AddRecordedSecrets makes formatter mask the secrets with which the processes were started.
+func AddRecordedSecrets(ctx context.Context, formatter *display.Formatter, log event.Log, processIndexes []int) error {
+	engine := &Engine{Formatter: *formatter, log: log, processes: log.ListProcesses(), source: access.NewSource(log)}
+	err := engine.collectSecrets(ctx, processIndexes)
+	*formatter = engine.Formatter
+	return err
 }
 
 // ListProcesses returns the processes of the recording.
@@ -60,9 +69,12 @@ func (e *Engine) GetScriptIndex(processIndex int) int {
 
 // collectSecrets gives the formatter the secrets with which each script was started, so
 // that they are also masked in protocols that no pattern recognizes.
-func (e *Engine) collectSecrets(ctx context.Context) error {
+func (e *Engine) collectSecrets(ctx context.Context, processIndexes []int) error {
+	if e.Formatter.Reveal {
+		return nil
+	}
 	var scriptIndexes []int
-	for index := range e.processes {
+	for _, index := range processIndexes {
 		e.Formatter.AddArgvSecrets(e.processes[index].Argv)
 		if e.processes[index].Parent == event.NoParent {
 			scriptIndexes = append(scriptIndexes, index)

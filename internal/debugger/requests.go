@@ -87,6 +87,10 @@ func (r *Request) IsMutation() bool {
 	return slices.ContainsFunc(r.Operations, func(operation Operation) bool { return operation.Kind.IsMutation() })
 }
 
+func (r *Request) isAnsweredBefore(instant time.Time) bool {
+	return !r.ReplyTime.IsZero() && r.ReplyTime.Before(instant)
+}
+
 // getEffectTime estimates when the component applied the request.
 func (r *Request) getEffectTime() time.Time {
 	if r.ReplyTime.IsZero() {

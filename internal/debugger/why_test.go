@@ -120,6 +120,21 @@ func TestWhyBlamesNoRaceThatDidNotHappenOrWasErased(t *testing.T) {
 	}
 }
 
+func TestWhyOrdersOverlappingWritesByTheValueRead(t *testing.T) {
+	const deviceDescriptor = 4
+	log := eventtest.NewLog()
+	drain, restore := addClient(log, "drain"), log.AddScript("restore", "10.0.0.1")
+	drain.ConnectSocket(deviceDescriptor, "10.0.0.1:5000", "10.1.0.1:23")
+	restore.ConnectSocket(deviceDescriptor, "10.0.0.1:5001", "10.1.0.1:23").SendPayload(deviceDescriptor, "set link.state active-767bceb9\n")
+	drain.SendPayload(deviceDescriptor, "set link.state drained-9c0f3767\n")
+	restore.ReceivePayload(deviceDescriptor, "ok\n")
+	drain.ReceivePayload(deviceDescriptor, "ok\n")
+	drain.readKey("device:link.state", "active-767bceb9")
+	drain.ExitProcess(1)
+	requireLines(t, summarizeExplanation(t, log)[1:],
+		"drain:6 lost write", "restore:4 overwrites it (inferred after drain:6)", "drain:8 reads restore's value (inferred after restore:4)")
+}
+
 func TestWhyFindsEarlyRead(t *testing.T) {
 	log := eventtest.NewLog()
 	producer, consumer := addClient(log, "producer"), addClient(log, "consumer")

@@ -48,8 +48,8 @@ func testBreakpoints(t *testing.T, cluster *testcluster.Cluster) {
 }
 
 func testEdgeHoldsASteppedProcess(t *testing.T, cluster *testcluster.Cluster) {
-	outputs := runPrompt(t, cluster, "drain-tuesday", "goto 1", "step 20", "waiting", "next 1000")
-	requireContains(t, outputs[1], "GET device:", "cannot step alone")
+	outputs := runPrompt(t, cluster, "drain-tuesday", "process drain", "step 50", "waiting", "next 1000")
+	requireContains(t, outputs[1], "link-CHG-4713.state", "cannot step alone")
 	requireContains(t, outputs[2], "waits for restore:", "(inferred")
 	requireContains(t, outputs[3], "aborting maintenance", "The replay has ended")
 }

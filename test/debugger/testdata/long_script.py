@@ -14,7 +14,8 @@ connection = socket.create_connection(("127.0.0.1", port))
 
 
 def send_command(*words):
-    connection.sendall(("*%d\r\n" % len(words) + "".join("$%d\r\n%s\r\n" % (len(word), word) for word in words)).encode())
+    request = "*%d\r\n" % len(words) + "".join("$%d\r\n%s\r\n" % (len(word), word) for word in words)
+    connection.sendall(request.encode())
     return connection.recv(4096).split(b"\r\n")[1].decode()
 
 
