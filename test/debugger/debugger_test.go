@@ -25,7 +25,9 @@ func requireContains(t *testing.T, text string, expectedTexts ...string) {
 func TestIncidents(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
-	testcluster.RequireOutput(t, cluster.NewProgramCommand(filepath.Join(testcluster.GetRepositoryRoot(t), "examples", "record_incidents.sh")))
+	record := cluster.NewProgramCommand(filepath.Join(testcluster.GetRepositoryRoot(t), "examples", "record_incidents.sh"))
+	record.Env = append(record.Env, "PYTHON=/usr/bin/python3") // python3 on the PATH may be a wrapper that forks
+	testcluster.RequireOutput(t, record)
 	for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
 		"Tutorial":                         testTutorial,
 		"Page":                             testPage,
