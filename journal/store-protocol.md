@@ -1,0 +1,42 @@
+# Store replication: mutual recognition instead of ordered incarnations
+
+## Problem
+
+Two of three confirmations must keep a segment safe when one store returns with an empty or old disk. An exhaustive model of
+one object showed the failure of plain counting: A confirms, loses its disk and catches up from B and C; the write then
+reaches B, the writer counts two, and A and C both say "absent".
+
+## Options
+
+| Option | Result |
+|---|---|
+| Raft | Both Go libraries lost a committed entry, with no error, when a voter came back empty and the leader was dead. Immutable objects with one writer need no order |
+| Numbered incarnations, registered durably with a peer (the starting design) | Not built. A store that reaches only one peer cannot know the highest number, and the registry is more state that an old disk rolls back |
+| Random incarnations, announced by the starting store | Rejected on paper: a delayed announcement from a dead incarnation moves a peer's view backwards |
+| **Random incarnations that each store polls, one request at a time; two confirmations must name each other** | Chosen. Nothing is durable, nothing is ordered, and a view cannot go back |
+
+The cost: two stores that a writer can reach, but that have not reached each other since one restarted, are no quorum.
+
+The starting design also made a store catch up before it confirmed anything. With the pairing rule that is not needed, and it would
+leave a group without redundancy for new writes during the hours that a large disk takes. A stream still needs its prefix first.
+
+Numbered pin and expiry intents became randomly named ones that a tombstone withdraws, which needs no agreement on a number. Blobs
+have no tombstones: a store deletes those that none of its links name, and copies only those that one does.
+
+## Simulation
+
+The first plan was to step state machines by hand. Running the real stores and clients under `testing/synctest`, with each message
+and sync as a scheduled event, covers recovery and the journal as well, but a seed is not exactly repeatable. A schedule takes about
+20 ms of CPU with `GOMAXPROCS=1 GOGC=1000`, and about 70 ms with eight threads and the default collector.
+
+| Bug | Found by |
+|---|---|
+| A link that was corrupted and then removed kept its blobs forever | Seed 797 |
+| A store whose recovery failed at a sync listed less than its disk held, and counted towards "all three answered" | Seed 5201. Five other seeds lost data before the same fix, and none of 30,000 after it |
+| Pin saw the tombstone of an expiry's intent on one store, missed the earlier tombstone of the data, and was confirmed | Seed 10792, once in 90,000 schedules. Pin now lists twice |
+| Confirmations out of order lowered a store's confirmed length, and the writer stalled | An ordinary test hung. The simulated agent restarted on every timeout, which hid it through 90,000 schedules; now half of its waits have none |
+
+Ignoring incarnations first failed at seed 147, too slow under the race detector. A quarter of the schedules now send most writes and
+disk losses to one store, and the three weakened protocols each failed within 40 such schedules in four trials.
+
+After these fixes seeds 1 to 100,800 passed, in 26 minutes of CPU time.
