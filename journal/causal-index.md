@@ -29,10 +29,21 @@ Three alternating runs of each variant, in CPU seconds for the whole build:
 | Variant | CPU seconds | Peak memory | Kept |
 |---|---|---|---|
 | As above | 64, 69, 69 | 1,539 to 1,664 MB | |
-| Larger pages, and `GOGC=20` during inference | 64, 71, 67 | 1,183 to 1,475 MB | Yes, for the memory |
+| Larger pages, and `GOGC=20` during inference | 64, 71, 67 | 1,183 to 1,475 MB | Yes, and tuned below |
 | The same, with spilled blocks compressed by S2 | 64, 69, 72 | 1,233 to 1,260 MB | No: compression costs what the smaller writes save |
 
-**What remains.** The target is missed (docs/inference.md has the figure). The parallel stages need about 2 µs of CPU per event, which alone is 19 s
-on 32 cores, and the sweep is sequential. Not tried: cutting the graph at sets that are closed under predecessors and sweeping the windows in
+At 300 million events, one run each:
+
+| Variant | Load average | Build | Peak memory |
+|---|---|---|---|
+| 8 million operations loaded at once, default collector | 40 to 100 | 112 s | 4.1 GB |
+| 16 million, `GOGC=20` during inference | 95 | 113 s | 4.3 GB |
+| 10 million, `GOGC=30` throughout, memory returned between stages | 50 to 100 | 126 s, of which the scan took 73 s | 3.2 GB |
+| The same, with `GOGC=30` only after the scan (kept) | 30 to 40 | 38 s | 3.1 GB |
+
+The load differs too much for these times to be compared; the memory can be. Of the 38 s, the scan takes 5, inference 11, compilation 7 and the sweep 15.
+
+**What remains.** The target of 15 s is missed. The parallel stages need about 1 µs of CPU per event, which alone is 9 s on 32 cores, and the
+sweep is sequential. Not tried: cutting the graph at sets that are closed under predecessors and sweeping the windows in
 parallel, which needs a scheme for slots that outlive a window; and dropping an edge before the sweep when an earlier edge between the same two
 processes implies it, which must be undone if that edge is rejected.

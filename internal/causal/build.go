@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 
@@ -74,6 +75,12 @@ func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *
 	}
 	b := newBuilder(log, options, resolver, file)
 	defer func() { err = errors.Join(err, b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close()) }()
+	var restoreCollector func()
+	defer func() {
+		if restoreCollector != nil {
+			restoreCollector()
+		}
+	}()
 	for _, stage := range []struct {
 		name string
 		run  func(context.Context) error
@@ -91,10 +98,21 @@ func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *
 			return nil, fmt.Errorf("build the causal index: %w", err)
 		}
 		if b.isLarge {
-			runtime.GC() // otherwise the next stage's heap grows on top of this one's garbage
+			if restoreCollector == nil {
+				restoreCollector = tightenCollector()
+			}
+			debug.FreeOSMemory() // otherwise the next stage's heap grows on top of this one's garbage
 		}
 	}
 	return &b.metadata, nil
+}
+
+// tightenCollector makes collections frequent. That costs little after the scan, when the
+// heap is mostly large arrays without pointers.
+func tightenCollector() (restore func()) {
+	const gcPercent = 30
+	previous := debug.SetGCPercent(gcPercent)
+	return func() { debug.SetGCPercent(previous) }
 }
 
 func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) *builder {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +19,7 @@ import (
 
 // maxLoadedOperationCount bounds the operations that all workers hold at once. A larger
 // partition, which one key fills, is ordered alone.
-const maxLoadedOperationCount = 16 << 20
+const maxLoadedOperationCount = 10 << 20
 
 // operationPartitions keeps reads apart from writes, so that the reads of a key that
 // nothing writes are never loaded.
@@ -50,11 +49,6 @@ type inference struct {
 func (b *builder) inferEdges(ctx context.Context) error {
 	if err := b.addConfiguredEdges(); err != nil {
 		return err
-	}
-	if b.isLarge {
-		// The heap is now large arrays without pointers, so frequent collections cost little.
-		const gcPercent = 20
-		defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	}
 	classes := b.classifyChannels()
 	state := &inference{builder: b, memory: semaphore.NewWeighted(maxLoadedOperationCount), minEffects: map[infer.Node]int64{}}
