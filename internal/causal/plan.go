@@ -65,7 +65,7 @@ type projection struct {
 	ownColumns           []int8
 	waitCounts           []uint32
 	coveredCounts        []uint32 // as GateUpdate.CoveredCount
-	enteredCount         uint32 // the operand of a pending opcodeEntered, or 0
+	enteredCount         uint32   // the operand of a pending opcodeEntered, or 0
 	prefetchSum          uint32
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -16,6 +17,7 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/infer"
 	"reprise/internal/recording"
+	"reprise/internal/replay/report"
 )
 
 func init() { registerCommand(newEdgesCommand) }
@@ -160,5 +162,7 @@ func openIndex(ctx context.Context, opened *recording.Recording) (*causal.Index,
 	if err != nil {
 		return nil, err
 	}
-	return causal.Open(ctx, opened, causal.Options{CacheDirectory: cacheDirectory, Config: inference, Runs: opened.Runs})
+	progress := report.StartProgress(os.Stderr)
+	defer progress.Clear()
+	return causal.Open(ctx, opened, causal.Options{CacheDirectory: cacheDirectory, Config: inference, Runs: opened.Runs, OnStage: progress.ShowStage})
 }

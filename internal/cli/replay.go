@@ -12,12 +12,14 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/debugger"
+	"reprise/internal/descriptor"
 	"reprise/internal/display"
 	"reprise/internal/event"
 	"reprise/internal/recording"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/report"
+	"reprise/internal/worker"
 )
 
 func init() { registerCommand(newReplayCommand) }
@@ -25,10 +27,11 @@ func init() { registerCommand(newReplayCommand) }
 type replayFlags struct {
 	*inspection
 	outputDirectory, tracePath, until string
-	sources                           []string
+	sources, workerAddresses          []string
 	omitsInferred, isLockstep         bool
 
 	rejectedEdges []causal.Edge // found by buildOptions
+	untilAccess   *worker.Access
 	live          liveReplay
 }
 
@@ -56,11 +59,17 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 	command.Flags().BoolVar(&flags.omitsInferred, "no-inferred", false, "leave out the inferred edges")
 	command.Flags().StringArrayVar(&flags.live.routes, "live", nil, "forward a peer's requests to a scratch copy and compare the replies: `RECORDED_ADDRESS=SCRATCH_ADDRESS` (repeatable)")
 	command.Flags().BoolVar(&flags.isLockstep, "lockstep", false, "do not let a script compute past a closed gate; slower, with the same result")
+	command.Flags().StringSliceVar(&flags.workerAddresses, "workers", nil, "spread the scripts over the workers at `ADDRESS,...`")
 	command.MarkFlagsMutuallyExclusive("live", "until")
+	command.MarkFlagsMutuallyExclusive("workers", "live")
+	command.MarkFlagsMutuallyExclusive("workers", "source")
 	return command
 }
 
 func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err error) {
+	if err := validateWorkerAddresses(f.workerAddresses); err != nil {
+		return err
+	}
 	ctx, stop := newInterruptContext(command)
 	defer stop()
 	opened, err := openRecording(ctx, arguments[0])
@@ -81,7 +90,7 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 	if err != nil {
 		return err
 	}
-	result, err := f.runSession(ctx, command, options)
+	result, err := f.runWithReports(ctx, command, opened, index, options)
 	if err != nil {
 		return err
 	}
@@ -137,7 +146,7 @@ func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Record
 		if !slices.Contains(options.Selected, processIndex) {
 			return nil, newUsageError("--until %s names a process that -p does not select", f.until)
 		}
-		options.Control = replay.NewUntilControl(processIndex, access)
+		options.Control, f.untilAccess = replay.NewUntilControl(processIndex, access), &worker.Access{Process: processIndex, Number: access}
 	}
 	return options, nil
 }
@@ -151,8 +160,8 @@ func listWorkingDirectories(processes []event.Process) []string {
 	return slices.Compact(directories)
 }
 
-func (f *replayFlags) runSession(ctx context.Context, command *cobra.Command, options *replay.Options) (_ *replay.Result, err error) {
-	processes := options.Log.ListProcesses()
+func (f *replayFlags) runWithReports(ctx context.Context, command *cobra.Command, opened *recording.Recording, index *causal.Index, options *replay.Options) (_ *replay.Result, err error) {
+	processes, progress := opened.ListProcesses(), report.StartProgress(command.ErrOrStderr())
 	if f.outputDirectory != "" {
 		files, createErr := report.CreateOutputFiles(f.outputDirectory, processes, options.Selected)
 		if createErr != nil {
@@ -163,7 +172,9 @@ func (f *replayFlags) runSession(ctx context.Context, command *cobra.Command, op
 	} else if !f.isJSON {
 		console := report.NewConsole(command.OutOrStdout(), command.ErrOrStderr(), processes, options.Selected, &f.formatter)
 		defer func() { err = errors.Join(err, console.Flush()) }()
-		options.WriteOutput = console.WriteOutput
+		options.WriteOutput = func(scriptIndex int, stream descriptor.Stream, content []byte) error {
+			return progress.Suspend(func() error { return console.WriteOutput(scriptIndex, stream, content) })
+		}
 	}
 	if f.tracePath != "" {
 		file, createErr := os.Create(f.tracePath)
@@ -177,10 +188,25 @@ func (f *replayFlags) runSession(ctx context.Context, command *cobra.Command, op
 	if f.live.standIn != nil {
 		return f.live.runSession(ctx, *options, &f.formatter)
 	}
+	var accessCount uint64
+	for _, selected := range options.Selected {
+		accessCount += processes[selected].AccessCount
+	}
+	defer progress.Clear()
+	if len(f.workerAddresses) > 0 {
+		coordinator, err := f.newCoordinator(opened, index, options)
+		if err != nil {
+			return nil, err
+		}
+		progress.ShowAccesses(coordinator.GetProgress, accessCount)
+		return coordinator.Run(ctx)
+	}
+	options.CoreCount = tuneRuntimeForReplay()
 	session, err := replay.Start(*options)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, session.Close()) }()
+	progress.ShowAccesses(session.GetProgress, accessCount)
 	return session.Run(ctx)
 }

@@ -3,7 +3,6 @@ package replay
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"reprise/internal/causal"
@@ -75,17 +74,21 @@ type Result struct {
 	Divergence *Divergence
 }
 
-func (s *Session) buildResult() (*Result, error) {
-	var statuses []ProcessStatus
+// ListStatuses returns the states of the selected processes, also after an interrupted Run.
+func (s *Session) ListStatuses() (statuses []ProcessStatus) {
 	for _, index := range s.options.Selected {
 		statuses = append(statuses, s.processes[index].getStatus())
 	}
-	failure := s.getFailure()
+	return statuses
+}
+
+func (s *Session) buildResult() (*Result, error) {
+	statuses, failure := s.ListStatuses(), s.getFailure()
 	divergence, isDivergence := errors.AsType[*Divergence](failure)
 	if failure != nil && !isDivergence {
 		return nil, failure
 	}
-	if s.options.IsPartial && divergence == nil && slices.ContainsFunc(statuses, func(status ProcessStatus) bool { return status.State == StateWaiting }) {
+	if s.options.IsPartial && divergence == nil {
 		return &Result{Status: StatusStopped, Processes: statuses}, nil
 	}
 	return NewResult(s.options.Log.ListProcesses(), statuses, divergence)

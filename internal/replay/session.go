@@ -61,7 +61,7 @@ type Options struct {
 	// only after the gate has opened, but a stopped process cannot be probed. Edited sources exclude it.
 	RunsAhead bool
 	// IsPartial says that gates also name processes that run elsewhere, whose counters arrive
-	// through SetCounter. Run then returns StatusStopped for as long as a process waits.
+	// through SetCounter. Run then returns StatusStopped unless a process diverges; see NewResult.
 	IsPartial bool
 	// CoreCount is the number of cores to plan for. The default is GOMAXPROCS.
 	CoreCount int

@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"recording"},
 	{"access", "protocol", "traffic"},
 	{"causal", "infer"},
-	{"sandbox", "replay", "live"},
+	{"sandbox", "replay", "live", "worker"},
 	{"debugger"},
 	{"web"},
 	{"cluster", "doctor", "testcluster"},

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"net"
+	"slices"
+
+	"reprise/internal/causal"
+	"reprise/internal/config"
+	"reprise/internal/recording"
+	"reprise/internal/replay"
+	"reprise/internal/worker"
+)
+
+func validateWorkerAddresses(addresses []string) error {
+	if len(addresses) > worker.MaxCount {
+		return newUsageError("--workers has %d addresses, the limit is %d", len(addresses), worker.MaxCount)
+	}
+	for index, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return newUsageError("invalid --workers address %q: expected HOST:PORT", address)
+		}
+		if slices.Contains(addresses[:index], address) {
+			return newUsageError("--workers lists %s twice", address)
+		}
+	}
+	return nil
+}
+
+func (f *replayFlags) newCoordinator(opened *recording.Recording, index *causal.Index, options *replay.Options) (*worker.Coordinator, error) {
+	configuration, err := loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	identity, err := loadIdentity(configuration, config.ClientName)
+	if err != nil {
+		return nil, err
+	}
+	return worker.NewCoordinator(worker.Options{
+		Replay: *options, Recording: opened.ID, Until: f.untilAccess, Identity: identity, Addresses: f.workerAddresses,
+		Shares: worker.PlaceScripts(opened.ListProcesses(), options.Selected, len(f.workerAddresses), index.CountEdgesTo),
+	}), nil
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/config"
+	"reprise/internal/event"
+	"reprise/internal/node"
+	"reprise/internal/recording"
+	"reprise/internal/worker"
+)
+
+func init() { registerCommand(newWorkerCommand) }
+
+func newWorkerCommand() *cobra.Command {
+	var listenAddress, metricsAddress string
+	command := &cobra.Command{
+		Use:   "worker",
+		Short: "Run a replay worker in the foreground",
+		Long: `Run a replay worker in the foreground.
+
+'reprise replay --workers' spreads scripts over workers. A worker reads recordings from
+the stores, keeps nothing but a cache, and serves only readers and admins whose
+certificates have not been revoked.`,
+		Example: "  reprise worker --listen :7410",
+		GroupID: groupOperate,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			configuration, err := loadConfig()
+			if err != nil {
+				return err
+			}
+			listener, err := net.Listen("tcp", listenAddress)
+			if err != nil {
+				return fmt.Errorf("worker: %w", err)
+			}
+			defer listener.Close()
+			// The address is part of the name, and so of the lock, because workers may share a home.
+			name := config.WorkerName + "-" + strings.ReplaceAll(listener.Addr().String(), ":", "-")
+			options := node.Options{Role: "worker", Name: name, MetricsAddress: metricsAddress}
+			return runNode(command, configuration, options, func(ctx context.Context, running *node.Node) error {
+				return serveWorker(ctx, configuration, running, listener)
+			})
+		},
+	}
+	command.Flags().StringVar(&listenAddress, "listen", ":7410", "the `ADDRESS` to listen on")
+	command.Flags().StringVar(&metricsAddress, "metrics", "", "serve /metrics and /health on `ADDRESS`")
+	return command
+}
+
+func serveWorker(ctx context.Context, configuration *config.Config, running *node.Node, listener net.Listener) error {
+	identity, err := loadIdentity(configuration, config.WorkerName)
+	if err != nil {
+		return err
+	}
+	stores, err := dialQuorumAs(configuration, config.WorkerName)
+	if err != nil {
+		return err
+	}
+	defer stores.Close()
+	catalog := recording.NewCatalog(recording.Options{
+		Client: stores, CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize),
+		Notify: func(message string) { running.Logger.Info(message) },
+	})
+	server := worker.Server{
+		Identity: identity, Logger: running.Logger, CoreCount: tuneRuntimeForReplay(), IsRevoked: stores.IsRevoked,
+		OpenLog: func(ctx context.Context, id event.Hash) (event.Log, func() error, error) {
+			opened, err := catalog.OpenRecording(ctx, id.String())
+			if err != nil {
+				return nil, nil, err
+			}
+			return opened, opened.Close, nil
+		},
+	}
+	running.SetHealthCheck(func() error { return nil })
+	running.Logger.Info("listening", "address", listener.Addr().String())
+	server.Serve(ctx, listener)
+	return nil
+}
+
+// tuneRuntimeForReplay returns the number of cores. A poller that sleeps in a futex keeps
+// its P for a while, so spare ones let the network and the prefetchers run meanwhile.
+func tuneRuntimeForReplay() (coreCount int) {
+	const spareCount = 2
+	coreCount = runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(coreCount + spareCount)
+	return coreCount
+}

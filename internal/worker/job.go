@@ -1,0 +1,276 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise/internal/causal"
+	"reprise/internal/descriptor"
+	"reprise/internal/event"
+	"reprise/internal/pki"
+	"reprise/internal/replay"
+	"reprise/internal/transport"
+)
+
+// errFinished is the cause with which a coordinator stops a job.
+var errFinished = errors.New("the replay is finished")
+
+// job is one worker's share of one replay.
+type job struct {
+	id      jobID
+	spec    jobSpec
+	owner   pki.Principal
+	report  *reportWriter
+	peers   []*peer
+	exports map[uint32]*exportList // has each selected process
+	lease   *time.Timer
+
+	running context.Context
+	stop    context.CancelCauseFunc
+	// isDone is closed when the report is complete and err is set.
+	isDone chan struct{}
+	err    error
+
+	hasGates, hasCounters, hasSnapshot signal
+
+	mutex         sync.Mutex
+	session       *replay.Session // nil while the recording opens, and after the end
+	processCount  int
+	earlyCounters map[uint32]uint32 // received without a session
+	gateBatches   []gateBatch
+}
+
+// signal wakes one waiter, now or when it next waits.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func newJob(ctx context.Context, id jobID, spec jobSpec, owner pki.Principal, identity *pki.Identity) *job {
+	created := &job{
+		id: id, spec: spec, owner: owner, report: newReportWriter(), exports: map[uint32]*exportList{}, isDone: make(chan struct{}),
+		hasGates: make(signal, 1), hasCounters: make(signal, 1), hasSnapshot: make(signal, 1), earlyCounters: map[uint32]uint32{},
+	}
+	created.running, created.stop = context.WithCancelCause(ctx)
+	for _, address := range spec.Addresses {
+		client := transport.NewClient(address, protocolName, identity.NewClientConfig(pki.RoleWorker, ""))
+		created.peers = append(created.peers, &peer{job: created, address: address, client: client, unsent: map[uint32]uint32{}})
+		context.AfterFunc(created.running, client.Close)
+	}
+	for _, process := range spec.Selected {
+		created.exports[uint32(process)] = &exportList{}
+	}
+	return created
+}
+
+// runJob replays until the job is stopped.
+func (j *job) runJob(server *Server) (err error) {
+	log, closeLog, err := server.OpenLog(j.running, j.spec.Recording)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, closeLog()) }()
+	processes := log.ListProcesses()
+	if slices.ContainsFunc(j.spec.Selected, func(index int) bool { return index < 0 || index >= len(processes) }) ||
+		!slices.Equal(j.spec.Selected, replay.ExpandSelection(processes, j.spec.Selected)) {
+		return fmt.Errorf("the %d selected processes are not whole scripts of the recording", len(j.spec.Selected))
+	}
+	j.processCount = len(processes)
+	session, err := replay.Start(j.newOptions(log, server.CoreCount))
+	if err != nil {
+		return err
+	}
+	j.setSession(session)
+	final, err := j.runSession(session)
+	j.setSession(nil)
+	if err = errors.Join(err, session.Close()); err != nil {
+		return err
+	}
+	return j.addSnapshot(final)
+}
+
+func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
+	options := replay.Options{
+		Log: log, Selected: j.spec.Selected, Plan: &causal.Plan{Gates: make([][]causal.Gate, j.processCount)}, StreamGates: j.streamGates,
+		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount,
+		Advance: func(process int, enteredCount uint64) {
+			j.exports[uint32(process)].update(j.peers, uint32(enteredCount))
+		},
+	}
+	if until := j.spec.Until; until != nil {
+		options.Control = replay.NewUntilControl(until.Process, until.Number)
+	}
+	if j.spec.ReportsEvents {
+		options.Observe = func(process int, e *event.Event) error {
+			kind := recordEntry
+			if e.Kind == event.KindExit {
+				kind = recordExit
+			}
+			j.report.addRecord(record{kind: kind, subject: uint32(process), value: e.Access})
+			return nil
+		}
+	}
+	if j.spec.ReportsOutput {
+		options.WriteOutput = func(script int, stream descriptor.Stream, content []byte) error {
+			kind := recordStdout
+			if stream == descriptor.Stderr {
+				kind = recordStderr
+			}
+			j.report.addRecord(record{kind: kind, subject: uint32(script), content: content})
+			return nil
+		}
+	}
+	return options
+}
+
+// runSession reports a snapshot whenever the session is idle, and returns the last one.
+func (j *job) runSession(session *replay.Session) (snapshot, error) {
+	var current snapshot
+	for j.running.Err() == nil {
+		result, err := session.Run(j.running)
+		if j.running.Err() != nil {
+			break
+		}
+		if err == nil {
+			current = snapshot{result.Processes, result.Divergence}
+			err = j.addSnapshot(current)
+		}
+		if err != nil {
+			return snapshot{}, err
+		}
+		select {
+		case <-j.hasCounters:
+		case <-j.running.Done():
+		}
+	}
+	if cause := context.Cause(j.running); !errors.Is(cause, errFinished) {
+		return snapshot{}, cause
+	}
+	return snapshot{session.ListStatuses(), current.Divergence}, nil
+}
+
+func (j *job) addSnapshot(current snapshot) error {
+	for index := range current.Statuses {
+		current.Statuses[index].Next = nil
+	}
+	content, err := encodeValue(&current)
+	if err == nil {
+		j.report.addRecord(record{kind: recordSnapshot, content: content})
+		j.hasSnapshot.notify()
+	}
+	return err
+}
+
+func (j *job) setSession(session *replay.Session) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.session = session
+	for process, enteredCount := range j.earlyCounters {
+		j.setCounterLocked(counterValue{process, enteredCount})
+	}
+}
+
+func (j *job) setCounterLocked(counter counterValue) {
+	if j.session == nil {
+		j.earlyCounters[counter.process] = max(j.earlyCounters[counter.process], counter.enteredCount)
+	} else if int(counter.process) < j.processCount && j.exports[counter.process] == nil {
+		j.session.SetCounter(int(counter.process), uint64(counter.enteredCount))
+	}
+}
+
+func (j *job) receiveCounters(body []byte) error {
+	message, err := decodeCounters(body)
+	if err != nil {
+		return err
+	}
+	j.report.addRecord(record{kind: recordReceipt, subject: message.sender, value: message.reportSize})
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for _, counter := range message.counters {
+		j.setCounterLocked(counter)
+	}
+	j.hasCounters.notify()
+	return nil
+}
+
+func (j *job) receiveGates(body []byte) error {
+	var batch gateBatch
+	if err := decodeValue(body, &batch); err != nil {
+		return err
+	}
+	for _, added := range batch.Exports {
+		if j.exports[added.Process] == nil || int(added.Peer) >= len(j.peers) {
+			return fmt.Errorf("cannot export process %d to worker %d", added.Process, added.Peer)
+		}
+		j.exports[added.Process].update(j.peers, 0, added)
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	batch.Exports = nil
+	j.gateBatches = append(j.gateBatches, batch)
+	j.hasGates.notify()
+	return nil
+}
+
+// streamGates is a replay.Options.StreamGates.
+func (j *job) streamGates(ctx context.Context, deliver func([]causal.GateUpdate) error) error {
+	isUnknown := func(gate causal.Gate) bool { return gate.Process < 0 || int(gate.Process) >= j.processCount }
+	for {
+		select {
+		case <-j.hasGates:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		j.mutex.Lock()
+		batches := j.gateBatches
+		j.gateBatches = nil
+		j.mutex.Unlock()
+		for _, batch := range batches {
+			for _, update := range batch.Updates {
+				if _, isSelected := slices.BinarySearch(j.spec.Selected, update.Process); !isSelected || slices.ContainsFunc(update.Gates, isUnknown) {
+					return fmt.Errorf("the gates of process %d do not belong to this job", update.Process)
+				}
+			}
+			if err := deliver(batch.Updates); err != nil || batch.IsLast {
+				return err
+			}
+		}
+	}
+}
+
+// awaitReport answers a poll: at once if there is much to send, and otherwise within pollInterval.
+func (j *job) awaitReport(request pollRequest) (reply pollReply, err error) {
+	if _, unreadSize := j.report.getSizes(); request.IsFull {
+		time.Sleep(pollInterval)
+	} else if unreadSize < maxPollSize/16 {
+		select {
+		case <-j.hasSnapshot:
+		case <-j.isDone:
+		case <-time.After(pollInterval):
+		}
+	}
+	select {
+	case <-j.isDone:
+		reply.IsLast, err = !request.IsFull, j.err
+	default:
+	}
+	if !request.IsFull {
+		var isDrained bool
+		reply.Content, isDrained = j.report.takeContent()
+		reply.IsLast = reply.IsLast && isDrained
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.session != nil {
+		reply.AccessCount = j.session.GetProgress()
+	}
+	return reply, err
+}

@@ -1,0 +1,210 @@
+// Package tracecheck checks the output of `replay --trace` against that of `edges --json`, in
+// linear time. It shares no code with the product.
+//
+// Every edge that is not rejected, and every path of edges whose inner processes are not in
+// the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
+// it names. Scripts must be single-threaded, and replayed to their end.
+package tracecheck
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sort"
+	"strconv"
+)
+
+// Verdict is the result of a check.
+type Verdict struct {
+	LineCount, EdgeCount int
+	// DirectCount and IndirectCount count the edges into traced processes that were compared.
+	// An indirect one starts in a process that is not traced, and stands for every path to it.
+	DirectCount, IndirectCount int
+	ViolationCount             int
+	FirstViolation             string
+}
+
+// missingLine is the line number of an event that the trace lacks.
+const missingLine = math.MaxUint32
+
+type process struct {
+	name string
+	// lineNumbers has the entry and the exit of each access. It is empty if the process is not traced.
+	lineNumbers []uint32
+	// edges end in this process. Those between two traced processes are checked at once and not kept.
+	edges []edge
+	// latestLines has, for each evaluated edge, the last traced entry with a path to it or to an earlier edge.
+	latestLines []uint32
+}
+
+type edge struct{ fromProcess, fromAccess, toAccess uint32 }
+
+func (p *process) findLine(access uint32, isExit bool) uint32 {
+	index := 2*int(access) - 2
+	if isExit {
+		index++
+	}
+	if index < 0 || index >= len(p.lineNumbers) {
+		return missingLine
+	}
+	return p.lineNumbers[index]
+}
+
+type checker struct {
+	Verdict
+	indexes   map[string]uint32
+	processes []*process
+}
+
+// CheckTrace returns an error only for unreadable input.
+func CheckTrace(trace, edges io.Reader) (Verdict, error) {
+	c := &checker{indexes: map[string]uint32{}}
+	if err := forEachLine(trace, c.addTraceLine); err != nil {
+		return Verdict{}, fmt.Errorf("trace: %w", err)
+	}
+	if err := forEachLine(edges, c.addEdge); err != nil {
+		return Verdict{}, fmt.Errorf("edges: %w", err)
+	}
+	err := c.checkPaths()
+	return c.Verdict, err
+}
+
+func forEachLine(input io.Reader, handle func(line []byte) error) error {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(make([]byte, 1<<20), 1<<26)
+	for scanner.Scan() {
+		if err := handle(scanner.Bytes()); err != nil {
+			return fmt.Errorf("line %.200q: %w", scanner.Bytes(), err)
+		}
+	}
+	return scanner.Err()
+}
+
+// findField returns the first value of a JSON key, which has no escapes. It stands in for
+// encoding/json, which would take ten minutes for the 300 million lines of a full-size run.
+func findField(line []byte, prefix string) []byte {
+	_, rest, _ := bytes.Cut(line, []byte(prefix))
+	for index, character := range rest {
+		if character == '"' || character == ',' || character == '}' {
+			return rest[:index]
+		}
+	}
+	return nil
+}
+
+func (c *checker) findProcess(name []byte) uint32 {
+	index, isKnown := c.indexes[string(name)]
+	if !isKnown {
+		index = uint32(len(c.processes))
+		c.indexes[string(name)], c.processes = index, append(c.processes, &process{name: string(name)})
+	}
+	return index
+}
+
+func (c *checker) parseAccess(text []byte) (processIndex, access uint32, err error) {
+	separator := bytes.LastIndexByte(text, ':')
+	number, err := strconv.ParseUint(string(text[separator+1:]), 10, 32)
+	return c.findProcess(text[:max(0, separator)]), uint32(number), err
+}
+
+func (c *checker) addViolation(format string, arguments ...any) {
+	if c.ViolationCount++; c.ViolationCount == 1 {
+		c.FirstViolation = fmt.Sprintf(format, arguments...)
+	}
+}
+
+func (c *checker) addTraceLine(line []byte) error {
+	c.LineCount++
+	owner := c.processes[c.findProcess(findField(line, `"process":"`))]
+	access, err := strconv.Atoi(string(findField(line, `"access":`)))
+	isExit, position := string(findField(line, `"phase":"`)) == "exit", len(owner.lineNumbers)
+	if access != position/2+1 || isExit != (position%2 == 1) {
+		c.addViolation("line %d, %s, is not event %d of its process", c.LineCount, string(line), position+1)
+	}
+	owner.lineNumbers = append(owner.lineNumbers, uint32(c.LineCount))
+	return err
+}
+
+func (c *checker) requireOrder(earlierLine uint32, later *process, access uint32, isExit bool) {
+	if laterLine := later.findLine(access, isExit); laterLine == missingLine || earlierLine > laterLine {
+		c.addViolation("line %d does not precede line %d, of %s:%d", earlierLine, laterLine, later.name, access)
+	}
+}
+
+func (c *checker) addEdge(line []byte) error {
+	if string(findField(line, `"rejected":`)) == "true" {
+		return nil
+	}
+	fromIndex, fromAccess, fromErr := c.parseAccess(findField(line, `"from":"`))
+	toIndex, toAccess, toErr := c.parseAccess(findField(line, `"to":"`))
+	from, to := c.processes[fromIndex], c.processes[toIndex]
+	c.EdgeCount++
+	if len(from.lineNumbers) == 0 || len(to.lineNumbers) == 0 {
+		to.edges = append(to.edges, edge{fromIndex, fromAccess, toAccess})
+		return cmp.Or(fromErr, toErr)
+	}
+	c.DirectCount++
+	fromLine := from.findLine(fromAccess, false)
+	c.requireOrder(fromLine, to, toAccess, true)
+	if gate := findField(line, `"gate":"`); len(gate) > 0 {
+		_, gateAccess, gateErr := c.parseAccess(gate)
+		c.requireOrder(fromLine, to, gateAccess, string(findField(line, `"gate_phase":"`)) == "exit")
+		return cmp.Or(fromErr, toErr, gateErr)
+	}
+	return cmp.Or(fromErr, toErr)
+}
+
+// findLatestLine returns the last traced entry with a path to the start of an edge, if that is known yet.
+func (c *checker) findLatestLine(start edge) (line uint32, isKnown bool) {
+	from := c.processes[start.fromProcess]
+	if len(from.lineNumbers) > 0 {
+		return from.findLine(start.fromAccess, false), true
+	}
+	evaluatedCount := len(from.latestLines)
+	if evaluatedCount < len(from.edges) && from.edges[evaluatedCount].toAccess < start.fromAccess {
+		return 0, false
+	}
+	if count := sort.Search(evaluatedCount, func(index int) bool { return from.edges[index].toAccess >= start.fromAccess }); count > 0 {
+		line = from.latestLines[count-1]
+	}
+	return line, true
+}
+
+func (c *checker) checkPaths() error {
+	for _, current := range c.processes {
+		slices.SortStableFunc(current.edges, func(first, second edge) int { return cmp.Compare(first.toAccess, second.toAccess) })
+	}
+	for hasProgress := true; hasProgress; {
+		hasProgress = false
+		for _, current := range c.processes {
+			hasProgress = c.evaluateEdges(current) || hasProgress
+		}
+	}
+	if slices.ContainsFunc(c.processes, func(current *process) bool { return len(current.latestLines) < len(current.edges) }) {
+		return errors.New("the edges that are not rejected form a cycle")
+	}
+	return nil
+}
+
+func (c *checker) evaluateEdges(current *process) (hasProgress bool) {
+	for count := len(current.latestLines); count < len(current.edges); count++ {
+		line, isKnown := c.findLatestLine(current.edges[count])
+		if !isKnown {
+			break
+		}
+		if len(current.lineNumbers) > 0 && line > 0 {
+			c.IndirectCount++
+			c.requireOrder(line, current, current.edges[count].toAccess, true)
+		}
+		if count > 0 {
+			line = max(line, current.latestLines[count-1])
+		}
+		current.latestLines, hasProgress = append(current.latestLines, line), true
+	}
+	return hasProgress
+}
