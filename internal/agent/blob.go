@@ -61,9 +61,9 @@ func (b *blob) verify() error {
 	return nil
 }
 
-// saveBlobs returns once blobs are saved and linked to run, or ctx is done. When many runs
-// start with the same new code, one uploads each blob and the others then only link it.
-func (u *uploader) saveBlobs(ctx context.Context, run string, blobs []*blob) {
+// saveBlobs returns once blobs are saved and linked to run, or lost, or ctx is done. When many
+// runs start with the same new code, one uploads each blob and the others then only link it.
+func (u *uploader) saveBlobs(ctx context.Context, run string, blobs []*blob) (lost []*blob) {
 	attempt := make(chan struct{})
 	var now, later []*blob
 	for _, b := range blobs {
@@ -73,22 +73,29 @@ func (u *uploader) saveBlobs(ctx context.Context, run string, blobs []*blob) {
 			later = append(later, b)
 		}
 	}
-	u.saveBlobsWithRetry(ctx, run, now, func() { close(attempt) })
+	lost = u.saveBlobsWithRetry(ctx, run, now, func() { close(attempt) })
 	for _, b := range later {
 		<-*b.firstAttempt.Load()
 	}
-	u.saveBlobsWithRetry(ctx, run, later, func() {})
+	return append(lost, u.saveBlobsWithRetry(ctx, run, later, func() {})...)
 }
 
-func (u *uploader) saveBlobsWithRetry(ctx context.Context, run string, blobs []*blob, afterFirstAttempt func()) {
+func (u *uploader) saveBlobsWithRetry(ctx context.Context, run string, blobs []*blob, afterFirstAttempt func()) (lost []*blob) {
 	err := u.trySaveBlobs(ctx, run, blobs)
 	afterFirstAttempt()
 	for ; err != nil && sleep(ctx, retryDelay); err = u.trySaveBlobs(ctx, run, blobs) {
 		u.logger.Debug("cannot save blobs", "run", run, "error", err)
 		if !errors.Is(err, quorum.ErrNoQuorum) && !errors.Is(err, quorum.ErrDenied) {
-			blobs = slices.DeleteFunc(blobs, func(b *blob) bool { return u.isLost(run, b) })
+			blobs = slices.DeleteFunc(blobs, func(b *blob) bool {
+				isLost := u.isLost(run, b)
+				if isLost {
+					lost = append(lost, b)
+				}
+				return isLost
+			})
 		}
 	}
+	return lost
 }
 
 func (u *uploader) trySaveBlobs(ctx context.Context, run string, blobs []*blob) error {
@@ -99,12 +106,12 @@ func (u *uploader) trySaveBlobs(ctx context.Context, run string, blobs []*blob) 
 	return u.stores.SaveBlobs(ctx, run, sources)
 }
 
-// isLost reports whether b can never be saved. The events that refer to it are saved without it.
+// isLost reports whether b can never be saved.
 func (u *uploader) isLost(run string, b *blob) bool {
 	err := b.verify()
 	if err != nil {
 		u.metrics.lostBlobs.Inc()
-		u.logger.Error("a blob is lost; replay will halt where it is needed", "run", run, "hash", b.hash.String(), "error", err)
+		u.logger.Error("a blob is lost; the events that refer to it become gaps", "run", run, "hash", b.hash.String(), "error", err)
 	}
 	return err != nil
 }

@@ -19,6 +19,9 @@ const (
 // orphanTimeout is how long a child whose parent has ended may take to store its PID.
 const orphanTimeout = 5 * time.Second
 
+// minPIDReuseTime is less than the kernel needs to assign all PIDs. Younger children are not checked for reuse.
+const minPIDReuseTime = 50 * time.Millisecond
+
 // drainRings is one pass over all scripts. It reports whether it left events that it could have read.
 func (a *Agent) drainRings() (hasBacklog bool) {
 	a.pass++
@@ -81,7 +84,7 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 		if p.source.IsReleased() {
 			delete(s.processes, p.source)
 		}
-	case p.watchedPID == 0 && !p.hasExited:
+	case p.watchedPID == 0 && !p.hasExited && (isDrained || p.source.StartTime != 0 || p.source.Number == event.RootProcess):
 		a.watchProcess(p)
 		hasBacklog = hasBacklog || p.hasExited
 		isDrained = isDrained && p.watchedPID == 0 && !p.hasExited // only the next pass sees whether it is a zombie
@@ -146,6 +149,8 @@ func (a *Agent) watchProcess(p *process) {
 	pid, latestStart := p.source.PID, int64(0)
 	if p.source.Number == event.RootProcess {
 		pid, latestStart = p.script.Script.PID, p.script.AdmissionTime
+	} else if age := ring.GetMonotonicTime() - p.source.StartTime; p.source.StartTime != 0 && age > int64(minPIDReuseTime) {
+		latestStart = getBootTime() - age // a suspend in between only makes it later
 	}
 	if pid == 0 {
 		p.checkOrphan()

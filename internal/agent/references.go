@@ -37,7 +37,8 @@ func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 		a.referenceBuffers(p.script.run, e)
 	}
 	if len(e.Buffers) > maxEventSize {
-		*e = replaceByGap(p, e)
+		detail := fmt.Sprintf("%s has %d bytes of buffers, and the limit is %d", e.Call, len(e.Buffers), maxEventSize)
+		*e = replaceByGap(e, p.source.GetPosition().AccessCount, event.GapUnsupportedCall, detail)
 	}
 	return e.Call != unix.SYS_MMAP || a.referenceMappedFile(p, e)
 }
@@ -65,10 +66,9 @@ func (a *Agent) referenceBuffers(r *run, e *event.Event) {
 	e.Buffers = rewritten
 }
 
-// replaceByGap returns the gap that stands for an event that no segment can hold.
-func replaceByGap(p *process, e *event.Event) event.Event {
-	gap := event.Gap{Kind: event.GapUnsupportedCall, EventIndex: e.Index, FirstAccess: p.source.GetPosition().AccessCount + 1,
-		Detail: fmt.Sprintf("%s has %d bytes of buffers, and the limit is %d", e.Call, len(e.Buffers), maxEventSize)}
+// replaceByGap returns the gap that stands for e, which follows accessCount entries.
+func replaceByGap(e *event.Event, accessCount uint64, kind event.GapKind, detail string) event.Event {
+	gap := event.Gap{Kind: kind, EventIndex: e.Index, FirstAccess: accessCount + 1, Detail: detail}
 	if e.Kind == event.KindEntry {
 		gap.FirstAccess, gap.AccessCount = e.Access, 1
 	}

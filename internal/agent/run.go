@@ -3,6 +3,7 @@ package agent
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/event"
@@ -66,14 +67,14 @@ func (a *Agent) getRun(name string) *run {
 		r = &run{name: name, scripts: map[*script]bool{}, lastFlushTime: time.Now()}
 		r.forgetBlobs()
 		// A stream is reopened when its run was removed, and the run's blobs went with it.
-		onReopen := func() {
+		origin, onReset := new(atomic.Pointer[string]), func() {
 			a.submitTask(func() {
 				r.forgetBlobs()
 				r.hasUnlistedScripts = true
 			})
 		}
-		r.events, r.admissions = a.uploader.startStream(name, onReopen), a.uploader.startStream(name, onReopen)
-		a.runs[name] = r
+		r.events, r.admissions = a.uploader.startStream(name, origin, onReset), a.uploader.startStream(name, origin, onReset)
+		r.admissions.isAdmissions, a.runs[name] = true, r
 	}
 	r.lastUseTime = time.Now()
 	return r
@@ -90,7 +91,7 @@ func (r *run) listStreams() []*stream {
 func (a *Agent) resendSpoolFile(file *spoolFile) {
 	r := a.getRun(file.run)
 	if r.recovered == nil {
-		r.recovered = a.uploader.startStream(r.name, func() {})
+		r.recovered = a.uploader.startStream(r.name, new(atomic.Pointer[string]), func() {})
 	}
 	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
 }

@@ -49,6 +49,7 @@ type spool struct {
 // spoolFile is one segments file.
 type spoolFile struct {
 	run, path string
+	origin    string // of a recovered file
 	size      int64
 	blobs     []*spooledBlob
 }
@@ -111,7 +112,7 @@ func (s *spool) recoverFile(file *spoolFile) error {
 	if err != nil {
 		return err
 	}
-	file.run, file.size = content.Run, roundToBlocks(size)
+	file.run, file.origin, file.size = content.Run, content.Origin, roundToBlocks(size)
 	s.addUsedSize(file.size)
 	for _, name := range content.Blobs {
 		hash, _ := object.ParseHash(name) // decodeSpoolHeader has checked it

@@ -22,7 +22,10 @@ const (
 
 // spoolContent is consecutive segments of one run, with all that a new stream needs to save them.
 type spoolContent struct {
-	Run          string          `json:"run"`
+	Run string `json:"run"`
+	// Origin, unless it is empty, names a stream that was saved no earlier than the admission of
+	// any of the scripts. If it has been removed, so have they.
+	Origin       string          `json:"origin,omitempty"`
 	Time         int64           `json:"time"` // of the last segment
 	Scripts      []*event.Script `json:"scripts"`
 	Blobs        []string        `json:"blobs"` // hexadecimal hashes
@@ -65,6 +68,9 @@ func decodeSpoolHeader(input io.Reader) (*spoolContent, error) {
 		if _, err := object.ParseHash(name); err != nil {
 			return nil, err
 		}
+	}
+	if content.Origin != "" {
+		err = errors.Join(err, object.Key{Run: content.Run, Kind: object.KindStream, Name: content.Origin}.Validate())
 	}
 	return &content, errors.Join(err, validateRun(content.Run))
 }

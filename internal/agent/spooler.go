@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ type spooler struct {
 	spoolResults  chan *spoolFile
 	nextSpoolTime time.Time // after a failure
 	isPressed     atomic.Bool
+	// checkedOrigin is the latest origin that isObsolete asked the stores about.
+	checkedOrigin   string
+	isOriginRemoved bool
 }
 
 // setPressure selects shortSpoolDelay or spoolDelay. Any goroutine may call it.
@@ -50,9 +54,11 @@ func (s *stream) startSpoolingIfDue() (delay time.Duration, isPending bool) {
 	}
 	content, isListed, size := spoolContent{Run: s.run}, map[*event.Script]bool{}, 0
 	var blobs []*blob
+	hasRefusals := false
 	for _, next := range s.queue[first:] {
 		s.spooling, blobs = append(s.spooling, next), append(blobs, next.blobs...)
 		content.Time, content.segments = next.metadata.Time, append(content.segments, next.segments...)
+		hasRefusals = hasRefusals || len(next.metadata.Refusals) != 0
 		for _, script := range next.scripts {
 			if !isListed[script] {
 				isListed[script], content.Scripts = true, append(content.Scripts, script)
@@ -61,6 +67,9 @@ func (s *stream) startSpoolingIfDue() (delay time.Duration, isPending bool) {
 		if size += next.getSegmentSize(); size >= maxSpoolFileSize {
 			break
 		}
+	}
+	if origin := s.origin.Load(); origin != nil && !hasRefusals { // a refused script may belong to a later run of that name
+		content.Origin = *origin
 	}
 	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })
 	return 0, false
@@ -100,4 +109,23 @@ func (s *stream) loadUpload(spooled *upload) {
 	if content := s.spool.readFile(spooled.file); content != nil {
 		spooled.metadata.Time, spooled.scripts, spooled.segments = content.Time, content.Scripts, content.segments
 	}
+}
+
+// isObsolete reports whether a recovered file belongs to a run that has been removed, which
+// resending it would revive. It waits for a quorum, as the file's segments would.
+func (s *stream) isObsolete(ctx context.Context, file *spoolFile) bool {
+	if file.origin == "" {
+		return false
+	}
+	for s.checkedOrigin != file.origin {
+		if isRemoved, err := s.stores.IsStreamRemoved(ctx, s.run, file.origin); err == nil {
+			s.checkedOrigin, s.isOriginRemoved = file.origin, isRemoved
+		} else if !sleep(ctx, retryDelay) {
+			return false
+		}
+	}
+	if s.isOriginRemoved {
+		s.logger.Info("discarding a spool file of a removed run", "run", s.run, "path", file.path)
+	}
+	return s.isOriginRemoved
 }

@@ -30,11 +30,15 @@ const (
 // lost or old spool can therefore conflict with what the stores hold.
 type stream struct {
 	*uploader
-	run        string
-	onReopen   func()
-	stop       context.CancelFunc
-	memorySize atomic.Int64 // of the uploads that are not spooled
-	wakeup     chan struct{}
+	run string
+	// onReset is called when blobs and registrations that the stream was given may be missing from the run.
+	onReset func()
+	// origin, which the streams of a run share, is the spoolContent.Origin of their next file.
+	origin       *atomic.Pointer[string]
+	isAdmissions bool // set before the first upload
+	stop         context.CancelFunc
+	memorySize   atomic.Int64 // of the uploads that are not spooled
+	wakeup       chan struct{}
 
 	mutex                  sync.Mutex
 	incoming               []*upload
@@ -43,11 +47,13 @@ type stream struct {
 
 	queue      []*upload // not yet saved
 	writer     *quorum.StreamWriter
+	name       string // of the writer's stream
 	length     uint64 // of the writer's stream
 	registered map[event.ScriptID]bool
 	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
 	savingBlobs []*upload
-	blobsSaved  chan struct{}
+	blobsSaved  chan []*blob // receives those that are lost
+	isBlobLost  map[event.Hash]bool
 	spooler
 }
 
@@ -56,10 +62,10 @@ type savedWaiter struct {
 	saved chan struct{}
 }
 
-func (u *uploader) startStream(run string, onReopen func()) *stream {
+func (u *uploader) startStream(run string, origin *atomic.Pointer[string], onReset func()) *stream {
 	ctx, cancel := context.WithCancel(u.ctx)
-	s := &stream{uploader: u, run: run, onReopen: onReopen, stop: cancel, wakeup: make(chan struct{}, 1),
-		blobsSaved: make(chan struct{}, 1), spooler: spooler{spoolResults: make(chan *spoolFile, 1)}}
+	s := &stream{uploader: u, run: run, origin: origin, onReset: onReset, stop: cancel, wakeup: make(chan struct{}, 1),
+		blobsSaved: make(chan []*blob, 1), spooler: spooler{spoolResults: make(chan *spoolFile, 1)}}
 	s.openWriter()
 	u.goroutines.Go(func() { s.serve(ctx) })
 	return s
@@ -121,10 +127,10 @@ func (s *stream) serve(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.wakeup:
-			s.encodeIncoming()
+			s.encodeIncoming(ctx)
 		case <-s.writer.GetNotifications():
-		case <-s.blobsSaved:
-			s.finishBlobs()
+		case lost := <-s.blobsSaved:
+			s.finishBlobs(lost)
 		case file := <-s.spoolResults:
 			s.finishSpooling(file)
 		case <-spoolTimer.C:
@@ -140,7 +146,7 @@ func (s *stream) serve(ctx context.Context) {
 }
 
 // encodeIncoming takes one upload, so that confirmations are handled between two.
-func (s *stream) encodeIncoming() {
+func (s *stream) encodeIncoming(ctx context.Context) {
 	s.mutex.Lock()
 	if len(s.incoming) == 0 {
 		s.mutex.Unlock()
@@ -154,6 +160,8 @@ func (s *stream) encodeIncoming() {
 		encodedSize := uploadOverhead + next.blobSize + next.getSegmentSize()
 		s.addMemory(encodedSize - next.memorySize)
 		next.memorySize = encodedSize
+	} else if s.isObsolete(ctx, next.file) {
+		next.blobs, next.isAppended = nil, true
 	}
 	s.queue = append(s.queue, next)
 	if hasMore {
@@ -162,7 +170,8 @@ func (s *stream) encodeIncoming() {
 }
 
 func (s *stream) openWriter() {
-	writer, err := s.stores.OpenStream(s.run, rand.Text(), quorum.Position{})
+	s.name = rand.Text()
+	writer, err := s.stores.OpenStream(s.run, s.name, quorum.Position{})
 	if err != nil {
 		panic(err) // validateRun has accepted the run's name
 	}
@@ -215,6 +224,13 @@ func (s *stream) appendUpload(next *upload) error {
 		}
 	}
 	for _, encoded := range append(segments, next.segments[min(next.appendedCount, len(next.segments)):]...) {
+		if len(s.isBlobLost) != 0 {
+			var err error
+			if encoded, err = markLostBlobs(encoded, s.isBlobLost); err != nil {
+				s.logger.Error("cannot rewrite a segment; its run will show a gap", "run", s.run, "error", err)
+				continue
+			}
+		}
 		header, body := segment.Split(encoded, object.MaxMetadataSize)
 		end, err := s.writer.Append(quorum.Segment{Metadata: header, Data: body})
 		if err != nil {
@@ -240,15 +256,27 @@ func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
 		blobs = append(blobs, candidate.blobs...)
 	}
 	s.goroutines.Go(func() {
-		if s.saveBlobs(ctx, s.run, blobs); ctx.Err() == nil {
-			s.blobsSaved <- struct{}{}
+		if lost := s.saveBlobs(ctx, s.run, blobs); ctx.Err() == nil {
+			s.blobsSaved <- lost
 		}
 	})
 }
 
-func (s *stream) finishBlobs() {
+func (s *stream) finishBlobs(lost []*blob) {
 	for _, saved := range s.savingBlobs {
+		for _, b := range saved.blobs {
+			delete(s.isBlobLost, b.hash)
+		}
 		saved.blobs = nil
+	}
+	if len(lost) != 0 {
+		s.onReset() // a later copy of the same content can be saved
+		if s.isBlobLost == nil {
+			s.isBlobLost = map[event.Hash]bool{}
+		}
+		for _, b := range lost {
+			s.isBlobLost[b.hash] = true
+		}
 	}
 	s.savingBlobs = nil
 }
@@ -265,7 +293,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 		return
 	}
 	s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
-	s.onReopen()
+	s.onReset()
 	if saved.Length == 0 {
 		sleep(ctx, time.Second) // the new one will probably be rejected too
 	}
@@ -282,6 +310,9 @@ func (s *stream) finishUpload(saved *upload) {
 		s.spool.removeFile(saved.file)
 	} else {
 		s.markDurable(saved)
+	}
+	if s.origin.Load() == nil || s.isAdmissions {
+		s.origin.Store(new(s.name))
 	}
 	if saved.oldestEventTime != 0 {
 		s.metrics.saveDelay.Observe(time.Duration(ring.GetMonotonicTime() - saved.oldestEventTime).Seconds())

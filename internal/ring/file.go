@@ -140,9 +140,17 @@ type Position struct {
 
 // The padding of a ChunkHeader ends with a checkpoint: the Position up to which the
 // process's events are durable. Only the agent uses it, to resume after a restart.
-const checkpointOffset = ChunkHeaderSize - unsafe.Sizeof(Position{})
+// Process.StartTime precedes it.
+const (
+	checkpointOffset = ChunkHeaderSize - unsafe.Sizeof(Position{})
+	startTimeOffset  = checkpointOffset - unsafe.Sizeof(int64(0))
+)
 
-var _ [checkpointOffset - unsafe.Sizeof(ChunkHeader{})]byte // the two do not overlap
+var _ [startTimeOffset - unsafe.Sizeof(ChunkHeader{})]byte // the two do not overlap
+
+func (m Mapping) getStartTime(chunk int) *int64 {
+	return (*int64)(unsafe.Add(unsafe.Pointer(m.GetChunkHeader(chunk)), startTimeOffset))
+}
 
 func (m Mapping) getCheckpoint(chunk int) *Position {
 	return (*Position)(unsafe.Add(unsafe.Pointer(m.GetChunkHeader(chunk)), checkpointOffset))
@@ -159,6 +167,7 @@ func (m Mapping) storeCheckpoint(chunk int, position Position) {
 
 func (m Mapping) freeChunk(chunk int) {
 	atomic.StoreUint32(&m.GetChunkHeader(chunk).State, ChunkFree)
+	*m.getStartTime(chunk) = 0
 	m.storeCheckpoint(chunk, Position{})
 	atomic.AndUint64(&m.GetHeader().Claimed[chunk/64], ^(uint64(1) << (chunk % 64)))
 }

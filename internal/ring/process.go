@@ -14,6 +14,8 @@ type Process struct {
 	Number uint32
 	// Parent and PID are copies from the ring, which ReadEvent updates. PID is 0 before the fork.
 	Parent, PID uint32
+	// StartTime is the Time of the KindStart event, also if an earlier Reader released it, or 0 until it is read.
+	StartTime int64
 
 	reader *Reader
 	stream
@@ -34,7 +36,7 @@ func newProcess(reader *Reader, key chunkKey, chunk int) *Process {
 	p := &Process{Number: key.process, reader: reader, stream: stream{chunk: chunk, sequence: key.sequence, isSeeking: true}}
 	reader.mapping.catchFault(func() {
 		header := reader.mapping.GetChunkHeader(chunk)
-		p.Parent, p.PID = header.ParentProcess, header.PID
+		p.Parent, p.PID, p.StartTime = header.ParentProcess, header.PID, *reader.mapping.getStartTime(chunk)
 		if checkpoint := *reader.mapping.getCheckpoint(chunk); checkpoint.EventCount != 0 {
 			p.delivered = checkpoint
 		} else if key.sequence != 0 && header.FirstRecordOffset != NoRecord {
@@ -99,6 +101,8 @@ func (p *Process) acceptRecord(size int) bool {
 			p.markDamaged(fmt.Sprintf("event %d has access number %d, expected %d", e.Index, e.Access, next.AccessCount))
 			return false
 		}
+	case event.KindStart:
+		p.StartTime = e.Time
 	case event.KindGap:
 		p.markDamaged(fmt.Sprintf("event %d is a gap, which the shim never writes", e.Index))
 		return false

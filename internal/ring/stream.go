@@ -187,7 +187,10 @@ func (p *Process) Release(position Position) {
 		p.retired = append(p.retired, retiredChunk{chunk: p.chunk})
 		freeCount = len(p.retired)
 	} else {
-		p.reader.mapping.catchFault(func() { p.reader.mapping.storeCheckpoint(firstRetained, position) })
+		p.reader.mapping.catchFault(func() {
+			*p.reader.mapping.getStartTime(firstRetained) = p.StartTime
+			p.reader.mapping.storeCheckpoint(firstRetained, position)
+		})
 	}
 	for _, retired := range p.retired[:freeCount] {
 		p.reader.freeChunk(retired.chunk)
