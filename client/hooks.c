@@ -121,7 +121,6 @@ void hook_library(char *image, size_t size) {
   hook_function(image, size, RAND_PRIVATE_BYTES, "RAND_priv_bytes", hook_private_random);
   hook_function(image, size, RAND_BYTES_EX, "RAND_bytes_ex", hook_random_ex);
   hook_function(image, size, RAND_PRIVATE_BYTES_EX, "RAND_priv_bytes_ex", hook_private_random_ex);
-  if (!originals[ERRNO_LOCATION] && find_symbol(image, size, "__errno_location", NULL)) find_wrappers(image, size);
   hook_function(image, size, ERRNO_LOCATION, "__errno_location", NULL);
   hook_function(image, size, SEM_WAIT, "sem_wait", hook_wait);
   hook_function(image, size, SEM_TRYWAIT, "sem_trywait", hook_try_wait);

@@ -20,11 +20,6 @@
 char *stub_area;
 static size_t stub_count;
 static uint8_t trap_counts[512];
-// The wrappers of libc that even the shortest programs use, by name and then by address.
-static const char wrapper_names[] = "open\0openat\0__open_nocancel\0read\0__read_nocancel\0write\0close\0__close_nocancel\0fstatat\0access\0dup2\0"
-                                    "lseek\0mmap\0__libc_sigaction\0pthread_sigmask\0getpid\0geteuid\0getegid\0getuid\0getgid\0";
-static struct { uint8_t *start, *end; } wrappers[24];
-static bool is_code_writable;
 
 static bool is_jump_in_range(const void *from, const void *to) { return to - from > INT32_MIN / 2 && to - from < INT32_MAX / 2; }
 
@@ -51,9 +46,9 @@ static bool has_branch_into(const uint8_t *site, size_t size) {
 
 static bool write_code(void *address, const void *code, size_t size) {
   uint64_t start = ROUND_DOWN((uint64_t)address, PAGE_SIZE), length = (uint64_t)address + size - start;
-  if (!is_code_writable && INVOKE(SYS_mprotect, start, length, PROT_READ | PROT_WRITE | PROT_EXEC)) return false;
+  if (INVOKE(SYS_mprotect, start, length, PROT_READ | PROT_WRITE | PROT_EXEC)) return false;
   memcpy(address, code, size);
-  if (!is_code_writable) INVOKE(SYS_mprotect, start, length, PROT_READ | PROT_EXEC);
+  INVOKE(SYS_mprotect, start, length, PROT_READ | PROT_EXEC);
   return true;
 }
 
@@ -72,46 +67,16 @@ static void install_stub(uint8_t *site, uint8_t *return_address, size_t epilogue
   if (write_code(stub, code, sizeof code) && write_code(site, jump, sizeof jump)) stub_count++;
 }
 
-static void patch_site(uint8_t *syscall, uint32_t number) {
-  uint8_t *next = syscall + SYSCALL_SIZE, code[13];
-  if (copy_checked(code, syscall - JUMP_SIZE, sizeof code) < 0) return;
-  if (code[0] == 0xb8 && *(uint32_t *)(code + 1) == number) return install_stub(syscall - JUMP_SIZE, next, 0);
-  size_t compare_size = next[0] == 0x3d ? 5 : next[0] == 0x48 && next[1] == 0x3d ? 6 : 0;
-  if (compare_size && !has_branch_into(syscall, SYSCALL_SIZE + compare_size)) install_stub(syscall, next, compare_size);
-}
-
-void find_wrappers(char *libc, size_t size) {
-  size_t count = 0;
-  for (const char *name = wrapper_names; *name; name += measure_string(name) + 1) {
-    Elf64_Sym *symbol = find_symbol(libc, size, name, NULL);
-    if (symbol) wrappers[count].start = (uint8_t *)libc + symbol->st_value, wrappers[count].end = wrappers[count].start + symbol->st_size, count++;
-  }
-}
-
-// Patches the wrappers together, which shares the changes of page protection.
-static void patch_wrappers(void) {
-  uint64_t start = UINT64_MAX, end = 0;
-  for (size_t index = 0; wrappers[index].start; index++) {
-    start = MIN(start, ROUND_DOWN((uint64_t)wrappers[index].start, PAGE_SIZE));
-    if ((uint64_t)wrappers[index].end > end) end = (uint64_t)wrappers[index].end;
-  }
-  is_code_writable = !INVOKE(SYS_mprotect, stub_area, PAGE_SIZE, PROT_READ | PROT_WRITE) && !INVOKE(SYS_mprotect, start, end - start, PROT_READ | PROT_WRITE | PROT_EXEC);
-  for (size_t index = 0; is_code_writable && wrappers[index].start; index++)
-    for (uint8_t *code = wrappers[index].start; code < wrappers[index].end; code++)
-      if (code[0] == 0x0f && code[1] == 0x05 && (*(uint32_t *)(code + 4) >> 8 == 0xfffff0 || code[2] == 0xc3)) patch_site(code, code[-4] | (code[-3] & 1) << 8);
-  INVOKE(SYS_mprotect, stub_area, PAGE_SIZE, PROT_READ | PROT_EXEC);
-  INVOKE(SYS_mprotect, start, end - start, PROT_READ | PROT_EXEC);
-  is_code_writable = false;
-  wrappers[0].start = NULL;
-}
-
 void count_trap(struct frame *frame) {
+  uint8_t *next = (uint8_t *)frame->return_address, *syscall = next - SYSCALL_SIZE, code[13];
   if (!(frame->state & FRAME_TRAPPED)) return;
-  // The dynamic loader sets the thread pointer when it has mapped all libraries.
-  if (frame->accumulator == SYS_arch_prctl && wrappers[0].start) patch_wrappers();
   // The child of a clone does not know that it trapped.
   if (frame->accumulator == SYS_clone || frame->accumulator == SYS_fork || frame->accumulator == SYS_vfork) return;
-  if (++trap_counts[frame->return_address % sizeof trap_counts] % TRAPS_BEFORE_PATCH == 0) patch_site((uint8_t *)frame->return_address - SYSCALL_SIZE, frame->accumulator);
+  if (++trap_counts[frame->return_address % sizeof trap_counts] % TRAPS_BEFORE_PATCH) return;
+  if (copy_checked(code, syscall - JUMP_SIZE, sizeof code) < 0) return;
+  if (code[0] == 0xb8 && *(uint32_t *)(code + 1) == frame->accumulator) return install_stub(syscall - JUMP_SIZE, next, 0);
+  size_t compare_size = next[0] == 0x3d ? 5 : next[0] == 0x48 && next[1] == 0x3d ? 6 : 0;
+  if (compare_size && !has_branch_into(syscall, SYSCALL_SIZE + compare_size)) install_stub(syscall, next, compare_size);
 }
 
 // A thread that trapped at a site whose cmp has since been overwritten returns into the stub.

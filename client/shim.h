@@ -141,7 +141,6 @@ visitor write_piece;
 
 // patch.c
 extern char *stub_area;
-void find_wrappers(char *libc, size_t size);
 void count_trap(struct frame *frame);
 _Noreturn void leave_shim(struct frame *frame);
 
