@@ -54,3 +54,6 @@ The price is that other processes see the shim in `/proc/PID/exe`. Changing that
 ## Evidence
 
 The first run of the 58-script corpus replayed 1,450 of 1,450 recordings with ASLR on, at a load average above 29 on 32 cores.
+
+The commit that completed the main job, from the shim to the README, is tagged `baseline`:
+`91ac98b44266f01e14e20c56d72810a7ffe07d87`. Later versions are measured against it.
