@@ -9,7 +9,7 @@ BUILD_PACKAGES := gcc libc6-dev
 DEMO_PACKAGES := python3
 LINT_PACKAGES := flake8 mypy shellcheck
 
-SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts) -name '*.sh')
+SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts test/formats) -name '*.sh')
 PYTHON_SCRIPTS = $(shell find examples -name '*.py')
 
 VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/version/version.go)

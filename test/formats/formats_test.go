@@ -1,0 +1,71 @@
+// Package formats tests that what any release stored still opens. Each directory of
+// testdata holds one version of the formats, and is never changed.
+package formats
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"reprise/internal/testcluster"
+)
+
+func readFixture(t *testing.T, directory, name string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(directory, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+// requireFields allows later releases to add fields to a row, but not to change or drop any.
+func requireFields(t *testing.T, actualLines, expectedLines string) {
+	t.Helper()
+	actual, expected := testcluster.DecodeJSONLines[map[string]any](t, actualLines), testcluster.DecodeJSONLines[map[string]any](t, expectedLines)
+	if len(actual) != len(expected) {
+		t.Fatalf("got %d rows, expected %d", len(actual), len(expected))
+	}
+	for index, row := range expected {
+		for field, value := range row {
+			if !reflect.DeepEqual(actual[index][field], value) {
+				t.Errorf("row %d has %s %v, expected %v", index, field, actual[index][field], value)
+			}
+		}
+	}
+}
+
+func requireWholeRecording(t *testing.T, cluster *testcluster.Cluster, directory string) {
+	t.Helper()
+	requireFields(t, cluster.RequireSuccess("dump", "fixture", "--json"), readFixture(t, directory, "dump.json"))
+	if replayed, recorded := cluster.RequireSuccess("replay", "fixture"), readFixture(t, directory, "stdout"); replayed != recorded {
+		t.Errorf("replay printed %q, expected %q", replayed, recorded)
+	}
+}
+
+func TestStoredFormatsOpen(t *testing.T) {
+	t.Setenv("TZ", "UTC") // as when the fixtures were made
+	directories, err := filepath.Glob(filepath.Join(testcluster.GetRepositoryRoot(t), "test/formats/testdata/version*"))
+	if err != nil || len(directories) == 0 {
+		t.Fatalf("found the fixtures %v, error %v", directories, err)
+	}
+	for _, directory := range directories {
+		t.Run(filepath.Base(directory)+"/export", func(t *testing.T) {
+			cluster := testcluster.New(t)
+			cluster.RequireSuccess("import", filepath.Join(directory, "export.reprise"))
+			requireWholeRecording(t, cluster, directory)
+		})
+		t.Run(filepath.Base(directory)+"/stores", func(t *testing.T) {
+			cluster := testcluster.Start(t)
+			for _, name := range []string{"store1", "store2", "store3"} {
+				cluster.EraseNode(name)
+			}
+			testcluster.RequireOutput(t, cluster.NewProgramCommand("tar", "--extract", "--no-same-owner",
+				"--file", filepath.Join(directory, "stores.tar.gz"), "--directory", cluster.LoadConfig().DataDirectory))
+			cluster.StartNodes()
+			requireFields(t, cluster.RequireSuccess("seal", "fixture", "--json"), readFixture(t, directory, "seal.json"))
+			requireWholeRecording(t, cluster, directory)
+		})
+	}
+}

@@ -1,0 +1,29 @@
+#!/bin/bash
+# Writes the fixtures of the current formats to a new directory. Run it, as root, when a format version changes.
+# Usage: generate.sh REPRISE_BINARY OUTPUT_DIRECTORY
+set -eu
+binary=$(realpath "$1") source=$(realpath "$(dirname "$0")/program.c")
+mkdir "$2"
+output_directory=$(realpath "$2")
+work_directory=$(mktemp -d /tmp/reprise-fixture.XXXXXX)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+cp "$binary" reprise
+flags=(-Os -s -nostdlib -fno-stack-protector "-Wl,-z,noseparate-code")
+cc "${flags[@]}" -static-pie -o interpreter "$source"
+cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/interpreter" -o program "$source"
+sleep 11 # the agent stores files by hash only once they are no longer new
+
+# The namespaces keep this machine's name and addresses out of the recording.
+env -i PATH=/usr/sbin:/usr/bin:/sbin:/bin REPRISE_HOME="$work_directory/home" unshare --net --uts bash -eu <<'END'
+ip link set lo up
+hostname host-1
+./reprise record --required --run fixture --name probe --label ticket=4711 -- ./program </dev/null >stdout 2>/dev/null || true
+./reprise seal fixture --json >seal.json
+./reprise dump fixture --json >dump.json
+./reprise export fixture -o export.reprise
+./reprise verify fixture
+./reprise cluster down
+END
+tar --create --gzip --file stores.tar.gz --directory home/data store1 store2 store3
+cp stdout seal.json dump.json export.reprise stores.tar.gz "$output_directory"
