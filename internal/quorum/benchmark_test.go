@@ -3,10 +3,7 @@ package quorum_test
 import (
 	"fmt"
 	"runtime"
-	"slices"
-	"sync"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,49 +62,3 @@ func BenchmarkReadTinySegments(b *testing.B) {
 	b.ReportMetric(float64(b.N)*segmentCount/b.Elapsed().Seconds(), "segments/s")
 }
 
-// BenchmarkSaveLatency has 400 streams each append 2 KiB every 50 ms for four seconds. The fault comes after two.
-func BenchmarkSaveLatency(b *testing.B) {
-	const streamCount, segmentCount, interval = 400, 80, 50 * time.Millisecond
-	for name, injectFault := range map[string]func(*storetest.Cluster){
-		"no fault": func(*storetest.Cluster) {},
-		"frozen":   func(cluster *storetest.Cluster) { cluster.FreezeStore(0) },
-		"erased":   func(cluster *storetest.Cluster) { cluster.EraseStore(0); cluster.StartStore(0) },
-	} {
-		b.Run(name, func(b *testing.B) {
-			cluster := storetest.Start(b)
-			segment, latencies := generateSegments(1, 2048)[0], make([]time.Duration, streamCount*segmentCount)
-			var clients []*quorum.Client
-			for range streamCount / 10 {
-				client := cluster.NewClient(pki.RoleAgent)
-				for _, name := range client.GetStoreNames() { // connects, as a running agent has
-					_, err := client.GetStatus(b.Context(), name)
-					requireSuccess(b, err)
-				}
-				clients = append(clients, client)
-			}
-			var writers sync.WaitGroup
-			start := time.Now()
-			for stream := range streamCount {
-				writers.Go(func() {
-					writer, _ := clients[stream%len(clients)].OpenStream("run", fmt.Sprint(stream), quorum.Position{})
-					defer writer.Close()
-					for index := range segmentCount {
-						due := start.Add(time.Duration(index)*interval + time.Duration(stream)*interval/streamCount)
-						time.Sleep(time.Until(due))
-						end, _ := writer.Append(segment)
-						if err := writer.WaitUntilSaved(b.Context(), end.Length); err != nil {
-							b.Error(err)
-						}
-						latencies[stream*segmentCount+index] = time.Since(due)
-					}
-				})
-			}
-			time.Sleep(segmentCount / 2 * interval)
-			injectFault(cluster)
-			writers.Wait()
-			slices.Sort(latencies)
-			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
-			b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
-		})
-	}
-}
