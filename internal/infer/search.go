@@ -11,6 +11,8 @@ const (
 	maxBacktrackCount = 4096
 	// maxBacktrackDistance is the number of steps that backtracking may undo.
 	maxBacktrackDistance = 1024
+	// maxStrictDistance replaces it while the search ignores the clock error.
+	maxStrictDistance = 64
 	// maxForcedShare is the number of operations per forced step below which a model is dropped.
 	maxForcedShare = 100
 )
@@ -18,6 +20,10 @@ const (
 // search finds a linearization of one key by depth-first search, as Wing and Gong do. Reads
 // that match the state are taken without a choice, mutations are tried in order of their
 // estimated effect, and a value is not replaced while an operation that must observe it remains.
+//
+// Linearizations of separate keys compose without a cycle only if all respect one interval order.
+// Times with an error bound are not one, so the search is strict: it takes the common clock as
+// exact, and uses the clock error only to pass a position that it cannot pass otherwise.
 type search struct {
 	// links is a circular list of the unordered operations by Start. Its head is the last element.
 	links   []link
@@ -25,6 +31,8 @@ type search struct {
 	choices []choice
 	options []sortKey
 	position
+	// relaxedSize is the size of order up to which the search may use the clock error, or 0 if it is strict.
+	relaxedSize int
 	// isFIFO requires each pop to return the oldest element, which is pushed[poppedCount].
 	isFIFO bool
 	pushed []Digest
@@ -80,6 +88,10 @@ func (o *Orderer) runSearch() (forcedCount int) {
 	total := o.resetSearch()
 	backtrackCount, firstOption := 0, 0
 	for len(s.order) < total {
+		if len(s.order) >= s.relaxedSize {
+			s.relaxedSize = 0
+		}
+		canRelax := o.slack > 0 && s.relaxedSize == 0
 		if firstOption == 0 {
 			if read := o.findMatchingRead(); read >= 0 {
 				o.takeOperation(read)
@@ -87,7 +99,7 @@ func (o *Orderer) runSearch() (forcedCount int) {
 			}
 		}
 		if o.listOptions(); firstOption < len(s.options) && (len(s.options) == 1 || !s.isRefuted()) {
-			if len(s.options) > 1 {
+			if len(s.options) > 1 || canRelax {
 				s.choices = append(s.choices, choice{s.position, len(s.order), firstOption + 1})
 			}
 			o.takeOperation(s.options[firstOption].index)
@@ -101,9 +113,18 @@ func (o *Orderer) runSearch() (forcedCount int) {
 			backtrackCount = max(backtrackCount-progress*backtracksPerStep, 0)
 			s.saveDeepest()
 		}
-		if last := len(s.choices) - 1; last >= 0 && backtrackCount < maxBacktrackCount && len(s.deepest)-s.choices[last].orderSize <= maxBacktrackDistance {
+		maxDistance := maxBacktrackDistance
+		if canRelax {
+			maxDistance = maxStrictDistance
+		}
+		if last := len(s.choices) - 1; last >= 0 && backtrackCount < maxBacktrackCount && len(s.deepest)-s.choices[last].orderSize <= maxDistance {
 			s.undoSteps(s.choices[last])
 			firstOption, backtrackCount, s.choices = s.choices[last].nextOption, backtrackCount+1, s.choices[:last]
+			continue
+		}
+		if canRelax {
+			s.relaxClock()
+			backtrackCount, firstOption = 0, 0
 			continue
 		}
 		o.restoreDeepest()
@@ -111,6 +132,18 @@ func (o *Orderer) runSearch() (forcedCount int) {
 		s.choices, forcedCount, firstOption = s.choices[:0], forcedCount+1, 0
 	}
 	return forcedCount
+}
+
+// relaxClock returns to the earliest choice that the strict search tried again, and allows
+// the clock error until the order is longer than the deepest.
+func (s *search) relaxClock() {
+	if s.hasDiverged {
+		s.undoSteps(s.divergence)
+	}
+	for len(s.choices) > 0 && s.choices[len(s.choices)-1].orderSize >= len(s.order) {
+		s.choices = s.choices[:len(s.choices)-1]
+	}
+	s.relaxedSize, s.refuted = len(s.deepest)+1, nil
 }
 
 // saveDeepest makes the current order the longest that has been found.
@@ -135,6 +168,7 @@ func (o *Orderer) restoreDeepest() {
 func (o *Orderer) resetSearch() (operationCount int) {
 	s, head := &o.search, int32(len(o.operations))
 	s.order, s.choices, s.refuted, s.deepest, s.hasDiverged = s.order[:0], s.choices[:0], nil, s.deepest[:0], false
+	s.relaxedSize = 0
 	s.links = slices.Grow(s.links[:0], int(head)+1)[:head+1]
 	s.position = position{state: o.history.initial, owner: sourceInitial, awaitedCount: o.history.initialObserverCount}
 	if o.history.isQueue && !s.isFIFO {

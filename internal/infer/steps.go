@@ -5,13 +5,14 @@ import "reprise/internal/protocol"
 // This file says which operations the search can take next, and what taking one does.
 
 // scanWindow calls visit for the unordered operations that can be next as far as their
-// Start shows, until visit returns false.
-func (o *Orderer) scanWindow(visit func(index int32) bool) {
+// Start shows, until visit returns false. slack is the clock error to allow. isLate means that
+// the operation starts after another ends on the common clock, though within that error.
+func (o *Orderer) scanWindow(slack int64, visit func(index int32, isLate bool) bool) {
 	links, head := o.search.links, int32(len(o.operations))
 	earliestEnd := int64(NoEnd)
 	for index, count := links[head].next, 0; index != head && count < maxWindowSize; index, count = links[index].next, count+1 {
 		operation := &o.operations[index]
-		if operation.Start > earliestEnd+o.slack || !visit(index) {
+		if operation.Start > earliestEnd+slack || !visit(index, operation.Start > earliestEnd) {
 			return
 		}
 		earliestEnd = min(earliestEnd, operation.End)
@@ -51,7 +52,7 @@ func (o *Orderer) isApplicable(index int32) bool {
 // Taking it never excludes a solution.
 func (o *Orderer) findMatchingRead() int32 {
 	found := int32(-1)
-	o.scanWindow(func(index int32) bool {
+	o.scanWindow(0, func(index int32, _ bool) bool {
 		operation, source := &o.operations[index], o.history.entries[index].source
 		isExact := source == sourceAmbiguous && operation.Observed == o.search.state && o.search.state.isDefinite() ||
 			source != sourceAmbiguous && source != sourceUnknown && source == o.search.owner
@@ -67,12 +68,20 @@ func (o *Orderer) findMatchingRead() int32 {
 func (o *Orderer) listOptions() {
 	s := &o.search
 	s.options = s.options[:0]
-	o.scanWindow(func(index int32) bool {
+	var slack int64
+	if s.relaxedSize > 0 {
+		slack = o.slack
+	}
+	o.scanWindow(slack, func(index int32, isLate bool) bool {
 		operation, source := &o.operations[index], o.history.entries[index].source
 		changesState := operation.IsMutation() || source == sourceUnknown
 		isLastObserver := s.awaitedCount <= 0 || s.awaitedCount == 1 && source == s.owner
 		if (isLastObserver || !changesState) && o.isApplicable(index) && o.isMinimal(index) {
-			s.options = append(s.options, sortKey{operation.estimateEffect(), index})
+			option := sortKey{operation.estimateEffect(), index}
+			if isLate { // it is tried after all the options of the strict search
+				option.time += NoEnd
+			}
+			s.options = append(s.options, option)
 		}
 		return true
 	})
@@ -84,7 +93,7 @@ func (o *Orderer) listOptions() {
 // findEarliestEnd returns the operation that ended first, or one that must precede it.
 func (o *Orderer) findEarliestEnd() int32 {
 	earliest := o.search.links[len(o.operations)].next
-	o.scanWindow(func(index int32) bool {
+	o.scanWindow(o.slack, func(index int32, _ bool) bool {
 		if o.operations[index].End < o.operations[earliest].End && o.isMinimal(index) {
 			earliest = index
 		}
