@@ -1,0 +1,126 @@
+package cpython
+
+import (
+	"context"
+	"encoding/xml"
+	"flag"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"reprise/internal/testcluster"
+	"reprise/testbed/driver"
+)
+
+var (
+	isFull        = flag.Bool("full", false, "run every case instead of a quick subset")
+	moduleTimeout = flag.Duration("module-timeout", 15*time.Minute, "timeout of one run of one module")
+)
+
+// quickPatterns maps each module to the regrtest pattern of its quick subset.
+var quickPatterns = map[string]string{
+	"test_asyncio":    "*.test_streams.StreamTests.test_open*",
+	"test_select":     "test_select_mutated",
+	"test_selectors":  "test_select_read_write",
+	"test_signal":     "WakeupSocketSignalTests",
+	"test_socket":     "BasicTCPTest",
+	"test_ssl":        "test_echo",
+	"test_subprocess": "test_stdout*",
+	"test_threading":  "EventTests",
+}
+
+// The tests bind to wildcard addresses and connect to public ones, so each run gets a
+// network namespace with only a loopback interface.
+var namespacePrefix = []string{"/usr/bin/unshare", "--map-root-user", "--net", "/bin/sh", "-c", `/bin/ip link set lo up && exec "$@"`, "sh"}
+
+func TestRecordedCasesPass(t *testing.T) {
+	client, err := driver.StartCluster(t.Context(), testcluster.GetBinary(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := client.DeleteCluster(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+	for _, module := range slices.Sorted(maps.Keys(quickPatterns)) {
+		t.Run(module, func(t *testing.T) {
+			t.Parallel()
+			native, recorded := runModule(t, module, nil), runModule(t, module, &client)
+			passedCount := 0
+			for name, nativeCase := range native {
+				recordedCase, hasRun := recorded[name]
+				switch {
+				case !nativeCase.hasPassed():
+				case hasRun && recordedCase.hasPassed():
+					passedCount++
+				default:
+					t.Errorf("%s passes natively; recorded, it has run: %t, with results %+v", name, hasRun, recordedCase.Results)
+				}
+			}
+			t.Logf("%d of %d cases pass both natively and recorded", passedCount, len(native))
+			if passedCount == 0 {
+				t.Error("no case passed")
+			}
+		})
+	}
+}
+
+// testCase is a testcase element of regrtest's JUnit report.
+type testCase struct {
+	Name    string `xml:"name,attr"`
+	Results []struct {
+		XMLName xml.Name
+		Text    string `xml:",chardata"`
+	} `xml:",any"`
+}
+
+func (c testCase) hasPassed() bool {
+	for _, result := range c.Results {
+		if slices.Contains([]string{"failure", "error", "skipped"}, result.XMLName.Local) {
+			return false
+		}
+	}
+	return true
+}
+
+// runModule returns the cases of module by name. It records them unless client is nil.
+func runModule(t *testing.T, module string, client *driver.Client) map[string]testCase {
+	t.Helper()
+	directory := t.TempDir()
+	reportPath := filepath.Join(directory, "report.xml")
+	// A network namespace does not confine AF_VSOCK. On a kernel without UDP-Lite, its cases crash regrtest.
+	command := driver.Command{Directory: directory, Environment: []string{"HOME=" + directory}, Arguments: []string{
+		"/usr/bin/python3", "-m", "test", module, "--ignore", "*VSOCK*", "--ignore", "*UDPLITE*",
+		"--junit-xml", reportPath, "--timeout", strconv.Itoa(int(moduleTimeout.Seconds())),
+	}}
+	if !*isFull {
+		command.Arguments = append(command.Arguments, "--match", quickPatterns[module])
+	}
+	if client != nil {
+		command = client.NewRecordCommand(module, module, command)
+	}
+	command.Arguments = slices.Concat(namespacePrefix, command.Arguments)
+	ctx, cancel := context.WithTimeout(t.Context(), *moduleTimeout+time.Minute)
+	defer cancel()
+	result, err := command.Run(ctx)
+	content, readErr := os.ReadFile(reportPath)
+	if err != nil || readErr != nil {
+		t.Fatalf("%v: %v, %v\n%s%s", command, err, readErr, result.Stdout, result.Stderr)
+	}
+	var report struct {
+		Cases []testCase `xml:"testsuite>testcase"`
+	}
+	if err := xml.Unmarshal(content, &report); err != nil {
+		t.Fatalf("parse %s: %v", reportPath, err)
+	}
+	cases := map[string]testCase{}
+	for _, reported := range report.Cases {
+		cases[reported.Name] = reported
+	}
+	return cases
+}
