@@ -1,6 +1,7 @@
 // Interprets the generated call table: finds a call's buffers and writes records.
 #include "shim.h"
 
+#include <net/if.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -148,6 +149,9 @@ void visit_buffers(struct thread *thread, const struct call *call, int direction
       break;
     case SHAPE_DESCRIPTOR_SET:
       visit_range(thread, visit, buffer->role, address, MIN(ROUND_UP((size_t)(uint32_t)count, 64ul) / 8, MAX_STRUCT_SIZE));
+      break;
+    case SHAPE_INTERFACE_LIST:
+      visit_range(thread, visit, buffer->role, READ_FIELD(struct ifconf, address, ifc_buf), MIN(READ_FIELD(struct ifconf, address, ifc_len), MAX_STRUCT_SIZE));
       break;
     case SHAPE_VECTOR:
       visit_vector(thread, visit, buffer->role, address, (uint32_t)count, 0, payload_size);

@@ -110,4 +110,5 @@ struct program {
   char interpreter[256];
 };
 bool read_program(int descriptor, struct program *program);
+bool reserve_scratch(struct record_thread *thread, size_t size);
 long execute_exec(struct record_thread *thread, const struct call *call);

@@ -52,6 +52,17 @@ static void add_opened_file(struct thread *thread, const struct call *call) {
     write_buffer(thread, ROLE_FILE_PATH, last_path, measure_string(last_path));
 }
 
+// Identifies the descriptors of SCM_RIGHTS, which may be the script's own standard streams.
+static void add_received_files(struct thread *thread, const struct msghdr *message) {
+  struct stat status;
+  for (size_t offset = 0; offset + sizeof(struct cmsghdr) <= message->msg_controllen;) {
+    const struct cmsghdr *control = message->msg_control + offset;
+    if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_RIGHTS)
+      for (size_t index = 0; CMSG_LEN(index * sizeof(int)) < control->cmsg_len; index++) add_file_status(thread, ((int *)CMSG_DATA(control))[index], &status);
+    offset += CMSG_ALIGN(control->cmsg_len | !control->cmsg_len);
+  }
+}
+
 static bool is_hooked_library(const char *path) {
   const char *name = path;
   for (; *path; path++)
@@ -85,6 +96,7 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   if (is_error(call->result)) return;
   if (flags & FLAG_ADD_CONNECTION) add_connection(&thread->base, call->result);
   if (flags & FLAG_ADD_FILE_STATUS) add_opened_file(&thread->base, call);
+  if (call->number == SYS_recvmsg) add_received_files(&thread->base, (const struct msghdr *)call->arguments[1]);
   if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS)) add_mapped_file(&thread->base, call);
   if (thread->child_number) {
     write_buffer(&thread->base, ROLE_CHILD, &thread->child_number, sizeof thread->child_number);

@@ -9,6 +9,7 @@
 // is executed natively, after a CALL_UNRECORDED_EXEC event.
 #include "record.h"
 
+#include <linux/prctl.h>
 #include <unistd.h>
 
 // The kernel's limits on "#!" lines.
@@ -44,10 +45,17 @@ static bool has_go_note(int descriptor, const Elf64_Phdr *segment) {
   return false;
 }
 
+// Root gains nothing from file capabilities, such as those of ping.
+static bool gains_privileges(int descriptor, const struct stat *status) {
+  if (status->st_mode & (S_ISUID | S_ISGID)) return true;
+  if (INVOKE(SYS_fgetxattr, descriptor, "security.capability", 0, 0) <= 0) return false;
+  return INVOKE(SYS_getuid, 0) || INVOKE(SYS_geteuid, 0) || INVOKE(SYS_prctl, PR_GET_SECUREBITS);
+}
+
 // Static programs, Go programs and programs that gain privileges are hidden components.
 static bool is_recordable(int descriptor, const struct stat *status) {
   struct program program;
-  if (status->st_mode & (S_ISUID | S_ISGID) || INVOKE(SYS_fgetxattr, descriptor, "security.capability", 0, 0) > 0) return false;
+  if (gains_privileges(descriptor, status)) return false;
   if (!read_program(descriptor, &program) || !program.interpreter[0] || INVOKE(SYS_access, program.interpreter, R_OK | X_OK)) return false;
   for (const Elf64_Phdr *segment = program.segments; segment < program.segments + program.header.e_phnum; segment++)
     if ((segment->p_type == PT_NOTE && has_go_note(descriptor, segment)) || (segment->p_type == PT_GNU_STACK && segment->p_flags & PF_X)) return false;
@@ -107,7 +115,7 @@ static size_t count_strings(const char **strings) {
 }
 
 // The memory belongs to the thread, because a vfork child cannot unmap it after the exec.
-static bool reserve_scratch(struct record_thread *thread, size_t size) {
+bool reserve_scratch(struct record_thread *thread, size_t size) {
   if (size <= thread->scratch_size) return true;
   if (thread->scratch_size) INVOKE(SYS_munmap, thread->scratch, thread->scratch_size);
   thread->scratch = (char *)INVOKE(SYS_mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

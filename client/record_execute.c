@@ -2,7 +2,10 @@
 #include "record.h"
 
 #include <asm/prctl.h>
+#include <linux/filter.h>
 #include <linux/prctl.h>
+#include <linux/seccomp.h>
+#include <sys/resource.h>
 
 static long (*vdso_clock_gettime)(long, void *), (*vdso_gettimeofday)(long, long), (*vdso_time)(long);
 
@@ -59,8 +62,14 @@ static long post_semaphore(uint64_t *semaphore) {
   return 0;
 }
 
-static bool is_self_executable(uint64_t path) {
-  return measure_checked(path, sizeof SELF_EXECUTABLE) == sizeof SELF_EXECUTABLE - 1 && is_equal((char *)path, SELF_EXECUTABLE);
+// realpath resolves /proc/self first, and then reads /proc/PID/exe.
+static bool is_self_executable(uint64_t address) {
+  const char *path = (const char *)address;
+  long process_id = 0;
+  if ((size_t)measure_checked(address, 32) >= 32 || !has_prefix(path, "/proc/")) return false;
+  if (is_equal(path, SELF_EXECUTABLE)) return true;
+  for (path += sizeof "/proc/" - 1; *path >= '0' && *path <= '9'; path++) process_id = process_id * 10 + *path - '0';
+  return is_equal(path, "/exe") && process_id == INVOKE(SYS_getpid, 0);
 }
 
 static long read_executable_link(uint64_t buffer, int capacity) {
@@ -73,13 +82,39 @@ static long execute_with_path(struct record_thread *thread, struct call *call) {
   int index = call->spec->buffers[0].argument;
   uint64_t *arguments = call->arguments, path = arguments[index];
   bool is_exec = call->number == SYS_execve || call->number == SYS_execveat;
-  if (is_self_executable(path)) {
+  bool is_link_status = call->number == SYS_newfstatat && arguments[3] & AT_SYMLINK_NOFOLLOW;
+  if (!is_link_status && is_self_executable(path)) {
     if (call->number == SYS_readlink || call->number == SYS_readlinkat) return read_executable_link(arguments[index + 1], arguments[index + 2]);
     arguments[index] = (uint64_t)executable_path;
   }
   long result = is_exec ? execute_exec(thread, call) : invoke_for_script(thread, call->number, arguments);
   arguments[index] = path;
   return result;
+}
+
+// The kernel counts the shim's mappings against RLIMIT_AS, so its limit is higher than the script's.
+static long execute_address_space_limit(const uint64_t *arguments) {
+  const uint64_t reserved_size = RING_FILE_SIZE + (1 << 20);
+  uint64_t limits[2] = {0}, previous[2];
+  if (arguments[2] && copy_checked(limits, (void *)arguments[2], sizeof limits) < 0) return -EFAULT;
+  for (int index = 0; index < 2; index++) limits[index] += MIN(reserved_size, RLIM_INFINITY - limits[index]);
+  long result = INVOKE(SYS_prlimit64, 0, RLIMIT_AS, arguments[2] ? limits : 0, previous);
+  if (result || !arguments[3]) return result;
+  for (int index = 0; index < 2; index++) previous[index] -= previous[index] == RLIM_INFINITY ? 0 : MIN(reserved_size, previous[index]);
+  return copy_checked((void *)arguments[3], previous, sizeof previous) < 0 ? -EFAULT : 0;
+}
+
+// The script's seccomp filter would kill the process at the shim's own calls, so FILTER_PREFIX precedes it.
+static long install_filter(struct record_thread *thread, long number, const uint64_t *arguments) {
+  static const struct sock_filter prefix[] = FILTER_PREFIX;
+  struct sock_fprog program;
+  if (copy_checked(&program, (void *)arguments[2], sizeof program) < 0) return -EFAULT;
+  if (!program.len || program.len > BPF_MAXINSNS || !program.filter) return -EINVAL;
+  if (!reserve_scratch(thread, sizeof prefix + program.len * sizeof *prefix)) return -ENOMEM;
+  if (copy_checked(thread->scratch + sizeof prefix, program.filter, program.len * sizeof *prefix) < 0) return -EFAULT;
+  program = (struct sock_fprog){program.len + sizeof prefix / sizeof *prefix, memcpy(thread->scratch, prefix, sizeof prefix)};
+  stub_area = NULL; // patching needs mprotect
+  return INVOKE(number, arguments[0], arguments[1], &program);
 }
 
 __attribute__((always_inline)) inline long execute_call(struct record_thread *thread, struct call *call) {
@@ -96,6 +131,16 @@ __attribute__((always_inline)) inline long execute_call(struct record_thread *th
     break;
   case SYS_open: case SYS_openat: case SYS_stat: case SYS_newfstatat: case SYS_readlink: case SYS_readlinkat: case SYS_execve: case SYS_execveat:
     return execute_with_path(thread, call);
+
+  case SYS_seccomp:
+    if ((int)arguments[0] == SECCOMP_SET_MODE_FILTER && arguments[2]) return install_filter(thread, call->number, arguments);
+    break;
+  case SYS_prctl:
+    if ((int)arguments[0] == PR_SET_SECCOMP && arguments[1] == SECCOMP_MODE_FILTER && arguments[2]) return install_filter(thread, call->number, arguments);
+    break;
+  case SYS_prlimit64:
+    if (!(int)arguments[0] && (int)arguments[1] == RLIMIT_AS) return execute_address_space_limit(arguments);
+    break;
 
   case SYS_rt_sigaction:
     return execute_sigaction(thread, arguments);

@@ -59,6 +59,8 @@ func (t *Table) ApplyExit(entry, exit *event.Event) {
 		if description := t.Get(number); description.IsDatagram() && description.Local.IsZero() {
 			t.updateLocalAddress(number, exit)
 		}
+	case unix.SYS_RECVMSG:
+		t.receiveStreams(entry, exit)
 	case unix.SYS_BIND, unix.SYS_LISTEN:
 		t.updateLocalAddress(number, exit)
 		t.update(number, func(d *Description) { d.IsListening = entry.Call == unix.SYS_LISTEN })
@@ -192,7 +194,6 @@ func (t *Table) applyAccept(entry, exit *event.Event) {
 }
 
 func (t *Table) applyOpen(entry, exit *event.Event, directoryNumber, flags int) {
-	const deviceOffset, inodeOffset, modeOffset = 0, 8, 24 // in struct stat
 	opened := Description{Kind: KindFile, OpenFlags: flags, Path: t.ResolvePath(directoryNumber, string(entry.Buffers.Find(event.RolePath)))}
 	if reopened := t.getHandle(t.parseDescriptorPath(opened.Path)); reopened != nil {
 		t.install(int(exit.Result), reopened, flags&unix.O_CLOEXEC != 0)
@@ -204,6 +205,9 @@ func (t *Table) applyOpen(entry, exit *event.Event, directoryNumber, flags int) 
 	if status := exit.Buffers.Find(event.RoleFileStatus); len(status) >= modeOffset+4 {
 		opened.Device, opened.Inode = binary.LittleEndian.Uint64(status[deviceOffset:]), binary.LittleEndian.Uint64(status[inodeOffset:])
 		opened.Kind = getKindOfMode(binary.LittleEndian.Uint32(status[modeOffset:]))
+		if output := t.findOutput(status); output != nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
+			opened.Stream = output.Stream // another name of the stream, such as a symbolic link to /dev/stdout
+		}
 	}
 	t.create(entry, int(exit.Result), opened, flags&unix.O_CLOEXEC != 0)
 }

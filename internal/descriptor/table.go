@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"maps"
+	"os"
 	"path"
 	"strings"
 
@@ -38,6 +39,7 @@ type Table struct {
 	pid              uint32
 	workingDirectory string
 	slots            []slot
+	outputs          []*Description // the standard output and error that the script inherited
 }
 
 // NewTable returns the table with which a script's first process starts.
@@ -56,6 +58,9 @@ func NewTable(processIndex int, script *event.Script) *Table {
 		if inherited.Descriptor >= unix.Stdin && inherited.Descriptor <= unix.Stderr {
 			description.Stream = Stdin + Stream(inherited.Descriptor)
 		}
+		if description.Stream > Stdin && description.Path != os.DevNull {
+			table.outputs = append(table.outputs, description)
+		}
 		table.install(inherited.Descriptor, &handle{description: description}, false)
 	}
 	return table
@@ -63,7 +68,7 @@ func NewTable(processIndex int, script *event.Script) *Table {
 
 // Fork returns the table of a child. Call it at the Entry of the fork.
 func (t *Table) Fork(childIndex int, childPID uint32) *Table {
-	child := &Table{processIndex: int32(childIndex), pid: childPID, workingDirectory: t.workingDirectory, slots: make([]slot, len(t.slots))}
+	child := &Table{processIndex: int32(childIndex), pid: childPID, workingDirectory: t.workingDirectory, slots: make([]slot, len(t.slots)), outputs: t.outputs}
 	clones := map[*handle]*handle{}
 	for number, parentSlot := range t.slots {
 		if parentSlot.handle == nil {

@@ -128,11 +128,22 @@ func checkMapping(e *Event) string {
 	// sem_open maps one sem_t. The shim records the operations on it.
 	const semaphoreSize = 32
 	length, protection, flags := e.Arguments[1], e.Arguments[2], e.Arguments[3]
+	if lacksMappedContent(e) {
+		return fmt.Sprintf("the mapped file %q could not be saved", e.Buffers.Find(RoleFilePath))
+	}
 	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && length != semaphoreSize {
 		return fmt.Sprintf("mmap of %d bytes of shared writable memory", length)
 	}
-	if flags&unix.MAP_ANONYMOUS == 0 && e.Buffers.Find(RoleFileContent) == nil && e.Buffers.Find(RoleFileContent|RoleReference) == nil {
-		return fmt.Sprintf("the mapped file %q could not be saved", e.Buffers.Find(RoleFilePath))
-	}
 	return ""
+}
+
+func lacksMappedContent(e *Event) bool {
+	return e.Arguments[3]&unix.MAP_ANONYMOUS == 0 && e.Buffers.Find(RoleFileContent) == nil && e.Buffers.Find(RoleFileContent|RoleReference) == nil
+}
+
+// IsGapApproximated reports whether replay continues past the gap that e implies: a
+// preemption, or shared writable memory, which it makes private. If what is missing
+// affects any call, that call is a divergence.
+func IsGapApproximated(e *Event) bool {
+	return e.Kind == KindInput && (e.Call == CallPreempt || e.Call == unix.SYS_MMAP && !lacksMappedContent(e))
 }

@@ -39,6 +39,7 @@ const (
 	ShapeStringArray                    // a null-terminated array of strings
 	ShapeLengthPointer                  // count points to the socklen_t that the kernel updates
 	ShapeDescriptorSet                  // an fd_set of count bits
+	ShapeInterfaceList                  // the array that a struct ifconf points to
 	ShapeVector                         // count iovecs
 	ShapeMessage                        // a msghdr
 	ShapeMessageArray                   // count mmsghdrs

@@ -19,6 +19,7 @@ func defineFileChanges() {
 	defineAccess(unix.SYS_FDATASYNC, "fdatasync", "d", 0)
 	defineAccess(unix.SYS_SYNC, "sync", "", 0)
 	defineAccess(unix.SYS_SYNCFS, "syncfs", "d", 0)
+	defineAccess(unix.SYS_SYNC_FILE_RANGE, "sync_file_range", "dlli", 0)
 	defineAccess(unix.SYS_TRUNCATE, "truncate", "pl", 0, first)
 	defineAccess(unix.SYS_FTRUNCATE, "ftruncate", "dl", 0)
 	defineAccess(unix.SYS_FALLOCATE, "fallocate", "dill", 0)
@@ -46,6 +47,7 @@ func defineFileChanges() {
 	defineAccess(unix.SYS_FCHOWNAT, "fchownat", "dpiii", 0, second)
 	defineAccess(unix.SYS_UTIME, "utime", "pp", 0, first)
 	defineAccess(unix.SYS_UTIMES, "utimes", "pp", 0, first)
+	defineAccess(unix.SYS_FUTIMESAT, "futimesat", "dpp", 0, second)
 	defineAccess(unix.SYS_UTIMENSAT, "utimensat", "dppi", 0, second)
 	defineAccess(unix.SYS_SETXATTR, "setxattr", "pppli", 0, first, second)
 	defineAccess(unix.SYS_LSETXATTR, "lsetxattr", "pppli", 0, first, second)
@@ -92,4 +94,10 @@ func defineFileQueries() {
 	defineInput(unix.SYS_FADVISE64, "fadvise64", "dlli")
 	defineInput(unix.SYS_READAHEAD, "readahead", "dll")
 	defineInput(unix.SYS_UMASK, "umask", "i")
+
+	// Callers of these recent calls fall back to /proc/self/mountinfo and to the calls above.
+	defineDisabled(unix.SYS_STATMOUNT, "statmount", uint8(unix.ENOSYS))
+	defineDisabled(unix.SYS_LISTMOUNT, "listmount", uint8(unix.ENOSYS))
+	defineDisabled(unix.SYS_GETXATTRAT, "getxattrat", uint8(unix.ENOSYS))
+	defineDisabled(unix.SYS_LISTXATTRAT, "listxattrat", uint8(unix.ENOSYS))
 }

@@ -7,7 +7,6 @@ func init() {
 	defineSockets()
 	defineReadiness()
 	defineDescriptors()
-	defineDeviceControls()
 }
 
 func defineTransfers() {
@@ -95,6 +94,7 @@ func defineDescriptors() {
 	defineImmediateAccess(unix.SYS_PIPE2, "pipe2", "pi", 0, describeOutput(0, 2*sizeInt))
 	defineImmediateAccess(unix.SYS_EVENTFD, "eventfd", "i", 0)
 	defineImmediateAccess(unix.SYS_EVENTFD2, "eventfd2", "ii", 0)
+	defineImmediateAccess(unix.SYS_SIGNALFD, "signalfd", "dp", 0)
 	defineImmediateAccess(unix.SYS_SIGNALFD4, "signalfd4", "dp_i", 0)
 	defineImmediateAccess(unix.SYS_TIMERFD_CREATE, "timerfd_create", "ii", 0)
 	defineImmediateAccess(unix.SYS_INOTIFY_INIT, "inotify_init", "", 0)
@@ -113,37 +113,6 @@ func defineDescriptors() {
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_DUPFD, unix.F_DUPFD_CLOEXEC}, "dii", FlagAccess)
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_SETLK, unix.F_OFD_SETLKW}, "dip", FlagAccess|FlagBlocking, describeStruct(DirectionIn, 2, sizeFileLock))
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_GETLK, unix.F_OFD_GETLK}, "dip", 0, describeOutput(2, sizeFileLock))
+	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_SETOWN_EX}, "dip", 0)
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_GETOWN_EX}, "dip", 0, describeOutput(2, 2*sizeInt))
-}
-
-// Requests of ioctl that package unix does not define.
-const (
-	IoctlSetNonblocking   = 0x5421 // FIONBIO
-	IoctlClearCloseOnExec = 0x5450 // FIONCLEX
-	IoctlSetCloseOnExec   = 0x5451 // FIOCLEX
-	IoctlSetAsync         = 0x5452 // FIOASYNC
-)
-
-func defineDeviceControls() {
-	const (
-		sizeTerminal         = 36
-		sizeTerminal2        = 44
-		sizeWindow           = 8
-		sizeInterfaceRequest = 40
-	)
-	defineMultiplexed(unix.SYS_IOCTL, "ioctl", 1, ^uint32(0))
-	defineVariants(unix.SYS_IOCTL, []uint32{IoctlSetNonblocking, IoctlSetCloseOnExec, IoctlClearCloseOnExec, IoctlSetAsync,
-		unix.TCSETS, unix.TCSETS2, unix.TCFLSH, unix.TCXONC, unix.TIOCSWINSZ, unix.TIOCSPGRP, unix.TIOCSCTTY, unix.TIOCNOTTY,
-		unix.TIOCSPTLCK, unix.TIOCPKT, unix.TIOCEXCL, unix.TIOCNXCL, unix.TIOCGPTPEER, unix.TIOCMSET, unix.TIOCMBIS, unix.TIOCMBIC,
-		unix.FICLONE, unix.FS_IOC_SETFLAGS}, "di", 0)
-	defineVariants(unix.SYS_IOCTL, []uint32{unix.TCSETSW, unix.TCSETSF, unix.TCSETSW2, unix.TCSETSF2, unix.TCSBRK, unix.TCSBRKP}, "di", FlagBlocking)
-	defineVariants(unix.SYS_IOCTL, []uint32{unix.TCGETS}, "dip", 0, describeOutput(2, sizeTerminal))
-	defineVariants(unix.SYS_IOCTL, []uint32{unix.TCGETS2}, "dip", 0, describeOutput(2, sizeTerminal2))
-	defineVariants(unix.SYS_IOCTL, []uint32{unix.TIOCGWINSZ}, "dip", 0, describeOutput(2, sizeWindow))
-	defineVariants(unix.SYS_IOCTL, []uint32{unix.TIOCINQ, unix.TIOCOUTQ, unix.TIOCGPGRP, unix.TIOCGSID, unix.TIOCGPTN, unix.TIOCGETD,
-		unix.TIOCMGET, unix.SIOCATMARK, unix.FS_IOC_GETFLAGS}, "dip", 0, describeOutput(2, sizeInt))
-	defineVariants(unix.SYS_IOCTL, []uint32{unix.SIOCGSTAMP, unix.SIOCGSTAMPNS}, "dip", 0, describeOutput(2, sizeTime))
-	defineVariants(unix.SYS_IOCTL, []uint32{unix.SIOCGIFNAME, unix.SIOCGIFINDEX, unix.SIOCGIFFLAGS, unix.SIOCGIFADDR, unix.SIOCGIFDSTADDR,
-		unix.SIOCGIFBRDADDR, unix.SIOCGIFNETMASK, unix.SIOCGIFMETRIC, unix.SIOCGIFMTU, unix.SIOCGIFHWADDR, unix.SIOCGIFTXQLEN, unix.SIOCGIFMAP},
-		"dip", 0, describeOutput(2, sizeInterfaceRequest))
 }

@@ -10,6 +10,8 @@ func init() {
 	defineMemory()
 	defineIdentity()
 	defineResources()
+	defineSecurity()
+	defineSystemSemaphores()
 	defineLibraryCalls()
 }
 
@@ -102,6 +104,11 @@ func defineClocks() {
 	defineInput(unix.SYS_TIMER_GETTIME, "timer_gettime", "ip", describeOutput(1, sizeTimer))
 	defineInput(unix.SYS_TIMER_GETOVERRUN, "timer_getoverrun", "i")
 	defineInput(unix.SYS_TIMER_DELETE, "timer_delete", "i")
+	const sizeClockAdjustment = 208
+	defineInput(unix.SYS_ADJTIMEX, "adjtimex", "p", describeOutput(0, sizeClockAdjustment))
+	defineInput(unix.SYS_CLOCK_ADJTIME, "clock_adjtime", "ip", describeOutput(1, sizeClockAdjustment))
+	defineInput(unix.SYS_CLOCK_SETTIME, "clock_settime", "ip")
+	defineInput(unix.SYS_SETTIMEOFDAY, "settimeofday", "pp")
 	defineInput(unix.SYS_GETRANDOM, "getrandom", "pli", describeResult(RoleStruct, 0, 1))
 }
 
@@ -118,6 +125,8 @@ func defineMemory() {
 	defineInput(unix.SYS_MUNLOCK, "munlock", "al")
 	defineInput(unix.SYS_MLOCKALL, "mlockall", "i")
 	defineInput(unix.SYS_MUNLOCKALL, "munlockall", "")
+	defineInput(unix.SYS_MSEAL, "mseal", "all")
+	defineInput(unix.SYS_SET_MEMPOLICY, "set_mempolicy", "ipl")
 	defineInput(unix.SYS_MBIND, "mbind", "ali")
 	defineDisabled(unix.SYS_GET_MEMPOLICY, "get_mempolicy", uint8(unix.ENOSYS))
 	defineDisabled(unix.SYS_PKEY_ALLOC, "pkey_alloc", uint8(unix.ENOSPC))
@@ -154,6 +163,7 @@ func defineIdentity() {
 	defineInput(unix.SYS_CAPSET, "capset", "pp")
 	defineInput(unix.SYS_UNAME, "uname", "p", describeOutput(0, sizeSystemName))
 	defineInput(unix.SYS_SETHOSTNAME, "sethostname", "pi")
+	defineInput(unix.SYS_SETDOMAINNAME, "setdomainname", "pi")
 	defineInput(unix.SYS_UNSHARE, "unshare", "i")
 	defineInput(unix.SYS_SETNS, "setns", "di")
 	defineInput(unix.SYS_PERSONALITY, "personality", "i")
@@ -175,20 +185,58 @@ func defineResources() {
 	defineInput(unix.SYS_SCHED_SETAFFINITY, "sched_setaffinity", "iip")
 	defineInput(unix.SYS_SCHED_GETPARAM, "sched_getparam", "ip", describeOutput(1, sizeInt))
 	defineInput(unix.SYS_SCHED_SETPARAM, "sched_setparam", "ip")
+	defineInput(unix.SYS_SCHED_GETATTR, "sched_getattr", "ipii", describeArray(DirectionOut, ShapeCounted, RoleStruct, 1, 2, 1))
+	defineInput(unix.SYS_SCHED_SETATTR, "sched_setattr", "ipi")
 	defineInput(unix.SYS_SCHED_GETSCHEDULER, "sched_getscheduler", "i")
 	defineInput(unix.SYS_SCHED_SETSCHEDULER, "sched_setscheduler", "iip")
 	defineInput(unix.SYS_SCHED_GET_PRIORITY_MAX, "sched_get_priority_max", "i")
 	defineInput(unix.SYS_SCHED_GET_PRIORITY_MIN, "sched_get_priority_min", "i")
 	defineInput(unix.SYS_SCHED_RR_GET_INTERVAL, "sched_rr_get_interval", "ip", describeOutput(1, sizeTime))
 
+	defineMultiplexed(unix.SYS_SYSLOG, "syslog", 0, ^uint32(0))
+	defineVariants(unix.SYS_SYSLOG, []uint32{unix.SYSLOG_ACTION_READ_ALL, unix.SYSLOG_ACTION_READ_CLEAR}, "ipi", 0, describeResult(RoleStruct, 1, 2))
+	defineVariants(unix.SYS_SYSLOG, []uint32{unix.SYSLOG_ACTION_SIZE_UNREAD, unix.SYSLOG_ACTION_SIZE_BUFFER}, "i", 0)
+
 	defineMultiplexed(unix.SYS_PRCTL, "prctl", 0, ^uint32(0))
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_SET_NAME, unix.PR_SET_PDEATHSIG, unix.PR_GET_DUMPABLE, unix.PR_SET_DUMPABLE,
 		unix.PR_GET_KEEPCAPS, unix.PR_SET_KEEPCAPS, unix.PR_CAPBSET_READ, unix.PR_CAPBSET_DROP, unix.PR_CAP_AMBIENT,
 		unix.PR_GET_SECUREBITS, unix.PR_SET_SECUREBITS, unix.PR_GET_NO_NEW_PRIVS, unix.PR_SET_NO_NEW_PRIVS, unix.PR_GET_SECCOMP,
 		unix.PR_SET_CHILD_SUBREAPER, unix.PR_GET_TIMERSLACK, unix.PR_SET_TIMERSLACK, unix.PR_GET_THP_DISABLE,
-		unix.PR_SET_THP_DISABLE, unix.PR_SET_PTRACER, unix.PR_SET_VMA}, "i", 0)
+		unix.PR_SET_THP_DISABLE, unix.PR_SET_PTRACER, unix.PR_SET_VMA, unix.PR_SET_SECCOMP, unix.PR_SET_MM,
+		unix.PR_GET_SPECULATION_CTRL, unix.PR_SET_SPECULATION_CTRL}, "i", 0)
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_NAME}, "ip", 0, describeOutput(1, sizeThreadName))
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_PDEATHSIG, unix.PR_GET_CHILD_SUBREAPER}, "ip", 0, describeOutput(1, sizeInt))
+}
+
+// defineSecurity adds the calls of PAM, Kerberos and programs that sandbox themselves.
+func defineSecurity() {
+	defineInput(unix.SYS_ADD_KEY, "add_key", "pppli", describePath(0), describePath(1))
+	defineInput(unix.SYS_REQUEST_KEY, "request_key", "pppi", describePath(0), describePath(1))
+	defineMultiplexed(unix.SYS_KEYCTL, "keyctl", 0, ^uint32(0))
+	defineVariants(unix.SYS_KEYCTL, []uint32{unix.KEYCTL_GET_KEYRING_ID, unix.KEYCTL_JOIN_SESSION_KEYRING, unix.KEYCTL_UPDATE, unix.KEYCTL_REVOKE,
+		unix.KEYCTL_CHOWN, unix.KEYCTL_SETPERM, unix.KEYCTL_CLEAR, unix.KEYCTL_LINK, unix.KEYCTL_UNLINK, unix.KEYCTL_SEARCH,
+		unix.KEYCTL_SET_TIMEOUT, unix.KEYCTL_INVALIDATE, unix.KEYCTL_GET_PERSISTENT}, "i", 0)
+	defineVariants(unix.SYS_KEYCTL, []uint32{unix.KEYCTL_DESCRIBE, unix.KEYCTL_READ, unix.KEYCTL_GET_SECURITY}, "iipl", 0, describeResult(RoleStruct, 2, 3))
+
+	const sizeNotificationSizes = 6
+	defineMultiplexed(unix.SYS_SECCOMP, "seccomp", 0, ^uint32(0))
+	defineVariants(unix.SYS_SECCOMP, []uint32{unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_GET_ACTION_AVAIL}, "ii", 0)
+	defineVariants(unix.SYS_SECCOMP, []uint32{unix.SECCOMP_GET_NOTIF_SIZES}, "iip", 0, describeOutput(2, sizeNotificationSizes))
+	defineInput(unix.SYS_LANDLOCK_CREATE_RULESET, "landlock_create_ruleset", "pli")
+	defineInput(unix.SYS_LANDLOCK_ADD_RULE, "landlock_add_rule", "dipi")
+	defineInput(unix.SYS_LANDLOCK_RESTRICT_SELF, "landlock_restrict_self", "di")
+}
+
+// defineSystemSemaphores adds System V semaphores, which the kernel holds.
+func defineSystemSemaphores() {
+	const sizeOperation, commandMask = 6, 0xff
+	const getProcessID, getValue, getWaiterCount, getZeroWaiterCount, setValue, setAll = 11, 12, 14, 15, 16, 17
+	operations := describeArray(DirectionIn, ShapeCounted, RoleStruct, 1, 2, sizeOperation)
+	defineInput(unix.SYS_SEMGET, "semget", "iii")
+	defineAccess(unix.SYS_SEMOP, "semop", "ipi", 0, operations)
+	defineAccess(unix.SYS_SEMTIMEDOP, "semtimedop", "ipip", 0, operations)
+	defineMultiplexed(unix.SYS_SEMCTL, "semctl", 2, commandMask)
+	defineVariants(unix.SYS_SEMCTL, []uint32{unix.IPC_RMID, unix.IPC_SET, getProcessID, getValue, getWaiterCount, getZeroWaiterCount, setValue, setAll}, "iii", 0)
 }
 
 func defineLibraryCalls() {

@@ -130,5 +130,5 @@ func (p *process) emulateCall(owner *thread) error {
 	if len(answer.Output) == 0 {
 		return nil
 	}
-	return p.output.addChunk(outputChunk{p.recordedTime, answer.Stream, answer.Output})
+	return p.output.addChunk(outputChunk{time: p.recordedTime, stream: answer.Stream, content: answer.Output})
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -70,7 +71,7 @@ func (p *process) findTrailingGap() event.Gap {
 
 // feedEvent reports whether it consumed e. If not, it is called again with the same event.
 func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
-	if gap, isGap := event.FindGap(e, p.fedCount); isGap && gap.Kind != event.GapConcurrentThreads {
+	if gap, isGap := event.FindGap(e, p.fedCount); isGap && !event.IsGapApproximated(e) {
 		return p.haltAtGap(gap), nil
 	}
 	switch e.Kind {
@@ -171,13 +172,17 @@ func (p *process) feedEntry(owner *thread, e *event.Event) bool {
 }
 
 func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error) {
+	isExec := (e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT) && e.Result == 0
+	if isExec { // thread 0 of the new program records the Exit, whichever thread made the call
+		owner = p.threads[max(0, slices.IndexFunc(p.threads, func(other *thread) bool { return other.fedEntry != nil && other.fedEntry.Access == e.Access }))]
+	}
 	entry := owner.fedEntry
 	switch {
 	case entry == nil || entry.Access != e.Access || entry.Call != e.Call:
 		return false, p.describeDamage(e, "it has no Entry")
 	case p.children[e.Access] != nil && !p.isForkComplete(e):
 		return false, nil
-	case (e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT) && e.Result == 0:
+	case isExec:
 		return p.feedExec(owner, e)
 	case p.isLoading: // the command of `reprise record` could not be executed
 	case e.Call == event.CallSignal:

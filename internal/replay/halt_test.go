@@ -45,8 +45,8 @@ func TestRecordedErrorIsInjected(t *testing.T) {
 }
 
 func TestGapHaltsAfterEarlierOutput(t *testing.T) {
-	for _, statement := range []string{`mmap.mmap(-1, 4096)`, `os.sendfile(1, os.open("/etc/passwd", os.O_RDONLY), 0, 4)`} {
-		log, _ := shimtest.Record(t, python, "-uc", "import mmap, os; print('before'); "+statement+"; print('after')")
+	for _, statement := range []string{`ctypes.CDLL(None).mincore(0, 0, 0)`, `os.sendfile(1, os.open("/etc/passwd", os.O_RDONLY), 0, 4)`} {
+		log, _ := shimtest.Record(t, python, "-uc", "import ctypes, os; print('before'); "+statement+"; print('after')")
 		session := startReplay(t, log, replay.Options{})
 		result := session.requireStatus(t, replay.StatusGap)
 		if output := session.getOutcome(result).Stdout; output != "before\n" || result.Processes[0].Gap.Kind != event.GapUnsupportedCall {

@@ -134,7 +134,8 @@ func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
 		return false, nil
 	}
 	for _, gap := range p.summary.Gaps {
-		if gap.Kind != event.GapConcurrentThreads {
+		// feedEvent has met the events of these two kinds.
+		if gap.Kind != event.GapConcurrentThreads && gap.Kind != event.GapUnsupportedCall {
 			return p.haltAtGap(gap), nil
 		}
 	}

@@ -25,10 +25,14 @@ type scriptOutput struct {
 	processes []*process
 	pending   []outputChunk // by time
 	err       error
+	// endTimes has the latest exit of the released writes to each stream.
+	endTimes     [descriptor.Stderr + 1]int64
+	overlapCount int
 }
 
 type outputChunk struct {
 	time    int64
+	endTime int64 // 0 for a write of an edited script
 	stream  descriptor.Stream
 	content []byte
 }
@@ -68,7 +72,12 @@ func (o *scriptOutput) flush() error {
 		horizon = min(horizon, live.outputTime.Load())
 	}
 	for ; len(o.pending) > 0 && o.pending[0].time <= horizon && o.err == nil; o.pending = o.pending[1:] {
-		o.err = o.write(o.scriptIndex, o.pending[0].stream, o.pending[0].content)
+		chunk := &o.pending[0]
+		if chunk.endTime != 0 && chunk.time < o.endTimes[chunk.stream] {
+			o.overlapCount++
+		}
+		o.endTimes[chunk.stream] = max(o.endTimes[chunk.stream], chunk.endTime)
+		o.err = o.write(o.scriptIndex, chunk.stream, chunk.content)
 	}
 	o.hasPending.Store(len(o.pending) > 0)
 	return o.err
@@ -81,18 +90,47 @@ func (o *scriptOutput) flushAll() error {
 	return o.flush()
 }
 
+// OutputLimits says how the replayed output may differ from what the script's caller received.
+type OutputLimits struct {
+	// OverlapCount is, for a script's first process, the number of the script's writes that
+	// began during another write to the same stream. The kernel's order of those is not recorded.
+	OverlapCount int
+	// HasUnrecordedStdout and HasUnrecordedStderr are true if the process became an
+	// unrecorded program whose descriptor 1 or 2 was that stream of the script.
+	HasUnrecordedStdout, HasUnrecordedStderr bool
+	// HasPassedStream is true if the process sent a stream of the script over a Unix socket.
+	HasPassedStream bool
+	// HasUnfinishedWrite is true if the process ended inside a write to a stream, whose result is unknown.
+	HasUnfinishedWrite bool
+}
+
+func (p *process) getOutputLimits() OutputLimits {
+	limits := OutputLimits{HasPassedStream: p.hasPassedStream, HasUnfinishedWrite: p.state == StateEnded && len(p.streamWrites) > 0}
+	if p.summary.Parent == event.NoParent {
+		p.output.mutex.Lock()
+		limits.OverlapCount = p.output.overlapCount
+		p.output.mutex.Unlock()
+	}
+	if p.state == StateEnded && !p.summary.Recorded {
+		for _, number := range []int{unix.Stdout, unix.Stderr} {
+			stream := p.getStream(number)
+			limits.HasUnrecordedStdout = limits.HasUnrecordedStdout || stream == descriptor.Stdout
+			limits.HasUnrecordedStderr = limits.HasUnrecordedStderr || stream == descriptor.Stderr
+		}
+	}
+	return limits
+}
+
 // streamWrite is a write to a standard stream whose Exit has not been verified.
 type streamWrite struct {
 	entry  *event.Event
 	stream descriptor.Stream
 }
 
-// findStream returns the standard output or error that a call writes to, or descriptor.NoStream.
-func (p *process) findStream(call *event.Event) descriptor.Stream {
-	if call.Call.GetSpec().Flags&event.FlagSend != 0 {
-		if description := p.table.Get(int(call.Arguments[0])); description != nil && description.Stream != descriptor.Stdin {
-			return description.Stream
-		}
+// getStream returns the standard output or error that a descriptor refers to, or descriptor.NoStream.
+func (p *process) getStream(number int) descriptor.Stream {
+	if description := p.table.Get(number); description != nil && description.Stream != descriptor.Stdin {
+		return description.Stream
 	}
 	return descriptor.NoStream
 }
@@ -102,16 +140,22 @@ func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
 	if exit.Result <= 0 || entry.Call != unix.SYS_SENDFILE && entry.Call != unix.SYS_SPLICE {
 		return event.Gap{}, false
 	}
-	write := event.Event{Call: unix.SYS_WRITE, Arguments: entry.Arguments}
+	target := entry.Arguments[0]
 	if entry.Call == unix.SYS_SPLICE {
-		write.Arguments[0] = entry.Arguments[2]
+		target = entry.Arguments[2]
 	}
 	detail := fmt.Sprintf("%v wrote %d bytes of output that are not recorded", entry.Call, exit.Result)
-	return event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: detail}, p.findStream(&write) != descriptor.NoStream
+	return event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: detail}, p.getStream(int(target)) != descriptor.NoStream
 }
 
 func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
-	if stream := p.findStream(entry); stream != descriptor.NoStream && !isReplaced {
+	if entry.Call.GetSpec().Flags&event.FlagSend == 0 {
+		return
+	}
+	if entry.Call == unix.SYS_SENDMSG && slices.ContainsFunc(descriptor.ListPassed(entry), func(number int) bool { return p.getStream(number) != descriptor.NoStream }) {
+		p.hasPassedStream = true
+	}
+	if stream := p.getStream(int(entry.Arguments[0])); stream != descriptor.NoStream && !isReplaced {
 		p.streamWrites = append(p.streamWrites, streamWrite{entry, stream})
 	}
 }
@@ -128,7 +172,7 @@ func (p *process) endOutput(entry, exit *event.Event) error {
 		return nil
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
-	return p.output.addChunk(outputChunk{entry.Time, stream, content[:min(int64(len(content)), exit.Result)]})
+	return p.output.addChunk(outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)]})
 }
 
 // advanceOutputTime says that the process enters no further write before time.

@@ -46,18 +46,19 @@ type process struct {
 	editor       *edit.Process // nil unless sources are edited
 
 	// The verifier.
-	checks       checkQueue
-	enteredCount uint64 // ahead of counter within one step
-	isAtGate     bool   // the next check may not run yet, for the reason in gateState
-	gateState    State
-	polledRound  uint64 // the poller's round in which the channel was last found empty
-	table        *descriptor.Table
-	record       event.Event
-	recordedTime int64 // of the last verified event that has one
-	hasProgress  bool  // since the watchdog last looked
-	progressTime time.Time
-	waitStatus   int64
-	streamWrites []streamWrite
+	checks          checkQueue
+	enteredCount    uint64 // ahead of counter within one step
+	isAtGate        bool   // the next check may not run yet, for the reason in gateState
+	gateState       State
+	polledRound     uint64 // the poller's round in which the channel was last found empty
+	table           *descriptor.Table
+	record          event.Event
+	recordedTime    int64 // of the last verified event that has one
+	hasProgress     bool  // since the watchdog last looked
+	progressTime    time.Time
+	waitStatus      int64
+	streamWrites    []streamWrite
+	hasPassedStream bool
 }
 
 // thread is one thread of the current program.
@@ -129,7 +130,7 @@ func (p *process) isBusy() bool {
 }
 
 func (p *process) getStatus() ProcessStatus {
-	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.enteredCount, Gap: p.gap, WaitStatus: p.waitStatus}
+	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.enteredCount, Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits()}
 	if p.isAtGate {
 		status.State = p.gateState
 	}

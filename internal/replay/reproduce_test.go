@@ -100,6 +100,39 @@ socket.send_fds(a, [b"m"], [w])
 message, descriptors, _, _ = socket.recv_fds(b, 10, 1)
 os.write(descriptors[0], b"through")
 print(message, os.read(r, 10))`}},
+	{"shared writable memory", `^wal\n-?\d+\n`, []string{python, "-c", `
+import mmap, os, sqlite3, tempfile
+with tempfile.TemporaryDirectory() as directory:
+    database = sqlite3.connect(directory + "/inventory")
+    print(database.execute("pragma journal_mode=wal").fetchone()[0])
+    database.execute("create table port as select random()")
+    print(database.execute("select * from port").fetchone()[0])
+memory = mmap.mmap(-1, 4096)
+memory.write(os.urandom(8))
+print(memory[:8])`}},
+	{"interface list", `^b'lo'\n$`, []string{python, "-c", `
+import array, fcntl, socket, struct
+SIOCGIFCONF, requests = 0x8912, array.array("B", bytes(4000))
+with socket.socket() as handle:
+    size, _ = struct.unpack("iP", fcntl.ioctl(handle, SIOCGIFCONF, struct.pack("iP", len(requests), requests.buffer_info()[0])))
+print(requests.tobytes()[:size].split(bytes(1))[0])`}},
+	{"exec in a second thread", `^\d+\n$`, []string{python, "-c", `
+import os, threading
+threading.Thread(target=os.execv, args=("/bin/date", ["date", "+%N"])).start()
+threading.Event().wait()`}},
+	{"seccomp filter", `^allowed\n$`, []string{python, "-c", `
+import ctypes, os, struct
+LOAD, JUMP_IF_EQUAL, RETURN, ALLOW, KILL, WRITE, EXIT_GROUP = 0x20, 0x15, 6, 0x7fff0000, 0x80000000, 1, 231
+PR_SET_SECCOMP, PR_SET_NO_NEW_PRIVS, SECCOMP_MODE_FILTER = 22, 38, 2
+program = [(LOAD, 0, 0, 0), (JUMP_IF_EQUAL, 2, 0, WRITE), (JUMP_IF_EQUAL, 1, 0, EXIT_GROUP), (RETURN, 0, 0, KILL), (RETURN, 0, 0, ALLOW)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *instruction) for instruction in program))
+prctl, null = ctypes.CDLL(None).prctl, os.open(os.devnull, os.O_WRONLY)
+assert prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0
+assert prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, struct.pack("HP", len(program), ctypes.addressof(code))) == 0
+for _ in range(2000): os.write(null, b"x" * 100)
+os.write(1, b"allowed\n")
+os.getppid()
+os.write(1, b"not filtered\n")`}},
 	{"static child", `^\d+\n$`, []string{"bash", "-c", `/sbin/ldconfig -p | wc -l`}},
 	{"perl", `^0\.\d+ `, []string{"perl", "-e", `my %h = map { $_ => 1 } 'a'..'z'; print rand(), " ", keys %h`}},
 }

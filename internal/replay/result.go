@@ -65,6 +65,7 @@ type ProcessStatus struct {
 	Gap  event.Gap
 	// WaitStatus is that of an ended process, and otherwise event.UnknownStatus.
 	WaitStatus int64
+	Output     OutputLimits
 }
 
 // Result is the state of a replay when Run returns.

@@ -29,6 +29,8 @@ func TestRecordingDoesNotChangeCommand(t *testing.T) {
 		"exec errors":      `cd "$0"; echo '#!/missing' > broken; : > plain; chmod +x broken; for c in ./broken ./plain ./none /; do env $c 2>&1; echo $?; done`,
 		"file size limit":  `ulimit -f 1; seq 100000 | sort -n | tail -1`,
 		"descriptor limit": `ulimit -n 5; /bin/echo within the limit`,
+		"memory limit":     `ulimit -v 100000; ulimit -v; /bin/echo within the limit; perl -e '$x = "a" x 2e8' 2>&1; ulimit -v 200000 2>&1; echo $?`,
+		"executable link":  `realpath /proc/self/exe; /usr/bin/python3 -c 'import os; print(os.path.realpath("/proc/self/exe"), os.path.islink("/proc/self/exe"))'`,
 		"many arguments":   `/bin/echo $(seq 100000) | wc -c`,
 		"reserved signals": `trap 'echo caught' SYS STKFLT; kill -SYS $$; kill -STKFLT $$; bash -c 'kill -SYS $$' 2>&1; echo $?`,
 	} {

@@ -119,10 +119,7 @@ func TestReplayHasNoSideEffect(t *testing.T) {
 			if len(targets.collectChanges()) == 0 {
 				f.Fatal("the recorded script had no observable side effect")
 			}
-			// A shared writable mapping may be recorded as a gap.
-			if replay := f.replayRun(sideEffect); sideEffect != "write_mapping" || replay.ExitStatus != driver.ExitGap {
-				f.requireNoError(replay.CheckScript(scriptName, recorded))
-			}
+			f.requireNoError(f.replayRun(sideEffect).CheckScript(scriptName, recorded))
 			if changes := targets.collectChanges(); len(changes) > 0 {
 				f.Errorf("the replay had side effects: %s", strings.Join(changes, ", "))
 			}

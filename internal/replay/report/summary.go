@@ -32,6 +32,8 @@ type ProcessSummary struct {
 	Process     string `json:"process"`
 	ExitStatus  *int   `json:"exit_status"` // nil unless the process ended
 	AccessCount uint64 `json:"access_count"`
+	// OutputLimits say how the replayed output may differ from the original, although every call is as recorded.
+	OutputLimits []string `json:"output_limits,omitempty"`
 
 	isScript bool
 	outcome  string
@@ -78,6 +80,7 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 			summary.addGap(process, status.Gap, true)
 		default:
 		}
+		added.OutputLimits = describeOutputLimits(status.Output)
 		summary.Processes = append(summary.Processes, added)
 	}
 	for index := range processes {
@@ -131,6 +134,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 			fmt.Fprintf(&text, "reprise: %s: %s\n", display.Escape(process.Process), process.outcome)
 		}
 	}
+	s.writeOutputLimits(&text)
 	for index, gap := range s.Gaps {
 		if index == maxListedCount {
 			fmt.Fprintf(&text, "reprise: %d more gaps; see 'reprise ps'\n", len(s.Gaps)-index)

@@ -69,6 +69,7 @@ var constants = []struct {
 	{"SHAPE_STRING_ARRAY", uint64(event.ShapeStringArray)},
 	{"SHAPE_LENGTH_POINTER", uint64(event.ShapeLengthPointer)},
 	{"SHAPE_DESCRIPTOR_SET", uint64(event.ShapeDescriptorSet)},
+	{"SHAPE_INTERFACE_LIST", uint64(event.ShapeInterfaceList)},
 	{"SHAPE_VECTOR", uint64(event.ShapeVector)},
 	{"SHAPE_MESSAGE", uint64(event.ShapeMessage)},
 	{"SHAPE_MESSAGE_ARRAY", uint64(event.ShapeMessageArray)},

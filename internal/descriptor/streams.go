@@ -1,0 +1,52 @@
+package descriptor
+
+import (
+	"encoding/binary"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/event"
+)
+
+// Offsets in struct stat.
+const deviceOffset, inodeOffset, modeOffset = 0, 8, 24
+
+// findOutput returns the script's standard output or error if status, a struct stat, describes it.
+func (t *Table) findOutput(status []byte) *Description {
+	if len(status) < modeOffset {
+		return nil
+	}
+	for _, output := range t.outputs {
+		if output.Device == binary.LittleEndian.Uint64(status[deviceOffset:]) && output.Inode == binary.LittleEndian.Uint64(status[inodeOffset:]) {
+			return output
+		}
+	}
+	return nil
+}
+
+// ListPassed returns the descriptors in the SCM_RIGHTS messages of the Entry of a sendmsg or the Exit of a recvmsg.
+func ListPassed(e *event.Event) (numbers []int) {
+	messages, _ := unix.ParseSocketControlMessage(e.Buffers.Find(event.RoleControl)) // malformed data passes nothing
+	for index := range messages {
+		if message := &messages[index]; len(message.Data)%4 == 0 {
+			rights, _ := unix.ParseUnixRights(message) // it fails for the other types
+			numbers = append(numbers, rights...)
+		}
+	}
+	return numbers
+}
+
+// receiveStreams installs the received descriptors that are the script's own standard
+// output or error, such as those that ssh passes to its ControlMaster.
+func (t *Table) receiveStreams(entry, exit *event.Event) {
+	numbers := ListPassed(exit)
+	for role, status := range exit.Buffers.All() {
+		if role != event.RoleFileStatus || len(numbers) == 0 {
+			continue
+		}
+		if output := t.findOutput(status); output != nil {
+			t.create(entry, numbers[0], *output, entry.Arguments[2]&unix.MSG_CMSG_CLOEXEC != 0)
+		}
+		numbers = numbers[1:]
+	}
+}

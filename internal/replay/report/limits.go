@@ -1,0 +1,48 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+
+	"reprise/internal/display"
+	"reprise/internal/replay"
+)
+
+func describeOutputLimits(limits replay.OutputLimits) (descriptions []string) {
+	var streams []string
+	if limits.HasUnrecordedStdout {
+		streams = append(streams, "stdout")
+	}
+	if limits.HasUnrecordedStderr {
+		streams = append(streams, "stderr")
+	}
+	if len(streams) > 0 {
+		descriptions = append(descriptions, "ran an unrecorded program; whatever that wrote to "+strings.Join(streams, " and ")+" is absent")
+	}
+	if limits.HasPassedStream {
+		descriptions = append(descriptions, "passed stdout or stderr over a socket; whatever a process outside the script wrote to it is absent")
+	}
+	if limits.HasUnfinishedWrite {
+		descriptions = append(descriptions, "ended inside a write to stdout or stderr; whatever that wrote is absent")
+	}
+	if limits.OverlapCount > 0 {
+		descriptions = append(descriptions, fmt.Sprintf("made %s to stdout or stderr during another; the kernel may have ordered them differently",
+			display.FormatCount(limits.OverlapCount, "write", "writes")))
+	}
+	return descriptions
+}
+
+func (s *Summary) writeOutputLimits(text *strings.Builder) {
+	const maxListedCount = 10
+	count := 0
+	for _, process := range s.Processes {
+		for _, description := range process.OutputLimits {
+			if count++; count <= maxListedCount {
+				fmt.Fprintf(text, "reprise: %s %s\n", display.Escape(process.Process), description)
+			}
+		}
+	}
+	if count > maxListedCount {
+		fmt.Fprintf(text, "reprise: %d more limits of the output; see 'reprise replay --json'\n", count-maxListedCount)
+	}
+}
