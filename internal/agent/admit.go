@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"time"
 
 	"reprise/internal/admission"
 	"reprise/internal/event"
@@ -52,11 +53,8 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		a.logIfFailed("cannot remove a ring", s.remove())
 		return err
 	}
-	select {
-	case <-saved:
+	if err = a.waitForRegistration(ctx, saved); err == nil {
 		err = respond(s.pathPrefix + ringSuffix)
-	case <-ctx.Done():
-		err = cmp.Or(a.CheckHealth(), fmt.Errorf("no quorum of stores confirmed the registration within %v", a.options.AdmissionTimeout))
 	}
 	if err != nil {
 		a.submitTask(func() { a.removeScript(s) })
@@ -64,6 +62,24 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	}
 	a.metrics.admissions.Inc()
 	return nil
+}
+
+// waitForRegistration waits until ctx ends while the stores answer, since a busy host should still
+// be recorded. While they do not, it gives up after a fraction of the timeout.
+func (a *Agent) waitForRegistration(ctx context.Context, saved <-chan struct{}) error {
+	const checkCount = 10
+	for checks := time.Tick(max(a.options.AdmissionTimeout/checkCount, time.Millisecond)); ; {
+		select {
+		case <-saved:
+			return nil
+		case <-checks:
+			if err := a.clocks.checkQuorum(a.options.Stores.GetStoreNames()); err != nil && !isClosed(saved) {
+				return err
+			}
+		case <-ctx.Done():
+			return cmp.Or(a.CheckHealth(), fmt.Errorf("no quorum of stores confirmed the registration within %v", a.options.AdmissionTimeout))
+		}
+	}
 }
 
 // registerScript returns a channel that is closed once the registration is saved.

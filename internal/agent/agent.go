@@ -56,8 +56,10 @@ type Options struct {
 	// ScriptQuota bounds the uncompressed events of one script. 0 means no bound.
 	ScriptQuota      int64
 	AdmissionTimeout time.Duration
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer // may be nil
+	// OwnsProcess lets the agent set GOMAXPROCS.
+	OwnsProcess bool
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer // may be nil
 }
 
 // Agent serves one host.
@@ -77,6 +79,10 @@ type Agent struct {
 	refusalMutex    sync.Mutex
 	pendingRefusals sync.Map // the paths of the refusal files that are not yet durable
 
+	// durableBatches await the next pass, which needs no wakeup of the drain loop for each.
+	durableMutex   sync.Mutex
+	durableBatches []*batch
+
 	tasks   chan func()
 	stopped chan struct{} // closed when the drain loop has ended
 
@@ -88,7 +94,13 @@ type Agent struct {
 	flushRequests  []*flushRequest
 	pass           uint64
 	usedChunkCount int
-	isPaused       bool // the agent is stopping and reads no further events
+	processors     processorGovernor
+	// pendingRuns have a batch, unless it was flushed early. pendingSize is what was added to them since flushDueRuns.
+	pendingRuns   []*run
+	pendingSize   int
+	hasBusyScript bool
+	isStopping    bool
+	isPaused      bool // the agent is stopping and reads no further events
 }
 
 // Open takes over the directories and the socket, with whatever an earlier agent left in
@@ -111,6 +123,7 @@ func Open(options Options) (*Agent, error) {
 		runs: map[string]*run{}, exits: exits, contents: newContentCache()}
 	a.uploader = &uploader{stores: options.Stores, logger: a.logger, metrics: a.metrics, encoderSlots: make(chan struct{}, maxEncoderCount),
 		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
+	a.processors = newProcessorGovernor(options.OwnsProcess)
 	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())
 	if err := a.takeOver(); err != nil {
 		a.close()

@@ -22,15 +22,28 @@ const orphanTimeout = 5 * time.Second
 // minPIDReuseTime is less than the kernel needs to assign all PIDs. Younger children are not checked for reuse.
 const minPIDReuseTime = 50 * time.Millisecond
 
-// drainRings is one pass over all scripts. It reports whether it left events that it could have read.
-func (a *Agent) drainRings() (hasBacklog bool) {
+// busyChunkCount is the ring usage from which a script is visited between full passes, so that
+// it reuses its chunks instead of allocating more.
+const busyChunkCount = 32
+
+// drainRings is one pass over all scripts, or over the busy ones. It reports whether it left
+// events that it could have read.
+func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
 	a.pass++
+	a.hasBusyScript = false
+	a.releaseDurableBatches()
 	a.exits.markExitedProcesses()
 	for _, s := range a.scripts { // tasks only append
-		if s.processes != nil {
-			hasBacklog = a.drainScript(s) || hasBacklog
-			a.runSubmittedTasks()
+		if s.processes == nil || !isFullPass && !s.isBusy {
+			continue
 		}
+		hasEvents := a.drainScript(s)
+		s.isBusy = hasEvents || s.reader.GetUsedChunkCount()-len(s.processes) >= min(busyChunkCount, s.chunkLimit/4)
+		hasBacklog, a.hasBusyScript = hasBacklog || hasEvents, a.hasBusyScript || s.isBusy
+		if a.pendingSize >= maxBatchSize { // a long pass does not delay what it has read
+			a.flushDueRuns()
+		}
+		a.runSubmittedTasks()
 	}
 	a.scripts = slices.DeleteFunc(a.scripts, func(s *script) bool { return s.processes == nil })
 	return hasBacklog
@@ -64,6 +77,7 @@ func (a *Agent) reportCounters(s *script) {
 	if counters.LostProcessCount > s.counters.LostProcessCount && !s.hasUnsavedCounters {
 		s.counters.LostProcessCount = counters.LostProcessCount
 		s.run.addLostChildren(s)
+		a.markPending(s.run)
 	}
 }
 
@@ -120,6 +134,7 @@ func (a *Agent) readEvents(p *process) (isDrained bool) {
 		}
 		if p.heldEvent = nil; p.encoder == nil {
 			s.run.addRange(p)
+			a.markPending(s.run)
 		}
 		p.encoder.Append(e)
 		s.run.batch.addEvent(e)
@@ -128,6 +143,7 @@ func (a *Agent) readEvents(p *process) (isDrained bool) {
 		summary, addedSize := p.encoder.GetSummary(), p.encoder.GetSize()-initialSize
 		p.position = ring.Position{EventCount: summary.NextIndex, AccessCount: summary.NextAccessCount}
 		s.run.batch.size += addedSize
+		a.pendingSize += addedSize
 	}
 	a.chargeScriptQuota(s, count*ring.RecordHeaderSize+size)
 	return isDrained

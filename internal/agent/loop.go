@@ -6,16 +6,19 @@ import (
 )
 
 const (
-	// pollInterval is the time between passes over the rings. The shim makes no system call to wake the agent.
-	pollInterval = 10 * time.Millisecond
-	// quotaInterval and cleanupInterval are the periods of the drain loop's other work.
-	quotaInterval   = 25 * time.Millisecond
+	// flushInterval is the time between full passes, each of which reads every ring and sends what
+	// it read. The shim makes no system call to wake the agent. A visit to a ring and a segment both
+	// have a fixed cost, so reading more often than sending would only cost time.
+	flushInterval = 40 * time.Millisecond
+	// busyInterval is the time between visits to busy rings, and between full passes while a client waits for one.
+	busyInterval    = 10 * time.Millisecond
 	cleanupInterval = time.Second
 )
 
 // newShutdownCheck returns a function that reports whether all that the scripts have done so far is durable and released.
 func (a *Agent) newShutdownCheck() func() bool {
 	startPass := a.pass
+	a.isStopping = true
 	return func() bool {
 		for _, r := range a.runs {
 			if !r.isDrainedAfter(startPass) {
@@ -34,50 +37,58 @@ func (a *Agent) newShutdownCheck() func() bool {
 			return false
 		}
 		a.runSubmittedTasks()
-		a.drainRings() // removes the rings of ended scripts
+		a.drainRings(true) // removes the rings of ended scripts
 		return true
 	}
 }
 
 func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 	timer := time.NewTimer(0)
-	var lastQuotaTime, lastCleanupTime time.Time
+	var fullPassTime, cleanupTime time.Time
 	for ctx.Err() == nil {
 		passTime := time.Now()
-		hasBacklog := a.drainRings()
+		isFullPass := passTime.Sub(fullPassTime) >= flushInterval || a.isAwaited()
+		hasBacklog := a.drainRings(isFullPass)
 		a.runSubmittedTasks()
-		now := time.Now()
-		a.flushDueRuns(now)
-		a.serveFlushRequests()
-		if now.Sub(lastQuotaTime) >= quotaInterval {
+		if isFullPass {
+			fullPassTime = passTime
+			a.flushDueRuns()
+			a.writeHeartbeats(passTime)
+			a.serveFlushRequests()
 			a.distributeRingQuota()
 			a.updatePressure()
-			lastQuotaTime = now
+			a.trimRings(passTime)
 		}
-		if now.Sub(lastCleanupTime) >= cleanupInterval {
-			a.cleanUp(now)
-			lastCleanupTime = now
+		a.processors.adjustCount(time.Now())
+		if passTime.Sub(cleanupTime) >= cleanupInterval {
+			a.cleanUp(passTime)
+			cleanupTime = passTime
 		}
 		if isFinished() {
 			return
 		}
-		if !hasBacklog {
-			timer.Reset(pollInterval - time.Since(passTime))
-			a.runTasksUntil(ctx, timer)
+		switch {
+		case hasBacklog:
+		case a.hasBusyScript || a.isAwaited():
+			a.runTasksUntil(ctx, timer, passTime.Add(busyInterval))
+		case len(a.scripts) == 0:
+			a.runTasksUntil(ctx, timer, passTime.Add(cleanupInterval))
+		default:
+			a.runTasksUntil(ctx, timer, fullPassTime.Add(flushInterval))
 		}
 	}
 }
 
-// runTasksUntil returns when the next pass is due.
-func (a *Agent) runTasksUntil(ctx context.Context, timer *time.Timer) {
-	isIdle := len(a.scripts) == 0 && len(a.flushRequests) == 0 && !a.isPaused
-	if isIdle {
-		timer.Reset(cleanupInterval)
-	}
-	for {
+// isAwaited reports whether a client or the shutdown waits for a full pass.
+func (a *Agent) isAwaited() bool { return len(a.flushRequests) != 0 || a.isStopping }
+
+// runTasksUntil returns at deadline, or earlier if a task has made a pass necessary.
+func (a *Agent) runTasksUntil(ctx context.Context, timer *time.Timer, deadline time.Time) {
+	timer.Reset(time.Until(deadline))
+	for wasIdle, wasAwaited := len(a.scripts) == 0, a.isAwaited(); ; {
 		select {
 		case task := <-a.tasks:
-			if task(); isIdle {
+			if task(); wasIdle || !wasAwaited && a.isAwaited() {
 				return
 			}
 		case <-timer.C:
@@ -117,11 +128,20 @@ func (a *Agent) runTask(task func()) bool {
 }
 
 func (a *Agent) cleanUp(now time.Time) {
-	for _, s := range a.scripts {
-		if s.processes != nil {
-			s.reader.Trim()
-		}
-	}
 	a.removeIdleRuns(now)
 	a.files.removeUnused(now)
+}
+
+// trimRings trims each ring about once per cleanupInterval. It leaves most of a pass to the events.
+func (a *Agent) trimRings(passTime time.Time) {
+	const timeLimit = 2 * time.Millisecond
+	deadline := time.Now().Add(timeLimit)
+	for _, s := range a.scripts {
+		if s.processes != nil && passTime.Sub(s.trimTime) >= cleanupInterval {
+			s.reader.Trim()
+			if s.trimTime = time.Now(); s.trimTime.After(deadline) {
+				return
+			}
+		}
+	}
 }

@@ -12,12 +12,10 @@ import (
 )
 
 const (
-	// flushInterval is how long an event waits for others to share its segment.
-	flushInterval = 30 * time.Millisecond
-	// slowFlushInterval applies while maxUnsavedCount segments await confirmation, so that
-	// stores that fall behind get fewer and larger segments.
-	slowFlushInterval = 200 * time.Millisecond
-	maxUnsavedCount   = 2
+	// slowFlushInterval applies while a segment has awaited confirmation for longer than
+	// maxConfirmationDelay, so that stores that fall behind get fewer and larger segments.
+	slowFlushInterval    = 200 * time.Millisecond
+	maxConfirmationDelay = 3 * flushInterval / 2
 	// maxBatchSize is the uncompressed size at which a batch is flushed early.
 	maxBatchSize = 1 << 20
 	// maxBatchBlobCount keeps the hashes of a batch within the header that stores index.
@@ -40,6 +38,7 @@ type run struct {
 	scripts            map[*script]bool
 	hasUnlistedScripts bool // some script was in no upload of the current event stream
 	batch              batch
+	isPending          bool // it is in Agent.pendingRuns
 	// blobs and mappedFiles are what earlier batches have linked to the run.
 	blobs       map[event.Hash]bool
 	mappedFiles map[mappedFileKey]*mappedFile
@@ -49,7 +48,8 @@ type run struct {
 
 // batch is the content of a run's next segment.
 type batch struct {
-	processes    []*process // those that have an encoder
+	processes    []*process      // those that have an encoder
+	positions    []ring.Position // of the processes, at the flush
 	lostChildren []*script
 	blobs        []*blob
 	size         int // of the ranges
@@ -143,25 +143,35 @@ func (b *batch) addEvent(e *event.Event) {
 
 func (b *batch) isFull() bool { return b.size >= maxBatchSize || len(b.blobs) >= maxBatchBlobCount }
 
-// flushDueRuns flushes each batch that is urgent or old enough, and writes the heartbeats.
-func (a *Agent) flushDueRuns(now time.Time) {
-	for _, r := range a.runs {
-		if r.isFlushDue(now) {
-			a.flushRun(r)
-		}
+func (a *Agent) markPending(r *run) {
+	if !r.isPending {
+		r.isPending, a.pendingRuns = true, append(a.pendingRuns, r)
 	}
 }
 
-func (r *run) isFlushDue(now time.Time) bool {
-	if r.batch.isUrgent {
+// flushDueRuns flushes every batch, except those that may wait while their stores are slow.
+func (a *Agent) flushDueRuns() {
+	now := time.Now()
+	a.pendingSize = 0
+	a.pendingRuns = slices.DeleteFunc(a.pendingRuns, func(r *run) bool {
+		switch {
+		case len(r.batch.processes) == 0 && !r.batch.isUrgent:
+		case r.batch.isUrgent, !r.events.isLagging(now), now.Sub(r.batch.startTime) >= slowFlushInterval-flushInterval:
+			a.flushRun(r)
+		default:
+			return false
+		}
+		r.isPending = false
 		return true
+	})
+}
+
+func (a *Agent) writeHeartbeats(now time.Time) {
+	for _, r := range a.runs {
+		if len(r.scripts) != 0 && now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-flushInterval && r.events.isIdle() {
+			a.flushRun(r)
+		}
 	}
-	if len(r.batch.processes) == 0 {
-		return len(r.scripts) != 0 && now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-pollInterval && r.events.isIdle()
-	}
-	// The first events were up to one poll old, and the next pass is one poll away.
-	age := now.Sub(r.batch.startTime) + pollInterval*3/2
-	return age >= flushInterval && r.events.getUnsavedCount() < maxUnsavedCount || age >= slowFlushInterval
 }
 
 // removeIdleRuns closes the streams of the runs that have ended on this host.
@@ -195,23 +205,37 @@ func (a *Agent) flushRun(r *run) {
 		next.scripts = append(next.scripts, &s.Script)
 		next.metadata.LostChildren = append(next.metadata.LostChildren, segment.LostChildren{Script: s.Script.ID, Count: s.counters.LostProcessCount})
 	}
-	positions := make([]ring.Position, len(flushed.processes))
+	flushed.positions = make([]ring.Position, len(flushed.processes))
 	for index, p := range flushed.processes {
 		a.metrics.countRange(p.encoder.GetSummary())
-		next.ranges, positions[index] = append(next.ranges, p.encoder), p.position
+		next.ranges, flushed.positions[index] = append(next.ranges, p.encoder), p.position
 		next.scripts, p.encoder = append(next.scripts, &p.script.Script), nil
 	}
-	next.onDurable = func() { a.submitTask(func() { releaseBatch(&flushed, positions) }) }
+	next.onDurable = func() {
+		a.durableMutex.Lock()
+		defer a.durableMutex.Unlock()
+		a.durableBatches = append(a.durableBatches, &flushed)
+	}
 	r.events.addUpload(next)
 }
 
+func (a *Agent) releaseDurableBatches() {
+	a.durableMutex.Lock()
+	batches := a.durableBatches
+	a.durableBatches = nil
+	a.durableMutex.Unlock()
+	for _, durable := range batches {
+		releaseBatch(durable)
+	}
+}
+
 // releaseBatch frees the ring chunks of a batch that is durable.
-func releaseBatch(durable *batch, positions []ring.Position) {
+func releaseBatch(durable *batch) {
 	for index, p := range durable.processes {
 		if p.script.processes[p.source] == nil {
 			continue // the script was refused, and its ring is gone
 		}
-		if p.source.Release(positions[index]); p.source.IsReleased() {
+		if p.source.Release(durable.positions[index]); p.source.IsReleased() {
 			delete(p.script.processes, p.source)
 		}
 	}

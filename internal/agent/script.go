@@ -47,6 +47,8 @@ type script struct {
 	// hasUnsavedCounters says that a batch that is not yet durable reports the counters.
 	hasUnsavedCounters bool
 	visitedPass        uint64
+	isBusy             bool // it is visited between full passes too
+	trimTime           time.Time
 	chunkLimit         int
 	recordedSize       int64
 }
@@ -181,5 +183,5 @@ func (a *Agent) removeScript(s *script) {
 	}
 	s.run.removeScript(s)
 	s.processes = nil
-	a.logIfFailed("cannot remove a ring", s.remove())
+	a.goroutines.Go(func() { a.logIfFailed("cannot remove a ring", s.remove()) }) // freeing its pages takes milliseconds
 }

@@ -37,20 +37,24 @@ func (s *stream) setPressure(isPressed bool) {
 	}
 }
 
-// startSpoolingIfDue returns, if it is too early, how long to wait.
-func (s *stream) startSpoolingIfDue() (delay time.Duration, isPending bool) {
+// startSpoolingIfDue returns, if it is too early, when to call it again.
+func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 	first := len(s.queue)
 	for first > 0 && s.queue[first-1].file == nil {
 		first--
 	}
 	if s.spooling != nil || first == len(s.queue) {
-		return 0, false
+		return time.Time{}, false
 	}
-	if delay = spoolDelay; s.isPressed.Load() {
+	delay := spoolDelay
+	if s.isPressed.Load() {
 		delay = shortSpoolDelay
 	}
-	if delay = max(delay-time.Since(s.queue[first].creationTime), time.Until(s.nextSpoolTime)); delay > 0 {
-		return delay, true
+	if dueTime = s.queue[first].creationTime.Add(delay); dueTime.Before(s.nextSpoolTime) {
+		dueTime = s.nextSpoolTime
+	}
+	if time.Until(dueTime) > 0 {
+		return dueTime, true
 	}
 	content, isListed, size := spoolContent{Run: s.run}, map[*event.Script]bool{}, 0
 	var blobs []*blob
@@ -72,7 +76,7 @@ func (s *stream) startSpoolingIfDue() (delay time.Duration, isPending bool) {
 		content.Origin = *origin
 	}
 	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })
-	return 0, false
+	return time.Time{}, false
 }
 
 // finishSpooling replaces the uploads that file holds, and that are still unsaved, by one.

@@ -44,12 +44,13 @@ type stream struct {
 	incoming               []*upload
 	addedCount, savedCount int
 	waiters                []savedWaiter
+	waitStartTime          time.Time // the creationTime of the oldest upload that is not saved, or zero if that is spooled
 
-	queue      []*upload // not yet saved
-	writer     *quorum.StreamWriter
-	name       string // of the writer's stream
-	length     uint64 // of the writer's stream
-	registered map[event.ScriptID]bool
+	queue               []*upload // not yet saved
+	writer              *quorum.StreamWriter
+	name                string // of the writer's stream
+	length, savedLength uint64 // of the writer's stream
+	registered          map[event.ScriptID]bool
 	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
 	savingBlobs []*upload
 	blobsSaved  chan []*blob // receives those that are lost
@@ -81,7 +82,9 @@ func (s *stream) addUpload(added *upload) {
 	}
 	s.mutex.Lock()
 	s.incoming = append(s.incoming, added)
-	s.addedCount++
+	if s.addedCount++; s.addedCount == s.savedCount+1 {
+		s.waitStartTime = added.creationTime
+	}
 	s.mutex.Unlock()
 	s.wake()
 }
@@ -98,13 +101,17 @@ func (s *stream) addMemory(size int) {
 	s.uploader.memorySize.Add(int64(size))
 }
 
-func (s *stream) getUnsavedCount() int {
+func (s *stream) isIdle() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.addedCount - s.savedCount
+	return s.addedCount == s.savedCount
 }
 
-func (s *stream) isIdle() bool { return s.getUnsavedCount() == 0 }
+func (s *stream) isLagging(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.addedCount != s.savedCount && now.Sub(s.waitStartTime) > maxConfirmationDelay
+}
 
 // notifyWhenSaved returns a channel that is closed once all uploads so far are saved.
 func (s *stream) notifyWhenSaved() <-chan struct{} {
@@ -121,7 +128,7 @@ func (s *stream) notifyWhenSaved() <-chan struct{} {
 
 func (s *stream) serve(ctx context.Context) {
 	defer func() { s.writer.Close() }()
-	spoolTimer := time.NewTimer(0)
+	spoolTimer, spoolTime := time.NewTimer(0), time.Time{}
 	for {
 		select {
 		case <-ctx.Done():
@@ -134,13 +141,16 @@ func (s *stream) serve(ctx context.Context) {
 		case file := <-s.spoolResults:
 			s.finishSpooling(file)
 		case <-spoolTimer.C:
+			spoolTime = time.Time{}
 		}
-		s.appendUploads(ctx)
 		s.removeSaved(ctx)
-		if delay, isPending := s.startSpoolingIfDue(); isPending {
-			spoolTimer.Reset(delay)
-		} else {
-			spoolTimer.Stop()
+		if s.appendUploads(ctx); len(s.queue) != 0 && s.queue[0].isAppended && s.queue[0].endLength <= s.savedLength {
+			s.wake() // it has no segment, so no confirmation follows
+		}
+		// The timer stays set while uploads are saved in time, and then fires once for nothing.
+		if dueTime, isPending := s.startSpoolingIfDue(); isPending && (spoolTime.IsZero() || dueTime.Before(spoolTime)) {
+			spoolTime = dueTime
+			spoolTimer.Reset(time.Until(dueTime))
 		}
 	}
 }
@@ -198,7 +208,8 @@ func (s *stream) appendUploads(ctx context.Context) {
 			s.loadUpload(next)
 		}
 		if s.appendUpload(next) != nil {
-			return // removeSaved replaces the writer
+			s.wake() // removeSaved replaces the writer
+			return
 		}
 		if next.file != nil {
 			return
@@ -284,10 +295,10 @@ func (s *stream) finishBlobs(lost []*blob) {
 // removeSaved drops the saved prefix of the queue, and replaces a writer that has failed.
 func (s *stream) removeSaved(ctx context.Context) {
 	saved, err := s.writer.GetSaved()
+	s.savedLength = saved.Length
 	for len(s.queue) != 0 && s.queue[0].isAppended && s.queue[0].endLength <= saved.Length {
 		s.finishUpload(s.queue[0])
 		s.queue[0], s.queue = nil, s.queue[1:]
-		s.wake() // appendUploads may have waited for it
 	}
 	if err == nil {
 		return
@@ -298,7 +309,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 		sleep(ctx, time.Second) // the new one will probably be rejected too
 	}
 	s.openWriter()
-	s.length = 0
+	s.length, s.savedLength = 0, 0
 	for _, unsaved := range s.queue {
 		unsaved.isAppended, unsaved.appendedCount = false, 0
 	}
@@ -319,7 +330,11 @@ func (s *stream) finishUpload(saved *upload) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.savedCount += saved.batchCount
+	if s.savedCount += saved.batchCount; len(s.queue) > 1 {
+		s.waitStartTime = s.queue[1].creationTime
+	} else if len(s.incoming) != 0 {
+		s.waitStartTime = s.incoming[0].creationTime
+	}
 	for len(s.waiters) != 0 && s.waiters[0].count <= s.savedCount {
 		close(s.waiters[0].saved)
 		s.waiters = s.waiters[1:]

@@ -49,7 +49,7 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 		RingDirectory: settings.RingDirectory, SpoolDirectory: settings.SpoolDirectory,
 		SpoolQuota: int64(settings.SpoolQuota), RingQuota: int64(settings.RingQuota),
 		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),
-		AdmissionTimeout: settings.AdmissionTimeout.Duration, Logger: host.Logger, Registerer: host.Registerer,
+		AdmissionTimeout: settings.AdmissionTimeout.Duration, OwnsProcess: true, Logger: host.Logger, Registerer: host.Registerer,
 	})
 	if err != nil {
 		return err

@@ -24,12 +24,8 @@ const (
 // three stores, their three metrics endpoints and the agent's.
 const LocalPortCount = 2*GroupSize + 1
 
-// Defaults of Agent.AdmissionTimeout. Local stores compete with the scripts for CPU, so a
-// burst of scripts delays their confirmations (journal/local-cluster.md).
-const (
-	fleetAdmissionTimeout = 200 * time.Millisecond
-	localAdmissionTimeout = time.Second
-)
+// defaultAdmissionTimeout is reached only on a saturated host. If the stores do not answer, a tenth of it applies.
+const defaultAdmissionTimeout = 2 * time.Second
 
 // maxSocketPathLength is the size of sockaddr_un.sun_path less the terminating zero.
 const maxSocketPathLength = 107
@@ -99,11 +95,7 @@ func (c *Config) applyDefaults() error {
 	c.CacheDirectory = c.resolvePath(cmp.Or(c.CacheDirectory, c.getDefaultCacheDirectory()))
 
 	agent := &c.Agent
-	defaultTimeout := fleetAdmissionTimeout
-	if c.Local != nil {
-		defaultTimeout = localAdmissionTimeout
-	}
-	agent.AdmissionTimeout.Duration = cmp.Or(agent.AdmissionTimeout.Duration, defaultTimeout)
+	agent.AdmissionTimeout.Duration = cmp.Or(agent.AdmissionTimeout.Duration, defaultAdmissionTimeout)
 	agent.SpoolDirectory = c.resolvePath(cmp.Or(agent.SpoolDirectory, c.GetNodeDirectory(AgentName)))
 	agent.RingDirectory = c.resolvePath(cmp.Or(agent.RingDirectory, c.GetDefaultRingDirectory()))
 	if agent.SocketPath != "" {

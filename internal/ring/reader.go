@@ -166,23 +166,33 @@ func (r *Reader) StopRecording() {
 // that was claimed since the previous call. Pages that a steady load reuses thus stay allocated.
 func (r *Reader) Trim() {
 	const retainedCount = 4
-	isTrimmed := true
-	for chunk := r.allocatedCount - 1; chunk >= max(r.peakCount, retainedCount); chunk-- {
-		if isTrimmed = r.trimChunk(chunk) && isTrimmed; isTrimmed {
-			r.allocatedCount = chunk
+	first, isTrimmed := max(r.peakCount, retainedCount), true
+	for end := r.allocatedCount; end > first; {
+		start := max((end-1)/64*64, first)
+		if isTrimmed = r.trimChunks(start, end) && isTrimmed; isTrimmed {
+			r.allocatedCount = start
 		}
+		end = start
 	}
 	r.peakCount = 0
 }
 
-// trimChunk claims the chunk, as the shim would, while it removes the pages.
-func (r *Reader) trimChunk(chunk int) (isTrimmed bool) {
+// trimChunks reports whether all chunks in [start, end), which share a word of Header.Claimed,
+// were free. It claims those that are, as the shim would, while it removes their pages. Each
+// removal interrupts the script's processor, so adjacent chunks share one.
+func (r *Reader) trimChunks(start, end int) (isTrimmed bool) {
 	r.mapping.catchFault(func() {
-		word, bit := &r.mapping.GetHeader().Claimed[chunk/64], uint64(1)<<(chunk%64)
-		if atomic.OrUint64(word, bit)&bit == 0 {
-			isTrimmed = unix.Madvise(r.mapping[HeaderSize+chunk*ChunkSize:][:ChunkSize], unix.MADV_REMOVE) == nil
-			atomic.AndUint64(word, ^bit)
+		word, mask := &r.mapping.GetHeader().Claimed[start/64], ^uint64(0)>>(64-(end-start))<<(start%64)
+		claimed := mask &^ atomic.OrUint64(word, mask)
+		isTrimmed = claimed == mask
+		for remaining := claimed; remaining != 0; {
+			offset := bits.TrailingZeros64(remaining)
+			count := bits.TrailingZeros64(^(remaining >> offset))
+			pages := r.mapping[HeaderSize+(start/64*64+offset)*ChunkSize:][:count*ChunkSize]
+			isTrimmed = unix.Madvise(pages, unix.MADV_REMOVE) == nil && isTrimmed
+			remaining &= remaining + 1<<offset
 		}
+		atomic.AndUint64(word, ^claimed)
 	})
 	return isTrimmed
 }

@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxProcessorCount is enough for the drain loop, the encoders and the connections.
+	maxProcessorCount = 8
+	// The count grows when a window uses more than saturatedUtilization of the processors.
+	saturatedUtilization = 0.85
+	utilizationWindow    = 50 * time.Millisecond
+	// Idle processors inflate the usage, so only a trial shows whether fewer suffice. The delay before the
+	// next trial doubles after one that fails.
+	minTrialDelay, maxTrialDelay = 250 * time.Millisecond, 30 * time.Second
+)
+
+// processorGovernor keeps GOMAXPROCS near the load. While a processor is idle, the runtime wakes a
+// thread whenever a goroutine becomes runnable, and a segment passes through nine goroutines. Those
+// wakeups were two thirds of the CPU time of an agent with many runs; see journal/agent-pipeline.md.
+type processorGovernor struct {
+	count, maxCount        int // 0 if it is disabled
+	trialDelay             time.Duration
+	isTrial                bool // the latest change was a decrease, less than a second ago
+	windowTime, changeTime time.Time
+	windowCPUTime          time.Duration
+}
+
+func newProcessorGovernor(isEnabled bool) processorGovernor {
+	if !isEnabled || os.Getenv("GOMAXPROCS") != "" {
+		return processorGovernor{}
+	}
+	maxCount := min(runtime.GOMAXPROCS(1), maxProcessorCount)
+	return processorGovernor{count: 1, maxCount: maxCount, trialDelay: minTrialDelay, windowTime: time.Now(), windowCPUTime: getProcessCPUTime()}
+}
+
+func (g *processorGovernor) adjustCount(now time.Time) {
+	elapsed := now.Sub(g.windowTime)
+	if g.maxCount <= 1 || elapsed < utilizationWindow {
+		return
+	}
+	cpuTime := getProcessCPUTime()
+	count := g.selectCount(now, float64(cpuTime-g.windowCPUTime)/float64(elapsed))
+	if g.windowTime, g.windowCPUTime = now, cpuTime; count != g.count {
+		g.count = count
+		runtime.GOMAXPROCS(count)
+	}
+}
+
+func (g *processorGovernor) selectCount(now time.Time, usedCores float64) int {
+	age := now.Sub(g.changeTime)
+	if g.isTrial && age > time.Second {
+		g.isTrial, g.trialDelay = false, minTrialDelay
+	}
+	switch {
+	case usedCores > saturatedUtilization*float64(g.count):
+		if g.isTrial {
+			g.trialDelay = min(2*g.trialDelay, maxTrialDelay)
+		}
+		g.isTrial, g.changeTime = false, now
+		return min(g.count+1, g.maxCount)
+	case g.count > 1 && age > g.trialDelay:
+		g.isTrial, g.changeTime = true, now
+		return g.count - 1
+	default:
+		return g.count
+	}
+}
+
+func getProcessCPUTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // cannot fail for this clock
+	return time.Duration(used.Nano())
+}
