@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -67,7 +68,20 @@ type metadata struct {
 // blockFile reads and appends checksummed blocks. It is safe for concurrent use.
 type blockFile struct {
 	file *os.File
-	size atomic.Int64
+	// published replaces file if the index is read from the stores.
+	published io.ReaderAt
+	size      atomic.Int64
+}
+
+func (f *blockFile) readAt(content []byte, offset int64) error {
+	if f.published != nil {
+		if _, err := f.published.ReadAt(content, offset); err != nil {
+			return fmt.Errorf("fetch the causal index: %w", err)
+		}
+	} else if _, err := f.file.ReadAt(content, offset); err != nil {
+		return fmt.Errorf("%w: %w", errCorruptIndex, err)
+	}
+	return nil
 }
 
 func (f *blockFile) writeBlock(content []byte) (blockLocation, error) {
@@ -83,8 +97,8 @@ func (f *blockFile) readBlock(location blockLocation, buffer []byte) ([]byte, er
 		return nil, errCorruptIndex
 	}
 	content := slices.Grow(buffer[:0], int(location.Size))[:location.Size]
-	if _, err := f.file.ReadAt(content, location.Offset); err != nil {
-		return nil, fmt.Errorf("%w: %w", errCorruptIndex, err)
+	if err := f.readAt(content, location.Offset); err != nil {
+		return nil, err
 	}
 	if crc32.ChecksumIEEE(content) != location.Checksum {
 		return nil, errCorruptIndex
@@ -112,14 +126,10 @@ func (f *blockFile) writeFooter(root *metadata) error {
 	return err
 }
 
-func (f *blockFile) readMetadata() (*metadata, error) {
-	status, err := f.file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	f.size.Store(status.Size())
+func (f *blockFile) readMetadata(fileSize int64) (*metadata, error) {
+	f.size.Store(fileSize)
 	footer := make([]byte, footerSize)
-	if _, err := f.file.ReadAt(footer, status.Size()-int64(footerSize)); err != nil || !bytes.HasSuffix(footer, []byte(fileMagic)) {
+	if err := f.readAt(footer, fileSize-int64(footerSize)); err != nil || !bytes.HasSuffix(footer, []byte(fileMagic)) {
 		return nil, errCorruptIndex
 	}
 	var location blockLocation

@@ -45,6 +45,8 @@ type Options struct {
 	MemoryBudget int64
 	// OnStage, if set, is called with the name of each stage of a build as it starts.
 	OnStage func(name string)
+	// OpenPublished, if set, opens the index of that GetFileName which another host has built.
+	OpenPublished func(ctx context.Context, name string) (*io.SectionReader, error)
 }
 
 // Index is the causal graph of one recording. It is safe for concurrent use.
@@ -63,8 +65,15 @@ type Index struct {
 
 const fileNamePrefix = "causal-"
 
-// Open loads the index of log from the cache. It builds the index if that is missing or
-// damaged, or was built with another configuration.
+// GetFileName returns the name of the index in the cache directory. It depends on the
+// version of the rules, on Config and on Runs.
+func (o *Options) GetFileName() string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", fileMagic, o.Config, o.Runs))
+	return fmt.Sprintf("%s%x.index", fileNamePrefix, hash[:8])
+}
+
+// Open loads the index of log from the cache, or else the published one. It builds the index
+// if both are missing or damaged, or were built with another configuration.
 func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
 	services, err := options.Config.ListServices()
 	if err != nil {
@@ -73,10 +82,9 @@ func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
 	processes := log.ListProcesses()
 	index := &Index{processes: processes, source: access.NewSource(log), resolver: traffic.NewResolver(processes, services)}
 	if options.CacheDirectory != "" {
-		hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", fileMagic, options.Config, options.Runs))
-		index.path = filepath.Join(options.CacheDirectory, fmt.Sprintf("%s%x.index", fileNamePrefix, hash[:8]))
+		index.path = filepath.Join(options.CacheDirectory, options.GetFileName())
 	}
-	if !index.loadFile() {
+	if !index.loadFile() && !index.loadPublished(ctx, &options) {
 		if err := index.buildFile(ctx, log, &options); err != nil {
 			return nil, err
 		}
@@ -107,11 +115,31 @@ func (i *Index) loadFile() bool {
 		return false
 	}
 	i.file = &blockFile{file: file}
-	if i.metadata, err = i.file.readMetadata(); err == nil && len(i.metadata.Processes) == len(i.processes) && i.verifySmallFile() {
+	if status, err := file.Stat(); err == nil && i.loadMetadata(status.Size()) {
 		return true
 	}
 	_ = file.Close() // it was only read
 	return false
+}
+
+// loadPublished reports whether a valid index is published. It ignores that one if the cache
+// has a damaged file, which is how readBlock makes the next command build the index.
+func (i *Index) loadPublished(ctx context.Context, options *Options) bool {
+	if _, err := os.Stat(i.path); err == nil || options.OpenPublished == nil {
+		return false
+	}
+	published, err := options.OpenPublished(ctx, options.GetFileName())
+	if err != nil {
+		return false
+	}
+	i.file = &blockFile{published: published}
+	return i.loadMetadata(published.Size())
+}
+
+func (i *Index) loadMetadata(fileSize int64) bool {
+	var err error
+	i.metadata, err = i.file.readMetadata(fileSize)
+	return err == nil && len(i.metadata.Processes) == len(i.processes) && i.verifySmallFile()
 }
 
 // verifySmallFile checks every block of a file for which that costs little.
@@ -166,17 +194,22 @@ func removeSuperseded(directory string) {
 	}
 }
 
-// readBlock removes a damaged file, so that the next Open rebuilds it.
+// readBlock replaces a damaged index with an empty file, so that the next Open rebuilds it.
 func (i *Index) readBlock(location blockLocation, buffer []byte) ([]byte, error) {
 	content, err := i.file.readBlock(location, buffer)
-	if err != nil && i.path != "" && os.Remove(i.path) == nil {
+	if errors.Is(err, errCorruptIndex) && i.path != "" && os.WriteFile(i.path, nil, 0o600) == nil {
 		err = fmt.Errorf("%w; it has been removed, so run the command again", err)
 	}
 	return content, err
 }
 
 // Close releases the index.
-func (i *Index) Close() error { return i.file.file.Close() }
+func (i *Index) Close() error {
+	if i.file.published != nil {
+		return nil
+	}
+	return i.file.file.Close()
+}
 
 // ListComponents returns the hidden components, by name.
 func (i *Index) ListComponents() []Component { return i.metadata.Components }

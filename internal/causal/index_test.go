@@ -1,9 +1,11 @@
 package causal_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -142,5 +144,35 @@ func (l mutatedLog) mutateEvent(t *testing.T, random *rand.Rand) {
 		target.Kind = other.Kind
 	default:
 		*target = event.NewGapEvent(event.Gap{Kind: event.GapOverflow, EventIndex: target.Index}, 1)
+	}
+}
+
+func TestPublishedIndexIsUsedOnlyIfItIsValidAndHasTheSameConfiguration(t *testing.T) {
+	log, storeOptions := generateFleet(rand.New(rand.NewPCG(1, 0)), 4), causal.Options{CacheDirectory: t.TempDir()}
+	expected := listEdges(t, openIndexWithOptions(t, log, storeOptions))
+	content, err := os.ReadFile(filepath.Join(storeOptions.CacheDirectory, storeOptions.GetFileName()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for description, testCase := range map[string]struct {
+		content []byte
+		config  infer.Config
+		isBuilt bool
+	}{
+		"valid":               {content: content},
+		"damaged":             {content: append([]byte{content[0] ^ 1}, content[1:]...), isBuilt: true},
+		"other configuration": {content, infer.Config{Vetoes: []infer.VetoConfig{{Channel: "unused"}}}, true},
+	} {
+		wasBuilt := false
+		options := causal.Options{CacheDirectory: t.TempDir(), Config: testCase.config, OnStage: func(string) { wasBuilt = true }}
+		options.OpenPublished = func(_ context.Context, name string) (*io.SectionReader, error) {
+			if name != storeOptions.GetFileName() {
+				return nil, os.ErrNotExist
+			}
+			return io.NewSectionReader(bytes.NewReader(testCase.content), 0, int64(len(testCase.content))), nil
+		}
+		if !reflect.DeepEqual(listEdges(t, openIndexWithOptions(t, log, options)), expected) || wasBuilt != testCase.isBuilt {
+			t.Errorf("%s: the edges differ, or the index was built: %t, expected %t", description, wasBuilt, testCase.isBuilt)
+		}
 	}
 }

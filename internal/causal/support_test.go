@@ -23,7 +23,12 @@ const (
 
 func openIndex(t testing.TB, log event.Log, config infer.Config) *causal.Index {
 	t.Helper()
-	index, err := causal.Open(t.Context(), log, causal.Options{Config: config, Runs: []string{testRun}})
+	return openIndexWithOptions(t, log, causal.Options{Config: config, Runs: []string{testRun}})
+}
+
+func openIndexWithOptions(t testing.TB, log event.Log, options causal.Options) *causal.Index {
+	t.Helper()
+	index, err := causal.Open(t.Context(), log, options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -147,22 +147,31 @@ func writeEdgeTable(run *inspectedRun, lines iter.Seq2[edgeLine, error]) error {
 	return table.Flush()
 }
 
-// openIndex loads or builds the causal index of a recording, with the inference
-// configuration of the home directory. The caller closes the result.
-func openIndex(ctx context.Context, opened *recording.Recording) (*causal.Index, error) {
+func loadInferenceConfig() (infer.Config, error) {
 	home, err := config.FindHome()
 	if err != nil {
-		return nil, err
+		return infer.Config{}, err
 	}
-	inference, err := infer.LoadConfig(filepath.Join(home, infer.ConfigFileName))
-	if err != nil {
-		return nil, err
+	return infer.LoadConfig(filepath.Join(home, infer.ConfigFileName))
+}
+
+func newIndexOptions(opened *recording.Recording) (options causal.Options, err error) {
+	if options.Config, err = loadInferenceConfig(); err == nil {
+		options.CacheDirectory, err = opened.GetCacheDirectory()
 	}
-	cacheDirectory, err := opened.GetCacheDirectory()
+	options.Runs = opened.Runs
+	return options, err
+}
+
+// openIndex loads, fetches or builds the causal index of a recording, with the inference
+// configuration of the home directory. The caller closes the result.
+func openIndex(ctx context.Context, opened *recording.Recording) (*causal.Index, error) {
+	options, err := newIndexOptions(opened)
 	if err != nil {
 		return nil, err
 	}
 	progress := report.StartProgress(os.Stderr)
 	defer progress.Clear()
-	return causal.Open(ctx, opened, causal.Options{CacheDirectory: cacheDirectory, Config: inference, Runs: opened.Runs, OnStage: progress.ShowStage})
+	options.OnStage, options.OpenPublished = progress.ShowStage, opened.OpenPublishedFile
+	return causal.Open(ctx, opened, options)
 }

@@ -18,7 +18,7 @@ import (
 func init() { registerCommand(newStoreCommand) }
 
 func newStoreCommand() *cobra.Command {
-	var name string
+	var name, indexedRecording string
 	command := &cobra.Command{
 		Use:   "store --name NAME",
 		Short: "Run a log store in the foreground",
@@ -28,9 +28,16 @@ The store may start with an old or empty data directory: it then catches up from
 the other two stores of its group.`,
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return runStore(command, name) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if indexedRecording != "" {
+				return buildStoreIndex(command.Context(), name, indexedRecording)
+			}
+			return runStore(command, name)
+		},
 	}
 	command.Flags().StringVar(&name, "name", "", "the store's `NAME` in the configuration")
+	command.Flags().StringVar(&indexedRecording, buildIndexFlag, "", "build the causal index of the recording `ID` and exit")
+	cobra.CheckErr(command.Flags().MarkHidden(buildIndexFlag))
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -21,27 +22,34 @@ const (
 	// two passes has no live host.
 	maintenanceInterval = 5 * time.Second
 	probeTimeout        = time.Second
+	// deriveRetryInterval keeps a build that always fails from occupying the store's cores.
+	deriveRetryInterval = 10 * time.Minute
 )
 
 // Maintainer does the work on runs that nobody asks for: it seals those that have stopped
-// growing, checkpoints the scans of those that have not, publishes the packs of large ones
-// that are kept, and removes those that have expired.
+// growing, checkpoints the scans of those that have not, publishes the packs and derived files
+// of large ones that are kept, and removes those that have expired.
 //
 // One runs beside each store, and the stores that are up divide the runs by rendezvous
 // hashing. Every task is idempotent and decided from a verified listing, so stores that
 // disagree about who is up only repeat or delay work.
 type Maintainer struct {
+	// Deriver, if set before RunPasses, computes a file that is published after each pack.
+	Deriver *Deriver
+
 	catalog   *Catalog
 	storeName string
 	logger    *slog.Logger
 	// previousInputs has the hashSnapshot of each run at the previous pass.
 	previousInputs map[string]Hash
+	// deriveRetryTimes has the recordings whose derived file could not be built.
+	deriveRetryTimes map[Hash]time.Time
 }
 
 // NewMaintainer returns the maintainer of one store. The catalog's client needs every permission.
 func NewMaintainer(catalog *Catalog, storeName string, logger *slog.Logger) *Maintainer {
 	catalog.repackCoreCount = max(1, catalog.repackCoreCount/2) // the store has to go on confirming segments
-	return &Maintainer{catalog: catalog, storeName: storeName, logger: logger}
+	return &Maintainer{catalog: catalog, storeName: storeName, logger: logger, deriveRetryTimes: map[Hash]time.Time{}}
 }
 
 // RunPasses maintains the runs until ctx ends.
@@ -80,8 +88,10 @@ func (m *Maintainer) runPass(ctx context.Context, now time.Time) error {
 		return nil
 	})
 	// Repacking is parallel, so packs are published one at a time.
-	for _, summary := range slices.Concat(unpublished...) {
-		failures = append(failures, m.publishPack(ctx, summary))
+	for index, summaries := range unpublished {
+		for _, summary := range summaries {
+			failures = append(failures, m.publishRecording(ctx, &summary, runs[index], now))
+		}
 	}
 	return cmp.Or(append(failures, ctx.Err())...)
 }
@@ -112,7 +122,7 @@ func selectStore(storeNames []string, run string) (selected string) {
 	return selected
 }
 
-// maintainRun returns the recordings of the run whose packs should be published.
+// maintainRun returns the recordings of the run whose packs or derived files should be published.
 func (m *Maintainer) maintainRun(ctx context.Context, run *quorum.Run, isUnchanged bool, now time.Time) ([]Summary, error) {
 	status, summaries := newRunStatus(run), listSummaries(run, summaryPrefix)
 	if status.Summary, status.IsSealed = findFinalSummary(summaries, hashSnapshot([]*quorum.Run{run})); !status.IsSealed {
@@ -126,7 +136,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, run *quorum.Run, isUnchang
 	return slices.DeleteFunc(summaries, func(summary Summary) bool {
 		id := event.Hash(summary.Recording)
 		isNeeded := id == event.Hash(status.Recording) && isKept || len(summary.Runs) > 1 && summary.HasFailed || hasRecord(run, repackPrefix+id.String())
-		return !isNeeded || summary.Runs[0] != run.Name || !m.catalog.needsPublishedPack(&summary, run)
+		return !isNeeded || summary.Runs[0] != run.Name || !m.catalog.needsPublishedPack(&summary, run) && !m.needsDerivedFile(&summary, run, now)
 	}), nil
 }
 
@@ -188,25 +198,51 @@ func (m *Maintainer) expireAlias(ctx context.Context, run *quorum.Run, existing 
 	return m.expireRun(ctx, run)
 }
 
-func (m *Maintainer) publishPack(ctx context.Context, summary Summary) error {
+func (m *Maintainer) needsDerivedFile(summary *Summary, run *quorum.Run, now time.Time) bool {
+	return m.Deriver != nil && m.catalog.isPublishable(summary) && !now.Before(m.deriveRetryTimes[summary.Recording]) &&
+		!hasRecord(run, getDerivedRecordPrefix(event.Hash(summary.Recording), m.Deriver.GetName(summary.Runs)))
+}
+
+// publishRecording publishes what run lacks of the pack and the derived file.
+func (m *Maintainer) publishRecording(ctx context.Context, summary *Summary, run *quorum.Run, now time.Time) error {
 	startTime, id := time.Now(), event.Hash(summary.Recording)
 	defer m.catalog.cache.removeRecording(id)
 	manifest, err := m.catalog.fetchManifest(ctx, id)
 	if err != nil {
 		return err
 	}
-	opened, err := m.catalog.openResolved(ctx, &resolved{manifest: manifest, source: quorumSource{m.catalog, manifest.Manifest}})
+	opened, err := m.catalog.openResolved(ctx, &resolved{manifest: manifest, source: quorumSource{m.catalog, manifest.Manifest}, runs: []*quorum.Run{run}})
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	// Objects saved in a run that was removed during the repack would never be freed.
-	if _, err := m.catalog.getMemberRuns(ctx, FormatID(id), manifest.Runs); err != nil {
+	publish := func(message string, save func(context.Context) error) error {
+		// Objects saved in a run that was removed during the build would never be freed.
+		_, err := m.catalog.getMemberRuns(ctx, FormatID(id), manifest.Runs)
+		if err == nil {
+			err = save(ctx)
+		}
+		if err == nil {
+			m.logger.Info(message, "run", run.Name, "recording", summary.Recording, "duration", time.Since(startTime))
+		}
 		return err
 	}
-	if err := opened.publishPack(ctx); err != nil {
-		return err
+	if m.catalog.needsPublishedPack(summary, run) {
+		if err := publish("pack published", opened.publishPack); err != nil {
+			return err
+		}
 	}
-	m.logger.Info("pack published", "run", summary.Runs[0], "recording", summary.Recording, "duration", time.Since(startTime))
-	return nil
+	if !m.needsDerivedFile(summary, run, now) {
+		return nil
+	}
+	name := m.Deriver.GetName(summary.Runs)
+	directory, err := opened.GetCacheDirectory()
+	if err == nil {
+		err = m.Deriver.BuildFile(ctx, id)
+	}
+	if err != nil {
+		m.deriveRetryTimes[summary.Recording] = now.Add(deriveRetryInterval)
+		return fmt.Errorf("build %s of run %q: %w", name, run.Name, err)
+	}
+	return publish("index published", func(ctx context.Context) error { return opened.publishFile(ctx, name, filepath.Join(directory, name)) })
 }

@@ -18,14 +18,18 @@ const (
 	chunkBatchCount = 64
 )
 
-var errNotPublished = errors.New("the pack is not published")
+var errNotPublished = errors.New("the stores have not published it")
 
 func getPackRecordPrefix(id event.Hash) string { return packPrefix + id.String() + "/" }
 
-// needsPublishedPack reports whether a recording is large, final and not yet published in
-// run, its first one.
+// isPublishable reports whether a recording is large and final.
+func (c *Catalog) isPublishable(summary *Summary) bool {
+	return summary.StoredBytes >= c.largeRunSize && !summary.IsRunning
+}
+
+// needsPublishedPack reports whether the pack of a recording is still to be published in run, its first one.
 func (c *Catalog) needsPublishedPack(summary *Summary, run *quorum.Run) bool {
-	return summary.StoredBytes >= c.largeRunSize && !summary.IsRunning && !hasRecord(run, getPackRecordPrefix(event.Hash(summary.Recording)))
+	return c.isPublishable(summary) && !hasRecord(run, getPackRecordPrefix(event.Hash(summary.Recording)))
 }
 
 // requestPublishedPack asks the stores to publish the pack. If it fails, other hosts merely
@@ -37,21 +41,26 @@ func (r *Recording) requestPublishedPack(ctx context.Context) {
 	}
 }
 
+// fetchAnnouncedValue decodes the blob whose hash follows recordPrefix in the name of a record.
+func (r *Recording) fetchAnnouncedValue(ctx context.Context, recordPrefix string, value any) error {
+	if r.runs == nil {
+		return errNotPublished
+	}
+	var hash Hash
+	if text, _ := findRecord(r.runs[0], recordPrefix); hash.UnmarshalText([]byte(text)) != nil {
+		return errNotPublished
+	}
+	encoded, err := r.catalog.fetchBlob(ctx, event.Hash(hash))
+	if err != nil {
+		return err
+	}
+	return decodeGob(encoded, value)
+}
+
 // fetchPublishedPack fetches only the index.
 func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack, error) {
-	if r.runs == nil {
-		return nil, errNotPublished
-	}
-	var indexHash Hash
-	if text, _ := findRecord(r.runs[0], getPackRecordPrefix(r.ID)); indexHash.UnmarshalText([]byte(text)) != nil {
-		return nil, errNotPublished
-	}
-	encoded, err := r.catalog.fetchBlob(ctx, event.Hash(indexHash))
-	if err != nil {
-		return nil, err
-	}
 	var published pack
-	if err := decodeGob(encoded, &published.packIndex); err != nil {
+	if err := r.fetchAnnouncedValue(ctx, getPackRecordPrefix(r.ID), &published.packIndex); err != nil {
 		return nil, err
 	}
 	return &published, published.validate(len(r.processes))
@@ -103,15 +112,20 @@ func (r *Recording) publishPack(ctx context.Context) error {
 		publisher.index.Blocks = append(publisher.index.Blocks, blocks)
 	}
 	publisher.endChunk()
-	encodedIndex, err := encodeGob(&publisher.index)
+	return publisher.announceValue(ctx, getPackRecordPrefix(r.ID), &publisher.index)
+}
+
+// announceValue saves the pending blobs and value, and then the record that names its hash.
+func (p *packPublisher) announceValue(ctx context.Context, recordPrefix string, value any) error {
+	encoded, err := encodeGob(value)
 	if err != nil {
 		return err
 	}
-	indexHash := publisher.addBlob(encodedIndex)
-	if err := publisher.saveBlobs(ctx); err != nil {
+	hash := p.addBlob(encoded)
+	if err := p.saveBlobs(ctx); err != nil {
 		return err
 	}
-	return publisher.client.PutRecord(ctx, publisher.run, getPackRecordPrefix(r.ID)+indexHash.String(), nil)
+	return p.client.PutRecord(ctx, p.run, recordPrefix+hash.String(), nil)
 }
 
 // addBlock appends a block to the current chunk and sets its location.

@@ -1,0 +1,141 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+
+	"reprise/internal/event"
+)
+
+// A derived file is one that another package computes from a recording, such as the causal
+// index. It is published like a pack: as chunk blobs, a blob that lists them, and last a record
+// derived1/RECORDING/NAME/HASH with the hash of that list.
+const (
+	derivedPrefix    = "derived1/"
+	derivedChunkSize = 2 << 20
+	// readAheadCount is the number of chunks that are fetched ahead of a sequential reader.
+	readAheadCount = 16
+)
+
+// Deriver tells a Maintainer how to compute the derived file of a recording.
+type Deriver struct {
+	// GetName returns the name of the file, which must change with anything but the
+	// recording that its content depends on.
+	GetName func(runs []string) string
+	// BuildFile writes the file of that name in the recording's GetCacheDirectory.
+	BuildFile func(ctx context.Context, id event.Hash) error
+}
+
+type chunkList struct {
+	Size   int64
+	Chunks []event.Hash
+}
+
+func getDerivedRecordPrefix(id event.Hash, name string) string {
+	return derivedPrefix + id.String() + "/" + name + "/"
+}
+
+func (r *Recording) publishFile(ctx context.Context, name, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	publisher, list := packPublisher{client: r.catalog.client, run: r.Runs[0]}, chunkList{}
+	for {
+		chunk := make([]byte, derivedChunkSize)
+		size, err := io.ReadFull(file, chunk)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
+		}
+		list.Size, list.Chunks = list.Size+int64(size), append(list.Chunks, publisher.addBlob(chunk[:size]))
+		if len(publisher.pending) == chunkBatchCount {
+			if err := publisher.saveBlobs(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return publisher.announceValue(ctx, getDerivedRecordPrefix(r.ID, name), &list)
+}
+
+// OpenPublishedFile opens a derived file that the stores have published. Its chunks are fetched
+// into the cache, and verified, when they are first read. It can be read until ctx ends.
+func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.SectionReader, error) {
+	file := &publishedFile{ctx: ctx, catalog: r.catalog}
+	if err := r.fetchAnnouncedValue(ctx, getDerivedRecordPrefix(r.ID, name), &file.chunkList); err != nil {
+		return nil, err
+	}
+	if file.Size < 0 || (file.Size+derivedChunkSize-1)/derivedChunkSize != int64(len(file.Chunks)) {
+		return nil, fmt.Errorf("published file %s has %d chunks for %d bytes", name, len(file.Chunks), file.Size)
+	}
+	file.states = make([]chunkState, len(file.Chunks))
+	return io.NewSectionReader(file, 0, file.Size), nil
+}
+
+type publishedFile struct {
+	chunkList
+	ctx     context.Context
+	catalog *Catalog
+	states  []chunkState
+}
+
+type chunkState struct {
+	isRead, isRequested, isVerified atomic.Bool
+}
+
+// ReadAt implements io.ReaderAt for a range within the file.
+func (f *publishedFile) ReadAt(buffer []byte, offset int64) (size int, err error) {
+	for size < len(buffer) {
+		index, chunkOffset := int((offset+int64(size))/derivedChunkSize), (offset+int64(size))%derivedChunkSize
+		part := buffer[size:min(len(buffer), size+derivedChunkSize-int(chunkOffset))]
+		if !f.states[index].isRead.Swap(true) && index > 1 && f.states[index-1].isRead.Load() && f.states[index-2].isRead.Load() {
+			f.requestChunks(index + 1)
+		}
+		if err := f.readChunk(index, part, chunkOffset); err != nil {
+			return size, err
+		}
+		size += len(part)
+	}
+	return size, nil
+}
+
+func (f *publishedFile) requestChunks(first int) {
+	for index := first; index < min(first+readAheadCount, len(f.Chunks)); index++ {
+		if !f.states[index].isRequested.Swap(true) {
+			go func() { _, _ = f.fetchChunk(index) }() // the read that needs the chunk reports a failure
+		}
+	}
+}
+
+func (f *publishedFile) fetchChunk(index int) ([]byte, error) {
+	chunk, err := f.catalog.fetchBlob(f.ctx, f.Chunks[index])
+	f.states[index].isVerified.Store(err == nil)
+	return chunk, err
+}
+
+// readChunk hashes a chunk once, and afterwards reads only the requested part from the cache.
+func (f *publishedFile) readChunk(index int, part []byte, offset int64) error {
+	if f.states[index].isVerified.Load() {
+		if file, err := os.Open(f.catalog.cache.getBlobPath(f.Chunks[index])); err == nil {
+			defer file.Close()
+			if _, err := file.ReadAt(part, offset); err == nil {
+				return nil
+			}
+		}
+	}
+	chunk, err := f.fetchChunk(index)
+	if err != nil {
+		return err
+	}
+	if int64(len(chunk)) < offset+int64(len(part)) {
+		return fmt.Errorf("chunk %d of a published file has only %d bytes", index, len(chunk))
+	}
+	copy(part, chunk[offset:])
+	return nil
+}

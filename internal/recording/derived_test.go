@@ -1,0 +1,68 @@
+package recording
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"reprise/internal/event"
+	"reprise/internal/event/eventtest"
+)
+
+func TestDerivedFileIsPublishedOnceAndFetchedByChunk(t *testing.T) {
+	f := startFixture(t)
+	f.saveRun("failed", 1)
+	f.saveRun("passed", 0)
+	content := make([]byte, 3*derivedChunkSize+100)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	catalog, buildCount, buildErr := f.newCatalog(), 0, errors.New("out of memory")
+	catalog.largeRunSize = 0
+	maintainer := NewMaintainer(catalog, selectStore(f.client.GetStoreNames(), "failed"), slog.New(slog.DiscardHandler))
+	maintainer.Deriver = &Deriver{
+		GetName: func([]string) string { return "index" },
+		BuildFile: func(_ context.Context, id event.Hash) error {
+			buildCount++
+			return errors.Join(buildErr, os.WriteFile(filepath.Join(catalog.cache.getRecordingDirectory(id), "derived", "index"), content, 0o600))
+		},
+	}
+	f.runMaintenance(eventtest.StartTime, nil) // seals the runs
+	if err := maintainer.runPass(f.ctx, eventtest.StartTime); !errors.Is(err, buildErr) {
+		t.Fatalf("error is %v, expected %v", err, buildErr)
+	}
+	requireNoError(t, maintainer.runPass(f.ctx, eventtest.StartTime))
+	requireEqual(t, "builds before the retry interval", buildCount, 1)
+	buildErr = nil
+	for range 2 {
+		requireNoError(t, maintainer.runPass(f.ctx, eventtest.StartTime.Add(deriveRetryInterval)))
+	}
+	requireEqual(t, "builds", buildCount, 2)
+
+	catalog = f.newCatalog()
+	for run, name := range map[string]string{"failed": "other", "passed": "index"} {
+		if _, err := f.openRecording(catalog, run).OpenPublishedFile(f.ctx, name); !errors.Is(err, errNotPublished) {
+			t.Errorf("file %s of run %s: error is %v, expected %v", name, run, err, errNotPublished)
+		}
+	}
+	opened := f.openRecording(catalog, "failed")
+	published, err := opened.OpenPublishedFile(f.ctx, "index")
+	requireNoError(t, err)
+	_, err = published.ReadAt(make([]byte, 2), derivedChunkSize-1)
+	requireNoError(t, err)
+	file, _, _ := published.Outer()
+	for index, hash := range file.(*publishedFile).Chunks {
+		_, err := os.Stat(catalog.cache.getBlobPath(hash))
+		requireEqual(t, "whether a chunk was fetched", err == nil, index < 2)
+		requireNoError(t, os.WriteFile(catalog.cache.getBlobPath(hash), make([]byte, derivedChunkSize), 0o600))
+	}
+	published, err = opened.OpenPublishedFile(f.ctx, "index")
+	requireNoError(t, err)
+	if fetched, err := io.ReadAll(published); err != nil || !bytes.Equal(fetched, content) {
+		t.Errorf("the content read through a damaged cache differs, with error %v", err)
+	}
+}
