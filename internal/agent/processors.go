@@ -11,6 +11,8 @@ import (
 const (
 	// maxProcessorCount is enough for the drain loop, the encoders and the connections.
 	maxProcessorCount = 8
+	// backlogProcessorCount leaves the drain loop a processor of its own while it is behind.
+	backlogProcessorCount = 4
 	// The count grows when a window uses more than saturatedUtilization of the processors.
 	saturatedUtilization = 0.85
 	utilizationWindow    = 50 * time.Millisecond
@@ -38,32 +40,34 @@ func newProcessorGovernor(isEnabled bool) processorGovernor {
 	return processorGovernor{count: 1, maxCount: maxCount, trialDelay: minTrialDelay, windowTime: time.Now(), windowCPUTime: getProcessCPUTime()}
 }
 
-func (g *processorGovernor) adjustCount(now time.Time) {
+func (g *processorGovernor) adjustCount(now time.Time, hasBacklog bool) {
 	elapsed := now.Sub(g.windowTime)
 	if g.maxCount <= 1 || elapsed < utilizationWindow {
 		return
 	}
 	cpuTime := getProcessCPUTime()
-	count := g.selectCount(now, float64(cpuTime-g.windowCPUTime)/float64(elapsed))
+	// On a saturated host the threads wait for a CPU, so low usage does not prove that they keep up.
+	isSaturated := float64(cpuTime-g.windowCPUTime) > saturatedUtilization*float64(elapsed)*float64(g.count) || hasBacklog && g.count < backlogProcessorCount
+	count := g.selectCount(now, isSaturated, hasBacklog)
 	if g.windowTime, g.windowCPUTime = now, cpuTime; count != g.count {
 		g.count = count
 		runtime.GOMAXPROCS(count)
 	}
 }
 
-func (g *processorGovernor) selectCount(now time.Time, usedCores float64) int {
+func (g *processorGovernor) selectCount(now time.Time, isSaturated, hasBacklog bool) int {
 	age := now.Sub(g.changeTime)
 	if g.isTrial && age > time.Second {
 		g.isTrial, g.trialDelay = false, minTrialDelay
 	}
 	switch {
-	case usedCores > saturatedUtilization*float64(g.count):
+	case isSaturated:
 		if g.isTrial {
 			g.trialDelay = min(2*g.trialDelay, maxTrialDelay)
 		}
 		g.isTrial, g.changeTime = false, now
 		return min(g.count+1, g.maxCount)
-	case g.count > 1 && age > g.trialDelay:
+	case g.count > 1 && age > g.trialDelay && !hasBacklog:
 		g.isTrial, g.changeTime = true, now
 		return g.count - 1
 	default:

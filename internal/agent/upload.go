@@ -72,7 +72,7 @@ func (u *uploader) encodeUpload(run string, batch *upload) {
 		batch.segments = [][]byte{encoded}
 	}
 	for _, encoder := range batch.ranges {
-		const maxPooledSize = 32 << 10
+		const maxPooledSize = 512 << 10
 		if encoder.GetSize() <= maxPooledSize {
 			encoderPool.Put(encoder)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -166,6 +167,8 @@ func (c *Client) writeRequests(ctx context.Context, current *session, connection
 			return ctx.Err()
 		case <-current.wakeup:
 		}
+		// The scheduler runs a woken goroutine next. Yielding lets the other runnable senders share the write.
+		runtime.Gosched()
 		c.mutex.Lock()
 		requests, size := current.queue, current.queuedBytes
 		current.queue = nil
