@@ -20,7 +20,7 @@ import (
 // The footer locates the metadata, which locates every other block. Labels and metadata are gobs.
 const (
 	// fileMagic ends with the version of the format and of the rules. Increase it when either changes.
-	fileMagic  = "rprsidx6"
+	fileMagic  = "rprsidx7"
 	footerSize = 20 + len(fileMagic)
 )
 
@@ -62,6 +62,7 @@ type metadata struct {
 	Rejections []rejection
 	Labels     blockLocation
 	Order      []blockLocation
+	Progress   progressTable
 	SlotCount  int
 }
 

@@ -62,7 +62,7 @@ func newOrderWriter(file *blockFile, processCount int) *orderWriter {
 	const queueLength = 4
 	w := &orderWriter{
 		full: make(chan []instruction, queueLength), empty: make(chan []instruction, queueLength+1), isDone: make(chan struct{}),
-		allocator: slotAllocator{file: file, tables: make([]nodeTable, 2*processCount)},
+		allocator: slotAllocator{file: file, tables: make([]nodeTable, 2*processCount), progress: make(progressTable, processCount)},
 	}
 	for range queueLength {
 		w.empty <- nil
@@ -143,6 +143,7 @@ type slotAllocator struct {
 	freeSlots []uint32
 	encoded   []byte
 	blocks    []blockLocation
+	progress  progressTable
 	err       error
 	// prefetchSum keeps the compiler from removing the loads that only warm the cache.
 	prefetchSum uint32
@@ -181,6 +182,7 @@ func (a *slotAllocator) writeBatch(batch []instruction) {
 		a.prefetchSum = sum
 		for index := range group {
 			encoded = a.appendInstruction(encoded, &group[index])
+			a.progress.addInstruction(len(a.blocks), group[index].header, group[index].operand)
 		}
 	}
 	location, err := a.file.writeBlock(encoded)

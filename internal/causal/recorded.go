@@ -1,20 +1,29 @@
 package causal
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
 	"sync"
 )
 
-// RecordedOrder answers happens-before queries from recorded edges alone. The first query
-// about a process reads the order log. It is safe for concurrent use.
+// RecordedOrder answers happens-before queries from recorded edges alone. A query reads the
+// part of the order log between its two accesses. It is safe for concurrent use.
 type RecordedOrder struct {
-	index *Index
-	mutex sync.Mutex
+	index  *Index
+	mutex  sync.Mutex
+	passes map[int]*recordedPass // by group of columns
+}
+
+// recordedPass has followed one group of processes through the blocks [firstBlock, endBlock).
+type recordedPass struct {
+	projection
+	firstBlock, endBlock int
+	// readCount is the number of blocks that this pass and those that it replaced have read.
+	readCount int
 	// steps holds, by earlier and later process, how the later one's knowledge grows.
-	steps  map[[2]int][]knowledge
-	isRead map[int]bool // by group of columns
+	steps map[[2]int][]knowledge
 }
 
 // knowledge says that the accesses from firstAccess on follow an access of another process.
@@ -24,7 +33,7 @@ type knowledge struct {
 
 // NewRecordedOrder returns a RecordedOrder that has read nothing yet.
 func (i *Index) NewRecordedOrder() *RecordedOrder {
-	return &RecordedOrder{index: i, steps: map[[2]int][]knowledge{}, isRead: map[int]bool{}}
+	return &RecordedOrder{index: i, passes: map[int]*recordedPass{}}
 }
 
 // IsOrdered reports whether the Entry of before precedes the Entry of after.
@@ -32,35 +41,54 @@ func (o *RecordedOrder) IsOrdered(ctx context.Context, before, after AccessID) (
 	if before.Process == after.Process {
 		return before.Number < after.Number, nil
 	}
+	firstBlock, endBlock := o.index.metadata.Progress.findBlocks(before, after)
+	if firstBlock >= endBlock {
+		return false, nil
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if group := before.Process / columnCount; !o.isRead[group] {
-		if err := o.readColumns(ctx, group); err != nil {
-			return false, err
+	pass, blocks := o.selectPass(before.Process/columnCount, firstBlock), o.index.metadata.Order
+	var content []byte
+	for !pass.isKnownOrdered(before, after) && pass.endBlock < min(endBlock, len(blocks)) {
+		var err error
+		if content, err = o.index.readBlock(blocks[pass.endBlock], content); cmp.Or(err, ctx.Err()) != nil {
+			return false, cmp.Or(err, ctx.Err())
 		}
+		pass.executeBlock(content)
+		pass.endBlock++
+		pass.readCount++
 	}
-	steps := o.steps[[2]int{before.Process, after.Process}]
-	next := sort.Search(len(steps), func(index int) bool { return uint64(steps[index].firstAccess) > after.Number })
-	return next > 0 && uint64(steps[next-1].enteredAccess) >= before.Number, nil
+	return pass.isKnownOrdered(before, after), nil
 }
 
-func (o *RecordedOrder) readColumns(ctx context.Context, group int) error {
+func (p *recordedPass) isKnownOrdered(before, after AccessID) bool {
+	steps := p.steps[[2]int{before.Process, after.Process}]
+	next := sort.Search(len(steps), func(index int) bool { return uint64(steps[index].firstAccess) > after.Number })
+	return next > 0 && uint64(steps[next-1].enteredAccess) >= before.Number
+}
+
+// selectPass returns a pass of a group that starts at or before firstBlock. Once the passes
+// of a group have read as many blocks as the log has, one pass from its start serves all
+// further queries, so any sequence of queries reads at most three times the log.
+func (o *RecordedOrder) selectPass(group, firstBlock int) *recordedPass {
+	previous := cmp.Or(o.passes[group], &recordedPass{firstBlock: -1, endBlock: -1})
+	if previous.readCount >= len(o.index.metadata.Order) {
+		firstBlock = 0
+	}
+	if previous.firstBlock <= firstBlock && firstBlock <= previous.endBlock {
+		return previous
+	}
+	pass := &recordedPass{firstBlock: firstBlock, endBlock: firstBlock, readCount: previous.readCount, steps: map[[2]int][]knowledge{}}
 	processCount := len(o.index.processes)
-	pass := projection{isSelected: slices.Repeat([]bool{true}, processCount)}
+	pass.isSelected = slices.Repeat([]bool{true}, processCount)
 	for process := group * columnCount; process < min((group+1)*columnCount, processCount); process++ {
 		pass.columns = append(pass.columns, process)
 	}
-	found := map[[2]int][]knowledge{}
 	pass.addGate = func(process uint32, gate Gate, _, enteredCount uint32) {
 		key := [2]int{int(gate.Process), int(process)}
-		found[key] = append(found[key], knowledge{enteredCount + uint32(gate.Phase), gate.EnteredAccess})
+		pass.steps[key] = append(pass.steps[key], knowledge{enteredCount + uint32(gate.Phase), gate.EnteredAccess})
 	}
-	if err := o.index.runProjection(ctx, &pass); err != nil {
-		return err
-	}
-	for key, steps := range found {
-		o.steps[key] = steps
-	}
-	o.isRead[group] = true
-	return nil
+	o.index.allocateClocks(&pass.projection)
+	o.passes[group] = pass
+	return pass
 }

@@ -1,6 +1,7 @@
 package causal_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -179,6 +180,34 @@ func TestRecordedOrder(t *testing.T) {
 	}{{send, inChild, true}, {send, read, false}, {laterSend, inChild, false}, {inChild, send, false}, {send, laterSend, true}} {
 		if actual, err := order.IsOrdered(t.Context(), query.before, query.after); err != nil || actual != query.expected {
 			t.Errorf("IsOrdered(%v, %v) = %t, %v; expected %t", query.before, query.after, actual, err, query.expected)
+		}
+	}
+}
+
+// The order log has several sections, and the queries jump between them in both directions.
+func TestRecordedOrderInALongLog(t *testing.T) {
+	const roundCount, queryCount = 140_000, 60
+	s := newScenario()
+	client, server := connectScripts(s)
+	sends, replies := make([]causal.AccessID, roundCount), make([]causal.AccessID, roundCount)
+	for round := range roundCount {
+		sends[round] = causal.AccessID{Process: client.Index, Number: client.SendPayload(3, "a").GetLastAccess()}
+		replies[round] = causal.AccessID{Process: server.Index, Number: server.ReceivePayload(4, "a").SendPayload(4, "b").GetLastAccess()}
+		client.ReceivePayload(3, "b")
+	}
+	index, random := openIndex(t, s.Log, s.config), rand.New(rand.NewPCG(1, 1))
+	reused := index.NewRecordedOrder()
+	for query := range queryCount {
+		send, reply := 1+random.IntN(roundCount-2), random.IntN(roundCount)
+		if query%2 == 0 {
+			reply = send - 1 + random.IntN(3)
+		}
+		for _, order := range []*causal.RecordedOrder{index.NewRecordedOrder(), reused} {
+			isSendFirst, sendErr := order.IsOrdered(t.Context(), sends[send], replies[reply])
+			isReplyFirst, replyErr := order.IsOrdered(t.Context(), replies[reply], sends[send])
+			if sendErr != nil || replyErr != nil || isSendFirst != (send <= reply) || isReplyFirst != (reply < send) {
+				t.Fatalf("send %d precedes reply %d: %t, %v; follows it: %t, %v", send, reply, isSendFirst, sendErr, isReplyFirst, replyErr)
+			}
 		}
 	}
 }

@@ -109,6 +109,7 @@ func (b *builder) sweepGraph(ctx context.Context) (err error) {
 	if b.metadata.Order, b.metadata.SlotCount, err = s.order.finishLog(); err != nil {
 		return err
 	}
+	b.metadata.Progress = s.order.allocator.progress
 	return ctx.Err()
 }
 
