@@ -41,6 +41,9 @@ func NewSource(log event.Log) *Source {
 	return source
 }
 
+// ListProcesses returns the processes of the log.
+func (s *Source) ListProcesses() []event.Process { return s.processes }
+
 // Open returns a reader at the start of a process.
 func (s *Source) Open(ctx context.Context, processIndex int) (*Reader, error) {
 	table, err := s.NewStartTable(ctx, processIndex)

@@ -80,7 +80,8 @@ func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
 		return nil, err
 	}
 	processes := log.ListProcesses()
-	index := &Index{processes: processes, source: access.NewSource(log), resolver: traffic.NewResolver(processes, services)}
+	source := access.NewSource(log)
+	index := &Index{processes: processes, source: source, resolver: traffic.NewResolver(source, services)}
 	if options.CacheDirectory != "" {
 		index.path = filepath.Join(options.CacheDirectory, options.GetFileName())
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -41,9 +40,6 @@ type inference struct {
 	// isRecorded is indexed by scope.
 	isRecorded []bool
 	memory     *semaphore.Weighted
-
-	mutex      sync.Mutex
-	minEffects map[infer.Node]int64
 }
 
 func (b *builder) inferEdges(ctx context.Context) error {
@@ -51,11 +47,13 @@ func (b *builder) inferEdges(ctx context.Context) error {
 		return err
 	}
 	classes := b.classifyChannels()
-	state := &inference{builder: b, memory: semaphore.NewWeighted(maxLoadedOperationCount), minEffects: map[infer.Node]int64{}}
+	state := &inference{builder: b, memory: semaphore.NewWeighted(maxLoadedOperationCount)}
+	hints := infer.NewHints()
 	ruleContext := &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps()}
 	for _, current := range b.scopes.scopes {
 		state.isRecorded = append(state.isRecorded, classes[current.channel].isRecorded)
 		ruleContext.HasOpaque = append(ruleContext.HasOpaque, classes[current.channel].hasOpaque)
+		ruleContext.HasAliases = append(ruleContext.HasAliases, current.hasAliases.Load())
 	}
 	for index := range b.workers {
 		w := &b.workers[index]
@@ -71,9 +69,9 @@ func (b *builder) inferEdges(ctx context.Context) error {
 		{b.keys, func(orderer *infer.Orderer, group []infer.Operation) {
 			orderer.OrderKey(group, b.scopes.scopes[group[0].Scope].operations)
 		}},
-		{b.tokens, func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, state.noteOverlap) }},
+		{b.tokens, func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) }},
 		{operationPartitions{b.opaqueRequests, spill.NewPartitions[infer.Operation](b.scanStore, 0, b.opaqueRequests.GetPartitionCount())},
-			func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, state.minEffects) }},
+			func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, hints) }},
 	} {
 		if err := state.orderPartitions(ctx, round.partitions, round.order); err != nil {
 			return err
@@ -86,14 +84,6 @@ func (b *builder) inferEdges(ctx context.Context) error {
 		return nil
 	})
 	return cmp.Or(err, b.scanStore.Close())
-}
-
-func (i *inference) noteOverlap(receiver infer.Node, senderEffect int64) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if known, isKnown := i.minEffects[receiver]; !isKnown || senderEffect > known {
-		i.minEffects[receiver] = senderEffect
-	}
 }
 
 // mergeGaps returns the disjoint intervals in which some process lost events.

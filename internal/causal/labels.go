@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -77,6 +78,15 @@ type scope struct {
 	channel *traffic.Channel
 	// operations cover every key of the namespace. scopeTable.mutex guards them.
 	operations []infer.Operation
+	// keyColumns is that of the first write that has any. hasAliases means that another write had others.
+	keyColumns atomic.Pointer[string]
+	hasAliases atomic.Bool
+}
+
+func (s *scope) addKeyColumns(columns string) {
+	if !s.keyColumns.CompareAndSwap(nil, &columns) && *s.keyColumns.Load() != columns {
+		s.hasAliases.Store(true)
+	}
 }
 
 // maxScopeOperationCount bounds the reads, and separately the mutations, that are

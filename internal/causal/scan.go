@@ -220,6 +220,9 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		if hash := operation.GetLabel(); s.worker.labelCache.addHash(hash) {
 			s.labels.addLabel(hash, func() label { return label{channel.Name, source.FormatTarget()} })
 		}
+		if source.KeyColumns != "" && operation.IsMutation() {
+			operationScope.addKeyColumns(source.KeyColumns)
+		}
 		if len(source.Key) == 0 {
 			s.scopes.addOperation(operationScope, operation)
 		} else {
@@ -228,6 +231,13 @@ func (s *scanner) addRequest(request *traffic.Request) {
 	}
 	if request.IsOrdered() {
 		s.lastEffects[request.Connection] = previous
+	}
+	// On a shared connection, another process may receive the reply.
+	if reply := &request.Reply.Last; uint32(reply.Process) != s.process && request.Outcome != protocol.OutcomeUnknown && !request.IsNotification {
+		s.addEdge(s.worker, &infer.Edge{
+			From: operation.Node, To: infer.Node{Process: uint32(reply.Process), Access: uint32(reply.Access)},
+			Label: s.labels.addChannel(channel.Name), Rule: infer.RuleRequestReply, Confidence: infer.Likely,
+		})
 	}
 }
 
@@ -258,7 +268,7 @@ func (s *scanner) addEffect(request *traffic.Request, previous uint32) uint32 {
 	}
 	record := effectRecord{sendAccess: s.operation.Access, previous: previous}
 	if request.Outcome != protocol.OutcomeUnknown {
-		record.replyAccess = uint32(request.Reply.Last.Access)
+		record.replyAccess = uint32(request.GetReplyAccess())
 	}
 	s.effects.Append(s.edgeStore, record)
 	s.operation.Effect = uint32(s.effects.GetCount())
@@ -267,7 +277,7 @@ func (s *scanner) addEffect(request *traffic.Request, previous uint32) uint32 {
 
 func (s *scanner) addOpaqueRequest(request *traffic.Request) {
 	operation, channel := &s.operation, request.Connection.Channel
-	operation.SetOpaque(^channel.ID)
+	operation.SetOpaque(^channel.ID, request.Request)
 	if s.worker.labelCache.addHash(operation.Key) {
 		s.labels.addLabel(operation.Key, func() label { return label{Channel: channel.Name} })
 	}

@@ -232,6 +232,7 @@ func TestEveryAllowedOrderReproducesTheReplies(t *testing.T) {
 		log, requests := load.simulate()
 		index := openIndex(t, log, infer.Config{})
 		predecessors := listPredecessors(matchRequests(t, log, index, listTruth(requests)), listEdges(t, index), infer.Guess)
+		_ = index.Close() // otherwise every case holds a descriptor until the test ends
 		store, isDone, mismatchCount := newModelStore(), make([]bool, len(requests)), 0
 		var execute func(position int)
 		execute = func(position int) {

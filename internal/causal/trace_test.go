@@ -30,6 +30,15 @@ type traceLine struct {
 	Access         int
 }
 
+func readTrace(t *testing.T, path string) []traceLine {
+	t.Helper()
+	trace, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return testcluster.DecodeJSONLines[traceLine](t, string(trace))
+}
+
 func getProcessName(access string) string { return access[:strings.LastIndexByte(access, ':')] }
 
 // TestTraceHonorsEdges replays real scripts with wrong edges added. It compares the output of
@@ -60,12 +69,8 @@ func TestTraceHonorsEdges(t *testing.T) {
 			arguments = append(arguments, "-p", processes[index].Name)
 		}
 		cluster.RequireSuccess(arguments...)
-		trace, err := os.ReadFile(tracePath)
-		if err != nil {
-			t.Fatal(err)
-		}
 		edges := testcluster.DecodeJSONLines[edgeLine](t, cluster.RequireSuccess("edges", testRun, "--json"))
-		checkedCount += checkTrace(t, edges, testcluster.DecodeJSONLines[traceLine](t, string(trace)))
+		checkedCount += checkTrace(t, edges, readTrace(t, tracePath))
 		for _, edge := range edges {
 			if edge.Rejected {
 				if rejectedCount++; len(edge.Cycle) < 2 || getProcessName(edge.Cycle[len(edge.Cycle)-1].To) != getProcessName(edge.From) {

@@ -39,8 +39,6 @@ type anomaly struct {
 	description  string
 	// notes holds the requests that make up the anomaly, with the role of each.
 	notes map[*Request]string
-	// misordered holds two requests that took effect in the reverse of their estimated order, if any.
-	misordered [2]*Request
 }
 
 // keyHistory is the requests on one key in order of effect. It also holds the requests on
@@ -182,8 +180,7 @@ func (h *keyHistory) findOverwrittenWrite(ctx context.Context, index int) (*anom
 	otherIndex := h.findPrevious(index, func(step *keyStep) bool {
 		return step.isBlindWrite() && step.hasSameTarget(own) && read.hasObserved(step)
 	})
-	// If the writes overlap, their order in the history is an estimate, and the read is better evidence.
-	if otherIndex < 0 || otherIndex < ownIndex && (h.steps[otherIndex].script == own.script || h.steps[otherIndex].isAnsweredBefore(own.SendTime)) {
+	if otherIndex < ownIndex {
 		return nil, nil
 	}
 	other := &h.steps[otherIndex]
@@ -192,9 +189,6 @@ func (h *keyHistory) findOverwrittenWrite(ctx context.Context, index int) (*anom
 	}
 	reader, writer := h.GetProcessName(read.script), h.GetProcessName(other.script)
 	found := h.newAnomaly(OverwrittenWrite, own, "%s overwrote %s's %s before %s read it back.", writer, reader, h.formatKey(own), reader)
-	if otherIndex < ownIndex {
-		found.misordered = [2]*Request{other.Request, own.Request}
-	}
 	if !read.hasSameTarget(own) {
 		found.description += fmt.Sprintf(" The value reached %s through two hidden components, as %s.", reader, h.formatKey(read))
 	}

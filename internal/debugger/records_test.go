@@ -14,7 +14,6 @@ import (
 
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
-	"reprise/internal/protocol"
 )
 
 func newDumpLog() *eventtest.Log {
@@ -154,16 +153,6 @@ func FuzzParseConditions(f *testing.F) {
 		conditions, err := parseConditions(text)
 		if (err == nil) == (len(conditions) == 0) {
 			t.Errorf("parseConditions(%q) = %v, %v", text, conditions, err)
-		}
-	})
-}
-
-func FuzzGuessOperation(f *testing.F) {
-	f.Add([]byte("set mtu 9000\r\n"))
-	f.Fuzz(func(t *testing.T, sent []byte) {
-		var operation protocol.Operation
-		if guessOperation(&protocol.Request{Send: protocol.Message{Bytes: sent}}, &operation) && !strings.Contains(string(sent), " "+string(operation.Key)) {
-			t.Errorf("key %q is not a word of %q", operation.Key, sent)
 		}
 	})
 }

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"reprise/internal/access"
 	"reprise/internal/causal"
 	"reprise/internal/display"
 	"reprise/internal/protocol"
+	"reprise/internal/protocol/opaque"
 	"reprise/internal/traffic"
 )
 
@@ -87,10 +87,6 @@ func (r *Request) IsMutation() bool {
 	return slices.ContainsFunc(r.Operations, func(operation Operation) bool { return operation.Kind.IsMutation() })
 }
 
-func (r *Request) isAnsweredBefore(instant time.Time) bool {
-	return !r.ReplyTime.IsZero() && r.ReplyTime.Before(instant)
-}
-
 // getEffectTime estimates when the component applied the request.
 func (r *Request) getEffectTime() time.Time {
 	if r.ReplyTime.IsZero() {
@@ -133,42 +129,11 @@ func (a *Analyzer) visitRequests(ctx context.Context, processIndex int, visit fu
 		if channel := request.Connection.Channel; channel.IsFile && isCodePath(string(request.Operations[0].Key)) || !channel.IsFile && !a.isHidden[channel.ID] {
 			return
 		}
-		if request.IsOpaque && guessOperation(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
+		if request.IsOpaque && opaque.GuessOperation(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
 			decoded.operations = guessed[:]
 		}
 		visit(decoded)
 	})
-}
-
-// Verbs of line protocols and device command lines.
-var (
-	readVerbs  = []string{"show", "get", "read", "display", "list", "query", "status", "check"}
-	writeVerbs = []string{"set", "put", "write", "update", "add", "create", "delete", "del", "remove", "unset", "enable", "disable"}
-)
-
-// guessOperation reads a one-line request in an unknown protocol as VERB KEY [VALUE].
-// The value of a read is its whole reply.
-func guessOperation(request *protocol.Request, operation *protocol.Operation) bool {
-	line := bytes.TrimSpace(request.Send.Bytes)
-	if len(line) > maxValueSize || bytes.ContainsFunc(line, func(character rune) bool { return !unicode.IsPrint(character) }) {
-		return false
-	}
-	verb, operands, _ := bytes.Cut(line, []byte(" "))
-	key, value, _ := bytes.Cut(operands, []byte(" "))
-	isVerb := func(candidate string) bool { return strings.EqualFold(candidate, string(verb)) }
-	switch {
-	case len(key) == 0:
-		return false
-	case slices.ContainsFunc(writeVerbs, isVerb):
-		*operation = protocol.Operation{Kind: protocol.KindWrite, Key: key, Value: protocol.NewValue(value)}
-	case slices.ContainsFunc(readVerbs, isVerb) && request.Reply.IsPresent():
-		*operation = protocol.Operation{Kind: protocol.KindRead, Key: key, Value: protocol.NewValue(bytes.TrimSpace(request.Reply.Bytes))}
-	case slices.ContainsFunc(readVerbs, isVerb):
-		*operation = protocol.Operation{Kind: protocol.KindRead, Key: key}
-	default:
-		return false
-	}
-	return true
 }
 
 // guessRefusedKey takes the first operand of a refused request as its key. Decoders give such
@@ -191,7 +156,7 @@ func (a *Analyzer) keepRequest(decoded *decodedRequest) *Request {
 	request := &Request{ID: decoded.ID, Access: decoded.GetAccess(), SendTime: decoded.getSendTime(),
 		ChannelID: channel.ID, Channel: channel.Name, Outcome: decoded.Outcome}
 	if decoded.Reply.IsPresent() {
-		request.ReplyAccess, request.ReplyTime = decoded.Reply.Last.Access, decoded.clock.GetWallTime(decoded.Reply.Last.Time)
+		request.ReplyAccess, request.ReplyTime = decoded.GetReplyAccess(), decoded.clock.GetWallTime(decoded.Reply.Last.Time)
 	}
 	for index := range decoded.operations {
 		operation := &decoded.operations[index]

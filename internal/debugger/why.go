@@ -11,7 +11,6 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/display"
-	"reprise/internal/infer"
 	"reprise/internal/protocol"
 )
 
@@ -224,20 +223,9 @@ func (a *Analyzer) addAnomalySteps(ctx context.Context, explanation *Explanation
 		found.notes[best.request] = "sees the result"
 	}
 	requests := slices.DeleteFunc(slices.Clone(order.requests), func(request *Request) bool { _, isPart := found.notes[request]; return !isPart })
-	later, earlier := found.misordered[0], found.misordered[1]
-	if later != nil {
-		laterIndex, earlierIndex := slices.Index(requests, later), slices.Index(requests, earlier)
-		requests[laterIndex], requests[earlierIndex] = earlier, later
-		if order.findEdge(later, earlier) != nil {
-			explanation.Caveats = append(explanation.Caveats, "The two writes overlap. The edge between them estimates the opposite order, and a replay follows it.")
-		}
-	}
 	for _, request := range requests {
 		step := a.newRequestStep(request, found.notes[request])
-		if request == later {
-			step.After = append(step.After, Link{From: a.FormatAccess(earlier.ID.Process, earlier.Access), Origin: OriginInferred,
-				Confidence: infer.Likely.String(), Evidence: "the requests overlap, and a later read returned this value"})
-		} else if err := a.linkStep(ctx, order, explanation.Steps, step); err != nil {
+		if err := a.linkStep(ctx, order, explanation.Steps, step); err != nil {
 			return err
 		}
 		explanation.Steps = append(explanation.Steps, step)

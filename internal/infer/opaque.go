@@ -7,17 +7,21 @@ import "slices"
 const maxTimingEdgeCount = 16
 
 // OrderOpaque orders the undecoded requests of one component, any two of which may conflict.
-// minEffects holds lower bounds on the estimated effects that OrderToken found.
-func (o *Orderer) OrderOpaque(operations []Operation, minEffects map[Node]int64) {
+// Every call of OrderToken with hints has returned.
+func (o *Orderer) OrderOpaque(operations []Operation, hints *Hints) {
 	o.setGroup(operations)
 	o.orderDisjoint()
-	keys := o.sortKeys[:0]
+	estimates := make([]int64, len(operations))
 	for index := range operations {
-		if operation := &operations[index]; operation.End != NoEnd {
-			estimate := operation.estimateEffect()
-			if minEffect, isBounded := minEffects[operation.Node]; isBounded {
-				estimate = max(estimate, minEffect+1)
-			}
+		estimates[index] = operations[index].estimateEffect()
+		if minEffect, isBounded := hints.minEffects[operations[index].Node]; isBounded {
+			estimates[index] = min(max(estimates[index], minEffect+1), operations[index].End)
+		}
+	}
+	o.alignEstimates(estimates, hints.mirroredReads[operations[0].Scope])
+	keys := o.sortKeys[:0]
+	for index, estimate := range estimates {
+		if operations[index].End != NoEnd {
 			keys = append(keys, sortKey{estimate, int32(index)})
 		}
 	}
@@ -26,6 +30,9 @@ func (o *Orderer) OrderOpaque(operations []Operation, minEffects map[Node]int64)
 		from, to := &operations[keys[position-1].index], &operations[keys[position].index]
 		// Requests that overlap only because of the clock error stay unordered.
 		if graded := gradeByTime(RuleOverlap, from, to); graded.confidence == Guess && from.End >= to.Start {
+			if from.estimateEffect() > to.estimateEffect() {
+				graded.basis, graded.detail = BasisReadBack, 0
+			}
 			o.addEdge(from, to, graded)
 		}
 	}

@@ -176,9 +176,10 @@ func (o *Operation) SetContent(scopeHash uint64, request *protocol.Request, sour
 }
 
 // SetOpaque makes o an undecoded request to the channel whose label is channelLabel.
-func (o *Operation) SetOpaque(channelLabel uint64) {
+func (o *Operation) SetOpaque(channelLabel uint64, request *protocol.Request) {
 	o.Key, o.Field, o.Observed, o.Installed, o.Revision = channelLabel, 0, 0, 0, 0
 	o.Kind, o.flags = protocol.KindWrite, flagOpaque
+	o.setCommand(request)
 }
 
 func (o *Operation) setFlag(flag flags, isSet bool) {

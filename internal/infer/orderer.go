@@ -20,6 +20,9 @@ type Context struct {
 	// HasOpaque is indexed by Operation.Scope. It is true if some request to the channel
 	// was not decoded, and so may have written any key.
 	HasOpaque []bool
+	// HasAliases is indexed likewise. It is true if writes selected rows by different columns,
+	// so that the history of one key may lack some writes of its row.
+	HasAliases []bool
 }
 
 // Orderer applies the rules to one group of operations at a time. It reuses its
@@ -134,8 +137,12 @@ func (o *Orderer) addEdge(from, to *Operation, graded grade) {
 	}
 	switch graded.basis {
 	case BasisUniqueValue, BasisOnlyCandidate, BasisReplacedValue, BasisObservedOrder, BasisToken:
-		// A lost write could explain the same values.
-		if graded.confidence > Guess && o.isNearGap(from, to, graded.confidence) {
+		// A write under another key, or a lost write, could explain the same values.
+		if o.context.HasAliases[to.Scope] && graded.basis != BasisToken {
+			if o.edge.Confidence, o.edge.Basis = Guess, BasisAlias; isBefore(from, to) {
+				o.edge.Confidence, o.edge.Basis, o.edge.Detail = Likely, BasisDisjoint, uint64(max(to.Start-from.End, 0))
+			}
+		} else if graded.confidence > Guess && o.isNearGap(from, to, graded.confidence) {
 			o.edge.IsNearGap = true
 			if o.edge.Confidence--; isBefore(from, to) {
 				o.edge.Confidence = Likely

@@ -49,11 +49,12 @@ const (
 	RuleContent                                         // an opaque reply held a token from another request
 	RuleTwoHops                                         // a token passed from one component to another
 	RuleConfigured                                      // the configuration file added the edge
+	RuleRequestReply                                    // one process sent a request, and another received its reply
 )
 
 var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",
 	"write_read", "read_write", "write_write", "revision", "chain", "release_acquire", "message", "timing", "overlap", "content",
-	"two_hops", "configured"}
+	"two_hops", "configured", "request_reply"}
 
 func (r Rule) String() string {
 	if int(r) < len(ruleNames) {
@@ -82,6 +83,8 @@ const (
 	BasisExclusion           // nothing: holders of a lock exclude one another
 	BasisToken               // nothing: the two share a token
 	BasisUnknownSource       // nothing: no recorded write explains the value
+	BasisReadBack            // nothing: a value that was read reverses the estimated order
+	BasisAlias               // nothing: the row may have been written under another key
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -123,6 +126,10 @@ func (e Evidence) String() string {
 		text = "the lock was held until this release"
 	case BasisToken:
 		text = "the reply contains a token that this request sent"
+	case BasisReadBack:
+		text = "the requests overlap, and this order explains the values that were read"
+	case BasisAlias:
+		text = "the values fit this order, but writes select rows of this table by different columns"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

@@ -76,8 +76,7 @@ func (o *Orderer) emitValueToken(operation *Operation, value Digest, isSent bool
 
 // OrderToken links the requests that received one token to those that sent it. Within one
 // opaque component that needs a single sender. From another component or key it is a guess.
-// noteOverlap receives each receiver that overlaps its sender, with the sender's estimated effect.
-func (o *Orderer) OrderToken(operations []Operation, noteOverlap func(receiver Node, senderEffect int64)) {
+func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 	o.setGroup(operations)
 	var senders []int32
 	opaqueSenders := map[uint32][]int32{} // by scope
@@ -91,6 +90,7 @@ func (o *Orderer) OrderToken(operations []Operation, noteOverlap func(receiver N
 	}
 	// A token that was received before anyone sent it is part of that component's vocabulary.
 	isNative := map[uint32]bool{}
+	isSetting := isOneSetting(operations, senders)
 	o.startPass()
 	for index := range int32(len(operations)) {
 		receiver := &operations[index]
@@ -108,13 +108,16 @@ func (o *Orderer) OrderToken(operations []Operation, noteOverlap func(receiver N
 			sender := &operations[candidates[0]]
 			o.addEdgeTo(candidates[0], index, grade{RuleContent, Likely, BasisToken, 0})
 			if !isBefore(sender, receiver) {
-				noteOverlap(receiver.Node, sender.estimateEffect())
+				hints.addOverlap(sender, receiver)
 			}
 		case isDirect: // the timing rule covers repeated tokens
 		case end == 0:
 			isNative[receiver.Scope] = receiver.hasFlag(flagOpaque)
 		case operations[candidates[end-1]].Field != receiver.Field:
 			o.addEdgeTo(candidates[end-1], index, grade{RuleTwoHops, Guess, BasisToken, 0})
+			if isSetting {
+				hints.addMirroredRead(&operations[candidates[end-1]], receiver)
+			}
 		}
 	}
 }

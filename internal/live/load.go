@@ -69,7 +69,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 	}
 	// A server may refuse a request before all of it has been sent.
 	if duration := request.Reply.Last.Time - request.Send.Last.Time; added.hasReply && duration >= 0 {
-		added.replyAccess, added.recordedDuration = request.Reply.Last.Access, time.Duration(duration)
+		added.replyAccess, added.recordedDuration = request.GetReplyAccess(), time.Duration(duration)
 	}
 	l.effects, l.unsolicited = append(l.effects, added), nil
 	l.isMultiplexed = l.isMultiplexed || request.Send.Bytes == nil

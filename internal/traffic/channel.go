@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"reprise/internal/access"
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
 	"reprise/internal/protocol"
@@ -59,17 +60,20 @@ func NewEndpoint(script *event.Script, address descriptor.Address, isDatagram bo
 // GetHostScope returns the Endpoint.Scope of the script's host.
 func GetHostScope(script *event.Script) string { return script.Host + "/" + script.BootID }
 
-// Resolver maps addresses to channels. It is safe for concurrent use.
+// Resolver maps addresses to channels, and holds what the processes of a script share. It is safe for concurrent use.
 type Resolver struct {
+	source          *access.Source
+	families        []*family // by process
 	services        []Service
 	hasSeveralHosts bool
 	channels        sync.Map // identity string to *Channel
 }
 
 // NewResolver returns the Resolver for one recording.
-func NewResolver(processes []event.Process, services []Service) *Resolver {
+func NewResolver(source *access.Source, services []Service) *Resolver {
+	processes := source.ListProcesses()
 	hasSeveralHosts := slices.ContainsFunc(processes, func(process event.Process) bool { return process.Script.Host != processes[0].Script.Host })
-	return &Resolver{services: services, hasSeveralHosts: hasSeveralHosts}
+	return &Resolver{source: source, families: listFamilies(processes), services: services, hasSeveralHosts: hasSeveralHosts}
 }
 
 // ResolveEndpoint returns the channel that script reaches at endpoint.

@@ -1,6 +1,7 @@
 // Package traffic turns the accesses of one process into requests to its peers. It feeds
 // each outgoing connection, or its TLS plaintext, to a protocol decoder, and presents
-// operations on files and file locks as requests to the host's file system.
+// operations on files and file locks as requests to the host's file system. A connection
+// or lock that processes share across fork is first read from all of them; see family.
 package traffic
 
 import (
@@ -33,15 +34,25 @@ type Request struct {
 
 // GetAccess returns the access by which edges name the request: the send that completed
 // it, the first send of an opaque request, or the receive of a notification.
-func (r *Request) GetAccess() uint64 {
+func (r *Request) GetAccess() uint64 { return getNamingTag(r.Request).Access }
+
+func getNamingTag(request *protocol.Request) *protocol.Tag {
 	switch {
-	case r.IsNotification:
-		return r.Reply.Last.Access
-	case r.IsOpaque:
-		return r.Send.First.Access
+	case request.IsNotification:
+		return &request.Reply.Last
+	case request.IsOpaque:
+		return &request.Send.First
 	default:
-		return r.Send.Last.Access
+		return &request.Send.Last
 	}
+}
+
+// GetReplyAccess returns the access that completed the reply, or 0 if there is none or another process made it.
+func (r *Request) GetReplyAccess() uint64 {
+	if int(r.Reply.Last.Process) != r.ID.Process {
+		return 0
+	}
+	return r.Reply.Last.Access
 }
 
 // IsOrdered reports whether the peer applies the request after the earlier ones of its connection.
@@ -92,6 +103,13 @@ type Decoder struct {
 	lastDescription *descriptor.Description
 	lastConnection  *Connection
 
+	// family is nil for a script without children. It is loaded at the first event.
+	family        *family
+	isStarted     bool
+	sharedCursors map[descriptor.ID]*sharedCursor
+	// lastTime is the time of the last event that has one.
+	lastTime int64
+
 	sessions tlsSessions
 	files    fileState
 }
@@ -101,16 +119,29 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 	return &Decoder{
 		processIndex: processIndex, script: script, resolver: resolver, handler: handler,
 		sockets: map[descriptor.ID]*socket{}, request: Request{ID: RequestID{Process: processIndex}},
+		family: resolver.families[processIndex], sharedCursors: map[descriptor.ID]*sharedCursor{},
 	}
 }
 
 // AddEvent decodes one result of access.Reader.ReadEvent. table is the reader's table.
 func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
+	if d.family != nil && !d.isStarted {
+		if err := d.family.loadShared(ctx, d.resolver); err != nil {
+			return err
+		}
+		d.isStarted = true
+	}
+	if current.Kind == event.KindEntry && len(d.files.statusChecks) > 0 {
+		d.emitStatusChecks(current)
+	}
+	d.lastTime = max(d.lastTime, current.Time)
 	switch {
 	case made != nil && current.Kind == event.KindExit:
 		return d.addAccess(ctx, made, table)
 	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):
 		d.addPlaintext(current, table)
+	case current.Kind == event.KindInput:
+		d.files.addStatusCheck(current, table)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
 		for _, connection := range d.listConnections() {
 			connection.decoder.MarkGap()
@@ -123,6 +154,7 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 // with the reader's last Entry.
 func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.Event) {
 	d.releaseLock(description, lastEntry)
+	d.closeShared(description.ID)
 	if released := d.sockets[description.ID]; released != nil {
 		delete(d.sockets, description.ID)
 		d.closeConnections(slices.Collect(maps.Values(released.connections)))
@@ -152,14 +184,14 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if made.Description.IsAccepted || made.Description.IsPair || !isSend && (!made.IsReceive() || made.IsPeek()) {
 		return nil
 	}
+	if d.emitShared(made.Description, made.GetNumber()) {
+		return nil
+	}
 	var err error
 	if d.messages, err = made.AppendMessages(ctx, d.messages[:0]); err != nil {
 		return err
 	}
-	tag := protocol.Tag{Access: made.GetNumber(), Time: made.Entry.Time, Process: int32(d.processIndex)}
-	if !isSend {
-		tag.Time = made.Exit.Time
-	}
+	tag := newTag(made)
 	for _, message := range d.messages {
 		if len(message.Payload) == 0 {
 			continue
@@ -214,7 +246,8 @@ func (d *Decoder) getConnection(description *descriptor.Description, message acc
 	case isDatagram && !isSend:
 		owner.connections[peer] = nil
 	default:
-		connection = d.openConnection(description, peer)
+		connection = d.newConnection(description, peer)
+		d.startDecoder(connection, connection.Channel.protocol)
 		if isSend && !isDatagram && isTLSHandshake(message.Payload) {
 			connection.tls = &tlsState{}
 		}
@@ -226,14 +259,12 @@ func (d *Decoder) getConnection(description *descriptor.Description, message acc
 	return connection
 }
 
-func (d *Decoder) openConnection(description *descriptor.Description, peer descriptor.Address) *Connection {
+func (d *Decoder) newConnection(description *descriptor.Description, peer descriptor.Address) *Connection {
 	d.connectionCount++
 	endpoint := NewEndpoint(d.script, peer, description.IsDatagram())
-	connection := &Connection{
+	return &Connection{
 		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint), Endpoint: endpoint, Local: description.Local,
 	}
-	d.startDecoder(connection, connection.Channel.protocol)
-	return connection
 }
 
 func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protocol) {

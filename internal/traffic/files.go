@@ -21,6 +21,7 @@ type fileState struct {
 	request    protocol.Request
 	// exclusiveLocks are the descriptions through which the process holds an exclusive lock.
 	exclusiveLocks map[descriptor.ID]bool
+	statusChecks   []statusCheck
 	call           event.Call
 }
 
@@ -42,7 +43,8 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	switch call := made.Entry.Call; {
 	case call == unix.SYS_FLOCK || call == unix.SYS_FCNTL:
 		if description != nil && description.Path != "" {
-			files.addLockOperation(made, int(description.ID.Process) != d.processIndex)
+			_, isShared := d.findLastHolder(description.ID)
+			files.addLockOperation(made, isShared || int(description.ID.Process) != d.processIndex)
 		}
 	case call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT:
 		if isFile || made.GetErrno() != 0 {
@@ -58,7 +60,7 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	default:
 		files.addNameOperations(made.Entry, table)
 	}
-	d.emitFileRequest(made.Entry, made.Entry.Time, made.Exit.Time)
+	d.emitFileRequest(made.Entry.Call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
 }
 
 // listPaths returns the absolute paths of a call, followed by two empty ones.
@@ -108,9 +110,9 @@ func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Tabl
 	}
 }
 
-// addLockOperation handles flock, and record locks of the whole file. A lock on an inherited
+// addLockOperation handles flock, and record locks of the whole file. A lock on a shared
 // description outlives this process's descriptors, as in the shell idiom `exec 9>FILE; flock 9`.
-func (f *fileState) addLockOperation(made *access.Access, isInherited bool) {
+func (f *fileState) addLockOperation(made *access.Access, isShared bool) {
 	operation := int(made.Entry.Arguments[1]) &^ unix.LOCK_NB
 	if made.Entry.Call == unix.SYS_FCNTL {
 		const lengthOffset = 16 // in struct flock
@@ -118,7 +120,7 @@ func (f *fileState) addLockOperation(made *access.Access, isInherited bool) {
 		if len(lock) < lengthOffset+8 || binary.LittleEndian.Uint64(lock[lengthOffset:]) != 0 {
 			return
 		}
-		isInherited = false // a record lock belongs to the process
+		isShared = false // a record lock belongs to the process
 		operation = [...]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}[min(lock[0], unix.F_UNLCK)]
 	}
 	id, path := made.Description.ID, made.Description.Path
@@ -130,9 +132,9 @@ func (f *fileState) addLockOperation(made *access.Access, isInherited bool) {
 		if f.exclusiveLocks == nil {
 			f.exclusiveLocks = map[descriptor.ID]bool{}
 		}
-		f.exclusiveLocks[id], f.request.IsBlocking = !isInherited, true
+		f.exclusiveLocks[id], f.request.IsBlocking = !isShared, true
 		f.addOperation(protocol.KindLock, LockNamespace, path, protocol.StateExists)
-	case f.exclusiveLocks[id] || isInherited && operation == unix.LOCK_UN:
+	case f.exclusiveLocks[id] || isShared && operation == unix.LOCK_UN:
 		delete(f.exclusiveLocks, id)
 		f.addOperation(protocol.KindUnlock, LockNamespace, path, protocol.StateAbsent)
 	default: // a shared lock, which excludes only exclusive ones
@@ -141,18 +143,29 @@ func (f *fileState) addLockOperation(made *access.Access, isInherited bool) {
 	}
 }
 
+// findLastHolder returns the process that releases the lock of a description, if processes share that lock.
+func (d *Decoder) findLastHolder(id descriptor.ID) (holder int, isShared bool) {
+	if d.family != nil {
+		if holder, isShared = d.family.lastHolders[id]; isShared {
+			return holder, true
+		}
+	}
+	return noHolder, false
+}
+
 // releaseLock unlocks a description that is being closed. The access may be the exit of
 // the process, so the release is timed at its Entry, or after the previous request.
 func (d *Decoder) releaseLock(description *descriptor.Description, lastEntry *event.Event) {
-	if files := &d.files; files.exclusiveLocks[description.ID] {
+	holder, _ := d.findLastHolder(description.ID)
+	if files := &d.files; files.exclusiveLocks[description.ID] || holder == d.processIndex {
 		delete(files.exclusiveLocks, description.ID)
 		files.addOperation(protocol.KindUnlock, LockNamespace, description.Path, protocol.StateAbsent)
 		releaseTime := max(lastEntry.Time, files.request.Reply.Last.Time+1)
-		d.emitFileRequest(lastEntry, releaseTime, releaseTime)
+		d.emitFileRequest(lastEntry.Call, lastEntry.Access, releaseTime, releaseTime)
 	}
 }
 
-func (d *Decoder) emitFileRequest(entry *event.Event, entryTime, exitTime int64) {
+func (d *Decoder) emitFileRequest(call event.Call, accessNumber uint64, entryTime, exitTime int64) {
 	files, request := &d.files, &d.files.request
 	if len(request.Operations) == 0 {
 		request.IsBlocking = false
@@ -164,10 +177,10 @@ func (d *Decoder) emitFileRequest(entry *event.Event, entryTime, exitTime int64)
 			return files.call.String() + " " + string(request.Operations[len(request.Operations)-1].Key)
 		}
 	}
-	sent := protocol.Tag{Access: entry.Access, Time: entryTime, Process: int32(d.processIndex)}
-	replied := protocol.Tag{Access: entry.Access, Time: exitTime, Process: int32(d.processIndex)}
+	sent := protocol.Tag{Access: accessNumber, Time: entryTime, Process: int32(d.processIndex)}
+	replied := protocol.Tag{Access: accessNumber, Time: exitTime, Process: int32(d.processIndex)}
 	request.Send, request.Reply = protocol.Message{End: 1, First: sent, Last: sent}, protocol.Message{End: 1, First: replied, Last: replied}
-	request.Outcome, files.call = protocol.OutcomeAcknowledged, entry.Call
+	request.Outcome, files.call = protocol.OutcomeAcknowledged, call
 	d.emitRequest(files.connection, request)
 	request.Operations, request.IsBlocking = request.Operations[:0], false
 }

@@ -95,15 +95,28 @@ func findTerm(terms []term, column string) int {
 	return slices.IndexFunc(terms, func(candidate term) bool { return candidate.column == column })
 }
 
+// listKeyTerms returns the conditions that select the row. One on a column that UPDATE assigns is a comparison instead.
+func (s *statement) listKeyTerms() []term {
+	return slices.DeleteFunc(slices.Clone(s.conditions), func(condition term) bool {
+		return s.kind == statementUpdate && findTerm(s.rows[0], condition.column) >= 0
+	})
+}
+
+// formatKeyColumns returns the protocol.Operation.KeyColumns of the statement's rows.
+func (s *statement) formatKeyColumns() string {
+	columns := slices.Clone(s.keyColumns)
+	for _, keyTerm := range s.listKeyTerms() {
+		columns = append(columns, keyTerm.column)
+	}
+	return strings.Join(columns, ",")
+}
+
 // listRowOperations returns operations without a Namespace, or nil if the rows are not known.
 func (e *execution) listRowOperations() []protocol.Operation {
 	if e.kind == statementInsert {
 		return e.listInsertOperations()
 	}
-	// A condition on a column that UPDATE assigns is a comparison, not a part of the key.
-	keyTerms := slices.DeleteFunc(slices.Clone(e.conditions), func(condition term) bool {
-		return e.kind == statementUpdate && findTerm(e.rows[0], condition.column) >= 0
-	})
+	keyTerms := e.listKeyTerms()
 	operation := protocol.Operation{Kind: protocol.KindRead, Key: e.formatRowKey(keyTerms)}
 	switch {
 	case operation.Key == nil, e.rowCount > 1:

@@ -89,7 +89,9 @@ func (s *session) applyDataStatement(e *execution) {
 	if e.kind != statementTables && len(s.written)+len(s.uncommitted) < maxUncommittedCount {
 		operations = e.listRowOperations()
 	}
+	keyColumns := e.formatKeyColumns()
 	for _, operation := range operations {
+		operation.KeyColumns = keyColumns
 		if operation.Key != nil && s.isExplicit && (operation.Kind.IsMutation() && e.kind != statementInsert || e.locksRow && e.rowCount != 0) {
 			s.lockRow(e.name, operation.Key)
 		}
