@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"os"
@@ -13,6 +12,7 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/config"
+	"reprise/internal/debugger"
 	"reprise/internal/display"
 	"reprise/internal/event"
 	"reprise/internal/infer"
@@ -59,45 +59,32 @@ effect first. A rejected edge would have closed a cycle, and replay does not enf
 		Args:    cobra.ExactArgs(1),
 	}
 	var filter edgeFilter
-	flags := new(inspection).addJSONFlag(command).addProcessFlag(command)
+	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
 	command.Flags().BoolVar(&filter.isInferredOnly, "inferred", false, "list only inferred edges")
 	command.Flags().BoolVar(&filter.isRejectedOnly, "rejected", false, "list only rejected edges")
 	command.Flags().StringVar(&filter.key, "key", "", "list only the edges of `KEY`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.inspectRun(command, arguments[0], func(run *inspectedRun) error {
-			index, err := openIndex(command.Context(), run.opened)
-			if err != nil {
-				return err
-			}
-			lines := filter.listEdges(index, run.opened.ListProcesses(), run.selected)
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+			edges := analyzer.ReadEdges(command.Context(), filter.newPredicate(run))
 			if flags.isJSON {
-				return errors.Join(writeEdgeJSON(run, lines), index.Close())
+				return writeEdgeJSON(run, edges)
 			}
-			return errors.Join(writeEdgeTable(run, lines), index.Close())
+			return writeEdgeTable(run, edges)
 		})
 	}
 	return command
 }
 
-// listEdges iterates over the edges that have an end in a selected process.
-func (f *edgeFilter) listEdges(index *causal.Index, processes []event.Process, selected []int) iter.Seq2[edgeLine, error] {
-	isSelected := make([]bool, len(processes))
-	for _, process := range selected {
+// newPredicate accepts the edges that pass the filter and have an end in a selected process.
+func (f *edgeFilter) newPredicate(run *inspectedRun) func(*causal.Edge) bool {
+	isSelected, fieldPrefix := make([]bool, len(run.ListProcesses())), f.key+"["
+	for _, process := range run.selected {
 		isSelected[process] = true
 	}
-	return func(yield func(edgeLine, error) bool) {
-		for edge, err := range index.ReadEdges() {
-			if err != nil {
-				yield(edgeLine{}, err)
-				return
-			}
-			isListed := (edge.From.Process != edge.To.Process || edge.IsRejected) && (isSelected[edge.From.Process] || isSelected[edge.To.Process]) &&
-				(!f.isInferredOnly || edge.IsInferred()) && (!f.isRejectedOnly || edge.IsRejected) &&
-				(f.key == "" || edge.Key == f.key || strings.HasPrefix(edge.Key, f.key+"["))
-			if isListed && !yield(newEdgeLine(&edge, processes), nil) {
-				return
-			}
-		}
+	return func(edge *causal.Edge) bool {
+		return (edge.From.Process != edge.To.Process || edge.IsRejected) && (isSelected[edge.From.Process] || isSelected[edge.To.Process]) &&
+			(!f.isInferredOnly || edge.IsInferred()) && (!f.isRejectedOnly || edge.IsRejected) &&
+			(f.key == "" || edge.Key == f.key || strings.HasPrefix(edge.Key, fieldPrefix))
 	}
 }
 
@@ -115,11 +102,11 @@ func newEdgeLine(edge *causal.Edge, processes []event.Process) edgeLine {
 	return line
 }
 
-func writeEdgeJSON(run *inspectedRun, lines iter.Seq2[edgeLine, error]) error {
+func writeEdgeJSON(run *inspectedRun, edges iter.Seq2[causal.Edge, error]) error {
 	return run.writeJSONLines(func(write func(any) error) error {
-		for line, err := range lines {
+		for edge, err := range edges {
 			if err == nil {
-				err = write(line)
+				err = write(newEdgeLine(&edge, run.ListProcesses()))
 			}
 			if err != nil {
 				return err
@@ -129,12 +116,13 @@ func writeEdgeJSON(run *inspectedRun, lines iter.Seq2[edgeLine, error]) error {
 	})
 }
 
-func writeEdgeTable(run *inspectedRun, lines iter.Seq2[edgeLine, error]) error {
+func writeEdgeTable(run *inspectedRun, edges iter.Seq2[causal.Edge, error]) error {
 	table := display.NewTable(run.output, "FROM", "TO", "ORIGIN", "RULE", "CONFIDENCE", "CHANNEL", "KEY", "EVIDENCE")
-	for line, err := range lines {
+	for edge, err := range edges {
 		if err != nil {
 			return err
 		}
+		line := newEdgeLine(&edge, run.ListProcesses())
 		if line.Rejected {
 			var members []string
 			for _, member := range line.Cycle {
@@ -142,7 +130,7 @@ func writeEdgeTable(run *inspectedRun, lines iter.Seq2[edgeLine, error]) error {
 			}
 			line.Evidence = "REJECTED, closes the cycle " + strings.Join(members, ", ")
 		}
-		table.AddRow(line.From, line.To, line.Origin, line.Rule, line.Confidence, line.Channel, line.Key, line.Evidence)
+		table.AddRow(line.From, line.To, line.Origin, line.Rule, line.Confidence, line.Channel, run.Formatter.FormatText(line.Key), line.Evidence)
 	}
 	return table.Flush()
 }

@@ -12,7 +12,7 @@ import (
 
 // cacheVersion is part of every file name. It changes with any cached type or with the
 // rules that compute one.
-const cacheVersion = 1
+const cacheVersion = 2
 
 // cacheOwner is a log, such as a recording.Recording, that has a directory for derived data.
 type cacheOwner interface {

@@ -107,7 +107,11 @@ func (e *Engine) FormatRecord(record *Record) string {
 	case record.Gap != nil:
 		return "!!! " + display.FormatGap(*record.Gap)
 	case record.GetPlaintext() != nil:
-		return fmt.Sprintf("%s(%s, %s)", record.Event.Call, display.Escape(record.getTarget()), e.Formatter.FormatPayload(record.GetPlaintext()))
+		payload := display.Mask
+		if e.Formatter.Reveal || !record.isSecret() {
+			payload = e.Formatter.FormatPayload(record.GetPlaintext())
+		}
+		return fmt.Sprintf("%s(%s, %s)", record.Event.Call, display.Escape(record.getTarget()), payload)
 	case record.Access != nil:
 		return e.formatAccessRecord(record)
 	case record.getErrno() != 0:
@@ -127,7 +131,7 @@ func formatEnd(waitStatus int64) string {
 }
 
 func (e *Engine) formatAccessRecord(record *Record) string {
-	call := display.Call{Entry: record.Access.Entry, Exit: record.Access.Exit}
+	call := display.Call{Entry: record.Access.Entry, Exit: record.Access.Exit, IsSecret: record.isSecret()}
 	if number := call.Entry.Call; !isOpenCall(number) && number != unix.SYS_CONNECT && number != unix.SYS_ACCEPT && number != unix.SYS_ACCEPT4 {
 		call.Target = record.getTarget()
 	}

@@ -31,19 +31,22 @@ type Engine struct {
 // NewEngine returns an engine that formats recorded data as formatter does.
 func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) (*Engine, error) {
 	engine := &Engine{Formatter: formatter, log: log, processes: log.ListProcesses(), source: access.NewSource(log)}
-	processIndexes := make([]int, len(engine.processes))
+	if formatter.Reveal {
+		return engine, nil
+	}
+	secrets, err := loadCached(ctx, engine, "secrets", 0, func(ctx context.Context, _ int) ([]string, error) {
+		return listStartSecrets(ctx, log, engine.listProcessIndexes())
+	})
+	engine.Formatter.AddSecrets(secrets)
+	return engine, err
+}
+
+func (e *Engine) listProcessIndexes() []int {
+	processIndexes := make([]int, len(e.processes))
 	for index := range processIndexes {
 		processIndexes[index] = index
 	}
-	return engine, engine.collectSecrets(ctx, processIndexes)
-}
-
-// AddRecordedSecrets makes formatter mask the secrets with which the processes were started.
-func AddRecordedSecrets(ctx context.Context, formatter *display.Formatter, log event.Log, processIndexes []int) error {
-	engine := &Engine{Formatter: *formatter, log: log, processes: log.ListProcesses(), source: access.NewSource(log)}
-	err := engine.collectSecrets(ctx, processIndexes)
-	*formatter = engine.Formatter
-	return err
+	return processIndexes
 }
 
 // ListProcesses returns the processes of the recording.
@@ -65,42 +68,6 @@ func (e *Engine) GetScriptIndex(processIndex int) int {
 		processIndex = e.processes[processIndex].Parent
 	}
 	return processIndex
-}
-
-// collectSecrets gives the formatter the secrets with which each script was started, so
-// that they are also masked in protocols that no pattern recognizes.
-func (e *Engine) collectSecrets(ctx context.Context, processIndexes []int) error {
-	if e.Formatter.Reveal {
-		return nil
-	}
-	var scriptIndexes []int
-	for _, index := range processIndexes {
-		e.Formatter.AddArgvSecrets(e.processes[index].Argv)
-		if e.processes[index].Parent == event.NoParent {
-			scriptIndexes = append(scriptIndexes, index)
-		}
-	}
-	environments, err := mapProcesses(ctx, scriptIndexes, e.readEnvironment)
-	for _, environment := range environments {
-		e.Formatter.AddEnvironmentSecrets(environment)
-	}
-	return err
-}
-
-// readEnvironment returns the environment of a script's first access, which is its execve.
-func (e *Engine) readEnvironment(ctx context.Context, scriptIndex int) (environment []string, err error) {
-	err = e.visitRecords(ctx, scriptIndex, func(record *Record) (bool, error) {
-		if record.Access == nil {
-			return true, nil
-		}
-		for role, content := range record.Access.Entry.Buffers.All() {
-			if role == event.RoleEnvironment {
-				environment = append(environment, string(content))
-			}
-		}
-		return false, nil
-	})
-	return environment, err
 }
 
 // mapProcesses calls compute for each process, in parallel, and returns the results in order.

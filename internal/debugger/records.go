@@ -28,6 +28,8 @@ type Record struct {
 	// Description is what the access or input operated on, or nil.
 	Description *descriptor.Description
 
+	// answered is the last payload in the opposite direction of the description.
+	answered  []byte
 	monotonic int64
 	clock     *access.Clock
 }
@@ -53,6 +55,7 @@ type recordReader struct {
 	pending      []*access.Access
 	queue        []Record
 	queueOffset  int
+	exchanges    exchangeTable
 }
 
 func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordReader, error) {
@@ -60,7 +63,7 @@ func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordRead
 	if err != nil {
 		return nil, err
 	}
-	return &recordReader{reader: reader, processIndex: processIndex, clock: access.NewClock(e.log, e.processes[processIndex].Script)}, nil
+	return &recordReader{reader: reader, processIndex: processIndex, exchanges: exchangeTable{}, clock: access.NewClock(e.log, e.processes[processIndex].Script)}, nil
 }
 
 // readRecord returns the next record, which is valid until the next call, or io.EOF.
@@ -78,7 +81,9 @@ func (r *recordReader) readRecord() (*Record, error) {
 		}
 	}
 	r.queueOffset++
-	return &r.queue[r.queueOffset-1], nil
+	record := &r.queue[r.queueOffset-1]
+	r.exchanges.addRecord(record)
+	return record, nil
 }
 
 func (r *recordReader) applyEvent(current *event.Event, currentAccess *access.Access) {

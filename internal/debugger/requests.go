@@ -101,6 +101,8 @@ type decodedRequest struct {
 	clock *access.Clock
 	// operations are those of the request, or the one that was guessed.
 	operations []protocol.Operation
+	// followsPrompt marks an opaque request that answers a password prompt.
+	followsPrompt bool
 }
 
 func (d *decodedRequest) getSendTime() time.Time {
@@ -124,6 +126,7 @@ func (d *decodedRequest) hasKey(isMatch func(key string) bool) bool {
 func (a *Analyzer) visitRequests(ctx context.Context, processIndex int, visit func(*decodedRequest)) error {
 	decoded := &decodedRequest{clock: access.NewClock(a.log, a.processes[processIndex].Script)}
 	var guessed [1]protocol.Operation
+	isAtPrompt := map[uint32]bool{} // by connection
 	return a.index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
 		decoded.Request, decoded.operations = request, request.Operations
 		if channel := request.Connection.Channel; channel.IsFile && isCodePath(string(request.Operations[0].Key)) || !channel.IsFile && !a.isHidden[channel.ID] {
@@ -131,6 +134,9 @@ func (a *Analyzer) visitRequests(ctx context.Context, processIndex int, visit fu
 		}
 		if request.IsOpaque && opaque.GuessOperation(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
 			decoded.operations = guessed[:]
+		}
+		if decoded.followsPrompt = request.IsOpaque && isAtPrompt[request.Connection.Number]; request.IsOpaque {
+			isAtPrompt[request.Connection.Number] = display.IsSecretPrompt(request.Reply.Bytes)
 		}
 		visit(decoded)
 	})
@@ -174,7 +180,14 @@ func (a *Analyzer) summarizeRequest(decoded *decodedRequest, operations []Operat
 	}
 	if decoded.IsOpaque {
 		formatMessage := func(content []byte) string { return string(bytes.TrimSpace(a.Formatter.MaskBytes(content))) }
-		return display.Escape(protocol.FormatSummary(decoded.Request.Request, formatMessage(decoded.Send.Bytes), formatMessage(decoded.Reply.Bytes)))
+		sent, received := formatMessage(decoded.Send.Bytes), formatMessage(decoded.Reply.Bytes)
+		if !a.Formatter.Reveal && decoded.followsPrompt {
+			sent = display.Mask
+		}
+		if !a.Formatter.Reveal && display.IsSecretQuery(decoded.Send.Bytes) {
+			received = display.Mask
+		}
+		return display.Escape(protocol.FormatSummary(decoded.Request.Request, sent, received))
 	}
 	sent, received, hasReply := strings.Cut(decoded.Summarize(decoded.Request.Request), " -> ")
 	if !hasReply {

@@ -2,8 +2,10 @@ package debugger
 
 import (
 	"context"
+	"fmt"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +13,9 @@ import (
 	"reprise/internal/display"
 	"reprise/internal/event"
 )
+
+// maxMatchCount bounds the memory of a search, which sorts its matches.
+const maxMatchCount = 1_000_000
 
 // SearchOptions say what Search looks for.
 type SearchOptions struct {
@@ -31,7 +36,7 @@ type Match struct {
 	Access       uint64    `json:"access"`
 	Time         time.Time `json:"time"`
 	Call         string    `json:"call"`
-	// Target is the raw peer address or path.
+	// Target is the masked peer address or path.
 	Target string `json:"target"`
 	// Excerpt is the masked and quoted text around the match.
 	Excerpt string `json:"excerpt"`
@@ -42,26 +47,34 @@ func (m *Match) FormatText() string {
 	if m.Target == "" {
 		return m.Call + " " + m.Excerpt
 	}
-	return m.Call + " <" + display.Escape(m.Target) + "> " + m.Excerpt
+	return m.Call + " <" + m.Target + "> " + m.Excerpt
 }
 
 // Search returns the matches in order of time. It skips the loading of code.
 func (e *Engine) Search(ctx context.Context, options SearchOptions) ([]Match, error) {
+	var matchCount atomic.Int64
 	matchesByProcess, err := mapProcesses(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
 		err = e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
 			content, err := record.findMatch(ctx, options.Pattern)
 			if content == nil {
 				return true, err
 			}
+			if matchCount.Add(1) > maxMatchCount {
+				return false, fmt.Errorf("the pattern matches over %d accesses: narrow it, select scripts with -p, or pass --max-count", maxMatchCount)
+			}
 			matches = append(matches, Match{ProcessIndex: processIndex, Process: e.processes[processIndex].Name, Access: record.AccessNumber,
-				Time: record.GetTime().UTC(), Call: record.getCall().String(), Target: record.getTarget(), Excerpt: e.formatExcerpt(content, options.Pattern)})
+				Time: record.GetTime().UTC(), Call: record.getCall().String(), Target: e.Formatter.FormatText(record.getTarget()),
+				Excerpt: e.formatExcerpt(record, content, options.Pattern)})
 			return len(matches) != options.MaxCount, nil
 		})
 		return matches, err
 	})
+	if err != nil {
+		return nil, err
+	}
 	matches := slices.Concat(matchesByProcess...)
 	slices.SortStableFunc(matches, func(a, b Match) int { return a.Time.Compare(b.Time) })
-	return matches, err
+	return matches, nil
 }
 
 func (r *Record) getCall() event.Call {
@@ -96,7 +109,10 @@ func (r *Record) findMatch(ctx context.Context, pattern *regexp.Regexp) (content
 }
 
 // formatExcerpt masks all of content first, so that the excerpt cannot start inside a secret.
-func (e *Engine) formatExcerpt(content []byte, pattern *regexp.Regexp) string {
+func (e *Engine) formatExcerpt(record *Record, content []byte, pattern *regexp.Regexp) string {
+	if !e.Formatter.Reveal && record.isSecret() {
+		return display.Mask
+	}
 	masked, limit := e.Formatter.MaskBytes(content), e.Formatter.PayloadLimit
 	if span := pattern.FindIndex(masked); span != nil && limit > 0 && span[1] > limit && span[0] > limit/3 {
 		return "..." + display.Quote(masked[span[0]-limit/3:], limit)

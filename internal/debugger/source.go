@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -181,11 +182,18 @@ func (e *Engine) WriteCodeFiles(ctx context.Context, processIndexes []int, inclu
 	}
 	defer func() { err = errors.Join(err, root.Close()) }()
 	versionsByPath := map[string][]event.Hash{}
-	for _, processIndex := range processIndexes {
-		files, err := e.ListCodeFiles(ctx, processIndex, includeRuntime)
-		if err != nil {
-			return written, err
+	var filesByProcess [][]*CodeFile // of the processes from position on, which are read in parallel
+	for position, processIndex := range processIndexes {
+		if len(filesByProcess) == 0 {
+			batch := processIndexes[position:min(position+runtime.GOMAXPROCS(0), len(processIndexes))]
+			if filesByProcess, err = mapProcesses(ctx, batch, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+				return e.ListCodeFiles(ctx, processIndex, includeRuntime)
+			}); err != nil {
+				return written, err
+			}
 		}
+		files := filesByProcess[0]
+		filesByProcess = filesByProcess[1:]
 		for _, file := range files {
 			hash, versions := event.Hash(sha256.Sum256(file.Content)), versionsByPath[file.Path]
 			if slices.Contains(versions, hash) || !file.IsComplete && len(versions) > 0 {

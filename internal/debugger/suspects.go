@@ -144,14 +144,13 @@ func selectKeySuspects(suspects []suspect) map[string]suspect {
 // listAllIfSmall returns every process if the run is small enough to read whole, and otherwise nil.
 func (e *Engine) listAllIfSmall() []int {
 	var eventCount uint64
-	processIndexes := make([]int, len(e.processes))
 	for index := range e.processes {
-		processIndexes[index], eventCount = index, eventCount+e.processes[index].EventCount
+		eventCount += e.processes[index].EventCount
 	}
 	if eventCount > maxScanEventCount {
 		return nil
 	}
-	return processIndexes
+	return e.listProcessIndexes()
 }
 
 // findKeyUsers returns, by process, the accesses that edges connect to the suspects on their keys.

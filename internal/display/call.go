@@ -21,6 +21,8 @@ type Call struct {
 	Exit *event.Event
 	// Target names what the first descriptor argument refers to, such as an address or path.
 	Target string
+	// IsSecret marks a payload that is a secret as a whole, such as the answer to a password prompt.
+	IsSecret bool
 }
 
 // FormatEvent formats any single event: an entry as a call without a result, an input as
@@ -70,7 +72,7 @@ func (f *Formatter) FormatInvocation(call Call) string {
 		argumentType := event.ArgumentType(spec.Arguments[index])
 		arguments[index] = formatArgument(call.Entry, index, argumentType)
 		if argumentType == event.ArgumentDescriptor && call.Target != "" && index == 0 {
-			arguments[index] += "<" + Escape(call.Target) + ">"
+			arguments[index] += "<" + f.FormatText(call.Target) + ">"
 		}
 	}
 	arguments = slices.DeleteFunc(arguments, func(argument string) bool { return argument == "" })
@@ -228,6 +230,9 @@ func (f *Formatter) formatBuffer(call Call, buffer argumentBuffer) string {
 		}
 		return "[" + strings.Join(texts, ", ") + "]"
 	case event.RolePayload:
+		if call.IsSecret && !f.Reveal {
+			return Mask
+		}
 		for index, payload := range buffer.contents {
 			texts[index] = f.FormatPayload(payload)
 		}

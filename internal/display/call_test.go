@@ -22,7 +22,7 @@ func TestFormatCall(t *testing.T) {
 	}
 	sleep := &event.Event{Kind: event.KindEntry, Call: unix.SYS_PSELECT6, Arguments: [6]uint64{4: 1}, Buffers: timeout(2)}
 	for _, test := range [][2]string{
-		{(&Formatter{}).FormatCall(Call{newWrite("a\n"), &event.Event{Kind: event.KindExit, Result: -32}, "pipe"}), `write(3<pipe>, "a\n", 2) = -1 EPIPE (broken pipe)`},
+		{(&Formatter{}).FormatCall(Call{Entry: newWrite("a\n"), Exit: &event.Event{Kind: event.KindExit, Result: -32}, Target: "pipe"}), `write(3<pipe>, "a\n", 2) = -1 EPIPE (broken pipe)`},
 		{(&Formatter{}).FormatEvent(exec), `execve("/bin/sh", ["sh"], /* 1 variable */)`},
 		{(&Formatter{Reveal: true}).FormatEvent(exec), `execve("/bin/sh", ["sh"], ["SITE=ams"])`},
 		{(&Formatter{}).FormatCall(Call{Entry: sleep, Exit: &event.Event{Kind: event.KindExit, Buffers: timeout(0)}}), `pselect6(0, NULL, NULL, NULL, 2.000000000s) = 0 (timeout)`},

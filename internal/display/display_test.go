@@ -59,9 +59,39 @@ func TestMaskBytes(t *testing.T) {
 
 func TestKnownSecretIsMaskedBeforeTruncation(t *testing.T) {
 	formatter := Formatter{PayloadLimit: 8}
-	formatter.AddEnvironmentSecrets([]string{"DEVICE_PASSWORD=opensesame", "DEVICE=sw-1"})
+	formatter.AddSecrets([]string{"opensesame", "sw"})
 	if actual, expected := formatter.FormatPayload([]byte("sw-1 opensesame\n")), `"sw-1 ***"...`; actual != expected {
 		t.Errorf("FormatPayload = %s, expected %s", actual, expected)
+	}
+}
+
+func TestListVariableSecrets(t *testing.T) {
+	for variable, expected := range map[string]string{
+		"DEVICE_PASSWORD=opensesame": "opensesame", "MYSQL_PWD=opensesame": "opensesame", "DATABASE_URL=postgres://ops:opensesame@db/net": "opensesame",
+		"STRIPE_KEY=0123456789abcdef": "0123456789abcdef", "LOCK_KEY=vlan/12": "", "TLS_KEY=/etc/ssl/private/host.key": "", "PWD=/home/ops": "", "DEVICE=sw-1": "",
+	} {
+		if actual := strings.Join(ListVariableSecrets(variable), " "); actual != expected {
+			t.Errorf("ListVariableSecrets(%q) = %q, expected %q", variable, actual, expected)
+		}
+	}
+}
+
+func TestLineOfAKeyFileIsMaskedWithoutItsHeader(t *testing.T) {
+	var formatter Formatter
+	digest := strings.Repeat("0123456789abcdef", 4)
+	if actual := formatter.FormatText(strings.Repeat("MC4CAQAw", 8)) + formatter.FormatText(digest); actual != Mask+digest {
+		t.Errorf("formatted %q, expected %q", actual, Mask+digest)
+	}
+}
+
+func TestLongTableIsWrittenBeforeFlush(t *testing.T) {
+	var output strings.Builder
+	table := NewTable(&output)
+	for row := range maxBufferedRowCount {
+		table.AddRow(row, "cell")
+	}
+	if lineCount := strings.Count(output.String(), "\n"); lineCount != maxBufferedRowCount {
+		t.Errorf("%d rows were written, expected %d", lineCount, maxBufferedRowCount)
 	}
 }
 

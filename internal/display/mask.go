@@ -3,7 +3,6 @@ package display
 import (
 	"bytes"
 	"cmp"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,11 +12,8 @@ import (
 // Mask replaces a secret. Its length does not depend on the secret.
 const Mask = "***"
 
-// minSecretLength keeps short values, such as TOKEN_TTL=60, from masking unrelated text.
-const minSecretLength = 4
-
 // secretName matches the end of an identifier whose value is confidential.
-const secretName = `(?:pass(?:word|wd|phrase)|pgpass|sshpass|[_-]pass|[_-]auth|secret|token|(?:api|access|private|secret|auth)[_-]?key|community|credentials?)`
+const secretName = `(?:pass(?:word|wd|phrase)|pgpass|sshpass|[_-]pass|[_-]pwd|[_-]auth|secret|token|(?:api|access|private|secret|auth)[_-]?key|community|credentials?)`
 
 // In each pattern, every capture group is a secret. They are compiled on first use
 // because `reprise record` runs before every script and never needs them.
@@ -61,19 +57,11 @@ var getSecretNamePattern = sync.OnceValue(func() *regexp.Regexp {
 
 // secretHints has a substring of every match of getSecretPatterns, in lower case. Most
 // payloads contain none and skip the regular expressions.
-var secretHints = []string{"pass", "auth", "secret", "token", "key", "community", "credential",
+var secretHints = []string{"pass", "pwd", "auth", "secret", "token", "key", "community", "credential",
 	"login", "cookie", "bearer", "://", "identified", "p\x00\x00", "\x02\x01"}
 
 var statusWords = []string{"failed", "failure", "error", "denied", "refused", "rejected", "invalid", "incorrect", "expired",
 	"required", "missing", "succeeded", "successful", "ok", "none", "null"}
-
-// passwordOptions lists, for each program, the short options that take a password.
-var passwordOptions = map[string][]string{
-	"sshpass": {"-p"}, "mysql": {"-p"}, "ipmitool": {"-P"}, "redis-cli": {"-a"}, "curl": {"-u", "--user"},
-	"etcdctl": {"--user"}, "snmpget": snmpOptions, "snmpset": snmpOptions, "snmpwalk": snmpOptions, "snmpbulkwalk": snmpOptions,
-}
-
-var snmpOptions = []string{"-c", "-A", "-X"}
 
 // IsSecretName reports whether a variable, option or key with this name holds a secret.
 func IsSecretName(name string) bool {
@@ -93,29 +81,6 @@ type Formatter struct {
 	PayloadLimit int
 
 	secrets []string
-}
-
-// AddSecret masks value wherever it appears. It must not run concurrently with formatting.
-func (f *Formatter) AddSecret(value string) {
-	if len(value) >= minSecretLength && !slices.Contains(f.secrets, value) {
-		f.secrets = append(slices.Clip(f.secrets), value)
-	}
-}
-
-// AddEnvironmentSecrets calls AddSecret for each NAME=VALUE whose name denotes a secret.
-func (f *Formatter) AddEnvironmentSecrets(environment []string) {
-	for _, variable := range environment {
-		if name, value, _ := strings.Cut(variable, "="); IsSecretName(name) {
-			f.AddSecret(value)
-		}
-	}
-}
-
-// AddArgvSecrets calls AddSecret for the value of each password option in argv.
-func (f *Formatter) AddArgvSecrets(argv []string) {
-	for index, offset := range findArgvSecrets(argv) {
-		f.AddSecret(argv[index][offset:])
-	}
 }
 
 // MaskBytes returns content with each secret replaced by Mask. It does not modify content.
@@ -150,8 +115,16 @@ func (f *Formatter) findSecrets(content []byte) (spans [][2]int) {
 			spans = append(spans, [2]int{offset - len(secret), offset})
 		}
 	}
+	return append(spans, matchSecretPatterns(content)...)
+}
+
+// matchSecretPatterns returns the spans of content that their context identifies as secrets.
+func matchSecretPatterns(content []byte) (spans [][2]int) {
+	if line := bytes.TrimRight(content, "\r\n"); isKeyFileLine(line) {
+		return [][2]int{{0, len(line)}}
+	}
 	if !hasSecretHint(string(content)) {
-		return spans
+		return nil
 	}
 	for _, pattern := range getSecretPatterns() {
 		for _, match := range pattern.FindAllSubmatchIndex(content, -1) {
@@ -165,47 +138,37 @@ func (f *Formatter) findSecrets(content []byte) (spans [][2]int) {
 	return spans
 }
 
+// isKeyFileLine recognizes a full base64 line of a PEM or OpenSSH key, since output is
+// shown line by line, apart from the header of the key. Mixed case excludes hex digests.
+func isKeyFileLine(line []byte) bool {
+	const pemLineLength, openSSHLineLength = 64, 70
+	const lowercase, uppercase = "abcdefghijklmnopqrstuvwxyz", "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	return (len(line) == pemLineLength || len(line) == openSSHLineLength) && bytes.ContainsAny(line, lowercase) && bytes.ContainsAny(line, uppercase) &&
+		len(bytes.Trim(line, lowercase+uppercase+"0123456789+/=")) == 0
+}
+
+var getPromptPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(?:pass(?:word|phrase|code)|secret)[^\r\n]{0,80}: *\z`)
+})
+
+// getTail returns the end of a message, which decides what the answer to it holds.
+func getTail(message []byte) []byte {
+	const tailSize = 128
+	return message[max(len(message)-tailSize, 0):]
+}
+
+// IsSecretPrompt reports whether a received message ends with a prompt such as "Password: ".
+func IsSecretPrompt(received []byte) bool {
+	return bytes.HasSuffix(bytes.TrimRight(received, " "), []byte(":")) && getPromptPattern().Match(getTail(received))
+}
+
+// IsSecretQuery reports whether a sent message ends with the name of a secret, as in "GET sw1/password".
+func IsSecretQuery(sent []byte) bool { return IsSecretName(string(bytes.TrimSpace(getTail(sent)))) }
+
 // isStatusText keeps messages such as "login failed" and "token: expired" readable.
 func isStatusText(value []byte) bool {
 	word, _, _ := bytes.Cut(value, []byte(" "))
 	return slices.Contains(statusWords, strings.ToLower(string(bytes.TrimRight(word, ":.,"))))
-}
-
-// MaskArgv returns a copy of argv with the secrets masked and nothing escaped.
-func (f *Formatter) MaskArgv(argv []string) []string {
-	masked := append([]string{}, argv...)
-	if f.Reveal {
-		return masked
-	}
-	for index, offset := range findArgvSecrets(argv) {
-		masked[index] = argv[index][:offset] + Mask
-	}
-	for index, argument := range masked {
-		masked[index] = string(f.MaskBytes([]byte(argument)))
-	}
-	return masked
-}
-
-// findArgvSecrets maps the index of each argument that ends with a secret to its offset.
-func findArgvSecrets(argv []string) map[int]int {
-	offsets := map[int]int{}
-	var options []string
-	for index, argument := range argv {
-		if programOptions, isKnown := passwordOptions[path.Base(argument)]; isKnown {
-			options = programOptions
-		}
-		name, value, hasValue := strings.Cut(argument, "=")
-		isSecretOption := IsSecretName(name) || slices.Contains(options, name)
-		switch {
-		case isSecretOption && hasValue:
-			offsets[index] = len(argument) - len(value)
-		case isSecretOption && strings.HasPrefix(name, "-") && index+1 < len(argv):
-			offsets[index+1] = 0
-		case len(argument) > 2 && slices.Contains(options, argument[:2]):
-			offsets[index] = 2
-		}
-	}
-	return offsets
 }
 
 // FormatText masks and escapes text.
@@ -229,21 +192,4 @@ func (f *Formatter) FormatPayload(payload []byte) string {
 		return Quote(masked[:min(len(masked), f.PayloadLimit)], 0) + "..."
 	}
 	return Quote(f.MaskBytes(payload), f.PayloadLimit)
-}
-
-// FormatValue is FormatPayload for the value of a named key or variable.
-func (f *Formatter) FormatValue(name string, value []byte) string {
-	if !f.Reveal && IsSecretName(name) {
-		return Mask
-	}
-	return f.FormatPayload(value)
-}
-
-// FormatArgv returns argv as a masked and escaped shell command.
-func (f *Formatter) FormatArgv(argv []string) string {
-	words := f.MaskArgv(argv)
-	for index, word := range words {
-		words[index] = QuoteShellWord(word)
-	}
-	return strings.Join(words, " ")
 }

@@ -2,6 +2,7 @@ package display
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,9 +10,14 @@ import (
 	"text/tabwriter"
 )
 
+// maxBufferedRowCount bounds the memory of a table. A longer one is aligned in parts.
+const maxBufferedRowCount = 4096
+
 // Table aligns columns. It escapes every cell.
 type Table struct {
-	writer *tabwriter.Writer
+	writer   *tabwriter.Writer
+	rowCount int
+	err      error
 }
 
 // NewTable starts a table, with a header row if there are column names.
@@ -34,12 +40,15 @@ func (t *Table) AddRow(cells ...any) {
 }
 
 func (t *Table) writeRow(texts []string) {
-	// The tabwriter buffers rows, and Flush reports a failed write.
-	_, _ = io.WriteString(t.writer, strings.TrimRight(strings.Join(texts, "\t"), "\t")+"\n")
+	_, err := io.WriteString(t.writer, strings.TrimRight(strings.Join(texts, "\t"), "\t")+"\n")
+	if t.rowCount++; err == nil && t.rowCount%maxBufferedRowCount == 0 {
+		err = t.writer.Flush()
+	}
+	t.err = cmp.Or(t.err, err)
 }
 
-// Flush writes the table.
-func (t *Table) Flush() error { return t.writer.Flush() }
+// Flush writes the rest of the table, and returns the first error of any write.
+func (t *Table) Flush() error { return cmp.Or(t.err, t.writer.Flush()) }
 
 // JSONWriter writes JSON Lines. It buffers, so callers end with Flush.
 type JSONWriter struct {
