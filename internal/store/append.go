@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
 	"time"
 
 	"reprise/internal/object"
 	"reprise/internal/storerpc"
 )
+
+// spaceCheckInterval is how long a check that found enough free space stays valid.
+const spaceCheckInterval = 10 * time.Millisecond
 
 // appendOperation is a validated append.
 type appendOperation struct {
@@ -165,14 +167,11 @@ func (e *engine) writeEntries(file *objectFile, operation appendOperation) ([]by
 		}
 	}
 	if file.written.Size == 0 {
-		err = e.disk.WriteAt(file.path, append(encodeHeader(file.key, object.Position{}), added...), 0)
+		err = file.appendBytes(e.disk, append(encodeHeader(file.key, object.Position{}), added...), 0)
 	} else {
-		err = e.disk.WriteAt(file.path, added, file.dataOffset+int64(file.written.Size))
+		err = file.appendBytes(e.disk, added, file.dataOffset+int64(file.written.Size))
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		e.fail(err)
-	}
-	if err != nil {
+	if e.checkWriteError(err) != nil {
 		// A partial write is harmless, since a retry overwrites it, but contentHash is ahead.
 		if file.key.Kind == object.KindBlob {
 			err = errors.Join(err, e.resetFile(file))
@@ -238,7 +237,7 @@ func (f *objectFile) hashContent(entries []byte, isFinal bool) error {
 // resetFile discards an unfinished upload.
 func (e *engine) resetFile(file *objectFile) error {
 	file.written = object.Position{}
-	if err := e.disk.Remove(file.path); !errors.Is(err, fs.ErrNotExist) {
+	if err := file.deleteFile(e.disk); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -255,71 +254,15 @@ func (e *engine) checkFreeSpace(kind object.Kind) error {
 	if quota := e.options.MaxStoredBytes; quota > 0 && storedBytes >= quota {
 		return fmt.Errorf("disk is full: %d bytes are stored, and the quota is %d", storedBytes, quota)
 	}
+	now := time.Now()
+	if checkTime := e.spaceCheckTime.Load(); checkTime != nil && now.Sub(*checkTime) < spaceCheckInterval {
+		return nil
+	}
 	freeBytes, err := e.disk.GetFreeBytes()
 	if err == nil && freeBytes < e.options.MinFreeBytes {
 		err = fmt.Errorf("disk is full: %d bytes are free, and %d are reserved", freeBytes, e.options.MinFreeBytes)
+	} else if err == nil {
+		e.spaceCheckTime.Store(new(now))
 	}
 	return err
-}
-
-// requestSync calls onDurable after a sync of the file that starts later than
-// this call. Concurrent requests share a sync. The caller holds file.mutex.
-func (e *engine) requestSync(file *objectFile, onDurable func(error)) {
-	file.syncWaiters = append(file.syncWaiters, onDurable)
-	if file.isSyncing {
-		return
-	}
-	file.isSyncing = true
-	e.tasks.running.Go(func() {
-		for {
-			file.mutex.Lock()
-			waiters := file.syncWaiters
-			file.syncWaiters, file.isSyncing = nil, len(waiters) > 0
-			file.mutex.Unlock()
-			if len(waiters) == 0 {
-				return
-			}
-			err := e.syncFile(file)
-			for _, waiter := range waiters {
-				waiter(err)
-			}
-		}
-	})
-}
-
-// syncFile makes the file durable without the journal, then notes that in its
-// slot. A failure ends the incarnation: the kernel may have dropped the pages,
-// and a second sync would succeed without writing them. Only one call per file
-// may run at a time, since the kernel reports such a failure only once.
-func (e *engine) syncFile(file *objectFile) error {
-	file.mutex.Lock()
-	position, isNew := file.written, file.syncedSize == 0
-	file.mutex.Unlock()
-	err := context.Cause(e.ctx)
-	if err == nil {
-		err = e.syncPath(file.path)
-	}
-	if err == nil && isNew {
-		err = e.syncPath(path.Dir(file.path))
-	}
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
-	if file.isRemoved {
-		return storerpc.CodeRemoved.Errorf("%s was removed", file.key)
-	}
-	if err != nil {
-		e.fail(err)
-		return err
-	}
-	file.syncedSize, file.journaledSize = position.Size, max(file.journaledSize, position.Size)
-	e.publishPosition(file, position)
-	// The slot only shortens recovery, so it needs no sync and its write may fail.
-	_ = e.disk.WriteAt(file.path, encodeSlot(position), int64(slotOffset))
-	return nil
-}
-
-func (e *engine) syncPath(path string) error {
-	start := time.Now()
-	defer func() { e.metrics.syncSeconds.Observe(time.Since(start).Seconds()) }()
-	return e.disk.Sync(path)
 }

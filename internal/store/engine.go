@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"reprise/internal/object"
 	"reprise/internal/storerpc"
@@ -22,6 +24,8 @@ type engine struct {
 	tasks       taskGroup
 	journal     *journal
 	peers       [2]*peer
+	// spaceCheckTime is when the disk last had enough free space.
+	spaceCheckTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	view  storerpc.View

@@ -27,21 +27,21 @@ const (
 
 // objectFile is one object and its file.
 type objectFile struct {
+	bufferedFile
 	key        object.Key
-	path       string
 	dataOffset int64
 
 	// mutex serializes writes and protects the next fields. It is taken before
 	// engine.mutex, and is never held during a sync.
-	mutex         sync.Mutex
-	written       object.Position // end of the file's valid entries
-	journaledSize uint64          // prefix that is durable or queued in the journal
-	syncedSize    uint64          // prefix that the file itself holds durably
-	writeTime     time.Time
-	contentHash   hash.Hash     // of a blob that is being uploaded
-	syncWaiters   []func(error) // for the next sync of the file
-	isSyncing     bool
-	isRemoved     bool
+	mutex             sync.Mutex
+	written           object.Position // end of the file's valid entries
+	journaledSize     uint64          // prefix that is durable or queued in the journal
+	writeTime         time.Time
+	contentHash       hash.Hash     // of a blob that is being uploaded
+	syncWaiters       []func(error) // for the next sync of the file
+	isSyncing         bool
+	hasDirectoryEntry bool // durably
+	isRemoved         bool
 
 	// engine.mutex protects the remaining fields.
 	durable        object.Position // what listings show; zero until a final entry, except for streams
@@ -54,7 +54,9 @@ func newObjectFile(key object.Key) *objectFile {
 	encodedKey := encodeKey(key)
 	digest := sha256.Sum256(encodedKey)
 	name := hex.EncodeToString(digest[:20])
-	return &objectFile{key: key, path: "objects-" + name[:1] + "/" + name, dataOffset: int64(slotOffset + slotSize + len(encodedKey))}
+	file := &objectFile{key: key, dataOffset: int64(slotOffset + slotSize + len(encodedKey))}
+	file.path = "objects-" + name[:1] + "/" + name
+	return file
 }
 
 func getDirectoryName(index int) string { return fmt.Sprintf("objects-%x", index) }
@@ -127,7 +129,7 @@ func (f *objectFile) readEntries(disk Disk, offset, end, limit uint64) ([]byte, 
 // readBytes reads up to size bytes of entries. A truncated file gives fewer.
 func (f *objectFile) readBytes(disk Disk, offset, size uint64) ([]byte, error) {
 	buffer := make([]byte, size)
-	count, err := disk.ReadAt(f.path, buffer, f.dataOffset+int64(offset))
+	count, err := f.readAt(disk, buffer, f.dataOffset+int64(offset))
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}

@@ -12,10 +12,7 @@ import (
 	"strconv"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"reprise/internal/object"
-	"reprise/internal/storerpc"
 )
 
 const (
@@ -23,7 +20,6 @@ const (
 	journalVersion       = 1
 	journalHeaderSize    = 8
 	maxJournalSize       = 64 << 20 // starts a checkpoint
-	checkpointSyncCount  = 16       // files that a checkpoint syncs concurrently
 	maxJournalRecordSize = 1 << 20
 )
 
@@ -48,6 +44,7 @@ type journalFile struct {
 
 type journalWaiter struct {
 	file      *objectFile
+	startSize uint64
 	end       object.Position
 	onDurable func(error)
 }
@@ -89,7 +86,7 @@ func (j *journal) addRecord(file *objectFile, from object.Position, entries []by
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.buffer = appendJournalRecord(j.buffer, file.key, from, entries)
-	j.waiters = append(j.waiters, journalWaiter{file: file, end: file.written, onDurable: onDurable})
+	j.waiters = append(j.waiters, journalWaiter{file: file, startSize: from.Size, end: file.written, onDurable: onDurable})
 	if !j.isFlushing {
 		j.isFlushing = true
 		j.engine.tasks.running.Go(j.flushRecords)
@@ -123,17 +120,17 @@ func (j *journal) flushRecords() {
 		if target.err != nil || target.size >= maxJournalSize {
 			j.checkpointWakeup.notify()
 		}
-		// After a failure the object files, which have the same bytes, are synced instead.
-		var syncs sync.WaitGroup
 		for _, waiter := range waiters {
-			if target.err == nil {
+			// A record whose predecessor was lost with a failed journal file makes nothing durable.
+			if _, durable := j.engine.findFile(waiter.file.key); target.err == nil && durable.Size >= waiter.startSize {
 				j.engine.publishPosition(waiter.file, waiter.end)
 				waiter.onDurable(nil)
 			} else {
-				syncs.Go(func() { waiter.onDurable(j.engine.syncAndWait(waiter.file)) })
+				waiter.file.mutex.Lock()
+				j.engine.requestSync(waiter.file, waiter.onDurable)
+				waiter.file.mutex.Unlock()
 			}
 		}
-		syncs.Wait() // later records continue these
 	}
 }
 
@@ -153,16 +150,8 @@ func (j *journal) writeRecords(target *journalFile, records []byte) error {
 	return err
 }
 
-func (e *engine) syncAndWait(file *objectFile) error {
-	result := make(chan error, 1)
-	file.mutex.Lock()
-	e.requestSync(file, func(err error) { result <- err })
-	file.mutex.Unlock()
-	return <-result
-}
-
 // writeCheckpoint starts a new journal file, syncs the object files that
-// earlier ones cover, and deletes those.
+// earlier ones cover, and deletes those. After an error it can be repeated.
 func (j *journal) writeCheckpoint() error {
 	e := j.engine
 	j.mutex.Lock()
@@ -174,17 +163,10 @@ func (j *journal) writeCheckpoint() error {
 	currentPath := getJournalPath(j.current.number)
 	j.mutex.Unlock()
 
-	var syncs errgroup.Group
-	syncs.SetLimit(checkpointSyncCount)
-	for _, file := range files {
-		syncs.Go(func() error {
-			if err := e.syncAndWait(file); !errors.Is(err, storerpc.CodeRemoved) {
-				return err
-			}
-			return nil
-		})
-	}
-	if err := syncs.Wait(); err != nil {
+	if err := e.syncFiles(files); err != nil {
+		for _, file := range files {
+			e.markDirty(file)
+		}
 		return err
 	}
 	names, err := e.disk.ListDirectory(journalDirectory)

@@ -72,7 +72,7 @@ func (e *engine) loadFile(path string) error {
 		e.logger.Warn("ignoring unreadable object file", "path", path, "error", err)
 		return nil
 	}
-	file.written, file.syncedSize, file.journaledSize = synced, synced.Size, synced.Size
+	file.written, file.journaledSize, file.hasDirectoryEntry = synced, synced.Size, synced.Size > 0
 	e.mutex.Lock()
 	e.addFileLocked(file)
 	e.mutex.Unlock()

@@ -102,7 +102,7 @@ func (e *engine) scrubFile(file *objectFile, handleDamage damageHandler, throttl
 		return e.ctx.Err()
 	}
 	header := make([]byte, file.dataOffset)
-	_, err := e.disk.ReadAt(file.path, header, 0)
+	_, err := file.readAt(e.disk, header, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = e.classifyReadError(file, err); !errors.Is(err, storerpc.CodeRemoved) {
 			e.fail(err) // the directory was changed underneath the store; more may be lost
@@ -155,7 +155,9 @@ func (e *engine) repairEntries(file *objectFile, at object.Position, header []by
 	case replacement == nil:
 		err = fmt.Errorf("no peer supplied %s at offset %d", file.key, at.Size)
 	default:
-		err = e.disk.WriteAt(file.path, replacement, offset)
+		if err = file.flushBuffer(e.disk); err == nil {
+			err = e.disk.WriteAt(file.path, replacement, offset)
+		}
 	}
 	file.mutex.Unlock()
 	if err != nil {

@@ -13,15 +13,15 @@
 // read sequentially, and is freed by one unlink. Files describe themselves;
 // there is no index to damage.
 //
-// An append is written to its file at once. A large one is then made durable by
-// a sync of that file. A small one is also copied to journal/NUMBER, so that one
-// sync confirms appends to any number of files:
+// A large append is written to its file and made durable by a sync of that file.
+// A small one waits in the file's write buffer (buffer.go) and is copied to
+// journal/NUMBER, so that one write and one sync confirm appends to any number of files:
 //
 //	0  u32  CRC-32C of the rest of the record
 //	4  u32  length of what follows
 //	8       version 1, key, starting position, entries
 //
-// A checkpoint syncs those files and deletes the journal. Recovery reads each
+// A checkpoint writes and syncs those files and deletes the journal. Recovery reads each
 // header, verifies the entries past its slot and replays the journal.
 //
 // # Replication
@@ -54,10 +54,11 @@ import (
 )
 
 const (
-	checkpointInterval = 30 * time.Second
-	sweepInterval      = time.Second
-	minRecoveryDelay   = 100 * time.Millisecond
-	maxRecoveryDelay   = 10 * time.Second
+	checkpointInterval   = 30 * time.Second
+	checkpointRetryDelay = time.Second
+	sweepInterval        = time.Second
+	minRecoveryDelay     = 100 * time.Millisecond
+	maxRecoveryDelay     = 10 * time.Second
 )
 
 var errStopped = errors.New("store is stopping")
@@ -219,7 +220,12 @@ func (e *engine) runTasks(ctx context.Context) {
 		case <-time.After(checkpointInterval):
 		}
 		if err := e.journal.writeCheckpoint(); err != nil {
-			e.fail(err)
+			e.logger.Error("checkpoint failed; keeping the journal", "error", err)
+			select {
+			case <-e.ctx.Done():
+			case <-ctx.Done():
+			case <-time.After(checkpointRetryDelay):
+			}
 		}
 		if ctx.Err() != nil {
 			e.fail(errStopped)
