@@ -151,7 +151,10 @@ func (s *Store) recoverEngine() {
 
 // Serve is Run with a TLS server on listener.
 func (s *Store) Serve(ctx context.Context, listener net.Listener) {
-	server := transport.Server{Identity: s.options.Identity, Protocol: storerpc.Protocol, Logger: s.logger, Handler: s.handleMessage}
+	server := transport.Server{
+		Identity: s.options.Identity, Protocol: storerpc.Protocol, Logger: s.logger,
+		Handler: s.handleMessage, HasSmallReply: storerpc.IsAppend,
+	}
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(ctx, listener) })
 	s.Run(ctx)

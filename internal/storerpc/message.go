@@ -122,6 +122,11 @@ func (r *Request) Encode() [][]byte {
 	return append([][]byte{encoder.Buffer}, r.Payload...)
 }
 
+// IsAppend reports whether encoded is a MethodAppend request.
+func IsAppend(encoded []byte) bool {
+	return Method((&object.Decoder{Buffer: encoded}).GetUint()) == MethodAppend
+}
+
 // DecodeRequest parses a request. Its payload aliases encoded.
 func DecodeRequest(encoded []byte) (*Request, error) {
 	decoder := object.Decoder{Buffer: encoded}

@@ -173,6 +173,9 @@ func (c *Client) writeRequests(ctx context.Context, current *session, connection
 		requests, size := current.queue, current.queuedBytes
 		current.queue = nil
 		c.mutex.Unlock()
+		if len(requests) == 0 {
+			continue
+		}
 		if err := writer.writeFrames(requests); err != nil {
 			return err
 		}

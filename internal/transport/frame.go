@@ -31,8 +31,6 @@ const (
 type frame struct {
 	callID uint64
 	parts  [][]byte
-	// request is the buffer to release once a reply, which may alias it, is written.
-	request []byte
 }
 
 func (f frame) getSize() int {

@@ -19,6 +19,8 @@ import (
 // Limits on unanswered requests. Past them the server stops reading.
 const (
 	maxConnectionCalls = 64
+	// smallCallsPerCall requests with small replies count as one call.
+	smallCallsPerCall  = 256
 	maxConnectionBytes = 2 * MaxMessageSize
 	maxServerBytes     = 256 << 20
 	acceptRetryDelay   = 50 * time.Millisecond
@@ -35,7 +37,10 @@ type Server struct {
 	Identity *pki.Identity
 	Protocol string // ALPN name, including the version
 	Handler  Handler
-	Logger   *slog.Logger
+	// HasSmallReply, if not nil, reports whether the reply to request is at most
+	// about as large as request. Many more such requests may be unanswered.
+	HasSmallReply func(request []byte) bool
+	Logger        *slog.Logger
 }
 
 // Serve handles connections until ctx ends, then closes them and listener.
@@ -77,12 +82,13 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, serv
 	}
 	caller := pki.GetPrincipal(state.PeerCertificates[0])
 
-	calls := semaphore.NewWeighted(maxConnectionCalls)
-	memory := semaphore.NewWeighted(maxConnectionBytes)
-	replies := make(chan frame, maxConnectionCalls)
+	replies := &replyQueue{
+		calls: semaphore.NewWeighted(maxConnectionCalls * smallCallsPerCall), memory: semaphore.NewWeighted(maxConnectionBytes),
+		wakeup: make(chan struct{}, 1),
+	}
 	go func() {
 		defer cancel()
-		writeReplies(ctx, connection, replies, calls)
+		replies.writeReplies(ctx, connection)
 	}()
 	for {
 		_ = connection.SetReadDeadline(time.Time{})
@@ -90,43 +96,82 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, serv
 		if err != nil {
 			return err
 		}
-		if calls.Acquire(ctx, 1) != nil || memory.Acquire(ctx, int64(size)) != nil || serverMemory.Acquire(ctx, int64(size)) != nil {
+		if replies.memory.Acquire(ctx, int64(size)) != nil || serverMemory.Acquire(ctx, int64(size)) != nil {
 			return ctx.Err()
 		}
-		request := allocateBuffer(size)
+		call := serverCall{request: allocateBuffer(size), weight: smallCallsPerCall}
 		_ = connection.SetReadDeadline(time.Now().Add(stallTimeout))
-		if _, err := io.ReadFull(connection, request); err != nil {
+		if _, err = io.ReadFull(connection, call.request); err == nil {
+			if s.HasSmallReply != nil && s.HasSmallReply(call.request) {
+				call.weight = 1
+			}
+			err = replies.calls.Acquire(ctx, call.weight)
+		}
+		if err != nil {
 			serverMemory.Release(int64(size))
 			return err
 		}
-		s.Handler(caller, request, func(parts ...[]byte) {
+		s.Handler(caller, call.request, func(parts ...[]byte) {
 			serverMemory.Release(int64(size))
-			memory.Release(int64(size))
-			replies <- frame{callID: callID, parts: parts, request: request}
+			replies.addReply(call, frame{callID: callID, parts: parts})
 		})
 	}
 }
 
-func writeReplies(ctx context.Context, connection *tls.Conn, replies <-chan frame, calls *semaphore.Weighted) {
+// serverCall is what a request holds until its reply, which may alias it, is written.
+type serverCall struct {
+	request []byte
+	weight  int64 // in replyQueue.calls
+}
+
+// replyQueue holds the unwritten replies of one connection, and its limits.
+type replyQueue struct {
+	calls, memory *semaphore.Weighted
+	wakeup        chan struct{}
+
+	mutex    sync.Mutex
+	answered []serverCall
+	frames   []frame
+}
+
+func (q *replyQueue) addReply(call serverCall, reply frame) {
+	q.mutex.Lock()
+	q.answered, q.frames = append(q.answered, call), append(q.frames, reply)
+	q.mutex.Unlock()
+	select {
+	case q.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (q *replyQueue) writeReplies(ctx context.Context, connection *tls.Conn) {
 	writer := newFrameWriter(connection)
 	for {
-		var batch []frame
 		select {
 		case <-ctx.Done():
 			return
-		case reply := <-replies:
-			batch = append(batch, reply)
+		case <-q.wakeup:
 		}
-		for size := batch[0].getSize(); len(replies) > 0 && size < socketWriteSize; size += batch[len(batch)-1].getSize() {
-			batch = append(batch, <-replies)
+		q.mutex.Lock()
+		answered, frames := q.answered, q.frames
+		q.answered, q.frames = nil, nil
+		q.mutex.Unlock()
+		for len(frames) > 0 { // each batch has its own deadline
+			count := 0
+			for size := 0; count < len(frames) && size < socketWriteSize; count++ {
+				size += frames[count].getSize()
+			}
+			_ = connection.SetWriteDeadline(time.Now().Add(stallTimeout))
+			if writer.writeFrames(frames[:count]) != nil {
+				return
+			}
+			for _, call := range answered[:count] {
+				q.memory.Release(int64(len(call.request)))
+				q.calls.Release(call.weight)
+				releaseBuffer(call.request)
+			}
+			clear(frames[:count])
+			answered, frames = answered[count:], frames[count:]
 		}
-		_ = connection.SetWriteDeadline(time.Now().Add(stallTimeout))
-		if writer.writeFrames(batch) != nil {
-			return
-		}
-		for _, reply := range batch {
-			releaseBuffer(reply.request)
-		}
-		calls.Release(int64(len(batch)))
 	}
 }
