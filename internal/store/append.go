@@ -166,10 +166,12 @@ func (e *engine) writeEntries(file *objectFile, operation appendOperation) ([]by
 			return nil, errors.Join(err, e.resetFile(file))
 		}
 	}
+	// Buffering pays only if other appends would wait for this one's file.
+	mayBuffer := operation.isReplayed || e.journal.isSharedWithOtherFile(file)
 	if file.written.Size == 0 {
-		err = file.appendBytes(e.disk, append(encodeHeader(file.key, object.Position{}), added...), 0)
+		err = file.appendBytes(e.disk, append(encodeHeader(file.key, object.Position{}), added...), 0, mayBuffer)
 	} else {
-		err = file.appendBytes(e.disk, added, file.dataOffset+int64(file.written.Size))
+		err = file.appendBytes(e.disk, added, file.dataOffset+int64(file.written.Size), mayBuffer)
 	}
 	if e.checkWriteError(err) != nil {
 		// A partial write is harmless, since a retry overwrites it, but contentHash is ahead.

@@ -20,14 +20,14 @@ type bufferedFile struct {
 
 // appendBytes adds data at offset, which must be the end of the previous
 // append. After an error the call can be repeated.
-func (f *bufferedFile) appendBytes(disk Disk, data []byte, offset int64) error {
+func (f *bufferedFile) appendBytes(disk Disk, data []byte, offset int64, mayBuffer bool) error {
 	f.bufferMutex.Lock()
 	defer f.bufferMutex.Unlock()
-	if len(f.buffer)+len(data) >= maxBufferSize {
+	if !mayBuffer || len(f.buffer)+len(data) >= maxBufferSize {
 		if err := f.flushLocked(disk); err != nil {
 			return err
 		}
-		if len(data) >= maxBufferSize/2 {
+		if !mayBuffer || len(data) >= maxBufferSize/2 {
 			return disk.WriteAt(f.path, data, offset)
 		}
 	}

@@ -32,6 +32,7 @@ type journal struct {
 	buffer     []byte
 	waiters    []journalWaiter
 	isFlushing bool
+	soleFile   *objectFile // the file of all records since isFlushing was set, or nil
 	current    *journalFile
 }
 
@@ -88,9 +89,18 @@ func (j *journal) addRecord(file *objectFile, from object.Position, entries []by
 	j.buffer = appendJournalRecord(j.buffer, file.key, from, entries)
 	j.waiters = append(j.waiters, journalWaiter{file: file, startSize: from.Size, end: file.written, onDurable: onDurable})
 	if !j.isFlushing {
-		j.isFlushing = true
+		j.isFlushing, j.soleFile = true, file
 		j.engine.tasks.running.Go(j.flushRecords)
+	} else if j.soleFile != file {
+		j.soleFile = nil
 	}
+}
+
+// isSharedWithOtherFile reports whether a record of file would join a group commit of other files.
+func (j *journal) isSharedWithOtherFile(file *objectFile) bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.isFlushing && j.soleFile != file
 }
 
 func (e *engine) markDirty(file *objectFile) {

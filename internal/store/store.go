@@ -14,8 +14,8 @@
 // there is no index to damage.
 //
 // A large append is written to its file and made durable by a sync of that file.
-// A small one waits in the file's write buffer (buffer.go) and is copied to
-// journal/NUMBER, so that one write and one sync confirm appends to any number of files:
+// A small one is copied to journal/NUMBER, so that one sync confirms appends to
+// any number of files, and under load it reaches its own file later (buffer.go):
 //
 //	0  u32  CRC-32C of the rest of the record
 //	4  u32  length of what follows
