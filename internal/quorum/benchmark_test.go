@@ -61,4 +61,3 @@ func BenchmarkReadTinySegments(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N)*segmentCount/b.Elapsed().Seconds(), "segments/s")
 }
-

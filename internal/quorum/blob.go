@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -65,30 +66,36 @@ func (c *Client) SaveBlobs(ctx context.Context, run string, blobs []Blob) error 
 }
 
 // writeLink returns a confirmation that one store has both the link and its blobs.
+// Hundreds of hosts may start with the same new code, so it uploads a random part
+// of what is missing, and then asks again.
 func (c *Client) writeLink(ctx context.Context, member *member, link *storerpc.Request, contents map[Hash]Content) (*storerpc.Response, error) {
-	response, err := c.callMember(ctx, member, link)
-	if err != nil || len(response.Payload) == 0 {
-		return response, err
+	isUploaded := map[Hash]bool{}
+	for roundSize := uploadConcurrency; ; roundSize *= 2 {
+		response, err := c.callMember(ctx, member, link)
+		if err != nil || len(response.Payload) == 0 {
+			return response, err
+		}
+		missing, err := object.DecodeHashes(response.Payload)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(missing, func(hash Hash) bool { return isUploaded[hash] }) {
+			return nil, errors.New("blobs are still missing after their upload")
+		}
+		rand.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
+		uploads, uploadContext := errgroup.WithContext(ctx)
+		uploads.SetLimit(uploadConcurrency)
+		for _, hash := range missing[:min(roundSize, len(missing))] {
+			isUploaded[hash] = true
+			uploads.Go(func() error {
+				_, err := c.uploadContent(uploadContext, member, object.GetBlobKey(hash), contents[hash])
+				return err
+			})
+		}
+		if err := uploads.Wait(); err != nil {
+			return nil, err
+		}
 	}
-	missing, err := object.DecodeHashes(response.Payload)
-	if err != nil {
-		return nil, err
-	}
-	uploads, uploadContext := errgroup.WithContext(ctx)
-	uploads.SetLimit(uploadConcurrency)
-	for _, hash := range missing {
-		uploads.Go(func() error {
-			_, err := c.uploadContent(uploadContext, member, object.GetBlobKey(hash), contents[hash])
-			return err
-		})
-	}
-	if err := uploads.Wait(); err != nil {
-		return nil, err
-	}
-	if response, err = c.callMember(ctx, member, link); err == nil && len(response.Payload) != 0 {
-		err = errors.New("blobs are still missing after their upload")
-	}
-	return response, err
 }
 
 // PutDerived saves a large immutable object of run. As with PutRecord, a name
@@ -132,7 +139,7 @@ func (c *Client) uploadContent(ctx context.Context, member *member, key object.K
 			}
 		}
 		if position.IsFinal || position.Size-request.Position.Size >= uploadBatchSize {
-			response, err := c.callMember(ctx, member, request)
+			response, err := c.callConnection(ctx, member.uploadConnection, request)
 			if err != nil || position.IsFinal {
 				return response, err
 			}

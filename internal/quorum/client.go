@@ -98,6 +98,8 @@ type group struct {
 type member struct {
 	name       string
 	connection storerpc.Connection
+	// uploadConnection keeps megabytes of code from delaying a registration or a segment.
+	uploadConnection storerpc.Connection
 }
 
 // NewClient validates config and returns a client. It connects on first use.
@@ -118,7 +120,7 @@ func NewClient(config Config) (*Client, error) {
 		}
 		added := &group{name: configured.Name}
 		for index, endpoint := range configured.Stores {
-			added.members[index] = &member{name: endpoint.Name, connection: config.Dialer(endpoint)}
+			added.members[index] = &member{name: endpoint.Name, connection: config.Dialer(endpoint), uploadConnection: config.Dialer(endpoint)}
 		}
 		added.preferred.Store(rand.Int32N(GroupSize)) // spreads the readers
 		client.groups = append(client.groups, added)
@@ -137,6 +139,7 @@ func (c *Client) Close() {
 	for _, group := range c.groups {
 		for _, member := range group.members {
 			member.connection.Close()
+			member.uploadConnection.Close()
 		}
 	}
 }
@@ -189,9 +192,13 @@ func (c *Client) findMember(name string) (*member, error) {
 }
 
 func (c *Client) callMember(ctx context.Context, member *member, request *storerpc.Request) (*storerpc.Response, error) {
+	return c.callConnection(ctx, member.connection, request)
+}
+
+func (c *Client) callConnection(ctx context.Context, connection storerpc.Connection, request *storerpc.Request) (*storerpc.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	return storerpc.Call(ctx, member.connection, request)
+	return storerpc.Call(ctx, connection, request)
 }
 
 func (m *member) wrapError(err error) error {
