@@ -96,11 +96,11 @@ func (c *Client) Repair(ctx context.Context, run *Run) error {
 }
 
 func (c *Client) listRuns(ctx context.Context, name string, recordPrefixes []string) ([]*Run, bool, error) {
-	listings := make([][]listing, len(c.groups))
+	listings, areVerified := make([][]listing, len(c.groups)), make([]bool, len(c.groups))
 	var requests errgroup.Group
 	for index, group := range c.groups {
 		requests.Go(func() (err error) {
-			listings[index], err = c.listGroup(ctx, group, storerpc.Request{Method: storerpc.MethodList, Run: name, Prefixes: recordPrefixes})
+			listings[index], areVerified[index], err = c.listGroup(ctx, group, storerpc.Request{Method: storerpc.MethodList, Run: name, Prefixes: recordPrefixes})
 			return err
 		})
 	}
@@ -108,9 +108,8 @@ func (c *Client) listRuns(ctx context.Context, name string, recordPrefixes []str
 		return nil, false, err
 	}
 	var objects []Object
-	areAllVerified := true
+	areAllVerified := !slices.Contains(areVerified, false)
 	for index, group := range c.groups {
-		areAllVerified = areAllVerified && areListingsVerified(listings[index])
 		for _, merged := range mergeListings(listings[index], c.isQuorum) {
 			merged.group = group
 			if !merged.hasData && storerpc.NeedsData(merged.Key, recordPrefixes) { // damaged where it was listed
@@ -126,8 +125,19 @@ func (c *Client) listRuns(ctx context.Context, name string, recordPrefixes []str
 	return runs, areAllVerified, err
 }
 
-// listGroup returns as soon as the listings are verified, or else when every store has answered or failed.
-func (c *Client) listGroup(ctx context.Context, group *group, request storerpc.Request) ([]listing, error) {
+// listGroup lists a second time if only that can verify the answers.
+func (c *Client) listGroup(ctx context.Context, group *group, request storerpc.Request) ([]listing, bool, error) {
+	listings, err := c.collectListings(ctx, group, request)
+	var earlier []uint64
+	if len(listings) == GroupSize && countCaughtUp(listings) < 2 {
+		earlier = getIncarnations(listings)
+		listings, err = c.collectListings(ctx, group, request)
+	}
+	return listings, isVerified(countCaughtUp(listings), getIncarnations(listings), earlier), err
+}
+
+// collectListings returns as soon as two caught-up stores have answered, or else when every store has answered or failed.
+func (c *Client) collectListings(ctx context.Context, group *group, request storerpc.Request) ([]listing, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -147,7 +157,7 @@ func (c *Client) listGroup(ctx context.Context, group *group, request storerpc.R
 	for range members {
 		if next := <-outcomes; next.err != nil {
 			failures = append(failures, next.err)
-		} else if listings = append(listings, next.listing); areListingsVerified(listings) {
+		} else if listings = append(listings, next.listing); countCaughtUp(listings) >= 2 {
 			break
 		}
 	}

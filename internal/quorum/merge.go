@@ -18,20 +18,29 @@ type listing struct {
 }
 
 // isVerified reports whether answers must include a store that holds each saved
-// object. Two caught-up stores intersect every quorum; all three include the
-// second holder if one has lost its disk.
-func isVerified(caughtUpCount, answerCount int) bool {
-	return caughtUpCount >= 2 || answerCount == GroupSize
+// object. Two caught-up stores intersect every quorum. All three include the
+// second holder if one has lost its disk, but only if their incarnations ran at
+// the same time: otherwise A can answer from an empty disk and catch up, and B
+// can then lose its disk and answer. Answers to an earlier request prove that.
+func isVerified(caughtUpCount int, incarnations, earlierIncarnations []uint64) bool {
+	isNew := func(incarnation uint64) bool { return !slices.Contains(earlierIncarnations, incarnation) }
+	return caughtUpCount >= 2 || (len(incarnations) == GroupSize && !slices.ContainsFunc(incarnations, isNew))
 }
 
-func areListingsVerified(listings []listing) bool {
-	caughtUpCount := 0
+func countCaughtUp(listings []listing) (count int) {
 	for _, listing := range listings {
 		if listing.isCaughtUp {
-			caughtUpCount++
+			count++
 		}
 	}
-	return isVerified(caughtUpCount, len(listings))
+	return count
+}
+
+func getIncarnations(listings []listing) (incarnations []uint64) {
+	for _, listing := range listings {
+		incarnations = append(incarnations, listing.view.Own)
+	}
+	return incarnations
 }
 
 // reportedCopy is an object as one store listed it.

@@ -173,11 +173,32 @@ func (c *Client) readEntries(ctx context.Context, method storerpc.Method, key ob
 // fetchBatch returns the first valid answer of any store. It asks the next
 // store when one fails or is slow, starting in the group that key selects.
 func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) ([]fetchedEntry, error) {
+	first := absence{}
+	batch, err := c.askStores(ctx, request, first, nil)
+	if err != nil && !errors.Is(err, ErrNotFound) && c.isAbsent(first, first) { // see isVerified
+		return c.askStores(ctx, request, absence{}, first)
+	}
+	return batch, err
+}
+
+// absence holds, as empty listings, the answers of stores that lack an object.
+type absence map[*group][]listing
+
+func (c *Client) isAbsent(answers, earlier absence) bool {
+	return !slices.ContainsFunc(c.groups, func(group *group) bool {
+		caughtUpCount := countCaughtUp(answers[group])
+		return caughtUpCount < len(c.getReadMembers(group)) && !isVerified(caughtUpCount, getIncarnations(answers[group]), getIncarnations(earlier[group]))
+	})
+}
+
+// askStores is one attempt of fetchBatch. It fills answers.
+func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answers, earlier absence) ([]fetchedEntry, error) {
 	type outcome struct {
-		group  *group
-		member *member
-		batch  []fetchedEntry
-		err    error
+		response *storerpc.Response
+		group    *group
+		member   *member
+		batch    []fetchedEntry
+		err      error
 	}
 	var candidates []outcome
 	home := slices.Index(c.groups, c.selectGroup(request.Key))
@@ -190,18 +211,11 @@ func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) ([]f
 	defer cancel()
 	outcomes := make(chan outcome, len(candidates))
 	var failures []error
-	absentCounts, unknownCounts := map[*group]int{}, map[*group]int{}
-	isAbsent := func() bool {
-		return !slices.ContainsFunc(c.groups, func(group *group) bool {
-			return !isVerified(absentCounts[group], absentCounts[group]+unknownCounts[group]) && absentCounts[group] < len(c.getReadMembers(group))
-		})
-	}
 	for startedCount := 0; len(failures) < len(candidates); {
 		if startedCount < len(candidates) {
 			go func(candidate outcome) {
-				var response *storerpc.Response
-				if response, candidate.err = c.callMember(ctx, candidate.member, request); candidate.err == nil {
-					candidate.batch, candidate.err = decodeBatch(request, response.Payload)
+				if candidate.response, candidate.err = c.callMember(ctx, candidate.member, request); candidate.err == nil {
+					candidate.batch, candidate.err = decodeBatch(request, candidate.response.Payload)
 				}
 				outcomes <- candidate
 			}(candidates[startedCount])
@@ -210,7 +224,7 @@ func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) ([]f
 		select {
 		case <-time.After(hedgeDelay):
 			// The remaining stores, which could hold an unsaved copy, had their chance.
-			if startedCount == len(candidates) && isAbsent() {
+			if startedCount == len(candidates) && c.isAbsent(answers, earlier) {
 				return nil, fmt.Errorf("read %s: %w", request.Key, ErrNotFound)
 			}
 		case next := <-outcomes:
@@ -218,16 +232,17 @@ func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) ([]f
 				next.group.preferred.Store(int32(slices.Index(next.group.members[:], next.member)))
 				return next.batch, nil
 			}
-			if errors.Is(next.err, ErrNotFound) {
-				absentCounts[next.group]++
+			isNotFound := errors.Is(next.err, ErrNotFound)
+			if isNotFound || errors.Is(next.err, storerpc.CodeUnknown) {
+				answers[next.group] = append(answers[next.group], listing{view: next.response.View, isCaughtUp: isNotFound})
+			}
+			if isNotFound {
 				next.err = errors.New("not found") // one store's answer must not match ErrNotFound
-			} else if errors.Is(next.err, storerpc.CodeUnknown) {
-				unknownCounts[next.group]++
 			}
 			failures = append(failures, next.member.wrapError(next.err))
 		}
 	}
-	if isAbsent() {
+	if c.isAbsent(answers, earlier) {
 		return nil, fmt.Errorf("read %s: %w", request.Key, ErrNotFound)
 	}
 	return nil, fmt.Errorf("read %s: %w", request.Key, joinErrors(failures))

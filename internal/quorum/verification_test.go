@@ -1,0 +1,60 @@
+package quorum_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"reprise/internal/quorum"
+	"reprise/internal/storerpc"
+)
+
+// scriptedConnection answers each request with the next response, and repeats the last.
+type scriptedConnection struct {
+	mutex     sync.Mutex
+	responses []storerpc.Response
+}
+
+func (*scriptedConnection) Close() {}
+
+func (c *scriptedConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	response := c.responses[0]
+	c.responses = c.responses[min(1, len(c.responses)-1):]
+	if request.Method == storerpc.MethodRead {
+		response.Code = map[bool]storerpc.Code{true: storerpc.CodeAbsent, false: storerpc.CodeUnknown}[response.IsCaughtUp]
+	}
+	go onResponse(&response, nil)
+}
+
+// newScriptedClient returns a client of three empty stores. Only C is caught up, and A answers with the given incarnations.
+func newScriptedClient(t *testing.T, incarnations []uint64) *quorum.Client {
+	connections := map[string]*scriptedConnection{
+		"A": {},
+		"B": {responses: []storerpc.Response{{View: storerpc.View{Own: 20}}}},
+		"C": {responses: []storerpc.Response{{View: storerpc.View{Own: 30}, IsCaughtUp: true}}},
+	}
+	for _, incarnation := range incarnations {
+		connections["A"].responses = append(connections["A"].responses, storerpc.Response{View: storerpc.View{Own: incarnation}})
+	}
+	client, err := quorum.NewClient(quorum.Config{
+		Groups: []quorum.Group{{Stores: []quorum.Endpoint{{Name: "A"}, {Name: "B"}, {Name: "C"}}}},
+		Dialer: func(endpoint quorum.Endpoint) storerpc.Connection { return connections[endpoint.Name] },
+	})
+	requireSuccess(t, err)
+	return client
+}
+
+// Two disks that are lost in turn can both answer one request as empty.
+func TestThreeAnswersProveAbsenceOnlyFromConcurrentIncarnations(t *testing.T) {
+	for _, incarnations := range [][]uint64{{10}, {10, 11}} {
+		isExpected := len(incarnations) == 1
+		if run := getRun(t, newScriptedClient(t, incarnations), "run"); run.IsVerified != isExpected {
+			t.Errorf("incarnations %v: IsVerified is %t, expected %t", incarnations, run.IsVerified, isExpected)
+		}
+		if _, err := newScriptedClient(t, incarnations).GetRecord(t.Context(), "run", "record"); errors.Is(err, quorum.ErrNotFound) != isExpected {
+			t.Errorf("incarnations %v: error is %v, expected ErrNotFound: %t", incarnations, err, isExpected)
+		}
+	}
+}
