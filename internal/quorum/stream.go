@@ -30,12 +30,13 @@ type StreamWriter struct {
 	appendMutex sync.Mutex // lets Append hash a segment without holding mutex
 	end         Position
 
-	mutex         sync.Mutex
-	window        window
-	retryDelays   [GroupSize]time.Duration
-	retainedBytes int64
-	changed       chan struct{} // closed and replaced when the saved position or err changes
-	err           error
+	mutex           sync.Mutex
+	window          window
+	retryDelays     [GroupSize]time.Duration
+	isSendScheduled bool
+	retainedBytes   int64
+	changed         chan struct{} // closed and replaced when the saved position or err changes
+	err             error
 }
 
 // OpenStream returns a writer that continues a stream at start: the zero
@@ -72,8 +73,18 @@ func (w *StreamWriter) Append(segment Segment) (Position, error) {
 	}
 	w.end = end
 	w.window.entries = append(w.window.entries, windowEntry{encoded: encoded, end: end})
-	w.sendRequests()
+	if !w.isSendScheduled { // segments that are appended before it runs share a request
+		w.isSendScheduled = true
+		go w.sendAppended()
+	}
 	return end, nil
+}
+
+func (w *StreamWriter) sendAppended() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isSendScheduled = false
+	w.sendRequests()
 }
 
 // GetSaved returns the end of the saved prefix, and the error that ended the writer, if any.
