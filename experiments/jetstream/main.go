@@ -31,6 +31,7 @@ var (
 	windowSize  = flag.Int("window", 16, "unconfirmed segments in each stream")
 	duration    = flag.Duration("duration", 3*time.Second, "length of one measurement")
 	roundCount  = flag.Int("rounds", 3, "measurements of each system")
+	skipsPeer   = flag.Bool("skip-jetstream", false, "measure only the log stores")
 	serveSystem = flag.String("serve", "", "internal: run one node of this system")
 	nodeIndex   = flag.Int("index", 0, "internal: the node's index")
 )
@@ -59,6 +60,9 @@ func main() {
 			log.Fatal(selected.serve(*nodeIndex, flag.Arg(0), flag.Args()[1:]))
 		}
 	}
+	if *skipsPeer {
+		systems = systems[:1]
+	}
 	rates, costs := make([][]float64, len(systems)), make([][]float64, len(systems))
 	for range *roundCount {
 		for index, selected := range systems {
@@ -75,7 +79,9 @@ func main() {
 		fmt.Printf("%-10s %.0f MB/s, %.1f CPU s/GB\n", selected.name, rates[index], costs[index])
 		slices.Sort(rates[index])
 	}
-	fmt.Printf("ratio of medians %.2f\n", rates[0][*roundCount/2]/rates[1][*roundCount/2])
+	if !*skipsPeer {
+		fmt.Printf("ratio of medians %.2f\n", rates[0][*roundCount/2]/rates[1][*roundCount/2])
+	}
 }
 
 func getProcessorTime() time.Duration {

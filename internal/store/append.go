@@ -84,10 +84,12 @@ func (e *engine) appendEntries(operation appendOperation, onDurable func(size ui
 		return
 	}
 	finish := func(err error) {
-		if err == nil {
-			err = e.applyContent(file)
+		if err != nil || !hasContentToApply(file.key.Kind) {
+			onDurable(size, err)
+			return
 		}
-		onDurable(size, err)
+		// Deleting a run's files must not delay the journal's next sync.
+		e.tasks.running.Go(func() { onDurable(size, e.applyContent(file)) })
 	}
 	if operation.end.Size <= durable.Size {
 		file.mutex.Unlock()

@@ -13,9 +13,13 @@ import (
 // uploadTimeout is how long an unfinished upload keeps its space without progress.
 const uploadTimeout = time.Hour
 
+func hasContentToApply(kind object.Kind) bool {
+	return kind == object.KindLink || kind == object.KindTombstone
+}
+
 // applyContent gives effect to a durable link or tombstone. It is idempotent.
 func (e *engine) applyContent(file *objectFile) error {
-	if file.key.Kind != object.KindLink && file.key.Kind != object.KindTombstone {
+	if !hasContentToApply(file.key.Kind) {
 		return nil
 	}
 	e.mutex.Lock()
