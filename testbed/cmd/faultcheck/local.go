@@ -1,0 +1,68 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"reprise/testbed/faultcheck"
+)
+
+func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
+	trial := faultcheck.Trial{IsTimingJudged: true}
+	trial.Load.RegisterFlags(flags)
+	flags.StringVar(&trial.Binary, "reprise", "bin/reprise", "the binary to check")
+	flags.Uint64Var(&trial.Seed, "seed", 1, "determines the order and the durations of the faults")
+	flags.DurationVar(&trial.FaultDuration, "fault-duration", 2*time.Second, "longest duration of a fault")
+	flags.DurationVar(&trial.AdmissionTimeout, "admission-timeout", time.Second, "the agent's setting")
+	if err := flags.Parse(os.Args[2:]); err != nil {
+		return err
+	}
+	if trial.Binary, err = filepath.Abs(trial.Binary); err != nil {
+		return err
+	}
+	scenarios := faultcheck.Scenarios
+	if flags.NArg() > 0 {
+		scenarios = nil
+		for _, name := range flags.Args() {
+			scenario, exists := faultcheck.FindScenario(name)
+			if !exists {
+				return fmt.Errorf("unknown scenario %q", name)
+			}
+			scenarios = append(scenarios, scenario)
+		}
+	}
+	for _, scenario := range scenarios {
+		if scenarioError := runScenario(ctx, trial, scenario); scenarioError != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", scenario.Name, scenarioError))
+		}
+	}
+	return err
+}
+
+// runScenario keeps the homes, logs and accounts of a scenario that fails.
+func runScenario(ctx context.Context, trial faultcheck.Trial, scenario faultcheck.Scenario) (err error) {
+	if trial.Directory, err = os.MkdirTemp("", "faultcheck-"); err != nil {
+		return err
+	}
+	var faultLog bytes.Buffer
+	trial.Log = &faultLog
+	verdict, err := trial.Run(ctx, scenario)
+	fmt.Printf("%s, seed %d, %d faults\n", scenario.Name, trial.Seed, bytes.Count(faultLog.Bytes(), []byte("\n")))
+	if verdict != nil {
+		verdict.Print(os.Stdout)
+		if len(verdict.Violations) > 0 {
+			err = errors.Join(err, errViolation)
+		}
+	}
+	if err != nil {
+		fmt.Printf("  evidence is in %s\n", trial.Directory)
+		return errors.Join(err, os.WriteFile(filepath.Join(trial.Directory, "faults.log"), faultLog.Bytes(), 0o600))
+	}
+	return os.RemoveAll(trial.Directory)
+}

@@ -1,0 +1,38 @@
+// Command faultcheck checks Reprise's promises while its nodes fail; see docs/promises.md.
+//
+//	faultcheck local     injects seeded faults into nodes on this machine, and judges each scenario
+//	faultcheck witness   keeps the scripts' accounts and seals the run, on a machine that stays up
+//	faultcheck load      records scripts on one host
+//	faultcheck judge     checks the witness's record against each promise
+//
+// The last three are for separate machines, where the caller injects the faults. They use REPRISE_HOME.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+var errViolation = errors.New("a promise was violated")
+
+func main() {
+	subcommands := map[string]func(context.Context, *flag.FlagSet) error{
+		"local": runLocal, "witness": runWitness, "load": runLoad, "judge": runJudge,
+	}
+	if len(os.Args) < 2 || subcommands[os.Args[1]] == nil {
+		fmt.Fprintln(os.Stderr, "usage: faultcheck local|witness|load|judge [flags]")
+		os.Exit(2)
+	}
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := subcommands[os.Args[1]](ctx, flag.NewFlagSet(os.Args[1], flag.ExitOnError))
+	cancel()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "faultcheck:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,158 @@
+package faultcheck
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Sizes from source/script.c.
+const (
+	batchSize         = 16
+	greetingSize      = 88
+	messageHeaderSize = 88
+)
+
+// greeting is a script's first message.
+type greeting struct {
+	Name                  [48]byte
+	LaunchTime, StartTime int64
+	Pause                 time.Duration
+	FillerSize            int64
+	IterationCount        int64
+}
+
+func (g greeting) getName() string { return trimPadding(g.Name[:]) }
+
+func (g greeting) getMessageSize() int { return messageHeaderSize + int(g.FillerSize) }
+
+// message is what a script sends in each iteration, without its filler.
+type message struct {
+	Time          int64
+	CPUTime       time.Duration
+	ReceiveResult int32
+	IsLast        int32
+	Reply         [8]byte
+	Schedstat     [56]byte
+}
+
+// getRunQueueTime returns how long the script has been runnable without a processor.
+func (m message) getRunQueueTime() time.Duration {
+	fields := strings.Fields(trimPadding(m.Schedstat[:]))
+	nanoseconds, _ := strconv.ParseInt(fields[1], 10, 64) // the kernel prints three numbers
+	return time.Duration(nanoseconds)
+}
+
+func trimPadding(field []byte) string { return string(bytes.TrimRight(field, "\x00")) }
+
+// Access is one call that a script made, according to its own account.
+type Access struct {
+	Call    string
+	Result  int64 // minus errno for a failed call
+	Payload []byte
+	Time    int64 // of the iteration, on the script's clock
+}
+
+// Account is what one script told the witness.
+type Account struct {
+	Name string
+	// Accesses starts with the greeting. The accesses of the program's start-up precede it.
+	Accesses []Access
+	// IsComplete reports that the script ended by itself, so that Accesses ends with its exit.
+	IsComplete bool
+
+	greeting greeting
+	messages []message
+}
+
+// GetHost returns the name of the Load that launched the script.
+func (a *Account) GetHost() string {
+	host, _, _ := strings.Cut(a.Name, ".")
+	return host
+}
+
+func getAccountPath(directory, name string) string { return filepath.Join(directory, name+".account") }
+
+// ReadAccount derives every access of script name from the bytes that the witness received.
+func ReadAccount(directory, name string) (*Account, error) {
+	contents, err := os.ReadFile(getAccountPath(directory, name))
+	if err != nil {
+		return nil, err
+	}
+	account := &Account{Name: name}
+	if _, err := binary.Decode(contents, binary.LittleEndian, &account.greeting); err != nil {
+		return nil, fmt.Errorf("greeting of %s: %w", name, err)
+	}
+	account.Accesses = []Access{{"sendto", greetingSize, contents[:greetingSize], account.greeting.StartTime}}
+	size := account.greeting.getMessageSize()
+	for contents = contents[greetingSize:]; len(contents) >= size; contents = contents[size:] {
+		var decoded message
+		if _, err := binary.Decode(contents, binary.LittleEndian, &decoded); err != nil {
+			return nil, fmt.Errorf("message %d of %s: %w", len(account.messages)+1, name, err)
+		}
+		account.addIteration(decoded, contents[:size])
+	}
+	return account, nil
+}
+
+func (a *Account) addIteration(decoded message, encoded []byte) {
+	addAccess := func(call string, payload []byte) {
+		a.Accesses = append(a.Accesses, Access{call, int64(len(payload)), payload, decoded.Time})
+	}
+	a.messages = append(a.messages, decoded)
+	addAccess("pread64", []byte(trimPadding(decoded.Schedstat[:])))
+	a.Accesses = append(a.Accesses, Access{"recvfrom", int64(decoded.ReceiveResult), decoded.Reply[:max(decoded.ReceiveResult, 0)], decoded.Time})
+	addAccess("sendto", encoded)
+	if len(a.messages)%batchSize == 0 {
+		addAccess("write", fmt.Appendf(nil, "%d\n", decoded.Time))
+		addAccess("clock_nanosleep", nil)
+	}
+	if a.IsComplete = decoded.IsLast != 0; a.IsComplete {
+		addAccess("exit_group", nil)
+	}
+}
+
+// getOutput returns what the script wrote to standard output in its first accessCount accesses.
+func (a *Account) getOutput(accessCount int) string {
+	var output strings.Builder
+	for _, access := range a.Accesses[:max(min(accessCount, len(a.Accesses)), 0)] {
+		if access.Call == "write" {
+			output.Write(access.Payload)
+		}
+	}
+	return output.String()
+}
+
+// Delays are the longest times for which a script was blocked.
+type Delays struct {
+	Launch    time.Duration // from the launch of `reprise record` until main
+	Iteration time.Duration // in one iteration
+	Second    time.Duration // in total, within any one second
+}
+
+// measureDelays subtracts from wall time the script's CPU time, its own sleeps and its time
+// in the kernel's run queue, which a busy machine causes with or without recording.
+func (a *Account) measureDelays() Delays {
+	delays := Delays{Launch: time.Duration(a.greeting.StartTime - a.greeting.LaunchTime)}
+	// The run queue time is read before the clock, so only a later reading covers the interval.
+	getBlockedTime := func(first, last int) time.Duration {
+		start, end := a.messages[first], a.messages[last]
+		sleepTime := time.Duration(last/batchSize-first/batchSize) * a.greeting.Pause
+		runQueueTime := a.messages[last+1].getRunQueueTime() - start.getRunQueueTime()
+		return time.Duration(end.Time-start.Time) - (end.CPUTime - start.CPUTime) - sleepTime - runQueueTime
+	}
+	first := 0
+	for last := 1; last+1 < len(a.messages); last++ {
+		for a.messages[last].Time-a.messages[first].Time > int64(time.Second) {
+			first++
+		}
+		delays.Iteration = max(delays.Iteration, getBlockedTime(last-1, last))
+		delays.Second = max(delays.Second, getBlockedTime(first, last))
+	}
+	return delays
+}

@@ -1,0 +1,148 @@
+package faultcheck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"reprise/testbed/driver"
+)
+
+const (
+	runName = "faultcheck"
+	// mountOptions leaves room above the 256 MiB of free space that a store requires.
+	mountOptions = "size=768m,mode=755"
+)
+
+// Fleet is three stores and an agent on this machine, each with the home that a separate machine would have.
+type Fleet struct {
+	Admin         driver.Client
+	directory     string
+	ringDirectory string
+	stores        []*node
+	agent         *node
+	mountPoints   []string
+}
+
+// FleetOptions configures a Fleet.
+type FleetOptions struct {
+	Binary, Directory string // absolute paths
+	AgentSettings     string // lines of the [agent] table
+	HasSmallDisks     bool   // mounts a tmpfs on each data directory and on the rings, which needs root
+}
+
+// StartFleet returns when every node is ready. The caller must Close the fleet, also after an error.
+func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
+	f := &Fleet{Admin: driver.Client{Binary: options.Binary, Home: filepath.Join(options.Directory, "admin")}, directory: options.Directory}
+	address := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+	arguments := []string{"cluster", "init"}
+	for number := 1; number <= 3; number++ {
+		name := fmt.Sprintf("store%d", number)
+		arguments = append(arguments, fmt.Sprintf("%s=%s:%d", name, address, 17400+number))
+		f.stores = append(f.stores, &node{name: name, arguments: []string{"store", "--name", name}})
+	}
+	f.agent = &node{name: "agent", arguments: []string{"agent"}}
+	_, err := f.Admin.NewCommand(arguments...).RunSuccessfully(ctx)
+	if err != nil {
+		return f, err
+	}
+	if f.ringDirectory, err = os.MkdirTemp("/dev/shm", "reprise-faultcheck-"); err != nil {
+		return f, err
+	}
+	for index, node := range f.listNodes() {
+		role := node.arguments[0]
+		if node.Client, err = f.IssueHome(ctx, role, node.name); err != nil {
+			return f, err
+		}
+		node.metricsAddress = fmt.Sprintf("%s:%d", address, 17410+index)
+		err = errors.Join(os.Mkdir(node.getDataDirectory(), 0o755), appendSettings(node.Client, "[%s]\nmetrics_address = %q", role, node.metricsAddress))
+		if err == nil && options.HasSmallDisks {
+			err = f.mountSmallDisk(node.getDataDirectory())
+		}
+		if err != nil {
+			return f, err
+		}
+	}
+	if options.HasSmallDisks {
+		if err := f.mountSmallDisk(f.ringDirectory); err != nil {
+			return f, err
+		}
+	}
+	if err := appendSettings(f.agent.Client, "ring_directory = %q\n%s", filepath.Join(f.ringDirectory, "rings"), options.AgentSettings); err != nil {
+		return f, err
+	}
+	return f, f.restartNodes(ctx)
+}
+
+// IssueHome returns a client with a new identity.
+func (f *Fleet) IssueHome(ctx context.Context, role, name string) (driver.Client, error) {
+	client := driver.Client{Binary: f.Admin.Binary, Home: filepath.Join(f.directory, name)}
+	_, err := f.Admin.NewCommand("cluster", "issue", role, name, "-o", client.Home).RunSuccessfully(ctx)
+	return client, err
+}
+
+// GetHost returns the client that records through the fleet's agent.
+func (f *Fleet) GetHost() driver.Client { return f.agent.Client }
+
+func appendSettings(client driver.Client, format string, arguments ...any) error {
+	file, err := os.OpenFile(filepath.Join(client.Home, "reprise.toml"), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, format+"\n", arguments...)
+	return errors.Join(err, file.Close())
+}
+
+func (f *Fleet) mountSmallDisk(directory string) error {
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, mountOptions); err != nil {
+		return fmt.Errorf("mount a tmpfs on %s: %w", directory, err)
+	}
+	f.mountPoints = append(f.mountPoints, directory)
+	return nil
+}
+
+func (f *Fleet) listNodes() []*node { return append(slices.Clone(f.stores), f.agent) }
+
+// restartNodes starts the nodes that are down, and waits until all are ready.
+func (f *Fleet) restartNodes(ctx context.Context) error {
+	for _, node := range f.listNodes() {
+		if node.process == nil {
+			if err := node.start(); err != nil {
+				return err
+			}
+		}
+	}
+	return applyToNodes(f.listNodes(), func(node *node) error { return node.waitUntilReady(ctx) })
+}
+
+// WaitUntilSaved waits until the agent has no script, no refusal to report and no backlog.
+func (f *Fleet) WaitUntilSaved(ctx context.Context) error {
+	return f.agent.waitUntil(ctx, "/metrics", func(metrics string) bool {
+		refusals, _ := os.ReadDir(filepath.Join(f.agent.Home, "run", "agent.sock.refusals")) // absent without refusals
+		return len(refusals) == 0 && !slices.ContainsFunc([]string{"scripts", "ring_bytes", "spool_bytes"}, func(name string) bool {
+			return !strings.Contains(metrics, "\nreprise_agent_"+name+" 0\n")
+		})
+	})
+}
+
+// Close kills the nodes and removes the mounts and the rings. The logs stay in the directory.
+func (f *Fleet) Close() error {
+	err := applyToNodes(f.listNodes(), (*node).kill)
+	for _, directory := range f.mountPoints {
+		err = errors.Join(err, syscall.Unmount(directory, syscall.MNT_DETACH))
+	}
+	return errors.Join(err, os.RemoveAll(f.ringDirectory))
+}
+
+func applyToNodes(nodes []*node, action func(*node) error) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, action(node))
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+// The fault check's script. It reports everything that it does and sees to a witness,
+// so the bytes that the witness receives are an account of each of its accesses.
+//
+// Usage: script NAME IPV4_ADDRESS PORT ITERATION_COUNT PAUSE_NS FILLER_SIZE LAUNCH_TIME_NS
+//
+// account.go describes the same messages and the same sequence of calls.
+#include <arpa/inet.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <inttypes.h>
+#include <netinet/tcp.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { BATCH_SIZE = 16, MAX_FILLER_SIZE = 16384 };
+
+struct greeting {
+	char name[48];
+	int64_t launch_time, start_time, pause, filler_size;
+	int64_t iteration_count; // after which the witness ends the script; 0: at the end of the run
+};
+
+struct message {
+	int64_t time, cpu_time;
+	int32_t receive_result; // the byte count, or minus errno
+	int32_t is_last;
+	char reply[8];
+	char schedstat[56];
+	uint64_t filler[MAX_FILLER_SIZE / 8];
+};
+
+static void require(int is_successful, const char *call) {
+	if (!is_successful) {
+		perror(call);
+		_exit(1);
+	}
+}
+
+static int64_t read_clock(clockid_t clock) {
+	struct timespec now;
+	require(clock_gettime(clock, &now) == 0, "clock_gettime");
+	return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
+}
+
+static int connect_to_witness(const char *address, const char *port) {
+	struct sockaddr_in peer = {.sin_family = AF_INET, .sin_port = htons(atoi(port))};
+	require(inet_pton(AF_INET, address, &peer.sin_addr) == 1, "inet_pton");
+	int connection = socket(AF_INET, SOCK_STREAM, 0), is_enabled = 1;
+	require(connection >= 0, "socket");
+	require(setsockopt(connection, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled) == 0, "setsockopt");
+	require(connect(connection, (struct sockaddr *)&peer, sizeof peer) == 0, "connect");
+	return connection;
+}
+
+int main(int argument_count, char **arguments) {
+	require(argument_count == 8, "argument count");
+	struct greeting greeting = {
+		.launch_time = atoll(arguments[7]),
+		.start_time = read_clock(CLOCK_REALTIME),
+		.iteration_count = atoll(arguments[4]),
+		.pause = atoll(arguments[5]),
+		.filler_size = atoll(arguments[6]),
+	};
+	require(greeting.filler_size <= MAX_FILLER_SIZE, "FILLER_SIZE");
+	strncpy(greeting.name, arguments[1], sizeof greeting.name - 1);
+	int schedstat = open("/proc/self/schedstat", O_RDONLY);
+	require(schedstat >= 0, "open /proc/self/schedstat");
+	int connection = connect_to_witness(arguments[2], arguments[3]);
+	require(send(connection, &greeting, sizeof greeting, 0) == sizeof greeting, "send");
+
+	static struct message message;
+	ssize_t message_size = sizeof message - MAX_FILLER_SIZE + greeting.filler_size;
+	uint64_t random_state = greeting.start_time;
+	for (int64_t iteration = 1; !message.is_last; iteration++) {
+		memset(&message, 0, sizeof message - MAX_FILLER_SIZE);
+		require(pread(schedstat, message.schedstat, sizeof message.schedstat, 0) > 0, "pread");
+		message.time = read_clock(CLOCK_REALTIME);
+		message.cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+		ssize_t result = recv(connection, message.reply, sizeof message.reply, MSG_DONTWAIT);
+		message.receive_result = result < 0 ? -errno : result;
+		message.is_last = result == 0;
+		for (int index = 0; index < (greeting.filler_size + 7) / 8; index++)
+			message.filler[index] = random_state = random_state * UINT64_C(6364136223846793005) + 1;
+		require(send(connection, &message, message_size, 0) == message_size, "send");
+		if (iteration % BATCH_SIZE == 0) {
+			char line[32];
+			int size = snprintf(line, sizeof line, "%" PRId64 "\n", message.time);
+			require(write(STDOUT_FILENO, line, size) == size, "write");
+			require(nanosleep(&(struct timespec){.tv_nsec = greeting.pause}, NULL) == 0, "nanosleep");
+		}
+	}
+	_exit(0);
+}

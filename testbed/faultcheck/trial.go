@@ -1,0 +1,137 @@
+package faultcheck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const localHost = "host"
+
+// Trial is one run of a Scenario on a new Fleet.
+type Trial struct {
+	Binary, Directory string // absolute paths; the directory must be empty
+	Load              Load
+	Seed              uint64
+	// FaultCount limits the number of faults. Zero injects every fault of the scenario once.
+	FaultCount int
+	// FaultDuration is the longest time for which a fault lasts; the shortest is half of it.
+	FaultDuration    time.Duration
+	AdmissionTimeout time.Duration
+	// IsTimingJudged turns on the checks of delays and of the length of a lost tail.
+	IsTimingJudged bool
+	Log            io.Writer
+}
+
+// injector is what a fault acts on.
+type injector struct {
+	*Fleet
+	ctx         context.Context
+	random      *rand.Rand
+	duration    time.Duration
+	killScripts func()
+}
+
+// Run injects the scenario's faults under load, in an order that the seed determines, and judges the result.
+func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, err error) {
+	fleet, err := StartFleet(ctx, FleetOptions{Binary: t.Binary, Directory: t.Directory, HasSmallDisks: scenario.NeedsRoot,
+		AgentSettings: fmt.Sprintf("admission_timeout = %q\n%s", t.AdmissionTimeout, scenario.agentSettings)})
+	defer func() { err = errors.Join(err, fleet.Close()) }()
+	if err != nil {
+		return nil, err
+	}
+	reader := Reader{Run: runName, Directory: filepath.Join(t.Directory, "witness")}
+	if reader.Client, err = fleet.IssueHome(ctx, "reader", "reader"); err != nil {
+		return nil, err
+	}
+	for _, store := range fleet.stores {
+		reader.StoreNames = append(reader.StoreNames, store.name)
+	}
+	if err := t.runLoad(ctx, scenario, fleet, reader); err != nil {
+		return nil, err
+	}
+	if err := fleet.WaitUntilSaved(ctx); err != nil {
+		return nil, err
+	}
+	expectation := scenario.Expectation
+	if t.IsTimingJudged {
+		expectation.AdmissionTimeout = t.AdmissionTimeout
+	}
+	return reader.Judge(ctx, expectation)
+}
+
+func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, reader Reader) error {
+	scriptPath, err := BuildScript(ctx, t.Directory)
+	if err != nil {
+		return err
+	}
+	runContext, endRun := context.WithCancel(ctx)
+	defer endRun()
+	witness, err := StartWitness(runContext, "127.0.0.1:0", reader.Directory)
+	if err != nil {
+		return err
+	}
+	scriptContext, killScripts := context.WithCancel(ctx)
+	defer killScripts()
+	t.Load.Host = localHost
+	var tasks errgroup.Group
+	tasks.Go(func() error { return reader.Observe(runContext, t.FaultDuration/2) })
+	tasks.Go(func() error {
+		err := t.Load.Run(scriptContext, fleet.GetHost(), runName, scriptPath, witness.GetAddress())
+		if scriptContext.Err() != nil {
+			return ctx.Err()
+		}
+		return err
+	})
+	// Each fault needs running scripts to act on.
+	err = witness.WaitUntilConnected(ctx, t.Load.ScriptCount)
+	if err == nil {
+		err = t.injectFaults(scenario, &injector{fleet, ctx, rand.New(rand.NewPCG(t.Seed, 0)), t.FaultDuration, killScripts})
+	}
+	if err != nil {
+		killScripts()
+	}
+	endRun()
+	return errors.Join(err, tasks.Wait(), witness.Close())
+}
+
+func (t Trial) injectFaults(scenario Scenario, i *injector) error {
+	faults := scenario.listFaults(i)
+	i.random.Shuffle(len(faults), func(a, b int) { faults[a], faults[b] = faults[b], faults[a] })
+	if t.FaultCount > 0 {
+		faults = faults[:min(t.FaultCount, len(faults))]
+	}
+	for _, fault := range faults {
+		if err := i.wait(); err != nil {
+			return err
+		}
+		fmt.Fprintf(t.Log, "%s %s\n", time.Now().Format(time.RFC3339Nano), fault.description)
+		if err := runSteps(append(fault.steps, i.recoverNodes)); err != nil {
+			return fmt.Errorf("%s: %w", fault.description, err)
+		}
+	}
+	return i.wait()
+}
+
+func runSteps(steps []step) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wait lets the load run in the present state.
+func (i *injector) wait() error {
+	sleepUnlessDone(i.ctx, i.duration/2+time.Duration(i.random.Int64N(int64(i.duration/2))))
+	return i.ctx.Err()
+}
+
+func (i *injector) recoverNodes() error { return i.restartNodes(i.ctx) }

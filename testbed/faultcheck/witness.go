@@ -1,0 +1,109 @@
+package faultcheck
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// drainTimeout bounds the wait for a script's last message. A destroyed host never sends it.
+const drainTimeout = 15 * time.Second
+
+// Witness is the scripts' only peer. It saves what each one sends as that script's account.
+type Witness struct {
+	listener        *net.TCPListener
+	directory       string
+	connections     errgroup.Group
+	longScriptCount atomic.Int64
+}
+
+// StartWitness listens on address and writes accounts to directory. When ctx ends, it
+// tells every script and every Load to end.
+func StartWitness(ctx context.Context, address, directory string) (*Witness, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp4", address)
+	if err != nil {
+		return nil, err
+	}
+	w := &Witness{listener: listener.(*net.TCPListener), directory: directory}
+	w.connections.Go(func() error {
+		for {
+			connection, err := w.listener.AcceptTCP()
+			if errors.Is(err, net.ErrClosed) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			w.connections.Go(func() error { return w.saveAccount(ctx, connection) })
+		}
+	})
+	return w, nil
+}
+
+// GetAddress returns the address on which the witness listens.
+func (w *Witness) GetAddress() string { return w.listener.Addr().String() }
+
+// WaitUntilConnected waits for scriptCount scripts that last for the whole run.
+func (w *Witness) WaitUntilConnected(ctx context.Context, scriptCount int) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for w.longScriptCount.Load() < int64(scriptCount) {
+		if !sleepUnlessDone(ctx, pollInterval) {
+			return fmt.Errorf("%d of %d scripts connected: %w", w.longScriptCount.Load(), scriptCount, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// Close stops listening and waits until every account is written. The context of StartWitness must have ended.
+func (w *Witness) Close() error { return errors.Join(w.listener.Close(), w.connections.Wait()) }
+
+// saveAccount ignores errors of the connection: an account that ends early is incomplete.
+func (w *Witness) saveAccount(ctx context.Context, connection *net.TCPConn) error {
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() {
+		_ = connection.CloseWrite()
+		_ = connection.SetReadDeadline(time.Now().Add(drainTimeout))
+	})()
+	reader := bufio.NewReaderSize(connection, 1<<16)
+	var first greeting
+	if binary.Read(reader, binary.LittleEndian, &first) != nil {
+		return nil // a Load, which only waits for end of file
+	}
+	if first.IterationCount == 0 {
+		w.longScriptCount.Add(1)
+	}
+	file, err := os.Create(getAccountPath(w.directory, filepath.Base(first.getName())))
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriterSize(file, 1<<20)
+	err = binary.Write(writer, binary.LittleEndian, first)
+	encoded, reply := make([]byte, first.getMessageSize()), make([]byte, len(message{}.Reply))
+	for count := int64(1); err == nil; count++ {
+		if _, readError := io.ReadFull(reader, encoded); readError != nil {
+			break
+		}
+		_, err = writer.Write(encoded)
+		if count == first.IterationCount {
+			_ = connection.CloseWrite()
+		} else if count%batchSize == 1 {
+			rand.Read(reply)
+			_, _ = connection.Write(reply)
+		}
+	}
+	return errors.Join(err, writer.Flush(), file.Close())
+}
