@@ -146,3 +146,9 @@ func applyToNodes(nodes []*node, action func(*node) error) (err error) {
 	}
 	return err
 }
+
+// CanMount reports whether this process may mount a tmpfs on the empty directory.
+func CanMount(directory string) bool {
+	fleet := &Fleet{}
+	return fleet.mountSmallDisk(directory) == nil && syscall.Unmount(directory, 0) == nil
+}

@@ -35,6 +35,7 @@ var Scenarios = []Scenario{
 	{Name: "full-store", NeedsRoot: true, listFaults: listFullStoreFaults},
 	{Name: "outage", Expectation: permitGaps(gapRefused), listFaults: listOutageFaults},
 	{Name: "agent", Expectation: permitGaps(gapRefused), listFaults: listAgentFaults},
+	{Name: "overlapping", Expectation: permitGaps(gapRefused), listFaults: listOverlappingFaults},
 	{Name: "full-disks", Expectation: permitGaps(gapRefused), NeedsRoot: true, listFaults: listFullDiskFaults},
 	{Name: "overflow", Expectation: permitGaps(gapRefused, "overflow"), agentSettings: `ring_quota = "1MiB"`, listFaults: listOverflowFaults},
 	{Name: "full-rings", Expectation: permitGaps(gapRefused, "overflow"), NeedsRoot: true, listFaults: listFullRingFaults},
@@ -85,6 +86,26 @@ func listAgentFaults(i *injector) []fault {
 		newFault("kill the agent while it spools", i.killStores, i.wait, agent.kill, agent.start, i.wait, agent.kill),
 		newFault("restore an old spool", i.killStores, i.wait, agent.kill, i.backUpDisk(agent), i.recoverNodes, i.wait, agent.kill, i.addBackup(agent)),
 	}
+}
+
+// listOverlappingFaults kills, freezes and restarts random nodes in quick succession, with no
+// wait for their recovery. One store also loses its disk at each of its restarts.
+func listOverlappingFaults(i *injector) (faults []fault) {
+	for _, victim := range i.stores {
+		var steps []step
+		for range 20 {
+			node := i.listNodes()[i.random.IntN(len(i.stores)+1)]
+			actions := []step{node.kill, node.start}
+			if i.random.IntN(3) == 0 {
+				actions = []step{node.freeze, i.waitBriefly, node.resume}
+			} else if node == victim {
+				actions = []step{node.kill, i.eraseDisk(node), node.start}
+			}
+			steps = append(append(steps, actions...), i.waitBriefly)
+		}
+		faults = append(faults, newFault("restart random nodes and wipe "+victim.name, steps...))
+	}
+	return faults
 }
 
 func listFullDiskFaults(i *injector) []fault {

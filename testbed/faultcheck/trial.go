@@ -134,4 +134,9 @@ func (i *injector) wait() error {
 	return i.ctx.Err()
 }
 
+func (i *injector) waitBriefly() error {
+	sleepUnlessDone(i.ctx, time.Duration(i.random.Int64N(int64(i.duration/10))))
+	return i.ctx.Err()
+}
+
 func (i *injector) recoverNodes() error { return i.restartNodes(i.ctx) }
