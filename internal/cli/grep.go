@@ -68,6 +68,7 @@ func (f *grepFlags) compilePattern(text string) (*regexp.Regexp, error) {
 
 // searchRuns reports a run that cannot be read, and goes on to the others.
 func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, patternText string, runs []string, output io.Writer) error {
+	defer reserveHeap()()
 	pattern, err := f.compilePattern(patternText)
 	if err != nil {
 		return err

@@ -27,8 +27,10 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 	command.Flags().StringVar(&options.Key, "key", "", "select the requests on `KEY` (a glob)")
 	command.Flags().StringVar(&options.Peer, "peer", "", "select the requests to `ADDRESS`, with or without its port (a glob)")
 	command.Flags().IntVarP(&options.Limit, "limit", "n", defaultLimit, "list only the last `N` requests (0: all)")
-	command.MarkFlagsOneRequired("key", "peer")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if options.Key+options.Peer == "" || options.Limit < 0 {
+			return newUsageError("expected a nonempty --key or --peer, and a --limit of at least 0")
+		}
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
 			options.Processes = run.selected
 			entries, err := analyzer.ListHistory(command.Context(), options)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -49,6 +50,7 @@ type inspectedRun struct {
 
 // inspectRun opens RUN and calls inspect with a buffered standard output.
 func (i *inspection) inspectRun(command *cobra.Command, run string, inspect func(*inspectedRun) error) (err error) {
+	defer reserveHeap()()
 	opened, err := openRecording(command.Context(), run)
 	if err != nil {
 		return err
@@ -64,6 +66,15 @@ func (i *inspection) inspectRun(command *cobra.Command, run string, inspect func
 	}
 	output := bufio.NewWriter(command.OutOrStdout())
 	return errors.Join(inspect(&inspectedRun{engine, opened, selected, output}), output.Flush())
+}
+
+// reserveHeap makes the collector wait for at least reservedSize of garbage until release is
+// called. A scan keeps little and allocates much, so it otherwise spends a third of its time
+// collecting. The reserve is never touched and takes no memory itself.
+func reserveHeap() (release func()) {
+	const reservedSize = 256 << 20
+	reserved := make([]byte, reservedSize)
+	return func() { runtime.KeepAlive(reserved) }
 }
 
 // analyzeRun is inspectRun for the commands that need the causal index.

@@ -18,12 +18,9 @@ func newRmCommand() *cobra.Command {
 the run of that recording. Given the name of a combination, it removes only that name. Code
 that other runs use stays. The removal cannot be undone.`,
 		Example: "  reprise rm nightly",
-		GroupID: groupOperate,
-		Args:    cobra.MinimumNArgs(1),
 	}
 	force := command.Flags().BoolP("force", "f", false, "also remove pinned runs, and all runs of a combined recording")
-	command.RunE = runForEachRun(func(catalog *recording.Catalog, ctx context.Context, name string) error {
+	return applyToEachRun(func(catalog *recording.Catalog, ctx context.Context, name string) error {
 		return catalog.RemoveRun(ctx, name, *force)
-	})
-	return command
+	}, command)
 }

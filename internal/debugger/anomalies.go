@@ -26,10 +26,12 @@ const (
 	HalfApplied AnomalyKind = "half_applied"
 	// EarlyRead is a script's last read of a key, which another script then wrote.
 	EarlyRead AnomalyKind = "early_read"
+	// ObservedWrite is another script's write that a failure's message names. It need not be a race.
+	ObservedWrite AnomalyKind = "observed_write"
 )
 
 // anomalyWeights rank the kinds by how seldom they occur in a run that works.
-var anomalyWeights = map[AnomalyKind]float64{LostUpdate: 4, HalfApplied: 4, UnknownOutcome: 3, OverwrittenWrite: 3, EarlyRead: 1}
+var anomalyWeights = map[AnomalyKind]float64{LostUpdate: 4, HalfApplied: 4, UnknownOutcome: 3, OverwrittenWrite: 3, ObservedWrite: 1.3, EarlyRead: 1}
 
 // anomaly is one instance of a pattern.
 type anomaly struct {
@@ -269,4 +271,18 @@ func (h *keyHistory) findEarlyRead(ctx context.Context, index int) (*anomaly, er
 		h.GetProcessName(read.script), h.formatKey(read), h.GetProcessName(write.script))
 	found.notes[read.Request], found.notes[write.Request] = "early read", "late write"
 	return found, nil
+}
+
+// findObservedWrite matches: B writes, A reads B's value. index is A's read.
+func (h *keyHistory) findObservedWrite(index int) *anomaly {
+	read := &h.steps[index]
+	writeIndex := h.findPrevious(index, func(step *keyStep) bool { return !step.isRead() && step.hasSameTarget(read) })
+	if writeIndex < 0 || h.steps[writeIndex].script == read.script || !read.hasObserved(&h.steps[writeIndex]) {
+		return nil
+	}
+	write := &h.steps[writeIndex]
+	writer := h.GetProcessName(write.script)
+	found := h.newAnomaly(ObservedWrite, read, "%s wrote %s. %s read that value, and its message names the key or the value.", writer, h.formatKey(read), h.GetProcessName(read.script))
+	found.notes[write.Request], found.notes[read.Request] = "sets the value", "reads "+writer+"'s value"
+	return found
 }

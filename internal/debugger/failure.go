@@ -31,6 +31,8 @@ type Failure struct {
 	Output []string `json:"output"`
 
 	rawOutput string
+	// isKilled marks the end of a process by a signal, and isChosen an access that is not its end.
+	isKilled, isChosen bool
 	// lastError is the last failed access or timeout, if it is among the last steps.
 	lastError *Step
 	// origin is the process itself, or the descendant whose failure it passed on.
@@ -120,7 +122,9 @@ func (a *Analyzer) readOwnFailure(ctx context.Context, id causal.AccessID) (*Fai
 	})
 	_, failure.Time = a.GetTimeSpan(id.Process)
 	failure.Description = formatEnd(process.WaitStatus)
-	if last.Access != nil && (id.Number < recording.GetLastAccess(process) || process.WaitStatus == event.UnknownStatus) {
+	failure.isChosen = id.Number < recording.GetLastAccess(process)
+	failure.isKilled = !failure.isChosen && process.WaitStatus > 0 && unix.WaitStatus(process.WaitStatus).Signaled()
+	if last.Access != nil && (failure.isChosen || process.WaitStatus == event.UnknownStatus) {
 		failure.Time, failure.Description = last.GetTime(), a.FormatRecord(&last)
 	}
 	if remainingDistance >= 0 {

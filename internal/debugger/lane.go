@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/gob"
 	"fmt"
+	"runtime"
 	"slices"
 	"sort"
 	"strings"
@@ -64,6 +65,13 @@ type laneChunk struct {
 	// ErrorTime is the time of the first error, or 0.
 	ErrorTime int64
 	Encoded   []byte
+}
+
+func (c *laneChunk) encodeMarks(marks []Mark) error {
+	var buffer bytes.Buffer
+	err := gob.NewEncoder(&buffer).Encode(marks)
+	c.Encoded = bytes.Clone(snappy.Encode(nil, buffer.Bytes()))
+	return err
 }
 
 func (c *laneChunk) decodeMarks() (marks []Mark, err error) {
@@ -160,6 +168,12 @@ func (a *Analyzer) getLane(ctx context.Context, processIndex int) (*lane, error)
 	return load()
 }
 
+// LoadLanes builds the lanes of the processes, so that a later window or step finds them ready.
+func (a *Analyzer) LoadLanes(ctx context.Context, processIndexes []int) error {
+	_, err := mapProcesses(ctx, processIndexes, a.getLane)
+	return err
+}
+
 // hashComponents changes when the configuration regroups addresses into other components.
 func (a *Analyzer) hashComponents() (hash uint64) {
 	for channelID := range a.isHidden {
@@ -169,7 +183,8 @@ func (a *Analyzer) hashComponents() (hash uint64) {
 }
 
 func (a *Analyzer) buildLane(ctx context.Context, processIndex int) (*lane, error) {
-	var marks, requestMarks []Mark
+	accessCount := a.processes[processIndex].AccessCount
+	marks, requestMarks := make([]Mark, 0, accessCount), make([]Mark, 0, accessCount/2)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return a.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
@@ -242,23 +257,22 @@ func (m *Mark) addRequest(request *Mark) {
 	m.ChannelID, m.ReplyTime, m.Outcome = request.ChannelID, request.ReplyTime, request.Outcome
 }
 
+// newLane encodes the chunks in parallel.
 func newLane(marks []Mark) (*lane, error) {
-	built := &lane{}
+	built := &lane{Chunks: make([]laneChunk, 0, len(marks)/marksPerChunk+1)}
+	var encoders errgroup.Group
+	encoders.SetLimit(runtime.GOMAXPROCS(0))
 	var end int64
-	var buffer bytes.Buffer
 	for marks := range slices.Chunk(marks, marksPerChunk) {
-		chunk := laneChunk{FirstAccess: marks[0].Access, LastAccess: marks[len(marks)-1].Access, Start: marks[0].Start, MarkCount: len(marks)}
+		built.Chunks = append(built.Chunks, laneChunk{FirstAccess: marks[0].Access, LastAccess: marks[len(marks)-1].Access, Start: marks[0].Start, MarkCount: len(marks)})
+		chunk := &built.Chunks[len(built.Chunks)-1] // the capacity suffices, so it does not move
 		for _, mark := range marks {
 			if end = max(end, mark.End, mark.ReplyTime); mark.Kind == MarkError && chunk.ErrorTime == 0 {
 				chunk.ErrorTime = mark.End
 			}
 		}
-		buffer.Reset()
-		if err := gob.NewEncoder(&buffer).Encode(marks); err != nil {
-			return nil, err
-		}
-		chunk.End, chunk.Encoded = end, bytes.Clone(snappy.Encode(nil, buffer.Bytes()))
-		built.Chunks = append(built.Chunks, chunk)
+		chunk.End = end
+		encoders.Go(func() error { return chunk.encodeMarks(marks) })
 	}
-	return built, nil
+	return built, encoders.Wait()
 }

@@ -73,17 +73,15 @@ func (b *traceBuilder) addEdge(edge *WindowEdge) {
 
 // WritePerfettoTrace writes a window in the Chrome trace event format, which Perfetto opens.
 func (a *Analyzer) WritePerfettoTrace(ctx context.Context, output io.Writer, processIndexes []int, start, end time.Time) error {
-	markCount := 0
-	_, err := mapProcesses(ctx, processIndexes, a.getLane)
-	for _, processIndex := range processIndexes {
-		if loaded, laneErr := a.getLane(ctx, processIndex); laneErr == nil {
-			for _, chunk := range loaded.selectChunks(start.UnixNano(), end.UnixNano()) {
-				markCount += chunk.MarkCount
-			}
-		}
-	}
+	lanes, err := mapProcesses(ctx, processIndexes, a.getLane)
 	if err != nil {
 		return err
+	}
+	markCount := 0
+	for _, loaded := range lanes {
+		for _, chunk := range loaded.selectChunks(start.UnixNano(), end.UnixNano()) {
+			markCount += chunk.MarkCount
+		}
 	}
 	if markCount > maxTraceMarkCount {
 		return fmt.Errorf("the window has about %d accesses and the limit is %d: select a shorter time or fewer scripts", markCount, maxTraceMarkCount)

@@ -104,9 +104,13 @@ func (p *Player) StepFleet(ctx context.Context, isBackward bool) error {
 	}
 	switch {
 	case best >= 0:
-		return p.movePlayer(func() error {
+		err := p.movePlayer(func() error {
 			return p.runToTargets(ctx, []target{newTarget(p.selected[best], candidates[best])}, targetsAtTheirTime)
 		})
+		if err != nil && ctx.Err() == nil && p.statuses[p.selected[best]].State == replay.StateAtGap {
+			return nil // the gap is the stop
+		}
+		return err
 	case isBackward:
 		return ErrNoEarlierStop
 	default:

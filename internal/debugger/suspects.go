@@ -40,6 +40,8 @@ type suspect struct {
 	ancestor *ancestor
 	// weight is greater for a request that is closer to the failure or named in its message.
 	weight float64
+	// isNamed says that the message names its key or value, and that no error explains the failure.
+	isNamed bool
 }
 
 // listRecentEdges returns the last enforced edges from other processes, up to an access, latest first.
@@ -110,13 +112,13 @@ func (a *Analyzer) listSuspects(ctx context.Context, failure *Failure, ancestors
 	var suspects []suspect
 	rankByProcess := map[int]int{}
 	for _, request := range slices.Backward(requests) {
-		found := suspect{request, byProcess[request.ID.Process], 1 / (1 + float64(rankByProcess[request.ID.Process])/4)}
+		found := suspect{Request: request, ancestor: byProcess[request.ID.Process], weight: 1 / (1 + float64(rankByProcess[request.ID.Process])/4)}
 		rankByProcess[request.ID.Process]++
 		for range found.ancestor.path {
 			found.weight *= edgeDiscount
 		}
 		if slices.ContainsFunc(request.Operations, func(operation Operation) bool { return words[operation.Key] || words[operation.Value] }) {
-			found.weight = max(found.weight*mentionFactor, 1)
+			found.weight, found.isNamed = max(found.weight*mentionFactor, 1), failure.lastError == nil
 		}
 		// A request that was answered before a fatal error probably did not cause it.
 		if last := failure.lastError; last != nil && request.Outcome == protocol.OutcomeAcknowledged && request.ReplyTime.Before(last.Time) {

@@ -125,9 +125,12 @@ func (a *Analyzer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Expl
 	if err != nil {
 		return nil, err
 	}
-	// The first suspect usually has an anomaly that no other can outrank, and few processes use its key.
-	best, err := a.findBestCandidate(ctx, selectKeySuspects(suspects[:min(len(suspects), 1)]))
-	if err == nil && len(suspects) > 1 && best.score < anomalyWeights[LostUpdate]*suspects[1].weight {
+	// A suspect that the message names usually outranks all others, and few processes use its key.
+	var best candidate
+	if len(suspects) > 1 && suspects[0].isNamed {
+		best, err = a.findBestCandidate(ctx, selectKeySuspects(suspects[:1]))
+	}
+	if err == nil && (best.anomaly == nil || best.score < anomalyWeights[LostUpdate]*suspects[1].weight) {
 		best, err = a.findBestCandidate(ctx, selectKeySuspects(suspects))
 	}
 	if err != nil {
@@ -179,6 +182,9 @@ func (a *Analyzer) findBestCandidate(ctx context.Context, suspectsByKey map[stri
 		related, err := history.findRelatedAnomaly(ctx, index)
 		if err != nil {
 			return best, err
+		}
+		if related == nil && found.isNamed {
+			related = history.findObservedWrite(index)
 		}
 		if related != nil && anomalyWeights[related.kind]*found.weight > best.score {
 			best = candidate{related, found, history.steps[index].Request, anomalyWeights[related.kind] * found.weight, order, readCount}

@@ -66,6 +66,18 @@ func TestWhyPrefersTheKeyThatTheMessageNames(t *testing.T) {
 	requireLines(t, summarizeExplanation(t, log)[:1], "lost_update: b overwrote a's vlan/12 on 10.0.0.9:6379 after a stale read.")
 }
 
+func TestWhyPrefersTheNamedWriteToAnUnrelatedRace(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b, holder := addClient(log, "a"), addClient(log, "b"), addClient(log, "holder")
+	addLostUpdate(a, b, "vlan/12")
+	holder.readKey("vlan/12", "from-b")
+	a.writeKey("lease", "a")
+	holder.readKey("lease", "a")
+	holder.WritePayload(2, "lost the lease\n").ExitProcess(1)
+	requireLines(t, summarizeExplanation(t, log), "observed_write: a wrote lease on 10.0.0.9:6379. holder read that value, and its message names the key or the value.",
+		"a:8 sets the value", "holder:6 reads a's value (inferred after a:8)")
+}
+
 func TestWhyFollowsRecordedMessages(t *testing.T) {
 	log := eventtest.NewLog()
 	a, b, relay := addClient(log, "a"), addClient(log, "b"), addClient(log, "relay")

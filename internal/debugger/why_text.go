@@ -14,6 +14,8 @@ func (k AnomalyKind) FormatTitle() string {
 	switch k {
 	case HalfApplied:
 		return "half-applied change"
+	case ObservedWrite:
+		return "another script's write"
 	case KindError:
 		return "the last error, since no race was found"
 	default:
@@ -47,10 +49,17 @@ func appendNote(text, note string) string {
 
 // WriteText writes the explanation for people.
 func (x *Explanation) WriteText(output io.Writer) {
-	writeFailure(output, "Failure", x.Failure)
-	if x.Cause == nil {
+	title := "Failure"
+	if x.Failure.isChosen {
+		title = "Access"
+	}
+	writeFailure(output, title, x.Failure)
+	switch {
+	case x.Cause == nil && x.Failure.isKilled:
+		fmt.Fprintln(output, "\nNo race, timeout or error precedes it. Unless a step below sends the signal, look for a crash, a supervisor's timeout or the OOM killer.")
+	case x.Cause == nil:
 		fmt.Fprintln(output, "\nNo race, timeout or error precedes it. The cause may be in the script's own logic or input.")
-	} else {
+	default:
 		fmt.Fprintf(output, "\nProbable cause: %s\n", x.Cause.Kind.FormatTitle())
 		for sentence := range strings.SplitAfterSeq(x.Cause.Description, ". ") {
 			fmt.Fprintf(output, "  %s\n", strings.TrimSpace(sentence))

@@ -15,7 +15,14 @@ import (
 
 // Escape replaces control characters, invisible format characters (such as bidirectional
 // overrides) and invalid UTF-8 by C escapes. It is idempotent.
-func Escape(text string) string { return escape(text, "") }
+func Escape(text string) string {
+	for index := range len(text) {
+		if text[index] < ' ' || text[index] > '~' {
+			return escape(text, "")
+		}
+	}
+	return text
+}
 
 // Quote returns content as an escaped C string literal. If limit is positive and content
 // is longer, only the first limit bytes are shown and "..." follows the literal.

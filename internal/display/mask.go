@@ -60,6 +60,17 @@ var getSecretNamePattern = sync.OnceValue(func() *regexp.Regexp {
 var secretHints = []string{"pass", "pwd", "auth", "secret", "token", "key", "community", "credential",
 	"login", "cookie", "bearer", "://", "identified", "p\x00\x00", "\x02\x01"}
 
+// caseBit distinguishes the lower case of an ASCII letter from the upper case.
+const caseBit = 0x20
+
+var getHintsByInitial = sync.OnceValue(func() *[256][]string {
+	var hintsByInitial [256][]string
+	for _, hint := range secretHints {
+		hintsByInitial[hint[0]|caseBit] = append(hintsByInitial[hint[0]|caseBit], hint)
+	}
+	return &hintsByInitial
+})
+
 var statusWords = []string{"failed", "failure", "error", "denied", "refused", "rejected", "invalid", "incorrect", "expired",
 	"required", "missing", "succeeded", "successful", "ok", "none", "null"}
 
@@ -69,8 +80,15 @@ func IsSecretName(name string) bool {
 }
 
 func hasSecretHint(text string) bool {
-	lowercase := strings.ToLower(text)
-	return slices.ContainsFunc(secretHints, func(hint string) bool { return strings.Contains(lowercase, hint) })
+	hintsByInitial := getHintsByInitial()
+	for offset := range len(text) {
+		for _, hint := range hintsByInitial[text[offset]|caseBit] {
+			if end := offset + len(hint); end <= len(text) && text[offset+1]|caseBit == hint[1]|caseBit && strings.EqualFold(text[offset:end], hint) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Formatter formats recorded data. The zero value masks secrets and truncates nothing.

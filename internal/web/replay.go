@@ -30,7 +30,7 @@ type positionResponse struct {
 // moveReplay starts a replay of the scripts of the given processes, if they are not being
 // replayed yet, performs the action and returns the stop.
 func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error) {
-	processIndexes := parameters.getProcesses()
+	processIndexes := parameters.getProcesses("processes")
 	var move func(*debugger.Player) error
 	switch action := parameters.getText("action"); action {
 	case "forward", "backward":

@@ -110,6 +110,9 @@ func (s *Server) buildExplanation(ctx context.Context, explain func(context.Cont
 	} else if err != nil {
 		return nil, err
 	}
+	for _, step := range explanation.Steps {
+		s.preloadLanes(ctx, []int{step.ID.Process})
+	}
 	if err := s.analyzer.LocateCode(ctx, explanation, debugger.StacksIfQuick); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -45,6 +46,8 @@ type Server struct {
 	// explainFailure computes its result once, and starts before the browser asks for it.
 	explainFailure func() (*explanationResponse, error)
 	cancel         context.CancelFunc
+	// background must end before the recording is closed.
+	background sync.WaitGroup
 
 	playerMutex sync.Mutex
 	player      *debugger.Player // nil until the first replay request
@@ -80,8 +83,24 @@ func NewServer(ctx context.Context, analyzer *debugger.Analyzer, runName string,
 	}
 	ctx, server.cancel = context.WithCancel(ctx)
 	server.explainFailure = sync.OnceValues(func() (*explanationResponse, error) { return server.buildExplanation(ctx, analyzer.ExplainFailure) })
-	go func() { _, _ = server.explainFailure() }() // api/why reports the error
+	server.background.Go(func() { _, _ = server.explainFailure() }) // api/why reports the error
+	server.preloadLanes(ctx, server.listFirstLanes())
 	return server, nil
+}
+
+// listFirstLanes returns the processes that the page probably shows first.
+func (s *Server) listFirstLanes() []int {
+	const firstLaneCount = 4
+	processIndexes := slices.Clone(s.selected[:min(len(s.selected), firstLaneCount)])
+	if failures := s.analyzer.ListFailures(); len(failures) > 0 {
+		processIndexes = append(processIndexes, failures[0].Process)
+	}
+	return processIndexes
+}
+
+// preloadLanes builds lanes in the background. api/window reports any error.
+func (s *Server) preloadLanes(ctx context.Context, processIndexes []int) {
+	s.background.Go(func() { _ = s.analyzer.LoadLanes(ctx, processIndexes) })
 }
 
 // GetPath returns the path of the page, which holds the token.
@@ -90,7 +109,7 @@ func (s *Server) GetPath() string { return "/" + s.token + "/" }
 // Close ends the replay that the page started, if any.
 func (s *Server) Close() error {
 	s.cancel()
-	_, _ = s.explainFailure() // it must end before the recording is closed
+	s.background.Wait()
 	s.playerMutex.Lock()
 	defer s.playerMutex.Unlock()
 	if s.player == nil {
@@ -174,8 +193,8 @@ func (q *query) parseProcess(text string) int {
 }
 
 // getProcesses parses a list of process indexes.
-func (q *query) getProcesses() (processIndexes []int) {
-	for _, text := range q.getList("processes") {
+func (q *query) getProcesses(name string) (processIndexes []int) {
+	for _, text := range q.getList(name) {
 		processIndexes = append(processIndexes, q.parseProcess(text))
 	}
 	return processIndexes

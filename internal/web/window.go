@@ -59,8 +59,9 @@ func (s *Server) newMarkResponse(processIndex int, mark *debugger.Mark) markResp
 
 func (s *Server) getWindow(ctx context.Context, parameters *query) (any, error) {
 	const maxBinCount = 4096
-	options := debugger.WindowOptions{Processes: parameters.getProcesses(), MaxMarkCount: maxMarkCount, BinCount: parameters.getInteger("bins", 1, maxBinCount)}
+	options := debugger.WindowOptions{Processes: parameters.getProcesses("processes"), MaxMarkCount: maxMarkCount, BinCount: parameters.getInteger("bins", 1, maxBinCount)}
 	options.Pinned = parameters.getAccessIDs("pinned")
+	nextProcesses := parameters.getProcesses("next")
 	if options.Start, options.End = parameters.getTimeRange(); parameters.err != nil {
 		return nil, parameters.err
 	}
@@ -68,6 +69,7 @@ func (s *Server) getWindow(ctx context.Context, parameters *query) (any, error) 
 	if err != nil {
 		return nil, err
 	}
+	s.preloadLanes(ctx, nextProcesses)
 	response := windowResponse{Lanes: []laneResponse{}, Edges: []edgeResponse{}}
 	for _, lane := range window.Lanes {
 		converted := laneResponse{Process: lane.Process, Bins: lane.Bins}
@@ -93,7 +95,7 @@ func (s *Server) getWindow(ctx context.Context, parameters *query) (any, error) 
 func (s *Server) servePerfetto(writer http.ResponseWriter, request *http.Request) {
 	parameters := &query{server: s, request: request}
 	start, end := parameters.getTimeRange()
-	processIndexes := parameters.getProcesses()
+	processIndexes := parameters.getProcesses("processes")
 	err := parameters.err
 	var trace bytes.Buffer
 	if err == nil {

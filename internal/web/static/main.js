@@ -40,12 +40,12 @@ function refreshDiagram() {
   isWindowStale = true;
   if (isWindowLoading) return;
   isWindowLoading = true;
-  runTask("", async () => {
+  runTask("Loading lanes", async () => {
     try {
       while (isWindowStale) {
         isWindowStale = false;
         const parameters = { ...getWindowParameters(), bins: Math.max(1, Math.round(viewport.width / PIXELS_PER_BIN)),
-          pinned: diagram.explanation?.steps.map(getMarkKey) ?? [] };
+          next: viewport.listNextProcesses(), pinned: diagram.explanation?.steps.map(getMarkKey) ?? [] };
         diagram.window = { ...await fetchJSON("window", parameters), start: parameters.start, end: parameters.end };
         diagram.drawFrame();
       }
@@ -145,6 +145,13 @@ function exportWindow() {
   });
 }
 
+// The exact name of a process or component scrolls to its lane. Other text is searched for in the payloads.
+function searchRun(text) {
+  const lane = viewport.lanes.find(({ process, component }) => (process ?? component).name === text.trim());
+  if (!lane) return runTask("Searching every payload", async () => showMatches(text && await fetchJSON("search", { text }), selectAccess));
+  return moveDiagram(0, lane.position * viewport.getLaneHeight() - viewport.scrollTop);
+}
+
 function showTooltip(event) {
   const [tooltip, mark] = [getElement("tooltip"), diagram.findMark(event.offsetX, event.offsetY)];
   tooltip.hidden = !mark;
@@ -193,8 +200,7 @@ function connectControls() {
     event.preventDefault();
     action();
   });
-  getElement("search").addEventListener("change", ({ target: { value: text } }) =>
-    runTask("Searching", async () => showMatches(text && await fetchJSON("search", { text }), selectAccess)));
+  getElement("search").addEventListener("change", ({ target }) => searchRun(target.value));
 }
 
 function measureCanvas() {

@@ -4,6 +4,7 @@ export const HEADER_WIDTH = 170;
 export const AXIS_HEIGHT = 40;
 const MIN_LANE_HEIGHT = 76;
 const MAX_LANE_HEIGHT = 190;
+const PRELOADED_LANE_COUNT = 4;
 const MIN_DURATION = 0.002;
 
 export class Viewport {
@@ -52,6 +53,12 @@ export class Viewport {
   listVisibleLanes() {
     const laneHeight = this.getLaneHeight();
     return this.lanes.slice(Math.floor(this.scrollTop / laneHeight), Math.ceil((this.scrollTop + this.height - AXIS_HEIGHT) / laneHeight));
+  }
+
+  // Returns the processes that scrolling down shows next, whose lanes the server prepares.
+  listNextProcesses() {
+    const firstPosition = (this.listVisibleLanes().at(-1)?.position ?? 0) + 1;
+    return this.lanes.slice(firstPosition, firstPosition + PRELOADED_LANE_COUNT).filter((lane) => lane.process).map((lane) => lane.key);
   }
 
   listVisibleProcesses() {
