@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -38,7 +39,10 @@ type builder struct {
 	file      *blockFile
 	metadata  metadata
 	// isLarge is true if the recording is large enough for the garbage collector to need tuning.
-	isLarge bool
+	isLarge    bool
+	eventCount uint64
+	// sampleInterval is a power of two: the number of accesses between two timeSamples of a process.
+	sampleInterval uint32
 
 	source   *access.Source
 	resolver *traffic.Resolver
@@ -58,6 +62,7 @@ type builder struct {
 	edges          *spill.Partitions[infer.Edge] // by the process of To
 	sources        *spill.Partitions[sourceMark] // by the process of From
 	programs       []spill.List[step]            // by process
+	cuts           []cut
 }
 
 // worker is the state of one goroutine of a stage.
@@ -65,7 +70,6 @@ type worker struct {
 	index      int
 	labelCache labelCache
 	orderer    *infer.Orderer
-	compiler   compiler
 }
 
 // buildIndex writes the index of log to file and returns its metadata.
@@ -133,6 +137,7 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 		stepStore: spill.NewStore(options.CacheDirectory, budget),
 		scans:     make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
 	}
+	b.eventCount, b.sampleInterval = eventCount, 1<<bits.Len(uint(b.getWindowEventCount()/samplesPerWindow/2))
 	for index := range b.workers {
 		b.workers[index].index = index
 	}
@@ -150,12 +155,16 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 
 // runParallel calls run for each task from 0 to taskCount, in that order, on all workers.
 func (b *builder) runParallel(ctx context.Context, taskCount int, run func(w *worker, task int) error) error {
+	return runTasks(ctx, b.workers, taskCount, run)
+}
+
+func runTasks(ctx context.Context, workers []worker, taskCount int, run func(w *worker, task int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var nextTask atomic.Int64
-	for index := range min(len(b.workers), taskCount) {
+	for index := range min(len(workers), taskCount) {
 		group.Go(func() error {
 			for task := int(nextTask.Add(1)) - 1; task < taskCount; task = int(nextTask.Add(1)) - 1 {
-				if err := cmp.Or(ctx.Err(), run(&b.workers[index], task)); err != nil {
+				if err := cmp.Or(ctx.Err(), run(&workers[index], task)); err != nil {
 					return err
 				}
 			}

@@ -44,18 +44,22 @@ type step struct {
 	isConfigured, hasExit bool
 }
 
-type placedStep struct {
-	position position
-	step
+func (s *step) isWait() bool { return s.kind == stepWaitEntry || s.kind == stepWaitExit }
+
+// getEnteredCount returns the number of accesses that the process has entered at the step's event.
+func (s *step) getEnteredCount() uint32 {
+	if s.kind >= stepRetry {
+		return s.operand
+	}
+	return s.access
 }
 
 // compiler holds the buffers that one worker reuses from process to process.
 type compiler struct {
-	edges, sortedEdges     []infer.Edge
-	sources                []sourceMark
-	steps                  []placedStep
-	stepRanks, sortedRanks []stepRank
-	offsets                []uint32
+	edges, sortedEdges []infer.Edge
+	sources            []sourceMark
+	steps, program     []step
+	offsets            []uint32
 	// entryCounts and effectCounts are the edges that start at each node.
 	entryCounts, effectCounts []uint32
 	// survivors holds, for each effect, itself if it has edges and otherwise its nearest such predecessor.
@@ -67,21 +71,24 @@ type compiler struct {
 
 // compileMemoryBudget bounds the buffers of all compilers. bytesPerEdge estimates them,
 // with the steps of the effects that the edges touch.
-const compileMemoryBudget, bytesPerEdge = 1 << 30, 256
+const compileMemoryBudget, bytesPerEdge = 5 << 29, 256
 
 // compilePrograms stores the edges of each process and turns them into its program.
 func (b *builder) compilePrograms(ctx context.Context) error {
 	partitionCount := b.edges.GetPartitionCount()
 	tasks := listLargestFirst(partitionCount, b.edges.GetCount)
-	b.workers = b.workers[:max(min(len(b.workers), compileMemoryBudget/bytesPerEdge/(b.edges.GetCount(tasks[0])+1)), 1)]
-	err := b.runParallel(ctx, partitionCount, func(w *worker, task int) error { return b.compilePartition(&w.compiler, tasks[task]) })
+	compilers := make([]compiler, max(min(len(b.workers), compileMemoryBudget/bytesPerEdge/(b.edges.GetCount(tasks[0])+1)), 1))
+	b.placeCuts()
+	err := runTasks(ctx, b.workers[:len(compilers)], partitionCount, func(w *worker, task int) error {
+		return b.compilePartition(&compilers[w.index], tasks[task])
+	})
 	labels := map[uint64]label{}
-	for index := range b.workers {
-		for hash := range b.workers[index].compiler.usedLabels {
+	for index := range compilers {
+		for hash := range compilers[index].usedLabels {
 			labels[hash] = b.labels.getLabel(hash)
 		}
 	}
-	b.workers, b.labels, b.scans = nil, nil, nil
+	b.labels, b.scans = nil, nil
 	if err == nil {
 		b.metadata.Labels, err = b.file.writeValue(labels)
 	}
@@ -89,7 +96,7 @@ func (b *builder) compilePrograms(ctx context.Context) error {
 }
 
 func (b *builder) compilePartition(c *compiler, partition int) error {
-	c.edges, c.sources = slices.Grow(c.edges[:0], b.edges.GetCount(partition)), c.sources[:0]
+	c.edges, c.sources = slices.Grow(c.edges[:0], b.edges.GetCount(partition)), slices.Grow(c.sources[:0], b.sources.GetCount(partition))
 	for edge := range b.edges.All(partition) {
 		c.edges = append(c.edges, *edge)
 	}
@@ -165,7 +172,7 @@ func (b *builder) compileProcess(c *compiler, process uint32, edges []infer.Edge
 	}
 	c.entryCounts, c.effectCounts = resetCounts(c.entryCounts, accessLimit), resetCounts(c.effectCounts, scan.effects.GetCount()+1)
 	c.survivors = resetCounts(c.survivors, len(c.effectCounts))
-	c.steps = slices.Grow(c.steps[:0], 2*len(edges)+len(sources))
+	c.steps = slices.Grow(c.steps[:0], 2*len(edges)+min(2*scan.effects.GetCount(), 2*len(edges)+len(sources)))
 	for _, source := range sources {
 		if number := uint32(source.node >> 1); source.node == getEffectKey(number) {
 			c.effectCounts[number]++
@@ -190,22 +197,22 @@ func (b *builder) compileProcess(c *compiler, process uint32, edges []infer.Edge
 }
 
 func (c *compiler) getExitPosition(accessNumber uint32) position {
-	if late, isLate := c.lateExits[accessNumber]; isLate {
-		return late
+	if len(c.lateExits) > 0 {
+		if late, isLate := c.lateExits[accessNumber]; isLate {
+			return late
+		}
 	}
 	return newPosition(accessNumber, 1)
 }
 
-func (c *compiler) addEntryStep(added step) {
-	c.steps = append(c.steps, placedStep{newPosition(added.access, 0), added})
-}
+func (c *compiler) addEntryStep(added step) { c.steps = append(c.steps, added) }
 
 // addExitStep reports whether the access has an Exit.
 func (c *compiler) addExitStep(added step) bool {
 	exit := c.getExitPosition(added.access)
 	if exit != noPosition {
 		added.operand = exit.getEnteredCount()
-		c.steps = append(c.steps, placedStep{exit, added})
+		c.steps = append(c.steps, added)
 	}
 	return exit != noPosition
 }
@@ -256,30 +263,23 @@ func (c *compiler) addEffectSteps(effect uint32, record *effectRecord) {
 	c.addEntryStep(declaration)
 }
 
-// stepRank sorts a step without moving it.
-type stepRank struct {
-	enteredCount, index uint32
+// compareSteps orders the steps of one entered count: by event, and then by kind.
+func (c *compiler) compareSteps(first, second step) int {
+	if first.kind >= stepRetry && second.kind >= stepRetry && first.access != second.access {
+		return cmp.Compare(c.getExitPosition(first.access), c.getExitPosition(second.access))
+	}
+	return int(first.kind) - int(second.kind)
 }
 
 func (b *builder) writeProgram(c *compiler, process uint32, accessLimit int) {
-	c.stepRanks = slices.Grow(c.stepRanks[:0], len(c.steps))
-	for index := range c.steps {
-		c.stepRanks = append(c.stepRanks, stepRank{c.steps[index].position.getEnteredCount(), uint32(index)})
-	}
-	getEnteredCount := func(rank *stepRank) uint32 { return rank.enteredCount }
-	c.sortedRanks = sortByCounting(c.sortedRanks, c.stepRanks, &c.offsets, accessLimit, getEnteredCount)
-	program := &b.programs[process]
-	for run := range splitRuns(c.sortedRanks, getEnteredCount) {
-		slices.SortStableFunc(run, func(first, second stepRank) int {
-			left, right := &c.steps[first.index], &c.steps[second.index]
-			if left.position != right.position {
-				return cmp.Compare(left.position, right.position)
-			}
-			return int(left.kind) - int(right.kind)
-		})
-		for _, rank := range run {
-			program.Append(b.stepStore, c.steps[rank.index].step)
+	c.program = sortByCounting(c.program, c.steps, &c.offsets, accessLimit, (*step).getEnteredCount)
+	start := uint32(0)
+	for _, end := range c.offsets[:accessLimit] { // the sort has moved each offset to the end of its run
+		if end-start > 1 {
+			slices.SortStableFunc(c.program[start:end], c.compareSteps)
 		}
+		start = end
 	}
-	program.Flush(b.stepStore)
+	b.measureCuts(process, c.program)
+	b.programs[process].AppendAll(b.stepStore, c.program)
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -70,8 +71,9 @@ type metadata struct {
 type blockFile struct {
 	file *os.File
 	// published replaces file if the index is read from the stores.
-	published io.ReaderAt
-	size      atomic.Int64
+	published  io.ReaderAt
+	size       atomic.Int64
+	writeMutex sync.Mutex
 }
 
 func (f *blockFile) readAt(content []byte, offset int64) error {
@@ -85,10 +87,23 @@ func (f *blockFile) readAt(content []byte, offset int64) error {
 	return nil
 }
 
-func (f *blockFile) writeBlock(content []byte) (blockLocation, error) {
-	size := int64(len(content))
-	location := blockLocation{f.size.Add(size) - size, size, crc32.ChecksumIEEE(content)}
+func (f *blockFile) reserveBlock(size int) blockLocation {
+	return blockLocation{Offset: f.size.Add(int64(size)) - int64(size), Size: int64(size)}
+}
+
+// fillBlock writes the content of a reserved block and sets its checksum.
+func (f *blockFile) fillBlock(location *blockLocation, content []byte) error {
+	location.Checksum = crc32.ChecksumIEEE(content)
+	// The kernel serializes the writes to one file too, but its waiters spin.
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
 	_, err := f.file.WriteAt(content, location.Offset)
+	return err
+}
+
+func (f *blockFile) writeBlock(content []byte) (blockLocation, error) {
+	location := f.reserveBlock(len(content))
+	err := f.fillBlock(&location, content)
 	return location, err
 }
 

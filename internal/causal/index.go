@@ -8,8 +8,8 @@
 //  2. match pairs the two recorded ends of pipes, sockets, forks and signals.
 //  3. infer applies package infer to each key, in parallel.
 //  4. compile stores the edges of each process and lists its nodes in event order, in parallel.
-//  5. sweep sorts the nodes topologically, rejects the weakest edge of each cycle, and writes
-//     the order log, from which BuildPlan derives the gates of any subset of processes.
+//  5. sweep sorts the nodes topologically, in parallel over windows of time, rejects the weakest edge
+//     of each cycle, and writes the order log, from which BuildPlan derives the gates of any subset of processes.
 package causal
 
 import (
@@ -43,6 +43,8 @@ type Options struct {
 	Runs []string
 	// MemoryBudget is the number of bytes that a stage keeps before it spills. 0 selects a default.
 	MemoryBudget int64
+	// WindowEventCount is the number of events that one worker sorts at a time. 0 selects a default.
+	WindowEventCount int
 	// OnStage, if set, is called with the name of each stage of a build as it starts.
 	OnStage func(name string)
 	// OpenPublished, if set, opens the index of that GetFileName which another host has built.

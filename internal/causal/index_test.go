@@ -59,7 +59,7 @@ func TestCache(t *testing.T) {
 
 func TestSpilledBuildEqualsBuildInMemory(t *testing.T) {
 	log := generateLog(20, 200_000, 1000, 20)
-	spilled, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1})
+	spilled, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1, WindowEventCount: 5000})
 	if err != nil {
 		t.Fatal(err)
 	}

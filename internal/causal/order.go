@@ -21,7 +21,6 @@ const (
 	opcodeJoin
 	opcodeWait
 	opcodeEntered
-	opcodeNone // only changes the uses of a node, and is not written
 	opcodeMask = 7
 
 	opcodeExitFlag     = 8
@@ -33,7 +32,9 @@ const (
 	// prefetchCount is the number of instructions whose operands are loaded together, so
 	// that their cache misses overlap.
 	prefetchCount  = 64
-	orderBatchSize = 16 << 10
+	orderBlockSize = 16 << 10 * instructionSize
+	// maxBufferedInstructionCount bounds the part of the log that one window holds in memory.
+	maxBufferedInstructionCount = 2 << 20
 )
 
 // nodeID identifies a node within a recording.
@@ -42,177 +43,142 @@ type nodeID struct {
 	key     nodeKey
 }
 
-// instruction names a node where the log has a slot.
-type instruction struct {
-	header, operand uint32
-	node            nodeID
-	// useChange is added to the remaining uses of node. Its slot is freed when none remain.
-	useChange int32
+// orderLog is what the writers of all windows share.
+type orderLog struct {
+	file      *blockFile
+	allocator *slotAllocator
+	progress  progressTable
+	// locations has every placed block. Its checksum is set later, by its writer.
+	locations []*blockLocation
 }
 
-// orderWriter passes instructions to a goroutine that assigns slots and writes the log.
+// orderWriter writes the part of the order log of one window. It buffers instructions without
+// their slots until the previous window has assigned its own.
 type orderWriter struct {
-	batch       []instruction
-	full, empty chan []instruction
-	isDone      chan struct{}
-	allocator   slotAllocator
+	*orderLog
+	window *window
+
+	encoded  []byte
+	requests [slotShardCount][]slotRequest
+	// marks has the last access that each block names of each process. lastMarks indexes it by process.
+	marks     []progressMark
+	lastMarks []int32
+	// blocks are the elements of locations that encoded fills.
+	blocks []*blockLocation
+	// isCommitted means that the previous window has been swept, so that a full buffer can be written.
+	isCommitted bool
+	// ownedShardCount is the number of shards that the previous window has passed on.
+	ownedShardCount int
+	err             error
 }
 
-func newOrderWriter(file *blockFile, processCount int) *orderWriter {
-	const queueLength = 4
-	w := &orderWriter{
-		full: make(chan []instruction, queueLength), empty: make(chan []instruction, queueLength+1), isDone: make(chan struct{}),
-		allocator: slotAllocator{file: file, tables: make([]nodeTable, 2*processCount), progress: make(progressTable, processCount)},
-	}
-	for range queueLength {
-		w.empty <- nil
-	}
-	go func() {
-		defer close(w.isDone)
-		for batch := range w.full {
-			w.allocator.writeBatch(batch)
-			w.empty <- batch[:0]
-		}
-	}()
-	return w
+type progressMark struct {
+	block           int32
+	process, access uint32
 }
 
-func (w *orderWriter) addInstruction(added instruction) {
-	if w.batch = append(w.batch, added); len(w.batch) == orderBatchSize {
-		w.full <- w.batch
-		w.batch = <-w.empty
+func (w *orderWriter) startWindow(current *window, isCommitted bool) {
+	w.window, w.isCommitted, w.ownedShardCount = current, isCommitted, 0
+	if w.lastMarks == nil {
+		w.lastMarks = make([]int32, len(current.start))
 	}
+	w.clearBuffers()
+}
+
+func (w *orderWriter) clearBuffers() {
+	w.encoded, w.marks = w.encoded[:0], w.marks[:0]
+	for shard := range w.requests {
+		w.requests[shard] = w.requests[shard][:0]
+	}
+}
+
+// addInstruction returns the offset of the instruction's slot, which is 0 until it is assigned.
+func (w *orderWriter) addInstruction(header, operand uint32) (slotOffset int32) {
+	if w.isCommitted && len(w.encoded) >= maxBufferedInstructionCount*instructionSize {
+		w.placeBlocks()
+		w.writeBlocks(func() {})
+	}
+	w.encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(w.encoded, uint64(header)|uint64(operand)<<32), 0)
+	return int32(len(w.encoded) - 4)
+}
+
+// addAccessInstruction adds an instruction whose operand is an access of process.
+func (w *orderWriter) addAccessInstruction(opcode, process, accessNumber uint32, node nodeID, useChange int32) {
+	offset := w.addInstruction(process<<processShift|opcode, accessNumber)
+	w.requestSlot(node, useChange, offset)
+	if last := int(w.lastMarks[process]); last < len(w.marks) && w.marks[last].process == process && w.marks[last].block == offset/orderBlockSize {
+		w.marks[last].access = max(w.marks[last].access, accessNumber)
+	} else {
+		w.lastMarks[process], w.marks = int32(len(w.marks)), append(w.marks, progressMark{offset / orderBlockSize, process, accessNumber})
+	}
+}
+
+func (w *orderWriter) requestSlot(node nodeID, useChange, offset int32) {
+	requests := &w.requests[node.process%slotShardCount]
+	*requests = append(*requests, slotRequest{node, useChange, offset})
 }
 
 // writeSave creates a node with the clock of an Entry.
 func (w *orderWriter) writeSave(node nodeID, accessNumber, useCount uint32) {
-	w.addInstruction(instruction{node.process<<processShift | opcodeSave, accessNumber, node, int32(useCount)})
+	w.addAccessInstruction(opcodeSave, node.process, accessNumber, node, int32(useCount))
 }
 
-func (w *orderWriter) retainNode(node nodeID) { w.addInstruction(instruction{opcodeNone, 0, node, 1}) }
-func (w *orderWriter) releaseNode(node nodeID) {
-	w.addInstruction(instruction{opcodeNone, 0, node, -1})
-}
+func (w *orderWriter) retainNode(node nodeID)  { w.requestSlot(node, 1, noOffset) }
+func (w *orderWriter) releaseNode(node nodeID) { w.requestSlot(node, -1, noOffset) }
 
 func (w *orderWriter) writeJoin(target, node nodeID) {
-	w.addInstruction(instruction{target.process<<processShift | opcodeJoin, uint32(target.key), node, 0})
+	offset := w.addInstruction(target.process<<processShift|opcodeJoin, 0)
+	w.requestSlot(target, 0, offset-4)
+	w.requestSlot(node, 0, offset)
 }
 
 // writeWait makes the event of a step follow node. isUse counts one use of node.
 func (w *orderWriter) writeWait(process uint32, waiting *step, node nodeID, isInferred, isUse bool) {
-	added := instruction{process<<processShift | opcodeWait, waiting.access, node, 0}
+	opcode, useChange := uint32(opcodeWait), int32(0)
 	if waiting.kind != stepWaitEntry {
-		if added.header |= opcodeExitFlag; waiting.operand != waiting.access {
-			w.addInstruction(instruction{opcodeEntered, waiting.operand, node, 0})
+		if opcode |= opcodeExitFlag; waiting.operand != waiting.access {
+			w.addInstruction(opcodeEntered, waiting.operand)
 		}
 	}
 	if isInferred {
-		added.header |= opcodeInferredFlag
+		opcode |= opcodeInferredFlag
 	}
 	if isUse {
-		added.useChange = -1
+		useChange = -1
 	}
-	w.addInstruction(added)
+	w.addAccessInstruction(opcode, process, waiting.access, node, useChange)
 }
 
-func (w *orderWriter) finishLog() (blocks []blockLocation, slotCount int, err error) {
-	w.full <- w.batch
-	close(w.full)
-	<-w.isDone
-	return w.allocator.blocks, int(w.allocator.slotCount), w.allocator.err
+// placeBlocks appends the buffered blocks to the log and reserves their space in the file, so
+// that a replay reads it sequentially. The previous window must have done so.
+func (w *orderWriter) placeBlocks() {
+	for _, mark := range w.marks {
+		w.progress.addAccess(len(w.locations)+int(mark.block), mark.process, mark.access)
+	}
+	w.blocks = w.blocks[:0]
+	for content := range slices.Chunk(w.encoded, orderBlockSize) {
+		w.blocks = append(w.blocks, new(w.file.reserveBlock(len(content))))
+	}
+	w.locations = append(w.locations, w.blocks...)
 }
 
-type nodeState struct {
-	slot     uint32
-	useCount int32
-}
-
-// nodePageSize is large enough for the lists of pages to stay in the cache.
-const nodePageSize = 8192
-
-// nodeTable holds the entries, or the effects, of one process, in pages that are freed when unused.
-type nodeTable struct {
-	pages      [][]nodeState
-	liveCounts []int32
-}
-
-type slotAllocator struct {
-	file      *blockFile
-	tables    []nodeTable
-	slotCount uint32
-	freeSlots []uint32
-	encoded   []byte
-	blocks    []blockLocation
-	progress  progressTable
-	err       error
-	// prefetchSum keeps the compiler from removing the loads that only warm the cache.
-	prefetchSum uint32
-}
-
-func (a *slotAllocator) locateNode(node nodeID) (table *nodeTable, page, offset int) {
-	return &a.tables[node.process<<1|uint32(node.key&1)], int(node.key>>1) / nodePageSize, int(node.key>>1) % nodePageSize
-}
-
-// getState allocates the page of a node if necessary.
-func (a *slotAllocator) getState(node nodeID) *nodeState {
-	table, page, offset := a.locateNode(node)
-	if missingCount := page + 1 - len(table.pages); missingCount > 0 {
-		if last := len(table.pages) - 1; last >= 0 && table.liveCounts[last] == 0 {
-			table.pages[last] = nil
+// writeBlocks assigns the slots of the placed blocks, and calls releaseShard after each shard.
+func (w *orderWriter) writeBlocks(releaseShard func()) {
+	for shard, requests := range w.requests {
+		if shard == w.ownedShardCount {
+			<-w.window.previous.shards
+			w.ownedShardCount++
 		}
-		table.pages, table.liveCounts = append(table.pages, make([][]nodeState, missingCount)...), append(table.liveCounts, make([]int32, missingCount)...)
+		w.allocator.assignSlots(shard, requests, w.encoded)
+		releaseShard()
 	}
-	if size := len(table.pages[page]); offset >= size && page == 0 { // most processes need only a few nodes
-		table.pages[0] = append(table.pages[0], make([]nodeState, offset+1-size)...)
-	} else if size == 0 {
-		table.pages[page] = make([]nodeState, nodePageSize)
+	for index, location := range w.blocks {
+		w.err = cmp.Or(w.err, w.file.fillBlock(location, w.encoded[index*orderBlockSize:][:location.Size]))
 	}
-	return &table.pages[page][offset]
+	w.clearBuffers()
 }
 
-func (a *slotAllocator) writeBatch(batch []instruction) {
-	encoded := a.encoded[:0]
-	for group := range slices.Chunk(batch, prefetchCount) {
-		sum := a.prefetchSum
-		for index := range group {
-			if table, page, offset := a.locateNode(group[index].node); page < len(table.pages) && offset < len(table.pages[page]) {
-				sum += table.pages[page][offset].slot
-			}
-		}
-		a.prefetchSum = sum
-		for index := range group {
-			encoded = a.appendInstruction(encoded, &group[index])
-			a.progress.addInstruction(len(a.blocks), group[index].header, group[index].operand)
-		}
-	}
-	location, err := a.file.writeBlock(encoded)
-	a.encoded, a.blocks, a.err = encoded, append(a.blocks, location), cmp.Or(a.err, err)
-}
-
-func (a *slotAllocator) appendInstruction(encoded []byte, current *instruction) []byte {
-	state, operand := a.getState(current.node), current.operand
-	table, page, _ := a.locateNode(current.node)
-	switch current.header & opcodeMask {
-	case opcodeSave:
-		if last := len(a.freeSlots) - 1; last >= 0 {
-			state.slot, a.freeSlots = a.freeSlots[last], a.freeSlots[:last]
-		} else {
-			state.slot = a.slotCount
-			a.slotCount++
-		}
-		table.liveCounts[page]++
-	case opcodeJoin:
-		operand = a.getState(nodeID{current.header >> processShift, nodeKey(operand)}).slot
-	default:
-	}
-	if state.useCount += current.useChange; state.useCount == 0 {
-		a.freeSlots = append(a.freeSlots, state.slot)
-		if table.liveCounts[page]--; table.liveCounts[page] == 0 && page < len(table.pages)-1 {
-			table.pages[page] = nil
-		}
-	}
-	if current.header == opcodeNone {
-		return encoded
-	}
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(encoded, uint64(current.header)|uint64(operand)<<32), state.slot)
+func (w *orderWriter) finishWindow() error {
+	w.writeBlocks(func() { w.window.next.shards <- struct{}{} })
+	return w.err
 }

@@ -306,7 +306,8 @@ func TestPlansWithWrongEdges(t *testing.T) {
 			config.Edges = append(config.Edges, infer.EdgeConfig{Run: testRun, From: drawAccess(log.ListProcesses()[ends[0]]), To: drawAccess(log.ListProcesses()[ends[1]])})
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			index := openIndex(t, log, config)
+			// Most cases have many windows, so that cycles and open effects meet their cuts.
+			index := openIndexWithOptions(t, log, causal.Options{Config: config, Runs: []string{testRun}, WindowEventCount: []int{0, 2, 8, 32}[seed%4]})
 			c := newChecker(t, log, index)
 			rejectedCount, edgeCount = rejectedCount+c.checkRejections(), edgeCount+len(c.edges)
 			c.checkPlan(random, index, random.Perm(processCount), true)

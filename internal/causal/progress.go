@@ -18,19 +18,16 @@ type sectionProgress struct {
 // progressTable holds, by process, the sections that have an instruction of that process.
 type progressTable [][]sectionProgress
 
-// addInstruction records an instruction of the block at blockIndex.
-func (t progressTable) addInstruction(blockIndex int, header, operand uint32) {
-	if opcode := header & opcodeMask; opcode != opcodeSave && opcode != opcodeWait {
-		return
-	}
-	sections, section := &t[header>>processShift], uint32(blockIndex/blocksPerSection)
+// addAccess records that a save or wait in the block at blockIndex names an access.
+func (t progressTable) addAccess(blockIndex int, process, accessNumber uint32) {
+	sections, section := &t[process], uint32(blockIndex/blocksPerSection)
 	switch last := len(*sections) - 1; {
 	case last < 0:
-		*sections = append(*sections, sectionProgress{section, operand})
+		*sections = append(*sections, sectionProgress{section, accessNumber})
 	case (*sections)[last].Section != section:
-		*sections = append(*sections, sectionProgress{section, max((*sections)[last].LastAccess, operand)})
+		*sections = append(*sections, sectionProgress{section, max((*sections)[last].LastAccess, accessNumber)})
 	default:
-		(*sections)[last].LastAccess = max((*sections)[last].LastAccess, operand)
+		(*sections)[last].LastAccess = max((*sections)[last].LastAccess, accessNumber)
 	}
 }
 

@@ -22,13 +22,14 @@ type processScan struct {
 	// effects is indexed by effect number minus 1.
 	effects spill.List[effectRecord]
 	// lateExits lists the accesses whose Exit does not directly follow their Entry.
-	lateExits spill.List[lateExit]
-	lastEntry accessTime
-	gaps      []infer.Interval
-	endpoints []*endpoint
-	listeners []traffic.Endpoint
-	lifecycle lifecycle
-	usages    map[*traffic.Channel]*channelUsage
+	lateExits   spill.List[lateExit]
+	lastEntry   accessTime
+	timeSamples []timeSample
+	gaps        []infer.Interval
+	endpoints   []*endpoint
+	listeners   []traffic.Endpoint
+	lifecycle   lifecycle
+	usages      map[*traffic.Channel]*channelUsage
 }
 
 // effectRecord places an effect between two events of its process.
@@ -147,6 +148,9 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 			return fmt.Errorf("access number %d follows %d: expected ascending numbers up to %d", current.Access, s.lastEntry.access, maxAccessNumber)
 		}
 		s.lastEntry, s.exitRank = accessTime{current.Time, s.process, uint32(current.Access)}, 0
+		if s.lastEntry.access&(s.sampleInterval-1) == 0 {
+			s.addTimeSample(s.lastEntry.access - 1)
+		}
 		if current.Access%(1<<16) == 0 {
 			return ctx.Err()
 		}
@@ -158,6 +162,11 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 		return s.addTransfers(ctx, made)
 	}
 	return nil
+}
+
+func (s *scanner) addTimeSample(enteredCount uint32) {
+	common, _ := s.clock.ConvertTime(s.span.LastTime)
+	s.timeSamples = append(s.timeSamples, timeSample{common, enteredCount})
 }
 
 func (s *scanner) addGap(current *event.Event) {
@@ -189,6 +198,7 @@ func (s *scanner) finishProcess(ctx context.Context) error {
 		}
 	}
 	err := s.decoder.Close(ctx, s.reader.ListPending(), s.reader.GetTable())
+	s.addTimeSample(s.lastEntry.access)
 	s.effects.Flush(s.edgeStore)
 	s.lateExits.Flush(s.edgeStore)
 	s.metadata.Processes[s.process].Span = s.span

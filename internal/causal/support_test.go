@@ -1,6 +1,7 @@
 package causal_test
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ const (
 
 func openIndex(t testing.TB, log event.Log, config infer.Config) *causal.Index {
 	t.Helper()
-	return openIndexWithOptions(t, log, causal.Options{Config: config, Runs: []string{testRun}})
+	return openIndexWithOptions(t, log, causal.Options{Config: config, Runs: []string{testRun}, WindowEventCount: *windowEventCount})
 }
 
 func openIndexWithOptions(t testing.TB, log event.Log, options causal.Options) *causal.Index {
@@ -61,6 +62,8 @@ func readAllEvents(t *testing.T, log event.Log, process int) []event.Event {
 	}
 	return events
 }
+
+var windowEventCount = flag.Int("window", 0, "WindowEventCount of the indexes that the tests build")
 
 // scenario is a log in which a test gives names to accesses.
 type scenario struct {

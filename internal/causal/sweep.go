@@ -61,56 +61,81 @@ type processCursor struct {
 	steps        spill.Cursor[step]
 	stepCount    int // executed
 	depth        int // of its wait on the stack, or notWaiting
-	effects      map[nodeKey]*openEffect
+	openEffects
+}
+
+// openEffects is the state of a process that can outlive a window.
+type openEffects struct {
+	effects map[nodeKey]*openEffect
 	// deferred holds the edges into effects of the current Entry whose start is not complete.
 	deferred map[nodeKey][]dependency
 	// retries holds the effects with such edges, by the access of their send.
 	retries map[uint32][]*openEffect
 }
 
+// sweep is the state of one window.
 type sweep struct {
-	metadata    *metadata
 	order       *orderWriter
 	cursors     []processCursor
 	stack       []waitFrame
 	brokenDepth int
 	// cycle holds the edges of the last cycle, starting with the broken one.
 	cycle []edgeID
+
+	rejections []rejection
+	movedGates []movedGate
+}
+
+// movedGate says that an edge holds the Exit of access, or nothing if that is 0.
+type movedGate struct {
+	edge   edgeID
+	access uint32
 }
 
 // stepsPerTurn keeps the processes roughly level, which bounds the number of live slots.
 const stepsPerTurn = 256
 
-func (b *builder) sweepGraph(ctx context.Context) (err error) {
-	s := &sweep{metadata: &b.metadata, order: newOrderWriter(b.file, len(b.programs)), cursors: make([]processCursor, len(b.programs))}
+// runSweep executes the steps of a window. open has the effects that are open at its start.
+func (b *builder) runSweep(ctx context.Context, current *window, order *orderWriter, open map[uint32]openEffects) *sweep {
+	s := &sweep{order: order, cursors: make([]processCursor, len(b.programs))}
+	getStepCount := func(process uint32) int { return current.end[process].stepCount - current.start[process].stepCount }
 	var unfinished []*processCursor
 	roundCount := 1
-	for index := range s.cursors {
-		s.cursors[index] = processCursor{index: uint32(index), steps: b.programs[index].NewCursor(b.stepStore), depth: notWaiting}
-		unfinished = append(unfinished, &s.cursors[index])
-		roundCount = max(roundCount, b.programs[index].GetCount()/stepsPerTurn)
+	for process := range uint32(len(s.cursors)) {
+		cursor := &s.cursors[process]
+		*cursor = processCursor{index: process, enteredCount: current.start[process].enteredCount, depth: notWaiting, openEffects: open[process]}
+		if getStepCount(process) > 0 {
+			cursor.steps.SetRange(b.stepStore, &b.programs[process], current.start[process].stepCount, current.end[process].stepCount)
+			unfinished, roundCount = append(unfinished, cursor), max(roundCount, getStepCount(process)/stepsPerTurn)
+		}
 	}
 	for round := 1; round <= roundCount && ctx.Err() == nil; round++ {
 		for _, cursor := range unfinished {
-			for limit := max(b.programs[cursor.index].GetCount()*round/roundCount, stepsPerTurn); cursor.stepCount < limit && cursor.steps.Peek() != nil; {
+			for limit := max(getStepCount(cursor.index)*round/roundCount, stepsPerTurn); cursor.stepCount < limit && cursor.steps.Peek() != nil; {
 				s.executeStep(cursor, cursor.steps.Peek())
 			}
 		}
 		unfinished = slices.DeleteFunc(unfinished, func(cursor *processCursor) bool { return cursor.steps.Peek() == nil })
 	}
 	// An effect without a reply is not needed by its process, but its edges can still form a cycle.
-	for index := range s.cursors {
+	for index := 0; current.isLast && index < len(s.cursors); index++ {
 		for _, key := range slices.Sorted(maps.Keys(s.cursors[index].effects)) {
 			if effect := s.cursors[index].effects[key]; effect != nil && ctx.Err() == nil {
 				s.completeEffect(effect)
 			}
 		}
 	}
-	if b.metadata.Order, b.metadata.SlotCount, err = s.order.finishLog(); err != nil {
-		return err
+	return s
+}
+
+func (s *sweep) listOpenEffects() map[uint32]openEffects {
+	open := map[uint32]openEffects{}
+	for index := range s.cursors {
+		if cursor := &s.cursors[index]; len(cursor.effects)+len(cursor.retries) > 0 {
+			open[cursor.index] = cursor.openEffects
+		}
 	}
-	b.metadata.Progress = s.order.allocator.progress
-	return ctx.Err()
+	return open
 }
 
 // executeStep executes the current step of a process. It returns false if the stack is unwinding.
@@ -211,13 +236,8 @@ func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *depende
 	return true
 }
 
-// moveGate notes that an edge holds the Exit of accessNumber, or nothing if that is 0.
 func (s *sweep) moveGate(edge edgeID, accessNumber uint32) {
-	process := &s.metadata.Processes[edge.Process]
-	if process.MovedGates == nil {
-		process.MovedGates = map[uint32]uint32{}
-	}
-	process.MovedGates[edge.Ordinal] = accessNumber
+	s.movedGates = append(s.movedGates, movedGate{edge, accessNumber})
 }
 
 // awaitEntry runs until the access at the start of an edge is entered. Its effect may still be open.
@@ -235,7 +255,7 @@ func (s *sweep) awaitDependency(awaited *dependency) waitResult {
 	if result == waitBroken {
 		awaited.isRejected = true
 		isRecorded := awaited.strength > strengthEdge+2*strength(infer.Proven)
-		s.metadata.Rejections = append(s.metadata.Rejections, rejection{slices.Clone(s.cycle), owner.index, isRecorded})
+		s.rejections = append(s.rejections, rejection{slices.Clone(s.cycle), owner.index, isRecorded})
 	}
 	return result
 }

@@ -46,12 +46,12 @@ func (p *Partitions[T]) GetCount(partition int) int {
 // All iterates over a partition. Each pointer is valid until the next iteration.
 func (p *Partitions[T]) All(partition int) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
-		cursor := Cursor[T]{store: p.store}
+		var cursor Cursor[T]
 		for _, lists := range p.lists {
 			if lists == nil {
 				continue
 			}
-			cursor.list, cursor.blockIndex = &lists[partition], 0
+			cursor.SetRange(p.store, &lists[partition], 0, lists[partition].GetCount())
 			if !cursor.yieldRecords(yield) {
 				return
 			}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -102,7 +104,8 @@ type block[T any] struct {
 	records []T
 	file    *os.File
 	offset  int64
-	count   int
+	// The block has the records [first, first+count).
+	first, count int
 }
 
 // List is a sequence of records. T must not contain pointers. A List has one writer,
@@ -131,6 +134,21 @@ func (l *List[T]) Append(store *Store, record T) {
 	}
 }
 
+// AppendAll adds records, and spills those beyond the memory budget with one write.
+func (l *List[T]) AppendAll(store *Store, records []T) {
+	l.Flush(store)
+	var stored block[T]
+	if size := int64(len(records) * GetRecordSize[T]()); store.availableMemory.Load() >= size {
+		store.availableMemory.Add(-size)
+		stored.records = slices.Clone(records)
+	} else {
+		stored.file, stored.offset = store.writeBlock(viewBytes(records))
+	}
+	if stored.first, stored.count = l.sealedCount, len(records); len(records) > 0 {
+		l.blocks, l.sealedCount = append(l.blocks, stored), l.sealedCount+len(records)
+	}
+}
+
 // Flush frees the write buffer. Call it when a list will not grow for a long time.
 func (l *List[T]) Flush(store *Store) {
 	if len(l.tail) > 0 {
@@ -140,7 +158,7 @@ func (l *List[T]) Flush(store *Store) {
 }
 
 func (l *List[T]) sealTail(store *Store) {
-	sealed := block[T]{count: len(l.tail)}
+	sealed := block[T]{first: l.sealedCount, count: len(l.tail)}
 	if size := int64(cap(l.tail) * GetRecordSize[T]()); store.availableMemory.Load() >= size {
 		store.availableMemory.Add(-size)
 		sealed.records, l.tail = l.tail, make([]T, 0, len(l.tail))
@@ -156,7 +174,9 @@ func (l *List[T]) sealTail(store *Store) {
 func (l *List[T]) GetCount() int { return l.sealedCount + len(l.tail) }
 
 // NewCursor returns a cursor at the first record.
-func (l *List[T]) NewCursor(store *Store) Cursor[T] { return Cursor[T]{store: store, list: l} }
+func (l *List[T]) NewCursor(store *Store) Cursor[T] {
+	return Cursor[T]{store: store, list: l, end: l.GetCount()}
+}
 
 // All iterates over the records. Each pointer is valid until the next iteration.
 func (l *List[T]) All(store *Store) iter.Seq[*T] {
@@ -171,8 +191,16 @@ type Cursor[T any] struct {
 	store      *Store
 	list       *List[T]
 	blockIndex int
-	unread     []T
-	buffer     []T
+	// The records [next, end) follow unread.
+	next, end int
+	unread    []T
+	buffer    []T
+}
+
+// SetRange makes the cursor read the records [first, end) of list, as far as it has them.
+func (c *Cursor[T]) SetRange(store *Store, list *List[T], first, end int) {
+	blockIndex := sort.Search(len(list.blocks), func(index int) bool { return list.blocks[index].first+list.blocks[index].count > first })
+	*c = Cursor[T]{store: store, list: list, blockIndex: blockIndex, next: first, end: min(end, list.GetCount()), buffer: c.buffer}
 }
 
 // Peek returns the current record, which is valid until Advance, or nil at the end.
@@ -197,29 +225,30 @@ func (c *Cursor[T]) yieldRecords(yield func(*T) bool) bool {
 	return true
 }
 
+// readBlock reads up to blockSize bytes of the block that has the record next.
 func (c *Cursor[T]) readBlock() *T {
-	blocks := c.list.blocks
-	switch c.unread = nil; {
-	case c.blockIndex > len(blocks):
-	case c.blockIndex == len(blocks):
-		c.unread = c.list.tail
-	case blocks[c.blockIndex].records != nil:
-		c.unread = blocks[c.blockIndex].records
-	default:
-		source := &blocks[c.blockIndex]
-		if cap(c.buffer) < source.count {
-			c.buffer = make([]T, source.count)
-		}
-		if _, err := source.file.ReadAt(viewBytes(c.buffer[:source.count]), source.offset); err != nil {
+	if c.unread = nil; c.next >= c.end {
+		return nil
+	}
+	source := &block[T]{records: c.list.tail, first: c.list.sealedCount, count: len(c.list.tail)}
+	if c.blockIndex < len(c.list.blocks) {
+		source = &c.list.blocks[c.blockIndex]
+	}
+	skippedCount := c.next - source.first
+	count := min(source.count-skippedCount, c.end-c.next, blockSize/GetRecordSize[T]())
+	if source.records != nil {
+		c.unread = source.records[skippedCount:][:count]
+	} else {
+		c.buffer = slices.Grow(c.buffer[:0], count)[:count]
+		if _, err := source.file.ReadAt(viewBytes(c.buffer), source.offset+int64(skippedCount*GetRecordSize[T]())); err != nil {
 			c.store.setError(err)
-			c.blockIndex = len(blocks) + 1
+			c.next = c.end
 			return nil
 		}
-		c.unread = c.buffer[:source.count]
+		c.unread = c.buffer
 	}
-	c.blockIndex++
-	if len(c.unread) == 0 {
-		return nil
+	if c.next += count; skippedCount+count == source.count {
+		c.blockIndex++
 	}
 	return &c.unread[0]
 }
