@@ -95,7 +95,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	}
 	if e.Kind != event.KindInput && !p.session.options.RunsAhead {
 		var isPermitted bool
-		if isPermitted, p.state = p.checkGates(e, p.fedCount); !isPermitted {
+		if isPermitted, p.state = p.checkGates(&verifiedEvent{event: e, access: uint32(e.Access), phase: getPhase(e)}, p.fedCount, p.poller); !isPermitted {
 			if p.state == StateWaiting && p.checks.isEmpty() {
 				p.advanceOutputTime(e.Time)
 			}
@@ -123,7 +123,7 @@ func (p *process) describeDamage(e *event.Event, reason string) error {
 
 // haltAtGap lets earlier events be verified first, since a divergence among them comes before the gap.
 func (p *process) haltAtGap(gap event.Gap) bool {
-	if !p.checks.isEmpty() {
+	if !p.isSettled() {
 		return false
 	}
 	p.state, p.gap = StateAtGap, gap

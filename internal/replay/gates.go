@@ -36,17 +36,17 @@ func (c *counter) wakeWatchers(session *Session) {
 	}
 }
 
-func (p *process) publishCounter() {
-	known := &p.poller.knownCounts[p.index]
-	if uint64(*known) == p.enteredCount {
-		return
+// publishCounter reports whether the counter has grown.
+func (p *process) publishCounter(enteredCount uint64) bool {
+	if p.counter.enteredCount.Load() == enteredCount {
+		return false
 	}
 	if advance := p.session.options.Advance; advance != nil {
-		advance(p.index, p.enteredCount)
+		advance(p.index, enteredCount)
 	}
-	*known = uint32(p.enteredCount)
-	p.counter.enteredCount.Store(p.enteredCount)
+	p.counter.enteredCount.Store(enteredCount)
 	p.counter.wakeWatchers(p.session)
+	return true
 }
 
 // SetCounter says that a process that runs elsewhere has entered an access. A value below
@@ -57,6 +57,10 @@ func (s *Session) SetCounter(processIndex int, enteredCount uint64) {
 		if target.enteredCount.CompareAndSwap(previous, enteredCount) {
 			target.wakeWatchers(s)
 		}
+	}
+	if s.options.RunsAhead {
+		s.committer.addNews(processIndex)
+		s.pollers[0].doorbell.Ring()
 	}
 }
 
@@ -124,11 +128,7 @@ func (s *Session) startGateStream() {
 // checkGates reports whether the gates of an Entry or Exit are open and Options.Control
 // proceeds. enteredCount is the number of entries before the event. A process that is not
 // permitted but StateRunning waits for its gates to be planned, or for Session.Wake.
-func (p *process) checkGates(e *event.Event, enteredCount uint64) (isPermitted bool, state State) {
-	phase := causal.PhaseEntry
-	if e.Kind == event.KindExit {
-		phase = causal.PhaseExit
-	}
+func (p *process) checkGates(next *verifiedEvent, enteredCount uint64, watcher *poller) (isPermitted bool, state State) {
 	for gates := &p.gates; ; {
 		if len(gates.current) == 0 {
 			if enteredCount < gates.coveredCount {
@@ -145,17 +145,17 @@ func (p *process) checkGates(e *event.Event, enteredCount uint64) (isPermitted b
 			break
 		}
 		gate := &gates.current[0]
-		if uint64(gate.Access) != e.Access || gate.Phase != phase {
+		if gate.Access != next.access || gate.Phase != next.phase {
 			break
 		}
-		if !p.poller.isGateOpen(gate) {
+		if !p.session.isGateOpen(gate, watcher) {
 			gates.closed = *gate
 			return false, StateWaiting
 		}
 		gates.current = gates.current[1:]
 	}
 	if control := p.session.options.Control; control != nil {
-		if decision := control(p.index, e); decision == Hold {
+		if decision := control(p.index, next.event); decision == Hold {
 			return false, StateHeld
 		} else if decision == Wait {
 			return false, StateRunning
@@ -164,15 +164,18 @@ func (p *process) checkGates(e *event.Event, enteredCount uint64) (isPermitted b
 	return true, StateRunning
 }
 
-// isGateOpen also asks for a wake-up if the gate is closed and the poller is about to sleep.
-func (p *poller) isGateOpen(gate *causal.Gate) bool {
-	known := &p.knownCounts[gate.Process]
-	if *known < gate.EnteredAccess {
-		awaited := &p.session.counters[gate.Process]
-		if p.isArmed {
-			awaited.watch(p)
-		}
-		*known = uint32(awaited.enteredCount.Load())
+// isGateOpen asks for a wake-up if the gate is closed and watcher, which may be nil, is about to sleep.
+func (s *Session) isGateOpen(gate *causal.Gate, watcher *poller) bool {
+	awaited := &s.counters[gate.Process]
+	if watcher != nil && watcher.isArmed && awaited.enteredCount.Load() < uint64(gate.EnteredAccess) {
+		awaited.watch(watcher)
 	}
-	return *known >= gate.EnteredAccess
+	return awaited.enteredCount.Load() >= uint64(gate.EnteredAccess)
+}
+
+func getPhase(e *event.Event) causal.Phase {
+	if e.Kind == event.KindExit {
+		return causal.PhaseExit
+	}
+	return causal.PhaseEntry
 }

@@ -44,7 +44,7 @@ func (p *process) closeChannel() bool {
 	if p.channel == nil {
 		return true
 	}
-	if !p.checks.isEmpty() || p.channel.GetUnsentSize() > 0 {
+	if !p.isSettled() || p.channel.GetUnsentSize() > 0 {
 		return false
 	}
 	if !p.isExitSent {
@@ -99,7 +99,7 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 
 // isForkComplete reports whether the Exit of a fork may be fed.
 func (p *process) isForkComplete(exit *event.Event) bool {
-	if !p.checks.isEmpty() {
+	if !p.isSettled() {
 		return false
 	}
 	if child := p.vforkChild; child != nil {
@@ -130,7 +130,7 @@ func (p *process) feedExec(owner *thread, exit *event.Event) (isFed bool, err er
 
 // feedEnd does not resume the script: it made no further call, and a signal may have ended it anywhere.
 func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
-	if !p.checks.isEmpty() || !p.closeChannel() {
+	if !p.isSettled() || !p.closeChannel() {
 		return false, nil
 	}
 	for _, gap := range p.summary.Gaps {
@@ -139,7 +139,7 @@ func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
 			return p.haltAtGap(gap), nil
 		}
 	}
-	p.state, p.waitStatus = StateEnded, p.summary.WaitStatus
+	p.state, p.waitStatus, p.commits.events = StateEnded, p.summary.WaitStatus, nil
 	p.session.liveCount.Add(-1)
 	if p.waitStatus == event.UnknownStatus {
 		p.waitStatus = end.Result

@@ -160,8 +160,8 @@ func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
 	}
 }
 
-// endOutput releases the recorded payload, which has been verified to be what the script wrote.
-func (p *process) endOutput(entry, exit *event.Event) error {
+// endOutput returns the recorded payload, which has been verified to be what the script wrote, or nil.
+func (p *process) endOutput(entry, exit *event.Event) *outcome {
 	index := slices.IndexFunc(p.streamWrites, func(write streamWrite) bool { return write.entry == entry })
 	if index < 0 {
 		return nil
@@ -172,18 +172,25 @@ func (p *process) endOutput(entry, exit *event.Event) error {
 		return nil
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
-	return p.output.addChunk(outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)]})
+	return &outcome{chunk: outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)]}}
+}
+
+// limitOutputTime keeps time from passing a write that has not returned.
+func (p *process) limitOutputTime(time int64) int64 {
+	if len(p.streamWrites) > 0 {
+		return min(time, p.streamWrites[0].entry.Time)
+	}
+	return time
 }
 
 // advanceOutputTime says that the process enters no further write before time.
-func (p *process) advanceOutputTime(time int64) {
-	if len(p.streamWrites) > 0 {
-		time = min(time, p.streamWrites[0].entry.Time)
-	}
+func (p *process) advanceOutputTime(time int64) { p.setOutputTime(p.limitOutputTime(time)) }
+
+func (p *process) setOutputTime(time int64) {
 	if time > p.outputTime.Load() {
 		p.outputTime.Store(time)
-		if p.output.hasPending.Load() {
-			_ = p.output.flush() // addChunk and removeProcess return the error
-		}
+	}
+	if p.output.hasPending.Load() {
+		_ = p.output.flush() // addChunk and removeProcess return the error
 	}
 }

@@ -16,10 +16,9 @@ const (
 	// microseconds through a futex, but spinning collapses once threads outnumber cores.
 	lockstepSpinTime = 200 * time.Microsecond
 	shimSpinCount    = 4000
-	// When scripts run ahead, a poller spins only for another poller's counters. It collects
-	// the calls of its scripts once per round, instead of being woken for each.
-	runAheadSpinTime = 50 * time.Microsecond
-	roundInterval    = 500 * time.Microsecond
+	// When scripts run ahead, a poller never spins. It collects their calls once per round,
+	// instead of being woken for each.
+	roundInterval = 500 * time.Microsecond
 	// partialIdleTime keeps the pollers of a partial session alive between counters from elsewhere.
 	partialIdleTime = 50 * time.Millisecond
 
@@ -44,10 +43,8 @@ type poller struct {
 	index     int
 	doorbell  *channel.Doorbell
 	processes []*process
-	// knownCounts are earlier values of the counters, which open most gates without a cache miss.
-	knownCounts []uint32
-	round       uint64
-	isArmed     bool
+	round     uint64
+	isArmed   bool
 
 	_      [cacheLineSize]byte // other threads write the rest
 	isIdle bool                // guarded by session.mutex
@@ -58,7 +55,7 @@ type poller struct {
 }
 
 func newPoller(session *Session, index int) *poller {
-	return &poller{session: session, index: index, doorbell: session.sandbox.Arena.GetDoorbell(index), knownCounts: make([]uint32, len(session.counters))}
+	return &poller{session: session, index: index, doorbell: session.sandbox.Arena.GetDoorbell(index)}
 }
 
 func (p *poller) addProcess(arrival *process) {
@@ -84,17 +81,10 @@ func (p *poller) run(ctx context.Context) {
 			nextWatchdog = now + watchdogInterval
 			p.runWatchdog(ctx, startTime.Add(now))
 		}
-		if idleTime := now - lastProgress; hasProgress || !p.shouldSpin(idleTime) && p.sleep(idleTime) {
+		if idleTime := now - lastProgress; hasProgress || (p.session.options.RunsAhead || idleTime > lockstepSpinTime) && p.sleep(idleTime) {
 			lastProgress = now
 		}
 	}
-}
-
-func (p *poller) shouldSpin(idleTime time.Duration) bool {
-	if !p.session.options.RunsAhead {
-		return idleTime < lockstepSpinTime
-	}
-	return idleTime < runAheadSpinTime && len(p.session.pollers) > 1
 }
 
 func (p *poller) stepAll() (hasProgress bool) {
@@ -112,6 +102,9 @@ func (p *poller) stepAll() (hasProgress bool) {
 		}
 		hasProgress = hasProgress || hasProcessProgress
 		hasEndedProcess = hasEndedProcess || process.state == StateEnded
+	}
+	if p.session.options.RunsAhead && p.session.committer.commitAvailable() {
+		hasProgress = true
 	}
 	if hasEndedProcess {
 		p.processes = slices.DeleteFunc(p.processes, func(process *process) bool { return process.state == StateEnded })
@@ -136,7 +129,7 @@ func (p *poller) sleep(idleTime time.Duration) (hasProgress bool) {
 		return hasProgress
 	}
 	mayEnd := !p.session.options.IsPartial || idleTime >= partialIdleTime || p.session.liveCount.Load() == 0
-	if mayEnd && !slices.ContainsFunc(p.processes, (*process).isBusy) && p.setIdle(true) {
+	if mayEnd && !p.session.committer.isDelayed.Load() && !slices.ContainsFunc(p.processes, (*process).isBusy) && p.setIdle(true) {
 		p.session.stop()
 	}
 	p.doorbell.Wait(timeout)

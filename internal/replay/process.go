@@ -28,7 +28,8 @@ type process struct {
 	gap     event.Gap
 	channel *channel.Channel // nil before the first program starts and after the end
 
-	gates gateList // the verifier's if the script runs ahead, and otherwise the feeder's
+	commits commitQueue // used only if the script runs ahead
+	gates   gateList    // then the committer's, and otherwise the feeder's
 
 	// The feeder.
 	events       <-chan batch
@@ -47,9 +48,7 @@ type process struct {
 
 	// The verifier.
 	checks          checkQueue
-	enteredCount    uint64 // ahead of counter within one step
-	isAtGate        bool   // the next check may not run yet, for the reason in gateState
-	gateState       State
+	enteredCount    uint64 // verified, and so ahead of counter
 	polledRound     uint64 // the poller's round in which the channel was last found empty
 	table           *descriptor.Table
 	record          event.Event
@@ -94,6 +93,9 @@ func (p *process) resetThreads() {
 // activate hands the process to its poller. startTime is the recorded time of its fork.
 func (p *process) activate(startTime int64) {
 	p.state, p.recordedTime, p.hasProgress = StateRunning, startTime, true
+	if p.session.options.RunsAhead {
+		p.commits.allocate(p.summary.EventCount)
+	}
 	p.events = p.startPrefetcher()
 	p.output.addProcess(p, startTime)
 	p.session.liveCount.Add(1)
@@ -117,25 +119,29 @@ func (p *process) step() (hasProgress bool, err error) {
 
 // fail halts the replay, and discards the checks that follow the failed one.
 func (p *process) fail(err error) {
-	p.state, p.checks, p.isAtGate = StateFailed, checkQueue{}, false
-	p.session.fail(err)
+	p.state, p.checks = StateFailed, checkQueue{}
+	if !p.session.options.RunsAhead || !p.deferDivergence(err) {
+		p.session.fail(err)
+	}
 }
 
 // isBusy reports whether the process will advance without the help of another.
 func (p *process) isBusy() bool {
-	if p.isAtGate {
-		return p.gateState == StateRunning
+	if !p.commits.isEmpty() {
+		return false // the committer knows
 	}
 	return p.state == StateRunning || !p.checks.isEmpty()
 }
 
+// isSettled reports whether every event that was fed has taken effect.
+func (p *process) isSettled() bool { return p.checks.isEmpty() && p.commits.isEmpty() }
+
 func (p *process) getStatus() ProcessStatus {
-	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.enteredCount, Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits()}
-	if p.isAtGate {
-		status.State = p.gateState
-	}
-	if status.State == StateWaiting || status.State == StateHeld {
-		status.Next = p.findNextEvent()
+	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.counter.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits()}
+	if queue := &p.commits; queue.committedCount < queue.addedCount {
+		status.State, status.Next = max(queue.state, StateRunning), queue.getEvent(queue.committedCount).event
+	} else if p.state == StateWaiting || p.state == StateHeld {
+		status.Next = &p.batch[0]
 	}
 	if status.State == StateWaiting {
 		status.Gate = p.gates.closed

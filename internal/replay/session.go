@@ -7,9 +7,9 @@
 // gates of others, and releases its output. An answer that was fed to a diverging script
 // is thus never observed.
 //
-// With Options.RunsAhead the verifier waits at the gates instead of the feeder. What a script
-// computes depends only on its own log, so it may compute early, in long bursts, while the
-// gates decide when each of its calls takes effect. See journal/replay-scale.md.
+// With Options.RunsAhead neither waits at the gates. What a script computes depends only on
+// its own log, so it may compute early, in long bursts. Its verified calls are queued, and
+// the gates decide when each takes effect (commit.go). See journal/replay-scale.md.
 //
 // There is no sequencer. A few pollers each step a share of the processes without
 // blocking, and a gate is one atomic load of another process's counter.
@@ -92,6 +92,7 @@ type Session struct {
 	processes []*process // by index; nil if not selected
 	counters  []counter  // by index
 	pollers   []*poller
+	committer committer
 	// isGateListComplete is set once Options.StreamGates has delivered every gate.
 	isGateListComplete atomic.Bool
 
@@ -102,6 +103,7 @@ type Session struct {
 
 	liveCount  atomic.Int32
 	isStopping atomic.Bool
+	hasFailed  atomic.Bool
 
 	mutex   sync.Mutex // guards failure and each poller's isIdle
 	failure error
@@ -137,6 +139,7 @@ func Start(options Options) (*Session, error) {
 	session := &Session{options: options, sandbox: started, processes: make([]*process, len(options.Log.ListProcesses()))}
 	session.lifetime, session.cancel = context.WithCancel(context.Background())
 	session.counters = make([]counter, len(session.processes))
+	session.committer.session, session.committer.waiters = session, make([][]*process, len(session.processes))
 	for index := range choosePollerCount(&options) {
 		session.pollers = append(session.pollers, newPoller(session, index))
 	}
@@ -172,6 +175,7 @@ func (s *Session) createProcesses() {
 func (s *Session) Run(ctx context.Context) (*Result, error) {
 	if s.getFailure() == nil {
 		s.isStopping.Store(false)
+		s.committer.shouldRetry.Store(true)
 		var running sync.WaitGroup
 		for _, poller := range s.pollers {
 			running.Go(func() { poller.run(ctx) })
@@ -186,6 +190,7 @@ func (s *Session) Run(ctx context.Context) (*Result, error) {
 
 // Wake makes processes that Options.Control told to Wait ask again.
 func (s *Session) Wake() {
+	s.committer.shouldRetry.Store(true)
 	for _, poller := range s.pollers {
 		poller.doorbell.Ring()
 	}
@@ -203,6 +208,7 @@ func (s *Session) fail(err error) {
 		s.failure = err
 	}
 	s.mutex.Unlock()
+	s.hasFailed.Store(true)
 	s.stop()
 }
 

@@ -48,14 +48,10 @@ func (q *checkQueue) push(next check) {
 	q.checks = append(q.checks, next)
 }
 
-// maxChecksPerStep bounds the delay before other processes see the counter.
-const maxChecksPerStep = 256
+// maxChecksPerStep bounds the delay before other processes see the progress.
+const maxChecksPerStep = 1024
 
 func (p *process) verifyAvailable() (hasProgress bool, err error) {
-	if p.isAtGate && p.gateState == StateWaiting && !p.poller.isGateOpen(&p.gates.closed) {
-		return false, nil
-	}
-	p.isAtGate = false
 	checkCount := 0
 	for ; checkCount < maxChecksPerStep && !p.checks.isEmpty() && err == nil; checkCount++ {
 		next := p.checks.checks[p.checks.head]
@@ -66,34 +62,38 @@ func (p *process) verifyAvailable() (hasProgress bool, err error) {
 		p.checks.head++
 		err = p.runCheck(&next)
 	}
-	if checkCount > 0 {
+	switch {
+	case checkCount == 0:
+	case p.session.options.RunsAhead:
+		p.submitVerified()
+	default:
 		p.advanceOutputTime(p.recordedTime)
-		p.publishCounter()
+		p.publishCounter(p.enteredCount)
 	}
 	return checkCount > 0, err
 }
 
-// prepareCheck reports whether the record of a check has arrived and its gates are open.
+// prepareCheck reports whether a check can run, and receives its record.
 func (p *process) prepareCheck(next *check) (isReady bool, err error) {
-	runsAhead := p.session.options.RunsAhead
-	switch {
-	case next.kind < checkEqual:
-		if runsAhead && p.polledRound == p.poller.round && (!p.poller.isArmed || !p.channel.IsShimWaiting()) {
-			return false, nil
-		}
-		if isReady, err = p.channel.Receive(&p.record); err != nil {
-			return false, p.newDivergence(p.findNextEvent(), nil, err.Error())
-		} else if !isReady {
-			p.polledRound = p.poller.round
-		}
-		return isReady, nil
-	case runsAhead && next.kind != checkFork && next.event.Kind != event.KindInput:
-		if isReady, p.gateState = p.checkGates(next.event, p.enteredCount); !isReady {
-			p.isAtGate, p.recordedTime = true, max(p.recordedTime, next.event.Time)
-		}
-		return isReady, nil
+	switch runsAhead := p.session.options.RunsAhead; {
+	case next.kind == checkFork:
+		return p.commits.isEmpty(), nil
+	case next.kind >= checkEqual:
+		return !runsAhead || !p.commits.isFull(), nil
+	case runsAhead && p.polledRound == p.poller.round && (!p.poller.isArmed || !p.channel.IsShimWaiting()):
+		return false, nil
 	}
-	return true, nil
+	if isReady, err = p.channel.Receive(&p.record); err != nil {
+		return false, p.newDivergence(p.findNextEvent(), nil, err.Error())
+	} else if !isReady {
+		p.polledRound = p.poller.round
+	}
+	return isReady, nil
+}
+
+// isAwaitingRecord reports whether the verifier needs the script to go on.
+func (p *process) isAwaitingRecord() bool {
+	return !p.checks.isEmpty() && p.checks.checks[p.checks.head].kind < checkEqual
 }
 
 func (p *process) runCheck(next *check) error {
@@ -117,9 +117,9 @@ func (p *process) runCheck(next *check) error {
 		if !isEqualCall(next.event, &next.thread.call, p.editor != nil) {
 			return p.newDivergence(next.event, &next.thread.call, "the call differs")
 		}
-		return p.commitEvent(next)
+		return p.acceptEvent(next)
 	case checkRecorded, checkSkipped:
-		return p.commitEvent(next)
+		return p.acceptEvent(next)
 	case checkFork:
 		return p.forkChild(next.thread, next.event)
 	}
@@ -133,10 +133,11 @@ func appendPayloadRest(entry, exit *event.Event) *event.Event {
 	return &whole
 }
 
-// commitEvent makes a verified event visible.
-func (p *process) commitEvent(verified *check) error {
+// acceptEvent makes a verified event visible, at once or through the committer.
+func (p *process) acceptEvent(verified *check) error {
 	e, owner := verified.event, verified.thread
 	p.recordedTime = max(p.recordedTime, e.Time)
+	accepted := verifiedEvent{event: e, outputTime: p.limitOutputTime(p.recordedTime)}
 	switch e.Kind {
 	case event.KindEntry:
 		owner.verifiedEntry = e
@@ -147,18 +148,16 @@ func (p *process) commitEvent(verified *check) error {
 			p.state, p.gap, p.checks = StateAtGap, gap, checkQueue{}
 			return nil
 		}
-		if err := p.endOutput(owner.verifiedEntry, e); err != nil {
-			return err
-		}
+		accepted.outcome = p.endOutput(owner.verifiedEntry, e)
 		p.table.ApplyExit(owner.verifiedEntry, e)
 	default:
 		p.table.ApplyInput(e)
 		return nil
 	}
-	if observe := p.session.options.Observe; observe != nil {
-		if err := observe(p.index, e); err != nil {
-			return err
-		}
+	if p.session.options.RunsAhead {
+		p.commits.addEvent(e, accepted.outputTime, accepted.outcome)
+	} else if err := p.applyOutcome(&accepted); err != nil {
+		return err
 	}
 	if e.Kind == event.KindEntry {
 		p.enteredCount = e.Access
@@ -201,7 +200,7 @@ func (p *process) findNextEvent() *event.Event {
 
 // checkLiveness reports a process that has died or spins instead of making its next call.
 func (p *process) checkLiveness(now time.Time) error {
-	if p.hasProgress || p.isAtGate || p.checks.isEmpty() {
+	if p.hasProgress || !p.isAwaitingRecord() {
 		p.hasProgress, p.progressTime = false, now
 		return nil
 	}

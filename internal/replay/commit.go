@@ -1,0 +1,212 @@
+package replay
+
+import (
+	"errors"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"reprise/internal/causal"
+	"reprise/internal/event"
+)
+
+const (
+	// maxUncommittedCount is how many events a verifier may be ahead of its gates. It is a power of two.
+	maxUncommittedCount = 4096
+	// commitBatchSize is how many commits free their entries of the queue together.
+	commitBatchSize = 512
+)
+
+// verifiedEvent is an Entry or Exit that has been compared, and has not taken effect.
+type verifiedEvent struct {
+	event      *event.Event
+	outcome    *outcome // nil for most
+	outputTime int64    // the process enters no write before it, from this event on
+	access     uint32   // copied from event, which is no longer in the processor's cache
+	phase      causal.Phase
+}
+
+// outcome is what an event shows to the user: output or, in place of the event, a divergence.
+type outcome struct {
+	chunk      outputChunk
+	divergence *Divergence
+}
+
+// commitQueue leads from the verifier of a process that runs ahead to the committer.
+type commitQueue struct {
+	events     []verifiedEvent // a ring
+	addedCount uint64          // the verifier's
+
+	verifiedCount, releasedCount atomic.Uint64
+
+	_ [cacheLineSize]byte // the rest is the committer's
+
+	committedCount uint64
+	state          State // why the next event is not committed, or StateNotStarted if there was none
+}
+
+func (q *commitQueue) allocate(eventCount uint64) {
+	q.events = make([]verifiedEvent, min(uint64(1)<<bits.Len64(eventCount+2), maxUncommittedCount))
+}
+
+// isFull keeps one entry for a divergence.
+func (q *commitQueue) isFull() bool {
+	return q.addedCount-q.releasedCount.Load() >= uint64(len(q.events)-1)
+}
+
+func (q *commitQueue) isEmpty() bool { return q.addedCount == q.releasedCount.Load() }
+
+func (q *commitQueue) getEvent(position uint64) *verifiedEvent {
+	return &q.events[position&uint64(len(q.events)-1)]
+}
+
+func (q *commitQueue) addEvent(e *event.Event, outputTime int64, result *outcome) {
+	*q.getEvent(q.addedCount) = verifiedEvent{e, result, outputTime, uint32(e.Access), getPhase(e)}
+	q.addedCount++
+}
+
+// committer makes verified events take effect as their gates open. It has no thread: a
+// poller that finds it free and with news runs it. A chain of hand-offs is then a loop in one
+// thread, and does not need several threads to be on their cores at the same time.
+type committer struct {
+	session *Session
+
+	newsMutex sync.Mutex
+	news      []int // processes with more verified events or, if they run elsewhere, a higher counter
+	hasNews   atomic.Bool
+	// shouldRetry says that gates have been planned, or that Options.Control may decide otherwise.
+	shouldRetry atomic.Bool
+	// isDelayed says that an event waits for one of those.
+	isDelayed atomic.Bool
+
+	mutex     sync.Mutex
+	spareNews []int
+	ready     []*process
+	waiters   [][]*process // by the process whose counter they wait for
+	retries   []*process
+}
+
+func (c *committer) addNews(processIndex int) {
+	c.newsMutex.Lock()
+	defer c.newsMutex.Unlock()
+	c.news = append(c.news, processIndex)
+	c.hasNews.Store(true)
+}
+
+// submitVerified hands the events that were added since the last call to the committer.
+func (p *process) submitVerified() {
+	if p.commits.addedCount > p.commits.verifiedCount.Load() {
+		p.commits.verifiedCount.Store(p.commits.addedCount)
+		p.session.committer.addNews(p.index)
+	}
+}
+
+// deferDivergence reports whether err is a divergence, and makes it wait for its turn like an event.
+func (p *process) deferDivergence(err error) bool {
+	divergence, isDivergence := errors.AsType[*Divergence](err)
+	if isDivergence {
+		position := &event.Event{Kind: event.KindEntry} // no gate names access 0
+		if expected := divergence.Expected; expected != nil && expected.Kind == event.KindEntry {
+			position = expected
+		}
+		p.commits.addEvent(position, 0, &outcome{divergence: divergence})
+		p.submitVerified()
+	}
+	return isDivergence
+}
+
+// commitAvailable returns false at once if another poller is committing. That one will call it again.
+func (c *committer) commitAvailable() (hasProgress bool) {
+	if !c.hasNews.Load() && !c.shouldRetry.Load() || !c.mutex.TryLock() {
+		return false
+	}
+	defer c.mutex.Unlock()
+	c.newsMutex.Lock()
+	c.news, c.spareNews = c.spareNews[:0], c.news
+	c.hasNews.Store(false)
+	c.newsMutex.Unlock()
+	for _, index := range c.spareNews {
+		if source := c.session.processes[index]; source == nil {
+			c.releaseWaiters(index)
+		} else if source.commits.state == StateNotStarted {
+			source.commits.state, c.ready = StateRunning, append(c.ready, source)
+		}
+	}
+	if c.shouldRetry.Swap(false) {
+		c.isDelayed.Store(false)
+		c.ready, c.retries = append(c.ready, c.retries...), c.retries[:0]
+	}
+	for len(c.ready) > 0 && !c.session.hasFailed.Load() {
+		next := c.ready[len(c.ready)-1]
+		c.ready = c.ready[:len(c.ready)-1]
+		c.commitProcess(next)
+	}
+	return true
+}
+
+func (c *committer) releaseWaiters(processIndex int) {
+	enteredCount, remaining := c.session.counters[processIndex].enteredCount.Load(), c.waiters[processIndex][:0]
+	for _, waiter := range c.waiters[processIndex] {
+		if uint64(waiter.gates.closed.EnteredAccess) <= enteredCount {
+			c.ready = append(c.ready, waiter)
+		} else {
+			remaining = append(remaining, waiter)
+		}
+	}
+	c.waiters[processIndex] = remaining
+}
+
+// commitProcess commits the events of a process up to its next closed gate.
+func (c *committer) commitProcess(p *process) {
+	queue, enteredCount := &p.commits, p.counter.enteredCount.Load()
+	verifiedCount, outputTime := queue.verifiedCount.Load(), int64(0)
+	for queue.state = StateNotStarted; queue.committedCount < verifiedCount; queue.committedCount++ {
+		next := queue.getEvent(queue.committedCount)
+		outputTime = max(outputTime, next.outputTime)
+		if isPermitted, state := p.checkGates(next, enteredCount, nil); !isPermitted {
+			queue.state = state
+			break
+		}
+		if err := p.applyOutcome(next); err != nil {
+			queue.state = StateFailed
+			c.session.fail(err)
+			break
+		}
+		if next.phase == causal.PhaseEntry {
+			enteredCount = uint64(next.access)
+		}
+	}
+	p.setOutputTime(outputTime)
+	if p.publishCounter(enteredCount) {
+		c.releaseWaiters(p.index)
+	}
+	switch queue.state {
+	case StateWaiting:
+		awaited := p.gates.closed.Process
+		c.waiters[awaited] = append(c.waiters[awaited], p)
+	case StateRunning, StateHeld:
+		c.retries = append(c.retries, p)
+		c.isDelayed.Store(c.isDelayed.Load() || queue.state == StateRunning)
+	default:
+	}
+	if queue.committedCount == verifiedCount || queue.committedCount-queue.releasedCount.Load() >= commitBatchSize {
+		queue.releasedCount.Store(queue.committedCount)
+		p.poller.doorbell.Ring()
+	}
+}
+
+// applyOutcome shows an event whose gates are open.
+func (p *process) applyOutcome(verified *verifiedEvent) error {
+	if result := verified.outcome; result != nil {
+		if result.divergence != nil {
+			return result.divergence
+		}
+		if err := p.output.addChunk(result.chunk); err != nil {
+			return err
+		}
+	}
+	if observe := p.session.options.Observe; observe != nil {
+		return observe(p.index, verified.event)
+	}
+	return nil
+}
