@@ -42,20 +42,26 @@ func (i *Index) CountEdgesTo(process int) map[int]int {
 	return counts
 }
 
-// StreamGates passes the gates of BuildPlan to deliver while it reads the order log, so that
-// a replay can start at once. When it returns nil, every gate has been delivered.
+// StreamGates passes gates that enforce the order of BuildPlan to deliver while it reads the
+// order log, so that a replay can start at once. When it returns nil, every gate has been delivered.
 func (i *Index) StreamGates(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
 	passes := i.newPlanPasses(selected, useInferred)
-	if len(passes)*(i.metadata.SlotCount+len(i.processes))*int(unsafe.Sizeof(clock{})) > maxStreamMemory {
-		return i.deliverWholePlan(ctx, selected, useInferred, deliver)
-	}
-	if len(passes) == 0 {
+	switch isSelected := i.markProcesses(selected); {
+	case len(passes) == 0:
 		return nil
+	case i.isClosed(isSelected):
+		return i.streamParts(ctx, i.newDirectPass(isSelected, useInferred).projectBlocks, deliver)
+	case len(passes)*(i.metadata.SlotCount+len(i.processes))*int(unsafe.Sizeof(clock{})) > maxStreamMemory:
+		return i.deliverWholePlan(ctx, selected, useInferred, deliver)
 	}
 	for _, pass := range passes {
 		i.allocateClocks(&pass.projection)
 	}
-	// Reading, projecting and merging overlap.
+	return i.streamParts(ctx, func(blocks [][]byte) projectedPart { return projectBlocks(passes, blocks) }, deliver)
+}
+
+// streamParts overlaps reading, projecting and delivering.
+func (i *Index) streamParts(ctx context.Context, project func(blocks [][]byte) projectedPart, deliver func([]GateUpdate) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	read, spare := make(chan [][]byte, 1), make(chan [][]byte, 3)
 	group.Go(func() error {
@@ -66,19 +72,22 @@ func (i *Index) StreamGates(ctx context.Context, selected []int, useInferred boo
 	group.Go(func() error {
 		defer close(projected)
 		for blocks := range read {
-			projected <- projectBlocks(passes, blocks)
-			spare <- blocks
+			select {
+			case projected <- project(blocks):
+				spare <- blocks
+			case <-ctx.Done(): // read is drained, so that its writer ends
+			}
 		}
 		return nil
 	})
-	group.Go(func() (err error) {
+	group.Go(func() error {
 		deliveredCounts := make([]uint32, len(i.processes))
-		for part := range projected { // drained also after an error, which unblocks the other stages
-			if err == nil {
-				err = deliver(part.listUpdates(deliveredCounts))
+		for part := range projected {
+			if err := deliver(part.listUpdates(deliveredCounts)); err != nil {
+				return err
 			}
 		}
-		return err
+		return nil
 	})
 	return group.Wait()
 }
@@ -119,25 +128,24 @@ func (i *Index) readOrderBlocks(ctx context.Context, read chan<- [][]byte, spare
 
 // projectedPart is what the passes found in some blocks of the order log.
 type projectedPart struct {
-	gates         [][][]rankedGate // by pass and process
+	listGates     func() [][]Gate // by process
 	coveredCounts []uint32
 }
 
 func projectBlocks(passes []*planPass, blocks [][]byte) projectedPart {
-	part := projectedPart{gates: make([][][]rankedGate, len(passes))}
+	gates, processCount := make([][][]rankedGate, len(passes)), len(passes[0].isSelected)
 	forEachIndex(len(passes), func(index int) {
 		for _, block := range blocks {
 			passes[index].executeBlock(block)
 		}
-		part.gates[index] = passes[index].takeGates()
+		gates[index] = passes[index].takeGates()
 	})
-	part.coveredCounts = slices.Clone(passes[0].coveredCounts)
-	return part
+	return projectedPart{func() [][]Gate { return mergeGates(gates, processCount) }, slices.Clone(passes[0].coveredCounts)}
 }
 
 // listUpdates leaves out the processes that have no news, and advances deliveredCounts.
 func (p projectedPart) listUpdates(deliveredCounts []uint32) (updates []GateUpdate) {
-	for process, gates := range mergeGates(p.gates, len(deliveredCounts)) {
+	for process, gates := range p.listGates() {
 		if covered := p.coveredCounts[process]; len(gates) > 0 || covered > deliveredCounts[process] {
 			updates, deliveredCounts[process] = append(updates, GateUpdate{process, gates, covered}), covered
 		}

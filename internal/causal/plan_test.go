@@ -251,6 +251,21 @@ func (c *checker) checkPlan(random *rand.Rand, index *causal.Index, selected []i
 	if err != nil {
 		c.t.Fatal(err)
 	}
+	c.checkGates(random, plan, selected, useInferred)
+
+	plan.Gates = make([][]causal.Gate, len(plan.Gates))
+	if err := index.StreamGates(c.t.Context(), selected, useInferred, func(updates []causal.GateUpdate) error {
+		for _, update := range updates {
+			plan.Gates[update.Process] = append(plan.Gates[update.Process], update.Gates...)
+		}
+		return nil
+	}); err != nil {
+		c.t.Fatal(err)
+	}
+	c.checkGates(random, plan, selected, useInferred)
+}
+
+func (c *checker) checkGates(random *rand.Rand, plan *causal.Plan, selected []int, useInferred bool) {
 	enforced := slices.DeleteFunc(slices.Clone(c.edges), func(edge causal.Edge) bool { return edge.IsRejected || edge.IsInferred() && !useInferred })
 	required, trace, edgeCount := c.newGraph(enforced), c.runPlan(random, plan, selected), 0
 	for _, edge := range enforced {

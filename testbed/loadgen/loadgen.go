@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -33,6 +34,9 @@ const accessesPerRequest = 2
 //go:embed source/loadgen.c
 var source []byte
 
+//go:embed source/loadgen.py
+var pythonSource []byte
+
 // Workload describes a load. RegisterFlags documents each field.
 type Workload struct {
 	ProcessCount int
@@ -43,6 +47,7 @@ type Workload struct {
 	PeerInterval int
 	StoreCount   int
 	HasFailure   bool
+	IsPython     bool
 }
 
 // RegisterFlags binds every field of w to a command-line flag.
@@ -54,6 +59,7 @@ func (w *Workload) RegisterFlags(flags *flag.FlagSet) {
 	flags.DurationVar(&w.AccessCPU, "cpu", 0, "CPU time that a script consumes per send or receive")
 	flags.IntVar(&w.PeerInterval, "peer-interval", 20, "requests per script-to-script message; 0 disables the messages")
 	flags.IntVar(&w.StoreCount, "kvstores", 1, "number of key-value stores; each script uses one")
+	flags.BoolVar(&w.IsPython, "python", false, "run the same load in Python; -cpu is ignored")
 	flags.BoolVar(&w.HasFailure, "fail", false, "make the first script exit with 1, because of a late write by the second")
 }
 
@@ -73,7 +79,7 @@ func (w *Workload) validate() error {
 // Generator is a compiled and calibrated load.
 type Generator struct {
 	workload           Workload
-	binary             string
+	program            []string
 	workIterationCount int
 }
 
@@ -83,6 +89,9 @@ func Build(ctx context.Context, workload Workload, directory string) (*Generator
 		return nil, err
 	}
 	binary := filepath.Join(directory, "loadgen")
+	if workload.IsPython {
+		return &Generator{workload, []string{"python3", binary + ".py"}, 0}, os.WriteFile(binary+".py", pythonSource, 0o644)
+	}
 	if err := os.WriteFile(binary+".c", source, 0o644); err != nil {
 		return nil, err
 	}
@@ -95,7 +104,7 @@ func Build(ctx context.Context, workload Workload, directory string) (*Generator
 		return nil, err
 	}
 	iterationsPerSecond, err := strconv.ParseFloat(strings.TrimSpace(calibration.Stdout), 64)
-	return &Generator{workload, binary, int(iterationsPerSecond * workload.AccessCPU.Seconds())}, err
+	return &Generator{workload, []string{binary}, int(iterationsPerSecond * workload.AccessCPU.Seconds())}, err
 }
 
 // GetScriptName returns the name of the script with the given index, from 0.
@@ -162,7 +171,7 @@ func (g *Generator) newCommand(index int, stores storeSet) driver.Command {
 	if workload.AccessRate > 0 {
 		requestInterval = accessesPerRequest * int(time.Second) / workload.AccessRate
 	}
-	arguments := []string{g.binary}
+	arguments := slices.Clone(g.program)
 	for _, option := range []int{
 		index, workload.ProcessCount, workload.RequestCount, workload.KeyCount, requestInterval,
 		g.workIterationCount, workload.PeerInterval, stores.getPort(0), stores.getPort(index % len(stores)), leaseRequest,

@@ -1,0 +1,71 @@
+// Command sequencer replays a recording under a central sequencer, for comparison with
+// `reprise replay`. It uses the same engine, the same placement and a fully reduced plan.
+//
+//	sequencer -run RUN -listen :7420 -workers 2     # on a host with the causal index
+//	sequencer -run RUN -connect HOST:7420           # on each worker
+//
+// The sequencer alone holds the gates. Workers report counters to it, and it tells them the next
+// closed gate of each process, so an access without one costs no round trip. Both directions are
+// batched, there is no TLS, and the reported time leaves out planning and start-up.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+
+	"reprise/internal/config"
+	"reprise/internal/pki"
+	"reprise/internal/quorum"
+	"reprise/internal/recording"
+)
+
+func main() {
+	run := flag.String("run", "", "the `run` to replay")
+	pattern := flag.String("p", "*", "the scripts to replay")
+	listenAddress := flag.String("listen", "", "be the sequencer, on `address`")
+	workerCount := flag.Int("workers", 1, "number of workers to wait for")
+	connectAddress := flag.String("connect", "", "be a worker of the sequencer at `address`")
+	isLockstep := flag.Bool("lockstep", false, "stop the scripts themselves at closed gates")
+	flag.Parse()
+
+	ctx := context.Background()
+	opened, err := openRecording(ctx, *run)
+	switch {
+	case err != nil:
+	case *listenAddress != "":
+		err = runSequencer(ctx, opened, *pattern, *listenAddress, *workerCount)
+	case *connectAddress != "":
+		err = runWorker(ctx, opened, *connectAddress, !*isLockstep)
+	default:
+		err = errors.New("expected -listen or -connect")
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "sequencer:", err)
+		os.Exit(1)
+	}
+}
+
+// openRecording expects a home with one group of stores.
+func openRecording(ctx context.Context, run string) (*recording.Recording, error) {
+	configuration, err := config.Load()
+	if err != nil {
+		return nil, err
+	}
+	identity, err := pki.LoadIdentity(configuration.GetIdentityPath(config.ClientName))
+	if err != nil {
+		return nil, err
+	}
+	group := quorum.Group{Name: configuration.Groups[0].Name}
+	for _, member := range configuration.Groups[0].Stores {
+		group.Stores = append(group.Stores, quorum.Endpoint{Name: member.Name, Address: member.Address})
+	}
+	client, err := quorum.NewClient(quorum.Config{Identity: identity, Groups: []quorum.Group{group}})
+	if err != nil {
+		return nil, err
+	}
+	options := recording.Options{Client: client, CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize)}
+	return recording.NewCatalog(options).OpenRecording(ctx, run)
+}

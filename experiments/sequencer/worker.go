@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"runtime"
+	"sync/atomic"
+
+	"reprise/internal/causal"
+	"reprise/internal/event"
+	"reprise/internal/replay"
+)
+
+// runWorker receives its processes, then barriers. It ends its counters only if it reproduced the recording.
+func runWorker(ctx context.Context, log event.Log, address string, runsAhead bool) error {
+	connection, err := net.Dial("tcp", address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	central, barriers := newLink(connection), make([]atomic.Uint64, len(log.ListProcesses()))
+	options := replay.Options{
+		Log: log, Plan: &causal.Plan{Gates: make([][]causal.Gate, len(barriers))}, RunsAhead: runsAhead, CoreCount: runtime.GOMAXPROCS(0),
+		Advance: func(process int, enteredCount uint64) { central.sendMessage(uint32(process), enteredCount) },
+		Control: func(process int, e *event.Event) replay.Decision {
+			if barrier := barriers[process].Load(); barrier == 0 || barrier == encodeBarrier(e.Access, causal.Phase(e.Kind-event.KindEntry)) {
+				return replay.Wait
+			}
+			return replay.Proceed
+		},
+	}
+	runtime.GOMAXPROCS(options.CoreCount + 2) // as reprise does
+	if err := central.receiveStage(func(process uint32, _ uint64, _ bool) { options.Selected = append(options.Selected, int(process)) }); err != nil {
+		return err
+	}
+	session, err := replay.Start(options)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = central.receiveStage(func(process uint32, barrier uint64, isLast bool) { // an error cancels the replay
+			if barriers[process].Store(barrier); isLast {
+				session.Wake()
+			}
+		})
+	}()
+	result, err := session.Run(ctx)
+	if err == nil && result.Status != replay.StatusReproduced {
+		err = fmt.Errorf("the replay's status is %s", result.Status)
+	}
+	if err != nil {
+		return err
+	}
+	central.sendMessage(endMarker, 0)
+	<-ctx.Done()
+	return session.Close()
+}

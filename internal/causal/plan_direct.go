@@ -1,0 +1,115 @@
+package causal
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// directPass finds the gates of a replay in which no order passes through a stand-in. Each edge
+// can then be a gate itself, which needs no vector clocks: one pass does the work of one per
+// 16 processes. It drops only the gates that an earlier one on the same process implies.
+type directPass struct {
+	isSelected  []bool
+	useInferred bool
+
+	slots []directSlot
+	// joined has, for the slots of some effects, the entries that precede them through inferred edges.
+	joined map[uint32][]entryID
+	// awaitedCounts has, by waiting process, the last access of each other one that it has waited for.
+	awaitedCounts []map[uint32]uint32
+	coveredCounts []uint32
+	gates         [][]Gate
+}
+
+type entryID struct{ process, access uint32 }
+
+type directSlot struct {
+	entryID
+	isJoined bool
+}
+
+// isClosed reports whether every process from which an edge starts is selected.
+func (i *Index) isClosed(isSelected []bool) bool {
+	for process, hasOutgoing := range i.hasOutgoing {
+		if hasOutgoing && !isSelected[process] {
+			return false
+		}
+	}
+	return true
+}
+
+func (i *Index) newDirectPass(isSelected []bool, useInferred bool) *directPass {
+	return &directPass{
+		isSelected: isSelected, useInferred: useInferred, slots: make([]directSlot, i.metadata.SlotCount+1), joined: map[uint32][]entryID{},
+		awaitedCounts: make([]map[uint32]uint32, len(isSelected)), coveredCounts: make([]uint32, len(isSelected)),
+	}
+}
+
+func (p *directPass) projectBlocks(blocks [][]byte) projectedPart {
+	p.gates = make([][]Gate, len(p.isSelected))
+	for _, block := range blocks {
+		for ; len(block) >= instructionSize; block = block[instructionSize:] {
+			p.executeInstruction(binary.LittleEndian.Uint32(block), binary.LittleEndian.Uint32(block[4:]), binary.LittleEndian.Uint32(block[8:]))
+		}
+	}
+	gates := p.gates
+	return projectedPart{func() [][]Gate { return gates }, slices.Clone(p.coveredCounts)}
+}
+
+func (p *directPass) executeInstruction(header, operand, slotIndex uint32) {
+	process, slot, isInferred := header>>processShift, &p.slots[slotIndex], header&opcodeInferredFlag != 0
+	switch header & opcodeMask {
+	case opcodeSave:
+		*slot = directSlot{entryID: entryID{process, operand}}
+		if p.isSelected[process] {
+			p.coveredCounts[process] = operand
+		}
+	case opcodeJoin:
+		if p.useInferred {
+			p.joinSlot(operand, slotIndex)
+		}
+	case opcodeWait:
+		if !p.isSelected[process] || isInferred && !p.useInferred {
+			return
+		}
+		p.coveredCounts[process] = max(p.coveredCounts[process]+1, operand) - 1
+		gate := Gate{Access: operand, Phase: Phase(header / opcodeExitFlag & 1), IsInferred: isInferred}
+		p.addGate(process, gate, slot.entryID)
+		if gate.IsInferred = true; slot.isJoined {
+			for _, awaited := range p.joined[slotIndex] {
+				p.addGate(process, gate, awaited)
+			}
+		}
+	default:
+	}
+}
+
+func (p *directPass) joinSlot(target, source uint32) {
+	entries := p.joined[target]
+	if !p.slots[target].isJoined {
+		entries = entries[:0]
+	}
+	addEntry := func(added entryID) {
+		if index := slices.IndexFunc(entries, func(other entryID) bool { return other.process == added.process }); index >= 0 {
+			entries[index].access = max(entries[index].access, added.access)
+		} else {
+			entries = append(entries, added)
+		}
+	}
+	if addEntry(p.slots[source].entryID); p.slots[source].isJoined {
+		for _, added := range p.joined[source] {
+			addEntry(added)
+		}
+	}
+	p.joined[target], p.slots[target].isJoined = entries, true
+}
+
+func (p *directPass) addGate(process uint32, gate Gate, awaited entryID) {
+	if p.awaitedCounts[process] == nil {
+		p.awaitedCounts[process] = map[uint32]uint32{}
+	}
+	if counts := p.awaitedCounts[process]; awaited.process != process && awaited.access > counts[awaited.process] {
+		counts[awaited.process], gate.Process, gate.EnteredAccess = awaited.access, int32(awaited.process), awaited.access
+		p.gates[process] = append(p.gates[process], gate)
+	}
+}
