@@ -14,11 +14,7 @@ import (
 	"reprise/testbed/driver"
 )
 
-const (
-	runName = "faultcheck"
-	// mountOptions leaves room above the 256 MiB of free space that a store requires.
-	mountOptions = "size=768m,mode=755"
-)
+const runName = "faultcheck"
 
 // Fleet is three stores and an agent on this machine, each with the home that a separate machine would have.
 type Fleet struct {
@@ -34,7 +30,8 @@ type Fleet struct {
 type FleetOptions struct {
 	Binary, Directory string // absolute paths
 	AgentSettings     string // lines of the [agent] table
-	HasSmallDisks     bool   // mounts a tmpfs on each data directory and on the rings, which needs root
+	// DiskSize, unless 0, mounts a tmpfs of that many bytes on each data directory and on the rings, which needs root.
+	DiskSize int64
 }
 
 // StartFleet returns when every node is ready. The caller must Close the fleet, also after an error.
@@ -62,15 +59,15 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 		}
 		node.metricsAddress = fmt.Sprintf("%s:%d", address, 17410+index)
 		err = errors.Join(os.Mkdir(node.getDataDirectory(), 0o755), appendSettings(node.Client, "[%s]\nmetrics_address = %q", role, node.metricsAddress))
-		if err == nil && options.HasSmallDisks {
-			err = f.mountSmallDisk(node.getDataDirectory())
+		if err == nil && options.DiskSize > 0 {
+			err = f.mountSmallDisk(node.getDataDirectory(), options.DiskSize)
 		}
 		if err != nil {
 			return f, err
 		}
 	}
-	if options.HasSmallDisks {
-		if err := f.mountSmallDisk(f.ringDirectory); err != nil {
+	if options.DiskSize > 0 {
+		if err := f.mountSmallDisk(f.ringDirectory, options.DiskSize); err != nil {
 			return f, err
 		}
 	}
@@ -99,8 +96,8 @@ func appendSettings(client driver.Client, format string, arguments ...any) error
 	return errors.Join(err, file.Close())
 }
 
-func (f *Fleet) mountSmallDisk(directory string) error {
-	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, mountOptions); err != nil {
+func (f *Fleet) mountSmallDisk(directory string, size int64) error {
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprintf("size=%d,mode=755", size)); err != nil {
 		return fmt.Errorf("mount a tmpfs on %s: %w", directory, err)
 	}
 	f.mountPoints = append(f.mountPoints, directory)
@@ -150,5 +147,5 @@ func applyToNodes(nodes []*node, action func(*node) error) (err error) {
 // CanMount reports whether this process may mount a tmpfs on the empty directory.
 func CanMount(directory string) bool {
 	fleet := &Fleet{}
-	return fleet.mountSmallDisk(directory) == nil && syscall.Unmount(directory, 0) == nil
+	return fleet.mountSmallDisk(directory, 1<<20) == nil && syscall.Unmount(directory, 0) == nil
 }

@@ -40,6 +40,11 @@ func (l *Load) RegisterFlags(flags *flag.FlagSet) {
 	flags.DurationVar(&l.LaunchInterval, "launch-interval", 400*time.Millisecond, "interval at which short scripts start")
 }
 
+// estimateFillerBytes returns the incompressible bytes that the long scripts send in duration.
+func (l Load) estimateFillerBytes(duration time.Duration) int64 {
+	return int64(duration/max(l.Pause, time.Millisecond)) * int64(batchSize*l.ScriptCount*l.FillerSize)
+}
+
 // BuildScript compiles the script in directory and returns its path.
 func BuildScript(ctx context.Context, directory string) (string, error) {
 	path := filepath.Join(directory, "script")

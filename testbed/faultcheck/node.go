@@ -86,7 +86,7 @@ func (n *node) waitUntil(ctx context.Context, path string, isDone func(body stri
 			}
 		}
 		if !sleepUnlessDone(ctx, pollInterval) {
-			return fmt.Errorf("%s did not recover within %v; its last %s was %.300q", n.name, recoveryTimeout, path, body)
+			return fmt.Errorf("%s did not recover within %v; its last %s was %q", n.name, recoveryTimeout, path, body[max(len(body)-2000, 0):])
 		}
 	}
 }

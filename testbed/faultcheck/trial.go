@@ -12,7 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const localHost = "host"
+const (
+	localHost = "host"
+	// baseDiskSize leaves room above the 256 MiB of free space that a store requires.
+	baseDiskSize = 768 << 20
+)
 
 // Trial is one run of a Scenario on a new Fleet.
 type Trial struct {
@@ -40,8 +44,12 @@ type injector struct {
 
 // Run injects the scenario's faults under load, in an order that the seed determines, and judges the result.
 func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, err error) {
-	fleet, err := StartFleet(ctx, FleetOptions{Binary: t.Binary, Directory: t.Directory, HasSmallDisks: scenario.NeedsRoot,
-		AgentSettings: fmt.Sprintf("admission_timeout = %q\n%s", t.AdmissionTimeout, scenario.agentSettings)})
+	options := FleetOptions{Binary: t.Binary, Directory: t.Directory,
+		AgentSettings: fmt.Sprintf("admission_timeout = %q\n%s", t.AdmissionTimeout, scenario.agentSettings)}
+	if scenario.NeedsRoot {
+		options.DiskSize = baseDiskSize + t.Load.estimateFillerBytes(30*t.FaultDuration)
+	}
+	fleet, err := StartFleet(ctx, options)
 	defer func() { err = errors.Join(err, fleet.Close()) }()
 	if err != nil {
 		return nil, err

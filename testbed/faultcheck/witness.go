@@ -20,6 +20,9 @@ import (
 // drainTimeout bounds the wait for a script's last message. A destroyed host never sends it.
 const drainTimeout = 15 * time.Second
 
+// queuedMessageCount absorbs stalls of the witness's disk, which would otherwise block a script's send and count as its delay.
+const queuedMessageCount = 1 << 15
+
 // Witness is the scripts' only peer. It saves what each one sends as that script's account.
 type Witness struct {
 	listener        *net.TCPListener
@@ -47,7 +50,7 @@ func StartWitness(ctx context.Context, address, directory string) (*Witness, err
 			} else if err != nil {
 				return err
 			}
-			w.connections.Go(func() error { return w.saveAccount(ctx, connection) })
+			w.connections.Go(func() error { w.receiveAccount(ctx, connection); return nil })
 		}
 	})
 	return w, nil
@@ -71,8 +74,8 @@ func (w *Witness) WaitUntilConnected(ctx context.Context, scriptCount int) error
 // Close stops listening and waits until every account is written. The context of StartWitness must have ended.
 func (w *Witness) Close() error { return errors.Join(w.listener.Close(), w.connections.Wait()) }
 
-// saveAccount ignores errors of the connection: an account that ends early is incomplete.
-func (w *Witness) saveAccount(ctx context.Context, connection *net.TCPConn) error {
+// receiveAccount ignores errors of the connection: an account that ends early is incomplete.
+func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() {
 		_ = connection.CloseWrite()
@@ -81,29 +84,37 @@ func (w *Witness) saveAccount(ctx context.Context, connection *net.TCPConn) erro
 	reader := bufio.NewReaderSize(connection, 1<<16)
 	var first greeting
 	if binary.Read(reader, binary.LittleEndian, &first) != nil {
-		return nil // a Load, which only waits for end of file
+		return // a Load, which only waits for end of file
 	}
 	if first.IterationCount == 0 {
 		w.longScriptCount.Add(1)
 	}
-	file, err := os.Create(getAccountPath(w.directory, filepath.Base(first.getName())))
-	if err != nil {
-		return err
-	}
-	writer := bufio.NewWriterSize(file, 1<<20)
-	err = binary.Write(writer, binary.LittleEndian, first)
-	encoded, reply := make([]byte, first.getMessageSize()), make([]byte, len(message{}.Reply))
-	for count := int64(1); err == nil; count++ {
-		if _, readError := io.ReadFull(reader, encoded); readError != nil {
-			break
+	messages := make(chan []byte, queuedMessageCount)
+	w.connections.Go(func() error { return w.writeAccount(first, messages) })
+	defer close(messages)
+	reply := make([]byte, len(message{}.Reply))
+	for count := int64(1); ; count++ {
+		encoded := make([]byte, first.getMessageSize())
+		if _, err := io.ReadFull(reader, encoded); err != nil {
+			return
 		}
-		_, err = writer.Write(encoded)
+		messages <- encoded
 		if count == first.IterationCount {
 			_ = connection.CloseWrite()
 		} else if count%batchSize == 1 {
 			rand.Read(reply)
 			_, _ = connection.Write(reply)
 		}
+	}
+}
+
+// writeAccount consumes all messages, also after an error.
+func (w *Witness) writeAccount(first greeting, messages <-chan []byte) error {
+	file, err := os.Create(getAccountPath(w.directory, filepath.Base(first.getName())))
+	writer := bufio.NewWriterSize(file, 1<<20) // Flush returns its first error
+	_ = binary.Write(writer, binary.LittleEndian, first)
+	for encoded := range messages {
+		_, _ = writer.Write(encoded)
 	}
 	return errors.Join(err, writer.Flush(), file.Close())
 }
