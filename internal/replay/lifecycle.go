@@ -65,6 +65,9 @@ func (p *process) closeChannel() bool {
 // shares its parent's memory, since both may depend on what the child writes.
 func (p *process) forkChild(owner *thread, entry *event.Event) error {
 	child, arguments := p.children[entry.Access], owner.call.Arguments
+	if p.channel == nil || child.state != StateNotStarted {
+		return p.describeDamage(entry, "it cannot have created "+child.summary.Name)
+	}
 	if err := child.openChannel(entry); err != nil {
 		return err
 	}
