@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"net"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -36,12 +37,23 @@ var (
 // recordClients runs testdata/client.py and returns the recording and each script's output.
 func recordClients(t *testing.T, cluster *testcluster.Cluster, protocolName, address string) (event.Log, []string) {
 	t.Helper()
+	return recordClientsWith(t, cluster, func(_ int, arguments ...string) *exec.Cmd { return cluster.NewCommand(arguments...) }, protocolName, address)
+}
+
+func getTestdataPath(t *testing.T, name string) string {
+	t.Helper()
+	return filepath.Join(testcluster.GetRepositoryRoot(t), "internal/causal/testdata", name)
+}
+
+// recordClientsWith is recordClients for scripts whose reprise command newCommand prepares.
+func recordClientsWith(t *testing.T, cluster *testcluster.Cluster, newCommand func(script int, arguments ...string) *exec.Cmd, protocolName, address string) (event.Log, []string) {
+	t.Helper()
 	var group errgroup.Group
 	outputs := make([]string, *scriptCount)
-	script := filepath.Join(testcluster.GetRepositoryRoot(t), "internal/causal/testdata/client.py")
+	script := getTestdataPath(t, "client.py")
 	for index := range outputs {
-		command := cluster.NewCommand("record", "--required", "--run", testRun, "--name", fmt.Sprint("p", index), "--",
-			"/usr/bin/python3", script, protocolName, address, fmt.Sprint(index), fmt.Sprint(*requestCount), fmt.Sprint(thinkTime.Seconds()))
+		command := newCommand(index, "record", "--required", "--run", testRun, "--name", fmt.Sprint("p", index), "--",
+			"/usr/bin/python3", script, protocolName, address, fmt.Sprint(index), fmt.Sprint(*scriptCount), fmt.Sprint(*requestCount), fmt.Sprint(thinkTime.Seconds()))
 		group.Go(func() error {
 			output, err := command.CombinedOutput()
 			if outputs[index] = string(output); err != nil {
@@ -81,30 +93,43 @@ func startService(t *testing.T, name string) *services.Set {
 // Recall depends on how often requests overlap, and so on the load of the machine. The
 // simulated tests assert it; these assert precision and report recall.
 
+// stubServices are the testbed's services, by the name that client.py has for their protocol.
+var stubServices = map[string]func(stub.Config) (*stub.Server, error){
+	"redis":  kvstore.Start,
+	"device": func(config stub.Config) (*stub.Server, error) { return device.Start(config, "") },
+}
+
+// recordWithOrderLog starts a service, calls record, and returns the recording and the service's own order.
+func recordWithOrderLog(t *testing.T, start func(stub.Config) (*stub.Server, error), record func(*stub.Server) event.Log) (event.Log, []trueRequest) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "order.jsonl")
+	server, err := start(stub.Config{OrderLogPath: path, MaxDelay: 500 * time.Microsecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	log := record(server)
+	if err := server.Close(); err != nil {
+		t.Fatal(err)
+	}
+	entries, err := stub.ReadOrderLog(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var truth []trueRequest
+	for _, entry := range entries {
+		truth = append(truth, trueRequest{entry.Client, entry.Request, entry.Arguments[1], isWriteCommand(entry.Arguments[0])})
+	}
+	return log, truth
+}
+
 func TestAccuracyAgainstOrderLog(t *testing.T) {
-	for name, start := range map[string]func(stub.Config) (*stub.Server, error){
-		"redis":  kvstore.Start,
-		"device": func(config stub.Config) (*stub.Server, error) { return device.Start(config, "") },
-	} {
+	for name, start := range stubServices {
 		t.Run(name, func(t *testing.T) {
-			path := filepath.Join(t.TempDir(), "order.jsonl")
-			server, err := start(stub.Config{OrderLogPath: path, MaxDelay: 500 * time.Microsecond})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer server.Close()
-			log, _ := recordClients(t, testcluster.Start(t), name, server.GetAddress())
-			if err := server.Close(); err != nil {
-				t.Fatal(err)
-			}
-			entries, err := stub.ReadOrderLog(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			var truth []trueRequest
-			for _, entry := range entries {
-				truth = append(truth, trueRequest{entry.Client, entry.Request, entry.Arguments[1], isWriteCommand(entry.Arguments[0])})
-			}
+			log, truth := recordWithOrderLog(t, start, func(server *stub.Server) event.Log {
+				log, _ := recordClients(t, testcluster.Start(t), name, server.GetAddress())
+				return log
+			})
 			scoreIndex(t, log, truth).requirePrecision(t)
 		})
 	}

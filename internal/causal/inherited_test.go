@@ -93,7 +93,7 @@ func TestRealShellScripts(t *testing.T) {
 	var group errgroup.Group
 	for _, role := range []string{"writer", "reader"} {
 		command := cluster.NewCommand("record", "--required", "--run", testRun, "--name", role, "--", "/bin/bash",
-			filepath.Join(testcluster.GetRepositoryRoot(t), "internal/causal/testdata/handover.sh"), role, strings.Replace(server.GetAddress(), ":", "/", 1))
+			getTestdataPath(t, "handover.sh"), role, strings.Replace(server.GetAddress(), ":", "/", 1))
 		command.Dir, command.Stderr = directory, os.Stderr
 		group.Go(command.Run)
 	}

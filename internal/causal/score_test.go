@@ -53,6 +53,9 @@ type score struct {
 	precision                  map[infer.Confidence]*ratio
 	readsAndWrites, writesOnly recall
 	rejectedCount              int
+	// wrongEdges describes the wrong edges that are not guesses. wrongTimingCount of them rest on disjoint times.
+	wrongEdges       []string
+	wrongTimingCount int
 }
 
 func (s *score) String() string {
@@ -71,6 +74,9 @@ func (s *score) String() string {
 func (s *score) requirePrecision(t *testing.T) {
 	t.Helper()
 	t.Log(s)
+	for _, description := range s.wrongEdges {
+		t.Log("wrong edge:", description)
+	}
 	if proven := s.precision[infer.Proven]; proven.count != proven.total {
 		t.Errorf("%d proven edges are wrong", proven.total-proven.count)
 	}
@@ -176,7 +182,12 @@ func newReachability(t *testing.T, requests []scoredRequest, predecessors [][]in
 // scoreIndex compares the inferred edges with the true order.
 func scoreIndex(t *testing.T, log event.Log, truth []trueRequest) *score {
 	t.Helper()
-	index := openIndex(t, log, infer.Config{})
+	return scoreConfiguredIndex(t, log, truth, infer.Config{})
+}
+
+func scoreConfiguredIndex(t *testing.T, log event.Log, truth []trueRequest, config infer.Config) *score {
+	t.Helper()
+	index := openIndex(t, log, config)
 	requests, edges := matchRequests(t, log, index, truth), listEdges(t, index)
 	result := &score{precision: map[infer.Confidence]*ratio{infer.Proven: {}, infer.Likely: {}, infer.Guess: {}}}
 	positions := map[traffic.RequestID]int{}
@@ -188,7 +199,10 @@ func scoreIndex(t *testing.T, log event.Log, truth []trueRequest) *score {
 		if to, hasTo := positions[edge.ToRequest]; hasFrom && hasTo {
 			result.precision[edge.Confidence].addSample(from < to)
 			if from > to && edge.Confidence > infer.Guess {
-				t.Logf("wrong edge: %s %s %s %q: %+v, %+v", edge.Rule, edge.Confidence, edge.Key, edge.Evidence, requests[from], requests[to])
+				result.wrongEdges = append(result.wrongEdges, fmt.Sprintf("%s %s %s %q: %+v, %+v", edge.Rule, edge.Confidence, edge.Key, edge.Evidence, requests[from], requests[to]))
+				if edge.Evidence.Basis == infer.BasisDisjoint {
+					result.wrongTimingCount++
+				}
 			}
 		}
 		if edge.IsRejected {

@@ -120,18 +120,19 @@ func (w workload) simulate() (event.Log, []*simulatedRequest) {
 
 // skewedLog replaces the clock samples of a log.
 type skewedLog struct {
-	*eventtest.Log
+	event.Log
 	samples map[string][]event.ClockSample
 }
 
 func (l skewedLog) ListClockSamples(bootID string) []event.ClockSample { return l.samples[bootID] }
 
 func (w workload) recordRequests(byProcess [][]*simulatedRequest) event.Log {
-	log, random := skewedLog{eventtest.NewLog(), map[string][]event.ClockSample{}}, rand.New(rand.NewPCG(w.seed, 1))
+	scripts := eventtest.NewLog()
+	log, random := skewedLog{scripts, map[string][]event.ClockSample{}}, rand.New(rand.NewPCG(w.seed, 1))
 	for process, requests := range byProcess {
 		host, _, _ := strings.Cut(requests[0].client, ":")
 		skew := time.Duration(process%w.hostCount) * w.skew
-		script := log.AddScript(fmt.Sprint("p", process), host).ConnectSocket(storeSocket, requests[0].client, storeAddress)
+		script := scripts.AddScript(fmt.Sprint("p", process), host).ConnectSocket(storeSocket, requests[0].client, storeAddress)
 		for _, request := range requests {
 			sent, received := encodeCommands(strings.Join(request.words, " ")), request.reply
 			if w.isOpaque {
@@ -197,6 +198,16 @@ func TestSimulatedScores(t *testing.T) {
 	}
 }
 
+func listProvenEdges(t *testing.T, log event.Log, config infer.Config) (proven []string) {
+	t.Helper()
+	for _, edge := range listEdges(t, openIndex(t, log, config)) {
+		if edge.Confidence == infer.Proven {
+			proven = append(proven, fmt.Sprint(edge.From, edge.To, edge.Rule, edge.IsRejected))
+		}
+	}
+	return proven
+}
+
 func TestProvenEdgesDoNotDependOnClocks(t *testing.T) {
 	load := typicalWorkload
 	load.valueCount, load.hostCount, load.commands, load.requestCount = 1<<40, 4, mixedCommands, 300
@@ -207,12 +218,7 @@ func TestProvenEdgesDoNotDependOnClocks(t *testing.T) {
 		load.skew, load.clockError = clocks.skew, clocks.clockError
 		log, requests := load.simulate()
 		scoreIndex(t, log, listTruth(requests)).requirePrecision(t)
-		var proven []string
-		for _, edge := range listEdges(t, openIndex(t, log, infer.Config{})) {
-			if edge.Confidence == infer.Proven {
-				proven = append(proven, fmt.Sprint(edge.From, edge.To, edge.Rule, edge.IsRejected))
-			}
-		}
+		proven := listProvenEdges(t, log, infer.Config{})
 		if expected == nil {
 			expected = proven
 		}

@@ -13,6 +13,7 @@ import (
 	"reprise/internal/infer"
 	"reprise/internal/testcluster"
 	"reprise/testbed/kvstore"
+	"reprise/testbed/services"
 	"reprise/testbed/stub"
 )
 
@@ -129,4 +130,53 @@ func checkTrace(t *testing.T, edges []edgeLine, trace []traceLine) (checkedCount
 		}
 	}
 	return checkedCount
+}
+
+// An inferred edge names two sends. The Entry of the first must precede the Exit of the second,
+// unless that closes a cycle, as when each script sends a blocking pop before it pushes to the next.
+func TestTraceOrdersSendsUnlessCyclic(t *testing.T) {
+	t.Parallel()
+	address := startService(t, services.Redis).GetVariable("REDIS")
+	for workload, hasCycles := range map[string]bool{"redis": false, "pipeline": false, "ring": true} {
+		t.Run(workload, func(t *testing.T) {
+			cluster, tracePath := testcluster.Start(t), filepath.Join(t.TempDir(), "trace")
+			recordClients(t, cluster, workload, address)
+			cluster.RequireSuccess("replay", testRun, "--trace", tracePath)
+			edges := testcluster.DecodeJSONLines[edgeLine](t, cluster.RequireSuccess("edges", testRun, "--json"))
+			edges = slices.DeleteFunc(edges, func(edge edgeLine) bool { return edge.Rejected })
+			positions, successors, previous := map[string]int{}, map[string][]string{}, map[string]string{}
+			for position, line := range readTrace(t, tracePath) {
+				name := fmt.Sprintf("%s:%d %s", line.Process, line.Access, line.Phase)
+				positions[name], successors[previous[line.Process]] = position+1, append(successors[previous[line.Process]], name)
+				previous[line.Process] = name
+			}
+			for _, edge := range edges {
+				successors[edge.From+" entry"] = append(successors[edge.From+" entry"], edge.To+" exit")
+			}
+			cyclicCount := 0
+			for _, edge := range edges {
+				if from, to := edge.From+" entry", edge.To+" exit"; positions[from] == 0 || positions[from] > positions[to] {
+					if cyclicCount++; !hasPath(successors, to, from) {
+						t.Fatalf("%s follows %s in the trace, although %+v closes no cycle", from, to, edge)
+					}
+				}
+			}
+			if t.Logf("%d edges, of which %d close a cycle and hold the reply", len(edges), cyclicCount); len(edges) == 0 || hasCycles != (cyclicCount > 0) {
+				t.Errorf("expected edges, and cycles to be %t", hasCycles)
+			}
+		})
+	}
+}
+
+// hasPath searches breadth first, because the cycles are short.
+func hasPath(successors map[string][]string, from, to string) bool {
+	isVisited := map[string]bool{}
+	for queue := []string{from}; len(queue) > 0 && !isVisited[to]; queue = queue[1:] {
+		for _, next := range successors[queue[0]] {
+			if !isVisited[next] {
+				isVisited[next], queue = true, append(queue, next)
+			}
+		}
+	}
+	return isVisited[to]
 }

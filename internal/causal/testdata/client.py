@@ -1,4 +1,4 @@
-"""Send skewed requests with repeated values. Usage: client.py PROTOCOL HOST:PORT SEED COUNT PAUSE
+"""Send skewed requests with repeated values. Usage: client.py PROTOCOL HOST:PORT INDEX SCRIPT_COUNT REQUEST_COUNT PAUSE
 
 Keys are Zipf-distributed over 100, there are four values, and a quarter of the requests write.
 """
@@ -14,22 +14,47 @@ import time
 KEY_COUNT = 100
 VALUES = ["up", "down", "draining", "maintenance"]
 
-protocol, address, seed, request_count, mean_pause = sys.argv[1:]
+protocol, address, index, script_count, request_count, mean_pause = sys.argv[1:]
 host, port = address.rsplit(":", 1)
 connection = socket.create_connection((host, int(port)))
 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 replies = connection.makefile("rb")
-generator = random.Random(int(seed))
+generator = random.Random(int(index))
+
+
+def send_commands(*commands):
+    lines = [line for words in commands for line in [f"*{len(words)}", *(f"${len(word)}\r\n{word}" for word in words)]]
+    connection.sendall("".join(line + "\r\n" for line in lines).encode())
+
+
+def read_reply():
+    header = replies.readline()
+    if header.startswith(b"*"):
+        for _ in range(int(header[1:])):
+            read_reply()
+    elif header.startswith(b"$") and header != b"$-1\r\n":
+        replies.readline()
 
 
 def send_redis_request(key, value):
     words = ["SET", key, value] if value else ["GET", key]
-    if key.endswith("7"):
-        words = ["INCR" if value else "GET", key]
-    connection.sendall(("*%d\r\n" % len(words) + "".join(f"${len(word)}\r\n{word}\r\n" for word in words)).encode())
-    header = replies.readline()
-    if header.startswith(b"$") and header != b"$-1\r\n":
-        replies.readline()
+    send_commands(["INCR" if value else "GET", key] if key.endswith("7") else words)
+    read_reply()
+
+
+def send_pipeline(key, value):
+    send_commands(["GET", "first"], ["SET", key, value or "none"], ["SET", "first", key])
+    for _ in range(3):
+        read_reply()
+
+
+def pass_around_ring(_key, _value):
+    """Ask for an element from the previous script, and only then push one to the next."""
+    send_commands(["BLPOP", f"queue{index}", "0"])
+    with socket.create_connection((host, int(port))) as second:
+        second.sendall(f"RPUSH queue{(int(index) + 1) % int(script_count)} {generator.random()}\r\n".encode())
+        second.recv(100)
+    read_reply()
 
 
 def send_device_request(key, value):
@@ -46,7 +71,13 @@ def send_etcd_request(key, value):
     print("%s:%d" % connection.getsockname(), key, method, revision)
 
 
-send_request = {"redis": send_redis_request, "device": send_device_request, "etcd": send_etcd_request}[protocol]
+send_request = {
+    "redis": send_redis_request,
+    "pipeline": send_pipeline,
+    "ring": pass_around_ring,
+    "device": send_device_request,
+    "etcd": send_etcd_request,
+}[protocol]
 for rank in generator.choices(range(KEY_COUNT), [1 / (rank + 1) for rank in range(KEY_COUNT)], k=int(request_count)):
     send_request(f"port{rank}", generator.choice(VALUES) if generator.random() < 0.25 else None)
     if float(mean_pause):
