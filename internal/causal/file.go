@@ -20,7 +20,7 @@ import (
 //
 // The footer locates the metadata, which locates every other block. Labels and metadata are gobs.
 const (
-	// fileMagic ends with the version of the format and of the rules. Increase it when either changes.
+	// fileMagic marks a complete file. The version of the format and rules is the build ID in the file name.
 	fileMagic  = "rprsidx7"
 	footerSize = 20 + len(fileMagic)
 )

@@ -32,6 +32,7 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/infer"
 	"reprise/internal/traffic"
+	"reprise/internal/version"
 )
 
 // Options configure Open.
@@ -68,9 +69,9 @@ type Index struct {
 const fileNamePrefix = "causal-"
 
 // GetFileName returns the name of the index in the cache directory. It depends on the
-// version of the rules, on Config and on Runs.
+// build of the program, on Config and on Runs.
 func (o *Options) GetFileName() string {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", fileMagic, o.Config, o.Runs))
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", version.GetBuildID(), o.Config, o.Runs))
 	return fmt.Sprintf("%s%x.index", fileNamePrefix, hash[:8])
 }
 

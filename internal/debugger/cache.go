@@ -8,11 +8,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-)
 
-// cacheVersion is part of every file name. It changes with any cached type or with the
-// rules that compute one.
-const cacheVersion = 2
+	"reprise/internal/version"
+)
 
 // cacheOwner is a log, such as a recording.Recording, that has a directory for derived data.
 type cacheOwner interface {
@@ -30,7 +28,7 @@ func loadCached[T any](ctx context.Context, engine *Engine, kind string, process
 	if err != nil {
 		return compute(ctx, processIndex)
 	}
-	filePath := filepath.Join(directory, fmt.Sprintf("debugger-%d-%s-%d", cacheVersion, kind, processIndex))
+	filePath := filepath.Join(directory, fmt.Sprintf("debugger-%s-%s-%d", version.GetBuildID(), kind, processIndex))
 	var value T
 	if readCacheFile(filePath, &value) == nil {
 		return value, nil
