@@ -49,6 +49,8 @@ func TestEditedSourceMayAddOutput(t *testing.T) {
 		{"more memory", python, `print("added", len([str(x) for x in range(300000)]), len(bytearray(50 << 20)), file=sys.stderr)`, [][2]string{{"main.py", pythonScript}}},
 		{"module", python, `print("added")`, [][2]string{{"main.py", "import module"}, {"module.py", pythonScript}}},
 		{"bash", "bash", `echo added; echo "added $x" >&2`, [][2]string{{"main.sh", "x=$(date +%N)\n#EDIT\necho $x | cat\necho $RANDOM >&2\n"}}},
+		{"stream by name", "bash", `echo "added $x" >/dev/stderr`, [][2]string{{"main.sh", "x=$(date +%N)\n#EDIT\necho $x | cat\necho $RANDOM >/dev/stderr\n"}}},
+		{"tcl", "tclsh", `puts "added $x"`, [][2]string{{"main.tcl", "set x [expr rand()]\n#EDIT\nputs [exec date +%N]\n"}}},
 		{"perl", "perl", `print STDERR "added ", time, "\n";`, [][2]string{{"main.pl", "my $x = rand;\n#EDIT\nprint qq{$x\\n}, `date +%N`;\n"}}},
 	}
 	for _, testCase := range testCases {
@@ -72,6 +74,17 @@ func TestEditedSourceMayAddOutput(t *testing.T) {
 				t.Errorf("replayed %+v with %d added lines, recorded %+v", replayed, addedCount, recorded)
 			}
 		})
+	}
+}
+
+// An added line changes the line numbers of the traceback, which quotes the edited file and a library.
+func TestEditedScriptPrintsTraceback(t *testing.T) {
+	const script = "import json\ndef parse():\n    #EDIT\n    json.loads('{')\nparse()\n"
+	session, recorded := recordAndEdit(t, python, [][2]string{{"main.py", script}}, "print('added')\n", replay.Options{})
+	replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced))
+	expected := strings.NewReplacer("line 5, in <module>", "line 6, in <module>", "line 4, in parse", "line 5, in parse").Replace(recorded.Stderr)
+	if replayed.Stdout != "added\n" || replayed.Stderr != expected || replayed.WaitStatus != recorded.WaitStatus {
+		t.Errorf("replayed %+v, expected the traceback %q", replayed, expected)
 	}
 }
 

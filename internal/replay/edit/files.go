@@ -29,6 +29,11 @@ func classifyFileCall(call *event.Event) Tolerance {
 		return Replaced
 	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_CLOSE, unix.SYS_IOCTL:
 		return Optional
+	case unix.SYS_FCNTL: // Python duplicates the descriptor to print a traceback
+		if call.GetSpec().Flags&event.FlagBlocking == 0 {
+			return Optional
+		}
+		return Required
 	default:
 		return Required
 	}
@@ -67,7 +72,7 @@ func (p *Process) emulateFileCall(call *event.Event, target target, content []by
 		p.offsets[target.description.ID] = offset
 		return Answer{Result: offset}
 	case unix.SYS_FCNTL:
-		return Answer{}
+		return p.emulateControl(call, target)
 	default:
 		return newFailure(unix.ENOTTY)
 	}

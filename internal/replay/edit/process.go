@@ -72,13 +72,19 @@ func (t target) getStream() descriptor.Stream {
 	return t.description.Stream
 }
 
+var streamNumbers = map[string]int{"/dev/stdout": unix.Stdout, "/dev/stderr": unix.Stderr}
+
 func (p *Process) findTarget(call *event.Event, table *descriptor.Table) target {
 	number := unix.AT_FDCWD
 	if strings.HasPrefix(call.GetSpec().Arguments, string(event.ArgumentDescriptor)) {
 		number = int(call.Arguments[0])
 	}
 	if name := call.Buffers.Find(event.RolePath); len(name) > 0 {
-		return target{path: table.ResolvePath(number, string(name))}
+		streamNumber, isStream := streamNumbers[string(name)]
+		if !isStream || call.Call != unix.SYS_OPENAT {
+			return target{path: table.ResolvePath(number, string(name))}
+		}
+		number = streamNumber
 	}
 	description := p.added[number]
 	if description == nil {
@@ -137,6 +143,14 @@ func (p *Process) Emulate(call *event.Event, table *descriptor.Table, now Instan
 		return p.emulateFileCall(call, target, content)
 	}
 	return newFailure(unix.ENOENT)
+}
+
+// emulateControl answers an fcntl.
+func (p *Process) emulateControl(call *event.Event, target target) Answer {
+	if command := call.Arguments[1]; command == unix.F_DUPFD || command == unix.F_DUPFD_CLOEXEC {
+		return p.addDescriptor(target.description)
+	}
+	return Answer{}
 }
 
 func (p *Process) addDescriptor(description *descriptor.Description) Answer {

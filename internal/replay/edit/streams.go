@@ -7,10 +7,11 @@ import (
 	"reprise/internal/event"
 )
 
-// classifyStreamCall covers what printing needs, including the redirection of a shell's `echo >&2`.
+// classifyStreamCall covers what printing needs, including the redirections of a shell's `echo >&2` and `echo >/dev/stderr`.
 func classifyStreamCall(call *event.Event) Tolerance {
 	switch call.Call {
-	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_IOCTL, unix.SYS_LSEEK, unix.SYS_FCNTL, unix.SYS_DUP2:
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_IOCTL, unix.SYS_LSEEK, unix.SYS_FCNTL, unix.SYS_DUP2,
+		unix.SYS_OPENAT, unix.SYS_GETSOCKNAME:
 		return Optional
 	default:
 		return Required
@@ -32,11 +33,12 @@ func (p *Process) emulateStreamCall(call *event.Event, target target, table *des
 		return newStatusAnswer(unix.S_IFIFO|0o600, 0)
 	case unix.SYS_LSEEK:
 		return newFailure(unix.ESPIPE)
+	case unix.SYS_GETSOCKNAME:
+		return newFailure(unix.ENOTSOCK)
+	case unix.SYS_OPENAT:
+		return p.addDescriptor(target.description)
 	case unix.SYS_FCNTL:
-		if command := call.Arguments[1]; command == unix.F_DUPFD || command == unix.F_DUPFD_CLOEXEC {
-			return p.addDescriptor(target.description)
-		}
-		return Answer{}
+		return p.emulateControl(call, target)
 	case unix.SYS_DUP2:
 		number := int(call.Arguments[1])
 		p.added[number] = target.description

@@ -1,0 +1,3 @@
+# services: postgres
+# psql, behind Debian's Perl wrapper.
+psql -X "$POSTGRES_URL" -c 'select now(), random()'
