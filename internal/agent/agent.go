@@ -23,6 +23,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,8 +77,9 @@ type Agent struct {
 	files       fileCache
 	goroutines  sync.WaitGroup
 
-	refusalMutex    sync.Mutex
-	pendingRefusals sync.Map // the paths of the refusal files that are not yet durable
+	refusalMutex         sync.Mutex
+	pendingRefusals      sync.Map     // the paths of the refusal files that are not yet saved
+	volatileRefusalCount atomic.Int64 // those of them that are not spooled either
 
 	// durableBatches await the next pass, which needs no wakeup of the drain loop for each.
 	durableMutex   sync.Mutex

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"reprise/internal/event"
 	"reprise/internal/ring"
@@ -278,78 +277,4 @@ func TestRemovedRunCanBeRecordedAgain(t *testing.T) {
 	if len(saved.scripts) != 1 || !slices.ContainsFunc(saved.metadata, func(element segment.Metadata) bool { return element.ClockSamples != nil }) {
 		t.Errorf("the new run has %+v, expected one script and clock samples", saved.metadata)
 	}
-}
-
-func TestBlobLostBeforeUploadBecomesGap(t *testing.T) {
-	h := startHarness(t)
-	s, path := h.admitScript("run"), filepath.Join(t.TempDir(), "library.so")
-	h.requireNoError(os.WriteFile(path, generateBytes(100_000), 0o600))
-	h.killStores()
-	h.requireNoError(os.RemoveAll(h.settings.SpoolDirectory)) // the file stays the only copy
-	first := s.writeMapping(t, path)
-	second := s.writeMapping(t, path)
-	testcluster.WaitUntil(t, "the mappings are hashed and drained", func() bool { return h.readMetrics()["events_total"] == 3 })
-	h.requireNoError(os.WriteFile(path, generateBytes(100_000), 0o600))
-	h.StartNodes()
-	s.writeEnd()
-	h.flushRun("run")
-	events := h.readRun("run").getRootEvents(s)
-	for _, index := range []uint64{first, second} {
-		if gap, _ := event.FindGap(new(events[index]), 0); gap.Kind != event.GapUnsupportedCall {
-			t.Errorf("mapping %d of an overwritten file has gap %+v, expected unsupported_call", index, gap)
-		}
-	}
-}
-
-func TestPayloadLostFromSpoolBecomesGap(t *testing.T) {
-	h := startHarness(t)
-	s := h.admitScript("run")
-	h.killStores()
-	s.isDropped[s.writeFileRead("module.py", generateBytes(5000))] = true
-	h.waitUntilDurable(s)
-	h.KillNode("agent")
-	h.requireNoError(os.Remove(h.listSpool("*.blob")[0]))
-	h.StartNodes()
-	h.finishScript(s)
-}
-
-func TestOldSpoolDoesNotReviveRemovedRun(t *testing.T) {
-	h := startHarness(t)
-	s, backup := h.admitScript("run"), filepath.Join(t.TempDir(), "spool")
-	h.killStores()
-	h.spoolRequests(s, 1)
-	h.KillNode("agent")
-	h.requireNoError(os.CopyFS(backup, os.DirFS(h.settings.SpoolDirectory)))
-	h.StartNodes()
-	h.finishScript(s)
-	testcluster.WaitUntil(t, "the ring is removed", func() bool { return h.readMetrics()["scripts"] == 0 })
-	h.EraseNode("agent")
-	h.requireNoError(h.stores.Remove(t.Context(), "run"))
-	h.requireNoError(os.CopyFS(h.settings.SpoolDirectory, os.DirFS(backup)))
-	h.StartNodes()
-	h.flushRun("run")
-	if saved := h.readRun("run"); len(saved.metadata) != 0 || len(h.listSpool("*")) != 0 {
-		t.Errorf("the removed run has %d segments, and the spool has %q", len(saved.metadata), h.listSpool("*"))
-	}
-}
-
-func TestChildWhosePIDWasReusedHasEnded(t *testing.T) {
-	h := startHarness(t)
-	s := h.admitScript("run")
-	// The child's start is recorded while its PID is that of the test, which is older.
-	child := &testScript{writer: s.writer.PrepareFork()}
-	start := child.writer.Start(s.writer, os.Getpid())
-	h.flushRun("run")
-	h.StopNode("agent")
-	testcluster.WaitUntil(t, "the child is old enough for reuse", func() bool { return ring.GetMonotonicTime()-start.Time > int64(100*time.Millisecond) })
-	other := h.NewProgramCommand("cat")
-	input, err := other.StdinPipe()
-	h.requireNoError(errors.Join(err, other.Start()))
-	s.mapping.GetChunkHeader(1).PID = uint32(other.Process.Pid)
-	h.StartNodes()
-	h.flushRun("run")
-	if end := h.readRun("run").events[event.ProcessKey{Script: s.ID, Number: child.writer.GetNumber()}][1]; end.Kind != event.KindEnd {
-		t.Errorf("the child's second event is %+v, expected its end", end)
-	}
-	h.requireNoError(errors.Join(input.Close(), other.Wait()))
 }

@@ -12,10 +12,15 @@ import (
 	"reprise/internal/segment"
 )
 
-// refusalBatchSize is how many files one scan reads. The others wait until those are durable.
-const refusalBatchSize = 1024
+const (
+	// maxVolatileRefusalCount bounds the refusals that are in memory. Further files wait until those are durable.
+	maxVolatileRefusalCount = 1024
+	// maxRefusalFileCount is how many files one scan lists. Further ones wait until those are saved.
+	maxRefusalFileCount = 1 << 16
+)
 
-// collectRefusals hands the refusal files to their runs. Each is deleted once it is durable.
+// collectRefusals hands the refusal files to their runs. Each is deleted only once it is
+// saved: nothing else would show that a lost spool had held it.
 func (a *Agent) collectRefusals() {
 	a.refusalMutex.Lock()
 	defer a.refusalMutex.Unlock()
@@ -25,10 +30,10 @@ func (a *Agent) collectRefusals() {
 		return
 	}
 	defer directory.Close()
-	names, _ := directory.Readdirnames(refusalBatchSize)
+	names, _ := directory.Readdirnames(maxRefusalFileCount)
 	for _, name := range names {
 		path := filepath.Join(directoryPath, name)
-		if _, isPending := a.pendingRefusals.Load(path); isPending {
+		if _, isPending := a.pendingRefusals.Load(path); isPending || a.volatileRefusalCount.Load() >= maxVolatileRefusalCount {
 			continue
 		}
 		refusal, err := admission.ReadRefusal(path)
@@ -52,12 +57,16 @@ func (a *Agent) addRefusal(path string, refusal *admission.Refusal) {
 	a.logger.Warn("a script ran unrecorded", "run", script.Run, "script", script.Name, "uid", script.UID, "reason", refusal.Reason)
 	a.pendingRefusals.Store(path, true)
 	next := &upload{metadata: segment.Metadata{Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}}
-	next.onDurable = func() {
-		if err := os.Remove(path); err != nil {
-			a.logger.Warn("cannot remove a refusal file", "error", err)
-		} else {
-			a.pendingRefusals.Delete(path)
+	a.volatileRefusalCount.Add(1)
+	next.onDurable = func() { a.volatileRefusalCount.Add(-1) }
+	next.onFinished = []func(bool){func(isSaved bool) {
+		if isSaved {
+			if err := os.Remove(path); err != nil {
+				a.logger.Warn("cannot remove a refusal file", "error", err)
+				return
+			}
 		}
-	}
+		a.pendingRefusals.Delete(path)
+	}}
 	a.submitTask(func() { a.getRun(script.Run).admissions.addUpload(next) })
 }

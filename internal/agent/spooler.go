@@ -103,6 +103,7 @@ func (s *stream) finishSpooling(file *spoolFile) {
 	}
 	for _, spooled := range s.queue[start:end] {
 		merged.batchCount += spooled.batchCount
+		merged.onFinished = append(merged.onFinished, spooled.onFinished...)
 		s.markDurable(spooled)
 	}
 	s.queue = slices.Replace(s.queue, start, end, merged)
@@ -110,7 +111,8 @@ func (s *stream) finishSpooling(file *spoolFile) {
 
 // loadUpload reads the segments of a spooled upload. It leaves it empty if the file is damaged or gone.
 func (s *stream) loadUpload(spooled *upload) {
-	if content := s.spool.readFile(spooled.file); content != nil {
+	content := s.spool.readFile(spooled.file)
+	if spooled.isDamaged = content == nil || len(content.segments) != content.SegmentCount; content != nil {
 		spooled.metadata.Time, spooled.scripts, spooled.segments = content.Time, content.Scripts, content.segments
 	}
 }

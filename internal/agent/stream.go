@@ -322,6 +322,9 @@ func (s *stream) finishUpload(saved *upload) {
 	} else {
 		s.markDurable(saved)
 	}
+	for _, onFinished := range saved.onFinished {
+		onFinished(!saved.isDamaged)
+	}
 	if s.origin.Load() == nil || s.isAdmissions {
 		s.origin.Store(new(s.name))
 	}

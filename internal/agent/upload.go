@@ -44,6 +44,8 @@ type upload struct {
 	oldestEventTime    int64 // 0 if unknown
 	// onDurable is called once the upload is saved or spooled, in the order of the queue.
 	onDurable func()
+	// onFinished are called once the upload is saved, or was lost with its spool file.
+	onFinished []func(isSaved bool)
 
 	creationTime time.Time
 	segments     [][]byte   // nil while they are only in file
@@ -51,6 +53,7 @@ type upload struct {
 	// appendedCount is how many of the segments of file were appended before they were spooled.
 	appendedCount int
 	isAppended    bool
+	isDamaged     bool   // file has lost segments
 	endLength     uint64 // the stream's length after the last appended segment
 	batchCount    int    // how many calls of addUpload the upload stands for
 }
