@@ -56,6 +56,7 @@ var (
 	ErrRemoved    error = storerpc.CodeRemoved
 	ErrDenied     error = storerpc.CodeDenied
 	ErrNoQuorum         = errors.New("no quorum of stores")
+	ErrStreamLost       = errors.New("no store has the saved segments of the stream any longer")
 	ErrPinned           = errors.New("run is pinned")
 	ErrRunChanged       = errors.New("run changed since it was listed")
 	ErrExpiring         = errors.New("run is being expired")

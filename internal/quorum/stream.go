@@ -56,8 +56,8 @@ func (c *Client) OpenStream(run, name string, start Position) (*StreamWriter, er
 
 // Append copies a segment, starts to send it and returns the position after
 // it. It never blocks, and holds the copy until it is saved, so the caller must
-// bound GetUnsavedBytes. After ErrRemoved, ErrConflict or ErrDenied the writer
-// is unusable, and the unsaved segments need a new stream.
+// bound GetUnsavedBytes. After ErrRemoved, ErrConflict, ErrDenied or ErrStreamLost
+// the writer is unusable, and the unsaved segments need a new stream.
 func (w *StreamWriter) Append(segment Segment) (Position, error) {
 	if err := segment.Validate(); err != nil {
 		return Position{}, err

@@ -40,6 +40,7 @@ type replica struct {
 	isProbing       bool          // send one empty append, to learn the store's position
 	isPaused        bool          // until resumeReplica
 	failure         error
+	hasLostPrefix   bool // in its latest response the store was caught up, and lacked segments before the window
 }
 
 // attempt identifies a request when its outcome arrives.
@@ -95,6 +96,7 @@ func (w *window) handleOutcome(sent attempt, response *storerpc.Response, err er
 	}
 	replica.requestCount--
 	replica.failure = err
+	replica.hasLostPrefix = false
 	if err == nil {
 		if replica.isProbing { // the store may have fetched more from its peers
 			replica.sentLength = max(replica.sentLength, w.getLengthAt(response.Size))
@@ -122,6 +124,10 @@ func (w *window) handleOutcome(sent attempt, response *storerpc.Response, err er
 	// The store is unreachable, or lacks saved segments that only its peers still have.
 	replica.restartAt(replica.sentLength)
 	replica.isProbing, replica.isPaused = true, true
+	replica.hasLostPrefix = errors.Is(err, storerpc.CodeBehind) && response.IsCaughtUp
+	if w.replicas[0].hasLostPrefix && w.replicas[1].hasLostPrefix && w.replicas[2].hasLostPrefix {
+		return nil, ErrStreamLost
+	}
 	if isPermanent(err) && (isPermanent(w.replicas[(sent.index+1)%GroupSize].failure) || isPermanent(w.replicas[(sent.index+2)%GroupSize].failure)) {
 		return nil, err
 	}
