@@ -23,57 +23,69 @@ func findEvent(t *testing.T, events []event.Event, kind event.Kind, call event.C
 }
 
 func TestChangedByteHaltsBeforeLaterOutput(t *testing.T) {
-	for role, size := range map[event.Role]string{event.RolePayload: "100", event.RolePayloadRest: "100000"} {
-		log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" x shift; print "later"`, size)
-		kind := map[event.Role]event.Kind{event.RolePayload: event.KindEntry, event.RolePayloadRest: event.KindExit}[role]
-		changed := &log.Events[0][findEvent(t, log.Events[0], kind, unix.SYS_WRITE)]
-		changed.Buffers.Find(role)[50] = 'y'
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		for role, size := range map[event.Role]string{event.RolePayload: "100", event.RolePayloadRest: "100000"} {
+			log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" x shift; print "later"`, size)
+			kind := map[event.Role]event.Kind{event.RolePayload: event.KindEntry, event.RolePayloadRest: event.KindExit}[role]
+			changed := &log.Events[0][findEvent(t, log.Events[0], kind, unix.SYS_WRITE)]
+			changed.Buffers.Find(role)[50] = 'y'
 
-		session := startReplay(t, log, replay.Options{})
-		result := session.requireStatus(t, replay.StatusDiverged)
-		if result.Divergence.Access != changed.Access || session.getOutcome(result).Stdout != "" {
-			t.Errorf("diverged at access %d after output %q, expected access %d and none", result.Divergence.Access, session.getOutcome(result).Stdout, changed.Access)
+			session := startReplay(t, log, options)
+			result := session.requireStatus(t, replay.StatusDiverged)
+			if result.Divergence.Access != changed.Access || session.getOutcome(result).Stdout != "" {
+				t.Errorf("diverged at access %d after output %q, expected access %d and none", result.Divergence.Access, session.getOutcome(result).Stdout, changed.Access)
+			}
 		}
-	}
+	})
 }
 
 func TestRecordedErrorIsInjected(t *testing.T) {
-	log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" or exit 7`)
-	log.Events[0][findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE)].Result = -int64(unix.ECONNRESET)
-	log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_EXIT_GROUP)].Arguments[0] = 7
-	startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusReproduced)
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" or exit 7`)
+		log.Events[0][findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE)].Result = -int64(unix.ECONNRESET)
+		log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_EXIT_GROUP)].Arguments[0] = 7
+		startReplay(t, log, options).requireStatus(t, replay.StatusReproduced)
+	})
 }
 
 func TestGapHaltsAfterEarlierOutput(t *testing.T) {
-	for _, statement := range []string{`ctypes.CDLL(None).mincore(0, 0, 0)`, `os.sendfile(1, os.open("/etc/passwd", os.O_RDONLY), 0, 4)`} {
-		log, _ := shimtest.Record(t, python, "-uc", "import ctypes, os; print('before'); "+statement+"; print('after')")
-		session := startReplay(t, log, replay.Options{})
-		result := session.requireStatus(t, replay.StatusGap)
-		if output := session.getOutcome(result).Stdout; output != "before\n" || result.Processes[0].Gap.Kind != event.GapUnsupportedCall {
-			t.Errorf("%s halted at %+v after output %q", statement, result.Processes[0].Gap, output)
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		for _, statement := range []string{`ctypes.CDLL(None).mincore(0, 0, 0)`, `os.sendfile(1, os.open("/etc/passwd", os.O_RDONLY), 0, 4)`} {
+			log, _ := shimtest.Record(t, python, "-uc", "import ctypes, os; print('before'); "+statement+"; print('after')")
+			session := startReplay(t, log, options)
+			result := session.requireStatus(t, replay.StatusGap)
+			if output := session.getOutcome(result).Stdout; output != "before\n" || result.Processes[0].Gap.Kind != event.GapUnsupportedCall {
+				t.Errorf("%s halted at %+v after output %q", statement, result.Processes[0].Gap, output)
+			}
 		}
-	}
+	})
 }
 
 func TestCyclicGatesAreReportedAsStall(t *testing.T) {
-	log, _ := shimtest.Record(t, "bash", "-c", "/bin/true; :")
-	parent, child := log.ListProcesses()[0], log.ListProcesses()[1]
-	plan := &causal.Plan{Gates: [][]causal.Gate{
-		{{Access: uint32(parent.AccessCount - 1), Process: 1, EnteredAccess: uint32(child.AccessCount)}},
-		{{Access: 1, Process: 0, EnteredAccess: uint32(parent.AccessCount), IsInferred: true}},
-	}}
-	_, err := startReplay(t, log, replay.Options{Plan: plan}).Run(t.Context())
-	if err == nil || !strings.Contains(err.Error(), "script/1:1 waits for script:") || !strings.Contains(err.Error(), "(inferred)") {
-		t.Errorf("error is %v, expected a report of who waits for what", err)
-	}
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		log, _ := shimtest.Record(t, "bash", "-c", "/bin/true; :")
+		parent, child := log.ListProcesses()[0], log.ListProcesses()[1]
+		plan := &causal.Plan{Gates: [][]causal.Gate{
+			{{Access: uint32(parent.AccessCount - 1), Process: 1, EnteredAccess: uint32(child.AccessCount)}},
+			{{Access: 1, Process: 0, EnteredAccess: uint32(parent.AccessCount), IsInferred: true}},
+		}}
+		options.Plan = plan
+		_, err := startReplay(t, log, options).Run(t.Context())
+		if err == nil || !strings.Contains(err.Error(), "script/1:1 waits for script:") || !strings.Contains(err.Error(), "(inferred)") {
+			t.Errorf("error is %v, expected a report of who waits for what", err)
+		}
+	})
 }
 
 func TestUntilStopsAfterAccess(t *testing.T) {
-	log, _ := shimtest.Record(t, "perl", "-e", `syswrite STDOUT, $_ for 1 .. 3`)
-	access := log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WRITE)].Access + 1
-	session := startReplay(t, log, replay.Options{Control: replay.NewUntilControl(0, access)})
-	result := session.requireStatus(t, replay.StatusStopped)
-	if output := session.getOutcome(result).Stdout; output != "12" || result.Processes[0].EnteredCount != access {
-		t.Errorf("stopped after access %d with output %q, expected access %d and 12", result.Processes[0].EnteredCount, output, access)
-	}
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		log, _ := shimtest.Record(t, "perl", "-e", `syswrite STDOUT, $_ for 1 .. 3`)
+		access := log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WRITE)].Access + 1
+		options.Control = replay.NewUntilControl(0, access)
+		session := startReplay(t, log, options)
+		result := session.requireStatus(t, replay.StatusStopped)
+		if output := session.getOutcome(result).Stdout; output != "12" || result.Processes[0].EnteredCount != access {
+			t.Errorf("stopped after access %d with output %q, expected access %d and 12", result.Processes[0].EnteredCount, output, access)
+		}
+	})
 }

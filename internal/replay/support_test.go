@@ -80,6 +80,14 @@ func requireReproduced(t *testing.T, log *shimtest.Log, recorded shimtest.Outcom
 	}
 }
 
+// forEachMode runs test in lockstep and with scripts that run ahead.
+func forEachMode(t *testing.T, test func(t *testing.T, options replay.Options)) {
+	t.Helper()
+	for name, runsAhead := range map[string]bool{"lockstep": false, "ahead": true} {
+		t.Run(name, func(t *testing.T) { test(t, replay.Options{RunsAhead: runsAhead}) })
+	}
+}
+
 func writeFile(t *testing.T, path, content string) string {
 	t.Helper()
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {

@@ -1,0 +1,80 @@
+package replay_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/causal"
+	"reprise/internal/event"
+	"reprise/internal/replay"
+	"reprise/internal/shim/shimtest"
+)
+
+const writeCount = 3000 // more than a script may run ahead
+
+// recordTwoWriters returns a parent and a child that write without any order between them,
+// and the access of the first write of each.
+func recordTwoWriters(t *testing.T) (log *shimtest.Log, firstWrites [2]uint32) {
+	t.Helper()
+	log, _ = shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; fork; syswrite $null, "x" for 1 .. shift; wait`, fmt.Sprint(writeCount))
+	for process := range firstWrites {
+		firstWrites[process] = uint32(log.Events[process][findEvent(t, log.Events[process], event.KindEntry, unix.SYS_WRITE)].Access)
+	}
+	return log, firstWrites
+}
+
+func TestStreamedGatesAlternateTwoProcesses(t *testing.T) {
+	log, firstWrites := recordTwoWriters(t)
+	streamGates := func(_ context.Context, deliver func([]causal.GateUpdate) error) (err error) {
+		for count := uint32(0); count < writeCount && err == nil; count++ {
+			parent, child := firstWrites[0]+count, firstWrites[1]+count
+			err = deliver([]causal.GateUpdate{
+				{Process: 0, Gates: []causal.Gate{{Access: parent, Process: 1, EnteredAccess: child}}, CoveredCount: parent},
+				{Process: 1, Gates: []causal.Gate{{Access: child, Process: 0, EnteredAccess: parent - 1}}, CoveredCount: child},
+			})
+		}
+		return err
+	}
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		var mutex sync.Mutex
+		var writers []int
+		options.StreamGates, options.Observe = streamGates, func(process int, e *event.Event) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if e.Kind == event.KindEntry && e.Call == unix.SYS_WRITE {
+				writers = append(writers, process)
+			}
+			return nil
+		}
+		startReplay(t, log, options).requireStatus(t, replay.StatusReproduced)
+		if !slices.Equal(writers, slices.Repeat([]int{1, 0}, writeCount)) {
+			t.Errorf("the %d writes do not alternate", len(writers))
+		}
+	})
+}
+
+// A script that runs ahead has made the differing call, but must not be seen to.
+func TestDivergenceWaitsForItsGate(t *testing.T) {
+	log, firstWrites := recordTwoWriters(t)
+	log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WRITE)].Buffers.Find(event.RolePayload)[0] = 'y'
+	awaitedAccess := firstWrites[1] + writeCount - 1
+	plan := &causal.Plan{Gates: [][]causal.Gate{{{Access: firstWrites[0], Process: 1, EnteredAccess: awaitedAccess}}, nil}}
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		options.Plan = plan
+		result := startReplay(t, log, options).requireStatus(t, replay.StatusDiverged)
+		if count := result.Processes[1].EnteredCount; result.Divergence.Access != uint64(firstWrites[0]) || count < uint64(awaitedAccess) {
+			t.Errorf("diverged at access %d with the child at %d, expected %d and at least %d", result.Divergence.Access, count, firstWrites[0], awaitedAccess)
+		}
+
+		options.Control = replay.NewUntilControl(1, uint64(awaitedAccess)-1)
+		result = startReplay(t, log, options).requireStatus(t, replay.StatusStopped)
+		if count := result.Processes[0].EnteredCount; count >= uint64(firstWrites[0]) {
+			t.Errorf("the parent entered access %d behind a closed gate", count)
+		}
+	})
+}
