@@ -55,7 +55,8 @@ func (t *processTree) linkNodes() {
 		node := t.nodes[number]
 		node.removeDuplicates()
 		if start := node.Start; start != nil {
-			node.parent, node.fork.Access, node.fork.PID = start.Parent, start.ForkAccess, start.PID
+			// A child that was killed before its first instruction does not know its fork.
+			node.parent, node.fork.Access, node.fork.PID = start.Parent, cmp.Or(start.ForkAccess, node.fork.Access), start.PID
 		}
 		for _, fork := range node.Forks {
 			isLost := fork.Number == 0

@@ -163,6 +163,10 @@ func (s *Session) createProcesses() {
 			parent := s.processes[summary.Parent]
 			parent.children[summary.ForkAccess] = created
 			created.output = parent.output
+			if summary.ForkAccess == 0 && summary.AccessCount == 0 && len(summary.Gaps) == 0 {
+				// It was killed before its first instruction, and its parent before the Exit of the fork.
+				created.state, created.waitStatus = StateEnded, summary.WaitStatus
+			}
 		}
 	}
 	for _, script := range scripts {
