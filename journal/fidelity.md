@@ -1,0 +1,39 @@
+# What ordinary tools broke
+
+The first corpus replayed 5,046 of 5,046 recordings, but it was written together with the product. A review of the shim against the
+kernel's interfaces, and about 80 small programs that ran natively, recorded and replayed, found the faults below.
+
+## Recording changed the script
+
+| Fault | Options | Choice |
+|---|---|---|
+| sshd's seccomp filter killed its child, since the shim makes calls of its own | Fail `seccomp`, which removes the sandbox. Allow every call from the shim's addresses, which gives an exploit a way around the filter. Allow a fixed list | The list: 14 calls and one `madvise`, none of which reaches outside the process |
+| After `ulimit -v 100000`, `fork` failed, because the ring maps 128 MiB | Stop recording under a low limit, which does not help the process that sets it. Raise the kernel's limit by the ring's size | Raise it, and subtract when the script reads it |
+| `realpath("/proc/self/exe")` named the shim | | Also answer `/proc/PID/exe`. The first fix was incomplete: `lstat` was redirected too, so the path was no link |
+
+## Replay reported success with other output
+
+| Fault | Choice |
+|---|---|
+| `ssh` passes its standard output to a ControlMaster, which writes to it: 99 of 173 bytes were replayed | Identify streams by device and inode, for `open` and for received descriptors |
+| `ping`, `su` and `sudo` are unrecorded, so their output was absent | Report it. Root now records `ping`, which gains nothing from its capabilities. Recording setuid-root programs for root also worked, and was withdrawn: PAM reads `/etc/shadow`, which would enter the recording |
+| Four writers of 500 lines each came out in another order; 792 writes overlapped another | Report the count. A lock around the writes was not built: one stopped writer would block the others |
+| A process that was killed in a write lost its last line | Report it. The recording cannot say whether the write happened |
+
+## Replay halted
+
+- Ansible's fact gathering and `ifconfig` (`SIOCGIFCONF`), `runuser` (`keyctl`) and `chrt` (`sched_getattr`) made calls that the table lacked.
+- SQLite's write-ahead log maps shared memory. Every call is compared anyway, so replay now goes on with a private copy.
+- An `exec` in a second thread was reported as a damaged recording.
+- A child that was killed before its first instruction lost the link to its fork, and the replay stalled. A loop of 60 such kills hit it in 3 of 3 runs.
+- An edited Python script could not print a traceback, which duplicates the descriptor of its source file.
+
+## Not fixed
+
+- `sort --parallel=2` of 300,000 lines diverged in 3 of 5 recordings after a preemption. A longer preemption threshold would hide that, but a Python
+  thread that waits for the interpreter's lock beside a computing one would then wait that long at every call.
+- With a print added at four positions in each of 13 Python scripts of the corpus, 45 of 52 replays reproduced. One was the traceback above. Three
+  waited for the interpreter's lock where the recording did not. Three made their calls in another order, as iterating over a set of objects does.
+- Symmetric encryption with `gpg` diverges. The likely cause is libgcrypt's entropy from `rdtsc` and `rdrand`.
+
+No fault appeared with glibc 2.41 and Python 3.13 in a Debian 13 root (5 recordings of 23 processes).
