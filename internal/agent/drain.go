@@ -114,7 +114,7 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 
 // readEvents reports whether it read all the events that p has committed.
 func (a *Agent) readEvents(p *process) (isDrained bool) {
-	s, initialSize := p.script, 0
+	s, initialSize, initialReadSize := p.script, 0, p.source.ReadSize
 	if p.encoder != nil {
 		initialSize = p.encoder.GetSize()
 	}
@@ -145,7 +145,10 @@ func (a *Agent) readEvents(p *process) (isDrained bool) {
 		s.run.batch.size += addedSize
 		a.pendingSize += addedSize
 	}
-	a.chargeScriptQuota(s, count*ring.RecordHeaderSize+size)
+	if readSize := p.source.ReadSize - initialReadSize; readSize != 0 {
+		a.metrics.eventBytes.Add(float64(readSize))
+		a.chargeScriptQuota(s, readSize)
+	}
 	return isDrained
 }
 

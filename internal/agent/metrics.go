@@ -11,7 +11,7 @@ import (
 type metrics struct {
 	events, accesses, droppedAccesses, stallSeconds prometheus.Counter
 	admissions, refusals, segmentBytes              prometheus.Counter
-	spoolErrors, lostBlobs                          prometheus.Counter
+	eventBytes, spoolErrors, lostBlobs              prometheus.Counter
 	gaps                                            *prometheus.CounterVec
 	scripts, ringBytes, spoolBytes                  prometheus.Gauge
 	saveDelay                                       prometheus.Histogram
@@ -29,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer, spoolQuota int64) *metrics {
 	newGauge("spool_quota_bytes", "The configured bound on the spool.").Set(float64(spoolQuota))
 	m := &metrics{
 		events:          newCounter("events_total", "Events read from rings."),
+		eventBytes:      newCounter("event_bytes_total", "Bytes of records read from rings."),
 		accesses:        newCounter("accesses_total", "Accesses read from rings."),
 		droppedAccesses: newCounter("dropped_accesses_total", "Accesses in gaps of known length."),
 		stallSeconds:    newCounter("stall_seconds_total", "Time that scripts waited for ring space."),

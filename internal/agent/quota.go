@@ -77,9 +77,9 @@ func (a *Agent) checkCapacity() error {
 	return a.uploader.spool.checkHighWaterMark()
 }
 
-func (a *Agent) chargeScriptQuota(s *script, size int) {
+func (a *Agent) chargeScriptQuota(s *script, size int64) {
 	quota, previous := a.options.ScriptQuota, s.recordedSize
-	if s.recordedSize += int64(size); quota != 0 && previous <= quota && s.recordedSize > quota {
+	if s.recordedSize += size; quota != 0 && previous <= quota && s.recordedSize > quota {
 		s.reader.StopRecording()
 		a.logger.Warn("a script exceeded its quota; its further events become an overflow gap",
 			"run", s.Script.Run, "script", s.Script.Name, "script_quota", quota)

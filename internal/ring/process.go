@@ -16,6 +16,8 @@ type Process struct {
 	Parent, PID uint32
 	// StartTime is the Time of the KindStart event, also if an earlier Reader released it, or 0 until it is read.
 	StartTime int64
+	// ReadSize is the size of the records that ReadEvent has parsed.
+	ReadSize int64
 
 	reader *Reader
 	stream
@@ -92,6 +94,7 @@ func (p *Process) ReadEvent() *event.Event {
 func (p *Process) acceptRecord(size int) bool {
 	e := &p.event
 	p.consume(size)
+	p.ReadSize += int64(size)
 	e.Index = p.parsed.EventCount
 	next := Position{e.Index + 1, p.parsed.AccessCount}
 	p.lastCall = e.Call

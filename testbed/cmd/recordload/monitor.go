@@ -30,6 +30,7 @@ type agentReport struct {
 	CPUSeconds         float64 `json:"cpu_seconds"`
 	PeakMemoryMB       int     `json:"peak_memory_mb"` // besides the rings
 	PeakRingMB         int     `json:"peak_ring_mb"`
+	EventBytes         int     `json:"event_bytes"`
 	SegmentBytes       int     `json:"segment_bytes"`
 	DroppedAccessCount int     `json:"dropped_access_count"`
 	RefusalCount       int     `json:"refusal_count"`
@@ -176,6 +177,7 @@ func (m *monitor) finishReport(ctx context.Context) (agentReport, error) {
 	counts := last.getDelayCounts(first)
 	result := agentReport{
 		AccessCount: int(last.getIncrease(first, "accesses_total")), CPUSeconds: roundFigure(last.getIncrease(first, "process_cpu_seconds_total")),
+		EventBytes:   int(last.getIncrease(first, "event_bytes_total")),
 		SegmentBytes: int(last.getIncrease(first, "segment_bytes_total")), DroppedAccessCount: int(last.getIncrease(first, "dropped_accesses_total")),
 		RefusalCount: int(last.getIncrease(first, "refusals_total")), StallSeconds: roundFigure(last.getIncrease(first, "stall_seconds_total")),
 		MedianDelayMS: findQuantile(counts, 0.5), P99DelayMS: findQuantile(counts, 0.99), MaxDelayMS: findQuantile(counts, 1), DelayCounts: counts,
