@@ -25,7 +25,7 @@ var (
 var quickPatterns = map[string]string{
 	"test_asyncio":    "*.test_streams.StreamTests.test_open*",
 	"test_select":     "test_select_mutated",
-	"test_selectors":  "test_select_read_write",
+	"test_selectors":  "test_selector",
 	"test_signal":     "WakeupSocketSignalTests",
 	"test_socket":     "BasicTCPTest",
 	"test_ssl":        "test_echo",
