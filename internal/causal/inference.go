@@ -9,16 +9,10 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
-
 	"reprise/internal/event"
 	"reprise/internal/infer"
 	"reprise/internal/spill"
 )
-
-// maxLoadedOperationCount bounds the operations that all workers hold at once. A larger
-// partition, which one key fills, is ordered alone.
-const maxLoadedOperationCount = 10 << 20
 
 // operationPartitions keeps reads apart from writes, so that the reads of a key that
 // nothing writes are never loaded.
@@ -39,7 +33,6 @@ type inference struct {
 	*builder
 	// isRecorded is indexed by scope.
 	isRecorded []bool
-	memory     *semaphore.Weighted
 }
 
 func (b *builder) inferEdges(ctx context.Context) error {
@@ -47,7 +40,7 @@ func (b *builder) inferEdges(ctx context.Context) error {
 		return err
 	}
 	classes := b.classifyChannels()
-	state := &inference{builder: b, memory: semaphore.NewWeighted(maxLoadedOperationCount)}
+	state := &inference{builder: b}
 	hints := infer.NewHints()
 	ruleContext := &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps()}
 	for _, current := range b.scopes.scopes {
@@ -101,86 +94,6 @@ func (b *builder) mergeGaps() []infer.Interval {
 		}
 	}
 	return merged
-}
-
-// orderPartitions calls order for each key that has a write.
-func (i *inference) orderPartitions(ctx context.Context, partitions operationPartitions, order func(*infer.Orderer, []infer.Operation)) error {
-	tasks := listLargestFirst(partitions.writes.GetPartitionCount(), func(partition int) int {
-		return partitions.writes.GetCount(partition) + partitions.reads.GetCount(partition)
-	})
-	return i.runParallel(ctx, len(tasks), func(w *worker, task int) error {
-		groups, operationCount := i.measureGroups(w, partitions, tasks[task])
-		weight := int64(min(operationCount, maxLoadedOperationCount))
-		if err := i.memory.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		defer i.memory.Release(weight)
-		for _, group := range i.loadGroups(partitions, tasks[task], groups, operationCount) {
-			order(w.orderer, group.operations)
-		}
-		w.orderer.ReleaseBuffers()
-		return nil
-	})
-}
-
-// keyGroup holds the operations of one key.
-type keyGroup struct {
-	operations []infer.Operation
-	count      int
-}
-
-// measureGroups counts the operations of each written key. Reads of other keys may show
-// a value that arrived through another component, so they become tokens.
-func (i *inference) measureGroups(w *worker, partitions operationPartitions, partition int) (groups map[uint64]*keyGroup, operationCount int) {
-	groups = map[uint64]*keyGroup{}
-	for operation := range partitions.writes.All(partition) {
-		if i.isRecorded[operation.Scope] {
-			continue
-		}
-		group := groups[operation.Key]
-		if group == nil {
-			group = &keyGroup{}
-			groups[operation.Key] = group
-		}
-		group.count++
-		operationCount++
-	}
-	var recentTokens labelCache
-	for operation := range partitions.reads.All(partition) {
-		if group := groups[operation.Key]; group != nil && !i.isRecorded[operation.Scope] {
-			group.count++
-			operationCount++
-		} else if partitions == i.keys && w.orderer.EmitToken != nil && !i.isRecorded[operation.Scope] {
-			token, isToken := operation.GetObservedToken()
-			if isToken && recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
-				w.orderer.EmitToken(&token)
-			}
-		}
-	}
-	return groups, operationCount
-}
-
-func (i *inference) loadGroups(partitions operationPartitions, partition int, groups map[uint64]*keyGroup, operationCount int) map[uint64]*keyGroup {
-	operations := make([]infer.Operation, operationCount)
-	for _, group := range groups {
-		group.operations, operations = operations[:0:group.count], operations[group.count:]
-	}
-	for _, source := range []*spill.Partitions[infer.Operation]{partitions.writes, partitions.reads} {
-		if operationCount > 0 {
-			for operation := range source.All(partition) {
-				if group := groups[operation.Key]; group != nil && !i.isRecorded[operation.Scope] {
-					group.operations = append(group.operations, *operation)
-				}
-			}
-		}
-		source.Discard(partition)
-	}
-	for key, group := range groups {
-		if len(group.operations) == 0 { // a spilled block could not be read
-			delete(groups, key)
-		}
-	}
-	return groups
 }
 
 // splitRuns iterates over the runs of consecutive elements that have equal keys.

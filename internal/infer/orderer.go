@@ -55,7 +55,7 @@ func NewOrderer(context *Context, emitEdge func(*Edge)) *Orderer {
 // ReleaseBuffers frees the buffers if a large group has grown them.
 func (o *Orderer) ReleaseBuffers() {
 	const maxIdleCapacity = 1 << 16
-	if o.operations = nil; cap(o.sortKeys) > maxIdleCapacity {
+	if o.operations = nil; max(cap(o.sortKeys), cap(o.history.entries)) > maxIdleCapacity {
 		o.sortKeys, o.history, o.search = nil, history{}, search{}
 	}
 }
@@ -67,14 +67,26 @@ type sortKey struct {
 
 // setGroup sorts operations in place and makes them the current group.
 func (o *Orderer) setGroup(operations []Operation) {
-	o.operations, o.slack, o.sortKeys = operations, 0, o.sortKeys[:0]
-	var maxError uint32
+	o.slack = 0
+	maxError, isSorted := uint32(0), true
 	for index := range operations {
 		operation := &operations[index]
-		o.sortKeys = append(o.sortKeys, sortKey{operation.Start, int32(index)})
+		isSorted = isSorted && (index == 0 || compareStarts(&operations[index-1], operation) <= 0)
 		if maxError = max(maxError, operation.ClockError); operation.Host != operations[0].Host || o.slack > 0 {
 			o.slack = 2*int64(maxError) + 1
 		}
+	}
+	if o.operations = operations; !isSorted {
+		o.SortOperations(operations)
+	}
+}
+
+// SortOperations sorts by Start, as the rules do. A caller may sort parts of a large group in
+// parallel, each with a zero Orderer.
+func (o *Orderer) SortOperations(operations []Operation) {
+	o.operations, o.sortKeys = operations, slices.Grow(o.sortKeys[:0], len(operations))
+	for index := range operations {
+		o.sortKeys = append(o.sortKeys, sortKey{operations[index].Start, int32(index)})
 	}
 	o.sortByTime(o.sortKeys)
 	// Apply the permutation one cycle at a time, so that a large group is not copied.
@@ -97,9 +109,19 @@ func (o *Orderer) sortByTime(keys []sortKey) {
 		if first.time != second.time {
 			return cmp.Compare(first.time, second.time)
 		}
-		left, right := &o.operations[first.index], &o.operations[second.index]
-		return cmp.Or(cmp.Compare(left.Process, right.Process), cmp.Compare(left.Request, right.Request), cmp.Compare(left.Effect, right.Effect))
+		return compareNodes(&o.operations[first.index], &o.operations[second.index])
 	})
+}
+
+func compareStarts(first, second *Operation) int {
+	if first.Start != second.Start {
+		return cmp.Compare(first.Start, second.Start)
+	}
+	return compareNodes(first, second)
+}
+
+func compareNodes(first, second *Operation) int {
+	return cmp.Or(cmp.Compare(first.Process, second.Process), cmp.Compare(first.Request, second.Request), cmp.Compare(first.Effect, second.Effect))
 }
 
 // grade is the part of an edge that a rule decides.

@@ -168,7 +168,7 @@ func (o *Orderer) restoreDeepest() {
 func (o *Orderer) resetSearch() (operationCount int) {
 	s, head := &o.search, int32(len(o.operations))
 	s.order, s.choices, s.refuted, s.deepest, s.hasDiverged = s.order[:0], s.choices[:0], nil, s.deepest[:0], false
-	s.relaxedSize = 0
+	s.relaxedSize, s.order = 0, slices.Grow(s.order, int(head))
 	s.links = slices.Grow(s.links[:0], int(head)+1)[:head+1]
 	s.position = position{state: o.history.initial, owner: sourceInitial, awaitedCount: o.history.initialObserverCount}
 	if o.history.isQueue && !s.isFIFO {

@@ -53,6 +53,8 @@ type history struct {
 	// uncertainWrites may have applied. byValue holds the mutations of both kinds.
 	uncertainWrites []int32
 	byValue         []valueKey
+	// lastWrites is the latest result of listWritesOf, since consecutive reads mostly observe one value.
+	lastWrites []valueKey
 
 	initial              Digest
 	initialObserverCount int32
@@ -79,6 +81,13 @@ func (h *history) reset(operationCount int) {
 
 // listWritesOf returns the mutations that installed value, by Start.
 func (h *history) listWritesOf(value Digest) []valueKey {
+	if len(h.lastWrites) == 0 || h.lastWrites[0].value != value {
+		h.lastWrites = h.searchWritesOf(value)
+	}
+	return h.lastWrites
+}
+
+func (h *history) searchWritesOf(value Digest) []valueKey {
 	start := sort.Search(len(h.byValue), func(position int) bool { return h.byValue[position].value >= value })
 	rest := h.byValue[start:]
 	if len(rest) < 2 || rest[1].value != value {

@@ -44,10 +44,14 @@ func (p *Partitions[T]) GetCount(partition int) int {
 }
 
 // All iterates over a partition. Each pointer is valid until the next iteration.
-func (p *Partitions[T]) All(partition int) iter.Seq[*T] {
+func (p *Partitions[T]) All(partition int) iter.Seq[*T] { return p.AllOfWriters(partition, 0, 1) }
+
+// AllOfWriters is All for the records of the writers first, first+stride and so on.
+func (p *Partitions[T]) AllOfWriters(partition, first, stride int) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		var cursor Cursor[T]
-		for _, lists := range p.lists {
+		for writer := first; writer < len(p.lists); writer += stride {
+			lists := p.lists[writer]
 			if lists == nil {
 				continue
 			}

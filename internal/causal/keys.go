@@ -1,0 +1,241 @@
+package causal
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"reprise/internal/infer"
+	"reprise/internal/spill"
+)
+
+// The rules order one key on one thread, so the busiest key bounds the infer stage. Everything
+// else about a large partition is therefore done by other threads: loading it, sorting it by
+// time, and storing its edges.
+
+const (
+	// maxLoadedOperationCount bounds the operations that all workers hold at once. A larger
+	// partition, which one key fills, is ordered alone.
+	maxLoadedOperationCount = 14 << 20
+	// loaderCount is the number of threads that load a large partition.
+	loaderCount = 8
+	// A key is loaded into one bucket of time for every writesPerBucket writes, so that a bucket is sorted within the cache.
+	writesPerBucket = 256
+	maxBucketCount  = 2048
+	edgeBatchSize   = 4096
+)
+
+// partitionQueue hands out the largest partition that fits in memory beside those in use.
+type partitionQueue struct {
+	mutex       sync.Mutex
+	released    sync.Cond
+	sizes       []int // by partition
+	pending     []int // by descending size
+	loadedCount int
+}
+
+func (q *partitionQueue) takePartition() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for ; ; q.released.Wait() {
+		if index := slices.IndexFunc(q.pending, func(partition int) bool {
+			return q.loadedCount == 0 || q.loadedCount+q.sizes[partition] <= maxLoadedOperationCount
+		}); index >= 0 {
+			partition := q.pending[index]
+			q.pending, q.loadedCount = slices.Delete(q.pending, index, index+1), q.loadedCount+q.sizes[partition]
+			return partition
+		}
+	}
+}
+
+func (q *partitionQueue) releasePartition(partition int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.loadedCount -= q.sizes[partition]
+	q.released.Broadcast()
+}
+
+// orderPartitions calls order for each key that has a write.
+func (i *inference) orderPartitions(ctx context.Context, partitions operationPartitions, order func(*infer.Orderer, []infer.Operation)) error {
+	queue := &partitionQueue{sizes: make([]int, partitions.writes.GetPartitionCount())}
+	for partition := range queue.sizes {
+		queue.sizes[partition] = partitions.writes.GetCount(partition) + partitions.reads.GetCount(partition)
+	}
+	queue.released.L, queue.pending = &queue.mutex, listLargestFirst(len(queue.sizes), func(partition int) int { return queue.sizes[partition] })
+	return i.runParallel(ctx, len(queue.sizes), func(w *worker, _ int) error {
+		partition := queue.takePartition()
+		defer queue.releasePartition(partition)
+		loader := keyLoader{inference: i, partitions: partitions, partition: partition, threadCount: 1}
+		if queue.sizes[partition] > i.getWindowEventCount() {
+			loader.threadCount = min(loaderCount, len(i.workers))
+			defer i.offloadEdges(w)()
+		}
+		defer w.orderer.ReleaseBuffers()
+		loader.findKeys()
+		operations, free := spill.AllocateArray[infer.Operation](loader.countOperations(w))
+		defer free()
+		if loader.loadOperations(operations); i.scanStore.GetError() != nil {
+			return i.scanStore.GetError()
+		}
+		for _, key := range loader.keys {
+			order(w.orderer, operations[loader.bucketStarts[key.firstBucket]:loader.bucketStarts[key.firstBucket+key.bucketCount]])
+		}
+		return nil
+	})
+}
+
+// offloadEdges makes another goroutine store the edges of a worker until finish is called.
+func (i *inference) offloadEdges(w *worker) (finish func()) {
+	const queueLength = 16
+	full, empty, addEdge := make(chan []infer.Edge, queueLength), make(chan []infer.Edge, queueLength+1), w.orderer.EmitEdge
+	for range queueLength {
+		empty <- nil
+	}
+	var storing sync.WaitGroup
+	storing.Go(func() {
+		for batch := range full {
+			for index := range batch {
+				addEdge(&batch[index])
+			}
+			empty <- batch[:0]
+		}
+	})
+	var batch []infer.Edge
+	w.orderer.EmitEdge = func(edge *infer.Edge) {
+		if batch = append(batch, *edge); len(batch) == edgeBatchSize {
+			full <- batch
+			batch = <-empty
+		}
+	}
+	return func() {
+		full <- batch
+		close(full)
+		storing.Wait()
+		w.orderer.EmitEdge = addEdge
+	}
+}
+
+// writtenKey divides the time between the first and last write of a key into buckets.
+type writtenKey struct {
+	firstTime, lastTime      int64
+	writeCount               int
+	firstBucket, bucketCount int
+	bucketsPerNanosecond     float64
+}
+
+func (k *writtenKey) findBucket(time int64) int {
+	return k.firstBucket + min(int(float64(min(max(time, k.firstTime), k.lastTime)-k.firstTime)*k.bucketsPerNanosecond), k.bucketCount-1)
+}
+
+// keyLoader groups the operations of one partition by key, in a counting sort.
+type keyLoader struct {
+	*inference
+	partitions             operationPartitions
+	partition, threadCount int
+	keys                   map[uint64]*writtenKey
+	bucketStarts           []int
+	// offsets is where each thread puts its next operation of each bucket.
+	offsets [][]int
+}
+
+func (l *keyLoader) findKeys() {
+	l.keys = map[uint64]*writtenKey{}
+	for operation := range l.partitions.writes.All(l.partition) {
+		if l.isRecorded[operation.Scope] {
+			continue
+		}
+		key := l.keys[operation.Key]
+		if key == nil {
+			key = &writtenKey{firstTime: math.MaxInt64, lastTime: math.MinInt64}
+			l.keys[operation.Key] = key
+		}
+		key.firstTime, key.lastTime, key.writeCount = min(key.firstTime, operation.Start), max(key.lastTime, operation.Start), key.writeCount+1
+	}
+	bucketCount := 0
+	for _, key := range l.keys {
+		key.firstBucket, key.bucketCount = bucketCount, min(key.writeCount/writesPerBucket+1, maxBucketCount)
+		key.bucketsPerNanosecond = float64(key.bucketCount) / float64(key.lastTime-key.firstTime+1)
+		bucketCount += key.bucketCount
+	}
+	l.bucketStarts, l.offsets = make([]int, bucketCount+1), make([][]int, l.threadCount)
+}
+
+func (l *keyLoader) runThreads(run func(thread int)) {
+	var running sync.WaitGroup
+	for thread := 1; thread < l.threadCount; thread++ {
+		running.Go(func() { run(thread) })
+	}
+	run(0)
+	running.Wait()
+}
+
+// visitOperations passes each operation of one thread's share with its key, which is nil if nothing writes it.
+func (l *keyLoader) visitOperations(thread int, visit func(*infer.Operation, *writtenKey)) {
+	var lastHash uint64
+	lastKey := l.keys[lastHash]
+	for _, source := range []*spill.Partitions[infer.Operation]{l.partitions.writes, l.partitions.reads} {
+		for operation := range source.AllOfWriters(l.partition, thread, l.threadCount) {
+			if operation.Key != lastHash {
+				lastHash, lastKey = operation.Key, l.keys[operation.Key]
+			}
+			if !l.isRecorded[operation.Scope] {
+				visit(operation, lastKey)
+			}
+		}
+	}
+}
+
+// countOperations returns the number of operations on written keys. Reads of other keys may
+// show a value that arrived through another component, so they become tokens.
+func (l *keyLoader) countOperations(w *worker) (operationCount int) {
+	var tokenMutex sync.Mutex
+	hasTokens := l.partitions == l.builder.keys && w.orderer.EmitToken != nil
+	l.runThreads(func(thread int) {
+		counts := make([]int, len(l.bucketStarts))
+		var recentTokens labelCache
+		l.visitOperations(thread, func(operation *infer.Operation, key *writtenKey) {
+			if key != nil {
+				counts[key.findBucket(operation.Start)]++
+			} else if hasTokens {
+				if token, isToken := operation.GetObservedToken(); isToken && recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
+					tokenMutex.Lock()
+					defer tokenMutex.Unlock()
+					w.orderer.EmitToken(&token)
+				}
+			}
+		})
+		l.offsets[thread] = counts
+	})
+	for bucket := range l.bucketStarts {
+		l.bucketStarts[bucket] = operationCount
+		for _, offsets := range l.offsets {
+			offsets[bucket], operationCount = operationCount, operationCount+offsets[bucket]
+		}
+	}
+	return operationCount
+}
+
+// loadOperations leaves the operations of each key sorted by time, which the Orderer then only confirms.
+func (l *keyLoader) loadOperations(operations []infer.Operation) {
+	if len(operations) > 0 && l.scanStore.GetError() == nil {
+		l.runThreads(func(thread int) {
+			offsets := l.offsets[thread]
+			l.visitOperations(thread, func(operation *infer.Operation, key *writtenKey) {
+				if key != nil {
+					offset := &offsets[key.findBucket(operation.Start)]
+					operations[*offset] = *operation
+					*offset++
+				}
+			})
+		})
+		l.runThreads(func(thread int) {
+			var sorter infer.Orderer
+			for bucket := thread; bucket < len(l.bucketStarts)-1; bucket += l.threadCount {
+				sorter.SortOperations(operations[l.bucketStarts[bucket]:l.bucketStarts[bucket+1]])
+			}
+		})
+	}
+	l.partitions.writes.Discard(l.partition)
+	l.partitions.reads.Discard(l.partition)
+}

@@ -1,0 +1,23 @@
+package spill
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// hugePageSize is also the size below which an array is not worth a mapping.
+const hugePageSize = 2 << 20
+
+// AllocateArray returns count zero records, which must not contain pointers, and a function that
+// frees them. A large array lies outside the Go heap, in huge pages where the kernel has them: it
+// takes few page faults, and its memory is returned without waiting for a collection.
+func AllocateArray[T any](count int) (records []T, free func()) {
+	if size := count * GetRecordSize[T](); size >= hugePageSize {
+		if mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err == nil {
+			_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // only a hint
+			return unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), count), func() { _ = unix.Munmap(mapping) }
+		}
+	}
+	return make([]T, count), func() {}
+}
