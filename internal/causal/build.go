@@ -49,8 +49,10 @@ type builder struct {
 	clocks   map[string]*infer.HostClock
 	hosts    hostTable
 	labels   *labelTable
-	scopes   scopeTable
-	workers  []worker
+	// knownLabels and usedLabels have most of the labels that the scan has added and that edges use.
+	knownLabels, usedLabels hashCache
+	scopes                  scopeTable
+	workers                 []worker
 
 	// scanStore is freed after inference, edgeStore after compilation and stepStore after the sweep.
 	scanStore, edgeStore, stepStore *spill.Store
@@ -67,9 +69,8 @@ type builder struct {
 
 // worker is the state of one goroutine of a stage.
 type worker struct {
-	index      int
-	labelCache labelCache
-	orderer    *infer.Orderer
+	index   int
+	orderer *infer.Orderer
 }
 
 // buildIndex writes the index of log to file and returns its metadata.
@@ -132,6 +133,7 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
 		metadata: metadata{Processes: make([]processMetadata, len(processes))},
 		source:   access.NewSource(log), clocks: infer.NewHostClocks(log), hosts: newHostTable(processes), labels: &labelTable{},
+		knownLabels: newHashCache(eventCount), usedLabels: newHashCache(eventCount),
 		workers:   make([]worker, workerCount),
 		scanStore: spill.NewStore(options.CacheDirectory, budget), edgeStore: spill.NewStore(options.CacheDirectory, budget),
 		stepStore: spill.NewStore(options.CacheDirectory, budget),

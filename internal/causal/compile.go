@@ -25,6 +25,7 @@ const (
 	stepWaitExit
 	// stepReply holds the Exit for the effect node.
 	stepReply
+	stepKindCount
 )
 
 // step is one instruction of a process's program, which lists its nodes in event order.
@@ -58,7 +59,8 @@ func (s *step) getEnteredCount() uint32 {
 type compiler struct {
 	edges, sortedEdges []infer.Edge
 	sources            []sourceMark
-	steps, program     []step
+	steps              [stepKindCount][]step
+	program            []step
 	offsets            []uint32
 	// entryCounts and effectCounts are the edges that start at each node.
 	entryCounts, effectCounts []uint32
@@ -67,17 +69,22 @@ type compiler struct {
 	lateExits  map[uint32]position
 	usedLabels map[uint64]struct{}
 	encoded    []byte
+	labels     []uint64
+	edgeCounts []edgeCount
 }
 
 // compileMemoryBudget bounds the buffers of all compilers. bytesPerEdge estimates them,
 // with the steps of the effects that the edges touch.
-const compileMemoryBudget, bytesPerEdge = 5 << 29, 256
+const compileMemoryBudget, bytesPerEdge = 2 << 30, 320
 
 // compilePrograms stores the edges of each process and turns them into its program.
 func (b *builder) compilePrograms(ctx context.Context) error {
 	partitionCount := b.edges.GetPartitionCount()
 	tasks := listLargestFirst(partitionCount, b.edges.GetCount)
 	compilers := make([]compiler, max(min(len(b.workers), compileMemoryBudget/bytesPerEdge/(b.edges.GetCount(tasks[0])+1)), 1))
+	for index := range compilers {
+		compilers[index].usedLabels = map[uint64]struct{}{}
+	}
 	b.placeCuts()
 	err := runTasks(ctx, b.workers[:len(compilers)], partitionCount, func(w *worker, task int) error {
 		return b.compilePartition(&compilers[w.index], tasks[task])
@@ -108,8 +115,8 @@ func (b *builder) compilePartition(c *compiler, partition int) error {
 	edges, sources, stride := c.edges, c.sources, uint32(b.edges.GetPartitionCount())
 	if partition+int(stride) < len(b.processes) { // several processes share the partition
 		rankCount := len(b.processes)/int(stride) + 1
-		edges = sortByCounting(nil, edges, &c.offsets, rankCount, func(edge *infer.Edge) uint32 { return edge.To.Process / stride })
-		sources = sortByCounting(nil, sources, &c.offsets, rankCount, func(source *sourceMark) uint32 { return source.process / stride })
+		edges = sortByCounting(nil, &c.offsets, rankCount, func(edge *infer.Edge) uint32 { return edge.To.Process / stride }, edges)
+		sources = sortByCounting(nil, &c.offsets, rankCount, func(source *sourceMark) uint32 { return source.process / stride }, sources)
 	}
 	for process := uint32(partition); int(process) < len(b.processes); process += stride {
 		edgeCount := sort.Search(len(edges), func(index int) bool { return edges[index].To.Process > process })
@@ -124,21 +131,25 @@ func (b *builder) compilePartition(c *compiler, partition int) error {
 	return nil
 }
 
-// sortByCounting stably sorts elements into output by a key below keyCount.
-func sortByCounting[T any](output, elements []T, offsets *[]uint32, keyCount int, getKey func(*T) uint32) []T {
+// sortByCounting stably sorts the elements of lists into output by a key below keyCount.
+func sortByCounting[T any](output []T, offsets *[]uint32, keyCount int, getKey func(*T) uint32, lists ...[]T) []T {
 	starts := resetCounts(*offsets, keyCount+1)
 	*offsets = starts
-	for index := range elements {
-		starts[getKey(&elements[index])+1]++
+	for _, elements := range lists {
+		for index := range elements {
+			starts[getKey(&elements[index])+1]++
+		}
 	}
 	for key := range keyCount {
 		starts[key+1] += starts[key]
 	}
-	output = slices.Grow(output[:0], len(elements))[:len(elements)]
-	for index := range elements {
-		start := &starts[getKey(&elements[index])]
-		output[*start] = elements[index]
-		*start++
+	output = slices.Grow(output[:0], int(starts[keyCount]))[:starts[keyCount]]
+	for _, elements := range lists {
+		for index := range elements {
+			start := &starts[getKey(&elements[index])]
+			output[*start] = elements[index]
+			*start++
+		}
 	}
 	return output
 }
@@ -150,8 +161,10 @@ func resetCounts(counts []uint32, size int) []uint32 {
 }
 
 func compareEdges(first, second infer.Edge) int {
+	if order := cmp.Or(cmp.Compare(first.To.Effect, second.To.Effect), cmp.Compare(first.From.Process, second.From.Process)); order != 0 {
+		return order // the arguments of cmp.Or are all evaluated
+	}
 	return cmp.Or(
-		cmp.Compare(first.To.Effect, second.To.Effect), cmp.Compare(first.From.Process, second.From.Process),
 		cmp.Compare(first.From.Access, second.From.Access), cmp.Compare(first.From.Effect, second.From.Effect),
 		cmp.Compare(first.Rule, second.Rule), cmp.Compare(first.Label, second.Label), cmp.Compare(first.To.Request, second.To.Request),
 	)
@@ -160,7 +173,7 @@ func compareEdges(first, second infer.Edge) int {
 func (b *builder) compileProcess(c *compiler, process uint32, edges []infer.Edge, sources []sourceMark) error {
 	scan := &b.scans[process]
 	accessLimit := int(scan.lastEntry.access) + 1
-	c.sortedEdges = sortByCounting(c.sortedEdges, edges, &c.offsets, accessLimit, func(edge *infer.Edge) uint32 { return edge.To.Access })
+	c.sortedEdges = sortByCounting(c.sortedEdges, &c.offsets, accessLimit, func(edge *infer.Edge) uint32 { return edge.To.Access }, edges)
 	for run := range splitRuns(c.sortedEdges, func(edge *infer.Edge) uint32 { return edge.To.Access }) {
 		if len(run) > 1 {
 			slices.SortFunc(run, compareEdges)
@@ -172,7 +185,9 @@ func (b *builder) compileProcess(c *compiler, process uint32, edges []infer.Edge
 	}
 	c.entryCounts, c.effectCounts = resetCounts(c.entryCounts, accessLimit), resetCounts(c.effectCounts, scan.effects.GetCount()+1)
 	c.survivors = resetCounts(c.survivors, len(c.effectCounts))
-	c.steps = slices.Grow(c.steps[:0], 2*len(edges)+min(2*scan.effects.GetCount(), 2*len(edges)+len(sources)))
+	for kind := range c.steps {
+		c.steps[kind] = c.steps[kind][:0]
+	}
 	for _, source := range sources {
 		if number := uint32(source.node >> 1); source.node == getEffectKey(number) {
 			c.effectCounts[number]++
@@ -205,14 +220,14 @@ func (c *compiler) getExitPosition(accessNumber uint32) position {
 	return newPosition(accessNumber, 1)
 }
 
-func (c *compiler) addEntryStep(added step) { c.steps = append(c.steps, added) }
+func (c *compiler) addEntryStep(added step) { c.steps[added.kind] = append(c.steps[added.kind], added) }
 
 // addExitStep reports whether the access has an Exit.
 func (c *compiler) addExitStep(added step) bool {
 	exit := c.getExitPosition(added.access)
 	if exit != noPosition {
 		added.operand = exit.getEnteredCount()
-		c.steps = append(c.steps, added)
+		c.steps[added.kind] = append(c.steps[added.kind], added)
 	}
 	return exit != noPosition
 }
@@ -272,13 +287,15 @@ func (c *compiler) compareSteps(first, second step) int {
 }
 
 func (b *builder) writeProgram(c *compiler, process uint32, accessLimit int) {
-	c.program = sortByCounting(c.program, c.steps, &c.offsets, accessLimit, (*step).getEnteredCount)
-	start := uint32(0)
-	for _, end := range c.offsets[:accessLimit] { // the sort has moved each offset to the end of its run
-		if end-start > 1 {
-			slices.SortStableFunc(c.program[start:end], c.compareSteps)
+	c.program = sortByCounting(c.program, &c.offsets, accessLimit, (*step).getEnteredCount, c.steps[:]...)
+	// The steps are now in order of kind, which is wrong only where several exits follow one Entry.
+	lateCounts := map[uint32]bool{}
+	for _, late := range c.lateExits {
+		if enteredCount := late.getEnteredCount(); late != noPosition && !lateCounts[enteredCount] {
+			lateCounts[enteredCount] = true
+			// The sort has moved each offset to the end of its run. An Exit follows some Entry, so enteredCount is not 0.
+			slices.SortStableFunc(c.program[c.offsets[enteredCount-1]:c.offsets[enteredCount]], c.compareSteps)
 		}
-		start = end
 	}
 	b.measureCuts(process, c.program)
 	b.programs[process].AppendAll(b.stepStore, c.program)

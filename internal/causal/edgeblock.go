@@ -2,7 +2,6 @@ package causal
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"reprise/internal/infer"
@@ -29,20 +28,23 @@ type edgeBlock struct {
 }
 
 func (b *builder) writeEdges(c *compiler, process uint32) error {
-	stored, counts := &b.metadata.Processes[process], map[uint32]*edgeCount{}
+	stored := &b.metadata.Processes[process]
 	for edges := range slices.Chunk(c.sortedEdges, edgesPerBlock) {
-		location, err := b.file.writeBlock(c.encodeEdges(edges))
+		location, err := b.file.writeBlock(c.encodeEdges(edges, b.usedLabels))
 		if err != nil {
 			return err
 		}
 		stored.EdgeBlocks = append(stored.EdgeBlocks, edgeBlock{location, edges[0].To.Access, edges[len(edges)-1].To.Access})
 	}
+	if c.edgeCounts == nil {
+		c.edgeCounts = make([]edgeCount, len(b.processes))
+	}
+	var sources []uint32
 	for index := range c.sortedEdges {
 		edge := &c.sortedEdges[index]
-		count := counts[edge.From.Process]
-		if count == nil {
-			count = &edgeCount{From: edge.From.Process}
-			counts[edge.From.Process] = count
+		count := &c.edgeCounts[edge.From.Process]
+		if count.Recorded+count.Inferred == 0 {
+			count.From, sources = edge.From.Process, append(sources, edge.From.Process)
 		}
 		if edge.Confidence == infer.Recorded {
 			count.Recorded++
@@ -50,17 +52,37 @@ func (b *builder) writeEdges(c *compiler, process uint32) error {
 			count.Inferred++
 		}
 	}
-	for _, from := range slices.Sorted(maps.Keys(counts)) {
-		stored.EdgeCounts = append(stored.EdgeCounts, *counts[from])
+	slices.Sort(sources)
+	for _, from := range sources {
+		stored.EdgeCounts, c.edgeCounts[from] = append(stored.EdgeCounts, c.edgeCounts[from]), edgeCount{}
 	}
 	return nil
 }
 
-func (c *compiler) encodeEdges(edges []infer.Edge) []byte {
-	if c.usedLabels == nil {
-		c.usedLabels = map[uint64]struct{}{}
+// blockLabels numbers the labels of one block. It is an open-addressed table that is at most
+// half full, which is several times faster than a map.
+type blockLabels struct {
+	labels []uint64
+	// slots holds indexes into labels, plus 1.
+	slots [2 * edgesPerBlock]uint16
+}
+
+func (t *blockLabels) internLabel(label uint64) (index uint64, isKnown bool) {
+	for slot := label >> 8; ; slot++ {
+		switch entry := &t.slots[slot%uint64(len(t.slots))]; {
+		case *entry == 0:
+			t.labels = append(t.labels, label)
+			*entry = uint16(len(t.labels))
+			return uint64(*entry - 1), false
+		case t.labels[*entry-1] == label:
+			return uint64(*entry - 1), true
+		}
 	}
-	encoded, labelIndexes := c.encoded[:0], make(map[uint64]uint64, len(edges)/2)
+}
+
+// encodeEdges also adds to c.usedLabels the labels that are new to allUsedLabels.
+func (c *compiler) encodeEdges(edges []infer.Edge, allUsedLabels hashCache) []byte {
+	encoded, table := c.encoded[:0], blockLabels{labels: c.labels[:0]}
 	var previous infer.Node
 	for index := range edges {
 		edge := &edges[index]
@@ -72,11 +94,7 @@ func (c *compiler) encodeEdges(edges []infer.Edge) []byte {
 			header |= edgeEffectFlag
 		}
 		requestDifference := int64(edge.To.Request) - int64(previous.Request)
-		labelIndex, isKnown := labelIndexes[edge.Label]
-		if !isKnown {
-			labelIndex = uint64(len(labelIndexes))
-			labelIndexes[edge.Label], c.usedLabels[edge.Label] = labelIndex, struct{}{}
-		}
+		labelIndex, isKnown := table.internLabel(edge.Label)
 		for _, value := range [...]uint64{
 			header, uint64(edge.To.Access - previous.Access), uint64(requestDifference<<1 ^ requestDifference>>63),
 			uint64(edge.From.Process), uint64(edge.From.Access), uint64(edge.From.Request), edge.Detail, labelIndex,
@@ -87,7 +105,12 @@ func (c *compiler) encodeEdges(edges []infer.Edge) []byte {
 			encoded = binary.AppendUvarint(encoded, edge.Label)
 		}
 	}
-	c.encoded = encoded
+	for _, hash := range table.labels {
+		if allUsedLabels.addHash(hash) {
+			c.usedLabels[hash] = struct{}{}
+		}
+	}
+	c.encoded, c.labels = encoded, table.labels
 	return encoded
 }
 

@@ -23,7 +23,9 @@ const (
 	// A key is loaded into one bucket of time for every writesPerBucket writes, so that a bucket is sorted within the cache.
 	writesPerBucket = 256
 	maxBucketCount  = 2048
-	edgeBatchSize   = 4096
+	// maxRecentReadCount sizes the cache that drops repeated tokens.
+	maxRecentReadCount = 1 << 16
+	edgeBatchSize      = 4096
 )
 
 // partitionQueue hands out the largest partition that fits in memory beside those in use.
@@ -193,7 +195,10 @@ func (l *keyLoader) countOperations(w *worker) (operationCount int) {
 	hasTokens := l.partitions == l.builder.keys && w.orderer.EmitToken != nil
 	l.runThreads(func(thread int) {
 		counts := make([]int, len(l.bucketStarts))
-		var recentTokens labelCache
+		var recentTokens hashCache
+		if hasTokens {
+			recentTokens = newHashCache(uint64(min(l.partitions.reads.GetCount(l.partition), maxRecentReadCount)))
+		}
 		l.visitOperations(thread, func(operation *infer.Operation, key *writtenKey) {
 			if key != nil {
 				counts[key.findBucket(operation.Start)]++

@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"math/bits"
 	"net/netip"
 	"slices"
 	"sync"
@@ -26,22 +27,28 @@ type labelTable struct {
 	}
 }
 
-// labelCache remembers some of the hashes that one goroutine has added to the table.
-type labelCache struct {
-	hashes []uint64
+// hashCache remembers most of the hashes that were added to it. It is safe for concurrent use.
+type hashCache []atomic.Uint64
+
+// newHashCache returns a cache whose size is a power of two that suits operationCount.
+func newHashCache(operationCount uint64) hashCache {
+	const minShift, maxShift = 8, 20
+	return make(hashCache, 1<<min(max(bits.Len64(operationCount/8), minShift), maxShift))
 }
 
-const labelCacheSize = 1 << 14
-
-// addHash reports whether hash is new to the cache.
-func (c *labelCache) addHash(hash uint64) bool {
-	if c.hashes == nil {
-		c.hashes = make([]uint64, labelCacheSize)
+// addHash reports whether hash is new to the cache. A hash has two slots, so that two
+// frequent ones do not evict each other.
+func (c hashCache) addHash(hash uint64) bool {
+	index := hash >> 8 & uint64(len(c)-1)
+	first := c[index].Load()
+	if first == hash || c[index^1].Load() == hash {
+		return false
 	}
-	slot := &c.hashes[hash>>8%labelCacheSize]
-	isNew := *slot != hash
-	*slot = hash
-	return isNew
+	if first != 0 {
+		index ^= 1
+	}
+	c[index].Store(hash)
+	return true
 }
 
 // addLabel calls newLabel only if hash is not yet in the table.

@@ -154,13 +154,17 @@ func (r *generatedReader) addAccess(call event.Call, descriptor uint64, now int6
 	r.batch = append(r.batch, entry, r.last)
 }
 
-// measurePeak returns the growth of a runtime memory metric while run runs.
+// measurePeak returns the growth of the resident set, or of a runtime memory metric, while run runs.
 func measurePeak(metric string, run func()) uint64 {
 	readMetric := func() uint64 {
-		samples := []metrics.Sample{{Name: metric}, {Name: "/memory/classes/heap/released:bytes"}}
-		if metrics.Read(samples); metric == totalMemoryMetric {
-			return samples[0].Value.Uint64() - samples[1].Value.Uint64()
+		if metric == residentMetric {
+			var totalPageCount, residentPageCount uint64
+			content, _ := os.ReadFile("/proc/self/statm")
+			_, _ = fmt.Sscan(string(content), &totalPageCount, &residentPageCount) // a failure reports a peak of 0
+			return residentPageCount * uint64(os.Getpagesize())
 		}
+		samples := []metrics.Sample{{Name: metric}}
+		metrics.Read(samples)
 		return samples[0].Value.Uint64()
 	}
 	debug.FreeOSMemory()
@@ -182,7 +186,7 @@ func measurePeak(metric string, run func()) uint64 {
 	return peak - baseline
 }
 
-const totalMemoryMetric, liveHeapMetric = "/memory/classes/total:bytes", "/gc/heap/live:bytes"
+const residentMetric, liveHeapMetric = "resident", "/gc/heap/live:bytes"
 
 func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 	const readCount, maxHeapSize = 2_000_000, 96 << 20 // the operations alone are 176 MB
@@ -237,7 +241,7 @@ func measureIndex(b *testing.B, log event.Log) {
 		stage, stageStart, stageCPU = name, time.Now(), getCPUTime()
 	}
 	directory := b.TempDir()
-	peak := measurePeak(totalMemoryMetric, func() {
+	peak := measurePeak(residentMetric, func() {
 		start := time.Now()
 		var err error
 		if index, err = causal.Open(b.Context(), log, causal.Options{CacheDirectory: directory, OnStage: startStage}); err != nil {

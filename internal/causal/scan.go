@@ -227,7 +227,7 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		operationScope := s.getScope(channel, source.Namespace)
 		previous = s.addEffect(request, previous)
 		operation.SetContent(operationScope.hash, request.Request, source)
-		if hash := operation.GetLabel(); s.worker.labelCache.addHash(hash) {
+		if hash := operation.GetLabel(); s.knownLabels.addHash(hash) {
 			s.labels.addLabel(hash, func() label { return label{channel.Name, source.FormatTarget()} })
 		}
 		if source.KeyColumns != "" && operation.IsMutation() {
@@ -288,7 +288,7 @@ func (s *scanner) addEffect(request *traffic.Request, previous uint32) uint32 {
 func (s *scanner) addOpaqueRequest(request *traffic.Request) {
 	operation, channel := &s.operation, request.Connection.Channel
 	operation.SetOpaque(^channel.ID, request.Request)
-	if s.worker.labelCache.addHash(operation.Key) {
+	if s.knownLabels.addHash(operation.Key) {
 		s.labels.addLabel(operation.Key, func() label { return label{Channel: channel.Name} })
 	}
 	if !request.IsNotification {
