@@ -126,6 +126,9 @@ func newClusterRevokeCommand() *cobra.Command {
 				if err := client.Revoke(command.Context(), serial); err != nil {
 					return fmt.Errorf("the stores may still accept serial %s, so repeat the command: %w", serial, err)
 				}
+				if err := client.DistributeRevocation(command.Context(), serial); err != nil {
+					fmt.Fprintf(command.ErrOrStderr(), "These stores accept serial %s until they reach a peer: %v\n", serial, err)
+				}
 				fmt.Fprintf(command.OutOrStdout(), "Revoked serial %s.\n", serial)
 			}
 			return nil

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -109,7 +110,7 @@ func NewClient(config Config) (*Client, error) {
 		return nil, errors.New("no group of stores is configured")
 	}
 	if config.Dialer == nil {
-		config.Dialer = storerpc.NewDialer(config.Identity)
+		config.Dialer = newCheckingDialer(config.Identity, config.Groups)
 	}
 	client := &Client{timeout: config.Timeout, isQuorum: isQuorum, retainedBytes: new(atomic.Int64)}
 	if client.timeout == 0 {
@@ -199,7 +200,12 @@ func (c *Client) callMember(ctx context.Context, member *member, request *storer
 func (c *Client) callConnection(ctx context.Context, connection storerpc.Connection, request *storerpc.Request) (*storerpc.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	return storerpc.Call(ctx, connection, request)
+	response, err := storerpc.Call(ctx, connection, request)
+	if networkErr, isNetworkErr := errors.AsType[net.Error](err); response == nil && ctx.Err() == nil && (!isNetworkErr || !networkErr.Timeout()) {
+		// The connection may predate a restart of the store. Every request is idempotent.
+		return storerpc.Call(ctx, connection, request)
+	}
+	return response, err
 }
 
 func (m *member) wrapError(err error) error {

@@ -41,8 +41,12 @@ func (c *Client) Pin(ctx context.Context, name string) error {
 		return err
 	}
 	isRemoved := func(listed Object) bool { return after.removals[listed.group].Covers(listed.Info) }
-	if len(intents.selectObjects(object.KindExpiry)) > 0 || slices.ContainsFunc(before.selectObjects(object.KindStream, object.KindRecord), isRemoved) {
+	if slices.ContainsFunc(before.selectObjects(object.KindStream, object.KindRecord), isRemoved) {
 		return fmt.Errorf("pin run %q: %w", name, ErrExpiring)
+	}
+	if len(intents.selectObjects(object.KindExpiry)) > 0 {
+		return fmt.Errorf("pin run %q: %w, or its expiry was interrupted: the pin is saved and stops "+
+			"every later attempt, but only an export protects the run from this one", name, ErrExpiring)
 	}
 	return nil
 }

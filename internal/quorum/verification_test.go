@@ -58,3 +58,17 @@ func TestThreeAnswersProveAbsenceOnlyFromConcurrentIncarnations(t *testing.T) {
 		}
 	}
 }
+
+func TestWriterFailsWhenAllDisksAreLost(t *testing.T) {
+	f := newFaultFixture(t)
+	f.appendSegments(3, 100)
+	for index := range quorum.GroupSize {
+		f.EraseStore(index)
+	}
+	f.startStores()
+	writer, err := f.client.OpenStream("run", "stream", f.end)
+	requireSuccess(t, err)
+	end, err := writer.Append(f.segments[0])
+	requireSuccess(t, err)
+	requireError(t, writer.WaitUntilSaved(t.Context(), end.Length), quorum.ErrStreamLost)
+}

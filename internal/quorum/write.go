@@ -33,16 +33,6 @@ func (c *Client) PutRecord(ctx context.Context, run, name string, data []byte) e
 	return c.putEntry(ctx, c.selectGroup(key), key, data)
 }
 
-// Revoke makes every store refuse the certificate with the given serial.
-func (c *Client) Revoke(ctx context.Context, serial string) error {
-	for _, group := range c.groups {
-		if err := c.putEntry(ctx, group, object.Key{Kind: object.KindRevocation, Name: serial}, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // putEntry saves an object that consists of one entry.
 func (c *Client) putEntry(ctx context.Context, group *group, key object.Key, data []byte) error {
 	entry := object.Entry{Data: data, IsFinal: true}

@@ -23,7 +23,7 @@ func requireSuccess(t testing.TB, err error) {
 }
 
 func connect(t *testing.T, endpoint quorum.Endpoint, identity *pki.Identity) storerpc.Connection {
-	connection := storerpc.NewDialer(identity)(endpoint)
+	connection := storerpc.NewDialer(identity, nil)(endpoint)
 	t.Cleanup(connection.Close)
 	return connection
 }

@@ -28,7 +28,7 @@ func isAuthorized(role pki.Role, request *storerpc.Request, hasEntries bool) boo
 	kinds, isKnown := writableKinds[role]
 	mayRead := isKnown && role != pki.RoleAgent
 	switch request.Method {
-	case storerpc.MethodGetStatus:
+	case storerpc.MethodGetStatus, storerpc.MethodFindRevocation:
 		return isKnown
 	case storerpc.MethodAppend:
 		// An append without entries only asks for a confirmation, as a repair does.
@@ -110,6 +110,11 @@ func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Respo
 	switch request.Method {
 	case storerpc.MethodRead, storerpc.MethodReadMetadata:
 		return e.readObject(request, response)
+	case storerpc.MethodFindRevocation:
+		if e.isRevoked(request.Key.Name) {
+			return nil
+		}
+		return newAbsenceError(request.Key, response)
 	case storerpc.MethodList:
 		e.listObjects(request, response)
 		return e.recoveryErr

@@ -23,10 +23,8 @@ func (e *engine) readObject(request *storerpc.Request, response *storerpc.Respon
 	switch {
 	case file == nil && e.recoveryErr != nil:
 		return e.recoveryErr
-	case file == nil && response.IsCaughtUp:
-		return storerpc.CodeAbsent.Errorf("%s", request.Key)
 	case file == nil:
-		return storerpc.CodeUnknown.Errorf("%s", request.Key)
+		return newAbsenceError(request.Key, response)
 	case offset >= end.Size && end.IsFinal:
 		return nil
 	case offset >= end.Size:
@@ -55,6 +53,13 @@ func (e *engine) readObject(request *storerpc.Request, response *storerpc.Respon
 		response.Payload, entries = object.AppendEntry(response.Payload, entry, head), rest
 	}
 	return nil
+}
+
+func newAbsenceError(key object.Key, response *storerpc.Response) error {
+	if response.IsCaughtUp {
+		return storerpc.CodeAbsent.Errorf("%s", key)
+	}
+	return storerpc.CodeUnknown.Errorf("%s", key)
 }
 
 // resolveGeneration returns the first generation, from that of key, that is not removed.

@@ -115,7 +115,9 @@ func Open(options Options) (*Store, error) {
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 32<<20)
 	options.DirectSyncSize = min(cmp.Or(options.DirectSyncSize, 128<<10), maxJournalRecordSize/2)
 	if options.Dialer == nil {
-		options.Dialer = storerpc.NewDialer(options.Identity)
+		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) bool {
+			return s.engine.Load().isRevoked(peer.Serial)
+		})
 	}
 	s.options = options
 	if err := s.loadRevocations(); err != nil {

@@ -26,10 +26,13 @@ type Endpoint struct {
 type Dialer func(Endpoint) Connection
 
 // NewDialer returns a Dialer of TLS connections that authenticate as identity.
-func NewDialer(identity *pki.Identity) Dialer {
+// If isRevoked is not nil, it becomes transport.Client.IsRevoked.
+func NewDialer(identity *pki.Identity, isRevoked func(context.Context, pki.Principal) bool) Dialer {
 	return func(endpoint Endpoint) Connection {
 		config := identity.NewClientConfig(pki.RoleStore, endpoint.Name)
-		return tlsConnection{transport.NewClient(endpoint.Address, Protocol, config)}
+		client := transport.NewClient(endpoint.Address, Protocol, config)
+		client.IsRevoked = isRevoked
+		return tlsConnection{client}
 	}
 }
 

@@ -38,6 +38,8 @@ const (
 	MethodListChanges
 	// MethodGetStatus returns a JSON Status as the Payload.
 	MethodGetStatus
+	// MethodFindRevocation succeeds if the certificate with the serial Key.Name is revoked.
+	MethodFindRevocation
 )
 
 const maxPrefixCount = 64

@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"reprise/internal/pki"
 )
 
 // Limits on what a client holds for a server that does not answer.
@@ -25,6 +27,10 @@ var (
 
 // Client calls one server. It connects on demand, and again after a failure.
 type Client struct {
+	// IsRevoked, if set before the first call, is asked about the server before
+	// any request is sent on a connection, and then every second.
+	IsRevoked func(ctx context.Context, server pki.Principal) bool
+
 	address string
 	config  *tls.Config
 
@@ -127,6 +133,12 @@ func (c *Client) enqueueRequest(request frame, onReply func([]byte, error)) erro
 
 func (c *Client) runSession(ctx context.Context, current *session) {
 	connection, err := c.dialServer(ctx)
+	if err == nil && c.IsRevoked != nil {
+		server := pki.GetPrincipal(connection.ConnectionState().PeerCertificates[0])
+		if err = c.checkServer(ctx, server); err == nil {
+			go func() { current.cancel(c.watchServer(ctx, server)) }()
+		}
+	}
 	if err == nil {
 		go func() { current.cancel(c.writeRequests(ctx, current, connection)) }()
 		err = c.readReplies(current, connection)
@@ -140,6 +152,25 @@ func (c *Client) runSession(ctx context.Context, current *session) {
 	for _, onReply := range current.pending {
 		onReply(nil, context.Cause(ctx))
 	}
+}
+
+func (c *Client) checkServer(ctx context.Context, server pki.Principal) error {
+	if c.IsRevoked(ctx, server) {
+		return fmt.Errorf("certificate %s of %s %q is revoked", server.Serial, server.Role, server.Name)
+	}
+	return nil
+}
+
+func (c *Client) watchServer(ctx context.Context, server pki.Principal) (err error) {
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-time.After(time.Second):
+			err = c.checkServer(ctx, server)
+		}
+	}
+	return err
 }
 
 // dialServer returns a connection that is closed when ctx ends.
