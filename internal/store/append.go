@@ -77,7 +77,6 @@ func (e *engine) appendEntries(operation appendOperation, onDurable func(size ui
 	previous := file.written
 	added, err := e.writeEntries(file, operation)
 	size := file.written.Size
-	_, durable := e.findFile(file.key)
 	if err != nil || (!operation.end.IsFinal && file.key.Kind != object.KindStream) {
 		file.mutex.Unlock()
 		onDurable(size, err)
@@ -91,7 +90,7 @@ func (e *engine) appendEntries(operation appendOperation, onDurable func(size ui
 		// Deleting a run's files must not delay the journal's next sync.
 		e.tasks.running.Go(func() { onDurable(size, e.applyContent(file)) })
 	}
-	if operation.end.Size <= durable.Size {
+	if len(added) == 0 && e.isDurable(file, operation.end) {
 		file.mutex.Unlock()
 		finish(nil)
 		return
@@ -104,6 +103,12 @@ func (e *engine) appendEntries(operation appendOperation, onDurable func(size ui
 	} else {
 		e.requestSync(file, finish)
 	}
+}
+
+func (e *engine) isDurable(file *objectFile, position object.Position) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return position.Size <= file.durable.Size
 }
 
 // appendAndWait is appendEntries for callers that block.
@@ -252,11 +257,13 @@ func (e *engine) checkFreeSpace(kind object.Kind) error {
 	if kind >= object.KindPin {
 		return nil
 	}
-	e.mutex.Lock()
-	storedBytes := e.storedBytes
-	e.mutex.Unlock()
-	if quota := e.options.MaxStoredBytes; quota > 0 && storedBytes >= quota {
-		return fmt.Errorf("disk is full: %d bytes are stored, and the quota is %d", storedBytes, quota)
+	if quota := e.options.MaxStoredBytes; quota > 0 {
+		e.mutex.Lock()
+		storedBytes := e.storedBytes
+		e.mutex.Unlock()
+		if storedBytes >= quota {
+			return fmt.Errorf("disk is full: %d bytes are stored, and the quota is %d", storedBytes, quota)
+		}
 	}
 	now := time.Now()
 	if checkTime := e.spaceCheckTime.Load(); checkTime != nil && now.Sub(*checkTime) < spaceCheckInterval {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -27,8 +28,11 @@ type engine struct {
 	// spaceCheckTime is when the disk last had enough free space.
 	spaceCheckTime atomic.Pointer[time.Time]
 
+	// view and revocations are read by every request, and replaced with mutex held.
+	view        atomic.Pointer[storerpc.View]
+	revocations atomic.Pointer[map[string]bool]
+
 	mutex sync.Mutex
-	view  storerpc.View
 	runs  map[string]map[object.Key]*objectFile // blobs and revocations are in run ""
 	// changes holds objects in the order of their latest change, with stale elements.
 	changes        []change
@@ -92,7 +96,6 @@ func (g *taskGroup) closeAndWait() {
 func newEngine(store *Store) *engine {
 	e := &engine{
 		Store:          store,
-		view:           storerpc.View{Own: rand.Uint64() | 1},
 		runs:           map[string]map[object.Key]*objectFile{},
 		removals:       object.Removals{},
 		blobReferences: map[object.Hash]int{},
@@ -104,6 +107,8 @@ func newEngine(store *Store) *engine {
 		needsSweep:     true,
 		scrubWakeup:    newSignal(),
 	}
+	e.view.Store(&storerpc.View{Own: rand.Uint64() | 1})
+	e.revocations.Store(&map[string]bool{})
 	e.ctx, e.fail = context.WithCancelCause(context.Background())
 	e.journal = &journal{engine: e, checkpointWakeup: newSignal()}
 	for index := range e.peers {
@@ -114,9 +119,7 @@ func newEngine(store *Store) *engine {
 
 // newResponse returns a response with the current view.
 func (e *engine) newResponse() *storerpc.Response {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return &storerpc.Response{View: e.view, IsCaughtUp: e.isCaughtUp()}
+	return &storerpc.Response{View: *e.view.Load(), IsCaughtUp: e.isCaughtUp()}
 }
 
 func (e *engine) isCaughtUp() bool {
@@ -147,13 +150,19 @@ func (e *engine) addFileLocked(file *objectFile) {
 
 // publishPosition makes a durable position visible to readers and peers.
 func (e *engine) publishPosition(file *objectFile, position object.Position) {
-	if !position.IsFinal && file.key.Kind != object.KindStream {
-		return
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if position.Size <= file.durable.Size || e.runs[file.key.Run][file.key] != file {
+	e.publishPositionLocked(file, position)
+}
+
+func (e *engine) publishPositionLocked(file *objectFile, position object.Position) {
+	if (!position.IsFinal && file.key.Kind != object.KindStream) || position.Size <= file.durable.Size || file.isRemoved {
 		return
+	}
+	if file.key.Kind == object.KindRevocation {
+		revocations := maps.Clone(*e.revocations.Load())
+		revocations[file.key.Name] = true
+		e.revocations.Store(&revocations)
 	}
 	if file.durable.Size == 0 {
 		e.objectCount++

@@ -41,7 +41,7 @@ type objectFile struct {
 	syncWaiters       []func(error) // for the next sync of the file
 	isSyncing         bool
 	hasDirectoryEntry bool // durably
-	isRemoved         bool
+	isRemoved         bool // set with engine.mutex held as well
 
 	// engine.mutex protects the remaining fields.
 	durable        object.Position // what listings show; zero until a final entry, except for streams

@@ -133,8 +133,7 @@ func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Respo
 }
 
 func (e *engine) isRevoked(serial string) bool {
-	file, _ := e.findFile(object.Key{Kind: object.KindRevocation, Name: serial})
-	return file != nil || slices.Contains(*e.revokedSerials.Load(), serial)
+	return (*e.revocations.Load())[serial] || slices.Contains(*e.revokedSerials.Load(), serial)
 }
 
 func (e *engine) getStatus() storerpc.Status {
@@ -144,7 +143,7 @@ func (e *engine) getStatus() storerpc.Status {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // cannot fail for this clock
 	return storerpc.Status{
-		Name: e.options.Name, Incarnation: e.view.Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
+		Name: e.options.Name, Incarnation: e.view.Load().Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 	}
 }

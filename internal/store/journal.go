@@ -48,6 +48,7 @@ type journalWaiter struct {
 	startSize uint64
 	end       object.Position
 	onDurable func(error)
+	isDurable bool
 }
 
 func getJournalPath(number uint64) string { return fmt.Sprintf("%s/%020d", journalDirectory, number) }
@@ -120,9 +121,11 @@ func (j *journal) flushRecords() {
 			j.mutex.Unlock()
 			return
 		}
+		j.engine.mutex.Lock()
 		for _, waiter := range waiters {
-			j.engine.markDirty(waiter.file)
+			j.engine.dirty[waiter.file] = struct{}{}
 		}
+		j.engine.mutex.Unlock()
 		j.mutex.Unlock()
 		if target.err == nil {
 			target.err = cmp.Or(context.Cause(j.engine.ctx), j.writeRecords(target, buffer))
@@ -130,16 +133,28 @@ func (j *journal) flushRecords() {
 		if target.err != nil || target.size >= maxJournalSize {
 			j.checkpointWakeup.notify()
 		}
-		for _, waiter := range waiters {
-			// A record whose predecessor was lost with a failed journal file makes nothing durable.
-			if _, durable := j.engine.findFile(waiter.file.key); target.err == nil && durable.Size >= waiter.startSize {
-				j.engine.publishPosition(waiter.file, waiter.end)
-				waiter.onDurable(nil)
-			} else {
-				waiter.file.mutex.Lock()
-				j.engine.requestSync(waiter.file, waiter.onDurable)
-				waiter.file.mutex.Unlock()
-			}
+		j.engine.finishRecords(waiters, target.err == nil)
+	}
+}
+
+// finishRecords confirms the records that a flush has made durable, and syncs the object files of the others.
+func (e *engine) finishRecords(waiters []journalWaiter, isSynced bool) {
+	e.mutex.Lock()
+	for index := range waiters {
+		// A record whose predecessor was lost with a failed journal file makes nothing durable.
+		if waiter := &waiters[index]; isSynced && waiter.file.durable.Size >= waiter.startSize && !waiter.file.isRemoved {
+			e.publishPositionLocked(waiter.file, waiter.end)
+			waiter.isDurable = true
+		}
+	}
+	e.mutex.Unlock()
+	for _, waiter := range waiters {
+		if waiter.isDurable {
+			waiter.onDurable(nil)
+		} else {
+			waiter.file.mutex.Lock()
+			e.requestSync(waiter.file, waiter.onDurable)
+			waiter.file.mutex.Unlock()
 		}
 	}
 }

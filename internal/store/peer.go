@@ -88,8 +88,9 @@ func (p *peer) runIdentification() {
 		}
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		if e.view.Peers[p.index] != response.View.Own {
-			e.view.Peers[p.index] = response.View.Own
+		if view := *e.view.Load(); view.Peers[p.index] != response.View.Own {
+			view.Peers[p.index] = response.View.Own
+			e.view.Store(&view)
 			p.pullWakeup.notify()
 		}
 		return true
