@@ -47,6 +47,6 @@ The patterns were written with these examples in view, so this shows robustness 
 - That the last failed call is informative. Run over the script corpus, it was often bash probing `/dev/tty`, or the `EIO` that ends a pty.
 - That a key's history can use decoded operations alone. A refused request has none, so `history` showed no failed request.
 - That the index orders two overlapping writes to a device correctly. It can only estimate, and `why` then found no race in a two-hop failure (seen in
-  repeated runs of the tutorial's test under load). For overlapping writes, the value that was read back now decides.
+  repeated runs of the tutorial's test under load). For overlapping writes, the value that was read back now decides, in the index (inference.md).
 - That a mention in the failure message is enough. The limit on recent requests evicted the mentioned one.
 - That masking `AUTH .*` and `LOGIN .*` is harmless. It hid "AUTH failed: ...", the message that an engineer most needs.

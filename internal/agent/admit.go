@@ -34,6 +34,10 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	if client.pid == 0 || description.PID != 0 && description.PID != client.pid {
 		return fmt.Errorf("the script has PID %d, but %d in the agent's PID namespace", description.PID, client.pid)
 	}
+	// Its times would be converted with the agent's clock samples, and give wrong timing edges.
+	if offset, own := readMonotonicOffset(fmt.Sprint(client.pid)), readMonotonicOffset("self"); offset != "" && offset != own {
+		return fmt.Errorf("the script's time namespace has the offset %q, but the agent's has %q", offset, own)
+	}
 	description.UID, description.PID, description.Host, description.BootID = client.UID, client.pid, a.options.Host, a.bootID
 	if description.HostAddresses == nil {
 		description.HostAddresses = listHostAddresses()

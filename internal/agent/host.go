@@ -74,6 +74,14 @@ func readBootID() (string, error) {
 	return strings.TrimSpace(string(content)), err
 }
 
+// readMonotonicOffset returns the offset of CLOCK_MONOTONIC in the time namespace of a directory
+// of /proc, or "" if the kernel has no time namespaces or hides the process.
+func readMonotonicOffset(process string) string {
+	content, _ := os.ReadFile("/proc/" + process + "/timens_offsets")
+	line, _, _ := strings.Cut(string(content), "\n")
+	return strings.Join(strings.Fields(line), " ")
+}
+
 func getMemorySize() (int64, error) {
 	var info unix.Sysinfo_t
 	err := unix.Sysinfo(&info)

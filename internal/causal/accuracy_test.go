@@ -124,6 +124,7 @@ func recordWithOrderLog(t *testing.T, start func(stub.Config) (*stub.Server, err
 }
 
 func TestAccuracyAgainstOrderLog(t *testing.T) {
+	t.Parallel()
 	for name, start := range stubServices {
 		t.Run(name, func(t *testing.T) {
 			log, truth := recordWithOrderLog(t, start, func(server *stub.Server) event.Log {
@@ -138,6 +139,7 @@ func TestAccuracyAgainstOrderLog(t *testing.T) {
 func isWriteCommand(name string) bool { return name != "GET" && name != "show" }
 
 func TestAccuracyAgainstRedisMonitor(t *testing.T) {
+	t.Parallel()
 	address := startService(t, services.Redis).GetVariable("REDIS")
 	monitor, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
 	if err != nil {
@@ -162,6 +164,7 @@ func TestAccuracyAgainstRedisMonitor(t *testing.T) {
 // The scripts print the revision of each reply. Inference reads the same numbers from the
 // traffic, so this checks the decoder and the rule, and is not independent evidence.
 func TestAccuracyAgainstEtcdRevisions(t *testing.T) {
+	t.Parallel()
 	address := strings.TrimPrefix(startService(t, services.Etcd).GetVariable("ETCD_URL"), "http://")
 	log, outputs := recordClients(t, testcluster.Start(t), "etcd", address)
 	var truth []trueRequest

@@ -58,6 +58,7 @@ func TestCache(t *testing.T) {
 }
 
 func TestSpilledBuildEqualsBuildInMemory(t *testing.T) {
+	t.Parallel()
 	log := generateLog(20, 200_000, 1000, 20)
 	spilled, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1, WindowEventCount: 5000})
 	if err != nil {

@@ -304,6 +304,7 @@ func (c *checker) checkGates(random *rand.Rand, plan *causal.Plan, selected []in
 }
 
 func TestPlansWithWrongEdges(t *testing.T) {
+	t.Parallel()
 	rejectedCount, edgeCount := 0, 0
 	for seed := range uint64(*caseCount) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -186,6 +186,7 @@ func TestRecordedOrder(t *testing.T) {
 
 // The order log has several sections, and the queries jump between them in both directions.
 func TestRecordedOrderInALongLog(t *testing.T) {
+	t.Parallel()
 	const roundCount, queryCount = 140_000, 60
 	s := newScenario()
 	client, server := connectScripts(s)

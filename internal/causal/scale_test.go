@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -21,6 +22,7 @@ import (
 	"reprise/internal/causal"
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
+	"reprise/internal/testcluster"
 )
 
 var (
@@ -189,6 +191,14 @@ func measurePeak(metric string, run func()) uint64 {
 const residentMetric, liveHeapMetric = "resident", "/gc/heap/live:bytes"
 
 func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
+	t.Parallel()
+	const childVariable = "REPRISE_TEST_MEASURES_HEAP"
+	if os.Getenv(childVariable) == "" { // other tests would add to the heap, so a child process measures it
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), childVariable+"=1")
+		t.Log(testcluster.RequireOutput(t, command))
+		return
+	}
 	const readCount, maxHeapSize = 2_000_000, 96 << 20 // the operations alone are 176 MB
 	log := generateLog(4, 4*readCount, 1, 0)
 	peak := measurePeak(liveHeapMetric, func() {

@@ -171,6 +171,7 @@ var typicalWorkload = workload{
 }
 
 func TestSimulatedScores(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name      string
 		modify    func(*workload)
@@ -209,6 +210,7 @@ func listProvenEdges(t *testing.T, log event.Log, config infer.Config) (proven [
 }
 
 func TestProvenEdgesDoNotDependOnClocks(t *testing.T) {
+	t.Parallel()
 	load := typicalWorkload
 	load.valueCount, load.hostCount, load.commands, load.requestCount = 1<<40, 4, mixedCommands, 300
 	var expected []string
@@ -230,6 +232,7 @@ func TestProvenEdgesDoNotDependOnClocks(t *testing.T) {
 
 // Live replay sends the requests to an empty store in any order that the edges allow.
 func TestEveryAllowedOrderReproducesTheReplies(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*caseCount) {
 		load := workload{
 			seed: seed, processCount: 2 + int(seed%5), requestCount: 40, keyCount: 2, valueCount: 2 + int(seed%3), latency: time.Millisecond,

@@ -70,6 +70,12 @@ func startSkewedFleet(t *testing.T) (*testcluster.Cluster, func(script int, argu
 			return newCommand(host, "record", "--required", "--run", "probe", "--", "/bin/true").Run() == nil
 		})
 	}
+	// The agent's samples do not describe the clock of a script in another time namespace.
+	mismatched := newCommand(1, "record", "--required", "--run", "probe", "--", "/bin/true")
+	mismatched.Env = hosts[0].GetEnvironment()
+	if result := testcluster.CaptureResult(t, mismatched); result.ExitStatus == 0 || !strings.Contains(result.Stderr, "time namespace") {
+		t.Errorf("a script with the clock of host 1 on host 0: %+v, expected a refusal", result)
+	}
 	return admin, newCommand
 }
 
@@ -115,11 +121,13 @@ func TestAccuracyWithSkewedClocks(t *testing.T) {
 			if result.wrongTimingCount > 0 {
 				t.Errorf("%d timing edges are wrong", result.wrongTimingCount)
 			}
-			unmeasured := modifySamples(stepped, func(_ int, _ bool, sample *event.ClockSample) { sample.Reference = "" })
-			expected := listProvenEdges(t, log, settings)
-			for _, variant := range []event.Log{stepped, unmeasured} {
-				if proven := listProvenEdges(t, variant, settings); !slices.Equal(proven, expected) {
-					t.Errorf("%d proven edges differ from the %d of the recorded samples", len(proven), len(expected))
+			if name == "redis" { // the device has no proven edges
+				unmeasured := modifySamples(stepped, func(_ int, _ bool, sample *event.ClockSample) { sample.Reference = "" })
+				expected := listProvenEdges(t, log, settings)
+				for _, variant := range []event.Log{stepped, unmeasured} {
+					if proven := listProvenEdges(t, variant, settings); len(proven) == 0 || !slices.Equal(proven, expected) {
+						t.Errorf("%d proven edges differ from the %d of the recorded samples", len(proven), len(expected))
+					}
 				}
 			}
 			// The control shows that the skew is large enough to mislead.

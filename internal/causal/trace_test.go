@@ -45,6 +45,7 @@ func getProcessName(access string) string { return access[:strings.LastIndexByte
 // TestTraceHonorsEdges replays real scripts with wrong edges added. It compares the output of
 // `replay --trace` with that of `edges`, and uses nothing else of the product.
 func TestTraceHonorsEdges(t *testing.T) {
+	t.Parallel()
 	server, err := kvstore.Start(stub.Config{})
 	if err != nil {
 		t.Fatal(err)
@@ -136,9 +137,10 @@ func checkTrace(t *testing.T, edges []edgeLine, trace []traceLine) (checkedCount
 // unless that closes a cycle, as when each script sends a blocking pop before it pushes to the next.
 func TestTraceOrdersSendsUnlessCyclic(t *testing.T) {
 	t.Parallel()
-	address := startService(t, services.Redis).GetVariable("REDIS")
 	for workload, hasCycles := range map[string]bool{"redis": false, "pipeline": false, "ring": true} {
 		t.Run(workload, func(t *testing.T) {
+			t.Parallel()
+			address := startService(t, services.Redis).GetVariable("REDIS")
 			cluster, tracePath := testcluster.Start(t), filepath.Join(t.TempDir(), "trace")
 			recordClients(t, cluster, workload, address)
 			cluster.RequireSuccess("replay", testRun, "--trace", tracePath)
