@@ -63,7 +63,7 @@ func runLoad(ctx context.Context, flags *flag.FlagSet) error {
 
 func runJudge(ctx context.Context, flags *flag.FlagSet) error {
 	expectation := faultcheck.Expectation{LostHosts: map[string]time.Duration{}}
-	flags.DurationVar(&expectation.AdmissionTimeout, "admission-timeout", 200*time.Millisecond, "the agents' setting")
+	flags.DurationVar(&expectation.AdmissionTimeout, "admission-timeout", 2*time.Second, "the agents' setting")
 	flags.Func("permit", "a `kind` of gap that the faults permit; repeatable", func(kind string) error {
 		expectation.PermittedGaps = append(expectation.PermittedGaps, kind)
 		return nil
