@@ -32,7 +32,9 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 			return newUsageError("expected a nonempty --key or --peer, and a --limit of at least 0")
 		}
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
-			options.Processes = run.selected
+			if options.Processes = run.selected; options.Peer == "" {
+				run.announceScan()
+			}
 			entries, err := analyzer.ListHistory(command.Context(), options)
 			switch {
 			case err != nil:

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"runtime"
 
@@ -86,6 +87,18 @@ func (i *inspection) analyzeRun(command *cobra.Command, run string, analyze func
 		}
 		return errors.Join(analyze(run, debugger.NewAnalyzer(run.Engine, index)), index.Close())
 	})
+}
+
+// announceScan warns that a command reads every event or edge of a large selection.
+func (r *inspectedRun) announceScan() {
+	const minAccessCount = 20_000_000
+	var accessCount uint64
+	for _, processIndex := range r.selected {
+		accessCount += r.ListProcesses()[processIndex].AccessCount
+	}
+	if accessCount >= minAccessCount {
+		printNotice(fmt.Sprintf("reading all %d million accesses; -p selects fewer scripts", accessCount/1e6))
+	}
 }
 
 // writeJSONLines calls produce with a function that writes one line of JSON.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +46,17 @@ func openCatalog() (*recording.Catalog, func(), error) {
 	}, nil
 }
 
+// addClusterHint tells the user to start a local cluster whose stores refused connections, as after a reboot.
+func addClusterHint(ctx context.Context, err error) error {
+	if ctx.Err() != nil || !errors.Is(err, syscall.ECONNREFUSED) {
+		return err
+	}
+	if configuration, configErr := loadConfig(); configErr != nil || configuration.Local == nil {
+		return err
+	}
+	return fmt.Errorf("%w; run 'reprise cluster up'", err)
+}
+
 func printNotice(message string) { fmt.Fprintln(os.Stderr, "reprise:", display.Escape(message)) }
 
 // runWithCatalog adapts a function to cobra.Command.RunE. An interrupt cancels its
@@ -58,7 +70,7 @@ func runWithCatalog(run func(ctx context.Context, catalog *recording.Catalog, ar
 		defer closeCatalog()
 		ctx, cancel := newInterruptContext(command)
 		defer cancel()
-		return run(ctx, catalog, arguments)
+		return addClusterHint(ctx, run(ctx, catalog, arguments))
 	}
 }
 
@@ -72,7 +84,7 @@ func openRecording(ctx context.Context, runOrID string) (*recording.Recording, e
 	opened, err := catalog.OpenRecording(ctx, runOrID)
 	if err != nil {
 		closeCatalog()
-		return nil, err
+		return nil, addClusterHint(ctx, err)
 	}
 	opened.AddCleanup(closeCatalog)
 	return opened, nil

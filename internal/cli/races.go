@@ -16,7 +16,7 @@ func newRacesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "races RUN",
 		Short:   "List conflicting requests that nothing recorded orders",
-		Long:    "List the keys on which different scripts conflict while no recorded edge orders them,\nranked by their bearing on the failure, each with its most relevant pair of requests.",
+		Long:    "List the keys on which different scripts conflict while no recorded edge orders them,\nranked by their relevance to the failure, each with its most relevant pair of requests.",
 		Example: "  reprise races nightly\n  reprise races nightly --limit 0 --json",
 		GroupID: groupInspect,
 		Args:    cobra.ExactArgs(1),
@@ -25,6 +25,7 @@ func newRacesCommand() *cobra.Command {
 	limit := command.Flags().Uint16P("limit", "n", defaultLimit, "list at most `N` keys (0: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+			run.announceScan()
 			races, remainingCount, err := analyzer.ListRaces(command.Context(), run.selected, int(*limit))
 			switch {
 			case err != nil:

@@ -29,6 +29,7 @@ The files are exact, so secrets in them are not masked. Edit them and pass them 
 			return newUsageError("-o DIR is required")
 		}
 		return flags.inspectRun(command, arguments[0], func(run *inspectedRun) error {
+			run.announceScan()
 			files, err := run.WriteCodeFiles(command.Context(), run.selected, *includeRuntime, *outputDirectory)
 			switch {
 			case err != nil:

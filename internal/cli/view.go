@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/debugger"
+	"reprise/internal/display"
 	"reprise/internal/web"
 )
 
@@ -38,7 +39,7 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 		GroupID: groupReplay,
 		Args:    cobra.ExactArgs(1),
 	}
-	flags := &viewFlags{inspection: newInspection(command).addProcessFlag(command)}
+	flags := &viewFlags{inspection: newInspection(command).addJSONFlag(command).addProcessFlag(command)}
 	command.Flags().Uint16Var(&flags.port, "port", 0, "listen on `PORT` (default: any free port)")
 	command.Flags().StringVar(&flags.perfettoPath, "perfetto", "", "write a trace to `FILE` and exit")
 	command.Flags().DurationVar(&flags.from, "from", 0, "start the trace this `DURATION` after the start of the run")
@@ -82,7 +83,14 @@ func (f *viewFlags) servePage(command *cobra.Command, page *web.Server) error {
 		return err
 	}
 	server := &http.Server{Handler: page, ReadHeaderTimeout: readHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
-	fmt.Fprintf(command.OutOrStdout(), "http://%s%s\n", listener.Addr(), page.GetPath())
+	if url := "http://" + listener.Addr().String() + page.GetPath(); f.isJSON {
+		err = display.WriteJSONLines(command.OutOrStdout(), map[string]string{"url": url})
+	} else {
+		_, err = fmt.Fprintln(command.OutOrStdout(), url)
+	}
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	fmt.Fprintln(command.ErrOrStderr(), "Open this address in a browser. Press Ctrl-C to stop.")
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()

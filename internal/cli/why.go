@@ -32,7 +32,7 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
 			explanation, err := explainRun(command.Context(), run, analyzer, arguments[1:])
 			if errors.Is(err, debugger.ErrNoFailure) {
-				fmt.Fprintf(command.ErrOrStderr(), "No script failed. Name an access from 'reprise logs %[1]s', or try 'reprise races %[1]s'.\n", display.QuoteShellWord(arguments[0]))
+				fmt.Fprintf(command.ErrOrStderr(), "%s Name an access from 'reprise logs %[2]s', or try 'reprise races %[2]s'.\n", describeNoFailure(run), display.QuoteShellWord(arguments[0]))
 				return nil
 			} else if err != nil {
 				return err
@@ -60,6 +60,13 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 		})
 	}
 	return command
+}
+
+func describeNoFailure(run *inspectedRun) string {
+	if gapCount := run.opened.GetSummary().GapCount; gapCount > 0 {
+		return "No script is known to have failed, but the recording has " + display.FormatCount(gapCount, "gap", "gaps") + " (see ps)."
+	}
+	return "No script failed."
 }
 
 // explainRun explains the access in arguments, or the failure if there is none.

@@ -15,6 +15,7 @@ package cluster
 
 import (
 	"context"
+	"encoding/json"
 	"path/filepath"
 	"sync"
 	"time"
@@ -41,12 +42,25 @@ const healthTimeout = time.Second
 type NodeStatus struct {
 	Name           string `json:"name"`
 	Role           string `json:"role"`
-	PID            int    `json:"pid,omitzero"`
+	PID            int    `json:"pid"`
 	Address        string `json:"address"`
 	MetricsAddress string `json:"metrics_address"`
 	DataDirectory  string `json:"data_directory"`
 	State          string `json:"state"`
 	Reason         string `json:"reason,omitempty"`
+}
+
+// MarshalJSON writes a pid of null for a stopped node, since kill(2) takes 0 as the caller's process group.
+func (s NodeStatus) MarshalJSON() ([]byte, error) {
+	type fields NodeStatus // without this method
+	line := struct {
+		fields
+		PID *int `json:"pid"`
+	}{fields: fields(s)}
+	if s.PID != 0 {
+		line.PID = &s.PID
+	}
+	return json.Marshal(line)
 }
 
 // listNodes returns the stores and then the agent, all in StateStopped.

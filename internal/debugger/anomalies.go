@@ -158,8 +158,8 @@ func (h *keyHistory) findLostUpdate(index int) *anomaly {
 	if lost.Outcome != protocol.OutcomeAcknowledged || lost.operation.Kind == protocol.KindExpire || read.operation.State == protocol.StateKnown && read.hasObserved(lost) {
 		return nil
 	}
-	writer, victim := h.GetProcessName(write.script), h.GetProcessName(lost.script)
-	found := h.newAnomaly(LostUpdate, write, "%s overwrote %s's %s after a stale read.", writer, victim, h.formatKey(write))
+	writer, lostWriter := h.GetProcessName(write.script), h.GetProcessName(lost.script)
+	found := h.newAnomaly(LostUpdate, write, "%s overwrote %s's %s after a stale read.", writer, lostWriter, h.formatKey(write))
 	found.notes[read.Request], found.notes[lost.Request], found.notes[write.Request] = "stale read", "lost write", "overwrites it"
 	if ownIndex := findOwnStep(lostIndex); ownIndex >= 0 && h.steps[ownIndex].isRead() {
 		found.notes[h.steps[ownIndex].Request] = ""

@@ -212,7 +212,7 @@ func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*Request) 
 	return difference
 }
 
-// WriteComparison writes a comparison for people, with at most limit differences.
+// WriteComparison writes a comparison as human-readable text, with at most limit differences.
 func (e *Engine) WriteComparison(output io.Writer, comparison *Comparison, runNames [2]string, limit int) error {
 	for _, status := range comparison.Statuses {
 		fmt.Fprintln(output, status)

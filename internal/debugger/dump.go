@@ -25,7 +25,7 @@ type DumpOptions struct {
 	ShowInputs bool
 }
 
-// DumpLine is one line of a dump for people.
+// DumpLine is one line of a human-readable dump.
 type DumpLine struct {
 	Time time.Time
 	// Location is PROCESS:NUMBER for an access, and otherwise PROCESS.

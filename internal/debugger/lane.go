@@ -151,7 +151,7 @@ func (a *Analyzer) getLane(ctx context.Context, processIndex int) (*lane, error)
 	cache.mutex.Lock()
 	load := cache.loaders[processIndex]
 	if load == nil {
-		// Other callers share the result, so this caller's cancellation must not spoil it.
+		// Other callers share the result, so this caller's cancellation must not affect it.
 		ctx, kind := context.WithoutCancel(ctx), fmt.Sprintf("lane-%t-%x", a.Formatter.Reveal, a.hashComponents())
 		load = sync.OnceValues(func() (*lane, error) { return loadCached(ctx, a.Engine, kind, processIndex, a.buildLane) })
 		if cache.loaders == nil {

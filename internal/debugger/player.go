@@ -27,11 +27,11 @@ type Player struct {
 	// It is called concurrently for different scripts.
 	OnOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
 
-	selected []int
-	plan     *causal.Plan
-	session  *replay.Session
-	isMuted  bool
-	limits   []processLimit // by process
+	selected           []int
+	plan               *causal.Plan
+	session            *replay.Session
+	isOutputSuppressed bool
+	limits             []processLimit // by process
 	// timeLimit lets every process without a pin pass the events that were recorded before it.
 	timeLimit time.Time
 	statuses  map[int]replay.ProcessStatus
@@ -148,7 +148,7 @@ func (p *Player) checkSelected(processIndex int) error {
 // restartSession starts a new replay and runs each process until it has entered the access
 // in enteredCounts, which is nil for the start.
 func (p *Player) restartSession(ctx context.Context, plan *causal.Plan, enteredCounts []uint64) error {
-	p.isMuted, p.isReported = true, map[causal.AccessID]bool{}
+	p.isOutputSuppressed, p.isReported = true, map[causal.AccessID]bool{}
 	err := p.Close()
 	if err != nil {
 		return err
@@ -167,7 +167,7 @@ func (p *Player) restartSession(ctx context.Context, plan *causal.Plan, enteredC
 }
 
 func (p *Player) writeOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
-	if p.isMuted || p.OnOutput == nil {
+	if p.isOutputSuppressed || p.OnOutput == nil {
 		return nil
 	}
 	return p.OnOutput(scriptIndex, stream, content)
@@ -233,7 +233,7 @@ func (p *Player) clearLimits() {
 // movePlayer records the present stop for Undo and calls move, which sets limits and runs.
 func (p *Player) movePlayer(move func() error) error {
 	previous := p.stop
-	p.isMuted = false
+	p.isOutputSuppressed = false
 	err := move()
 	p.clearLimits()
 	p.stop.cut, p.stop.enteredCounts = make([]uint64, len(p.selected)), p.listEnteredCounts()

@@ -17,23 +17,23 @@ import (
 	"reprise/internal/traffic"
 )
 
-// The values of Race.Bearing, from the most to the least relevant.
+// The values of Race.Relevance, from the most to the least relevant.
 const (
-	BearingCause        = "cause"         // the key of the failure's explanation
-	BearingFailedScript = "failed_script" // a failed script made one of the requests
-	BearingUpstream     = "upstream"      // a script that messaged the failed one made one of them
-	BearingNone         = "none"
+	RelevanceCause        = "cause"         // the key of the failure's explanation
+	RelevanceFailedScript = "failed_script" // a failed script made one of the requests
+	RelevanceUpstream     = "upstream"      // a script that messaged the failed one made one of them
+	RelevanceNone         = "none"
 )
 
-var bearings = []string{BearingCause, BearingFailedScript, BearingUpstream, BearingNone}
+var relevanceOrder = []string{RelevanceCause, RelevanceFailedScript, RelevanceUpstream, RelevanceNone}
 
 // Race is a key on which requests of different scripts conflict while no recorded edge
-// orders them, with the pair of requests that bears most on the failure.
+// orders them, with the pair of requests that is most relevant to the failure.
 type Race struct {
 	// Channel and Key are raw.
-	Channel string `json:"channel"`
-	Key     string `json:"key"`
-	Bearing string `json:"bearing"`
+	Channel   string `json:"channel"`
+	Key       string `json:"key"`
+	Relevance string `json:"relevance"`
 	// ConflictCount counts the inferred edges between scripts on the key, ordered or not.
 	ConflictCount int   `json:"conflict_count"`
 	First         *Step `json:"first"`
@@ -45,11 +45,11 @@ type Race struct {
 
 type raceKey struct{ channel, key string }
 
-// raceRanker scores edges by their bearing on the failure.
+// raceRanker scores edges by their relevance to the failure.
 type raceRanker struct {
 	*Analyzer
-	bearingByScript map[int]string
-	causeSteps      map[causal.AccessID]bool
+	relevanceByScript map[int]string
+	causeSteps        map[causal.AccessID]bool
 
 	mutex sync.RWMutex
 	byKey map[raceKey]*raceCandidates
@@ -61,24 +61,24 @@ func (r *raceRanker) isConflict(edge *causal.Edge) bool {
 		!slices.Contains([]infer.Rule{infer.RuleChain, infer.RuleReleaseAcquire, infer.RuleMessage, infer.RuleConfigured}, edge.Rule)
 }
 
-// newRace gives a conflict its bearing, and a score that is greater for a more relevant one.
+// newRace gives a conflict its relevance, and a score that is greater for a more relevant one.
 func (r *raceRanker) newRace(edge *causal.Edge) *Race {
 	getRank := func(id causal.AccessID) int {
-		return slices.Index(bearings, cmp.Or(r.bearingByScript[r.GetScriptIndex(id.Process)], BearingNone))
+		return slices.Index(relevanceOrder, cmp.Or(r.relevanceByScript[r.GetScriptIndex(id.Process)], RelevanceNone))
 	}
 	rank := min(getRank(edge.From), getRank(edge.To))
 	if r.causeSteps[edge.From] && r.causeSteps[edge.To] {
 		rank = 0
 	}
-	score := 2 * (len(bearings) - rank)
+	score := 2 * (len(relevanceOrder) - rank)
 	if edge.Rule == infer.RuleWriteWrite {
 		score++
 	}
-	return &Race{Channel: edge.Channel, Key: edge.Key, Bearing: bearings[rank], edge: *edge, score: score}
+	return &Race{Channel: edge.Channel, Key: edge.Key, Relevance: relevanceOrder[rank], edge: *edge, score: score}
 }
 
 func (a *Analyzer) newRaceRanker(ctx context.Context) (*raceRanker, error) {
-	ranker := &raceRanker{Analyzer: a, bearingByScript: map[int]string{}, causeSteps: map[causal.AccessID]bool{}, byKey: map[raceKey]*raceCandidates{}}
+	ranker := &raceRanker{Analyzer: a, relevanceByScript: map[int]string{}, causeSteps: map[causal.AccessID]bool{}, byKey: map[raceKey]*raceCandidates{}}
 	explanation, err := a.ExplainFailure(ctx)
 	if errors.Is(err, ErrNoFailure) {
 		return ranker, nil
@@ -90,10 +90,10 @@ func (a *Analyzer) newRaceRanker(ctx context.Context) (*raceRanker, error) {
 	}
 	ancestors, err := a.listAncestors(explanation.Failure.ID)
 	for _, found := range ancestors {
-		ranker.bearingByScript[a.GetScriptIndex(found.id.Process)] = BearingUpstream
+		ranker.relevanceByScript[a.GetScriptIndex(found.id.Process)] = RelevanceUpstream
 	}
 	for _, failure := range a.ListFailures() {
-		ranker.bearingByScript[failure.Process] = BearingFailedScript
+		ranker.relevanceByScript[failure.Process] = RelevanceFailedScript
 	}
 	return ranker, err
 }
@@ -266,16 +266,16 @@ func (a *Analyzer) confirmRaces(ctx context.Context, batch []*raceCandidates, li
 	return races, examinedCount, nil
 }
 
-// WriteRaces writes races for people.
+// WriteRaces writes races as human-readable text.
 func (e *Engine) WriteRaces(output io.Writer, races []Race) {
-	descriptions := map[string]string{BearingCause: "probable cause of the failure", BearingFailedScript: "involves a failed script",
-		BearingUpstream: "involves a script that the failed one depends on", BearingNone: "no known bearing on a failure"}
+	descriptions := map[string]string{RelevanceCause: "probable cause of the failure", RelevanceFailedScript: "involves a failed script",
+		RelevanceUpstream: "involves a script that the failed one depends on", RelevanceNone: "not known to be related to a failure"}
 	for index, race := range races {
 		subject := display.Escape(race.Channel)
 		if race.Key != "" {
 			subject = e.Formatter.FormatText(race.Key) + " on " + subject
 		}
-		fmt.Fprintf(output, "%d. %s: %s; %s\n", index+1, subject, descriptions[race.Bearing], display.FormatCount(race.ConflictCount, "conflict", "conflicts"))
+		fmt.Fprintf(output, "%d. %s: %s; %s\n", index+1, subject, descriptions[race.Relevance], display.FormatCount(race.ConflictCount, "conflict", "conflicts"))
 		width := max(len(race.First.FormatLocation()), len(race.Second.FormatLocation()))
 		for _, step := range []*Step{race.First, race.Second} {
 			fmt.Fprintf(output, "     %s  %-*s  %s\n", display.FormatTimeOfDay(step.Time), width, step.FormatLocation(), step.Text)

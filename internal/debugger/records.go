@@ -14,7 +14,7 @@ import (
 	"reprise/internal/event"
 )
 
-// Record is one step of a process as people read it: an access, an input, a gap or its end.
+// Record is one step of a process as it is displayed: an access, an input, a gap or its end.
 type Record struct {
 	Process int
 	// AccessNumber is the number of the access, or else of the last access that was entered.
@@ -31,12 +31,17 @@ type Record struct {
 	// answered is the last payload in the opposite direction of the description.
 	answered  []byte
 	monotonic int64
-	clock     *access.Clock
+	reader    *recordReader
 }
 
 // GetTime returns when the record could first affect others or was affected by them: the
 // entry of a send and the exit of any other access.
-func (r *Record) GetTime() time.Time { return r.clock.GetWallTime(r.monotonic) }
+func (r *Record) GetTime() time.Time {
+	if r.monotonic == 0 { // a gap before any event
+		return r.reader.script.StartTime
+	}
+	return r.reader.clock.GetWallTime(r.monotonic)
+}
 
 // GetPlaintext returns the payload of a TLS read or write, and nil for other records.
 func (r *Record) GetPlaintext() []byte {
@@ -50,6 +55,7 @@ func (r *Record) GetPlaintext() []byte {
 type recordReader struct {
 	reader       *access.Reader
 	processIndex int
+	script       *event.Script
 	clock        *access.Clock
 	monotonic    int64
 	pending      []*access.Access
@@ -63,7 +69,8 @@ func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordRead
 	if err != nil {
 		return nil, err
 	}
-	return &recordReader{reader: reader, processIndex: processIndex, exchanges: exchangeTable{}, clock: access.NewClock(e.log, e.processes[processIndex].Script)}, nil
+	script := e.processes[processIndex].Script
+	return &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.log, script), exchanges: exchangeTable{}}, nil
 }
 
 // readRecord returns the next record, which is valid until the next call, or io.EOF.
@@ -115,14 +122,14 @@ func (r *recordReader) enqueuePending(isComplete func(*access.Access) bool) {
 			r.monotonic = pending.Exit.Time
 		}
 		r.queue = append(r.queue, Record{Process: r.processIndex, AccessNumber: pending.GetNumber(), Access: pending,
-			Description: pending.Description, monotonic: r.monotonic, clock: r.clock})
+			Description: pending.Description, monotonic: r.monotonic, reader: r})
 		return true
 	})
 }
 
 func (r *recordReader) enqueueEvent(current *event.Event) {
 	r.monotonic = max(r.monotonic, current.Time)
-	record := Record{Process: r.processIndex, AccessNumber: r.reader.GetEnteredCount(), Event: current, monotonic: r.monotonic, clock: r.clock}
+	record := Record{Process: r.processIndex, AccessNumber: r.reader.GetEnteredCount(), Event: current, monotonic: r.monotonic, reader: r}
 	if gap, isGap := event.FindGap(current, record.AccessNumber); isGap {
 		record.Gap = new(gap)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/display"
-	"reprise/internal/protocol"
 )
 
 // ErrNoFailure is the error of ExplainFailure for a run in which every script succeeded.
@@ -121,17 +120,17 @@ func (a *Analyzer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Expl
 	if err != nil {
 		return nil, err
 	}
-	suspects, err := a.listSuspects(ctx, failure, ancestors)
+	dependencies, err := a.listDependencies(ctx, failure, ancestors)
 	if err != nil {
 		return nil, err
 	}
-	// A suspect that the message names usually outranks all others, and few processes use its key.
+	// A dependency that the message names usually outranks all others, and few processes use its key.
 	var best candidate
-	if len(suspects) > 1 && suspects[0].isNamed {
-		best, err = a.findBestCandidate(ctx, selectKeySuspects(suspects[:1]))
+	if len(dependencies) > 1 && dependencies[0].isNamed {
+		best, err = a.findBestCandidate(ctx, selectKeyDependencies(dependencies[:1]))
 	}
-	if err == nil && (best.anomaly == nil || best.score < anomalyWeights[LostUpdate]*suspects[1].weight) {
-		best, err = a.findBestCandidate(ctx, selectKeySuspects(suspects))
+	if err == nil && (best.anomaly == nil || best.score < anomalyWeights[LostUpdate]*dependencies[1].weight) {
+		best, err = a.findBestCandidate(ctx, selectKeyDependencies(dependencies))
 	}
 	if err != nil {
 		return nil, err
@@ -140,7 +139,7 @@ func (a *Analyzer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Expl
 	if best.anomaly != nil {
 		err = a.addAnomalySteps(ctx, explanation, best)
 	} else {
-		err = a.addRecentSteps(ctx, explanation, suspects)
+		err = a.addRecentSteps(ctx, explanation, dependencies)
 	}
 	if best.readCount > 0 && best.readCount < len(a.processes) {
 		explanation.Caveats = append(explanation.Caveats, fmt.Sprintf(
@@ -150,11 +149,11 @@ func (a *Analyzer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Expl
 	return explanation, err
 }
 
-// candidate is an anomaly in the history of a suspect's key.
+// candidate is an anomaly in the history of a dependency's key.
 type candidate struct {
-	anomaly *anomaly
-	suspect suspect
-	// request is the suspect's own request in the history.
+	anomaly    *anomaly
+	dependency dependency
+	// request is the dependency's own request in the history.
 	request *Request
 	score   float64
 	// order holds the histories that were examined, from readCount processes.
@@ -162,19 +161,19 @@ type candidate struct {
 	readCount int
 }
 
-func (a *Analyzer) findBestCandidate(ctx context.Context, suspectsByKey map[string]suspect) (candidate, error) {
+func (a *Analyzer) findBestCandidate(ctx context.Context, dependenciesByKey map[string]dependency) (candidate, error) {
 	// An EarlyRead must be the last request before the failure, or be named in its message.
 	const minScore = 0.9
-	if len(suspectsByKey) == 0 {
+	if len(dependenciesByKey) == 0 {
 		return candidate{}, nil
 	}
-	order, readCount, err := a.loadSuspectHistories(ctx, suspectsByKey)
+	order, readCount, err := a.loadDependencyHistories(ctx, dependenciesByKey)
 	if err != nil {
 		return candidate{}, err
 	}
 	best, recorded := candidate{score: minScore, order: order, readCount: readCount}, a.index.NewRecordedOrder()
-	for _, key := range slices.Sorted(maps.Keys(suspectsByKey)) {
-		found, history := suspectsByKey[key], a.newKeyHistory(order, key, recorded)
+	for _, key := range slices.Sorted(maps.Keys(dependenciesByKey)) {
+		found, history := dependenciesByKey[key], a.newKeyHistory(order, key, recorded)
 		index := slices.IndexFunc(history.steps, func(step keyStep) bool { return step.ID == found.ID })
 		if index < 0 {
 			continue
@@ -220,147 +219,4 @@ func (h *keyHistory) findRelatedAnomaly(ctx context.Context, index int) (*anomal
 		}
 	}
 	return h.findEarlyRead(ctx, index)
-}
-
-func (a *Analyzer) addAnomalySteps(ctx context.Context, explanation *Explanation, best candidate) error {
-	found, order := best.anomaly, best.order
-	explanation.Cause = &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: found.description}
-	if _, isPart := found.notes[best.request]; !isPart {
-		found.notes[best.request] = "sees the result"
-	}
-	requests := slices.DeleteFunc(slices.Clone(order.requests), func(request *Request) bool { _, isPart := found.notes[request]; return !isPart })
-	for _, request := range requests {
-		step := a.newRequestStep(request, found.notes[request])
-		if err := a.linkStep(ctx, order, explanation.Steps, step); err != nil {
-			return err
-		}
-		explanation.Steps = append(explanation.Steps, step)
-		if last := explanation.Failure.lastError; last != nil && request.Outcome == protocol.OutcomeUnknown && last.ID.Process == request.ID.Process && last.Access >= request.Access {
-			explanation.Steps = append(explanation.Steps, last)
-		}
-	}
-	return a.addPathSteps(ctx, explanation, best.suspect.ancestor.path)
-}
-
-// linkStep links a step to the last earlier step that conflicts with it.
-func (a *Analyzer) linkStep(ctx context.Context, order *requestOrder, earlier []*Step, step *Step) error {
-	for _, previous := range slices.Backward(earlier) {
-		from := previous.request
-		if from == nil || !from.IsMutation() && !step.request.IsMutation() {
-			continue
-		}
-		if from.ID.Process == step.ID.Process && from.IsMutation() {
-			return nil
-		} else if from.ID.Process == step.ID.Process {
-			continue
-		}
-		link, err := a.linkRequests(ctx, order, from, step.request)
-		if link.Origin != OriginUnordered || from.ChannelID == step.request.ChannelID {
-			step.After = append(step.After, link)
-		}
-		return err
-	}
-	return nil
-}
-
-// addPathSteps adds both ends of each edge of a path.
-func (a *Analyzer) addPathSteps(ctx context.Context, explanation *Explanation, path []causal.Edge) error {
-	for _, edge := range path {
-		for _, id := range []causal.AccessID{edge.From, edge.To} {
-			if slices.ContainsFunc(explanation.Steps, func(step *Step) bool { return step.ID == id }) {
-				continue
-			}
-			step, err := a.readAccessStep(ctx, id)
-			if err != nil {
-				return err
-			}
-			explanation.Steps = append(explanation.Steps, step)
-		}
-		last := explanation.Steps[slices.IndexFunc(explanation.Steps, func(step *Step) bool { return step.ID == edge.To })]
-		last.After = append(last.After, a.NewLink(&edge))
-	}
-	return nil
-}
-
-// addRecentSteps explains a failure that no anomaly precedes: the chain of latest edges
-// that leads to it, its last request and its last error.
-func (a *Analyzer) addRecentSteps(ctx context.Context, explanation *Explanation, suspects []suspect) error {
-	const maxEdgeCount = 3
-	failure := explanation.Failure
-	var path []causal.Edge
-	for id := failure.ID; len(path) < maxEdgeCount; id = path[0].From {
-		edges, err := a.listRecentEdges(id, historyAccessCount, func(*causal.Edge) bool { return true })
-		if err != nil {
-			return err
-		}
-		if len(edges) == 0 {
-			break
-		}
-		path = append([]causal.Edge{edges[0]}, path...)
-	}
-	if err := a.addPathSteps(ctx, explanation, path); err != nil {
-		return err
-	}
-	var last *Request
-	for _, found := range suspects {
-		if found.ID.Process == failure.origin && (a.isHidden[found.ChannelID] || found.IsMutation()) && (last == nil || found.Access > last.Access) {
-			last = found.Request
-		}
-	}
-	name := a.GetProcessName(failure.origin)
-	if last != nil {
-		insertStep(explanation, a.newRequestStep(last, ""))
-	}
-	switch lastError := failure.lastError; {
-	case last != nil && last.Outcome == protocol.OutcomeUnknown:
-		explanation.Cause = &Cause{Kind: KindError, Channel: last.Channel, Description: fmt.Sprintf("%s got no reply from %s.", name, display.Escape(last.Channel))}
-	case last != nil && last.Outcome == protocol.OutcomeFailed && (lastError == nil || lastError.Access < last.Access):
-		explanation.Cause = &Cause{Kind: KindError, Channel: last.Channel, Description: fmt.Sprintf("%s refused %s's request: %s", display.Escape(last.Channel), name, last.Summary)}
-	case lastError != nil:
-		explanation.Cause = &Cause{Kind: KindError, Description: fmt.Sprintf("%s: %s", lastError.FormatLocation(), lastError.Text)}
-	}
-	if failure.lastError != nil {
-		insertStep(explanation, failure.lastError)
-	}
-	return nil
-}
-
-// insertStep adds a step of the failing process in order of access, or replaces the same access.
-func insertStep(explanation *Explanation, step *Step) {
-	index := slices.IndexFunc(explanation.Steps, func(other *Step) bool { return other.ID.Process == step.ID.Process && other.Access >= step.Access })
-	switch {
-	case index < 0:
-		explanation.Steps = append(explanation.Steps, step)
-	case explanation.Steps[index].ID == step.ID:
-		step.After, explanation.Steps[index] = explanation.Steps[index].After, step
-	default:
-		explanation.Steps = slices.Insert(explanation.Steps, index, step)
-	}
-}
-
-// completeExplanation names the scripts and the gaps that bear on the explanation.
-func (a *Analyzer) completeExplanation(explanation *Explanation) {
-	const maxGapCount = 3
-	isInvolved := map[int]bool{a.GetScriptIndex(explanation.Failure.ID.Process): true}
-	for _, step := range explanation.Steps {
-		isInvolved[a.GetScriptIndex(step.ID.Process)] = true
-	}
-	listedCount, unlistedCount := 0, 0
-	for index := range a.processes {
-		if isInvolved[index] {
-			explanation.Scripts = append(explanation.Scripts, a.processes[index].Name)
-		}
-		for _, gap := range a.processes[index].Gaps {
-			if !isInvolved[a.GetScriptIndex(index)] || listedCount == maxGapCount {
-				unlistedCount++
-				continue
-			}
-			listedCount++
-			explanation.Caveats = append(explanation.Caveats, a.GetProcessName(index)+" has a "+display.FormatGap(gap)+".")
-		}
-	}
-	slices.Sort(explanation.Scripts)
-	if unlistedCount > 0 {
-		explanation.Caveats = append(explanation.Caveats, display.FormatCount(unlistedCount, "other gap", "other gaps")+" may hide requests; see dump --errors.")
-	}
 }

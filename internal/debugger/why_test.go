@@ -223,7 +223,7 @@ func TestRacesLeaveOutOrderedConflictsAndRankTheCauseFirst(t *testing.T) {
 	}
 	var lines []string
 	for _, race := range races {
-		lines = append(lines, race.Key+" "+race.Bearing)
+		lines = append(lines, race.Key+" "+race.Relevance)
 	}
 	requireLines(t, lines, "vlan/12 cause", "harmless none")
 }

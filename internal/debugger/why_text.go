@@ -47,7 +47,7 @@ func appendNote(text, note string) string {
 	return text + "  <== " + note
 }
 
-// WriteText writes the explanation for people.
+// WriteText writes the explanation as human-readable text.
 func (x *Explanation) WriteText(output io.Writer) {
 	title := "Failure"
 	if x.Failure.isChosen {

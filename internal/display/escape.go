@@ -1,4 +1,4 @@
-// Package display turns recorded data into text that is safe to show to people.
+// Package display turns recorded data into text that is safe to display.
 //
 // Recorded bytes are untrusted and confidential. Every function here that accepts them
 // returns printable text without control characters, and a Formatter masks secrets

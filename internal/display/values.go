@@ -1,17 +1,16 @@
 package display
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"net/netip"
 	"strconv"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/descriptor"
 	"reprise/internal/event"
 )
 
@@ -127,19 +126,11 @@ func FormatAddress(address []byte) string {
 	if len(address) < familySize {
 		return "NULL"
 	}
-	family, body := binary.LittleEndian.Uint16(address), address[familySize:]
-	switch {
-	case family == unix.AF_INET && len(body) >= 6:
-		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(body[2:])), binary.BigEndian.Uint16(body)).String()
-	case family == unix.AF_INET6 && len(body) >= 22:
-		return netip.AddrPortFrom(netip.AddrFrom16([16]byte(body[6:])).Unmap(), binary.BigEndian.Uint16(body)).String()
-	case family == unix.AF_UNIX && len(body) == 0:
-		return "unnamed"
-	case family == unix.AF_UNIX && body[0] == 0:
-		return "@" + Escape(string(body[1:]))
+	switch family, parsed := binary.LittleEndian.Uint16(address), descriptor.ParseAddress(address); {
+	case !parsed.IsZero():
+		return Escape(parsed.String())
 	case family == unix.AF_UNIX:
-		path, _, _ := bytes.Cut(body, []byte{0})
-		return Escape(string(path))
+		return "unnamed"
 	default:
 		return "family " + strconv.Itoa(int(family))
 	}

@@ -36,6 +36,9 @@ func TestIncidents(t *testing.T) {
 		"EdgeHoldsASteppedProcess":         testEdgeHoldsASteppedProcess,
 		"PythonLeavesTheReplayUndisturbed": testPythonLeavesTheReplayUndisturbed,
 		"CommandFileErrorsNameTheLine":     testCommandFileErrorsNameTheLine,
+		"JSONFields":                       testJSONFields,
+		"BadArguments":                     testBadArguments,
+		"NextStopsAtAGap":                  testNextStopsAtAGap,
 		"Terminal":                         testTerminal,
 		"RecordedBytesStayTextAndSecretsStayMasked": testRecordedBytesStayTextAndSecretsStayMasked,
 	} {

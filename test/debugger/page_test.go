@@ -1,6 +1,7 @@
 package debugger_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -35,6 +36,10 @@ func testPage(t *testing.T, cluster *testcluster.Cluster) {
 
 	page.runSteps(chromedp.SendKeys(chromedp.CSS("#search"), "AUDIT\r"))
 	page.requireText("#search-panel", "rollout:", "audit failed")
+	page.runSteps(chromedp.SetValue(chromedp.CSS("#search"), ""), chromedp.SendKeys(chromedp.CSS("#search"), "rollout\r"))
+	if text := page.getText("#search-panel"); strings.Contains(text, "rollout.py") {
+		t.Errorf("the name of a lane was searched for in the payloads: %q", text)
+	}
 	page.clickElement("#show-all")
 	page.saveScreenshot("whole-run")
 	page.clickElement("#play")

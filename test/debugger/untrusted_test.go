@@ -9,10 +9,11 @@ import (
 	"reprise/internal/testcluster"
 )
 
-const untrustedScript = `import os, sys
+const untrustedScript = `import os, subprocess, sys
 login = os.environ["DEVICE_PASSWORD"]
-with open(sys.argv[1], "w") as state:
+with open(sys.argv[1] + login, "w") as state:
     state.write("login " + login)
+subprocess.run(["/bin/sh", "-c", 'read line <"$0"; echo $API_TOKEN', sys.argv[1] + login], env={"API_TOKEN": "-".join(["secret", "four"])})
 sys.exit("marker <img src=x onerror=alert(1)> \x1b]0;title\x07 " + login + " " + sys.argv[3])
 `
 
@@ -27,7 +28,7 @@ func testRecordedBytesStayTextAndSecretsStayMasked(t *testing.T, cluster *testcl
 	requireContains(t, testcluster.CaptureResult(t, record).Stderr, "secret-one secret-two")
 
 	for _, arguments := range [][]string{
-		{"ps", "untrusted"}, {"dump", "untrusted", "--all", "--inputs", "-s", "0"}, {"logs", "untrusted"}, {"why", "untrusted"},
+		{"ps", "untrusted"}, {"dump", "untrusted", "--all", "--inputs", "-s", "0"}, {"logs", "untrusted"}, {"why", "untrusted"}, {"edges", "untrusted"},
 		{"grep", "marker|login", "untrusted"}, {"history", "untrusted", "--key", "*"}, {"diff", "untrusted", "vlans-monday", "--limit", "0"},
 		{"debug", "untrusted", "--batch", "-e", "break payload ^login", "-e", "continue", "-e", "locals", "-e", "print sys.argv", "-e", "continue"},
 	} {

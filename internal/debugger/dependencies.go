@@ -15,13 +15,13 @@ import (
 
 // Bounds on the search for a cause, which make its time independent of the size of the run.
 const (
-	maxAncestorCount = 8  // processes whose messages led to the failure
-	maxSuspectCount  = 16 // keys whose histories are examined
-	recentCount      = 24 // last requests, or edges, of each process
-	maxWriterCount   = 24 // processes found by following a key's edges
+	maxAncestorCount   = 8  // processes whose messages led to the failure
+	maxDependencyCount = 16 // keys whose histories are examined
+	recentCount        = 24 // last requests, or edges, of each process
+	maxWriterCount     = 24 // processes found by following a key's edges
 	// maxScanEventCount is the size up to which every process is read for a key's history.
 	maxScanEventCount = 10_000_000
-	// In a larger run, the history is what lies within historyWindow of a suspect request,
+	// In a larger run, the history is what lies within historyWindow of a dependency,
 	// or within historyAccessCount accesses of an edge that leads to one.
 	historyWindow      = 10 * time.Second
 	historyAccessCount = 256
@@ -34,8 +34,8 @@ type ancestor struct {
 	path []causal.Edge
 }
 
-// suspect is a request that the failure may depend on.
-type suspect struct {
+// dependency is a request that the failure may depend on.
+type dependency struct {
 	*Request
 	ancestor *ancestor
 	// weight is greater for a request that is closer to the failure or named in its message.
@@ -92,9 +92,9 @@ func splitWords(message string) map[string]bool {
 	return words
 }
 
-// listSuspects returns the last requests of each ancestor and those that the failure's
+// listDependencies returns the last requests of each ancestor and those that the failure's
 // message names, by descending weight.
-func (a *Analyzer) listSuspects(ctx context.Context, failure *Failure, ancestors []*ancestor) ([]suspect, error) {
+func (a *Analyzer) listDependencies(ctx context.Context, failure *Failure, ancestors []*ancestor) ([]dependency, error) {
 	const edgeDiscount, mentionFactor, handledFactor = 0.6, 3, 0.5
 	words, byProcess := splitWords(failure.rawOutput), map[int]*ancestor{}
 	for _, current := range ancestors {
@@ -109,10 +109,10 @@ func (a *Analyzer) listSuspects(ctx context.Context, failure *Failure, ancestors
 		last := byProcess[request.ID.Process].id.Number
 		return request.GetAccess() <= last && (request.GetAccess()+historyAccessCount > last || isMentioned(request))
 	})
-	var suspects []suspect
+	var dependencies []dependency
 	rankByProcess := map[int]int{}
 	for _, request := range slices.Backward(requests) {
-		found := suspect{Request: request, ancestor: byProcess[request.ID.Process], weight: 1 / (1 + float64(rankByProcess[request.ID.Process])/4)}
+		found := dependency{Request: request, ancestor: byProcess[request.ID.Process], weight: 1 / (1 + float64(rankByProcess[request.ID.Process])/4)}
 		rankByProcess[request.ID.Process]++
 		for range found.ancestor.path {
 			found.weight *= edgeDiscount
@@ -124,18 +124,18 @@ func (a *Analyzer) listSuspects(ctx context.Context, failure *Failure, ancestors
 		if last := failure.lastError; last != nil && request.Outcome == protocol.OutcomeAcknowledged && request.ReplyTime.Before(last.Time) {
 			found.weight *= handledFactor
 		}
-		suspects = append(suspects, found)
+		dependencies = append(dependencies, found)
 	}
-	slices.SortStableFunc(suspects, func(first, second suspect) int { return cmp.Compare(second.weight, first.weight) })
-	return suspects, err
+	slices.SortStableFunc(dependencies, func(first, second dependency) int { return cmp.Compare(second.weight, first.weight) })
+	return dependencies, err
 }
 
-// selectKeySuspects returns the first suspect on each key, up to maxSuspectCount keys.
-func selectKeySuspects(suspects []suspect) map[string]suspect {
-	byKey := map[string]suspect{}
-	for _, found := range suspects {
+// selectKeyDependencies returns the first dependency on each key, up to maxDependencyCount keys.
+func selectKeyDependencies(dependencies []dependency) map[string]dependency {
+	byKey := map[string]dependency{}
+	for _, found := range dependencies {
 		for _, operation := range found.Operations {
-			if _, isKnown := byKey[operation.Key]; !isKnown && len(byKey) < maxSuspectCount {
+			if _, isKnown := byKey[operation.Key]; !isKnown && len(byKey) < maxDependencyCount {
 				byKey[operation.Key] = found
 			}
 		}
@@ -155,21 +155,21 @@ func (e *Engine) listAllIfSmall() []int {
 	return e.listProcessIndexes()
 }
 
-// findKeyUsers returns, by process, the accesses that edges connect to the suspects on their keys.
-func (a *Analyzer) findKeyUsers(suspectsByKey map[string]suspect) (map[int][]uint64, error) {
+// findKeyUsers returns, by process, the accesses that edges connect to the dependencies on their keys.
+func (a *Analyzer) findKeyUsers(dependenciesByKey map[string]dependency) (map[int][]uint64, error) {
 	type visit struct {
 		id  causal.AccessID
 		key string
 	}
 	var queue []visit
-	for key, found := range suspectsByKey {
+	for key, found := range dependenciesByKey {
 		queue = append(queue, visit{found.GetAccessID(), key})
 	}
 	slices.SortFunc(queue, func(first, second visit) int {
-		return cmp.Or(cmp.Compare(suspectsByKey[second.key].weight, suspectsByKey[first.key].weight), cmp.Compare(first.key, second.key))
+		return cmp.Or(cmp.Compare(dependenciesByKey[second.key].weight, dependenciesByKey[first.key].weight), cmp.Compare(first.key, second.key))
 	})
 	accessesByProcess := map[int][]uint64{}
-	// Depth first, so that the most suspect key gets the budget.
+	// Depth first, so that the most relevant key gets the budget.
 	for visitCount := 0; len(queue) > 0 && visitCount < 4*maxWriterCount && len(accessesByProcess) < maxWriterCount; visitCount++ {
 		current := queue[0]
 		if queue = queue[1:]; slices.Contains(accessesByProcess[current.id.Process], current.id.Number) {
@@ -191,34 +191,34 @@ func (a *Analyzer) findKeyUsers(suspectsByKey map[string]suspect) (map[int][]uin
 	return accessesByProcess, nil
 }
 
-// loadSuspectHistories returns the requests on the suspects' keys, and the number of processes read.
-func (a *Analyzer) loadSuspectHistories(ctx context.Context, suspectsByKey map[string]suspect) (*requestOrder, int, error) {
+// loadDependencyHistories returns the requests on the dependencies' keys, and the number of processes read.
+func (a *Analyzer) loadDependencyHistories(ctx context.Context, dependenciesByKey map[string]dependency) (*requestOrder, int, error) {
 	processIndexes := a.listAllIfSmall()
-	isNearby := func(*decodedRequest, suspect) bool { return true }
+	isNearby := func(*decodedRequest, dependency) bool { return true }
 	if processIndexes == nil {
-		accessesByProcess, err := a.findKeyUsers(suspectsByKey)
+		accessesByProcess, err := a.findKeyUsers(dependenciesByKey)
 		if err != nil {
 			return nil, 0, err
 		}
 		// The readers of a change without a reply have no edge that leads to the failure.
 		processIndexes = a.listClients(func(component *causal.Component) bool {
-			return len(component.Processes) <= maxAncestorCount && slices.ContainsFunc(slices.Collect(maps.Values(suspectsByKey)), func(found suspect) bool {
+			return len(component.Processes) <= maxAncestorCount && slices.ContainsFunc(slices.Collect(maps.Values(dependenciesByKey)), func(found dependency) bool {
 				return found.Outcome == protocol.OutcomeUnknown && found.ChannelID == component.ChannelID
 			})
 		})
 		processIndexes = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(processIndexes, maps.Keys(accessesByProcess)))))
-		isNearby = func(request *decodedRequest, found suspect) bool {
+		isNearby = func(request *decodedRequest, found dependency) bool {
 			return found.Outcome == protocol.OutcomeUnknown || request.getSendTime().Sub(found.SendTime).Abs() < historyWindow ||
 				slices.ContainsFunc(accessesByProcess[request.ID.Process], func(number uint64) bool {
 					return max(number, request.GetAccess())-min(number, request.GetAccess()) < historyAccessCount
 				})
 		}
 	}
-	keys := slices.Sorted(maps.Keys(suspectsByKey))
+	keys := slices.Sorted(maps.Keys(dependenciesByKey))
 	requests, err := a.loadRequests(ctx, processIndexes, 0, func(request *decodedRequest) bool {
 		return request.hasKey(func(key string) bool {
-			return slices.ContainsFunc(keys, func(suspectKey string) bool {
-				return isRelatedKey(key, suspectKey) && isNearby(request, suspectsByKey[suspectKey])
+			return slices.ContainsFunc(keys, func(dependencyKey string) bool {
+				return isRelatedKey(key, dependencyKey) && isNearby(request, dependenciesByKey[dependencyKey])
 			})
 		})
 	})

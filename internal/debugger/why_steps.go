@@ -1,0 +1,155 @@
+package debugger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"reprise/internal/causal"
+	"reprise/internal/display"
+	"reprise/internal/protocol"
+)
+
+// addAnomalySteps explains a failure by the requests of an anomaly and the path from them to the failure.
+func (a *Analyzer) addAnomalySteps(ctx context.Context, explanation *Explanation, best candidate) error {
+	found, order := best.anomaly, best.order
+	explanation.Cause = &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: found.description}
+	if _, isPart := found.notes[best.request]; !isPart {
+		found.notes[best.request] = "sees the result"
+	}
+	requests := slices.DeleteFunc(slices.Clone(order.requests), func(request *Request) bool { _, isPart := found.notes[request]; return !isPart })
+	for _, request := range requests {
+		step := a.newRequestStep(request, found.notes[request])
+		if err := a.linkStep(ctx, order, explanation.Steps, step); err != nil {
+			return err
+		}
+		explanation.Steps = append(explanation.Steps, step)
+		if last := explanation.Failure.lastError; last != nil && request.Outcome == protocol.OutcomeUnknown && last.ID.Process == request.ID.Process && last.Access >= request.Access {
+			explanation.Steps = append(explanation.Steps, last)
+		}
+	}
+	return a.addPathSteps(ctx, explanation, best.dependency.ancestor.path)
+}
+
+// linkStep links a step to the last earlier step that conflicts with it.
+func (a *Analyzer) linkStep(ctx context.Context, order *requestOrder, earlier []*Step, step *Step) error {
+	for _, previous := range slices.Backward(earlier) {
+		from := previous.request
+		if from == nil || !from.IsMutation() && !step.request.IsMutation() {
+			continue
+		}
+		if from.ID.Process == step.ID.Process && from.IsMutation() {
+			return nil
+		} else if from.ID.Process == step.ID.Process {
+			continue
+		}
+		link, err := a.linkRequests(ctx, order, from, step.request)
+		if link.Origin != OriginUnordered || from.ChannelID == step.request.ChannelID {
+			step.After = append(step.After, link)
+		}
+		return err
+	}
+	return nil
+}
+
+// addPathSteps adds both ends of each edge of a path.
+func (a *Analyzer) addPathSteps(ctx context.Context, explanation *Explanation, path []causal.Edge) error {
+	for _, edge := range path {
+		for _, id := range []causal.AccessID{edge.From, edge.To} {
+			if slices.ContainsFunc(explanation.Steps, func(step *Step) bool { return step.ID == id }) {
+				continue
+			}
+			step, err := a.readAccessStep(ctx, id)
+			if err != nil {
+				return err
+			}
+			explanation.Steps = append(explanation.Steps, step)
+		}
+		last := explanation.Steps[slices.IndexFunc(explanation.Steps, func(step *Step) bool { return step.ID == edge.To })]
+		last.After = append(last.After, a.NewLink(&edge))
+	}
+	return nil
+}
+
+// addRecentSteps explains a failure that no anomaly precedes: the chain of latest edges
+// that leads to it, its last request and its last error.
+func (a *Analyzer) addRecentSteps(ctx context.Context, explanation *Explanation, dependencies []dependency) error {
+	const maxEdgeCount = 3
+	failure := explanation.Failure
+	var path []causal.Edge
+	for id := failure.ID; len(path) < maxEdgeCount; id = path[0].From {
+		edges, err := a.listRecentEdges(id, historyAccessCount, func(*causal.Edge) bool { return true })
+		if err != nil {
+			return err
+		}
+		if len(edges) == 0 {
+			break
+		}
+		path = append([]causal.Edge{edges[0]}, path...)
+	}
+	if err := a.addPathSteps(ctx, explanation, path); err != nil {
+		return err
+	}
+	var last *Request
+	for _, found := range dependencies {
+		if found.ID.Process == failure.origin && (a.isHidden[found.ChannelID] || found.IsMutation()) && (last == nil || found.Access > last.Access) {
+			last = found.Request
+		}
+	}
+	name := a.GetProcessName(failure.origin)
+	if last != nil {
+		insertStep(explanation, a.newRequestStep(last, ""))
+	}
+	switch lastError := failure.lastError; {
+	case last != nil && last.Outcome == protocol.OutcomeUnknown:
+		explanation.Cause = &Cause{Kind: KindError, Channel: last.Channel, Description: fmt.Sprintf("%s got no reply from %s.", name, display.Escape(last.Channel))}
+	case last != nil && last.Outcome == protocol.OutcomeFailed && (lastError == nil || lastError.Access < last.Access):
+		explanation.Cause = &Cause{Kind: KindError, Channel: last.Channel, Description: fmt.Sprintf("%s refused %s's request: %s", display.Escape(last.Channel), name, last.Summary)}
+	case lastError != nil:
+		explanation.Cause = &Cause{Kind: KindError, Description: fmt.Sprintf("%s: %s", lastError.FormatLocation(), lastError.Text)}
+	}
+	if failure.lastError != nil {
+		insertStep(explanation, failure.lastError)
+	}
+	return nil
+}
+
+// insertStep adds a step of the failing process in order of access, or replaces the same access.
+func insertStep(explanation *Explanation, step *Step) {
+	index := slices.IndexFunc(explanation.Steps, func(other *Step) bool { return other.ID.Process == step.ID.Process && other.Access >= step.Access })
+	switch {
+	case index < 0:
+		explanation.Steps = append(explanation.Steps, step)
+	case explanation.Steps[index].ID == step.ID:
+		step.After, explanation.Steps[index] = explanation.Steps[index].After, step
+	default:
+		explanation.Steps = slices.Insert(explanation.Steps, index, step)
+	}
+}
+
+// completeExplanation names the scripts and the gaps that are relevant to the explanation.
+func (a *Analyzer) completeExplanation(explanation *Explanation) {
+	const maxGapCount = 3
+	isInvolved := map[int]bool{a.GetScriptIndex(explanation.Failure.ID.Process): true}
+	for _, step := range explanation.Steps {
+		isInvolved[a.GetScriptIndex(step.ID.Process)] = true
+	}
+	listedCount, unlistedCount := 0, 0
+	for index := range a.processes {
+		if isInvolved[index] {
+			explanation.Scripts = append(explanation.Scripts, a.processes[index].Name)
+		}
+		for _, gap := range a.processes[index].Gaps {
+			if !isInvolved[a.GetScriptIndex(index)] || listedCount == maxGapCount {
+				unlistedCount++
+				continue
+			}
+			listedCount++
+			explanation.Caveats = append(explanation.Caveats, a.GetProcessName(index)+" has a "+display.FormatGap(gap)+".")
+		}
+	}
+	slices.Sort(explanation.Scripts)
+	if unlistedCount > 0 {
+		explanation.Caveats = append(explanation.Caveats, display.FormatCount(unlistedCount, "other gap", "other gaps")+" may hide requests; see dump --errors.")
+	}
+}
