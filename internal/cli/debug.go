@@ -55,6 +55,7 @@ Unless that is a terminal, the first command that fails ends the debugger with s
 			if err != nil {
 				return err
 			}
+			player.EnableCheckpoints()
 			if err = flags.runCommands(command, player); errors.Is(err, prompt.ErrQuit) {
 				err = nil
 			}

@@ -25,20 +25,26 @@ func newRacesCommand() *cobra.Command {
 	limit := command.Flags().Uint16P("limit", "n", defaultLimit, "list at most `N` keys (0: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
-			run.announceScan()
-			races, remainingCount, err := analyzer.ListRaces(command.Context(), run.selected, int(*limit))
-			switch {
-			case err != nil:
+			var selected []int
+			if len(flags.processPatterns) > 0 {
+				selected = run.selected
+			}
+			list, err := analyzer.ListRaces(command.Context(), selected, int(*limit))
+			if err != nil {
 				return err
-			case remainingCount > 0:
-				defer fmt.Fprintf(command.ErrOrStderr(), "%s conflicts; see --limit.\n", display.FormatCount(remainingCount, "more key has", "more keys have"))
-			case len(races) == 0:
+			}
+			if list.ProcessCount < len(run.selected) {
+				fmt.Fprintf(command.ErrOrStderr(), "Only the %d of %d processes near the failure were read; -p '*' reads all.\n", list.ProcessCount, len(run.selected))
+			}
+			if list.RemainingCount > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "%s conflicts; see --limit.\n", display.FormatCount(list.RemainingCount, "more key has", "more keys have"))
+			} else if len(list.Races) == 0 {
 				fmt.Fprintln(command.ErrOrStderr(), "No races were found.")
 			}
 			if flags.isJSON {
-				return display.WriteJSONLines(run.output, races...)
+				return display.WriteJSONLines(run.output, list.Races...)
 			}
-			run.WriteRaces(run.output, races)
+			run.WriteRaces(run.output, list.Races)
 			return nil
 		})
 	}

@@ -33,7 +33,10 @@ func TestReadEdgesKeepsTheOrderOfTheIndex(t *testing.T) {
 		t.Fatalf("the index has %d selected edges, expected at least %d", len(expected), writeCount/2)
 	}
 	requireLines(t, actual, expected...)
-	for range analyzer.ReadEdges(t.Context(), isSelected) {
+	for _, err := range analyzer.ReadEdges(t.Context(), isSelected) {
+		if err != nil {
+			t.Error(err)
+		}
 		break // returns only if the blocked readers end
 	}
 }

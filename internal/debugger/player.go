@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"reprise/internal/access"
 	"reprise/internal/causal"
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
@@ -19,22 +18,18 @@ import (
 // cut, because the replay's gates stay in force and the player only holds processes back.
 //
 // A process stops before the Entry of an access, where its stack shows the line that makes
-// the call, or inside an access that had not returned at that time. Going back starts a
-// new replay and runs it to the earlier cut. Methods must not be called concurrently.
+// the call, or inside an access that had not returned at that time. Going back continues
+// from a checkpoint, or starts a new replay, and runs to the earlier cut. Methods must not be called concurrently.
 type Player struct {
 	*Analyzer
 	// OnOutput, if set, receives what the scripts write while the player moves forward.
 	// It is called concurrently for different scripts.
 	OnOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
 
-	selected           []int
-	plan               *causal.Plan
-	session            *replay.Session
-	isOutputSuppressed bool
-	limits             []processLimit // by process
-	// timeLimit lets every process without a pin pass the events that were recorded before it.
-	timeLimit time.Time
-	statuses  map[int]replay.ProcessStatus
+	selected []int
+	plan     *causal.Plan
+	*execution
+	checkpoints checkpointSet
 
 	stop    stop
 	history []stop
@@ -44,17 +39,6 @@ type Player struct {
 	// isReported holds the accesses before which this replay has already stopped.
 	isReported     map[causal.AccessID]bool
 	filesByProcess map[int][]*CodeFile
-}
-
-// processLimit says how far one process may run. Only that process's poller writes it during a run.
-type processLimit struct {
-	clock *access.Clock
-	// eventIndex lets it pass the events before this one.
-	eventIndex uint64
-	// requiredAccess lets it run until it has entered this access, on which another process waits.
-	requiredAccess, enteredAccess uint64
-	// pin, unless 0, lets it run exactly up to the Entry of this access.
-	pin uint64
 }
 
 // stop is a state to which the player can return.
@@ -98,26 +82,22 @@ func (a *Analyzer) NewPlayer(ctx context.Context, processIndexes []int) (*Player
 	if len(processIndexes) == 0 {
 		return nil, errors.New("the recording has no process to replay")
 	}
-	player := &Player{Analyzer: a, selected: replay.ExpandSelection(a.processes, processIndexes), limits: make([]processLimit, len(a.processes))}
+	player := &Player{Analyzer: a, selected: replay.ExpandSelection(a.processes, processIndexes), execution: &execution{}}
 	player.stop.enteredCounts = make([]uint64, len(a.processes))
 	player.stop.current, player.filesByProcess = player.selected[0], map[int][]*CodeFile{}
 	var err error
 	if player.plan, err = a.index.BuildPlan(ctx, player.selected, true); err != nil {
 		return nil, err
 	}
-	if err = player.restartSession(ctx, player.plan, nil); err != nil {
+	if err = player.restartSession(ctx, nil); err != nil {
 		return nil, errors.Join(err, player.Close())
 	}
 	return player, nil
 }
 
-// Close ends the replay.
+// Close ends the replay and its checkpoints.
 func (p *Player) Close() error {
-	session := p.session
-	if p.session = nil; session == nil {
-		return nil
-	}
-	return session.Close()
+	return errors.Join(p.closeSession(), p.discardCheckpoints(func(*checkpoint) bool { return true }))
 }
 
 // ListSelected returns the indexes of the replayed processes.
@@ -147,45 +127,15 @@ func (p *Player) checkSelected(processIndex int) error {
 
 // restartSession starts a new replay and runs each process until it has entered the access
 // in enteredCounts, which is nil for the start.
-func (p *Player) restartSession(ctx context.Context, plan *causal.Plan, enteredCounts []uint64) error {
-	p.isOutputSuppressed, p.isReported = true, map[causal.AccessID]bool{}
-	err := p.Close()
-	if err != nil {
+func (p *Player) restartSession(ctx context.Context, enteredCounts []uint64) error {
+	if err := p.closeSession(); err != nil {
 		return err
 	}
-	for _, processIndex := range p.selected {
-		p.limits[processIndex] = processLimit{clock: access.NewClock(p.log, p.processes[processIndex].Script)}
-		if enteredCounts != nil {
-			p.limits[processIndex].requiredAccess = enteredCounts[processIndex]
-		}
-	}
-	p.session, err = replay.Start(replay.Options{Log: p.log, Selected: p.selected, Plan: plan, Control: p.controlEvent, WriteOutput: p.writeOutput})
-	if err != nil {
+	p.execution, p.isReported = p.newExecution(), map[causal.AccessID]bool{}
+	if err := p.startExecution(p.execution, enteredCounts); err != nil {
 		return err
 	}
 	return p.runSession(ctx)
-}
-
-func (p *Player) writeOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
-	if p.isOutputSuppressed || p.OnOutput == nil {
-		return nil
-	}
-	return p.OnOutput(scriptIndex, stream, content)
-}
-
-func (p *Player) controlEvent(processIndex int, next *event.Event) replay.Decision {
-	limit := &p.limits[processIndex]
-	isPermitted := next.Kind == event.KindExit || next.Access < limit.pin
-	if limit.pin == 0 {
-		isPermitted = next.Index < limit.eventIndex || limit.enteredAccess < limit.requiredAccess || limit.clock.GetWallTime(next.Time).Before(p.timeLimit)
-	}
-	if !isPermitted {
-		return replay.Hold
-	}
-	if next.Kind == event.KindEntry {
-		limit.enteredAccess = next.Access
-	}
-	return replay.Proceed
 }
 
 // runSession runs until every process is held by its limit or a gate. If ctx is canceled, the
@@ -248,7 +198,7 @@ func (p *Player) movePlayer(move func() error) error {
 	if !slices.Equal(previous.cut, p.stop.cut) {
 		p.history = append(p.history, previous)
 	}
-	return err
+	return errors.Join(err, p.updateCheckpoints())
 }
 
 // isPassed reports whether a process has entered an access.

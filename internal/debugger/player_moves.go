@@ -161,7 +161,7 @@ func (p *Player) RunToEnd(ctx context.Context) error {
 func (p *Player) Restart(ctx context.Context) error {
 	return p.movePlayer(func() error {
 		p.stop.time, p.stop.targets = time.Time{}, nil
-		return p.restartSession(ctx, p.plan, nil)
+		return p.restartSession(ctx, nil)
 	})
 }
 

@@ -153,15 +153,44 @@ func (c *raceCandidates) addRace(race *Race) {
 	}
 }
 
-// ListRaces returns at most limit races that end in the processes, most relevant first, and
-// the number of further keys with conflicts, which were not examined.
-func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit int) ([]Race, int, error) {
+// selectProcesses returns every process or, in a large run that failed, those of the scripts
+// that are relevant to the failure.
+func (r *raceRanker) selectProcesses() []int {
+	processIndexes := r.listProcessIndexes()
+	if r.listAllIfSmall() != nil || len(r.relevanceByScript) == 0 {
+		return processIndexes
+	}
+	isExplained := map[int]bool{}
+	for id := range r.causeSteps {
+		isExplained[r.GetScriptIndex(id.Process)] = true
+	}
+	return slices.DeleteFunc(processIndexes, func(index int) bool {
+		return !isExplained[r.GetScriptIndex(index)] && r.relevanceByScript[r.GetScriptIndex(index)] == ""
+	})
+}
+
+// RaceList is the result of ListRaces.
+type RaceList struct {
+	// Races has the most relevant first.
+	Races []Race
+	// RemainingCount is the number of further keys with conflicts, which were not examined.
+	RemainingCount int
+	// ProcessCount is the number of processes whose incoming edges were read.
+	ProcessCount int
+}
+
+// ListRaces returns at most limit races that end in the processes. If processIndexes is nil
+// it reads all, or in a large run that failed only those that are relevant to the failure.
+func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit int) (*RaceList, error) {
 	ranker, err := a.newRaceRanker(ctx)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
+	}
+	if processIndexes == nil {
+		processIndexes = ranker.selectProcesses()
 	}
 	if _, err := mapProcesses(ctx, processIndexes, ranker.collectRaces); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	ranked := slices.SortedFunc(maps.Values(ranker.byKey), func(first, second *raceCandidates) int {
 		a, b := &first.races[0], &second.races[0]
@@ -171,18 +200,18 @@ func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit in
 	for len(ranked) > 0 && (limit <= 0 || len(races) < limit) {
 		batch := ranked
 		if limit > 0 {
-			batch = ranked[:min(len(ranked), 2*limit)]
+			batch = ranked[:min(len(ranked), limit)]
 		}
 		if err := ranker.addUnorderedConflicts(ctx, processIndexes, batch); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		confirmed, examinedCount, err := a.confirmRaces(ctx, batch, limit-len(races))
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		races, ranked = append(races, confirmed...), ranked[examinedCount:]
 	}
-	return races, len(ranked), nil
+	return &RaceList{races, len(ranked), len(processIndexes)}, nil
 }
 
 // addUnorderedConflicts searches all conflicts of each key whose best ones are ordered by
@@ -195,7 +224,9 @@ func (r *raceRanker) addUnorderedConflicts(ctx context.Context, processIndexes [
 		if err != nil {
 			return err
 		}
-		if isOrdered && candidates.count > len(candidates.races) {
+		if !isOrdered {
+			candidates.races = candidates.races[:1] // the others would only cost the reading of their processes
+		} else if candidates.count > len(candidates.races) {
 			undecided[raceKey{best.Channel, best.Key}] = candidates
 		}
 	}

@@ -8,28 +8,18 @@ import (
 	"reprise/internal/causal"
 )
 
-// rewindSession starts a new replay and runs it until each process has entered at most the
+// rewindSession replaces the replay by one in which each process has entered at most the
 // access in enteredCounts, which is indexed by process.
-//
-// A process's state depends only on its own log, so any schedule that ends at a consistent
-// cut reaches the same state. The processes therefore run there without gates, in parallel,
-// instead of handing off at every edge. The gates after the cut stay in force.
-// See journal/going-back.md.
 func (p *Player) rewindSession(ctx context.Context, enteredCounts []uint64) error {
-	enteredCounts = findConsistentCut(p.plan, p.selected, enteredCounts)
-	plan := &causal.Plan{Gates: make([][]causal.Gate, len(p.processes))}
-	for _, processIndex := range p.selected {
-		plan.Gates[processIndex] = slices.DeleteFunc(slices.Clone(p.plan.Gates[processIndex]), func(gate causal.Gate) bool {
-			return isGatePassed(gate, enteredCounts[processIndex])
-		})
+	cut := findConsistentCut(p.plan, p.selected, enteredCounts)
+	isRestored, err := p.restoreCheckpoint(ctx, cut)
+	if err == nil && !isRestored {
+		err = p.restartSession(ctx, cut)
 	}
-	err := p.restartSession(ctx, plan, enteredCounts)
-	isShort := func(processIndex int) bool {
-		return p.statuses[processIndex].EnteredCount < enteredCounts[processIndex]
-	}
-	if err != nil || slices.ContainsFunc(p.selected, isShort) {
-		// Short of the cut, the state may be one that the gates forbid.
-		return errors.Join(err, p.restartSession(context.WithoutCancel(ctx), p.plan, nil))
+	isBeforeCut := func(processIndex int) bool { return p.statuses[processIndex].EnteredCount < cut[processIndex] }
+	if err != nil || slices.ContainsFunc(p.selected, isBeforeCut) {
+		// Before the cut, the state may be one that the gates forbid.
+		return errors.Join(err, p.restartSession(context.WithoutCancel(ctx), nil))
 	}
 	return nil
 }
@@ -67,7 +57,7 @@ func (p *Player) listEnteredCounts() []uint64 {
 	return enteredCounts
 }
 
-// rewindBefore starts a new replay and runs it to a cut that precedes the targets.
+// rewindBefore returns the replay to a cut that precedes the targets.
 func (p *Player) rewindBefore(ctx context.Context, earliest target, targets []target) error {
 	enteredCounts := p.listEnteredCounts()
 	_, err := mapProcesses(ctx, p.selected, func(ctx context.Context, processIndex int) (*Mark, error) {

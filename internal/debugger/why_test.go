@@ -217,12 +217,12 @@ func TestRacesLeaveOutOrderedConflictsAndRankTheCauseFirst(t *testing.T) {
 	addLostUpdate(a, b, "vlan/12")
 	audit.readKey("vlan/12", "from-b")
 	audit.ExitProcess(1)
-	races, remainingCount, err := newTestAnalyzer(t, log).ListRaces(t.Context(), listAllProcesses(log), 10)
-	if err != nil || remainingCount != 0 {
-		t.Fatalf("%d keys remain, error %v", remainingCount, err)
+	list := requireValue(newTestAnalyzer(t, log).ListRaces(t.Context(), nil, 10))
+	if list.RemainingCount != 0 {
+		t.Fatalf("%d keys remain", list.RemainingCount)
 	}
 	var lines []string
-	for _, race := range races {
+	for _, race := range list.Races {
 		lines = append(lines, race.Key+" "+race.Relevance)
 	}
 	requireLines(t, lines, "vlan/12 cause", "harmless none")
@@ -244,9 +244,9 @@ func TestRacesFindOneUnorderedConflictAmongManyOrdered(t *testing.T) {
 		b.ReceivePayload(5, "written")
 		b.readKey("k", fmt.Sprint("value-", index))
 	}
-	races, _, err := newTestAnalyzer(t, log).ListRaces(t.Context(), listAllProcesses(log), 0)
-	if err != nil || len(races) != 1 || !strings.Contains(races[0].First.Text, "unannounced") {
-		t.Errorf("races are %+v with error %v, expected the unannounced write", races, err)
+	races := requireValue(newTestAnalyzer(t, log).ListRaces(t.Context(), nil, 0)).Races
+	if len(races) != 1 || !strings.Contains(races[0].First.Text, "unannounced") {
+		t.Errorf("races are %+v, expected the unannounced write", races)
 	}
 }
 

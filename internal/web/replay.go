@@ -67,7 +67,9 @@ func (s *Server) preparePlayer(ctx context.Context, processIndexes []int) (err e
 			return err
 		}
 	}
-	s.player, err = s.analyzer.NewPlayer(ctx, processIndexes)
+	if s.player, err = s.analyzer.NewPlayer(ctx, processIndexes); err == nil {
+		s.player.EnableCheckpoints()
+	}
 	return err
 }
 

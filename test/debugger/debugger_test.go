@@ -39,6 +39,7 @@ func TestIncidents(t *testing.T) {
 		"JSONFields":                       testJSONFields,
 		"BadArguments":                     testBadArguments,
 		"NextStopsAtAGap":                  testNextStopsAtAGap,
+		"GoingBackFromACheckpoint":         testGoingBackFromACheckpoint,
 		"Terminal":                         testTerminal,
 		"RecordedBytesStayTextAndSecretsStayMasked": testRecordedBytesStayTextAndSecretsStayMasked,
 	} {

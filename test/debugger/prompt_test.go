@@ -1,9 +1,11 @@
 package debugger_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -101,4 +103,25 @@ func testTerminal(t *testing.T, cluster *testcluster.Cluster) {
 	if result := testcluster.CaptureResult(t, cluster.NewProgramCommand("expect", "-c", script)); result.ExitStatus != 0 || strings.Contains(result.Stdout+result.Stderr, "error") {
 		t.Errorf("exit status %d:\n%s%s", result.ExitStatus, result.Stdout, result.Stderr)
 	}
+}
+
+const longScript = `import os
+null = os.open("/dev/null", os.O_WRONLY)
+for index in range(22000):
+    os.write(null if index % 100 else 1, b"\n")
+`
+
+// The pipeline is long enough for checkpoints, and goes back more often than there are checkpoints.
+func testGoingBackFromACheckpoint(t *testing.T, cluster *testcluster.Cluster) {
+	cluster.RequireSuccess("record", "--run", "long", "--name", "sh", "--", "/bin/sh", "-c", `/usr/bin/python3 -c "$0" | while read -r line; do :; done`, longScript)
+	outputs := runPrompt(t, cluster, "long", "goto sh/1:21000", "ps", "print index", "rs", "print index", "rs 4", "print index",
+		"goto sh/1:21000", "ps", "goto sh/1:1000", "back", "ps", "continue")
+	if outputs[1] != outputs[8] || outputs[1] != outputs[11] {
+		t.Errorf("the cuts are:\n%s--\n%s--\n%s", outputs[1], outputs[8], outputs[11])
+	}
+	first, err := strconv.Atoi(strings.TrimSpace(outputs[2]))
+	if actual, expected := outputs[4]+outputs[6], fmt.Sprintf("%d\n%d\n", first-1, first-5); err != nil || actual != expected {
+		t.Errorf("index is %q after %q, expected %q", actual, outputs[2], expected)
+	}
+	requireContains(t, outputs[12], "exited with 0")
 }
