@@ -61,3 +61,27 @@ func BenchmarkReadTinySegments(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N)*segmentCount/b.Elapsed().Seconds(), "segments/s")
 }
+
+// BenchmarkListAfterExpiry lists one run after 10,000 others were removed.
+func BenchmarkListAfterExpiry(b *testing.B) {
+	cluster := storetest.Start(b)
+	client := cluster.NewClient(pki.RoleAdmin)
+	var writes errgroup.Group
+	writes.SetLimit(64)
+	for index := range 10001 {
+		writes.Go(func() error {
+			run := fmt.Sprint("run", index)
+			if err := client.PutRecord(b.Context(), run, "record", nil); err != nil || index == 0 {
+				return err
+			}
+			return client.Remove(b.Context(), run)
+		})
+	}
+	requireSuccess(b, writes.Wait())
+	cluster.WaitUntilReplicated()
+	for b.Loop() {
+		if runs, _, err := client.ListRuns(b.Context()); err != nil || len(runs) != 1 {
+			b.Fatalf("listed %d runs, %v", len(runs), err)
+		}
+	}
+}

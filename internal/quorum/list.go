@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/object"
 	"reprise/internal/storerpc"
 )
+
+var errRestarted = errors.New("store restarted during the listing")
 
 // Object is a listed object: the longest copy that any store reported.
 type Object struct {
@@ -161,14 +165,58 @@ func (c *Client) collectListings(ctx context.Context, group *group, request stor
 			break
 		}
 	}
-	if len(listings) == 0 {
+	var completed []listing
+	for _, answer := range listings {
+		var err error
+		if answer.omitsRuns {
+			err = c.addOmittedTombstones(ctx, &answer, listings)
+		}
+		if failures = append(failures, err); err == nil {
+			completed = append(completed, answer)
+		}
+	}
+	if len(completed) == 0 {
 		return nil, fmt.Errorf("list runs: %w", joinErrors(failures))
 	}
-	return listings, nil
+	return completed, nil
+}
+
+// addOmittedTombstones asks a store for its tombstones of the runs that only other
+// stores listed. Those may have missed a removal, or have an old disk.
+func (c *Client) addOmittedTombstones(ctx context.Context, target *listing, listings []listing) error {
+	runs := map[string]bool{}
+	for _, other := range listings {
+		for _, listed := range other.objects {
+			runs[listed.Run] = true
+		}
+	}
+	for _, listed := range target.objects {
+		delete(runs, listed.Run)
+	}
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(uploadConcurrency)
+	target.objects = slices.Clone(target.objects) // listings shares them
+	var mutex sync.Mutex
+	for _, run := range slices.Sorted(maps.Keys(runs)) {
+		requests.Go(func() error {
+			firstTombstone := object.Key{Run: run, Kind: object.KindTombstone}
+			found, err := c.listMember(ctx, target.member, storerpc.Request{Method: storerpc.MethodList, Run: run, Key: firstTombstone})
+			if err == nil && found.view.Own != target.view.Own {
+				err = errRestarted
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			target.objects = append(target.objects, found.objects...)
+			return err
+		})
+	}
+	err := requests.Wait()
+	slices.SortFunc(target.objects, func(a, b storerpc.Listed) int { return a.Compare(b.Key) })
+	return target.member.wrapError(err)
 }
 
 func (c *Client) listMember(ctx context.Context, member *member, request storerpc.Request) (listing, error) {
-	result := listing{storeName: member.name}
+	result := listing{member: member}
 	for {
 		page := request
 		response, err := c.callMember(ctx, member, &page)
@@ -178,11 +226,12 @@ func (c *Client) listMember(ctx context.Context, member *member, request storerp
 		if result.view.Own == 0 {
 			result.view, result.isCaughtUp = response.View, response.IsCaughtUp
 		} else if result.view.Own != response.View.Own {
-			return listing{}, errors.New("store restarted during the listing")
+			return listing{}, errRestarted
 		}
 		if response.View != result.view { // the view confirms the objects only if it held throughout
 			result.view.Peers = [2]uint64{}
 		}
+		result.omitsRuns = result.omitsRuns || response.Size > 0
 		result.objects = append(result.objects, response.Objects...)
 		if !response.HasMore || len(response.Objects) == 0 {
 			return result, nil

@@ -11,7 +11,8 @@ import (
 
 // listing is one store's answer, sorted by key.
 type listing struct {
-	storeName  string
+	member     *member
+	omitsRuns  bool // that have only tombstones
 	view       storerpc.View
 	isCaughtUp bool
 	objects    []storerpc.Listed
@@ -96,7 +97,7 @@ func mergeCopies(copies []reportedCopy, isQuorum func(first, second storerpc.Vie
 	merged := Object{Info: selected.Info}
 	copies = slices.DeleteFunc(copies, func(c reportedCopy) bool { return c.Position != selected.Position })
 	for index, holder := range copies {
-		merged.Stores = append(merged.Stores, holder.source.storeName)
+		merged.Stores = append(merged.Stores, holder.source.member.name)
 		if !merged.hasData && holder.HasData && (Position{}).Advance(object.Entry{Data: holder.Data, IsFinal: true}) == merged.Position {
 			merged.Data, merged.hasData = holder.Data, true
 		}

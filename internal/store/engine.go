@@ -34,6 +34,8 @@ type engine struct {
 
 	mutex sync.Mutex
 	runs  map[string]map[object.Key]*objectFile // blobs and revocations are in run ""
+	// liveCounts has the number of objects other than tombstones in each run that has any.
+	liveCounts map[string]int
 	// changes holds objects in the order of their latest change, with stale elements.
 	changes        []change
 	changeSequence uint64
@@ -97,6 +99,7 @@ func newEngine(store *Store) *engine {
 	e := &engine{
 		Store:          store,
 		runs:           map[string]map[object.Key]*objectFile{},
+		liveCounts:     map[string]int{},
 		removals:       object.Removals{},
 		blobReferences: map[object.Hash]int{},
 		missingBlobs:   map[object.Hash]struct{}{},
@@ -146,6 +149,21 @@ func (e *engine) addFileLocked(file *objectFile) {
 	}
 	e.runs[file.key.Run][file.key] = file
 	e.incomplete[file] = struct{}{}
+	if file.key.Kind != object.KindTombstone {
+		e.liveCounts[file.key.Run]++
+	}
+}
+
+func (e *engine) dropFileLocked(file *objectFile) {
+	run := file.key.Run
+	if delete(e.runs[run], file.key); len(e.runs[run]) == 0 {
+		delete(e.runs, run)
+	}
+	if file.key.Kind != object.KindTombstone {
+		if e.liveCounts[run]--; e.liveCounts[run] == 0 {
+			delete(e.liveCounts, run)
+		}
+	}
 }
 
 // publishPosition makes a durable position visible to readers and peers.

@@ -79,7 +79,8 @@ func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Respo
 	runs := []string{request.Run}
 	if request.Run == "" {
 		e.mutex.Lock()
-		runs = slices.Collect(maps.Keys(e.runs))
+		runs = slices.Collect(maps.Keys(e.liveCounts))
+		response.Size = uint64(len(e.runs) - len(runs))
 		e.mutex.Unlock()
 		runs = slices.DeleteFunc(runs, func(run string) bool { return run == "" || run < request.Key.Run })
 		slices.Sort(runs)

@@ -147,9 +147,7 @@ func (e *engine) removeFile(file *objectFile, isRemovable func() bool) {
 		e.logger.Warn("cannot delete object file", "error", err)
 	}
 	e.mutex.Lock()
-	if delete(e.runs[file.key.Run], file.key); len(e.runs[file.key.Run]) == 0 {
-		delete(e.runs, file.key.Run)
-	}
+	e.dropFileLocked(file)
 	e.mutex.Unlock()
 	_ = e.changeReferences(file, linkData, -1)
 }

@@ -31,7 +31,8 @@ const (
 	// MethodReadMetadata is MethodRead with the data of each entry replaced by its size and hash.
 	MethodReadMetadata
 	// MethodList returns the objects of Run, or of all runs, that follow Key. It
-	// includes the data of tombstones, and of records that match Prefixes.
+	// includes the data of tombstones, and of records that match Prefixes. A listing
+	// of all runs omits those that have only tombstones, and counts them in Size.
 	MethodList
 	// MethodListChanges returns the objects that changed after Cursor, but
 	// only if the response's View names the caller's Incarnation.
