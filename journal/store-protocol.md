@@ -40,3 +40,17 @@ Ignoring incarnations first failed at seed 147, too slow under the race detector
 disk losses to one store, and the three weakened protocols each failed within 40 such schedules in four trials.
 
 After these fixes seeds 1 to 100,800 passed, in 26 minutes of CPU time.
+
+## A second review
+
+Reading the code against the one-object model found no fault in the pairing rule. It found these:
+
+| Finding | Outcome |
+|---|---|
+| "All three answered" assumed one instant. A can answer from an empty disk and catch up, and B can then lose its disk and answer the same request: a verified listing without saved data. The model has one disk loss, and the simulation's checker gets its answers at one instant, so neither can show it | Fixed: the same three incarnations must answer twice |
+| `revoke` returned after two confirmations, and the third store kept serving the client (found by the fault tests) | Fixed: it waits for all |
+| Clients, and peers that pull, accepted a revoked store as a server | Fixed: a client asks the other two, which costs two more handshakes for each store |
+| Every listing read every tombstone ever written | Fixed: runs that have only tombstones are omitted, and fetched only if another store lists them. Without that second step the simulation revives a run at seed 11 |
+| Tombstones are never deleted | Kept. No age is safe while a disk of any age may return, and an expired run may hold secrets |
+| `pin` keeps failing after an interrupted expiry | Kept, with a message that says what holds. A pin cannot tell a dead expirer from a paused one. I designed a fence (stores that hold the pin refuse the tombstone, and all three must answer), but a tombstone on a detached disk still comes back and beats a confirmed pin. Voiding it then can show a partly removed run as whole. Neither was built |
+| A new script can be confirmed a link that a concurrent expiry of the same run name then removes | Kept and documented. Unique link names would fix it, at one link for each host instead of one for each run |
