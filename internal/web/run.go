@@ -15,10 +15,11 @@ type runResponse struct {
 	Name  string `json:"name"`
 	Start string `json:"start"`
 	// TimeOfDay is the start of the run in milliseconds since the server's midnight.
-	TimeOfDay  float64             `json:"timeOfDay"`
-	Duration   float64             `json:"duration"`
-	Processes  []processResponse   `json:"processes"`
-	Components []componentResponse `json:"components"`
+	TimeOfDay   float64             `json:"timeOfDay"`
+	Duration    float64             `json:"duration"`
+	AccessCount uint64              `json:"accessCount"`
+	Processes   []processResponse   `json:"processes"`
+	Components  []componentResponse `json:"components"`
 }
 
 type processResponse struct {
@@ -55,6 +56,7 @@ func (s *Server) getRun(context.Context, *query) (any, error) {
 	for _, index := range s.selected {
 		process := &s.analyzer.ListProcesses()[index]
 		start, end := s.analyzer.GetTimeSpan(index)
+		response.AccessCount += process.AccessCount
 		response.Processes = append(response.Processes, processResponse{
 			Index: index, Script: s.analyzer.GetScriptIndex(index), Name: s.analyzer.GetProcessName(index), Host: display.Escape(process.Script.Host),
 			Start: s.getOffset(start), End: s.getOffset(end), Status: display.FormatWaitStatus(process.WaitStatus),
@@ -153,7 +155,7 @@ type matchResponse struct {
 	Text     string  `json:"text"`
 }
 
-// getMatches searches for literal text, ignoring case.
+// getMatches searches the given processes, or else all, for literal text, ignoring case.
 func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error) {
 	const maxMatchCount, maxCountPerProcess, maxTextLength = 200, 50, 1024
 	text := parameters.getText("text")
@@ -161,7 +163,13 @@ func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error)
 	if err != nil || text == "" || len(text) > maxTextLength {
 		return nil, fmt.Errorf("%w: text has %d bytes, expected 1 to %d bytes of UTF-8", errInvalidParameter, len(text), maxTextLength)
 	}
-	matches, err := s.analyzer.Search(ctx, debugger.SearchOptions{Pattern: pattern, Processes: s.selected, MaxCount: maxCountPerProcess})
+	processIndexes := parameters.getProcesses("processes")
+	if parameters.err != nil {
+		return nil, parameters.err
+	} else if len(processIndexes) == 0 {
+		processIndexes = s.selected
+	}
+	matches, err := s.analyzer.Search(ctx, debugger.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxCountPerProcess})
 	response := []matchResponse{}
 	for _, match := range matches[:min(len(matches), maxMatchCount)] {
 		response = append(response, matchResponse{match.ProcessIndex, match.Access, s.analyzer.FormatAccess(match.ProcessIndex, match.Access),

@@ -53,8 +53,8 @@ export class Diagram {
     this.window.edges.forEach((edge) => this.#drawEdge(edge));
     marks.filter((mark) => mark.channel).forEach((mark) => this.#drawRequest(mark));
     this.#addStepLabels(marks, labels);
-    labels.drawLabels();
     this.#drawCut(lanes);
+    labels.drawLabels();
     this.#drawHeaders(lanes);
     this.#drawAxis();
   }

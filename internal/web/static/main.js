@@ -7,6 +7,8 @@ import { Viewport, formatDuration } from "./viewport.js";
 
 const PLAY_INTERVAL_MILLISECONDS = 250;
 const PIXELS_PER_BIN = 4;
+// Searching more takes many seconds, so only the visible lanes of a larger run are searched.
+const MAX_SEARCHED_ACCESS_COUNT = 10e6;
 
 const getElement = (id) => document.getElementById(id);
 const canvas = getElement("diagram");
@@ -148,8 +150,10 @@ function exportWindow() {
 // The exact name of a process or component scrolls to its lane. Other text is searched for in the payloads.
 function searchRun(text) {
   const lane = viewport.lanes.find(({ process, component }) => (process ?? component).name === text.trim());
-  if (!lane) return runTask("Searching every payload", async () => showMatches(text && await fetchJSON("search", { text }), selectAccess));
-  return moveDiagram(0, lane.position * viewport.getLaneHeight() - viewport.scrollTop);
+  if (lane) return moveDiagram(0, lane.position * viewport.getLaneHeight() - viewport.scrollTop);
+  const isLarge = viewport.run.accessCount > MAX_SEARCHED_ACCESS_COUNT;
+  const [processes, scope] = isLarge ? [viewport.listVisibleProcesses(), "the visible lanes"] : [[], "the run"];
+  return runTask(`Searching ${scope}`, async () => showMatches(text && await fetchJSON("search", { text, processes }), scope, selectAccess));
 }
 
 function showTooltip(event) {

@@ -61,9 +61,9 @@ export function showAccess(detail, actions) {
   ] : []);
 }
 
-export function showMatches(matches, onSelect) {
+export function showMatches(matches, scope, onSelect) {
   showPanel("search-panel", ...matches ? [
-    createElement("h2", "", matches.length ? "First matches" : "No payload matches"),
+    createElement("h2", "", `${matches.length ? "First matches" : "No payload matches"} in ${scope}`),
     ...matches.map((match) => createButton("card", () => onSelect(match), createElement("strong", "", match.location), createElement("div", "code", match.text))),
   ] : []);
 }
@@ -74,5 +74,5 @@ export function showReplayStop(stop) {
   showPanel("replay-panel",
     createElement("h2", "", stop.hasEnded ? "The replay has ended" : "Replay"),
     ...positions.map((position) => createElement("div", position.process === stop.current ? "" : "muted", position.description)),
-    stop.stack.length && createElement("p", "code", stop.stack.join("\n")));
+    ...stop.stack.map((frame) => createElement("div", "code frame", frame)));
 }
