@@ -35,7 +35,9 @@ func (s *scanner) addConnection(connection *traffic.Connection) {
 	if !slices.Contains(usage.endpoints, connection.Endpoint) {
 		usage.endpoints = append(usage.endpoints, connection.Endpoint)
 	}
-	usage.connectionCount++
+	if !connection.IsSecondary {
+		usage.connectionCount++
+	}
 	usage.requestCount += connection.RequestCount
 	name := connection.Statistics.Protocol
 	usage.statistics[name] = addStatistics(usage.statistics[name], connection.Statistics)

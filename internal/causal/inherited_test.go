@@ -31,8 +31,8 @@ func TestReplyReceivedByChild(t *testing.T) {
 	other.addCommand("overwrite", 40, 50, "SET k w", okReply)
 	s.requireEdges(t, "set -> get write_read proven", "fork -> start fork_start recorded", "get -> reply request_reply likely", "get -> overwrite read_write likely")
 	component := openIndex(t, s.Log, s.config).ListComponents()[0]
-	if component.RequestCount != 3 || component.Statistics.Protocol != "redis" || component.Statistics.UndecodedSize != 0 {
-		t.Errorf("component is %+v, expected 3 decoded Redis requests", component)
+	if component.ConnectionCount != 2 || component.RequestCount != 3 || component.Statistics.Protocol != "redis" || component.Statistics.UndecodedSize != 0 {
+		t.Errorf("component is %+v, expected 3 decoded Redis requests on 2 connections", component)
 	}
 }
 

@@ -69,6 +69,8 @@ type Connection struct {
 	Local    descriptor.Address
 	// IsTLS is true if the requests are the plaintext of a TLS session.
 	IsTLS bool
+	// IsSecondary is true if processes share the socket, and another one reports it and its Statistics.
+	IsSecondary bool
 	// RequestCount and Statistics are final when Handler.OnClose is called.
 	RequestCount int64
 	Statistics   decode.Statistics

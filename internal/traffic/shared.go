@@ -82,7 +82,8 @@ func (d *Decoder) emitShared(description *descriptor.Description, accessNumber u
 	if cursor == nil {
 		shared := d.family.connections[description.ID]
 		cursor = &sharedCursor{d.newConnection(description, description.Remote), shared.requests[d.processIndex]}
-		if cursor.connection.Statistics.Protocol = shared.statistics.Protocol; shared.firstProcess == d.processIndex {
+		cursor.connection.Statistics.Protocol, cursor.connection.IsSecondary = shared.statistics.Protocol, shared.firstProcess != d.processIndex
+		if !cursor.connection.IsSecondary {
 			cursor.connection.Statistics = shared.statistics
 		}
 		d.sharedCursors[description.ID] = cursor
