@@ -11,8 +11,9 @@ const (
 	maxBacktrackCount = 4096
 	// maxBacktrackDistance is the number of steps that backtracking may undo.
 	maxBacktrackDistance = 1024
-	// maxStrictDistance replaces it while the search ignores the clock error.
-	maxStrictDistance = 64
+	// These replace the two bounds while the search ignores the clock error. They leave the rest
+	// of the backtracks to the search that uses it.
+	maxStrictDistance, maxStrictCount = 64, maxBacktrackCount / 2
 	// maxForcedShare is the number of operations per forced step below which a model is dropped.
 	maxForcedShare = 100
 )
@@ -113,18 +114,18 @@ func (o *Orderer) runSearch() (forcedCount int) {
 			backtrackCount = max(backtrackCount-progress*backtracksPerStep, 0)
 			s.saveDeepest()
 		}
-		maxDistance := maxBacktrackDistance
+		maxDistance, maxCount := maxBacktrackDistance, maxBacktrackCount
 		if canRelax {
-			maxDistance = maxStrictDistance
+			maxDistance, maxCount = maxStrictDistance, maxStrictCount
 		}
-		if last := len(s.choices) - 1; last >= 0 && backtrackCount < maxBacktrackCount && len(s.deepest)-s.choices[last].orderSize <= maxDistance {
+		if last := len(s.choices) - 1; last >= 0 && backtrackCount < maxCount && len(s.deepest)-s.choices[last].orderSize <= maxDistance {
 			s.undoSteps(s.choices[last])
 			firstOption, backtrackCount, s.choices = s.choices[last].nextOption, backtrackCount+1, s.choices[:last]
 			continue
 		}
 		if canRelax {
 			s.relaxClock()
-			backtrackCount, firstOption = 0, 0
+			firstOption = 0
 			continue
 		}
 		o.restoreDeepest()
