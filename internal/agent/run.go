@@ -22,8 +22,9 @@ const (
 	maxBatchBlobCount = 1024
 	// clockSampleInterval is the time between two sets of samples in a stream. A new script also gets one.
 	clockSampleInterval = 2 * time.Second
-	// runLinger is how long the streams of a run without scripts stay open for the next one.
-	runLinger = time.Minute
+	// runLinger is how long the streams of a run without scripts stay open for the next one. By
+	// default each script is a run, and every open run costs memory and a share of each pass.
+	runLinger = 3 * time.Second
 )
 
 // run is the part of a run that executes on this host.
