@@ -149,3 +149,6 @@ func CanMount(directory string) bool {
 	fleet := &Fleet{}
 	return fleet.mountSmallDisk(directory, 1<<20) == nil && syscall.Unmount(directory, 0) == nil
 }
+
+// GetAgentPID returns the process ID of the running agent.
+func (f *Fleet) GetAgentPID() int { return f.agent.process.Process.Pid }

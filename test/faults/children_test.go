@@ -1,0 +1,39 @@
+package faults
+
+import (
+	"strconv"
+	"syscall"
+	"testing"
+
+	"reprise/testbed/driver"
+	"reprise/testbed/faultcheck"
+)
+
+// The script itself freezes the agent, so its ring fills while the host stays up.
+func TestChildrenOfAFullRingAreOverflowGaps(t *testing.T) {
+	t.Parallel()
+	fleet, err := faultcheck.StartFleet(t.Context(), faultcheck.FleetOptions{Binary: binaryPath, Directory: t.TempDir(),
+		AgentSettings: "admission_timeout = \"1m\"\nring_quota = \"1MiB\""})
+	t.Cleanup(func() { requireNoError(t, fleet.Close()) })
+	requireNoError(t, err)
+	script := driver.Command{Arguments: []string{"sh", "-c", "kill -STOP $0; for i in $(seq 100); do /bin/true; done", strconv.Itoa(fleet.GetAgentPID())}}
+	_, err = fleet.GetHost().NewRecordCommand("forks", "parent", script).RunSuccessfully(t.Context())
+	requireNoError(t, err)
+	requireNoError(t, syscall.Kill(fleet.GetAgentPID(), syscall.SIGCONT))
+	requireNoError(t, fleet.WaitUntilSaved(t.Context()))
+
+	rows, err := driver.Query[driver.DumpRow](t.Context(), fleet.Admin, "dump", "forks")
+	requireNoError(t, err)
+	gapCounts := map[string]int{}
+	for _, row := range rows {
+		if row.Gap != "" {
+			gapCounts[row.Gap]++
+		}
+	}
+	if len(gapCounts) != 1 || gapCounts["overflow"] == 0 {
+		t.Errorf("gaps are %v, expected only overflow", gapCounts)
+	}
+	if result := runReprise(t, fleet.Admin, "replay", "forks"); result.ExitStatus != driver.ExitGap {
+		t.Errorf("replay: %+v, expected exit status %d", result, driver.ExitGap)
+	}
+}
