@@ -49,7 +49,7 @@ static void prepare_process(struct record_thread *parent, struct record_thread *
   struct chunk_header *chunk = parent_chunk == &parent->process->private_chunk ? NULL : wait_for_chunk(parent->process);
   if (!chunk) chunk = &process->private_chunk, ADD(ring->lost_process_count, 1);
   uint32_t number = ADD(ring->process_count, 1);
-  parent->child_number = chunk == &process->private_chunk ? 0 : number;  // a fork without a number marks an unrecorded child
+  parent->child_number = chunk == &process->private_chunk ? 0 : number; // a fork without a number marks an unrecorded child
   *chunk = (struct chunk_header){.process = number, .parent_process = parent_chunk->process, .first_record_offset = NO_RECORD, .exit_status = -1};
   STORE(chunk->state, CHUNK_OPEN);
   attach_chunk(process, chunk);

@@ -10,6 +10,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"reprise/internal/display"
+	"reprise/internal/version"
 )
 
 // Exit statuses of every command except record, which exits as env(1) does.
@@ -60,6 +63,7 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:               "reprise",
 		Short:             "Record fleets of scripts and replay any subset of them",
+		Version:           version.GetVersion(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		DisableAutoGenTag: true,
@@ -113,10 +117,11 @@ func Execute(arguments []string) int {
 		classified = &exitError{status: exitUsage, cause: err}
 	}
 	if classified.cause != nil {
-		fmt.Fprintf(os.Stderr, "reprise: %v\n", err)
+		// An error may quote recorded paths.
+		fmt.Fprintf(os.Stderr, "reprise: %s\n", (&display.Formatter{Reveal: true}).FormatLines(err.Error()))
 	}
 	if classified.status == exitUsage {
-		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		fmt.Fprintf(os.Stderr, "Usage: %s\nRun '%s --help' for more.\n", command.UseLine(), command.CommandPath())
 	}
 	return classified.status
 }

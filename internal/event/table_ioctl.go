@@ -12,8 +12,8 @@ const (
 
 func init() {
 	defineMultiplexed(unix.SYS_IOCTL, "ioctl", 1, ^uint32(0))
+	defineFileControls() // the shim searches in this order, and Python sets FIONBIO twice per request
 	defineTerminalControls()
-	defineFileControls()
 	defineNetworkControls()
 }
 

@@ -74,7 +74,7 @@ func (f OutputFiles) Close() (err error) {
 
 // Console shows the scripts' output on the replay's own streams. If several scripts
 // run, each line is tagged with its script. Lines are masked and escaped, except that
-// a single script's output goes to a file or a pipe unchanged.
+// a single script's output goes unchanged to a file, and with Reveal to a pipe.
 type Console struct {
 	outputs   map[descriptor.Stream]io.Writer
 	processes []event.Process
@@ -98,11 +98,21 @@ func isTerminal(output io.Writer) bool {
 	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
+// isExact reports whether output gets the recorded bytes. A pipe may end at a pager.
+func (c *Console) isExact(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if c.isTagged || !isFile || isTerminal(file) {
+		return false
+	}
+	status, err := file.Stat()
+	return c.formatter.Reveal || err == nil && status.Mode().IsRegular()
+}
+
 // WriteOutput is a replay.Options.WriteOutput.
 func (c *Console) WriteOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isTagged && !isTerminal(c.outputs[stream]) {
+	if c.isExact(c.outputs[stream]) {
 		_, err := c.outputs[stream].Write(content)
 		return err
 	}
@@ -123,7 +133,11 @@ func (c *Console) writeLines(key streamKey, content []byte) error {
 		if c.isTagged {
 			text.WriteString("[" + display.Escape(c.processes[key.scriptIndex].Name) + "] ")
 		}
-		text.WriteString(c.formatter.FormatText(strings.TrimRight(string(line), "\r\n")) + "\n")
+		columns := strings.Split(string(c.formatter.MaskBytes(bytes.TrimRight(line, "\r\n"))), "\t")
+		for index, column := range columns {
+			columns[index] = display.Escape(column)
+		}
+		text.WriteString(strings.Join(columns, "\t") + "\n")
 	}
 	_, err := io.WriteString(c.outputs[key.stream], text.String())
 	return err

@@ -14,6 +14,7 @@ import (
 // Summary is the last line of `replay --json`.
 type Summary struct {
 	Status            replay.Status    `json:"status"`
+	IsStopped         bool             `json:"stopped,omitempty"` // --until ended the replay early
 	RecordedEdgeCount int              `json:"recorded_edge_count"`
 	InferredEdgeCount int              `json:"inferred_edge_count"`
 	Processes         []ProcessSummary `json:"processes"`
@@ -65,6 +66,9 @@ type Gap struct {
 func NewSummary(log event.Log, options *replay.Options, result *replay.Result, formatter *display.Formatter) *Summary {
 	processes := log.ListProcesses()
 	summary := &Summary{Status: result.Status, RecordedEdgeCount: options.Plan.RecordedEdgeCount, InferredEdgeCount: options.Plan.InferredEdgeCount, Gaps: []Gap{}}
+	if result.Status == replay.StatusStopped {
+		summary.Status, summary.IsStopped = replay.StatusReproduced, true
+	}
 	haltingGaps := map[int]event.Gap{}
 	for _, status := range result.Processes {
 		process := &processes[status.Process]
@@ -162,7 +166,10 @@ func (s *Summary) WriteText(output io.Writer) error {
 			text.WriteString("  The process had passed a concurrent_threads gap, which is the likely cause.\n")
 		}
 	} else {
-		headline := map[replay.Status]string{replay.StatusReproduced: "reproduced", replay.StatusGap: "halted at a gap after", replay.StatusStopped: "stopped after"}[s.Status]
+		headline := map[replay.Status]string{replay.StatusReproduced: "reproduced", replay.StatusGap: "halted at a gap after"}[s.Status]
+		if s.IsStopped {
+			headline = "stopped after"
+		}
 		fmt.Fprintf(&text, "reprise: %s %s of %s, ordered by %d recorded and %d inferred edges\n", headline,
 			display.FormatCount(accessCount, "access", "accesses"), display.FormatCount(len(s.Processes), "process", "processes"), s.RecordedEdgeCount, s.InferredEdgeCount)
 	}
