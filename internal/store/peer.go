@@ -41,6 +41,8 @@ type peer struct {
 	pullWakeup     signal
 	// isCaughtUp is set once this store has all that the peer had when it learned of this incarnation.
 	isCaughtUp atomic.Bool
+	// hasRepairedLink means that blobs may be missing although nothing has changed on the peer.
+	hasRepairedLink atomic.Bool
 
 	mutex     sync.Mutex
 	requested map[object.Key]struct{} // objects for which a writer is waiting
@@ -169,6 +171,7 @@ func (p *peer) pullBacklog() error {
 	var firstErr error
 	for phase := range phaseCount {
 		if phase == phaseBlobs {
+			p.backlog.checkBlobs = p.hasRepairedLink.Swap(false) || p.backlog.checkBlobs
 			p.backlog.addMissingBlobs(e.listMissingBlobs, !p.isCaughtUp.Load())
 		}
 		isReachable, err := p.pullItems(p.backlog.takeDue(phase, requested, time.Now()))

@@ -56,6 +56,11 @@ func (e *engine) runRepair() {
 			delete(e.suspects, file)
 			e.mutex.Unlock()
 			_ = e.applyContent(file) // a failure makes it a suspect again
+			if file.key.Kind == object.KindLink {
+				for _, peer := range e.peers {
+					peer.hasRepairedLink.Store(true)
+				}
+			}
 		}
 		return isDone
 	})
