@@ -34,6 +34,8 @@ Spinning fell to 29,000/s with 400 processes on 32 cores, so scripts spin only w
 - **A gap stops one process, a divergence stops all.** The failure is usually at the tail, so the other scripts run as far as their
   gates allow.
 
+Since then, scripts run ahead of their gates by default: see [replay-scale.md](replay-scale.md).
+
 ## What failed
 
 - After a divergence the poller made one more pass before sleeping, and the verifier went on to the next queued check. A test that
