@@ -42,8 +42,45 @@ edges allow, and compares every reply.
   left the rate near 1%. Tracing showed the search giving up after as few as one dead end. A read that only saw that the key existed
   (`SETNX` returning 0) was postponed behind one write and never tried again before another. Such reads are now ordinary choices.
 - Linking the n-th pop of a repeated element to its n-th push contradicted the linearization and made a cycle. Those edges now come from the search.
-- One history in 6,000 remains. On two hosts, each key's order is valid within the clock error, but two of them form a cycle. Searching all keys
-  together would fix it and give up the partitioning by key, so it stays, and the rejected edge is reported.
+- One history in 6,000 remained (seed 2989). On two hosts, each key's order was valid within the clock error, but two of them formed a cycle.
+  The wrong conclusion was that only a search over all keys could fix it. Linearizability is local because real time is an interval order;
+  "before by more than the error, or on the same host" is not one. The search now takes the estimated common clock as exact, and uses the
+  error only to pass a dead end. 40,000 histories passed. It is still no guarantee where one key's values force the error.
+- The first version of that reset the backtracking budget at each dead end. A real recording whose clock samples were removed, and whose wall
+  clocks were 50 ms apart, then spent minutes on one key. With one shared budget, 8,000 simulated requests of that kind take 4.2 s of CPU to
+  index and score (3.9 s before the strict search), and 65% of their orderings are found (67% before; 69% by timestamp).
 
 **The initial value.** A unique written value may equal the unrecorded initial one, so uniqueness alone is only `likely`. It is `proven` if
 some read shows a different initial value, if the reader had already seen another state, or if the write was acknowledged earlier on the same host.
+
+**Saturated servers: 99% is missed.** With no pauses, 12 to 13% of the orderings are found only through guesses, and 77 to 86% of those are
+right. On one such recording of each service (write-read and read-write orderings found):
+
+| Estimate of the effect | Redis | Testbed store |
+|---|---|---|
+| An eighth of the round trip | 97.11% | 98.42% |
+| A third | 97.06% | 98.56% |
+| A half | 97.00% | 98.53% |
+
+By time alone, the exit of the send is no better than its entry (91.2% against 91.1% on Redis). MONITOR shows why. A busy Redis serves a batch of
+connections in about the order of the previous batch, whenever their requests arrived, and replies in reverse. In that recording 484 of 41,825
+orderings (1.2%) are a read before an overlapping write of the same value that was sent first: neither values nor send times can find them.
+Reversing requests whose replies are under 200 µs apart raised the score of times alone from 91.1% to 96.6%, but 50 µs gave 92.5% and 800 µs 90.6%.
+That constant fits one server at one load, so it was not built.
+
+**Opaque writes that overlap.** `why` used to correct the index from the value that was read back, while replay followed the wrong edge. Now commands
+of the form VERB KEY VALUE go through the same search, whose order only moves their estimated effects, so the edges remain guesses. With no pauses
+the device went from 97.01% to 98.52% (two recordings; times alone gave 96.6% on both).
+
+**Descriptions shared across fork.** The scan reads each process alone, but a shell sends a request that `head` receives, and `flock 9` locks in a
+child that exits at once. Decoding the merged connection in every process would be quadratic in the number of subshells. Instead, a script with
+children is first read for as long as a child holds an inherited socket or file, and each shared connection is decoded once. A script without
+children pays nothing. Making `stat` an access would renumber every recording, so it is attached to the next access.
+
+**Real clock skew.** A time namespace moves only CLOCK_MONOTONIC, so the test gives each agent one, with its own boot ID, and steps the wall clock in the
+recorded samples. Writing it showed that a script in another time namespace than its agent had its times converted with the wrong samples. The agent now
+refuses such a script.
+
+**Stale indexes.** The file name had a version that had to be increased by hand. Hashing the sources of the rules would need them embedded, and a list of packages
+kept up to date. The Go build ID covers both and the dependencies. Its cost is that any new binary indexes again, and does not use an index that a store with another
+binary has published.
