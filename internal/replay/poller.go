@@ -23,6 +23,7 @@ const (
 	partialIdleTime = 50 * time.Millisecond
 
 	watchdogInterval = 20 * time.Millisecond
+	maxWatchdogDelay = 500 * time.Millisecond
 
 	coresPerPoller             = 4
 	runAheadProcessesPerPoller = 8
@@ -68,9 +69,7 @@ func (p *poller) addProcess(arrival *process) {
 
 func (p *poller) run(ctx context.Context) {
 	startTime := time.Now()
-	for _, process := range p.processes {
-		process.progressTime = startTime
-	}
+	p.restartStallTimers(startTime)
 	var lastProgress, nextRound, nextWatchdog time.Duration
 	for !p.session.isStopping.Load() {
 		hasProgress, now := p.stepAll(), time.Since(startTime)
@@ -78,12 +77,22 @@ func (p *poller) run(ctx context.Context) {
 			nextRound, p.round = now+roundInterval, p.round+1
 		}
 		if now >= nextWatchdog {
+			// A poller that was suspended, or blocked on its output, has starved its scripts.
+			if now > nextWatchdog+maxWatchdogDelay {
+				p.restartStallTimers(startTime.Add(now))
+			}
 			nextWatchdog = now + watchdogInterval
 			p.runWatchdog(ctx, startTime.Add(now))
 		}
 		if idleTime := now - lastProgress; hasProgress || (p.session.options.RunsAhead || idleTime > lockstepSpinTime) && p.sleep(idleTime) {
 			lastProgress = now
 		}
+	}
+}
+
+func (p *poller) restartStallTimers(now time.Time) {
+	for _, process := range p.processes {
+		process.progressTime = now
 	}
 }
 

@@ -158,6 +158,9 @@ func (c *Coordinator) closeWorkers(ctx context.Context) {
 
 func (c *Coordinator) pollWorker(ctx context.Context, ordinal int) error {
 	remote := c.workers[ordinal]
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.renewLease(ctx, remote)
 	for request := (pollRequest{}); ; {
 		var reply pollReply
 		err := callWorker(ctx, remote.client, methodPoll, c.id, &request, &reply)
@@ -173,6 +176,18 @@ func (c *Coordinator) pollWorker(ctx context.Context, ordinal int) error {
 		c.mutex.Unlock()
 		if err != nil || reply.IsLast {
 			return err
+		}
+	}
+}
+
+// renewLease keeps a job alive while pollWorker is blocked on its output, for example by a pager.
+func (c *Coordinator) renewLease(ctx context.Context, remote *remoteWorker) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(leaseTimeout / 6):
+			_ = callWorker(ctx, remote.client, methodPoll, c.id, &pollRequest{IsFull: true}, nil) // pollWorker meets any error too
 		}
 	}
 }
