@@ -37,3 +37,6 @@ kernel's interfaces, and about 80 small programs that ran natively, recorded and
 - Symmetric encryption with `gpg` diverges. The likely cause is libgcrypt's entropy from `rdtsc` and `rdrand`.
 
 No fault appeared with glibc 2.41 and Python 3.13 in a Debian 13 root (5 recordings of 23 processes).
+
+The first long run of the larger corpus, with 20 jobs and about 55 new scripts per second, failed: of 4,970 scripts the agent refused 449, and 8
+halted at `overflow` gaps. The agent kept each ended run open for a minute, and has since been fixed. With 8 jobs, 5,041 of 5,041 reproduced.
