@@ -15,43 +15,46 @@ const (
 	endMarker = 1<<32 - 1
 )
 
-// link is a connection on which messages that are queued during one write share the next.
+// link is a connection whose messages are queued until flush.
 type link struct {
-	reader    *bufio.Reader
-	hasQueued chan struct{}
+	connection net.Conn
+	reader     *bufio.Reader
 
 	mutex  sync.Mutex
 	queued []byte
+
+	writeMutex sync.Mutex
+	sending    []byte
 }
 
 func newLink(connection net.Conn) *link {
-	created := &link{reader: bufio.NewReaderSize(connection, 1<<16), hasQueued: make(chan struct{}, 1)}
-	go func() {
-		var sending []byte
-		for range created.hasQueued {
-			created.mutex.Lock()
-			sending, created.queued = created.queued, sending[:0]
-			created.mutex.Unlock()
-			if len(sending) > 0 {
-				_, _ = connection.Write(sending) // the reader sees the error too
-			}
-		}
-	}()
-	return created
+	return &link{connection: connection, reader: bufio.NewReaderSize(connection, 1<<16)}
 }
 
-func (l *link) sendMessage(process uint32, value uint64) {
+func (l *link) queueMessage(process uint32, value uint64) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.queued = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(l.queued, process), value)
+}
+
+func (l *link) flush() {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.mutex.Lock()
+	l.sending, l.queued = l.queued, l.sending[:0]
 	l.mutex.Unlock()
-	select {
-	case l.hasQueued <- struct{}{}:
-	default:
+	if len(l.sending) > 0 {
+		_, _ = l.connection.Write(l.sending) // the reader sees the error too
 	}
 }
 
-// receiveStage calls handle until an endMarker. isLast says that no further message has arrived yet.
-func (l *link) receiveStage(handle func(process uint32, value uint64, isLast bool)) error {
+func (l *link) endStage() {
+	l.queueMessage(endMarker, 0)
+	l.flush()
+}
+
+// receiveStage calls handle until an endMarker. It calls endBatch whenever no further message has arrived yet.
+func (l *link) receiveStage(handle func(process uint32, value uint64), endBatch func()) error {
 	var message [messageSize]byte
 	for {
 		if _, err := io.ReadFull(l.reader, message[:]); err != nil {
@@ -59,8 +62,11 @@ func (l *link) receiveStage(handle func(process uint32, value uint64, isLast boo
 		}
 		process := binary.LittleEndian.Uint32(message[:])
 		if process == endMarker {
+			endBatch()
 			return nil
 		}
-		handle(process, binary.LittleEndian.Uint64(message[4:]), l.reader.Buffered() < messageSize)
+		if handle(process, binary.LittleEndian.Uint64(message[4:])); l.reader.Buffered() < messageSize {
+			endBatch()
+		}
 	}
 }

@@ -39,10 +39,10 @@ func (s *sequencer) moveBarrier(process uint32) {
 	if s.gates[process] = gates; len(gates) > 0 {
 		s.waiters[gates[0].Process], barrier = append(s.waiters[gates[0].Process], process), encodeBarrier(uint64(gates[0].Access), gates[0].Phase)
 	}
-	s.links[process].sendMessage(process, barrier)
+	s.links[process].queueMessage(process, barrier)
 }
 
-func (s *sequencer) setCounter(process uint32, enteredCount uint64, _ bool) {
+func (s *sequencer) setCounter(process uint32, enteredCount uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	waiters := s.waiters[process]
@@ -100,18 +100,24 @@ func runSequencer(ctx context.Context, opened *recording.Recording, pattern, add
 	for ordinal, share := range shares {
 		for _, process := range share {
 			s.links[process] = links[ordinal]
-			links[ordinal].sendMessage(uint32(process), 0)
+			links[ordinal].queueMessage(uint32(process), 0)
 		}
-		links[ordinal].sendMessage(endMarker, 0)
+		links[ordinal].endStage()
 		for _, process := range share {
 			s.moveBarrier(uint32(process))
 		}
 	}
+	flushAll := func() {
+		for _, current := range links {
+			current.flush()
+		}
+	}
+	flushAll()
 	var group errgroup.Group
 	for _, current := range links {
 		group.Go(func() error {
-			defer current.sendMessage(endMarker, 0)
-			return current.receiveStage(s.setCounter)
+			defer current.endStage()
+			return current.receiveStage(s.setCounter, flushAll)
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -20,9 +20,21 @@ func runWorker(ctx context.Context, log event.Log, address string, runsAhead boo
 	}
 	defer connection.Close()
 	central, barriers := newLink(connection), make([]atomic.Uint64, len(log.ListProcesses()))
+	hasQueued := make(chan struct{}, 1)
+	go func() {
+		for range hasQueued {
+			central.flush()
+		}
+	}()
 	options := replay.Options{
 		Log: log, Plan: &causal.Plan{Gates: make([][]causal.Gate, len(barriers))}, RunsAhead: runsAhead, CoreCount: runtime.GOMAXPROCS(0),
-		Advance: func(process int, enteredCount uint64) { central.sendMessage(uint32(process), enteredCount) },
+		Advance: func(process int, enteredCount uint64) {
+			central.queueMessage(uint32(process), enteredCount)
+			select {
+			case hasQueued <- struct{}{}:
+			default:
+			}
+		},
 		Control: func(process int, e *event.Event) replay.Decision {
 			if barrier := barriers[process].Load(); barrier == 0 || barrier == encodeBarrier(e.Access, causal.Phase(e.Kind-event.KindEntry)) {
 				return replay.Wait
@@ -31,7 +43,7 @@ func runWorker(ctx context.Context, log event.Log, address string, runsAhead boo
 		},
 	}
 	runtime.GOMAXPROCS(options.CoreCount + 2) // as reprise does
-	if err := central.receiveStage(func(process uint32, _ uint64, _ bool) { options.Selected = append(options.Selected, int(process)) }); err != nil {
+	if err := central.receiveStage(func(process uint32, _ uint64) { options.Selected = append(options.Selected, int(process)) }, func() {}); err != nil {
 		return err
 	}
 	session, err := replay.Start(options)
@@ -42,11 +54,7 @@ func runWorker(ctx context.Context, log event.Log, address string, runsAhead boo
 	defer cancel()
 	go func() {
 		defer cancel()
-		_ = central.receiveStage(func(process uint32, barrier uint64, isLast bool) { // an error cancels the replay
-			if barriers[process].Store(barrier); isLast {
-				session.Wake()
-			}
-		})
+		_ = central.receiveStage(func(process uint32, barrier uint64) { barriers[process].Store(barrier) }, session.Wake) // an error cancels the replay
 	}()
 	result, err := session.Run(ctx)
 	if err == nil && result.Status != replay.StatusReproduced {
@@ -55,7 +63,7 @@ func runWorker(ctx context.Context, log event.Log, address string, runsAhead boo
 	if err != nil {
 		return err
 	}
-	central.sendMessage(endMarker, 0)
+	central.endStage()
 	<-ctx.Done()
 	return session.Close()
 }

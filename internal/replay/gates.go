@@ -60,7 +60,7 @@ func (s *Session) SetCounter(processIndex int, enteredCount uint64) {
 	}
 	if s.options.RunsAhead {
 		s.committer.addNews(processIndex)
-		s.pollers[0].doorbell.Ring()
+		s.wakeOnePoller()
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -194,7 +195,22 @@ func (s *Session) Run(ctx context.Context) (*Result, error) {
 
 // Wake makes processes that Options.Control told to Wait ask again.
 func (s *Session) Wake() {
-	s.committer.shouldRetry.Store(true)
+	if s.options.RunsAhead {
+		s.committer.shouldRetry.Store(true)
+		s.wakeOnePoller()
+	} else {
+		s.wakeAllPollers()
+	}
+}
+
+// wakeOnePoller is enough for news to the committer, which any poller runs before it sleeps.
+func (s *Session) wakeOnePoller() {
+	if index := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.doorbell.IsArmed() }); index >= 0 {
+		s.pollers[index].doorbell.Ring()
+	}
+}
+
+func (s *Session) wakeAllPollers() {
 	for _, poller := range s.pollers {
 		poller.doorbell.Ring()
 	}
@@ -202,7 +218,7 @@ func (s *Session) Wake() {
 
 func (s *Session) stop() {
 	s.isStopping.Store(true)
-	s.Wake()
+	s.wakeAllPollers()
 }
 
 // fail halts the replay. The first failure is the one that is reported.
