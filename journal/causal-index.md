@@ -43,7 +43,7 @@ At 300 million events, one run each:
 
 The load differs too much for these times to be compared; the memory can be. Of the 38 s, the scan takes 5, inference 11, compilation 7 and the sweep 15.
 
-**What remains.** The target of 15 s is missed. The parallel stages need about 1 µs of CPU per event, which alone is 9 s on 32 cores, and the
+**What remained** ([index-speed.md](index-speed.md) continues from here). The target of 15 s is missed. The parallel stages need about 1 µs of CPU per event, which alone is 9 s on 32 cores, and the
 sweep is sequential. Not tried: cutting the graph at sets that are closed under predecessors and sweeping the windows in
 parallel, which needs a scheme for slots that outlive a window; and dropping an edge before the sweep when an earlier edge between the same two
 processes implies it, which must be undone if that edge is rejected.
