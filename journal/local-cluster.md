@@ -49,6 +49,8 @@ Seven runs each, in new homes, on a shared 32-core VM at a load average of about
 
 ## The admission timeout
 
+Both defaults below were later replaced by one of 2 s; see [recording-at-scale.md](recording-at-scale.md#admission).
+
 With the whole test suite running on two cores, 8 of 50 concurrent first `record`s were refused at the fleet's timeout of 200 ms. Local
 stores share the scripts' CPU and disk, which a fleet's do not. Eight busy loops alone reproduced no refusal. Six busy loops in sessions
 of their own, and two writers that sync 32 MiB in a loop, all on the same two cores, did. Four alternating runs of 50 scripts each:

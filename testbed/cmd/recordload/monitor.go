@@ -155,13 +155,13 @@ func (m *monitor) addSample(ctx context.Context, isVerbose bool) {
 	m.samples = append(m.samples, next)
 }
 
-// waitUntilDrained returns the first sample in which the agent has no more scripts than at the start.
+// waitUntilDrained returns the first sample in which the agent has no more scripts than at the start, and an empty spool.
 func (m *monitor) waitUntilDrained(ctx context.Context) (sample, error) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	for {
 		time.Sleep(sampleInterval / 4)
-		if last, err := readSample(ctx, m.address); err != nil || last.values["scripts"] <= m.samples[0].values["scripts"] {
+		if last, err := readSample(ctx, m.address); err != nil || last.values["scripts"] <= m.samples[0].values["scripts"] && last.values["spool_bytes"] == 0 {
 			return last, err
 		}
 	}
