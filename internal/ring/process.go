@@ -174,6 +174,7 @@ func (p *Process) readExitedTail() *event.Event {
 	// Without an overflow, at most one event is counted and not written. The process was
 	// killed while writing it, before it made the call or saw the result.
 	hasOverflowed := p.live.droppedCount != 0 || p.isSeeking && p.live.isAfterOverflow
+	eventCount := p.live.counts.EventCount
 	if p.live.droppedCount == 0 && p.live.firstRecordOffset != NoRecord {
 		p.live.counts = p.live.first // killed while writing the record that ended the overflow
 	}
@@ -183,6 +184,11 @@ func (p *Process) readExitedTail() *event.Event {
 		return nil
 	case hasOverflowed && p.live.counts.EventCount > p.delivered.EventCount:
 		return p.deliverOverflow(p.live.counts)
+	case !hasOverflowed && p.parsed.EventCount > p.delivered.EventCount:
+		return p.deliverOverflow(p.parsed) // the record that ended the overflow spans chunks and is incomplete
+	case !hasOverflowed && eventCount > p.delivered.EventCount+1:
+		p.markDamaged(fmt.Sprintf("event %d is incomplete, but the process counted %d events", p.delivered.EventCount, eventCount))
+		return p.readDamagedTail()
 	case p.delivered.EventCount == 0:
 		start := event.Event{Kind: event.KindStart, Time: GetMonotonicTime()}
 		start.Arguments[event.StartParent], start.Arguments[event.StartPID] = uint64(p.Parent), uint64(p.PID)

@@ -194,6 +194,21 @@ func TestRecordLargerThanRingDoesNotBlockLaterEvents(t *testing.T) {
 	f.checkEvents()
 }
 
+func TestKillDuringRecordThatEndsOverflowKeepsGap(t *testing.T) {
+	f := startFixture(t, 4)
+	f.writePayload(event.KindEntry, 5*ring.ChunkSize)
+	f.writePayload(event.KindExit, 10)
+	f.readEvents()
+	f.root.Release(f.root.GetPosition())
+	if !f.writePayload(event.KindEntry, ring.ChunkSize) {
+		t.Fatal("the record that spans chunks 0 and 1 was dropped")
+	}
+	f.mapping.GetChunkHeader(1).Committed, f.written = 0, f.written[:len(f.written)-1] // killed before the commit
+	f.root.MarkExited(int64(unix.SIGKILL))
+	f.readEvents()
+	f.checkEvents()
+}
+
 func TestSyntheticEndHasBestKnownStatus(t *testing.T) {
 	for name, test := range map[string]struct {
 		lastCall                   event.Call
@@ -240,6 +255,12 @@ func TestDamageBecomesDataLossGap(t *testing.T) {
 		"forged gap":     func(f *fixture) { f.writeEvent(event.NewGapEvent(event.Gap{}, 5)) },
 		"committed":      func(f *fixture) { f.mapping.GetChunkHeader(0).Committed = ring.ChunkSize },
 		"access number":  func(f *fixture) { f.mapping.GetChunkHeader(0).AccessCount++; f.writePayload(event.KindEntry, 1) },
+		"buffer length": func(f *fixture) {
+			offset := int(f.mapping.GetChunkHeader(0).Committed) + ring.RecordHeaderSize + event.BufferHeaderSize - 1
+			f.writePayload(event.KindEntry, 1)
+			f.writePayload(event.KindExit, 1)
+			f.mapping.GetChunkData(0)[offset] = 0x7f // the first record now extends past the second
+		},
 	} {
 		f := startFixture(t, 2)
 		f.readEvents()
