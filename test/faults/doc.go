@@ -1,3 +1,3 @@
 // Package faults is the quick subset of the fault check, and the checks of access control and
-// damaged exports. It drives the command line only, and imports nothing from internal/.
+// damaged input. It drives the command line only, and imports nothing from internal/.
 package faults

@@ -41,8 +41,8 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 	arguments := []string{"cluster", "init"}
 	for number := 1; number <= 3; number++ {
 		name := fmt.Sprintf("store%d", number)
-		arguments = append(arguments, fmt.Sprintf("%s=%s:%d", name, address, 17400+number))
-		f.stores = append(f.stores, &node{name: name, arguments: []string{"store", "--name", name}})
+		store := &node{name: name, address: fmt.Sprintf("%s:%d", address, 17400+number), arguments: []string{"store", "--name", name}}
+		arguments, f.stores = append(arguments, name+"="+store.address), append(f.stores, store)
 	}
 	f.agent = &node{name: "agent", arguments: []string{"agent"}}
 	_, err := f.Admin.NewCommand(arguments...).RunSuccessfully(ctx)
@@ -71,7 +71,7 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 			return f, err
 		}
 	}
-	if err := appendSettings(f.agent.Client, "ring_directory = %q\n%s", filepath.Join(f.ringDirectory, "rings"), options.AgentSettings); err != nil {
+	if err := appendSettings(f.agent.Client, "ring_directory = %q\n%s", f.GetRingDirectory(), options.AgentSettings); err != nil {
 		return f, err
 	}
 	return f, f.restartNodes(ctx)
@@ -152,3 +152,33 @@ func CanMount(directory string) bool {
 
 // GetAgentPID returns the process ID of the running agent.
 func (f *Fleet) GetAgentPID() int { return f.agent.process.Process.Pid }
+
+// ListStorePIDs returns the process IDs of the stores, which must all be running.
+func (f *Fleet) ListStorePIDs() (pids []int) {
+	for _, store := range f.stores {
+		pids = append(pids, store.process.Process.Pid)
+	}
+	return pids
+}
+
+// GetStoreAddress returns the address on which the first store listens.
+func (f *Fleet) GetStoreAddress() string { return f.stores[0].address }
+
+// GetRingDirectory returns the agent's ring_directory.
+func (f *Fleet) GetRingDirectory() string { return filepath.Join(f.ringDirectory, "rings") }
+
+// WaitUntilSpooled waits until the agent has released every ring and its spool is not empty.
+func (f *Fleet) WaitUntilSpooled(ctx context.Context) error {
+	return f.agent.waitUntil(ctx, "/metrics", func(metrics string) bool {
+		return strings.Contains(metrics, "\nreprise_agent_scripts 0\n") && !strings.Contains(metrics, "\nreprise_agent_spool_bytes 0\n")
+	})
+}
+
+// RestartNodesAfter kills every node, calls change and starts the nodes again.
+func (f *Fleet) RestartNodesAfter(ctx context.Context, change func()) error {
+	if err := applyToNodes(f.listNodes(), (*node).kill); err != nil {
+		return err
+	}
+	change()
+	return f.restartNodes(ctx)
+}

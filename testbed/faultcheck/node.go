@@ -27,6 +27,7 @@ type node struct {
 	driver.Client
 	name           string
 	arguments      []string
+	address        string // empty for an agent
 	metricsAddress string
 	process        *exec.Cmd // nil while the node is down
 }
