@@ -50,3 +50,24 @@ The patterns were written with these examples in view, so this shows robustness 
   repeated runs of the tutorial's test under load). For overlapping writes, the value that was read back now decides, in the index (inference.md).
 - That a mention in the failure message is enough. The limit on recent requests evicted the mentioned one.
 - That masking `AUTH .*` and `LOGIN .*` is harmless. It hid "AUTH failed: ...", the message that an engineer most needs.
+
+## At 300 million events
+
+The first `why` on a full-size run took 19 s and was wrong.
+
+- **Wrong.** The failure's message named a lease that another script had set. That key had no anomaly, so `why` reported a lost update on an unrelated hot key that the script
+  had read shortly before. A busy run always has one. A named key that another script wrote is now a cause of its own, which only an anomaly on a named key or on the very last request outranks.
+- **Slow.** Each test of whether recorded edges order two requests ran the whole order log, once for each group of 16 processes. The log is in topological order, so a path lies
+  between its ends, and the index now stores each process's progress per section of 16 blocks. A backward search over recorded edges, cut off by time, was rejected unbuilt: it
+  would depend on clock skew, and edges do not say when a blocked thread returned.
+
+| Change, each on top of the last | Wall time | User CPU | Load average |
+|---|---|---|---|
+| None | 19.2 s | 34.9 s | 25 |
+| Read only the sections between the two accesses | 4.9, 5.9 s | 16.9, 17.8 s | 104 to 123 |
+| The named write as a cause (2 processes read, not 24 twice), and a heap reserve of 256 MiB | 1.2, 1.5 s | 3.5, 3.9 s | 41 |
+
+The reserve was not measured alone; `GOGC=800` alone, on the second row, took the CPU time to 11.4 s. The quick pass over the first request's key now runs only if the message names
+it, since for a hot key both passes read the same 24 processes: 20.9 s of CPU became 13.6 s.
+
+`races` did not finish in 60 s (load average 180) while it read every edge. In a large run that failed it now reads the edges into the scripts near the failure, which rank first anyway: 5.7 to 8.1 s.

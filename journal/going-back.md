@@ -23,10 +23,21 @@ edge held it past its own time. "Ahead" now means not yet entered and not yet re
 |---|---|
 | Replay again with every gate | 2.57, 1.27, 12.23 s; 17.8 s in an earlier run |
 | Replay again without the gates before a consistent cut (chosen) | 1.11, 1.04, 1.14 s |
-| Checkpoints by fork | Not built: one script steps back in 0.8 to 1.0 s without them |
 
 The runs alternated, at a load average of about 80 on 32 cores. Gates cost little when cores are free, and seconds when each hand-off waits for the scheduler.
 Dropping them is sound because a process's state depends only on its own log. The cut is lowered until every dropped gate is open within it, nobody
 can observe the replay before it gets there, and a replay that falls short is discarded.
 
-The time grows with the script: one that computes for a minute needs a minute for each step back. That would call for checkpoints.
+## Checkpoints
+
+The time of a rerun grows with the script. On the run of 300 million events, whose scripts also compute, a step back at the end of one script took 3.31, 3.76 and 5.87 s at
+a load average of 50 to 67, and of two scripts 3.17 to 4.70 s at 70.
+
+| Option | Result |
+|---|---|
+| Fork each process at intervals | Not built. The copy needs its own channel, feeder position and children, which replay cannot duplicate |
+| Keep three more replays waiting 256 accesses before the stop (chosen) | 0.24 to 0.33 s with 3 s between steps, and 0.36 to 1.74 s without a pause, at a load average of 45 to 63 |
+
+The two versions were not run alternately. A waiting replay is the rerun above, done earlier, so it needs nothing new from replay and is sound for the same reason. It costs three
+times the CPU and memory of the replay, so it is off for short replays and above 32 live processes. Without pauses, every third step waits for a replacement.
+A script that computes for a minute still allows only three steps back a minute; that would need the fork.

@@ -18,6 +18,10 @@ display of a long lane, 2.7 s at a load average of 100.
 The first paint took 3.7 s at a load average of 170 while the page asked for the explanation itself. The server now starts it before the browser opens, and
 the page paints in 0.3 to 0.8 s once it is done.
 
+At 300 million events a first paint with nothing cached took 3.2 s at a load average of 37, because the lanes were built only after the explanation. The server now builds the
+failed script's lane and the first ones meanwhile, encodes chunks in parallel and skips escaping for ASCII text. Together that gave 1.4, 1.6 and 2.5 s at 56 to 76; the changes were
+not measured separately. It also builds the four lanes below the visible ones, so a scroll after a pause takes 16 ms instead of 2.3 s.
+
 ## What the screenshots showed
 
 - The opening view is the steps of `why`, with the component between the racing scripts and the interval from stale read to write shaded.

@@ -38,7 +38,7 @@ func isLibraryPath(filePath string) bool {
 
 // isCodePath reports whether a file belongs to the program rather than to its data.
 func isCodePath(filePath string) bool {
-	return isSourcePath(filePath) || strings.Contains(filePath, ".so.") || strings.Contains(filePath, "/__pycache__") ||
+	return isSourcePath(filePath) || isLibraryPath(filePath) || strings.Contains(filePath, ".so.") || strings.Contains(filePath, "/__pycache__") ||
 		slices.ContainsFunc(runtimeSuffixes, func(suffix string) bool { return strings.HasSuffix(filePath, suffix) }) ||
 		slices.ContainsFunc(runtimePrefixes, func(prefix string) bool { return strings.HasPrefix(filePath, prefix) })
 }

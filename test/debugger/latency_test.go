@@ -1,13 +1,21 @@
 package debugger_test
 
 import (
+	"bufio"
+	"errors"
 	"flag"
+	"fmt"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 )
+
+var debugCommand = flag.String("debug", "", "measure the latency of stepping at the prompt of this `command`, which has --until")
 
 var pageAddress = flag.String("page", "", "measure the latency of the running `reprise view` at this `address`")
 
@@ -42,4 +50,45 @@ func TestPageLatency(t *testing.T) {
 	slices.Sort(latencies)
 	t.Logf("%d zooms and pans: median %v, maximum %v", len(latencies), latencies[len(latencies)/2], latencies[len(latencies)-1])
 	t.Logf("scroll to new lanes: %v, %v", measureKey("ArrowDown"), measureKey("ArrowDown"))
+}
+
+// TestStepLatency is a measurement. It steps back at the pace of a reader, and then without pauses.
+func TestStepLatency(t *testing.T) {
+	const readingTime, stepCount = 3 * time.Second, 6
+	words := strings.Fields(*debugCommand)
+	if len(words) == 0 {
+		t.Skip("-debug is not set")
+	}
+	command := exec.CommandContext(t.Context(), words[0], words[1:]...)
+	command.Stderr = os.Stderr
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	lines := bufio.NewScanner(output)
+	measureCommand := func(line string) time.Duration {
+		start := time.Now()
+		fmt.Fprintf(input, "%s\nbreakpoints\n", line)
+		for lines.Scan() {
+			if lines.Text() == "No breakpoints." {
+				return time.Since(start).Round(time.Millisecond)
+			}
+		}
+		t.Fatalf("the debugger ended during %q: %v", line, command.Wait())
+		return 0
+	}
+	t.Logf("first stop: %v", measureCommand(""))
+	t.Logf("step forward: %v", measureCommand("next"))
+	for _, pause := range []time.Duration{readingTime, 0} {
+		var latencies []time.Duration
+		for range stepCount {
+			time.Sleep(pause)
+			latencies = append(latencies, measureCommand("reverse-next"))
+		}
+		t.Logf("step back after a pause of %v: %v", pause, latencies)
+	}
+	if err := errors.Join(input.Close(), command.Wait()); err != nil {
+		t.Error(err)
+	}
 }
