@@ -1,5 +1,7 @@
 # The agent's cost per event
 
+This is the first version. [recording-at-scale.md](recording-at-scale.md) continues it.
+
 ## Problem
 
 2 million accesses/s should take at most one core, 256 MB and 100 ms to save. `TestLoad` makes that load, which is 4.67 million events/s,
