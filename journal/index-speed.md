@@ -18,9 +18,9 @@ the serial parts came first. Memory bandwidth is not the limit: the build decode
 | Sweep: parallel windows | 17.9 s (17.4 to 19.5) | 3.0 s (2.9 to 3.3) | 47, 54 s |
 | Whole build | 46.5 s (45.3 to 53.2) | 22.0 s (21.7 to 22.5) | 395, 417 s |
 
-30 million generated events went from 4.7 to 3.6 s, and a real recording of 42 million from 6.2 to 5.1 s. On a real recording of
-60 million events, hashes of all 23 million edges, of their gates and of a plan for 10 scripts are equal before and after, also with
-one window. The property test with wrong edges now uses windows of 2 to 32 events.
+30 million generated events went from 4.7 to 3.6 s, and a real recording of 42 million from 6.2 to 5.1 s. On real recordings of
+60 and 300 million events, hashes of all edges (23 and 119 million), of their gates and of a plan for 10 scripts are equal before and
+after; on the smaller one also with a single window. The property test with wrong edges now uses windows of 2 to 32 events.
 
 **Sweep.** A prefix of every process that is closed under predecessors cannot be crossed by a cycle, so the windows between such cuts
 are independent. A cut starts at an instant and grows to its closure; compilation notes what each prefix needs, so only the
@@ -37,8 +37,8 @@ whether a value is unique, so the rules stay on one thread. Eight threads load t
 another stores the edges. The earlier semaphore was first in, first out, so all small partitions waited behind a large one; a worker
 now takes the largest partition that fits. These parts, the huge pages and a cached search for the writes of a value were measured only together.
 
-**Compilation.** Maps of labels took 26 of 86 sampled CPU seconds on the real recording, and replacing them took the stage from 103 to 74 s
-of CPU there. Generated events gain almost no CPU time: their gain is that smaller buffers and a larger budget admit more workers.
+**Compilation.** Maps of labels took 26 of 86 sampled CPU seconds on the real recording, but two runs without them took 74 and 100 s of CPU against 103 s,
+and generated events gain almost none. The gain in time is therefore that smaller buffers and a larger budget admit more workers.
 
 **Wrong guesses.** The sweep was taken for the main cost, but on the real recording inference was twice as long (50 s and 25 s). The shared
 label cache was expected to save a tenth of the scan; its own cache misses cost most of that. Total CPU time did not fall.
@@ -47,6 +47,8 @@ label cache was expected to save a tenth of the scan; its own cache misses cost 
 It is saved in chunks of 2 MiB that are fetched and verified when read: `why` needs a few, and a replay starts on the first. The store builds it
 in a child process, because a decoder that panicked on recorded bytes would otherwise stop each store in turn.
 
-**What remains.** The target is missed: 13.6 million events per second, with 19 of 32 cores busy on average. Compilation holds a whole process
+**What remains.** The target is missed: 13.6 million events per second, with 19 of 32 cores busy on average. Real recordings gain less. The one of
+300 million events was timed only on a shared machine (load average 30 to 55, single runs): 84 s before and 62 s after. Inference took 27 s before
+and 19 to 23 s after, so the rules on the busiest key remain its longest serial part. Compilation holds a whole process
 in memory, which limits its workers; compiling by window would not. A sixth of the scan decodes events into new 112-byte structures that
 `event.Reader` does not allow it to reuse. Neither was tried.
