@@ -47,3 +47,34 @@ until eight are in flight, and each request costs an open, a write, a close and 
 
 An early latency run that included the TLS handshakes gave a p99 of 270 to 420 ms with or without a fault. With connections open it is
 8 to 25 ms on tmpfs and 19 to 273 ms on the shared disk, which points to sync times, not the protocol.
+
+## Latency under many streams
+
+That guess was wrong. On an idle machine, 500 runs on one client still had a p99 of 159 to 503 ms with a p50 under 2 ms. A profile of
+3,000 streams showed 14% of all CPU time in `open`: each append opened its object file, and each new run created one, on the
+connection's goroutine and ahead of the journal. The floor is one journal write and sync and a round trip, which the p50 of 1.4 ms now is.
+
+Each row turns one change off in the final code, alternating with it, three runs each on an idle 32-core machine.
+
+| Change | Measure | Without | With |
+|---|---|---|---|
+| Small appends wait in memory until a checkpoint, while the journal is shared | 500 runs, p99 | 387, 330, 378 ms | 4.4, 4.3, 4.6 ms |
+| One acquisition of the engine's mutex for an append, and two for a group commit (against the commit before) | 3,000 streams, p99 | 293, 219, 141 ms | 107, 47, 46 ms |
+| A writer sends from a goroutine, so consecutive appends share a request | 2 KiB throughput | 178, 173, 175 MB/s | 252, 220, 233 MB/s |
+| 16,384 unanswered appends on a connection instead of 64 | 500 runs, p99 | 5.4, 4.6, 4.0 ms | 4.4, 4.3, 4.6 ms |
+
+The last gains nothing at a 1 ms sync. It stays because 64 appends for each sync is less than 500 runs need once a sync takes over 6 ms;
+on the loaded machine one run had a p50 of 32 ms without it and 2 ms with it.
+
+The first version buffered every small append. The test that damages a running store's file then found no file, so a store now writes
+through whenever no other file is in the journal. Buffering also moves a full disk from the append to the checkpoint, which now keeps the
+journal and retries. A journal record therefore confirms only if everything before it in its object is durable.
+
+Not measured by themselves: blob uploads on their own connection and in random rounds, links and tombstones applied outside the journal's
+goroutine, one directory sync and 4 instead of 16 concurrent file syncs in a checkpoint, and one `statfs` every 10 ms.
+
+The throughput misses above were mostly the loaded machine. Idle, the code before these changes gave 2.3 to 2.9 times JetStream at 256 KiB,
+which they leave unchanged, and 1.5 to 1.8 times at 2 KiB.
+
+Left: at 3,000 streams the journal reaches 64 MiB about every 3 s, and each checkpoint syncs 3,000 files on the journal's disk. That, or
+the 22 busy cores, may be the remaining tail; I did not separate them. A preallocated journal is untried.

@@ -54,3 +54,6 @@ Reading the code against the one-object model found no fault in the pairing rule
 | Tombstones are never deleted | Kept. No age is safe while a disk of any age may return, and an expired run may hold secrets |
 | `pin` keeps failing after an interrupted expiry | Kept, with a message that says what holds. A pin cannot tell a dead expirer from a paused one. I designed a fence (stores that hold the pin refuse the tombstone, and all three must answer), but a tombstone on a detached disk still comes back and beats a confirmed pin. Voiding it then can show a partly removed run as whole. Neither was built |
 | A new script can be confirmed a link that a concurrent expiry of the same run name then removes | Kept and documented. Unique link names would fix it, at one link for each host instead of one for each run |
+
+The next long simulation failed at seeds 14817 and 75474: a store looked for missing blobs only when a peer's links or blobs changed, so it
+never copied those of a link that it repaired later. After that fix seeds 1 to 100,800 passed.
