@@ -50,7 +50,7 @@ An early latency run that included the TLS handshakes gave a p99 of 270 to 420 m
 
 ## Latency under many streams
 
-That guess was wrong. On an idle machine, 500 runs on one client still had a p99 of 159 to 503 ms with a p50 under 2 ms. A profile of
+Sync times were only part of it. On an idle machine, 500 runs on one client still had a p99 of 159 to 503 ms with a p50 under 2 ms. A profile of
 3,000 streams showed 14% of all CPU time in `open`: each append opened its object file, and each new run created one, on the
 connection's goroutine and ahead of the journal. The floor is one journal write and sync and a round trip, which the p50 of 1.4 ms now is.
 
