@@ -128,7 +128,8 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	}
 	partitionCount := int(min(eventCount/eventsPerPartition+1, maxPartitionCount))
 	workerCount := min(runtime.GOMAXPROCS(0), maxWorkerCount, max(partitionCount, len(processes)))
-	budget := cmp.Or(options.MemoryBudget, defaultMemoryBudget)
+	options.MemoryBudget = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
+	budget := options.MemoryBudget
 	b := &builder{
 		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
 		metadata: metadata{Processes: make([]processMetadata, len(processes))},

@@ -73,15 +73,20 @@ type compiler struct {
 	edgeCounts []edgeCount
 }
 
-// compileMemoryBudget bounds the buffers of all compilers. bytesPerEdge estimates them,
-// with the steps of the effects that the edges touch.
-const compileMemoryBudget, bytesPerEdge = 2 << 30, 320
+// The buffers of all compilers may take compileBudgetFactor times Options.MemoryBudget. bytesPerEdge
+// estimates them, with the steps of the effects that the edges touch, and bytesPerEffect the counters of every effect.
+const compileBudgetFactor, bytesPerEdge, bytesPerEffect = 16, 320, 20
 
 // compilePrograms stores the edges of each process and turns them into its program.
 func (b *builder) compilePrograms(ctx context.Context) error {
 	partitionCount := b.edges.GetPartitionCount()
 	tasks := listLargestFirst(partitionCount, b.edges.GetCount)
-	compilers := make([]compiler, max(min(len(b.workers), compileMemoryBudget/bytesPerEdge/(b.edges.GetCount(tasks[0])+1)), 1))
+	maxEffectCount := 0
+	for index := range b.scans {
+		maxEffectCount = max(maxEffectCount, b.scans[index].effects.GetCount())
+	}
+	compilerSize := bytesPerEdge*(b.edges.GetCount(tasks[0])+1) + bytesPerEffect*maxEffectCount
+	compilers := make([]compiler, max(min(len(b.workers), compileBudgetFactor*int(b.options.MemoryBudget)/compilerSize), 1))
 	for index := range compilers {
 		compilers[index].usedLabels = map[uint64]struct{}{}
 	}

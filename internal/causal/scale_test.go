@@ -195,11 +195,12 @@ func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 	const childVariable = "REPRISE_TEST_MEASURES_HEAP"
 	if os.Getenv(childVariable) == "" { // other tests would add to the heap, so a child process measures it
 		command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-		command.Env = append(os.Environ(), childVariable+"=1")
+		// Without concurrent marking, the live heap includes no floating garbage.
+		command.Env = append(os.Environ(), childVariable+"=1", "GODEBUG=gcstoptheworld=1")
 		t.Log(testcluster.RequireOutput(t, command))
 		return
 	}
-	const readCount, maxHeapSize = 2_000_000, 96 << 20 // the operations alone are 176 MB
+	const readCount, maxHeapSize = 2_000_000, 48 << 20 // the operations alone are 176 MB
 	log := generateLog(4, 4*readCount, 1, 0)
 	peak := measurePeak(liveHeapMetric, func() {
 		index, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1 << 20, OnStage: func(string) { runtime.GC() }})
