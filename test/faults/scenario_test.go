@@ -1,39 +1,57 @@
 package faults
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
+	"reprise/testbed/driver"
 	"reprise/testbed/faultcheck"
 )
 
-// runScenario leaves timing unjudged, and admits scripts however slow the machine is.
-func runScenario(t *testing.T, binary string, scenario faultcheck.Scenario, faultCount int) *faultcheck.Verdict {
+// buildCheck builds the check without the race detector, which would slow its decoding of dumps and watch no product code.
+func buildCheck(t *testing.T) string {
 	t.Helper()
-	if scenario.NeedsRoot && !faultcheck.CanMount(t.TempDir()) {
-		t.Skip("this user may not mount a tmpfs")
+	path := filepath.Join(t.TempDir(), "faultcheck")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "reprise/testbed/cmd/faultcheck").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v: %s", err, output)
 	}
-	verdict, err := faultcheck.Trial{
-		Binary: binary, Directory: t.TempDir(), Seed: 1, Log: t.Output(),
-		Load:       faultcheck.Load{ScriptCount: 2, Pause: 5 * time.Millisecond, FillerSize: 40, LaunchInterval: 300 * time.Millisecond},
-		FaultCount: faultCount, FaultDuration: 600 * time.Millisecond, AdmissionTimeout: time.Minute,
-	}.Run(t.Context(), scenario)
+	return path
+}
+
+// runScenario leaves timing unjudged, and admits scripts however slow the machine is.
+func runScenario(t *testing.T, checkPath, binary, scenario string, faultCount int) driver.Result {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "") // t.TempDir is too long for the agent's socket
 	requireNoError(t, err)
-	verdict.Print(t.Output())
-	return verdict
+	defer os.RemoveAll(directory)
+	arguments := strings.Fields("-seed 1 -scripts 2 -pause 5ms -filler 40 -launch-interval 300ms -fault-duration 600ms -admission-timeout 1m -timing=false")
+	result, err := driver.Command{Environment: []string{"TMPDIR=" + directory},
+		Arguments: slices.Concat([]string{checkPath, "local", "-reprise", binary, "-faults", strconv.Itoa(faultCount)}, arguments, []string{scenario}),
+	}.Run(t.Context())
+	requireNoError(t, err)
+	t.Log(result.Stdout, result.Stderr)
+	return result
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
+	checkPath := buildCheck(t)
 	for _, scenario := range faultcheck.Scenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			if verdict := runScenario(t, binaryPath, scenario, 3); len(verdict.Violations) > 0 {
-				t.Error("a promise was violated")
+			if scenario.NeedsRoot && !faultcheck.CanMount(t.TempDir()) {
+				t.Skip("this user may not mount a tmpfs")
+			}
+			if result := runScenario(t, checkPath, binaryPath, scenario.Name, 3); result.ExitStatus != 0 {
+				t.Errorf("the check's exit status is %d, expected 0", result.ExitStatus)
 			}
 		})
 	}
@@ -42,7 +60,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 // Each mutant is the real binary behind a shell script that falsifies one command.
 func TestCheckDetectsMutants(t *testing.T) {
 	t.Parallel()
-	scenario, _ := faultcheck.FindScenario("lost-host")
+	checkPath := buildCheck(t)
 	for _, mutant := range []struct {
 		name, pattern, command string
 		expected               faultcheck.Promise
@@ -63,7 +81,8 @@ func TestCheckDetectsMutants(t *testing.T) {
 			err := os.WriteFile(path, []byte(script), 0o700)
 			syscall.ForkLock.RUnlock()
 			requireNoError(t, err)
-			if verdict := runScenario(t, path, scenario, 1); len(verdict.Violations[mutant.expected]) == 0 {
+			result := runScenario(t, checkPath, path, "lost-host", 1)
+			if result.ExitStatus == 0 || !regexp.MustCompile(fmt.Sprint(mutant.expected, " +FAILED")).MatchString(result.Stdout) {
 				t.Errorf("the check found no violation of %s", mutant.expected)
 			}
 		})

@@ -14,12 +14,14 @@ import (
 )
 
 func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
-	trial := faultcheck.Trial{IsTimingJudged: true}
+	var trial faultcheck.Trial
 	trial.Load.RegisterFlags(flags)
 	flags.StringVar(&trial.Binary, "reprise", "bin/reprise", "the binary to check")
 	flags.Uint64Var(&trial.Seed, "seed", 1, "determines the order and the durations of the faults")
 	flags.DurationVar(&trial.FaultDuration, "fault-duration", 2*time.Second, "longest duration of a fault")
 	flags.DurationVar(&trial.AdmissionTimeout, "admission-timeout", time.Second, "the agent's setting")
+	flags.IntVar(&trial.FaultCount, "faults", 0, "number of faults in each scenario; 0 injects each once")
+	flags.BoolVar(&trial.IsTimingJudged, "timing", true, "check the delays and the length of a lost tail")
 	if err := flags.Parse(os.Args[2:]); err != nil {
 		return err
 	}
