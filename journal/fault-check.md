@@ -18,6 +18,8 @@ Ten local scenarios with the default load and three runs on separate machines fo
 | After all stores lost a stream's prefix, the agent retried forever and refused the run's new scripts | The control with stores that skip `fdatasync` |
 | Just after `cluster revoke`, the third store still served the revoked reader | `TestOnlyValidReadersRead` |
 | Children forked into a full ring were marked `lost_tail` instead of `overflow` | A shell loop of 300 forks with the agent frozen |
+| A damaged buffer length in a ring looked like a record that a kill had cut short. About 2,000 later accesses vanished with no gap, and the replay said `reproduced` | `TestDamagedRingIsReported`, on its first run. The ring's fuzz target checks only that indexes are contiguous |
+| A kill during a record that ended an overflow and spanned chunks hid that overflow | Reading the same function; `TestKillDuringRecordThatEndsOverflowKeepsGap` fails without the fix |
 
 ## Where the check itself was wrong
 
@@ -26,4 +28,32 @@ Ten local scenarios with the default load and three runs on separate machines fo
 - The 768 MiB disks of the `full-*` scenarios filled up with those payloads, so the stores could not recover. Their size now grows with the load.
 - With twelve scenarios at once and a load average near 150, two with 8 KB payloads failed on delays of up to 833 ms and on overflow gaps.
   Every stall had 30 or more batches unanswered by the witness, and unrecorded scripts stalled as long. Run without the other ten, both
-  passed. The check still cannot tell a starved witness from a slow recorder, and the cause of those overflows was not established.
+  passed. The check still cannot tell a starved witness from a slow recorder.
+
+## Review by a second tester
+
+**The two corrections are as strict.** The queue drops no message and changes no clock reading. A disk of any size is still filled to `ENOSPC`.
+
+**The overflows were a starved agent.** `agent` with `-seed 2 -scripts 3 -filler 8000 -launch-interval 100ms` makes about 50 MB/s of events.
+
+| The agent's processors | Its CPU | Result |
+|---|---|---|
+| Any of 32, at a load average near 120 | 0.55 cores | No overflow |
+| Two, shared with 16 busy loops | 0.25 cores; its threads waited 11 times as long as they ran | 128 overflow gaps, the first at access 51,348 |
+| The same, with the systemd unit's `Nice=-10` | 0.3 to 0.6 cores | No overflow |
+
+The original failure began at access 53,304, which is likewise one ring of 128 MiB plus the little that was drained. Its evidence had been
+deleted, so this is a reproduction of the symptom, not a trace of that run. The kernel's autogroups explain why the nodes starved before the
+scripts: each script has a session of its own, and all nodes and witnesses of twelve scenarios shared one.
+
+**A tail limit of 2.25 s for the partitioned host was too loose.** The 2 s spool delay applies only until the agent notices that the stores are
+down, and that host had been cut off for 5 s. A flush after 200 ms, a spool delay of 250 ms and a sync give 500 ms, which is now its limit.
+
+**Other tests that were relaxed:**
+
+| Change | Finding |
+|---|---|
+| The causal index's heap bound, from 48 to 96 MiB after a failure at 52 MB, blamed on floating garbage | Not justified. With `gcstoptheworld=1` the heap was still 50 to 52 MB, and 187 MB at four times the size. The number of compilers ignored `MemoryBudget` and their counters per effect. Counting both gives 22 MB, and the bound is 48 MiB again |
+| `admission_timeout` of 30 s or 1 min in tests, after a refusal under load | Justified where a test is about something else, but it also hid that the default refused scripts on a busy host. The refusal tests and the timed fault check keep 200 ms and 1 s |
+| The default `admission_timeout`, from 200 ms to 2 s | A change of the product, with a cost: a frozen agent delays each start by 2.3 s instead of 0.5 s |
+| Fewer simulation schedules (100 to 60), plan cases (1,000 to 300) and live replays (5 to 3) | No sign of a preceding failure, and all three pass at the original counts |
