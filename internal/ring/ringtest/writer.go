@@ -13,6 +13,7 @@ import (
 // Writer is one process of a ring.
 type Writer struct {
 	mapping    ring.Mapping
+	number     uint32 // the agent may zero the header once the process has ended
 	chunk      int
 	header     *ring.ChunkHeader
 	offset     int
@@ -22,11 +23,11 @@ type Writer struct {
 
 // NewRootWriter returns the first process of a new ring. Its first event must be a KindStart.
 func NewRootWriter(mapping ring.Mapping) *Writer {
-	return &Writer{mapping: mapping, header: mapping.GetChunkHeader(0)}
+	return &Writer{mapping: mapping, number: event.RootProcess, header: mapping.GetChunkHeader(0)}
 }
 
 // GetNumber returns the event.ProcessKey.Number of the process.
-func (w *Writer) GetNumber() uint32 { return w.header.Process }
+func (w *Writer) GetNumber() uint32 { return w.number }
 
 // GetPosition returns the counts of the events so far, dropped ones included.
 func (w *Writer) GetPosition() ring.Position {
@@ -101,8 +102,8 @@ func (w *Writer) openChunk(initial ring.ChunkHeader) bool {
 // The caller continues with the child's Start or FailFork.
 func (w *Writer) PrepareFork() *Writer {
 	control, child := w.mapping.GetHeader(), &Writer{mapping: w.mapping}
-	number := atomic.AddUint32(&control.ProcessCount, 1)
-	if !child.openChunk(ring.ChunkHeader{Process: number, ParentProcess: w.GetNumber(), ExitStatus: event.UnknownStatus}) {
+	child.number = atomic.AddUint32(&control.ProcessCount, 1)
+	if !child.openChunk(ring.ChunkHeader{Process: child.number, ParentProcess: w.GetNumber(), ExitStatus: event.UnknownStatus}) {
 		atomic.AddUint32(&control.LostProcessCount, 1)
 		return nil
 	}
