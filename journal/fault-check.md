@@ -49,6 +49,10 @@ scripts: each script has a session of its own, and all nodes and witnesses of tw
 **A tail limit of 2.25 s for the partitioned host was too loose.** The 2 s spool delay applies only until the agent notices that the stores are
 down, and that host had been cut off for 5 s. A flush after 200 ms, a spool delay of 250 ms and a sync give 500 ms, which is now its limit.
 
+**The first fault had no precondition.** Under the load of the whole test suite, `lost-host` destroyed the host about 600 ms after the
+scripts connected and before any greeting was saved, so the check ended with an error instead of a verdict. The first fault now waits until
+every long script has 50 saved accesses. No limit, seed or load changed, and short scripts still start during every fault.
+
 **Other tests that were relaxed:**
 
 | Change | Finding |

@@ -65,7 +65,7 @@ func TestCheckDetectsMutants(t *testing.T) {
 		name, pattern, command string
 		expected               faultcheck.Promise
 	}{
-		{"HidesGaps", "dump*", `"$reprise" "$@" | grep -v '"gap"'`, faultcheck.Tail},
+		{"HidesGaps", "dump*", `"$reprise" "$@" | sed '/"gap"/d'`, faultcheck.Tail},
 		{"DropsAnAccess", "dump*", `"$reprise" "$@" | sed 5d`, faultcheck.Accounting},
 		{"StoreLostItsData", "export*store2", "exit 4", faultcheck.Durability},
 		{"StoreReturnsOtherBytes", "export*store2", `"$reprise" "$@" && echo >>"$4"`, faultcheck.Identical},

@@ -5,10 +5,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise/testbed/driver"
@@ -81,6 +84,25 @@ func (r Reader) takeSnapshot(ctx context.Context, store string) (Snapshot, bool)
 		cancel()
 	}
 	return snapshot, true
+}
+
+// waitUntilGreetingsSaved waits until each of scriptCount long scripts is refused or has saved accesses beyond its start-up.
+func (r Reader) waitUntilGreetingsSaved(ctx context.Context, scriptCount int) error {
+	const minAccessCount = 50 // the greeting is about the tenth
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for {
+		processes, err := driver.Query[driver.Process](ctx, r.Client, "ps", r.Run)
+		processes = slices.DeleteFunc(processes, func(process driver.Process) bool {
+			return !strings.Contains(process.Name, ".long") || process.IsRecorded && process.AccessCount < minAccessCount
+		})
+		if len(processes) == scriptCount {
+			return nil
+		}
+		if !sleepUnlessDone(ctx, pollInterval) {
+			return fmt.Errorf("%d of %d scripts have %d saved accesses: %w", len(processes), scriptCount, minAccessCount, errors.Join(ctx.Err(), err))
+		}
+	}
 }
 
 // Observe takes a snapshot, with an empty cache, after every interval until ctx ends, and then saves them.

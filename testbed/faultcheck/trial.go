@@ -89,7 +89,6 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, rea
 	defer killScripts()
 	t.Load.Host = localHost
 	var tasks errgroup.Group
-	tasks.Go(func() error { return reader.Observe(runContext, t.FaultDuration/2) })
 	tasks.Go(func() error {
 		err := t.Load.Run(scriptContext, fleet.GetHost(), runName, scriptPath, witness.GetAddress())
 		if scriptContext.Err() != nil {
@@ -97,9 +96,12 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, rea
 		}
 		return err
 	})
-	// Each fault needs running scripts to act on.
-	err = witness.WaitUntilConnected(ctx, t.Load.ScriptCount)
+	// Each fault needs running scripts and saved accesses to act on.
+	if err = witness.WaitUntilConnected(ctx, t.Load.ScriptCount); err == nil {
+		err = reader.waitUntilGreetingsSaved(ctx, t.Load.ScriptCount)
+	}
 	if err == nil {
+		tasks.Go(func() error { return reader.Observe(runContext, t.FaultDuration/2) })
 		err = t.injectFaults(scenario, &injector{fleet, ctx, rand.New(rand.NewPCG(t.Seed, 0)), t.FaultDuration, killScripts})
 	}
 	if err != nil {
