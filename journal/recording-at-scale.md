@@ -26,6 +26,16 @@ paths and by first touches of each ring's header: fixed costs per wakeup, per vi
 | S2 instead of zstd, on real segments | Per access | 134 ns, 14.3 B | 76 ns, 20.1 B | no: runs that pass are never repacked, and every byte is encrypted three times |
 | S2 and then zstd | Per access | 134 ns, 14.3 B | 97 ns, 19.5 B | no |
 
+All kept changes together, on an idle machine, in three alternated runs against commit 41fab2f:
+
+| Load | Cores before | After | p50 and p99 before | After |
+|---|---|---|---|---|
+| One run, typical rate | 0.26 to 0.30 | 0.16 to 0.17 | 40 ms; 75 to 150 ms | 50 ms; 150 to 250 ms |
+| Burst | 1.13 to 1.15 at 1.19 to 1.23 million/s | 0.94 to 0.96 at 1.17 million/s | 40 ms; 60 to 75 ms | 60 ms; 100 ms |
+
+So the longer interval bought CPU with delay, and the burst's improved p99 in the first table came from the priority, not from the code. The burst's cost per access fell by
+only 15%, its rate was 3% lower, and its memory rose from 90 to 130 MB. A 30 ms interval would be the next thing to compare.
+
 The first processor rule doubled the count above 70% usage and halved it below 35%. It never came down: idle processors make the runtime wake threads,
 which is usage, so four processors justified themselves. Only a trial shows whether fewer suffice.
 
