@@ -34,7 +34,7 @@ Spinning fell to 29,000/s with 400 processes on 32 cores, so scripts spin only w
 - **A gap stops one process, a divergence stops all.** The failure is usually at the tail, so the other scripts run as far as their
   gates allow.
 
-Since then, scripts run ahead of their gates by default: see [replay-scale.md](replay-scale.md).
+`--run-ahead` was added later: see [replay-scale.md](replay-scale.md).
 
 ## What failed
 

@@ -25,7 +25,7 @@ of three, with the old and the new version alternating on an idle machine.
 | | Five such replays at once | 4.68 s | 0.94 s | quiet |
 | | 400 scripts, 3 M | 4.68 s | 1.80 s | quiet |
 | | 10 Python scripts, 3.75 M | 5.75 s | 1.69 s | quiet |
-| Only the plan's changes (`--lockstep`) | 10 scripts, 0.375 M | 1.83 s | 1.25 s | quiet |
+| Only the plan's changes (scripts stop at gates) | 10 scripts, 0.375 M | 1.83 s | 1.25 s | quiet |
 | | 400 scripts, 3 M | 4.68 s | 4.68 s | quiet |
 
 A two-script replay took 80 ms before and after, so start-up was left alone.
@@ -40,8 +40,9 @@ lockstep. A fork, an exec, a gap and the end wait until everything before them h
 What it gives up is that the script's memory is that of the moment. The debugger needs that for `pdb`, and edited sources need each
 call to choose its answer, so both stay in lockstep. Live replay does too, although it would not have to.
 
-It also means that the default trace is the order of commits, not of the scripts' instructions. The docs say so, and `--lockstep`
-gives the other.
+It also means that the trace is the order of commits, not of the scripts' instructions. The requirements say that replay gates each
+process until its causal predecessors have run, and the command-line contract that the trace is the order in which calls ran. So running
+ahead, which was the default at first, is the switch `--run-ahead`. The other figures in this entry were taken with it.
 
 ## What failed
 

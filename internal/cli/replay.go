@@ -28,7 +28,7 @@ type replayFlags struct {
 	*inspection
 	outputDirectory, tracePath, until string
 	sources, workerAddresses          []string
-	omitsInferred, isLockstep         bool
+	omitsInferred, runsAhead          bool
 
 	rejectedEdges []causal.Edge // found by buildOptions
 	untilAccess   *worker.Access
@@ -58,7 +58,11 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 	command.Flags().StringArrayVar(&flags.sources, "source", nil, "use an edited file or directory: `RECORDED_PATH=LOCAL_PATH` (repeatable)")
 	command.Flags().BoolVar(&flags.omitsInferred, "no-inferred", false, "leave out the inferred edges")
 	command.Flags().StringArrayVar(&flags.live.routes, "live", nil, "forward a peer's requests to a scratch copy and compare the replies: `RECORDED_ADDRESS=SCRATCH_ADDRESS` (repeatable)")
-	command.Flags().BoolVar(&flags.isLockstep, "lockstep", false, "do not let a script compute past a closed gate; slower, with the same result")
+	// Running ahead makes a replay with many hand-offs 2 to 6 times faster. It is off because a
+	// script then computes before its causal predecessors have run, and --trace shows the order in
+	// which calls took effect instead. Turn it on for large runs, and on a busy machine. See
+	// journal/replay-scale.md.
+	command.Flags().BoolVar(&flags.runsAhead, "run-ahead", false, "let a script compute past a closed gate and hold back only the effects of its calls; faster on large runs")
 	command.Flags().StringSliceVar(&flags.workerAddresses, "workers", nil, "spread the scripts over the workers at `ADDRESS,...`")
 	command.MarkFlagsMutuallyExclusive("live", "until")
 	command.MarkFlagsMutuallyExclusive("workers", "live")
@@ -115,7 +119,7 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 
 func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Recording, index *causal.Index, selected []int) (_ *replay.Options, err error) {
 	processes := opened.ListProcesses()
-	options := &replay.Options{Log: opened, Selected: replay.ExpandSelection(processes, selected), RunsAhead: !f.isLockstep && len(f.live.routes) == 0}
+	options := &replay.Options{Log: opened, Selected: replay.ExpandSelection(processes, selected), RunsAhead: f.runsAhead && len(f.live.routes) == 0}
 	if err := debugger.AddRecordedSecrets(ctx, &f.formatter, opened, options.Selected); err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 func TestWorkersReproduceAndHonorEveryEdge(t *testing.T) {
 	f := startFixture(t)
 	f.recordLoad()
-	for _, flags := range [][]string{nil, {"--lockstep"}} {
+	for _, flags := range [][]string{nil, {"--run-ahead"}} {
 		replay, trace := f.replayLoad(func() {}, flags...)
 		f.requireSameResult(replay, trace, 6)
 	}
