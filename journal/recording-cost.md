@@ -41,3 +41,9 @@ mappings to copy and tear down, and the traps. None is above a fifth of the tota
 `reprise record -- /bin/true` takes about 11 ms more than `/bin/true`. About two thirds of that is the start of the Go runtime
 and its packages, of which the Prometheus client is the largest at about 2 ms; the rest is the admission, which waits for two
 stores to sync. A separate small launcher would save a few milliseconds and break "one binary", so it was not built.
+
+## Noise
+
+The per-call gain is less certain than its row suggests. A later set of three runs of the same commit gave 140, 538 and -139 ns, and
+three of the final code gave 57, 162 and 290 ns. A process's time per call seems to depend on where it is scheduled, by about 130 ns or
+more, natively too. The medians of all nine runs after the change and of the six before it are 133 and 384 ns.
