@@ -80,6 +80,7 @@ type Console struct {
 	processes []event.Process
 	formatter *display.Formatter
 	isTagged  bool
+	isExact   map[descriptor.Stream]bool
 
 	mutex        sync.Mutex
 	partialLines map[streamKey][]byte
@@ -87,10 +88,12 @@ type Console struct {
 
 // NewConsole returns a console. The caller ends with Flush.
 func NewConsole(stdout, stderr io.Writer, processes []event.Process, selected []int, formatter *display.Formatter) *Console {
-	return &Console{
+	console := &Console{
 		outputs:   map[descriptor.Stream]io.Writer{descriptor.Stdout: stdout, descriptor.Stderr: stderr},
 		processes: processes, formatter: formatter, isTagged: len(listScripts(processes, selected)) > 1, partialLines: map[streamKey][]byte{},
 	}
+	console.isExact = map[descriptor.Stream]bool{descriptor.Stdout: console.acceptsExactBytes(stdout), descriptor.Stderr: console.acceptsExactBytes(stderr)}
+	return console
 }
 
 func isTerminal(output io.Writer) bool {
@@ -98,8 +101,8 @@ func isTerminal(output io.Writer) bool {
 	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
-// isExact reports whether output gets the recorded bytes. A pipe may end at a pager.
-func (c *Console) isExact(output io.Writer) bool {
+// acceptsExactBytes reports whether output gets the recorded bytes. A pipe may end at a pager.
+func (c *Console) acceptsExactBytes(output io.Writer) bool {
 	file, isFile := output.(*os.File)
 	if c.isTagged || !isFile || isTerminal(file) {
 		return false
@@ -112,7 +115,7 @@ func (c *Console) isExact(output io.Writer) bool {
 func (c *Console) WriteOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isExact(c.outputs[stream]) {
+	if c.isExact[stream] {
 		_, err := c.outputs[stream].Write(content)
 		return err
 	}
