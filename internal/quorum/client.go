@@ -102,6 +102,8 @@ type member struct {
 	connection storerpc.Connection
 	// uploadConnection keeps megabytes of code from delaying a registration or a segment.
 	uploadConnection storerpc.Connection
+	// dialUnchecked also reaches a store whose certificate is revoked.
+	dialUnchecked func() storerpc.Connection
 }
 
 // NewClient validates config and returns a client. It connects on first use.
@@ -109,8 +111,9 @@ func NewClient(config Config) (*Client, error) {
 	if len(config.Groups) == 0 {
 		return nil, errors.New("no group of stores is configured")
 	}
+	uncheckedDialer := config.Dialer
 	if config.Dialer == nil {
-		config.Dialer = newCheckingDialer(config.Identity, config.Groups)
+		config.Dialer, uncheckedDialer = newCheckingDialer(config.Identity, config.Groups), storerpc.NewDialer(config.Identity, nil)
 	}
 	client := &Client{timeout: config.Timeout, isQuorum: isQuorum, retainedBytes: new(atomic.Int64)}
 	if client.timeout == 0 {
@@ -123,6 +126,7 @@ func NewClient(config Config) (*Client, error) {
 		added := &group{name: configured.Name}
 		for index, endpoint := range configured.Stores {
 			added.members[index] = &member{name: endpoint.Name, connection: config.Dialer(endpoint), uploadConnection: config.Dialer(endpoint)}
+			added.members[index].dialUnchecked = func() storerpc.Connection { return uncheckedDialer(endpoint) }
 		}
 		added.preferred.Store(rand.Int32N(GroupSize)) // spreads the readers
 		client.groups = append(client.groups, added)

@@ -40,8 +40,11 @@ func (c *Client) DistributeRevocation(ctx context.Context, serial string) error 
 	var requests sync.WaitGroup
 	for index, member := range members {
 		requests.Go(func() {
+			// The revoked certificate may be this store's own, and a revocation is no secret.
+			connection := member.dialUnchecked()
+			defer connection.Close()
 			// ErrDenied means that the caller has revoked its own certificate.
-			if _, err := c.callMember(ctx, member, newAppendRequest(key, Position{}, encoded)); !errors.Is(err, ErrDenied) {
+			if _, err := c.callConnection(ctx, connection, newAppendRequest(key, Position{}, encoded)); !errors.Is(err, ErrDenied) {
 				failures[index] = member.wrapError(err)
 			}
 		})
