@@ -23,7 +23,12 @@ func (f fixture) switchToUnprivilegedCluster() (_ fixture, directory string) {
 	f.requireNoError(err)
 	f.Cleanup(func() { f.requireNoError(os.RemoveAll(directory)) })
 	client := driver.Client{Binary: filepath.Join(directory, "reprise"), Home: filepath.Join(directory, "home")}
-	f.requireNoError(os.WriteFile(client.Binary, []byte(f.readFile(f.client.Binary)), 0o755))
+	content := []byte(f.readFile(f.client.Binary))
+	// A descriptor that is open for writing during another test's fork would cause ETXTBSY.
+	syscall.ForkLock.RLock()
+	err = os.WriteFile(client.Binary, content, 0o755)
+	syscall.ForkLock.RUnlock()
+	f.requireNoError(err)
 	if os.Geteuid() == 0 {
 		client.Credential = &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}
 		f.requireNoError(os.Chown(directory, unprivilegedID, unprivilegedID))
