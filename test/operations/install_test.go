@@ -74,6 +74,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	for source, name := range map[string]string{
 		"reprise-agent.service":  "reprise-agent.service",
 		"reprise-store@.service": "reprise-store@store1.service",
+		"reprise-worker.service": "reprise-worker.service",
 	} {
 		content, err := os.ReadFile(filepath.Join("../../packaging/systemd", source))
 		requireNoError(t, err)
