@@ -83,4 +83,7 @@ refuses such a script.
 
 **Stale indexes.** The file name had a version that had to be increased by hand. Hashing the sources of the rules would need them embedded, and a list of packages
 kept up to date. The Go build ID covers both and the dependencies. Its cost is that any new binary indexes again, and does not use an index that a store with another
-binary has published.
+binary has published. That cost was too high: an engineer's binary rarely equals the stores', so the published index was almost never used. The
+name has a version number again, now guarded. Digests of the index of every scenario test, of generated runs and of the decoders' golden files are checked in
+with the version, and `-update` refuses to change one unless the version has changed. A checked-in index file guards the format. A change that no test
+observes still escapes.

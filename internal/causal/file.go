@@ -20,7 +20,7 @@ import (
 //
 // The footer locates the metadata, which locates every other block. Labels and metadata are gobs.
 const (
-	// fileMagic marks a complete file. The version of the format and rules is the build ID in the file name.
+	// fileMagic marks a complete file. The file name depends on Version.
 	fileMagic  = "rprsidx7"
 	footerSize = 20 + len(fileMagic)
 )

@@ -32,7 +32,6 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/infer"
 	"reprise/internal/traffic"
-	"reprise/internal/version"
 )
 
 // Options configure Open.
@@ -68,10 +67,9 @@ type Index struct {
 
 const fileNamePrefix = "causal-"
 
-// GetFileName returns the name of the index in the cache directory. It depends on the
-// build of the program, on Config and on Runs.
+// GetFileName returns the name of the index in the cache directory. It depends on Version, Config and Runs.
 func (o *Options) GetFileName() string {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%s %q %q", version.GetBuildID(), o.Config, o.Runs))
+	hash := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", Version, o.Config, o.Runs))
 	return fmt.Sprintf("%s%x.index", fileNamePrefix, hash[:8])
 }
 

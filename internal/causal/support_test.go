@@ -142,7 +142,9 @@ func (s *scenario) describeEdges(t *testing.T) []string {
 		return text
 	}
 	var lines []string
-	for _, edge := range listEdges(t, openIndex(t, s.Log, s.config)) {
+	index := openIndex(t, s.Log, s.config)
+	requireVersionedIndex(t, index)
+	for _, edge := range listEdges(t, index) {
 		line := fmt.Sprintf("%s -> %s %s %s", getName(edge.From), getName(edge.To), edge.Rule, edge.Confidence)
 		if edge.IsRejected {
 			line += " rejected"
