@@ -17,7 +17,6 @@ import (
 	"os"
 
 	"reprise/internal/config"
-	"reprise/internal/pki"
 	"reprise/internal/quorum"
 	"reprise/internal/recording"
 )
@@ -48,21 +47,12 @@ func main() {
 	}
 }
 
-// openRecording expects a home with one group of stores.
 func openRecording(ctx context.Context, run string) (*recording.Recording, error) {
 	configuration, err := config.Load()
 	if err != nil {
 		return nil, err
 	}
-	identity, err := pki.LoadIdentity(configuration.GetIdentityPath(config.ClientName))
-	if err != nil {
-		return nil, err
-	}
-	group := quorum.Group{Name: configuration.Groups[0].Name}
-	for _, member := range configuration.Groups[0].Stores {
-		group.Stores = append(group.Stores, quorum.Endpoint{Name: member.Name, Address: member.Address})
-	}
-	client, err := quorum.NewClient(quorum.Config{Identity: identity, Groups: []quorum.Group{group}})
+	client, err := quorum.DialCluster(configuration, config.ClientName)
 	if err != nil {
 		return nil, err
 	}

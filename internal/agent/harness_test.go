@@ -17,7 +17,6 @@ import (
 	"reprise/internal/admission"
 	"reprise/internal/config"
 	"reprise/internal/event"
-	"reprise/internal/pki"
 	"reprise/internal/quorum"
 	"reprise/internal/ring"
 	"reprise/internal/ring/ringtest"
@@ -54,14 +53,7 @@ func startHarness(t *testing.T, agentSettings ...string) *harness {
 }
 
 func (h *harness) dialStores(identityName string) *quorum.Client {
-	configuration := h.LoadConfig()
-	identity, err := pki.LoadIdentity(configuration.GetIdentityPath(identityName))
-	h.requireNoError(err)
-	group := quorum.Group{Name: configuration.Groups[0].Name}
-	for _, member := range configuration.Groups[0].Stores {
-		group.Stores = append(group.Stores, quorum.Endpoint{Name: member.Name, Address: member.Address})
-	}
-	stores, err := quorum.NewClient(quorum.Config{Groups: []quorum.Group{group}, Identity: identity})
+	stores, err := quorum.DialCluster(h.LoadConfig(), identityName)
 	h.requireNoError(err)
 	h.t.Cleanup(stores.Close)
 	return stores

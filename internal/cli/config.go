@@ -18,10 +18,14 @@ func loadConfig() (*config.Config, error) {
 // loadIdentity reads the identity of a store, config.AgentName, config.WorkerName or config.ClientName.
 func loadIdentity(configuration *config.Config, name string) (*pki.Identity, error) {
 	identity, err := pki.LoadIdentity(configuration.GetIdentityPath(name))
+	return identity, addIdentityHint(err)
+}
+
+func addIdentityHint(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w; 'reprise cluster issue' creates identities", err)
+		return fmt.Errorf("%w; 'reprise cluster issue' creates identities", err)
 	}
-	return identity, err
+	return err
 }
 
 // dialQuorum returns a client of all stores with the user's identity. It connects on first use.
@@ -31,17 +35,6 @@ func dialQuorum(configuration *config.Config) (*quorum.Client, error) {
 
 // dialQuorumAs is dialQuorum with the identity of a node.
 func dialQuorumAs(configuration *config.Config, identityName string) (*quorum.Client, error) {
-	identity, err := loadIdentity(configuration, identityName)
-	if err != nil {
-		return nil, err
-	}
-	options := quorum.Config{Identity: identity}
-	for _, group := range configuration.Groups {
-		converted := quorum.Group{Name: group.Name}
-		for _, member := range group.Stores {
-			converted.Stores = append(converted.Stores, quorum.Endpoint{Name: member.Name, Address: member.Address})
-		}
-		options.Groups = append(options.Groups, converted)
-	}
-	return quorum.NewClient(options)
+	client, err := quorum.DialCluster(configuration, identityName)
+	return client, addIdentityHint(err)
 }

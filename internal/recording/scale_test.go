@@ -14,7 +14,6 @@ import (
 	"reprise/internal/config"
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
-	"reprise/internal/pki"
 	"reprise/internal/quorum"
 	"reprise/internal/segment"
 	"reprise/internal/testcluster"
@@ -37,7 +36,9 @@ func TestScale(t *testing.T) {
 	}
 	cluster := testcluster.Start(t)
 	configuration := cluster.LoadConfig()
-	client := dialTestCluster(t, configuration)
+	client, err := quorum.DialCluster(configuration, config.ClientName)
+	requireNoError(t, err)
+	defer client.Close()
 	timeCommand := func(description string, arguments ...string) string {
 		startTime, command := time.Now(), cluster.NewCommand(arguments...)
 		output := testcluster.RequireOutput(t, command)
@@ -107,19 +108,6 @@ func timeScaleReads(t *testing.T, client *quorum.Client, requestCount int) {
 		return nil
 	}))
 	t.Logf("read 10 scripts, empty cache: %v", time.Since(startTime))
-}
-
-func dialTestCluster(t *testing.T, configuration *config.Config) *quorum.Client {
-	identity, err := pki.LoadIdentity(configuration.GetIdentityPath(config.ClientName))
-	requireNoError(t, err)
-	group := quorum.Group{Name: configuration.Groups[0].Name}
-	for _, member := range configuration.Groups[0].Stores {
-		group.Stores = append(group.Stores, quorum.Endpoint{Name: member.Name, Address: member.Address})
-	}
-	client, err := quorum.NewClient(quorum.Config{Groups: []quorum.Group{group}, Identity: identity, Timeout: time.Minute})
-	requireNoError(t, err)
-	t.Cleanup(client.Close)
-	return client
 }
 
 // scaleScript generates requests of four events, with 100 bytes of payload each way.

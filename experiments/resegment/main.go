@@ -1,0 +1,93 @@
+// Command resegment saves a recording again as another run, with the streams and segments that
+// agents write at the typical rate: a stream for each script, and a few events in each segment.
+//
+// A recording with such segments takes an hour and a host for each script. This command
+// makes one from real events that were recorded in minutes on one host. With -copies it
+// fills the stores with small runs instead.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/config"
+	"reprise/internal/event"
+	"reprise/internal/quorum"
+	"reprise/internal/recording"
+)
+
+func main() {
+	segmentLength := flag.Int("events", 10, "events per segment")
+	copyCount := flag.Int("copies", 0, "save this many runs TARGET-NUMBER instead of the run TARGET")
+	flag.Parse()
+	if flag.NArg() != 2 || *segmentLength < 1 {
+		fmt.Fprintln(os.Stderr, "usage: resegment [-events COUNT] [-copies COUNT] SOURCE TARGET")
+		os.Exit(2)
+	}
+	targets := []string{flag.Arg(1)}
+	if *copyCount > 0 {
+		targets = nil
+		for number := range *copyCount {
+			targets = append(targets, fmt.Sprintf("%s-%d", flag.Arg(1), number))
+		}
+	}
+	if err := resegmentRun(context.Background(), flag.Arg(0), targets, *segmentLength); err != nil {
+		fmt.Fprintln(os.Stderr, "resegment:", err)
+		os.Exit(1)
+	}
+}
+
+func resegmentRun(ctx context.Context, source string, targets []string, segmentLength int) error {
+	configuration, err := config.Load()
+	if err != nil {
+		return err
+	}
+	client, err := quorum.DialCluster(configuration, config.ClientName)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	options := recording.Options{Client: client, CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize)}
+	opened, err := recording.NewCatalog(options).OpenRecording(ctx, source)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	if summary := opened.GetSummary(); summary.GapCount > 0 {
+		return fmt.Errorf("run %q has %d gaps, expected none", source, summary.GapCount)
+	}
+	var scripts []*event.Script
+	processIndexes := map[*event.Script][]int{}
+	for index, process := range opened.ListProcesses() {
+		if processIndexes[process.Script] == nil {
+			scripts = append(scripts, process.Script)
+		}
+		processIndexes[process.Script] = append(processIndexes[process.Script], index)
+	}
+	var segmentCount, byteCount atomic.Uint64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for _, target := range targets {
+		for index, script := range scripts {
+			group.Go(func() error {
+				copier := scriptCopier{client: client, log: opened, script: *script, segmentLength: segmentLength, hasClockSamples: index == 0}
+				copier.script.Run = target
+				end, err := copier.copyScript(ctx, processIndexes[script])
+				segmentCount.Add(end.Length)
+				byteCount.Add(end.Size)
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	fmt.Printf("%d runs, %d streams, %d segments, %d bytes\n", len(targets), len(targets)*len(scripts), segmentCount.Load(), byteCount.Load())
+	return nil
+}
