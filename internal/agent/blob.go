@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -81,9 +82,10 @@ func (u *uploader) saveBlobs(ctx context.Context, run string, blobs []*blob) (lo
 }
 
 func (u *uploader) saveBlobsWithRetry(ctx context.Context, run string, blobs []*blob, afterFirstAttempt func()) (lost []*blob) {
-	err := u.trySaveBlobs(ctx, run, blobs)
+	owner := rand.Text()
+	err := u.trySaveBlobs(ctx, run, owner, blobs)
 	afterFirstAttempt()
-	for ; err != nil && sleep(ctx, retryDelay); err = u.trySaveBlobs(ctx, run, blobs) {
+	for ; err != nil && sleep(ctx, retryDelay); err = u.trySaveBlobs(ctx, run, owner, blobs) {
 		u.logger.Debug("cannot save blobs", "run", run, "error", err)
 		if !errors.Is(err, quorum.ErrNoQuorum) && !errors.Is(err, quorum.ErrDenied) {
 			blobs = slices.DeleteFunc(blobs, func(b *blob) bool {
@@ -98,12 +100,12 @@ func (u *uploader) saveBlobsWithRetry(ctx context.Context, run string, blobs []*
 	return lost
 }
 
-func (u *uploader) trySaveBlobs(ctx context.Context, run string, blobs []*blob) error {
+func (u *uploader) trySaveBlobs(ctx context.Context, run, owner string, blobs []*blob) error {
 	sources := make([]quorum.Blob, len(blobs))
 	for index, b := range blobs {
 		sources[index] = quorum.Blob{Hash: quorum.Hash(b.hash), Open: b.open}
 	}
-	return u.stores.SaveBlobs(ctx, run, sources)
+	return u.stores.SaveBlobs(ctx, run, owner, sources)
 }
 
 // isLost reports whether b can never be saved.

@@ -46,7 +46,10 @@ func (e sourceError) Unwrap() error { return e.error }
 // SaveBlobs links blobs to run, which keeps them for as long as the run exists,
 // and uploads them to the stores that lack them. If every store has them it
 // costs one round trip per 4,096 blobs and opens nothing.
-func (c *Client) SaveBlobs(ctx context.Context, run string, blobs []Blob) error {
+//
+// Calls with equal owner and blobs share their links. owner must therefore identify the
+// data that needs the blobs: a link of older data can be removed by an expiry in progress.
+func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob) error {
 	contents := make(map[Hash]Content, len(blobs))
 	for _, blob := range blobs {
 		contents[blob.Hash] = blob.Open
@@ -54,7 +57,7 @@ func (c *Client) SaveBlobs(ctx context.Context, run string, blobs []Blob) error 
 	hashes := slices.SortedFunc(maps.Keys(contents), func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
 	for batch := range slices.Chunk(hashes, maxLinkHashCount) {
 		link, end := object.EncodeEntry(Position{}, object.Entry{Data: object.EncodeHashes(batch), IsFinal: true})
-		key := object.Key{Run: run, Kind: object.KindLink, Name: end.Head.String()}
+		key := object.Key{Run: run, Kind: object.KindLink, Name: Hash(sha256.Sum256(append(end.Head[:], owner...))).String()}
 		err := c.putObject(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 			return c.writeLink(ctx, member, newAppendRequest(key, Position{}, link), contents)
 		})

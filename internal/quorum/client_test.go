@@ -91,7 +91,7 @@ func TestBlobsAreUploadedOnce(t *testing.T) {
 	for _, content := range contents {
 		blobs = append(blobs, newBlob(content))
 	}
-	requireSuccess(t, agent.SaveBlobs(t.Context(), "first", blobs))
+	requireSuccess(t, agent.SaveBlobs(t.Context(), "first", "owner", blobs))
 	cluster.WaitUntilReplicated()
 	for index, content := range contents {
 		var actual bytes.Buffer
@@ -101,10 +101,10 @@ func TestBlobsAreUploadedOnce(t *testing.T) {
 		}
 		blobs[index].Open = nil
 	}
-	requireSuccess(t, agent.SaveBlobs(t.Context(), "second", blobs))
+	requireSuccess(t, agent.SaveBlobs(t.Context(), "second", "owner", blobs))
 
 	wrong := quorum.Blob{Hash: quorum.Hash{1}, Open: quorum.NewBytesContent([]byte("other content"))}
-	if err := agent.SaveBlobs(t.Context(), "third", []quorum.Blob{wrong}); err == nil {
+	if err := agent.SaveBlobs(t.Context(), "third", "owner", []quorum.Blob{wrong}); err == nil {
 		t.Error("saved a blob under another hash")
 	}
 	requireError(t, reader.ReadBlob(t.Context(), wrong.Hash, io.Discard), quorum.ErrNotFound)
@@ -142,7 +142,7 @@ func TestAddingAGroupHidesNothing(t *testing.T) {
 		saveSegments(t, before, run, "old", quorum.Position{}, segments)
 		saveSegments(t, after, run, "new", quorum.Position{}, segments)
 		blob := newBlob([]byte(run))
-		requireSuccess(t, before.SaveBlobs(t.Context(), run, []quorum.Blob{blob}))
+		requireSuccess(t, before.SaveBlobs(t.Context(), run, "owner", []quorum.Blob{blob}))
 		requireSuccess(t, before.Pin(t.Context(), run))
 		requireSuccess(t, after.ReadBlob(t.Context(), blob.Hash, io.Discard))
 		listed := getRun(t, after, run)

@@ -177,7 +177,7 @@ func TestCopiesDamagedAtDifferentOffsetsRepairEachOther(t *testing.T) {
 func TestDamagedMetadataDeletesNothing(t *testing.T) {
 	f := newFaultFixture(t)
 	blob := newBlob([]byte("code"))
-	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", []quorum.Blob{blob}))
+	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{blob}))
 	f.appendSegments(5, 100)
 	f.WaitUntilReplicated()
 	for index := range quorum.GroupSize {

@@ -27,8 +27,8 @@ func TestExpiryFreesSpaceAndKeepsSharedBlobs(t *testing.T) {
 	f := newFaultFixture(t)
 	shared, private := newBlob([]byte("shared")), newBlob(generateBytes(1, 1<<20))
 	f.appendSegments(10, 100<<10)
-	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", []quorum.Blob{shared, private}))
-	requireSuccess(t, f.client.SaveBlobs(t.Context(), "other", []quorum.Blob{shared}))
+	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{shared, private}))
+	requireSuccess(t, f.client.SaveBlobs(t.Context(), "other", "owner", []quorum.Blob{shared}))
 	f.WaitUntilReplicated()
 	requireSuccess(t, f.client.Expire(t.Context(), getRun(t, f.client, "run")))
 	for index := range quorum.GroupSize {
@@ -71,7 +71,7 @@ func TestOldDiskRevivesNothing(t *testing.T) {
 	f := newMemoryFixture(t)
 	blob := newBlob([]byte("code"))
 	f.appendSegments(3, 100)
-	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", []quorum.Blob{blob}))
+	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{blob}))
 	f.WaitUntilReplicated()
 	f.StopStore(0)
 	requireSuccess(t, f.client.Remove(t.Context(), "run"))
@@ -96,7 +96,7 @@ func TestRemovedRunCanBeWrittenAgain(t *testing.T) {
 		f.segments, f.end = nil, quorum.Position{}
 		f.appendSegments(3, 100)
 		requireSuccess(t, f.client.PutRecord(t.Context(), "run", "record", []byte("data")))
-		requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", []quorum.Blob{blob}))
+		requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{blob}))
 		f.requireSealable(true)
 		f.requireThreeCopies()
 		requireSuccess(t, f.client.ReadBlob(t.Context(), blob.Hash, io.Discard))

@@ -139,7 +139,7 @@ func (a actor) writeRecords() {
 			a.updateHistory(func(h *history) { h.savedRecords = append(h.savedRecords, name) })
 		}
 	}
-	if a.retry(func() error { return a.client.SaveBlobs(a.ctx, keptRun, []quorum.Blob{sharedBlob}) }) {
+	if a.retry(func() error { return a.client.SaveBlobs(a.ctx, keptRun, "owner", []quorum.Blob{sharedBlob}) }) {
 		a.updateHistory(func(h *history) { h.isSharedBlobSaved = true })
 	}
 }
@@ -164,7 +164,7 @@ func (a actor) sealRun() {
 }
 
 func (a actor) expireOldRun() {
-	if !a.retry(func() error { return a.client.SaveBlobs(a.ctx, oldRun, []quorum.Blob{sharedBlob, oldBlob}) }) ||
+	if !a.retry(func() error { return a.client.SaveBlobs(a.ctx, oldRun, "owner", []quorum.Blob{sharedBlob, oldBlob}) }) ||
 		!a.retry(func() error { return a.client.PutRecord(a.ctx, oldRun, "record", []byte("record")) }) {
 		return
 	}

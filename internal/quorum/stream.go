@@ -54,6 +54,17 @@ func (c *Client) OpenStream(run, name string, start Position) (*StreamWriter, er
 	}, nil
 }
 
+// OpenUniqueStream is OpenStream at the zero Position, for a name that determines the
+// stream's content. If that stream has been removed the writer fails with ErrRemoved,
+// where one from OpenStream would write it again.
+func (c *Client) OpenUniqueStream(run, name string) (*StreamWriter, error) {
+	writer, err := c.OpenStream(run, name, Position{})
+	if err == nil {
+		writer.window.isRemovalFinal = true
+	}
+	return writer, err
+}
+
 // Append copies a segment, starts to send it and returns the position after
 // it. It never blocks, and holds the copy until it is saved, so the caller must
 // bound GetUnsavedBytes. After ErrRemoved, ErrConflict, ErrDenied or ErrStreamLost

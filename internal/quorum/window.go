@@ -23,6 +23,8 @@ type window struct {
 	entries  []windowEntry
 	saved    Position
 	replicas [GroupSize]replica
+	// isRemovalFinal keeps a removed stream from being written again in the next generation.
+	isRemovalFinal bool
 }
 
 type windowEntry struct {
@@ -108,7 +110,7 @@ func (w *window) handleOutcome(sent attempt, response *storerpc.Response, err er
 		return w.advanceSaved(), nil
 	}
 	if errors.Is(err, ErrRemoved) {
-		if w.saved.Length > 0 {
+		if w.saved.Length > 0 || w.isRemovalFinal {
 			return nil, err
 		}
 		w.key.Generation++

@@ -45,7 +45,7 @@ func (r *Recording) publishFile(ctx context.Context, name, path string) error {
 		return err
 	}
 	defer file.Close()
-	publisher, list := packPublisher{client: r.catalog.client, run: r.Runs[0]}, chunkList{}
+	publisher, list := packPublisher{client: r.catalog.client, run: r.Runs[0], recording: r.ID}, chunkList{}
 	for {
 		chunk := make([]byte, derivedChunkSize)
 		size, err := io.ReadFull(file, chunk)

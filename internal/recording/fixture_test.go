@@ -225,7 +225,7 @@ func (f *fixture) newCatalog() *Catalog {
 func (f *fixture) saveStream(run string, stream *streamBuilder) {
 	f.t.Helper()
 	code := []byte(testCode)
-	requireNoError(f.t, f.client.SaveBlobs(f.ctx, run, []quorum.Blob{{Hash: sha256.Sum256(code), Open: quorum.NewBytesContent(code)}}))
+	requireNoError(f.t, f.client.SaveBlobs(f.ctx, run, "owner", []quorum.Blob{{Hash: sha256.Sum256(code), Open: quorum.NewBytesContent(code)}}))
 	writer, err := f.client.OpenStream(run, stream.name, quorum.Position{})
 	requireNoError(f.t, err)
 	defer writer.Close()

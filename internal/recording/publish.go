@@ -80,17 +80,18 @@ func (p *packIndex) validate(processCount int) error {
 // packPublisher uploads the blocks of a pack in process order, so that a chunk belongs to
 // one script and a reader needs consecutive chunks.
 type packPublisher struct {
-	client  *quorum.Client
-	run     string
-	index   packIndex
-	chunk   []byte
-	pending []quorum.Blob
+	client    *quorum.Client
+	run       string
+	recording event.Hash
+	index     packIndex
+	chunk     []byte
+	pending   []quorum.Blob
 }
 
 // publishPack saves the recording's pack in the stores, and last the record that announces it.
 func (r *Recording) publishPack(ctx context.Context) error {
 	local := r.pack.Load()
-	publisher := packPublisher{client: r.catalog.client, run: r.Runs[0], index: packIndex{ClockSamples: local.ClockSamples}}
+	publisher := packPublisher{client: r.catalog.client, run: r.Runs[0], recording: r.ID, index: packIndex{ClockSamples: local.ClockSamples}}
 	for processIndex, blocks := range local.Blocks {
 		isScript := r.processes[processIndex].Parent == event.NoParent
 		if isScript {
@@ -155,5 +156,5 @@ func (p *packPublisher) addBlob(content []byte) event.Hash {
 func (p *packPublisher) saveBlobs(ctx context.Context) error {
 	pending := p.pending
 	p.pending = nil
-	return p.client.SaveBlobs(ctx, p.run, pending)
+	return p.client.SaveBlobs(ctx, p.run, p.recording.String(), pending)
 }

@@ -228,7 +228,7 @@ func (c *Catalog) announceManifest(ctx context.Context, sealed *sealedManifest) 
 	}
 	blobs := []quorum.Blob{{Hash: quorum.Hash(sealed.id), Open: quorum.NewBytesContent(sealed.encoded)}}
 	return forEach(ctx, len(sealed.Runs), func(ctx context.Context, index int) error {
-		if err := c.client.SaveBlobs(ctx, sealed.Runs[index], blobs); err != nil {
+		if err := c.client.SaveBlobs(ctx, sealed.Runs[index], sealed.id.String(), blobs); err != nil {
 			return err
 		}
 		// Another version of this program may have summarized the same manifest differently.
