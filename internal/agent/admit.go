@@ -58,6 +58,9 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		return err
 	}
 	if err = a.waitForRegistration(ctx, saved); err == nil {
+		err = s.saveOrigin(*s.run.admissions.origin.Load())
+	}
+	if err == nil {
 		err = respond(s.pathPrefix + ringSuffix)
 	}
 	if err != nil {

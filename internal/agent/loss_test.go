@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/admission"
 	"reprise/internal/event"
 	"reprise/internal/ring"
 	"reprise/internal/segment"
@@ -50,10 +51,30 @@ func TestPayloadLostFromSpoolBecomesGap(t *testing.T) {
 
 func TestOldSpoolDoesNotReviveRemovedRun(t *testing.T) {
 	h := startHarness(t)
-	s, backup := h.admitScript("run"), filepath.Join(t.TempDir(), "spool")
+	s := h.admitScript("run")
 	h.killStores()
 	h.spoolRequests(s, 1)
 	h.KillNode("agent")
+	h.checkSpoolRevivesNothing(s)
+}
+
+func TestOldSpoolOfRestartedAgentDoesNotReviveRemovedRun(t *testing.T) {
+	h := startHarness(t)
+	s := h.admitScript("run")
+	h.killStores()
+	h.KillNode("agent")
+	agent := h.NewCommand("agent")
+	h.requireNoError(agent.Start())
+	stopAgent := sync.OnceFunc(func() { _, _ = agent.Process.Kill(), agent.Wait() })
+	defer stopAgent()
+	h.spoolRequests(s, 1)
+	stopAgent()
+	h.checkSpoolRevivesNothing(s)
+}
+
+// checkSpoolRevivesNothing copies the spool of a stopped agent, finishes s, removes its run and restores the copy.
+func (h *harness) checkSpoolRevivesNothing(s *testScript) {
+	t, backup := h.t, filepath.Join(h.t.TempDir(), "spool")
 	h.requireNoError(os.CopyFS(backup, os.DirFS(h.settings.SpoolDirectory)))
 	h.StartNodes()
 	h.finishScript(s)
@@ -65,6 +86,33 @@ func TestOldSpoolDoesNotReviveRemovedRun(t *testing.T) {
 	h.flushRun("run")
 	if saved := h.readRun("run"); len(saved.metadata) != 0 || len(h.listSpool("*")) != 0 {
 		t.Errorf("the removed run has %d segments, and the spool has %q", len(saved.metadata), h.listSpool("*"))
+	}
+}
+
+func TestOldSpoolDoesNotAddRefusalToRemovedRun(t *testing.T) {
+	h, backup := startHarness(t, `admission_timeout = "200ms"`), filepath.Join(t.TempDir(), "spool")
+	spoolRefusal := func() *testScript {
+		h.killStores()
+		refused := h.requireRefusal("run", "")
+		testcluster.WaitUntil(t, "the registration and the refusal are spooled", func() bool { return len(h.listSpool("*.segments")) == 2 })
+		h.KillNode("agent")
+		return refused
+	}
+	spoolRefusal()
+	h.requireNoError(os.CopyFS(backup, os.DirFS(h.settings.SpoolDirectory)))
+	h.StartNodes()
+	h.flushRun("run")
+	h.requireNoError(h.stores.Remove(t.Context(), "run"))
+
+	// A later refusal under the same run name must survive, from the spool alone.
+	later := spoolRefusal()
+	h.requireNoError(os.RemoveAll(admission.GetRefusalDirectory(h.settings.SocketPath)))
+	h.requireNoError(os.CopyFS(h.settings.SpoolDirectory, os.DirFS(backup)))
+	h.StartNodes()
+	h.flushRun("run")
+	saved := h.readRun("run").metadata
+	if len(saved) != 1 || saved[0].Refusals[0].Script.ID != later.ID || len(h.listSpool("*")) != 0 {
+		t.Errorf("the run has %+v and the spool has %q, expected only the refusal of %s", saved, h.listSpool("*"), later.ID)
 	}
 }
 

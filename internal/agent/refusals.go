@@ -2,10 +2,14 @@ package agent
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/admission"
@@ -17,6 +21,9 @@ const (
 	maxVolatileRefusalCount = 1024
 	// maxRefusalFileCount is how many files one scan lists. Further ones wait until those are saved.
 	maxRefusalFileCount = 1 << 16
+	// refusalStreamPrefix, and then the hash of its only segment, name the stream of a refusal. A tombstone
+	// thus tells a refusal that was removed with its run from one that belongs to a later run of that name.
+	refusalStreamPrefix = "refusal-"
 )
 
 // collectRefusals hands the refusal files to their runs. Each is deleted only once it is
@@ -43,20 +50,26 @@ func (a *Agent) collectRefusals() {
 		switch info, statError := os.Lstat(path); {
 		case statError != nil:
 		case err == nil && strings.HasSuffix(name, admission.RefusalSuffix):
-			a.addRefusal(path, refusal)
+			a.addRefusal(path, refusal, info.ModTime())
 		case strings.HasSuffix(name, admission.RefusalSuffix) || time.Since(info.ModTime()).Abs() > requestTimeout:
 			a.logger.Warn("discarding an invalid refusal file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		}
 	}
 }
 
-func (a *Agent) addRefusal(path string, refusal *admission.Refusal) {
+func (a *Agent) addRefusal(path string, refusal *admission.Refusal, refusalTime time.Time) {
 	script := refusal.Script
 	script.Host, script.BootID = a.options.Host, cmp.Or(script.BootID, a.bootID)
+	metadata := segment.Metadata{Time: refusalTime.UnixNano(), Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}
+	encoded, err := segment.Encode(&metadata, nil, segment.LevelFast)
+	if err != nil {
+		a.logger.Error("cannot encode a refusal", "path", path, "error", err)
+		return
+	}
 	a.metrics.refusals.Inc()
 	a.logger.Warn("a script ran unrecorded", "run", script.Run, "script", script.Name, "uid", script.UID, "reason", refusal.Reason)
 	a.pendingRefusals.Store(path, true)
-	next := &upload{metadata: segment.Metadata{Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}}
+	next := &upload{segments: [][]byte{encoded}}
 	a.volatileRefusalCount.Add(1)
 	next.onDurable = func() { a.volatileRefusalCount.Add(-1) }
 	next.onFinished = []func(bool){func(isSaved bool) {
@@ -68,5 +81,28 @@ func (a *Agent) addRefusal(path string, refusal *admission.Refusal) {
 		}
 		a.pendingRefusals.Delete(path)
 	}}
-	a.submitTask(func() { a.getRun(script.Run).admissions.addUpload(next) })
+	a.submitTask(func() {
+		a.saveRefusal(script.Run, fmt.Sprintf("%s%x", refusalStreamPrefix, sha256.Sum256(encoded)), next)
+	})
+}
+
+func isRefusalStream(name string) bool { return strings.HasPrefix(name, refusalStreamPrefix) }
+
+// saveRefusal starts the stream whose only segment is refusal.
+func (a *Agent) saveRefusal(runName, streamName string, refusal *upload) {
+	r, origin := a.getRun(runName), new(atomic.Pointer[string])
+	origin.Store(&streamName)
+	added := a.uploader.serveStream(&stream{run: runName, name: streamName, origin: origin, onReset: func() {}})
+	added.addUpload(refusal)
+	r.refusals = append(r.refusals, added)
+}
+
+func (r *run) closeSavedRefusals() {
+	r.refusals = slices.DeleteFunc(r.refusals, func(s *stream) bool {
+		isSaved := s.isIdle()
+		if isSaved {
+			s.stop()
+		}
+		return isSaved
+	})
 }

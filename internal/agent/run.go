@@ -30,12 +30,13 @@ const (
 // run is the part of a run that executes on this host.
 type run struct {
 	name string
-	// events holds the run's events. admissions holds registrations and refusals, which
+	// events holds the run's events. admissions holds registrations, which
 	// must not wait behind a large blob or a spooled backlog.
 	events, admissions *stream
 	// recovered, unless it is nil, resends the spool of an earlier agent. In events, the
 	// heartbeats would also vouch for scripts that a reboot has ended.
 	recovered          *stream
+	refusals           []*stream // one for each refusal that is not saved
 	scripts            map[*script]bool
 	hasUnlistedScripts bool // some script was in no upload of the current event stream
 	batch              batch
@@ -82,14 +83,19 @@ func (a *Agent) getRun(name string) *run {
 }
 
 func (r *run) listStreams() []*stream {
-	if r.recovered == nil {
-		return []*stream{r.events, r.admissions}
+	streams := append([]*stream{r.events, r.admissions}, r.refusals...)
+	if r.recovered != nil {
+		streams = append(streams, r.recovered)
 	}
-	return []*stream{r.events, r.admissions, r.recovered}
+	return streams
 }
 
 // resendSpoolFile queues a file that an earlier agent wrote.
 func (a *Agent) resendSpoolFile(file *spoolFile) {
+	if isRefusalStream(file.origin) {
+		a.saveRefusal(file.run, file.origin, &upload{file: file})
+		return
+	}
 	r := a.getRun(file.run)
 	if r.recovered == nil {
 		r.recovered = a.uploader.startStream(r.name, new(atomic.Pointer[string]), func() {})
@@ -179,6 +185,7 @@ func (a *Agent) writeHeartbeats(now time.Time) {
 func (a *Agent) removeIdleRuns(now time.Time) {
 	isBusy := func(s *stream) bool { return !s.isIdle() }
 	for name, r := range a.runs {
+		r.closeSavedRefusals()
 		if len(r.scripts) == 0 && now.Sub(r.lastUseTime) > runLinger && !slices.ContainsFunc(r.listStreams(), isBusy) {
 			for _, s := range r.listStreams() {
 				s.stop()

@@ -1,11 +1,14 @@
 package agent
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -38,6 +41,7 @@ type registration struct {
 type script struct {
 	registration
 	pathPrefix string // of its two files
+	origin     string // of a resumed script: the spoolContent.Origin at its admission
 	mapping    ring.Mapping
 	reader     *ring.Reader
 
@@ -111,6 +115,8 @@ func openScript(pathPrefix string) (*script, error) {
 	if err != nil {
 		return nil, err
 	}
+	content, origin, _ := bytes.Cut(content, []byte("\n"))
+	s.origin = string(origin)
 	if err := json.Unmarshal(content, &s.registration); err != nil {
 		return nil, fmt.Errorf("registration: %w", err)
 	}
@@ -124,6 +130,16 @@ func openScript(pathPrefix string) (*script, error) {
 		return nil, errors.Join(err, s.mapping.Unmap())
 	}
 	return s, nil
+}
+
+// saveOrigin adds a second line to the registration file, for the spool files that a later agent writes.
+func (s *script) saveOrigin(origin string) error {
+	file, err := os.OpenFile(s.pathPrefix+registrationSuffix, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("\n" + origin)
+	return errors.Join(err, file.Close())
 }
 
 func (s *script) openReader() (err error) {
@@ -160,6 +176,12 @@ func (a *Agent) resumeScripts() error {
 			a.logIfFailed("cannot remove a ring", removeScriptFiles(pathPrefix))
 		default: // the ring may be the only copy of its events, so it stays
 			a.logger.Error("cannot resume a script; its run will show a lost tail", "ring", pathPrefix+ringSuffix, "error", err)
+		}
+	}
+	byAdmission := func(a, b *script) int { return cmp.Compare(a.AdmissionTime, b.AdmissionTime) }
+	for _, s := range slices.SortedFunc(slices.Values(a.scripts), byAdmission) {
+		if s.origin != "" { // without one, the script never started
+			s.run.events.origin.Store(&s.origin)
 		}
 	}
 	return nil

@@ -48,10 +48,11 @@ type spool struct {
 
 // spoolFile is one segments file.
 type spoolFile struct {
-	run, path string
-	origin    string // of a recovered file
-	size      int64
-	blobs     []*spooledBlob
+	run, path    string
+	origin       string // of a recovered file
+	segmentCount int    // likewise
+	size         int64
+	blobs        []*spooledBlob
 }
 
 type spooledBlob struct {
@@ -79,6 +80,9 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 			file := &spoolFile{path: filepath.Join(s.directory, entry.Name())}
 			if err := s.recoverFile(file); err != nil {
 				s.setAside(file, err)
+			} else if file.segmentCount == 0 {
+				// It has only registrations. Each was either saved or ended in a refusal, which repeats it.
+				s.removeFile(file)
 			} else {
 				files = append(files, file)
 			}
@@ -112,7 +116,7 @@ func (s *spool) recoverFile(file *spoolFile) error {
 	if err != nil {
 		return err
 	}
-	file.run, file.origin, file.size = content.Run, content.Origin, roundToBlocks(size)
+	file.run, file.origin, file.segmentCount, file.size = content.Run, content.Origin, content.SegmentCount, roundToBlocks(size)
 	s.addUsedSize(file.size)
 	for _, name := range content.Blobs {
 		hash, _ := object.ParseHash(name) // decodeSpoolHeader has checked it

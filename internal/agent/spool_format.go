@@ -24,7 +24,7 @@ const (
 type spoolContent struct {
 	Run string `json:"run"`
 	// Origin, unless it is empty, names a stream that was saved no earlier than the admission of
-	// any of the scripts. If it has been removed, so have they.
+	// any of the scripts. If it has been removed, so have they. For a refusal it is the refusal's own stream.
 	Origin       string          `json:"origin,omitempty"`
 	Time         int64           `json:"time"` // of the last segment
 	Scripts      []*event.Script `json:"scripts"`

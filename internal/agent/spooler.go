@@ -58,11 +58,9 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 	}
 	content, isListed, size := spoolContent{Run: s.run}, map[*event.Script]bool{}, 0
 	var blobs []*blob
-	hasRefusals := false
 	for _, next := range s.queue[first:] {
 		s.spooling, blobs = append(s.spooling, next), append(blobs, next.blobs...)
 		content.Time, content.segments = next.metadata.Time, append(content.segments, next.segments...)
-		hasRefusals = hasRefusals || len(next.metadata.Refusals) != 0
 		for _, script := range next.scripts {
 			if !isListed[script] {
 				isListed[script], content.Scripts = true, append(content.Scripts, script)
@@ -72,7 +70,7 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 			break
 		}
 	}
-	if origin := s.origin.Load(); origin != nil && !hasRefusals { // a refused script may belong to a later run of that name
+	if origin := s.origin.Load(); origin != nil {
 		content.Origin = *origin
 	}
 	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,7 +26,7 @@ const (
 // stream saves uploads, in order, to one stream of a run. Its goroutine owns everything
 // from queue on, and never waits for a store or, except to read it, for the spool.
 //
-// Streams have random names and are never resumed. A new stream repeats the registrations
+// Streams have random names, except those of refusals, and are never resumed. A new stream repeats the registrations
 // and whatever was not known to be saved, and sealing removes the overlap. No state of a
 // lost or old spool can therefore conflict with what the stores hold.
 type stream struct {
@@ -64,9 +65,14 @@ type savedWaiter struct {
 }
 
 func (u *uploader) startStream(run string, origin *atomic.Pointer[string], onReset func()) *stream {
+	return u.serveStream(&stream{run: run, origin: origin, onReset: onReset})
+}
+
+// serveStream completes s and starts its goroutine.
+func (u *uploader) serveStream(s *stream) *stream {
 	ctx, cancel := context.WithCancel(u.ctx)
-	s := &stream{uploader: u, run: run, origin: origin, onReset: onReset, stop: cancel, wakeup: make(chan struct{}, 1),
-		blobsSaved: make(chan []*blob, 1), spooler: spooler{spoolResults: make(chan *spoolFile, 1)}}
+	s.uploader, s.stop, s.wakeup = u, cancel, make(chan struct{}, 1)
+	s.blobsSaved, s.spoolResults = make(chan []*blob, 1), make(chan *spoolFile, 1)
 	s.openWriter()
 	u.goroutines.Go(func() { s.serve(ctx) })
 	return s
@@ -180,8 +186,10 @@ func (s *stream) encodeIncoming(ctx context.Context) {
 }
 
 func (s *stream) openWriter() {
-	s.name = rand.Text()
-	writer, err := s.stores.OpenStream(s.run, s.name, quorum.Position{})
+	if !isRefusalStream(s.name) {
+		s.name = rand.Text()
+	}
+	writer, err := s.stores.OpenUniqueStream(s.run, s.name)
 	if err != nil {
 		panic(err) // validateRun has accepted the run's name
 	}
@@ -295,6 +303,9 @@ func (s *stream) finishBlobs(lost []*blob) {
 // removeSaved drops the saved prefix of the queue, and replaces a writer that has failed.
 func (s *stream) removeSaved(ctx context.Context) {
 	saved, err := s.writer.GetSaved()
+	if isRefusalStream(s.name) && errors.Is(err, quorum.ErrRemoved) { // its one segment was saved earlier
+		saved.Length, err = 1, nil
+	}
 	s.savedLength = saved.Length
 	for len(s.queue) != 0 && s.queue[0].isAppended && s.queue[0].endLength <= saved.Length {
 		s.finishUpload(s.queue[0])

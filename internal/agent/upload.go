@@ -60,7 +60,7 @@ type upload struct {
 
 // encodeUpload turns the ranges of a batch into its segment.
 func (u *uploader) encodeUpload(run string, batch *upload) {
-	if batch.isRegistrationOnly || batch.file != nil {
+	if batch.isRegistrationOnly || batch.file != nil || batch.segments != nil {
 		return
 	}
 	u.encoderSlots <- struct{}{}
