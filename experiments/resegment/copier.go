@@ -47,7 +47,7 @@ func (c *scriptCopier) copyScript(ctx context.Context, processIndexes []int) (en
 			return end, err
 		}
 	}
-	return c.end, errors.Join(c.client.SaveBlobs(ctx, c.script.Run, c.blobs), c.writer.WaitUntilSaved(ctx, c.end.Length))
+	return c.end, errors.Join(c.client.SaveBlobs(ctx, c.script.Run, fmt.Sprintf("%x", c.script.ID[:]), c.blobs), c.writer.WaitUntilSaved(ctx, c.end.Length))
 }
 
 func (c *scriptCopier) copyProcess(ctx context.Context, processIndex int) error {
