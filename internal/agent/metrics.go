@@ -14,7 +14,7 @@ type metrics struct {
 	eventBytes, spoolErrors, lostBlobs              prometheus.Counter
 	gaps                                            *prometheus.CounterVec
 	scripts, ringBytes, spoolBytes                  prometheus.Gauge
-	saveDelay                                       prometheus.Histogram
+	saveDelay                                       *delayHistogram
 }
 
 func newMetrics(registerer prometheus.Registerer, spoolQuota int64) *metrics {
@@ -42,9 +42,11 @@ func newMetrics(registerer prometheus.Registerer, spoolQuota int64) *metrics {
 		scripts:         newGauge("scripts", "Scripts that have a ring."),
 		ringBytes:       newGauge("ring_bytes", "Ring memory that is open or holds events that are not durable."),
 		spoolBytes:      newGauge("spool_bytes", "Disk space that the spool uses."),
-		saveDelay: factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + "save_delay_seconds",
-			Help:    "Time from the oldest access of a segment to its second confirmation.",
-			Buckets: []float64{0.01, 0.025, 0.04, 0.05, 0.06, 0.075, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10, 60}}),
+		saveDelay: &delayHistogram{description: prometheus.NewDesc(prefix+"save_delay_seconds",
+			"Time from the entry of each access to its second confirmation.", nil, nil)},
+	}
+	if registerer != nil {
+		registerer.MustRegister(m.saveDelay)
 	}
 	m.gaps.WithLabelValues(event.GapOverflow.String()) // an alert on its rate needs the initial 0
 	return m

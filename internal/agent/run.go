@@ -57,7 +57,7 @@ type batch struct {
 	size         int // of the ranges
 	blobSize     int // of the blobs that are in memory because of this batch
 	startTime    time.Time
-	oldestTime   int64 // the least Event.Time, or 0
+	accessTimes  accessTimes
 	isUrgent     bool
 }
 
@@ -142,8 +142,8 @@ func (r *run) addLostChildren(s *script) {
 }
 
 func (b *batch) addEvent(e *event.Event) {
-	if uint64(e.Time-1) < uint64(b.oldestTime-1) { // 0 compares as the greatest
-		b.oldestTime = e.Time
+	if e.Kind == event.KindEntry {
+		b.accessTimes.addAccess(e.Time)
 	}
 	b.isUrgent = b.isUrgent || isUrgent(e)
 }
@@ -199,7 +199,7 @@ func (a *Agent) removeIdleRuns(now time.Time) {
 func (a *Agent) flushRun(r *run) {
 	flushed, now := r.batch, time.Now()
 	r.batch, r.lastFlushTime = batch{}, now
-	next := &upload{blobs: flushed.blobs, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, oldestEventTime: flushed.oldestTime}
+	next := &upload{blobs: flushed.blobs, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, accessTimes: flushed.accessTimes}
 	if r.hasUnlistedScripts || now.Sub(r.lastSampleTime) >= clockSampleInterval {
 		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now
 	}

@@ -91,7 +91,7 @@ func (s *stream) finishSpooling(file *spoolFile) {
 		return
 	}
 	start, last := max(0, end-len(written)), s.queue[end-1]
-	merged := &upload{file: file, isAppended: last.isAppended, endLength: last.endLength, oldestEventTime: s.queue[start].oldestEventTime}
+	merged := &upload{file: file, isAppended: last.isAppended, endLength: last.endLength}
 	for _, spooled := range written {
 		if spooled.isAppended {
 			merged.appendedCount += len(spooled.segments)
@@ -101,6 +101,7 @@ func (s *stream) finishSpooling(file *spoolFile) {
 	}
 	for _, spooled := range s.queue[start:end] {
 		merged.batchCount += spooled.batchCount
+		merged.accessTimes = append(merged.accessTimes, spooled.accessTimes.mergeIntoOldest()...).mergeIntoOldest()
 		merged.onFinished = append(merged.onFinished, spooled.onFinished...)
 		s.markDurable(spooled)
 	}

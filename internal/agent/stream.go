@@ -339,9 +339,7 @@ func (s *stream) finishUpload(saved *upload) {
 	if s.origin.Load() == nil || s.isAdmissions {
 		s.origin.Store(new(s.name))
 	}
-	if saved.oldestEventTime != 0 {
-		s.metrics.saveDelay.Observe(time.Duration(ring.GetMonotonicTime() - saved.oldestEventTime).Seconds())
-	}
+	s.metrics.saveDelay.observeAccesses(saved.accessTimes, ring.GetMonotonicTime())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.savedCount += saved.batchCount; len(s.queue) > 1 {

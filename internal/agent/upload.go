@@ -40,8 +40,8 @@ type upload struct {
 	scripts            []*event.Script // registered, if the stream has not done so, before the segments
 	blobs              []*blob         // saved before the segments
 	memorySize         int
-	blobSize           int   // the part of memorySize that remains after encoding
-	oldestEventTime    int64 // 0 if unknown
+	blobSize           int         // the part of memorySize that remains after encoding
+	accessTimes        accessTimes // empty in a recovered file
 	// onDurable is called once the upload is saved or spooled, in the order of the queue.
 	onDurable func()
 	// onFinished are called once the upload is saved, or was lost with its spool file.
