@@ -73,8 +73,9 @@ func (f *fixture) getWorkersFlag() string { return "--workers=" + strings.Join(f
 // recordLoad records scripts that share few keys, so that most hand-offs cross workers.
 func (f *fixture) recordLoad() {
 	workload := loadgen.Workload{ProcessCount: 6, RequestCount: 4000, KeyCount: 100, PeerInterval: 20, StoreCount: 1, HasFailure: true}
-	generator, err := loadgen.Build(f.t.Context(), workload, f.t.TempDir())
+	generator, err := loadgen.Build(f.t.Context(), workload)
 	requireNoError(f.t, err)
+	f.t.Cleanup(generator.Close)
 	f.recorded, err = generator.Run(f.t.Context(), func(name string, script driver.Command) driver.Command {
 		return f.client.NewRecordCommand(loadRun, name, script)
 	})

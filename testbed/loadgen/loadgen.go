@@ -2,7 +2,7 @@
 // dynamically linked C program, whose cost is almost all system calls.
 //
 // Each process sends 70% GET, 20% SET and 10% INCR to a key-value store, one at a
-// time, with Zipf-distributed keys (exponent 1) and a new random seed. A request
+// time or pipelined, with Zipf-distributed keys (exponent 1) and a new random seed. A request
 // is two accesses. The processes also form a ring of TCP connections.
 //
 // Every answer is checked. A value carries a hash of its key, counters must grow,
@@ -29,7 +29,10 @@ import (
 	"reprise/testbed/driver"
 )
 
-const accessesPerRequest = 2
+const (
+	accessesPerRequest = 2
+	maxPipelineDepth   = 256 // MAX_PIPELINE_DEPTH in loadgen.c
+)
 
 //go:embed source/loadgen.c
 var source []byte
@@ -39,15 +42,16 @@ var pythonSource []byte
 
 // Workload describes a load. RegisterFlags documents each field.
 type Workload struct {
-	ProcessCount int
-	RequestCount int
-	KeyCount     int
-	AccessRate   int
-	AccessCPU    time.Duration
-	PeerInterval int
-	StoreCount   int
-	HasFailure   bool
-	IsPython     bool
+	ProcessCount  int
+	RequestCount  int
+	KeyCount      int
+	AccessRate    int
+	AccessCPU     time.Duration
+	PeerInterval  int
+	StoreCount    int
+	PipelineDepth int
+	HasFailure    bool
+	IsPython      bool
 }
 
 // RegisterFlags binds every field of w to a command-line flag.
@@ -59,7 +63,8 @@ func (w *Workload) RegisterFlags(flags *flag.FlagSet) {
 	flags.DurationVar(&w.AccessCPU, "cpu", 0, "CPU time that a script consumes per send or receive")
 	flags.IntVar(&w.PeerInterval, "peer-interval", 20, "requests per script-to-script message; 0 disables the messages")
 	flags.IntVar(&w.StoreCount, "kvstores", 1, "number of key-value stores; each script uses one")
-	flags.BoolVar(&w.IsPython, "python", false, "run the same load in Python; -cpu is ignored")
+	flags.IntVar(&w.PipelineDepth, "pipeline", 1, "requests that a script sends before it reads their replies; each keeps its own send and receive")
+	flags.BoolVar(&w.IsPython, "python", false, "run the same load in Python; -cpu and -pipeline are ignored")
 	flags.BoolVar(&w.HasFailure, "fail", false, "make the first script exit with 1, because of a late write by the second")
 }
 
@@ -70,6 +75,9 @@ func (w *Workload) validate() error {
 	if w.HasFailure && w.ProcessCount < 2 {
 		return fmt.Errorf("fail needs 2 or more processes, got %d", w.ProcessCount)
 	}
+	if w.PipelineDepth < 0 || w.PipelineDepth > maxPipelineDepth {
+		return fmt.Errorf("pipeline (%d) must be at most %d", w.PipelineDepth, maxPipelineDepth)
+	}
 	if min(w.AccessRate, w.PeerInterval) < 0 || w.AccessCPU < 0 {
 		return fmt.Errorf("rate (%d), peer-interval (%d) and cpu (%v) must not be negative", w.AccessRate, w.PeerInterval, w.AccessCPU)
 	}
@@ -78,33 +86,54 @@ func (w *Workload) validate() error {
 
 // Generator is a compiled and calibrated load.
 type Generator struct {
+	// Directory is a temporary directory that holds the program. The caller may add files.
+	Directory string
+
 	workload           Workload
 	program            []string
 	workIterationCount int
 }
 
-// Build compiles the load generator into directory, an absolute path.
-func Build(ctx context.Context, workload Workload, directory string) (*Generator, error) {
+// Build compiles the load generator. The caller must call Close.
+func Build(ctx context.Context, workload Workload) (*Generator, error) {
 	if err := workload.validate(); err != nil {
 		return nil, err
 	}
-	binary := filepath.Join(directory, "loadgen")
-	if workload.IsPython {
-		return &Generator{workload, []string{"python3", binary + ".py"}, 0}, os.WriteFile(binary+".py", pythonSource, 0o644)
-	}
-	if err := os.WriteFile(binary+".c", source, 0o644); err != nil {
-		return nil, err
-	}
-	compile := driver.Command{Arguments: []string{"gcc", "-O2", "-Wall", "-Wextra", "-Werror", "-o", binary, binary + ".c"}}
-	if _, err := compile.RunSuccessfully(ctx); err != nil {
-		return nil, err
-	}
-	calibration, err := driver.Command{Arguments: []string{binary, "calibrate"}}.RunSuccessfully(ctx)
+	directory, err := os.MkdirTemp("", "reprise-load-")
 	if err != nil {
 		return nil, err
 	}
+	g := &Generator{Directory: directory, workload: workload}
+	if err := g.writeProgram(ctx); err != nil {
+		g.Close()
+		return nil, err
+	}
+	return g, nil
+}
+
+// Close removes Directory.
+func (g *Generator) Close() { _ = os.RemoveAll(g.Directory) }
+
+func (g *Generator) writeProgram(ctx context.Context) error {
+	binary := filepath.Join(g.Directory, "loadgen")
+	if g.workload.IsPython {
+		g.program = []string{"python3", binary + ".py"}
+		return os.WriteFile(binary+".py", pythonSource, 0o644)
+	}
+	if err := os.WriteFile(binary+".c", source, 0o644); err != nil {
+		return err
+	}
+	compile := driver.Command{Arguments: []string{"gcc", "-O2", "-Wall", "-Wextra", "-Werror", "-o", binary, binary + ".c"}}
+	if _, err := compile.RunSuccessfully(ctx); err != nil {
+		return err
+	}
+	calibration, err := driver.Command{Arguments: []string{binary, "calibrate"}}.RunSuccessfully(ctx)
+	if err != nil {
+		return err
+	}
 	iterationsPerSecond, err := strconv.ParseFloat(strings.TrimSpace(calibration.Stdout), 64)
-	return &Generator{workload, []string{binary}, int(iterationsPerSecond * workload.AccessCPU.Seconds())}, err
+	g.program, g.workIterationCount = []string{binary}, int(iterationsPerSecond*g.workload.AccessCPU.Seconds())
+	return err
 }
 
 // GetScriptName returns the name of the script with the given index, from 0.
@@ -124,6 +153,9 @@ type Result struct {
 func (g *Generator) Run(ctx context.Context, wrap func(name string, script driver.Command) driver.Command) (result Result, err error) {
 	stores, err := startStores(g.workload.StoreCount)
 	defer func() { err = errors.Join(err, stores.close()) }()
+	if err == nil && g.workload.PipelineDepth > 1 && !g.workload.IsPython {
+		err = g.populateStores(ctx, stores)
+	}
 	if err != nil {
 		return result, err
 	}
@@ -162,6 +194,19 @@ func (g *Generator) Run(ctx context.Context, wrap func(name string, script drive
 	return result, err
 }
 
+// populateStores gives every key a value, so that a pipelining script knows the size of each reply.
+func (g *Generator) populateStores(ctx context.Context, stores storeSet) error {
+	var group errgroup.Group
+	for index := range stores {
+		group.Go(func() error {
+			arguments := []string{g.program[0], "populate", strconv.Itoa(stores.getPort(index)), strconv.Itoa(g.workload.KeyCount)}
+			_, err := driver.Command{Arguments: arguments}.RunSuccessfully(ctx)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
 func (g *Generator) newCommand(index int, stores storeSet) driver.Command {
 	workload := g.workload
 	requestInterval, leaseRequest := 0, 0
@@ -175,6 +220,7 @@ func (g *Generator) newCommand(index int, stores storeSet) driver.Command {
 	for _, option := range []int{
 		index, workload.ProcessCount, workload.RequestCount, workload.KeyCount, requestInterval,
 		g.workIterationCount, workload.PeerInterval, stores.getPort(0), stores.getPort(index % len(stores)), leaseRequest,
+		max(workload.PipelineDepth, 1),
 	} {
 		arguments = append(arguments, strconv.Itoa(option))
 	}

@@ -9,11 +9,18 @@ import (
 )
 
 func TestRunChecksAnswersWithNewData(t *testing.T) {
-	workload := Workload{ProcessCount: 3, RequestCount: 500, KeyCount: 50, AccessRate: 50000, AccessCPU: time.Microsecond, PeerInterval: 7, StoreCount: 2}
-	generator, err := Build(t.Context(), workload, t.TempDir())
+	t.Run("sequential", func(t *testing.T) { checkChecksumsDiffer(t, 1) })
+	t.Run("pipelined", func(t *testing.T) { checkChecksumsDiffer(t, 16) })
+}
+
+func checkChecksumsDiffer(t *testing.T, pipelineDepth int) {
+	workload := Workload{ProcessCount: 3, RequestCount: 500, KeyCount: 50, AccessRate: 50000, AccessCPU: time.Microsecond, PeerInterval: 7, StoreCount: 2,
+		PipelineDepth: pipelineDepth}
+	generator, err := Build(t.Context(), workload)
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer generator.Close()
 	result, err := generator.Run(t.Context(), func(_ string, script driver.Command) driver.Command { return script })
 	if err != nil {
 		t.Fatal(err)
@@ -28,10 +35,11 @@ func TestRunChecksAnswersWithNewData(t *testing.T) {
 }
 
 func TestRunDetectsMissingIncrements(t *testing.T) {
-	generator, err := Build(t.Context(), Workload{ProcessCount: 1, RequestCount: 1, KeyCount: 1, StoreCount: 1}, t.TempDir())
+	generator, err := Build(t.Context(), Workload{ProcessCount: 1, RequestCount: 1, KeyCount: 1, StoreCount: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer generator.Close()
 	_, err = generator.Run(t.Context(), func(string, driver.Command) driver.Command {
 		return driver.Command{Arguments: []string{"echo", "1000 5 0"}}
 	})

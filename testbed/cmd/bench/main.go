@@ -50,15 +50,11 @@ func runBenchmark(options options) (err error) {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	directory, err := os.MkdirTemp("", "reprise-bench-")
+	generator, err := loadgen.Build(ctx, options.workload)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
-	generator, err := loadgen.Build(ctx, options.workload, directory)
-	if err != nil {
-		return err
-	}
+	defer generator.Close()
 	client, err := connectToCluster(ctx, options)
 	if err != nil {
 		return err
@@ -68,10 +64,10 @@ func runBenchmark(options options) (err error) {
 	}
 
 	fmt.Printf("Workload: %+v; %d scripts replayed; %d CPUs\n", options.workload, options.replayScriptCount, runtime.NumCPU())
-	benchmark := benchmark{client: client, generator: generator, directory: directory, replayScriptCount: options.replayScriptCount}
+	benchmark := benchmark{client: client, generator: generator, directory: generator.Directory, replayScriptCount: options.replayScriptCount}
 	var measurements []measurement
 	for repetition := 1; repetition <= options.repeatCount; repetition++ {
-		run := fmt.Sprintf("%s-%d", filepath.Base(directory), repetition)
+		run := fmt.Sprintf("%s-%d", filepath.Base(generator.Directory), repetition)
 		measurement, err := benchmark.measureMainJob(ctx, run)
 		if err != nil {
 			return fmt.Errorf("run %s: %w", run, err)

@@ -39,15 +39,11 @@ func main() {
 func recordLoad(options options) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	directory, err := os.MkdirTemp("", "reprise-load-")
+	generator, err := loadgen.Build(ctx, options.workload)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
-	generator, err := loadgen.Build(ctx, options.workload, directory)
-	if err != nil {
-		return err
-	}
+	defer generator.Close()
 	result, err := generator.Run(ctx, func(name string, script driver.Command) driver.Command {
 		return options.client.NewRecordCommand(options.run, name, script)
 	})

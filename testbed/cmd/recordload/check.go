@@ -3,12 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"path/filepath"
 	"strings"
 
 	"reprise/testbed/driver"
-	"reprise/testbed/loadgen"
 )
 
 // checkReport describes what the stores hold. StoredBytes covers the whole run, and the rest this host's scripts.
@@ -23,16 +21,7 @@ type checkReport struct {
 // without a gap has at least the accesses of its requests, and that a random sample replays.
 func checkRecording(ctx context.Context, options *options, scripts []driver.Result, directory string, result *report) error {
 	reader, check := driver.Client{Binary: options.recorder.Binary, Home: options.readerHome}, result.Check
-	arguments := []string{"seal", options.run}
-	if options.hasSeparateRuns {
-		arguments = []string{"seal", options.namePrefix + options.run + ".all", "--runs", options.getRunName(options.namePrefix) + "*"}
-	}
-	recordings, err := driver.Query[driver.Recording](ctx, reader, arguments...)
-	if err != nil {
-		return err
-	}
-	check.StoredBytes = recordings[0].StoredBytes
-	processes, err := driver.Query[driver.Process](ctx, reader, "ps", recordings[0].ID)
+	processes, err := sealRuns(ctx, reader, options, check)
 	if err != nil {
 		return err
 	}
@@ -50,13 +39,13 @@ func checkRecording(ctx context.Context, options *options, scripts []driver.Resu
 	if check.AccessCount != result.AccessCount {
 		return fmt.Errorf("the stores hold %d accesses, and the agent read %d", check.AccessCount, result.AccessCount)
 	}
-	for _, index := range rand.Perm(len(scripts)) {
-		name := options.namePrefix + loadgen.GetScriptName(index)
-		if check.ReplayedCount == options.replayCount || hasGap[name] {
+	for index := range scripts {
+		name := options.getScriptName(index)
+		if !options.isSampled[index] || hasGap[name] {
 			continue
 		}
 		// The sample checks the events, which need no inferred edge.
-		replay, err := reader.Replay(ctx, options.getRunName(name), filepath.Join(directory, name), "--process", name, "--no-inferred")
+		replay, err := reader.Replay(ctx, options.getRunName(index), filepath.Join(directory, name), "--process", name, "--no-inferred")
 		if err == nil {
 			err = replay.CheckScript(name, scripts[index])
 		}
@@ -66,4 +55,31 @@ func checkRecording(ctx context.Context, options *options, scripts []driver.Resu
 		check.ReplayedCount++
 	}
 	return nil
+}
+
+// sealRuns seals the runs of this host's scripts and returns all their processes.
+func sealRuns(ctx context.Context, reader driver.Client, options *options, check *checkReport) (processes []driver.Process, err error) {
+	selections := [][]string{{"seal", options.namePrefix + options.run + ".all", "--runs", options.run + "-" + options.namePrefix + "*"}}
+	if !options.hasSeparateRuns {
+		selections = nil
+		isListed := map[string]bool{}
+		for index := range options.workload.ProcessCount {
+			if run := options.getRunName(index); !isListed[run] {
+				isListed[run], selections = true, append(selections, []string{"seal", run})
+			}
+		}
+	}
+	for _, arguments := range selections {
+		recordings, err := driver.Query[driver.Recording](ctx, reader, arguments...)
+		if err != nil {
+			return nil, err
+		}
+		check.StoredBytes += recordings[0].StoredBytes
+		listed, err := driver.Query[driver.Process](ctx, reader, "ps", recordings[0].ID)
+		if err != nil {
+			return nil, err
+		}
+		processes = append(processes, listed...)
+	}
+	return processes, nil
 }

@@ -2,6 +2,7 @@
 // line with what it cost the host's agent. It then checks the saved counts and replays a sample.
 //
 // The scripts are those of package loadgen or, if there are arguments, copies of that command.
+// With -merge it combines the lines of several hosts instead.
 package main
 
 import (
@@ -10,6 +11,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -33,9 +36,12 @@ type options struct {
 	startTime       int64
 	replayCount     int
 	isVerbose       bool
+	// isSampled says, by index, which scripts are replayed. They are a run of their own if hasSampleRun is set.
+	isSampled    map[int]bool
+	hasSampleRun bool
 }
 
-// report is the command's output. Its rates are medians over one-second intervals.
+// report is the command's output.
 type report struct {
 	Run             string  `json:"run"`
 	DurationSeconds float64 `json:"duration_seconds"`
@@ -57,7 +63,19 @@ func main() {
 	flag.Int64Var(&options.startTime, "start-time", 0, "Unix `time` at which the scripts start")
 	flag.IntVar(&options.replayCount, "replays", 2, "number of scripts to replay")
 	flag.BoolVar(&options.isVerbose, "verbose", false, "print each second's measurements on standard error")
+	flag.BoolVar(&options.hasSampleRun, "sample-run", false, "record the scripts that are replayed as a run of their own, so that the check need not index a large run")
+	isMerge := flag.Bool("merge", false, "read reports on standard input and print their combination")
 	flag.Parse()
+	if *isMerge {
+		if err := mergeReports(os.Stdin, os.Stdout); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	options.isSampled = map[int]bool{}
+	for _, index := range rand.Perm(options.workload.ProcessCount) {
+		options.isSampled[index] = len(options.isSampled) < options.replayCount
+	}
 	options.command = flag.Args()
 	result := report{Run: options.run}
 	err := measureLoad(&options, &result)
@@ -80,15 +98,11 @@ func measureLoad(options *options, result *report) (err error) {
 			return err
 		}
 	}
-	directory, err := os.MkdirTemp("", "reprise-load-")
+	generator, err := loadgen.Build(ctx, options.workload)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
-	generator, err := loadgen.Build(ctx, options.workload, directory)
-	if err != nil {
-		return err
-	}
+	defer generator.Close()
 	time.Sleep(time.Until(time.Unix(options.startTime, 0)))
 
 	monitor, err := startMonitor(ctx, options.metricsAddress, options.isVerbose)
@@ -103,31 +117,43 @@ func measureLoad(options *options, result *report) (err error) {
 		return err
 	}
 	result.Check = &checkReport{}
-	return checkRecording(ctx, options, scripts, directory, result)
+	return checkRecording(ctx, options, scripts, generator.Directory, result)
 }
 
-func (o *options) getRunName(scriptName string) string {
-	if o.hasSeparateRuns {
-		return o.run + "-" + scriptName
+func (o *options) getScriptName(index int) string { return o.namePrefix + loadgen.GetScriptName(index) }
+
+func (o *options) getRunName(index int) string {
+	switch {
+	case o.hasSeparateRuns:
+		return o.run + "-" + o.getScriptName(index)
+	case o.hasSampleRun && o.isSampled[index]:
+		return o.run + "-" + o.namePrefix + "sample"
+	default:
+		return o.run
 	}
-	return o.run
 }
 
-func (o *options) newRecordCommand(name string, script driver.Command) driver.Command {
-	return o.recorder.NewRecordCommand(o.getRunName(o.namePrefix+name), o.namePrefix+name, script)
+func (o *options) newRecordCommand(index int, script driver.Command) driver.Command {
+	return o.recorder.NewRecordCommand(o.getRunName(index), o.getScriptName(index), script)
 }
 
 // runScripts returns the result of each script, by index.
 func runScripts(ctx context.Context, options *options, generator *loadgen.Generator) ([]driver.Result, error) {
 	if len(options.command) == 0 {
-		result, err := generator.Run(ctx, options.newRecordCommand)
+		indexes := map[string]int{}
+		for index := range options.workload.ProcessCount {
+			indexes[loadgen.GetScriptName(index)] = index
+		}
+		result, err := generator.Run(ctx, func(name string, script driver.Command) driver.Command {
+			return options.newRecordCommand(indexes[name], script)
+		})
 		return result.Scripts, err
 	}
 	results := make([]driver.Result, options.workload.ProcessCount)
 	var scripts errgroup.Group
 	for index := range results {
 		scripts.Go(func() (err error) {
-			results[index], err = options.newRecordCommand(loadgen.GetScriptName(index), driver.Command{Arguments: options.command}).RunSuccessfully(ctx)
+			results[index], err = options.newRecordCommand(index, driver.Command{Arguments: options.command}).RunSuccessfully(ctx)
 			return err
 		})
 	}

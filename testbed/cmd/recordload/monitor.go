@@ -22,27 +22,6 @@ const (
 	drainTimeout = 2 * time.Minute
 )
 
-// agentReport is what the agent's metrics say about a load.
-type agentReport struct {
-	AccessCount        int     `json:"access_count"`
-	AccessRate         int     `json:"access_rate"`
-	Cores              float64 `json:"cores"`
-	CPUSeconds         float64 `json:"cpu_seconds"`
-	PeakMemoryMB       int     `json:"peak_memory_mb"` // besides the rings
-	PeakRingMB         int     `json:"peak_ring_mb"`
-	EventBytes         int     `json:"event_bytes"`
-	SegmentBytes       int     `json:"segment_bytes"`
-	DroppedAccessCount int     `json:"dropped_access_count"`
-	RefusalCount       int     `json:"refusal_count"`
-	StallSeconds       float64 `json:"stall_seconds"`
-	// The delays are the upper bounds of histogram buckets, over the segments of the whole load.
-	MedianDelayMS int `json:"delay_p50_ms"`
-	P99DelayMS    int `json:"delay_p99_ms"`
-	MaxDelayMS    int `json:"delay_max_ms"`
-	// DelayCounts is the cumulative histogram, by bound in milliseconds, for merging the reports of hosts.
-	DelayCounts map[int]int `json:"delay_counts"`
-}
-
 // sample has the values of the agent's metrics, by name and labels.
 type sample struct {
 	time   time.Time
@@ -61,25 +40,15 @@ func (s sample) getMemoryMB() int {
 	return int((s.values["go_memstats_sys_bytes"] - s.values["go_memstats_heap_released_bytes"]) / 1e6)
 }
 
-func (s sample) getDelayCounts(earlier sample) map[int]int {
-	counts := map[int]int{}
+func (s sample) getDelayCounts(earlier sample) delayCounts {
+	counts := delayCounts{}
 	for name := range s.values {
 		if text, isBucket := strings.CutPrefix(name, `save_delay_seconds_bucket{le="`); isBucket {
 			bound, _ := strconv.ParseFloat(strings.TrimSuffix(text, `"}`), 64)
-			counts[int(min(math.Round(bound*1000), math.MaxInt32))] = int(s.getIncrease(earlier, name))
+			counts[int(min(math.Round(bound*1000), infiniteDelay))] = int(s.getIncrease(earlier, name))
 		}
 	}
 	return counts
-}
-
-func findQuantile(cumulativeCounts map[int]int, quantile float64) int {
-	result := math.MaxInt32
-	for bound, count := range cumulativeCounts {
-		if float64(count) >= quantile*float64(cumulativeCounts[math.MaxInt32]) {
-			result = min(result, bound)
-		}
-	}
-	return result
 }
 
 func findMetricsAddress(ctx context.Context, client driver.Client) (string, error) {
@@ -129,11 +98,11 @@ func startMonitor(ctx context.Context, address string, isVerbose bool) (*monitor
 	m := &monitor{address: address, samples: []sample{first}, stop: make(chan struct{}), stopped: make(chan struct{})}
 	go func() {
 		defer close(m.stopped)
-		for ticks := time.Tick(sampleInterval); ; {
+		for {
 			select {
 			case <-m.stop:
 				return
-			case <-ticks:
+			case <-time.After(time.Until(time.Now().Truncate(sampleInterval).Add(sampleInterval))): // all hosts sample together
 				m.addSample(ctx, isVerbose)
 			}
 		}
@@ -148,9 +117,9 @@ func (m *monitor) addSample(ctx context.Context, isVerbose bool) {
 		return
 	}
 	if last := m.samples[len(m.samples)-1]; isVerbose {
-		fmt.Fprintf(os.Stderr, "%d: %.0f accesses/s, %.2f cores, %d MB, %.0f MB of rings, p99 %d ms\n", next.time.Unix(),
+		fmt.Fprintf(os.Stderr, "%d: %.0f accesses/s, %.2f cores, %d MB, %.0f MB of rings, p99 %.0f ms\n", next.time.Unix(),
 			next.getRate(last, "accesses_total"), next.getRate(last, "process_cpu_seconds_total"), next.getMemoryMB(),
-			next.values["ring_bytes"]/1e6, findQuantile(next.getDelayCounts(last), 0.99))
+			next.values["ring_bytes"]/1e6, next.getDelayCounts(last).findQuantile(0.99))
 	}
 	m.samples = append(m.samples, next)
 }
@@ -173,24 +142,5 @@ func (m *monitor) finishReport(ctx context.Context) (agentReport, error) {
 	if <-m.stopped; err != nil {
 		return agentReport{}, err
 	}
-	first, samples := m.samples[0], append(m.samples, last)
-	counts := last.getDelayCounts(first)
-	result := agentReport{
-		AccessCount: int(last.getIncrease(first, "accesses_total")), CPUSeconds: roundFigure(last.getIncrease(first, "process_cpu_seconds_total")),
-		EventBytes:   int(last.getIncrease(first, "event_bytes_total")),
-		SegmentBytes: int(last.getIncrease(first, "segment_bytes_total")), DroppedAccessCount: int(last.getIncrease(first, "dropped_accesses_total")),
-		RefusalCount: int(last.getIncrease(first, "refusals_total")), StallSeconds: roundFigure(last.getIncrease(first, "stall_seconds_total")),
-		MedianDelayMS: findQuantile(counts, 0.5), P99DelayMS: findQuantile(counts, 0.99), MaxDelayMS: findQuantile(counts, 1), DelayCounts: counts,
-	}
-	var rates, cores []float64
-	for index, next := range samples[1:] {
-		rates, cores = append(rates, next.getRate(samples[index], "accesses_total")), append(cores, next.getRate(samples[index], "process_cpu_seconds_total"))
-		result.PeakMemoryMB, result.PeakRingMB = max(result.PeakMemoryMB, next.getMemoryMB()), max(result.PeakRingMB, int(next.values["ring_bytes"]/1e6))
-	}
-	result.AccessRate, result.Cores = int(findMedian(rates)), roundFigure(findMedian(cores))
-	return result, nil
+	return newAgentReport(append(m.samples, last)), nil
 }
-
-func findMedian(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
-
-func roundFigure(value float64) float64 { return math.Round(value*1000) / 1000 }

@@ -10,7 +10,7 @@ import time
 import zlib
 
 (index, process_count, request_count, key_count, request_interval_ns, _,
- peer_interval, coordinator_port, store_port, lease_request) = map(int, sys.argv[1:])
+ peer_interval, coordinator_port, store_port, lease_request, _) = map(int, sys.argv[1:])
 reply_checksum = 0
 
 
