@@ -32,6 +32,15 @@ type lifecycle struct {
 	kills, signals []processMessage
 	// waits are the accesses that learned of the end of a child.
 	waits []processMessage
+	// descriptorPIDs has the argument of each pidfd_open, by access number.
+	descriptorPIDs map[uint64]uint64
+}
+
+// addKill ignores signal 0, which is not delivered. A pid that is not positive matches any process.
+func (l *lifecycle) addKill(message processMessage, pid, signal uint64) {
+	if message.pid, message.signal = int32(pid), int32(signal); signal != 0 {
+		l.kills = append(l.kills, message)
+	}
 }
 
 func (l *lifecycle) addAccess(process uint32, made *access.Access) {
@@ -39,13 +48,18 @@ func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 	message := processMessage{accessTime: accessTime{entry.Time, process, uint32(entry.Access)}}
 	switch call := entry.Call; {
 	case made.GetErrno() != 0:
-	case call == unix.SYS_KILL && entry.Arguments[1] != 0:
-		message.pid, message.signal = int32(entry.Arguments[0]), int32(entry.Arguments[1])
-		l.kills = append(l.kills, message)
-	case call == unix.SYS_TGKILL && entry.Arguments[2] != 0:
-		message.pid, message.signal = int32(entry.Arguments[0]), int32(entry.Arguments[2])
-		l.kills = append(l.kills, message)
+	case call == unix.SYS_KILL || call == unix.SYS_TKILL || call == unix.SYS_RT_SIGQUEUEINFO:
+		l.addKill(message, entry.Arguments[0], entry.Arguments[1])
+	case call == unix.SYS_TGKILL || call == unix.SYS_RT_TGSIGQUEUEINFO:
+		l.addKill(message, entry.Arguments[0], entry.Arguments[2])
+	case call == unix.SYS_PIDFD_SEND_SIGNAL && made.Description != nil:
+		l.addKill(message, l.descriptorPIDs[made.Description.ID.Access], entry.Arguments[1])
 	case exit == nil:
+	case call == unix.SYS_PIDFD_OPEN:
+		if l.descriptorPIDs == nil {
+			l.descriptorPIDs = map[uint64]uint64{}
+		}
+		l.descriptorPIDs[entry.Access] = entry.Arguments[0]
 	case call == unix.SYS_WAIT4 && exit.Result > 0:
 		if status := exit.Buffers.Find(event.RoleStruct); entry.Arguments[1] != 0 && len(status) >= 4 {
 			if decoded := syscall.WaitStatus(binary.LittleEndian.Uint32(status)); !decoded.Exited() && !decoded.Signaled() {

@@ -9,6 +9,7 @@ import (
 	"reprise/internal/causal"
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
+	"reprise/internal/infer"
 )
 
 // connectScripts joins descriptor 3 of a client to descriptor 4 of a server on another host.
@@ -118,6 +119,78 @@ func TestSocketPairAndSignal(t *testing.T) {
 	s.nameAccess("kill", parent.SendSignal(child, unix.SIGUSR1))
 	s.nameAccess("signal", child.HandleSignal(unix.SIGUSR1, parent))
 	s.requireEdges(t, "fork -> send fork_start recorded", "send -> read send_receive recorded", "kill -> signal kill_signal recorded")
+}
+
+func TestEveryCallThatSendsASignal(t *testing.T) {
+	for _, call := range []event.Call{unix.SYS_TKILL, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_TGKILL, unix.SYS_RT_TGSIGQUEUEINFO, unix.SYS_PIDFD_SEND_SIGNAL} {
+		s := newScenario()
+		sender, other, target := s.AddScript("sender", "10.0.0.1"), s.AddScript("other", "10.0.0.1"), s.AddScript("target", "10.0.0.1")
+		for descriptor, receiver := range []*eventtest.Process{other, target} {
+			arguments := []int{int(receiver.PID), int(unix.SIGUSR1)}
+			switch call {
+			case unix.SYS_TGKILL, unix.SYS_RT_TGSIGQUEUEINFO:
+				arguments = []int{int(receiver.PID), int(receiver.PID), int(unix.SIGUSR1)}
+			case unix.SYS_PIDFD_SEND_SIGNAL:
+				sender.EnterAccess(unix.SYS_PIDFD_OPEN, nil, int(receiver.PID)).ExitAccess(3+descriptor, nil)
+				arguments[0] = 3 + descriptor
+			default:
+			}
+			sender.EnterAccess(call, nil, arguments...).ExitAccess(0, nil)
+		}
+		s.nameAccess("kill", sender)
+		s.nameAccess("signal", target.HandleSignal(unix.SIGUSR1, sender))
+		s.requireEdges(t, "kill -> signal kill_signal recorded")
+	}
+}
+
+func TestSemaphoreSharedAcrossFork(t *testing.T) {
+	const address = 0x7f0000001000
+	s := newScenario()
+	parent, other := s.AddScript("parent", "10.0.0.1"), s.AddScript("other", "10.0.0.1")
+	child := parent.ForkChild()
+	s.nameAccess("fork", parent)
+	parent.EnterAccess(event.CallSemaphoreWait, nil, address).ExitAccess(0, nil)
+	s.nameAccess("attempt", child.EnterAccess(event.CallSemaphoreWait, nil, address).ExitAccess(-int(unix.EAGAIN), nil))
+	s.nameAccess("wait", child.EnterAccess(event.CallSemaphoreWait, nil, address))
+	other.EnterAccess(event.CallSemaphorePost, nil, address).ExitAccess(0, nil)
+	s.nameAccess("post", parent.EnterAccess(event.CallSemaphorePost, nil, address).ExitAccess(0, nil))
+	child.ExitAccess(0, nil)
+	s.requireEdges(t, "fork -> attempt fork_start recorded", "post -> wait release_acquire likely")
+}
+
+func TestReceiveOfZeroBytesIsNotEndOfFile(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	client.EnterAccess(unix.SYS_RECVFROM, nil, 3, 1, 0).ExitAccess(0, nil)
+	server.CloseDescriptor(4)
+	s.requireEdges(t, connectEdge)
+}
+
+func TestFileWrittenBySendfileOrExchanged(t *testing.T) {
+	s := newScenario()
+	p, q := s.AddScript("p", "10.0.0.1"), s.AddScript("q", "10.0.0.1")
+	q.OpenFile(3, "/var/state", unix.O_RDONLY)
+	s.nameAccess("first-open", q)
+	s.nameAccess("copy", p.OpenFile(3, "/var/state", unix.O_WRONLY).EnterAccess(unix.SYS_SENDFILE, nil, 3, 4, 0, 1).ExitAccess(1, nil))
+	s.nameAccess("read", q.ReadPayload(3, "1"))
+	paths := eventtest.NewBuffers(event.RolePath, "/var/next").Append(event.RolePath, []byte("/var/other"))
+	s.nameAccess("exchange", p.EnterAccess(unix.SYS_RENAMEAT2, paths, unix.AT_FDCWD, 1, unix.AT_FDCWD, 1, unix.RENAME_EXCHANGE).ExitAccess(0, nil))
+	s.nameAccess("second-open", q.OpenFile(4, "/var/next", unix.O_RDONLY))
+	s.requireEdges(t, "first-open -> copy read_write likely", "copy -> read write_read likely", "exchange -> second-open write_read likely")
+	if basis := s.findEdge(t, "exchange", "second-open").Evidence.Basis; basis == infer.BasisUnknownSource {
+		t.Error("the exchanged path is taken to be absent")
+	}
+}
+
+// The value is sent by sendfile, so the bytes that follow it are not that value.
+func TestSendfileStopsTheDecoder(t *testing.T) {
+	s := newScenario()
+	writer := s.addClient("p", "10.0.0.1", storeAddress)
+	writer.SendPayload(storeSocket, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$4\r\n").EnterAccess(unix.SYS_SENDFILE, nil, storeSocket, 4, 0, 6).ExitAccess(6, nil)
+	writer.ReceivePayload(storeSocket, okReply).SendPayload(storeSocket, "PING\r\n").ReceivePayload(storeSocket, "+PONG\r\n")
+	if statistics := openIndex(t, s.Log, s.config).ListComponents()[0].Statistics; statistics.DecodedSize != 0 {
+		t.Errorf("the statistics are %+v, expected no decoded bytes", statistics)
+	}
 }
 
 func TestDuplicateDatagramsAreInferred(t *testing.T) {

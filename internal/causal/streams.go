@@ -147,7 +147,10 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram) {
 		return
 	}
 	edge, position := infer.Edge{Label: sends[0].label, Confidence: infer.Recorded}, -1
-	if len(sends) > 1 {
+	rule := infer.RuleSendReceive
+	if sends[0].isSemaphore { // its initial value is unknown
+		rule, edge.Confidence, edge.Basis, edge.Detail = infer.RuleReleaseAcquire, infer.Likely, infer.BasisAmbiguous, uint64(len(sends))
+	} else if len(sends) > 1 {
 		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(len(sends))
 		if slices.ContainsFunc(sends, func(send datagram) bool { return send.process != sends[0].process }) {
 			edge.Confidence = infer.Guess
@@ -162,7 +165,7 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram) {
 			position++
 		}
 		if position >= 0 {
-			edge.Rule = infer.RuleSendReceive
+			edge.Rule = rule
 			b.addAccessEdge(w, sends[position].accessTime, receive.accessTime, edge)
 			edge.Rule = infer.RuleSendReady
 			b.addAccessEdge(w, sends[position].accessTime, accessTime{process: receive.process, access: receive.readyAccess}, edge)

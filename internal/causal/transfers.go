@@ -56,8 +56,8 @@ type datagram struct {
 	// key hashes the destination and the content, and source the sender's port or path (0 if unknown).
 	key, source, label uint64
 	accessTime
-	readyAccess uint32
-	isSend      bool
+	readyAccess         uint32
+	isSend, isSemaphore bool
 }
 
 // transferScanner is the part of a scanner that follows pipes and sockets.
@@ -127,6 +127,8 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	switch call := made.Entry.Call; {
 	case target != nil && (made.IsSend() || made.IsReceive()):
 		return s.addPayload(ctx, target, made)
+	case call == event.CallSemaphorePost || call == event.CallSemaphoreWait:
+		s.addSemaphoreCall(made)
 	case made.Exit == nil:
 	case call == unix.SYS_SENDFILE && made.Exit.Result > 0:
 		s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
@@ -225,13 +227,38 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 		added.size = uint32(made.Exit.Result)
 	}
 	if added.size == 0 {
-		if added.kind == transferSend || target.isReadShutdown || made.Entry.Call == unix.SYS_READ && made.Entry.Arguments[2] == 0 {
+		if added.kind == transferSend || target.isReadShutdown || isEmptyReceive(made.Entry) {
 			return nil
 		}
 		added.kind = transferEOF
 	}
 	target.transfers.Append(s.scanStore, added)
 	return nil
+}
+
+// isEmptyReceive reports whether a receive asked for 0 bytes, so that a result of 0 is not the end of the stream.
+func isEmptyReceive(entry *event.Event) bool {
+	return (entry.Call == unix.SYS_READ || entry.Call == unix.SYS_RECVFROM) && entry.Arguments[2] == 0
+}
+
+// addSemaphoreCall treats a post as a datagram to the waiters. Only descendants of one script can
+// be known to share a semaphore, since they have it at one address.
+func (s *scanner) addSemaphoreCall(made *access.Access) {
+	record := datagram{
+		key:        infer.CombineHashes(xxhash.Sum64(s.script.ID[:]), made.Entry.Arguments[0]),
+		accessTime: accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, isSemaphore: true,
+	}
+	switch {
+	case made.GetErrno() != 0:
+		return
+	case made.Entry.Call == event.CallSemaphorePost:
+		record.isSend, record.label = true, s.labels.addChannel("semaphore")
+	case made.Exit == nil:
+		return
+	default:
+		record.time = made.Exit.Time
+	}
+	s.datagrams.Append(s.worker.index, uint32(record.key>>32), &record)
 }
 
 func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added transfer) error {

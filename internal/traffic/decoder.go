@@ -10,6 +10,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/access"
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
@@ -183,6 +185,9 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		return nil
 	}
 	isSend := made.IsSend()
+	if call := made.Entry.Call; !isSend && (call == unix.SYS_SENDFILE || call == unix.SYS_SPLICE) && made.Exit.Result > 0 {
+		d.markUnrecordedBytes(made.Description)
+	}
 	if made.Description.IsAccepted || made.Description.IsPair || !isSend && (!made.IsReceive() || made.IsPeek()) {
 		return nil
 	}
@@ -207,6 +212,13 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		}
 	}
 	return nil
+}
+
+// markUnrecordedBytes stops the decoder of a socket that sendfile or splice used, since their payload is not recorded.
+func (d *Decoder) markUnrecordedBytes(description *descriptor.Description) {
+	if owner := d.sockets[description.ID]; owner != nil && owner.connections[description.Remote] != nil {
+		owner.connections[description.Remote].decoder.MarkGap()
+	}
 }
 
 // chunk is what one access transferred on one connection.

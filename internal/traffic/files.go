@@ -55,7 +55,7 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	case made.GetErrno() != 0:
 	case isFile && made.IsReceive():
 		files.addOperation(protocol.KindRead, "", description.Path, protocol.StateUnknown)
-	case isFile && (made.IsSend() || call == unix.SYS_FTRUNCATE):
+	case isFile && (made.IsSend() || call == unix.SYS_SENDFILE || call == unix.SYS_FTRUNCATE || call == unix.SYS_FALLOCATE):
 		files.addOperation(protocol.KindWrite, "", description.Path, protocol.StateExists)
 	default:
 		files.addNameOperations(made.Entry, table)
@@ -98,7 +98,11 @@ func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Tabl
 	switch entry.Call {
 	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
 		paths := listPaths(entry, table)
-		f.addOperation(protocol.KindDelete, "", paths[0], protocol.StateAbsent)
+		if entry.Call == unix.SYS_RENAMEAT2 && entry.Arguments[4]&unix.RENAME_EXCHANGE != 0 {
+			f.addOperation(protocol.KindWrite, "", paths[0], protocol.StateExists)
+		} else {
+			f.addOperation(protocol.KindDelete, "", paths[0], protocol.StateAbsent)
+		}
 		f.addOperation(protocol.KindWrite, "", paths[1], protocol.StateExists)
 	case unix.SYS_LINK, unix.SYS_LINKAT, unix.SYS_SYMLINK, unix.SYS_SYMLINKAT:
 		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[1], protocol.StateExists)
