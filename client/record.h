@@ -12,6 +12,7 @@
 #define PREEMPT_SIGNAL SIGSTKFLT
 #define RESERVED_SIGNALS (SIGNAL_BIT(SIGSYS) | SIGNAL_BIT(PREEMPT_SIGNAL))
 #define NANOSECONDS 1000000000l
+#define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
 #define SELF_EXECUTABLE "/proc/self/exe"
 // The last environment variable of the shim. See record_exec.c.
 #define PARAMETER_PREFIX "REPRISE_SHIM="
@@ -46,6 +47,7 @@ struct record_thread {
 
   volatile int pending_signal; // deferred until the next call boundary
   volatile bool was_preempt_ignored;
+  bool is_strict;            // in seccomp's strict mode
   int preempt_timer;         // -1 unless a signal is deferred
   uint64_t saved_mask;       // the script's mask while the shim blocks more
   uint64_t reserved_mask;    // the RESERVED_SIGNALS that the script believes to be blocked
@@ -60,6 +62,7 @@ struct record_thread {
 };
 
 extern struct ring_header *ring;
+extern uint32_t mapped_chunk_count;
 extern char ring_path[MAX_PATH_SIZE], executable_path[MAX_PATH_SIZE];
 
 // record.c
@@ -71,6 +74,7 @@ _Noreturn void run_script(struct record_thread *thread);
 void find_clocks(const char *vdso);
 int64_t read_clock(clockid_t clock);
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments);
+long execute_address_space_limit(const uint64_t *arguments);
 long execute_call(struct record_thread *thread, struct call *call);
 
 // record_annotate.c
@@ -87,6 +91,7 @@ void end_record(struct record_thread *thread);
 
 // record_signals.c
 void initialize_signals(struct record_thread *thread);
+long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments);
 void set_signal_mask(struct record_thread *thread, uint64_t mask);
 long execute_sigaction(struct record_thread *thread, const uint64_t *arguments);
 long execute_sigprocmask(struct record_thread *thread, const uint64_t *arguments);

@@ -2,7 +2,7 @@
 //
 // The new shim gets its parameters in an additional, last environment variable:
 //
-//   REPRISE_SHIM=<ring descriptor><program descriptor><chunk index><path>
+//   REPRISE_SHIM=<ring descriptor><program descriptor><chunk index><mapped chunk count><path>
 //
 // with eight hexadecimal digits per number. It does not depend on the script's
 // environment, so clearing that changes nothing. A program that the shim cannot enter
@@ -130,12 +130,12 @@ static char *append_number(char *cursor, uint32_t value) {
 
 static long execute_shim(struct record_thread *thread, int program, const struct prefix *prefix, const char *path, const char **argv, const char **environment) {
   size_t argument_count = count_strings(argv), variable_count = count_strings(environment), skipped_count = prefix->count && argument_count;
-  char parameters[sizeof PARAMETER_PREFIX + 3 * 8 + MAX_PATH_SIZE] = PARAMETER_PREFIX;
+  char parameters[sizeof PARAMETER_PREFIX + 4 * 8 + MAX_PATH_SIZE] = PARAMETER_PREFIX;
   if (!reserve_scratch(thread, (prefix->count + argument_count + variable_count + 3) * sizeof(char *))) return NOT_RECORDABLE;
   long ring_descriptor = INVOKE(SYS_open, ring_path, O_RDWR);
   if (ring_descriptor < 0) return NOT_RECORDABLE;
   char *cursor = append_number(append_number(parameters + sizeof PARAMETER_PREFIX - 1, ring_descriptor), program);
-  memcpy(append_number(cursor, get_chunk_index(thread->process->chunk)), path, measure_string(path) + 1);
+  memcpy(append_number(append_number(cursor, get_chunk_index(thread->process->chunk)), mapped_chunk_count), path, measure_string(path) + 1);
 
   const char **new_argv = (const char **)thread->scratch, **slot = new_argv;
   for (int index = prefix->count; index--;) *slot++ = prefix->arguments[index];
@@ -144,7 +144,7 @@ static long execute_shim(struct record_thread *thread, int program, const struct
   memcpy(slot, environment, variable_count * sizeof *slot);
   slot[variable_count] = parameters;
   slot[variable_count + 1] = NULL;
-  long result = invoke_for_script(thread, SYS_execve, ARGUMENTS(SELF_EXECUTABLE, new_argv, slot));
+  long result = invoke_exec(thread, SYS_execve, ARGUMENTS(SELF_EXECUTABLE, new_argv, slot));
   INVOKE(SYS_close, ring_descriptor);
   return result == -ERRNO_RESTART ? result : NOT_RECORDABLE;
 }
@@ -172,5 +172,5 @@ long execute_exec(struct record_thread *thread, const struct call *call) {
   }
   if (result != NOT_RECORDABLE) return result;
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 0, NULL, 0);
-  return invoke_for_script(thread, call->number, call->arguments);
+  return invoke_exec(thread, call->number, call->arguments);
 }

@@ -92,15 +92,22 @@ static long execute_with_path(struct record_thread *thread, struct call *call) {
   return result;
 }
 
-// The kernel counts the shim's mappings against RLIMIT_AS, so its limit is higher than the script's.
-static long execute_address_space_limit(const uint64_t *arguments) {
-  const uint64_t reserved_size = RING_FILE_SIZE + (1 << 20);
-  uint64_t limits[2] = {0}, previous[2];
+// The kernel counts the shim's mappings against RLIMIT_AS, so its limit is higher than the
+// script's if the hard limit allows that. A limit that was raised is odd.
+long execute_address_space_limit(const uint64_t *arguments) {
+  const uint64_t reserved_size = RING_MAPPING_SIZE + (1 << 20);
+  uint64_t limits[2] = {0}, raised[2], previous[2];
   if (arguments[2] && copy_checked(limits, (void *)arguments[2], sizeof limits) < 0) return -EFAULT;
-  for (int index = 0; index < 2; index++) limits[index] += MIN(reserved_size, RLIM_INFINITY - limits[index]);
-  long result = INVOKE(SYS_prlimit64, 0, RLIMIT_AS, arguments[2] ? limits : 0, previous);
+  if (limits[0] > limits[1]) return -EINVAL;
+  INVOKE(SYS_prlimit64, 0, RLIMIT_AS, 0, previous);
+  for (int index = 0; index < 2; index++) {
+    raised[index] = (limits[index] + MIN(reserved_size, RLIM_INFINITY - limits[index])) | 1;
+    if (limits[index] <= previous[1] && raised[index] > previous[1] && !(previous[1] & 1)) raised[index] = limits[index];
+  }
+  long result = arguments[2] ? INVOKE(SYS_prlimit64, 0, RLIMIT_AS, raised, 0) : 0;
   if (result || !arguments[3]) return result;
-  for (int index = 0; index < 2; index++) previous[index] -= previous[index] == RLIM_INFINITY ? 0 : MIN(reserved_size, previous[index]);
+  for (int index = 0; index < 2; index++)
+    if (previous[index] != RLIM_INFINITY && previous[index] & 1 && previous[index] > reserved_size) previous[index] -= reserved_size + 1;
   return copy_checked((void *)arguments[3], previous, sizeof previous) < 0 ? -EFAULT : 0;
 }
 
@@ -117,8 +124,27 @@ static long install_filter(struct record_thread *thread, long number, const uint
   return INVOKE(number, arguments[0], arguments[1], &program);
 }
 
+// Strict mode would kill the thread at the shim's own calls. A filter confines the shim instead, and the shim the script.
+static long enter_strict_mode(struct record_thread *thread) {
+  struct sock_filter filter[] = STRICT_FILTER(thread->id);
+  if (INVOKE(SYS_prctl, PR_GET_SECCOMP)) return -EINVAL;
+  INVOKE(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
+  long result = install_filter(thread, SYS_prctl, ARGUMENTS(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, (&(struct sock_fprog){sizeof filter / sizeof *filter, filter})));
+  thread->is_strict = !result;
+  return result;
+}
+
+// The kernel kills only the thread that makes another call.
+static void enforce_strict_mode(struct record_thread *thread, uint64_t number) {
+  if (number == SYS_read || number == SYS_write || number == SYS_exit || number == SYS_rt_sigreturn || number >> PSEUDO_CALL_BIT) return;
+  if (number == SYS_time || number == SYS_clock_gettime || number == SYS_gettimeofday) return; // natively in the vDSO
+  if (thread->process->thread_count > 1) exit_thread(thread, 0);
+  INVOKE(SYS_tkill, thread->id, SIGKILL);
+}
+
 __attribute__((always_inline)) inline long execute_call(struct record_thread *thread, struct call *call) {
   const uint64_t *arguments = thread->base.frame.arguments;
+  if (thread->is_strict) enforce_strict_mode(thread, thread->base.frame.accumulator);
   if (call->spec->flags & FLAG_DISABLED) return -call->spec->error;
   switch (call->number) {
   case SYS_clock_gettime:
@@ -133,9 +159,11 @@ __attribute__((always_inline)) inline long execute_call(struct record_thread *th
     return execute_with_path(thread, call);
 
   case SYS_seccomp:
+    if ((int)arguments[0] == SECCOMP_SET_MODE_STRICT && !(int)arguments[1] && !arguments[2]) return enter_strict_mode(thread);
     if ((int)arguments[0] == SECCOMP_SET_MODE_FILTER && arguments[2]) return install_filter(thread, call->number, arguments);
     break;
   case SYS_prctl:
+    if ((int)arguments[0] == PR_SET_SECCOMP && arguments[1] == SECCOMP_MODE_STRICT) return enter_strict_mode(thread);
     if ((int)arguments[0] == PR_SET_SECCOMP && arguments[1] == SECCOMP_MODE_FILTER && arguments[2]) return install_filter(thread, call->number, arguments);
     break;
   case SYS_prlimit64:

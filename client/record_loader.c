@@ -113,15 +113,18 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   if (slot == environment || !has_prefix(*--slot, PARAMETER_PREFIX)) INVOKE(SYS_exit_group, 126);
   const char *parameters = *slot + sizeof PARAMETER_PREFIX - 1;
   uint32_t ring_descriptor = parse_number(&parameters), program = parse_number(&parameters), chunk_index = parse_number(&parameters);
+  mapped_chunk_count = parse_number(&parameters);
+  struct rlimit limit;
+  if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit)) execute_address_space_limit(ARGUMENTS(0, RLIMIT_AS, &limit));
 
   // Remove the parameters from the environment by moving its terminator and the auxiliary vector down.
   Elf64_auxv_t *auxiliary = (Elf64_auxv_t *)(slot + 1);
   for (char **end = (char **)(find_auxiliary((Elf64_auxv_t *)(slot + 2), AT_NULL) + 1); slot + 1 < end; slot++) slot[0] = slot[1];
   find_clocks((char *)find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_un.a_val);
 
-  ring = (void *)require(INVOKE(SYS_mmap, 0, RING_FILE_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED, ring_descriptor, 0));
+  ring = (void *)require(INVOKE(SYS_mmap, 0, RING_MAPPING_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED, ring_descriptor, 0));
   require(ring->magic == RING_MAGIC && ring->version == RING_VERSION ? 0 : -EINVAL);
-  INVOKE(SYS_madvise, ring, RING_FILE_SIZE, MADV_DONTDUMP); // a core dump would allocate every page
+  INVOKE(SYS_madvise, ring, RING_MAPPING_SIZE, MADV_DONTDUMP); // a core dump would allocate every page
   read_descriptor_path(ring_descriptor, ring_path);
   INVOKE(SYS_close, ring_descriptor);
 

@@ -8,6 +8,7 @@
 #define STALL_SLEEP 50000
 
 struct ring_header *ring;
+uint32_t mapped_chunk_count;
 
 struct chunk_header *get_chunk(uint32_t index) { return (void *)ring + RING_HEADER_SIZE + (size_t)index * CHUNK_SIZE; }
 
@@ -16,7 +17,7 @@ uint32_t get_chunk_index(const struct chunk_header *chunk) { return ((char *)chu
 static char *get_data(const struct chunk_header *chunk) { return (char *)chunk + CHUNK_HEADER_SIZE; }
 
 static struct chunk_header *claim_chunk(void) {
-  uint32_t limit = MIN(LOAD(ring->chunk_limit), CHUNK_COUNT);
+  uint32_t limit = MIN(LOAD(ring->chunk_limit), mapped_chunk_count);
   for (uint32_t word = 0; word * 64 < limit; word++) {
     for (uint64_t free; (free = ~LOAD(ring->claimed[word]));) {
       uint32_t index = word * 64 + __builtin_ctzl(free);

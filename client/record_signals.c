@@ -110,6 +110,18 @@ void initialize_signals(struct record_thread *thread) {
   thread->reserved_mask = mask & RESERVED_SIGNALS;
 }
 
+// An exec preserves whether the script ignores or blocks the RESERVED_SIGNALS, so the kernel has to know.
+long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments) {
+  static const uint8_t reserved[] = {SIGSYS, PREEMPT_SIGNAL};
+  for (size_t index = 0; index < sizeof reserved; index++)
+    if (thread->process->actions[reserved[index]].handler == IGNORE_ACTION) INVOKE(SYS_rt_sigaction, reserved[index], &thread->process->actions[reserved[index]], 0, 8);
+  if (thread->reserved_mask) INVOKE(SYS_rt_sigprocmask, SIG_BLOCK, &thread->reserved_mask, 0, 8);
+  long result = invoke_for_script(thread, number, arguments);
+  for (size_t index = 0; index < sizeof reserved; index++) apply_action(thread->process, reserved[index]);
+  INVOKE(SYS_rt_sigprocmask, SIG_UNBLOCK, &(uint64_t){RESERVED_SIGNALS}, 0, 8);
+  return result;
+}
+
 // If a signal is deferred meanwhile, the mask takes effect when that signal is delivered.
 void set_signal_mask(struct record_thread *thread, uint64_t mask) {
   thread->reserved_mask = mask & RESERVED_SIGNALS;

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/syslog"
 	"os"
 	"os/exec"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"reprise/internal/admission"
 	"reprise/internal/cluster"
@@ -24,7 +22,7 @@ import (
 
 // Exit statuses of record's own failures, as in env(1).
 const (
-	exitNotRecorded   = 125
+	exitNotRecorded   = launch.ExitNotRecorded
 	exitNotExecutable = 126
 	exitNotFound      = 127
 )
@@ -75,9 +73,9 @@ func (f *recordFlags) recordCommand(command *cobra.Command, argv []string) error
 		return &exitError{status: exitNotRecorded, cause: fmt.Errorf("cannot record %s: %w", script.Name, err)}
 	}
 	if !errors.Is(err, errSkipped) {
-		reportRefusal(fmt.Sprintf("%s of run %s runs unrecorded: %v", script.Name, script.Run, err))
+		launch.ReportRefusal(fmt.Sprintf("%s of run %s runs unrecorded: %v", script.Name, script.Run, err))
 	}
-	return newExecError(fmt.Errorf("execute %s: %w", path, shim.ExecUnrecorded(path, argv)))
+	return newExecError(fmt.Errorf("execute %s: %w", path, launch.Exec(path, argv, os.Environ())))
 }
 
 func newExecError(err error) error {
@@ -144,14 +142,4 @@ func execRecorded(command *cobra.Command, script *event.Script, path string, arg
 		return err
 	}
 	return shim.ExecRecorded(image, ringPath, path, argv)
-}
-
-// reportRefusal leaves a redirected standard error alone, since the command's caller may parse it.
-func reportRefusal(message string) {
-	if !term.IsTerminal(int(os.Stderr.Fd())) {
-		if logger, err := syslog.New(syslog.LOG_WARNING|syslog.LOG_USER, "reprise"); err == nil && errors.Join(logger.Warning(message), logger.Close()) == nil {
-			return
-		}
-	}
-	fmt.Fprintln(os.Stderr, "reprise:", message)
 }

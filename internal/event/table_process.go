@@ -220,7 +220,7 @@ func defineSecurity() {
 
 	const sizeNotificationSizes = 6
 	defineMultiplexed(unix.SYS_SECCOMP, "seccomp", 0, ^uint32(0))
-	defineVariants(unix.SYS_SECCOMP, []uint32{unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_GET_ACTION_AVAIL}, "ii", 0)
+	defineVariants(unix.SYS_SECCOMP, []uint32{unix.SECCOMP_SET_MODE_STRICT, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_GET_ACTION_AVAIL}, "ii", 0)
 	defineVariants(unix.SYS_SECCOMP, []uint32{unix.SECCOMP_GET_NOTIF_SIZES}, "iip", 0, describeOutput(2, sizeNotificationSizes))
 	defineInput(unix.SYS_LANDLOCK_CREATE_RULESET, "landlock_create_ruleset", "pli")
 	defineInput(unix.SYS_LANDLOCK_ADD_RULE, "landlock_add_rule", "dipi")

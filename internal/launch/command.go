@@ -1,4 +1,5 @@
-// Package launch describes the command that `reprise record` is about to become.
+// Package launch describes the command that `reprise record` is about to become, and executes it
+// in the process state that record inherited.
 package launch
 
 import (

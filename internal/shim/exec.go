@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
-	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"reprise/internal/launch"
+	"reprise/internal/ring"
 )
 
 // ExecRecorded replaces the calling process by the program at path, which records
@@ -19,23 +20,18 @@ func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
 	}
 	// client/record_exec.c describes the variable.
 	const noProgram, firstChunk = 0xffffffff, 0
-	parameters := fmt.Sprintf("REPRISE_SHIM=%08x%08x%08x%s", ringDescriptor, noProgram, firstChunk, path)
-	err = execTransparently(GetDescriptorPath(image), argv, append(os.Environ(), parameters))
+	parameters := fmt.Sprintf("REPRISE_SHIM=%08x%08x%08x%08x%s", ringDescriptor, noProgram, firstChunk, getMappedChunkCount(), path)
+	err = launch.Exec(GetDescriptorPath(image), argv, append(os.Environ(), parameters))
 	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
 }
 
-// ExecUnrecorded replaces the calling process by the program at path. It returns only on failure.
-func ExecUnrecorded(path string, argv []string) error {
-	return execTransparently(path, argv, os.Environ())
-}
-
-func execTransparently(path string, argv, environment []string) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := restoreInheritedState(); err != nil {
-		return err
-	}
-	return syscall.Exec(path, argv, environment)
+// getMappedChunkCount returns how many chunks of the ring the script's processes map. The shim
+// raises RLIMIT_AS by that size, which a hard limit prevents. The script then loses at most 1/64 of it.
+func getMappedChunkCount() uint64 {
+	const limitDivisor = 64
+	limit := unix.Rlimit{Max: unix.RLIM_INFINITY}
+	_ = unix.Getrlimit(unix.RLIMIT_AS, &limit) // cannot fail for this resource
+	return min(ring.ChunkCount, limit.Max/limitDivisor/ring.ChunkSize)
 }
 
 // CheckKernel returns an error if the shim could not run on this kernel.

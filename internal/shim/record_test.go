@@ -25,6 +25,7 @@ func TestRecordingDoesNotChangeCommand(t *testing.T) {
 		"descriptors":      `ls /proc/self/fd`,
 		"command line":     `tr '\0' ' ' < /proc/$$/cmdline; cat /proc/$$/comm; readlink /proc/self/exe`,
 		"ignored signals":  `trap '' USR1 PIPE; bash -c 'grep -E "SigIgn|SigBlk" /proc/self/status; trap -p'`,
+		"reserved masks":   `env --ignore-signal=SYS --block-signal=STKFLT env --list-signal-handling true 2>&1`,
 		"interpreter line": `cd "$0"; printf '#!/bin/echo  a b \n' > first; echo '#!./first' > second; chmod +x first second; ./second c`,
 		"exec errors":      `cd "$0"; echo '#!/missing' > broken; : > plain; chmod +x broken; for c in ./broken ./plain ./none /; do env $c 2>&1; echo $?; done`,
 		"file size limit":  `ulimit -f 1; seq 100000 | sort -n | tail -1`,

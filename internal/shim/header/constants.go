@@ -76,7 +76,6 @@ var constants = []struct {
 	{"RING_MAGIC", uint64(ring.Magic)},
 	{"RING_VERSION", uint64(ring.Version)},
 	{"RING_HEADER_SIZE", uint64(ring.HeaderSize)},
-	{"RING_FILE_SIZE", uint64(ring.FileSize)},
 	{"CHUNK_SIZE", uint64(ring.ChunkSize)},
 	{"CHUNK_COUNT", uint64(ring.ChunkCount)},
 	{"CHUNK_HEADER_SIZE", uint64(ring.ChunkHeaderSize)},

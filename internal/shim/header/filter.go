@@ -3,6 +3,7 @@ package header
 import (
 	"bytes"
 	"fmt"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,29 +17,57 @@ var shimCalls = []uint32{
 	unix.SYS_FSTAT, unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME,
 }
 
-// writeFilterPrefix writes the BPF instructions that the shim puts before each seccomp filter of
-// the script. They allow shimCalls and madvise(MADV_POPULATE_WRITE), and leave all else to that filter.
-func writeFilterPrefix(output *bytes.Buffer) {
-	const numberOffset, architectureOffset, adviceOffset = 0, 4, 32 // in struct seccomp_data
-	const load, jumpIfEqual = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
-	tail := []unix.SockFilter{
-		{Code: jumpIfEqual, K: unix.SYS_MADVISE, Jf: 3},
-		{Code: load, K: adviceOffset},
-		{Code: jumpIfEqual, K: unix.MADV_POPULATE_WRITE, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
-		{Code: unix.BPF_LD | unix.BPF_IMM}, // a filter starts with an accumulator of 0
+// strictCalls are those of seccomp's strict mode, and what the shim needs to end a thread or process.
+var strictCalls = []uint32{unix.SYS_READ, unix.SYS_WRITE, unix.SYS_EXIT, unix.SYS_EXIT_GROUP, unix.SYS_SET_ROBUST_LIST, unix.SYS_RT_SIGACTION}
+
+// Offsets in struct seccomp_data.
+const (
+	numberOffset       = 0
+	architectureOffset = 4
+	argumentsOffset    = 16
+)
+
+// filterRule allows a call. If value is a C expression, the argument with argumentIndex must equal it.
+type filterRule struct {
+	number        uint32
+	argumentIndex int
+	value         string
+}
+
+// writeFilters writes the BPF programs of the shim. FILTER_PREFIX precedes each seccomp filter of the
+// script and leaves all other calls to it. STRICT_FILTER is the filter that stands for strict mode.
+func writeFilters(output *bytes.Buffer) {
+	writeFilter(output, "FILTER_PREFIX", shimCalls, []filterRule{{unix.SYS_MADVISE, 2, strconv.Itoa(unix.MADV_POPULATE_WRITE)}},
+		unix.SockFilter{Code: unix.BPF_LD | unix.BPF_IMM}) // a filter starts with an accumulator of 0
+	writeFilter(output, "STRICT_FILTER(thread_id)", strictCalls, []filterRule{{unix.SYS_TKILL, 0, "thread_id"}, {unix.SYS_RT_TGSIGQUEUEINFO, 1, "thread_id"}},
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_KILL_THREAD})
+}
+
+// writeFilter writes a program that allows calls and rules, and otherwise reaches last.
+func writeFilter(output *bytes.Buffer, name string, calls []uint32, rules []filterRule, last unix.SockFilter) {
+	const load, jumpIfEqual, ruleLength = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, 3
+	remainingCount := 2 + len(calls) + ruleLength*len(rules) // instructions between the next one and the one that allows
+	write := func(code uint16, trueOffset, falseOffset int, operand any) {
+		fmt.Fprintf(output, "  {%#x, %d, %d, %v}, \\\n", code, trueOffset, falseOffset, operand)
+		remainingCount--
 	}
-	prefix := []unix.SockFilter{
-		{Code: load, K: architectureOffset},
-		{Code: jumpIfEqual, K: unix.AUDIT_ARCH_X86_64, Jf: uint8(len(shimCalls) + len(tail))},
-		{Code: load, K: numberOffset},
+	fmt.Fprintf(output, "\n#define %s { \\\n", name)
+	write(load, 0, 0, architectureOffset)
+	write(jumpIfEqual, 0, remainingCount+1, uint32(unix.AUDIT_ARCH_X86_64))
+	write(load, 0, 0, numberOffset)
+	for _, number := range calls {
+		write(jumpIfEqual, remainingCount, 0, number)
 	}
-	for index, number := range shimCalls {
-		prefix = append(prefix, unix.SockFilter{Code: jumpIfEqual, K: number, Jt: uint8(len(shimCalls) - index + len(tail) - 3)})
+	for index, rule := range rules {
+		skippedCount := ruleLength - 1
+		if index == len(rules)-1 {
+			skippedCount++
+		}
+		write(jumpIfEqual, 0, skippedCount, rule.number)
+		write(load, 0, 0, argumentsOffset+8*rule.argumentIndex)
+		write(jumpIfEqual, remainingCount, remainingCount+1, rule.value)
 	}
-	output.WriteString("\n#define FILTER_PREFIX { \\\n")
-	for _, instruction := range append(prefix, tail...) {
-		fmt.Fprintf(output, "  {%#x, %d, %d, %#x}, \\\n", instruction.Code, instruction.Jt, instruction.Jf, instruction.K)
-	}
+	write(unix.BPF_RET|unix.BPF_K, 0, 0, unix.SECCOMP_RET_ALLOW)
+	write(last.Code, 0, 0, last.K)
 	output.WriteString("}\n")
 }

@@ -41,7 +41,7 @@ func Generate() []byte {
 	writeStruct[event.BufferSpec](output, "buffer_spec")
 	writeStruct[callSpec](output, "call_spec")
 	writeCallTable(output)
-	writeFilterPrefix(output)
+	writeFilters(output)
 	output.WriteString("#endif\n")
 	return output.Bytes()
 }

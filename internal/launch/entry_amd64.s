@@ -1,0 +1,72 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+#define SYS_mmap 9
+#define SYS_rt_sigprocmask 14
+#define SYS_rt_sigreturn 15
+#define SYS_arch_prctl 158
+#define ARCH_SET_FS 0x1002
+
+// Registers in the ucontext_t that BX points to.
+#define SAVED_R8 40(BX)
+#define SAVED_R9 48(BX)
+#define SAVED_R10 56(BX)
+#define SAVED_DI 104(BX)
+#define SAVED_SI 112(BX)
+#define SAVED_DX 136(BX)
+#define SAVED_AX 144(BX)
+#define SAVED_IP 168(BX)
+
+// startProcess calls prepareProcess on a placeholder goroutine, and then starts the Go runtime.
+TEXT ·startProcess(SB), NOSPLIT|NOFRAME, $0-0
+	LEAQ ·placeholderGoroutine(SB), SI
+	MOVQ SI, ·threadStorage(SB)
+	LEAQ ·threadStorage+8(SB), SI
+	MOVL $ARCH_SET_FS, DI
+	MOVL $SYS_arch_prctl, AX
+	SYSCALL
+
+	MOVQ SP, AX
+	LEAQ ·handleRuntimeCall(SB), BX
+	SUBQ $16, SP
+	MOVQ AX, 0(SP)
+	MOVQ BX, 8(SP)
+	CALL ·prepareProcess(SB)
+	ADDQ $16, SP
+	JMP  _rt0_amd64_linux(SB)
+
+// handleRuntimeCall is the SIGSYS handler of simulateReservations.
+TEXT ·handleRuntimeCall(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ DX, BX
+	MOVQ SAVED_AX, AX
+	MOVQ SAVED_DI, DI
+	MOVQ SAVED_SI, SI
+	MOVQ SAVED_DX, DX
+	CMPQ AX, $SYS_rt_sigprocmask
+	JEQ  stop
+	CMPQ AX, $SYS_mmap
+	JNE  execute
+	MOVQ DI, CX
+	ORQ  DX, CX // no address and PROT_NONE
+	JNE  execute
+	MOVQ  SI, AX
+	XADDQ AX, ·nextReservation(SB)
+	JMP   finish
+
+stop:
+	MOVB $0, ·isIntercepting(SB)
+	SUBQ $2, SAVED_IP // repeats the call
+	JMP  finish
+
+execute:
+	MOVQ SAVED_R10, R10
+	MOVQ SAVED_R8, R8
+	MOVQ SAVED_R9, R9
+	SYSCALL
+
+finish:
+	MOVQ AX, SAVED_AX
+	ADDQ $8, SP
+	MOVL $SYS_rt_sigreturn, AX
+	SYSCALL
+	UNDEF

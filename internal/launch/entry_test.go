@@ -1,0 +1,61 @@
+package launch_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"reprise/internal/launch"
+	"reprise/internal/testcluster"
+)
+
+const printState = `ulimit -aS; ulimit -aH; env --list-signal-handling true 2>&1; env | cksum; exit 7`
+
+func runUnderLimit(t *testing.T, cluster *testcluster.Cluster, limit string, argv ...string) testcluster.Result {
+	t.Helper()
+	arguments := append([]string{"-c", fmt.Sprintf(`trap '' USR1 SYS; ulimit %s; exec "$@"`, limit), "bash"}, argv...)
+	return testcluster.CaptureResult(t, cluster.NewProgramCommand("bash", arguments...))
+}
+
+func TestCommandIsRecordedUnderLimits(t *testing.T) {
+	cluster := testcluster.Start(t)
+	for index, limit := range []string{"-v 240000", "-v 300000", "-v 1200000", "-v 8000000", "-Sv 100000", "-d 100000", "-Sd 40000", "-Sn 10"} {
+		run := fmt.Sprint("run", index)
+		native := runUnderLimit(t, cluster, limit, "bash", "-c", printState)
+		if recorded := runUnderLimit(t, cluster, limit, cluster.Binary, "record", "--required", "--run", run, "bash", "-c", printState); recorded != native {
+			t.Errorf("ulimit %s: recorded %+v, native %+v", limit, recorded, native)
+		}
+		cluster.RequireSuccess("replay", run)
+	}
+}
+
+func TestScriptKeepsItsAddressSpace(t *testing.T) {
+	cluster := testcluster.Start(t)
+	result := runUnderLimit(t, cluster, "-v 300000", cluster.Binary, "record", "--required", "/usr/bin/python3", "-c", "import mmap; mmap.mmap(-1, 260 << 20, mmap.MAP_PRIVATE)")
+	if result.ExitStatus != 0 {
+		t.Errorf("result is %+v", result)
+	}
+}
+
+func TestCommandRunsUnrecordedBelowRuntimeLimits(t *testing.T) {
+	cluster := testcluster.New(t)
+	_, err := os.Stat("/dev/log")
+	hasSyslog := err == nil
+	for _, limit := range []string{"-v 100000", "-d 40000", "-n 10"} {
+		native := runUnderLimit(t, cluster, limit, "bash", "-c", printState)
+		for _, flags := range [][]string{{}, {"--"}, {"--run", "--required", "--name=a", "--name", "b", "--label", "c=d"}} {
+			result := runUnderLimit(t, cluster, limit, append(append([]string{cluster.Binary, "record"}, flags...), "bash", "-c", printState)...)
+			if result.Stdout != native.Stdout || result.ExitStatus != native.ExitStatus || !hasSyslog && !strings.Contains(result.Stderr, "runs unrecorded") {
+				t.Errorf("ulimit %s, flags %q: result is %+v, native %+v", limit, flags, result, native)
+			}
+		}
+		if result := runUnderLimit(t, cluster, limit, cluster.Binary, "record", "--required", "echo", "started"); result.ExitStatus != launch.ExitNotRecorded ||
+			result.Stdout != "" || !strings.Contains(result.Stderr, "ulimit "+limit[:2]) {
+			t.Errorf("ulimit %s with --required: result is %+v", limit, result)
+		}
+		if result := runUnderLimit(t, cluster, limit, cluster.Binary, "record", "/missing"); result.ExitStatus != 127 {
+			t.Errorf("ulimit %s with a missing command: result is %+v", limit, result)
+		}
+	}
+}
