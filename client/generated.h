@@ -24,6 +24,7 @@
 #define ROLE_FILE_PATH 0xd
 #define ROLE_FILE_CONTENT 0xe
 #define ROLE_CHILD 0xf
+#define ROLE_OUTPUT_INTERVAL 0x11
 #define CALL_SIGNAL 0x200
 #define CALL_IMAGE 0x201
 #define CALL_UNRECORDED_EXEC 0x202
@@ -106,6 +107,14 @@
 #ifndef __ASSEMBLER__
 #include <stdint.h>
 
+struct output_stream {
+  uint64_t device;
+  uint64_t inode;
+  uint32_t lock;
+  uint32_t padding_20;
+};
+_Static_assert(sizeof(struct output_stream) == 24, "layout differs from Go");
+
 struct ring_header {
   uint64_t magic;
   uint32_t version;
@@ -118,8 +127,10 @@ struct ring_header {
   uint32_t lost_process_count;
   int64_t stall_time;
   uint64_t claimed[64];
+  int64_t output_timeout;
+  struct output_stream output_streams[2];
 };
-_Static_assert(sizeof(struct ring_header) == 576, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 632, "layout differs from Go");
 
 struct chunk_header {
   uint32_t state;

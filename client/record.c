@@ -19,6 +19,7 @@ static inline __attribute__((always_inline)) void record_call(struct record_thre
 
   bool lets_others_run = spec->flags & FLAG_BLOCKING && thread->process->thread_count > 1;
   if (lets_others_run) release_turn(thread->process);
+  thread->is_sending = spec->flags & FLAG_SEND;
   call.result = execute_call(thread, &call);
   if (lets_others_run) acquire_turn(thread);
 
@@ -32,6 +33,7 @@ static inline __attribute__((always_inline)) void record_call(struct record_thre
   if (has_payload_rest(&call)) write_payload_rest(&thread->base, &call);
   annotate_call(thread, &call);
   end_record(thread);
+  thread->is_sending = false;
   finish_call(&thread->base, &call);
 }
 

@@ -30,6 +30,9 @@ struct process {
   int running_thread_id;
   uint32_t thread_count, last_thread_number;
 
+  uint64_t known_descriptors; // the valid elements of output_streams; see record_output.c
+  struct output_stream *output_streams[64];
+
   uint64_t handled_signals;
   struct action actions[SIGNAL_COUNT]; // as the script set them
 };
@@ -45,6 +48,9 @@ struct record_thread {
   uint32_t *start_id;     // receives the thread ID when the thread starts
   uint64_t start_arguments[START_ARGUMENT_COUNT];
 
+  int64_t output_interval[2]; // of the write in progress, if it is to a standard stream
+
+  volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
   volatile int pending_signal; // deferred until the next call boundary
   volatile bool was_preempt_ignored;
   bool is_strict;            // in seccomp's strict mode
@@ -76,6 +82,9 @@ int64_t read_clock(clockid_t clock);
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments);
 long execute_address_space_limit(const uint64_t *arguments);
 long execute_call(struct record_thread *thread, struct call *call);
+
+// record_output.c
+long execute_write(struct record_thread *thread, const struct call *call);
 
 // record_annotate.c
 long read_descriptor_path(int descriptor, char *path);

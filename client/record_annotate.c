@@ -93,6 +93,8 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   // A send without a destination uses a socket that already has its address.
   if (flags & FLAG_ADD_LOCAL_ADDRESS && (call->number != SYS_sendto || call->arguments[4]))
     add_socket_address(&thread->base, ROLE_LOCAL_ADDRESS, SYS_getsockname, call->arguments[0]);
+  if (thread->output_interval[0]) write_buffer(&thread->base, ROLE_OUTPUT_INTERVAL, thread->output_interval, sizeof thread->output_interval);
+  thread->output_interval[0] = 0;
   if (is_error(call->result)) return;
   if (flags & FLAG_ADD_CONNECTION) add_connection(&thread->base, call->result);
   if (flags & FLAG_ADD_FILE_STATUS) add_opened_file(&thread->base, call);

@@ -97,7 +97,8 @@ long execute_clone(struct record_thread *thread, const uint64_t *arguments) {
     if (arguments[1]) child->base.frame.stack_pointer = arguments[1];
     child->start_id = arguments[0] & CLONE_CHILD_SETTID ? (uint32_t *)arguments[3] : NULL;
     child->exit_futex = arguments[0] & CLONE_CHILD_CLEARTID ? (uint32_t *)arguments[3] : NULL;
-    child->pending_signal = child->child_number = child->is_strict = 0;
+    child->pending_signal = child->child_number = child->output_interval[0] = 0;
+    child->is_sending = child->is_strict = false;
     child->preempt_timer = -1;
     child->saved_mask = mask;
     child->reserved_mask = thread->reserved_mask;

@@ -158,6 +158,12 @@ __attribute__((always_inline)) inline long execute_call(struct record_thread *th
   case SYS_open: case SYS_openat: case SYS_stat: case SYS_newfstatat: case SYS_readlink: case SYS_readlinkat: case SYS_execve: case SYS_execveat:
     return execute_with_path(thread, call);
 
+  case SYS_write: case SYS_writev:
+    return execute_write(thread, call);
+  case SYS_close: case SYS_close_range: case SYS_dup2: case SYS_dup3:
+    thread->process->known_descriptors = 0;
+    break;
+
   case SYS_seccomp:
     if ((int)arguments[0] == SECCOMP_SET_MODE_STRICT && !(int)arguments[1] && !arguments[2]) return enter_strict_mode(thread);
     if ((int)arguments[0] == SECCOMP_SET_MODE_FILTER && arguments[2]) return install_filter(thread, call->number, arguments);

@@ -79,7 +79,7 @@ static void handle_signal(int number, siginfo_t *info, void *untyped_context) {
     thread->was_preempt_ignored = true;
   } else if (is_fault && (handler <= IGNORE_ACTION || !thread->base.is_in_script)) {
     die_of_signal(thread, info, context);
-  } else if (handler == DEFAULT_ACTION) {
+  } else if (handler == DEFAULT_ACTION && (!thread->is_sending || SIGNAL_BIT(number) & (NONFATAL_SIGNALS | RESERVED_SIGNALS))) {
     if (!(SIGNAL_BIT(number) & NONFATAL_SIGNALS)) die_of_signal(thread, info, context);
   } else if (handler != IGNORE_ACTION) {
     defer_signal(thread, info, context, is_fault);
@@ -163,7 +163,7 @@ void deliver_signal(struct record_thread *thread, bool is_after_call) {
   if (thread->preempt_timer >= 0) INVOKE(SYS_timer_delete, thread->preempt_timer);
   thread->preempt_timer = -1;
   if (action.handler <= IGNORE_ACTION) {
-    raise_again(thread, &thread->pending_info); // the handler was removed meanwhile
+    raise_again(thread, &thread->pending_info); // it is fatal, or the handler was removed meanwhile
   } else {
     begin_record(thread, KIND_ENTRY, CALL_SIGNAL, 4, arguments, 0, true);
     write_buffer(&thread->base, ROLE_STRUCT, &thread->pending_info, sizeof thread->pending_info);

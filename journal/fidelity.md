@@ -20,6 +20,17 @@ kernel's interfaces, and about 80 small programs that ran natively, recorded and
 | Four writers of 500 lines each came out in another order; 792 writes overlapped another | Report the count. A lock around the writes was not built: one stopped writer would block the others |
 | A process that was killed in a write lost its last line | Report it. The recording cannot say whether the write happened |
 
+Reporting was not enough for the last two, which ordinary scripts meet: parallel `ssh` in a loop, and `timeout` around a chatty command.
+
+- **Order.** The objection to a lock falls if its wait is bounded and nothing relies on it. The shim holds a lock around each write to the
+  script's streams and records the interval for which it held it. Replay sorts by those intervals and counts overlaps as before, so a lock that timed out
+  costs only exactness, and says so. Rejected: the file offset after each write, which is racy and does not exist for a pipe or a terminal; and a lock on
+  descriptors 1 and 2 by number, which makes the stages of a pipeline wait for each other and misses `ssh`, which writes to a duplicate.
+- **A signal inside a write.** The shim already caught every fatal signal but SIGKILL, and died in the handler, one instruction after the write had
+  returned. It now defers the signal until the Exit of any send is recorded. That also gives `EPIPE` before a SIGPIPE, and the byte count of a last request.
+- **Left as they are.** An unrecorded program and a process outside the script are hidden components. Capturing their output needs a pipe in place of
+  the stream and a process to copy it, which changes `isatty` and loses output if that process dies. Halting at a gap would fail every script that calls `sudo`.
+
 ## Replay halted
 
 - Ansible's fact gathering and `ifconfig` (`SIOCGIFCONF`), `runuser` (`keyctl`) and `chrt` (`sched_getattr`) made calls that the table lacked.

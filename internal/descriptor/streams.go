@@ -2,6 +2,7 @@ package descriptor
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +23,13 @@ func (t *Table) findOutput(status []byte) *Description {
 		}
 	}
 	return nil
+}
+
+// IsStreamInherited reports whether a program that the process executes has a descriptor of stream.
+func (t *Table) IsStreamInherited(stream Stream) bool {
+	return slices.ContainsFunc(t.slots, func(current slot) bool {
+		return current.handle != nil && !current.isCloseOnExec && current.handle.description.Stream == stream
+	})
 }
 
 // ListPassed returns the descriptors in the SCM_RIGHTS messages of the Entry of a sendmsg or the Exit of a recvmsg.

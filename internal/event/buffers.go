@@ -50,6 +50,9 @@ const (
 	RoleChild
 	// RoleEnvironment is one element of the environment of execve.
 	RoleEnvironment
+	// RoleOutputInterval is the start and the end, as 8 bytes each like Event.Time, of a write
+	// to the script's standard output or error, without the wait for the script's other writers.
+	RoleOutputInterval
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -15,7 +16,7 @@ import (
 )
 
 // scriptOutput merges what the processes of one script write to its standard streams.
-// No gate orders those writes, so they are released by their recorded entry times.
+// No gate orders those writes, so they are released by the times at which they began.
 type scriptOutput struct {
 	scriptIndex int
 	write       func(scriptIndex int, stream descriptor.Stream, content []byte) error
@@ -93,14 +94,15 @@ func (o *scriptOutput) flushAll() error {
 // OutputLimits says how the replayed output may differ from what the script's caller received.
 type OutputLimits struct {
 	// OverlapCount is, for a script's first process, the number of the script's writes that
-	// began during another write to the same stream. The kernel's order of those is not recorded.
+	// began during another write to the same stream, because that one blocked for longer than
+	// ring.Header.OutputTimeout. The kernel's order of those is not recorded.
 	OverlapCount int
 	// HasUnrecordedStdout and HasUnrecordedStderr are true if the process became an
-	// unrecorded program whose descriptor 1 or 2 was that stream of the script.
+	// unrecorded program that inherited that stream of the script.
 	HasUnrecordedStdout, HasUnrecordedStderr bool
 	// HasPassedStream is true if the process sent a stream of the script over a Unix socket.
 	HasPassedStream bool
-	// HasUnfinishedWrite is true if the process ended inside a write to a stream, whose result is unknown.
+	// HasUnfinishedWrite is true if SIGKILL or another thread ended the process inside a write to a stream, whose result is unknown.
 	HasUnfinishedWrite bool
 }
 
@@ -112,11 +114,7 @@ func (p *process) getOutputLimits() OutputLimits {
 		p.output.mutex.Unlock()
 	}
 	if p.state == StateEnded && !p.summary.Recorded {
-		for _, number := range []int{unix.Stdout, unix.Stderr} {
-			stream := p.getStream(number)
-			limits.HasUnrecordedStdout = limits.HasUnrecordedStdout || stream == descriptor.Stdout
-			limits.HasUnrecordedStderr = limits.HasUnrecordedStderr || stream == descriptor.Stderr
-		}
+		limits.HasUnrecordedStdout, limits.HasUnrecordedStderr = p.table.IsStreamInherited(descriptor.Stdout), p.table.IsStreamInherited(descriptor.Stderr)
 	}
 	return limits
 }
@@ -172,7 +170,11 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 		return nil
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
-	return &outcome{chunk: outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)]}}
+	chunk := outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)]}
+	if interval := exit.Buffers.Find(event.RoleOutputInterval); len(interval) == 16 {
+		chunk.time, chunk.endTime = int64(binary.LittleEndian.Uint64(interval)), int64(binary.LittleEndian.Uint64(interval[8:]))
+	}
+	return &outcome{chunk: chunk}
 }
 
 // limitOutputTime keeps time from passing a write that has not returned.

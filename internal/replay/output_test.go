@@ -1,12 +1,15 @@
 package replay_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/event"
 	"reprise/internal/replay"
+	"reprise/internal/ring"
 	"reprise/internal/shim/shimtest"
 )
 
@@ -23,14 +26,56 @@ func TestOutputOfUnrecordedProgramIsReportedAsAbsent(t *testing.T) {
 	}
 }
 
-// The kernel's order is the oracle: output in another order must come with a count of overlaps.
-func TestReorderedOutputIsReported(t *testing.T) {
-	log, recorded := shimtest.Record(t, "bash", "-c", `for writer in 1 2 3 4; do for line in {1..500}; do echo $writer $line; done & done; wait`)
+func recordWithOutputTimeout(t *testing.T, timeout time.Duration, argv ...string) (*shimtest.Log, shimtest.Outcome) {
+	t.Helper()
+	parameters := ring.DefaultParameters
+	parameters.OutputTimeout = timeout
+	return shimtest.RecordWith(t, shimtest.Options{Ring: parameters}, argv...)
+}
+
+// What the script's caller received is the oracle.
+func TestOutputIsExact(t *testing.T) {
+	for name, argv := range map[string][]string{
+		"concurrent processes": {"bash", "-c", `for writer in 1 2 3 4; do for line in {1..500}; do echo $writer $line; echo $writer $line >&2; done & done; wait`},
+		"concurrent threads": {python, "-c", `
+import os, threading
+def write_lines(descriptor):
+    for line in range(500):
+        os.write(descriptor, b"%d %d\n" % (descriptor, line))
+for _ in range(4):
+    threading.Thread(target=write_lines, args=[os.dup(1)]).start()`},
+		"writers that a signal ends": {"bash", "-c", `for writer in {1..20}; do while :; do echo $writer; done & sleep 0.005; kill $!; wait; done`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log, recorded := recordWithOutputTimeout(t, time.Minute, argv...)
+			session := startReplay(t, log, replay.Options{})
+			result := session.requireStatus(t, replay.StatusReproduced)
+			if replayed := session.getOutcome(result); replayed != recorded {
+				t.Errorf("replayed %d bytes of stdout that differ from the recorded %d", len(replayed.Stdout), len(recorded.Stdout))
+			}
+			for _, status := range result.Processes {
+				if status.Output != (replay.OutputLimits{}) {
+					t.Errorf("process %d has the limits %+v", status.Process, status.Output)
+				}
+			}
+		})
+	}
+}
+
+func TestWritesThatOverlapAfterTheTimeoutAreReported(t *testing.T) {
+	log, recorded := recordWithOutputTimeout(t, time.Nanosecond, "bash", "-c", `for writer in 1 2 3 4; do for line in {1..500}; do echo $writer $line; done & done; wait`)
 	session := startReplay(t, log, replay.Options{})
 	result := session.requireStatus(t, replay.StatusReproduced)
 	replayed := session.getOutcome(result)
 	if overlapCount := result.Processes[0].Output.OverlapCount; len(replayed.Stdout) != len(recorded.Stdout) || replayed != recorded && overlapCount == 0 {
 		t.Errorf("replayed %d bytes with %d overlaps, recorded %d different bytes", len(replayed.Stdout), overlapCount, len(recorded.Stdout))
+	}
+}
+
+func TestKilledWriterDoesNotBlockOthers(t *testing.T) {
+	_, recorded := shimtest.Record(t, "bash", "-c", `for writer in {1..10}; do while :; do echo $writer; done & sleep 0.005; kill -KILL $!; wait; done; echo last`)
+	if !strings.HasSuffix(recorded.Stdout, "last\n") {
+		t.Errorf("the output of %d bytes lacks its last line", len(recorded.Stdout))
 	}
 }
 

@@ -21,6 +21,7 @@ type Parameters struct {
 	MaxStallPerSecond time.Duration
 	TimeSlice         time.Duration
 	PreemptAfter      time.Duration
+	OutputTimeout     time.Duration
 }
 
 // DefaultParameters are the bounds that the documentation promises.
@@ -30,6 +31,7 @@ var DefaultParameters = Parameters{
 	MaxStallPerSecond: 50 * time.Millisecond,
 	TimeSlice:         5 * time.Millisecond,
 	PreemptAfter:      100 * time.Millisecond,
+	OutputTimeout:     100 * time.Millisecond,
 }
 
 // Owner is the process that a ring is created for.
@@ -86,7 +88,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	*mapping.GetHeader() = Header{
 		Magic: Magic, Version: Version, ChunkLimit: uint32(min(parameters.ChunkLimit, ChunkCount)),
 		MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
-		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter),
+		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
 		ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
 	}
 	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID,

@@ -61,6 +61,17 @@ type Header struct {
 	// StallTime is the total wait of all processes.
 	StallTime int64
 	Claimed   [ChunkCount / 64]uint64
+	// OutputTimeout bounds a wait for the lock of an OutputStream during which no other write ends.
+	OutputTimeout int64
+	// OutputStreams are the script's standard output and error. SetOutputStreams identifies them.
+	OutputStreams [2]OutputStream
+}
+
+// OutputStream is a file whose writes the shim orders. See client/record_output.c.
+type OutputStream struct {
+	Device, Inode uint64
+	Lock          uint32 // a futex
+	_             uint32
 }
 
 // Values of ChunkHeader.State.

@@ -18,6 +18,9 @@ func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
 	if err != nil {
 		return fmt.Errorf("open the ring %s: %w", ringPath, err)
 	}
+	if err := ring.SetOutputStreams(ringDescriptor); err != nil {
+		return errors.Join(err, unix.Close(ringDescriptor))
+	}
 	// client/record_exec.c describes the variable.
 	const noProgram, firstChunk = 0xffffffff, 0
 	parameters := fmt.Sprintf("REPRISE_SHIM=%08x%08x%08x%08x%s", ringDescriptor, noProgram, firstChunk, getMappedChunkCount(), path)

@@ -15,6 +15,7 @@ import (
 type Summary struct {
 	Status            replay.Status    `json:"status"`
 	IsStopped         bool             `json:"stopped,omitempty"` // --until ended the replay early
+	IsOutputExact     bool             `json:"output_exact"`      // no process has OutputLimits
 	RecordedEdgeCount int              `json:"recorded_edge_count"`
 	InferredEdgeCount int              `json:"inferred_edge_count"`
 	Processes         []ProcessSummary `json:"processes"`
@@ -65,7 +66,7 @@ type Gap struct {
 // NewSummary describes the result of a replay.
 func NewSummary(log event.Log, options *replay.Options, result *replay.Result, formatter *display.Formatter) *Summary {
 	processes := log.ListProcesses()
-	summary := &Summary{Status: result.Status, RecordedEdgeCount: options.Plan.RecordedEdgeCount, InferredEdgeCount: options.Plan.InferredEdgeCount, Gaps: []Gap{}}
+	summary := &Summary{Status: result.Status, RecordedEdgeCount: options.Plan.RecordedEdgeCount, InferredEdgeCount: options.Plan.InferredEdgeCount, Gaps: []Gap{}, IsOutputExact: true}
 	if result.Status == replay.StatusStopped {
 		summary.Status, summary.IsStopped = replay.StatusReproduced, true
 	}
@@ -85,6 +86,7 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		default:
 		}
 		added.OutputLimits = describeOutputLimits(status.Output)
+		summary.IsOutputExact = summary.IsOutputExact && len(added.OutputLimits) == 0
 		summary.Processes = append(summary.Processes, added)
 	}
 	for index := range processes {
@@ -170,8 +172,12 @@ func (s *Summary) WriteText(output io.Writer) error {
 		if s.IsStopped {
 			headline = "stopped after"
 		}
-		fmt.Fprintf(&text, "reprise: %s %s of %s, ordered by %d recorded and %d inferred edges\n", headline,
-			display.FormatCount(accessCount, "access", "accesses"), display.FormatCount(len(s.Processes), "process", "processes"), s.RecordedEdgeCount, s.InferredEdgeCount)
+		outputNote := ""
+		if !s.IsOutputExact {
+			outputNote = "; the output may differ from the original, as listed above"
+		}
+		fmt.Fprintf(&text, "reprise: %s %s of %s, ordered by %d recorded and %d inferred edges%s\n", headline,
+			display.FormatCount(accessCount, "access", "accesses"), display.FormatCount(len(s.Processes), "process", "processes"), s.RecordedEdgeCount, s.InferredEdgeCount, outputNote)
 	}
 	_, err := io.WriteString(output, text.String())
 	return err

@@ -34,6 +34,7 @@ var constants = []struct {
 	{"ROLE_FILE_PATH", uint64(event.RoleFilePath)},
 	{"ROLE_FILE_CONTENT", uint64(event.RoleFileContent)},
 	{"ROLE_CHILD", uint64(event.RoleChild)},
+	{"ROLE_OUTPUT_INTERVAL", uint64(event.RoleOutputInterval)},
 	{"CALL_SIGNAL", uint64(event.CallSignal)},
 	{"CALL_IMAGE", uint64(event.CallImage)},
 	{"CALL_UNRECORDED_EXEC", uint64(event.CallUnrecordedExec)},

@@ -31,6 +31,7 @@ func Generate() []byte {
 	fmt.Fprintf(output, "#define HOOKED_LIBRARIES \"%s\\0\"\n", strings.Join(event.HookedLibraries, `\0`))
 
 	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <stdint.h>\n")
+	writeStruct[ring.OutputStream](output, "output_stream")
 	writeStruct[ring.Header](output, "ring_header")
 	writeStruct[ring.ChunkHeader](output, "chunk_header")
 	writeStruct[ring.RecordHeader](output, "record_header")

@@ -1,0 +1,38 @@
+// Orders the writes of a script's processes and threads to its standard output and error.
+//
+// The kernel runs such writes one at a time but does not say in which order. So the shim
+// holds a lock around each and records when it did. A writer that has waited for the ring's
+// output_timeout goes on and then frees the lock: the recorded intervals show that overlap.
+#include "record.h"
+
+enum { OUTPUT_FREE, OUTPUT_HELD, OUTPUT_CONTENDED };
+
+// Returns the standard stream that descriptor refers to, or NULL.
+static struct output_stream *find_output_stream(struct process *process, uint32_t descriptor) {
+  struct stat status;
+  if (descriptor >= 64 || (ring->process_count == 1 && process->thread_count == 1)) return NULL;
+  if (!(process->known_descriptors >> descriptor & 1)) {
+    struct output_stream *stream = INVOKE(SYS_fstat, descriptor, &status) ? NULL : ring->output_streams;
+    if (stream && (stream->inode != status.st_ino || stream->device != status.st_dev)) stream++;
+    process->output_streams[descriptor] = stream && stream->inode == status.st_ino && stream->device == status.st_dev ? stream : NULL;
+    process->known_descriptors |= 1ul << descriptor;
+  }
+  return process->output_streams[descriptor];
+}
+
+long execute_write(struct record_thread *thread, const struct call *call) {
+  struct output_stream *stream = find_output_stream(thread->process, call->arguments[0]);
+  if (!stream) return invoke_for_script(thread, call->number, call->arguments);
+  struct timespec timeout = {ring->output_timeout / NANOSECONDS, ring->output_timeout % NANOSECONDS};
+  if (!__sync_bool_compare_and_swap(&stream->lock, OUTPUT_FREE, OUTPUT_HELD))
+    while (EXCHANGE(stream->lock, OUTPUT_CONTENDED) != OUTPUT_FREE) {
+      long result = invoke_for_script(thread, SYS_futex, ARGUMENTS(&stream->lock, FUTEX_WAIT, OUTPUT_CONTENDED, &timeout));
+      if (result == -EINTR || result == -ERRNO_RESTART) return -ERRNO_RESTART;
+      if (result && result != -EAGAIN) break;
+    }
+  thread->output_interval[0] = read_clock(CLOCK_MONOTONIC);
+  long result = invoke_for_script(thread, call->number, call->arguments);
+  thread->output_interval[1] = read_clock(CLOCK_MONOTONIC);
+  if (EXCHANGE(stream->lock, OUTPUT_FREE) == OUTPUT_CONTENDED) INVOKE(SYS_futex, &stream->lock, FUTEX_WAKE, 1);
+  return result;
+}
