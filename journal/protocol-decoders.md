@@ -43,3 +43,30 @@ and decoding is about 5% of it. Merging the scan and the parse into one pass was
 - Rereading the Redis code showed that a RESP3 subscriber's ordinary array reply that starts with "message" was taken for a delivery, which
   would have shifted every later reply by one request.
 - Fuzzing each decoder for about two minutes found no failing input. That is a short run.
+
+## Review against the specifications and more clients
+
+A second reading, against PostgreSQL's message flow, etcd's source and the RFCs for HTTP and SNMP, looked only for traffic that gives a wrong
+`proven` or `likely` edge or a wrong key. asyncpg, pg8000, python-etcd3 and nginx were added to the captures.
+
+| Traffic | What was wrong | Now |
+|---|---|---|
+| asyncpg's `COPY`: `Parse`, `Flush`, then a simple `Query` | The request swallowed the next one, so every later reply was paired with the wrong query. Reading had missed this; the capture showed it | The last statement's message type decides where `COPY` ends |
+| A pipeline that fetches before `Sync` | The read seemed to start at the send of `Sync`, after the client had its result: wrong `likely` edges by time | The request starts at its first `Execute` |
+| A cursor's second `Execute` | Its tag `SELECT 0` read as "absent" | A resumed portal has no effect |
+| An error or deadlock in a transaction | Row locks seemed to be held until `ROLLBACK` | Released at the error, back to the savepoint |
+| `FATAL` during a write; `PREPARE TRANSACTION` | The write was dropped; it counted as visible | Unknown outcome |
+| `SELECT f(id) FROM t`, `COPY t FROM 'file'`, a writing `WITH` that returns no row, an unknown command in `MULTI` | A hidden write left unique values `proven` | A write of the table, or `HasUnknownEffects` |
+| `INCRBY n 0`, `APPEND k ""`, `n = n + 0` | Counted as the only source of a value that the key already had: a wrong `proven` edge | A read or an uncertain write |
+| `'true'` and `TRUE`, `1.0` and `1` | The read was attributed to the write with the server's spelling | The other spelling is unknown |
+| Advisory locks and channels of two databases; a lock key that is an expression; nested acquisition; temporary tables | Shared keys | Separate keys, or none |
+| HTTP through a proxy to two addresses | One key | The URL's server is the namespace |
+| `POST` answered by 302; the gateway's 429 and 499; SNMP's refusal of a retransmitted `SET` | `failed`, so the write was lost | Acknowledged; unknown; unknown |
+| 202 or 504, then another request on the connection | The effects were chained in that order | Not ordered |
+| SNMP with a constant request ID | The response to a `GET` confirmed an earlier, lost `SET` | Variables are compared too |
+
+Nothing was found in HPACK, HTTP/2 framing, chunked, `HEAD` or 1xx responses, RESP3 pushes or database selection.
+
+Two fixes were considered and left out. Separate keys for each schema would be right for one schema per tenant, but would lose the edges between a
+script that writes `app.ports` and one that relies on its role's search path; the keys stay shared, and the values then prove nothing. A namespace for
+SNMP communities of the form `name@vlan` would put part of a password such as `pass@123` into keys.

@@ -216,8 +216,10 @@ func (s *scanner) addRequest(request *traffic.Request) {
 	if request.IsOrdered() {
 		previous = s.lastEffects[request.Connection]
 	}
-	if request.IsOpaque {
+	if request.IsOpaque || request.HasUnknownEffects {
 		s.getUsage(channel).hasOpaque = true
+	}
+	if request.IsOpaque {
 		s.getScope(channel, nil)
 		previous = s.addEffect(request, previous)
 		s.addOpaqueRequest(request)

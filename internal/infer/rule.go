@@ -129,7 +129,7 @@ func (e Evidence) String() string {
 	case BasisReadBack:
 		text = "the requests overlap, and this order explains the values that were read"
 	case BasisAlias:
-		text = "the values fit this order, but writes select rows of this table by different columns"
+		text = "the values fit this order, but writes select rows of this table by different columns or schemas"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

@@ -31,6 +31,17 @@ func (c *Conversation) EmitOpaque(request *Request) {
 	c.Emit(request)
 }
 
+// EmitPartlyDecoded emits a request of which, if hasUnknownPart, a command or statement was not understood.
+func (c *Conversation) EmitPartlyDecoded(request *Request, hasUnknownPart bool) {
+	if hasUnknownPart && len(request.Operations) == 0 {
+		c.EmitOpaque(request)
+		return
+	}
+	request.HasUnknownEffects = hasUnknownPart
+	c.Emit(request)
+	request.HasUnknownEffects = false // decoders reuse the Request
+}
+
 // Decoder turns one Conversation into requests.
 type Decoder interface {
 	// Decode consumes and emits every request whose reply is complete. It is called after

@@ -95,8 +95,8 @@ type Operation struct {
 	Namespace []byte // a database, a table, an HTTP host, or ChannelNamespace; empty for the default
 	Key       []byte // a key, a URL, a row or an OID
 	Field     []byte // a hash field, a set member, a JSON member or a column
-	// KeyColumns names the columns by which Key selects a row. Keys of one namespace that
-	// differ in it may be aliases of one row.
+	// KeyColumns names the schema and the columns by which Key selects a row. If it differs
+	// within a namespace, two keys may be one row, or one key two rows.
 	KeyColumns string
 	// Value is what a read observed or a mutation installed; see Kind.
 	Value Value

@@ -47,7 +47,8 @@ const (
 	OutcomeUnknown Outcome = iota
 	// OutcomeAcknowledged means that the operations took effect before the end of the reply.
 	OutcomeAcknowledged
-	// OutcomeFailed means that the component refused the request. It has only reads, if any.
+	// OutcomeFailed means that the component refused the request. It has only reads and
+	// the unlocks of a transaction that it aborted, if any.
 	OutcomeFailed
 )
 
@@ -56,7 +57,8 @@ func (o Outcome) String() string { return [...]string{"unknown", "acknowledged",
 // Request is one request and its reply. It and every slice in it are valid only during
 // the call of the Handler.
 type Request struct {
-	// Send.Last completed the request, so a decoded request takes effect after its entry.
+	// Send.Last completed the request, or its first part that the component executes by
+	// itself, so a decoded request takes effect after its entry.
 	// Reply.Last completed the reply, so the request took effect before its exit.
 	Send, Reply Message
 	// Operations are in the order in which the component applied them. The writes of a
@@ -74,6 +76,9 @@ type Request struct {
 	// IsOpaque marks a request that no decoder understood. It has no Operations, its
 	// boundaries are a guess, and it may take effect as early as the entry of Send.First.
 	IsOpaque bool
+	// HasUnknownEffects marks a request that may have written more than its Operations say, such
+	// as a transaction with one unknown command.
+	HasUnknownEffects bool
 	// Summarize returns the unescaped text for GetSummary.
 	Summarize func(*Request) string
 }

@@ -73,6 +73,16 @@ func (s *Stream) Consume(size int, message *Message) {
 	}
 }
 
+// FindTag returns the Tag of the access that transferred Bytes[index].
+func (m *Message) FindTag(index int) Tag {
+	for _, chunk := range m.Chunks {
+		if chunk.End > m.Start+int64(index) {
+			return chunk.Tag
+		}
+	}
+	return m.Last
+}
+
 // Extend adds a later part to a message that outlives the Stream's buffer, so it keeps
 // only the offsets and Tags.
 func (m *Message) Extend(part *Message) {

@@ -57,9 +57,11 @@ func (r *Request) GetReplyAccess() uint64 {
 	return r.Reply.Last.Access
 }
 
-// IsOrdered reports whether the peer applies the request after the earlier ones of its connection.
+// IsOrdered reports whether the peer applies the request after the earlier ones of its connection, and
+// before the later ones. A reply that leaves the outcome open, such as HTTP's 202, can precede the effect.
 func (r *Request) IsOrdered() bool {
-	return !r.IsNotification && !r.Connection.Endpoint.IsDatagram && r.Send.Bytes != nil
+	isDeferred := r.Outcome == protocol.OutcomeUnknown && r.Reply.IsPresent()
+	return !r.IsNotification && !r.Connection.Endpoint.IsDatagram && r.Send.Bytes != nil && !isDeferred
 }
 
 // Connection is one process's conversation with one peer over one socket.

@@ -73,6 +73,9 @@ func formatRequest(request *protocol.Request) string {
 	if request.IsOpaque {
 		text.WriteString(" opaque")
 	}
+	if request.HasUnknownEffects {
+		text.WriteString(" unknown_effects")
+	}
 	fmt.Fprintf(&text, ": %s\n", request.GetSummary())
 	for _, operation := range request.Operations {
 		fmt.Fprintf(&text, "    %s\n", &operation)

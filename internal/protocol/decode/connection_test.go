@@ -20,6 +20,7 @@ func newCapture(texts ...string) (input capture) {
 const (
 	getCommand = "*2\r\n$3\r\nGET\r\n$1\r\nk\r\n"
 	setCommand = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1\r\nv\r\n"
+	noContent  = "HTTP/1.1 204 No Content\r\n\r\n"
 )
 
 func TestUnusualConversations(t *testing.T) {
@@ -42,9 +43,13 @@ func TestUnusualConversations(t *testing.T) {
 		"PostgreSQL with TLS":                        {newCapture(">\x00\x00\x00\x08\x04\xd2\x16\x2f", "<S", ">\x16\x03\x01"), "FallbackReason:the connection is encrypted IsEncrypted:true}"},
 		"HTTP pipeline": {newCapture(">GET /a HTTP/1.1\r\nHost: A.test:80\r\n\r\nPUT /b HTTP/1.1\r\nContent-Length: 1\r\n\r\nx", "<HTTP/1.1 200 OK\r\nAge: 5\r\nContent-Length: 1\r\n\r\n7HTTP/1.1 504 Timeout\r\nContent-Length: 0\r\n\r\n"),
 			"    read a.test:/a \"7\" may_be_stale\n1-1 2-2 unknown: PUT /b x -> 504\n    write /b \"x\"\n"},
-		"HTTP body until close": {newCapture(">GET /a HTTP/1.0\n\n", "<HTTP/1.0 200 OK\n\nu", "<p\n"), "1-1 2-3 acknowledged: GET /a -> 200 up\n    read /a \"up\"\n"},
-		"HTTP truncated body":   {newCapture(">GET /a HTTP/1.1\r\n\r\n", "<HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nup"), "read /a exists\n"},
-		"WebSocket":             {newCapture(">GET /a HTTP/1.1\r\n\r\n", "<HTTP/1.1 101 Switching\r\n\r\n"), "FallbackReason:the connection left HTTP/1.1 with status 101"},
+		"HTTP body until close":           {newCapture(">GET /a HTTP/1.0\n\n", "<HTTP/1.0 200 OK\n\nu", "<p\n"), "1-1 2-3 acknowledged: GET /a -> 200 up\n    read /a \"up\"\n"},
+		"HTTP truncated body":             {newCapture(">GET /a HTTP/1.1\r\n\r\n", "<HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nup"), "read /a exists\n"},
+		"HTTP merge patch":                {newCapture(">PATCH /a HTTP/1.1\r\nContent-Length: 22\r\n\r\n"+`{"a":{"x":1},"b":null}`, "<"+noContent), "    write /a[a]\n    write /a[b]\n"},
+		"HTTP partial PUT":                {newCapture(">PUT /a HTTP/1.1\r\nContent-Range: bytes 1-1/3\r\nContent-Length: 1\r\n\r\nx", "<"+noContent), "write /a exists\n"},
+		"HTTP Location on another server": {newCapture(">POST /a HTTP/1.1\r\nHost: one\r\n\r\n", "<HTTP/1.1 201 Created\r\nLocation: http://two/b\r\nContent-Length: 0\r\n\r\n"), "uncertain\n{Protocol"},
+		"etcd put past the space quota":   {newCapture(">POST /v3/kv/put HTTP/1.1\r\nContent-Length: 14\r\n\r\n"+`{"key":"aw=="}`, "<HTTP/1.1 429 Too Many Requests\r\nContent-Length: 0\r\n\r\n"), "unknown: Put: write k"},
+		"WebSocket":                       {newCapture(">GET /a HTTP/1.1\r\n\r\n", "<HTTP/1.1 101 Switching\r\n\r\n"), "FallbackReason:the connection left HTTP/1.1 with status 101"},
 	} {
 		if actual := decodeCapture(test.input, keepWhole); !strings.Contains(actual, test.expected) {
 			t.Errorf("%s:\n%s\nexpected it to contain:\n%s", name, actual, test.expected)

@@ -29,7 +29,7 @@ func checkInvariants(t *testing.T, input capture) {
 			}
 		}
 		for _, operation := range request.Operations {
-			if request.IsOpaque || operation.Kind == 0 || request.Outcome == protocol.OutcomeFailed && operation.Kind.IsMutation() {
+			if request.IsOpaque || operation.Kind == 0 || request.Outcome == protocol.OutcomeFailed && operation.Kind.IsMutation() && operation.Kind != protocol.KindUnlock {
 				t.Fatalf("%s: a %s request has the operation %s", summary, request.Outcome, &operation)
 			}
 		}
@@ -86,9 +86,9 @@ func fuzzProtocol(f *testing.F, name, capturePattern string) {
 }
 
 func FuzzRedis(f *testing.F)       { fuzzProtocol(f, "redis", "redis*") }
-func FuzzHTTP(f *testing.F)        { fuzzProtocol(f, "http", "http") }
-func FuzzEtcdGRPC(f *testing.F)    { fuzzProtocol(f, "etcd", "etcd_grpc") }
-func FuzzEtcdGateway(f *testing.F) { fuzzProtocol(f, "etcd", "etcd_gateway") }
+func FuzzHTTP(f *testing.F)        { fuzzProtocol(f, "http", "http*") }
+func FuzzEtcdGRPC(f *testing.F)    { fuzzProtocol(f, "etcd", "etcd_grpc*") }
+func FuzzEtcdGateway(f *testing.F) { fuzzProtocol(f, "etcd", "etcd_gateway*") }
 func FuzzPostgres(f *testing.F)    { fuzzProtocol(f, "postgres", "postgres*") }
-func FuzzSNMP(f *testing.F)        { fuzzProtocol(f, "snmp", "snmp") }
+func FuzzSNMP(f *testing.F)        { fuzzProtocol(f, "snmp", "snmp*") }
 func FuzzOpaque(f *testing.F)      { fuzzProtocol(f, "opaque", "redis_inline") }

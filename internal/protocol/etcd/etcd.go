@@ -157,12 +157,22 @@ func (gateway) InterpretExchange(exchange *http1.Exchange, request *protocol.Req
 	if request.Outcome == protocol.OutcomeAcknowledged {
 		responses = parseJSONMessages(exchange.ResponseBody)
 	}
-	// The gateway reports the deadline of a write that may still apply as 408.
 	if request.Outcome == protocol.OutcomeAcknowledged && len(responses) == 0 ||
-		exchange.Response != nil && exchange.Response.StatusCode == http.StatusRequestTimeout {
+		request.Outcome == protocol.OutcomeFailed && !isRefusal(exchange.Response.StatusCode) {
 		request.Outcome = protocol.OutcomeUnknown
 	}
 	interpretCall(findGatewayMethod(exchange.Request), requests[0], responses, request)
+}
+
+// isRefusal reports whether a status shows that nothing was applied. A canceled write (408 or 499) may
+// still apply, and one that exceeds the space quota (429) can be applied before it is reported.
+func isRefusal(status int) bool {
+	switch status {
+	case http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusPreconditionFailed:
+		return true
+	default:
+		return false
+	}
 }
 
 // NormalizeBody removes the response headers, which identify the server, and the revisions.

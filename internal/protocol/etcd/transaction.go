@@ -20,9 +20,9 @@ func (c *interpreter) interpretTransaction(sent, response message) {
 	if hasSucceeded {
 		branch = transactionSuccess
 	}
-	readIndexes := map[string]int{}
+	readIndexes, mayBeStale := map[string]int{}, c.depth == 1 && isSerializable(sent)
 	for _, comparison := range sent.listMessages(transactionCompare) {
-		read := protocol.Operation{Kind: protocol.KindRead, Key: getTarget(comparison, compareKey, compareRangeEnd), StoreRevision: c.revision}
+		read := protocol.Operation{Kind: protocol.KindRead, Key: getTarget(comparison, compareKey, compareRangeEnd), StoreRevision: c.revision, MayBeStale: mayBeStale}
 		if hasSucceeded && read.Key != nil && setObservedState(&read, comparison) {
 			readIndexes[string(read.Key)] = len(c.operations)
 		}
@@ -36,6 +36,16 @@ func (c *interpreter) interpretTransaction(sent, response message) {
 			applyCondition(operation, &c.operations[readIndex])
 		}
 	}
+}
+
+// isSerializable reports whether a member answers a transaction from its own copy: each step, if any, is a serializable range.
+func isSerializable(sent message) bool {
+	for _, step := range append(sent.listMessages(transactionSuccess), sent.listMessages(transactionFailure)...) {
+		if read, _ := findMessage(step, transactionSteps[0].request); read.getInteger(rangeSerializable) == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // setObservedState sets what a comparison that held says about its key, and reports whether it says anything.

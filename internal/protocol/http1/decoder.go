@@ -188,6 +188,8 @@ func getOutcome(response *http.Response) protocol.Outcome {
 		return protocol.OutcomeUnknown
 	case response.StatusCode < http.StatusMultipleChoices, response.StatusCode == http.StatusSeeOther, response.StatusCode == http.StatusNotModified:
 		return protocol.OutcomeAcknowledged
+	case response.StatusCode == http.StatusFound && response.Request.Method == http.MethodPost: // forms use it in the sense of 303
+		return protocol.OutcomeAcknowledged
 	default:
 		return protocol.OutcomeFailed
 	}

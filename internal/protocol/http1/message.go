@@ -154,7 +154,7 @@ func (s *messageScanner) scanResponse(content []byte, exchange *Exchange) error 
 		if err != nil {
 			return fmt.Errorf("invalid HTTP response: %.100q", err.Error())
 		}
-		if parsed.StatusCode == http.StatusSwitchingProtocols || exchange.Request.Method == http.MethodConnect && parsed.StatusCode == http.StatusOK {
+		if parsed.StatusCode == http.StatusSwitchingProtocols || exchange.Request.Method == http.MethodConnect && parsed.StatusCode/100 == 2 {
 			return fmt.Errorf("the connection left HTTP/1.1 with status %d", parsed.StatusCode)
 		}
 		if parsed.StatusCode >= http.StatusOK {

@@ -56,9 +56,13 @@ type resource struct {
 	mayBeStale     bool
 }
 
-// getNamespace separates virtual hosts. An address or localhost names the server itself.
-func getNamespace(host string) string {
-	name := strings.ToLower((&url.URL{Host: host}).Hostname())
+// getNamespace separates the servers behind a proxy, which gets absolute URLs, and virtual hosts.
+// In Host, an address or localhost names the server itself.
+func getNamespace(request *http.Request) string {
+	if request.URL.IsAbs() {
+		return strings.TrimSuffix(strings.ToLower(request.URL.Host), ":80")
+	}
+	name := strings.ToLower((&url.URL{Host: request.Host}).Hostname())
 	if _, err := netip.ParseAddr(name); err == nil || name == "localhost" {
 		return ""
 	}
@@ -81,16 +85,20 @@ func (r *resource) addBodyOperations(operation protocol.Operation, body []byte) 
 	if operation.Kind != protocol.KindRead {
 		operation = protocol.Operation{Kind: protocol.KindWrite, IsUncertain: operation.IsUncertain}
 	}
-	r.addMemberOperations(operation, members)
+	r.addMemberOperations(operation, members, false)
 }
 
-// addMemberOperations reports whether it added any.
-func (r *resource) addMemberOperations(operation protocol.Operation, members map[string]any) bool {
+// addMemberOperations reports whether it added any. In a patch, an object may be merged into the
+// member and null may remove it (RFC 7396), so neither is the member's value.
+func (r *resource) addMemberOperations(operation protocol.Operation, members map[string]any, isPatch bool) bool {
 	if _, hasEmptyName := members[""]; hasEmptyName || len(members) > maxMemberCount {
 		return false
 	}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		operation.Field, operation.Value = []byte(name), protocol.NewValue(formatJSON(members[name]))
+		if _, isObject := members[name].(map[string]any); isPatch && (isObject || members[name] == nil) {
+			operation.Value = protocol.Value{}
+		}
 		r.addOperation(operation)
 	}
 	return len(members) > 0
@@ -116,7 +124,7 @@ func (r *resource) addEntityTagOperation(kind protocol.Kind, current, previous p
 }
 
 func (restAPI) InterpretExchange(exchange *Exchange, request *protocol.Request) {
-	target := resource{namespace: getNamespace(exchange.Request.Host), key: exchange.Request.URL.RequestURI(), request: request}
+	target := resource{namespace: getNamespace(exchange.Request), key: exchange.Request.URL.RequestURI(), request: request}
 	status, responseHeader := 0, http.Header{}
 	if exchange.Response != nil {
 		status, responseHeader = exchange.Response.StatusCode, exchange.Response.Header
@@ -136,11 +144,20 @@ func (restAPI) InterpretExchange(exchange *Exchange, request *protocol.Request) 
 		target.interpretRead(exchange, entityTag)
 	default:
 		target.interpretMutation(exchange, entityTag)
-		if location, err := url.Parse(responseHeader.Get("Location")); err == nil && location.Path != "" && status == http.StatusCreated && method == http.MethodPost {
-			target.key = exchange.Request.URL.ResolveReference(location).RequestURI()
-			target.addBodyOperations(protocol.Operation{Kind: protocol.KindWrite, Previous: protocol.NewExistence(false)}, exchange.RequestBody)
+		if status == http.StatusCreated && method == http.MethodPost {
+			target.interpretCreation(exchange)
 		}
 	}
+}
+
+// interpretCreation adds the write of the resource that Location names, if it is on the same server.
+func (r *resource) interpretCreation(exchange *Exchange) {
+	location, err := url.Parse(exchange.Response.Header.Get("Location"))
+	if err != nil || location.Path == "" || location.Host != "" && !strings.EqualFold(location.Host, exchange.Request.Host) {
+		return
+	}
+	r.key = exchange.Request.URL.ResolveReference(location).RequestURI()
+	r.addBodyOperations(protocol.Operation{Kind: protocol.KindWrite, Previous: protocol.NewExistence(false)}, exchange.RequestBody)
 }
 
 func (r *resource) interpretRead(exchange *Exchange, entityTag protocol.Value) {
@@ -170,9 +187,13 @@ func (r *resource) interpretMutation(exchange *Exchange, entityTag protocol.Valu
 		if header.Get("If-None-Match") == "*" {
 			operation = protocol.Operation{Kind: protocol.KindLock, Previous: protocol.NewExistence(false)}
 		}
-		r.addBodyOperations(operation, exchange.RequestBody)
+		if header.Get("Content-Range") != "" { // the body is only a part of the value
+			r.addBodyOperations(operation, nil)
+		} else {
+			r.addBodyOperations(operation, exchange.RequestBody)
+		}
 	case http.MethodPatch:
-		if _, members := parseBody(exchange.RequestBody); !r.addMemberOperations(write, members) {
+		if _, members := parseBody(exchange.RequestBody); !r.addMemberOperations(write, members, true) {
 			r.addBodyOperations(write, nil)
 		}
 	default: // POST may be a write, an action or a query

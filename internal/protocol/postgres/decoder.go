@@ -101,7 +101,8 @@ type decoder struct {
 	conversation                 *protocol.Conversation
 	isStarted                    bool // the startup message has been consumed
 	requestScanner, replyScanner messageScanner
-	copyCount                    int // CopyInResponses in the reply, less the ends of COPY data in the request
+	copyCount                    int  // CopyInResponses in the reply, less the ends of COPY data in the request
+	isSimpleQuery                bool // the last statement that was scanned came in a Query, which may follow a Parse and a Flush
 	statements, portals          map[string]*prepared
 	session
 }
@@ -140,7 +141,10 @@ func (d *decoder) scanRequest() error {
 	return scanner.scan(sent, func(messageType byte, _ []byte) bool {
 		if messageType == 'c' || messageType == 'f' {
 			d.copyCount--
-			return d.copyCount == 0 && sent[0] == 'Q' // an extended query goes on to its Sync
+			return d.copyCount == 0 && d.isSimpleQuery // an extended query goes on to its Sync
+		}
+		if messageType == 'Q' || messageType == 'E' {
+			d.isSimpleQuery = messageType == 'Q'
 		}
 		return d.copyCount <= 0 && strings.IndexByte("QSFpX", messageType) >= 0
 	})
@@ -197,7 +201,7 @@ func (d *decoder) startRequest(replySize int) *exchange {
 	d.conversation.Sent.Consume(d.requestScanner.size, &d.request.Send)
 	d.conversation.Received.Consume(replySize, &d.request.Reply)
 	d.requestScanner, d.replyScanner, d.copyCount = messageScanner{}, messageScanner{}, 0
-	current := &exchange{decoder: d, reply: d.request.Reply.Bytes}
+	current := &exchange{decoder: d, reply: d.request.Reply.Bytes, isAnswered: d.request.Outcome == protocol.OutcomeAcknowledged}
 	d.request.Summarize = current.summarizeRequest
 	return current
 }
@@ -209,6 +213,7 @@ func (d *decoder) emitStartup(replySize int) {
 	if _, code := parseStartup(d.request.Send.Bytes); code&^0xff == codeVersion3 {
 		_ = startup.Decode(d.request.Send.Bytes[4:]) // without parameters the database has no name
 		d.isStarted, d.database = true, cmp.Or(startup.Parameters["database"], startup.Parameters["user"])
+		d.applyStartupParameters(startup.Parameters)
 		current.sentTexts = []string{"(connect to " + d.database + ")"}
 		if current.readReply(""); !isReady(d.request.Reply.Bytes) {
 			current.notes = []string{"password required"}
@@ -216,7 +221,7 @@ func (d *decoder) emitStartup(replySize int) {
 	} else if replySize > 0 {
 		d.request.Outcome = protocol.OutcomeAcknowledged
 	}
-	if current.errorText != "" {
+	if current.errorText != "" || current.fatalText != "" {
 		d.request.Outcome = protocol.OutcomeFailed
 	}
 	d.conversation.Emit(d.request)
@@ -233,10 +238,13 @@ func (d *decoder) emitRequest() error {
 	current := d.startRequest(d.replyScanner.size)
 	request := d.request
 	request.AnswersChallenge = request.Send.Bytes[0] == 'p'
-	for messages := request.Send.Bytes; len(messages) > 0; {
+	for messages, hasExecuted := request.Send.Bytes, false; len(messages) > 0; {
 		var messageType byte
 		var body []byte
-		messageType, body, messages = cutMessage(messages)
+		if messageType, body, messages = cutMessage(messages); messageType == 'E' && !hasExecuted {
+			// The server executes a portal at once, and Sync may be sent much later.
+			request.Send.Last, hasExecuted = request.Send.FindTag(len(request.Send.Bytes)-len(messages)-1), true
+		}
 		if err := current.applyMessage(messageType, body); err != nil {
 			d.conversation.EmitOpaque(request)
 			return fmt.Errorf("invalid PostgreSQL message %q: %.100q", messageType, err.Error())
@@ -250,29 +258,30 @@ func (d *decoder) emitRequest() error {
 	for _, body := range current.notifications { // the server sends them after the commit
 		d.addDelivery(body)
 	}
-	if d.hasUnknown && len(request.Operations) == 0 {
-		d.conversation.EmitOpaque(request)
-	} else {
-		d.conversation.Emit(request)
-	}
+	d.conversation.EmitPartlyDecoded(request, d.hasUnknown)
 	return nil
 }
 
 // finishTransaction ends an implicit transaction, or one that an error or Terminate ended, and sets the outcome.
 func (d *decoder) finishTransaction(current *exchange) {
 	request, hasError := d.request, current.errorText != ""
-	isAnswered := request.Outcome == protocol.OutcomeAcknowledged
+	isAnswered := current.isAnswered
 	switch {
 	case request.Send.Bytes[0] == 'X':
 		d.endTransaction(false)
+		d.releaseAdvisoryLocks()
 	case isAnswered && isReady(request.Reply.Bytes):
 		d.endTransaction(!hasError)
+	case isAnswered && hasError:
+		d.abortSubtransaction()
 	case isAnswered:
 		d.isExplicit = request.Reply.Bytes[0] != 'R'
 	case !d.isExplicit: // a fatal error can follow the commit
 		d.endTransaction(true)
 	}
-	if isAnswered && hasError && !slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool { return operation.Kind.IsMutation() }) {
+	if isAnswered && hasError && !slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
+		return operation.Kind.IsMutation() && operation.Kind != protocol.KindUnlock
+	}) {
 		request.Outcome = protocol.OutcomeFailed
 	}
 }

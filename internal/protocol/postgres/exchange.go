@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -27,14 +28,18 @@ type prepared struct {
 	columns        []column
 	parameters     []protocol.Value
 	resultFormats  []int16
+	isSuspended    bool // a row limit interrupted the portal, which has already taken effect
 }
 
 // exchange walks the messages of one request and of its reply in lockstep.
 type exchange struct {
 	*decoder
-	reply            []byte // the unread messages
-	notifications    [][]byte
-	errorText        string
+	reply         []byte // the unread messages
+	notifications [][]byte
+	isAnswered    bool // the reply is complete
+	errorText     string
+	// fatalText describes an error that ended the session. It can follow a commit, so it leaves the outcome open.
+	fatalText        string
 	sentTexts, notes []string // for the summary
 }
 
@@ -48,7 +53,17 @@ func (x *exchange) readReply(types string) (byte, []byte) {
 		case messageType == 'E':
 			var response pgproto3.ErrorResponse
 			_ = response.Decode(body) // the fields before a malformed one are still useful
-			x.errorText = fmt.Sprintf("error %s: %s", response.Code, response.Message)
+			text := fmt.Sprintf("error %s: %s", response.Code, response.Message)
+			if severity := cmp.Or(response.SeverityUnlocalized, response.Severity); severity == "FATAL" || severity == "PANIC" {
+				x.fatalText, x.reply = text, nil
+			} else {
+				x.errorText = text
+			}
+		case messageType == 'S':
+			var status pgproto3.ParameterStatus
+			if status.Decode(body) == nil {
+				x.applySetting(status.Name, status.Value)
+			}
 		case messageType == 'A':
 			x.notifications = append(x.notifications, body)
 		case strings.IndexByte(types, messageType) >= 0:
@@ -62,7 +77,7 @@ func (d *decoder) addDelivery(body []byte) {
 	var notification pgproto3.NotificationResponse
 	if notification.Decode(body) == nil {
 		d.addOperation(protocol.Operation{Kind: protocol.KindDeliver, Namespace: []byte(protocol.ChannelNamespace),
-			Key: []byte(notification.Channel), Value: protocol.NewValue([]byte(notification.Payload))})
+			Key: []byte(d.qualifyName(notification.Channel)), Value: protocol.NewValue([]byte(notification.Payload))})
 	}
 }
 
@@ -194,7 +209,8 @@ func parseColumns(body []byte) (columns []column) {
 }
 
 func (x *exchange) executePortal(portal *prepared) {
-	result := execution{statement: portal.statement, parameters: portal.parameters, rowCount: -1}
+	result := execution{statement: portal.statement, parameters: portal.parameters, parameterTypes: portal.parameterTypes, rowCount: -1}
+	isResumed := portal.isSuspended
 	for isComplete := false; !isComplete; {
 		switch messageType, body := x.readReply("TDCIs"); messageType {
 		case 'T':
@@ -207,11 +223,14 @@ func (x *exchange) executePortal(portal *prepared) {
 			result.setTag(strings.TrimRight(string(body), "\x00"))
 			fallthrough
 		default:
-			isComplete, result.isAnswered = true, messageType != 0
+			isComplete, result.isAnswered, portal.isSuspended = true, messageType != 0, isResumed || messageType == 's'
 		}
 	}
-	if x.errorText != "" {
+	if x.errorText != "" || isResumed { // the tag of a resumed portal counts only its last rows
 		return
+	}
+	if x.isAnswered && !result.isAnswered || !result.matchTag() { // the server parsed or rewrote the text differently
+		result.statement = &statement{}
 	}
 	if result.rowCount < 0 {
 		result.firstRow = nil // it may not be the only row
@@ -233,6 +252,23 @@ func (e *execution) setTag(tag string) {
 	}
 }
 
+// matchTag reports whether the server executed the kind of statement that was parsed.
+func (e *execution) matchTag() bool {
+	var expected string
+	switch e.kind {
+	case statementSelect:
+		expected = "SELECT"
+	case statementInsert:
+		expected = "INSERT"
+	case statementUpdate:
+		expected = "UPDATE"
+	case statementDelete:
+		expected = "DELETE"
+	default:
+	}
+	return e.tag == "" || strings.HasPrefix(e.tag, expected)
+}
+
 func (e *execution) setFirstRow(portal *prepared, body []byte) {
 	var row pgproto3.DataRow
 	if row.Decode(body) != nil {
@@ -250,8 +286,8 @@ func (e *execution) setFirstRow(portal *prepared, body []byte) {
 
 func (x *exchange) summarizeRequest(request *protocol.Request) string {
 	received := x.notes
-	if x.errorText != "" {
-		received = []string{x.errorText}
+	if text := cmp.Or(x.errorText, x.fatalText); text != "" {
+		received = []string{text}
 	} else if len(received) == 0 {
 		received = []string{"OK"}
 	}

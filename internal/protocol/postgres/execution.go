@@ -12,10 +12,11 @@ import (
 // execution is one run of a statement, with what the reply shows of its result.
 type execution struct {
 	*statement
-	parameters []protocol.Value
-	isAnswered bool
-	tag        string // of CommandComplete, such as "UPDATE 1"
-	rowCount   int    // rows returned or affected; -1 if unknown
+	parameters     []protocol.Value
+	parameterTypes []uint32
+	isAnswered     bool
+	tag            string // of CommandComplete, such as "UPDATE 1"
+	rowCount       int    // rows returned or affected; -1 if unknown
 	// firstRow and columnNames describe the rows returned.
 	firstRow    []protocol.Value
 	columnNames []string
@@ -61,6 +62,36 @@ func (e *execution) evaluateOperand(operand token) protocol.Value {
 		return e.parameters[number-1]
 	}
 	return protocol.Value{}
+}
+
+// evaluateColumnValue is evaluateOperand for what a column holds. The server prints a Boolean or a
+// number in one way only, so another spelling is unknown unless it is certainly text.
+func (e *execution) evaluateColumnValue(operand token) protocol.Value {
+	value := e.evaluateOperand(operand)
+	if number, _ := strconv.Atoi(operand.text); operand.kind == tokenParameter && number >= 1 && number <= len(e.parameterTypes) &&
+		(e.parameterTypes[number-1] == typeText || e.parameterTypes[number-1] == typeVarchar) {
+		return value
+	}
+	if isAlternativeSpelling(value.Bytes) {
+		return protocol.Value{}
+	}
+	return value
+}
+
+func isAlternativeSpelling(content []byte) bool {
+	const maxSpellingSize = 32
+	if len(content) > maxSpellingSize {
+		return false
+	}
+	text := strings.TrimSpace(string(content))
+	if strings.EqualFold(text, "true") || strings.EqualFold(text, "false") {
+		return true
+	}
+	if number, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return strconv.FormatInt(number, 10) != string(content)
+	}
+	number, err := strconv.ParseFloat(text, 64)
+	return err == nil && strings.Contains(text, ".") && strconv.FormatFloat(number, 'f', -1, 64) != string(content)
 }
 
 // formatRowKey returns "a=1,b=2", or nil if there are no terms or a value is unknown.
@@ -157,9 +188,9 @@ func (e *execution) listSelectOperations(rowRead protocol.Operation) (operations
 }
 
 func (e *execution) newColumnWrite(key []byte, assignment term) protocol.Operation {
-	write := protocol.Operation{Kind: protocol.KindWrite, Key: key, Field: []byte(assignment.column), Value: e.evaluateOperand(assignment.operand)}
+	write := protocol.Operation{Kind: protocol.KindWrite, Key: key, Field: []byte(assignment.column), Value: e.evaluateColumnValue(assignment.operand)}
 	if assignment.deltaSign != 0 {
-		if amount, err := strconv.ParseInt(string(write.Value.Bytes), 10, 64); err == nil {
+		if amount, err := strconv.ParseInt(string(write.Value.Bytes), 10, 64); err == nil && amount != 0 {
 			write.Kind, write.Delta = protocol.KindCounter, assignment.deltaSign*amount
 		}
 		write.Value = protocol.Value{}
@@ -167,6 +198,8 @@ func (e *execution) newColumnWrite(key []byte, assignment term) protocol.Operati
 	if index := slices.Index(e.listResultColumns(), assignment.column); index >= 0 && e.rowCount == 1 {
 		write.Value = e.firstRow[index]
 	}
+	// Adding 0, or an amount that is not known, may leave the value of an earlier write.
+	write.IsUncertain = assignment.deltaSign != 0 && write.Kind != protocol.KindCounter
 	return write
 }
 
@@ -174,7 +207,7 @@ func (e *execution) listUpdateOperations(key []byte) (operations []protocol.Oper
 	for _, assignment := range e.rows[0] {
 		write := e.newColumnWrite(key, assignment)
 		if index := findTerm(e.conditions, assignment.column); index >= 0 {
-			write.Previous = e.evaluateOperand(e.conditions[index].operand)
+			write.Previous = e.evaluateColumnValue(e.conditions[index].operand)
 			if previous, err := strconv.ParseInt(string(write.Previous.Bytes), 10, 64); err == nil && write.Kind == protocol.KindCounter {
 				write.Value = protocol.NewValue(strconv.AppendInt(nil, previous+write.Delta, 10))
 			}
@@ -200,7 +233,11 @@ func (e *execution) listInsertOperations() (operations []protocol.Operation) {
 			return nil
 		}
 		if e.rowCount == 0 {
-			operations = append(operations, protocol.Operation{Kind: protocol.KindRead, Key: key, Value: protocol.NewExistence(true)})
+			read := protocol.Operation{Kind: protocol.KindRead, Key: key}
+			if e.hasConflictTarget { // otherwise any unique column may have conflicted
+				read.Value = protocol.NewExistence(true)
+			}
+			operations = append(operations, read)
 			continue
 		}
 		// The columns that are not listed get their defaults, so the whole row is written first.

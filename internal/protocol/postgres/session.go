@@ -6,9 +6,6 @@ import (
 	"reprise/internal/protocol"
 )
 
-// lockNamespace holds advisory locks and the row locks of open transactions.
-const lockNamespace = "lock"
-
 // maxUncommittedCount bounds the operations and savepoints of an open transaction. Past it,
 // each written table gets one uncertain write.
 const maxUncommittedCount = 1 << 16
@@ -17,8 +14,8 @@ const maxUncommittedCount = 1 << 16
 type target struct{ namespace, key string }
 
 type savepoint struct {
-	name           string
-	operationCount int
+	name                      string
+	operationCount, lockCount int
 }
 
 // session turns executions into operations. Reads take effect in their own request. Writes
@@ -27,16 +24,21 @@ type session struct {
 	database   string
 	request    *protocol.Request // collects the operations
 	hasUnknown bool              // the request has a statement that is not understood
+	settings
+	temporaryTables map[string]bool
+	// advisoryLocks counts the acquisitions of each held lock, of which only the first and the last release are visible to others.
+	advisoryLocks map[string]int
 	transaction
 }
 
 type transaction struct {
-	isExplicit, usesSnapshot bool
-	uncommitted              []protocol.Operation
-	uncommittedSize          int
-	savepoints               []savepoint
-	written                  map[target]bool
-	locks                    []protocol.Operation
+	isExplicit      bool
+	isolationLevel  string // empty for the session's default
+	uncommitted     []protocol.Operation
+	uncommittedSize int
+	savepoints      []savepoint
+	written         map[target]bool
+	locks           []string // of rows
 }
 
 func (s *session) addOperation(operation protocol.Operation) {
@@ -44,56 +46,82 @@ func (s *session) addOperation(operation protocol.Operation) {
 }
 
 func (s *session) applyExecution(e *execution) {
-	channel := protocol.Operation{Namespace: []byte(protocol.ChannelNamespace), Key: []byte(e.name)}
+	s.hasUnknown = s.hasUnknown || e.callsUnknownFunction
 	switch e.kind {
 	case statementUnknown:
 		s.hasUnknown = true
 	case statementNoEffect:
 	case statementBegin:
-		s.isExplicit, s.usesSnapshot = true, s.usesSnapshot || e.usesSnapshot
+		s.isExplicit = true
+		s.applySetting(settingIsolation, e.operand.text)
+	case statementSet:
+		s.applySetting(e.name, e.operand.text)
+	case statementCreateTemporary:
+		if s.temporaryTables == nil {
+			s.temporaryTables = map[string]bool{}
+		}
+		s.temporaryTables[e.name] = true
+	case statementPrepareTransaction: // any session may commit it later, or none
+		s.request.Outcome = protocol.OutcomeUnknown
+		s.endTransaction(e.tag != "ROLLBACK")
 	case statementCommit, statementRollback:
 		// COMMIT of a failed transaction is answered with ROLLBACK.
 		s.endTransaction(e.kind == statementCommit && e.tag != "ROLLBACK")
 	case statementSavepoint:
-		s.savepoints = append(s.savepoints[max(len(s.savepoints)-maxUncommittedCount, 0):], savepoint{e.name, len(s.uncommitted)})
-	case statementRollbackToSavepoint:
-		s.rollBackToSavepoint(e.name)
-	case statementListen:
-		channel.Kind = protocol.KindSubscribe
-		s.addUncommitted(channel)
-	case statementNotify:
-		channel.Kind, channel.Value = protocol.KindPublish, e.evaluateOperand(e.operand)
-		s.addUncommitted(channel)
-	case statementAdvisoryLock, statementAdvisoryUnlock:
-		lock := protocol.Operation{Kind: protocol.KindUnlock, Namespace: []byte(lockNamespace), Key: e.evaluateOperand(e.operand).Bytes}
-		if e.kind == statementAdvisoryLock {
-			lock.Kind, s.request.IsBlocking = protocol.KindLock, true
+		s.savepoints = append(s.savepoints[max(len(s.savepoints)-maxUncommittedCount, 0):], savepoint{e.name, len(s.uncommitted), len(s.locks)})
+	case statementRollbackToSavepoint, statementReleaseSavepoint:
+		s.applySavepointStatement(e)
+	case statementListen, statementNotify:
+		operation := protocol.Operation{Kind: protocol.KindSubscribe, Namespace: []byte(protocol.ChannelNamespace), Key: []byte(s.qualifyName(e.name))}
+		if e.kind == statementNotify {
+			operation.Kind, operation.Value = protocol.KindPublish, e.evaluateOperand(e.operand)
 		}
-		s.addOperation(lock)
+		s.addUncommitted(operation)
+	case statementAdvisoryLock, statementAdvisoryUnlock:
+		s.applyAdvisoryLock(e)
 	case statementSelect, statementInsert, statementUpdate, statementDelete, statementTables:
 		s.applyDataStatement(e)
 	}
 }
 
-func (s *session) rollBackToSavepoint(name string) {
+func (s *session) applySavepointStatement(e *execution) {
 	for index, candidate := range slices.Backward(s.savepoints) {
-		if candidate.name == name {
-			s.uncommitted, s.savepoints = s.uncommitted[:candidate.operationCount], s.savepoints[:index+1]
-			return
+		if candidate.name != e.name {
+			continue
 		}
+		if s.savepoints = s.savepoints[:index]; e.kind == statementRollbackToSavepoint {
+			s.savepoints = append(s.savepoints, candidate)
+			s.abortSubtransaction()
+		}
+		return
 	}
 }
 
+// abortSubtransaction undoes the work since the last savepoint, or all of it. The server does
+// so at an error, and releases the row locks without waiting for ROLLBACK.
+func (s *session) abortSubtransaction() {
+	var last savepoint
+	if len(s.savepoints) > 0 {
+		last = s.savepoints[len(s.savepoints)-1]
+	}
+	s.uncommitted = s.uncommitted[:last.operationCount]
+	s.releaseRowLocks(last.lockCount)
+}
+
 func (s *session) applyDataStatement(e *execution) {
+	if e.kind != statementTables && s.temporaryTables[e.name] && e.schema == "" {
+		return
+	}
 	var operations []protocol.Operation
 	if e.kind != statementTables && len(s.written)+len(s.uncommitted) < maxUncommittedCount {
 		operations = e.listRowOperations()
 	}
-	keyColumns := e.formatKeyColumns()
+	schemaPrefix := s.getSchemaPrefix(e.schema)
+	keyColumns := schemaPrefix + e.formatKeyColumns()
 	for _, operation := range operations {
 		operation.KeyColumns = keyColumns
 		if operation.Key != nil && s.isExplicit && (operation.Kind.IsMutation() && e.kind != statementInsert || e.locksRow && e.rowCount != 0) {
-			s.lockRow(e.name, operation.Key)
+			s.lockRow(schemaPrefix+e.name, operation.Key)
 		}
 		s.addDataOperation(e.name, operation)
 	}
@@ -104,7 +132,10 @@ func (s *session) applyDataStatement(e *execution) {
 		s.addDataOperation(table, protocol.Operation{Kind: protocol.KindRead})
 	}
 	for _, table := range e.writtenTables {
-		if e.rowCount == 0 {
+		if s.temporaryTables[table] {
+			continue
+		}
+		if e.rowCount == 0 && !e.hasCommonTable {
 			s.addDataOperation(table, protocol.Operation{Kind: protocol.KindRead})
 		} else { // it does not write every row that its target covers
 			s.addDataOperation(table, protocol.Operation{Kind: protocol.KindWrite, IsUncertain: true})
@@ -112,10 +143,11 @@ func (s *session) applyDataStatement(e *execution) {
 	}
 }
 
-func (s *session) getNamespace(table string) string { return s.database + "." + table }
+// qualifyName prefixes a table, channel or advisory lock with its database.
+func (s *session) qualifyName(name string) string { return s.database + "." + name }
 
 func (s *session) addDataOperation(table string, operation protocol.Operation) {
-	row := target{s.getNamespace(table), string(operation.Key)}
+	row := target{s.qualifyName(table), string(operation.Key)}
 	wholeTable := target{namespace: row.namespace}
 	operation.Namespace = []byte(row.namespace)
 	if operation.Kind == protocol.KindRead {
@@ -123,7 +155,7 @@ func (s *session) addDataOperation(table string, operation protocol.Operation) {
 		if s.written[row] || s.written[wholeTable] {
 			operation.Value = protocol.Value{}
 		}
-		operation.MayBeStale = s.usesSnapshot
+		operation.MayBeStale = s.mayReadStale()
 		s.addOperation(operation)
 		return
 	}
@@ -147,25 +179,10 @@ func (t *transaction) markWritten(row target) {
 	t.written[row] = true
 }
 
-// lockRow records the lock that makes other writers of the row wait for this transaction.
-func (s *session) lockRow(table string, key []byte) {
-	name := target{lockNamespace, s.getNamespace(table) + ":" + string(key)}
-	if s.written[name] {
-		return
-	}
-	s.markWritten(name)
-	lock := protocol.Operation{Kind: protocol.KindLock, Namespace: []byte(name.namespace), Key: []byte(name.key)}
-	s.locks, s.request.IsBlocking = append(s.locks, lock), true
-	s.addOperation(lock)
-}
-
 func (s *session) endTransaction(isCommitted bool) {
 	if isCommitted {
 		s.request.Operations = append(s.request.Operations, s.uncommitted...)
 	}
-	for _, lock := range s.locks {
-		lock.Kind = protocol.KindUnlock
-		s.addOperation(lock)
-	}
+	s.releaseRowLocks(0)
 	s.transaction = transaction{}
 }

@@ -18,8 +18,12 @@ const (
 	statementBegin
 	statementCommit
 	statementRollback
+	statementPrepareTransaction
 	statementSavepoint
+	statementReleaseSavepoint
 	statementRollbackToSavepoint
+	statementSet
+	statementCreateTemporary
 	statementListen
 	statementNotify
 	statementAdvisoryLock
@@ -37,8 +41,9 @@ type term struct {
 // statement is what is known about one SQL statement before it is executed.
 type statement struct {
 	kind                      statementKind
-	name                      string // of the table, savepoint or channel
-	operand                   token  // the payload of NOTIFY or the key of an advisory lock
+	name                      string // of the table, savepoint, channel or setting
+	schema                    string // of the table, if the statement names it
+	operand                   token  // the payload of NOTIFY, the key of an advisory lock or the value of a setting
 	conditions                []term
 	rows                      [][]term // the rows of INSERT; one row of assignments for UPDATE
 	keyColumns                []string // of INSERT
@@ -47,20 +52,23 @@ type statement struct {
 	locksRow                  bool // SELECT FOR UPDATE
 	ignoresConflict           bool // ON CONFLICT DO NOTHING
 	updatesConflict           bool // ON CONFLICT DO UPDATE
-	usesSnapshot              bool // REPEATABLE READ or SERIALIZABLE
+	hasConflictTarget         bool // ON CONFLICT names columns
+	hasCommonTable            bool // WITH, whose writes the command tag does not count
+	callsUnknownFunction      bool // the function may write any table
 }
 
 // nullText is the value of NULL. Text values cannot contain a zero byte.
 const nullText = "\x00null"
 
 func parseStatement(tokens []token) *statement {
-	parsed := &statement{}
+	parsed := &statement{callsUnknownFunction: hasUnknownFunction(tokens), hasCommonTable: slices.Contains(tokens, token{"with", tokenWord})}
 	parsed.findTables(tokens)
 	p := &parser{tokens}
 	rowKind, isSimple := statementUnknown, false
 	switch keyword := p.takeToken().text; keyword {
 	case "select":
 		if parsed.parseFunctionCall(parser{p.tokens}) {
+			parsed.callsUnknownFunction = false
 			return parsed
 		}
 		rowKind, isSimple = statementSelect, parsed.parseSelect(p)
@@ -80,7 +88,7 @@ func parseStatement(tokens []token) *statement {
 		parsed.kind = rowKind
 	case tableCount > 0:
 		parsed.kind = statementTables
-	case rowKind == statementSelect && !slices.Contains(tokens, token{"(", tokenSymbol}):
+	case rowKind == statementSelect && !parsed.callsUnknownFunction:
 		parsed.kind = statementNoEffect
 	}
 	return parsed
@@ -89,14 +97,24 @@ func parseStatement(tokens []token) *statement {
 // parseCommand parses the statements that name no table.
 func (s *statement) parseCommand(keyword string, p *parser) bool {
 	switch keyword {
-	case "begin", "start", "set":
-		s.kind = statementBegin
-		s.usesSnapshot = slices.Contains(p.tokens, token{"repeatable", tokenWord}) || slices.Contains(p.tokens, token{"serializable", tokenWord})
-		if keyword == "set" && !p.accept("transaction") {
-			s.kind = statementNoEffect
+	case "begin", "start":
+		s.kind, s.operand = statementBegin, findIsolationLevel(p)
+	case "set":
+		s.parseSet(p)
+	case "create":
+		if _ = p.accept("local") || p.accept("global"); !p.accept("temp", "table") && !p.accept("temporary", "table") {
+			return false
 		}
+		p.accept("if", "not", "exists")
+		s.kind, s.name = statementCreateTemporary, p.takeName()
+	case "release":
+		p.accept("savepoint")
+		s.kind, s.name = statementReleaseSavepoint, p.takeName()
 	case "commit", "end":
 		s.kind = statementCommit
+		if p.accept("prepared") { // PREPARE TRANSACTION has the writes
+			s.kind = statementNoEffect
+		}
 	case "rollback", "abort":
 		s.kind = statementRollback
 		if slices.Contains(p.tokens, token{"to", tokenWord}) {
@@ -111,13 +129,40 @@ func (s *statement) parseCommand(keyword string, p *parser) bool {
 		if p.accept(",") {
 			s.operand = parseOperand(p)
 		}
-	case "show", "reset", "release", "unlisten", "deallocate", "discard", "vacuum", "analyze":
+	case "show", "reset", "unlisten", "deallocate", "discard", "vacuum", "analyze":
 		s.kind = statementNoEffect
 	case "prepare", "explain", "declare": // they name tables but need not touch them now
+		if keyword == "prepare" && p.accept("transaction") && p.peekToken().kind == tokenString {
+			s.kind = statementPrepareTransaction
+		}
 	default:
 		return false
 	}
 	return true
+}
+
+// findIsolationLevel returns the first word of the level, or a token of kind tokenEnd.
+func findIsolationLevel(p *parser) token {
+	for !p.isAtEnd() && !p.accept("isolation", "level") {
+		p.takeToken()
+	}
+	return p.takeToken()
+}
+
+func (s *statement) parseSet(p *parser) {
+	switch s.kind = statementSet; {
+	case p.accept("transaction"):
+		s.name, s.operand = settingIsolation, findIsolationLevel(p)
+	case p.accept("session", "characteristics"):
+		s.name, s.operand = settingDefaultIsolation, findIsolationLevel(p)
+	case p.accept("schema"):
+		s.name, s.operand = settingSearchPath, p.takeToken()
+	default:
+		_ = p.accept("session") || p.accept("local")
+		s.name = p.takeName()
+		_ = p.accept("to") || p.accept("=")
+		s.operand = p.takeToken()
+	}
 }
 
 // findTables collects the names after the keywords that introduce a table. It may find
@@ -126,13 +171,13 @@ func (s *statement) findTables(tokens []token) {
 	p := &parser{tokens}
 	for previous := ""; !p.isAtEnd(); {
 		next, tables := p.takeToken(), &s.writtenTables
-		keyword, isContinuation := next.text, previous == "for" || previous == "do" || previous == "key" || previous == "on"
+		keyword, isContinuation := next.text, previous == "for" || previous == "do" || previous == "key" || previous == "on" || previous == "then"
 		switch {
 		case next.kind != tokenWord:
 			tables = nil
 		case keyword == "into", keyword == "truncate", keyword == "from" && previous == "delete", keyword == "update" && !isContinuation,
 			keyword == "table" && (previous == "create" || previous == "alter" || previous == "drop" || previous == "unlogged"):
-		case keyword == "copy" && slices.Contains(p.tokens, token{"stdin", tokenWord}):
+		case keyword == "copy" && isCopyFrom(*p):
 		case keyword == "from" && previous != "distinct", keyword == "join", keyword == "copy":
 			tables = &s.readTables
 		default:
@@ -149,6 +194,12 @@ func (s *statement) findTables(tokens []token) {
 			}
 		}
 	}
+}
+
+// isCopyFrom takes the tokens after COPY.
+func isCopyFrom(p parser) bool {
+	p.takeExpression("from", "to")
+	return p.accept("from")
 }
 
 // maxTableCount bounds the tables of one statement.
@@ -196,7 +247,7 @@ func (s *statement) parseFunctionCall(p parser) bool {
 }
 
 func (s *statement) parseTable(p *parser) bool {
-	s.name = p.takeName()
+	s.schema, s.name = p.takeQualifiedName()
 	return s.name != ""
 }
 
@@ -317,7 +368,7 @@ func (s *statement) parseInsert(p *parser) bool {
 // parseConflictClause makes unknown the columns whose value depends on whether the row existed.
 func (s *statement) parseConflictClause(p *parser) bool {
 	if target := parseNames(p); target != nil {
-		s.keyColumns = slices.Sorted(slices.Values(target))
+		s.keyColumns, s.hasConflictTarget = slices.Sorted(slices.Values(target)), true
 	}
 	if s.ignoresConflict = p.accept("do", "nothing"); s.ignoresConflict || !p.accept("do", "update") {
 		return s.ignoresConflict

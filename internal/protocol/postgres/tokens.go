@@ -26,9 +26,11 @@ const maxTokenCount = 1 << 16
 // splitStatements tokenizes SQL text. Like the server, it drops empty statements.
 func splitStatements(text string) (statements [][]token) {
 	var tokens []token
-	for text != "" {
+	for depth := 0; text != ""; {
 		var next token
-		switch next, text = cutToken(text); {
+		next, text = cutToken(text)
+		switch depth += getDepthChange(next, tokens, depth); {
+		case next == token{";", tokenSymbol} && depth > 0:
 		case next == token{";", tokenSymbol} && len(tokens) > 0:
 			statements, tokens = append(statements, tokens), nil
 		case next.kind != tokenEnd && next != token{";", tokenSymbol} && len(tokens) < maxTokenCount:
@@ -39,6 +41,20 @@ func splitStatements(text string) (statements [][]token) {
 		statements = append(statements, tokens)
 	}
 	return statements
+}
+
+// getDepthChange tracks what a semicolon does not end: parentheses, as in CREATE RULE, and the
+// body of a function from BEGIN ATOMIC to END.
+func getDepthChange(next token, previous []token, depth int) int {
+	switch {
+	case next == token{"(", tokenSymbol}, depth > 0 && next == token{"case", tokenWord},
+		next == token{"atomic", tokenWord} && len(previous) > 0 && previous[len(previous)-1] == token{"begin", tokenWord}:
+		return 1
+	case depth > 0 && (next == token{")", tokenSymbol} || next == token{"end", tokenWord}):
+		return -1
+	default:
+		return 0
+	}
 }
 
 func isDigit(character byte) bool { return character >= '0' && character <= '9' }
@@ -165,14 +181,20 @@ func (p *parser) accept(texts ...string) bool {
 }
 
 // takeName consumes a possibly qualified name and returns its last part, or "" if none comes next.
-func (p *parser) takeName() (name string) {
+func (p *parser) takeName() string {
+	_, name := p.takeQualifiedName()
+	return name
+}
+
+// takeQualifiedName is takeName that also returns the part before the last.
+func (p *parser) takeQualifiedName() (qualifier, name string) {
 	for hasPart := true; hasPart; hasPart = p.accept(".") {
 		if kind := p.peekToken().kind; kind != tokenWord && kind != tokenName {
-			return ""
+			return "", ""
 		}
-		name = p.takeToken().text
+		qualifier, name = name, p.takeToken().text
 	}
-	return name
+	return qualifier, name
 }
 
 // takeExpression consumes up to a comma, closing parenthesis or one of the keywords, outside parentheses.

@@ -150,12 +150,8 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 		d.interpretCommand(command, arguments, reply)
 		d.transaction.rememberReads(d.operations)
 	}
-	if d.hasUnknownCommand && len(d.operations) == 0 {
-		d.conversation.EmitOpaque(request)
-		return nil
-	}
 	request.Operations = d.operations
-	d.conversation.Emit(request)
+	d.conversation.EmitPartlyDecoded(request, d.hasUnknownCommand)
 	return nil
 }
 

@@ -111,6 +111,17 @@ func interpretGetWithExpiry(s *session, arguments [][]byte, reply value) {
 func interpretAppend(s *session, arguments [][]byte, reply value) {
 	operation := s.addWrite(arguments[1], arguments[2])
 	operation.Kind, operation.Length = protocol.KindAppend, max(reply.getInteger(), 0)
+	if len(arguments[2]) == 0 {
+		applyIdentity(operation, protocol.NewExistence(true), operation.Length > 0)
+	}
+}
+
+// applyIdentity completes a command that adds 0 or appends nothing. It changes only an absent
+// key, so it is not the source of its result, which an existing key already had.
+func applyIdentity(operation *protocol.Operation, result protocol.Value, hadExisted bool) {
+	if convertToRead(operation, result); !hadExisted {
+		operation.Kind, operation.IsUncertain = protocol.KindWrite, true
+	}
 }
 
 // applyCounter completes a KindCounter. Numbers past 18 digits make it a write of the result.
@@ -122,6 +133,10 @@ func (s *session) applyCounter(operation *protocol.Operation, amount []byte, sig
 	}
 	if !isDeltaValid || reply.marker != markerMissing && !isResultValid {
 		operation.Kind = protocol.KindWrite
+		return
+	}
+	if delta == 0 {
+		applyIdentity(operation, operation.Value, result != 0)
 		return
 	}
 	operation.Delta = sign * delta

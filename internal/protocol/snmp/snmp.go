@@ -1,9 +1,10 @@
 // Package snmp decodes SNMP versions 1 and 2c over datagrams. An object identifier is a key.
 // Version 3 is left to the opaque decoder.
 //
-// A response is paired with the first datagram that has its request ID, although it may answer a
+// A response is paired with the first transmission of its request, although it may answer a
 // retransmission: the effect then still lies between that send and the response. Each
 // retransmission is a request of unknown outcome, since the agent may have applied it as well.
+// Some managers use one request ID for every request, so the variables are compared too.
 package snmp
 
 import (
@@ -63,8 +64,9 @@ func parsePacket(datagram []byte) (packet *gosnmp.SnmpPacket, err error) {
 
 // datagram is one message that outlives the Stream's buffer. packet is nil if there is none.
 type datagram struct {
-	packet  *gosnmp.SnmpPacket
-	message protocol.Message
+	packet          *gosnmp.SnmpPacket
+	message         protocol.Message
+	isRetransmitted bool
 }
 
 type decoder struct {
@@ -79,8 +81,43 @@ func takeDatagram(stream *protocol.Stream) (taken datagram) {
 	return taken
 }
 
-func (d *decoder) findOpenRequest(packet *gosnmp.SnmpPacket) int {
-	return slices.IndexFunc(d.openRequests, func(open datagram) bool { return open.packet.RequestID == packet.RequestID })
+// addRequest reports whether sent is a new request, and not a retransmission.
+func (d *decoder) addRequest(sent datagram) bool {
+	for index := range d.openRequests {
+		if open := &d.openRequests[index]; bytes.Equal(open.message.Bytes, sent.message.Bytes) {
+			open.isRetransmitted = true
+			return false
+		}
+	}
+	if d.openRequests = append(d.openRequests, sent); len(d.openRequests) > maxOpenRequestCount {
+		d.emitOpenRequest(0, datagram{})
+	}
+	return true
+}
+
+// findOpenRequest returns the index of the request that response answers, or -1. Of several that
+// it may answer, the first is the only one that was certainly sent before the effect. It is not
+// chosen if it is a SET, which the response would wrongly confirm.
+func (d *decoder) findOpenRequest(response *gosnmp.SnmpPacket) int {
+	isAnswered := func(open datagram) bool { return matchResponse(open.packet, response) }
+	index := slices.IndexFunc(d.openRequests, isAnswered)
+	if index >= 0 && d.openRequests[index].packet.PDUType == gosnmp.SetRequest && slices.ContainsFunc(d.openRequests[index+1:], isAnswered) {
+		return -1
+	}
+	return index
+}
+
+// matchResponse applies RFC 3416: a response to GET has the request's names, and one to SET also its values.
+func matchResponse(request, response *gosnmp.SnmpPacket) bool {
+	if request.RequestID != response.RequestID {
+		return false
+	}
+	if request.PDUType != gosnmp.GetRequest && request.PDUType != gosnmp.SetRequest || response.Error != gosnmp.NoError {
+		return true
+	}
+	return slices.EqualFunc(request.Variables, response.Variables, func(sent, received gosnmp.SnmpPDU) bool {
+		return sent.Name == received.Name && (request.PDUType == gosnmp.GetRequest || bytes.Equal(getValue(sent).Bytes, getValue(received).Bytes))
+	})
 }
 
 func (d *decoder) Decode() error {
@@ -89,12 +126,8 @@ func (d *decoder) Decode() error {
 	}
 	for d.conversation.Sent.GetSize() > 0 {
 		sent := takeDatagram(&d.conversation.Sent)
-		if sent.packet == nil || !expectsResponse(sent.packet) || d.findOpenRequest(sent.packet) >= 0 {
+		if sent.packet == nil || !expectsResponse(sent.packet) || !d.addRequest(sent) {
 			d.emitRequest(sent, datagram{})
-			continue
-		}
-		if d.openRequests = append(d.openRequests, sent); len(d.openRequests) > maxOpenRequestCount {
-			d.emitOpenRequest(0, datagram{})
 		}
 	}
 	for d.conversation.Received.GetSize() > 0 {
@@ -135,9 +168,11 @@ func (d *decoder) emitRequest(sent, received datagram) {
 	case sent.packet == nil && received.packet == nil:
 		d.conversation.EmitOpaque(&request)
 		return
-	case received.packet == nil, received.packet.Error == gosnmp.UndoFailed:
+	case received.packet == nil:
 	case received.packet.Error == gosnmp.NoError:
 		request.Outcome = protocol.OutcomeAcknowledged
+	case sent.packet != nil && sent.packet.PDUType == gosnmp.SetRequest && (sent.isRetransmitted || mayHaveApplied(received.packet)):
+		// An agent refuses the retransmission of a SET that created a row.
 	default:
 		request.Outcome = protocol.OutcomeFailed
 	}
@@ -145,6 +180,11 @@ func (d *decoder) emitRequest(sent, received datagram) {
 		request.Operations = listOperations(sent.packet, received.packet)
 	}
 	d.conversation.Emit(&request)
+}
+
+// mayHaveApplied reports whether an error leaves a SET open. Version 1 reports undoFailed as genErr (RFC 3584).
+func mayHaveApplied(response *gosnmp.SnmpPacket) bool {
+	return response.Error == gosnmp.UndoFailed || response.Error == gosnmp.GenErr && response.Version == gosnmp.Version1
 }
 
 func listOperations(sent, received *gosnmp.SnmpPacket) (operations []protocol.Operation) {

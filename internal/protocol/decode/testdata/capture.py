@@ -2,9 +2,11 @@
 """Rewrite the *.capture files: run real clients against real loopback servers through a proxy.
 
 Each line of a capture is "connection", "datagrams", or ">" (sent) or "<" (received) and the bytes in base64.
-Needs python3-psycopg beside scripts/packages.txt. Afterwards run `go test -update` and read the diff.
+The arguments name the captures to rewrite; the default is all. Afterwards run `go test -update` and read the diff.
+Needs nginx-light, python3-asyncpg, python3-etcd3, python3-pg8000 and python3-psycopg beside scripts/packages.txt.
 """
 
+import asyncio
 import base64
 import contextlib
 import glob
@@ -15,10 +17,14 @@ import os
 import select
 import socket
 import subprocess
+import sys
 import tempfile
 import threading
 import time
 
+import asyncpg
+import etcd3
+import pg8000
 import psycopg
 import psycopg2
 import redis
@@ -95,6 +101,8 @@ def capture_traffic(name, server_port, is_datagram=False):
     threading.Thread(target=relay, args=(listener, server_port, connections), daemon=True).start()
     yield listener.getsockname()[1]
     time.sleep(0.3)
+    if name not in (sys.argv[1:] or [name]):
+        return
     with open(os.path.join(os.path.dirname(os.path.abspath(__file__)), name + ".capture"), "w") as output:
         output.writelines(line + "\n" for lines in connections for line in lines)
 
@@ -133,6 +141,11 @@ def run_redis_library(port, server_port):
         redis.Redis(HOST, port, socket_timeout=0.1).blpop("jobs")
 
 
+REDIS_TRAPS = """SET n 5\nINCRBY n 0\nINCRBY fresh 0\nAPPEND n ""\nMULTI\nSET a 1\nCOPY a b\nEXEC
+CLIENT TRACKING ON\nGET n\nSET n 6\nGET n\nMULTI\nSELECT 3\nSET a 2\nEXEC\nGET a\nMULTI\nSET a\nSET a 3\nEXEC
+WATCH a\nGET a\nUNWATCH\nMULTI\nSET a 4\nEXEC\nRESET\nGET a\n"""
+
+
 def capture_redis():
     server_port = find_free_port()
     with run_server(f"redis-server --bind {HOST} --port {server_port} --save ''", f"redis-cli -p {server_port} ping"):
@@ -141,6 +154,8 @@ def capture_redis():
         for name, option in (("redis_resp2", ""), ("redis_resp3", "-3")):
             with capture_traffic(name, server_port) as port:
                 run_client(f"redis-cli {option} -p {port} 2>/dev/null", REDIS_COMMANDS)
+        with capture_traffic("redis_traps", server_port) as port:
+            run_client(f"redis-cli -3 -p {port} 2>/dev/null", REDIS_TRAPS)
         with capture_traffic("redis_library", server_port) as port:
             run_redis_library(port, server_port)
         with capture_traffic("redis_inline", server_port) as port, socket.create_connection((HOST, port)) as client:
@@ -209,6 +224,41 @@ def capture_http():
         run_client(f"curl -s --noproxy '*' -m 0.2 -X PUT -d late {url}/slow")
 
 
+NGINX_CONFIGURATION = """daemon off; pid {directory}/nginx.pid; error_log /dev/null; events {{}}
+http {{ access_log off; client_body_temp_path {directory}/body; client_max_body_size 300;
+  gzip on; gzip_min_length 1; gzip_types text/plain;
+  server {{ listen {host}:{port}; root {directory}/documents; dav_methods PUT DELETE; create_full_put_path on;
+    location /form {{ return 302 /a; }} }} }}
+"""
+
+
+def capture_nginx(directory):
+    server_port = find_free_port()
+    with open(directory + "/nginx.conf", "w") as output:
+        output.write(NGINX_CONFIGURATION.format(directory=directory, host=HOST, port=server_port))
+    with run_server(f"/usr/sbin/nginx -c {directory}/nginx.conf", f"curl --noproxy '*' {HOST}:{server_port}"):
+        with capture_traffic("http_nginx", server_port) as port:
+            url = f"--noproxy '*' http://{HOST}:{port}"
+            run_client("curl -s " + " --next ".join((
+                f"-T - {url}/a", f"--compressed {url}/a", f"-I {url}/a", f"-r 0-1 {url}/a", f"-d x=1 {url}/form",
+                f"-X PUT -H 'Expect: 100-continue' -d {'x' * 301} {url}/a", f"-X DELETE {url}/a")), "up and running")
+            # The server takes the place of a proxy here: the two hosts are never contacted.
+            run_client(f"curl -s --noproxy '' -x {HOST}:{port} http://127.0.0.2/a http://127.0.0.3:81/a")
+
+
+def run_etcd_library(port):
+    client = etcd3.client(HOST, port, grpc_options=[("grpc.enable_http_proxy", 0)])
+    events, cancel = client.watch("speed")
+    client.put("speed", "10")
+    next(events)
+    client.replace("speed", "10", "40")
+    client.transaction(compare=[client.transactions.value("speed") == "40"], success=[], failure=[])
+    cancel()
+    client.put("speed", "100", lease=client.lease(60, lease_id=7))
+    client.revoke_lease(7)
+    client.get("speed")
+
+
 def run_etcd_gateway(port):
     def post_request(route, stream=False, **body):
         return client.post(f"http://{HOST}:{port}/v3/{route}", json=body, stream=stream)
@@ -247,6 +297,8 @@ def capture_etcd(directory):
             run_client("timeout 1 " + etcdctl + "watch --rev 2 --prefix vlan")
         with capture_traffic("etcd_gateway", server_port) as port:
             run_etcd_gateway(port)
+        with capture_traffic("etcd_grpc_library", server_port) as port:
+            run_etcd_library(port)
 
 
 POSTGRES_SCRIPT = """CREATE TABLE ports (id int PRIMARY KEY, vlan int, owner text, version int DEFAULT 1);
@@ -277,18 +329,67 @@ def run_postgres_libraries(settings):
             connection.execute("SELECT vlan FROM ports WHERE id = %s", (5,))
 
 
+POSTGRES_TRAPS = """CREATE SCHEMA site;\nCREATE TABLE site.ports (id int PRIMARY KEY, up bool, name text UNIQUE);
+SET search_path TO site;\nINSERT INTO ports (id, up, name) VALUES (1, 'true', 'a');\nSET search_path TO public;
+INSERT INTO site.ports (id, name) VALUES (2, 'a') ON CONFLICT DO NOTHING;
+CREATE TEMP TABLE work (id int, n int);\nINSERT INTO work (id, n) VALUES (1, 1);
+CREATE FUNCTION bump(int) RETURNS int BEGIN ATOMIC UPDATE ports SET vlan = 3 WHERE id = 5; SELECT 1; END;
+SELECT bump(id) FROM ports WHERE id = 1;\nSELECT * FROM bump(1);
+UPDATE ports SET vlan = vlan + 0 WHERE id = 1 RETURNING vlan;
+WITH moved AS (UPDATE ports SET vlan = 4 WHERE id = 5) SELECT 1 WHERE false;
+BEGIN;\nUPDATE ports SET vlan = 20 WHERE id = 1;\nSAVEPOINT a;\nUPDATE ports SET vlan = 21 WHERE id = 5;\nSAVEPOINT a;
+RELEASE a;\nSELECT 1/0;\nROLLBACK TO a;\nCOMMIT;
+BEGIN;\nUPDATE ports SET vlan = 22 WHERE id = 1;\nPREPARE TRANSACTION 'p';\nCOMMIT PREPARED 'p';
+SET default_transaction_isolation = 'repeatable read';\nBEGIN;\nSELECT vlan FROM ports WHERE id = 1;\nCOMMIT;
+SELECT pg_advisory_lock(hashtext('a'));\nSELECT pg_advisory_lock(5);\nSELECT pg_advisory_lock(5);
+SELECT pg_advisory_unlock(5);\nSELECT pg_advisory_unlock(6);\n"""
+
+
+async def run_asyncpg(port):
+    connection = await asyncpg.connect(host=HOST, port=port, user="admin", password="secret", database="postgres",
+                                       ssl=False)
+    await connection.executemany("UPDATE ports SET owner = $1 WHERE id = $2", [("true", 1), ("e", 5)])
+    await connection.fetchval("SELECT vlan FROM ports WHERE id = $1", 1)
+    async with connection.transaction():
+        cursor = await connection.cursor("SELECT vlan FROM ports WHERE id = $1", 1)
+        await cursor.fetchrow()
+        await cursor.fetchrow()
+    await connection.copy_records_to_table("ports", records=[(8,)], columns=["id"])
+    await connection.close()
+
+
+def run_postgres_drivers(settings, port):
+    asyncio.run(run_asyncpg(port))
+    with contextlib.closing(pg8000.connect("trusted", HOST, port=port, database="postgres")) as connection:
+        connection.cursor().execute("UPDATE ports SET vlan = %s WHERE id = %s", (30, 1))
+        connection.commit()
+    with psycopg.connect(f"{settings}{port}", autocommit=True) as connection, connection.pipeline():
+        connection.execute("SELECT vlan FROM ports WHERE id = %s", (1,)).fetchone()
+        connection.execute("UPDATE ports SET vlan = %s WHERE id = %s", (31, 1))
+    with contextlib.suppress(psycopg.OperationalError), psycopg.connect(f"{settings}{port}", autocommit=True) as ended:
+        ended.execute("UPDATE ports SET vlan = 32 WHERE id = 1; SELECT pg_terminate_backend(pg_backend_pid())")
+
+
 def capture_postgres(directory):
     programs, server_port = sorted(glob.glob("/usr/lib/postgresql/*/bin"))[-1], find_free_port()
     user = "postgres" if os.getuid() == 0 else None
     subprocess.run(f"echo secret > password && {programs}/initdb -U admin -A scram-sha-256 --pwfile password postgres",
                    shell=True, user=user, cwd=directory, check=True, stdout=subprocess.DEVNULL)
-    with run_server(f"{programs}/postgres -D {directory}/postgres -h {HOST} -p {server_port} -k {directory}",
+    with open(directory + "/postgres/pg_hba.conf", "w") as rules:  # Debian's pg8000 does not know SCRAM
+        rules.write(f"host all trusted {HOST}/32 trust\nhost all admin {HOST}/32 scram-sha-256\n")
+    with run_server(f"{programs}/postgres -D {directory}/postgres -h {HOST} -p {server_port} -k {directory} "
+                    "-c max_prepared_transactions=1",
                     f"{programs}/pg_isready -h {HOST} -p {server_port}", user):
         settings = f"host={HOST} user=admin password=secret dbname=postgres gssencmode=disable port="
+        run_client(f"psql -X '{settings}{server_port}'", "CREATE ROLE trusted LOGIN SUPERUSER")
         with capture_traffic("postgres_psql", server_port) as port:
             run_client(f"psql -X '{settings}{port}' 2>/dev/null", POSTGRES_SCRIPT)
         with capture_traffic("postgres_library", server_port) as port:
             run_postgres_libraries(f"{settings}{port}")
+        with capture_traffic("postgres_traps", server_port) as port:
+            run_client(f"psql -X '{settings}{port}' 2>/dev/null", POSTGRES_TRAPS)
+        with capture_traffic("postgres_drivers", server_port) as port:
+            run_postgres_drivers(settings, port)
 
 
 def capture_snmp(directory):
@@ -311,6 +412,7 @@ if __name__ == "__main__":
         os.chmod(temporary_directory, 0o777)
         capture_redis()
         capture_http()
+        capture_nginx(temporary_directory)
         capture_etcd(temporary_directory)
         capture_postgres(temporary_directory)
         capture_snmp(temporary_directory)
