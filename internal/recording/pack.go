@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"reprise/internal/event"
 	"reprise/internal/segment"
@@ -110,22 +111,32 @@ func (p *pack) readIndex() error {
 
 func readVerified(file io.ReaderAt, offset int64, size int, hash event.Hash) ([]byte, error) {
 	content := make([]byte, size)
+	return content, fillVerified(content, file, offset, hash)
+}
+
+func fillVerified(content []byte, file io.ReaderAt, offset int64, hash event.Hash) error {
 	if _, err := file.ReadAt(content, offset); err != nil {
-		return nil, err
+		return err
 	}
 	if sha256.Sum256(content) != hash {
-		return nil, errHashMismatch
+		return errHashMismatch
 	}
-	return content, nil
+	return nil
+}
+
+// blockMemory is what reading a block needs. The events belong to the decoder.
+type blockMemory struct {
+	decoder segment.Decoder
+	encoded []byte
 }
 
 // readBlock returns the events of a block of the pack.
-func (r *Recording) readBlock(ctx context.Context, source *pack, block *packedBlock) ([]event.Event, error) {
-	encoded, err := r.readEncodedBlock(ctx, source, block)
-	if err != nil {
+func (r *Recording) readBlock(ctx context.Context, source *pack, block *packedBlock, memory *blockMemory) ([]event.Event, error) {
+	memory.encoded = slices.Grow(memory.encoded[:0], block.Size)[:block.Size]
+	if err := r.readEncodedBlock(ctx, source, block, memory.encoded); err != nil {
 		return nil, err
 	}
-	decoded, err := segment.Decode(encoded)
+	decoded, err := memory.decoder.Decode(memory.encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -135,20 +146,21 @@ func (r *Recording) readBlock(ctx context.Context, source *pack, block *packedBl
 	return decoded.Events[0], nil
 }
 
-func (r *Recording) readEncodedBlock(ctx context.Context, source *pack, block *packedBlock) ([]byte, error) {
+// readEncodedBlock fills encoded, which has the size of the block.
+func (r *Recording) readEncodedBlock(ctx context.Context, source *pack, block *packedBlock, encoded []byte) error {
 	if source.file != nil {
-		return readVerified(source.file, block.Offset, block.Size, block.Hash)
+		return fillVerified(encoded, source.file, block.Offset, block.Hash)
 	}
 	chunkHash := source.Chunks[block.Chunk]
 	if file, err := os.Open(r.catalog.cache.getBlobPath(chunkHash)); err == nil {
 		defer file.Close()
-		if encoded, err := readVerified(file, block.Offset, block.Size, block.Hash); err == nil {
-			return encoded, nil
+		if fillVerified(encoded, file, block.Offset, block.Hash) == nil {
+			return nil
 		}
 	}
 	chunk, err := r.catalog.fetchBlob(ctx, chunkHash)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return readVerified(bytes.NewReader(chunk), block.Offset, block.Size, block.Hash)
+	return fillVerified(encoded, bytes.NewReader(chunk), block.Offset, block.Hash)
 }

@@ -99,7 +99,8 @@ func (r *Recording) publishPack(ctx context.Context) error {
 		}
 		blocks = slices.Clone(blocks)
 		for index := range blocks {
-			encoded, err := r.readEncodedBlock(ctx, local, &blocks[index])
+			encoded := make([]byte, blocks[index].Size)
+			err := r.readEncodedBlock(ctx, local, &blocks[index], encoded)
 			if err == nil {
 				err = publisher.addBlock(ctx, &blocks[index], encoded)
 			}

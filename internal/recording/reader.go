@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sort"
+	"sync"
 
 	"reprise/internal/event"
 )
@@ -13,6 +14,18 @@ import (
 func (r *Recording) OpenEvents(ctx context.Context, processIndex int) (event.Reader, error) {
 	return r.openBlock(ctx, processIndex, func(*Block) bool { return true })
 }
+
+// OpenTransientEvents is OpenEvents for a caller that keeps no event and no buffer beyond its
+// next call of ReadBatch or Close. It reuses the memory of one block, and does not prefetch.
+func (r *Recording) OpenTransientEvents(ctx context.Context, processIndex int) (event.Reader, error) {
+	reader, err := r.OpenEvents(ctx, processIndex)
+	if err == nil {
+		reader.(*eventReader).cursor.memory = idleBlockMemory.Get().(*blockMemory)
+	}
+	return reader, err
+}
+
+var idleBlockMemory = sync.Pool{New: func() any { return new(blockMemory) }}
 
 // OpenEventsAt is OpenEvents from the start of the block that has the entry of access, or
 // of the last block before it. The first events may be exits of earlier accesses.
@@ -60,6 +73,8 @@ type eventCursor struct {
 	processIndex int
 	index        uint64
 	gaps         []GapEntry
+	// memory is nil unless the events are transient.
+	memory *blockMemory
 }
 
 // skipImpliedGaps reports whether a gap remains, and makes it the first.
@@ -102,7 +117,12 @@ func (c *eventCursor) readFromPack(ctx context.Context, source *pack) ([]event.E
 	if index == len(blocks) || blocks[index].FirstIndex > c.index {
 		return nil, fmt.Errorf("the pack has no block for event %d", c.index)
 	}
-	events, err := c.recording.readBlock(ctx, source, &blocks[index])
+	memory := c.memory
+	if memory == nil {
+		memory = new(blockMemory)
+	}
+	memory.decoder.Reset()
+	events, err := c.recording.readBlock(ctx, source, &blocks[index], memory)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +157,7 @@ func (r *eventReader) ReadBatch() ([]event.Event, error) {
 	default:
 		result.events, result.err = r.cursor.readBatch(r.ctx)
 	}
-	if r.batchCount++; r.batchCount > 1 && result.err == nil && !r.cursor.isAtEnd() {
+	if r.batchCount++; r.batchCount > 1 && r.cursor.memory == nil && result.err == nil && !r.cursor.isAtEnd() {
 		prefetched := make(chan batchResult, 1)
 		r.prefetched = prefetched
 		go func() {
@@ -153,6 +173,10 @@ func (r *eventReader) Close() error {
 	if r.prefetched != nil {
 		<-r.prefetched
 		r.prefetched = nil
+	}
+	if memory := r.cursor.memory; memory != nil {
+		r.cursor.memory = nil
+		idleBlockMemory.Put(memory)
 	}
 	return nil
 }

@@ -127,3 +127,19 @@ func TestConcurrentCommandsShareACache(t *testing.T) {
 	}
 	commands.Wait()
 }
+
+func TestTransientEventsEqualPersistentEvents(t *testing.T) {
+	script := newScript(eventtest.NewLog(), "script", 3*blockEventCount, 0)
+	opened := openStreams(t, newLocalCatalog(t), newStream("first", script))
+	for range 2 { // the second reader gets the memory of the first
+		reader, err := opened.OpenTransientEvents(t.Context(), 0)
+		requireNoError(t, err)
+		for remaining := script.Events; len(remaining) > 0; {
+			batch, err := reader.ReadBatch()
+			requireNoError(t, err)
+			requireSameEvents(t, batch, remaining[:len(batch)])
+			remaining = remaining[len(batch):]
+		}
+		requireNoError(t, reader.Close())
+	}
+}

@@ -3,75 +3,30 @@ package segment
 import (
 	"encoding/binary"
 	"math/bits"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"reprise/internal/event"
 )
-
-var getDecompressor = sync.OnceValue(func() *zstd.Decoder {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderLowmem(false),
-		zstd.WithDecoderMaxMemory(MaxBodySize), zstd.WithDecodeAllCapLimit(true))
-	if err != nil {
-		panic(err) // the options are constant
-	}
-	return decoder
-})
-
-// Decode decodes a whole segment. It is safe for concurrent use.
-func Decode(encoded []byte) (*Segment, error) {
-	var decoded Segment
-	compressed, err := decoded.decode(encoded)
-	if err != nil {
-		return nil, err
-	}
-	decoder, err := newBodyDecoder(&decoded.Header, compressed)
-	if err != nil {
-		return nil, err
-	}
-	eventCount := 0
-	for index := range decoded.Ranges {
-		eventCount += decoded.Ranges[index].EventCount
-	}
-	events := make([]event.Event, eventCount)
-	decoded.Events = make([][]event.Event, len(decoded.Ranges))
-	for index := range decoded.Ranges {
-		summary := &decoded.Ranges[index]
-		decoded.Events[index], events = events[:summary.EventCount:summary.EventCount], events[summary.EventCount:]
-		if !decoder.decodeRange(summary, decoded.Events[index]) {
-			return nil, newMalformedError("the events of range %d do not match its header", index)
-		}
-	}
-	if !decoder.control.isComplete() || !decoder.times.isComplete() || !decoder.buffers.isComplete() {
-		return nil, newMalformedError("%d events do not match the column sizes %v", eventCount, decoded.columnSizes)
-	}
-	return &decoded, nil
-}
 
 // bodyDecoder is the inverse of RangeEncoder.Append.
 type bodyDecoder struct {
 	control, times, buffers scanner
 	predictor               predictor
 	clockArena              []byte // the unused memory for the buffers of clock readings
+	bytes                   *arena[byte]
 }
 
-func newBodyDecoder(header *Header, compressed []byte) (*bodyDecoder, error) {
-	const copyMargin = 16 // lets zstd copy in whole vectors up to the end of the body
-	size := header.GetBodySize()
-	body, err := getDecompressor().DecodeAll(compressed, make([]byte, 0, size+copyMargin))
-	if err != nil {
-		return nil, newMalformedError("body: %v", err)
-	}
-	if len(body) != size {
-		return nil, newMalformedError("body has %d bytes, expected %d", len(body), size)
-	}
+func newBodyDecoder(header *Header, body []byte, bytes *arena[byte]) bodyDecoder {
 	columns := scanner{data: body}
-	return &bodyDecoder{
+	return bodyDecoder{
 		control: scanner{data: columns.readBytes(header.columnSizes[columnControl])},
 		times:   scanner{data: columns.readBytes(header.columnSizes[columnTimes])},
 		buffers: scanner{data: columns.readBytes(header.columnSizes[columnBuffers])},
-	}, nil
+		bytes:   bytes,
+	}
+}
+
+func (d *bodyDecoder) isComplete() bool {
+	return d.control.isComplete() && d.times.isComplete() && d.buffers.isComplete()
 }
 
 // decodeRange fills events, which are zero, and reports whether they agree with summary.
@@ -163,7 +118,7 @@ func (d *bodyDecoder) readBuffers(bufferCount uint64) event.Buffers {
 func (d *bodyDecoder) decodeClockReading(e *event.Event, remainingCount int) {
 	const readingsPerArena = 256
 	if len(d.clockArena) == 0 {
-		d.clockArena = make([]byte, min(remainingCount, readingsPerArena)*clockBuffersSize)
+		d.clockArena = d.bytes.allocate(min(remainingCount, readingsPerArena) * clockBuffersSize)
 	}
 	reading := d.predictor.getClock(e)
 	*reading += d.times.readVarint()

@@ -20,17 +20,8 @@ func newMalformedError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 }
 
-// DecodeHeader decodes the header of a segment without reading its body.
-func DecodeHeader(encoded []byte) (*Header, error) {
-	var header Header
-	if _, err := header.decode(encoded); err != nil {
-		return nil, err
-	}
-	return &header, nil
-}
-
 // decode fills h and returns the compressed body.
-func (h *Header) decode(encoded []byte) (body []byte, err error) {
+func (h *Header) decode(encoded []byte, ranges *arena[Range]) (body []byte, err error) {
 	outer := scanner{data: encoded}
 	if version := outer.readByte(); version != Version {
 		return nil, newMalformedError("version is %d, expected %d", version, Version)
@@ -53,7 +44,7 @@ func (h *Header) decode(encoded []byte) (body []byte, err error) {
 	if h.GetBodySize() > MaxBodySize {
 		return nil, newMalformedError("body exceeds %d bytes", MaxBodySize)
 	}
-	if err := h.decodeRanges(&input); err != nil {
+	if err := h.decodeRanges(&input, ranges); err != nil {
 		return nil, err
 	}
 	if !input.isComplete() {
@@ -67,13 +58,21 @@ func (h *Header) GetBodySize() int {
 	return h.columnSizes[columnControl] + h.columnSizes[columnTimes] + h.columnSizes[columnBuffers]
 }
 
-func (h *Header) decodeRanges(input *scanner) error {
+// GetEventCount returns the number of stored events of all ranges.
+func (h *Header) GetEventCount() (eventCount int) {
+	for index := range h.Ranges {
+		eventCount += h.Ranges[index].EventCount
+	}
+	return eventCount
+}
+
+func (h *Header) decodeRanges(input *scanner, ranges *arena[Range]) error {
 	const minControlSize = 2 // tag and call
 	rangeCount, eventLimit := input.readCount(minRangeSize), min(MaxEventCount, h.columnSizes[columnControl]/minControlSize)
 	if rangeCount > eventLimit {
 		return newMalformedError("%d ranges exceed the limit of %d events", rangeCount, eventLimit)
 	}
-	h.Ranges = make([]Range, rangeCount)
+	h.Ranges = ranges.allocateZeroed(rangeCount)
 	var script event.ScriptID
 	for index := range h.Ranges {
 		summary := &h.Ranges[index]

@@ -205,7 +205,7 @@ func FuzzDecodeColumns(f *testing.F) {
 	}
 	f.Add(encoder.columns[columnControl], encoder.columns[columnTimes], encoder.columns[columnBuffers], uint8(encoder.summary.EventCount))
 	f.Fuzz(func(t *testing.T, control, times, buffers []byte, eventCount uint8) {
-		decoder := bodyDecoder{control: scanner{data: control}, times: scanner{data: times}, buffers: scanner{data: buffers}}
+		decoder := bodyDecoder{bytes: new(arena[byte]), control: scanner{data: control}, times: scanner{data: times}, buffers: scanner{data: buffers}}
 		events := make([]event.Event, int(eventCount)+1)
 		decoder.decodeRange(&Range{}, events)
 		for _, e := range events {
