@@ -2,13 +2,11 @@ package causal_test
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -23,11 +21,6 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
 	"reprise/internal/testcluster"
-)
-
-var (
-	benchmarkEventCount = flag.Int("events", 3_000_000, "number of events in BenchmarkBuild")
-	benchmarkRecording  = flag.String("recording", "", "export file that BenchmarkBuild indexes instead of a generated run")
 )
 
 // generatedLog produces its events on demand, so that a large run needs little memory.
@@ -156,8 +149,8 @@ func (r *generatedReader) addAccess(call event.Call, descriptor uint64, now int6
 	r.batch = append(r.batch, entry, r.last)
 }
 
-// measurePeak returns the growth of the resident set, or of a runtime memory metric, while run runs.
-func measurePeak(metric string, run func()) uint64 {
+// measurePeak returns the resident set, or a runtime memory metric, before run and at its peak during it.
+func measurePeak(metric string, run func()) (baseline, peak uint64) {
 	readMetric := func() uint64 {
 		if metric == residentMetric {
 			var totalPageCount, residentPageCount uint64
@@ -171,7 +164,7 @@ func measurePeak(metric string, run func()) uint64 {
 	}
 	debug.FreeOSMemory()
 	baseline, isDone := readMetric(), make(chan struct{})
-	peak := baseline
+	peak = baseline
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
 		for ticks := time.Tick(5 * time.Millisecond); ; peak = max(peak, readMetric()) {
@@ -185,7 +178,7 @@ func measurePeak(metric string, run func()) uint64 {
 	run()
 	close(isDone)
 	sampler.Wait()
-	return peak - baseline
+	return baseline, peak
 }
 
 const residentMetric, liveHeapMetric = "resident", "/gc/heap/live:bytes"
@@ -202,7 +195,7 @@ func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 	}
 	const readCount, maxHeapSize = 2_000_000, 48 << 20 // the operations alone are 176 MB
 	log := generateLog(4, 4*readCount, 1, 0)
-	peak := measurePeak(liveHeapMetric, func() {
+	baseline, peak := measurePeak(liveHeapMetric, func() {
 		index, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1 << 20, OnStage: func(string) { runtime.GC() }})
 		if err != nil {
 			t.Fatal(err)
@@ -212,91 +205,7 @@ func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 			t.Errorf("the store has %d requests", requestCount)
 		}
 	})
-	if t.Logf("the live heap grew by %d bytes", peak); peak > maxHeapSize {
+	if t.Logf("the live heap grew by %d bytes", peak-baseline); peak-baseline > maxHeapSize {
 		t.Errorf("expected at most %d bytes", maxHeapSize)
-	}
-}
-
-// BenchmarkBuild indexes a run of 400 processes on 400 hosts, and plans two replays.
-func BenchmarkBuild(b *testing.B) {
-	var log event.Log
-	if *benchmarkRecording != "" {
-		log = openExport(b, *benchmarkRecording)
-	} else {
-		log = generateLog(400, *benchmarkEventCount, 100_000, 10)
-	}
-	for b.Loop() {
-		measureIndex(b, log)
-	}
-}
-
-func getCPUTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-func measureIndex(b *testing.B, log event.Log) {
-	b.Helper()
-	var eventCount uint64
-	for _, process := range log.ListProcesses() {
-		eventCount += process.EventCount
-	}
-	var index *causal.Index
-	var elapsed time.Duration
-	stage, stageStart, stageCPU, report := "", time.Now(), getCPUTime(), ""
-	startStage := func(name string) {
-		if stage != "" {
-			report += fmt.Sprintf(" %s %.2fs (CPU %.1fs)", stage, time.Since(stageStart).Seconds(), (getCPUTime() - stageCPU).Seconds())
-		}
-		stage, stageStart, stageCPU = name, time.Now(), getCPUTime()
-	}
-	directory := b.TempDir()
-	peak := measurePeak(residentMetric, func() {
-		start := time.Now()
-		var err error
-		if index, err = causal.Open(b.Context(), log, causal.Options{CacheDirectory: directory, OnStage: startStage}); err != nil {
-			b.Fatal(err)
-		}
-		elapsed = time.Since(start)
-	})
-	defer index.Close()
-	processCount := len(log.ListProcesses())
-	for _, selectedCount := range []int{min(10, processCount), processCount} {
-		startStage(fmt.Sprint("plan-", selectedCount))
-		plan, err := index.BuildPlan(b.Context(), rand.New(rand.NewPCG(1, 0)).Perm(processCount)[:selectedCount], true)
-		if err != nil {
-			b.Fatal(err)
-		}
-		gateCount := 0
-		for _, gates := range plan.Gates {
-			gateCount += len(gates)
-		}
-		b.Logf("%d processes: %d gates, %d recorded and %d inferred edges", selectedCount, gateCount, plan.RecordedEdgeCount, plan.InferredEdgeCount)
-	}
-	startStage("")
-	paths, _ := filepath.Glob(filepath.Join(directory, "*"))
-	status, err := os.Stat(paths[0])
-	if err != nil {
-		b.Fatal(err)
-	}
-	rejected, _ := index.ListRejected()
-	b.Logf("%d rejected;%s", len(rejected), report)
-	b.ReportMetric(float64(eventCount)/elapsed.Seconds()/1e6, "Mevents/s")
-	b.ReportMetric(float64(peak)/1e6, "peak-MB")
-	b.ReportMetric(float64(status.Size())/1e6, "index-MB")
-}
-
-func BenchmarkTwoScripts(b *testing.B) {
-	log := generateLog(2, 4000, 10, 10)
-	for b.Loop() {
-		index, err := causal.Open(b.Context(), log, causal.Options{})
-		if err != nil {
-			b.Fatal(err)
-		}
-		if _, err := index.BuildPlan(b.Context(), []int{0, 1}, true); err != nil {
-			b.Fatal(err)
-		}
-		_ = index.Close()
 	}
 }

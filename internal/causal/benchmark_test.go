@@ -1,0 +1,203 @@
+package causal_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/causal"
+	"reprise/internal/event"
+	"reprise/internal/infer"
+	"reprise/internal/recording"
+	"reprise/internal/testcluster"
+)
+
+var (
+	benchmarkEventCount = flag.Int("events", 3_000_000, "number of generated events in BenchmarkBuild")
+	benchmarkRecording  = flag.String("recording", "", "export file, or run in REPRISE_HOME, that BenchmarkBuild indexes instead of generated events")
+	benchmarkCache      = flag.String("cache", "", "directory that keeps the pack of -recording between benchmarks")
+	shouldPlan          = flag.Bool("plan", false, "also time the plans for 10 and for all processes")
+	shouldDigest        = flag.Bool("digest", false, "also print a hash of all edges")
+)
+
+// BenchmarkBuild indexes a recording, or a generated run of 400 processes on 400 hosts.
+func BenchmarkBuild(b *testing.B) {
+	var log event.Log
+	if *benchmarkRecording != "" {
+		log = openBenchmarkRecording(b)
+	} else {
+		log = generateLog(400, *benchmarkEventCount, 100_000, 10)
+	}
+	for b.Loop() {
+		index := measureIndex(b, log)
+		if *shouldPlan {
+			measurePlans(b, index, len(log.ListProcesses()))
+		}
+		if *shouldDigest {
+			printDigest(b, index, len(log.ListProcesses()))
+		}
+		_ = index.Close()
+	}
+}
+
+// openBenchmarkRecording returns a recording whose pack is a local file.
+func openBenchmarkRecording(b *testing.B) event.Log {
+	b.Helper()
+	path := *benchmarkRecording
+	if _, err := os.Stat(path); err != nil {
+		path = filepath.Join(b.TempDir(), "run.reprise")
+		binary := filepath.Join(testcluster.GetRepositoryRoot(b), "bin", "reprise")
+		testcluster.RequireOutput(b, exec.CommandContext(b.Context(), binary, "export", *benchmarkRecording, "-o", path))
+	}
+	options := recording.Options{CacheDirectory: cmp.Or(*benchmarkCache, b.TempDir()), CacheSize: math.MaxInt64}
+	opened, err := recording.NewCatalog(options).OpenRecording(b.Context(), path)
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+func getCPUTimes() (user, system time.Duration) {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())
+}
+
+// stageTimer prints the duration and CPU time of each stage.
+type stageTimer struct {
+	name         string
+	start        time.Time
+	user, system time.Duration
+}
+
+// startStage ends the current stage. An empty name starts none.
+func (t *stageTimer) startStage(name string) {
+	user, system := getCPUTimes()
+	if elapsed := time.Since(t.start).Seconds(); t.name != "" {
+		userSeconds, systemSeconds := (user - t.user).Seconds(), (system - t.system).Seconds()
+		fmt.Printf("%-8s %6.2f s, user %5.1f s, system %5.1f s, %4.1f cores\n", t.name, elapsed, userSeconds, systemSeconds, (userSeconds+systemSeconds)/elapsed)
+	}
+	*t = stageTimer{name, time.Now(), user, system}
+}
+
+func measureIndex(b *testing.B, log event.Log) (index *causal.Index) {
+	b.Helper()
+	var eventCount uint64
+	for _, process := range log.ListProcesses() {
+		eventCount += process.EventCount
+	}
+	var elapsed time.Duration
+	var timer stageTimer
+	options := causal.Options{CacheDirectory: b.TempDir(), OnStage: func(name string) {
+		timer.startStage(name)
+		pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("stage", name)))
+	}}
+	_, peak := measurePeak(residentMetric, func() {
+		start := time.Now()
+		var err error
+		if index, err = causal.Open(b.Context(), log, options); err != nil {
+			b.Fatal(err)
+		}
+		elapsed = time.Since(start)
+		timer.startStage("")
+	})
+	status, err := os.Stat(filepath.Join(options.CacheDirectory, options.GetFileName()))
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.ReportMetric(float64(eventCount)/1e6, "Mevents")
+	b.ReportMetric(elapsed.Seconds(), "build-s")
+	b.ReportMetric(float64(eventCount)/elapsed.Seconds()/1e6, "Mevents/s")
+	b.ReportMetric(float64(peak)/1e6, "peak-MB")
+	b.ReportMetric(float64(status.Size())/1e6, "index-MB")
+	return index
+}
+
+func measurePlans(b *testing.B, index *causal.Index, processCount int) {
+	b.Helper()
+	var timer stageTimer
+	for _, selectedCount := range []int{min(10, processCount), processCount} {
+		timer.startStage(fmt.Sprint("plan-", selectedCount))
+		plan, err := index.BuildPlan(b.Context(), rand.New(rand.NewPCG(1, 0)).Perm(processCount)[:selectedCount], true)
+		if err != nil {
+			b.Fatal(err)
+		}
+		timer.startStage("")
+		gateCount := 0
+		for _, gates := range plan.Gates {
+			gateCount += len(gates)
+		}
+		fmt.Printf("%d gates, %d recorded and %d inferred edges\n", gateCount, plan.RecordedEdgeCount, plan.InferredEdgeCount)
+	}
+}
+
+// printDigest hashes the gates apart from the rest, since they also depend on the order of the sweep.
+func printDigest(b *testing.B, index *causal.Index, processCount int) {
+	b.Helper()
+	var group errgroup.Group
+	var edgeCount, rejectedCount, movedCount, edgeSum, gateSum atomic.Uint64
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for process := range processCount {
+		group.Go(func() error {
+			var counts [3]uint64
+			var edgeHash, gateHash uint64
+			for edge, err := range index.ReadEdgesTo(process, 0, math.MaxUint64) {
+				if err != nil {
+					return err
+				}
+				for _, value := range [...]uint64{
+					uint64(edge.From.Process), edge.From.Number, edge.To.Number, uint64(edge.FromRequest.Number), uint64(edge.ToRequest.Number),
+					uint64(edge.Rule), uint64(edge.Confidence), uint64(edge.Evidence.Basis), edge.Evidence.Detail, xxhash.Sum64String(edge.Key),
+				} {
+					edgeHash = infer.CombineHashes(edgeHash, value)
+				}
+				gateHash = infer.CombineHashes(gateHash, edge.GateAccess<<1|uint64(edge.GatePhase))
+				if counts[0]++; edge.IsRejected {
+					counts[1]++
+				} else if edge.IsInferred() && edge.GatePhase != causal.PhaseEntry {
+					counts[2]++
+				}
+			}
+			edgeCount.Add(counts[0])
+			rejectedCount.Add(counts[1])
+			movedCount.Add(counts[2])
+			edgeSum.Add(edgeHash)
+			gateSum.Add(gateHash)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		b.Fatal(err)
+	}
+	fmt.Printf("%d edges (%d rejected, %d gate an exit), hash of edges %016x, of gates %016x\n",
+		edgeCount.Load(), rejectedCount.Load(), movedCount.Load(), edgeSum.Load(), gateSum.Load())
+}
+
+func BenchmarkTwoScripts(b *testing.B) {
+	log := generateLog(2, 4000, 10, 10)
+	for b.Loop() {
+		index, err := causal.Open(b.Context(), log, causal.Options{})
+		if err != nil {
+			b.Fatal(err)
+		}
+		if _, err := index.BuildPlan(b.Context(), []int{0, 1}, true); err != nil {
+			b.Fatal(err)
+		}
+		_ = index.Close()
+	}
+}
