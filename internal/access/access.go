@@ -27,6 +27,8 @@ type Access struct {
 	Description *descriptor.Description
 
 	process *processState
+	// isEntryOwned means that Entry is a copy, which outlives the batch of a transient reader.
+	isEntryOwned bool
 }
 
 // processState is what all accesses of a process share.

@@ -25,6 +25,9 @@ type Reader struct {
 	unused    []Access
 	pending   []*Access // entered and not exited, by ascending number
 	lastEntry *event.Event
+	// If isTransient, the next Entry reuses the access that exited last.
+	isTransient bool
+	reusable    *Access
 
 	queue   []Item // ReadItem: items that wait for an earlier access to exit
 	isAtEnd bool
@@ -56,6 +59,9 @@ func (r *Reader) Close() error { return r.events.Close() }
 // For an Entry or Exit it also returns the access, unless the Entry lies in a gap.
 func (r *Reader) ReadEvent() (*event.Event, *Access, error) {
 	for len(r.batch) == 0 {
+		if r.isTransient {
+			r.cloneRetainedEntries()
+		}
 		var err error
 		if r.batch, err = r.events.ReadBatch(); err != nil {
 			return nil, nil, err
@@ -75,13 +81,32 @@ func (r *Reader) ReadEvent() (*event.Event, *Access, error) {
 	return current, nil, nil
 }
 
-func (r *Reader) applyEntry(entry *event.Event) *Access {
+// cloneRetainedEntries copies the events that outlive their batch.
+func (r *Reader) cloneRetainedEntries() {
+	for _, entered := range r.pending {
+		if !entered.isEntryOwned {
+			entered.Entry, entered.isEntryOwned = new(entered.Entry.Clone()), true
+		}
+	}
+	r.lastEntry = new(r.lastEntry.Clone())
+}
+
+func (r *Reader) allocateAccess() *Access {
+	if allocated := r.reusable; allocated != nil {
+		r.reusable = nil
+		return allocated
+	}
 	if len(r.unused) == 0 {
 		r.unused = make([]Access, allocationBatchSize)
 	}
-	entered := &r.unused[0]
+	allocated := &r.unused[0]
 	r.unused = r.unused[1:]
-	entered.Entry, entered.process = entry, r.process
+	return allocated
+}
+
+func (r *Reader) applyEntry(entry *event.Event) *Access {
+	entered := r.allocateAccess()
+	*entered = Access{Entry: entry, process: r.process}
 	if hasDescriptorArgument(entry.Call) {
 		entered.Description = r.table.Get(int(entry.Arguments[0]))
 	}
@@ -105,8 +130,14 @@ func (r *Reader) applyExit(exit *event.Event) *Access {
 		return nil
 	}
 	exited := r.pending[index]
-	r.pending = slices.Delete(r.pending, index, index+1)
-	exited.Exit = exit
+	if last := len(r.pending) - 1; index == last {
+		r.pending = r.pending[:last]
+	} else {
+		r.pending = slices.Delete(r.pending, index, index+1)
+	}
+	if exited.Exit = exit; r.isTransient {
+		r.reusable = exited
+	}
 	r.table.ApplyExit(exited.Entry, exit)
 	switch exited.Entry.Call {
 	case unix.SYS_SOCKET, unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_CREAT:

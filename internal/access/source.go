@@ -46,12 +46,30 @@ func (s *Source) ListProcesses() []event.Process { return s.processes }
 
 // Open returns a reader at the start of a process.
 func (s *Source) Open(ctx context.Context, processIndex int) (*Reader, error) {
+	return s.openReader(ctx, processIndex, s.log.OpenEvents)
+}
+
+// OpenTransient returns a faster reader, for ReadEvent only. An event, an access and their buffers
+// are valid until the next call, except for pending accesses and the last Entry.
+func (s *Source) OpenTransient(ctx context.Context, processIndex int) (*Reader, error) {
+	openEvents := s.log.OpenEvents
+	if log, isTransient := s.log.(event.TransientLog); isTransient {
+		openEvents = log.OpenTransientEvents
+	}
+	reader, err := s.openReader(ctx, processIndex, openEvents)
+	if err == nil {
+		reader.isTransient = true
+	}
+	return reader, err
+}
+
+func (s *Source) openReader(ctx context.Context, processIndex int, openEvents func(context.Context, int) (event.Reader, error)) (*Reader, error) {
 	table, err := s.NewStartTable(ctx, processIndex)
 	if err != nil {
 		return nil, err
 	}
 	process := &s.processes[processIndex]
-	events, err := s.log.OpenEvents(ctx, processIndex)
+	events, err := openEvents(ctx, processIndex)
 	if err != nil {
 		return nil, fmt.Errorf("open events of process %s: %w", process.Name, err)
 	}
@@ -86,7 +104,7 @@ func (s *Source) readForks(ctx context.Context, parentIndex int) error {
 	for forkAccess := range s.children[parentIndex] {
 		lastFork = max(lastFork, forkAccess)
 	}
-	reader, err := s.Open(ctx, parentIndex)
+	reader, err := s.OpenTransient(ctx, parentIndex)
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,13 @@
 package causal_test
 
 import (
-	"cmp"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
@@ -19,17 +19,18 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/access"
 	"reprise/internal/causal"
+	"reprise/internal/config"
 	"reprise/internal/event"
 	"reprise/internal/infer"
+	"reprise/internal/quorum"
 	"reprise/internal/recording"
-	"reprise/internal/testcluster"
 )
 
 var (
 	benchmarkEventCount = flag.Int("events", 3_000_000, "number of generated events in BenchmarkBuild")
 	benchmarkRecording  = flag.String("recording", "", "export file, or run in REPRISE_HOME, that BenchmarkBuild indexes instead of generated events")
-	benchmarkCache      = flag.String("cache", "", "directory that keeps the pack of -recording between benchmarks")
 	shouldPlan          = flag.Bool("plan", false, "also time the plans for 10 and for all processes")
 	shouldDigest        = flag.Bool("digest", false, "also print a hash of all edges")
 )
@@ -37,13 +38,14 @@ var (
 // BenchmarkBuild indexes a recording, or a generated run of 400 processes on 400 hosts.
 func BenchmarkBuild(b *testing.B) {
 	var log event.Log
+	var parentDirectory string
 	if *benchmarkRecording != "" {
-		log = openBenchmarkRecording(b)
+		log, parentDirectory = openBenchmarkRecording(b)
 	} else {
 		log = generateLog(400, *benchmarkEventCount, 100_000, 10)
 	}
 	for b.Loop() {
-		index := measureIndex(b, log)
+		index := measureIndex(b, log, parentDirectory)
 		if *shouldPlan {
 			measurePlans(b, index, len(log.ListProcesses()))
 		}
@@ -54,22 +56,56 @@ func BenchmarkBuild(b *testing.B) {
 	}
 }
 
-// openBenchmarkRecording returns a recording whose pack is a local file.
-func openBenchmarkRecording(b *testing.B) event.Log {
+// openBenchmarkRecording returns the recording and its cache directory, once every event is in that cache.
+func openBenchmarkRecording(b *testing.B) (event.Log, string) {
 	b.Helper()
-	path := *benchmarkRecording
-	if _, err := os.Stat(path); err != nil {
-		path = filepath.Join(b.TempDir(), "run.reprise")
-		binary := filepath.Join(testcluster.GetRepositoryRoot(b), "bin", "reprise")
-		testcluster.RequireOutput(b, exec.CommandContext(b.Context(), binary, "export", *benchmarkRecording, "-o", path))
+	configuration, err := config.Load()
+	if errors.Is(err, config.ErrNotConfigured) {
+		configuration, err = config.LoadDefaults()
 	}
-	options := recording.Options{CacheDirectory: cmp.Or(*benchmarkCache, b.TempDir()), CacheSize: math.MaxInt64}
-	opened, err := recording.NewCatalog(options).OpenRecording(b.Context(), path)
+	if err != nil {
+		b.Fatal(err)
+	}
+	options := recording.Options{CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize)}
+	if options.Client, options.ClientError = quorum.DialCluster(configuration, config.ClientName); options.ClientError == nil {
+		b.Cleanup(func() { options.Client.Close() })
+	}
+	opened, err := recording.NewCatalog(options).OpenRecording(b.Context(), *benchmarkRecording)
 	if err != nil {
 		b.Fatal(err)
 	}
 	b.Cleanup(func() { _ = opened.Close() })
-	return opened
+	var timer stageTimer
+	timer.startStage("read")
+	source := access.NewSource(opened)
+	runForEachProcess(b, len(opened.ListProcesses()), func(process int) error {
+		reader, err := source.OpenTransient(b.Context(), process)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		for err == nil {
+			_, _, err = reader.ReadEvent()
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	timer.startStage("")
+	return opened, configuration.CacheDirectory
+}
+
+func runForEachProcess(b *testing.B, processCount int, run func(process int) error) {
+	b.Helper()
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for process := range processCount {
+		group.Go(func() error { return run(process) })
+	}
+	if err := group.Wait(); err != nil {
+		b.Fatal(err)
+	}
 }
 
 func getCPUTimes() (user, system time.Duration) {
@@ -95,21 +131,25 @@ func (t *stageTimer) startStage(name string) {
 	*t = stageTimer{name, time.Now(), user, system}
 }
 
-func measureIndex(b *testing.B, log event.Log) (index *causal.Index) {
+func measureIndex(b *testing.B, log event.Log, parentDirectory string) (index *causal.Index) {
 	b.Helper()
+	directory, err := os.MkdirTemp(parentDirectory, "benchmark-") //nolint:usetesting // it must be on the disk of the cache
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
 	var eventCount uint64
 	for _, process := range log.ListProcesses() {
 		eventCount += process.EventCount
 	}
 	var elapsed time.Duration
 	var timer stageTimer
-	options := causal.Options{CacheDirectory: b.TempDir(), OnStage: func(name string) {
+	options := causal.Options{CacheDirectory: directory, OnStage: func(name string) {
 		timer.startStage(name)
 		pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("stage", name)))
 	}}
 	_, peak := measurePeak(residentMetric, func() {
 		start := time.Now()
-		var err error
 		if index, err = causal.Open(b.Context(), log, options); err != nil {
 			b.Fatal(err)
 		}
@@ -149,41 +189,34 @@ func measurePlans(b *testing.B, index *causal.Index, processCount int) {
 // printDigest hashes the gates apart from the rest, since they also depend on the order of the sweep.
 func printDigest(b *testing.B, index *causal.Index, processCount int) {
 	b.Helper()
-	var group errgroup.Group
 	var edgeCount, rejectedCount, movedCount, edgeSum, gateSum atomic.Uint64
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for process := range processCount {
-		group.Go(func() error {
-			var counts [3]uint64
-			var edgeHash, gateHash uint64
-			for edge, err := range index.ReadEdgesTo(process, 0, math.MaxUint64) {
-				if err != nil {
-					return err
-				}
-				for _, value := range [...]uint64{
-					uint64(edge.From.Process), edge.From.Number, edge.To.Number, uint64(edge.FromRequest.Number), uint64(edge.ToRequest.Number),
-					uint64(edge.Rule), uint64(edge.Confidence), uint64(edge.Evidence.Basis), edge.Evidence.Detail, xxhash.Sum64String(edge.Key),
-				} {
-					edgeHash = infer.CombineHashes(edgeHash, value)
-				}
-				gateHash = infer.CombineHashes(gateHash, edge.GateAccess<<1|uint64(edge.GatePhase))
-				if counts[0]++; edge.IsRejected {
-					counts[1]++
-				} else if edge.IsInferred() && edge.GatePhase != causal.PhaseEntry {
-					counts[2]++
-				}
+	runForEachProcess(b, processCount, func(process int) error {
+		var counts [3]uint64
+		var edgeHash, gateHash uint64
+		for edge, err := range index.ReadEdgesTo(process, 0, math.MaxUint64) {
+			if err != nil {
+				return err
 			}
-			edgeCount.Add(counts[0])
-			rejectedCount.Add(counts[1])
-			movedCount.Add(counts[2])
-			edgeSum.Add(edgeHash)
-			gateSum.Add(gateHash)
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		b.Fatal(err)
-	}
+			for _, value := range [...]uint64{
+				uint64(edge.From.Process), edge.From.Number, edge.To.Number, uint64(edge.FromRequest.Number), uint64(edge.ToRequest.Number),
+				uint64(edge.Rule), uint64(edge.Confidence), uint64(edge.Evidence.Basis), edge.Evidence.Detail, xxhash.Sum64String(edge.Key),
+			} {
+				edgeHash = infer.CombineHashes(edgeHash, value)
+			}
+			gateHash = infer.CombineHashes(gateHash, edge.GateAccess<<1|uint64(edge.GatePhase))
+			if counts[0]++; edge.IsRejected {
+				counts[1]++
+			} else if edge.IsInferred() && edge.GatePhase != causal.PhaseEntry {
+				counts[2]++
+			}
+		}
+		edgeCount.Add(counts[0])
+		rejectedCount.Add(counts[1])
+		movedCount.Add(counts[2])
+		edgeSum.Add(edgeHash)
+		gateSum.Add(gateHash)
+		return nil
+	})
 	fmt.Printf("%d edges (%d rejected, %d gate an exit), hash of edges %016x, of gates %016x\n",
 		edgeCount.Load(), rejectedCount.Load(), movedCount.Load(), edgeSum.Load(), gateSum.Load())
 }

@@ -226,7 +226,7 @@ func (i *Index) ReadRequests(ctx context.Context, processIndex int, handle func(
 	for _, component := range i.metadata.Components {
 		isHidden[component.ChannelID] = true
 	}
-	reader, err := i.source.Open(ctx, processIndex)
+	reader, err := i.source.OpenTransient(ctx, processIndex)
 	if err != nil {
 		return err
 	}

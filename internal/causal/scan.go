@@ -95,7 +95,7 @@ func (b *builder) scanProcesses(ctx context.Context) error {
 }
 
 func (b *builder) scanProcess(ctx context.Context, w *worker, processIndex int) error {
-	reader, err := b.source.Open(ctx, processIndex)
+	reader, err := b.source.OpenTransient(ctx, processIndex)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package causal_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"slices"
@@ -29,12 +30,38 @@ func openIndex(t testing.TB, log event.Log, config infer.Config) *causal.Index {
 
 func openIndexWithOptions(t testing.TB, log event.Log, options causal.Options) *causal.Index {
 	t.Helper()
-	index, err := causal.Open(t.Context(), log, options)
+	index, err := causal.Open(t.Context(), transientLog{log}, options)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = index.Close() })
 	return index
+}
+
+// transientLog overwrites each batch when the next one is read, as a recording may.
+type transientLog struct{ event.Log }
+
+func (l transientLog) OpenTransientEvents(ctx context.Context, process int) (event.Reader, error) {
+	reader, err := l.OpenEvents(ctx, process)
+	return &transientReader{Reader: reader}, err
+}
+
+type transientReader struct {
+	event.Reader
+	batch []event.Event
+}
+
+func (r *transientReader) ReadBatch() ([]event.Event, error) {
+	for index := range r.batch {
+		clear(r.batch[index].Buffers)
+	}
+	clear(r.batch)
+	batch, err := r.Reader.ReadBatch()
+	r.batch = r.batch[:0]
+	for index := range batch {
+		r.batch = append(r.batch, batch[index].Clone())
+	}
+	return r.batch, err
 }
 
 func listEdges(t testing.TB, index *causal.Index) []causal.Edge {

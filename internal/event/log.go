@@ -97,6 +97,13 @@ type Log interface {
 	ListClockSamples(bootID string) []ClockSample
 }
 
+// TransientLog is a Log that can also be read without allocating memory for each batch.
+type TransientLog interface {
+	Log
+	// OpenTransientEvents is OpenEvents, except that a batch and its buffers are valid only until the next ReadBatch.
+	OpenTransientEvents(ctx context.Context, processIndex int) (Reader, error)
+}
+
 // Reader iterates over the events of one process.
 type Reader interface {
 	// ReadBatch returns at least one event, or io.EOF after the last. The events and

@@ -39,8 +39,7 @@ func TestPartitionsKeepTheirRecordsInOrder(t *testing.T) {
 func TestErrorIsSticky(t *testing.T) {
 	store := spill.NewStore(filepath.Join(t.TempDir(), "missing"), 0)
 	var list spill.List[uint64]
-	list.Append(store, 1)
-	list.Flush(store)
+	list.AppendAll(store, make([]uint64, 1<<20))
 	if cursor := list.NewCursor(store); cursor.Peek() != nil || store.Close() == nil {
 		t.Error("a list that could not be written reads without an error")
 	}

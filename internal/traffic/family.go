@@ -153,7 +153,7 @@ func readUsages(ctx context.Context, source *access.Source, selected map[int][]d
 
 // readProcessUsages fills in the values of open, and stops once the process has closed them all.
 func readProcessUsages(ctx context.Context, source *access.Source, process int, open map[descriptor.ID]*usage) error {
-	reader, err := source.Open(ctx, process)
+	reader, err := source.OpenTransient(ctx, process)
 	if err != nil {
 		return err
 	}

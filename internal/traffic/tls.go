@@ -58,6 +58,7 @@ func (d *Decoder) addCiphertext(connection *Connection, added chunk, thread uint
 	if connection.IsTLS {
 		return
 	}
+	added.content = bytes.Clone(added.content)
 	state.handshake = append(state.handshake, added)
 	isDeclined := len(state.handshake) == 2 && string(added.content) == "N" // by PostgreSQL
 	if state.isOpaque || isDeclined || len(state.handshake) > maxHandshakeChunkCount {
@@ -93,7 +94,7 @@ func (d *Decoder) addPlaintext(input *event.Event, table *descriptor.Table) {
 		connection.addChunk(chunk{plaintext, state.lastSend, true})
 		state.unclaimedSize = 0
 	default:
-		state.unsent = append(state.unsent, plaintext)
+		state.unsent = append(state.unsent, bytes.Clone(plaintext))
 	}
 }
 

@@ -1,108 +1,19 @@
-// Package spill provides append-only lists of fixed-size records that stay in memory up to
-// a budget and go to unlinked temporary files beyond it. A small job touches no file.
 package spill
 
 import (
-	"fmt"
 	"iter"
-	"os"
 	"slices"
 	"sort"
-	"sync"
-	"sync/atomic"
 	"unsafe"
 )
 
-const (
-	blockSize = 16 << 10
-	// fileCount spreads the writes, since the kernel serializes those to one file.
-	fileCount = 64
-)
-
-// Store holds the blocks of many lists. It is safe for concurrent use.
-// I/O errors are sticky: lists then lose records, and GetError reports the first error.
-type Store struct {
-	directory       string
-	availableMemory atomic.Int64
-	writeCount      atomic.Uint32
-	files           [fileCount]temporaryFile
-	firstError      atomic.Pointer[error]
-}
-
-type temporaryFile struct {
-	mutex sync.Mutex
-	file  *os.File
-	size  int64
-}
-
-// NewStore returns a store that spills to directory, or to os.TempDir if that is empty.
-func NewStore(directory string, memoryBudget int64) *Store {
-	store := &Store{directory: directory}
-	store.availableMemory.Store(memoryBudget)
-	return store
-}
-
-// GetError returns the first I/O error.
-func (s *Store) GetError() error {
-	if err := s.firstError.Load(); err != nil {
-		return fmt.Errorf("temporary file: %w", *err)
-	}
-	return nil
-}
-
-// Close frees the files and returns GetError. It may be called again.
-func (s *Store) Close() error {
-	var group sync.WaitGroup
-	for index := range s.files {
-		if file := s.files[index].file; file != nil {
-			s.files[index].file = nil
-			group.Go(func() { s.setError(file.Close()) }) // closing frees the pages, which is slow
-		}
-	}
-	group.Wait()
-	return s.GetError()
-}
-
-func (s *Store) setError(err error) {
-	if err != nil {
-		s.firstError.CompareAndSwap(nil, new(err))
-	}
-}
-
-// lockFile returns a locked file, and prefers an idle one.
-func (s *Store) lockFile() *temporaryFile {
-	for range fileCount {
-		if target := &s.files[s.writeCount.Add(1)%fileCount]; target.mutex.TryLock() {
-			return target
-		}
-	}
-	s.files[0].mutex.Lock()
-	return &s.files[0]
-}
-
-func (s *Store) writeBlock(content []byte) (*os.File, int64) {
-	target := s.lockFile()
-	defer target.mutex.Unlock()
-	if target.file == nil {
-		file, err := os.CreateTemp(s.directory, "spill-")
-		if err != nil {
-			s.setError(err)
-			return nil, 0
-		}
-		s.setError(os.Remove(file.Name()))
-		target.file = file
-	}
-	offset := target.size
-	target.size += int64(len(content))
-	_, err := target.file.WriteAt(content, offset)
-	s.setError(err)
-	return target.file, offset
-}
+// blockSize is the size of the write buffer of a list, and of the read buffer of a cursor.
+const blockSize = 16 << 10
 
 // block is a run of records, in memory or in a file.
 type block[T any] struct {
 	records []T
-	file    *os.File
+	file    *temporaryFile
 	offset  int64
 	// The block has the records [first, first+count).
 	first, count int
@@ -138,8 +49,7 @@ func (l *List[T]) Append(store *Store, record T) {
 func (l *List[T]) AppendAll(store *Store, records []T) {
 	l.Flush(store)
 	var stored block[T]
-	if size := int64(len(records) * GetRecordSize[T]()); store.availableMemory.Load() >= size {
-		store.availableMemory.Add(-size)
+	if store.reserveMemory(len(records) * GetRecordSize[T]()) {
 		stored.records = slices.Clone(records)
 	} else {
 		stored.file, stored.offset = store.writeBlock(viewBytes(records))
@@ -159,8 +69,7 @@ func (l *List[T]) Flush(store *Store) {
 
 func (l *List[T]) sealTail(store *Store) {
 	sealed := block[T]{first: l.sealedCount, count: len(l.tail)}
-	if size := int64(cap(l.tail) * GetRecordSize[T]()); store.availableMemory.Load() >= size {
-		store.availableMemory.Add(-size)
+	if store.reserveMemory(cap(l.tail) * GetRecordSize[T]()) {
 		sealed.records, l.tail = l.tail, make([]T, 0, len(l.tail))
 	} else {
 		sealed.file, sealed.offset = store.writeBlock(viewBytes(l.tail))
@@ -240,7 +149,7 @@ func (c *Cursor[T]) readBlock() *T {
 		c.unread = source.records[skippedCount:][:count]
 	} else {
 		c.buffer = slices.Grow(c.buffer[:0], count)[:count]
-		if _, err := source.file.ReadAt(viewBytes(c.buffer), source.offset+int64(skippedCount*GetRecordSize[T]())); err != nil {
+		if err := source.file.readAt(viewBytes(c.buffer), source.offset+int64(skippedCount*GetRecordSize[T]())); err != nil {
 			c.store.setError(err)
 			c.next = c.end
 			return nil
