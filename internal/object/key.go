@@ -47,8 +47,7 @@ func ParseHash(text string) (Hash, error) {
 // Kind classifies an object. The values are stored and must not change.
 type Kind uint8
 
-// Object kinds. Listings are in this order: tombstones come last, so a listing
-// that misses a removed object includes its tombstone.
+// Object kinds. Listings are in this order, and omit the kinds that have no run.
 const (
 	KindStream     Kind = iota + 1 // segments of one writer
 	KindRecord                     // one small entry
@@ -58,7 +57,7 @@ const (
 	KindPin                        // intent to keep a run
 	KindExpiry                     // intent to expire a run
 	KindRevocation                 // named by a revoked certificate's serial number; has no run
-	KindTombstone                  // objects of the run that are removed
+	KindTombstone                  // removals, named by their hash; has no run
 )
 
 var kindNames = [...]string{"", "stream", "record", "derived", "blob", "link", "pin", "expiry", "revocation", "tombstone"}
@@ -102,7 +101,7 @@ func (k Key) Compare(other Key) int {
 
 // Validate returns an error if no store would accept the key.
 func (k Key) Validate() error {
-	isGlobal := k.Kind == KindBlob || k.Kind == KindRevocation
+	isGlobal := k.Kind == KindBlob || k.Kind == KindRevocation || k.Kind == KindTombstone
 	switch {
 	case k.Kind < KindStream || k.Kind > KindTombstone:
 		return fmt.Errorf("unknown object %s", k.Kind)

@@ -46,15 +46,16 @@ func FuzzVerifyEntries(f *testing.F) {
 	})
 }
 
-func FuzzAddTombstone(f *testing.F) {
-	f.Add(EncodeTombstone([]Info{{Key: Key{Run: "run", Kind: KindStream, Name: "name"}, Position: Position{Size: 100}}}))
+func FuzzDecodeRemovals(f *testing.F) {
+	f.Add(AppendRemoval(nil, NewRemoval(Info{Key: Key{Run: "run", Kind: KindStream, Name: "name"}, Position: Position{Length: 100}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		removals := Removals{}
-		_ = removals.AddTombstone("run", data)
-		for key := range removals {
-			if key.Run != "run" || key.Kind == KindTombstone || key.Validate() != nil {
-				t.Errorf("tombstone of one run removes %s", key)
-			}
+		removals, err := DecodeRemovals(data)
+		var reencoded []byte
+		for _, removal := range removals {
+			reencoded = AppendRemoval(reencoded, removal)
+		}
+		if err == nil && !bytes.Equal(reencoded, data) {
+			t.Errorf("removals %x encode as %x", data, reencoded)
 		}
 	})
 }

@@ -56,8 +56,9 @@ func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob)
 	}
 	hashes := slices.SortedFunc(maps.Keys(contents), func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
 	for batch := range slices.Chunk(hashes, maxLinkHashCount) {
-		link, end := object.EncodeEntry(Position{}, object.Entry{Data: object.EncodeHashes(batch), IsFinal: true})
-		key := object.Key{Run: run, Kind: object.KindLink, Name: Hash(sha256.Sum256(append(end.Head[:], owner...))).String()}
+		data := object.EncodeHashes(batch)
+		key := object.Key{Run: run, Kind: object.KindLink, Name: c.ownerPrefix + Hash(sha256.Sum256(slices.Concat(data, []byte(owner)))).String()}
+		link, _ := object.EncodeEntry(Position{}, object.Entry{Data: data, IsFinal: true})
 		err := c.putObject(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 			return c.writeLink(ctx, member, newAppendRequest(key, Position{}, link), contents)
 		})

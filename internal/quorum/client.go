@@ -82,10 +82,11 @@ type Config struct {
 
 // Client reads and writes all groups. It is safe for concurrent use.
 type Client struct {
-	groups    []*group
-	timeout   time.Duration
-	isQuorum  func(first, second storerpc.View) bool
-	onlyStore *member // restricts reads and listings, if not nil
+	groups      []*group
+	timeout     time.Duration
+	ownerPrefix string // of the names of streams and links
+	isQuorum    func(first, second storerpc.View) bool
+	onlyStore   *member // restricts reads and listings, if not nil
 	// retainedBytes counts saved segments that writers keep for a lagging store.
 	retainedBytes *atomic.Int64
 }
@@ -116,6 +117,9 @@ func NewClient(config Config) (*Client, error) {
 		config.Dialer, uncheckedDialer = newCheckingDialer(config.Identity, config.Groups), storerpc.NewDialer(config.Identity, nil)
 	}
 	client := &Client{timeout: config.Timeout, isQuorum: isQuorum, retainedBytes: new(atomic.Int64)}
+	if identity := config.Identity; identity != nil && identity.Role == pki.RoleAgent {
+		client.ownerPrefix = storerpc.GetOwnerPrefix(identity.Name)
+	}
 	if client.timeout == 0 {
 		client.timeout = 10 * time.Second
 	}

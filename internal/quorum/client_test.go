@@ -12,6 +12,7 @@ import (
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
 	"reprise/internal/store/storetest"
+	"reprise/internal/storerpc"
 )
 
 func TestEveryStoreReturnsTheSavedStream(t *testing.T) {
@@ -20,6 +21,7 @@ func TestEveryStoreReturnsTheSavedStream(t *testing.T) {
 	reader := cluster.NewClient(pki.RoleReader)
 	segments := slices.Concat(generateSegments(2000, 100), generateSegments(2, object.MaxDataSize-7), generateSegments(3, 0))
 	saved, _ := saveSegments(t, cluster.NewClient(pki.RoleAgent), "run", "stream", quorum.Position{}, segments)
+	saved.Name = storerpc.GetOwnerPrefix("agent") + saved.Name
 	if run := getRun(t, reader, "run"); !run.IsVerified || len(run.Streams) != 1 || run.Streams[0].GetRange() != saved {
 		t.Fatalf("run is %+v, expected a verified stream %+v", run, saved)
 	}
@@ -36,7 +38,7 @@ func TestEveryStoreReturnsTheSavedStream(t *testing.T) {
 		positions = append(positions, end)
 		return nil
 	}))
-	middle := quorum.StreamRange{Run: "run", Name: "stream", From: positions[9], Length: 20, Head: positions[19].Head}
+	middle := quorum.StreamRange{Run: "run", Name: saved.Name, From: positions[9], Length: 20, Head: positions[19].Head}
 	requireSegments(t, reader, middle, segments[10:20])
 	middle.Head[0]++
 	_, err := readSegments(t, reader, middle)

@@ -91,3 +91,20 @@ func TestFrozenStoreCostsBoundedMemoryAndRejoins(t *testing.T) {
 		t.Errorf("client retains %d bytes after Close", size)
 	}
 }
+
+func TestStoreThatCrashedOnAFullDiskListsAndServesItsJournal(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.StopStore(2)
+	f.appendSegments(300, 2000)
+	requireSuccess(t, f.client.PutRecord(t.Context(), "run", "record", []byte("data")))
+	f.cutPower(0)
+	f.EraseStore(1)
+	f.disks[0].SetFull(true)
+	f.disks[1] = storetest.NewMemoryDisk()
+	f.StartStore(0)
+	if run := getRun(t, restrictToStore(t, f.client, 0), "run"); len(run.Streams) != 1 || run.Streams[0].GetRange() != f.saved || len(run.Records) != 1 {
+		t.Fatalf("run is %+v, expected its stream and its record", run)
+	}
+	f.startStores()
+	f.requireThreeCopies()
+}

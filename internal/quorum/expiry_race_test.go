@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"fmt"
 	"io"
 	"sync"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"reprise/internal/object"
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
+	"reprise/internal/store"
+	"reprise/internal/store/storetest"
 	"reprise/internal/storerpc"
 )
 
@@ -63,4 +66,65 @@ func TestReusedRunNameKeepsItsCodeDuringExpiry(t *testing.T) {
 	}
 	f.WaitUntilReplicated()
 	requireSuccess(t, f.client.ReadBlob(t.Context(), shared.Hash, io.Discard))
+}
+
+func TestPinSurvivesAnExpiryThatWasOnlyPaused(t *testing.T) {
+	f := newFaultFixture(t)
+	code := newBlob([]byte("code"))
+	f.appendSegments(10, 1<<20)
+	requireSuccess(t, f.client.PutRecord(t.Context(), "run", "record", []byte("data")))
+	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{code}))
+	if f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{{Hash: quorum.Hash{1}}}) == nil {
+		t.Fatal("saved a blob without content")
+	}
+	f.WaitUntilReplicated()
+	finishExpiry, pinned := f.startPausedExpiry(), make(chan error, 1)
+	go func() { pinned <- f.NewClient(pki.RoleReader).Pin(t.Context(), "run") }()
+	f.WaitUntil("the pin is saved", func() bool { return getRun(t, f.client, "run").HasInterruptedExpiry() })
+	requireSuccess(t, f.NewClient(pki.RoleStore).CancelExpiry(t.Context(), "run"))
+	requireSuccess(t, <-pinned)
+	requireSuccess(t, finishExpiry())
+	f.requireThreeCopies()
+	requireSuccess(t, f.client.ReadBlob(t.Context(), code.Hash, io.Discard))
+	if run := getRun(t, f.client, "run"); len(run.Streams) != 1 || len(run.Records) != 1 || string(run.Records[0].Data) != "data" {
+		t.Fatalf("run is %+v, expected its stream and its record", run)
+	}
+
+	requireSuccess(t, f.client.Unpin(t.Context(), "run"))
+	requireSuccess(t, f.client.Expire(t.Context(), getRun(t, f.client, "run")))
+	if run := getRun(t, f.client, "run"); !run.IsEmpty() {
+		t.Errorf("expired run is %+v", run)
+	}
+}
+
+func TestMergedTombstonesStillKeepAnOldDiskFromRevivingRuns(t *testing.T) {
+	t.Parallel()
+	const runCount, mergeCount = 40, 4
+	cluster := storetest.StartGroups(t, 1, func(_ int, options *store.Options) { options.TombstoneMergeCount = mergeCount })
+	client := cluster.NewClient(pki.RoleAdmin)
+	for index := range runCount + 1 {
+		saveSegments(t, client, fmt.Sprint("run", index), "stream", quorum.Position{}, generateSegments(1, 100))
+	}
+	cluster.WaitUntilReplicated()
+	cluster.StopStore(2)
+	for index := range runCount {
+		requireSuccess(t, client.Expire(t.Context(), getRun(t, client, fmt.Sprint("run", index))))
+	}
+	isMerged := func(index int) bool { return cluster.GetStatus(index).ObjectCount <= mergeCount }
+	cluster.WaitUntil("the tombstones are merged", func() bool { return isMerged(0) && isMerged(1) })
+	cluster.EraseStore(0)
+	cluster.StartStore(0)
+	cluster.StartStore(2)
+	for isDone := false; !isDone; {
+		isDone = isMerged(2)
+		if runs, isVerified, err := client.ListRuns(t.Context()); err == nil && isVerified && len(runs) != 1 {
+			t.Fatalf("listed %d runs, expected 1", len(runs))
+		}
+	}
+	cluster.WaitUntilReplicated()
+	for index := range quorum.GroupSize {
+		if runs, _, err := restrictToStore(t, client, index).ListRuns(t.Context()); err != nil || len(runs) != 1 {
+			t.Errorf("store %d lists %d runs, %v; expected 1", index, len(runs), err)
+		}
+	}
 }

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,8 +46,7 @@ type Run struct {
 	// saved before it was requested.
 	IsVerified bool
 
-	objects  []Object // of every kind but tombstones, in every generation
-	removals map[*group]object.Removals
+	objects []Object // of every kind, in every generation
 }
 
 // IsEmpty reports whether the run has no stream, record or derived object.
@@ -125,8 +122,7 @@ func (c *Client) listRuns(ctx context.Context, name string, recordPrefixes []str
 			objects = append(objects, merged)
 		}
 	}
-	runs, err := buildRuns(objects, areAllVerified)
-	return runs, areAllVerified, err
+	return buildRuns(objects, areAllVerified), areAllVerified, nil
 }
 
 // listGroup lists a second time if only that can verify the answers.
@@ -168,10 +164,8 @@ func (c *Client) collectListings(ctx context.Context, group *group, request stor
 	var completed []listing
 	for _, answer := range listings {
 		var err error
-		if answer.omitsRuns {
-			err = c.addOmittedTombstones(ctx, &answer, listings)
-		}
-		if failures = append(failures, err); err == nil {
+		answer.removals, err = c.findRemovals(ctx, &answer, listings)
+		if failures = append(failures, answer.member.wrapError(err)); err == nil {
 			completed = append(completed, answer)
 		}
 	}
@@ -179,40 +173,6 @@ func (c *Client) collectListings(ctx context.Context, group *group, request stor
 		return nil, fmt.Errorf("list runs: %w", joinErrors(failures))
 	}
 	return completed, nil
-}
-
-// addOmittedTombstones asks a store for its tombstones of the runs that only other
-// stores listed. Those may have missed a removal, or have an old disk.
-func (c *Client) addOmittedTombstones(ctx context.Context, target *listing, listings []listing) error {
-	runs := map[string]bool{}
-	for _, other := range listings {
-		for _, listed := range other.objects {
-			runs[listed.Run] = true
-		}
-	}
-	for _, listed := range target.objects {
-		delete(runs, listed.Run)
-	}
-	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(uploadConcurrency)
-	target.objects = slices.Clone(target.objects) // listings shares them
-	var mutex sync.Mutex
-	for _, run := range slices.Sorted(maps.Keys(runs)) {
-		requests.Go(func() error {
-			firstTombstone := object.Key{Run: run, Kind: object.KindTombstone}
-			found, err := c.listMember(ctx, target.member, storerpc.Request{Method: storerpc.MethodList, Run: run, Key: firstTombstone})
-			if err == nil && found.view.Own != target.view.Own {
-				err = errRestarted
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			target.objects = append(target.objects, found.objects...)
-			return err
-		})
-	}
-	err := requests.Wait()
-	slices.SortFunc(target.objects, func(a, b storerpc.Listed) int { return a.Compare(b.Key) })
-	return target.member.wrapError(err)
 }
 
 func (c *Client) listMember(ctx context.Context, member *member, request storerpc.Request) (listing, error) {
@@ -231,7 +191,6 @@ func (c *Client) listMember(ctx context.Context, member *member, request storerp
 		if response.View != result.view { // the view confirms the objects only if it held throughout
 			result.view.Peers = [2]uint64{}
 		}
-		result.omitsRuns = result.omitsRuns || response.Size > 0
 		result.objects = append(result.objects, response.Objects...)
 		if !response.HasMore || len(response.Objects) == 0 {
 			return result, nil

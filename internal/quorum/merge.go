@@ -12,10 +12,10 @@ import (
 // listing is one store's answer, sorted by key.
 type listing struct {
 	member     *member
-	omitsRuns  bool // that have only tombstones
 	view       storerpc.View
 	isCaughtUp bool
 	objects    []storerpc.Listed
+	removals   []object.Removal // of objects in the other stores' listings
 }
 
 // isVerified reports whether answers must include a store that holds each saved
@@ -50,8 +50,14 @@ type reportedCopy struct {
 	source *listing
 }
 
-// mergeListings returns the union of the listings of one group, sorted by key.
+// mergeListings returns the union of the listings of one group, sorted by key, without removed objects.
 func mergeListings(listings []listing, isQuorum func(first, second storerpc.View) bool) []Object {
+	removals := object.Removals{}
+	for _, source := range listings {
+		for _, removal := range source.removals {
+			removals.Add(removal)
+		}
+	}
 	var merged []Object
 	offsets := make([]int, len(listings))
 	var copies []reportedCopy
@@ -76,7 +82,9 @@ func mergeListings(listings []listing, isQuorum func(first, second storerpc.View
 				offsets[index]++
 			}
 		}
-		merged = append(merged, mergeCopies(copies, isQuorum))
+		if next := mergeCopies(copies, isQuorum); len(removals) == 0 || !removals.Covers(next.GetFingerprint(), next.Length) {
+			merged = append(merged, next)
+		}
 	}
 }
 
@@ -109,46 +117,32 @@ func mergeCopies(copies []reportedCopy, isQuorum func(first, second storerpc.Vie
 	return merged
 }
 
-// buildRuns applies tombstones and divides the objects of all groups into runs.
-func buildRuns(objects []Object, isVerified bool) ([]*Run, error) {
-	removals := map[*group]object.Removals{}
-	for _, listed := range objects {
-		if listed.Kind != object.KindTombstone {
-			continue
-		}
-		if removals[listed.group] == nil {
-			removals[listed.group] = object.Removals{}
-		}
-		if err := removals[listed.group].AddTombstone(listed.Run, listed.Data); err != nil {
-			return nil, err
-		}
-	}
+// buildRuns divides the objects of all groups into runs.
+func buildRuns(objects []Object, isVerified bool) []*Run {
 	slices.SortStableFunc(objects, func(a, b Object) int { return cmp.Or(a.Compare(b.Key), cmp.Compare(a.Size, b.Size)) })
 	var runs []*Run
 	for _, listed := range objects {
 		if len(runs) == 0 || runs[len(runs)-1].Name != listed.Run {
 			runs = append(runs, &Run{Name: listed.Run, IsVerified: isVerified})
 		}
-		runs[len(runs)-1].removals = removals
-		if !removals[listed.group].Covers(listed.Info) {
-			runs[len(runs)-1].addObject(listed)
-		}
+		runs[len(runs)-1].addObject(listed)
 	}
-	return runs, nil
+	return runs
 }
 
 // addObject adds the next object in key order. Of objects with one name, in
-// several generations or groups, the exported slices show the last.
+// several generations or groups, the exported slices show the last, or the longest stream.
 func (r *Run) addObject(listed Object) {
 	appendLatest := func(objects []Object) []Object {
-		if len(objects) > 0 && objects[len(objects)-1].Name == listed.Name {
-			objects = objects[:len(objects)-1]
+		if last := len(objects) - 1; last >= 0 && objects[last].Name == listed.Name {
+			if listed.Kind == object.KindStream && objects[last].Length > listed.Length {
+				return objects
+			}
+			objects = objects[:last]
 		}
 		return append(objects, listed)
 	}
 	switch listed.Kind {
-	case object.KindTombstone:
-		return
 	case object.KindStream:
 		r.Streams = appendLatest(r.Streams)
 	case object.KindRecord:

@@ -3,15 +3,19 @@ package quorum
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"reprise/internal/object"
 	"reprise/internal/storerpc"
 )
 
-// IsStreamRemoved reports whether a stream, which had a name that was never used before,
-// has a tombstone. It only asks for confirmations, so a role that cannot read may call it.
+// maxRemovalCount is the number of objects in one tombstone or one MethodFindRemoved.
+const maxRemovalCount = 1 << 16
+
+// IsStreamRemoved reports whether a stream of OpenUniqueStream has a tombstone.
+// It only asks for confirmations, so a role that cannot read may call it.
 func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, error) {
-	key := object.Key{Run: run, Kind: object.KindStream, Name: name}
+	key := object.Key{Run: run, Kind: object.KindStream, Name: c.ownerPrefix + name}
 	if err := key.Validate(); err != nil {
 		return false, err
 	}
@@ -26,4 +30,54 @@ func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, e
 		return true, nil
 	}
 	return false, err
+}
+
+// findRemovals asks the store of target about the objects that only other stores
+// listed. Those may have missed a removal, or have an old disk.
+func (c *Client) findRemovals(ctx context.Context, target *listing, listings []listing) (found []object.Removal, err error) {
+	var candidates []byte
+	for _, other := range listings {
+		own := target.objects
+		for _, listed := range other.objects {
+			for len(own) > 0 && own[0].Compare(listed.Key) < 0 {
+				own = own[1:]
+			}
+			if len(own) == 0 || own[0].Key != listed.Key {
+				candidates = object.AppendRemoval(candidates, object.NewRemoval(listed.Info))
+			}
+		}
+	}
+	for batch := range slices.Chunk(candidates, maxRemovalCount*object.RemovalSize) {
+		response, err := c.callMember(ctx, target.member, &storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{batch}})
+		if err != nil {
+			return nil, err
+		}
+		if response.View.Own != target.view.Own {
+			return nil, errRestarted
+		}
+		removals, err := object.DecodeRemovals(response.Payload)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, removals...)
+	}
+	return found, nil
+}
+
+// RemoveObjects saves tombstones for listed objects. Each store frees their space when it receives the tombstone.
+func (c *Client) RemoveObjects(ctx context.Context, objects []Object) error {
+	for _, group := range c.groups {
+		var removals []byte
+		for _, listed := range objects {
+			if listed.group == group {
+				removals = object.AppendRemoval(removals, object.NewRemoval(listed.Info))
+			}
+		}
+		for data := range slices.Chunk(removals, maxRemovalCount*object.RemovalSize) {
+			if err := c.putEntry(ctx, group, object.GetTombstoneKey(data), data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -8,47 +8,61 @@ package quorum
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
+	"time"
 
 	"reprise/internal/object"
 )
 
-// maxTombstoneObjectCount keeps a tombstone below object.MaxDataSize.
-const maxTombstoneObjectCount = 16384
+// pinPollInterval is how often Pin checks whether an expiry has ended or was cancelled.
+const pinPollInterval = 250 * time.Millisecond
 
-// Pin exempts a run from expiry. After ErrExpiring the pin stops later
-// attempts, but one that is under way may still remove the run.
+// Pin exempts a run from expiry. If an expiry is under way, Pin waits until it has ended or
+// CancelExpiry has run. After ErrExpiring the pin still stops later attempts.
 func (c *Client) Pin(ctx context.Context, name string) error {
 	before, err := c.getExistingRun(ctx, name)
 	if err != nil {
 		return err
 	}
-	if _, err := c.putIntent(ctx, name, object.KindPin); err != nil {
+	if _, err := c.putIntent(ctx, name, object.KindPin, ""); err != nil {
 		return err
 	}
-	intents, err := c.getVerifiedRun(ctx, name)
-	if err != nil {
+	if err := c.waitUntilNotExpiring(ctx, name); err != nil {
 		return err
 	}
 	// A listing is not atomic across stores: it can show that an expiry withdrew
 	// its intent and miss the removal that came before. A later one cannot.
-	after, err := c.getVerifiedRun(ctx, name)
-	if err != nil {
+	// After Repair, an object that it lacks has been removed.
+	before.objects = before.selectObjects(object.KindStream, object.KindRecord)
+	if err := c.Repair(ctx, before); err != nil && !errors.Is(err, ErrRemoved) {
 		return err
 	}
-	isRemoved := func(listed Object) bool { return after.removals[listed.group].Covers(listed.Info) }
-	if slices.ContainsFunc(before.selectObjects(object.KindStream, object.KindRecord), isRemoved) {
+	after, err := c.getVerifiedRun(ctx, name)
+	if err == nil && (!includesNames(after.Streams, before.Streams) || !includesNames(after.Records, before.Records)) {
 		return fmt.Errorf("pin run %q: %w", name, ErrExpiring)
 	}
-	if len(intents.selectObjects(object.KindExpiry)) > 0 {
-		return fmt.Errorf("pin run %q: %w, or its expiry was interrupted: the pin is saved and stops "+
-			"every later attempt, but only an export protects the run from this one", name, ErrExpiring)
+	return err
+}
+
+func (c *Client) waitUntilNotExpiring(ctx context.Context, name string) error {
+	for deadline := time.Now().Add(2 * c.timeout); time.Now().Before(deadline); time.Sleep(pinPollInterval) {
+		if run, err := c.getVerifiedRun(ctx, name); err != nil || len(run.selectObjects(object.KindExpiry)) == 0 {
+			return err
+		}
 	}
-	return nil
+	return fmt.Errorf("pin run %q: %w: the pin is saved, and can be confirmed once the stores have copied the run; try again", name, ErrExpiring)
+}
+
+// includesNames reports whether objects, which is sorted by name, has one of the same name for each of expected, and no shorter.
+func includesNames(objects, expected []Object) bool {
+	return !slices.ContainsFunc(expected, func(listed Object) bool {
+		index, isFound := slices.BinarySearchFunc(objects, listed, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+		return !isFound || objects[index].Length < listed.Length
+	})
 }
 
 // Unpin withdraws all pins of a run.
@@ -67,7 +81,11 @@ func (c *Client) Expire(ctx context.Context, run *Run) error {
 	if err := checkExpirable(run, run); err != nil {
 		return err
 	}
-	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry)
+	var lastGeneration uint64 // for CancelExpiry
+	for _, listed := range run.objects {
+		lastGeneration = max(lastGeneration, listed.Generation)
+	}
+	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry, fmt.Sprint(lastGeneration, "-"))
 	var current *Run
 	if err == nil {
 		current, err = c.getVerifiedRun(ctx, run.Name)
@@ -93,37 +111,13 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 		return err
 	}
 	for index := range run.objects {
-		run.objects[index].Size = math.MaxUint64 // also what a stream has gained since the listing
+		run.objects[index].Length = math.MaxUint64 // also what a stream has gained since the listing
 	}
 	return c.RemoveObjects(ctx, run.objects)
 }
 
-// RemoveObjects saves tombstones for listed objects of one run. Each store frees
-// their space when it receives the tombstone.
-func (c *Client) RemoveObjects(ctx context.Context, objects []Object) error {
-	for _, group := range c.groups {
-		var infos []object.Info
-		for _, listed := range objects {
-			if listed.Run != objects[0].Run {
-				return fmt.Errorf("objects to remove belong to runs %q and %q, expected one run", objects[0].Run, listed.Run)
-			}
-			if listed.group == group {
-				infos = append(infos, listed.Info)
-			}
-		}
-		for batch := range slices.Chunk(infos, maxTombstoneObjectCount) {
-			data := object.EncodeTombstone(batch)
-			key := object.Key{Run: batch[0].Run, Kind: object.KindTombstone, Name: Hash(sha256.Sum256(data)).String()}
-			if err := c.putEntry(ctx, group, key, data); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind) (Object, error) {
-	key := object.Key{Run: run, Kind: kind, Name: rand.Text()}
+func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, namePrefix string) (Object, error) {
+	key := object.Key{Run: run, Kind: kind, Name: namePrefix + rand.Text()}
 	intent := Object{Info: object.Info{Key: key, Position: Position{}.Advance(object.Entry{IsFinal: true})}, group: c.selectGroup(key)}
 	return intent, c.putEntry(ctx, intent.group, key, nil)
 }

@@ -98,7 +98,7 @@ func (s *simulation) startStore(node *simulatedStore) {
 	options := store.Options{
 		Name: node.name, Disk: node.disk, Dialer: s.newDialer(pki.Principal{Name: node.name, Role: pki.RoleStore}),
 		Peers:          slices.DeleteFunc(slices.Clone(s.group.Stores), func(e quorum.Endpoint) bool { return e.Name == node.name }),
-		DirectSyncSize: s.directSyncSize, ScrubInterval: 2 * time.Second,
+		DirectSyncSize: s.directSyncSize, ScrubInterval: 2 * time.Second, TombstoneMergeCount: 2,
 	}
 	s.tasks.Go(func() {
 		process, err := store.Open(options)
@@ -164,9 +164,11 @@ func (s *simulation) injectFault() {
 	}
 }
 
-func (s *simulation) healStore(node *simulatedStore) {
+func (s *simulation) healStore(node *simulatedStore, mayStayFull bool) {
 	synctest.Wait()
-	node.disk.SetFull(false)
+	if !mayStayFull || s.random.IntN(2) == 0 {
+		node.disk.SetFull(false)
+	}
 	s.startStore(node)
 }
 
@@ -202,7 +204,7 @@ func runSchedule(seed int, weakened mutation) (err error) {
 			s.injectFault()
 		}
 		if random.IntN(8) == 0 {
-			s.healStore(s.stores[random.IntN(len(s.stores))])
+			s.healStore(s.stores[random.IntN(len(s.stores))], true)
 		}
 		if promised := s.getHistory(); hasFault || random.IntN(100) == 0 || promised.changeCount > checkedCount {
 			if err := s.checkListings(promised); err != nil {
@@ -212,7 +214,7 @@ func runSchedule(seed int, weakened mutation) (err error) {
 		}
 	}
 	for _, node := range s.stores {
-		s.healStore(node)
+		s.healStore(node, false)
 	}
 	return s.waitForConvergence()
 }

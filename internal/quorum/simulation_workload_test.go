@@ -16,10 +16,12 @@ import (
 	"reprise/internal/storerpc"
 )
 
-// The workload writes keptRun, and lets a pin race the expiry of oldRun.
+// The workload writes keptRun, and lets a pin race the expiry of oldRun, which
+// may be interrupted and cancelled. A later script races the expiry of reusedRun.
 const (
-	keptRun = "kept"
-	oldRun  = "old"
+	keptRun   = "kept"
+	oldRun    = "old"
+	reusedRun = "reused"
 )
 
 var (
@@ -27,6 +29,7 @@ var (
 
 	simulatedSegments = generateSegments(12, 30)
 	sharedBlob        = newBlob([]byte("used by both runs"))
+	reusedBlob        = newBlob([]byte("used by both scripts of the reused run"))
 	oldBlob           = newBlob([]byte("used only by the old run"))
 )
 
@@ -41,6 +44,9 @@ type history struct {
 	isPinned          bool
 	isExpiryStarted   bool
 	isExpired         bool
+	isCancelStarted   bool
+	isReusedRunSaved  bool
+	isReusedBlobSaved bool // for the later script
 }
 
 func (s *simulation) updateHistory(update func(*history)) {
@@ -91,7 +97,7 @@ func (a actor) retry(operation func() error, finalErrors ...error) bool {
 }
 
 func (s *simulation) startWorkload() {
-	for index, run := range []func(actor){actor.writeStream, actor.writeRecords, actor.sealRun, actor.expireOldRun, actor.pinOldRun} {
+	for index, run := range []func(actor){actor.writeStream, actor.writeRecords, actor.sealRun, actor.expireOldRun, actor.pinOldRun, actor.expireReusedRun, actor.reuseRun} {
 		started := actor{
 			simulation: s, random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 			client: s.newClient(s.newDialer(pki.Principal{Name: fmt.Sprint("client", index), Role: pki.RoleAdmin})),
@@ -165,7 +171,8 @@ func (a actor) sealRun() {
 
 func (a actor) expireOldRun() {
 	if !a.retry(func() error { return a.client.SaveBlobs(a.ctx, oldRun, "owner", []quorum.Blob{sharedBlob, oldBlob}) }) ||
-		!a.retry(func() error { return a.client.PutRecord(a.ctx, oldRun, "record", []byte("record")) }) {
+		!a.retry(func() error { return a.client.PutRecord(a.ctx, oldRun, "record", []byte("record")) }) ||
+		!a.retry(func() error { return a.saveStream(oldRun, "stream") }) {
 		return
 	}
 	a.updateHistory(func(h *history) { h.isOldRunSaved = true })
@@ -175,7 +182,9 @@ func (a actor) expireOldRun() {
 		if err != nil {
 			return err
 		}
-		return a.client.Expire(a.ctx, run)
+		ctx, cancel := context.WithTimeout(a.ctx, 20*time.Millisecond<<a.random.IntN(12))
+		defer cancel()
+		return a.client.Expire(ctx, run)
 	}, quorum.ErrPinned)
 	a.updateHistory(func(h *history) { h.isExpired = isExpired })
 }
@@ -188,10 +197,62 @@ func (a actor) pinOldRun() {
 		if !isSaved {
 			return errSimulatedFailure
 		}
+		ctx, cancel := context.WithCancel(a.ctx)
+		defer cancel()
+		a.tasks.Go(func() { a.cancelExpiries(ctx) })
 		err := a.client.Pin(a.ctx, oldRun)
 		a.updateHistory(func(h *history) { h.isPinned = err == nil })
 		return err
 	}, quorum.ErrExpiring, quorum.ErrNotFound)
+}
+
+// cancelExpiries is the maintainer of oldRun.
+func (a actor) cancelExpiries(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if run, err := a.client.GetRun(ctx, oldRun); err == nil && run.HasInterruptedExpiry() {
+			a.updateHistory(func(h *history) { h.isCancelStarted = true })
+			_ = a.client.CancelExpiry(ctx, oldRun)
+		}
+	}
+}
+
+// saveStream saves a stream of two segments.
+func (a actor) saveStream(run, name string) error {
+	writer, _ := a.client.OpenStream(run, name, quorum.Position{})
+	defer writer.Close()
+	for _, segment := range simulatedSegments[:2] {
+		_, _ = writer.Append(segment) // WaitUntilSaved reports an error
+	}
+	return writer.WaitUntilSaved(a.ctx, 2)
+}
+
+// saveScript registers a script in reusedRun and then saves its code, as an agent does.
+func (a actor) saveScript(name string) bool {
+	return a.retry(func() error { return a.saveStream(reusedRun, name) }) &&
+		a.retry(func() error { return a.client.SaveBlobs(a.ctx, reusedRun, name, []quorum.Blob{reusedBlob}) })
+}
+
+func (a actor) expireReusedRun() {
+	var run *quorum.Run
+	if a.saveScript("earlier") && a.retry(func() (err error) {
+		run, err = a.client.GetRun(a.ctx, reusedRun)
+		return err
+	}) {
+		a.updateHistory(func(h *history) { h.isReusedRunSaved = true })
+		_ = a.client.Expire(a.ctx, run)
+	}
+}
+
+func (a actor) reuseRun() {
+	isSaved := a.retry(func() error {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if !a.history.isReusedRunSaved {
+			return errSimulatedFailure
+		}
+		return nil
+	}) && a.saveScript("later")
+	a.updateHistory(func(h *history) { h.isReusedBlobSaved = isSaved })
 }
 
 // newChecker returns a client that reaches every store at once, except the excluded one.
@@ -212,6 +273,9 @@ func (s *simulation) checkListings(promised history) error {
 			if err := checkRuns(runs, promised); err != nil {
 				return err
 			}
+		}
+		if promised.isReusedBlobSaved && errors.Is(checker.ReadBlob(s.ctx, reusedBlob.Hash, io.Discard), quorum.ErrNotFound) {
+			return fmt.Errorf("%w: the code of the later script is reported absent", errDataLoss)
 		}
 		if promised.isSharedBlobSaved && errors.Is(checker.ReadBlob(s.ctx, sharedBlob.Hash, io.Discard), quorum.ErrNotFound) {
 			return fmt.Errorf("%w: the shared blob is reported absent", errDataLoss)
@@ -238,11 +302,11 @@ func checkRuns(runs []*quorum.Run, promised history) error {
 		}
 	}
 	switch old := named[oldRun]; {
-	case promised.isPinned && (old.IsEmpty() || !old.IsPinned):
+	case promised.isPinned && (len(old.Records) == 0 || len(old.Streams) == 0 || old.Streams[0].Length != 2 || !old.IsPinned):
 		return fmt.Errorf("%w: a confirmed pin lost to expiry", errDataLoss)
 	case promised.isOldRunSaved && !promised.isExpiryStarted && old.IsEmpty():
 		return fmt.Errorf("%w: the old run is absent", errDataLoss)
-	case promised.isExpired && !old.IsEmpty():
+	case promised.isExpired && !promised.isCancelStarted && !old.IsEmpty():
 		return errors.New("an expired run came back")
 	}
 	return nil
@@ -297,7 +361,7 @@ func (s *simulation) checkStore(node *simulatedStore, promised history) error {
 	})
 	oldBlobErr := checker.ReadBlob(s.ctx, oldBlob.Hash, io.Discard)
 	switch {
-	case promised.isExpired && !errors.Is(oldBlobErr, quorum.ErrNotFound):
+	case promised.isExpired && !promised.isCancelStarted && !errors.Is(oldBlobErr, quorum.ErrNotFound):
 		return errors.New("the expired run's blob is still stored")
 	case promised.isPinned && oldBlobErr != nil:
 		return oldBlobErr

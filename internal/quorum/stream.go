@@ -42,16 +42,21 @@ type StreamWriter struct {
 // OpenStream returns a writer that continues a stream at start: the zero
 // Position for a new stream, or any position that was saved earlier. Appending
 // segments that the stores already hold is harmless. OpenStream does no I/O.
+// The name of an agent's stream gets its storerpc.GetOwnerPrefix.
 func (c *Client) OpenStream(run, name string, start Position) (*StreamWriter, error) {
-	key := object.Key{Run: run, Kind: object.KindStream, Name: name}
+	key := object.Key{Run: run, Kind: object.KindStream, Name: c.ownerPrefix + name}
 	if err := key.Validate(); err != nil {
 		return nil, err
 	}
+	return c.newStreamWriter(c.selectGroup(key), key, start), nil
+}
+
+func (c *Client) newStreamWriter(group *group, key object.Key, start Position) *StreamWriter {
 	return &StreamWriter{
-		client: c, group: c.selectGroup(key), end: start,
+		client: c, group: group, end: start,
 		saved: make(chan struct{}, 1), changed: make(chan struct{}),
 		window: window{key: key, isQuorum: c.isQuorum, base: start, saved: start},
-	}, nil
+	}
 }
 
 // OpenUniqueStream is OpenStream at the zero Position, for a name that determines the

@@ -35,14 +35,17 @@ func (c *Client) PutRecord(ctx context.Context, run, name string, data []byte) e
 
 // putEntry saves an object that consists of one entry.
 func (c *Client) putEntry(ctx context.Context, group *group, key object.Key, data []byte) error {
-	entry := object.Entry{Data: data, IsFinal: true}
-	if err := entry.Validate(); err != nil {
+	if err := (object.Entry{Data: data}).Validate(); err != nil {
 		return fmt.Errorf("save %s: %w", key, err)
 	}
-	encoded, _ := object.EncodeEntry(Position{}, entry)
-	return c.putObject(ctx, group, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+	return c.putObject(ctx, group, key, c.newEntryWriter(data))
+}
+
+func (c *Client) newEntryWriter(data []byte) writeFunc {
+	encoded, _ := object.EncodeEntry(Position{}, object.Entry{Data: data, IsFinal: true})
+	return func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 		return c.callMember(ctx, member, newAppendRequest(key, Position{}, encoded))
-	})
+	}
 }
 
 func newAppendRequest(key object.Key, from Position, entries ...[]byte) *storerpc.Request {

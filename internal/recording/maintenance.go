@@ -80,7 +80,9 @@ func (m *Maintainer) runPass(ctx context.Context, now time.Time) error {
 	failures, unpublished := make([]error, len(runs)), make([][]Summary, len(runs))
 	_ = forEach(ctx, len(runs), func(ctx context.Context, index int) error {
 		run := runs[index]
-		if len(run.Streams) == 0 {
+		if run.HasInterruptedExpiry() {
+			failures[index] = m.catalog.client.CancelExpiry(ctx, run.Name)
+		} else if len(run.Streams) == 0 {
 			failures[index] = m.expireAlias(ctx, run, inputs)
 		} else {
 			unpublished[index], failures[index] = m.maintainRun(ctx, run, inputs[run.Name] == previousInputs[run.Name], now)

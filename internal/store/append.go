@@ -21,9 +21,9 @@ type appendOperation struct {
 	key       object.Key
 	from, end object.Position
 	entries   []byte
-	// sourceSize is the size of the whole object on the peer that it is pulled from, or 0.
-	sourceSize uint64
-	isReplayed bool // from the journal, and so exempt from the space reserve
+	// sourceLength is the number of entries on the peer that the object is pulled from, or 0.
+	sourceLength uint64
+	isReplayed   bool // from the journal, and so exempt from the space reserve
 }
 
 // parseAppend checks the hash chain, and the shape that the key's kind requires.
@@ -61,7 +61,11 @@ func checkEntry(key object.Key, entry object.Entry, end object.Position) error {
 		_, err := object.DecodeHashes(entry.Data)
 		return err
 	case key.Kind == object.KindTombstone:
-		return object.Removals{}.AddTombstone(key.Run, entry.Data)
+		if expected := object.GetTombstoneKey(entry.Data); key != expected {
+			return fmt.Errorf("its data has the hash %s", expected.Name)
+		}
+		_, err := object.DecodeRemovals(entry.Data)
+		return err
 	}
 	return nil
 }
@@ -130,7 +134,7 @@ func (e *engine) lockFile(operation appendOperation) (*objectFile, error) {
 		case file != nil && file.isDamaged:
 			err = storerpc.CodeDamaged.Errorf("%s awaits repair", key)
 		case file != nil:
-		case e.removals.Covers(object.Info{Key: key, Position: object.Position{Size: operation.sourceSize}}):
+		case e.isRemovedLocked(key.Kind, key.GetFingerprint(), operation.sourceLength):
 			err = storerpc.CodeRemoved.Errorf("%s has a tombstone", key)
 		case operation.from.Size > 0 || len(operation.entries) == 0:
 			err = storerpc.CodeBehind.Errorf("%s is empty here", key)
@@ -173,12 +177,15 @@ func (e *engine) writeEntries(file *objectFile, operation appendOperation) ([]by
 			return nil, errors.Join(err, e.resetFile(file))
 		}
 	}
-	// Buffering pays only if other appends would wait for this one's file.
-	mayBuffer := operation.isReplayed || e.journal.isSharedWithOtherFile(file)
+	data, offset := added, file.dataOffset+int64(file.written.Size)
 	if file.written.Size == 0 {
-		err = file.appendBytes(e.disk, append(encodeHeader(file.key, object.Position{}), added...), 0, mayBuffer)
+		data, offset = append(encodeHeader(file.key, object.Position{}), added...), 0
+	}
+	if operation.isReplayed {
+		file.bufferBytes(data, offset)
 	} else {
-		err = file.appendBytes(e.disk, added, file.dataOffset+int64(file.written.Size), mayBuffer)
+		// Buffering pays only if other appends would wait for this one's file.
+		err = file.appendBytes(e.disk, data, offset, e.journal.isSharedWithOtherFile(file))
 	}
 	if e.checkWriteError(err) != nil {
 		// A partial write is harmless, since a retry overwrites it, but contentHash is ahead.

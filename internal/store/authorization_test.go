@@ -38,7 +38,10 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 	cluster := storetest.Start(t)
 	record := object.Key{Run: "run", Kind: object.KindRecord, Name: "name"}
 	appendKind := func(run string, kind object.Kind) *storerpc.Request {
-		return newAppendRequest(object.Key{Run: run, Kind: kind, Name: "name"}, nil)
+		return newAppendRequest(object.Key{Run: run, Kind: kind, Name: storerpc.GetOwnerPrefix("caller") + "name"}, nil)
+	}
+	appendAsOther := func(kind object.Kind) *storerpc.Request {
+		return newAppendRequest(object.Key{Run: "run", Kind: kind, Name: storerpc.GetOwnerPrefix("caller2") + "name"}, nil)
 	}
 	readers := []pki.Role{pki.RoleReader, pki.RoleWorker, pki.RoleStore, pki.RoleAdmin}
 	for _, role := range append(readers, pki.RoleAgent) {
@@ -47,15 +50,19 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 			request *storerpc.Request
 			allowed []pki.Role
 		}{
-			{appendKind("run", object.KindStream), []pki.Role{pki.RoleAgent, pki.RoleAdmin}},
+			{appendKind("run", object.KindStream), []pki.Role{pki.RoleAgent, pki.RoleStore, pki.RoleAdmin}},
+			{appendKind("run", object.KindLink), []pki.Role{pki.RoleAgent, pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
+			{appendAsOther(object.KindStream), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
+			{appendAsOther(object.KindLink), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindRecord), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindPin), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindExpiry), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
-			{appendKind("run", object.KindTombstone), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
+			{appendKind("", object.KindTombstone), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("", object.KindRevocation), []pki.Role{pki.RoleAdmin}},
 			{&storerpc.Request{Method: storerpc.MethodRead, Key: record}, readers},
 			{&storerpc.Request{Method: storerpc.MethodReadMetadata, Key: record}, readers},
 			{&storerpc.Request{Method: storerpc.MethodList}, readers},
+			{&storerpc.Request{Method: storerpc.MethodFindRemoved}, readers},
 			{&storerpc.Request{Method: storerpc.MethodListChanges}, []pki.Role{pki.RoleStore}},
 		} {
 			response, err := storerpc.Call(t.Context(), connection, test.request)
@@ -138,12 +145,13 @@ func TestInvalidAppendsAreRefused(t *testing.T) {
 	damaged.Payload[0][object.EntryHeaderSize] ^= 1
 	unchained.Payload = append(unchained.Payload, unchained.Payload[0])
 	for name, request := range map[string]*storerpc.Request{
-		"wrong checksum":  damaged,
-		"broken chain":    unchained,
-		"no run":          newAppendRequest(object.Key{Kind: object.KindRecord, Name: "name"}, nil),
-		"wrong blob hash": newAppendRequest(object.GetBlobKey(object.Hash{1}), []byte("data")),
-		"partial hash":    newAppendRequest(object.Key{Run: "run", Kind: object.KindLink, Name: "name"}, []byte("data")),
-		"bad tombstone":   newAppendRequest(object.Key{Run: "run", Kind: object.KindTombstone, Name: "name"}, []byte("data")),
+		"wrong checksum":   damaged,
+		"broken chain":     unchained,
+		"no run":           newAppendRequest(object.Key{Kind: object.KindRecord, Name: "name"}, nil),
+		"wrong blob hash":  newAppendRequest(object.GetBlobKey(object.Hash{1}), []byte("data")),
+		"partial hash":     newAppendRequest(object.Key{Run: "run", Kind: object.KindLink, Name: "name"}, []byte("data")),
+		"bad tombstone":    newAppendRequest(object.GetTombstoneKey([]byte("data")), []byte("data")),
+		"tombstone's name": newAppendRequest(object.GetTombstoneKey([]byte("data")), nil),
 	} {
 		if _, err := storerpc.Call(t.Context(), connection, request); !errors.Is(err, storerpc.CodeInvalid) {
 			t.Errorf("%s: error is %v, expected %v", name, err, storerpc.CodeInvalid)

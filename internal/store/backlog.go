@@ -138,6 +138,9 @@ func (b *backlog) dropSatisfied(items []*backlogItem, isLacking func(object.Info
 	for _, item := range items {
 		required := item.Info
 		required.Size = item.requiredSize
+		if item.isAbandoned && item.Kind == object.KindTombstone && item.requiredSize > 0 {
+			b.isListed = false // it was merged into a later one, which catch-up needs instead
+		}
 		if item.isAbandoned || !isLacking(item.Info) {
 			delete(b.items, item.Key)
 		} else if !isLacking(required) {

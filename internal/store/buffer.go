@@ -31,11 +31,22 @@ func (f *bufferedFile) appendBytes(disk Disk, data []byte, offset int64, mayBuff
 			return disk.WriteAt(f.path, data, offset)
 		}
 	}
+	f.bufferLocked(data, offset)
+	return nil
+}
+
+// bufferBytes is appendBytes without any limit on the buffer, and so needs no space on the disk.
+func (f *bufferedFile) bufferBytes(data []byte, offset int64) {
+	f.bufferMutex.Lock()
+	defer f.bufferMutex.Unlock()
+	f.bufferLocked(data, offset)
+}
+
+func (f *bufferedFile) bufferLocked(data []byte, offset int64) {
 	if len(f.buffer) == 0 {
 		f.bufferOffset = offset
 	}
 	f.buffer = append(f.buffer, data...)
-	return nil
 }
 
 // flushBuffer writes the buffer to the file and frees it. After an error the buffer is unchanged.

@@ -32,25 +32,26 @@ type engine struct {
 	view        atomic.Pointer[storerpc.View]
 	revocations atomic.Pointer[map[string]bool]
 
-	mutex sync.Mutex
-	runs  map[string]map[object.Key]*objectFile // blobs and revocations are in run ""
-	// liveCounts has the number of objects other than tombstones in each run that has any.
-	liveCounts map[string]int
+	mutex              sync.Mutex
+	runs               map[string]map[object.Key]*objectFile // blobs, revocations and tombstones are in run ""
+	filesByFingerprint map[object.Fingerprint]*objectFile
 	// changes holds objects in the order of their latest change, with stale elements.
-	changes        []change
-	changeSequence uint64
-	objectCount    int
-	storedBytes    uint64
-	removals       object.Removals
-	blobReferences map[object.Hash]int
-	missingBlobs   map[object.Hash]struct{} // referenced and not stored
-	dirty          map[*objectFile]struct{} // durable only through the journal
-	incomplete     map[*objectFile]struct{} // awaiting a final entry
-	suspects       map[*objectFile]struct{} // to be scrubbed next
-	damagedCount   int
-	needsSweep     bool // a blob may have no reference
-	pulling        map[object.Key]chan struct{}
-	scrubWakeup    signal
+	changes             []change
+	changeSequence      uint64
+	objectCount         int
+	storedBytes         uint64
+	removals            object.Removals
+	unappliedTombstones map[*objectFile]struct{}  // durable, and not yet in removals
+	smallTombstones     map[*objectFile]time.Time // since when each is durable
+	blobReferences      map[object.Hash]int
+	missingBlobs        map[object.Hash]struct{} // referenced and not stored
+	dirty               map[*objectFile]struct{} // durable only through the journal
+	incomplete          map[*objectFile]struct{} // awaiting a final entry
+	suspects            map[*objectFile]struct{} // to be scrubbed next
+	damagedCount        int
+	needsSweep          bool // a blob may have no reference
+	pulling             map[object.Key]chan struct{}
+	scrubWakeup         signal
 }
 
 type change struct {
@@ -97,18 +98,20 @@ func (g *taskGroup) closeAndWait() {
 
 func newEngine(store *Store) *engine {
 	e := &engine{
-		Store:          store,
-		runs:           map[string]map[object.Key]*objectFile{},
-		liveCounts:     map[string]int{},
-		removals:       object.Removals{},
-		blobReferences: map[object.Hash]int{},
-		missingBlobs:   map[object.Hash]struct{}{},
-		dirty:          map[*objectFile]struct{}{},
-		incomplete:     map[*objectFile]struct{}{},
-		suspects:       map[*objectFile]struct{}{},
-		pulling:        map[object.Key]chan struct{}{},
-		needsSweep:     true,
-		scrubWakeup:    newSignal(),
+		Store:               store,
+		runs:                map[string]map[object.Key]*objectFile{},
+		filesByFingerprint:  map[object.Fingerprint]*objectFile{},
+		unappliedTombstones: map[*objectFile]struct{}{},
+		smallTombstones:     map[*objectFile]time.Time{},
+		removals:            object.Removals{},
+		blobReferences:      map[object.Hash]int{},
+		missingBlobs:        map[object.Hash]struct{}{},
+		dirty:               map[*objectFile]struct{}{},
+		incomplete:          map[*objectFile]struct{}{},
+		suspects:            map[*objectFile]struct{}{},
+		pulling:             map[object.Key]chan struct{}{},
+		needsSweep:          true,
+		scrubWakeup:         newSignal(),
 	}
 	e.view.Store(&storerpc.View{Own: rand.Uint64() | 1})
 	e.revocations.Store(&map[string]bool{})
@@ -149,9 +152,7 @@ func (e *engine) addFileLocked(file *objectFile) {
 	}
 	e.runs[file.key.Run][file.key] = file
 	e.incomplete[file] = struct{}{}
-	if file.key.Kind != object.KindTombstone {
-		e.liveCounts[file.key.Run]++
-	}
+	e.filesByFingerprint[file.fingerprint] = file
 }
 
 func (e *engine) dropFileLocked(file *objectFile) {
@@ -159,11 +160,7 @@ func (e *engine) dropFileLocked(file *objectFile) {
 	if delete(e.runs[run], file.key); len(e.runs[run]) == 0 {
 		delete(e.runs, run)
 	}
-	if file.key.Kind != object.KindTombstone {
-		if e.liveCounts[run]--; e.liveCounts[run] == 0 {
-			delete(e.liveCounts, run)
-		}
-	}
+	delete(e.filesByFingerprint, file.fingerprint)
 }
 
 // publishPosition makes a durable position visible to readers and peers.
@@ -185,6 +182,11 @@ func (e *engine) publishPositionLocked(file *objectFile, position object.Positio
 	if file.durable.Size == 0 {
 		e.objectCount++
 		delete(e.incomplete, file)
+		if file.key.Kind == object.KindTombstone {
+			if e.unappliedTombstones[file] = struct{}{}; position.Size < maxSmallTombstoneSize {
+				e.smallTombstones[file] = time.Now()
+			}
+		}
 		if hash, isBlob := getBlobHash(file.key); isBlob {
 			delete(e.missingBlobs, hash)
 			e.needsSweep = e.needsSweep || e.blobReferences[hash] == 0

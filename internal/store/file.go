@@ -28,8 +28,9 @@ const (
 // objectFile is one object and its file.
 type objectFile struct {
 	bufferedFile
-	key        object.Key
-	dataOffset int64
+	key         object.Key
+	fingerprint object.Fingerprint
+	dataOffset  int64
 
 	// mutex serializes writes and protects the next fields. It is taken before
 	// engine.mutex, and is never held during a sync.
@@ -54,7 +55,7 @@ func newObjectFile(key object.Key) *objectFile {
 	encodedKey := encodeKey(key)
 	digest := sha256.Sum256(encodedKey)
 	name := hex.EncodeToString(digest[:20])
-	file := &objectFile{key: key, dataOffset: int64(slotOffset + slotSize + len(encodedKey))}
+	file := &objectFile{key: key, fingerprint: key.GetFingerprint(), dataOffset: int64(slotOffset + slotSize + len(encodedKey))}
 	file.path = "objects-" + name[:1] + "/" + name
 	return file
 }

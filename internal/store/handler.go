@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -17,20 +19,24 @@ import (
 var writableKinds = map[pki.Role][]object.Kind{
 	pki.RoleAgent:  {object.KindStream, object.KindBlob, object.KindLink},
 	pki.RoleReader: {object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin},
-	pki.RoleStore: {object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin,
+	pki.RoleStore: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin,
 		object.KindExpiry, object.KindTombstone},
 	pki.RoleAdmin: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink,
 		object.KindPin, object.KindExpiry, object.KindRevocation, object.KindTombstone},
 	pki.RoleWorker: {},
 }
 
-func isAuthorized(role pki.Role, request *storerpc.Request, hasEntries bool) bool {
+func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bool) bool {
+	role := caller.Role
 	kinds, isKnown := writableKinds[role]
 	mayRead := isKnown && role != pki.RoleAgent
 	switch request.Method {
 	case storerpc.MethodGetStatus, storerpc.MethodFindRevocation:
 		return isKnown
 	case storerpc.MethodAppend:
+		if key := request.Key; role == pki.RoleAgent && key.Kind != object.KindBlob && !strings.HasPrefix(key.Name, storerpc.GetOwnerPrefix(caller.Name)) {
+			return false
+		}
 		// An append without entries only asks for a confirmation, as a repair does.
 		return slices.Contains(kinds, request.Key.Kind) || (mayRead && !hasEntries)
 	case storerpc.MethodListChanges:
@@ -58,7 +64,7 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	switch {
 	case e.isRevoked(caller.Serial):
 		finish(&storerpc.Response{}, storerpc.CodeDenied.Errorf("certificate %s of %q is revoked", caller.Serial, caller.Name))
-	case !isAuthorized(caller.Role, request, len(entries) > 0):
+	case !isAuthorized(caller, request, len(entries) > 0):
 		finish(&storerpc.Response{}, storerpc.CodeDenied.Errorf("role %q of %q does not allow this operation", caller.Role, caller.Name))
 	case request.Method == storerpc.MethodAppend:
 		e.handleAppend(request, entries, finish)
@@ -89,6 +95,9 @@ func (e *engine) handleAppend(request *storerpc.Request, entries []byte, finish 
 		return
 	}
 	e.appendEntries(operation, func(size uint64, err error) {
+		if errors.Is(err, storerpc.CodeRemoved) && operation.key.Kind == object.KindTombstone {
+			err = nil // it is part of a larger one
+		}
 		var missing []object.Hash
 		if err == nil && operation.key.Kind == object.KindLink {
 			link, _, _, _ := object.DecodeEntry(entries) // empty in a request for a confirmation
@@ -115,9 +124,15 @@ func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Respo
 			return nil
 		}
 		return newAbsenceError(request.Key, response)
-	case storerpc.MethodList:
+	case storerpc.MethodList, storerpc.MethodFindRemoved:
+		if err := cmp.Or(e.recoveryErr, e.applyPendingTombstones()); err != nil {
+			return err
+		}
+		if request.Method == storerpc.MethodFindRemoved {
+			return e.findRemoved(request, response)
+		}
 		e.listObjects(request, response)
-		return e.recoveryErr
+		return nil
 	case storerpc.MethodListChanges:
 		if !slices.Contains(response.View.Peers[:], request.Incarnation) {
 			for _, peer := range e.peers {

@@ -204,13 +204,15 @@ func (j *journal) writeCheckpoint() error {
 }
 
 // replayRecords writes the records of all journal files to their objects again.
-func (j *journal) replayRecords() error {
+// It returns the contents of those files by path.
+func (j *journal) replayRecords() (map[string][]byte, error) {
 	e := j.engine
 	j.current = &journalFile{}
 	names, err := e.disk.ListDirectory(journalDirectory)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	replayed := map[string][]byte{}
 	for _, name := range names {
 		number, err := strconv.ParseUint(name, 10, 64)
 		if err != nil {
@@ -224,12 +226,14 @@ func (j *journal) replayRecords() error {
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			e.logger.Error("journal file is unreadable; peers must supply its records", "error", err)
+		} else if size > 0 {
+			replayed[getJournalPath(number)] = contents
 		}
 		for _, operation := range decodeJournal(contents) {
 			if err := e.replayOperation(operation); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return replayed, nil
 }

@@ -155,7 +155,7 @@ func (e *engine) isLacking(info object.Info) bool {
 	defer e.mutex.Unlock()
 	file, end := e.findFileLocked(info.Key)
 	if file == nil {
-		return !e.removals.Covers(info)
+		return !e.isRemovedLocked(info.Kind, info.GetFingerprint(), info.Length)
 	}
 	return !end.IsFinal && end.Size < info.Size
 }
@@ -268,7 +268,7 @@ func (p *peer) pullObject(item *backlogItem) error {
 			operation, err = parseAppend(item.Key, from, response.Payload)
 		}
 		if err == nil {
-			operation.sourceSize = response.Size
+			operation.sourceLength = item.Length
 			err = e.appendAndWait(operation)
 		}
 		if errors.Is(err, storerpc.CodeConflict) || errors.Is(err, storerpc.CodeInvalid) || errors.Is(err, storerpc.CodeRemoved) {

@@ -68,7 +68,7 @@ func (e *engine) resolveGeneration(key object.Key) (*objectFile, object.Position
 	defer e.mutex.Unlock()
 	for ; ; key.Generation++ {
 		file, end := e.findFileLocked(key)
-		if _, isRemoved := e.removals[key]; file != nil || !isRemoved {
+		if file != nil || key.Run == "" || !e.isRemovedLocked(key.Kind, key.GetFingerprint(), 0) {
 			return file, end
 		}
 	}
@@ -79,8 +79,7 @@ func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Respo
 	runs := []string{request.Run}
 	if request.Run == "" {
 		e.mutex.Lock()
-		runs = slices.Collect(maps.Keys(e.liveCounts))
-		response.Size = uint64(len(e.runs) - len(runs))
+		runs = slices.Collect(maps.Keys(e.runs))
 		e.mutex.Unlock()
 		runs = slices.DeleteFunc(runs, func(run string) bool { return run == "" || run < request.Key.Run })
 		slices.Sort(runs)
@@ -100,7 +99,7 @@ func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Respo
 }
 
 // listRun lists objects until their size reaches sizeLimit. The result is stale
-// if one was removed meanwhile, because its tombstone is then missing.
+// if one was removed meanwhile, because it may then show a part of a removed run.
 func (e *engine) listRun(run string, request *storerpc.Request, sizeLimit int) (objects []storerpc.Listed, size int, isStale bool) {
 	const fixedSize = 80
 	type snapshot struct {
@@ -110,7 +109,7 @@ func (e *engine) listRun(run string, request *storerpc.Request, sizeLimit int) (
 	e.mutex.Lock()
 	snapshots := make([]snapshot, 0, len(e.runs[run]))
 	for key, file := range e.runs[run] {
-		if file.durable.Size > 0 && key.Compare(request.Key) > 0 {
+		if file.durable.Size > 0 && key.Compare(request.Key) > 0 && !e.isRemovedLocked(key.Kind, file.fingerprint, file.durable.Length) {
 			snapshots = append(snapshots, snapshot{file, file.durable})
 		}
 	}

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"path/filepath"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,15 +40,46 @@ func (e *engine) recoverState() error {
 			})
 		}
 	}
-	err := errors.Join(listErr, loads.Wait(), e.journal.replayRecords())
-	if err == nil {
+	loadErr := loads.Wait()
+	journalFiles, err := e.journal.replayRecords()
+	if err = errors.Join(listErr, loadErr, err); err == nil {
 		err = e.syncPath(".")
 	}
 	if err == nil {
 		err = e.journal.writeCheckpoint()
+		if e.ctx.Err() == nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+			e.logger.Error("disk is full; keeping the journal's records in memory", "error", err)
+			err = e.publishWithoutCheckpoint(journalFiles)
+		}
 	}
 	e.applyAllContent()
 	return err
+}
+
+// publishWithoutCheckpoint makes the recovered state durable where it is, in the tails of the object
+// files and in the journal, which takes no space. It writes the journal again as recoverTail does a tail.
+func (e *engine) publishWithoutCheckpoint(journalFiles map[string][]byte) error {
+	paths := []string{journalDirectory}
+	for path, contents := range journalFiles {
+		if err := e.disk.WriteAt(path, contents, 0); err != nil {
+			return err
+		}
+		paths = append(paths, path)
+	}
+	for file := range e.dirty { // nothing else runs yet
+		paths = append(paths, file.path, filepath.Dir(file.path))
+	}
+	slices.Sort(paths)
+	for _, path := range slices.Compact(paths) {
+		if err := e.syncPath(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for file := range e.dirty {
+		file.journaledSize = file.written.Size
+		e.publishPosition(file, file.written)
+	}
+	return nil
 }
 
 // loadFile adds one object. A file that cannot be identified is left in place:

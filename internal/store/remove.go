@@ -35,26 +35,7 @@ func (e *engine) applyContent(file *objectFile) error {
 	if file.key.Kind == object.KindLink {
 		return e.changeReferences(file, data, +1)
 	}
-	removals := object.Removals{}
-	if err := removals.AddTombstone(file.key.Run, data); err != nil {
-		return err
-	}
-	var named []*objectFile
-	e.mutex.Lock()
-	for key, size := range removals {
-		e.removals[key] = max(e.removals[key], size)
-		if target := e.runs[key.Run][key]; target != nil {
-			named = append(named, target)
-		}
-	}
-	file.isApplied = true
-	e.mutex.Unlock()
-	for _, target := range named {
-		e.removeFile(target, func() bool {
-			return target.key.Kind != object.KindStream || target.written.Size <= removals[target.key]
-		})
-	}
-	return nil
+	return e.applyTombstone(file, data)
 }
 
 // readData returns the data of a single-entry object, and schedules its repair if it is unreadable.
@@ -140,6 +121,8 @@ func (e *engine) removeFile(file *objectFile, isRemovable func() bool) {
 	file.isRemoved, file.durable, file.changeSequence = true, object.Position{}, 0
 	delete(e.incomplete, file)
 	delete(e.suspects, file)
+	delete(e.unappliedTombstones, file)
+	delete(e.smallTombstones, file)
 	e.mutex.Unlock()
 
 	// The object stays in e.runs until its file is gone, so that no new file takes the same path.

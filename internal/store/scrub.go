@@ -19,6 +19,8 @@ const (
 	scrubFileCost = 16 << 10
 )
 
+var errNoReplacement = errors.New("no peer supplied a replacement")
+
 // markSuspect schedules a scrub of one object ahead of all others.
 func (e *engine) markSuspect(file *objectFile) {
 	e.mutex.Lock()
@@ -48,7 +50,9 @@ func (e *engine) runRepair() {
 		for _, file := range suspects {
 			err := e.scrubFile(file, e.repairEntries, func(int) {})
 			if err != nil && !errors.Is(err, storerpc.CodeRemoved) {
-				isDone = false
+				if isDone = false; file.key.Kind == object.KindTombstone && errors.Is(err, errNoReplacement) {
+					e.discardLostTombstone(file)
+				}
 				continue
 			}
 			e.mutex.Lock()
@@ -158,7 +162,7 @@ func (e *engine) repairEntries(file *objectFile, at object.Position, header []by
 	case file.isRemoved:
 		err = storerpc.CodeRemoved.Errorf("%s was removed", file.key)
 	case replacement == nil:
-		err = fmt.Errorf("no peer supplied %s at offset %d", file.key, at.Size)
+		err = fmt.Errorf("%s at offset %d: %w", file.key, at.Size, errNoReplacement)
 	default:
 		if err = file.flushBuffer(e.disk); err == nil {
 			err = e.disk.WriteAt(file.path, replacement, offset)

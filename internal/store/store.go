@@ -82,8 +82,10 @@ type Options struct {
 	ScrubBytesPerSecond int
 	// DirectSyncSize is the size from which an append bypasses the journal. The default is 128 KiB.
 	DirectSyncSize int
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// TombstoneMergeCount is the number of small tombstones that are merged into one. The default is 256.
+	TombstoneMergeCount int
+	Logger              *slog.Logger
+	Registerer          prometheus.Registerer
 
 	// Disk and Dialer replace Directory and TLS connections, for tests.
 	Disk   Disk
@@ -114,6 +116,7 @@ func Open(options Options) (*Store, error) {
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, 24*time.Hour)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 32<<20)
 	options.DirectSyncSize = min(cmp.Or(options.DirectSyncSize, 128<<10), maxJournalRecordSize/2)
+	options.TombstoneMergeCount = max(cmp.Or(options.TombstoneMergeCount, 256), 2)
 	if options.Dialer == nil {
 		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) bool {
 			return s.engine.Load().isRevoked(peer.Serial)
@@ -213,6 +216,9 @@ func (e *engine) runTasks(ctx context.Context) {
 				e.logger.Error("keeping the previous revocations", "error", err)
 			}
 			e.sweepFiles()
+			if err := e.mergeTombstones(); err != nil && e.ctx.Err() == nil {
+				e.logger.Warn("cannot merge tombstones", "error", err)
+			}
 			return true
 		})
 	})

@@ -106,7 +106,7 @@ var fuzzStream = object.Key{Run: "run", Kind: object.KindStream, Name: "stream"}
 func FuzzHandleRequest(f *testing.F) {
 	saved := newAppendRequest(fuzzStream, []byte("saved"))
 	f.Add(bytes.Join(saved.Encode(), nil))
-	for method := range storerpc.MethodGetStatus + 1 {
+	for method := range storerpc.MethodFindRemoved + 1 {
 		f.Add(bytes.Join((&storerpc.Request{Method: method, Key: fuzzStream, Prefixes: []string{""}}).Encode(), nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {

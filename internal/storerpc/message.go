@@ -31,8 +31,7 @@ const (
 	// MethodReadMetadata is MethodRead with the data of each entry replaced by its size and hash.
 	MethodReadMetadata
 	// MethodList returns the objects of Run, or of all runs, that follow Key. It
-	// includes the data of tombstones, and of records that match Prefixes. A listing
-	// of all runs omits those that have only tombstones, and counts them in Size.
+	// includes the data of records that match Prefixes.
 	MethodList
 	// MethodListChanges returns the objects that changed after Cursor, but
 	// only if the response's View names the caller's Incarnation.
@@ -41,9 +40,15 @@ const (
 	MethodGetStatus
 	// MethodFindRevocation succeeds if the certificate with the serial Key.Name is revoked.
 	MethodFindRevocation
+	// MethodFindRemoved returns those of the removals in Payload that the store's tombstones cover.
+	MethodFindRemoved
 )
 
 const maxPrefixCount = 64
+
+// GetOwnerPrefix returns how the names of an agent's streams and links must start, so that it
+// cannot append to those of another. Names of certificates have no spaces.
+func GetOwnerPrefix(agentName string) string { return agentName + " " }
 
 // Request is a message to a store.
 type Request struct {
@@ -198,5 +203,5 @@ func DecodeResponse(encoded []byte) (*Response, error) {
 // NeedsData reports whether a listing with the given Prefixes includes the data of key.
 func NeedsData(key object.Key, prefixes []string) bool {
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(key.Name, prefix) }
-	return key.Kind == object.KindTombstone || (key.Kind == object.KindRecord && slices.ContainsFunc(prefixes, hasPrefix))
+	return key.Kind == object.KindRecord && slices.ContainsFunc(prefixes, hasPrefix)
 }

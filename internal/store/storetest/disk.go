@@ -178,6 +178,7 @@ func (d *MemoryDisk) Clone() *MemoryDisk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	clone, copies := NewMemoryDisk(), map[*memoryFile]*memoryFile{}
+	clone.isFull = d.isFull
 	cloneEntries := func(target, source map[string]*memoryFile) {
 		for name, file := range source {
 			if copies[file] == nil {

@@ -1,0 +1,132 @@
+package quorum
+
+// An expiry that has saved its intent may be dead, or only paused before its tombstone, and
+// no one can tell which. But the tombstone names exact keys, none with a generation above
+// the one in the intent's name. A copy of the run in a later generation is therefore out
+// of its reach, and every later expiry sees the pin.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/object"
+	"reprise/internal/storerpc"
+)
+
+// HasInterruptedExpiry reports whether the run has a pin that cannot be confirmed before CancelExpiry.
+func (r *Run) HasInterruptedExpiry() bool {
+	return r.IsPinned && slices.ContainsFunc(r.objects, func(listed Object) bool { return listed.Kind == object.KindExpiry })
+}
+
+// CancelExpiry makes a run with HasInterruptedExpiry safe from that expiry, and withdraws its
+// intent. The run's streams and records then exist twice. An interrupted call can be repeated.
+func (c *Client) CancelExpiry(ctx context.Context, name string) error {
+	run, err := c.getVerifiedRun(ctx, name)
+	if err != nil || !run.HasInterruptedExpiry() {
+		return err
+	}
+	intents := run.selectObjects(object.KindExpiry)
+	var lastGeneration uint64
+	var owner string // of the new links, which none of these intents can have seen
+	for _, intent := range intents {
+		text, _, _ := strings.Cut(intent.Name, "-")
+		generation, _ := strconv.ParseUint(text, 10, 64)
+		lastGeneration, owner = max(lastGeneration, generation), owner+intent.Name
+	}
+	// If the tombstone arrives meanwhile, what remains has its code, and the summaries that show its loss.
+	for _, kind := range []object.Kind{object.KindLink, object.KindRecord, object.KindStream} {
+		if run, err = c.getVerifiedRun(ctx, name); err != nil {
+			return err
+		}
+		copies, ctx := errgroup.WithContext(ctx)
+		copies.SetLimit(uploadConcurrency)
+		for _, original := range run.selectObjects(kind) {
+			if kind == object.KindLink {
+				copies.Go(func() error { return c.copyLink(ctx, original, owner) })
+			} else if original.Generation <= lastGeneration {
+				copies.Go(func() error { return c.copyPastGeneration(ctx, original, lastGeneration) })
+			}
+		}
+		if err := copies.Wait(); err != nil {
+			return fmt.Errorf("cancel the expiry of run %q: %w", name, err)
+		}
+	}
+	return c.RemoveObjects(ctx, intents)
+}
+
+// copyPastGeneration fills the generations of an object up to one after lastGeneration. It skips
+// none, because a read takes the first that has no tombstone.
+func (c *Client) copyPastGeneration(ctx context.Context, original Object, lastGeneration uint64) error {
+	copyObject := c.copyRecord
+	if original.Kind == object.KindStream {
+		copyObject = c.copyStream
+	}
+	for target := original.Key; ; {
+		target.Generation++
+		err := copyObject(ctx, original, target)
+		_, isSourceError := errors.AsType[sourceError](err)
+		if isSkipped := errors.Is(err, ErrRemoved) && !isSourceError; !isSkipped && (err != nil || target.Generation > lastGeneration) {
+			return err
+		}
+	}
+}
+
+func (c *Client) copyRecord(ctx context.Context, original Object, target object.Key) error {
+	data, err := c.readData(ctx, original.Key)
+	if err != nil {
+		return sourceError{err}
+	}
+	return c.writeToQuorum(ctx, original.group, target, c.newEntryWriter(data))
+}
+
+// copyLink links the blobs of original again, for owner.
+func (c *Client) copyLink(ctx context.Context, original Object, owner string) error {
+	data, err := c.readData(ctx, original.Key)
+	if err != nil {
+		return err
+	}
+	hashes, _ := object.DecodeHashes(data) // the stores have checked it
+	var blobs []Blob
+	for _, hash := range hashes {
+		_, err := c.fetchBatch(ctx, &storerpc.Request{Method: storerpc.MethodReadMetadata, Key: object.GetBlobKey(hash)})
+		if errors.Is(err, ErrNotFound) { // the link's writer died before the upload
+			continue
+		}
+		blobs = append(blobs, Blob{Hash: hash, Open: func() (io.ReadCloser, error) {
+			var content bytes.Buffer
+			return io.NopCloser(&content), c.ReadBlob(ctx, hash, &content)
+		}})
+	}
+	return c.SaveBlobs(ctx, original.Run, owner, blobs)
+}
+
+func (c *Client) copyStream(ctx context.Context, original Object, target object.Key) error {
+	const maxUnsavedBytes = 4 << 20
+	writer := c.newStreamWriter(original.group, target, Position{})
+	writer.window.isRemovalFinal = true
+	defer writer.Close()
+	waitUntilSaved := func(length uint64) error {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		return writer.WaitUntilSaved(ctx, length)
+	}
+	var writeErr error
+	err := c.ReadStream(ctx, original.GetRange(), func(segment Segment, end Position) error {
+		if _, writeErr = writer.Append(segment); writeErr == nil && (writer.GetUnsavedBytes() > maxUnsavedBytes || end.Length == original.Length) {
+			writeErr = waitUntilSaved(end.Length)
+		}
+		return writeErr
+	})
+	if err != nil && writeErr == nil {
+		return sourceError{err}
+	}
+	return err
+}
