@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"runtime"
@@ -74,6 +75,9 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 			opened, err := catalog.OpenRecording(ctx, id.String())
 			if err != nil {
 				return nil, nil, err
+			}
+			if opened.ID != id {
+				return nil, nil, errors.Join(fmt.Errorf("the stores have a run named %s, but no recording with that ID", id), opened.Close())
 			}
 			return opened, opened.Close, nil
 		},

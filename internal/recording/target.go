@@ -59,6 +59,12 @@ func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error
 	if c.client == nil {
 		return nil, fmt.Errorf("%w is named %q: %w", ErrNotFound, name, c.options.ClientError)
 	}
+	// Any host that records chooses run names, so none may stand in for the recording with that hash.
+	if len(name) == 2*len(Hash{}) && isIDPrefix(name) {
+		if found, err := c.findRecording(ctx, strings.ToLower(name)); found != nil {
+			return found, err
+		}
+	}
 	run, err := c.getFlushedRun(ctx, name)
 	if err != nil {
 		return nil, err

@@ -4,28 +4,42 @@ package workers
 import (
 	"bufio"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"reprise/internal/config"
 	"reprise/internal/testcluster"
 	"reprise/testbed/driver"
 	"reprise/testbed/loadgen"
 	"reprise/testbed/tracecheck"
 )
 
-const loadRun = "load"
+const (
+	loadRun         = "load"
+	loadScriptCount = 6
+)
 
+// fixture is a local cluster, and optionally a recording of the load in it.
 type fixture struct {
 	*testcluster.Cluster
+	client   driver.Client
+	recorded loadgen.Result
+	edges    string
+}
+
+// fleet is three workers, each with its own home, that reach everything through a network.
+type fleet struct {
+	*fixture
+	*network
 	t         *testing.T
-	client    driver.Client
-	workers   []*exec.Cmd
+	workers   []*os.Process
 	addresses []string
-	recorded  loadgen.Result
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -35,21 +49,49 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// startFixture starts a cluster and three workers.
 func startFixture(t *testing.T) *fixture {
 	t.Helper()
 	t.Parallel()
-	f := &fixture{Cluster: testcluster.New(t), t: t}
+	f := &fixture{Cluster: testcluster.New(t)}
 	f.client = driver.Client{Binary: f.Binary, Home: f.Home}
 	requireNoError(t, f.client.CreateCluster(t.Context()))
-	for range 3 {
-		f.startWorker()
-	}
 	return f
 }
 
-func (f *fixture) startWorker() {
-	command := f.NewCommand("worker", "--listen", "127.0.0.1:0")
+// recordLoad records scripts that share few keys, so that most hand-offs cross workers. Each ends
+// by starting another program, whose code a worker can fetch only when the load has been replayed.
+func (f *fixture) recordLoad(t *testing.T) *fixture {
+	workload := loadgen.Workload{ProcessCount: loadScriptCount, RequestCount: 4000, KeyCount: 100, PeerInterval: 20, StoreCount: 1, HasFailure: true}
+	generator, err := loadgen.Build(t.Context(), workload)
+	requireNoError(t, err)
+	defer generator.Close()
+	f.recorded, err = generator.Run(t.Context(), func(name string, script driver.Command) driver.Command {
+		script.Arguments = append([]string{"sh", "-c", `"$@"; status=$?; /bin/echo ended; exit $status`, "sh"}, script.Arguments...)
+		return f.client.NewRecordCommand(loadRun, name, script)
+	})
+	requireNoError(t, err)
+	f.edges = f.RequireSuccess("edges", loadRun, "--json")
+	return f
+}
+
+func (f *fixture) startFleet(t *testing.T) *fleet {
+	started := &fleet{fixture: f, network: newNetwork(t), t: t}
+	local := f.LoadConfig()
+	configuration := fmt.Sprintf("version = %d\ncertificate_directory = %q\n[[groups]]\nname = %q\n", config.Version, local.CertificateDirectory, local.Groups[0].Name)
+	for _, store := range local.Groups[0].Stores {
+		configuration += fmt.Sprintf("[[groups.stores]]\nname = %q\naddress = %q\n", store.Name, started.startProxy(t, store.Name, store.Address))
+	}
+	for index := range 3 {
+		started.startWorker(fmt.Sprintf("worker%d", index), configuration)
+	}
+	return started
+}
+
+func (f *fleet) startWorker(name, configuration string) {
+	home := f.t.TempDir()
+	requireNoError(f.t, os.WriteFile(filepath.Join(home, config.FileName), []byte(configuration), 0o644))
+	command := exec.Command(f.Binary, "worker", "--listen", "127.0.0.1:0")
+	command.Env = append(f.GetEnvironment(), config.HomeVariable+"="+home)
 	logs, err := command.StderrPipe()
 	requireNoError(f.t, err)
 	requireNoError(f.t, command.Start())
@@ -57,10 +99,11 @@ func (f *fixture) startWorker() {
 		_ = command.Process.Kill() // the test may have done so
 		_ = command.Wait()
 	})
+	f.addWorker(name, command.Process.Pid)
 	for lines := bufio.NewScanner(logs); lines.Scan(); {
 		var entry struct{ Address string }
 		if json.Unmarshal(lines.Bytes(), &entry) == nil && entry.Address != "" {
-			f.workers, f.addresses = append(f.workers, command), append(f.addresses, entry.Address)
+			f.workers, f.addresses = append(f.workers, command.Process), append(f.addresses, f.startProxy(f.t, name, entry.Address))
 			go func() { _, _ = io.Copy(io.Discard, logs) }()
 			return
 		}
@@ -68,51 +111,29 @@ func (f *fixture) startWorker() {
 	f.t.Fatal("the worker ended before it listened")
 }
 
-func (f *fixture) getWorkersFlag() string { return "--workers=" + strings.Join(f.addresses, ",") }
-
-// recordLoad records scripts that share few keys, so that most hand-offs cross workers.
-func (f *fixture) recordLoad() {
-	workload := loadgen.Workload{ProcessCount: 6, RequestCount: 4000, KeyCount: 100, PeerInterval: 20, StoreCount: 1, HasFailure: true}
-	generator, err := loadgen.Build(f.t.Context(), workload)
-	requireNoError(f.t, err)
-	f.t.Cleanup(generator.Close)
-	f.recorded, err = generator.Run(f.t.Context(), func(name string, script driver.Command) driver.Command {
-		return f.client.NewRecordCommand(loadRun, name, script)
-	})
-	requireNoError(f.t, err)
-	f.RequireSuccess("seal", loadRun)
+// addWorkerFlags returns arguments with the flags that use every worker.
+func (f *fleet) addWorkerFlags(arguments ...string) []string {
+	return append(slices.Clip(arguments), "--workers="+strings.Join(f.addresses, ","))
 }
 
-// replayLoad replays on the workers, and calls injectFault when the trace has begun. The trace
-// is a pipe that is not read meanwhile, so the replay cannot end before injectFault returns.
-func (f *fixture) replayLoad(injectFault func(), flags ...string) (driver.Replay, string) {
+// replayLoad replays on the workers, and returns the trace too.
+func (f *fleet) replayLoad(flags ...string) (driver.Replay, string) {
 	f.t.Helper()
 	tracePath := filepath.Join(f.t.TempDir(), "trace")
-	testcluster.RequireOutput(f.t, exec.Command("mkfifo", tracePath))
-	trace := make(chan string, 1)
-	go func() {
-		defer close(trace)
-		if file, err := os.Open(tracePath); err == nil {
-			defer file.Close()
-			reader := bufio.NewReader(file)
-			_, _ = reader.Peek(1) // an empty trace fails the check
-			injectFault()
-			content, _ := io.ReadAll(reader)
-			trace <- string(content)
-		}
-	}()
-	replay, err := f.client.Replay(f.t.Context(), loadRun, f.t.TempDir(), append(flags, f.getWorkersFlag(), "--trace", tracePath)...)
+	replay, err := f.client.Replay(f.t.Context(), loadRun, f.t.TempDir(), f.addWorkerFlags(append(flags, "--trace", tracePath)...)...)
 	requireNoError(f.t, err)
-	return replay, <-trace
+	trace, err := os.ReadFile(tracePath)
+	requireNoError(f.t, err)
+	return replay, string(trace)
 }
 
 // requireSameResult checks the first scriptCount scripts, and the trace.
-func (f *fixture) requireSameResult(replay driver.Replay, trace string, scriptCount int) tracecheck.Verdict {
+func (f *fleet) requireSameResult(replay driver.Replay, trace string, scriptCount int) tracecheck.Verdict {
 	f.t.Helper()
 	for index, script := range f.recorded.Scripts[:scriptCount] {
 		requireNoError(f.t, replay.CheckScript(loadgen.GetScriptName(index), script))
 	}
-	verdict, err := tracecheck.CheckTrace(strings.NewReader(trace), strings.NewReader(f.RequireSuccess("edges", loadRun, "--json")))
+	verdict, err := tracecheck.CheckTrace(strings.NewReader(trace), strings.NewReader(f.edges))
 	if err != nil || verdict.ViolationCount > 0 || verdict.DirectCount == 0 {
 		f.t.Fatalf("the trace check gave %+v and %v", verdict, err)
 	}

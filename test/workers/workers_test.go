@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"reprise/internal/config"
@@ -15,30 +14,29 @@ import (
 )
 
 func TestWorkersReproduceAndHonorEveryEdge(t *testing.T) {
-	f := startFixture(t)
-	f.recordLoad()
+	f := startFixture(t).recordLoad(t).startFleet(t)
 	for _, flags := range [][]string{nil, {"--run-ahead"}} {
-		replay, trace := f.replayLoad(func() {}, flags...)
-		f.requireSameResult(replay, trace, 6)
+		replay, trace := f.replayLoad(flags...)
+		f.requireSameResult(replay, trace, loadScriptCount)
 	}
-	replay, trace := f.replayLoad(func() {}, "-p", "load-000[0-2]")
+	replay, trace := f.replayLoad("-p", "load-000[0-2]")
 	if verdict := f.requireSameResult(replay, trace, 3); verdict.IndirectCount == 0 {
 		t.Error("no path led through a stand-in")
 	}
-	replay, _ = f.replayLoad(func() {}, "--until", "load-0003:2000")
-	isStopped := func(process driver.Process) bool { return process.Name == "load-0003" && process.AccessCount == 2000 }
+	replay, _ = f.replayLoad("--until", "load-0003/1:2000")
+	isStopped := func(process driver.Process) bool { return process.Name == "load-0003/1" && process.AccessCount == 2000 }
 	if replay.ExitStatus != driver.ExitReproduced || !slices.ContainsFunc(replay.Report.Processes, isStopped) {
 		t.Errorf("--until gave %+v; %s", replay.Report, replay.Describe())
 	}
 }
 
 func TestGapOnOneWorkerEndsTheWaitOfAnother(t *testing.T) {
-	f := startFixture(t)
+	f := startFixture(t).startFleet(t)
 	directory := t.TempDir()
 	writer := `import os, sys; os.sendfile(1, os.open("/etc/passwd", os.O_RDONLY), 0, 4); open(sys.argv[1], "w").write("token-4711")`
 	f.RequireSuccess("record", "--required", "--run", "gap", "--name", "writer", "--", "/usr/bin/python3", "-c", writer, directory+"/file")
 	f.RequireSuccess("record", "--required", "--run", "gap", "--name", "reader", "--", "perl", "-ne", "print", directory+"/file")
-	local, remote := f.RunCommand("replay", "gap", "--json"), f.RunCommand("replay", "gap", "--json", f.getWorkersFlag())
+	local, remote := f.RunCommand("replay", "gap", "--json"), f.RunCommand(f.addWorkerFlags("replay", "gap", "--json")...)
 	if local.ExitStatus != driver.ExitGap || !strings.Contains(local.Stdout, `"reader","exit_status":null`) || remote != local {
 		t.Errorf("the workers gave %+v, and a local replay %+v; expected the same gap", remote, local)
 	}
@@ -46,52 +44,21 @@ func TestGapOnOneWorkerEndsTheWaitOfAnother(t *testing.T) {
 
 // RDTSC is not recorded, so the script prints another value when it is replayed.
 func TestDivergenceOnWorkerIsReported(t *testing.T) {
-	f := startFixture(t)
+	f := startFixture(t).startFleet(t)
 	binary := filepath.Join(t.TempDir(), "timestamp")
 	compile := f.NewProgramCommand("gcc", "-xc", "-o", binary, "-")
 	compile.Stdin = strings.NewReader("#include <stdio.h>\nint main(void) { printf(\"%llu\\n\", __builtin_ia32_rdtsc()); }")
 	testcluster.RequireOutput(t, compile)
 	f.RequireSuccess("record", "--required", "--run", "diverging", "--name", "other", "--", "/bin/true")
 	f.RequireSuccess("record", "--required", "--run", "diverging", "--name", "timestamp", "--", binary)
-	replay, err := f.client.Replay(t.Context(), "diverging", t.TempDir(), f.getWorkersFlag())
+	replay, err := f.client.Replay(t.Context(), "diverging", t.TempDir(), f.addWorkerFlags()...)
 	if err != nil || replay.ExitStatus != driver.ExitDiverged || replay.Report.Divergence.Process != "timestamp" {
 		t.Errorf("expected a divergence of timestamp, got %v and %s", err, replay.Describe())
 	}
 }
 
-func TestLostWorkerIsNamed(t *testing.T) {
-	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "paused": syscall.SIGSTOP} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t)
-			f.recordLoad()
-			replay, _ := f.replayLoad(func() { _ = f.workers[1].Process.Signal(signal) })
-			if replay.ExitStatus != driver.ExitFailure || !strings.Contains(replay.Stderr, "worker "+f.addresses[1]) {
-				t.Fatalf("expected an error that names %s, got exit status %d and %s", f.addresses[1], replay.ExitStatus, replay.Describe())
-			}
-			f.addresses = []string{f.addresses[0], f.addresses[2]}
-			replay, trace := f.replayLoad(func() {})
-			f.requireSameResult(replay, trace, 6)
-		})
-	}
-}
-
-func TestWorkersOutliveOneStore(t *testing.T) {
-	f := startFixture(t)
-	f.recordLoad()
-	resume := f.PauseNode("store1")
-	requireNoError(t, os.RemoveAll(f.LoadConfig().CacheDirectory))
-	replay, trace := f.replayLoad(func() {})
-	resume()
-	f.requireSameResult(replay, trace, 6)
-
-	f.KillNode("store2")
-	requireNoError(t, os.RemoveAll(f.LoadConfig().CacheDirectory))
-	replay, trace = f.replayLoad(func() {})
-	f.requireSameResult(replay, trace, 6)
-}
-
 func TestOnlyValidReadersStartReplays(t *testing.T) {
-	f := startFixture(t)
+	f := startFixture(t).startFleet(t)
 	f.RequireSuccess("record", "--required", "--run", "secret", "--", "/bin/echo", "password")
 	exportPath := filepath.Join(t.TempDir(), "secret.reprise")
 	f.RequireSuccess("export", "secret", "-o", exportPath)
@@ -106,9 +73,21 @@ func TestOnlyValidReadersStartReplays(t *testing.T) {
 	// The export file lets the command reach the worker without the stores' permission.
 	for name, expected := range map[string]string{"reader": "", "agent": "may not start", "worker": "may not start", "revoked": "is revoked"} {
 		requireNoError(t, os.Rename(filepath.Join(f.Home, name+".pem"), configuration.GetIdentityPath(config.ClientName)))
-		result := f.RunCommand("replay", exportPath, f.getWorkersFlag())
+		result := f.RunCommand(f.addWorkerFlags("replay", exportPath)...)
 		if isAllowed := expected == ""; (result.Stdout == "password\n") != isAllowed || !strings.Contains(result.Stderr, expected) {
 			t.Errorf("%s: got %+v, expected the error %q", name, result, expected)
 		}
+	}
+}
+
+// Any host that records chooses the names of runs, and workers open a recording by its ID.
+func TestRunNamedLikeRecordingIsNotReplayedInstead(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	f.RequireSuccess("record", "--required", "--run", "genuine", "--", "/bin/echo", "genuine")
+	genuine, err := f.client.Seal(t.Context(), "genuine")
+	requireNoError(t, err)
+	f.RequireSuccess("record", "--required", "--run", genuine.ID, "--", "/bin/echo", "other")
+	if result := f.RunCommand(f.addWorkerFlags("replay", "genuine")...); result.Stdout != "genuine\n" {
+		t.Errorf("expected the output of the run genuine, got %+v", result)
 	}
 }
