@@ -32,6 +32,7 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/quorum"
 	"reprise/internal/ring"
+	"reprise/internal/segment"
 )
 
 const (
@@ -93,6 +94,7 @@ type Agent struct {
 	runs           map[string]*run
 	exits          *exitWatcher
 	contents       *contentCache
+	transcoder     segment.Transcoder
 	flushRequests  []*flushRequest
 	pass           uint64
 	usedChunkCount int

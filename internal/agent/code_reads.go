@@ -31,6 +31,8 @@ type codeTracker struct {
 	access      uint64 // the latest access that opens or reads code
 }
 
+func (t *codeTracker) hasDescriptors() bool { return len(t.descriptors) != 0 }
+
 // applyEvent reports whether e is the Exit of a read of code.
 func (t *codeTracker) applyEvent(e *event.Event) (isCodeRead bool) {
 	if e.Kind == event.KindEntry {

@@ -10,11 +10,8 @@ import (
 	"reprise/internal/ring"
 )
 
-// One visit reads at most this much of a process, so that a busy one delays no other.
-const (
-	maxVisitEventCount = 1024
-	maxVisitSize       = 256 << 10
-)
+// maxVisitSize bounds the records that one visit reads of a process, so that a busy one delays no other.
+const maxVisitSize = 256 << 10
 
 // orphanTimeout is how long a child whose parent has ended may take to store its PID.
 const orphanTimeout = 5 * time.Second
@@ -118,8 +115,7 @@ func (a *Agent) readEvents(p *process) (isDrained bool) {
 	if p.encoder != nil {
 		initialSize = p.encoder.GetSize()
 	}
-	count, size := 0, 0
-	for ; count < maxVisitEventCount && size < maxVisitSize; count++ {
+	for p.source.ReadSize-initialReadSize < maxVisitSize {
 		e := p.heldEvent
 		if e == nil {
 			if e = p.source.ReadEvent(); e == nil {
@@ -127,7 +123,6 @@ func (a *Agent) readEvents(p *process) (isDrained bool) {
 				break
 			}
 		}
-		size += len(e.Buffers)
 		if !a.addReferences(p, e) {
 			p.heldEvent = e
 			break
@@ -138,10 +133,13 @@ func (a *Agent) readEvents(p *process) (isDrained bool) {
 		}
 		p.encoder.Append(e)
 		s.run.batch.addEvent(e)
+		if !p.code.hasDescriptors() {
+			a.transcodeRecords(p)
+		}
 	}
 	if p.encoder != nil {
-		summary, addedSize := p.encoder.GetSummary(), p.encoder.GetSize()-initialSize
-		p.position = ring.Position{EventCount: summary.NextIndex, AccessCount: summary.NextAccessCount}
+		addedSize := p.encoder.GetSize() - initialSize
+		p.position = p.encoder.GetEnd()
 		s.run.batch.size += addedSize
 		a.pendingSize += addedSize
 	}
@@ -150,6 +148,16 @@ func (a *Agent) readEvents(p *process) (isDrained bool) {
 		a.chargeScriptQuota(s, readSize)
 	}
 	return isDrained
+}
+
+// transcodeRecords is the fast path of readEvents. Plain records need no reference and are not urgent.
+func (a *Agent) transcodeRecords(p *process) {
+	if size := a.transcoder.AppendPlainRecords(p.encoder, p.source.PeekRecords()); size != 0 {
+		p.source.SkipRecords(size, p.encoder.GetEnd())
+		for _, entryTime := range a.transcoder.EntryTimes {
+			p.script.run.batch.accessTimes.addAccess(entryTime)
+		}
+	}
 }
 
 // isUrgent reports whether e may be the start of a failure, after which the host may not last.

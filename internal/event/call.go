@@ -83,14 +83,20 @@ func Normalize(e *Event) {
 		if index < len(types) {
 			argumentType = ArgumentType(types[index])
 		}
-		switch argument := &e.Arguments[index]; argumentType {
-		case ArgumentDescriptor, ArgumentInt:
-			*argument = uint64(int64(int32(*argument)))
-		case ArgumentPointer:
-			*argument = min(*argument, 1)
-		case ArgumentIgnored:
-			*argument = 0
-		case ArgumentLong, ArgumentAddress:
-		}
+		e.Arguments[index] = argumentType.Normalize(e.Arguments[index])
+	}
+}
+
+// Normalize returns the normalized form of an argument of type t.
+func (t ArgumentType) Normalize(argument uint64) uint64 {
+	switch t {
+	case ArgumentDescriptor, ArgumentInt:
+		return uint64(int64(int32(argument)))
+	case ArgumentPointer:
+		return min(argument, 1)
+	case ArgumentIgnored:
+		return 0
+	default:
+		return argument
 	}
 }

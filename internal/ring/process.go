@@ -24,7 +24,8 @@ type Process struct {
 	parsed    Position // of the next record; meaningless while the stream is seeking
 	delivered Position // of the next event that ReadEvent returns
 	event     event.Event
-	lastCall  event.Call
+	// isUnrecorded says that the latest record is a CallUnrecordedExec.
+	isUnrecorded bool
 
 	damage           string // why the ring is no longer read
 	isDamageReported bool
@@ -90,6 +91,23 @@ func (p *Process) ReadEvent() *event.Event {
 	return nil
 }
 
+// PeekRecords returns the bytes that directly follow the event that ReadEvent returned last, as far as
+// they were copied. They are private memory, unvalidated, and valid until the next call of ReadEvent.
+func (p *Process) PeekRecords() []byte {
+	if p.hasEnded || p.parsed != p.delivered {
+		return nil
+	}
+	return p.getUnparsed()
+}
+
+// SkipRecords consumes size bytes of PeekRecords, which the caller has found to be valid entries, exits
+// and inputs that end at next. None may be a CallUnrecordedExec.
+func (p *Process) SkipRecords(size int, next Position) {
+	p.consume(size)
+	p.ReadSize += int64(size)
+	p.parsed, p.delivered, p.isUnrecorded = next, next, false
+}
+
 // acceptRecord consumes the parsed record and reports whether it is to be delivered.
 func (p *Process) acceptRecord(size int) bool {
 	e := &p.event
@@ -97,7 +115,7 @@ func (p *Process) acceptRecord(size int) bool {
 	p.ReadSize += int64(size)
 	e.Index = p.parsed.EventCount
 	next := Position{e.Index + 1, p.parsed.AccessCount}
-	p.lastCall = e.Call
+	p.isUnrecorded = e.Call == event.CallUnrecordedExec
 	switch e.Kind {
 	case event.KindEntry:
 		if next.AccessCount++; e.Access != next.AccessCount {
@@ -195,7 +213,7 @@ func (p *Process) readExitedTail() *event.Event {
 		return p.deliverSynthetic(start)
 	case p.live.exitStatus != event.UnknownStatus:
 		return p.deliverEnd(int64(p.live.exitStatus))
-	case p.observedStatus == event.UnknownStatus && p.lastCall != event.CallUnrecordedExec && !hasOverflowed && p.parsed.EventCount != 0:
+	case p.observedStatus == event.UnknownStatus && !p.isUnrecorded && !hasOverflowed && p.parsed.EventCount != 0:
 		return p.deliverEnd(int64(unix.SIGKILL)) // the shim records every other way to end
 	default:
 		return p.deliverEnd(p.observedStatus)

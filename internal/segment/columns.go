@@ -42,6 +42,7 @@ const (
 
 	clockCount           = 16
 	clockBuffersSize     = event.BufferHeaderSize + 16 // one timespec
+	clockBufferHeader    = string(rune(event.RoleStruct)) + "\x10\x00\x00\x00"
 	nanosecondsPerSecond = 1_000_000_000
 )
 
@@ -73,28 +74,23 @@ func (p *predictor) advance(e *event.Event) {
 	}
 }
 
-// getClock returns the previous reading of the clock that a clock_gettime event names.
-func (p *predictor) getClock(e *event.Event) *int64 {
-	return &p.clocks[e.Arguments[0]%clockCount]
-}
+// getClock returns the previous reading of a clock, which is the first argument of clock_gettime.
+func (p *predictor) getClock(clockID uint64) *int64 { return &p.clocks[clockID%clockCount] }
 
 // parseClockReading returns the nanoseconds of a clock_gettime event whose buffers
 // appendClockReading reproduces exactly.
-func parseClockReading(e *event.Event) (nanoseconds int64, ok bool) {
+func parseClockReading(call event.Call, buffers event.Buffers) (nanoseconds int64, ok bool) {
 	const maxSeconds = 1 << 33
-	if e.Call != unix.SYS_CLOCK_GETTIME || len(e.Buffers) != clockBuffersSize {
+	if call != unix.SYS_CLOCK_GETTIME || len(buffers) != clockBuffersSize {
 		return 0, false
 	}
-	role, content, rest, ok := e.Buffers.Cut()
-	if !ok || role != event.RoleStruct || len(rest) != 0 {
-		return 0, false
-	}
-	seconds, fraction := binary.LittleEndian.Uint64(content), binary.LittleEndian.Uint64(content[8:])
-	return int64(seconds*nanosecondsPerSecond + fraction), seconds < maxSeconds && fraction < nanosecondsPerSecond
+	seconds, fraction := binary.LittleEndian.Uint64(buffers[event.BufferHeaderSize:]), binary.LittleEndian.Uint64(buffers[event.BufferHeaderSize+8:])
+	return int64(seconds*nanosecondsPerSecond + fraction),
+		string(buffers[:event.BufferHeaderSize]) == clockBufferHeader && seconds < maxSeconds && fraction < nanosecondsPerSecond
 }
 
 func appendClockReading(buffers []byte, nanoseconds int64) []byte {
-	buffers = append(buffers, byte(event.RoleStruct), clockBuffersSize-event.BufferHeaderSize, 0, 0, 0)
+	buffers = append(buffers, clockBufferHeader...)
 	buffers = binary.LittleEndian.AppendUint64(buffers, uint64(nanoseconds)/nanosecondsPerSecond)
 	return binary.LittleEndian.AppendUint64(buffers, uint64(nanoseconds)%nanosecondsPerSecond)
 }

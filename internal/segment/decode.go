@@ -120,7 +120,7 @@ func (d *bodyDecoder) decodeClockReading(e *event.Event, remainingCount int) {
 	if len(d.clockArena) == 0 {
 		d.clockArena = d.bytes.allocate(min(remainingCount, readingsPerArena) * clockBuffersSize)
 	}
-	reading := d.predictor.getClock(e)
+	reading := d.predictor.getClock(e.Arguments[0])
 	*reading += d.times.readVarint()
 	e.Buffers = appendClockReading(d.clockArena[:0:clockBuffersSize], *reading)
 	d.clockArena = d.clockArena[clockBuffersSize:]

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"reprise/internal/event"
+	"reprise/internal/ring"
 )
 
 // RangeEncoder accumulates consecutive events of one process. Call Reset before the first Append.
@@ -26,6 +27,11 @@ func (r *RangeEncoder) Reset(key event.ProcessKey, accessCount uint64) {
 
 // GetSummary returns the summary of the events so far. It is valid until the next Reset.
 func (r *RangeEncoder) GetSummary() *Range { return &r.summary }
+
+// GetEnd returns the position after the events so far.
+func (r *RangeEncoder) GetEnd() ring.Position {
+	return ring.Position{EventCount: r.summary.NextIndex, AccessCount: r.summary.NextAccessCount}
+}
 
 // GetSize returns about how many bytes the range takes before compression.
 func (r *RangeEncoder) GetSize() int {
@@ -111,8 +117,8 @@ func (r *RangeEncoder) appendArguments(control []byte, arguments *[event.MaxArgu
 
 // appendBuffers stores e.Buffers and returns the buffer count for the control column.
 func (r *RangeEncoder) appendBuffers(e *event.Event) (bufferCount uint64) {
-	if reading, isClockReading := parseClockReading(e); isClockReading {
-		previous := r.predictor.getClock(e)
+	if reading, isClockReading := parseClockReading(e.Call, e.Buffers); isClockReading {
+		previous := r.predictor.getClock(e.Arguments[0])
 		r.columns[columnTimes] = binary.AppendVarint(r.columns[columnTimes], reading-*previous)
 		*previous = reading
 		return 0
