@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"reprise/internal/object"
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
 	"reprise/internal/storerpc"
@@ -101,6 +102,17 @@ func (s *simulation) newDialer(caller pki.Principal) storerpc.Dialer {
 func (c simulatedConnection) Close() {}
 
 func (c simulatedConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	if delay := c.simulation.tombstoneDelay; delay > 0 && request.Key.Kind == object.KindTombstone && c.caller.Name == expirerName {
+		c.simulation.tasks.Go(func() {
+			time.Sleep(delay)
+			c.sendNow(request, onResponse)
+		})
+	} else {
+		c.sendNow(request, onResponse)
+	}
+}
+
+func (c simulatedConnection) sendNow(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
 	encoded := bytes.Join(request.Encode(), nil)
 	var description string
 	if *simulationSeed >= 0 {

@@ -48,6 +48,7 @@ type simulation struct {
 	rates              map[string]float64
 	failureProbability float64
 	directSyncSize     int
+	tombstoneDelay     time.Duration // of the client that expires oldRun
 	// isIsolating concentrates confirmations and data loss on the first store.
 	isIsolating bool
 	tasks       sync.WaitGroup
@@ -179,6 +180,7 @@ func runSchedule(seed int, weakened mutation) (err error) {
 	s := &simulation{
 		mutation: weakened, ctx: ctx, random: random, rates: map[string]float64{}, isIsolating: seed%4 == 0,
 		failureProbability: []float64{0, 0.005, 0.03}[random.IntN(3)], directSyncSize: []int{1, 150, 1 << 20}[random.IntN(3)],
+		tombstoneDelay: []time.Duration{0, 0, 300 * time.Millisecond, 3 * time.Second}[random.IntN(4)],
 	}
 	for _, name := range []string{"A", "B", "C"} {
 		s.stores = append(s.stores, &simulatedStore{name: name, disk: storetest.NewMemoryDisk(), backup: storetest.NewMemoryDisk()})

@@ -22,6 +22,8 @@ const (
 	keptRun   = "kept"
 	oldRun    = "old"
 	reusedRun = "reused"
+
+	expirerName = "client3" // runs expireOldRun
 )
 
 var (
