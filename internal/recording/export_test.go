@@ -15,6 +15,7 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
 	"reprise/internal/quorum"
+	"reprise/internal/segment"
 )
 
 func TestEveryStoreExportsTheSameBytesOnItsOwn(t *testing.T) {
@@ -198,12 +199,12 @@ func FuzzSealSegment(f *testing.F) {
 	_, original := newTestSource()
 	for _, stream := range original.streams {
 		for _, stored := range stream.segments {
-			f.Add(joinSegment(stored))
+			f.Add(slices.Concat(stored.Metadata, stored.Data))
 		}
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		stored := quorum.Segment{Data: encoded}
-		if _, err := decodeHeader(stored); err == nil {
+		if _, err := segment.DecodeHeader(encoded); err == nil {
 			source := &memorySource{streams: append(slices.Clone(original.streams), &streamBuilder{name: "c", segments: []quorum.Segment{stored}})}
 			readEverything(t, &resolved{manifest: source.sealSource(t), source: source})
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"reprise/internal/event"
-	"reprise/internal/quorum"
 	"reprise/internal/segment"
 )
 
@@ -23,24 +21,25 @@ const (
 	decodedMemoryLimit = 256 << 20
 	// bufferedMemoryLimit bounds the incomplete blocks. Beyond it, blocks end early.
 	bufferedMemoryLimit = 512 << 20
-	// The memory that an event and a segment take once decoded, besides buffers.
-	decodedEventSize, decodedSegmentSize = 112, 512
 )
 
-// repacker writes a local pack. It reads each stream once, in order. Streams are read in
-// parallel, and so that one large stream also uses all cores, each batch of its segments is
-// decoded in parallel by segment and then encoded in parallel by process.
+// repacker writes a local pack. It reads each stream once, in order, and many streams in parallel.
 type repacker struct {
 	manifest *Manifest
-	file     *os.File
-	fileSize atomic.Int64
 	// spans has a writer for each Span of the manifest, by process index.
 	spans [][]*spanWriter
 	// cores limits the goroutines that decode or encode.
 	cores         chan struct{}
 	decodedMemory *semaphore.Weighted
-	batchMemory   int
-	bufferedSize  atomic.Int64
+	// openStreamCount counts the streams that have not ended, including those that have not started.
+	openStreamCount atomic.Int64
+	bufferedSize    atomic.Int64
+	idleBatches     sync.Pool
+
+	// fileMutex serializes writes, which the kernel would otherwise do by spinning on the inode.
+	fileMutex sync.Mutex
+	file      *os.File
+	fileSize  int64
 
 	mutex        sync.Mutex
 	clockSamples map[string][]event.ClockSample
@@ -50,13 +49,33 @@ type repacker struct {
 func repack(ctx context.Context, manifest *Manifest, from source, file *os.File, coreCount int) (int64, error) {
 	packer := &repacker{manifest: manifest, file: file, spans: make([][]*spanWriter, len(manifest.Processes)),
 		cores: make(chan struct{}, coreCount), decodedMemory: semaphore.NewWeighted(decodedMemoryLimit),
-		batchMemory: decodedMemoryLimit / max(8, min(coreCount, len(manifest.Streams))), clockSamples: map[string][]event.ClockSample{}}
-	routes := make([]map[event.ProcessKey]*processRoute, len(manifest.Streams))
-	for index, process := range manifest.Processes {
-		key := event.ProcessKey{Script: manifest.Scripts[process.Script].ID, Number: process.Number}
+		clockSamples: map[string][]event.ClockSample{}}
+	packer.idleBatches.New = func() any { return &segmentBatch{decoders: make([]segment.Decoder, coreCount)} }
+	packer.openStreamCount.Store(int64(len(manifest.Streams)))
+	routes := packer.createRoutes()
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(coreCount)
+	for index := range manifest.Streams {
+		group.Go(func() error {
+			defer packer.openStreamCount.Add(-1)
+			stream := streamRepacker{repacker: packer, stream: &manifest.Streams[index], routes: routes[index]}
+			return stream.repackStream(groupContext, from, index)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	return packer.fileSize, packer.writeIndex()
+}
+
+// createRoutes creates the span writers, and returns the routes to them by stream index.
+func (p *repacker) createRoutes() []map[event.ProcessKey]*processRoute {
+	routes := make([]map[event.ProcessKey]*processRoute, len(p.manifest.Streams))
+	for index, process := range p.manifest.Processes {
+		key := event.ProcessKey{Script: p.manifest.Scripts[process.Script].ID, Number: process.Number}
 		for _, span := range process.Spans {
 			writer := &spanWriter{Span: span, key: key, cursor: span.FirstIndex}
-			packer.spans[index] = append(packer.spans[index], writer)
+			p.spans[index] = append(p.spans[index], writer)
 			if routes[span.Stream] == nil {
 				routes[span.Stream] = map[event.ProcessKey]*processRoute{}
 			}
@@ -64,106 +83,17 @@ func repack(ctx context.Context, manifest *Manifest, from source, file *os.File,
 			route.writers, routes[span.Stream][key] = append(route.writers, writer), route
 		}
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(coreCount)
-	for index := range manifest.Streams {
-		group.Go(func() error { return packer.repackStream(groupContext, from, index, routes[index]) })
-	}
-	if err := group.Wait(); err != nil {
-		return 0, err
-	}
-	return packer.fileSize.Load(), packer.writeIndex()
+	return routes
 }
 
-// processRoute directs one stream's events of one process to their spans.
-type processRoute struct {
-	writers []*spanWriter // in event order
-	pending []decodedRange
-}
-
-type decodedRange struct {
-	summary *segment.Range
-	events  []event.Event
-}
-
-// repackStream collects each batch of a stream while the previous one is being written.
-func (p *repacker) repackStream(ctx context.Context, from source, streamIndex int, routes map[event.ProcessKey]*processRoute) error {
-	stream := &p.manifest.Streams[streamIndex]
-	var batch []quorum.Segment
-	var memory int
-	var writer errgroup.Group
-	startBatch := func() error {
-		if err := writer.Wait(); err != nil {
-			return err
-		}
-		segments, weight := batch, int64(min(memory, decodedMemoryLimit))
-		batch, memory = nil, 0
-		if err := p.decodedMemory.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		writer.Go(func() error {
-			defer p.decodedMemory.Release(weight)
-			return p.writeBatch(segments, routes)
-		})
-		return nil
-	}
-	err := from.readStream(ctx, streamIndex, func(stored quorum.Segment, _ quorum.Position) error {
-		header, err := decodeHeader(stored)
-		if err != nil {
-			return err
-		}
-		p.addClockSamples(stream.BootID, header.ClockSamples)
-		if len(header.Ranges) == 0 {
-			return nil
-		}
-		batch, memory = append(batch, stored), memory+len(stored.Data)+header.GetBodySize()+decodedSegmentSize
-		for index := range header.Ranges {
-			memory += header.Ranges[index].EventCount * decodedEventSize
-		}
-		if memory < p.batchMemory {
-			return nil
-		}
-		return startBatch()
-	})
-	if err == nil {
-		err = startBatch()
-	}
-	if err = cmp.Or(err, writer.Wait()); err != nil {
-		return fmt.Errorf("stream %q of run %q: %w", stream.Name, stream.Run, err)
-	}
-	return nil
-}
-
-func (p *repacker) writeBatch(batch []quorum.Segment, routes map[event.ProcessKey]*processRoute) error {
-	decoded := make([]*segment.Segment, len(batch))
-	err := p.runInParallel(len(batch), func(index int) (err error) {
-		decoded[index], err = segment.Decode(joinSegment(batch[index]))
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	var activeRoutes []*processRoute
-	for _, current := range decoded {
-		for index := range current.Ranges {
-			if route := routes[current.Ranges[index].Key]; route != nil {
-				if len(route.pending) == 0 {
-					activeRoutes = append(activeRoutes, route)
-				}
-				route.pending = append(route.pending, decodedRange{&current.Ranges[index], current.Events[index]})
-			}
-		}
-	}
-	return p.runInParallel(len(activeRoutes), func(index int) error { return p.writeRoute(activeRoutes[index]) })
-}
-
-// runInParallel runs task for the indexes [0, count) on as many cores as are idle.
-func (p *repacker) runInParallel(count int, task func(index int) error) error {
+// runInParallel runs task for the indexes [0, count) on as many cores as are idle. Calls
+// that overlap have different worker indexes, which are less than the number of cores.
+func (p *repacker) runInParallel(count int, task func(workerIndex, index int) error) error {
 	var nextIndex atomic.Int64
-	runTasks := func() error {
+	runTasks := func(workerIndex int) error {
 		defer func() { <-p.cores }()
 		for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
-			if err := task(int(index)); err != nil {
+			if err := task(workerIndex, int(index)); err != nil {
 				return err
 			}
 		}
@@ -171,14 +101,28 @@ func (p *repacker) runInParallel(count int, task func(index int) error) error {
 	}
 	var group errgroup.Group
 	p.cores <- struct{}{}
-	for range min(count-1, cap(p.cores)-len(p.cores)) {
+	for workerIndex := 1; workerIndex < min(count, p.getCoresPerStream()); workerIndex++ {
 		select {
 		case p.cores <- struct{}{}:
-			group.Go(runTasks)
+			group.Go(func() error { return runTasks(workerIndex) })
 		default:
 		}
 	}
-	return cmp.Or(runTasks(), group.Wait())
+	return cmp.Or(runTasks(0), group.Wait())
+}
+
+// getCoresPerStream returns 1 while there are enough streams to occupy all cores.
+func (p *repacker) getCoresPerStream() int {
+	streamCount := max(1, int(p.openStreamCount.Load()))
+	return (cap(p.cores) + streamCount - 1) / streamCount
+}
+
+func (p *repacker) appendToFile(content []byte) (offset int64, err error) {
+	p.fileMutex.Lock()
+	defer p.fileMutex.Unlock()
+	offset, p.fileSize = p.fileSize, p.fileSize+int64(len(content))
+	_, err = p.file.WriteAt(content, offset)
+	return offset, err
 }
 
 func (p *repacker) addClockSamples(bootID string, samples []event.ClockSample) {
@@ -187,23 +131,6 @@ func (p *repacker) addClockSamples(bootID string, samples []event.ClockSample) {
 		defer p.mutex.Unlock()
 		p.clockSamples[bootID] = append(p.clockSamples[bootID], samples...)
 	}
-}
-
-func (p *repacker) writeRoute(route *processRoute) error {
-	for _, current := range route.pending {
-		first := sort.Search(len(route.writers), func(index int) bool { return route.writers[index].NextIndex > current.summary.FirstIndex })
-		for _, writer := range route.writers[first:] {
-			if writer.FirstIndex >= current.summary.NextIndex {
-				break
-			}
-			if err := writer.appendRange(p, current); err != nil {
-				return err
-			}
-		}
-	}
-	clear(route.pending)
-	route.pending = route.pending[:0]
-	return nil
 }
 
 func (p *repacker) writeIndex() error {
@@ -225,6 +152,6 @@ func (p *repacker) writeIndex() error {
 	if err != nil {
 		return err
 	}
-	_, err = p.file.WriteAt(appendPackTrailer(encoded), p.fileSize.Load())
+	_, err = p.file.WriteAt(appendPackTrailer(encoded), p.fileSize)
 	return err
 }

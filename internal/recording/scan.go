@@ -25,6 +25,8 @@ type streamScan struct {
 	Processes    map[event.ProcessKey]*processScan
 	Blobs        map[event.Hash]bool
 	Peers        map[string]bool // by sockaddr
+
+	decoder segment.Decoder
 }
 
 // processScan is what one stream, or the union of several, says about one process.
@@ -67,7 +69,8 @@ func newStreamScan(key StreamKey) *streamScan {
 
 // addSegment adds the segment that ends at end. It needs the Data only if there is no Metadata.
 func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) error {
-	header, err := decodeHeader(stored)
+	s.decoder.Reset()
+	header, _, err := splitSegment(&s.decoder, stored)
 	if err != nil {
 		return fmt.Errorf("segment %d of stream %q of run %q: %w", end.Length-1, s.Stream.Name, s.Stream.Run, err)
 	}

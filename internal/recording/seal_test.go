@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -153,7 +154,7 @@ func TestCheckpointsAndHeaderPlacementDoNotChangeTheProcesses(t *testing.T) {
 	script.WaitChild(child).ExitProcess(0)
 	stream := newStream("first", script, child)
 	inData := &stream.segments[3]
-	*inData = quorum.Segment{Data: joinSegment(*inData)}
+	*inData = quorum.Segment{Data: slices.Concat(inData.Metadata, inData.Data)}
 	for length := range stream.segments {
 		f.saveStream("test", &streamBuilder{name: stream.name, segments: stream.segments[:length+1]})
 		catalog := f.newCatalog()

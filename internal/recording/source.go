@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"reprise/internal/event"
@@ -25,19 +24,17 @@ type source interface {
 	readBlob(ctx context.Context, hash event.Hash) ([]byte, error)
 }
 
-// joinSegment returns the encoded segment. Agents store its header as metadata where it fits.
-func joinSegment(stored quorum.Segment) []byte {
+// splitSegment returns the header of a segment and its body, which is empty if only the metadata
+// was read. Agents store the header as metadata where it fits.
+func splitSegment(decoder *segment.Decoder, stored quorum.Segment) (header *segment.Header, body []byte, err error) {
 	if len(stored.Metadata) == 0 {
-		return stored.Data
+		return decoder.DecodeHeader(stored.Data)
 	}
-	return slices.Concat(stored.Metadata, stored.Data)
-}
-
-func decodeHeader(stored quorum.Segment) (*segment.Header, error) {
-	if len(stored.Metadata) == 0 {
-		return segment.DecodeHeader(stored.Data)
+	header, body, err = decoder.DecodeHeader(stored.Metadata)
+	if len(body) != 0 {
+		return nil, nil, fmt.Errorf("%w: %d bytes follow the header in the metadata", segment.ErrMalformed, len(body))
 	}
-	return segment.DecodeHeader(stored.Metadata)
+	return header, stored.Data, err
 }
 
 func (s *Stream) getEnd() quorum.Position {

@@ -97,8 +97,7 @@ func (w *spanWriter) writeBlock(packer *repacker) error {
 	if err != nil {
 		return err
 	}
-	offset := packer.fileSize.Add(int64(len(encoded))) - int64(len(encoded))
+	offset, err := packer.appendToFile(encoded)
 	w.blocks = append(w.blocks, packedBlock{Block: w.current, Offset: offset, Size: len(encoded), Hash: sha256.Sum256(encoded)})
-	_, err = packer.file.WriteAt(encoded, offset)
 	return err
 }

@@ -1,5 +1,10 @@
 package segment
 
+import "unsafe"
+
+// maxArenaSize bounds the bytes that an arena keeps. Reusing more than a processor's cache gains nothing.
+const maxArenaSize = 2 << 20
+
 // arena allocates slices from one array. Until the first reset it allocates each slice by
 // itself, so a Decoder that is used once wastes no memory.
 type arena[T any] struct {
@@ -26,8 +31,9 @@ func (a *arena[T]) allocateZeroed(count int) []T {
 
 // reset makes the array large enough for the elements since the previous reset.
 func (a *arena[T]) reset() {
-	if a.usedCount > len(a.array) {
-		a.array = make([]T, a.usedCount+a.usedCount/4)
+	var element T
+	if maxCount := maxArenaSize / int(unsafe.Sizeof(element)); min(a.usedCount, maxCount) > len(a.array) {
+		a.array = make([]T, min(a.usedCount+a.usedCount/4, maxCount))
 	}
 	a.usedCount = 0
 }

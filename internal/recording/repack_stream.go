@@ -1,0 +1,155 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/event"
+	"reprise/internal/quorum"
+	"reprise/internal/segment"
+)
+
+const (
+	// batchMemoryPerCore keeps a batch that one core decodes and encodes in that core's cache.
+	batchMemoryPerCore = 1 << 20
+	// The memory that an event and a segment take once decoded, besides buffers.
+	decodedEventSize, decodedSegmentSize = 112, 512
+)
+
+// streamRepacker repacks one stream in batches of segments. So that a few large streams also
+// use all cores, a batch is decoded in parallel by segment and then encoded in parallel by process.
+type streamRepacker struct {
+	*repacker
+	stream *Stream
+	routes map[event.ProcessKey]*processRoute
+	// batch is being collected while writer writes the previous one.
+	batch  *segmentBatch
+	writer errgroup.Group
+}
+
+// segmentBatch is consecutive segments of a stream, and the reusable memory for decoding them.
+type segmentBatch struct {
+	segments []batchedSegment
+	// memory estimates the decoded size of segments.
+	memory   int
+	decoders []segment.Decoder // by worker index; the first also holds the headers
+}
+
+type batchedSegment struct {
+	header *segment.Header
+	body   []byte
+	events []event.Event // of all ranges
+}
+
+// processRoute directs one stream's events of one process to their spans.
+type processRoute struct {
+	writers []*spanWriter // in event order
+	pending []decodedRange
+}
+
+type decodedRange struct {
+	summary *segment.Range
+	events  []event.Event
+}
+
+func (s *streamRepacker) repackStream(ctx context.Context, from source, streamIndex int) error {
+	s.batch = s.idleBatches.Get().(*segmentBatch)
+	err := from.readStream(ctx, streamIndex, func(stored quorum.Segment, _ quorum.Position) error { return s.addSegment(ctx, stored) })
+	if err == nil {
+		err = s.startBatch(ctx)
+	}
+	if err = cmp.Or(err, s.writer.Wait()); err != nil {
+		return fmt.Errorf("stream %q of run %q: %w", s.stream.Name, s.stream.Run, err)
+	}
+	s.idleBatches.Put(s.batch)
+	return nil
+}
+
+func (s *streamRepacker) addSegment(ctx context.Context, stored quorum.Segment) error {
+	batch := s.batch
+	header, body, err := splitSegment(&batch.decoders[0], stored)
+	if err != nil {
+		return err
+	}
+	s.addClockSamples(s.stream.BootID, header.ClockSamples)
+	if len(header.Ranges) > 0 {
+		batch.segments = append(batch.segments, batchedSegment{header: header, body: body})
+	}
+	batch.memory += len(stored.Data) + header.GetBodySize() + decodedSegmentSize + header.GetEventCount()*decodedEventSize
+	if coreCount := s.getCoresPerStream(); batch.memory < coreCount*batchMemoryPerCore || len(batch.segments) < coreCount && batch.memory < decodedMemoryLimit/2 {
+		return nil
+	}
+	return s.startBatch(ctx)
+}
+
+func (s *streamRepacker) startBatch(ctx context.Context) error {
+	if err := s.writer.Wait(); err != nil {
+		return err
+	}
+	batch, weight := s.batch, int64(min(s.batch.memory, decodedMemoryLimit))
+	if err := s.decodedMemory.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	s.batch = s.idleBatches.Get().(*segmentBatch)
+	s.writer.Go(func() error {
+		defer s.decodedMemory.Release(weight)
+		defer s.releaseBatch(batch)
+		return s.writeBatch(batch)
+	})
+	return nil
+}
+
+func (s *streamRepacker) releaseBatch(batch *segmentBatch) {
+	clear(batch.segments)
+	batch.segments, batch.memory = batch.segments[:0], 0
+	for index := range batch.decoders {
+		batch.decoders[index].Reset()
+	}
+	s.idleBatches.Put(batch)
+}
+
+func (s *streamRepacker) writeBatch(batch *segmentBatch) error {
+	err := s.runInParallel(len(batch.segments), func(workerIndex, index int) (err error) {
+		current := &batch.segments[index]
+		current.events, err = batch.decoders[workerIndex].DecodeBody(current.header, current.body)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var activeRoutes []*processRoute
+	for _, current := range batch.segments {
+		for index := range current.header.Ranges {
+			summary := &current.header.Ranges[index]
+			if route := s.routes[summary.Key]; route != nil {
+				if len(route.pending) == 0 {
+					activeRoutes = append(activeRoutes, route)
+				}
+				route.pending = append(route.pending, decodedRange{summary, current.events[:summary.EventCount]})
+			}
+			current.events = current.events[summary.EventCount:]
+		}
+	}
+	return s.runInParallel(len(activeRoutes), func(_, index int) error { return s.writeRoute(activeRoutes[index]) })
+}
+
+func (s *streamRepacker) writeRoute(route *processRoute) error {
+	for _, current := range route.pending {
+		first := sort.Search(len(route.writers), func(index int) bool { return route.writers[index].NextIndex > current.summary.FirstIndex })
+		for _, writer := range route.writers[first:] {
+			if writer.FirstIndex >= current.summary.NextIndex {
+				break
+			}
+			if err := writer.appendRange(s.repacker, current); err != nil {
+				return err
+			}
+		}
+	}
+	clear(route.pending)
+	route.pending = route.pending[:0]
+	return nil
+}
