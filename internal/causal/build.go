@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/cpu"
 
 	"reprise/internal/access"
 	"reprise/internal/event"
@@ -49,10 +50,10 @@ type builder struct {
 	clocks   map[string]*infer.HostClock
 	hosts    hostTable
 	labels   *labelTable
-	// knownLabels and usedLabels have most of the labels that the scan has added and that edges use.
-	knownLabels, usedLabels hashCache
-	scopes                  scopeTable
-	workers                 []worker
+	// knownLabels has most of the labels that the scan has added.
+	knownLabels hashCache
+	scopes      scopeTable
+	workers     []worker
 
 	// scanStore is freed after inference, edgeStore after compilation and stepStore after the sweep.
 	scanStore, edgeStore, stepStore *spill.Store
@@ -61,7 +62,7 @@ type builder struct {
 	keys, tokens   operationPartitions
 	opaqueRequests *spill.Partitions[infer.Operation]
 	datagrams      *spill.Partitions[datagram]
-	edges          *spill.Partitions[infer.Edge] // by the process of To
+	edges          *spill.Partitions[storedEdge] // by the process of To
 	sources        *spill.Partitions[sourceMark] // by the process of From
 	programs       []spill.List[step]            // by process
 	cuts           []cut
@@ -71,6 +72,11 @@ type builder struct {
 type worker struct {
 	index   int
 	orderer *infer.Orderer
+	// lastLabel and lastLabelNumber are those of the last edge, which the next one mostly shares.
+	lastLabel       uint64
+	lastLabelNumber uint32
+	pendingLabels   labelBatch
+	_               cpu.CacheLinePad
 }
 
 // buildIndex writes the index of log to file and returns its metadata.
@@ -134,9 +140,9 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
 		metadata: metadata{Processes: make([]processMetadata, len(processes))},
 		source:   access.NewSource(log), clocks: infer.NewHostClocks(log), hosts: newHostTable(processes), labels: &labelTable{},
-		knownLabels: newHashCache(eventCount), usedLabels: newHashCache(eventCount),
-		workers:   make([]worker, workerCount),
-		scanStore: spill.NewStore(options.CacheDirectory, budget), edgeStore: spill.NewStore(options.CacheDirectory, budget),
+		knownLabels: newHashCache(eventCount),
+		workers:     make([]worker, workerCount),
+		scanStore:   spill.NewStore(options.CacheDirectory, budget), edgeStore: spill.NewStore(options.CacheDirectory, budget),
 		stepStore: spill.NewStore(options.CacheDirectory, budget),
 		scans:     make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
 	}
@@ -151,7 +157,7 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	b.opaqueRequests = newOperations()
 	b.datagrams = spill.NewPartitions[datagram](b.scanStore, workerCount, partitionCount)
 	edgePartitionCount := max(min(2*partitionCount, len(processes)), 1)
-	b.edges = spill.NewPartitions[infer.Edge](b.edgeStore, workerCount, edgePartitionCount)
+	b.edges = spill.NewPartitions[storedEdge](b.edgeStore, workerCount, edgePartitionCount)
 	b.sources = spill.NewPartitions[sourceMark](b.edgeStore, workerCount, edgePartitionCount)
 	return b
 }
@@ -200,11 +206,12 @@ type nodeKey uint32
 func getEntryKey(accessNumber uint32) nodeKey { return nodeKey(accessNumber << 1) }
 func getEffectKey(effect uint32) nodeKey      { return nodeKey(effect<<1 | 1) }
 
-func getNodeKey(node infer.Node) nodeKey {
-	if node.Effect != 0 {
-		return getEffectKey(node.Effect)
+// getNodeKey returns the key of an effect, or of the Entry if effect is 0.
+func getNodeKey(accessNumber, effect uint32) nodeKey {
+	if effect != 0 {
+		return getEffectKey(effect)
 	}
-	return getEntryKey(node.Access)
+	return getEntryKey(accessNumber)
 }
 
 // addEdge adds an edge to the graph, unless the configuration vetoes it.
@@ -212,8 +219,12 @@ func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 	if len(b.options.Config.Vetoes) > 0 && b.isVetoed(edge) {
 		return
 	}
-	b.edges.Append(w.index, edge.To.Process, edge)
-	b.sources.Append(w.index, edge.From.Process, &sourceMark{edge.From.Process, getNodeKey(edge.From)})
+	if edge.Label != w.lastLabel || w.lastLabelNumber == 0 {
+		w.lastLabel, w.lastLabelNumber = edge.Label, b.labels.numberLabel(edge.Label)
+	}
+	b.edges.AddRecord(w.index, edge.To.Process).setEdge(edge, w.lastLabelNumber)
+	source := b.sources.AddRecord(w.index, edge.From.Process)
+	source.process, source.node = edge.From.Process, getNodeKey(edge.From.Access, edge.From.Effect)
 }
 
 // addAccessEdge adds an edge between accesses of different processes.

@@ -4,304 +4,192 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sort"
 
-	"reprise/internal/infer"
+	"reprise/internal/spill"
 )
-
-type stepKind uint8
-
-// The kinds of step. Those at an Entry come in this order, and so do those at an Exit.
-const (
-	// stepWaitEntry holds the Entry for an edge. Unless it is a fork, the sweep may drop it.
-	stepWaitEntry stepKind = iota
-	// stepSave makes the Entry available to count edges.
-	stepSave
-	// stepDeclare creates the effect node, which count edges start from.
-	stepDeclare
-	// stepRetry holds the Exit of a send for the edges that could not hold its Entry.
-	stepRetry
-	// stepWaitExit holds the Exit for an edge.
-	stepWaitExit
-	// stepReply holds the Exit for the effect node.
-	stepReply
-	stepKindCount
-)
-
-// step is one instruction of a process's program, which lists its nodes in event order.
-type step struct {
-	access uint32
-	// process, node and sourceAccess are the start of an edge. In stepDeclare, process is the previous effect.
-	process, sourceAccess uint32
-	node                  nodeKey
-	// operand is the target effect in stepWaitEntry, the reply in stepDeclare, and at an
-	// Exit the number of entered accesses.
-	operand uint32
-	// count is the ordinal of an edge among those that end in this process.
-	count      uint32
-	kind       stepKind
-	confidence infer.Confidence
-	// isConfigured marks the two steps of a configured edge, whose access may lack an Exit.
-	isConfigured, hasExit bool
-}
-
-func (s *step) isWait() bool { return s.kind == stepWaitEntry || s.kind == stepWaitExit }
-
-// getEnteredCount returns the number of accesses that the process has entered at the step's event.
-func (s *step) getEnteredCount() uint32 {
-	if s.kind >= stepRetry {
-		return s.operand
-	}
-	return s.access
-}
 
 // compiler holds the buffers that one worker reuses from process to process.
 type compiler struct {
-	edges, sortedEdges []infer.Edge
-	sources            []sourceMark
-	steps              [stepKindCount][]step
-	program            []step
-	offsets            []uint32
-	// entryCounts and effectCounts are the edges that start at each node.
-	entryCounts, effectCounts []uint32
-	// survivors holds, for each effect, itself if it has edges and otherwise its nearest such predecessor.
-	survivors  []uint32
-	lateExits  map[uint32]position
-	usedLabels map[uint64]struct{}
-	encoded    []byte
-	labels     []uint64
-	edgeCounts []edgeCount
+	*builder
+	// labelHashes is indexed by label number.
+	labelHashes []uint64
+
+	loadedEdges, sortedEdges spill.Buffer[storedEdge]
+	effects                  spill.Buffer[effectRecord]
+	offsets, counters        spill.Buffer[uint32]
+	declared                 spill.Buffer[uint32]
+	encoded                  spill.Buffer[byte]
+	exits                    []exitStep
+	// edgeCounts has the recorded and inferred edges from each process, and is zero between processes.
+	edgeCounts [][2]uint32
+	// requiredCounts is the buffer of cutMeter.
+	requiredCounts []uint32
 }
 
-// The buffers of all compilers may take compileBudgetFactor times Options.MemoryBudget. bytesPerEdge
-// estimates them, with the steps of the effects that the edges touch, and bytesPerEffect the counters of every effect.
-const compileBudgetFactor, bytesPerEdge, bytesPerEffect = 16, 320, 20
+func (c *compiler) freeBuffers() {
+	for _, buffer := range []interface{ Free() }{&c.loadedEdges, &c.sortedEdges, &c.effects, &c.offsets, &c.counters, &c.declared, &c.encoded} {
+		buffer.Free()
+	}
+}
+
+// The buffers of all compilers may take compileBudgetFactor times Options.MemoryBudget. The other constants estimate them.
+const compileBudgetFactor, bytesPerEdge, bytesPerEffect, bytesPerAccess = 16, 120, 24, 8
 
 // compilePrograms stores the edges of each process and turns them into its program.
 func (b *builder) compilePrograms(ctx context.Context) error {
-	partitionCount := b.edges.GetPartitionCount()
-	tasks := listLargestFirst(partitionCount, b.edges.GetCount)
-	maxEffectCount := 0
+	tasks := listLargestFirst(b.edges.GetPartitionCount(), b.edges.GetCount)
+	maxProcessSize := 0
 	for index := range b.scans {
-		maxEffectCount = max(maxEffectCount, b.scans[index].effects.GetCount())
+		maxProcessSize = max(maxProcessSize, bytesPerEffect*b.scans[index].effects.GetCount()+bytesPerAccess*int(b.scans[index].lastEntry.access))
 	}
-	compilerSize := bytesPerEdge*(b.edges.GetCount(tasks[0])+1) + bytesPerEffect*maxEffectCount
+	compilerSize := bytesPerEdge*(b.edges.GetCount(tasks[0])+1) + maxProcessSize
 	compilers := make([]compiler, max(min(len(b.workers), compileBudgetFactor*int(b.options.MemoryBudget)/compilerSize), 1))
+	labels, labelHashes := b.labels.listUsedLabels()
+	b.labels = nil
 	for index := range compilers {
-		compilers[index].usedLabels = map[uint64]struct{}{}
+		compilers[index] = compiler{builder: b, labelHashes: labelHashes, edgeCounts: make([][2]uint32, len(b.processes))}
 	}
 	b.placeCuts()
-	err := runTasks(ctx, b.workers[:len(compilers)], partitionCount, func(w *worker, task int) error {
-		return b.compilePartition(&compilers[w.index], tasks[task])
-	})
-	labels := map[uint64]label{}
-	for index := range compilers {
-		for hash := range compilers[index].usedLabels {
-			labels[hash] = b.labels.getLabel(hash)
+	err := runTasks(ctx, b.workers[:len(compilers)], 1+len(tasks), func(w *worker, task int) (err error) {
+		if task == 0 {
+			b.metadata.Labels, err = b.file.writeValue(labels)
+			return err
 		}
-	}
-	b.labels, b.scans = nil, nil
-	if err == nil {
-		b.metadata.Labels, err = b.file.writeValue(labels)
-	}
+		return compilers[w.index].compilePartition(tasks[task-1])
+	})
+	forEachIndex(len(compilers), func(index int) { compilers[index].freeBuffers() })
+	b.scans = nil
 	return cmp.Or(err, b.edgeStore.Close())
 }
 
-func (b *builder) compilePartition(c *compiler, partition int) error {
-	c.edges, c.sources = slices.Grow(c.edges[:0], b.edges.GetCount(partition)), slices.Grow(c.sources[:0], b.sources.GetCount(partition))
-	for edge := range b.edges.All(partition) {
-		c.edges = append(c.edges, *edge)
+// processCounters locates the counters of one process in those of its partition.
+type processCounters struct {
+	firstAccess, firstEffect int
+}
+
+// compilePartition compiles the processes partition, partition+stride and so on. It numbers their
+// accesses and effects consecutively, so that one counting sort serves them all.
+func (c *compiler) compilePartition(partition int) error {
+	stride := c.edges.GetPartitionCount()
+	bases := []processCounters{{}}
+	for process := partition; process < len(c.processes); process += stride {
+		last, scan := bases[len(bases)-1], &c.scans[process]
+		bases = append(bases, processCounters{last.firstAccess + int(scan.lastEntry.access) + 1, last.firstEffect + scan.effects.GetCount() + 1})
 	}
-	for source := range b.sources.All(partition) {
-		c.sources = append(c.sources, *source)
+	getBase := func(process uint32) *processCounters {
+		if int(process) == partition {
+			return &bases[0]
+		}
+		return &bases[int(process)/stride]
 	}
-	b.edges.Discard(partition)
-	b.sources.Discard(partition)
-	edges, sources, stride := c.edges, c.sources, uint32(b.edges.GetPartitionCount())
-	if partition+int(stride) < len(b.processes) { // several processes share the partition
-		rankCount := len(b.processes)/int(stride) + 1
-		edges = sortByCounting(nil, &c.offsets, rankCount, func(edge *infer.Edge) uint32 { return edge.To.Process / stride }, edges)
-		sources = sortByCounting(nil, &c.offsets, rankCount, func(source *sourceMark) uint32 { return source.process / stride }, sources)
-	}
-	for process := uint32(partition); int(process) < len(b.processes); process += stride {
-		edgeCount := sort.Search(len(edges), func(index int) bool { return edges[index].To.Process > process })
-		sourceCount := sort.Search(len(sources), func(index int) bool { return sources[index].process > process })
-		if edgeCount+sourceCount > 0 {
-			if err := b.compileProcess(c, process, edges[:edgeCount], sources[:sourceCount]); err != nil {
-				return err
+	accessCount, effectCount := bases[len(bases)-1].firstAccess, bases[len(bases)-1].firstEffect
+	counters := c.counters.Resize(accessCount + 2*effectCount)
+	clear(counters)
+	entryCounts, effectCounts, survivors := counters[:accessCount], counters[accessCount:][:effectCount], counters[accessCount+effectCount:]
+	for batch := range c.sources.AllBatches(partition, 0, 1) {
+		for _, source := range batch {
+			if base, number := getBase(source.process), uint32(source.node>>1); source.node == getEffectKey(number) {
+				effectCounts[base.firstEffect+int(number)]++
+			} else {
+				entryCounts[base.firstAccess+int(number)]++
 			}
 		}
-		edges, sources = edges[edgeCount:], sources[sourceCount:]
+	}
+	c.sources.Discard(partition)
+	edges, ends := c.sortEdges(partition, accessCount, func(edge *storedEdge) int { return getBase(edge.toProcess).firstAccess + int(edge.toAccess) })
+	if err := c.edgeStore.GetError(); err != nil {
+		return err
+	}
+	for rank, start := 0, uint32(0); rank < len(bases)-1; rank++ {
+		first, next := bases[rank], bases[rank+1]
+		writer := programWriter{
+			entryCounts:  entryCounts[first.firstAccess:next.firstAccess],
+			effectCounts: effectCounts[first.firstEffect:next.firstEffect], survivors: survivors[first.firstEffect:next.firstEffect],
+		}
+		if err := c.compileProcess(uint32(partition+rank*stride), &writer, edges[start:ends[next.firstAccess-1]]); err != nil {
+			return err
+		}
+		start = ends[next.firstAccess-1]
 	}
 	return nil
 }
 
-// sortByCounting stably sorts the elements of lists into output by a key below keyCount.
-func sortByCounting[T any](output []T, offsets *[]uint32, keyCount int, getKey func(*T) uint32, lists ...[]T) []T {
-	starts := resetCounts(*offsets, keyCount+1)
-	*offsets = starts
-	for _, elements := range lists {
-		for index := range elements {
-			starts[getKey(&elements[index])+1]++
+// sortEdges loads the edges of a partition in order of a key below keyCount, and returns the end of each key's run.
+func (c *compiler) sortEdges(partition, keyCount int, getKey func(*storedEdge) int) (edges []storedEdge, ends []uint32) {
+	loaded, ends := c.edges.CopyPartition(partition, c.loadedEdges.Resize(c.edges.GetCount(partition))), c.offsets.Resize(keyCount)
+	c.edges.Discard(partition)
+	clear(ends)
+	for index := range loaded {
+		ends[getKey(&loaded[index])]++
+	}
+	total := uint32(0)
+	for key, count := range ends {
+		ends[key], total = total, total+count
+	}
+	edges = c.sortedEdges.Resize(len(loaded))
+	for index := range loaded {
+		end := &ends[getKey(&loaded[index])]
+		edges[*end] = loaded[index]
+		*end++
+	}
+	start := uint32(0)
+	for _, end := range ends {
+		if end-start > 1 {
+			c.sortRun(edges[start:end])
 		}
+		start = end
 	}
-	for key := range keyCount {
-		starts[key+1] += starts[key]
-	}
-	output = slices.Grow(output[:0], int(starts[keyCount]))[:starts[keyCount]]
-	for _, elements := range lists {
-		for index := range elements {
-			start := &starts[getKey(&elements[index])]
-			output[*start] = elements[index]
-			*start++
-		}
-	}
-	return output
+	return edges, ends
 }
 
-func resetCounts(counts []uint32, size int) []uint32 {
-	counts = slices.Grow(counts[:0], size)[:size]
-	clear(counts)
-	return counts
+// sortRun orders the edges into one access, so that the result does not depend on the order of input.
+func (c *compiler) sortRun(edges []storedEdge) {
+	const maxInsertionCount = 12
+	if len(edges) > maxInsertionCount {
+		slices.SortFunc(edges, func(first, second storedEdge) int { return c.compareEdges(&first, &second) })
+		return
+	}
+	for end := 1; end < len(edges); end++ {
+		for index := end; index > 0 && c.compareEdges(&edges[index], &edges[index-1]) < 0; index-- {
+			edges[index], edges[index-1] = edges[index-1], edges[index]
+		}
+	}
 }
 
-func compareEdges(first, second infer.Edge) int {
-	if order := cmp.Or(cmp.Compare(first.To.Effect, second.To.Effect), cmp.Compare(first.From.Process, second.From.Process)); order != 0 {
+func (c *compiler) compareEdges(first, second *storedEdge) int {
+	getKey := func(edge *storedEdge) int { return int(edge.getToEffect())<<32 | int(edge.fromProcess) }
+	if order := getKey(first) - getKey(second); order != 0 {
 		return order // the arguments of cmp.Or are all evaluated
 	}
 	return cmp.Or(
-		cmp.Compare(first.From.Access, second.From.Access), cmp.Compare(first.From.Effect, second.From.Effect),
-		cmp.Compare(first.Rule, second.Rule), cmp.Compare(first.Label, second.Label), cmp.Compare(first.To.Request, second.To.Request),
+		cmp.Compare(first.fromAccess, second.fromAccess), cmp.Compare(first.getFromEffect(), second.getFromEffect()),
+		cmp.Compare(first.header.getRule(), second.header.getRule()), cmp.Compare(c.labelHashes[first.label], c.labelHashes[second.label]),
+		cmp.Compare(first.toRequest, second.toRequest), cmp.Compare(first.header, second.header), cmp.Compare(first.detail, second.detail),
 	)
 }
 
-func (b *builder) compileProcess(c *compiler, process uint32, edges []infer.Edge, sources []sourceMark) error {
-	scan := &b.scans[process]
-	accessLimit := int(scan.lastEntry.access) + 1
-	c.sortedEdges = sortByCounting(c.sortedEdges, &c.offsets, accessLimit, func(edge *infer.Edge) uint32 { return edge.To.Access }, edges)
-	for run := range splitRuns(c.sortedEdges, func(edge *infer.Edge) uint32 { return edge.To.Access }) {
-		if len(run) > 1 {
-			slices.SortFunc(run, compareEdges)
-		}
+// compileProcess takes a writer that has only the counters of the process.
+func (c *compiler) compileProcess(process uint32, writer *programWriter, edges []storedEdge) error {
+	scan := &c.scans[process]
+	writer.store, writer.program, writer.exits = c.stepStore, &c.programs[process], c.exits[:0]
+	writer.cuts = c.newCutMeter(process, &c.requiredCounts)
+	writer.lateExits = make(map[uint32]position, scan.lateExits.GetCount())
+	for late := range scan.lateExits.All(c.edgeStore) {
+		writer.lateExits[late.access] = late.position
 	}
-	c.lateExits = make(map[uint32]position, scan.lateExits.GetCount())
-	for late := range scan.lateExits.All(b.edgeStore) {
-		c.lateExits[late.access] = late.position
+	if writer.effects = c.effects.Resize(scan.effects.GetCount()); !scan.effects.CopyRecords(c.edgeStore, writer.effects, 0) {
+		return c.edgeStore.GetError()
 	}
-	c.entryCounts, c.effectCounts = resetCounts(c.entryCounts, accessLimit), resetCounts(c.effectCounts, scan.effects.GetCount()+1)
-	c.survivors = resetCounts(c.survivors, len(c.effectCounts))
-	for kind := range c.steps {
-		c.steps[kind] = c.steps[kind][:0]
-	}
-	for _, source := range sources {
-		if number := uint32(source.node >> 1); source.node == getEffectKey(number) {
-			c.effectCounts[number]++
-			c.survivors[number] = number
-		} else {
-			c.entryCounts[number]++
-		}
-	}
-	c.addEdgeSteps()
-	for number, count := range c.entryCounts {
+	for effect, count := range writer.effectCounts {
 		if count > 0 {
-			c.addEntryStep(step{kind: stepSave, access: uint32(number), count: count})
+			writer.survivors[effect] = uint32(effect)
 		}
 	}
-	effect := uint32(0)
-	for record := range scan.effects.All(b.edgeStore) {
-		effect++
-		c.addEffectSteps(effect, record)
+	for index := range edges {
+		effect := edges[index].getToEffect()
+		writer.survivors[effect] = effect
 	}
-	b.writeProgram(c, process, accessLimit)
-	return b.writeEdges(c, process)
-}
-
-func (c *compiler) getExitPosition(accessNumber uint32) position {
-	if len(c.lateExits) > 0 {
-		if late, isLate := c.lateExits[accessNumber]; isLate {
-			return late
-		}
-	}
-	return newPosition(accessNumber, 1)
-}
-
-func (c *compiler) addEntryStep(added step) { c.steps[added.kind] = append(c.steps[added.kind], added) }
-
-// addExitStep reports whether the access has an Exit.
-func (c *compiler) addExitStep(added step) bool {
-	exit := c.getExitPosition(added.access)
-	if exit != noPosition {
-		added.operand = exit.getEnteredCount()
-		c.steps[added.kind] = append(c.steps[added.kind], added)
-	}
-	return exit != noPosition
-}
-
-func (c *compiler) addEdgeSteps() {
-	lastRetry := uint32(0)
-	for ordinal := range c.sortedEdges {
-		edge := &c.sortedEdges[ordinal]
-		wait := step{
-			kind: stepWaitEntry, access: edge.To.Access, process: edge.From.Process, node: getNodeKey(edge.From), operand: edge.To.Effect,
-			sourceAccess: edge.From.Access, count: uint32(ordinal), confidence: edge.Confidence,
-		}
-		switch {
-		case edge.To.Effect != 0:
-			c.addEntryStep(wait)
-			if c.survivors[edge.To.Effect] = edge.To.Effect; lastRetry != wait.access {
-				c.addExitStep(step{kind: stepRetry, access: wait.access})
-				lastRetry = wait.access
-			}
-		case edge.Rule == infer.RuleForkStart:
-			c.addEntryStep(wait)
-		case edge.Rule == infer.RuleConfigured:
-			wait.isConfigured, wait.hasExit = true, c.getExitPosition(wait.access) != noPosition
-			c.addEntryStep(wait)
-			wait.kind = stepWaitExit
-			c.addExitStep(wait)
-		default:
-			wait.kind = stepWaitExit
-			c.addExitStep(wait)
-		}
-	}
-}
-
-// addEffectSteps leaves out an effect that no edge touches.
-func (c *compiler) addEffectSteps(effect uint32, record *effectRecord) {
-	previous := c.survivors[record.previous]
-	if c.survivors[effect] == 0 {
-		c.survivors[effect] = previous
-		return
-	}
-	declaration := step{kind: stepDeclare, access: record.sendAccess, node: getEffectKey(effect), process: previous, count: c.effectCounts[effect]}
-	// A server can reply before the request is complete. That reply says nothing about the effect.
-	if reply := record.replyAccess; reply != 0 && c.getExitPosition(reply) > newPosition(record.sendAccess, 0) {
-		if c.addExitStep(step{kind: stepReply, access: reply, node: declaration.node}) {
-			declaration.operand = reply
-		}
-	}
-	c.addEntryStep(declaration)
-}
-
-// compareSteps orders the steps of one entered count: by event, and then by kind.
-func (c *compiler) compareSteps(first, second step) int {
-	if first.kind >= stepRetry && second.kind >= stepRetry && first.access != second.access {
-		return cmp.Compare(c.getExitPosition(first.access), c.getExitPosition(second.access))
-	}
-	return int(first.kind) - int(second.kind)
-}
-
-func (b *builder) writeProgram(c *compiler, process uint32, accessLimit int) {
-	c.program = sortByCounting(c.program, &c.offsets, accessLimit, (*step).getEnteredCount, c.steps[:]...)
-	// The steps are now in order of kind, which is wrong only where several exits follow one Entry.
-	lateCounts := map[uint32]bool{}
-	for _, late := range c.lateExits {
-		if enteredCount := late.getEnteredCount(); late != noPosition && !lateCounts[enteredCount] {
-			lateCounts[enteredCount] = true
-			// The sort has moved each offset to the end of its run. An Exit follows some Entry, so enteredCount is not 0.
-			slices.SortStableFunc(c.program[c.offsets[enteredCount-1]:c.offsets[enteredCount]], c.compareSteps)
-		}
-	}
-	b.measureCuts(process, c.program)
-	b.programs[process].AppendAll(b.stepStore, c.program)
+	writer.writeProgram(edges, writer.listDeclaredEffects(c.declared.Resize(len(writer.effects))[:0]))
+	c.exits = writer.exits
+	return c.writeEdges(process, edges)
 }

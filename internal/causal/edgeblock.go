@@ -1,25 +1,24 @@
 package causal
 
 import (
+	"cmp"
 	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"math/bits"
 	"slices"
 
 	"reprise/internal/infer"
 )
 
 // An edge block holds edges that end in one process, by ascending access. Each is a run of
-// unsigned varints; differences are from the previous edge of the block and zigzag-encoded:
+// unsigned varints; differences are from the previous edge of the block:
 //
-//	rule | confidence<<5 | basis<<8 | flags   To.Access difference   To.Request difference
-//	From.Process   From.Access   From.Request   detail   label: its index in the block, and
-//	the hash itself if that index is new
+//	header   toAccess difference   toRequest difference, zigzag-encoded
+//	fromProcess   fromAccess   fromRequest   detail   label number
 const (
-	edgesPerBlock = 4096
-
-	confidenceShift = 5
-	basisShift      = 8
-	edgeNearGapFlag = 1 << 12
-	edgeEffectFlag  = 1 << 13 // To is an effect
+	edgesPerBlock      = 4096
+	maxEncodedEdgeSize = 7*binary.MaxVarintLen32 + binary.MaxVarintLen64 + 3 // for putUvarint
 )
 
 type edgeBlock struct {
@@ -27,115 +26,132 @@ type edgeBlock struct {
 	FirstAccess, LastAccess uint32
 }
 
-func (b *builder) writeEdges(c *compiler, process uint32) error {
-	stored := &b.metadata.Processes[process]
-	for edges := range slices.Chunk(c.sortedEdges, edgesPerBlock) {
-		location, err := b.file.writeBlock(c.encodeEdges(edges, b.usedLabels))
-		if err != nil {
-			return err
-		}
-		stored.EdgeBlocks = append(stored.EdgeBlocks, edgeBlock{location, edges[0].To.Access, edges[len(edges)-1].To.Access})
-	}
-	if c.edgeCounts == nil {
-		c.edgeCounts = make([]edgeCount, len(b.processes))
-	}
-	var sources []uint32
-	for index := range c.sortedEdges {
-		edge := &c.sortedEdges[index]
-		count := &c.edgeCounts[edge.From.Process]
-		if count.Recorded+count.Inferred == 0 {
-			count.From, sources = edge.From.Process, append(sources, edge.From.Process)
-		}
-		if edge.Confidence == infer.Recorded {
-			count.Recorded++
-		} else {
-			count.Inferred++
-		}
-	}
-	slices.Sort(sources)
-	for _, from := range sources {
-		stored.EdgeCounts, c.edgeCounts[from] = append(stored.EdgeCounts, c.edgeCounts[from]), edgeCount{}
-	}
-	return nil
+// edgeHeader is rule | confidence<<confidenceShift | basis<<basisShift | flags.
+type edgeHeader uint32
+
+const (
+	confidenceShift = 5
+	basisShift      = 8
+
+	edgeNearGapFlag  edgeHeader = 1 << 12
+	edgeToEffectFlag edgeHeader = 1 << 13
+)
+
+func (h edgeHeader) getRule() infer.Rule { return infer.Rule(h % (1 << confidenceShift)) }
+func (h edgeHeader) getConfidence() infer.Confidence {
+	return infer.Confidence(h % (1 << basisShift) >> confidenceShift)
+}
+func (h edgeHeader) getBasis() infer.Basis { return infer.Basis(h % edgeNearGapFlag >> basisShift) }
+
+// storedEdge is an infer.Edge in the form that package spill packs best. An effect is stored as
+// its difference from the request number, which rarely changes.
+type storedEdge struct {
+	detail                                                 uint64
+	fromProcess, fromAccess, fromRequest, fromEffectOffset uint32
+	toProcess, toAccess, toRequest, toEffectOffset         uint32
+	label                                                  uint32
+	header                                                 edgeHeader
 }
 
-// blockLabels numbers the labels of one block. It is an open-addressed table that is at most
-// half full, which is several times faster than a map.
-type blockLabels struct {
-	labels []uint64
-	// slots holds indexes into labels, plus 1.
-	slots [2 * edgesPerBlock]uint16
-}
-
-func (t *blockLabels) internLabel(label uint64) (index uint64, isKnown bool) {
-	for slot := label >> 8; ; slot++ {
-		switch entry := &t.slots[slot%uint64(len(t.slots))]; {
-		case *entry == 0:
-			t.labels = append(t.labels, label)
-			*entry = uint16(len(t.labels))
-			return uint64(*entry - 1), false
-		case t.labels[*entry-1] == label:
-			return uint64(*entry - 1), true
-		}
+func (e *storedEdge) setEdge(edge *infer.Edge, labelNumber uint32) {
+	from, to := &edge.From, &edge.To
+	header := edgeHeader(edge.Rule) | edgeHeader(edge.Confidence)<<confidenceShift | edgeHeader(edge.Basis)<<basisShift
+	if edge.IsNearGap {
+		header |= edgeNearGapFlag
 	}
+	if to.Effect != 0 {
+		header |= edgeToEffectFlag
+	}
+	e.fromProcess, e.fromAccess, e.fromRequest, e.fromEffectOffset = from.Process, from.Access, from.Request, from.Effect-from.Request
+	e.toProcess, e.toAccess, e.toRequest, e.toEffectOffset = to.Process, to.Access, to.Request, to.Effect-to.Request
+	e.detail, e.label, e.header = edge.Detail, labelNumber, header
 }
 
-// encodeEdges also adds to c.usedLabels the labels that are new to allUsedLabels.
-func (c *compiler) encodeEdges(edges []infer.Edge, allUsedLabels hashCache) []byte {
-	encoded, table := c.encoded[:0], blockLabels{labels: c.labels[:0]}
-	var previous infer.Node
+func (e *storedEdge) getFromEffect() uint32 { return e.fromRequest + e.fromEffectOffset }
+func (e *storedEdge) getToEffect() uint32   { return e.toRequest + e.toEffectOffset }
+
+// writeEdges stores the sorted edges of a process, with one write.
+func (c *compiler) writeEdges(process uint32, edges []storedEdge) error {
+	stored, encoded, size := &c.metadata.Processes[process], c.encoded.Resize(len(edges)*maxEncodedEdgeSize), 0
+	for block := range slices.Chunk(edges, edgesPerBlock) {
+		content := encodeEdges(encoded[size:size], block)
+		location := blockLocation{int64(size), int64(len(content)), crc32.ChecksumIEEE(content)}
+		stored.EdgeBlocks, size = append(stored.EdgeBlocks, edgeBlock{location, block[0].toAccess, block[len(block)-1].toAccess}), size+len(content)
+		c.countEdges(stored, block)
+	}
+	for index := range stored.EdgeCounts {
+		from := stored.EdgeCounts[index].From
+		stored.EdgeCounts[index].Recorded, stored.EdgeCounts[index].Inferred = int(c.edgeCounts[from][0]), int(c.edgeCounts[from][1])
+		c.edgeCounts[from] = [2]uint32{}
+	}
+	slices.SortFunc(stored.EdgeCounts, func(first, second edgeCount) int { return cmp.Compare(first.From, second.From) })
+	offset := c.file.reserveBlock(size).Offset
+	for index := range stored.EdgeBlocks {
+		stored.EdgeBlocks[index].Location.Offset += offset
+	}
+	return c.file.writeAt(encoded[:size], offset)
+}
+
+// countEdges adds to c.edgeCounts, and lists each new source in stored.EdgeCounts.
+func (c *compiler) countEdges(stored *processMetadata, edges []storedEdge) {
 	for index := range edges {
 		edge := &edges[index]
-		header := uint64(edge.Rule) | uint64(edge.Confidence)<<confidenceShift | uint64(edge.Basis)<<basisShift
-		if edge.IsNearGap {
-			header |= edgeNearGapFlag
+		counts := &c.edgeCounts[edge.fromProcess]
+		if *counts == [2]uint32{} {
+			stored.EdgeCounts = append(stored.EdgeCounts, edgeCount{From: edge.fromProcess})
 		}
-		if edge.To.Effect != 0 {
-			header |= edgeEffectFlag
-		}
-		requestDifference := int64(edge.To.Request) - int64(previous.Request)
-		labelIndex, isKnown := table.internLabel(edge.Label)
-		for _, value := range [...]uint64{
-			header, uint64(edge.To.Access - previous.Access), uint64(requestDifference<<1 ^ requestDifference>>63),
-			uint64(edge.From.Process), uint64(edge.From.Access), uint64(edge.From.Request), edge.Detail, labelIndex,
-		} {
-			encoded = binary.AppendUvarint(encoded, value)
-		}
-		if previous = edge.To; !isKnown {
-			encoded = binary.AppendUvarint(encoded, edge.Label)
+		if edge.header.getConfidence() == infer.Recorded {
+			counts[0]++
+		} else {
+			counts[1]++
 		}
 	}
-	for _, hash := range table.labels {
-		if allUsedLabels.addHash(hash) {
-			c.usedLabels[hash] = struct{}{}
-		}
-	}
-	c.encoded, c.labels = encoded, table.labels
-	return encoded
 }
 
-// decodeEdges returns edges whose To.Effect is only 0 or 1, and whose From.Effect is 0.
-func decodeEdges(content []byte, process uint32) []infer.Edge {
-	var edges []infer.Edge
-	var labels []uint64
-	to := infer.Node{Process: process}
-	for reader := (varintReader{content: content}); reader.hasMore(); {
-		header := reader.readNumber()
-		to.Access += reader.readNumber()
-		zigzag := reader.readUnsigned()
-		to.Request += uint32(zigzag>>1 ^ -(zigzag & 1))
-		to.Effect = header / edgeEffectFlag & 1
-		edge := infer.Edge{
-			To: to, From: infer.Node{Process: reader.readNumber(), Access: reader.readNumber(), Request: reader.readNumber()}, Detail: reader.readUnsigned(),
-			Rule: infer.Rule(header % (1 << confidenceShift)), Confidence: infer.Confidence(header % (1 << basisShift) >> confidenceShift),
-			Basis: infer.Basis(header % edgeNearGapFlag >> basisShift), IsNearGap: header&edgeNearGapFlag != 0,
+// encodeEdges needs a capacity of maxEncodedEdgeSize for each edge.
+func encodeEdges(encoded []byte, edges []storedEdge) []byte {
+	output, size := encoded[:cap(encoded)], 0
+	var lastAccess, lastRequest uint32
+	for index := range edges {
+		edge := &edges[index]
+		requestDifference := int32(edge.toRequest - lastRequest)
+		size = putUvarint(output, size, uint32(edge.header))
+		size = putUvarint(output, size, edge.toAccess-lastAccess)
+		size = putUvarint(output, size, uint32(requestDifference<<1^requestDifference>>31))
+		size = putUvarint(output, size, edge.fromProcess)
+		size = putUvarint(output, size, edge.fromAccess)
+		size = putUvarint(output, size, edge.fromRequest)
+		if edge.detail <= math.MaxUint32 {
+			size = putUvarint(output, size, uint32(edge.detail))
+		} else {
+			size += binary.PutUvarint(output[size:], edge.detail)
 		}
-		labelIndex := min(reader.readUnsigned(), uint64(len(labels)))
-		if labelIndex == uint64(len(labels)) {
-			labels = append(labels, reader.readUnsigned())
-		}
-		edge.Label = labels[labelIndex]
-		edges = append(edges, edge)
+		size = putUvarint(output, size, edge.label)
+		lastAccess, lastRequest = edge.toAccess, edge.toRequest
+	}
+	return output[:size]
+}
+
+// putUvarint is binary.PutUvarint without branches, which the varying lengths would mispredict.
+// It overwrites 8 bytes, and returns the next offset.
+func putUvarint(output []byte, offset int, value uint32) int {
+	wide, lastByte := uint64(value), uint(bits.Len32(value|1)-1)*37>>8 // divided by 7
+	groups := wide&0x7f | wide&(0x7f<<7)<<1 | wide&(0x7f<<14)<<2 | wide&(0x7f<<21)<<3 | wide>>28<<32
+	binary.LittleEndian.PutUint64(output[offset:], groups|0x80808080&(1<<(8*lastByte&63)-1))
+	return offset + int(lastByte) + 1
+}
+
+// decodeEdges returns edges without toProcess and the offsets of effects.
+func decodeEdges(content []byte) []storedEdge {
+	var edges []storedEdge
+	var edge storedEdge
+	for reader := (varintReader{content: content}); reader.hasMore(); edges = append(edges, edge) {
+		edge.header = edgeHeader(reader.readNumber())
+		edge.toAccess += reader.readNumber()
+		zigzag := reader.readNumber()
+		edge.toRequest += zigzag>>1 ^ -(zigzag & 1)
+		edge.fromProcess, edge.fromAccess, edge.fromRequest = reader.readNumber(), reader.readNumber(), reader.readNumber()
+		edge.detail, edge.label = reader.readUnsigned(), reader.readNumber()
 	}
 	return edges
 }

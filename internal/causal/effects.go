@@ -17,7 +17,7 @@ func (s *sweep) declareEffect(cursor *processCursor, current *step) {
 	var dependencies []dependency
 	var previous *openEffect
 	if len(cursor.deferred)+len(cursor.effects) > 0 {
-		dependencies, previous = cursor.deferred[current.node], cursor.effects[getEffectKey(current.process)]
+		dependencies, previous = cursor.deferred[current.node], cursor.effects[getEffectKey(current.sourceAccess)]
 	}
 	node := nodeID{cursor.index, current.node}
 	if dependencies == nil && previous == nil {

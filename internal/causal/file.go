@@ -91,20 +91,19 @@ func (f *blockFile) reserveBlock(size int) blockLocation {
 	return blockLocation{Offset: f.size.Add(int64(size)) - int64(size), Size: int64(size)}
 }
 
-// fillBlock writes the content of a reserved block and sets its checksum.
-func (f *blockFile) fillBlock(location *blockLocation, content []byte) error {
-	location.Checksum = crc32.ChecksumIEEE(content)
+// writeAt fills reserved blocks.
+func (f *blockFile) writeAt(content []byte, offset int64) error {
 	// The kernel serializes the writes to one file too, but its waiters spin.
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
-	_, err := f.file.WriteAt(content, location.Offset)
+	_, err := f.file.WriteAt(content, offset)
 	return err
 }
 
 func (f *blockFile) writeBlock(content []byte) (blockLocation, error) {
 	location := f.reserveBlock(len(content))
-	err := f.fillBlock(&location, content)
-	return location, err
+	location.Checksum = crc32.ChecksumIEEE(content)
+	return location, f.writeAt(content, location.Offset)
 }
 
 // readBlock reuses buffer if it is large enough.

@@ -62,7 +62,7 @@ type Index struct {
 
 	cycles      map[edgeID][]edgeID
 	hasOutgoing []bool
-	readLabels  func() (map[uint64]label, error)
+	readLabels  func() ([]label, error)
 }
 
 const fileNamePrefix = "causal-"
@@ -100,7 +100,7 @@ func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
 			index.hasOutgoing[count.From] = true
 		}
 	}
-	index.readLabels = sync.OnceValues(func() (labels map[uint64]label, err error) {
+	index.readLabels = sync.OnceValues(func() (labels []label, err error) {
 		content, err := index.readBlock(index.metadata.Labels, nil)
 		if err != nil {
 			return nil, err

@@ -143,16 +143,19 @@ type keyLoader struct {
 
 func (l *keyLoader) findKeys() {
 	l.keys = map[uint64]*writtenKey{}
-	for operation := range l.partitions.writes.All(l.partition) {
-		if l.isRecorded[operation.Scope] {
-			continue
+	for batch := range l.partitions.writes.AllBatches(l.partition, 0, 1) {
+		for index := range batch {
+			operation := &batch[index]
+			if l.isRecorded[operation.Scope] {
+				continue
+			}
+			key := l.keys[operation.Key]
+			if key == nil {
+				key = &writtenKey{firstTime: math.MaxInt64, lastTime: math.MinInt64}
+				l.keys[operation.Key] = key
+			}
+			key.firstTime, key.lastTime, key.writeCount = min(key.firstTime, operation.Start), max(key.lastTime, operation.Start), key.writeCount+1
 		}
-		key := l.keys[operation.Key]
-		if key == nil {
-			key = &writtenKey{firstTime: math.MaxInt64, lastTime: math.MinInt64}
-			l.keys[operation.Key] = key
-		}
-		key.firstTime, key.lastTime, key.writeCount = min(key.firstTime, operation.Start), max(key.lastTime, operation.Start), key.writeCount+1
 	}
 	bucketCount := 0
 	for _, key := range l.keys {
@@ -177,12 +180,15 @@ func (l *keyLoader) visitOperations(thread int, visit func(*infer.Operation, *wr
 	var lastHash uint64
 	lastKey := l.keys[lastHash]
 	for _, source := range []*spill.Partitions[infer.Operation]{l.partitions.writes, l.partitions.reads} {
-		for operation := range source.AllOfWriters(l.partition, thread, l.threadCount) {
-			if operation.Key != lastHash {
-				lastHash, lastKey = operation.Key, l.keys[operation.Key]
-			}
-			if !l.isRecorded[operation.Scope] {
-				visit(operation, lastKey)
+		for batch := range source.AllBatches(l.partition, thread, l.threadCount) {
+			for index := range batch {
+				operation := &batch[index]
+				if operation.Key != lastHash {
+					lastHash, lastKey = operation.Key, l.keys[operation.Key]
+				}
+				if !l.isRecorded[operation.Scope] {
+					visit(operation, lastKey)
+				}
 			}
 		}
 	}

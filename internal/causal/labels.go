@@ -2,29 +2,34 @@ package causal
 
 import (
 	"math/bits"
-	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/cpu"
 
-	"reprise/internal/event"
-	"reprise/internal/infer"
+	"reprise/internal/protocol"
 	"reprise/internal/traffic"
 )
 
-// label is the channel and key of an edge, which stores only their hash.
+// label is the channel and key of an edge, which stores only their number.
 type label struct {
 	Channel, Key string
 }
 
-// labelTable maps hashes to labels. It is safe for concurrent use.
+// labelTable maps hashes to labels, and numbers those that edges use from 1. It is safe for concurrent use.
 type labelTable struct {
 	shards [64]struct {
 		mutex  sync.Mutex
-		labels map[uint64]label
+		labels map[uint64]*numberedLabel
+		_      cpu.CacheLinePad
 	}
+	usedCount atomic.Uint32
+}
+
+type numberedLabel struct {
+	label
+	number uint32
 }
 
 // hashCache remembers most of the hashes that were added to it. It is safe for concurrent use.
@@ -36,10 +41,12 @@ func newHashCache(operationCount uint64) hashCache {
 	return make(hashCache, 1<<min(max(bits.Len64(operationCount/8), minShift), maxShift))
 }
 
+func (c hashCache) getIndex(hash uint64) uint64 { return hash >> 8 & uint64(len(c)-1) }
+
 // addHash reports whether hash is new to the cache. A hash has two slots, so that two
 // frequent ones do not evict each other.
 func (c hashCache) addHash(hash uint64) bool {
-	index := hash >> 8 & uint64(len(c)-1)
+	index := c.getIndex(hash)
 	first := c[index].Load()
 	if first == hash || c[index^1].Load() == hash {
 		return false
@@ -51,17 +58,25 @@ func (c hashCache) addHash(hash uint64) bool {
 	return true
 }
 
-// addLabel calls newLabel only if hash is not yet in the table.
-func (t *labelTable) addLabel(hash uint64, newLabel func() label) {
+// lockLabel returns the entry of hash, which it creates with newLabel, and the locked mutex that guards it.
+func (t *labelTable) lockLabel(hash uint64, newLabel func() label) (*numberedLabel, *sync.Mutex) {
 	shard := &t.shards[hash%uint64(len(t.shards))]
 	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	if _, isKnown := shard.labels[hash]; !isKnown {
+	entry := shard.labels[hash]
+	if entry == nil {
 		if shard.labels == nil {
-			shard.labels = map[uint64]label{}
+			shard.labels = map[uint64]*numberedLabel{}
 		}
-		shard.labels[hash] = newLabel()
+		entry = &numberedLabel{label: newLabel()}
+		shard.labels[hash] = entry
 	}
+	return entry, &shard.mutex
+}
+
+// addLabel calls newLabel only if hash is not yet in the table.
+func (t *labelTable) addLabel(hash uint64, newLabel func() label) {
+	_, mutex := t.lockLabel(hash, newLabel)
+	mutex.Unlock()
 }
 
 // addChannel returns the hash of a label that has no key.
@@ -71,111 +86,80 @@ func (t *labelTable) addChannel(name string) uint64 {
 	return hash
 }
 
+func newEmptyLabel() label { return label{} }
+
 func (t *labelTable) getLabel(hash uint64) label {
-	shard := &t.shards[hash%uint64(len(t.shards))]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	return shard.labels[hash]
+	entry, mutex := t.lockLabel(hash, newEmptyLabel)
+	defer mutex.Unlock()
+	return entry.label
 }
 
-// scope is a namespace of a channel.
-type scope struct {
-	index   uint32
-	hash    uint64
-	channel *traffic.Channel
-	// operations cover every key of the namespace. scopeTable.mutex guards them.
-	operations []infer.Operation
-	// keyColumns is that of the first write that has any. hasAliases means that another write had others.
-	keyColumns atomic.Pointer[string]
-	hasAliases atomic.Bool
-}
-
-func (s *scope) addKeyColumns(columns string) {
-	if !s.keyColumns.CompareAndSwap(nil, &columns) && *s.keyColumns.Load() != columns {
-		s.hasAliases.Store(true)
+func (t *labelTable) numberLabel(hash uint64) uint32 {
+	entry, mutex := t.lockLabel(hash, newEmptyLabel)
+	defer mutex.Unlock()
+	if entry.number == 0 {
+		entry.number = t.usedCount.Add(1)
 	}
+	return entry.number
 }
 
-// maxScopeOperationCount bounds the reads, and separately the mutations, that are
-// ordered against every key of a namespace.
-const maxScopeOperationCount = 64
-
-// scopeTable numbers the scopes. It is safe for concurrent use.
-type scopeTable struct {
-	mutex  sync.Mutex
-	byHash map[uint64]*scope
-	scopes []*scope
-}
-
-func hashScope(channel *traffic.Channel, namespace []byte) uint64 {
-	if len(namespace) == 0 {
-		return channel.ID
-	}
-	return infer.CombineHashes(channel.ID, xxhash.Sum64(namespace))
-}
-
-func (t *scopeTable) internScope(channel *traffic.Channel, hash uint64) *scope {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.byHash[hash] == nil {
-		if t.byHash == nil {
-			t.byHash = map[uint64]*scope{}
-		}
-		t.byHash[hash] = &scope{index: uint32(len(t.scopes)), hash: hash, channel: channel}
-		t.scopes = append(t.scopes, t.byHash[hash])
-	}
-	return t.byHash[hash]
-}
-
-// addOperation keeps the earliest operations, whatever the order in which they arrive.
-func (t *scopeTable) addOperation(target *scope, operation *infer.Operation) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	latest, count := -1, 0
-	for index := range target.operations {
-		if other := &target.operations[index]; other.IsMutation() == operation.IsMutation() {
-			if count++; latest < 0 || other.Start > target.operations[latest].Start {
-				latest = index
+// listUsedLabels returns the labels and their hashes by number. No other call may be running.
+func (t *labelTable) listUsedLabels() (labels []label, hashes []uint64) {
+	labels, hashes = make([]label, t.usedCount.Load()+1), make([]uint64, t.usedCount.Load()+1)
+	for index := range t.shards {
+		for hash, entry := range t.shards[index].labels {
+			if entry.number != 0 {
+				labels[entry.number], hashes[entry.number] = entry.label, hash
 			}
 		}
 	}
-	if count < maxScopeOperationCount {
-		target.operations = append(target.operations, *operation)
-	} else if operation.Start < target.operations[latest].Start {
-		target.operations[latest] = *operation
+	return labels, hashes
+}
+
+// labelBatch holds the targets of recent operations. They are looked up in builder.knownLabels
+// together, so that their cache misses overlap.
+type labelBatch struct {
+	targets []labelTarget
+	text    []byte
+	// prefetchSum keeps the compiler from removing the loads that only warm the cache.
+	prefetchSum uint64
+}
+
+// labelTarget has the ends of its three parts in labelBatch.text.
+type labelTarget struct {
+	hash                           uint64
+	channel                        *traffic.Channel
+	namespaceEnd, keyEnd, fieldEnd int
+}
+
+func (b *builder) addOperationLabel(w *worker, hash uint64, channel *traffic.Channel, source *protocol.Operation) {
+	batch := &w.pendingLabels
+	namespaceEnd := len(batch.text) + len(source.Namespace)
+	batch.text = append(append(append(batch.text, source.Namespace...), source.Key...), source.Field...)
+	batch.targets = append(batch.targets, labelTarget{hash, channel, namespaceEnd, namespaceEnd + len(source.Key), len(batch.text)})
+	if len(batch.targets) == prefetchCount || len(batch.text) > maxPendingLabelSize {
+		b.flushLabels(w)
 	}
 }
 
-// hostTable maps an IP address to the traffic.GetHostScope of the recorded hosts that have it.
-type hostTable map[netip.Addr][]string
+const maxPendingLabelSize = 64 << 10
 
-func newHostTable(processes []event.Process) hostTable {
-	hosts := hostTable{}
-	for _, process := range processes {
-		if process.Parent != event.NoParent {
-			continue
+func (b *builder) flushLabels(w *worker) {
+	batch, start := &w.pendingLabels, 0
+	for index := range batch.targets {
+		batch.prefetchSum += b.knownLabels[b.knownLabels.getIndex(batch.targets[index].hash)].Load()
+	}
+	for index := range batch.targets {
+		target := &batch.targets[index]
+		if b.knownLabels.addHash(target.hash) {
+			b.labels.addLabel(target.hash, func() label {
+				source := protocol.Operation{
+					Namespace: batch.text[start:target.namespaceEnd], Key: batch.text[target.namespaceEnd:target.keyEnd], Field: batch.text[target.keyEnd:target.fieldEnd],
+				}
+				return label{target.channel.Name, source.FormatTarget()}
+			})
 		}
-		host := traffic.GetHostScope(process.Script)
-		for _, text := range process.Script.HostAddresses {
-			if address, err := netip.ParseAddr(text); err == nil && !slices.Contains(hosts[address], host) {
-				hosts[address] = append(hosts[address], host)
-			}
-		}
+		start = target.fieldEnd
 	}
-	return hosts
-}
-
-// findHost returns the recorded host that script reaches at endpoint, or "".
-func (t hostTable) findHost(script *event.Script, endpoint traffic.Endpoint) string {
-	if endpoint.Scope != "" {
-		return endpoint.Scope
-	}
-	switch candidates := t[endpoint.Address.IP.Addr()]; {
-	case len(candidates) == 1:
-		return candidates[0]
-	case slices.Contains(candidates, traffic.GetHostScope(script)): // a bridge address that many hosts have
-		return traffic.GetHostScope(script)
-	default:
-		return ""
-	}
+	batch.targets, batch.text = batch.targets[:0], batch.text[:0]
 }

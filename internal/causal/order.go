@@ -3,6 +3,7 @@ package causal
 import (
 	"cmp"
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 )
 
@@ -57,6 +58,8 @@ type orderLog struct {
 type orderWriter struct {
 	*orderLog
 	window *window
+	// cursors is the buffer of sweep.cursors.
+	cursors []processCursor
 
 	encoded  []byte
 	requests [slotShardCount][]slotRequest
@@ -156,8 +159,9 @@ func (w *orderWriter) placeBlocks() {
 		w.progress.addAccess(len(w.locations)+int(mark.block), mark.process, mark.access)
 	}
 	w.blocks = w.blocks[:0]
+	offset := w.file.reserveBlock(len(w.encoded)).Offset
 	for content := range slices.Chunk(w.encoded, orderBlockSize) {
-		w.blocks = append(w.blocks, new(w.file.reserveBlock(len(content))))
+		w.blocks, offset = append(w.blocks, &blockLocation{Offset: offset, Size: int64(len(content))}), offset+orderBlockSize
 	}
 	w.locations = append(w.locations, w.blocks...)
 }
@@ -173,7 +177,10 @@ func (w *orderWriter) writeBlocks(releaseShard func()) {
 		releaseShard()
 	}
 	for index, location := range w.blocks {
-		w.err = cmp.Or(w.err, w.file.fillBlock(location, w.encoded[index*orderBlockSize:][:location.Size]))
+		location.Checksum = crc32.ChecksumIEEE(w.encoded[index*orderBlockSize:][:location.Size])
+	}
+	if len(w.blocks) > 0 {
+		w.err = cmp.Or(w.err, w.file.writeAt(w.encoded, w.blocks[0].Offset))
 	}
 	w.clearBuffers()
 }

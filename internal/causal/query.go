@@ -97,24 +97,24 @@ func (i *Index) readEdgeBlock(process uint32, blockIndex int) ([]Edge, error) {
 	}
 	stored := &i.metadata.Processes[process]
 	content, err := i.readBlock(stored.EdgeBlocks[blockIndex].Location, nil)
-	decoded := decodeEdges(content, process)
+	decoded := decodeEdges(content)
 	edges := make([]Edge, len(decoded))
 	for offset := range decoded {
 		source, id := &decoded[offset], edgeID{process, uint32(blockIndex*edgesPerBlock + offset)}
-		edge, name := &edges[offset], labels[source.Label]
+		edge, name := &edges[offset], labels[min(int(source.label), len(labels)-1)]
 		*edge = Edge{
-			From: getAccessID(source.From), To: getAccessID(source.To),
-			FromRequest: traffic.RequestID{Process: int(source.From.Process), Number: source.From.Request},
-			ToRequest:   traffic.RequestID{Process: int(process), Number: source.To.Request},
-			Rule:        source.Rule, Confidence: source.Confidence, Channel: name.Channel, Key: name.Key,
-			Evidence:   infer.Evidence{Detail: source.Detail, Basis: source.Basis, IsNearGap: source.IsNearGap},
-			GateAccess: uint64(source.To.Access), GatePhase: PhaseExit, IsRejected: i.cycles[id] != nil,
+			From: AccessID{int(source.fromProcess), uint64(source.fromAccess)}, To: AccessID{int(process), uint64(source.toAccess)},
+			FromRequest: traffic.RequestID{Process: int(source.fromProcess), Number: source.fromRequest},
+			ToRequest:   traffic.RequestID{Process: int(process), Number: source.toRequest},
+			Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key,
+			Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
+			GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: i.cycles[id] != nil,
 		}
 		if moved, isMoved := stored.MovedGates[id.Ordinal]; edge.IsRejected {
 			edge.GateAccess = 0
 		} else if isMoved {
 			edge.GateAccess = uint64(moved)
-		} else if source.To.Effect != 0 || source.Rule == infer.RuleForkStart || source.Rule == infer.RuleConfigured {
+		} else if source.header&edgeToEffectFlag != 0 || edge.Rule == infer.RuleForkStart || edge.Rule == infer.RuleConfigured {
 			edge.GatePhase = PhaseEntry
 		}
 	}

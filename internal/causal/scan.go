@@ -88,6 +88,7 @@ func (b *builder) scanProcesses(ctx context.Context) error {
 		return nil
 	})
 	return cmp.Or(err, b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
+		b.flushLabels(&b.workers[writer])
 		b.keys.reads.Flush(writer)
 		b.keys.writes.Flush(writer)
 		return nil
@@ -229,9 +230,7 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		operationScope := s.getScope(channel, source.Namespace)
 		previous = s.addEffect(request, previous)
 		operation.SetContent(operationScope.hash, request.Request, source)
-		if hash := operation.GetLabel(); s.knownLabels.addHash(hash) {
-			s.labels.addLabel(hash, func() label { return label{channel.Name, source.FormatTarget()} })
-		}
+		s.addOperationLabel(s.worker, operation.GetLabel(), channel, source)
 		if source.KeyColumns != "" && operation.IsMutation() {
 			operationScope.addKeyColumns(source.KeyColumns)
 		}

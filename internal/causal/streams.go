@@ -119,10 +119,7 @@ func (b *builder) addClosingEdges(w *worker, closings []accessTime, receive, rea
 
 // matchDatagrams links each received message to a send of the same content to the same port.
 func (b *builder) matchDatagrams(w *worker, partition int) {
-	messages := make([]datagram, 0, b.datagrams.GetCount(partition))
-	for message := range b.datagrams.All(partition) {
-		messages = append(messages, *message)
-	}
+	messages := b.datagrams.CopyPartition(partition, make([]datagram, b.datagrams.GetCount(partition)))
 	b.datagrams.Discard(partition)
 	slices.SortFunc(messages, func(first, second datagram) int {
 		return cmp.Or(cmp.Compare(first.key, second.key), cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process))

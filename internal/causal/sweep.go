@@ -61,7 +61,36 @@ type processCursor struct {
 	steps        spill.Cursor[step]
 	stepCount    int // executed
 	depth        int // of its wait on the stack, or notWaiting
+	// impliedSteps precede steps. They are those of the last stepDeclare, if they have work to do.
+	impliedSteps []step
 	openEffects
+}
+
+// peekStep returns the current step, or nil at the end of the window.
+func (c *processCursor) peekStep() *step {
+	if len(c.impliedSteps) > 0 {
+		return &c.impliedSteps[0]
+	}
+	return c.steps.Peek()
+}
+
+func (c *processCursor) finishStep() {
+	if len(c.impliedSteps) > 0 {
+		c.impliedSteps = c.impliedSteps[1:]
+	} else {
+		c.steps.Advance()
+		c.stepCount++
+	}
+}
+
+// expandDeclaration follows the finishStep of a stepDeclare.
+func (c *processCursor) expandDeclaration(declaration *step) {
+	if declaration.hasFlag(stepImpliesRetry) {
+		c.impliedSteps = append(c.impliedSteps, step{kind: stepRetry, access: declaration.access, operand: declaration.access})
+	}
+	if declaration.hasFlag(stepImpliesReply) {
+		c.impliedSteps = append(c.impliedSteps, step{kind: stepReply, access: declaration.operand, operand: declaration.operand, node: declaration.node})
+	}
 }
 
 // openEffects is the state of a process that can outlive a window.
@@ -97,25 +126,34 @@ const stepsPerTurn = 256
 
 // runSweep executes the steps of a window. open has the effects that are open at its start.
 func (b *builder) runSweep(ctx context.Context, current *window, order *orderWriter, open map[uint32]openEffects) *sweep {
-	s := &sweep{order: order, cursors: make([]processCursor, len(b.programs))}
+	if order.cursors == nil {
+		order.cursors = make([]processCursor, len(b.programs))
+	}
+	s := &sweep{order: order, cursors: order.cursors}
 	getStepCount := func(process uint32) int { return current.end[process].stepCount - current.start[process].stepCount }
 	var unfinished []*processCursor
 	roundCount := 1
 	for process := range uint32(len(s.cursors)) {
 		cursor := &s.cursors[process]
+		previous := cursor.steps
 		*cursor = processCursor{index: process, enteredCount: current.start[process].enteredCount, depth: notWaiting, openEffects: open[process]}
 		if getStepCount(process) > 0 {
+			cursor.steps = previous // for its buffer
 			cursor.steps.SetRange(b.stepStore, &b.programs[process], current.start[process].stepCount, current.end[process].stepCount)
 			unfinished, roundCount = append(unfinished, cursor), max(roundCount, getStepCount(process)/stepsPerTurn)
 		}
 	}
 	for round := 1; round <= roundCount && ctx.Err() == nil; round++ {
 		for _, cursor := range unfinished {
-			for limit := max(getStepCount(cursor.index)*round/roundCount, stepsPerTurn); cursor.stepCount < limit && cursor.steps.Peek() != nil; {
-				s.executeStep(cursor, cursor.steps.Peek())
+			for limit := max(getStepCount(cursor.index)*round/roundCount, stepsPerTurn); cursor.stepCount < limit || len(cursor.impliedSteps) > 0; {
+				next := cursor.peekStep()
+				if next == nil {
+					break
+				}
+				s.executeStep(cursor, next)
 			}
 		}
-		unfinished = slices.DeleteFunc(unfinished, func(cursor *processCursor) bool { return cursor.steps.Peek() == nil })
+		unfinished = slices.DeleteFunc(unfinished, func(cursor *processCursor) bool { return cursor.peekStep() == nil })
 	}
 	// An effect without a reply is not needed by its process, but its edges can still form a cycle.
 	for index := 0; current.isLast && index < len(s.cursors); index++ {
@@ -155,8 +193,7 @@ func (s *sweep) executeStep(cursor *processCursor, current *step) bool {
 		isDone = len(cursor.effects) == 0 || s.awaitReply(cursor, current)
 	}
 	if cursor.depth = notWaiting; isDone {
-		cursor.steps.Advance()
-		cursor.stepCount++
+		cursor.finishStep()
 	}
 	return isDone
 }
@@ -164,7 +201,7 @@ func (s *sweep) executeStep(cursor *processCursor, current *step) bool {
 // enterAccess creates all the nodes of one Entry. None of these steps waits.
 func (s *sweep) enterAccess(cursor *processCursor, current *step) {
 	cursor.enteredCount = current.access
-	for ; current != nil && current.access == cursor.enteredCount; current = cursor.steps.Peek() {
+	for ; current != nil && current.access == cursor.enteredCount; current = cursor.peekStep() {
 		switch current.kind {
 		case stepSave:
 			s.order.writeSave(nodeID{cursor.index, getEntryKey(current.access)}, current.access, current.count)
@@ -173,8 +210,9 @@ func (s *sweep) enterAccess(cursor *processCursor, current *step) {
 		default:
 			return
 		}
-		cursor.steps.Advance()
-		cursor.stepCount++
+		if cursor.finishStep(); len(cursor.effects)+len(cursor.retries) > 0 {
+			cursor.expandDeclaration(current)
+		}
 	}
 }
 
@@ -189,17 +227,17 @@ func (c *processCursor) isComplete(key nodeKey) bool {
 
 func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
 	source, isInferred := nodeID{current.process, current.node}, current.confidence != infer.Recorded
-	if owner := &s.cursors[source.process]; owner.enteredCount >= current.sourceAccess && owner.isComplete(source.key) && !current.isConfigured {
+	if owner := &s.cursors[source.process]; owner.enteredCount >= current.sourceAccess && owner.isComplete(source.key) && !current.hasFlag(stepConfigured) {
 		s.order.writeWait(cursor.index, current, source, isInferred, true)
 		return true
 	}
 	awaited := dependency{
 		edge: edgeID{cursor.index, current.count}, source: source, sourceAccess: current.sourceAccess, strength: strengthEdge + 2*strength(current.confidence),
 	}
-	if current.kind == stepWaitEntry && (current.operand != 0 || current.isConfigured) {
+	if current.kind == stepWaitEntry && (current.operand != 0 || current.hasFlag(stepConfigured)) {
 		return s.gateEntry(cursor, current, &awaited)
 	}
-	if current.isConfigured {
+	if current.hasFlag(stepConfigured) {
 		awaited.strength--
 	}
 	result := s.awaitDependency(&awaited)
@@ -213,7 +251,7 @@ func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
 func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *dependency) bool {
 	result := s.awaitEntry(awaited, strengthEntryGate)
 	// An effect inherits the edge from its Entry if the start is complete.
-	isInherited := result == waitSatisfied && !current.isConfigured && s.cursors[awaited.source.process].isComplete(awaited.source.key)
+	isInherited := result == waitSatisfied && !current.hasFlag(stepConfigured) && s.cursors[awaited.source.process].isComplete(awaited.source.key)
 	if result == waitSatisfied {
 		s.order.writeWait(cursor.index, current, awaited.source, true, isInherited)
 	}
@@ -221,14 +259,14 @@ func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *depende
 	case result == waitUnwinding:
 		return false
 	case isInherited:
-	case !current.isConfigured:
+	case !current.hasFlag(stepConfigured):
 		if cursor.deferred == nil {
 			cursor.deferred, cursor.retries = map[nodeKey][]dependency{}, map[uint32][]*openEffect{}
 		}
 		key := getEffectKey(current.operand)
 		awaited.isGated = result == waitSatisfied
 		cursor.deferred[key] = append(cursor.deferred[key], *awaited)
-	case result == waitBroken && current.hasExit: // a later step holds the Exit
+	case result == waitBroken && current.hasFlag(stepHasExit): // a later step holds the Exit
 		s.moveGate(awaited.edge, current.access)
 	case result == waitBroken:
 		s.moveGate(awaited.edge, 0)
@@ -278,7 +316,7 @@ func (s *sweep) advanceProcess(owner *processCursor, accessNumber uint32) bool {
 		return s.breakCycle(owner.depth)
 	}
 	for owner.enteredCount < accessNumber {
-		current := owner.steps.Peek()
+		current := owner.peekStep()
 		if current == nil { // a spilled block could not be read, which fails the build
 			break
 		}

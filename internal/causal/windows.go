@@ -89,20 +89,60 @@ func (b *builder) placeCuts() {
 	}
 }
 
-// measureCuts notes where the program of a process crosses each cut, and what its steps require.
+// cutMeter notes where the program of a process crosses each cut, and what its steps require.
 // A step counts only for the first cut that contains it.
-func (b *builder) measureCuts(process uint32, program []step) {
-	stepCount := 0
-	for index := range b.cuts {
-		current := &b.cuts[index]
-		own := &current.prefixes[process]
-		for ; stepCount < len(program) && program[stepCount].getEnteredCount() <= own.enteredCount; stepCount++ {
-			if waiting := &program[stepCount]; waiting.isWait() {
-				current.requireAccess(waiting.process, waiting.sourceAccess)
-			}
-		}
-		own.stepCount = stepCount
+type cutMeter struct {
+	process uint32
+	cuts    []cut // those that lie ahead
+	// nextAccess is the first access that cuts[0] lacks.
+	nextAccess uint32
+	// requiredCounts is what the steps since the last cut require. sources lists its nonzero elements.
+	requiredCounts, sources []uint32
+}
+
+// newCutMeter reuses buffer, which it leaves zero.
+func (b *builder) newCutMeter(process uint32, buffer *[]uint32) cutMeter {
+	if *buffer == nil {
+		*buffer = make([]uint32, len(b.processes))
 	}
+	return cutMeter{process: process, cuts: b.cuts, requiredCounts: *buffer}
+}
+
+func (m *cutMeter) addWait(waiting *step) {
+	required := &m.requiredCounts[waiting.process]
+	if *required == 0 {
+		m.sources = append(m.sources, waiting.process)
+	}
+	*required = max(*required, waiting.sourceAccess)
+}
+
+// passCuts is called with the number of steps that precede the Entry of an access.
+func (m *cutMeter) passCuts(accessNumber uint32, stepCount int) {
+	if accessNumber >= m.nextAccess {
+		m.finishCuts(accessNumber, stepCount)
+	}
+}
+
+func (m *cutMeter) finishCuts(accessNumber uint32, stepCount int) {
+	for ; len(m.cuts) > 0 && m.cuts[0].prefixes[m.process].enteredCount < accessNumber; m.cuts = m.cuts[1:] {
+		m.cuts[0].prefixes[m.process].stepCount = stepCount
+		for _, source := range m.sources {
+			m.cuts[0].requireAccess(source, m.requiredCounts[source])
+		}
+		m.clearSources()
+	}
+	if m.nextAccess = maxAccessNumber + 1; len(m.cuts) > 0 {
+		m.nextAccess = m.cuts[0].prefixes[m.process].enteredCount + 1
+	} else {
+		m.clearSources()
+	}
+}
+
+func (m *cutMeter) clearSources() {
+	for _, source := range m.sources {
+		m.requiredCounts[source] = 0
+	}
+	m.sources = m.sources[:0]
 }
 
 // closeCuts returns the prefixes of the closed cuts, between the empty and the complete one.

@@ -21,3 +21,26 @@ func AllocateArray[T any](count int) (records []T, free func()) {
 	}
 	return make([]T, count), func() {}
 }
+
+// Buffer is an array of AllocateArray that grows on demand. The zero Buffer is empty.
+type Buffer[T any] struct {
+	records []T
+	free    func()
+}
+
+// Resize returns count records of arbitrary content, and invalidates the previous ones.
+func (b *Buffer[T]) Resize(count int) []T {
+	if count > len(b.records) {
+		b.Free()
+		b.records, b.free = AllocateArray[T](count + count/8)
+	}
+	return b.records[:count:count]
+}
+
+// Free releases the memory. The Buffer may be used again.
+func (b *Buffer[T]) Free() {
+	if b.free != nil {
+		b.free()
+	}
+	*b = Buffer[T]{}
+}

@@ -1,34 +1,35 @@
 package spill
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"sort"
 	"unsafe"
 )
 
-// blockSize is the size of the write buffer of a list, and of the read buffer of a cursor.
-const blockSize = 16 << 10
+const (
+	// blockSize and maxBlockRecordCount bound the write buffer of a list, and the read buffer of a cursor.
+	blockSize           = 16 << 10
+	maxBlockRecordCount = 1024
+)
 
-// block is a run of records, in memory or in a file.
-type block[T any] struct {
-	records []T
+// block is a run of packed records, in memory or in a file.
+type block struct {
+	content []byte
 	file    *temporaryFile
 	offset  int64
 	// The block has the records [first, first+count).
-	first, count int
+	first       int
+	count, size int32
 }
 
 // List is a sequence of records. T must not contain pointers. A List has one writer,
 // and may be read concurrently once that has finished. The zero List is empty.
 type List[T any] struct {
-	blocks      []block[T]
 	tail        []T
+	blocks      []block
 	sealedCount int
-}
-
-func viewBytes[T any](records []T) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(records))), len(records)*GetRecordSize[T]())
 }
 
 // GetRecordSize returns the size of T in bytes.
@@ -38,29 +39,32 @@ func GetRecordSize[T any]() int {
 }
 
 // Append adds a record.
-func (l *List[T]) Append(store *Store, record T) {
-	l.tail = append(l.tail, record)
-	if (len(l.tail)+1)*GetRecordSize[T]() > blockSize {
-		l.sealTail(store)
+func (l *List[T]) Append(store *Store, record T) { *l.AddRecord(store) = record }
+
+// AddRecord adds a record of arbitrary content, which the caller overwrites before the next call.
+func (l *List[T]) AddRecord(store *Store) *T {
+	if len(l.tail) == cap(l.tail) {
+		l.growTail(store)
 	}
+	l.tail = l.tail[:len(l.tail)+1]
+	return &l.tail[len(l.tail)-1]
 }
 
-// AppendAll adds records, and spills those beyond the memory budget with one write.
-func (l *List[T]) AppendAll(store *Store, records []T) {
-	l.Flush(store)
-	var stored block[T]
-	if store.reserveMemory(len(records) * GetRecordSize[T]()) {
-		stored.records = slices.Clone(records)
+func (l *List[T]) growTail(store *Store) {
+	const growthFactor = 4
+	if maxCount := min(blockSize/GetRecordSize[T](), maxBlockRecordCount); len(l.tail) < maxCount {
+		l.tail = append(make([]T, 0, min(growthFactor*len(l.tail)+1, maxCount)), l.tail...)
 	} else {
-		stored.file, stored.offset = store.writeBlock(viewBytes(records))
-	}
-	if stored.first, stored.count = l.sealedCount, len(records); len(records) > 0 {
-		l.blocks, l.sealedCount = append(l.blocks, stored), l.sealedCount+len(records)
+		l.sealTail(store)
 	}
 }
 
 // Flush frees the write buffer. Call it when a list will not grow for a long time.
 func (l *List[T]) Flush(store *Store) {
+	const maxIdleSize = 512 // packing a smaller buffer would not save memory
+	if cap(l.tail)*GetRecordSize[T]() <= maxIdleSize {
+		return
+	}
 	if len(l.tail) > 0 {
 		l.sealTail(store)
 	}
@@ -68,96 +72,112 @@ func (l *List[T]) Flush(store *Store) {
 }
 
 func (l *List[T]) sealTail(store *Store) {
-	sealed := block[T]{first: l.sealedCount, count: len(l.tail)}
-	if store.reserveMemory(cap(l.tail) * GetRecordSize[T]()) {
-		sealed.records, l.tail = l.tail, make([]T, 0, len(l.tail))
+	var buffer [maxPackedSize]byte
+	words, columnCount := viewWords(l.tail)
+	packed := packColumns(&buffer, words, columnCount)
+	sealed := block{first: l.sealedCount, count: int32(len(l.tail)), size: int32(len(packed))}
+	if store.reserveMemory(len(packed)) {
+		sealed.content = bytes.Clone(packed)
 	} else {
-		sealed.file, sealed.offset = store.writeBlock(viewBytes(l.tail))
-		l.tail = l.tail[:0]
+		sealed.file, sealed.offset = store.writeBlock(packed)
 	}
-	l.blocks = append(l.blocks, sealed)
-	l.sealedCount += sealed.count
+	l.blocks, l.sealedCount, l.tail = append(l.blocks, sealed), l.sealedCount+len(l.tail), l.tail[:0]
 }
 
 // GetCount returns the number of records.
 func (l *List[T]) GetCount() int { return l.sealedCount + len(l.tail) }
 
-// NewCursor returns a cursor at the first record.
-func (l *List[T]) NewCursor(store *Store) Cursor[T] {
-	return Cursor[T]{store: store, list: l, end: l.GetCount()}
+// CopyRecords fills records with those from first on, which the list must have. It returns
+// false after an I/O error.
+func (l *List[T]) CopyRecords(store *Store, records []T, first int) bool {
+	blocks := l.blocks[l.findBlock(first):]
+	for ; len(records) > 0 && len(blocks) > 0; blocks = blocks[1:] {
+		count := min(len(records), blocks[0].first+int(blocks[0].count)-first)
+		if !readRecords(store, &blocks[0], first, records[:count]) {
+			return false
+		}
+		records, first = records[count:], first+count
+	}
+	if len(records) > 0 {
+		copy(records, l.tail[first-l.sealedCount:])
+	}
+	return true
+}
+
+// findBlock returns the index of the block that has a record, or the number of blocks.
+func (l *List[T]) findBlock(record int) int {
+	return sort.Search(len(l.blocks), func(index int) bool { return l.blocks[index].first+int(l.blocks[index].count) > record })
+}
+
+// readRecords unpacks a part of one block.
+func readRecords[T any](store *Store, source *block, first int, records []T) bool {
+	words, columnCount := viewWords(records)
+	if source.content != nil {
+		unpackColumns(words, columnCount, source.content, first-source.first, int(source.count))
+		return true
+	}
+	var buffer [maxPackedSize]byte
+	if store.setError(source.file.readAt(buffer[:source.size], source.offset)); store.firstError.Load() != nil {
+		return false
+	}
+	unpackColumns(words, columnCount, buffer[:source.size], first-source.first, int(source.count))
+	return true
 }
 
 // All iterates over the records. Each pointer is valid until the next iteration.
 func (l *List[T]) All(store *Store) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
-		cursor := l.NewCursor(store)
-		cursor.yieldRecords(yield)
+		var cursor Cursor[T]
+		for cursor.SetRange(store, l, 0, l.GetCount()); cursor.Peek() != nil && yield(cursor.Peek()); {
+			cursor.Advance()
+		}
 	}
 }
 
 // Cursor reads a List sequentially.
 type Cursor[T any] struct {
+	// The records unread[position:] are followed by [next, end).
+	unread     []T
+	position   int
+	next, end  int
 	store      *Store
 	list       *List[T]
 	blockIndex int
-	// The records [next, end) follow unread.
-	next, end int
-	unread    []T
-	buffer    []T
+	records    []T
 }
 
 // SetRange makes the cursor read the records [first, end) of list, as far as it has them.
 func (c *Cursor[T]) SetRange(store *Store, list *List[T], first, end int) {
-	blockIndex := sort.Search(len(list.blocks), func(index int) bool { return list.blocks[index].first+list.blocks[index].count > first })
-	*c = Cursor[T]{store: store, list: list, blockIndex: blockIndex, next: first, end: min(end, list.GetCount()), buffer: c.buffer}
+	*c = Cursor[T]{store: store, list: list, blockIndex: list.findBlock(first), next: first, end: min(end, list.GetCount()), records: c.records}
 }
 
 // Peek returns the current record, which is valid until Advance, or nil at the end.
 func (c *Cursor[T]) Peek() *T {
-	if len(c.unread) > 0 {
-		return &c.unread[0]
+	if c.position < len(c.unread) || len(c.ReadBatch()) > 0 {
+		return &c.unread[c.position]
 	}
-	return c.readBlock()
+	return nil
 }
 
 // Advance moves past the record that Peek returned.
-func (c *Cursor[T]) Advance() { c.unread = c.unread[1:] }
+func (c *Cursor[T]) Advance() { c.position++ }
 
-func (c *Cursor[T]) yieldRecords(yield func(*T) bool) bool {
-	for c.readBlock() != nil {
-		for index := range c.unread {
-			if !yield(&c.unread[index]) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// readBlock reads up to blockSize bytes of the block that has the record next.
-func (c *Cursor[T]) readBlock() *T {
-	if c.unread = nil; c.next >= c.end {
-		return nil
-	}
-	source := &block[T]{records: c.list.tail, first: c.list.sealedCount, count: len(c.list.tail)}
-	if c.blockIndex < len(c.list.blocks) {
-		source = &c.list.blocks[c.blockIndex]
-	}
-	skippedCount := c.next - source.first
-	count := min(source.count-skippedCount, c.end-c.next, blockSize/GetRecordSize[T]())
-	if source.records != nil {
-		c.unread = source.records[skippedCount:][:count]
-	} else {
-		c.buffer = slices.Grow(c.buffer[:0], count)[:count]
-		if err := source.file.readAt(viewBytes(c.buffer), source.offset+int64(skippedCount*GetRecordSize[T]())); err != nil {
-			c.store.setError(err)
+// ReadBatch skips to the next block and returns its records, which are valid until the next call.
+// It returns none at the end, or after an I/O error.
+func (c *Cursor[T]) ReadBatch() []T {
+	switch c.unread, c.position = nil, 0; {
+	case c.next >= c.end:
+	case c.blockIndex == len(c.list.blocks):
+		c.unread = c.list.tail[c.next-c.list.sealedCount : c.end-c.list.sealedCount]
+	default:
+		source := &c.list.blocks[c.blockIndex]
+		count := min(source.first+int(source.count), c.end) - c.next
+		if c.records = slices.Grow(c.records[:0], count)[:count]; readRecords(c.store, source, c.next, c.records) {
+			c.unread, c.blockIndex = c.records, c.blockIndex+1
+		} else {
 			c.next = c.end
-			return nil
 		}
-		c.unread = c.buffer
 	}
-	if c.next += count; skippedCount+count == source.count {
-		c.blockIndex++
-	}
-	return &c.unread[0]
+	c.next += len(c.unread)
+	return c.unread
 }

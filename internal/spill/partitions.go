@@ -18,11 +18,14 @@ func NewPartitions[T any](store *Store, writerCount, partitionCount int) *Partit
 func (p *Partitions[T]) GetPartitionCount() int { return p.count }
 
 // Append adds a record to the partition key modulo their number. Each writer is one goroutine.
-func (p *Partitions[T]) Append(writer int, key uint32, record *T) {
+func (p *Partitions[T]) Append(writer int, key uint32, record *T) { *p.AddRecord(writer, key) = *record }
+
+// AddRecord is Append for a record that the caller then fills in; see List.AddRecord.
+func (p *Partitions[T]) AddRecord(writer int, key uint32) *T {
 	if p.lists[writer] == nil {
 		p.lists[writer] = make([]List[T], p.count)
 	}
-	p.lists[writer][key%uint32(p.count)].Append(p.store, *record)
+	return p.lists[writer][key%uint32(p.count)].AddRecord(p.store)
 }
 
 // Flush frees the write buffers of a writer.
@@ -43,24 +46,35 @@ func (p *Partitions[T]) GetCount(partition int) int {
 	return count
 }
 
-// All iterates over a partition. Each pointer is valid until the next iteration.
-func (p *Partitions[T]) All(partition int) iter.Seq[*T] { return p.AllOfWriters(partition, 0, 1) }
-
-// AllOfWriters is All for the records of the writers first, first+stride and so on.
-func (p *Partitions[T]) AllOfWriters(partition, first, stride int) iter.Seq[*T] {
-	return func(yield func(*T) bool) {
+// AllBatches iterates over the records that the writers first, first+stride and so on have added
+// to a partition. Each batch is valid until the next iteration.
+func (p *Partitions[T]) AllBatches(partition, first, stride int) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
 		var cursor Cursor[T]
 		for writer := first; writer < len(p.lists); writer += stride {
-			lists := p.lists[writer]
-			if lists == nil {
+			if p.lists[writer] == nil {
 				continue
 			}
-			cursor.SetRange(p.store, &lists[partition], 0, lists[partition].GetCount())
-			if !cursor.yieldRecords(yield) {
-				return
+			list := &p.lists[writer][partition]
+			cursor.SetRange(p.store, list, 0, list.GetCount())
+			for batch := cursor.ReadBatch(); len(batch) > 0; batch = cursor.ReadBatch() {
+				if !yield(batch) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// CopyPartition fills records, of which there are GetCount. It returns those that it could read.
+func (p *Partitions[T]) CopyPartition(partition int, records []T) []T {
+	count := 0
+	for _, lists := range p.lists {
+		if lists != nil && lists[partition].CopyRecords(p.store, records[count:][:lists[partition].GetCount()], 0) {
+			count += lists[partition].GetCount()
+		}
+	}
+	return records[:count]
 }
 
 // Discard frees the memory of a partition, which becomes empty.

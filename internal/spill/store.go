@@ -95,11 +95,8 @@ func (s *Store) writeBlock(content []byte) (target *temporaryFile, offset int64)
 	offset = target.writtenSize.Load() + int64(len(target.buffer))
 	for len(content) > 0 {
 		size := min(len(content), writeSize-len(target.buffer))
-		if size == writeSize { // it needs no copy
-			size = len(content) - len(content)%writeSize
-			s.setError(target.writeToFile(s.directory, content[:size]))
-		} else if target.buffer = append(target.buffer, content[:size]...); len(target.buffer) == writeSize {
-			s.setError(target.writeToFile(s.directory, target.buffer))
+		if target.buffer = append(target.buffer, content[:size]...); len(target.buffer) == writeSize {
+			s.setError(target.writeBuffer(s.directory))
 			target.buffer = target.buffer[:0]
 		}
 		content = content[size:]
@@ -107,8 +104,8 @@ func (s *Store) writeBlock(content []byte) (target *temporaryFile, offset int64)
 	return target, offset
 }
 
-func (f *temporaryFile) writeToFile(directory string, content []byte) (err error) {
-	defer f.writtenSize.Add(int64(len(content)))
+func (f *temporaryFile) writeBuffer(directory string) (err error) {
+	defer f.writtenSize.Add(writeSize)
 	if f.file == nil {
 		if f.writtenSize.Load() > 0 {
 			return os.ErrInvalid // an earlier call failed to create it
@@ -120,7 +117,7 @@ func (f *temporaryFile) writeToFile(directory string, content []byte) (err error
 			return err
 		}
 	}
-	_, err = f.file.WriteAt(content, f.writtenSize.Load())
+	_, err = f.file.WriteAt(f.buffer, f.writtenSize.Load())
 	return err
 }
 
