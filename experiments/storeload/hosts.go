@@ -49,7 +49,7 @@ func connectHosts(ctx context.Context, stores *group) (hosts []*quorum.Client, e
 	return hosts, connections.Wait()
 }
 
-// runHosts returns, sorted, the time from when each segment was due until it was saved.
+// runHosts returns the time from when each segment was due until it was saved.
 func runHosts(ctx context.Context, hosts []*quorum.Client) ([]time.Duration, error) {
 	var code []quorum.Blob
 	for range min(*codeSize, codeBlobCount) {
@@ -71,9 +71,7 @@ func runHosts(ctx context.Context, hosts []*quorum.Client) ([]time.Duration, err
 			return runHost(ctx, host, index, segment, first, delays[index*perHost:][:perHost])
 		})
 	}
-	err := tasks.Wait()
-	slices.Sort(delays)
-	return delays, err
+	return delays, tasks.Wait()
 }
 
 func runHost(ctx context.Context, host *quorum.Client, hostIndex int, segment quorum.Segment, first time.Time, delays []time.Duration) error {

@@ -13,6 +13,7 @@ import (
 	"log"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"reprise/internal/pki"
@@ -80,10 +81,28 @@ func measureLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	getPercentile := func(percent float64) float64 {
-		return delays[int(float64(len(delays)-1)*percent/100)].Seconds() * 1000
-	}
-	fmt.Printf("%s\np50 %.1f p90 %.1f p99.9 %.1f max %.1f p99 %.1f ms\n", usage,
-		getPercentile(50), getPercentile(90), getPercentile(99.9), getPercentile(100), getPercentile(99))
+	fmt.Println(usage)
+	printDelays(delays)
 	return nil
+}
+
+// printDelays prints percentiles of delays, which has the segments of one stream after another.
+func printDelays(delays []time.Duration) {
+	getPercentile := func(sorted []time.Duration, percent float64) float64 {
+		return sorted[int(float64(len(sorted)-1)*percent/100)].Seconds() * 1000
+	}
+	bySecond := make([][]time.Duration, (*duration+time.Second-1)/time.Second)
+	for index, delay := range delays {
+		second := time.Duration(index%getSegmentCount()) * *flushInterval / time.Second
+		bySecond[second] = append(bySecond[second], delay)
+	}
+	fmt.Print("p99 of each second:")
+	for _, values := range bySecond {
+		if slices.Sort(values); len(values) > 0 {
+			fmt.Printf(" %.0f", getPercentile(values, 99))
+		}
+	}
+	slices.Sort(delays)
+	fmt.Printf("\np50 %.1f p90 %.1f p99.9 %.1f max %.1f p99 %.1f ms\n", getPercentile(delays, 50), getPercentile(delays, 90),
+		getPercentile(delays, 99.9), getPercentile(delays, 100), getPercentile(delays, 99))
 }
