@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/atomicfile"
 	"reprise/internal/event"
 )
 
@@ -75,25 +76,7 @@ func (c *cache) writeFile(path string, content []byte) error {
 		return err
 	}
 	c.addedByteCount.Add(int64(len(content)))
-	return replaceFile(path, func(file *os.File) error {
-		_, err := file.Write(content)
-		return err
-	})
-}
-
-// replaceFile creates or replaces path, with mode 0600, only if write succeeds.
-func replaceFile(path string, write func(*os.File) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("create %s: %w", path, cmp.Or(errors.Unwrap(err), err))
-	}
-	if err = errors.Join(write(file), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(file.Name())
-	}
-	return err
+	return atomicfile.WriteUnsynced(path, content, privateFileMode)
 }
 
 func (c *cache) getRecordingDirectory(id event.Hash) string {

@@ -2,7 +2,6 @@ package recording
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,8 +11,7 @@ import (
 )
 
 // A derived file is one that another package computes from a recording, such as the causal
-// index. It is published like a pack: as chunk blobs, a blob that lists them, and last a record
-// derived1/RECORDING/NAME/HASH with the hash of that list.
+// index. The record that announces it is derived1/RECORDING/NAME/HASH.
 const (
 	derivedPrefix    = "derived1/"
 	derivedChunkSize = 2 << 20
@@ -35,6 +33,8 @@ type chunkList struct {
 	Chunks []event.Hash
 }
 
+func (l *chunkList) countChunks() int { return int((l.Size + derivedChunkSize - 1) / derivedChunkSize) }
+
 func getDerivedRecordPrefix(id event.Hash, name string) string {
 	return derivedPrefix + id.String() + "/" + name + "/"
 }
@@ -45,23 +45,21 @@ func (r *Recording) publishFile(ctx context.Context, name, path string) error {
 		return err
 	}
 	defer file.Close()
-	publisher, list := packPublisher{client: r.catalog.client, run: r.Runs[0], recording: r.ID}, chunkList{}
-	for {
-		chunk := make([]byte, derivedChunkSize)
-		size, err := io.ReadFull(file, chunk)
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
-			return err
-		}
-		list.Size, list.Chunks = list.Size+int64(size), append(list.Chunks, publisher.addBlob(chunk[:size]))
-		if len(publisher.pending) == chunkBatchCount {
-			if err := publisher.saveBlobs(ctx); err != nil {
-				return err
-			}
-		}
+	status, err := file.Stat()
+	if err != nil {
+		return err
 	}
-	return publisher.announceValue(ctx, getDerivedRecordPrefix(r.ID, name), &list)
+	list := chunkList{Size: status.Size()}
+	list.Chunks, err = r.saveChunks(ctx, list.countChunks(), func(index int) ([]byte, error) {
+		offset := int64(index) * derivedChunkSize
+		chunk := make([]byte, min(derivedChunkSize, list.Size-offset))
+		_, err := file.ReadAt(chunk, offset)
+		return chunk, err
+	})
+	if err != nil {
+		return err
+	}
+	return r.announceValue(ctx, getDerivedRecordPrefix(r.ID, name), &list)
 }
 
 // OpenPublishedFile opens a derived file that the stores have published. Its chunks are fetched
@@ -71,7 +69,7 @@ func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.Sec
 	if err := r.fetchAnnouncedValue(ctx, getDerivedRecordPrefix(r.ID, name), &file.chunkList); err != nil {
 		return nil, err
 	}
-	if file.Size < 0 || (file.Size+derivedChunkSize-1)/derivedChunkSize != int64(len(file.Chunks)) {
+	if file.Size < 0 || file.countChunks() != len(file.Chunks) {
 		return nil, fmt.Errorf("published file %s has %d chunks for %d bytes", name, len(file.Chunks), file.Size)
 	}
 	file.states = make([]chunkState, len(file.Chunks))

@@ -32,14 +32,14 @@ func TestDerivedFileIsPublishedOnceAndFetchedByChunk(t *testing.T) {
 		},
 	}
 	f.runMaintenance(eventtest.StartTime, nil) // seals the runs
-	if err := maintainer.runPass(f.ctx, eventtest.StartTime); !errors.Is(err, buildErr) {
+	if err := runPassAndPublish(f.ctx, maintainer, eventtest.StartTime); !errors.Is(err, buildErr) {
 		t.Fatalf("error is %v, expected %v", err, buildErr)
 	}
-	requireNoError(t, maintainer.runPass(f.ctx, eventtest.StartTime))
+	requireNoError(t, runPassAndPublish(f.ctx, maintainer, eventtest.StartTime))
 	requireEqual(t, "builds before the retry interval", buildCount, 1)
 	buildErr = nil
 	for range 2 {
-		requireNoError(t, maintainer.runPass(f.ctx, eventtest.StartTime.Add(deriveRetryInterval)))
+		requireNoError(t, runPassAndPublish(f.ctx, maintainer, eventtest.StartTime.Add(deriveRetryInterval)))
 	}
 	requireEqual(t, "builds", buildCount, 2)
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 
+	"reprise/internal/atomicfile"
 	"reprise/internal/event"
 	"reprise/internal/quorum"
 )
@@ -63,11 +64,9 @@ func (c *Catalog) ExportToFile(ctx context.Context, name, storeName, path string
 		summary, err = c.ExportRecording(ctx, name, storeName, file)
 		return summary, errors.Join(err, file.Close())
 	}
-	err = replaceFile(path, func(file *os.File) error {
-		if summary, err = c.ExportRecording(ctx, name, storeName, file); err != nil {
-			return err
-		}
-		return file.Sync()
+	err = atomicfile.WriteWith(path, privateFileMode, func(file io.Writer) error {
+		summary, err = c.ExportRecording(ctx, name, storeName, file)
+		return err
 	})
 	return summary, err
 }

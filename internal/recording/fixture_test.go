@@ -273,7 +273,13 @@ func (f *fixture) runMaintenance(now time.Time, configure func(*Catalog)) {
 		}
 		maintainer := NewMaintainer(catalog, storeName, slog.New(slog.DiscardHandler))
 		for range 3 {
-			requireNoError(f.t, maintainer.runPass(f.ctx, now))
+			requireNoError(f.t, runPassAndPublish(f.ctx, maintainer, now))
 		}
 	}
+}
+
+// runPassAndPublish is one iteration of Maintainer.RunPasses that waits for its publications.
+func runPassAndPublish(ctx context.Context, maintainer *Maintainer, now time.Time) error {
+	publications, err := maintainer.runPass(ctx, now)
+	return cmp.Or(err, maintainer.publishRecordings(ctx, publications, now))
 }

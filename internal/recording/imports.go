@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -112,9 +113,9 @@ func (c *Catalog) ImportFile(ctx context.Context, path string) (Summary, error) 
 	if err := os.MkdirAll(string(c.imports), privateDirectoryMode); err != nil {
 		return Summary{}, err
 	}
-	err = replaceFile(c.imports.getPath(summary.Recording, archiveExtension), func(file *os.File) error {
+	err = atomicfile.WriteWith(c.imports.getPath(summary.Recording, archiveExtension), privateFileMode, func(file io.Writer) error {
 		// Copying verifies again, so a file that changes meanwhile is not imported.
-		return cmp.Or(writeArchive(ctx, file, opened.manifest, opened.source), file.Sync())
+		return writeArchive(ctx, file, opened.manifest, opened.source)
 	})
 	if err != nil {
 		return Summary{}, err

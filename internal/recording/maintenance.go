@@ -8,9 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/event"
@@ -21,9 +21,10 @@ const (
 	// maintenanceInterval exceeds timeouts.silence, so a run that has not changed between
 	// two passes has no live host.
 	maintenanceInterval = 5 * time.Second
-	probeTimeout        = time.Second
-	// deriveRetryInterval keeps a build that always fails from occupying the store's cores.
-	deriveRetryInterval = 10 * time.Minute
+	// idleFactor is the least ratio of the time between passes to the time for listing all runs,
+	// which grows with their number.
+	idleFactor   = 10
+	probeTimeout = time.Second
 )
 
 // Maintainer does the work on runs that nobody asks for: it seals those that have stopped
@@ -41,8 +42,10 @@ type Maintainer struct {
 	storeName string
 	logger    *slog.Logger
 	// previousInputs has the hashSnapshot of each run at the previous pass.
-	previousInputs map[string]Hash
-	// deriveRetryTimes has the recordings whose derived file could not be built.
+	previousInputs  map[string]Hash
+	listingDuration time.Duration
+	// deriveRetryTimes has the recordings whose derived file could not be built. Only the
+	// goroutine that publishes uses it.
 	deriveRetryTimes map[Hash]time.Time
 }
 
@@ -52,21 +55,40 @@ func NewMaintainer(catalog *Catalog, storeName string, logger *slog.Logger) *Mai
 	return &Maintainer{catalog: catalog, storeName: storeName, logger: logger, deriveRetryTimes: map[Hash]time.Time{}}
 }
 
-// RunPasses maintains the runs until ctx ends.
+// RunPasses maintains the runs until ctx ends. Publishing a large run takes many passes, so it
+// goes on beside them.
 func (m *Maintainer) RunPasses(ctx context.Context) {
-	for sleepFor(ctx, maintenanceInterval) == nil {
-		if err := m.runPass(ctx, time.Now()); err != nil && ctx.Err() == nil {
+	reportFailure := func(err error) {
+		if err != nil && ctx.Err() == nil {
 			m.logger.Warn("run maintenance failed and will be retried", "error", err)
+		}
+	}
+	var publisher sync.WaitGroup
+	defer publisher.Wait()
+	var isPublishing atomic.Bool
+	for sleepFor(ctx, max(maintenanceInterval, idleFactor*m.listingDuration)) == nil {
+		// A listing that starts while something is being published may lack its record.
+		wasPublishing := isPublishing.Load()
+		publications, err := m.runPass(ctx, time.Now())
+		if reportFailure(err); !wasPublishing && len(publications) > 0 {
+			isPublishing.Store(true)
+			publisher.Go(func() {
+				defer isPublishing.Store(false)
+				reportFailure(m.publishRecordings(ctx, publications, time.Now()))
+			})
 		}
 	}
 }
 
-// runPass goes on after the failure of one run, and returns the first such failure.
-func (m *Maintainer) runPass(ctx context.Context, now time.Time) error {
+// runPass returns the recordings that should be published. It goes on after the failure of one
+// run, and returns the first such failure.
+func (m *Maintainer) runPass(ctx context.Context, now time.Time) ([]publication, error) {
+	startTime := time.Now()
 	runs, isVerified, err := m.catalog.client.ListRuns(ctx, listedPrefixes...)
 	if err != nil || !isVerified {
-		return err
+		return nil, err
 	}
+	m.listingDuration = time.Since(startTime)
 	inputs, previousInputs := make(map[string]Hash, len(runs)), m.previousInputs
 	for _, run := range runs {
 		if len(run.Streams) > 0 {
@@ -77,7 +99,7 @@ func (m *Maintainer) runPass(ctx context.Context, now time.Time) error {
 	storeNames := m.listAvailableStores(ctx)
 	runs = slices.DeleteFunc(runs, func(run *quorum.Run) bool { return selectStore(storeNames, run.Name) != m.storeName })
 
-	failures, unpublished := make([]error, len(runs)), make([][]Summary, len(runs))
+	failures, publications := make([]error, len(runs)), make([][]publication, len(runs))
 	_ = forEach(ctx, len(runs), func(ctx context.Context, index int) error {
 		run := runs[index]
 		if run.HasInterruptedExpiry() {
@@ -85,17 +107,11 @@ func (m *Maintainer) runPass(ctx context.Context, now time.Time) error {
 		} else if len(run.Streams) == 0 {
 			failures[index] = m.expireAlias(ctx, run, inputs)
 		} else {
-			unpublished[index], failures[index] = m.maintainRun(ctx, run, inputs[run.Name] == previousInputs[run.Name], now)
+			publications[index], failures[index] = m.maintainRun(ctx, run, inputs[run.Name] == previousInputs[run.Name], now)
 		}
 		return nil
 	})
-	// Repacking is parallel, so packs are published one at a time.
-	for index, summaries := range unpublished {
-		for _, summary := range summaries {
-			failures = append(failures, m.publishRecording(ctx, &summary, runs[index], now))
-		}
-	}
-	return cmp.Or(append(failures, ctx.Err())...)
+	return slices.Concat(publications...), cmp.Or(append(failures, ctx.Err())...)
 }
 
 func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
@@ -124,8 +140,8 @@ func selectStore(storeNames []string, run string) (selected string) {
 	return selected
 }
 
-// maintainRun returns the recordings of the run whose packs or derived files should be published.
-func (m *Maintainer) maintainRun(ctx context.Context, run *quorum.Run, isUnchanged bool, now time.Time) ([]Summary, error) {
+// maintainRun returns the recordings of the run that lack a published pack or derived file.
+func (m *Maintainer) maintainRun(ctx context.Context, run *quorum.Run, isUnchanged bool, now time.Time) ([]publication, error) {
 	status, summaries := newRunStatus(run), listSummaries(run, summaryPrefix)
 	if status.Summary, status.IsSealed = findFinalSummary(summaries, hashSnapshot([]*quorum.Run{run})); !status.IsSealed {
 		return nil, m.scanRun(ctx, run, isUnchanged)
@@ -135,11 +151,15 @@ func (m *Maintainer) maintainRun(ctx context.Context, run *quorum.Run, isUnchang
 		return nil, m.confirmAndExpire(ctx, run, now)
 	}
 	isKept := status.IsFailed() || status.IsPinned || status.GapCount > 0
-	return slices.DeleteFunc(summaries, func(summary Summary) bool {
-		id := event.Hash(summary.Recording)
+	var publications []publication
+	for _, summary := range summaries {
+		id, candidate := event.Hash(summary.Recording), publication{summary, run}
 		isNeeded := id == event.Hash(status.Recording) && isKept || len(summary.Runs) > 1 && summary.HasFailed || hasRecord(run, repackPrefix+id.String())
-		return !isNeeded || summary.Runs[0] != run.Name || !m.catalog.needsPublishedPack(&summary, run) && !m.needsDerivedFile(&summary, run, now)
-	}), nil
+		if isNeeded && summary.Runs[0] == run.Name && (m.catalog.needsPublishedPack(&summary, run) || m.needsDerivedFile(&candidate)) {
+			publications = append(publications, candidate)
+		}
+	}
+	return publications, nil
 }
 
 // scanRun seals a run that has stopped growing, and checkpoints one that has grown much.
@@ -198,53 +218,4 @@ func (m *Maintainer) expireAlias(ctx context.Context, run *quorum.Run, existing 
 		return err
 	}
 	return m.expireRun(ctx, run)
-}
-
-func (m *Maintainer) needsDerivedFile(summary *Summary, run *quorum.Run, now time.Time) bool {
-	return m.Deriver != nil && m.catalog.isPublishable(summary) && !now.Before(m.deriveRetryTimes[summary.Recording]) &&
-		!hasRecord(run, getDerivedRecordPrefix(event.Hash(summary.Recording), m.Deriver.GetName(summary.Runs)))
-}
-
-// publishRecording publishes what run lacks of the pack and the derived file.
-func (m *Maintainer) publishRecording(ctx context.Context, summary *Summary, run *quorum.Run, now time.Time) error {
-	startTime, id := time.Now(), event.Hash(summary.Recording)
-	defer m.catalog.cache.removeRecording(id)
-	manifest, err := m.catalog.fetchManifest(ctx, id)
-	if err != nil {
-		return err
-	}
-	opened, err := m.catalog.openResolved(ctx, &resolved{manifest: manifest, source: quorumSource{m.catalog, manifest.Manifest}, runs: []*quorum.Run{run}})
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	publish := func(message string, save func(context.Context) error) error {
-		// Objects saved in a run that was removed during the build would never be freed.
-		_, err := m.catalog.getMemberRuns(ctx, FormatID(id), manifest.Runs)
-		if err == nil {
-			err = save(ctx)
-		}
-		if err == nil {
-			m.logger.Info(message, "run", run.Name, "recording", summary.Recording, "duration", time.Since(startTime))
-		}
-		return err
-	}
-	if m.catalog.needsPublishedPack(summary, run) {
-		if err := publish("pack published", opened.publishPack); err != nil {
-			return err
-		}
-	}
-	if !m.needsDerivedFile(summary, run, now) {
-		return nil
-	}
-	name := m.Deriver.GetName(summary.Runs)
-	directory, err := opened.GetCacheDirectory()
-	if err == nil {
-		err = m.Deriver.BuildFile(ctx, id)
-	}
-	if err != nil {
-		m.deriveRetryTimes[summary.Recording] = now.Add(deriveRetryInterval)
-		return fmt.Errorf("build %s of run %q: %w", name, run.Name, err)
-	}
-	return publish("index published", func(ctx context.Context) error { return opened.publishFile(ctx, name, filepath.Join(directory, name)) })
 }

@@ -2,7 +2,6 @@ package recording
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -10,15 +9,9 @@ import (
 	"reprise/internal/quorum"
 )
 
-const (
-	// chunkSize is the least size of a chunk, the unit in which a published pack is fetched,
-	// unless it is the first or last one of its script.
-	chunkSize = 1 << 20
-	// chunkBatchCount is how many chunks are held in memory and saved together.
-	chunkBatchCount = 64
-)
-
-var errNotPublished = errors.New("the stores have not published it")
+// chunkSize is the least size of a chunk, the unit in which a published pack is fetched,
+// unless it is the first or last one of its script.
+const chunkSize = 1 << 20
 
 func getPackRecordPrefix(id event.Hash) string { return packPrefix + id.String() + "/" }
 
@@ -41,22 +34,6 @@ func (r *Recording) requestPublishedPack(ctx context.Context) {
 	}
 }
 
-// fetchAnnouncedValue decodes the blob whose hash follows recordPrefix in the name of a record.
-func (r *Recording) fetchAnnouncedValue(ctx context.Context, recordPrefix string, value any) error {
-	if r.runs == nil {
-		return errNotPublished
-	}
-	var hash Hash
-	if text, _ := findRecord(r.runs[0], recordPrefix); hash.UnmarshalText([]byte(text)) != nil {
-		return errNotPublished
-	}
-	encoded, err := r.catalog.fetchBlob(ctx, event.Hash(hash))
-	if err != nil {
-		return err
-	}
-	return decodeGob(encoded, value)
-}
-
 // fetchPublishedPack fetches only the index.
 func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack, error) {
 	var published pack
@@ -77,85 +54,44 @@ func (p *packIndex) validate(processCount int) error {
 	return nil
 }
 
-// packPublisher uploads the blocks of a pack in process order, so that a chunk belongs to
-// one script and a reader needs consecutive chunks.
-type packPublisher struct {
-	client    *quorum.Client
-	run       string
-	recording event.Hash
-	index     packIndex
-	chunk     []byte
-	pending   []quorum.Blob
-}
-
 // publishPack saves the recording's pack in the stores, and last the record that announces it.
-func (r *Recording) publishPack(ctx context.Context) error {
+func (r *Recording) publishPack(ctx context.Context) (err error) {
 	local := r.pack.Load()
-	publisher := packPublisher{client: r.catalog.client, run: r.Runs[0], recording: r.ID, index: packIndex{ClockSamples: local.ClockSamples}}
-	for processIndex, blocks := range local.Blocks {
-		isScript := r.processes[processIndex].Parent == event.NoParent
-		if isScript {
-			publisher.endChunk()
-		}
-		blocks = slices.Clone(blocks)
-		for index := range blocks {
-			encoded := make([]byte, blocks[index].Size)
-			err := r.readEncodedBlock(ctx, local, &blocks[index], encoded)
-			if err == nil {
-				err = publisher.addBlock(ctx, &blocks[index], encoded)
-			}
-			if err != nil {
-				return err
-			}
-			if isScript && index == 0 {
-				publisher.endChunk() // inspection reads the execve of every script, and nothing else of most
+	index, chunks := r.divideIntoChunks(local)
+	index.Chunks, err = r.saveChunks(ctx, len(chunks), func(chunkIndex int) ([]byte, error) {
+		var chunk []byte
+		for _, block := range chunks[chunkIndex] {
+			chunk = slices.Grow(chunk, max(block.Size, chunkSize-len(chunk)))[:len(chunk)+block.Size]
+			if err := r.readEncodedBlock(ctx, local, block, chunk[len(chunk)-block.Size:]); err != nil {
+				return nil, err
 			}
 		}
-		publisher.index.Blocks = append(publisher.index.Blocks, blocks)
-	}
-	publisher.endChunk()
-	return publisher.announceValue(ctx, getPackRecordPrefix(r.ID), &publisher.index)
-}
-
-// announceValue saves the pending blobs and value, and then the record that names its hash.
-func (p *packPublisher) announceValue(ctx context.Context, recordPrefix string, value any) error {
-	encoded, err := encodeGob(value)
+		return chunk, nil
+	})
 	if err != nil {
 		return err
 	}
-	hash := p.addBlob(encoded)
-	if err := p.saveBlobs(ctx); err != nil {
-		return err
-	}
-	return p.client.PutRecord(ctx, p.run, recordPrefix+hash.String(), nil)
+	return r.announceValue(ctx, getPackRecordPrefix(r.ID), &index)
 }
 
-// addBlock appends a block to the current chunk and sets its location.
-func (p *packPublisher) addBlock(ctx context.Context, block *packedBlock, encoded []byte) error {
-	block.Chunk, block.Offset = len(p.index.Chunks), int64(len(p.chunk))
-	if p.chunk = append(p.chunk, encoded...); len(p.chunk) >= chunkSize {
-		p.endChunk()
+// divideIntoChunks returns the index of the published pack, and the local blocks of each chunk.
+// They are in process order, so a chunk belongs to one script and a reader needs consecutive chunks.
+func (r *Recording) divideIntoChunks(local *pack) (index packIndex, chunks [][]*packedBlock) {
+	index.ClockSamples = local.ClockSamples
+	size := 0
+	for processIndex, localBlocks := range local.Blocks {
+		blocks := slices.Clone(localBlocks)
+		for blockIndex := range blocks {
+			// A script's first block is a chunk: inspection reads the execve of every script, and nothing else of most.
+			if len(chunks) == 0 || size >= chunkSize || r.processes[processIndex].Parent == event.NoParent && blockIndex <= 1 {
+				chunks, size = append(chunks, nil), 0
+			}
+			last := len(chunks) - 1
+			chunks[last] = append(chunks[last], &localBlocks[blockIndex])
+			blocks[blockIndex].Chunk, blocks[blockIndex].Offset = last, int64(size)
+			size += blocks[blockIndex].Size
+		}
+		index.Blocks = append(index.Blocks, blocks)
 	}
-	if len(p.pending) < chunkBatchCount {
-		return nil
-	}
-	return p.saveBlobs(ctx)
-}
-
-func (p *packPublisher) endChunk() {
-	if len(p.chunk) > 0 {
-		p.index.Chunks, p.chunk = append(p.index.Chunks, p.addBlob(p.chunk)), nil
-	}
-}
-
-func (p *packPublisher) addBlob(content []byte) event.Hash {
-	hash := sha256.Sum256(content)
-	p.pending = append(p.pending, quorum.Blob{Hash: hash, Open: quorum.NewBytesContent(content)})
-	return hash
-}
-
-func (p *packPublisher) saveBlobs(ctx context.Context) error {
-	pending := p.pending
-	p.pending = nil
-	return p.client.SaveBlobs(ctx, p.run, p.recording.String(), pending)
+	return index, chunks
 }

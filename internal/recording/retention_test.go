@@ -88,6 +88,6 @@ func TestWrongSummaryCausesNoExpiry(t *testing.T) {
 	wrong, err := json.Marshal(Summary{Runs: []string{"failed"}, Input: hashSnapshot([]*quorum.Run{run}), HasSucceeded: true, EndTime: testEndTime})
 	requireNoError(t, errors.Join(err, f.client.PutRecord(f.ctx, "failed", summaryPrefix+Hash{}.String(), wrong)))
 	maintainer := NewMaintainer(f.newCatalog(), selectStore(f.client.GetStoreNames(), "failed"), slog.New(slog.DiscardHandler))
-	requireError(t, maintainer.runPass(f.ctx, testEndTime.Add(2*testRetention)), `run "failed" is kept`)
+	requireError(t, runPassAndPublish(f.ctx, maintainer, testEndTime.Add(2*testRetention)), `run "failed" is kept`)
 	requireEqual(t, "HasFailedScript", HasFailedScript(f.openRecording(f.newCatalog(), "failed").ListProcesses()), true)
 }
