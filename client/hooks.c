@@ -1,16 +1,10 @@
 // Interposes the few library functions whose effects no system call shows: TLS
-// plaintext, the TLS library's random bytes, and semaphores in shared memory.
+// plaintext, the TLS library's random bytes, semaphores in shared memory, and a thread's progress.
 //
 // When the dynamic loader has mapped a library, and before it resolves any symbol, the
 // library's symbol table is rewritten to point here. The hooks run as part of the
 // script, on its stack, and issue pseudo-calls.
 #include "shim.h"
-
-typedef int function(long, long, long, long);
-
-enum { SSL_READ, SSL_WRITE, SSL_READ_EX, SSL_WRITE_EX, SSL_GET_FD, RAND_BYTES, RAND_PRIVATE_BYTES, RAND_BYTES_EX, RAND_PRIVATE_BYTES_EX,
-       SEM_WAIT, SEM_TRYWAIT, SEM_TIMEDWAIT, SEM_CLOCKWAIT, SEM_POST, SEM_GETVALUE, ERRNO_LOCATION, FUNCTION_COUNT };
-static function *originals[FUNCTION_COUNT];
 
 static const Elf64_Phdr *find_segment(const char *image, uint32_t type) {
   const Elf64_Ehdr *header = (void *)image;
@@ -44,89 +38,82 @@ Elf64_Sym *find_symbol(const char *image, size_t size, const char *name, const E
   return NULL;
 }
 
-static int report_plaintext(int call, long session, long buffer, long size, int result) {
-  if (result > 0 && size) issue_pseudo_call(session, originals[SSL_GET_FD](session, 0, 0, 0), buffer, size, call);
-  return result;
-}
+typedef long function(long, long, long, long);
+static function *original_SSL_get_fd, *original_errno_location, *original_sem_getvalue, *original_memcpy;
 
-#define DEFINE_TLS_HOOKS(name, index, extended_index, call)                          \
-  static int hook_##name(long session, long buffer, long size) {                     \
-    int result = originals[index](session, buffer, size, 0);                         \
-    return report_plaintext(call, session, buffer, result, result);                  \
-  }                                                                                  \
-  static int hook_##name##_ex(long session, long buffer, long size, size_t *count) { \
-    int result = originals[extended_index](session, buffer, size, (long)count);      \
-    return report_plaintext(call, session, buffer, result > 0 ? *count : 0, result); \
+// Issues a pseudo-call after a function has succeeded. The random generator thus also runs
+// during replay, where it allocates the same memory, and its output is then replaced.
+#define DEFINE_RESULT_HOOK(name, ...)                      \
+  static int hook_##name(long a, long b, long c, long d) { \
+    int result = original_##name(a, b, c, d);              \
+    if (result > 0) issue_pseudo_call(__VA_ARGS__);        \
+    return result;                                         \
   }
-DEFINE_TLS_HOOKS(ssl_read, SSL_READ, SSL_READ_EX, CALL_TLS_READ)
-DEFINE_TLS_HOOKS(ssl_write, SSL_WRITE, SSL_WRITE_EX, CALL_TLS_WRITE)
-
-// The generator also runs during replay, so that it allocates the same memory, and its output is then replaced.
-#define DEFINE_RANDOM_HOOK(name, index, buffer, size)                          \
-  static int name(long a, long b, long c, long d) {                            \
-    int result = originals[index](a, b, c, d);                                 \
-    if (result > 0) issue_pseudo_call(buffer, size, 0, 0, CALL_RANDOM_BYTES);  \
-    return result;                                                             \
-  }
-DEFINE_RANDOM_HOOK(hook_random, RAND_BYTES, a, (int)b)
-DEFINE_RANDOM_HOOK(hook_private_random, RAND_PRIVATE_BYTES, a, (int)b)
-DEFINE_RANDOM_HOOK(hook_random_ex, RAND_BYTES_EX, b, c)
-DEFINE_RANDOM_HOOK(hook_private_random_ex, RAND_PRIVATE_BYTES_EX, b, c)
+#define DEFINE_TLS_HOOK(name, size, call) DEFINE_RESULT_HOOK(name, a, (int)original_SSL_get_fd(a, 0, 0, 0), b, size, call)
+#define DEFINE_RANDOM_HOOK(name, buffer, size) DEFINE_RESULT_HOOK(name, buffer, size, 0, 0, CALL_RANDOM_BYTES)
 
 // The third word of glibc's sem_t is nonzero if other processes may use it.
 static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; }
 
-static int issue_semaphore_call(int call, long semaphore, long clock, long deadline) {
-  long result = issue_pseudo_call(semaphore, clock, deadline, 0, call);
-  if (!is_error(result)) return result;
-  *((int *(*)(void))(void *)originals[ERRNO_LOCATION])() = -result;
-  return -1;
-}
-
-#define DEFINE_SEMAPHORE_HOOK(name, index, call, clock, deadline)                    \
-  static int name(long semaphore, long b, long c) {                                  \
-    if (!is_shared_semaphore(semaphore)) return originals[index](semaphore, b, c, 0); \
-    return issue_semaphore_call(call, semaphore, clock, deadline);                   \
+#define DEFINE_SEMAPHORE_HOOK(name, call, clock, deadline)                         \
+  static int hook_##name(long a, long b, long c) {                                 \
+    if (!is_shared_semaphore(a)) return original_##name(a, b, c, 0);               \
+    long result = issue_pseudo_call(a, clock, deadline, 0, call);                  \
+    return result ? *(int *)original_errno_location(0, 0, 0, 0) = -result, -1 : 0; \
   }
-DEFINE_SEMAPHORE_HOOK(hook_wait, SEM_WAIT, CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0)
-DEFINE_SEMAPHORE_HOOK(hook_try_wait, SEM_TRYWAIT, CALL_SEMAPHORE_WAIT, -1, 0)
-DEFINE_SEMAPHORE_HOOK(hook_timed_wait, SEM_TIMEDWAIT, CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b)
-DEFINE_SEMAPHORE_HOOK(hook_clock_wait, SEM_CLOCKWAIT, CALL_SEMAPHORE_WAIT, (int)b, c)
-DEFINE_SEMAPHORE_HOOK(hook_post, SEM_POST, CALL_SEMAPHORE_POST, 0, 0)
 
-static int hook_get_value(long semaphore, int *value) {
-  if (!is_shared_semaphore(semaphore)) return originals[SEM_GETVALUE](semaphore, (long)value, 0, 0);
-  *value = issue_semaphore_call(CALL_SEMAPHORE_VALUE, semaphore, 0, 0);
+static int hook_sem_getvalue(long semaphore, int *value) {
+  if (!is_shared_semaphore(semaphore)) return original_sem_getvalue(semaphore, (long)value, 0, 0);
+  *value = issue_pseudo_call(semaphore, 0, 0, 0, CALL_SEMAPHORE_VALUE);
   return 0;
 }
 
+// A call of a few frequent functions is a step, at which a thread can be preempted so that replay
+// finds the same point. Setting the sign bit of step_count requests that. The step then begins again.
+static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, function *hook) {
+  issue_pseudo_call(true, 0, 0, 0, CALL_PREEMPT);
+  return hook(a, b, c, 0);
+}
+#define DEFINE_STEP_HOOK(name, ...)                                                         \
+  static long hook_##name(long a, long b, long c, long d) {                                 \
+    bool is_requested;                                                                      \
+    __asm__ volatile("incq %%gs:%c1" : "=@ccs"(is_requested) : "i"(THREAD_STEP_COUNT));     \
+    return is_requested ? preempt_step(a, b, c, hook_##name) : original_##name(a, b, c, d); \
+  }
+
+// Each has the kind of its hook, its name, and values for that hook in terms of its parameters a to d.
+#define HOOKED_FUNCTIONS(X)                                                                                                                 \
+  X(TLS, SSL_read, result, CALL_TLS_READ) X(TLS, SSL_read_ex, *(size_t *)d, CALL_TLS_READ)                                                  \
+  X(TLS, SSL_write, result, CALL_TLS_WRITE) X(TLS, SSL_write_ex, *(size_t *)d, CALL_TLS_WRITE)                                              \
+  X(RANDOM, RAND_bytes, a, (int)b) X(RANDOM, RAND_priv_bytes, a, (int)b) X(RANDOM, RAND_bytes_ex, b, c) X(RANDOM, RAND_priv_bytes_ex, b, c) \
+  X(SEMAPHORE, sem_wait, CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0) X(SEMAPHORE, sem_timedwait, CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b)       \
+  X(SEMAPHORE, sem_trywait, CALL_SEMAPHORE_WAIT, -1, 0) X(SEMAPHORE, sem_clockwait, CALL_SEMAPHORE_WAIT, (int)b, c)                         \
+  X(SEMAPHORE, sem_post, CALL_SEMAPHORE_POST, 0, 0) X(STEP, malloc) X(STEP, pthread_mutex_lock) X(STEP, pthread_mutex_unlock)
+#define DEFINE_HOOK(kind, name, ...) static function *original_##name; DEFINE_##kind##_HOOK(name, __VA_ARGS__)
+HOOKED_FUNCTIONS(DEFINE_HOOK)
+
+// memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
+DEFINE_HOOK(STEP, copy)
+static function *resolve_memcpy(void) { return original_copy = (function *)original_memcpy(0, 0, 0, 0), hook_copy; }
+
 // Only the first library that defines a function is hooked. A null hook only looks the function up.
-static void hook_function(char *image, size_t size, int index, const char *name, void *hook) {
-  if (originals[index]) return;
+static void hook_function(char *image, size_t size, function **original, const char *name, void *hook) {
+  if (*original) return;
   for (Elf64_Sym *symbol = NULL; (symbol = find_symbol(image, size, name, symbol));) {
-    if (!originals[index]) originals[index] = (function *)(image + symbol->st_value);
-    if (hook && originals[index] == (function *)(image + symbol->st_value)) symbol->st_value = (char *)hook - image;
+    if ((ELF64_ST_TYPE(symbol->st_info) == STT_GNU_IFUNC) != (hook == resolve_memcpy)) continue;
+    if (!*original) *original = (function *)(image + symbol->st_value);
+    if (hook && *original == (function *)(image + symbol->st_value)) symbol->st_value = (char *)hook - image;
   }
 }
+#define INSTALL_HOOK(kind, name, ...) hook_function(image, size, &original_##name, #name, hook_##name);
 
 void hook_library(char *image, size_t size) {
   const Elf64_Phdr *first_segment = memcmp(image, ELFMAG, SELFMAG) ? NULL : find_segment(image, PT_LOAD);
   if (!first_segment || INVOKE(SYS_mprotect, image, first_segment->p_filesz, PROT_READ | PROT_WRITE)) return;
-  hook_function(image, size, SSL_GET_FD, "SSL_get_fd", NULL);
-  hook_function(image, size, SSL_READ, "SSL_read", hook_ssl_read);
-  hook_function(image, size, SSL_WRITE, "SSL_write", hook_ssl_write);
-  hook_function(image, size, SSL_READ_EX, "SSL_read_ex", hook_ssl_read_ex);
-  hook_function(image, size, SSL_WRITE_EX, "SSL_write_ex", hook_ssl_write_ex);
-  hook_function(image, size, RAND_BYTES, "RAND_bytes", hook_random);
-  hook_function(image, size, RAND_PRIVATE_BYTES, "RAND_priv_bytes", hook_private_random);
-  hook_function(image, size, RAND_BYTES_EX, "RAND_bytes_ex", hook_random_ex);
-  hook_function(image, size, RAND_PRIVATE_BYTES_EX, "RAND_priv_bytes_ex", hook_private_random_ex);
-  hook_function(image, size, ERRNO_LOCATION, "__errno_location", NULL);
-  hook_function(image, size, SEM_WAIT, "sem_wait", hook_wait);
-  hook_function(image, size, SEM_TRYWAIT, "sem_trywait", hook_try_wait);
-  hook_function(image, size, SEM_TIMEDWAIT, "sem_timedwait", hook_timed_wait);
-  hook_function(image, size, SEM_CLOCKWAIT, "sem_clockwait", hook_clock_wait);
-  hook_function(image, size, SEM_POST, "sem_post", hook_post);
-  hook_function(image, size, SEM_GETVALUE, "sem_getvalue", hook_get_value);
+  HOOKED_FUNCTIONS(INSTALL_HOOK)
+  hook_function(image, size, &original_sem_getvalue, "sem_getvalue", hook_sem_getvalue);
+  hook_function(image, size, &original_memcpy, "memcpy", resolve_memcpy);
+  hook_function(image, size, &original_SSL_get_fd, "SSL_get_fd", NULL);
+  hook_function(image, size, &original_errno_location, "__errno_location", NULL);
   INVOKE(SYS_mprotect, image, first_segment->p_filesz, PROT_READ | (first_segment->p_flags & PF_X ? PROT_EXEC : 0));
 }

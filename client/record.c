@@ -58,6 +58,9 @@ __attribute__((used)) void handle_call(struct thread *base) {
       deliver_signal(thread, false);
     else
       record_call(thread);
+    // Other threads run between the two events.
+    if (number == CALL_PREEMPT) base->frame.accumulator = CALL_RESUME | 1ul << PSEUDO_CALL_BIT, base->frame.state |= FRAME_PENDING;
+    base->step_count = 0;
     while (thread->pending_signal) deliver_signal(thread, true);
   } while (base->frame.state & FRAME_PENDING);
   leave_shim(&base->frame);

@@ -27,7 +27,7 @@ struct process {
 
   uint32_t turn; // a futex; see record_turn.c
   uint32_t turn_count, waiter_count, is_handoff_requested;
-  int running_thread_id;
+  struct record_thread *running_thread;
   uint32_t thread_count, last_thread_number;
 
   uint64_t known_descriptors; // the valid elements of output_streams; see record_output.c
@@ -66,6 +66,9 @@ struct record_thread {
   size_t scratch_size;
   struct process own_process; // used by the first thread of a process
 };
+
+// Sets the sign bit with a store that cannot change the count. The thread's own increment may undo it.
+#define REQUEST_STEP_PREEMPTION(thread) STORE(((uint8_t *)&(thread)->base.step_count)[7], 0x80)
 
 extern struct ring_header *ring;
 extern uint32_t mapped_chunk_count;

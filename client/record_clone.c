@@ -24,7 +24,7 @@ static void start_child(struct thread *base) {
   activate_thread(base);
   thread->id = INVOKE(SYS_gettid, 0);
   if (process == &thread->own_process) {
-    process->running_thread_id = process->chunk->pid = thread->start_arguments[2] = thread->id;
+    process->chunk->pid = thread->start_arguments[2] = thread->id;
     write_event(thread, KIND_START, 0, START_ARGUMENT_COUNT, thread->start_arguments, 0);
   } else {
     acquire_turn(thread);
@@ -39,7 +39,7 @@ static void start_child(struct thread *base) {
 static void prepare_process(struct record_thread *parent, struct record_thread *child) {
   struct chunk_header *parent_chunk = parent->process->chunk;
   struct process *process = child->process = &child->own_process;
-  *process = (struct process){.turn = 1, .thread_count = 1, .handled_signals = parent->process->handled_signals};
+  *process = (struct process){.turn = 1, .running_thread = child, .thread_count = 1, .handled_signals = parent->process->handled_signals};
   memcpy(process->actions, parent->process->actions, sizeof process->actions);
   child->number = 0;
   child->start_arguments[0] = parent_chunk->process;
@@ -93,7 +93,7 @@ long execute_clone(struct record_thread *thread, const uint64_t *arguments) {
   struct record_thread *child = allocate_thread();
   if (child) {
     child->base.frame = thread->base.frame;
-    child->base.frame.accumulator = child->base.frame.state = 0;
+    child->base.frame.accumulator = child->base.frame.state = child->base.step_count = 0;
     if (arguments[1]) child->base.frame.stack_pointer = arguments[1];
     child->start_id = arguments[0] & CLONE_CHILD_SETTID ? (uint32_t *)arguments[3] : NULL;
     child->exit_futex = arguments[0] & CLONE_CHILD_CLEARTID ? (uint32_t *)arguments[3] : NULL;

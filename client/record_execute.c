@@ -198,7 +198,9 @@ __attribute__((always_inline)) inline long execute_call(struct record_thread *th
   case SYS_exit_group:
     exit_process(thread, arguments[0]);
 
-  case CALL_PREEMPT: case CALL_FAULT:
+  case CALL_PREEMPT:
+    return thread->base.step_count & INT64_MAX;
+  case CALL_RESUME: case CALL_FAULT:
     return 0;
   case CALL_ZERO_MEMORY:
     memset((void *)arguments[0], 0, arguments[1]);

@@ -133,7 +133,7 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   thread->base.stack_top = initial_stack_top;
   thread->base.output = &process->output;
   thread->preempt_timer = -1;
-  thread->id = process->running_thread_id = INVOKE(SYS_gettid, 0);
+  (process->running_thread = thread)->id = INVOKE(SYS_gettid, 0);
   process->turn = process->thread_count = 1;
   attach_chunk(process, get_chunk(chunk_index));
   activate_thread(&thread->base);

@@ -2,7 +2,7 @@
 //
 // The kernel runs handle_signal for every signal that the script handles. It keeps one
 // signal per thread and blocks the others, which stay pending in the kernel. A thread
-// that then makes no call within the ring's preempt_after of CPU time is preempted.
+// that then makes no call is preempted, as one that keeps another thread waiting is.
 // Signals that kill the process are caught too, only to note the exit status.
 #include "record.h"
 
@@ -31,14 +31,13 @@ static void start_preempt_timer(struct record_thread *thread) {
   struct sigevent event = {.sigev_value.sival_int = PREEMPT_VALUE, .sigev_signo = PREEMPT_SIGNAL, .sigev_notify = SIGEV_THREAD_ID, ._sigev_un._tid = thread->id};
   struct timespec period = {ring->preempt_after / NANOSECONDS, ring->preempt_after % NANOSECONDS};
   if (!INVOKE(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &event, &thread->preempt_timer))
-    INVOKE(SYS_timer_settime, thread->preempt_timer, 0, (&(struct itimerspec){period, period}));
+    INVOKE(SYS_timer_settime, thread->preempt_timer, 0, (&(struct itimerspec){period, {.tv_nsec = ring->time_slice % NANOSECONDS}}));
 }
 
 // Makes a call boundary of the interrupted instruction. The kernel's frame holds the script's registers meanwhile.
 static void interrupt_script(ucontext_t *context, int call, int signal_number) {
   INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, get_context_mask(context), 0, 8);
   issue_pseudo_call(signal_number, (long)context, 0, 0, call);
-  if (call == CALL_PREEMPT) issue_pseudo_call(0, 0, 0, 0, SYS_sched_yield);
   INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &(uint64_t){~0ul}, get_context_mask(context), 8);
 }
 
@@ -75,7 +74,10 @@ static void handle_signal(int number, siginfo_t *info, void *untyped_context) {
   uint64_t handler = thread->process->actions[number].handler;
 
   if (number == PREEMPT_SIGNAL && info->si_code < 0 && info->si_int == PREEMPT_VALUE) {
-    if (thread->base.is_in_script && !is_shim_address(*instruction)) return interrupt_script(context, CALL_PREEMPT, 0);
+    if (info->si_code == SI_TIMER && thread->base.step_count >= 0)
+      REQUEST_STEP_PREEMPTION(thread);
+    else if (thread->base.is_in_script && !is_shim_address(*instruction))
+      return interrupt_script(context, CALL_PREEMPT, 0);
     thread->was_preempt_ignored = true;
   } else if (is_fault && (handler <= IGNORE_ACTION || !thread->base.is_in_script)) {
     die_of_signal(thread, info, context);

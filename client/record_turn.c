@@ -2,8 +2,8 @@
 // the script or writes records, and releases it for the length of each blocking call.
 //
 // The turn is a barging futex lock. A thread that has waited for the ring's time_slice
-// asks for a handoff at the running thread's next call, and preempts that thread if it
-// uses preempt_after of CPU time without making one.
+// asks for a handoff at the running thread's next call. If that thread makes none, it is preempted at
+// its next step (hooks.c) after another time_slice of CPU time, and anywhere after preempt_after.
 #include "record.h"
 
 enum { TURN_FREE, TURN_HELD, TURN_CONTENDED };
@@ -20,10 +20,11 @@ static void wait_for_turn(struct process *process) {
     if (INVOKE(SYS_futex, &process->turn, FUTEX_WAIT_PRIVATE, TURN_CONTENDED, &time_slice) != -ETIMEDOUT) continue;
     STORE(process->is_handoff_requested, true);
     uint32_t turn_count = LOAD(process->turn_count);
-    int running_thread_id = LOAD(process->running_thread_id);
-    int64_t cpu_time = read_thread_clock(running_thread_id);
+    struct record_thread *running = LOAD(process->running_thread);
+    int64_t cpu_time = read_thread_clock(running->id);
+    if (turn_count == observed_turn_count && cpu_time - observed_cpu_time >= ring->time_slice) REQUEST_STEP_PREEMPTION(running);
     if (turn_count == observed_turn_count && cpu_time - observed_cpu_time < ring->preempt_after) continue;
-    if (turn_count == observed_turn_count) request_preemption(running_thread_id);
+    if (turn_count == observed_turn_count) request_preemption(running->id);
     observed_turn_count = turn_count;
     observed_cpu_time = cpu_time;
   }
@@ -33,7 +34,7 @@ static void wait_for_turn(struct process *process) {
 void acquire_turn(struct record_thread *thread) {
   struct process *process = thread->process;
   if (!__sync_bool_compare_and_swap(&process->turn, TURN_FREE, TURN_HELD)) wait_for_turn(process);
-  STORE(process->running_thread_id, thread->id);
+  STORE(process->running_thread, thread);
   STORE(process->turn_count, process->turn_count + 1);
 }
 

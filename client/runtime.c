@@ -9,7 +9,7 @@
 
 _Static_assert(offsetof(struct thread, entry) == THREAD_ENTRY && offsetof(struct thread, self) == THREAD_SELF &&
                    offsetof(struct thread, stack_top) == THREAD_STACK_TOP &&
-                   offsetof(struct thread, is_in_script) == THREAD_IS_IN_SCRIPT,
+                   offsetof(struct thread, is_in_script) == THREAD_IS_IN_SCRIPT && offsetof(struct thread, step_count) == THREAD_STEP_COUNT,
                "entry.S depends on these offsets");
 
 int memcmp(const void *left, const void *right, size_t size) {

@@ -55,6 +55,7 @@ struct thread {
   struct thread *self;
   char *stack_top;
   volatile bool is_in_script; // the selector of Syscall User Dispatch
+  int64_t step_count;         // since the last call; see hooks.c
   struct output *output;
 };
 

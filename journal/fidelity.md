@@ -39,10 +39,28 @@ Reporting was not enough for the last two, which ordinary scripts meet: parallel
 - A child that was killed before its first instruction lost the link to its fork, and the replay stalled. A loop of 60 such kills hit it in 3 of 3 runs.
 - An edited Python script could not print a traceback, which duplicates the descriptor of its source file.
 
+## Preemption at a counted point
+
+Twelve programs, four recordings each: seven Python thread pools that parse, match and render beside a heartbeat thread, three threaded `sort`s,
+Ruby and Node. 39 of the 48 had a `concurrent_threads` gap, which also keeps a run from expiring, and 11 diverged: 9 `sort`s and 2 Python pools.
+Replay stopped the thread after 20 ms where the recording had after 100 ms, so it had taken other locks and allocated other memory.
+
+| Option | Verdict |
+|---|---|
+| A longer threshold | A Python thread that waits for the interpreter's lock beside a computing one would wait that long at every call |
+| Record the registers, and find them again with a breakpoint | Millions of hits in 100 ms, and an interpreter's loop counter is not in a register |
+| Record the memory that changed | Tens of megabytes per preemption |
+| Compare only accesses after a preemption | Does not restore the order of locks |
+| Count calls of frequent library functions, and stop at one | Chosen |
+
+The hooks are three instructions each, on `malloc`, `memcpy`, `pthread_mutex_lock` and `pthread_mutex_unlock`. `memcpy` is the one that matters
+for Python, whose small objects bypass `malloc`. With them 48 of 48 reproduce, and 8 have a gap: a loop of pure arithmetic, and `sort -n`, which
+calls no function between locks. Those keep the timer, now started from the last counted step and ended by the next, so the order of locks is exact.
+A waiting thread also runs after about 15 ms instead of 100 ms. The first version counted a step at which the thread had stopped only once, which is
+off by one when replay stops at the next step and the recording did not; the step now begins again on both sides.
+
 ## Not fixed
 
-- `sort --parallel=2` of 300,000 lines diverged in 3 of 5 recordings after a preemption. A longer preemption threshold would hide that, but a Python
-  thread that waits for the interpreter's lock beside a computing one would then wait that long at every call.
 - With a print added at four positions in each of 13 Python scripts of the corpus, 45 of 52 replays reproduced. One was the traceback above. Three
   waited for the interpreter's lock where the recording did not. Three made their calls in another order, as iterating over a set of objects does.
 - Symmetric encryption with `gpg` diverges. The likely cause is libgcrypt's entropy from `rdtsc` and `rdrand`.

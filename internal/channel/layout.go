@@ -115,6 +115,10 @@ type Frame struct {
 	State         uint64
 }
 
+// StepCountOffset locates, from the Frame, the counter that the hooks of client/hooks.c
+// increment. The thread is preempted when that sets its sign bit.
+const StepCountOffset = 160
+
 // Context is a thread that is not running.
 type Context struct {
 	FloatingPoint [512]uint8 // the image of fxsave

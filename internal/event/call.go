@@ -23,7 +23,9 @@ const (
 	CallThreadCreate
 	// CallThreadStart is the first input of a new thread.
 	CallThreadStart
-	// CallPreempt is an input: the thread was interrupted between calls.
+	// CallPreempt is an input: the thread was interrupted between calls. Its result is the
+	// number of steps (client/hooks.c) that the thread had begun since its last call. Argument:
+	// 1 if it stopped at the last of them, and 0 if at an unknown point after it. CallResume follows.
 	CallPreempt
 	// CallFault is an input: the thread raised a synchronous signal. Argument: signal number.
 	CallFault
@@ -45,6 +47,8 @@ const (
 	// CallZeroMemory is an input: the loader cleared the start of a program's
 	// uninitialized data. Arguments: address, length.
 	CallZeroMemory
+	// CallResume is an input: a preempted thread continues.
+	CallResume
 
 	// CallCount bounds the call numbers.
 	CallCount

@@ -106,7 +106,7 @@ func FindGap(e *Event, accessCount uint64) (Gap, bool) {
 
 func classifyInput(e *Event) (GapKind, string) {
 	switch {
-	case e.Call == CallPreempt:
+	case e.Call == CallPreempt && e.Arguments[0] == 0:
 		return GapConcurrentThreads, fmt.Sprintf("thread %d was preempted between calls", e.Thread)
 	case e.GetErrno() != 0:
 		return 0, "" // a failed call has no effect to capture

@@ -55,7 +55,8 @@ func defineThreads() {
 
 	defineInput(CallThreadCreate, "thread_create", "laaaa")
 	defineInput(CallThreadStart, "thread_start", "")
-	defineInput(CallPreempt, "preempt", "")
+	defineInput(CallPreempt, "preempt", "i")
+	specs[CallResume] = newSpec("resume", "", FlagBlocking)
 	defineInput(unix.SYS_EXIT, "exit", "i")
 	defineInput(unix.SYS_SET_TID_ADDRESS, "set_tid_address", "a")
 	defineInput(unix.SYS_SET_ROBUST_LIST, "set_robust_list", "pl")

@@ -18,7 +18,7 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		owner.isSkipping = false
 		p.checks.push(check{kind: checkSkipped, thread: owner, event: e})
 		return true, true, nil
-	case e.Kind == event.KindExit || !p.isMadeByScript(e) || owner.isPreempted && e.Call == unix.SYS_SCHED_YIELD:
+	case e.Kind == event.KindExit || !p.isMadeByScript(e) || e.Call == event.CallResume:
 		return false, false, nil
 	case !p.checks.isEmpty():
 		return true, false, nil

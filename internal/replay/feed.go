@@ -86,8 +86,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	}
 	owner := p.threads[e.Thread]
 	if e.Call == event.CallPreempt {
-		p.feedPreemption(owner, e)
-		return true, nil
+		return p.feedPreemption(owner, e), nil
 	}
 	// A handler that ran right after a call starts before the script continues.
 	if isSignalAfterCall := e.Call == event.CallSignal && (e.Kind == event.KindExit || e.Arguments[2] != 0); p.needsResume && !isSignalAfterCall {
@@ -203,7 +202,7 @@ func (p *process) feedInput(owner *thread, e *event.Event) (isFed bool, err erro
 		return true, nil
 	case p.channel == nil:
 		return false, p.describeDamage(e, "no program has started")
-	case e.Call == unix.SYS_SCHED_YIELD && owner.isPreempted:
+	case e.Call == event.CallResume:
 		return p.endPreemption(owner), nil
 	}
 	p.queueComparison(owner, e)

@@ -69,7 +69,7 @@ type thread struct {
 	fedEntry, verifiedEntry *event.Event
 	exitFutex               uint64
 	isSkipping              bool // an edited script did not make the access in progress
-	isPreempted             bool // until the sched_yield that the shim records after each preemption
+	isAtLastStep            bool // of the preemption that is being fed
 }
 
 func newProcess(session *Session, index int, summary *event.Process, poller *poller) *process {

@@ -64,6 +64,21 @@ signal.signal(signal.SIGALRM, lambda *_: flag.append(1))
 signal.setitimer(signal.ITIMER_REAL, 0.01)
 while not flag: pass
 print("done")`}},
+	// The counts differ unless the computing thread stops at the same point.
+	{"preempted computation", `^\[\d+, \d+, \d+\]\n$`, []string{python, "-c", `
+import threading, time
+count, samples = 0, []
+threading.Thread(target=lambda: [(time.sleep(0.01), samples.append(count)) for _ in range(3)]).start()
+while len(samples) < 3: count += len(f"port {count}")
+print(samples)`}},
+	{"signal in a computation", `^\[\d+\]\n$`, []string{python, "-c", `
+import signal
+count, samples = 0, []
+signal.signal(signal.SIGALRM, lambda *_: samples.append(count))
+signal.setitimer(signal.ITIMER_REAL, 0.01)
+while not samples: count += len(f"port {count}")
+print(samples)`}},
+	{"threaded sort", `^\d+\n$`, []string{"bash", "-c", `shuf -i 1-300000 | sort -n --parallel=2 -S 64M | sed -n 1000p`}},
 	{"restarted call", `^b'x'\n$`, []string{python, "-c", `
 import os, signal
 r, w = os.pipe()

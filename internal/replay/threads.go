@@ -2,7 +2,6 @@ package replay
 
 import (
 	"encoding/binary"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -70,36 +69,4 @@ func (p *process) enterHandler(owner *thread, entry *event.Event) {
 	p.switchTo(owner)
 	p.channel.Send(channel.CommandSignal, info, entry.Arguments[handler], entry.Arguments[restorer], isFault)
 	p.needsResume = true
-}
-
-// A recorded preemption has no position, so replay can only approximate it: the thread
-// runs for a fraction of the CPU time after which it was preempted, or to its next call.
-// That is exact if the other threads did not touch what it was computing, and any other
-// outcome is caught as a divergence.
-const preemptionDelay = 20 * time.Millisecond
-
-func (p *process) setPreemptionTimer(e *event.Event, period time.Duration) {
-	value := binary.LittleEndian.AppendUint64(make([]byte, 8), uint64(period.Microseconds())) // a timeval
-	p.sendSystemCall(e, 0, unix.SYS_SETITIMER, unix.ITIMER_PROF, p.channel.SendArgument(append(value, value...)))
-}
-
-func (p *process) feedPreemption(owner *thread, e *event.Event) {
-	if p.needsResume {
-		p.setPreemptionTimer(e, preemptionDelay)
-		p.resume()
-		p.setPreemptionTimer(e, 0)
-	}
-	owner.isPreempted, p.wasPreempted = true, true
-}
-
-// endPreemption lets the thread continue, unless it reached a call before the timer expired.
-func (p *process) endPreemption(owner *thread) bool {
-	if !p.checks.isEmpty() {
-		return false
-	}
-	if owner.call.Call == event.CallPreempt {
-		p.finishCall(owner, 0, nil)
-	}
-	owner.isPreempted = false
-	return true
 }

@@ -41,6 +41,7 @@ var constants = []struct {
 	{"CALL_THREAD_CREATE", uint64(event.CallThreadCreate)},
 	{"CALL_THREAD_START", uint64(event.CallThreadStart)},
 	{"CALL_PREEMPT", uint64(event.CallPreempt)},
+	{"CALL_RESUME", uint64(event.CallResume)},
 	{"CALL_FAULT", uint64(event.CallFault)},
 	{"CALL_UNSUPPORTED", uint64(event.CallUnsupported)},
 	{"CALL_TLS_READ", uint64(event.CallTLSRead)},
@@ -103,6 +104,7 @@ var constants = []struct {
 	{"COMMAND_CLONE", uint64(channel.CommandClone)},
 	{"COMMAND_START", uint64(channel.CommandStart)},
 	{"COMMAND_HOOK", uint64(channel.CommandHook)},
+	{"THREAD_STEP_COUNT", uint64(channel.StepCountOffset)},
 	{"FRAME_PENDING", uint64(channel.FramePending)},
 	{"FRAME_TRAPPED", uint64(channel.FrameTrapped)},
 }
