@@ -1,6 +1,7 @@
 package display
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -51,9 +52,50 @@ func TestMaskBytes(t *testing.T) {
 		if actual := string(formatter.MaskBytes([]byte(text))); actual != expected {
 			t.Errorf("MaskBytes(%q) = %q, expected %q", text, actual, expected)
 		}
+		// The patterns run only near their hints, and a secret may be longer than that window.
+		filler := strings.Repeat("interface up\n", 20)
+		if isAnchored := text[0] == 'p' || text[0] == '0'; !isAnchored && string(formatter.MaskBytes([]byte(filler+text+"\r\n"+filler))) != filler+expected+"\r\n"+filler {
+			t.Errorf("MaskBytes(%q) differs between other lines", text)
+		}
 		if actual := string((&Formatter{Reveal: true}).MaskBytes([]byte(text))); actual != text {
 			t.Errorf("MaskBytes(%q) = %q with Reveal", text, actual)
 		}
+	}
+}
+
+func TestSecretOfManyLinesIsMaskedWhole(t *testing.T) {
+	for _, template := range []string{"-----BEGIN PRIVATE KEY-----\n§\n-----END\n", "$6\r\nsecret\r\n$99\r\n§\r\nnext", "<token>§</token>\n"} {
+		text := strings.ReplaceAll(template, "§", strings.Repeat("line\n", 50)+"last")
+		if actual, expected := string(new(Formatter).MaskBytes([]byte(text))), strings.ReplaceAll(template, "§", Mask); actual != expected {
+			t.Errorf("MaskBytes = %q, expected %q", actual, expected)
+		}
+	}
+}
+
+// In a text of a few lines, the hints change nothing but the speed.
+func FuzzSecretHints(f *testing.F) {
+	for _, seed := range []string{"AUTH x", "a_pass=x", "api-key: 'x'", "--my-pwd x", "*2\r\n$4\r\nAUTH\r\n$1\r\nx", "enable secret 5 x", "CONFIG SET masterauth x", "<authkey>x"} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if len(content) > 1000 || bytes.Count(content, []byte("\n")) > 3 || bytes.ContainsFunc(content, func(character rune) bool { return character > '~' }) {
+			return
+		}
+		actual := matchSecretPatterns(content)
+		for _, getExpression := range getSecretMatcher().expressions {
+			for _, span := range appendSecretSpans(nil, content, 0, getExpression().FindAllSubmatchIndex(content, -1)) {
+				if !slices.ContainsFunc(actual, func(found [2]int) bool { return found[0] <= span[0] && found[1] >= span[1] }) {
+					t.Errorf("%s matches %v of %q, but the spans are %v", getExpression(), span, content, actual)
+				}
+			}
+		}
+	})
+}
+
+func TestJSONHasNoControlCharacters(t *testing.T) {
+	var output strings.Builder
+	if err := WriteJSONLines(&output, "caf\u00e9\u009b2J\x7f\u202e\U000e0001"); err != nil || output.String() != "\"caf\u00e9"+`\u009b2J\u007f\u202e\udb40\udc01"`+"\n" {
+		t.Errorf("wrote %q, error %v", output.String(), err)
 	}
 }
 

@@ -7,7 +7,6 @@
 package display
 
 import (
-	"fmt"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -57,6 +56,14 @@ func escape(text, backslashedCharacters string) string {
 	var output strings.Builder
 	output.Grow(len(text))
 	for len(text) > 0 {
+		plainSize := 0
+		for plainSize < len(text) && text[plainSize] >= ' ' && text[plainSize] <= '~' && text[plainSize] != '"' && text[plainSize] != '\\' {
+			plainSize++
+		}
+		output.WriteString(text[:plainSize])
+		if text = text[plainSize:]; text == "" {
+			break
+		}
 		character, size := utf8.DecodeRuneInString(text)
 		switch {
 		case character == '\n':
@@ -67,7 +74,8 @@ func escape(text, backslashedCharacters string) string {
 			output.WriteString(`\t`)
 		case character == utf8.RuneError || !unicode.IsPrint(character):
 			for _, value := range []byte(text[:size]) {
-				fmt.Fprintf(&output, `\x%02x`, value)
+				const digits = "0123456789abcdef"
+				output.Write([]byte{'\\', 'x', digits[value>>4], digits[value&0xf]})
 			}
 		case strings.ContainsRune(backslashedCharacters, character):
 			output.WriteByte('\\')

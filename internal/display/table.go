@@ -1,9 +1,7 @@
 package display
 
 import (
-	"bufio"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
@@ -49,34 +47,3 @@ func (t *Table) writeRow(texts []string) {
 
 // Flush writes the rest of the table, and returns the first error of any write.
 func (t *Table) Flush() error { return cmp.Or(t.err, t.writer.Flush()) }
-
-// JSONWriter writes JSON Lines. It buffers, so callers end with Flush.
-type JSONWriter struct {
-	buffer  *bufio.Writer
-	encoder *json.Encoder
-}
-
-// NewJSONWriter returns a writer of JSON Lines to output.
-func NewJSONWriter(output io.Writer) *JSONWriter {
-	buffer := bufio.NewWriter(output)
-	encoder := json.NewEncoder(buffer)
-	encoder.SetEscapeHTML(false)
-	return &JSONWriter{buffer: buffer, encoder: encoder}
-}
-
-// WriteLine writes value as one line. A []byte becomes base64 and a time.Time RFC 3339.
-func (w *JSONWriter) WriteLine(value any) error { return w.encoder.Encode(value) }
-
-// Flush writes the buffered lines.
-func (w *JSONWriter) Flush() error { return w.buffer.Flush() }
-
-// WriteJSONLines writes each value as one line of JSON.
-func WriteJSONLines[T any](output io.Writer, values ...T) error {
-	writer := NewJSONWriter(output)
-	for _, value := range values {
-		if err := writer.WriteLine(value); err != nil {
-			return err
-		}
-	}
-	return writer.Flush()
-}

@@ -1,0 +1,229 @@
+package display
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// secretName matches the end of an identifier whose value is confidential.
+const secretName = `(?:pass(?:word|wd|phrase)|pgpass|sshpass|[_-]pass|[_-]pwd|[_-]auth|secret|token|(?:api|access|private|secret|auth)[_-]?key|community|credentials?)`
+
+// secretNameHints are the hints of a pattern that has secretName.
+const secretNameHints = "password|passwd|passphrase|pgpass|sshpass|_pass|-pass|_pwd|-pwd|_auth|-auth|secret|token|" +
+	"_key|-key|apikey|accesskey|privatekey|authkey|community|credential"
+
+// secretPattern is a regular expression in which every capture group is a secret.
+type secretPattern struct {
+	// hints are strings in lower case, separated by "|". Every match contains one of them, and the
+	// expression, which is a hundred times slower than the search for them, runs only near those.
+	hints      string
+	expression string
+}
+
+func listSecretPatterns() []secretPattern {
+	const bulk = `\$\d+\r\n`
+	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
+	return []secretPattern{
+		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
+		{"auth\r", `\*2\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)`},
+		{"auth\r|auth2\r", `\$4\r\nAUTH2?\r\n` + bulk + `[^\r]*\r\n` + bulk + `([^\r]*)`},
+		{secretNameHints + "|requirepass|masterauth", `(?:` + secretName + `|requirepass|masterauth)\r\n` + bulk + `([^\r]*)`},
+		// Line protocols, and decoded commands.
+		{"auth |auth\t|pass |pass\t|login |login\t", `(?m)^(?:AUTH|PASS|LOGIN)[ \t]+([^\r\n]+)`},
+		{secretNameHints + "|auth |pass ", `(?m)^(?:HELLO \d AUTH \S+|CONFIG SET (?:requirepass|masterauth)|H?SET (?:\S+ )?\S*` + secretName + `) ([^\r\n]+)`},
+		// HTTP headers.
+		{"authorization|cookie", `(?:authorization|cookie)["']?[ \t]*:[ \t]*["']?([^\r\n"']+)`},
+		{"bearer", `\bbearer[ \t]+([\w.~+/=-]{8,})`},
+		// URL credentials.
+		{"://", `://[^\s/:@]*:([^\s/]+)@`},
+		// Assignments in JSON, YAML, query strings, headers and environments, and options.
+		{secretNameHints, secretName + `\\?["']?[ \t]*(?:=>|[:=])[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
+		{secretNameHints, `--[\w-]*` + secretName + `[ \t]+` + value},
+		// SQL, device configuration and XML.
+		{"password|identified by", `\b(?:password|identified by)[ \t]+'([^']*)'`},
+		{"password|secret|community|key-string", `\b(?:(?:username \S+(?: privilege \d+)?|enable|neighbor \S+) (?:password|secret)|snmp-server community|key-string)(?: \d)? (\S+)`},
+		{secretNameHints, `<[\w:-]*` + secretName + `>([^<]+)`},
+		{"private key-", `BEGIN [A-Z ]*PRIVATE KEY-----\s*((?s:.*?))\s*(?:-----END|\z)`},
+		// The PostgreSQL PasswordMessage and the community of an SNMP v1 or v2c message.
+		{"p\x00\x00", `\Ap\x00\x00(?s:..?)([ -~]+)\x00\z`},
+		{"\x02\x01\x00\x04|\x02\x01\x01\x04", `\A0(?s:.{1,3})\x02\x01[\x00\x01]\x04(?s:.)([ -~]+)`},
+	}
+}
+
+// patternSet has one bit for each element of listSecretPatterns.
+type patternSet uint32
+
+// secretMatcher finds the patterns near their hints.
+type secretMatcher struct {
+	// expressions are compiled on first use, because most commands need few of them.
+	expressions []func() *regexp.Regexp
+	// hintsByPrefix is indexed by hashPrefix. hasPrefix says which of its elements are not empty, and fits the first-level cache.
+	hintsByPrefix [prefixHashCount][]secretHint
+	hasPrefix     [prefixHashCount]bool
+}
+
+type secretHint struct {
+	text     []byte
+	patterns patternSet
+}
+
+const (
+	prefixSize      = 3
+	prefixHashCount = 1 << 12
+)
+
+// hashPrefix ignores the letter case of the first prefixSize bytes.
+func hashPrefix(content []byte) uint32 {
+	const caseBits, multiplier, shift = 0x202020, 0x9e3779b1, 20
+	return (uint32(content[0]) | uint32(content[1])<<8 | uint32(content[2])<<16 | caseBits) * multiplier >> shift
+}
+
+var getSecretMatcher = sync.OnceValue(func() *secretMatcher {
+	matcher, patternsByHint := &secretMatcher{}, map[string]patternSet{}
+	for index, pattern := range listSecretPatterns() {
+		matcher.expressions = append(matcher.expressions, sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)` + pattern.expression) }))
+		for hint := range strings.SplitSeq(pattern.hints, "|") {
+			patternsByHint[hint] |= 1 << index
+		}
+	}
+	for hint, patterns := range patternsByHint {
+		hash := hashPrefix([]byte(hint))
+		matcher.hintsByPrefix[hash], matcher.hasPrefix[hash] = append(matcher.hintsByPrefix[hash], secretHint{[]byte(hint), patterns}), true
+	}
+	return matcher
+})
+
+// findHint returns the first offset from start on at which hints begin, with their patterns, or no patterns.
+func (m *secretMatcher) findHint(content []byte, start int) (offset int, patterns patternSet) {
+	for offset = start; offset+prefixSize <= len(content); offset++ {
+		hash := hashPrefix(content[offset:])
+		if !m.hasPrefix[hash] {
+			continue
+		}
+		for _, hint := range m.hintsByPrefix[hash] {
+			if end := offset + len(hint.text); end <= len(content) && bytes.EqualFold(content[offset:end], hint.text) {
+				patterns |= hint.patterns
+			}
+		}
+		if patterns != 0 {
+			break
+		}
+	}
+	return offset, patterns
+}
+
+// findWindowStart goes back over the lines that a pattern may have before its hint.
+func findWindowStart(content []byte, hintOffset int) int {
+	const lineCount, maxSize = 3, 4096
+	minStart, start := max(hintOffset-maxSize, 0), hintOffset
+	for range lineCount {
+		index := bytes.LastIndexByte(content[minStart:start], '\n')
+		if index < 0 {
+			return minStart
+		}
+		start = minStart + index
+	}
+	return start + 1
+}
+
+// skipLines returns the offset after lineCount line feeds, or the end of content.
+func skipLines(content []byte, offset, lineCount int) int {
+	for range lineCount {
+		index := bytes.IndexByte(content[offset:], '\n')
+		if index < 0 {
+			return len(content)
+		}
+		offset += index + 1
+	}
+	return offset
+}
+
+// matchSecretPatterns returns the spans of content that their context identifies as secrets.
+func matchSecretPatterns(content []byte) (spans [][2]int) {
+	const followingLineCount = 6
+	if line := bytes.TrimRight(content, "\r\n"); isKeyFileLine(line) {
+		return [][2]int{{0, len(line)}}
+	}
+	matcher, finished := getSecretMatcher(), patternSet(0)
+	for offset, next := matcher.findHint(content, 0); next != 0; {
+		start, end, lineEnd, patterns := findWindowStart(content, offset), offset+1, 0, patternSet(0)
+		for ; next != 0 && offset < end; offset, next = matcher.findHint(content, offset+1) {
+			if patterns |= next; offset >= lineEnd {
+				lineEnd = skipLines(content, offset, 1)
+				end = skipLines(content, lineEnd, followingLineCount)
+			}
+		}
+		for index, getExpression := range matcher.expressions {
+			if patterns&^finished&(1<<index) == 0 {
+				continue
+			}
+			matches := getExpression().FindAllSubmatchIndex(content[start:end], -1)
+			if len(matches) > 0 && start+matches[len(matches)-1][1] == end && end < len(content) { // a secret of many lines
+				matches, finished = getExpression().FindAllSubmatchIndex(content[start:], -1), finished|1<<index
+			}
+			spans = appendSecretSpans(spans, content, start, matches)
+		}
+	}
+	return spans
+}
+
+// appendSecretSpans takes matches of content[start:].
+func appendSecretSpans(spans [][2]int, content []byte, start int, matches [][]int) [][2]int {
+	for _, match := range matches {
+		for group := range slices.Chunk(match[2:], 2) {
+			if group[0] < group[1] && !isStatusText(content[start+group[0]:start+group[1]]) {
+				spans = append(spans, [2]int{start + group[0], start + group[1]})
+			}
+		}
+	}
+	return spans
+}
+
+var getSecretNamePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)` + secretName + `\z`)
+})
+
+// IsSecretName reports whether a variable, option or key with this name holds a secret.
+func IsSecretName(name string) bool {
+	_, patterns := getSecretMatcher().findHint([]byte(name), 0)
+	return patterns != 0 && getSecretNamePattern().MatchString(name)
+}
+
+var statusWords = []string{"failed", "failure", "error", "denied", "refused", "rejected", "invalid", "incorrect", "expired",
+	"required", "missing", "succeeded", "successful", "ok", "none", "null"}
+
+// isKeyFileLine recognizes a full base64 line of a PEM or OpenSSH key, since output is
+// shown line by line, apart from the header of the key. Mixed case excludes hex digests.
+func isKeyFileLine(line []byte) bool {
+	const pemLineLength, openSSHLineLength = 64, 70
+	const lowercase, uppercase = "abcdefghijklmnopqrstuvwxyz", "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	return (len(line) == pemLineLength || len(line) == openSSHLineLength) && bytes.ContainsAny(line, lowercase) && bytes.ContainsAny(line, uppercase) &&
+		len(bytes.Trim(line, lowercase+uppercase+"0123456789+/=")) == 0
+}
+
+var getPromptPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(?:pass(?:word|phrase|code)|secret)[^\r\n]{0,80}: *\z`)
+})
+
+// getTail returns the end of a message, which decides what the answer to it holds.
+func getTail(message []byte) []byte {
+	const tailSize = 128
+	return message[max(len(message)-tailSize, 0):]
+}
+
+// IsSecretPrompt reports whether a received message ends with a prompt such as "Password: ".
+func IsSecretPrompt(received []byte) bool {
+	return bytes.HasSuffix(bytes.TrimRight(received, " "), []byte(":")) && getPromptPattern().Match(getTail(received))
+}
+
+// IsSecretQuery reports whether a sent message ends with the name of a secret, as in "GET sw1/password".
+func IsSecretQuery(sent []byte) bool { return IsSecretName(string(bytes.TrimSpace(getTail(sent)))) }
+
+// isStatusText keeps messages such as "login failed" and "token: expired" readable.
+func isStatusText(value []byte) bool {
+	word, _, _ := bytes.Cut(value, []byte(" "))
+	return slices.Contains(statusWords, strings.ToLower(string(bytes.TrimRight(word, ":.,"))))
+}
