@@ -141,9 +141,8 @@ func putUvarint(output []byte, offset int, value uint32) int {
 	return offset + int(lastByte) + 1
 }
 
-// decodeEdges returns edges without toProcess and the offsets of effects.
-func decodeEdges(content []byte) []storedEdge {
-	var edges []storedEdge
+// decodeEdges appends edges without toProcess and the offsets of effects.
+func decodeEdges(edges []storedEdge, content []byte) []storedEdge {
 	var edge storedEdge
 	for reader := (varintReader{content: content}); reader.hasMore(); edges = append(edges, edge) {
 		edge.header = edgeHeader(reader.readNumber())

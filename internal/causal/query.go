@@ -3,6 +3,8 @@ package causal
 import (
 	"iter"
 	"math"
+	"slices"
+	"sync"
 
 	"reprise/internal/infer"
 	"reprise/internal/traffic"
@@ -21,22 +23,65 @@ func (i *Index) ReadEdges() iter.Seq2[Edge, error] {
 	}
 }
 
+// EdgeFilter selects edges before they are expanded, which is most of the cost of reading them.
+// The zero value selects all.
+type EdgeFilter struct {
+	// isSelectedLabel and isSelectedProcess are nil if they select all.
+	isSelectedLabel, isSelectedProcess []bool
+}
+
+// NewEdgeFilter selects the edges whose key isSelectedKey accepts and that have an end in one of
+// the processes. Either may be nil, which selects all.
+func (i *Index) NewEdgeFilter(isSelectedKey func(key string) bool, processIndexes []int) (filter EdgeFilter, _ error) {
+	if processIndexes != nil {
+		filter.isSelectedProcess = make([]bool, len(i.processes))
+		for _, processIndex := range processIndexes {
+			filter.isSelectedProcess[processIndex] = true
+		}
+	}
+	if isSelectedKey == nil {
+		return filter, nil
+	}
+	labels, err := i.readLabels()
+	filter.isSelectedLabel = make([]bool, len(labels))
+	for number := range labels {
+		filter.isSelectedLabel[number] = isSelectedKey(labels[number].Key)
+	}
+	return filter, err
+}
+
+func isSelectedIndex(isSelected []bool, index uint32) bool {
+	return isSelected == nil || int(index) < len(isSelected) && isSelected[index]
+}
+
 // ReadEdgesTo iterates over the edges that end at accesses firstAccess to lastAccess of a process.
 func (i *Index) ReadEdgesTo(processIndex int, firstAccess, lastAccess uint64) iter.Seq2[Edge, error] {
+	return i.ReadFilteredEdges(processIndex, firstAccess, lastAccess, EdgeFilter{})
+}
+
+// ReadFilteredEdges is ReadEdgesTo for the edges that filter selects.
+func (i *Index) ReadFilteredEdges(processIndex int, firstAccess, lastAccess uint64, filter EdgeFilter) iter.Seq2[Edge, error] {
 	return func(yield func(Edge, error) bool) {
-		cycleBlocks := blockCache{}
-		for blockIndex, block := range i.metadata.Processes[processIndex].EdgeBlocks {
-			if uint64(block.LastAccess) < firstAccess || uint64(block.FirstAccess) > lastAccess {
+		process, cycleBlocks, sources := uint32(processIndex), blockCache{}, filter.isSelectedProcess
+		if isSelectedIndex(sources, process) {
+			sources = nil
+		}
+		block := idleEdgeBlocks.Get().(*decodedEdgeBlock)
+		defer idleEdgeBlocks.Put(block)
+		var edge Edge
+		for blockIndex, stored := range i.metadata.Processes[process].EdgeBlocks {
+			if uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
 				continue
 			}
-			edges, err := i.readEdgeBlock(uint32(processIndex), blockIndex)
-			for offset := 0; offset < len(edges) && err == nil; offset++ {
-				edge := edges[offset]
-				if edge.To.Number < firstAccess || edge.To.Number > lastAccess {
+			err := i.readEdgeBlock(process, blockIndex, block)
+			for offset := 0; offset < len(block.edges) && err == nil; offset++ {
+				source := &block.edges[offset]
+				if uint64(source.toAccess) < firstAccess || uint64(source.toAccess) > lastAccess ||
+					!isSelectedIndex(filter.isSelectedLabel, source.label) || !isSelectedIndex(sources, source.fromProcess) {
 					continue
 				}
-				if edge.IsRejected {
-					edge.Cycle, err = i.readCycle(cycleBlocks, i.cycles[edgeID{uint32(processIndex), uint32(blockIndex*edgesPerBlock + offset)}])
+				if cycle := i.expandEdge(block, offset, &edge); cycle != nil {
+					edge.Cycle, err = i.readCycle(cycleBlocks, cycle)
 				}
 				if err == nil && !yield(edge, nil) {
 					return
@@ -65,8 +110,27 @@ func (i *Index) ListRejected() ([]Edge, error) {
 	return edges, nil
 }
 
+// ListRejectingProcesses returns, in increasing order, the processes in which a rejected edge ends.
+func (i *Index) ListRejectingProcesses() (processIndexes []int) {
+	for _, rejected := range i.metadata.Rejections {
+		processIndexes = append(processIndexes, int(rejected.Cycle[0].Process))
+	}
+	slices.Sort(processIndexes)
+	return slices.Compact(processIndexes)
+}
+
+// decodedEdgeBlock is reusable memory for one block.
+type decodedEdgeBlock struct {
+	first   edgeID
+	edges   []storedEdge
+	labels  []label
+	content []byte
+}
+
+var idleEdgeBlocks = sync.Pool{New: func() any { return new(decodedEdgeBlock) }}
+
 // blockCache holds decoded blocks by the ID of their first edge. Consecutive cycles tend to share them.
-type blockCache map[edgeID][]Edge
+type blockCache map[edgeID]*decodedEdgeBlock
 
 const maxCachedBlockCount = 128
 
@@ -75,48 +139,47 @@ func (i *Index) readCycle(blocks blockCache, ids []edgeID) ([]Edge, error) {
 	for position, id := range ids {
 		first := edgeID{id.Process, id.Ordinal - id.Ordinal%edgesPerBlock}
 		if blocks[first] == nil {
-			edges, err := i.readEdgeBlock(id.Process, int(id.Ordinal/edgesPerBlock))
-			if err != nil {
+			block := new(decodedEdgeBlock)
+			if err := i.readEdgeBlock(id.Process, int(id.Ordinal/edgesPerBlock), block); err != nil {
 				return nil, err
 			}
 			if len(blocks) == maxCachedBlockCount {
 				clear(blocks)
 			}
-			blocks[first] = edges
+			blocks[first] = block
 		}
-		cycle[position] = blocks[first][id.Ordinal%edgesPerBlock]
+		i.expandEdge(blocks[first], int(id.Ordinal%edgesPerBlock), &cycle[position])
 	}
 	return cycle, nil
 }
 
-// readEdgeBlock returns edges without their Cycle.
-func (i *Index) readEdgeBlock(process uint32, blockIndex int) ([]Edge, error) {
-	labels, err := i.readLabels()
-	if err != nil {
-		return nil, err
+func (i *Index) readEdgeBlock(process uint32, blockIndex int, block *decodedEdgeBlock) (err error) {
+	if block.labels, err = i.readLabels(); err != nil {
+		return err
 	}
-	stored := &i.metadata.Processes[process]
-	content, err := i.readBlock(stored.EdgeBlocks[blockIndex].Location, nil)
-	decoded := decodeEdges(content)
-	edges := make([]Edge, len(decoded))
-	for offset := range decoded {
-		source, id := &decoded[offset], edgeID{process, uint32(blockIndex*edgesPerBlock + offset)}
-		edge, name := &edges[offset], labels[min(int(source.label), len(labels)-1)]
-		*edge = Edge{
-			From: AccessID{int(source.fromProcess), uint64(source.fromAccess)}, To: AccessID{int(process), uint64(source.toAccess)},
-			FromRequest: traffic.RequestID{Process: int(source.fromProcess), Number: source.fromRequest},
-			ToRequest:   traffic.RequestID{Process: int(process), Number: source.toRequest},
-			Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key,
-			Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
-			GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: i.cycles[id] != nil,
-		}
-		if moved, isMoved := stored.MovedGates[id.Ordinal]; edge.IsRejected {
-			edge.GateAccess = 0
-		} else if isMoved {
-			edge.GateAccess = uint64(moved)
-		} else if source.header&edgeToEffectFlag != 0 || edge.Rule == infer.RuleForkStart || edge.Rule == infer.RuleConfigured {
-			edge.GatePhase = PhaseEntry
-		}
+	block.content, err = i.readBlock(i.metadata.Processes[process].EdgeBlocks[blockIndex].Location, block.content)
+	block.first, block.edges = edgeID{process, uint32(blockIndex * edgesPerBlock)}, decodeEdges(block.edges[:0], block.content)
+	return err
+}
+
+// expandEdge sets all of edge but its Cycle. It returns the members of that, or nil.
+func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cycle []edgeID) {
+	source, id := &block.edges[offset], edgeID{block.first.Process, block.first.Ordinal + uint32(offset)}
+	name, cycle := block.labels[min(int(source.label), len(block.labels)-1)], i.cycles[id]
+	*edge = Edge{
+		From: AccessID{int(source.fromProcess), uint64(source.fromAccess)}, To: AccessID{int(id.Process), uint64(source.toAccess)},
+		FromRequest: traffic.RequestID{Process: int(source.fromProcess), Number: source.fromRequest},
+		ToRequest:   traffic.RequestID{Process: int(id.Process), Number: source.toRequest},
+		Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key,
+		Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
+		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
 	}
-	return edges, err
+	if moved, isMoved := i.metadata.Processes[id.Process].MovedGates[id.Ordinal]; edge.IsRejected {
+		edge.GateAccess = 0
+	} else if isMoved {
+		edge.GateAccess = uint64(moved)
+	} else if source.header&edgeToEffectFlag != 0 || edge.Rule == infer.RuleForkStart || edge.Rule == infer.RuleConfigured {
+		edge.GatePhase = PhaseEntry
+	}
+	return cycle
 }

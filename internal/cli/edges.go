@@ -1,23 +1,16 @@
 package cli
 
 import (
-	"context"
+	"errors"
 	"fmt"
-	"iter"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"reprise/internal/causal"
-	"reprise/internal/config"
 	"reprise/internal/debugger"
 	"reprise/internal/display"
 	"reprise/internal/event"
-	"reprise/internal/infer"
-	"reprise/internal/recording"
-	"reprise/internal/replay/report"
 )
 
 func init() { registerCommand(newEdgesCommand) }
@@ -39,12 +32,6 @@ type edgeLine struct {
 	Cycle     []edgeLine `json:"cycle,omitempty"`
 }
 
-// edgeFilter holds the flags that select edges.
-type edgeFilter struct {
-	isInferredOnly, isRejectedOnly bool
-	key                            string
-}
-
 func newEdgesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "edges RUN",
@@ -58,34 +45,33 @@ effect first. A rejected edge would have closed a cycle, and replay does not enf
 		GroupID: groupInspect,
 		Args:    cobra.ExactArgs(1),
 	}
-	var filter edgeFilter
+	var options debugger.EdgeOptions
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
-	command.Flags().BoolVar(&filter.isInferredOnly, "inferred", false, "list only inferred edges")
-	command.Flags().BoolVar(&filter.isRejectedOnly, "rejected", false, "list only rejected edges")
-	command.Flags().StringVar(&filter.key, "key", "", "list only the edges of `KEY`")
+	command.Flags().BoolVar(&options.IsInferredOnly, "inferred", false, "list only inferred edges")
+	command.Flags().BoolVar(&options.IsRejectedOnly, "rejected", false, "list only rejected edges")
+	command.Flags().StringVar(&options.Key, "key", "", "list only the edges of `KEY`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
-			edges := analyzer.ReadEdges(command.Context(), filter.newPredicate(run))
-			if flags.isJSON {
-				return writeEdgeJSON(run, edges)
+			options.Processes = run.selected
+			visitLines := func(visit func(edgeLine) error) error {
+				return analyzer.VisitEdges(command.Context(), options, func(edge causal.Edge) error {
+					return visit(newEdgeLine(&edge, run.ListProcesses()))
+				})
 			}
-			return writeEdgeTable(run, edges)
+			if flags.isJSON {
+				return run.writeJSONLines(func(write func(any) error) error {
+					return visitLines(func(line edgeLine) error { return write(line) })
+				})
+			}
+			table := display.NewTable(run.output, "FROM", "TO", "ORIGIN", "RULE", "CONFIDENCE", "CHANNEL", "KEY", "EVIDENCE")
+			err := visitLines(func(line edgeLine) error {
+				table.AddRow(line.From, line.To, line.Origin, line.Rule, line.Confidence, line.Channel, run.Formatter.FormatText(line.Key), line.formatEvidence())
+				return nil
+			})
+			return errors.Join(err, table.Flush())
 		})
 	}
 	return command
-}
-
-// newPredicate accepts the edges that pass the filter and have an end in a selected process.
-func (f *edgeFilter) newPredicate(run *inspectedRun) func(*causal.Edge) bool {
-	isSelected, fieldPrefix := make([]bool, len(run.ListProcesses())), f.key+"["
-	for _, process := range run.selected {
-		isSelected[process] = true
-	}
-	return func(edge *causal.Edge) bool {
-		return (edge.From.Process != edge.To.Process || edge.IsRejected) && (isSelected[edge.From.Process] || isSelected[edge.To.Process]) &&
-			(!f.isInferredOnly || edge.IsInferred()) && (!f.isRejectedOnly || edge.IsRejected) &&
-			(f.key == "" || edge.Key == f.key || strings.HasPrefix(edge.Key, fieldPrefix))
-	}
 }
 
 func newEdgeLine(edge *causal.Edge, processes []event.Process) edgeLine {
@@ -102,64 +88,14 @@ func newEdgeLine(edge *causal.Edge, processes []event.Process) edgeLine {
 	return line
 }
 
-func writeEdgeJSON(run *inspectedRun, edges iter.Seq2[causal.Edge, error]) error {
-	return run.writeJSONLines(func(write func(any) error) error {
-		for edge, err := range edges {
-			if err == nil {
-				err = write(newEdgeLine(&edge, run.ListProcesses()))
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func writeEdgeTable(run *inspectedRun, edges iter.Seq2[causal.Edge, error]) error {
-	table := display.NewTable(run.output, "FROM", "TO", "ORIGIN", "RULE", "CONFIDENCE", "CHANNEL", "KEY", "EVIDENCE")
-	for edge, err := range edges {
-		if err != nil {
-			return err
-		}
-		line := newEdgeLine(&edge, run.ListProcesses())
-		if line.Rejected {
-			var members []string
-			for _, member := range line.Cycle {
-				members = append(members, fmt.Sprintf("%s -> %s (%s)", member.From, member.To, member.Confidence))
-			}
-			line.Evidence = "REJECTED, closes the cycle " + strings.Join(members, ", ")
-		}
-		table.AddRow(line.From, line.To, line.Origin, line.Rule, line.Confidence, line.Channel, run.Formatter.FormatText(line.Key), line.Evidence)
+// formatEvidence lists the cycle in place of the evidence of a rejected edge.
+func (l *edgeLine) formatEvidence() string {
+	if !l.Rejected {
+		return l.Evidence
 	}
-	return table.Flush()
-}
-
-func loadInferenceConfig() (infer.Config, error) {
-	home, err := config.FindHome()
-	if err != nil {
-		return infer.Config{}, err
+	var members []string
+	for _, member := range l.Cycle {
+		members = append(members, fmt.Sprintf("%s -> %s (%s)", member.From, member.To, member.Confidence))
 	}
-	return infer.LoadConfig(filepath.Join(home, infer.ConfigFileName))
-}
-
-func newIndexOptions(opened *recording.Recording) (options causal.Options, err error) {
-	if options.Config, err = loadInferenceConfig(); err == nil {
-		options.CacheDirectory, err = opened.GetCacheDirectory()
-	}
-	options.Runs = opened.Runs
-	return options, err
-}
-
-// openIndex loads, fetches or builds the causal index of a recording, with the inference
-// configuration of the home directory. The caller closes the result.
-func openIndex(ctx context.Context, opened *recording.Recording) (*causal.Index, error) {
-	options, err := newIndexOptions(opened)
-	if err != nil {
-		return nil, err
-	}
-	progress := report.StartProgress(os.Stderr)
-	defer progress.Clear()
-	options.OnStage, options.OpenPublished = progress.ShowStage, opened.OpenPublishedFile
-	return causal.Open(ctx, opened, options)
+	return "REJECTED, closes the cycle " + strings.Join(members, ", ")
 }

@@ -52,14 +52,14 @@ The exit status is 1 if nothing matches.
 	return command
 }
 
-func (f *grepFlags) compilePattern(text string) (*regexp.Regexp, error) {
+func (f *grepFlags) compilePattern(text string) (*debugger.Pattern, error) {
 	if f.isLiteral {
 		text = regexp.QuoteMeta(text)
 	}
 	if f.ignoresCase {
 		text = "(?i)" + text
 	}
-	pattern, err := regexp.Compile(text)
+	pattern, err := debugger.CompilePattern(text)
 	if err != nil {
 		return nil, newUsageError("PATTERN: %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/causal"
+	"reprise/internal/debugger"
 	"reprise/internal/display"
 )
 
@@ -43,13 +44,8 @@ has no keys, so it is ordered only by content and timing, and races in it can be
 	}
 	flags := newInspection(command).addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.inspectRun(command, arguments[0], func(run *inspectedRun) error {
-			index, err := openIndex(command.Context(), run.opened)
-			if err != nil {
-				return err
-			}
-			defer index.Close()
-			rows := listPeerRows(index.ListComponents(), &flags.formatter)
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+			rows := listPeerRows(analyzer.GetIndex().ListComponents(), &run.Formatter)
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, rows...)
 			}

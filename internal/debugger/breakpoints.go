@@ -129,7 +129,7 @@ func (p *Player) findHits(ctx context.Context, parsed condition) ([]target, erro
 	if err != nil {
 		return nil, err
 	}
-	hitsByProcess, err := mapProcesses(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]target, error) {
+	hitsByProcess, err := mapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]target, error) {
 		if isMatch == nil {
 			return p.findKeyHits(ctx, processIndex, parsed)
 		}
@@ -143,7 +143,7 @@ func newRecordMatcher(ctx context.Context, parsed condition) (func(*Record) (boo
 	var isMatch func(*Record) bool
 	switch parsed.kind {
 	case "payload":
-		pattern, err := regexp.Compile(parsed.operand)
+		pattern, err := CompilePattern(parsed.operand)
 		return func(record *Record) (bool, error) {
 			content, err := record.findMatch(ctx, pattern)
 			return content != nil, err
@@ -172,15 +172,15 @@ func newRecordMatcher(ctx context.Context, parsed condition) (func(*Record) (boo
 
 // findRecordHits attributes TLS plaintext and the error of a socket to the access before them.
 func (p *Player) findRecordHits(ctx context.Context, processIndex int, isMatch func(*Record) (bool, error)) (hits []target, err error) {
-	var last *Record
-	var lastCopy Record
+	var lastAccess uint64
+	var lastTime int64
 	err = p.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
 		if record.Access != nil {
-			lastCopy, last = *record, &lastCopy
+			lastAccess, lastTime = record.AccessNumber, record.Access.Entry.Time
 		}
 		isHit, err := isMatch(record)
-		if isHit && last != nil {
-			hits = append(hits, target{causal.AccessID{Process: processIndex, Number: last.AccessNumber}, last.Access.GetEntryTime()})
+		if isHit && lastAccess != 0 {
+			hits = append(hits, target{causal.AccessID{Process: processIndex, Number: lastAccess}, record.reader.clock.GetWallTime(lastTime)})
 		}
 		return true, err
 	})

@@ -17,23 +17,33 @@ type cacheOwner interface {
 	GetCacheDirectory() (string, error)
 }
 
-// loadCached returns what compute returns for a process, from the recording's cache if
-// it is there. A missing, damaged or unwritable cache costs only time.
-func loadCached[T any](ctx context.Context, engine *Engine, kind string, processIndex int, compute func(context.Context, int) (T, error)) (T, error) {
+// loadCachedForProcess is loadCached for a result of one process. A short process is read as quickly as a file.
+func loadCachedForProcess[T any](ctx context.Context, engine *Engine, kind string, processIndex int, compute func(context.Context, int) (T, error)) (T, error) {
+	const minEventCount = 2000
+	if engine.processes[processIndex].EventCount < minEventCount {
+		return compute(ctx, processIndex)
+	}
+	return loadCached(engine, fmt.Sprint(kind, "-", processIndex), func() (T, error) { return compute(ctx, processIndex) })
+}
+
+// loadCached returns what compute returns, from the recording's cache if it is there. A missing,
+// damaged or unwritable cache costs only time. The cache is private to one build of the program,
+// since masking and formatting change too often for a version number.
+func loadCached[T any](engine *Engine, name string, compute func() (T, error)) (T, error) {
 	owner, hasCache := engine.log.(cacheOwner)
 	if !hasCache {
-		return compute(ctx, processIndex)
+		return compute()
 	}
 	directory, err := owner.GetCacheDirectory()
 	if err != nil {
-		return compute(ctx, processIndex)
+		return compute()
 	}
-	filePath := filepath.Join(directory, fmt.Sprintf("debugger-%s-%s-%d", version.GetBuildID(), kind, processIndex))
+	filePath := filepath.Join(directory, fmt.Sprintf("debugger-%s-%s", version.GetBuildID(), name))
 	var value T
 	if readCacheFile(filePath, &value) == nil {
 		return value, nil
 	}
-	if value, err = compute(ctx, processIndex); err == nil {
+	if value, err = compute(); err == nil {
 		_ = writeCacheFile(filePath, &value)
 	}
 	return value, err

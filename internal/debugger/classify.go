@@ -60,8 +60,19 @@ func (r *Record) isCodeLoading() bool {
 		return !isExec && isCodePath(string(r.Access.Entry.Buffers.Find(event.RolePath)))
 	default:
 		return r.Description.Kind == descriptor.KindDirectory ||
-			r.Description.Stream == descriptor.NoStream && isCodePath(r.Description.Path) && !r.isDataWrite()
+			r.Description.Stream == descriptor.NoStream && r.isCodeFile() && !r.isDataWrite()
 	}
+}
+
+// isCodeFile is isCodePath of the description, which consecutive records mostly share.
+func (r *Record) isCodeFile() bool {
+	if r.reader == nil {
+		return isCodePath(r.Description.Path)
+	}
+	if r.reader.classified != r.Description {
+		r.reader.classified, r.reader.isCodeFile = r.Description, isCodePath(r.Description.Path)
+	}
+	return r.reader.isCodeFile
 }
 
 // isNameServiceSetup reports whether libc is looking for the name service cache daemon.

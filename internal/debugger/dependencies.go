@@ -225,6 +225,6 @@ func (a *Analyzer) loadDependencyHistories(ctx context.Context, dependenciesByKe
 	if err != nil {
 		return nil, 0, err
 	}
-	order, err := a.orderRequests(requests)
+	order, err := a.orderRequests(ctx, requests)
 	return order, len(processIndexes), err
 }

@@ -127,7 +127,7 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 			request.Operations = []Operation{{Key: request.Channel, Kind: protocol.KindRead}}
 		}
 	}
-	order, err := s.orderRequests(requests)
+	order, err := s.orderRequests(ctx, requests)
 	if err == nil {
 		s.groups = groupByKey(order)
 	}

@@ -4,75 +4,64 @@ import (
 	"context"
 	"iter"
 	"math"
-	"runtime"
-	"sync"
+	"strings"
 
 	"reprise/internal/causal"
 )
 
-// edgeBatch is a series of selected edges, or the error that ends them.
-type edgeBatch struct {
-	edges []causal.Edge
-	err   error
+// EdgeOptions select edges.
+type EdgeOptions struct {
+	// Processes holds the processes in which an edge has an end.
+	Processes []int
+	// Key selects the edges of one key and its fields, unless it is empty.
+	Key                            string
+	IsInferredOnly, IsRejectedOnly bool
 }
 
-// ReadEdges iterates, by process and access of To, over the edges that isSelected accepts.
-// It filters the next processes in parallel, each a bounded distance ahead.
-func (a *Analyzer) ReadEdges(ctx context.Context, isSelected func(*causal.Edge) bool) iter.Seq2[causal.Edge, error] {
-	const queueLength = 4
-	return func(yield func(causal.Edge, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		var readers sync.WaitGroup
-		defer readers.Wait()
-		defer cancel()
-		var queues []chan edgeBatch
-		for processIndex := range a.processes {
-			for next := len(queues); next < min(processIndex+runtime.GOMAXPROCS(0), len(a.processes)); next++ {
-				queue := make(chan edgeBatch, queueLength)
-				queues = append(queues, queue)
-				readers.Go(func() { a.sendEdges(ctx, next, isSelected, queue) })
-			}
-			for batch := range queues[processIndex] {
-				for _, edge := range batch.edges {
-					if !yield(edge, nil) {
-						return
-					}
+// VisitEdges visits the selected edges that join two processes or were rejected, by process and access of To.
+func (a *Analyzer) VisitEdges(ctx context.Context, options EdgeOptions, visit func(causal.Edge) error) error {
+	var isSelectedKey func(string) bool
+	if fieldPrefix := options.Key + "["; options.Key != "" {
+		isSelectedKey = func(key string) bool { return key == options.Key || strings.HasPrefix(key, fieldPrefix) }
+	}
+	filter, err := a.index.NewEdgeFilter(isSelectedKey, options.Processes)
+	if err != nil {
+		return err
+	}
+	processIndexes := a.listProcessIndexes()
+	if options.IsRejectedOnly {
+		processIndexes = a.index.ListRejectingProcesses()
+	}
+	return concatProcesses(ctx, processIndexes, func(processIndex int) producer[causal.Edge] {
+		return func(ctx context.Context, emit func(causal.Edge) error) error {
+			for edge, err := range a.index.ReadFilteredEdges(processIndex, 0, math.MaxUint64, filter) {
+				if err == nil && (edge.IsRejected || edge.From.Process != processIndex && !options.IsRejectedOnly) && (edge.IsInferred() || !options.IsInferredOnly) {
+					err = emit(edge)
 				}
-				if batch.err != nil {
-					yield(causal.Edge{}, batch.err)
+				if err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		}
+	}, visit)
+}
+
+// readEdgesToAccesses iterates over the edges that end at or between ascending accesses of a
+// process, and skips long ranges that have none of them.
+func (a *Analyzer) readEdgesToAccesses(processIndex, accessCount int, getAccess func(index int) uint64) iter.Seq2[causal.Edge, error] {
+	const minSkippedCount = 8192 // about one block of the index
+	return func(yield func(causal.Edge, error) bool) {
+		for first, index := 0, 0; index < accessCount; index++ {
+			if index+1 < accessCount && getAccess(index+1)-getAccess(index) < minSkippedCount {
+				continue
+			}
+			for edge, err := range a.index.ReadEdgesTo(processIndex, getAccess(first), getAccess(index)) {
+				if !yield(edge, err) {
 					return
 				}
 			}
-			if ctx.Err() != nil {
-				yield(causal.Edge{}, ctx.Err())
-				return
-			}
+			first = index + 1
 		}
 	}
-}
-
-// sendEdges closes queue when it has sent the selected edges of a process, or ctx has ended.
-func (a *Analyzer) sendEdges(ctx context.Context, processIndex int, isSelected func(*causal.Edge) bool, queue chan<- edgeBatch) {
-	const batchSize = 1024
-	defer close(queue)
-	var batch edgeBatch
-	sendBatch := func() bool {
-		select {
-		case queue <- batch:
-			batch = edgeBatch{}
-			return true
-		case <-ctx.Done():
-			return false
-		}
-	}
-	var edge causal.Edge // outside the loop, since isSelected makes it escape to the heap
-	for edge, batch.err = range a.index.ReadEdgesTo(processIndex, 0, math.MaxUint64) {
-		if batch.err == nil && isSelected(&edge) {
-			batch.edges = append(batch.edges, edge)
-		}
-		if len(batch.edges) == batchSize && !sendBatch() {
-			return
-		}
-	}
-	sendBatch()
 }

@@ -1,14 +1,17 @@
 package debugger
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"strings"
 	"testing"
 
 	"reprise/internal/causal"
 	"reprise/internal/event/eventtest"
 )
 
-func TestReadEdgesKeepsTheOrderOfTheIndex(t *testing.T) {
+func TestVisitEdgesKeepsTheOrderOfTheIndex(t *testing.T) {
 	const clientCount, writeCount = 3, 20_000 // more edges than the queues hold
 	log := eventtest.NewLog()
 	var clients []client
@@ -16,27 +19,28 @@ func TestReadEdgesKeepsTheOrderOfTheIndex(t *testing.T) {
 		clients = append(clients, addClient(log, fmt.Sprint("client-", index)))
 	}
 	for index := range writeCount {
-		clients[index%clientCount].writeKey("k", fmt.Sprint(index))
+		clients[index%clientCount].writeKey("k"+strings.Repeat("2", index%10/9), fmt.Sprint(index))
 	}
 	analyzer := newTestAnalyzer(t, log)
-	isSelected := func(edge *causal.Edge) bool { return edge.To.Process != 1 }
+	options := EdgeOptions{Processes: []int{1}, Key: "k"}
 	var actual, expected []string
 	for edge, err := range analyzer.index.ReadEdges() {
-		if isSelected(&edge) {
+		if edge.Key == "k" && (edge.From.Process == 1 || edge.To.Process == 1) {
 			expected = append(expected, fmt.Sprint(edge.From, edge.To, err))
 		}
 	}
-	for edge, err := range analyzer.ReadEdges(t.Context(), isSelected) {
-		actual = append(actual, fmt.Sprint(edge.From, edge.To, err))
+	if err := analyzer.VisitEdges(t.Context(), options, func(edge causal.Edge) error {
+		actual = append(actual, fmt.Sprint(edge.From, edge.To, nil))
+		return nil
+	}); err != nil {
+		t.Fatal(err)
 	}
 	if len(expected) < writeCount/2 {
 		t.Fatalf("the index has %d selected edges, expected at least %d", len(expected), writeCount/2)
 	}
 	requireLines(t, actual, expected...)
-	for _, err := range analyzer.ReadEdges(t.Context(), isSelected) {
-		if err != nil {
-			t.Error(err)
-		}
-		break // returns only if the blocked readers end
+	// This returns only if the blocked producers end.
+	if err := analyzer.VisitEdges(t.Context(), options, func(causal.Edge) error { return io.ErrShortWrite }); !errors.Is(err, io.ErrShortWrite) {
+		t.Errorf("error %v, expected that of the visitor", err)
 	}
 }

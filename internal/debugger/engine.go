@@ -8,8 +8,10 @@ package debugger
 
 import (
 	"context"
-	"fmt"
 	"runtime"
+	"slices"
+	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,7 +36,7 @@ func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) 
 	if formatter.Reveal {
 		return engine, nil
 	}
-	secrets, err := loadCached(ctx, engine, "secrets", 0, func(ctx context.Context, _ int) ([]string, error) {
+	secrets, err := loadCached(engine, "secrets", func() ([]string, error) {
 		return listStartSecrets(ctx, log, engine.listProcessIndexes())
 	})
 	engine.Formatter.AddSecrets(secrets)
@@ -59,7 +61,7 @@ func (e *Engine) GetProcessName(processIndex int) string {
 
 // FormatAccess returns PROCESS:NUMBER.
 func (e *Engine) FormatAccess(processIndex int, accessNumber uint64) string {
-	return fmt.Sprintf("%s:%d", e.GetProcessName(processIndex), accessNumber)
+	return e.GetProcessName(processIndex) + ":" + strconv.FormatUint(accessNumber, 10)
 }
 
 // GetScriptIndex returns the index of the first process of the script that a process belongs to.
@@ -70,14 +72,28 @@ func (e *Engine) GetScriptIndex(processIndex int) int {
 	return processIndex
 }
 
-// mapProcesses calls compute for each process, in parallel, and returns the results in order.
-func mapProcesses[T any](ctx context.Context, processIndexes []int, compute func(context.Context, int) (T, error)) ([]T, error) {
-	results := make([]T, len(processIndexes))
+// sortByTime is a stable sort that moves each element once.
+func sortByTime[T any](elements []T, getTime func(*T) time.Time) []T {
+	keys := make([][2]int64, len(elements))
+	for index := range elements {
+		keys[index] = [2]int64{getTime(&elements[index]).UnixNano(), int64(index)}
+	}
+	slices.SortFunc(keys, func(first, second [2]int64) int { return slices.Compare(first[:], second[:]) })
+	sorted := make([]T, len(elements))
+	for index, key := range keys {
+		sorted[index] = elements[key[1]]
+	}
+	return sorted
+}
+
+// mapInParallel calls compute for each input, usually a process index, and returns the results in order.
+func mapInParallel[I, T any](ctx context.Context, inputs []I, compute func(context.Context, I) (T, error)) ([]T, error) {
+	results := make([]T, len(inputs))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for position, processIndex := range processIndexes {
+	for position, input := range inputs {
 		group.Go(func() (err error) {
-			results[position], err = compute(ctx, processIndex)
+			results[position], err = compute(ctx, input)
 			return err
 		})
 	}

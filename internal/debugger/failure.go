@@ -16,8 +16,8 @@ import (
 	"reprise/internal/recording"
 )
 
-// maxMessageLineCount is the number of output lines that describe a failure.
-const maxMessageLineCount = 3
+// A failure is described by maxMessageLineCount of the last maxLineDistance lines of output.
+const maxMessageLineCount, maxLineDistance = 3, 16
 
 // Failure is where an explanation ends: the end of a failed script, or a chosen access.
 type Failure struct {
@@ -104,31 +104,35 @@ func (a *Analyzer) readOwnFailure(ctx context.Context, id causal.AccessID) (*Fai
 	process := &a.processes[id.Process]
 	failure := &Failure{Process: process.Name, Access: id.Number, Output: []string{}, ID: id, origin: id.Process}
 	var output outputCollector
-	var lastError, last Record
+	var lastError, last *Record
 	remainingDistance := -1
 	err := a.visitRecords(ctx, id.Process, func(record *Record) (bool, error) {
 		if record.Access == nil && record.getErrno() == 0 || record.AccessNumber > id.Number {
 			return true, nil
 		}
-		if last = *record; record.IsError() {
-			lastError, remainingDistance = *record, maxErrorDistance
+		if record.Access != nil && record.AccessNumber+maxErrorDistance >= id.Number {
+			last = record.cloneRecord()
+		}
+		if record.IsError() {
+			lastError, remainingDistance = record.cloneRecord(), maxErrorDistance
 			if record.getErrno() == unix.ENOENT {
 				remainingDistance = maxMissingFileDistance
 			}
 		} else if !record.isCodeLoading() && record.getStreamName() == "" {
 			remainingDistance--
 		}
+		output.dropLinesBefore(maxLineDistance)
 		return record.AccessNumber != id.Number, output.addRecord(ctx, record)
 	})
 	_, failure.Time = a.GetTimeSpan(id.Process)
 	failure.Description = formatEnd(process.WaitStatus)
 	failure.isChosen = id.Number < recording.GetLastAccess(process)
 	failure.isKilled = !failure.isChosen && process.WaitStatus > 0 && unix.WaitStatus(process.WaitStatus).Signaled()
-	if last.Access != nil && (failure.isChosen || process.WaitStatus == event.UnknownStatus) {
-		failure.Time, failure.Description = last.GetTime(), a.FormatRecord(&last)
+	if last != nil && (failure.isChosen || process.WaitStatus == event.UnknownStatus) {
+		failure.Time, failure.Description = last.GetTime(), a.FormatRecord(last)
 	}
 	if remainingDistance >= 0 {
-		failure.lastError = a.newAccessStep(&lastError)
+		failure.lastError = a.newAccessStep(lastError)
 		failure.lastError.Note = lastError.getErrorName()
 	}
 	failure.Time = failure.Time.UTC()
@@ -139,7 +143,7 @@ func (a *Analyzer) readOwnFailure(ctx context.Context, id causal.AccessID) (*Fai
 // setFailureOutput keeps the last lines of standard error if they are among the last of
 // all lines, and otherwise the last line of standard output.
 func (a *Analyzer) setFailureOutput(failure *Failure, lines []OutputLine) {
-	const maxLineDistance, maxLineLength = 16, 400
+	const maxLineLength = 400
 	lines = lines[max(len(lines)-maxLineDistance, 0):]
 	selected := slices.DeleteFunc(slices.Clone(lines), func(line OutputLine) bool { return line.Stream != "stderr" })
 	if len(selected) == 0 {

@@ -1,11 +1,15 @@
 package debugger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/match"
@@ -43,6 +47,53 @@ func MatchKey(pattern, key string) bool {
 	return match.Match(key, pattern) || name == pattern || len(key) > len(pattern) && isRelatedKey(key, pattern)
 }
 
+// newKeyMatcher returns MatchKey for one pattern. Most keys fail its quicker first test.
+func newKeyMatcher(pattern string) func(key string) bool {
+	literal := pattern
+	if index := strings.IndexAny(pattern, `*?\`); index >= 0 {
+		literal = pattern[:index]
+	}
+	return func(key string) bool { return strings.Contains(key, literal) && MatchKey(pattern, key) }
+}
+
+// loadLatestRequests is loadRequests for the limit requests of all processes that were sent last.
+// Once it has that many, it does not even summarize an earlier one.
+func (a *Analyzer) loadLatestRequests(ctx context.Context, processIndexes []int, limit int, isSelected func(*decodedRequest) bool) ([]*Request, error) {
+	if limit == 0 {
+		return a.loadRequests(ctx, processIndexes, 0, isSelected)
+	}
+	var mutex sync.Mutex
+	var latest []*Request
+	var minSendTime atomic.Int64
+	compareSendTimes := func(first, second *Request) int {
+		return cmp.Or(first.SendTime.Compare(second.SendTime), cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.ID.Number, second.ID.Number))
+	}
+	keepLatest := func() {
+		if slices.SortFunc(latest, compareSendTimes); len(latest) >= limit {
+			latest = slices.Delete(latest, 0, len(latest)-limit)
+			minSendTime.Store(latest[0].SendTime.UnixNano())
+		}
+	}
+	_, err := mapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) (struct{}, error) {
+		return struct{}{}, a.visitRequests(ctx, processIndex, func(decoded *decodedRequest) {
+			if !isSelected(decoded) || decoded.getSendTime().UnixNano() < minSendTime.Load() {
+				return
+			}
+			request := a.keepRequest(decoded)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if latest = append(latest, request); len(latest) >= 2*limit {
+				keepLatest()
+			}
+		})
+	})
+	keepLatest()
+	slices.SortFunc(latest, func(first, second *Request) int {
+		return cmp.Or(cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.Access, second.Access), cmp.Compare(first.ID.Number, second.ID.Number))
+	})
+	return latest, err
+}
+
 // MatchPeer reports whether a glob selects an address, with or without its port.
 func MatchPeer(pattern, address string) bool {
 	address, _, _ = strings.Cut(strings.TrimPrefix(address, "@"), "@")
@@ -62,14 +113,15 @@ func (a *Analyzer) ListHistory(ctx context.Context, options HistoryOptions) ([]H
 	} else {
 		clients = slices.DeleteFunc(clients, func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
 	}
-	isSelectedKey := func(key string) bool { return MatchKey(options.Key, key) }
-	requests, err := a.loadRequests(ctx, clients, options.Limit, func(request *decodedRequest) bool {
+	isSelectedKey := newKeyMatcher(options.Key)
+	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
+	requests, err := a.loadLatestRequests(ctx, clients, 2*min(options.Limit, math.MaxInt32), func(request *decodedRequest) bool {
 		return (options.Peer == "" || isSelectedChannel[request.Connection.Channel.ID]) && (options.Key == "" || request.hasKey(isSelectedKey))
 	})
 	if err != nil {
 		return nil, err
 	}
-	order, err := a.orderRequests(requests)
+	order, err := a.orderRequests(ctx, requests)
 	if err != nil {
 		return nil, err
 	}

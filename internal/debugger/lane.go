@@ -153,7 +153,7 @@ func (a *Analyzer) getLane(ctx context.Context, processIndex int) (*lane, error)
 	if load == nil {
 		// Other callers share the result, so this caller's cancellation must not affect it.
 		ctx, kind := context.WithoutCancel(ctx), fmt.Sprintf("lane-%t-%x", a.Formatter.Reveal, a.hashComponents())
-		load = sync.OnceValues(func() (*lane, error) { return loadCached(ctx, a.Engine, kind, processIndex, a.buildLane) })
+		load = sync.OnceValues(func() (*lane, error) { return loadCachedForProcess(ctx, a.Engine, kind, processIndex, a.buildLane) })
 		if cache.loaders == nil {
 			cache.loaders = map[int]func() (*lane, error){}
 		}
@@ -170,7 +170,7 @@ func (a *Analyzer) getLane(ctx context.Context, processIndex int) (*lane, error)
 
 // LoadLanes builds the lanes of the processes, so that a later window or step finds them ready.
 func (a *Analyzer) LoadLanes(ctx context.Context, processIndexes []int) error {
-	_, err := mapProcesses(ctx, processIndexes, a.getLane)
+	_, err := mapInParallel(ctx, processIndexes, a.getLane)
 	return err
 }
 

@@ -44,7 +44,7 @@ func (e *Engine) guessCode(ctx context.Context, steps []*Step) error {
 			scriptIndexes = append(scriptIndexes, script)
 		}
 	}
-	filesByScript, err := mapProcesses(ctx, scriptIndexes, e.loadScriptFiles)
+	filesByScript, err := mapInParallel(ctx, scriptIndexes, e.loadScriptFiles)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (e *Engine) guessCode(ctx context.Context, steps []*Step) error {
 
 // loadScriptFiles returns the script and its own modules, as one process read them.
 func (e *Engine) loadScriptFiles(ctx context.Context, processIndex int) ([]*CodeFile, error) {
-	return loadCached(ctx, e, "code", processIndex, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+	return loadCachedForProcess(ctx, e, "code", processIndex, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
 		return e.ListCodeFiles(ctx, processIndex, false)
 	})
 }

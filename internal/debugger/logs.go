@@ -27,12 +27,11 @@ type OutputLine struct {
 
 // ListOutput returns the output of the processes, merged by time, with their gaps marked.
 func (e *Engine) ListOutput(ctx context.Context, processIndexes []int) ([]OutputLine, error) {
-	linesByProcess, err := mapProcesses(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]OutputLine, error) {
-		return loadCached(ctx, e, "output", processIndex, e.readOutput)
+	linesByProcess, err := mapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]OutputLine, error) {
+		return loadCachedForProcess(ctx, e, "output", processIndex, e.readOutput)
 	})
 	lines := slices.Concat(linesByProcess...)
-	slices.SortStableFunc(lines, func(a, b OutputLine) int { return a.Time.Compare(b.Time) })
-	return lines, err
+	return sortByTime(lines, func(line *OutputLine) time.Time { return line.Time }), err
 }
 
 // FormatOutputLine returns the text of a line, without its terminator.
@@ -52,6 +51,20 @@ type outputCollector struct {
 	lines       []OutputLine
 	// unterminated maps a stream to the index of its last line, if that has no terminator yet.
 	unterminated map[string]int
+}
+
+// dropLinesBefore may drop all but the last keptCount lines.
+func (c *outputCollector) dropLinesBefore(keptCount int) {
+	droppedCount := len(c.lines) - keptCount
+	if droppedCount < keptCount {
+		return
+	}
+	c.lines = slices.Delete(c.lines, 0, droppedCount)
+	for stream := range c.unterminated {
+		if c.unterminated[stream] -= droppedCount; c.unterminated[stream] < 0 {
+			delete(c.unterminated, stream)
+		}
+	}
 }
 
 func (c *outputCollector) addRecord(ctx context.Context, record *Record) error {

@@ -3,7 +3,9 @@ package debugger
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"reprise/internal/causal"
 	"reprise/internal/protocol"
@@ -56,33 +58,43 @@ type requestOrder struct {
 
 // orderRequests sorts requests, which are by process and access, so that every edge among
 // them and the order within each process hold. The estimated times decide the rest.
-func (a *Analyzer) orderRequests(requests []*Request) (*requestOrder, error) {
+func (a *Analyzer) orderRequests(ctx context.Context, requests []*Request) (*requestOrder, error) {
 	order := &requestOrder{edgesTo: map[traffic.RequestID][]causal.Edge{}}
 	byID, predecessors := map[traffic.RequestID]*Request{}, map[*Request][]*Request{}
 	for _, request := range requests {
 		byID[request.ID] = request
 	}
-	for first, index := 0, 0; index < len(requests); index++ {
-		request := requests[index]
-		if index+1 < len(requests) && requests[index+1].ID.Process == request.ID.Process {
-			// A request without a reply may take effect after the next one.
-			if request.Outcome != protocol.OutcomeUnknown {
-				predecessors[requests[index+1]] = []*Request{request}
-			}
-			continue
+	requestsByProcess := map[int][]*Request{}
+	for _, request := range requests {
+		earlier := requestsByProcess[request.ID.Process]
+		// A request without a reply may take effect after the next one.
+		if len(earlier) > 0 && earlier[len(earlier)-1].Outcome != protocol.OutcomeUnknown {
+			predecessors[request] = []*Request{earlier[len(earlier)-1]}
 		}
-		for edge, err := range a.index.ReadEdgesTo(request.ID.Process, requests[first].Access, request.Access) {
+		requestsByProcess[request.ID.Process] = append(earlier, request)
+	}
+	edgesByProcess, err := mapInParallel(ctx, slices.Sorted(maps.Keys(requestsByProcess)), func(_ context.Context, processIndex int) (edges []causal.Edge, _ error) {
+		own := requestsByProcess[processIndex]
+		for edge, err := range a.readEdgesToAccesses(processIndex, len(own), func(index int) uint64 { return own[index].Access }) {
 			if err != nil {
 				return nil, err
 			}
-			if from, to := byID[edge.FromRequest], byID[edge.ToRequest]; from != nil && to != nil && !edge.IsRejected {
-				order.edgesTo[to.ID], predecessors[to] = append(order.edgesTo[to.ID], edge), append(predecessors[to], from)
+			if !edge.IsRejected && byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
+				edges = append(edges, edge)
 			}
 		}
-		first = index + 1
+		return edges, nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	byTime := slices.Clone(requests)
-	slices.SortStableFunc(byTime, func(first, second *Request) int { return first.getEffectTime().Compare(second.getEffectTime()) })
+	for _, edges := range edgesByProcess {
+		for _, edge := range edges {
+			to := byID[edge.ToRequest]
+			order.edgesTo[to.ID], predecessors[to] = append(order.edgesTo[to.ID], edge), append(predecessors[to], byID[edge.FromRequest])
+		}
+	}
+	byTime := sortByTime(requests, func(request **Request) time.Time { return (*request).getEffectTime() })
 	isVisited := make(map[*Request]bool, len(requests))
 	var appendRequest func(*Request)
 	appendRequest = func(request *Request) {

@@ -73,7 +73,7 @@ func (b *traceBuilder) addEdge(edge *WindowEdge) {
 
 // WritePerfettoTrace writes a window in the Chrome trace event format, which Perfetto opens.
 func (a *Analyzer) WritePerfettoTrace(ctx context.Context, output io.Writer, processIndexes []int, start, end time.Time) error {
-	lanes, err := mapProcesses(ctx, processIndexes, a.getLane)
+	lanes, err := mapInParallel(ctx, processIndexes, a.getLane)
 	if err != nil {
 		return err
 	}

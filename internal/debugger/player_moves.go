@@ -90,7 +90,7 @@ func newTarget(processIndex int, mark *Mark) target {
 
 // StepFleet moves to the next, or previous, access of any process in order of recorded time.
 func (p *Player) StepFleet(ctx context.Context, isBackward bool) error {
-	candidates, err := mapProcesses(ctx, p.selected, func(ctx context.Context, processIndex int) (*Mark, error) {
+	candidates, err := mapInParallel(ctx, p.selected, func(ctx context.Context, processIndex int) (*Mark, error) {
 		return p.findAdjacentMark(ctx, processIndex, isBackward)
 	})
 	if err != nil {

@@ -189,7 +189,7 @@ func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit in
 	if processIndexes == nil {
 		processIndexes = ranker.selectProcesses()
 	}
-	if _, err := mapProcesses(ctx, processIndexes, ranker.collectRaces); err != nil {
+	if _, err := mapInParallel(ctx, processIndexes, ranker.collectRaces); err != nil {
 		return nil, err
 	}
 	ranked := slices.SortedFunc(maps.Values(ranker.byKey), func(first, second *raceCandidates) int {

@@ -1,12 +1,12 @@
 package debugger
 
 import (
-	"container/heap"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise/internal/access"
@@ -28,7 +28,7 @@ type Record struct {
 	// Description is what the access or input operated on, or nil.
 	Description *descriptor.Description
 
-	// answered is the last payload in the opposite direction of the description.
+	// answered is the end of the last payload in the opposite direction of the description.
 	answered  []byte
 	monotonic int64
 	reader    *recordReader
@@ -41,6 +41,22 @@ func (r *Record) GetTime() time.Time {
 		return r.reader.script.StartTime
 	}
 	return r.reader.clock.GetWallTime(r.monotonic)
+}
+
+// cloneRecord returns a copy that stays valid after the visit.
+func (r *Record) cloneRecord() *Record {
+	cloned := *r
+	cloned.answered = slices.Clone(r.answered)
+	if r.Event != nil {
+		cloned.Event = new(r.Event.Clone())
+	}
+	if r.Access != nil {
+		cloned.Access = new(*r.Access)
+		if cloned.Access.Entry = new(r.Access.Entry.Clone()); r.Access.Exit != nil {
+			cloned.Access.Exit = new(r.Access.Exit.Clone())
+		}
+	}
+	return &cloned
 }
 
 // GetPlaintext returns the payload of a TLS read or write, and nil for other records.
@@ -62,15 +78,18 @@ type recordReader struct {
 	queue        []Record
 	queueOffset  int
 	exchanges    exchangeTable
+	// classified is the last description for which isCodeFile was computed.
+	classified *descriptor.Description
+	isCodeFile bool
 }
 
 func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordReader, error) {
-	reader, err := e.source.Open(ctx, processIndex)
+	reader, err := e.source.OpenTransient(ctx, processIndex)
 	if err != nil {
 		return nil, err
 	}
 	script := e.processes[processIndex].Script
-	return &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.log, script), exchanges: exchangeTable{}}, nil
+	return &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.log, script)}, nil
 }
 
 // readRecord returns the next record, which is valid until the next call, or io.EOF.
@@ -79,12 +98,12 @@ func (r *recordReader) readRecord() (*Record, error) {
 		r.queue, r.queueOffset = r.queue[:0], 0
 		current, currentAccess, err := r.reader.ReadEvent()
 		switch {
+		case err == nil:
+			r.applyEvent(current, currentAccess)
 		case errors.Is(err, io.EOF) && len(r.pending) > 0:
 			r.enqueuePending(func(*access.Access) bool { return true })
-		case err != nil:
-			return nil, err
 		default:
-			r.applyEvent(current, currentAccess)
+			return nil, err
 		}
 	}
 	r.queueOffset++
@@ -96,10 +115,17 @@ func (r *recordReader) readRecord() (*Record, error) {
 func (r *recordReader) applyEvent(current *event.Event, currentAccess *access.Access) {
 	switch current.Kind {
 	case event.KindEntry:
-		r.enqueuePending(func(pending *access.Access) bool { return pending.Entry.Thread == current.Thread })
+		if len(r.pending) > 0 {
+			r.enqueuePending(func(pending *access.Access) bool { return pending.Entry.Thread == current.Thread })
+		}
 		r.pending = append(r.pending, currentAccess)
 	case event.KindExit:
-		r.enqueuePending(func(pending *access.Access) bool { return pending == currentAccess })
+		if len(r.pending) == 1 && r.pending[0] == currentAccess {
+			r.pending = r.pending[:0]
+			r.enqueueAccess(currentAccess)
+		} else {
+			r.enqueuePending(func(pending *access.Access) bool { return pending == currentAccess })
+		}
 	case event.KindGap, event.KindEnd:
 		r.enqueuePending(func(pending *access.Access) bool {
 			return current.Kind == event.KindEnd || current.GetNextIndex() == current.Index
@@ -117,14 +143,18 @@ func (r *recordReader) enqueuePending(isComplete func(*access.Access) bool) {
 		if !isComplete(pending) {
 			return false
 		}
-		r.monotonic = pending.Entry.Time
-		if pending.Exit != nil && !pending.IsSend() {
-			r.monotonic = pending.Exit.Time
-		}
-		r.queue = append(r.queue, Record{Process: r.processIndex, AccessNumber: pending.GetNumber(), Access: pending,
-			Description: pending.Description, monotonic: r.monotonic, reader: r})
+		r.enqueueAccess(pending)
 		return true
 	})
+}
+
+func (r *recordReader) enqueueAccess(made *access.Access) {
+	r.monotonic = made.Entry.Time
+	if made.Exit != nil && !made.IsSend() {
+		r.monotonic = made.Exit.Time
+	}
+	r.queue = append(r.queue, Record{Process: r.processIndex, AccessNumber: made.GetNumber(), Access: made,
+		Description: made.Description, monotonic: r.monotonic, reader: r})
 }
 
 func (r *recordReader) enqueueEvent(current *event.Event) {
@@ -134,18 +164,18 @@ func (r *recordReader) enqueueEvent(current *event.Event) {
 		record.Gap = new(gap)
 	}
 	if current.Kind == event.KindInput {
-		if index := slices.Index([]byte(current.GetSpec().Arguments), byte(event.ArgumentDescriptor)); index >= 0 {
+		if index := strings.IndexByte(current.GetSpec().Arguments, byte(event.ArgumentDescriptor)); index >= 0 {
 			record.Description = r.reader.GetTable().Get(int(current.Arguments[index]))
 		}
 	}
 	r.queue = append(r.queue, record)
 }
 
-// Visitor receives a record that is valid during the call, and returns false to stop.
-type Visitor func(*Record) (bool, error)
+// recordVisitor receives a record that is valid during the call, and returns false to stop.
+type recordVisitor func(*Record) (bool, error)
 
 // visitRecords visits the records of one process.
-func (e *Engine) visitRecords(ctx context.Context, processIndex int, visit Visitor) error {
+func (e *Engine) visitRecords(ctx context.Context, processIndex int, visit recordVisitor) error {
 	records, err := e.openRecords(ctx, processIndex)
 	if err != nil {
 		return err
@@ -153,86 +183,16 @@ func (e *Engine) visitRecords(ctx context.Context, processIndex int, visit Visit
 	defer records.reader.Close()
 	for {
 		record, err := records.readRecord()
-		if errors.Is(err, io.EOF) {
-			return ctx.Err()
-		}
 		if err != nil {
+			if errors.Is(err, io.EOF) {
+				return ctx.Err()
+			}
 			return fmt.Errorf("read process %s: %w", e.GetProcessName(processIndex), err)
 		}
 		if isContinued, err := visit(record); err != nil || !isContinued {
 			return err
 		}
 	}
-}
-
-// recordFilter selects and may rewrite the records of one process. It returns false to
-// drop the record, and io.EOF when it will select no more.
-type recordFilter func(*Record) (bool, error)
-
-// mergeCursor is the next selected record of one process.
-type mergeCursor struct {
-	records *recordReader
-	filter  recordFilter
-	record  *Record
-	time    time.Time
-}
-
-func (c *mergeCursor) advanceCursor() (err error) {
-	for isSelected := false; !isSelected && err == nil; {
-		if c.record, err = c.records.readRecord(); err == nil {
-			isSelected, err = c.filter(c.record)
-		}
-	}
-	if err == nil {
-		c.time = c.record.GetTime()
-	}
-	return err
-}
-
-type mergeHeap []*mergeCursor
-
-func (h mergeHeap) Len() int           { return len(h) }
-func (h mergeHeap) Less(i, j int) bool { return h[i].time.Before(h[j].time) }
-func (h mergeHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *mergeHeap) Push(cursor any)   { *h = append(*h, cursor.(*mergeCursor)) }
-func (h *mergeHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
-}
-
-// mergeRecords visits the selected records of several processes in order of wall-clock time.
-func (e *Engine) mergeRecords(ctx context.Context, processIndexes []int, newFilter func(*recordReader) recordFilter, visit Visitor) error {
-	cursors, err := mapProcesses(ctx, processIndexes, func(_ context.Context, processIndex int) (*mergeCursor, error) {
-		records, err := e.openRecords(ctx, processIndex)
-		if err != nil {
-			return nil, err
-		}
-		cursor := &mergeCursor{records: records, filter: newFilter(records)}
-		if err := cursor.advanceCursor(); err != nil {
-			return nil, errors.Join(ignoreEOF(err), records.reader.Close())
-		}
-		return cursor, nil
-	})
-	open := mergeHeap(slices.DeleteFunc(cursors, func(cursor *mergeCursor) bool { return cursor == nil }))
-	defer func() {
-		for _, cursor := range open {
-			_ = cursor.records.reader.Close()
-		}
-	}()
-	for heap.Init(&open); err == nil && len(open) > 0; {
-		cursor := open[0]
-		if isContinued, err := visit(cursor.record); err != nil || !isContinued {
-			return err
-		}
-		if err = cursor.advanceCursor(); errors.Is(err, io.EOF) {
-			heap.Pop(&open)
-			err = cursor.records.reader.Close()
-		} else {
-			heap.Fix(&open, 0)
-		}
-	}
-	return err
 }
 
 func ignoreEOF(err error) error {

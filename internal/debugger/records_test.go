@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -94,7 +93,7 @@ func TestOutputIsJoinedIntoLinesAndMerged(t *testing.T) {
 func TestSearchFindsPlaintextAndMasksExcerpts(t *testing.T) {
 	log := newDumpLog()
 	var lines []string
-	for _, match := range requireValue(newTestAnalyzer(t, log).Search(t.Context(), SearchOptions{Pattern: regexp.MustCompile("hunter|GET|code"), Processes: []int{0}})) {
+	for _, match := range requireValue(newTestAnalyzer(t, log).Search(t.Context(), SearchOptions{Pattern: requireValue(CompilePattern("hunter|GET|code")), Processes: []int{0}})) {
 		lines = append(lines, match.FormatText())
 	}
 	requireLines(t, lines, `execve "push --token ***"`, `sendto <10.0.0.9:443> "login ***"`, `tls_write <10.0.0.9:443> "GET /"`)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"reprise/internal/access"
 	"reprise/internal/causal"
@@ -103,6 +104,7 @@ type decodedRequest struct {
 	operations []protocol.Operation
 	// followsPrompt marks an opaque request that answers a password prompt.
 	followsPrompt bool
+	target        []byte // storage for hasKey
 }
 
 func (d *decodedRequest) getSendTime() time.Time {
@@ -112,10 +114,10 @@ func (d *decodedRequest) getSendTime() time.Time {
 	return d.clock.GetWallTime(d.Send.First.Time)
 }
 
-// hasKey reports whether isMatch accepts the raw key of an operation.
+// hasKey reports whether isMatch accepts the raw key of an operation. The key is valid only during that call.
 func (d *decodedRequest) hasKey(isMatch func(key string) bool) bool {
 	for index := range d.operations {
-		if isMatch(d.operations[index].FormatTarget()) {
+		if d.target = d.operations[index].AppendTarget(d.target[:0]); isMatch(unsafe.String(&d.target[0], len(d.target))) {
 			return true
 		}
 	}
@@ -199,7 +201,7 @@ func (a *Analyzer) summarizeRequest(decoded *decodedRequest, operations []Operat
 // loadRequests returns the requests of the processes that isSelected accepts, by process and
 // access. If limit is positive it keeps only the last limit of each process.
 func (a *Analyzer) loadRequests(ctx context.Context, processIndexes []int, limit int, isSelected func(*decodedRequest) bool) ([]*Request, error) {
-	requestsByProcess, err := mapProcesses(ctx, processIndexes, func(ctx context.Context, processIndex int) (requests []*Request, err error) {
+	requestsByProcess, err := mapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) (requests []*Request, err error) {
 		err = a.visitRequests(ctx, processIndex, func(decoded *decodedRequest) {
 			if !isSelected(decoded) {
 				return

@@ -60,7 +60,7 @@ func (p *Player) listEnteredCounts() []uint64 {
 // rewindBefore returns the replay to a cut that precedes the targets.
 func (p *Player) rewindBefore(ctx context.Context, earliest target, targets []target) error {
 	enteredCounts := p.listEnteredCounts()
-	_, err := mapProcesses(ctx, p.selected, func(ctx context.Context, processIndex int) (*Mark, error) {
+	_, err := mapInParallel(ctx, p.selected, func(ctx context.Context, processIndex int) (*Mark, error) {
 		if enteredCounts[processIndex] == 0 {
 			return nil, nil
 		}

@@ -3,7 +3,6 @@ package debugger
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,7 +20,7 @@ const maxMatchCount = 1_000_000
 type SearchOptions struct {
 	// Pattern is matched against each payload, TLS plaintext, path, command and connect address.
 	// It does not match across two accesses.
-	Pattern   *regexp.Regexp
+	Pattern   *Pattern
 	Processes []int
 	// MaxCount bounds the matches in each process. 0 is no bound.
 	MaxCount int
@@ -53,7 +52,7 @@ func (m *Match) FormatText() string {
 // Search returns the matches in order of time. It skips the loading of code.
 func (e *Engine) Search(ctx context.Context, options SearchOptions) ([]Match, error) {
 	var matchCount atomic.Int64
-	matchesByProcess, err := mapProcesses(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
+	matchesByProcess, err := mapInParallel(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
 		err = e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
 			content, err := record.findMatch(ctx, options.Pattern)
 			if content == nil {
@@ -72,9 +71,7 @@ func (e *Engine) Search(ctx context.Context, options SearchOptions) ([]Match, er
 	if err != nil {
 		return nil, err
 	}
-	matches := slices.Concat(matchesByProcess...)
-	slices.SortStableFunc(matches, func(a, b Match) int { return a.Time.Compare(b.Time) })
-	return matches, nil
+	return sortByTime(slices.Concat(matchesByProcess...), func(match *Match) time.Time { return match.Time }), nil
 }
 
 func (r *Record) getCall() event.Call {
@@ -85,7 +82,7 @@ func (r *Record) getCall() event.Call {
 }
 
 // findMatch returns the searchable content of the record if pattern matches it, or nil.
-func (r *Record) findMatch(ctx context.Context, pattern *regexp.Regexp) (content []byte, err error) {
+func (r *Record) findMatch(ctx context.Context, pattern *Pattern) (content []byte, err error) {
 	switch {
 	case r.Access == nil:
 		content = r.GetPlaintext()
@@ -109,7 +106,7 @@ func (r *Record) findMatch(ctx context.Context, pattern *regexp.Regexp) (content
 }
 
 // formatExcerpt masks all of content first, so that the excerpt cannot start inside a secret.
-func (e *Engine) formatExcerpt(record *Record, content []byte, pattern *regexp.Regexp) string {
+func (e *Engine) formatExcerpt(record *Record, content []byte, pattern *Pattern) string {
 	if !e.Formatter.Reveal && record.isSecret() {
 		return display.Mask
 	}

@@ -25,9 +25,12 @@ func AddRecordedSecrets(ctx context.Context, formatter *display.Formatter, log e
 // that they are also masked in protocols that no pattern recognizes. It reads only the
 // first batch of events, which has the execve of a script and of almost every child.
 func listStartSecrets(ctx context.Context, log event.Log, processIndexes []int) ([]string, error) {
-	processes := log.ListProcesses()
-	secretsByProcess, err := mapProcesses(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]string, error) {
-		reader, err := log.OpenEvents(ctx, processIndex)
+	processes, openEvents := log.ListProcesses(), log.OpenEvents
+	if transient, isTransient := log.(event.TransientLog); isTransient {
+		openEvents = transient.OpenTransientEvents
+	}
+	secretsByProcess, err := mapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]string, error) {
+		reader, err := openEvents(ctx, processIndex)
 		if err != nil {
 			return nil, err
 		}
@@ -46,7 +49,7 @@ func listStartSecrets(ctx context.Context, log event.Log, processIndexes []int) 
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(secretsByProcess...)))), err
 }
 
-// exchange is the last payload in each direction of one description.
+// exchange is the end of the last payload in each direction of one description.
 type exchange struct{ sent, received []byte }
 
 // exchangeKey separates the TLS plaintext of a description from its ciphertext.
@@ -56,10 +59,28 @@ type exchangeKey struct {
 }
 
 // exchangeTable links each payload of a process to the one that it answers.
-type exchangeTable map[exchangeKey]*exchange
+type exchangeTable struct {
+	byKey map[exchangeKey]*exchange
+	// last is the element of lastKey, or nil.
+	lastKey exchangeKey
+	last    *exchange
+}
+
+func (t *exchangeTable) getExchange(key exchangeKey) *exchange {
+	if t.last != nil && t.lastKey == key {
+		return t.last
+	}
+	if t.lastKey, t.last = key, t.byKey[key]; t.last == nil {
+		if t.last = (&exchange{}); t.byKey == nil {
+			t.byKey = map[exchangeKey]*exchange{}
+		}
+		t.byKey[key] = t.last
+	}
+	return t.last
+}
 
 // addRecord sets record.answered.
-func (t exchangeTable) addRecord(record *Record) {
+func (t *exchangeTable) addRecord(record *Record) {
 	if record.Description == nil || record.Description.Kind == descriptor.KindFile {
 		return
 	}
@@ -67,8 +88,9 @@ func (t exchangeTable) addRecord(record *Record) {
 	switch recorded := record.Access; {
 	case recorded == nil:
 	case recorded.Entry.Call == unix.SYS_CLOSE:
-		delete(t, key)
-		delete(t, exchangeKey{key.id, true})
+		delete(t.byKey, key)
+		delete(t.byKey, exchangeKey{key.id, true})
+		t.last = nil
 	case recorded.IsSend():
 		payload = recorded.Entry.Buffers.Find(event.RolePayload)
 	case recorded.IsReceive() && recorded.Exit != nil:
@@ -77,15 +99,10 @@ func (t exchangeTable) addRecord(record *Record) {
 	if len(payload) == 0 {
 		return
 	}
-	last := t[key]
-	if last == nil {
-		last = &exchange{}
-		t[key] = last
-	}
-	if record.isSend() {
-		record.answered, last.sent = last.received, payload
+	if last, tail := t.getExchange(key), display.GetTail(payload); record.isSend() {
+		record.answered, last.sent = last.received, append(last.sent[:0], tail...)
 	} else {
-		record.answered, last.received = last.sent, payload
+		record.answered, last.received = last.sent, append(last.received[:0], tail...)
 	}
 }
 

@@ -186,7 +186,7 @@ func (e *Engine) WriteCodeFiles(ctx context.Context, processIndexes []int, inclu
 	for position, processIndex := range processIndexes {
 		if len(filesByProcess) == 0 {
 			batch := processIndexes[position:min(position+runtime.GOMAXPROCS(0), len(processIndexes))]
-			if filesByProcess, err = mapProcesses(ctx, batch, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+			if filesByProcess, err = mapInParallel(ctx, batch, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
 				return e.ListCodeFiles(ctx, processIndex, includeRuntime)
 			}); err != nil {
 				return written, err

@@ -2,7 +2,6 @@ package debugger
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"time"
 
@@ -52,7 +51,7 @@ type WindowEdge struct {
 
 // ReadWindow returns the marks, gaps and edges of some processes between two times.
 func (a *Analyzer) ReadWindow(ctx context.Context, options WindowOptions) (*Window, error) {
-	lanes, err := mapProcesses(ctx, options.Processes, func(ctx context.Context, processIndex int) (WindowLane, error) {
+	lanes, err := mapInParallel(ctx, options.Processes, func(ctx context.Context, processIndex int) (WindowLane, error) {
 		current, err := a.readWindowLane(ctx, processIndex, &options)
 		if err == nil && current.Bins != nil {
 			current.Marks, err = a.findPinnedMarks(ctx, processIndex, options.Pinned)
@@ -66,7 +65,7 @@ func (a *Analyzer) ReadWindow(ctx context.Context, options WindowOptions) (*Wind
 	for _, current := range lanes {
 		marksByProcess[current.Process] = current.Marks
 	}
-	edges, err := mapProcesses(ctx, options.Processes, func(ctx context.Context, processIndex int) ([]WindowEdge, error) {
+	edges, err := mapInParallel(ctx, options.Processes, func(ctx context.Context, processIndex int) ([]WindowEdge, error) {
 		return a.readWindowEdges(ctx, processIndex, marksByProcess)
 	})
 	window.Edges = slices.Concat(edges...)
@@ -197,7 +196,7 @@ func (a *Analyzer) readWindowEdges(ctx context.Context, processIndex int, marksB
 	}
 	var edges []WindowEdge
 	outsideCount := 0
-	for edge, err := range a.readEdgesToMarks(processIndex, marks) {
+	for edge, err := range a.readEdgesToAccesses(processIndex, len(marks), func(index int) uint64 { return marks[index].Access }) {
 		if err != nil {
 			return nil, err
 		}
@@ -219,24 +218,6 @@ func (a *Analyzer) readWindowEdges(ctx context.Context, processIndex int, marksB
 		}
 	}
 	return edges, nil
-}
-
-// readEdgesToMarks iterates over the edges that end in or between marks, and skips long
-// ranges of accesses that have none.
-func (a *Analyzer) readEdgesToMarks(processIndex int, marks []Mark) iter.Seq2[causal.Edge, error] {
-	return func(yield func(causal.Edge, error) bool) {
-		for first, index := 0, 0; index < len(marks); index++ {
-			if index+1 < len(marks) && marks[index+1].Access-marks[index].Access < marksPerChunk {
-				continue
-			}
-			for edge, err := range a.index.ReadEdgesTo(processIndex, marks[first].Access, marks[index].Access) {
-				if !yield(edge, err) {
-					return
-				}
-			}
-			first = index + 1
-		}
-	}
 }
 
 // FindMark returns the first access at or after id that does not load code or, if

@@ -97,12 +97,8 @@ func (a *Analyzer) ExplainFailure(ctx context.Context) (*Explanation, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range failures[1:min(len(failures), 1+maxOtherCount)] {
-		other, err := a.readFailure(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		explanation.OtherFailures = append(explanation.OtherFailures, other)
+	if explanation.OtherFailures, err = mapInParallel(ctx, failures[1:min(len(failures), 1+maxOtherCount)], a.readFailure); err != nil {
+		return nil, err
 	}
 	if unlistedCount := len(failures) - 1 - maxOtherCount; unlistedCount > 0 {
 		explanation.Caveats = append(explanation.Caveats, display.FormatCount(unlistedCount, "more script", "more scripts")+" failed; see ps.")

@@ -54,17 +54,20 @@ func (a *Analyzer) linkStep(ctx context.Context, order *requestOrder, earlier []
 
 // addPathSteps adds both ends of each edge of a path.
 func (a *Analyzer) addPathSteps(ctx context.Context, explanation *Explanation, path []causal.Edge) error {
+	var ids []causal.AccessID
 	for _, edge := range path {
 		for _, id := range []causal.AccessID{edge.From, edge.To} {
-			if slices.ContainsFunc(explanation.Steps, func(step *Step) bool { return step.ID == id }) {
-				continue
+			if !slices.Contains(ids, id) && !slices.ContainsFunc(explanation.Steps, func(step *Step) bool { return step.ID == id }) {
+				ids = append(ids, id)
 			}
-			step, err := a.readAccessStep(ctx, id)
-			if err != nil {
-				return err
-			}
-			explanation.Steps = append(explanation.Steps, step)
 		}
+	}
+	steps, err := mapInParallel(ctx, ids, a.readAccessStep)
+	if err != nil {
+		return err
+	}
+	explanation.Steps = append(explanation.Steps, steps...)
+	for _, edge := range path {
 		last := explanation.Steps[slices.IndexFunc(explanation.Steps, func(step *Step) bool { return step.ID == edge.To })]
 		last.After = append(last.After, a.NewLink(&edge))
 	}

@@ -208,19 +208,19 @@ var getPromptPattern = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?i)(?:pass(?:word|phrase|code)|secret)[^\r\n]{0,80}: *\z`)
 })
 
-// getTail returns the end of a message, which decides what the answer to it holds.
-func getTail(message []byte) []byte {
+// GetTail returns the end of a message, which decides what the answer to it holds.
+func GetTail(message []byte) []byte {
 	const tailSize = 128
 	return message[max(len(message)-tailSize, 0):]
 }
 
 // IsSecretPrompt reports whether a received message ends with a prompt such as "Password: ".
 func IsSecretPrompt(received []byte) bool {
-	return bytes.HasSuffix(bytes.TrimRight(received, " "), []byte(":")) && getPromptPattern().Match(getTail(received))
+	return bytes.HasSuffix(bytes.TrimRight(received, " "), []byte(":")) && getPromptPattern().Match(GetTail(received))
 }
 
 // IsSecretQuery reports whether a sent message ends with the name of a secret, as in "GET sw1/password".
-func IsSecretQuery(sent []byte) bool { return IsSecretName(string(bytes.TrimSpace(getTail(sent)))) }
+func IsSecretQuery(sent []byte) bool { return IsSecretName(string(bytes.TrimSpace(GetTail(sent)))) }
 
 // isStatusText keeps messages such as "login failed" and "token: expired" readable.
 func isStatusText(value []byte) bool {

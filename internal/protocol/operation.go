@@ -125,15 +125,20 @@ const ChannelNamespace = "channel"
 
 // FormatTarget returns the unescaped target, as namespace:key[field].
 func (o *Operation) FormatTarget() string {
-	target := string(o.Key)
-	if len(o.Key) == 0 {
-		target = "*"
-	}
+	const typicalSize = 64
+	return string(o.AppendTarget(make([]byte, 0, typicalSize)))
+}
+
+// AppendTarget appends the result of FormatTarget.
+func (o *Operation) AppendTarget(target []byte) []byte {
 	if len(o.Namespace) > 0 {
-		target = string(o.Namespace) + ":" + target
+		target = append(append(target, o.Namespace...), ':')
+	}
+	if target = append(target, o.Key...); len(o.Key) == 0 {
+		target = append(target, '*')
 	}
 	if len(o.Field) > 0 {
-		target += "[" + string(o.Field) + "]"
+		target = append(append(append(target, '['), o.Field...), ']')
 	}
 	return target
 }

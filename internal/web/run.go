@@ -159,7 +159,7 @@ type matchResponse struct {
 func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error) {
 	const maxMatchCount, maxCountPerProcess, maxTextLength = 200, 50, 1024
 	text := parameters.getText("text")
-	pattern, err := regexp.Compile("(?i)" + regexp.QuoteMeta(text))
+	pattern, err := debugger.CompilePattern("(?i)" + regexp.QuoteMeta(text))
 	if err != nil || text == "" || len(text) > maxTextLength {
 		return nil, fmt.Errorf("%w: text has %d bytes, expected 1 to %d bytes of UTF-8", errInvalidParameter, len(text), maxTextLength)
 	}
