@@ -27,9 +27,7 @@ type compiler struct {
 }
 
 func (c *compiler) freeBuffers() {
-	for _, buffer := range []interface{ Free() }{&c.loadedEdges, &c.sortedEdges, &c.effects, &c.offsets, &c.counters, &c.declared, &c.encoded} {
-		buffer.Free()
-	}
+	spill.FreeBuffers(&c.loadedEdges, &c.sortedEdges, &c.effects, &c.offsets, &c.counters, &c.declared, &c.encoded)
 }
 
 // The buffers of all compilers may take compileBudgetFactor times Options.MemoryBudget. The other constants estimate them.

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // An index file is a sequence of blocks and a footer:
@@ -74,7 +76,13 @@ type blockFile struct {
 	published  io.ReaderAt
 	size       atomic.Int64
 	writeMutex sync.Mutex
+	// The file has at least extendedSize bytes, until writeFooter cuts it to size.
+	extendedSize int64
+	growthMutex  sync.Mutex
 }
+
+// extensionSize is the size of the hole by which allocatePages extends the file.
+const extensionSize = 1 << 30
 
 func (f *blockFile) readAt(content []byte, offset int64) error {
 	if f.published != nil {
@@ -93,11 +101,35 @@ func (f *blockFile) reserveBlock(size int) blockLocation {
 
 // writeAt fills reserved blocks.
 func (f *blockFile) writeAt(content []byte, offset int64) error {
+	const minPreparedSize = 1 << 20
+	if len(content) >= minPreparedSize {
+		f.allocatePages(offset, len(content))
+	}
 	// The kernel serializes the writes to one file too, but its waiters spin.
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	_, err := f.file.WriteAt(content, offset)
 	return err
+}
+
+// allocatePages fills the page cache for a write, which unlike the write can run in parallel. In a
+// virtual machine that must get the pages from its host, it is five sixths of the cost. It is only a hint.
+func (f *blockFile) allocatePages(offset int64, size int) {
+	f.growthMutex.Lock()
+	if end := offset + int64(size); end > f.extendedSize {
+		// No write can be running beyond the new size, since all are within reserved blocks.
+		f.writeMutex.Lock()
+		f.extendedSize = f.size.Load() + extensionSize
+		_ = f.file.Truncate(f.extendedSize)
+		f.writeMutex.Unlock()
+	}
+	f.growthMutex.Unlock()
+	start := offset &^ int64(os.Getpagesize()-1)
+	if mapping, err := unix.Mmap(int(f.file.Fd()), start, int(offset-start)+size, unix.PROT_READ, unix.MAP_SHARED); err == nil {
+		_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE)
+		_ = unix.Madvise(mapping, unix.MADV_POPULATE_READ)
+		_ = unix.Munmap(mapping)
+	}
 }
 
 func (f *blockFile) writeBlock(content []byte) (blockLocation, error) {
@@ -137,6 +169,9 @@ func (f *blockFile) writeFooter(root *metadata) error {
 	footer, err := binary.Append(nil, binary.LittleEndian, location)
 	if err == nil {
 		_, err = f.writeBlock(append(footer, fileMagic...))
+	}
+	if err == nil && f.extendedSize > 0 {
+		err = f.file.Truncate(f.size.Load())
 	}
 	return err
 }

@@ -50,7 +50,12 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	}
 	for index := range b.workers {
 		w := &b.workers[index]
-		w.orderer = infer.NewOrderer(ruleContext, func(edge *infer.Edge) { b.addEdge(w, edge) })
+		w.orderer = infer.NewOrderer(ruleContext, func(edges []infer.Edge) []infer.Edge {
+			for index := range edges {
+				b.addEdge(w, &edges[index])
+			}
+			return edges
+		})
 		if len(b.metadata.Components) > 1 {
 			w.orderer.EmitToken = func(token *infer.Operation) { b.tokens.addOperation(w, token) }
 		}

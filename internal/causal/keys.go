@@ -17,7 +17,9 @@ import (
 const (
 	// maxLoadedOperationCount bounds the operations that all workers hold at once. A larger
 	// partition, which one key fills, is ordered alone.
-	maxLoadedOperationCount = 14 << 20
+	maxLoadedOperationCount = 16 << 20
+	// While small partitions remain, large ones may take only maxLargeOperationCount, so that no worker is idle.
+	maxSmallOperationCount, maxLargeOperationCount = 400_000, 11 << 20
 	// loaderCount is the number of threads that load a large partition.
 	loaderCount = 8
 	// A key is loaded into one bucket of time for every writesPerBucket writes, so that a bucket is sorted within the cache.
@@ -25,16 +27,23 @@ const (
 	maxBucketCount  = 2048
 	// maxRecentReadCount sizes the cache that drops repeated tokens.
 	maxRecentReadCount = 1 << 16
-	edgeBatchSize      = 4096
 )
 
 // partitionQueue hands out the largest partition that fits in memory beside those in use.
 type partitionQueue struct {
-	mutex       sync.Mutex
-	released    sync.Cond
-	sizes       []int // by partition
-	pending     []int // by descending size
-	loadedCount int
+	mutex    sync.Mutex
+	released sync.Cond
+	sizes    []int // by partition
+	pending  []int // by descending size
+	// loadedCount is the size of the partitions in use, and largeCount that of the large ones.
+	loadedCount, largeCount int
+}
+
+func (q *partitionQueue) getLargeSize(partition int) int {
+	if q.sizes[partition] > maxSmallOperationCount {
+		return q.sizes[partition]
+	}
+	return 0
 }
 
 func (q *partitionQueue) takePartition() int {
@@ -42,10 +51,15 @@ func (q *partitionQueue) takePartition() int {
 	defer q.mutex.Unlock()
 	for ; ; q.released.Wait() {
 		if index := slices.IndexFunc(q.pending, func(partition int) bool {
-			return q.loadedCount == 0 || q.loadedCount+q.sizes[partition] <= maxLoadedOperationCount
+			size := q.sizes[partition]
+			if size > maxSmallOperationCount && q.sizes[q.pending[len(q.pending)-1]] <= maxSmallOperationCount {
+				return q.loadedCount == 0 || q.largeCount+size <= maxLargeOperationCount && q.loadedCount+size <= maxLoadedOperationCount
+			}
+			return q.loadedCount == 0 || q.loadedCount+size <= maxLoadedOperationCount
 		}); index >= 0 {
 			partition := q.pending[index]
 			q.pending, q.loadedCount = slices.Delete(q.pending, index, index+1), q.loadedCount+q.sizes[partition]
+			q.largeCount += q.getLargeSize(partition)
 			return partition
 		}
 	}
@@ -54,7 +68,7 @@ func (q *partitionQueue) takePartition() int {
 func (q *partitionQueue) releasePartition(partition int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.loadedCount -= q.sizes[partition]
+	q.loadedCount, q.largeCount = q.loadedCount-q.sizes[partition], q.largeCount-q.getLargeSize(partition)
 	q.released.Broadcast()
 }
 
@@ -73,7 +87,7 @@ func (i *inference) orderPartitions(ctx context.Context, partitions operationPar
 			loader.threadCount = min(loaderCount, len(i.workers))
 			defer i.offloadEdges(w)()
 		}
-		defer w.orderer.ReleaseBuffers()
+		defer w.orderer.Flush()
 		loader.findKeys()
 		operations, free := spill.AllocateArray[infer.Operation](loader.countOperations(w))
 		defer free()
@@ -90,31 +104,24 @@ func (i *inference) orderPartitions(ctx context.Context, partitions operationPar
 // offloadEdges makes another goroutine store the edges of a worker until finish is called.
 func (i *inference) offloadEdges(w *worker) (finish func()) {
 	const queueLength = 16
-	full, empty, addEdge := make(chan []infer.Edge, queueLength), make(chan []infer.Edge, queueLength+1), w.orderer.EmitEdge
+	full, empty, addEdges := make(chan []infer.Edge, queueLength), make(chan []infer.Edge, queueLength+1), w.orderer.EmitEdges
 	for range queueLength {
 		empty <- nil
 	}
 	var storing sync.WaitGroup
 	storing.Go(func() {
 		for batch := range full {
-			for index := range batch {
-				addEdge(&batch[index])
-			}
-			empty <- batch[:0]
+			empty <- addEdges(batch)
 		}
 	})
-	var batch []infer.Edge
-	w.orderer.EmitEdge = func(edge *infer.Edge) {
-		if batch = append(batch, *edge); len(batch) == edgeBatchSize {
-			full <- batch
-			batch = <-empty
-		}
+	w.orderer.EmitEdges = func(batch []infer.Edge) []infer.Edge {
+		full <- batch
+		return <-empty
 	}
 	return func() {
-		full <- batch
 		close(full)
 		storing.Wait()
-		w.orderer.EmitEdge = addEdge
+		w.orderer.EmitEdges = addEdges
 	}
 }
 
@@ -241,7 +248,7 @@ func (l *keyLoader) loadOperations(operations []infer.Operation) {
 			})
 		})
 		l.runThreads(func(thread int) {
-			var sorter infer.Orderer
+			var sorter infer.Sorter
 			for bucket := thread; bucket < len(l.bucketStarts)-1; bucket += l.threadCount {
 				sorter.SortOperations(operations[l.bucketStarts[bucket]:l.bucketStarts[bucket+1]])
 			}

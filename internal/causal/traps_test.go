@@ -345,3 +345,20 @@ func TestTLSPlaintext(t *testing.T) {
 		})
 	}
 }
+
+func TestMutationOfUnknownContentWithdrawsProof(t *testing.T) {
+	s := newScenario()
+	p, q, r := s.addClients()
+	p.addCommand("push", 0, 9, "RPUSH jobs first", ":1\r\n")
+	q.addCommand("pop", 1, 8, "LPOP jobs", encodeBulk("first"))
+	r.addCommand("script", 20, 21, "EVAL script 1 jobs", okReply)
+	if edge := s.findEdge(t, "push", "pop"); edge.Confidence != infer.Likely {
+		t.Errorf("the element's edge is %s, expected likely", edge.Confidence)
+	}
+	s = newScenario()
+	p, q, r = s.addClients()
+	p.addCommand("first", 0, 9, "APPEND log a", ":1\r\n")
+	q.addCommand("second", 1, 8, "APPEND log b", ":2\r\n")
+	r.addCommand("unknown", 2, 7, "MODULE.TRIM", okReply)
+	s.requireEdges(t, "first -> second chain likely")
+}

@@ -1,7 +1,6 @@
 package causal_test
 
 import (
-	"crypto/sha256"
 	"flag"
 	"fmt"
 	"maps"
@@ -15,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"reprise/internal/causal"
 	"reprise/internal/infer"
@@ -32,13 +33,13 @@ const (
 var digests struct {
 	sync.Mutex
 	byName map[string]string
-	// counts numbers the digests of each running test.
-	counts map[*testing.T]int
+	// sums has the digest of each running test.
+	sums map[*testing.T]uint64
 }
 
 func TestMain(m *testing.M) {
 	flag.Parse()
-	digests.byName, digests.counts = map[string]string{}, map[*testing.T]int{}
+	digests.byName, digests.sums = map[string]string{}, map[*testing.T]uint64{}
 	content, _ := os.ReadFile(digestsPath) // requireDigest reports the missing lines
 	for line := range strings.Lines(string(content)) {
 		name, digest, _ := strings.Cut(strings.TrimSpace(line), " ")
@@ -60,14 +61,24 @@ func TestMain(m *testing.M) {
 	os.Exit(exitCode)
 }
 
-// requireDigest fails if content differs from what the same test passed under the same causal.Version.
+// requireDigest fails at the end of a test if its contents, in any order, differ from those of the same causal.Version.
 func requireDigest(t *testing.T, content []byte) {
 	t.Helper()
 	digests.Lock()
 	defer digests.Unlock()
-	digests.counts[t]++
-	name, actual := fmt.Sprint(t.Name(), "#", digests.counts[t]), fmt.Sprintf("%.8x", sha256.Sum256(content))
+	if _, hasSum := digests.sums[t]; !hasSum {
+		t.Cleanup(func() { compareDigest(t) })
+	}
+	digests.sums[t] += xxhash.Sum64(content)
+}
+
+func compareDigest(t *testing.T) {
+	t.Helper()
+	digests.Lock()
+	defer digests.Unlock()
+	name, actual := t.Name(), fmt.Sprintf("%016x", digests.sums[t])
 	switch expected, isKnown := digests.byName[name]; {
+	case t.Failed():
 	case isKnown && actual != expected:
 		t.Errorf("digest %s is %s, expected %s: %s", name, actual, expected, versionAdvice)
 	case !isKnown && !*shouldUpdate:

@@ -10,9 +10,15 @@ import (
 // It then rewrites the operations of a queue so that the state of the key is its length.
 func (o *Orderer) matchMessages() {
 	producers := map[Digest][]int32{}
+	// An undecoded request, or a mutation of unknown content, may have produced any element.
+	hasUnknownProducer := o.context.HasOpaque[o.operations[0].Scope]
 	for index := range o.operations {
-		if operation := &o.operations[index]; operation.IsMutation() && operation.Kind != protocol.KindPop && operation.Installed.isContent() {
+		switch operation := &o.operations[index]; {
+		case !operation.IsMutation() || operation.Kind == protocol.KindPop || operation.Kind == protocol.KindSubscribe:
+		case operation.Installed.isContent():
 			producers[operation.Installed] = append(producers[operation.Installed], int32(index))
+		case operation.Installed != digestAbsent:
+			hasUnknownProducer = true
 		}
 	}
 	// The n-th pop of an element, or its n-th delivery to one process, follows at least n producers.
@@ -41,7 +47,7 @@ func (o *Orderer) matchMessages() {
 			continue // the linearization decides
 		case len(candidates) > 1:
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
-		case o.context.HasOpaque[operation.Scope]:
+		case hasUnknownProducer:
 			graded.confidence = Likely
 		}
 		o.addEdge(producer, operation, graded)
@@ -62,7 +68,7 @@ func (o *Orderer) listConsumers() []int32 {
 			keys = append(keys, sortKey{operation.End, int32(index)})
 		}
 	}
-	o.sortByTime(keys)
+	sortByTime(keys, o.operations)
 	indexes := slices.Grow([]int32(nil), len(keys))
 	for _, key := range keys {
 		indexes = append(indexes, key.index)
@@ -72,7 +78,7 @@ func (o *Orderer) listConsumers() []int32 {
 
 func (o *Orderer) replaceMessageByLength(index int32) {
 	operation := &o.operations[index]
-	o.history.entries[index].element = operation.Installed
+	o.history.elements = append(o.history.elements, operation.Installed)
 	switch operation.Kind {
 	case protocol.KindPush:
 		o.history.isQueue = true

@@ -25,7 +25,7 @@ func (o *Orderer) OrderOpaque(operations []Operation, hints *Hints) {
 			keys = append(keys, sortKey{estimate, int32(index)})
 		}
 	}
-	o.sortByTime(keys)
+	sortByTime(keys, o.operations)
 	for position := 1; position < len(keys); position++ {
 		from, to := &operations[keys[position-1].index], &operations[keys[position].index]
 		// Requests that overlap only because of the clock error stay unordered.

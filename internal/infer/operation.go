@@ -122,9 +122,10 @@ type Operation struct {
 	Kind       protocol.Kind
 }
 
+const goldenRatio = 0x9e3779b97f4a7c15
+
 // CombineHashes returns the hash of a pair.
 func CombineHashes(first, second uint64) uint64 {
-	const goldenRatio = 0x9e3779b97f4a7c15
 	return bits.RotateLeft64(first*goldenRatio, 29) ^ second
 }
 

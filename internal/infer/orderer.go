@@ -3,6 +3,7 @@ package infer
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"reprise/internal/protocol"
 )
@@ -15,7 +16,7 @@ type Interval struct {
 // Context is what the rules know about the recording as a whole.
 type Context struct {
 	ProcessCount int
-	// Gaps are the intervals in which some process lost events.
+	// Gaps are the disjoint intervals in which some process lost events, in order.
 	Gaps []Interval
 	// HasOpaque is indexed by Operation.Scope. It is true if some request to the channel
 	// was not decoded, and so may have written any key.
@@ -29,99 +30,60 @@ type Context struct {
 // buffers, so each goroutine needs its own.
 type Orderer struct {
 	context *Context
-	// EmitEdge receives each edge. EmitToken, if set, receives operations for OrderToken:
-	// the values that were written, and the values that were read and that no write explains.
-	EmitEdge  func(*Edge)
+	// EmitEdges receives the edges in batches, the last one in Flush. It returns the memory for the next batch.
+	EmitEdges func([]Edge) []Edge
+	// EmitToken, if set, receives operations for OrderToken: the values that were written,
+	// and the values that were read and that no write explains.
 	EmitToken func(*Operation)
 
 	operations []Operation // the current group, by Start
 	// slack bounds the error of comparing any two times of the group.
-	slack    int64
-	edge     Edge
-	sortKeys []sortKey
-	// lastEdges holds, by process, the latest edge that may imply the next one.
-	lastEdges []lastEdge
+	slack int64
+	// kinds has a bit for each protocol.Kind in the group.
+	kinds     uint32
+	edges     []Edge
+	sortKeys  []sortKey
+	sorter    Sorter
+	processes []processState
 	epoch     uint64
 
 	history history
 	search  search
 }
 
-// NewOrderer returns an Orderer that passes its edges to emitEdge.
-func NewOrderer(context *Context, emitEdge func(*Edge)) *Orderer {
-	return &Orderer{context: context, EmitEdge: emitEdge, lastEdges: make([]lastEdge, context.ProcessCount)}
+// NewOrderer returns an Orderer with the given EmitEdges.
+func NewOrderer(context *Context, emitEdges func([]Edge) []Edge) *Orderer {
+	return &Orderer{context: context, EmitEdges: emitEdges, processes: make([]processState, context.ProcessCount)}
 }
 
-// ReleaseBuffers frees the buffers if a large group has grown them.
-func (o *Orderer) ReleaseBuffers() {
-	const maxIdleCapacity = 1 << 16
-	if o.operations = nil; max(cap(o.sortKeys), cap(o.history.entries)) > maxIdleCapacity {
-		o.sortKeys, o.history, o.search = nil, history{}, search{}
+const edgeBatchSize = 2048
+
+// Flush emits the remaining edges, and frees the memory that a large group has taken.
+func (o *Orderer) Flush() {
+	const maxIdleCapacity = 1 << 14
+	o.edges, o.operations = o.EmitEdges(o.edges)[:0], nil
+	if max(cap(o.sortKeys), cap(o.sorter.keys), o.history.capacity) > maxIdleCapacity {
+		o.history.freeBuffers()
+		o.search.freeBuffers()
+		o.sortKeys, o.sorter = nil, Sorter{}
 	}
-}
-
-type sortKey struct {
-	time  int64
-	index int32
 }
 
 // setGroup sorts operations in place and makes them the current group.
 func (o *Orderer) setGroup(operations []Operation) {
-	o.slack = 0
+	o.slack, o.kinds = 0, 0
 	maxError, isSorted := uint32(0), true
 	for index := range operations {
 		operation := &operations[index]
-		isSorted = isSorted && (index == 0 || compareStarts(&operations[index-1], operation) <= 0)
+		o.kinds |= 1 << operation.Kind
+		isSorted = isSorted && (index == 0 || operations[index-1].Start < operation.Start || compareStarts(&operations[index-1], operation) <= 0)
 		if maxError = max(maxError, operation.ClockError); operation.Host != operations[0].Host || o.slack > 0 {
 			o.slack = 2*int64(maxError) + 1
 		}
 	}
 	if o.operations = operations; !isSorted {
-		o.SortOperations(operations)
+		o.sorter.SortOperations(operations)
 	}
-}
-
-// SortOperations sorts by Start, as the rules do. A caller may sort parts of a large group in
-// parallel, each with a zero Orderer.
-func (o *Orderer) SortOperations(operations []Operation) {
-	o.operations, o.sortKeys = operations, slices.Grow(o.sortKeys[:0], len(operations))
-	for index := range operations {
-		o.sortKeys = append(o.sortKeys, sortKey{operations[index].Start, int32(index)})
-	}
-	o.sortByTime(o.sortKeys)
-	// Apply the permutation one cycle at a time, so that a large group is not copied.
-	for start := range o.sortKeys {
-		if o.sortKeys[start].index == int32(start) {
-			continue
-		}
-		displaced, index := operations[start], int32(start)
-		for source := o.sortKeys[index].index; source != int32(start); source = o.sortKeys[index].index {
-			operations[index], o.sortKeys[index].index = operations[source], index
-			index = source
-		}
-		operations[index], o.sortKeys[index].index = displaced, index
-	}
-}
-
-// sortByTime breaks ties by node, so that the result does not depend on the order of input.
-func (o *Orderer) sortByTime(keys []sortKey) {
-	slices.SortFunc(keys, func(first, second sortKey) int {
-		if first.time != second.time {
-			return cmp.Compare(first.time, second.time)
-		}
-		return compareNodes(&o.operations[first.index], &o.operations[second.index])
-	})
-}
-
-func compareStarts(first, second *Operation) int {
-	if first.Start != second.Start {
-		return cmp.Compare(first.Start, second.Start)
-	}
-	return compareNodes(first, second)
-}
-
-func compareNodes(first, second *Operation) int {
-	return cmp.Or(cmp.Compare(first.Process, second.Process), cmp.Compare(first.Request, second.Request), cmp.Compare(first.Effect, second.Effect))
 }
 
 // grade is the part of an edge that a rule decides.
@@ -153,36 +115,50 @@ func (o *Orderer) addEdge(from, to *Operation, graded grade) {
 	if from.hasFlag(flagAssumed) {
 		graded.confidence = Guess
 	}
-	o.edge = Edge{
-		From: from.Node, To: to.Node, Label: to.GetLabel(),
-		Detail: uint64(graded.detail), Basis: graded.basis, Rule: graded.rule, Confidence: graded.confidence,
+	if len(o.edges) == edgeBatchSize {
+		o.edges = o.EmitEdges(o.edges)[:0]
 	}
+	o.edges = slices.Grow(o.edges, 1)[:len(o.edges)+1]
+	edge := &o.edges[len(o.edges)-1]
+	edge.From, edge.To, edge.Label, edge.Detail = from.Node, to.Node, to.GetLabel(), uint64(graded.detail)
+	edge.Basis, edge.IsNearGap, edge.Rule, edge.Confidence = graded.basis, false, graded.rule, graded.confidence
 	switch graded.basis {
 	case BasisUniqueValue, BasisOnlyCandidate, BasisReplacedValue, BasisObservedOrder, BasisToken:
 		// A write under another key, or a lost write, could explain the same values.
 		if o.context.HasAliases[to.Scope] && graded.basis != BasisToken {
-			if o.edge.Confidence, o.edge.Basis = Guess, BasisAlias; isBefore(from, to) {
-				o.edge.Confidence, o.edge.Basis, o.edge.Detail = Likely, BasisDisjoint, uint64(max(to.Start-from.End, 0))
+			if edge.Confidence, edge.Basis = Guess, BasisAlias; isBefore(from, to) {
+				edge.Confidence, edge.Basis, edge.Detail = Likely, BasisDisjoint, uint64(max(to.Start-from.End, 0))
 			}
 		} else if graded.confidence > Guess && o.isNearGap(from, to, graded.confidence) {
-			o.edge.IsNearGap = true
-			if o.edge.Confidence--; isBefore(from, to) {
-				o.edge.Confidence = Likely
+			edge.IsNearGap = true
+			if edge.Confidence--; isBefore(from, to) {
+				edge.Confidence = Likely
 			}
 		}
 	default:
 	}
 	if graded.rule == RuleContent || graded.rule == RuleTwoHops {
-		o.edge.Label = to.Field
+		edge.Label = to.Field
 	}
-	o.EmitEdge(&o.edge)
 }
 
 // isNearGap reports whether a gap overlaps an edge. Any earlier gap refutes a proof of uniqueness.
 func (o *Orderer) isNearGap(from, to *Operation, confidence Confidence) bool {
-	return slices.ContainsFunc(o.context.Gaps, func(gap Interval) bool {
-		return gap.Start <= to.End && (confidence == Proven || gap.End >= min(from.Start, to.Start))
-	})
+	gaps := o.context.Gaps
+	if len(gaps) > 0 && confidence != Proven {
+		gaps = gaps[sort.Search(len(gaps), func(index int) bool { return gaps[index].End >= min(from.Start, to.Start) }):]
+	}
+	return len(gaps) > 0 && gaps[0].Start <= to.End
+}
+
+// processState is what one pass over a group remembers about a process.
+type processState struct {
+	// lastEdge is the latest edge that may imply the next one.
+	lastEdge lastEdge
+	// latestEnd and lastVisited describe the visited operations, if visitEpoch is the current epoch.
+	visitEpoch  uint64
+	latestEnd   int64
+	lastVisited int32
 }
 
 // lastEdge remembers an edge between a mutation and an operation of some process.
@@ -192,14 +168,14 @@ type lastEdge struct {
 	confidence          Confidence
 }
 
-// startPass forgets the edges that addEdgeTo and addEdgeFrom remember.
+// startPass forgets every processState.
 func (o *Orderer) startPass() { o.epoch++ }
 
 // addEdgeTo adds an edge from a mutation to an observer, unless an edge to an earlier
 // observer in the same process implies it. Observers are passed in ascending order.
 func (o *Orderer) addEdgeTo(mutation, observer int32, graded grade) {
 	target := &o.operations[observer]
-	last := &o.lastEdges[target.Process]
+	last := &o.processes[target.Process].lastEdge
 	if last.epoch != o.epoch || last.mutation != mutation || last.confidence < graded.confidence || !isBefore(&o.operations[last.operation], target) {
 		*last = lastEdge{o.epoch, mutation, observer, graded.confidence}
 		o.addEdge(&o.operations[mutation], target, graded)
@@ -209,7 +185,7 @@ func (o *Orderer) addEdgeTo(mutation, observer int32, graded grade) {
 // addEdgeFrom is addEdgeTo for edges from reads, which are passed in descending order.
 func (o *Orderer) addEdgeFrom(read, mutation int32, graded grade) {
 	source := &o.operations[read]
-	last := &o.lastEdges[source.Process]
+	last := &o.processes[source.Process].lastEdge
 	if last.epoch != o.epoch || last.mutation != mutation || last.confidence < graded.confidence || !isBefore(source, &o.operations[last.operation]) {
 		*last = lastEdge{o.epoch, mutation, read, graded.confidence}
 		o.addEdge(source, &o.operations[mutation], graded)
@@ -222,7 +198,7 @@ const maxCopyCount = 1 << 22
 // OrderKey orders the operations of one key, and reorders the slice. namespaceOperations
 // are those that cover every key of its namespace.
 func (o *Orderer) OrderKey(operations, namespaceOperations []Operation) {
-	if len(namespaceOperations) == 0 && !slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Field != 0 }) {
+	if len(namespaceOperations) == 0 && !hasField(operations) {
 		o.orderTarget(operations)
 		return
 	}
@@ -254,6 +230,15 @@ func (o *Orderer) OrderKey(operations, namespaceOperations []Operation) {
 		}
 		o.orderTarget(appendCovering(wholeKey, namespaceOperations))
 	}
+}
+
+func hasField(operations []Operation) bool {
+	for index := range operations {
+		if operations[index].Field != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // appendCovering returns the operations of one target together with those of a wider target,
@@ -293,11 +278,8 @@ func appendCovering(operations, covering []Operation) []Operation {
 // orderTarget orders the operations of one key or field.
 func (o *Orderer) orderTarget(operations []Operation) {
 	o.setGroup(operations)
-	var kinds uint32
-	for index := range operations {
-		operation := &operations[index]
-		kinds |= 1 << operation.Kind
-		if o.EmitToken != nil && operation.IsMutation() && operation.Kind != protocol.KindPop {
+	for index := 0; o.EmitToken != nil && index < len(operations); index++ {
+		if operation := &operations[index]; operation.IsMutation() && operation.Kind != protocol.KindPop {
 			o.emitValueToken(operation, operation.Installed, true)
 		}
 	}
@@ -306,7 +288,7 @@ func (o *Orderer) orderTarget(operations []Operation) {
 	if o.orderByRevision() {
 		return
 	}
-	if kinds&messageKinds != 0 {
+	if o.kinds&messageKinds != 0 {
 		o.matchMessages()
 	}
 	o.findSources()

@@ -75,7 +75,8 @@ func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
 			byKey[command.Revision] = append(byKey[command.Revision], index)
 		}
 	}
-	searcher := NewOrderer(o.context, func(*Edge) {})
+	searcher := NewOrderer(o.context, func(edges []Edge) []Edge { return edges })
+	defer searcher.Flush()
 	var commands []Operation
 	for _, indexes := range byKey {
 		commands = commands[:0]

@@ -14,12 +14,15 @@ func (o *Orderer) orderByRevision() bool {
 	if !hasRevisions {
 		return false
 	}
-	rule, basis := RuleRevision, BasisRevision
+	rule, basis, confidence := RuleRevision, BasisRevision, Proven
 	if isLength {
-		rule, basis = RuleChain, BasisLength
+		// An undecoded request may have shortened the key.
+		if rule, basis = RuleChain, BasisLength; o.context.HasOpaque[o.operations[0].Scope] {
+			confidence = Likely
+		}
 	}
 	for index := 1; index < len(mutations); index++ {
-		o.addEdge(&o.operations[mutations[index-1].index], &o.operations[mutations[index].index], grade{rule, Proven, basis, mutations[index].time})
+		o.addEdge(&o.operations[mutations[index-1].index], &o.operations[mutations[index].index], grade{rule, confidence, basis, mutations[index].time})
 	}
 	// nextMutations holds, by read, the position in mutations of the first that follows it.
 	nextMutations := make([]int32, len(o.operations))
@@ -34,7 +37,7 @@ func (o *Orderer) orderByRevision() bool {
 		default:
 			next := sort.Search(len(mutations), func(position int) bool { return mutations[position].time > operation.Revision })
 			if next > 0 {
-				o.addEdgeTo(mutations[next-1].index, int32(index), grade{rule, Proven, basis, mutations[next-1].time})
+				o.addEdgeTo(mutations[next-1].index, int32(index), grade{rule, confidence, basis, mutations[next-1].time})
 			}
 			if next < len(mutations) && operation.Kind == protocol.KindRead {
 				nextMutations[index] = int32(next)
@@ -79,7 +82,7 @@ func (o *Orderer) listRevisions() (mutations []sortKey, isLength, hasRevisions b
 	if hasUnanswered && !isLength {
 		mutations = o.recoverRevisions(mutations)
 	}
-	o.sortByTime(mutations)
+	sortByTime(mutations, o.operations)
 	for index := 1; index < len(mutations); index++ {
 		previous, current := &o.operations[mutations[index-1].index], &o.operations[mutations[index].index]
 		isSameRequest := previous.Process == current.Process && previous.Request == current.Request

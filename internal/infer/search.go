@@ -1,6 +1,11 @@
 package infer
 
-import "slices"
+import (
+	"math"
+	"slices"
+
+	"reprise/internal/spill"
+)
 
 // Bounds that keep the search linear in the number of operations.
 const (
@@ -43,11 +48,21 @@ type search struct {
 	deepest     []int32
 	divergence  choice
 	hasDiverged bool
+
+	linkBuffer                 spill.Buffer[link]
+	orderBuffer, deepestBuffer spill.Buffer[int32]
 }
 
 type link struct {
 	previous, next int32
 	isOrdered      bool
+	// overlapsOwnProcess means that an earlier operation of the process had not ended at the Start of this one.
+	overlapsOwnProcess bool
+}
+
+func (s *search) freeBuffers() {
+	spill.FreeBuffers(&s.linkBuffer, &s.orderBuffer, &s.deepestBuffer)
+	*s = search{}
 }
 
 // position is the state of the key after the operations in search.order.
@@ -89,21 +104,20 @@ func (o *Orderer) runSearch() (forcedCount int) {
 	total := o.resetSearch()
 	backtrackCount, firstOption := 0, 0
 	for len(s.order) < total {
+		if firstOption == 0 {
+			if o.takeMatchingReads(); len(s.order) == total {
+				break
+			}
+		}
 		if len(s.order) >= s.relaxedSize {
 			s.relaxedSize = 0
 		}
 		canRelax := o.slack > 0 && s.relaxedSize == 0
-		if firstOption == 0 {
-			if read := o.findMatchingRead(); read >= 0 {
-				o.takeOperation(read)
-				continue
-			}
-		}
 		if o.listOptions(); firstOption < len(s.options) && (len(s.options) == 1 || !s.isRefuted()) {
 			if len(s.options) > 1 || canRelax {
-				s.choices = append(s.choices, choice{s.position, len(s.order), firstOption + 1})
+				s.addChoice(firstOption + 1)
 			}
-			o.takeOperation(s.options[firstOption].index)
+			o.takeOperation(o.selectOption(firstOption))
 			firstOption = 0
 			continue
 		}
@@ -133,6 +147,14 @@ func (o *Orderer) runSearch() (forcedCount int) {
 		s.choices, forcedCount, firstOption = s.choices[:0], forcedCount+1, 0
 	}
 	return forcedCount
+}
+
+// addChoice forgets the choices to which no backtracking can return.
+func (s *search) addChoice(nextOption int) {
+	if len(s.choices) > 4*maxBacktrackDistance {
+		s.choices = append(s.choices[:0], s.choices[len(s.choices)-2*maxBacktrackDistance:]...)
+	}
+	s.choices = append(s.choices, choice{s.position, len(s.order), nextOption})
 }
 
 // relaxClock returns to the earliest choice that the strict search tried again, and allows
@@ -168,19 +190,25 @@ func (o *Orderer) restoreDeepest() {
 
 func (o *Orderer) resetSearch() (operationCount int) {
 	s, head := &o.search, int32(len(o.operations))
-	s.order, s.choices, s.refuted, s.deepest, s.hasDiverged = s.order[:0], s.choices[:0], nil, s.deepest[:0], false
-	s.relaxedSize, s.order = 0, slices.Grow(s.order, int(head))
-	s.links = slices.Grow(s.links[:0], int(head)+1)[:head+1]
+	s.choices, s.refuted, s.hasDiverged, s.relaxedSize = s.choices[:0], nil, false, 0
+	s.links, s.order, s.deepest = s.linkBuffer.Resize(int(head)+1), s.orderBuffer.Resize(int(head))[:0], s.deepestBuffer.Resize(int(head))[:0]
 	s.position = position{state: o.history.initial, owner: sourceInitial, awaitedCount: o.history.initialObserverCount}
 	if o.history.isQueue && !s.isFIFO {
 		s.state = digestUnknown
 	}
 	last := head
+	o.startPass()
 	for index := range head {
-		if s.links[index] = (link{previous: last, isOrdered: true}); !o.history.entries[index].isExcluded {
-			s.links[last].next, s.links[index].isOrdered, last = index, false, index
-			operationCount++
+		if s.links[index] = (link{previous: last, isOrdered: true}); o.history.entries[index].isExcluded {
+			continue
 		}
+		operation, state := &o.operations[index], &o.processes[o.operations[index].Process]
+		if state.visitEpoch != o.epoch {
+			state.visitEpoch, state.latestEnd = o.epoch, math.MinInt64
+		}
+		s.links[index].overlapsOwnProcess, state.latestEnd = state.latestEnd >= operation.Start, max(state.latestEnd, operation.End)
+		s.links[last].next, s.links[index].isOrdered, last = index, false, index
+		operationCount++
 	}
 	s.links[last].next, s.links[head].previous = head, last
 	return operationCount

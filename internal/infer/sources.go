@@ -1,12 +1,12 @@
 package infer
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
 
 	"reprise/internal/protocol"
+	"reprise/internal/spill"
 )
 
 const (
@@ -30,8 +30,6 @@ type entry struct {
 	source int32
 	// producer is the push that a pop must follow, or -1.
 	producer int32
-	// element is what a push or pop carried.
-	element Digest
 	// observerCount is the number of operations whose source this is.
 	observerCount int32
 	// earliestEnd and latestStart are operations among this one and its observers.
@@ -40,21 +38,22 @@ type entry struct {
 	isExcluded bool
 	// isProven means that the edge from source has been emitted.
 	isProven bool
-	// isUnique means that no other write of the key has the observed value.
-	isUnique bool
+	// isUnique means that no other write of the key than uniqueWrite has the observed value.
+	isUnique    bool
+	uniqueWrite int32
 }
 
 // history is the analysis of one key's values.
 type history struct {
 	entries []entry
+	// elements has what each push or pop of a queue carried.
+	elements []Digest
 	// writes are the mutations that certainly applied. prefixEnds[i] is the latest End in writes[:i+1].
 	writes     []int32
 	prefixEnds []int64
-	// uncertainWrites may have applied. byValue holds the mutations of both kinds.
+	// uncertainWrites may have applied. values holds the mutations of both kinds.
 	uncertainWrites []int32
-	byValue         []valueKey
-	// lastWrites is the latest result of listWritesOf, since consecutive reads mostly observe one value.
-	lastWrites []valueKey
+	values          valueIndex
 
 	initial              Digest
 	initialObserverCount int32
@@ -62,41 +61,27 @@ type history struct {
 	hasUnknownSource     bool
 	hasStaleRead         bool
 	isQueue              bool
-}
 
-type valueKey struct {
-	value Digest
-	index int32
+	// capacity is the size of the largest group since the buffers were freed.
+	capacity        int
+	entryBuffer     spill.Buffer[entry]
+	writeBuffer     spill.Buffer[int32]
+	prefixEndBuffer spill.Buffer[int64]
 }
 
 func (h *history) reset(operationCount int) {
-	*h = history{
-		entries: slices.Grow(h.entries[:0], operationCount), writes: h.writes[:0], prefixEnds: h.prefixEnds[:0],
-		uncertainWrites: h.uncertainWrites[:0], byValue: h.byValue[:0], initial: digestAbsent,
-	}
+	h.entries, h.capacity = h.entryBuffer.Resize(operationCount), max(h.capacity, operationCount)
+	h.writes, h.prefixEnds = h.writeBuffer.Resize(operationCount)[:0], h.prefixEndBuffer.Resize(operationCount)[:0]
+	h.uncertainWrites, h.elements, h.initial, h.initialObserverCount = h.uncertainWrites[:0], h.elements[:0], digestAbsent, 0
+	h.isInitialObserved, h.hasUnknownSource, h.hasStaleRead, h.isQueue = false, false, false, false
 	for index := range int32(operationCount) {
-		h.entries = append(h.entries, entry{source: sourceAmbiguous, producer: -1, earliestEnd: index, latestStart: index})
+		h.entries[index] = entry{source: sourceAmbiguous, producer: -1, earliestEnd: index, latestStart: index}
 	}
 }
 
-// listWritesOf returns the mutations that installed value, by Start.
-func (h *history) listWritesOf(value Digest) []valueKey {
-	if len(h.lastWrites) == 0 || h.lastWrites[0].value != value {
-		h.lastWrites = h.searchWritesOf(value)
-	}
-	return h.lastWrites
-}
-
-func (h *history) searchWritesOf(value Digest) []valueKey {
-	start := sort.Search(len(h.byValue), func(position int) bool { return h.byValue[position].value >= value })
-	rest := h.byValue[start:]
-	if len(rest) < 2 || rest[1].value != value {
-		if len(rest) == 0 || rest[0].value != value {
-			return nil
-		}
-		return rest[:1]
-	}
-	return rest[:sort.Search(len(rest), func(position int) bool { return rest[position].value > value })]
+func (h *history) freeBuffers() {
+	spill.FreeBuffers(&h.entryBuffer, &h.writeBuffer, &h.prefixEndBuffer, &h.values.added, &h.values.sorted, &h.values.offsets)
+	*h = history{}
 }
 
 // findSources decides, for each operation that observed a state, which write produced it.
@@ -130,7 +115,7 @@ func (o *Orderer) findSources() {
 // equateAbsentWithZero handles counters, which treat an absent key as 0.
 func (o *Orderer) equateAbsentWithZero() {
 	zero := digestContent([]byte("0"))
-	if !slices.ContainsFunc(o.operations, func(operation Operation) bool {
+	if o.kinds&(1<<protocol.KindCounter) == 0 || !slices.ContainsFunc(o.operations, func(operation Operation) bool {
 		return operation.Kind == protocol.KindCounter && operation.Observed == zero
 	}) {
 		return
@@ -146,7 +131,7 @@ func (o *Orderer) equateAbsentWithZero() {
 }
 
 func (o *Orderer) indexWrites() {
-	h, latestEnd := &o.history, int64(-NoEnd)
+	h, latestEnd, mutations := &o.history, int64(-NoEnd), o.history.values.added.Resize(len(o.operations))[:0]
 	for index := range int32(len(o.operations)) {
 		switch operation := &o.operations[index]; {
 		case !operation.IsMutation():
@@ -162,11 +147,9 @@ func (o *Orderer) indexWrites() {
 			latestEnd = max(latestEnd, operation.End)
 			h.writes, h.prefixEnds = append(h.writes, index), append(h.prefixEnds, latestEnd)
 		}
-		h.byValue = append(h.byValue, valueKey{o.operations[index].Installed, index})
+		mutations = append(mutations, valueKey{o.operations[index].Installed, index})
 	}
-	slices.SortFunc(h.byValue, func(first, second valueKey) int {
-		return cmp.Or(cmp.Compare(first.value, second.value), cmp.Compare(first.index, second.index))
-	})
+	h.values.setWrites(mutations)
 }
 
 // findCandidates counts, up to 2, the certain writes that match what an operation observed,
@@ -207,7 +190,7 @@ func (o *Orderer) findCandidates(index int32, nextWrite int) (candidate int32, c
 // findUniqueCandidate replaces findCandidates when too many writes overlap the operation.
 func (o *Orderer) findUniqueCandidate(index int32) (candidate int32, candidateCount int, canBeInitial bool) {
 	if current := &o.history.entries[index]; current.isUnique {
-		if write := o.history.listWritesOf(o.operations[index].Observed)[0].index; !o.history.entries[write].isExcluded {
+		if write := current.uniqueWrite; !o.history.entries[write].isExcluded {
 			return write, 1, false
 		}
 		return 0, 0, false
@@ -259,7 +242,7 @@ func (o *Orderer) explainObservation(index int32, canBeInitial bool) {
 	if o.attributeToUncertainWrite(index, canBeInitial) {
 		return
 	}
-	earlier := h.listWritesOf(operation.Observed)
+	earlier := h.values.listWrites(operation.Observed)
 	earlier = earlier[:sort.Search(len(earlier), func(position int) bool { return earlier[position].index >= index })]
 	switch {
 	case canBeInitial && !h.isInitialObserved:
@@ -293,7 +276,7 @@ func (o *Orderer) attributeToUncertainWrite(index int32, canBeInitial bool) bool
 		return false
 	}
 	if write := &o.operations[source]; h.entries[source].isExcluded {
-		write.setFlag(flagAssumed, len(h.listWritesOf(operation.Observed)) != 1)
+		write.setFlag(flagAssumed, len(h.values.listWrites(operation.Observed)) != 1)
 		h.entries[source].isExcluded, write.Installed, write.Observed = false, operation.Observed, digestUnknown
 		write.End, write.flags = max(operation.End+o.slack, write.Start), write.flags|flagBlocking|flagUncertain
 	}

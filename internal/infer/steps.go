@@ -4,29 +4,38 @@ import "reprise/internal/protocol"
 
 // This file says which operations the search can take next, and what taking one does.
 
-// scanWindow calls visit for the unordered operations that can be next as far as their
-// Start shows, until visit returns false. slack is the clock error to allow. isLate means that
-// the operation starts after another ends on the common clock, though within that error.
-func (o *Orderer) scanWindow(slack int64, visit func(index int32, isLate bool) bool) {
-	links, head := o.search.links, int32(len(o.operations))
-	earliestEnd := int64(NoEnd)
-	for index, count := links[head].next, 0; index != head && count < maxWindowSize; index, count = links[index].next, count+1 {
-		operation := &o.operations[index]
-		if operation.Start > earliestEnd+slack || !visit(index, operation.Start > earliestEnd) {
-			return
-		}
-		earliestEnd = min(earliestEnd, operation.End)
-	}
+// window iterates over the unordered operations that can be next as far as their Start shows.
+type window struct {
+	index, count int32
+	// earliestEnd is that of the operations before index.
+	earliestEnd int64
 }
 
-// isMinimal reports whether no unordered operation must precede the one at index.
-func (o *Orderer) isMinimal(index int32) bool {
-	links, head := o.search.links, int32(len(o.operations))
-	if producer := o.history.entries[index].producer; producer >= 0 && !links[producer].isOrdered {
+func (o *Orderer) openWindow() window {
+	return window{index: o.search.links[len(o.operations)].next, earliestEnd: NoEnd}
+}
+
+// isInWindow reports whether the iteration goes on. slack is the clock error to allow.
+func (o *Orderer) isInWindow(current window, slack int64) bool {
+	return uint(current.index) < uint(len(o.operations)) && current.count < maxWindowSize && o.operations[current.index].Start <= current.earliestEnd+slack
+}
+
+func (o *Orderer) advanceWindow(current window) window {
+	return window{o.search.links[current.index].next, current.count + 1, min(current.earliestEnd, o.operations[current.index].End)}
+}
+
+// isMinimal reports whether no unordered operation must precede the current one.
+func (o *Orderer) isMinimal(current window) bool {
+	links, operation := o.search.links, &o.operations[current.index]
+	if producer := o.history.entries[current.index].producer; producer >= 0 && !links[producer].isOrdered {
 		return false
 	}
-	for other := links[head].next; other != index; other = links[other].next {
-		if isBefore(&o.operations[other], &o.operations[index]) {
+	// If it overlaps every earlier operation, only one of its own process can precede it.
+	if operation.Start <= current.earliestEnd && !links[current.index].overlapsOwnProcess {
+		return true
+	}
+	for other := links[len(o.operations)].next; other != current.index; other = links[other].next {
+		if isBefore(&o.operations[other], operation) {
 			return false
 		}
 	}
@@ -40,7 +49,7 @@ func (o *Orderer) isApplicable(index int32) bool {
 		return true
 	case sourceAmbiguous:
 		if s := &o.search; s.isFIFO && o.operations[index].Kind == protocol.KindPop {
-			return s.poppedCount < s.pushedCount && matchDigests(s.pushed[s.poppedCount], o.history.entries[index].element)
+			return s.poppedCount < s.pushedCount && matchDigests(s.pushed[s.poppedCount], o.history.elements[index])
 		}
 		return matchDigests(o.search.state, o.operations[index].Observed)
 	default:
@@ -48,57 +57,70 @@ func (o *Orderer) isApplicable(index int32) bool {
 	}
 }
 
-// findMatchingRead returns a read of exactly the current state that can be next, or -1.
-// Taking it never excludes a solution.
-func (o *Orderer) findMatchingRead() int32 {
-	found := int32(-1)
-	o.scanWindow(0, func(index int32, _ bool) bool {
-		operation, source := &o.operations[index], o.history.entries[index].source
-		isExact := source == sourceAmbiguous && operation.Observed == o.search.state && o.search.state.isDefinite() ||
-			source != sourceAmbiguous && source != sourceUnknown && source == o.search.owner
-		if isExact && !operation.IsMutation() && o.isMinimal(index) {
-			found = index
+// takeMatchingReads takes the reads of exactly the current state that can be next. That never excludes a solution.
+func (o *Orderer) takeMatchingReads() {
+	s, entries := &o.search, o.history.entries
+	for current := o.openWindow(); o.isInWindow(current, 0); {
+		operation, source, state := &o.operations[current.index], entries[current.index].source, s.state
+		isExact := source == s.owner && source != sourceUnknown || source == sourceAmbiguous && operation.Observed == state && state.isDefinite()
+		if !isExact || operation.IsMutation() || !o.isMinimal(current) {
+			current = o.advanceWindow(current)
+			continue
 		}
-		return found < 0
-	})
-	return found
+		o.takeOperation(current.index)
+		if current.index = s.links[current.index].next; s.state != state {
+			current = o.openWindow()
+		}
+	}
 }
 
-// listOptions sets search.options to the mutations and inexact reads that can be next.
+// listOptions sets search.options to the mutations and inexact reads that can be next, in no order.
 func (o *Orderer) listOptions() {
 	s := &o.search
-	s.options = s.options[:0]
+	options := s.options[:0]
 	var slack int64
 	if s.relaxedSize > 0 {
 		slack = o.slack
 	}
-	o.scanWindow(slack, func(index int32, isLate bool) bool {
-		operation, source := &o.operations[index], o.history.entries[index].source
+	for current := o.openWindow(); o.isInWindow(current, slack); current = o.advanceWindow(current) {
+		operation, source := &o.operations[current.index], o.history.entries[current.index].source
 		changesState := operation.IsMutation() || source == sourceUnknown
 		isLastObserver := s.awaitedCount <= 0 || s.awaitedCount == 1 && source == s.owner
-		if (isLastObserver || !changesState) && o.isApplicable(index) && o.isMinimal(index) {
-			option := sortKey{operation.estimateEffect(), index}
-			if isLate { // it is tried after all the options of the strict search
+		if (isLastObserver || !changesState) && o.isApplicable(current.index) && o.isMinimal(current) {
+			option := sortKey{operation.estimateEffect(), current.index}
+			if operation.Start > current.earliestEnd { // it is tried after all the options of the strict search
 				option.time += NoEnd
 			}
-			s.options = append(s.options, option)
+			options = append(options, option)
 		}
-		return true
-	})
-	if len(s.options) > 1 {
-		o.sortByTime(s.options)
 	}
+	s.options = options
+}
+
+// selectOption returns the option with the given rank by estimated effect.
+func (o *Orderer) selectOption(rank int) int32 {
+	options := o.search.options
+	if rank > 0 {
+		sortByTime(options, o.operations)
+		return options[rank].index
+	}
+	first := options[0]
+	for _, option := range options[1:] {
+		if isKeyLess(option, first, o.operations) {
+			first = option
+		}
+	}
+	return first.index
 }
 
 // findEarliestEnd returns the operation that ended first, or one that must precede it.
 func (o *Orderer) findEarliestEnd() int32 {
-	earliest := o.search.links[len(o.operations)].next
-	o.scanWindow(o.slack, func(index int32, _ bool) bool {
-		if o.operations[index].End < o.operations[earliest].End && o.isMinimal(index) {
-			earliest = index
+	earliest := o.openWindow().index
+	for current := o.openWindow(); o.isInWindow(current, o.slack); current = o.advanceWindow(current) {
+		if o.operations[current.index].End < o.operations[earliest].End && o.isMinimal(current) {
+			earliest = current.index
 		}
-		return true
-	})
+	}
 	return earliest
 }
 
@@ -112,8 +134,8 @@ func (o *Orderer) takeOperation(index int32) {
 	case operation.Kind == protocol.KindPop:
 		s.state, s.owner, s.poppedCount = getStateAfterPop(s.state), index, min(s.poppedCount+1, s.pushedCount)
 	case operation.Kind == protocol.KindPush:
-		s.orderedHash += mixBits(uint64(current.element) + uint64(s.pushedCount))
-		s.pushed = append(s.pushed[:s.pushedCount], current.element)
+		s.orderedHash += mixBits(uint64(o.history.elements[index]) + uint64(s.pushedCount))
+		s.pushed = append(s.pushed[:s.pushedCount], o.history.elements[index])
 		s.state, s.owner, s.pushedCount = operation.Installed, index, s.pushedCount+1
 	case operation.IsMutation():
 		s.position = position{operation.Installed, index, current.observerCount, s.pushedCount, s.pushedCount, s.orderedHash}

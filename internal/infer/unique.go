@@ -31,11 +31,11 @@ func (o *Orderer) proveUniqueValues() {
 		if !observed.isDefinite() || observed == unexplained || observed == digestAbsent && expires {
 			continue
 		}
-		switch writes := h.listWritesOf(observed); {
+		switch writes := h.values.listWrites(observed); {
 		case len(writes) == 0:
 			unexplained, unexplainedCount = observed, unexplainedCount+1
 		case len(writes) == 1 && observed.isContent() && writes[0].index != int32(index):
-			h.entries[index].isUnique = isMonotonic || !hasUnknownWrite
+			h.entries[index].isUnique, h.entries[index].uniqueWrite = isMonotonic || !hasUnknownWrite, writes[0].index
 		}
 	}
 	// One unexplained value is the initial one. A second shows an unrecorded writer.
@@ -49,17 +49,20 @@ func (o *Orderer) proveUniqueValues() {
 func (o *Orderer) emitProvenEdges(isInitialExcluded bool) {
 	h := &o.history
 	o.startPass()
-	previousByProcess := map[uint32]*Operation{}
 	for index := range int32(len(o.operations)) {
 		operation := &o.operations[index]
 		var previous *Operation
 		if !isInitialExcluded {
-			previous, previousByProcess[operation.Process] = previousByProcess[operation.Process], operation
+			state := &o.processes[operation.Process]
+			if state.visitEpoch == o.epoch {
+				previous = &o.operations[state.lastVisited]
+			}
+			state.visitEpoch, state.lastVisited = o.epoch, index
 		}
 		if !h.entries[index].isUnique {
 			continue
 		}
-		source := h.listWritesOf(operation.Observed)[0].index
+		source := h.entries[index].uniqueWrite
 		write := &o.operations[source]
 		if isInitialExcluded || write.Host == operation.Host && isBefore(write, operation) || hasSeenOtherValue(previous, operation) {
 			h.entries[index].isProven = true

@@ -44,3 +44,10 @@ func (b *Buffer[T]) Free() {
 	}
 	*b = Buffer[T]{}
 }
+
+// FreeBuffers frees buffers of any types.
+func FreeBuffers(buffers ...interface{ Free() }) {
+	for _, buffer := range buffers {
+		buffer.Free()
+	}
+}

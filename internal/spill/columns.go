@@ -8,7 +8,7 @@ import (
 
 // A block is stored by column. Each 32-bit word of the record type is one column:
 //
-//	minimum: 4 bytes, width: 1 byte, for each record its difference from the minimum: width bytes
+//	first word: 4 bytes, width: 1 byte, for each record the low bytes in which words differ: width bytes
 //
 // Most columns need fewer than four bytes, and a constant one needs none. The loops have no
 // branch that depends on the data, so they take about one cycle per word.
@@ -16,7 +16,7 @@ const (
 	wordSize         = 4
 	columnHeaderSize = wordSize + 1
 	maxRecordSize    = 256
-	// packedSlack follows a packed block, because every difference is accessed as a whole word.
+	// packedSlack follows a packed block, because every value is accessed as a whole word.
 	packedSlack   = wordSize
 	maxPackedSize = blockSize + maxRecordSize/wordSize*columnHeaderSize + packedSlack
 )
@@ -30,28 +30,41 @@ func viewWords[T any](records []T) (words []uint32, columnCount int) {
 	return unsafe.Slice((*uint32)(unsafe.Pointer(unsafe.SliceData(records))), len(records)*columnCount), columnCount
 }
 
-// findRange returns the range of a column. It is signed, since columns may hold differences.
-func findRange(column []uint32, stride int) (minimum, extent uint32) {
-	var low, high int32
-	for index := uint(0); index < uint(len(column)); index += uint(stride) {
-		difference := int32(column[index] - column[0])
-		low, high = min(low, difference), max(high, difference)
+// findVaryingBits returns the bits that differ within a column, and in the high half those of the next column.
+func findVaryingBits(column []uint32, stride int) (varying uint64) {
+	if stride == 1 {
+		for _, word := range column {
+			varying |= uint64(word ^ column[0])
+		}
+		return varying
 	}
-	return column[0] + uint32(low), uint32(high - low)
+	pairs, first := unsafe.Pointer(&column[0]), uint64(column[1])<<32|uint64(column[0])
+	for offset, end := 0, len(column)*wordSize; offset < end; offset += stride * wordSize {
+		varying |= *(*uint64)(unsafe.Add(pairs, offset)) ^ first
+	}
+	return varying
 }
 
 // packColumns returns the part of output that holds the words, of which there are at most blockSize bytes.
 func packColumns(output *[maxPackedSize]byte, words []uint32, columnCount int) []byte {
-	size := 0
+	size, varying := 0, uint64(0)
 	for first := range columnCount {
-		column := words[first:]
-		minimum, extent := findRange(column, columnCount)
-		width := (bits.Len32(extent) + 7) / 8
-		binary.LittleEndian.PutUint32(output[size:], minimum)
+		switch {
+		case first%2 == 1:
+			varying >>= 32
+		case first == columnCount-1 && first > 0:
+			varying = findVaryingBits(words[first-1:], columnCount) >> 32
+		default:
+			varying = findVaryingBits(words[first:], columnCount)
+		}
+		column, width := words[first:], (bits.Len32(uint32(varying))+7)/8
+		binary.LittleEndian.PutUint32(output[size:], column[0])
 		output[size+wordSize] = byte(width)
-		size += columnHeaderSize
-		for index := uint(0); width > 0 && index < uint(len(column)); index += uint(columnCount) {
-			*(*uint32)(unsafe.Add(unsafe.Pointer(output), size)) = column[index] - minimum
+		if size += columnHeaderSize; width == 0 {
+			continue
+		}
+		for index := uint(0); index < uint(len(column)); index += uint(columnCount) {
+			*(*uint32)(unsafe.Add(unsafe.Pointer(output), size)) = column[index]
 			size += width
 		}
 	}
@@ -61,11 +74,12 @@ func packColumns(output *[maxPackedSize]byte, words []uint32, columnCount int) [
 // unpackColumns fills words with the records from skippedCount on, of a block that has recordCount.
 func unpackColumns(words []uint32, columnCount int, packed []byte, skippedCount, recordCount int) {
 	for first := range columnCount {
-		column, minimum, width := words[first:], binary.LittleEndian.Uint32(packed), int(packed[wordSize])
-		differences := unsafe.Pointer(&packed[columnHeaderSize : columnHeaderSize+recordCount*width+packedSlack][0])
+		column, width := words[first:], int(packed[wordSize])
+		values := unsafe.Pointer(&packed[columnHeaderSize : columnHeaderSize+recordCount*width+packedSlack][0])
 		mask, offset := uint32(1<<(8*width)-1), skippedCount*width
+		shared := binary.LittleEndian.Uint32(packed) &^ mask
 		for index := uint(0); index < uint(len(column)); index += uint(columnCount) {
-			column[index] = *(*uint32)(unsafe.Add(differences, offset))&mask + minimum
+			column[index] = *(*uint32)(unsafe.Add(values, offset))&mask | shared
 			offset += width
 		}
 		packed = packed[columnHeaderSize+recordCount*width:]

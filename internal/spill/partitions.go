@@ -18,7 +18,9 @@ func NewPartitions[T any](store *Store, writerCount, partitionCount int) *Partit
 func (p *Partitions[T]) GetPartitionCount() int { return p.count }
 
 // Append adds a record to the partition key modulo their number. Each writer is one goroutine.
-func (p *Partitions[T]) Append(writer int, key uint32, record *T) { *p.AddRecord(writer, key) = *record }
+func (p *Partitions[T]) Append(writer int, key uint32, record *T) {
+	*p.AddRecord(writer, key) = *record
+}
 
 // AddRecord is Append for a record that the caller then fills in; see List.AddRecord.
 func (p *Partitions[T]) AddRecord(writer int, key uint32) *T {

@@ -42,7 +42,7 @@ func TestPartitionsKeepTheirRecordsInOrder(t *testing.T) {
 
 // Each column has another range, some of which wrap around zero.
 func TestRecordsOfEveryWidthAndRange(t *testing.T) {
-	type record [34]uint32
+	type record [35]uint32
 	random, store := rand.New(rand.NewPCG(1, 0)), spill.NewStore(t.TempDir(), 1<<20)
 	var list spill.List[record]
 	expected := make([]record, 120_000)

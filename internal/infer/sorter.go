@@ -1,0 +1,109 @@
+package infer
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Sorter sorts operations by Start, as the rules need them. A caller may sort the parts of a
+// large group in parallel beforehand. The zero Sorter is ready for use.
+type Sorter struct {
+	keys    []sortKey
+	offsets []int32
+}
+
+// maxInsertionCount is the length up to which insertion is the fastest sort.
+const maxInsertionCount = 12
+
+// SortOperations breaks ties by node, so that the result does not depend on the order of input.
+func (s *Sorter) SortOperations(operations []Operation) {
+	if len(operations) < 2 {
+		return
+	}
+	s.distributeKeys(operations)
+	start := int32(0)
+	for _, end := range s.offsets {
+		if end-start > 1 {
+			sortByTime(s.keys[start:end], operations)
+		}
+		start = end
+	}
+	// Apply the permutation one cycle at a time, so that a large group is not copied.
+	for start := range s.keys {
+		if s.keys[start].index == int32(start) {
+			continue
+		}
+		displaced, index := operations[start], int32(start)
+		for source := s.keys[index].index; source != int32(start); source = s.keys[index].index {
+			operations[index], s.keys[index].index = operations[source], index
+			index = source
+		}
+		operations[index], s.keys[index].index = displaced, index
+	}
+}
+
+// distributeKeys is a counting sort into one range of time for each operation. It leaves the end of each range in s.offsets.
+func (s *Sorter) distributeKeys(operations []Operation) {
+	first, last := int64(math.MaxInt64), int64(math.MinInt64)
+	for index := range operations {
+		first, last = min(first, operations[index].Start), max(last, operations[index].Start)
+	}
+	rangesPerNanosecond := float64(len(operations)-1) / (float64(uint64(last-first)) + 1)
+	findRange := func(time int64) int { return int(float64(uint64(time-first)) * rangesPerNanosecond) }
+	s.keys, s.offsets = slices.Grow(s.keys[:0], len(operations))[:len(operations)], slices.Grow(s.offsets[:0], len(operations))[:len(operations)]
+	clear(s.offsets)
+	for index := range operations {
+		s.offsets[findRange(operations[index].Start)]++
+	}
+	total := int32(0)
+	for index, count := range s.offsets {
+		s.offsets[index], total = total, total+count
+	}
+	for index := range operations {
+		offset := &s.offsets[findRange(operations[index].Start)]
+		s.keys[*offset] = sortKey{operations[index].Start, int32(index)}
+		*offset++
+	}
+}
+
+// sortKey is a time, or another rank, of the operation at index.
+type sortKey struct {
+	time  int64
+	index int32
+}
+
+func isKeyLess(first, second sortKey, operations []Operation) bool {
+	return first.time < second.time || first.time == second.time && compareNodes(&operations[first.index], &operations[second.index]) < 0
+}
+
+// sortByTime breaks ties by node.
+func sortByTime(keys []sortKey, operations []Operation) {
+	if len(keys) > maxInsertionCount {
+		slices.SortFunc(keys, func(first, second sortKey) int {
+			if first.time != second.time {
+				return cmp.Compare(first.time, second.time)
+			}
+			return compareNodes(&operations[first.index], &operations[second.index])
+		})
+		return
+	}
+	for end := 1; end < len(keys); end++ {
+		inserted, index := keys[end], end
+		for ; index > 0 && isKeyLess(inserted, keys[index-1], operations); index-- {
+			keys[index] = keys[index-1]
+		}
+		keys[index] = inserted
+	}
+}
+
+func compareStarts(first, second *Operation) int {
+	if first.Start != second.Start {
+		return cmp.Compare(first.Start, second.Start)
+	}
+	return compareNodes(first, second)
+}
+
+func compareNodes(first, second *Operation) int {
+	return cmp.Or(cmp.Compare(first.Process, second.Process), cmp.Compare(first.Request, second.Request), cmp.Compare(first.Effect, second.Effect))
+}
