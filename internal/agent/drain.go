@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -39,6 +40,7 @@ func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
 		hasBacklog, a.hasBusyScript = hasBacklog || hasEvents, a.hasBusyScript || s.isBusy
 		if a.pendingSize >= maxBatchSize { // a long pass does not delay what it has read
 			a.flushDueRuns()
+			runtime.Gosched() // with one processor, the batch is compressed now, while it is in the cache
 		}
 		a.runSubmittedTasks()
 	}

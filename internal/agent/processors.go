@@ -23,7 +23,7 @@ const (
 
 // processorGovernor keeps GOMAXPROCS near the load. While a processor is idle, the runtime wakes a
 // thread whenever a goroutine becomes runnable, and a segment passes through nine goroutines. Those
-// wakeups were two thirds of the CPU time of an agent with many runs; see journal/agent-pipeline.md.
+// wakeups were two thirds of the CPU time of an agent with many runs; see journal/recording-at-scale.md.
 type processorGovernor struct {
 	count, maxCount        int // 0 if it is disabled
 	trialDelay             time.Duration

@@ -165,7 +165,7 @@ func (r *Reader) StopRecording() {
 // Trim returns to the kernel the pages of the free chunks that lie above every chunk
 // that was claimed since the previous call. Pages that a steady load reuses thus stay allocated.
 func (r *Reader) Trim() {
-	const retainedCount = 4
+	const retainedCount = 8
 	first, isTrimmed := max(r.peakCount, retainedCount), true
 	for end := r.allocatedCount; end > first; {
 		start := max((end-1)/64*64, first)

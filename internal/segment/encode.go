@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
+
+	"reprise/internal/segment/zstdframe"
 )
 
 // Level trades encoding time for size. The decoder does not depend on it.
@@ -20,7 +23,7 @@ const (
 
 // compressor is the reusable state of one Encode call.
 type compressor struct {
-	encoder      *zstd.Encoder
+	compress     func(output, body []byte, columnSizes [columnCount]int) []byte
 	body, output []byte
 }
 
@@ -40,10 +43,16 @@ func acquireCompressor(level Level) *compressor {
 		return idle
 	default:
 	}
-	if level == LevelCompact {
-		return newCompressor(zstd.SpeedBetterCompression, 4<<20)
+	if level == LevelFast {
+		return &compressor{compress: new(matcher).appendFrame}
 	}
-	return newCompressor(zstd.SpeedFastest, 1<<20)
+	// Stores and spools verify whole segments, so the frame needs no checksum.
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithWindowSize(4<<20),
+		zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
+	if err != nil {
+		panic(err) // the options are constant
+	}
+	return &compressor{compress: func(output, body []byte, _ [columnCount]int) []byte { return encoder.EncodeAll(body, output) }}
 }
 
 func releaseCompressor(level Level, released *compressor) {
@@ -54,16 +63,6 @@ func releaseCompressor(level Level, released *compressor) {
 	case idleCompressors[level] <- released:
 	default:
 	}
-}
-
-func newCompressor(level zstd.EncoderLevel, windowSize int) *compressor {
-	// Stores and spools verify whole segments, so the frame needs no checksum.
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithWindowSize(windowSize),
-		zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
-	if err != nil {
-		panic(err) // the options are constant
-	}
-	return &compressor{encoder: encoder}
 }
 
 // Encode returns the segment of the ranges, none of which may be empty. It fails if the
@@ -92,7 +91,8 @@ func Encode(metadata *Metadata, ranges []*RangeEncoder, level Level) ([]byte, er
 	}
 	output := header
 	if len(body) != 0 {
-		output = state.encoder.EncodeAll(body, header)
+		body = slices.Grow(body, zstdframe.Padding)
+		output = state.compress(header, body, columnSizes)
 	}
 	encoded := append(make([]byte, 0, 1+binary.MaxVarintLen32+len(output)), Version)
 	encoded = append(binary.AppendUvarint(encoded, uint64(len(header))), output...)

@@ -144,7 +144,7 @@ func TestTruncatedSegmentIsRejected(t *testing.T) {
 
 func TestBodyLargerThanDeclaredIsRejected(t *testing.T) {
 	encoded := encodeRanges(t, &Metadata{}, LevelFast)
-	encoded = newCompressor(1, 1<<20).encoder.EncodeAll(make([]byte, 32<<20), encoded)
+	encoded = acquireCompressor(LevelCompact).compress(encoded, make([]byte, 32<<20), [columnCount]int{})
 	if _, err := Decode(encoded); !errors.Is(err, ErrMalformed) {
 		t.Errorf("Decode returned %v, expected ErrMalformed", err)
 	}
