@@ -59,8 +59,7 @@ func (m Mapping) GetChunkData(chunk int) []byte {
 // Unmap releases the address space.
 func (m Mapping) Unmap() error { return unix.Munmap(m) }
 
-// Create makes a ring file with mode 0600 whose first chunk awaits the events of owner.PID.
-// It needs CAP_CHOWN unless owner.UID is the caller's.
+// Create makes a ring file whose first chunk awaits the events of owner.PID. Only the caller and owner.UID can open it.
 func Create(path string, owner Owner, parameters Parameters) (Mapping, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -94,7 +93,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID,
 		FirstRecordOffset: NoRecord, ExitStatus: event.UnknownStatus}
 	// The owner gets access last, so nothing above can fault.
-	if err := file.Chown(int(owner.UID), -1); err != nil {
+	if err := grantAccess(file, owner.UID); err != nil {
 		return nil, errors.Join(err, mapping.Unmap())
 	}
 	return mapping, nil
