@@ -2,6 +2,7 @@ package causal
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
@@ -15,13 +16,22 @@ type directPass struct {
 	slots []directSlot
 	// joined has, for the slots of some effects, the entries that precede them through inferred edges.
 	joined map[uint32][]entryID
-	// awaitedCounts has, by waiting process, the last access of each other one that it has waited for.
-	awaitedCounts []map[uint32]uint32
+	// lastWaits has the last access of one process that another has waited for. It is a direct-mapped
+	// cache, because a pair that is evicted only costs a redundant gate.
+	lastWaits     []lastWait
 	coveredCounts []uint32
 	gates         [][]Gate
 }
 
 type entryID struct{ process, access uint32 }
+
+type lastWait struct {
+	waiter  uint32
+	awaited entryID
+}
+
+// maxLastWaitCount has room for every pair of 512 processes.
+const maxLastWaitCount = 1 << 18
 
 type directSlot struct {
 	entryID
@@ -41,7 +51,7 @@ func (i *Index) isClosed(isSelected []bool) bool {
 func (i *Index) newDirectPass(isSelected []bool, useInferred bool) *directPass {
 	return &directPass{
 		isSelected: isSelected, useInferred: useInferred, slots: make([]directSlot, i.metadata.SlotCount+1), joined: map[uint32][]entryID{},
-		awaitedCounts: make([]map[uint32]uint32, len(isSelected)), coveredCounts: make([]uint32, len(isSelected)),
+		lastWaits: make([]lastWait, min(1<<bits.Len(uint(len(isSelected)*len(isSelected))), maxLastWaitCount)), coveredCounts: make([]uint32, len(isSelected)),
 	}
 }
 
@@ -105,11 +115,10 @@ func (p *directPass) joinSlot(target, source uint32) {
 }
 
 func (p *directPass) addGate(process uint32, gate Gate, awaited entryID) {
-	if p.awaitedCounts[process] == nil {
-		p.awaitedCounts[process] = map[uint32]uint32{}
-	}
-	if counts := p.awaitedCounts[process]; awaited.process != process && awaited.access > counts[awaited.process] {
-		counts[awaited.process], gate.Process, gate.EnteredAccess = awaited.access, int32(awaited.process), awaited.access
+	last := &p.lastWaits[(process*uint32(len(p.isSelected))+awaited.process)&uint32(len(p.lastWaits)-1)]
+	isImplied := last.waiter == process && last.awaited.process == awaited.process && awaited.access <= last.awaited.access
+	if awaited.process != process && awaited.access > 0 && !isImplied {
+		*last, gate.Process, gate.EnteredAccess = lastWait{process, awaited}, int32(awaited.process), awaited.access
 		p.gates[process] = append(p.gates[process], gate)
 	}
 }
