@@ -35,7 +35,7 @@ static void wait_while_equal(struct replay_thread *thread, uint32_t *variable, u
   publish(thread, WAKE_ON_BLOCK);
   for (uint32_t count = 0; LOAD(*variable) == value; count++) {
     if (count < LOAD(control->spin_count)) {
-      __asm__ volatile("pause");
+      INVOKE(SYS_sched_yield, 0);
       continue;
     }
     EXCHANGE(control->is_waiting, 1);

@@ -42,6 +42,17 @@ func (c *Channel) SetSpinCount(spinCount uint32) {
 	}
 }
 
+// SetDoorbell replaces the doorbell that the shim rings.
+func (c *Channel) SetDoorbell(doorbell *Doorbell) {
+	atomic.StoreUint32(&c.control.DoorbellOffset, doorbell.offset)
+}
+
+// GetProcessID returns the PID of the channel's process inside the sandbox, or 0 if it is not alive.
+func (c *Channel) GetProcessID() int {
+	const futexTIDMask = 0x3fffffff
+	return int(atomic.LoadUint32(&c.control.Owner) & futexTIDMask)
+}
+
 // HasEnded reports whether the channel's process has started and has since ended.
 func (c *Channel) HasEnded() bool {
 	const futexOwnerDied = 0x40000000
@@ -90,8 +101,21 @@ func (c *Channel) Resume() {
 // GetUnsentSize returns the number of queued bytes.
 func (c *Channel) GetUnsentSize() int { return len(c.unsent) - c.sentCount }
 
-// Flush moves as many queued bytes as fit to the shim, and reports whether it moved any.
+// Flush is Publish and WakeShim.
 func (c *Channel) Flush() bool {
+	isPublished := c.Publish()
+	if isPublished {
+		c.WakeShim()
+	}
+	return isPublished
+}
+
+// WakeShim wakes the shim if it sleeps, which costs the caller 2 to 15 µs.
+func (c *Channel) WakeShim() { wakeIfSet(&c.control.IsWaiting) }
+
+// Publish moves as many queued bytes as fit to the shim, and reports whether it moved any.
+// A sleeping shim sees them only after WakeShim.
+func (c *Channel) Publish() bool {
 	if c.sentCount == len(c.unsent) {
 		return false
 	}
@@ -111,9 +135,20 @@ func (c *Channel) Flush() bool {
 		c.sentCount = 0
 	}
 	atomic.StoreUint32(&c.control.CommandHead, c.commandHead)
-	wakeIfSet(&c.control.IsWaiting)
 	return true
 }
+
+// RecordWatch tells with one load whether a shim has written since the watch was made.
+type RecordWatch struct {
+	head *uint32
+	tail uint32
+}
+
+// WatchRecords returns a watch for bytes that Receive has not read.
+func (c *Channel) WatchRecords() RecordWatch { return RecordWatch{&c.control.CallHead, c.callTail} }
+
+// HasFired reports whether there are such bytes. The zero watch never fires.
+func (w RecordWatch) HasFired() bool { return w.head != nil && atomic.LoadUint32(w.head) != w.tail }
 
 // Receive parses the next record into record, and reports whether one was complete. The
 // buffers are private memory, and valid until the next call.
@@ -142,7 +177,7 @@ func (c *Channel) Receive(record *event.Event) (bool, error) {
 		c.callTail += uint32(size)
 		atomic.StoreUint32(&c.control.CallTail, c.callTail)
 		if size >= RingSize/2 { // the shim may be waiting for space
-			wakeIfSet(&c.control.IsWaiting)
+			c.WakeShim()
 		}
 	}
 }

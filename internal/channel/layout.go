@@ -42,7 +42,7 @@ const (
 type Control struct {
 	CommandHead uint32
 	CallTail    uint32
-	// SpinCount is how many times the shim polls before it sleeps.
+	// SpinCount is how many times the shim polls, and yields its core, before it sleeps.
 	SpinCount uint32
 	// DoorbellOffset locates a futex in the arena. See WakeOnBlock.
 	DoorbellOffset uint32

@@ -27,6 +27,14 @@ func (c *counter) watch(poller *poller) {
 	}
 }
 
+// hasReached asks for a wake-up if it returns false and watcher, which may be nil, is about to sleep.
+func (c *counter) hasReached(enteredCount uint64, watcher *poller) bool {
+	if watcher != nil && watcher.isArmed && c.enteredCount.Load() < enteredCount {
+		c.watch(watcher)
+	}
+	return c.enteredCount.Load() >= enteredCount
+}
+
 func (c *counter) wakeWatchers(session *Session) {
 	if c.waitingPollers.Load() == 0 {
 		return
@@ -148,7 +156,7 @@ func (p *process) checkGates(next *verifiedEvent, enteredCount uint64, watcher *
 		if gate.Access != next.access || gate.Phase != next.phase {
 			break
 		}
-		if !p.session.isGateOpen(gate, watcher) {
+		if !p.session.counters[gate.Process].hasReached(uint64(gate.EnteredAccess), watcher) {
 			gates.closed = *gate
 			return false, StateWaiting
 		}
@@ -162,15 +170,6 @@ func (p *process) checkGates(next *verifiedEvent, enteredCount uint64, watcher *
 		}
 	}
 	return true, StateRunning
-}
-
-// isGateOpen asks for a wake-up if the gate is closed and watcher, which may be nil, is about to sleep.
-func (s *Session) isGateOpen(gate *causal.Gate, watcher *poller) bool {
-	awaited := &s.counters[gate.Process]
-	if watcher != nil && watcher.isArmed && awaited.enteredCount.Load() < uint64(gate.EnteredAccess) {
-		awaited.watch(watcher)
-	}
-	return awaited.enteredCount.Load() >= uint64(gate.EnteredAccess)
 }
 
 func getPhase(e *event.Event) causal.Phase {

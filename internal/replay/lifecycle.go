@@ -34,7 +34,8 @@ func (p *process) openChannel(e *event.Event) (err error) {
 	if p.channel, err = p.session.sandbox.Arena.Allocate(p.poller.doorbell); err != nil {
 		return err
 	}
-	p.channel.SetSpinCount(p.session.getSpinCount())
+	_, spinCount := p.session.getSpinLimits()
+	p.channel.SetSpinCount(spinCount)
 	p.sendSystemCall(e, 0, unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uint64(unix.SIGKILL))
 	return nil
 }

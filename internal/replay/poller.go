@@ -12,10 +12,6 @@ import (
 
 // The measurements behind these values are in journal/gating.md and journal/replay-scale.md.
 const (
-	// A hand-off costs under a microsecond between spinning threads and tens of
-	// microseconds through a futex, but spinning collapses once threads outnumber cores.
-	lockstepSpinTime = 200 * time.Microsecond
-	shimSpinCount    = 4000
 	// When scripts run ahead, a poller never spins. It collects their calls once per round,
 	// instead of being woken for each.
 	roundInterval = 500 * time.Microsecond
@@ -24,28 +20,28 @@ const (
 
 	watchdogInterval = 20 * time.Millisecond
 	maxWatchdogDelay = 500 * time.Millisecond
-
-	coresPerPoller             = 4
-	runAheadProcessesPerPoller = 8
-	maxPollerCount             = 64 // counter.waitingPollers has a bit for each
 )
 
-func choosePollerCount(options *Options) int {
-	usefulCount := len(options.Selected)
-	if options.RunsAhead {
-		usefulCount = (usefulCount + runAheadProcessesPerPoller - 1) / runAheadProcessesPerPoller
-	}
-	return max(1, min(options.CoreCount/coresPerPoller, usefulCount, maxPollerCount))
+// watch lets a poller skip a process at a closed gate, without touching the process's memory.
+type watch struct {
+	process      *process
+	counter      *counter // nil if the process must be stepped in every pass
+	awaitedCount uint64
+	records      channel.RecordWatch
 }
 
 // poller steps a share of the processes.
 type poller struct {
-	session   *Session
-	index     int
-	doorbell  *channel.Doorbell
-	processes []*process
-	round     uint64
-	isArmed   bool
+	session     *Session
+	index       int
+	doorbell    *channel.Doorbell
+	watches     []watch
+	wakeUps     []*process
+	scriptCores []*scriptCore
+	spinTime    time.Duration
+	round       uint64
+	isArmed     bool
+	stallCount  uint64 // since the watchdog last added it to the scheduler's
 
 	_      [cacheLineSize]byte // other threads write the rest
 	isIdle bool                // guarded by session.mutex
@@ -84,41 +80,95 @@ func (p *poller) run(ctx context.Context) {
 			nextWatchdog = now + watchdogInterval
 			p.runWatchdog(ctx, startTime.Add(now))
 		}
-		if idleTime := now - lastProgress; hasProgress || (p.session.options.RunsAhead || idleTime > lockstepSpinTime) && p.sleep(idleTime) {
+		if idleTime := now - lastProgress; hasProgress || idleTime >= p.spinTime && p.sleep(idleTime) {
 			lastProgress = now
 		}
+	}
+	for p.wakeOneShim() {
 	}
 }
 
 func (p *poller) restartStallTimers(now time.Time) {
-	for _, process := range p.processes {
-		process.progressTime = now
+	for _, current := range p.watches {
+		current.process.progressTime = now
 	}
+}
+
+func (p *poller) takeArrivals() {
+	p.arrivalMutex.Lock()
+	defer p.arrivalMutex.Unlock()
+	for _, arrival := range p.arrivals {
+		p.watches = append(p.watches, watch{process: arrival})
+	}
+	p.arrivals = nil
+	p.hasArrivals.Store(false)
+}
+
+// removeProcesses returns the processes of a poller that has stopped.
+func (p *poller) removeProcesses() (removed []*process) {
+	p.takeArrivals()
+	for _, current := range p.watches {
+		removed = append(removed, current.process)
+	}
+	p.watches, p.scriptCores = nil, nil
+	return removed
 }
 
 func (p *poller) stepAll() (hasProgress bool) {
 	if p.hasArrivals.Load() {
-		p.arrivalMutex.Lock()
-		p.processes, p.arrivals = append(p.processes, p.arrivals...), nil
-		p.hasArrivals.Store(false)
-		p.arrivalMutex.Unlock()
+		p.takeArrivals()
 	}
 	hasEndedProcess := false
-	for _, process := range p.processes {
+	for index := range p.watches {
+		current := &p.watches[index]
+		if current.counter != nil && !current.counter.hasReached(current.awaitedCount, p) && !current.records.HasFired() {
+			continue
+		}
+		process := current.process
 		hasProcessProgress, err := process.step()
 		if err != nil {
 			process.fail(err)
 		}
-		hasProgress = hasProgress || hasProcessProgress
+		if hasProcessProgress {
+			hasProgress, *current = true, watch{process: process}
+		} else {
+			*current = process.getWatch()
+		}
 		hasEndedProcess = hasEndedProcess || process.state == StateEnded
 	}
 	if p.session.options.RunsAhead && p.session.committer.commitAvailable() {
 		hasProgress = true
 	}
 	if hasEndedProcess {
-		p.processes = slices.DeleteFunc(p.processes, func(process *process) bool { return process.state == StateEnded })
+		p.watches = slices.DeleteFunc(p.watches, func(current watch) bool { return current.process.state == StateEnded })
 	}
-	return hasProgress
+	return p.wakeOneShim() || hasProgress
+}
+
+// queueWakeUp follows Channel.Publish. A chain of hand-offs needs no script to wake up, so
+// the system calls are spread over the passes, and the gates are checked between them.
+func (p *poller) queueWakeUp(fed *process, wasStalled bool) {
+	if wasStalled {
+		p.stallCount++
+	}
+	if fed.channel.IsShimWaiting() {
+		p.wakeUps = append(p.wakeUps, fed)
+	} else {
+		fed.placement.markRunning()
+	}
+}
+
+func (p *poller) wakeOneShim() (isWoken bool) {
+	if len(p.wakeUps) == 0 {
+		return false
+	}
+	if next := p.wakeUps[0]; next.channel != nil {
+		next.moveToIdlestCore()
+		next.placement.markRunning()
+		next.channel.WakeShim()
+	}
+	p.wakeUps = slices.Delete(p.wakeUps, 0, 1)
+	return true
 }
 
 // sleep waits for the doorbell. The poller that is last to become idle ends the run: a
@@ -138,7 +188,7 @@ func (p *poller) sleep(idleTime time.Duration) (hasProgress bool) {
 		return hasProgress
 	}
 	mayEnd := !p.session.options.IsPartial || idleTime >= partialIdleTime || p.session.liveCount.Load() == 0
-	if mayEnd && !p.session.committer.isDelayed.Load() && !slices.ContainsFunc(p.processes, (*process).isBusy) && p.setIdle(true) {
+	if mayEnd && !p.session.committer.isDelayed.Load() && !slices.ContainsFunc(p.watches, func(current watch) bool { return current.process.isBusy() }) && p.setIdle(true) {
 		p.session.stop()
 	}
 	p.doorbell.Wait(timeout)
@@ -151,27 +201,25 @@ func (p *poller) setIdle(isIdle bool) (areAllIdle bool) {
 	p.session.mutex.Lock()
 	defer p.session.mutex.Unlock()
 	p.isIdle = isIdle
-	return !slices.ContainsFunc(p.session.pollers, func(other *poller) bool { return !other.isIdle || !other.doorbell.IsArmed() })
+	return !slices.ContainsFunc(p.session.pollers[:p.session.layout.pollerCount], func(other *poller) bool { return !other.isIdle || !other.doorbell.IsArmed() })
 }
 
 func (p *poller) runWatchdog(ctx context.Context, now time.Time) {
 	if ctx.Err() != nil {
 		p.session.stop()
 	}
-	spinCount := p.session.getSpinCount()
-	for _, process := range p.processes {
-		if err := process.checkLiveness(now); err != nil {
-			process.fail(err)
-		}
+	p.session.scheduler.stallCount.Add(p.stallCount)
+	p.stallCount = 0
+	var spinCount uint32
+	p.spinTime, spinCount = p.session.getSpinLimits()
+	for index := range p.watches {
+		process := p.watches[index].process
 		if process.channel != nil {
 			process.channel.SetSpinCount(spinCount)
 		}
+		if err := process.checkLiveness(now); err != nil {
+			process.fail(err)
+		}
+		p.watches[index] = watch{process: process} // checkLiveness may have verified calls
 	}
-}
-
-func (s *Session) getSpinCount() uint32 {
-	if s.options.RunsAhead || int(s.liveCount.Load())+len(s.pollers) > s.options.CoreCount {
-		return 0
-	}
-	return shimSpinCount
 }

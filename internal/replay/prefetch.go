@@ -31,7 +31,7 @@ func (p *process) startPrefetcher() <-chan batch {
 	deliver := func(next batch) bool {
 		select {
 		case batches <- next:
-			p.poller.doorbell.Ring()
+			p.doorbell.Load().Ring()
 			return true
 		case <-ctx.Done():
 			return false
@@ -42,7 +42,7 @@ func (p *process) startPrefetcher() <-chan batch {
 			deliver(batch{err: fmt.Errorf("read the events of %s: %w", p.summary.Name, err)})
 		}
 		close(batches)
-		p.poller.doorbell.Ring()
+		p.doorbell.Load().Ring()
 	})
 	return batches
 }

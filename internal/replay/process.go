@@ -20,6 +20,7 @@ type process struct {
 	children map[uint64]*process // by the access that creates them
 	output   *scriptOutput
 
+	doorbell     atomic.Pointer[channel.Doorbell] // that of poller
 	counter      *counter
 	hasLeftImage atomic.Bool  // it has ended or executed a program, which releases a vfork parent
 	outputTime   atomic.Int64 // no later output of this process is older
@@ -30,6 +31,8 @@ type process struct {
 
 	commits commitQueue // used only if the script runs ahead
 	gates   gateList    // then the committer's, and otherwise the feeder's
+
+	placement placement
 
 	// The feeder.
 	events       <-chan batch
@@ -72,9 +75,9 @@ type thread struct {
 	isAtLastStep            bool // of the preemption that is being fed
 }
 
-func newProcess(session *Session, index int, summary *event.Process, poller *poller) *process {
+func newProcess(session *Session, index int, summary *event.Process) *process {
 	created := &process{
-		session: session, poller: poller, index: index, summary: summary, children: map[uint64]*process{},
+		session: session, index: index, summary: summary, children: map[uint64]*process{},
 		counter: &session.counters[index], waitStatus: event.UnknownStatus, isLoading: summary.Parent == event.NoParent,
 	}
 	if summary.Parent == event.NoParent && session.options.Sources != nil {
@@ -90,6 +93,15 @@ func (p *process) resetThreads() {
 	p.threads = []*thread{p.thread}
 }
 
+// setPoller must not be called while pollers run.
+func (p *process) setPoller(owner *poller) {
+	p.poller = owner
+	p.doorbell.Store(owner.doorbell)
+	if p.channel != nil {
+		p.channel.SetDoorbell(owner.doorbell)
+	}
+}
+
 // activate hands the process to its poller. startTime is the recorded time of its fork.
 func (p *process) activate(startTime int64) {
 	p.state, p.recordedTime, p.hasProgress = StateRunning, startTime, true
@@ -99,6 +111,7 @@ func (p *process) activate(startTime int64) {
 	p.events = p.startPrefetcher()
 	p.output.addProcess(p, startTime)
 	p.session.liveCount.Add(1)
+	p.session.startedCount.Add(1)
 	p.poller.addProcess(p)
 }
 
@@ -110,11 +123,34 @@ func (p *process) step() (hasProgress bool, err error) {
 	if hasProgress, err = p.verifyAvailable(); err != nil || p.state == StateAtGap {
 		return hasProgress, err
 	}
+	isStalled := p.checks.isEmpty()
+	if isStalled {
+		p.placement.markWaiting()
+	}
 	hasFed, err := p.feedAvailable()
-	hasFlushed := p.channel != nil && p.channel.Flush()
-	hasProgress = hasProgress || hasFed || hasFlushed
+	if p.channel != nil && p.channel.Publish() {
+		hasProgress = true
+		p.poller.queueWakeUp(p, isStalled)
+	}
+	if hasFed && err == nil {
+		// The script usually waits inside the call whose gate has just opened, so its Entry can be verified at once.
+		_, err = p.verifyAvailable()
+	}
+	hasProgress = hasProgress || hasFed
 	p.hasProgress = p.hasProgress || hasProgress
 	return hasProgress, err
+}
+
+// getWatch returns what a process waits for after a step without progress.
+func (p *process) getWatch() watch {
+	if p.state != StateWaiting || p.vforkChild != nil || p.channel == nil || p.channel.GetUnsentSize() > 0 {
+		return watch{process: p}
+	}
+	next := watch{process: p, counter: &p.session.counters[p.gates.closed.Process], awaitedCount: uint64(p.gates.closed.EnteredAccess)}
+	if !p.checks.isEmpty() {
+		next.records = p.channel.WatchRecords()
+	}
+	return next
 }
 
 // fail halts the replay, and discards the checks that follow the failed one.

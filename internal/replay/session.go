@@ -12,7 +12,8 @@
 // the gates decide when each takes effect (commit.go). See journal/replay-scale.md.
 //
 // There is no sequencer. A few pollers each step a share of the processes without
-// blocking, and a gate is one atomic load of another process's counter.
+// blocking, and a gate is one atomic load of another process's counter. A replay whose
+// scripts often stop at gates reserves cores, on which no thread has to be woken (scheduler.go).
 package replay
 
 import (
@@ -27,6 +28,7 @@ import (
 	"time"
 
 	"reprise/internal/causal"
+	"reprise/internal/channel"
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
 	"reprise/internal/replay/edit"
@@ -92,8 +94,13 @@ type Session struct {
 	sandbox   *sandbox.Sandbox
 	processes []*process // by index; nil if not selected
 	counters  []counter  // by index
-	pollers   []*poller
-	committer committer
+	pollers   []*poller  // of which the first layout.pollerCount run
+	layout    layout     // changes only while no poller runs
+	scheduler *scheduler
+	// idleLoops has a process for each core that scripts sleep on. The first idleLoopCount are in use.
+	idleLoops     []*channel.Channel
+	idleLoopCount int
+	committer     committer
 	// isGateListComplete is set once Options.StreamGates has delivered every gate.
 	isGateListComplete atomic.Bool
 
@@ -102,9 +109,10 @@ type Session struct {
 	cancel      context.CancelFunc
 	prefetchers sync.WaitGroup
 
-	liveCount  atomic.Int32
-	isStopping atomic.Bool
-	hasFailed  atomic.Bool
+	startedCount atomic.Uint64
+	liveCount    atomic.Int32
+	isStopping   atomic.Bool
+	hasFailed    atomic.Bool
 
 	mutex   sync.Mutex // guards failure and each poller's isIdle
 	failure error
@@ -141,9 +149,10 @@ func Start(options Options) (*Session, error) {
 	session.lifetime, session.cancel = context.WithCancel(context.Background())
 	session.counters = make([]counter, len(session.processes))
 	session.committer.session, session.committer.waiters = session, make([][]*process, len(session.processes))
-	for index := range choosePollerCount(&options) {
+	for index := range min(options.CoreCount, maxPollerCount) {
 		session.pollers = append(session.pollers, newPoller(session, index))
 	}
+	session.scheduler, session.layout = newScheduler(session), newSharedLayout(&options)
 	session.createProcesses()
 	session.startGateStream()
 	return session, nil
@@ -154,7 +163,8 @@ func (s *Session) createProcesses() {
 	var scripts []*process
 	for ordinal, index := range s.options.Selected {
 		summary := &summaries[index]
-		created := newProcess(s, index, summary, s.pollers[ordinal%len(s.pollers)])
+		created := newProcess(s, index, summary)
+		created.setPoller(s.pollers[ordinal%s.layout.pollerCount])
 		s.processes[index] = created
 		if summary.Parent == event.NoParent {
 			created.output = &scriptOutput{scriptIndex: index, write: s.options.WriteOutput}
@@ -178,15 +188,7 @@ func (s *Session) createProcesses() {
 // Run replays until every process has ended or is held, or until the first divergence.
 // After StatusStopped it may be called again.
 func (s *Session) Run(ctx context.Context) (*Result, error) {
-	if s.getFailure() == nil {
-		s.isStopping.Store(false)
-		s.committer.shouldRetry.Store(true)
-		var running sync.WaitGroup
-		for _, poller := range s.pollers {
-			running.Go(func() { poller.run(ctx) })
-		}
-		running.Wait()
-	}
+	s.scheduler.runPollers(ctx)
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("replay interrupted: %w", err)
 	}

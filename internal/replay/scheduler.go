@@ -1,0 +1,138 @@
+package replay
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/affinity"
+)
+
+// sampleInterval is ten units of the kernel's idle times. A shorter replay reserves nothing.
+const sampleInterval = 100 * time.Millisecond
+
+// scheduler runs the pollers of a session, and moves them and the scripts between shared and
+// reserved cores as its policy decides. That affects only the speed of a replay.
+type scheduler struct {
+	session         *Session
+	interval        time.Duration
+	chooseCoreCount func(loadSample) int
+	reservation     affinity.Reservation
+
+	stallCount atomic.Uint64
+	// isContended says that spinning on shared cores would keep other threads from them.
+	isContended atomic.Bool
+
+	// The values at the last sample.
+	sampleTime  time.Time
+	accessCount uint64
+	// startedCount is that of the session when the processes were placed, placementAge samples ago.
+	startedCount uint64
+	placementAge int
+}
+
+func newScheduler(session *Session) *scheduler {
+	return &scheduler{
+		session: session, interval: sampleInterval, chooseCoreCount: (&reservationPolicy{}).chooseCoreCount,
+		reservation: affinity.Reservation{ClaimPath: affinity.SharedClaimPath, CoreCount: session.options.CoreCount},
+	}
+}
+
+// runPollers returns when the session has stopped. It then holds no reservation.
+func (s *scheduler) runPollers(ctx context.Context) {
+	stopped := s.startPollers(ctx)
+	if s.session.options.RunsAhead {
+		<-stopped
+		return
+	}
+	defer s.reservation.Close()
+	ticker := time.NewTicker(s.interval)
+	defer ticker.Stop()
+	for s.takeSample(); ; {
+		select {
+		case <-stopped:
+			if s.session.layout.isReserved() {
+				s.setLayout(newSharedLayout(&s.session.options))
+			}
+			return
+		case <-ticker.C:
+		}
+		sample := s.takeSample()
+		coreCount := s.chooseCoreCount(sample)
+		s.isContended.Store(sample.idleCoreCount < 1 || sample.stallRate >= minStallRate)
+		if coreCount == sample.reservedCount && !s.isPlacementStale() {
+			s.reservation.ConfineThreads()
+			s.session.restartIdleLoops()
+			continue
+		}
+		s.session.stop()
+		<-stopped
+		s.reserveCores(coreCount)
+		stopped = s.startPollers(ctx)
+		s.takeSample()
+		ticker.Reset(s.interval)
+	}
+}
+
+// startPollers returns a channel that is closed when all have stopped.
+func (s *scheduler) startPollers(ctx context.Context) <-chan struct{} {
+	session := s.session
+	if session.isStopping.Store(false); session.hasFailed.Load() {
+		session.stop()
+	}
+	session.committer.shouldRetry.Store(true)
+	var running sync.WaitGroup
+	for index, poller := range session.pollers[:session.layout.pollerCount] {
+		if cores := session.layout.pollerCores; len(cores) > 0 {
+			running.Go(func() { affinity.RunOnCore(cores[index], func() { poller.run(ctx) }) })
+		} else {
+			running.Go(func() { poller.run(ctx) })
+		}
+	}
+	stopped := make(chan struct{})
+	go func() {
+		running.Wait()
+		close(stopped)
+	}()
+	return stopped
+}
+
+// takeSample describes the time since its last call.
+func (s *scheduler) takeSample() loadSample {
+	now, accessCount := time.Now(), s.session.GetProgress()
+	seconds := now.Sub(s.sampleTime).Seconds()
+	sample := loadSample{
+		accessRate: float64(accessCount-s.accessCount) / seconds, stallRate: float64(s.stallCount.Swap(0)) / seconds,
+		idleCoreCount: s.reservation.MeasureIdleTime().Seconds() / seconds,
+		liveCount:     int(s.session.liveCount.Load()), reservedCount: len(s.reservation.ListCores()),
+	}
+	if sample.stallRate >= minStallRate {
+		s.reservation.Register()
+	}
+	sample.coreLimit = s.reservation.GetCoreLimit()
+	s.sampleTime, s.accessCount = now, accessCount
+	s.placementAge++
+	return sample
+}
+
+// isPlacementStale reports whether processes have been sharing the cores of their parents for a while.
+func (s *scheduler) isPlacementStale() bool {
+	return s.session.layout.isReserved() && s.placementAge > stableSampleCount && s.startedCount != s.session.startedCount.Load()
+}
+
+func (s *scheduler) reserveCores(coreCount int) {
+	if s.reservation.Resize(coreCount); len(s.reservation.ListCores()) >= 2 {
+		s.setLayout(newReservedLayout(s.reservation.ListCores(), int(s.session.liveCount.Load())))
+	} else {
+		s.reservation.Resize(0)
+		s.setLayout(newSharedLayout(&s.session.options))
+	}
+	s.startedCount, s.placementAge = s.session.startedCount.Load(), 0
+}
+
+func (s *scheduler) setLayout(next layout) {
+	if err := s.session.applyLayout(next); err != nil {
+		s.session.fail(err)
+	}
+}

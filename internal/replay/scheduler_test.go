@@ -1,0 +1,68 @@
+package replay_test
+
+import (
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/affinity"
+	"reprise/internal/causal"
+	"reprise/internal/event"
+	"reprise/internal/replay"
+	"reprise/internal/shim/shimtest"
+)
+
+func cycleReservations(t *testing.T, session *replayer) {
+	t.Helper()
+	session.CycleReservations(writeFile(t, filepath.Join(t.TempDir(), "claims"), ""), 2, 3, 0, 7, 2, 0)
+}
+
+// Eight children write in turn, so that the smaller reservations make them sleep and the largest lets them spin.
+func TestGatesHoldWhileReservationsChange(t *testing.T) {
+	const childCount, roundCount = 8, 500
+	log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null";
+		for (1 .. 8) { next if fork; syswrite $null, "x" for 1 .. 500; exit } 1 while wait > 0`)
+	var firstWrites [1 + childCount]uint32
+	for child := 1; child <= childCount; child++ {
+		firstWrites[child] = uint32(log.Events[child][findEvent(t, log.Events[child], event.KindEntry, unix.SYS_WRITE)].Access)
+	}
+	plan, previous := &causal.Plan{Gates: make([][]causal.Gate, 1+childCount)}, causal.Gate{}
+	var writers, expectedWriters []int
+	for round := range uint32(roundCount) {
+		for child := childCount; child >= 1; child-- {
+			previous.Access = firstWrites[child] + round
+			plan.Gates[child], expectedWriters = append(plan.Gates[child], previous), append(expectedWriters, child)
+			previous = causal.Gate{Process: int32(child), EnteredAccess: previous.Access}
+		}
+	}
+	var mutex sync.Mutex
+	session := startReplay(t, log, replay.Options{Plan: plan, Observe: func(process int, e *event.Event) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if e.Kind == event.KindEntry && e.Call == unix.SYS_WRITE {
+			writers = append(writers, process)
+		}
+		return nil
+	}})
+	cycleReservations(t, session)
+	session.requireStatus(t, replay.StatusReproduced)
+	if !slices.Equal(writers, expectedWriters) {
+		t.Errorf("the %d writes are not in the order of the gates", len(writers))
+	}
+	var cores unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &cores); err != nil || cores.Count() != len(affinity.ListAllowedCores()) {
+		t.Errorf("after the replay a thread has %d cores, expected %d; error: %v", cores.Count(), len(affinity.ListAllowedCores()), err)
+	}
+}
+
+func TestProcessesStartWhileReservationsChange(t *testing.T) {
+	log, recorded := shimtest.Record(t, "bash", "-c", `for count in {1..30}; do echo $count | cat | tr 0-9 a-j; done`)
+	session := startReplay(t, log, replay.Options{})
+	cycleReservations(t, session)
+	if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed != recorded {
+		t.Errorf("replayed %+v, recorded %+v", replayed, recorded)
+	}
+}
