@@ -29,14 +29,19 @@ func (e *Encoder) PutBytes(value []byte) {
 }
 
 // PutString appends a length and the bytes.
-func (e *Encoder) PutString(value string) { e.PutBytes([]byte(value)) }
+func (e *Encoder) PutString(value string) {
+	e.PutUint(uint64(len(value)))
+	e.Buffer = append(e.Buffer, value...)
+}
 
 // PutKey appends a key.
-func (e *Encoder) PutKey(key Key) {
-	e.PutString(key.Run)
-	e.PutUint(uint64(key.Kind))
-	e.PutString(key.Name)
-	e.PutUint(key.Generation)
+func (e *Encoder) PutKey(key Key) { e.Buffer = appendKey(e.Buffer, key) }
+
+func appendKey(buffer []byte, key Key) []byte {
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(key.Run))), key.Run...)
+	buffer = binary.AppendUvarint(buffer, uint64(key.Kind))
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(key.Name))), key.Name...)
+	return binary.AppendUvarint(buffer, key.Generation)
 }
 
 // PutPosition appends a position. Its encoding has a fixed size.

@@ -33,9 +33,11 @@ type Entry struct {
 	IsFinal  bool
 }
 
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
 // Checksum returns the CRC-32C of data.
 func Checksum(data []byte) uint32 {
-	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
+	return crc32.Checksum(data, castagnoliTable)
 }
 
 // Validate returns an error if the entry exceeds a size limit.

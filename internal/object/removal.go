@@ -22,9 +22,7 @@ type Fingerprint [fingerprintSize]byte
 
 // GetFingerprint returns the fingerprint of the key.
 func (k Key) GetFingerprint() Fingerprint {
-	var encoder Encoder
-	encoder.PutKey(k)
-	digest := sha256.Sum256(encoder.Buffer)
+	digest := sha256.Sum256(appendKey(make([]byte, 0, 256), k))
 	return Fingerprint(digest[:])
 }
 

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +21,9 @@ const (
 	maxLinkHashCount  = 4096
 	uploadConcurrency = 16
 	uploadBatchSize   = 1 << 20
+	// A client waits up to maxUploadWait for the uploads of others, and then sends the same blobs itself.
+	maxUploadWait      = 5 * time.Second
+	maxUploadPollDelay = 40 * time.Millisecond
 )
 
 // Content is the source of a large object. Each store that needs it gets its
@@ -60,7 +63,7 @@ func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob)
 		key := object.Key{Run: run, Kind: object.KindLink, Name: c.ownerPrefix + Hash(sha256.Sum256(slices.Concat(data, []byte(owner)))).String()}
 		link, _ := object.EncodeEntry(Position{}, object.Entry{Data: data, IsFinal: true})
 		err := c.putObject(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
-			return c.writeLink(ctx, member, newAppendRequest(key, Position{}, link), contents)
+			return c.writeLink(ctx, member, *newAppendRequest(key, Position{}, link), contents)
 		})
 		if err != nil {
 			return err
@@ -69,13 +72,13 @@ func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob)
 	return nil
 }
 
-// writeLink returns a confirmation that one store has both the link and its blobs.
-// Hundreds of hosts may start with the same new code, so it uploads a random part
-// of what is missing, and then asks again.
-func (c *Client) writeLink(ctx context.Context, member *member, link *storerpc.Request, contents map[Hash]Content) (*storerpc.Response, error) {
+// writeLink returns a confirmation that one store has both the link and its blobs. It uploads
+// the missing blobs that the store assigns to it, and asks again until others have sent the rest.
+func (c *Client) writeLink(ctx context.Context, member *member, link storerpc.Request, contents map[Hash]Content) (*storerpc.Response, error) {
 	isUploaded := map[Hash]bool{}
-	for roundSize := uploadConcurrency; ; roundSize *= 2 {
-		response, err := c.callMember(ctx, member, link)
+	var pollDelay, waitTime time.Duration
+	for link.Limit = uploadConcurrency; ; {
+		response, err := c.callMember(ctx, member, new(link))
 		if err != nil || len(response.Payload) == 0 {
 			return response, err
 		}
@@ -86,10 +89,19 @@ func (c *Client) writeLink(ctx context.Context, member *member, link *storerpc.R
 		if slices.ContainsFunc(missing, func(hash Hash) bool { return isUploaded[hash] }) {
 			return nil, errors.New("blobs are still missing after their upload")
 		}
-		rand.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
+		if waitTime < maxUploadWait {
+			missing = missing[:min(response.Cursor, uint64(len(missing)))]
+		}
+		if len(missing) == 0 {
+			pollDelay = min(getNextRetryDelay(pollDelay), maxUploadPollDelay)
+			waitTime += pollDelay
+			time.Sleep(pollDelay)
+			continue
+		}
+		link.Limit = min(2*link.Limit, maxLinkHashCount)
 		uploads, uploadContext := errgroup.WithContext(ctx)
 		uploads.SetLimit(uploadConcurrency)
-		for _, hash := range missing[:min(roundSize, len(missing))] {
+		for _, hash := range missing {
 			isUploaded[hash] = true
 			uploads.Go(func() error {
 				_, err := c.uploadContent(uploadContext, member, object.GetBlobKey(hash), contents[hash])

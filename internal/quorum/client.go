@@ -94,6 +94,7 @@ type Client struct {
 type group struct {
 	name    string
 	members [GroupSize]*member
+	sender  sender
 	// preferred is the index of the member that answered the latest read.
 	preferred atomic.Int32
 }
@@ -128,6 +129,7 @@ func NewClient(config Config) (*Client, error) {
 			return nil, fmt.Errorf("group %q has %d stores, expected %d", configured.Name, len(configured.Stores), GroupSize)
 		}
 		added := &group{name: configured.Name}
+		added.sender.group = added
 		for index, endpoint := range configured.Stores {
 			added.members[index] = &member{name: endpoint.Name, connection: config.Dialer(endpoint), uploadConnection: config.Dialer(endpoint)}
 			added.members[index].dialUnchecked = func() storerpc.Connection { return uncheckedDialer(endpoint) }

@@ -30,13 +30,13 @@ type StreamWriter struct {
 	appendMutex sync.Mutex // lets Append hash a segment without holding mutex
 	end         Position
 
-	mutex           sync.Mutex
-	window          window
-	retryDelays     [GroupSize]time.Duration
-	isSendScheduled bool
-	retainedBytes   int64
-	changed         chan struct{} // closed and replaced when the saved position or err changes
-	err             error
+	mutex         sync.Mutex
+	window        window
+	retryDelays   [GroupSize]time.Duration
+	isScheduled   bool // with the group's sender
+	retainedBytes int64
+	changed       chan struct{} // if not nil, closed when the saved position or err changes
+	err           error
 }
 
 // OpenStream returns a writer that continues a stream at start: the zero
@@ -54,7 +54,7 @@ func (c *Client) OpenStream(run, name string, start Position) (*StreamWriter, er
 func (c *Client) newStreamWriter(group *group, key object.Key, start Position) *StreamWriter {
 	return &StreamWriter{
 		client: c, group: group, end: start,
-		saved: make(chan struct{}, 1), changed: make(chan struct{}),
+		saved:  make(chan struct{}, 1),
 		window: window{key: key, isQuorum: c.isQuorum, base: start, saved: start},
 	}
 }
@@ -89,18 +89,8 @@ func (w *StreamWriter) Append(segment Segment) (Position, error) {
 	}
 	w.end = end
 	w.window.entries = append(w.window.entries, windowEntry{encoded: encoded, end: end})
-	if !w.isSendScheduled { // segments that are appended before it runs share a request
-		w.isSendScheduled = true
-		go w.sendAppended()
-	}
+	w.scheduleRequests()
 	return end, nil
-}
-
-func (w *StreamWriter) sendAppended() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.isSendScheduled = false
-	w.sendRequests()
 }
 
 // GetSaved returns the end of the saved prefix, and the error that ended the writer, if any.
@@ -136,6 +126,9 @@ func (w *StreamWriter) WaitUntilSaved(ctx context.Context, length uint64) error 
 			}
 			return newQuorumError(w.window.key, failures)
 		}
+		if w.changed == nil {
+			w.changed = make(chan struct{})
+		}
 		changed := w.changed
 		w.mutex.Unlock()
 		select {
@@ -163,28 +156,19 @@ func (w *StreamWriter) stopWithError(err error) {
 }
 
 func (w *StreamWriter) notifyWaiters() {
-	close(w.changed)
-	w.changed = make(chan struct{})
+	if w.changed != nil {
+		close(w.changed)
+		w.changed = nil
+	}
 	select {
 	case w.saved <- struct{}{}:
 	default:
 	}
 }
 
-func (w *StreamWriter) sendRequests() {
-	for index, member := range w.group.members {
-		for w.err == nil {
-			request, sent := w.window.takeRequest(index)
-			if request == nil {
-				break
-			}
-			member.connection.Send(request, func(response *storerpc.Response, err error) {
-				if err == nil {
-					err = response.GetError()
-				}
-				w.handleOutcome(sent, response, err)
-			})
-		}
+func (w *StreamWriter) scheduleRequests() {
+	if w.window.hasRequest(0) || w.window.hasRequest(1) || w.window.hasRequest(2) {
+		w.group.sender.scheduleWriter(w)
 	}
 }
 
@@ -214,12 +198,12 @@ func (w *StreamWriter) handleOutcome(sent attempt, response *storerpc.Response, 
 	if w.window.saved.Length > savedLength {
 		w.notifyWaiters()
 	}
-	w.sendRequests()
+	w.scheduleRequests()
 }
 
 func (w *StreamWriter) resumeReplica(index int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.window.resumeReplica(index)
-	w.sendRequests()
+	w.scheduleRequests()
 }

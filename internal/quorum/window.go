@@ -66,27 +66,30 @@ func (w *window) getLengthAt(size uint64) uint64 {
 
 func (w *window) getEnd() Position { return w.getPosition(w.base.Length + uint64(len(w.entries))) }
 
-// takeRequest returns the next request for a store, or nil.
-func (w *window) takeRequest(index int) (*storerpc.Request, attempt) {
+// hasRequest reports whether something is to be sent to a store.
+func (w *window) hasRequest(index int) bool {
+	switch replica := &w.replicas[index]; {
+	case replica.isPaused, replica.requestCount >= maxRequestsInFlight:
+		return false
+	case replica.isProbing:
+		return replica.requestCount == 0
+	default:
+		return max(replica.sentLength, w.base.Length) < w.base.Length+uint64(len(w.entries))
+	}
+}
+
+// takeRequest returns the next append for a store for which hasRequest holds.
+func (w *window) takeRequest(index int) (from Position, entries []windowEntry, sent attempt) {
 	replica := &w.replicas[index]
 	replica.sentLength = max(replica.sentLength, w.base.Length)
-	unsent := w.entries[replica.sentLength-w.base.Length:]
-	switch {
-	case replica.isPaused, replica.requestCount >= maxRequestsInFlight:
-		return nil, attempt{}
-	case replica.isProbing && replica.requestCount > 0, !replica.isProbing && len(unsent) == 0:
-		return nil, attempt{}
+	from, unsent := w.getPosition(replica.sentLength), w.entries[replica.sentLength-w.base.Length:]
+	count := 0
+	for !replica.isProbing && count < len(unsent) && (count == 0 || unsent[count].end.Size-from.Size <= maxRequestSize) {
+		count++
 	}
-	request := newAppendRequest(w.key, w.getPosition(replica.sentLength))
-	for _, entry := range unsent {
-		if replica.isProbing || (len(request.Payload) > 0 && entry.end.Size-request.Position.Size > maxRequestSize) {
-			break
-		}
-		request.Payload = append(request.Payload, entry.encoded)
-		replica.sentLength++
-	}
+	replica.sentLength += uint64(count)
 	replica.requestCount++
-	return request, attempt{index: index, epoch: replica.epoch, endLength: replica.sentLength}
+	return from, unsent[:count], attempt{index: index, epoch: replica.epoch, endLength: replica.sentLength}
 }
 
 // handleOutcome applies a response or its absence. It returns the stores that
@@ -178,7 +181,10 @@ func (w *window) trimEntries(retainLimit uint64) uint64 {
 		w.base = w.entries[count].end
 		count++
 	}
-	clear(w.entries[:count])
-	w.entries = w.entries[count:]
+	if clear(w.entries[:count]); count == len(w.entries) {
+		w.entries = w.entries[:0] // keeps the capacity
+	} else {
+		w.entries = w.entries[count:]
+	}
 	return w.saved.Size - w.base.Size
 }

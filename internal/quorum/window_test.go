@@ -14,7 +14,7 @@ func sendSegments(count int) (w *window, attempts [2][]attempt) {
 		encoded, end := object.EncodeEntry(w.getEnd(), Segment{})
 		w.entries = append(w.entries, windowEntry{encoded: encoded, end: end})
 		for index := range attempts {
-			_, sent := w.takeRequest(index)
+			_, _, sent := w.takeRequest(index)
 			attempts[index] = append(attempts[index], sent)
 		}
 	}
@@ -43,7 +43,7 @@ func TestConfirmationOfASupersededIncarnationIsRenewed(t *testing.T) {
 		t.Fatalf("saved length is %d and stores %v are paused, expected 0 and both", w.saved.Length, paused)
 	}
 	w.resumeReplica(0)
-	_, probe := w.takeRequest(0)
+	_, _, probe := w.takeRequest(0)
 	if _, _ = w.handleOutcome(probe, newConfirmation(3, 2), nil); w.saved.Length != 1 {
 		t.Errorf("saved length is %d after the new incarnation confirmed, expected 1", w.saved.Length)
 	}

@@ -124,17 +124,19 @@ func (e *engine) appendAndWait(operation appendOperation) error {
 
 // lockFile returns the operation's object, created if needed, with its mutex held.
 func (e *engine) lockFile(operation appendOperation) (*objectFile, error) {
-	for key := operation.key; ; {
+	for key, fingerprint := operation.key, operation.key.GetFingerprint(); ; {
 		e.mutex.Lock()
-		file := e.runs[key.Run][key]
+		file := e.filesByFingerprint[fingerprint]
 		var err error
 		switch {
 		case e.ctx.Err() != nil:
 			err = context.Cause(e.ctx)
+		case file != nil && file.key != key:
+			err = storerpc.CodeConflict.Errorf("%s has the fingerprint of another object", key)
 		case file != nil && file.isDamaged:
 			err = storerpc.CodeDamaged.Errorf("%s awaits repair", key)
 		case file != nil:
-		case e.isRemovedLocked(key.Kind, key.GetFingerprint(), operation.sourceLength):
+		case e.isRemovedLocked(key.Kind, fingerprint, operation.sourceLength):
 			err = storerpc.CodeRemoved.Errorf("%s has a tombstone", key)
 		case operation.from.Size > 0 || len(operation.entries) == 0:
 			err = storerpc.CodeBehind.Errorf("%s is empty here", key)
@@ -183,9 +185,10 @@ func (e *engine) writeEntries(file *objectFile, operation appendOperation) ([]by
 	}
 	if operation.isReplayed {
 		file.bufferBytes(data, offset)
+	} else if e.journal.isSharedWithOtherFile(file) { // buffering pays only if other appends would wait for this one's file
+		err = file.appendBytes(e.disk, data, offset, e.flushQueue)
 	} else {
-		// Buffering pays only if other appends would wait for this one's file.
-		err = file.appendBytes(e.disk, data, offset, e.journal.isSharedWithOtherFile(file))
+		err = file.appendBytes(e.disk, data, offset, nil)
 	}
 	if e.checkWriteError(err) != nil {
 		// A partial write is harmless, since a retry overwrites it, but contentHash is ahead.
@@ -194,7 +197,14 @@ func (e *engine) writeEntries(file *objectFile, operation appendOperation) ([]by
 		}
 		return nil, err
 	}
-	file.written, file.writeTime = operation.end, time.Now()
+	if file.written = operation.end; file.key.Kind != object.KindStream {
+		file.writeTime = time.Now()
+	}
+	if hash, isBlob := getBlobHash(file.key); isBlob {
+		e.mutex.Lock()
+		e.renewLeaseLocked(hash)
+		e.mutex.Unlock()
+	}
 	e.metrics.writtenBytes.Add(float64(len(added)))
 	return added, nil
 }
@@ -272,15 +282,14 @@ func (e *engine) checkFreeSpace(kind object.Kind) error {
 			return fmt.Errorf("disk is full: %d bytes are stored, and the quota is %d", storedBytes, quota)
 		}
 	}
-	now := time.Now()
-	if checkTime := e.spaceCheckTime.Load(); checkTime != nil && now.Sub(*checkTime) < spaceCheckInterval {
+	if checkTime := e.spaceCheckTime.Load(); checkTime != nil && time.Since(*checkTime) < spaceCheckInterval {
 		return nil
 	}
 	freeBytes, err := e.disk.GetFreeBytes()
 	if err == nil && freeBytes < e.options.MinFreeBytes {
 		err = fmt.Errorf("disk is full: %d bytes are free, and %d are reserved", freeBytes, e.options.MinFreeBytes)
 	} else if err == nil {
-		e.spaceCheckTime.Store(new(now))
+		e.spaceCheckTime.Store(new(time.Now()))
 	}
 	return err
 }

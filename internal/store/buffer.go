@@ -5,34 +5,56 @@ import (
 	"sync"
 )
 
-// maxBufferSize is the size at which a write buffer is flushed without waiting for a checkpoint.
-const maxBufferSize = 256 << 10
+const (
+	// flushSize is the size at which a write buffer is queued for runFlusher.
+	flushSize = 16 << 10
+	// maxBufferSize is the size at which an append waits until the buffer is written.
+	maxBufferSize = 512 << 10
+	// flushQueueLength bounds the buffers that wait for runFlusher.
+	flushQueueLength = 1 << 14
+)
 
 // bufferedFile is a file whose last bytes may be in memory only. The journal
 // makes those durable, so a small append opens and creates no file.
 type bufferedFile struct {
 	path string
 
-	bufferMutex  sync.RWMutex // is taken last
+	writeMutex sync.Mutex // is held during each write of appended bytes, and taken before bufferMutex
+
+	bufferMutex  sync.RWMutex // is taken last, and never held during I/O
 	bufferOffset int64
 	buffer       []byte
+	isQueued     bool // for runFlusher
 }
 
-// appendBytes adds data at offset, which must be the end of the previous
-// append. After an error the call can be repeated.
-func (f *bufferedFile) appendBytes(disk Disk, data []byte, offset int64, mayBuffer bool) error {
+// appendBytes adds data at offset, which must be the end of the previous append. If
+// flushQueue is nil it writes data at once. After an error the call can be repeated.
+func (f *bufferedFile) appendBytes(disk Disk, data []byte, offset int64, flushQueue chan<- *bufferedFile) error {
+	if flushQueue != nil && len(data) < maxBufferSize/4 && f.tryBuffer(data, offset, flushQueue) {
+		return nil
+	}
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	if err := f.flushLocked(disk); err != nil {
+		return err
+	}
+	return disk.WriteAt(f.path, data, offset)
+}
+
+func (f *bufferedFile) tryBuffer(data []byte, offset int64, flushQueue chan<- *bufferedFile) (isBuffered bool) {
 	f.bufferMutex.Lock()
 	defer f.bufferMutex.Unlock()
-	if !mayBuffer || len(f.buffer)+len(data) >= maxBufferSize {
-		if err := f.flushLocked(disk); err != nil {
-			return err
-		}
-		if !mayBuffer || len(data) >= maxBufferSize/2 {
-			return disk.WriteAt(f.path, data, offset)
+	if len(f.buffer) >= maxBufferSize {
+		return false
+	}
+	if f.bufferLocked(data, offset); len(f.buffer) >= flushSize && !f.isQueued {
+		select {
+		case flushQueue <- f:
+			f.isQueued = true
+		default:
 		}
 	}
-	f.bufferLocked(data, offset)
-	return nil
+	return true
 }
 
 // bufferBytes is appendBytes without any limit on the buffer, and so needs no space on the disk.
@@ -46,28 +68,59 @@ func (f *bufferedFile) bufferLocked(data []byte, offset int64) {
 	if len(f.buffer) == 0 {
 		f.bufferOffset = offset
 	}
+	if size := len(f.buffer) + len(data); size > cap(f.buffer) { // append would grow by a quarter at a time
+		f.buffer = append(make([]byte, 0, max(size, min(4*len(f.buffer), size+flushSize/4*5))), f.buffer...)
+	}
 	f.buffer = append(f.buffer, data...)
 }
 
-// flushBuffer writes the buffer to the file and frees it. After an error the buffer is unchanged.
+// flushBuffer writes the buffer to the file. After an error the buffer is unchanged.
 func (f *bufferedFile) flushBuffer(disk Disk) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	return f.flushLocked(disk)
+}
+
+// freeBuffer releases the memory of an empty buffer.
+func (f *bufferedFile) freeBuffer() {
 	f.bufferMutex.Lock()
 	defer f.bufferMutex.Unlock()
-	err := f.flushLocked(disk)
-	if err == nil {
+	if len(f.buffer) == 0 {
 		f.buffer = nil
 	}
-	return err
 }
 
 func (f *bufferedFile) flushLocked(disk Disk) error {
-	if len(f.buffer) > 0 {
-		if err := disk.WriteAt(f.path, f.buffer, f.bufferOffset); err != nil {
+	f.bufferMutex.Lock()
+	flushed, offset := f.buffer, f.bufferOffset
+	f.isQueued = false
+	f.bufferMutex.Unlock()
+	if len(flushed) > 0 {
+		if err := disk.WriteAt(f.path, flushed, offset); err != nil {
 			return err
 		}
-		f.buffer = f.buffer[:0]
 	}
+	f.bufferMutex.Lock()
+	defer f.bufferMutex.Unlock()
+	kept := f.buffer[:0]
+	if cap(kept) > maxBufferSize/4 {
+		kept = nil
+	}
+	f.buffer = append(kept, f.buffer[len(flushed):]...)
+	f.bufferOffset += int64(len(flushed))
 	return nil
+}
+
+// runFlusher writes full buffers, so that no connection waits for a file.
+func (e *engine) runFlusher() {
+	for {
+		select {
+		case <-e.ctx.Done():
+			return
+		case file := <-e.flushQueue:
+			_ = e.checkWriteError(file.flushBuffer(e.disk)) // an append or the checkpoint tries again
+		}
+	}
 }
 
 // readAt is Disk.ReadAt on the file followed by the buffer.
@@ -79,7 +132,7 @@ func (f *bufferedFile) readAt(disk Disk, target []byte, offset int64) (count int
 		start := min(max(offset-f.bufferOffset, 0), int64(len(f.buffer)))
 		bufferedCount = copy(target[fileSize:], f.buffer[start:])
 	}
-	f.bufferMutex.RUnlock() // a slow read must not delay appends
+	f.bufferMutex.RUnlock()
 	if fileSize > 0 {
 		if count, err = disk.ReadAt(f.path, target[:fileSize], offset); err != nil {
 			return count, err
@@ -93,8 +146,10 @@ func (f *bufferedFile) readAt(disk Disk, target []byte, offset int64) (count int
 
 // deleteFile discards the buffer and the file.
 func (f *bufferedFile) deleteFile(disk Disk) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
 	f.bufferMutex.Lock()
-	defer f.bufferMutex.Unlock()
 	f.buffer = nil
+	f.bufferMutex.Unlock()
 	return disk.Remove(f.path)
 }

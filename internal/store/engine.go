@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,9 @@ import (
 	"reprise/internal/object"
 	"reprise/internal/storerpc"
 )
+
+// changePageLength is the number of objects in one response to MethodListChanges.
+const changePageLength = 8192
 
 // engine is one incarnation of a store. It ends at the first sign that the disk
 // has lost a write; the Store then recovers a new one from the disk.
@@ -32,31 +34,39 @@ type engine struct {
 	view        atomic.Pointer[storerpc.View]
 	revocations atomic.Pointer[map[string]bool]
 
-	mutex              sync.Mutex
+	flushQueue  chan *bufferedFile
+	scrubWakeup signal
+
+	mutex              sync.Mutex                            // protects the remaining fields
 	runs               map[string]map[object.Key]*objectFile // blobs, revocations and tombstones are in run ""
 	filesByFingerprint map[object.Fingerprint]*objectFile
-	// changes holds objects in the order of their latest change, with stale elements.
-	changes             []change
-	changeSequence      uint64
-	objectCount         int
-	storedBytes         uint64
+	changes            changeLog
+	objectCount        int
+	storedBytes        uint64
+	dirty              []*objectFile // durable only through the journal
+	incomplete         fileSet       // awaiting a final entry
+	pulling            map[object.Key]chan struct{}
+
+	suspects     fileSet // to be scrubbed next
+	damagedCount int
+
 	removals            object.Removals
-	unappliedTombstones map[*objectFile]struct{}  // durable, and not yet in removals
+	unappliedTombstones fileSet                   // durable, and not yet in removals
 	smallTombstones     map[*objectFile]time.Time // since when each is durable
-	blobReferences      map[object.Hash]int
-	missingBlobs        map[object.Hash]struct{} // referenced and not stored
-	dirty               map[*objectFile]struct{} // durable only through the journal
-	incomplete          map[*objectFile]struct{} // awaiting a final entry
-	suspects            map[*objectFile]struct{} // to be scrubbed next
-	damagedCount        int
-	needsSweep          bool // a blob may have no reference
-	pulling             map[object.Key]chan struct{}
-	scrubWakeup         signal
+
+	blobReferences    map[object.Hash]int
+	unappliedLinks    fileSet                   // durable, and not yet in blobReferences
+	missingBlobs      map[object.Hash]time.Time // referenced and not stored, with the end of the uploadLease
+	unreferencedBlobs map[object.Hash]struct{}  // some may be referenced again
 }
 
-type change struct {
-	sequence uint64
-	file     *objectFile
+type fileSet map[*objectFile]struct{}
+
+// listSet returns the elements of one of the engine's sets.
+func (e *engine) listSet(files fileSet) []*objectFile {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Collect(maps.Keys(files))
 }
 
 // signal wakes one goroutine. Notifications coalesce.
@@ -98,20 +108,12 @@ func (g *taskGroup) closeAndWait() {
 
 func newEngine(store *Store) *engine {
 	e := &engine{
-		Store:               store,
-		runs:                map[string]map[object.Key]*objectFile{},
-		filesByFingerprint:  map[object.Fingerprint]*objectFile{},
-		unappliedTombstones: map[*objectFile]struct{}{},
-		smallTombstones:     map[*objectFile]time.Time{},
-		removals:            object.Removals{},
-		blobReferences:      map[object.Hash]int{},
-		missingBlobs:        map[object.Hash]struct{}{},
-		dirty:               map[*objectFile]struct{}{},
-		incomplete:          map[*objectFile]struct{}{},
-		suspects:            map[*objectFile]struct{}{},
-		pulling:             map[object.Key]chan struct{}{},
-		needsSweep:          true,
-		scrubWakeup:         newSignal(),
+		Store: store, flushQueue: make(chan *bufferedFile, flushQueueLength), scrubWakeup: newSignal(),
+		runs: map[string]map[object.Key]*objectFile{}, filesByFingerprint: map[object.Fingerprint]*objectFile{},
+		incomplete: fileSet{}, pulling: map[object.Key]chan struct{}{}, suspects: fileSet{},
+		removals: object.Removals{}, unappliedTombstones: fileSet{}, smallTombstones: map[*objectFile]time.Time{},
+		blobReferences: map[object.Hash]int{}, unappliedLinks: fileSet{},
+		missingBlobs: map[object.Hash]time.Time{}, unreferencedBlobs: map[object.Hash]struct{}{},
 	}
 	e.view.Store(&storerpc.View{Own: rand.Uint64() | 1})
 	e.revocations.Store(&map[string]bool{})
@@ -151,7 +153,9 @@ func (e *engine) addFileLocked(file *objectFile) {
 		e.runs[file.key.Run] = map[object.Key]*objectFile{}
 	}
 	e.runs[file.key.Run][file.key] = file
-	e.incomplete[file] = struct{}{}
+	if file.key.Kind != object.KindStream {
+		e.incomplete[file] = struct{}{}
+	}
 	e.filesByFingerprint[file.fingerprint] = file
 }
 
@@ -174,57 +178,57 @@ func (e *engine) publishPositionLocked(file *objectFile, position object.Positio
 	if (!position.IsFinal && file.key.Kind != object.KindStream) || position.Size <= file.durable.Size || file.isRemoved {
 		return
 	}
-	if file.key.Kind == object.KindRevocation {
+	if file.durable.Size == 0 {
+		e.publishObjectLocked(file, position)
+	}
+	e.storedBytes += position.Size - file.durable.Size
+	file.durable = position
+	e.changes.addChange(file)
+}
+
+// publishObjectLocked adds an object that has just become durable to the sets of its kind.
+func (e *engine) publishObjectLocked(file *objectFile, position object.Position) {
+	e.objectCount++
+	delete(e.incomplete, file)
+	switch file.key.Kind {
+	case object.KindRevocation:
 		revocations := maps.Clone(*e.revocations.Load())
 		revocations[file.key.Name] = true
 		e.revocations.Store(&revocations)
-	}
-	if file.durable.Size == 0 {
-		e.objectCount++
-		delete(e.incomplete, file)
-		if file.key.Kind == object.KindTombstone {
-			if e.unappliedTombstones[file] = struct{}{}; position.Size < maxSmallTombstoneSize {
-				e.smallTombstones[file] = time.Now()
-			}
+	case object.KindTombstone:
+		if e.unappliedTombstones[file] = struct{}{}; position.Size < maxSmallTombstoneSize {
+			e.smallTombstones[file] = time.Now()
 		}
-		if hash, isBlob := getBlobHash(file.key); isBlob {
-			delete(e.missingBlobs, hash)
-			e.needsSweep = e.needsSweep || e.blobReferences[hash] == 0
+	case object.KindLink:
+		e.unappliedLinks[file] = struct{}{}
+	case object.KindBlob:
+		hash, _ := getBlobHash(file.key)
+		if delete(e.missingBlobs, hash); e.blobReferences[hash] == 0 {
+			e.unreferencedBlobs[hash] = struct{}{}
 		}
 	}
-	e.storedBytes += position.Size - file.durable.Size
-	e.changeSequence++
-	file.durable, file.changeSequence = position, e.changeSequence
-	if len(e.changes) > 2*e.objectCount+1024 {
-		e.changes = slices.DeleteFunc(e.changes, change.isStale)
-	}
-	e.changes = append(e.changes, change{sequence: e.changeSequence, file: file})
 }
-
-func (c change) isStale() bool { return c.sequence != c.file.changeSequence }
 
 // listChanges fills response with the objects that changed after cursor.
 func (e *engine) listChanges(cursor uint64, response *storerpc.Response) {
-	const maxChangeCount = 8192
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	response.Cursor = cursor
-	first := sort.Search(len(e.changes), func(index int) bool { return e.changes[index].sequence > cursor })
-	for _, next := range e.changes[first:] {
-		if response.HasMore = len(response.Objects) == maxChangeCount; response.HasMore {
-			return
-		}
-		response.Cursor = next.sequence
-		if !next.isStale() {
-			response.Objects = append(response.Objects, storerpc.Listed{Info: object.Info{Key: next.file.key, Position: next.file.durable}})
-		}
+	var files []*objectFile
+	files, response.Cursor, response.HasMore = e.changes.listFiles(cursor, changePageLength)
+	response.Objects = make([]storerpc.Listed, len(files))
+	for index, file := range files {
+		response.Objects[index].Info = object.Info{Key: file.key, Position: file.durable}
 	}
 }
 
-func getBlobHash(key object.Key) (object.Hash, bool) {
-	if key.Kind != object.KindBlob {
-		return object.Hash{}, false
+// listAllFiles returns the durable objects. One that changes meanwhile may be there twice.
+func (e *engine) listAllFiles() (files []*objectFile) {
+	for cursor, hasMore := uint64(0), true; hasMore; {
+		var page []*objectFile
+		e.mutex.Lock()
+		page, cursor, hasMore = e.changes.listFiles(cursor, changePageLength)
+		e.mutex.Unlock()
+		files = append(files, page...)
 	}
-	hash, err := object.ParseHash(key.Name)
-	return hash, err == nil
+	return files
 }

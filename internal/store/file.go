@@ -47,6 +47,7 @@ type objectFile struct {
 	// engine.mutex protects the remaining fields.
 	durable        object.Position // what listings show; zero until a final entry, except for streams
 	changeSequence uint64
+	isDirty        bool // it is in engine.dirty
 	isDamaged      bool
 	isApplied      bool // the content of a link or tombstone has taken effect
 }

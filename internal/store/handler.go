@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -14,37 +14,6 @@ import (
 	"reprise/internal/pki"
 	"reprise/internal/storerpc"
 )
-
-// writableKinds lists what each role may append.
-var writableKinds = map[pki.Role][]object.Kind{
-	pki.RoleAgent:  {object.KindStream, object.KindBlob, object.KindLink},
-	pki.RoleReader: {object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin},
-	pki.RoleStore: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin,
-		object.KindExpiry, object.KindTombstone},
-	pki.RoleAdmin: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink,
-		object.KindPin, object.KindExpiry, object.KindRevocation, object.KindTombstone},
-	pki.RoleWorker: {},
-}
-
-func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bool) bool {
-	role := caller.Role
-	kinds, isKnown := writableKinds[role]
-	mayRead := isKnown && role != pki.RoleAgent
-	switch request.Method {
-	case storerpc.MethodGetStatus, storerpc.MethodFindRevocation:
-		return isKnown
-	case storerpc.MethodAppend:
-		if key := request.Key; role == pki.RoleAgent && key.Kind != object.KindBlob && !strings.HasPrefix(key.Name, storerpc.GetOwnerPrefix(caller.Name)) {
-			return false
-		}
-		// An append without entries only asks for a confirmation, as a repair does.
-		return slices.Contains(kinds, request.Key.Kind) || (mayRead && !hasEntries)
-	case storerpc.MethodListChanges:
-		return role == pki.RoleStore
-	default:
-		return mayRead
-	}
-}
 
 // HandleRequest serves one request and calls respond exactly once, possibly
 // later. Appends take effect in the order of the calls.
@@ -65,9 +34,11 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	case e.isRevoked(caller.Serial):
 		finish(&storerpc.Response{}, storerpc.CodeDenied.Errorf("certificate %s of %q is revoked", caller.Serial, caller.Name))
 	case !isAuthorized(caller, request, len(entries) > 0):
-		finish(&storerpc.Response{}, storerpc.CodeDenied.Errorf("role %q of %q does not allow this operation", caller.Role, caller.Name))
+		finish(&storerpc.Response{}, newDenial(caller))
 	case request.Method == storerpc.MethodAppend:
 		e.handleAppend(request, entries, finish)
+	case request.Method == storerpc.MethodAppendBatch:
+		e.handleAppendBatch(caller, entries, finish)
 	case request.Method == storerpc.MethodGetStatus:
 		response := e.newResponse()
 		var err error
@@ -94,25 +65,67 @@ func (e *engine) handleAppend(request *storerpc.Request, entries []byte, finish 
 		finish(&storerpc.Response{}, err)
 		return
 	}
+	isCaughtUp := e.isCaughtUp()
 	e.appendEntries(operation, func(size uint64, err error) {
 		if errors.Is(err, storerpc.CodeRemoved) && operation.key.Kind == object.KindTombstone {
 			err = nil // it is part of a larger one
 		}
+		e.requestIfBehind(operation.key, err)
 		var missing []object.Hash
+		var assignedCount uint64
 		if err == nil && operation.key.Kind == object.KindLink {
 			link, _, _, _ := object.DecodeEntry(entries) // empty in a request for a confirmation
-			missing = e.getMissingBlobs(link.Data)
+			missing, assignedCount = e.assignUploads(link.Data, request.Limit)
 		}
-		// The view is taken last: a peer that it does not name yet will find the data when it catches up.
-		response := e.newResponse()
-		response.Size, response.Payload = size, object.EncodeHashes(missing)
-		if errors.Is(err, storerpc.CodeBehind) {
-			for _, peer := range e.peers {
-				peer.requestObject(operation.key)
-			}
-		}
+		response := e.newConfirmation(isCaughtUp)
+		response.Size, response.Payload, response.Cursor = size, object.EncodeHashes(missing), assignedCount
 		finish(response, err)
 	})
+}
+
+// newConfirmation must be called after the data is durable: a peer that its view does not
+// name yet will find the data when it catches up. wasCaughtUp is the state before the append.
+func (e *engine) newConfirmation(wasCaughtUp bool) *storerpc.Response {
+	return &storerpc.Response{View: *e.view.Load(), IsCaughtUp: wasCaughtUp}
+}
+
+// requestIfBehind has an object fetched from the peers if a writer waits for it.
+func (e *engine) requestIfBehind(key object.Key, appendErr error) {
+	if errors.Is(appendErr, storerpc.CodeBehind) {
+		for _, peer := range e.peers {
+			peer.requestObject(key)
+		}
+	}
+}
+
+func (e *engine) handleAppendBatch(caller pki.Principal, payload []byte, finish func(*storerpc.Response, error)) {
+	appends, err := storerpc.DecodeAppends(payload)
+	if err != nil || len(appends) == 0 {
+		finish(&storerpc.Response{}, storerpc.CodeInvalid.Errorf("%v", cmp.Or(err, errors.New("batch is empty"))))
+		return
+	}
+	outcomes, isCaughtUp := make([]storerpc.Outcome, len(appends)), e.isCaughtUp()
+	var finishedCount atomic.Int64
+	for index, next := range appends {
+		onDurable := func(size uint64, err error) {
+			if outcomes[index] = storerpc.NewOutcome(size, err); err != nil {
+				e.requestIfBehind(appends[index].Key, err)
+				e.metrics.responses[outcomes[index].Code].Inc()
+			}
+			if finishedCount.Add(1) == int64(len(outcomes)) {
+				response := e.newConfirmation(isCaughtUp)
+				response.Payload = storerpc.EncodeOutcomes(outcomes)
+				finish(response, nil)
+			}
+		}
+		if next.Key.Kind != object.KindStream || !mayAppend(caller, next.Key, len(next.Entries) > 0) {
+			onDurable(0, newDenial(caller))
+		} else if operation, err := parseAppend(next.Key, next.From, next.Entries); err != nil {
+			onDurable(0, err)
+		} else {
+			e.appendEntries(operation, onDurable)
+		}
+	}
 }
 
 func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Response) error {
@@ -125,7 +138,7 @@ func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Respo
 		}
 		return newAbsenceError(request.Key, response)
 	case storerpc.MethodList, storerpc.MethodFindRemoved:
-		if err := cmp.Or(e.recoveryErr, e.applyPendingTombstones()); err != nil {
+		if err := cmp.Or(e.recoveryErr, e.applyPending(e.unappliedTombstones)); err != nil {
 			return err
 		}
 		if request.Method == storerpc.MethodFindRemoved {
@@ -145,10 +158,6 @@ func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Respo
 	default:
 		return storerpc.CodeInvalid.Errorf("unknown method %d", request.Method)
 	}
-}
-
-func (e *engine) isRevoked(serial string) bool {
-	return (*e.revocations.Load())[serial] || slices.Contains(*e.revokedSerials.Load(), serial)
 }
 
 func (e *engine) getStatus() storerpc.Status {

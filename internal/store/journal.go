@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"reprise/internal/object"
 )
@@ -19,14 +19,18 @@ const (
 	journalDirectory     = "journal"
 	journalVersion       = 1
 	journalHeaderSize    = 8
-	maxJournalSize       = 64 << 20 // starts a checkpoint
+	maxJournalSize       = 512 << 20 // starts a checkpoint
 	maxJournalRecordSize = 1 << 20
+	minBusyFileCount     = 64
+	maxSpareSize         = 32 << 20
 )
 
 // journal makes small appends to any number of files durable with one sync.
 type journal struct {
 	engine           *engine
 	checkpointWakeup signal
+	// isBusy is set while the journal covers at least minBusyFileCount files.
+	isBusy atomic.Bool
 
 	mutex      sync.Mutex
 	buffer     []byte
@@ -34,6 +38,12 @@ type journal struct {
 	isFlushing bool
 	soleFile   *objectFile // the file of all records since isFlushing was set, or nil
 	current    *journalFile
+
+	// Only the running flush uses these, which are the buffers of the previous one.
+	spareBuffer  []byte
+	spareWaiters []journalWaiter
+
+	checkpointed []*objectFile // the files of the previous checkpoint, which have kept their buffers
 }
 
 // journalFile is used by one flush at a time.
@@ -97,8 +107,11 @@ func (j *journal) addRecord(file *objectFile, from object.Position, entries []by
 	}
 }
 
-// isSharedWithOtherFile reports whether a record of file would join a group commit of other files.
+// isSharedWithOtherFile reports whether the journal is busy, or a record of file would join a group commit of other files.
 func (j *journal) isSharedWithOtherFile(file *objectFile) bool {
+	if j.isBusy.Load() {
+		return true
+	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	return j.isFlushing && j.soleFile != file
@@ -107,24 +120,30 @@ func (j *journal) isSharedWithOtherFile(file *objectFile) bool {
 func (e *engine) markDirty(file *objectFile) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.dirty[file] = struct{}{}
+	e.markDirtyLocked(file)
+}
+
+func (e *engine) markDirtyLocked(file *objectFile) {
+	if !file.isDirty {
+		file.isDirty, e.dirty = true, append(e.dirty, file)
+	}
 }
 
 // flushRecords is the group commit: what arrives during one sync shares the next.
 func (j *journal) flushRecords() {
-	var buffer []byte
 	for {
 		j.mutex.Lock()
-		waiters, target := j.waiters, j.current
-		buffer, j.buffer, j.waiters = j.buffer, buffer[:0], nil
-		if j.isFlushing = len(waiters) > 0; !j.isFlushing {
+		if j.isFlushing = len(j.waiters) > 0; !j.isFlushing {
 			j.mutex.Unlock()
 			return
 		}
+		buffer, waiters, target := j.buffer, j.waiters, j.current
+		j.buffer, j.waiters = j.spareBuffer, j.spareWaiters
 		j.engine.mutex.Lock()
 		for _, waiter := range waiters {
-			j.engine.dirty[waiter.file] = struct{}{}
+			j.engine.markDirtyLocked(waiter.file)
 		}
+		j.isBusy.Store(len(j.engine.dirty) >= minBusyFileCount)
 		j.engine.mutex.Unlock()
 		j.mutex.Unlock()
 		if target.err == nil {
@@ -134,6 +153,10 @@ func (j *journal) flushRecords() {
 			j.checkpointWakeup.notify()
 		}
 		j.engine.finishRecords(waiters, target.err == nil)
+		clear(waiters)
+		if j.spareBuffer, j.spareWaiters = buffer[:0], waiters[:0]; cap(buffer) > maxSpareSize {
+			j.spareBuffer = nil
+		}
 	}
 }
 
@@ -181,13 +204,20 @@ func (j *journal) writeCheckpoint() error {
 	e := j.engine
 	j.mutex.Lock()
 	e.mutex.Lock()
-	files := slices.Collect(maps.Keys(e.dirty))
-	clear(e.dirty)
+	files, idle := e.dirty, slices.DeleteFunc(j.checkpointed, func(file *objectFile) bool { return file.isDirty })
+	for _, file := range files {
+		file.isDirty = false
+	}
+	e.dirty = nil
 	e.mutex.Unlock()
 	j.current = &journalFile{number: j.current.number + 1}
 	currentPath := getJournalPath(j.current.number)
 	j.mutex.Unlock()
 
+	for _, file := range idle {
+		file.freeBuffer()
+	}
+	j.checkpointed = files
 	if err := e.syncFiles(files); err != nil {
 		for _, file := range files {
 			e.markDirty(file)

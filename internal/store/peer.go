@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -209,19 +207,6 @@ func (p *peer) pullItems(items []*backlogItem) (isReachable bool, err error) {
 	err = pulls.Wait()
 	p.backlog.dropSatisfied(items, p.engine.isLacking)
 	return !isUnreachable.Load(), err
-}
-
-// listMissingBlobs returns the blobs that links name and this store lacks.
-func (e *engine) listMissingBlobs() []object.Hash {
-	if !e.isCaughtUp() {
-		// Catch-up must not miss a link that has just become durable through another goroutine.
-		for _, link := range e.selectFiles(isUnappliedLink) {
-			_ = e.applyContent(link) // a failure schedules its repair
-		}
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return slices.Collect(maps.Keys(e.missingBlobs))
 }
 
 // lockPull keeps the two peers from sending the same bytes.

@@ -66,7 +66,7 @@ func (e *engine) publishWithoutCheckpoint(journalFiles map[string][]byte) error 
 		}
 		paths = append(paths, path)
 	}
-	for file := range e.dirty { // nothing else runs yet
+	for _, file := range e.dirty { // nothing else runs yet
 		paths = append(paths, file.path, filepath.Dir(file.path))
 	}
 	slices.Sort(paths)
@@ -75,7 +75,7 @@ func (e *engine) publishWithoutCheckpoint(journalFiles map[string][]byte) error 
 			return err
 		}
 	}
-	for file := range e.dirty {
+	for _, file := range e.dirty {
 		file.journaledSize = file.written.Size
 		e.publishPosition(file, file.written)
 	}
@@ -158,10 +158,11 @@ func (e *engine) recoverTail(file *objectFile, size uint64) error {
 func (e *engine) replayOperation(operation appendOperation) error {
 	file, err := e.lockFile(operation)
 	if err == nil {
-		var added []byte
-		operation.isReplayed = true
-		if added, err = e.writeEntries(file, operation); len(added) > 0 {
-			e.markDirty(file)
+		if operation.isReplayed = true; file.key.Kind != object.KindStream || operation.end.Size > file.written.Size {
+			var added []byte
+			if added, err = e.writeEntries(file, operation); len(added) > 0 {
+				e.markDirty(file)
+			}
 		}
 		file.mutex.Unlock()
 	}
@@ -173,26 +174,14 @@ func (e *engine) replayOperation(operation appendOperation) error {
 
 // applyAllContent applies the links and then the tombstones that were loaded.
 func (e *engine) applyAllContent() {
-	for _, kind := range []object.Kind{object.KindLink, object.KindTombstone} {
+	for _, unapplied := range []fileSet{e.unappliedLinks, e.unappliedTombstones} {
 		var loads errgroup.Group
 		loads.SetLimit(loadConcurrency)
-		for _, file := range e.selectFiles(func(file *objectFile) bool { return file.key.Kind == kind }) {
+		for _, file := range e.listSet(unapplied) {
 			loads.Go(func() error { return e.applyContent(file) })
 		}
-		if err := loads.Wait(); err != nil {
+		if err := loads.Wait(); err != nil && !errors.Is(err, storerpc.CodeRemoved) {
 			e.logger.Warn("object is unreadable and awaits repair", "error", err)
 		}
 	}
-}
-
-// selectFiles returns the durable objects that match. It calls matches with e.mutex held.
-func (e *engine) selectFiles(matches func(*objectFile) bool) (files []*objectFile) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, next := range e.changes {
-		if !next.isStale() && matches(next.file) {
-			files = append(files, next.file)
-		}
-	}
-	return files
 }

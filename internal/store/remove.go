@@ -1,9 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"reprise/internal/object"
@@ -38,6 +38,16 @@ func (e *engine) applyContent(file *objectFile) error {
 	return e.applyTombstone(file, data)
 }
 
+// applyPending returns nil once every link or tombstone that unapplied had at the call has taken effect.
+func (e *engine) applyPending(unapplied fileSet) (err error) {
+	for _, file := range e.listSet(unapplied) {
+		if applyErr := e.applyContent(file); !errors.Is(applyErr, storerpc.CodeRemoved) {
+			err = cmp.Or(err, applyErr)
+		}
+	}
+	return err
+}
+
 // readData returns the data of a single-entry object, and schedules its repair if it is unreadable.
 func (e *engine) readData(file *objectFile, end object.Position) ([]byte, error) {
 	data, err := file.readData(e.disk, end)
@@ -55,44 +65,6 @@ func (e *engine) classifyReadError(file *objectFile, err error) error {
 	}
 	e.markSuspect(file)
 	return storerpc.CodeDamaged.Errorf("%s: %v", file.key, err)
-}
-
-// changeReferences counts (+1) or stops counting (-1) the blobs in the data of a link.
-func (e *engine) changeReferences(link *objectFile, data []byte, delta int) error {
-	hashes, err := object.DecodeHashes(data)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	isPresent := e.runs[link.key.Run][link.key] == link
-	if err != nil || link.isApplied == (delta > 0) || (delta > 0 && !isPresent) {
-		return err
-	}
-	link.isApplied = delta > 0
-	for _, hash := range hashes {
-		count := e.blobReferences[hash] + delta
-		e.blobReferences[hash] = count
-		switch count {
-		case 0:
-			delete(e.blobReferences, hash)
-			delete(e.missingBlobs, hash)
-			e.needsSweep = true
-		case 1:
-			if blob, _ := e.findFileLocked(object.GetBlobKey(hash)); blob == nil {
-				e.missingBlobs[hash] = struct{}{}
-			}
-		}
-	}
-	return nil
-}
-
-// getMissingBlobs returns the hashes in the data of an applied link whose blobs are not stored.
-func (e *engine) getMissingBlobs(linkData []byte) []object.Hash {
-	hashes, _ := object.DecodeHashes(linkData)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return slices.DeleteFunc(hashes, func(hash object.Hash) bool {
-		_, isMissing := e.missingBlobs[hash]
-		return !isMissing && e.blobReferences[hash] > 0
-	})
 }
 
 // removeFile deletes an object if isRemovable, which runs with both mutexes held, allows it.
@@ -118,7 +90,9 @@ func (e *engine) removeFile(file *objectFile, isRemovable func() bool) {
 		e.storedBytes -= file.durable.Size
 	}
 	e.setDamagedLocked(file, false)
-	file.isRemoved, file.durable, file.changeSequence = true, object.Position{}, 0
+	e.changes.removeChange(file)
+	file.isRemoved, file.durable = true, object.Position{}
+	delete(e.unappliedLinks, file)
 	delete(e.incomplete, file)
 	delete(e.suspects, file)
 	delete(e.unappliedTombstones, file)
@@ -135,32 +109,9 @@ func (e *engine) removeFile(file *objectFile, isRemovable func() bool) {
 	_ = e.changeReferences(file, linkData, -1)
 }
 
-func isUnappliedLink(file *objectFile) bool {
-	return file.key.Kind == object.KindLink && !file.isApplied
-}
-
-// sweepFiles deletes abandoned uploads, and blobs that no link names. A store
-// that may lack a link, because it is not caught up or cannot read one, keeps all blobs.
-func (e *engine) sweepFiles() {
-	e.mutex.Lock()
-	incomplete, needsSweep := slices.Collect(maps.Keys(e.incomplete)), e.needsSweep
-	e.mutex.Unlock()
-	for _, file := range incomplete {
-		e.removeFile(file, func() bool {
-			return file.key.Kind != object.KindStream && !file.written.IsFinal && time.Since(file.writeTime) > uploadTimeout
-		})
-	}
-	if !needsSweep || !e.isCaughtUp() || len(e.selectFiles(isUnappliedLink)) > 0 {
-		return
-	}
-	e.mutex.Lock()
-	e.needsSweep = false
-	e.mutex.Unlock()
-	isUnreferenced := func(file *objectFile) bool {
-		hash, isBlob := getBlobHash(file.key)
-		return isBlob && e.blobReferences[hash] == 0
-	}
-	for _, file := range e.selectFiles(isUnreferenced) {
-		e.removeFile(file, func() bool { return isUnreferenced(file) })
+// sweepUploads deletes abandoned uploads.
+func (e *engine) sweepUploads() {
+	for _, file := range e.listSet(e.incomplete) {
+		e.removeFile(file, func() bool { return !file.written.IsFinal && time.Since(file.writeTime) > uploadTimeout })
 	}
 }

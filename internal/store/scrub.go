@@ -87,7 +87,7 @@ func (e *engine) runScrubber() {
 	}
 	for delay := min(e.options.ScrubInterval, time.Minute); ; delay = e.options.ScrubInterval {
 		sleep(delay)
-		files := e.selectFiles(func(*objectFile) bool { return true })
+		files := e.listAllFiles()
 		rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
 		for _, file := range files {
 			_ = e.scrubFile(file, report, throttle)

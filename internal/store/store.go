@@ -208,6 +208,7 @@ func (e *engine) runTasks(ctx context.Context) {
 		tasks.Go(peer.runIdentification)
 		tasks.Go(peer.runAntiEntropy)
 	}
+	tasks.Go(e.runFlusher)
 	tasks.Go(e.runRepair)
 	tasks.Go(e.runScrubber)
 	tasks.Go(func() {
@@ -215,7 +216,8 @@ func (e *engine) runTasks(ctx context.Context) {
 			if err := e.loadRevocations(); err != nil {
 				e.logger.Error("keeping the previous revocations", "error", err)
 			}
-			e.sweepFiles()
+			e.sweepUploads()
+			e.sweepBlobs()
 			if err := e.mergeTombstones(); err != nil && e.ctx.Err() == nil {
 				e.logger.Warn("cannot merge tombstones", "error", err)
 			}

@@ -5,10 +5,8 @@ package store
 // changes no removal, so it needs no agreement: the result replicates like any tombstone.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -56,19 +54,6 @@ func (e *engine) applyTombstone(tombstone *objectFile, data []byte) error {
 		e.removeFile(target, func() bool { return e.isRemovedLocked(target.key.Kind, target.fingerprint, target.written.Length) })
 	}
 	return nil
-}
-
-// applyPendingTombstones returns nil once every tombstone that was durable at the call has taken effect.
-func (e *engine) applyPendingTombstones() (err error) {
-	e.mutex.Lock()
-	pending := slices.Collect(maps.Keys(e.unappliedTombstones))
-	e.mutex.Unlock()
-	for _, tombstone := range pending {
-		if applyErr := e.applyContent(tombstone); !errors.Is(applyErr, storerpc.CodeRemoved) {
-			err = cmp.Or(err, applyErr)
-		}
-	}
-	return err
 }
 
 // findRemoved serves MethodFindRemoved.

@@ -44,13 +44,21 @@ func (c Code) Errorf(format string, arguments ...any) error {
 	return &codeError{code: c, message: fmt.Sprintf(format, arguments...)}
 }
 
-// SetError makes err, if not nil, the outcome. An error without a code is CodeUnavailable.
-func (r *Response) SetError(err error) {
-	if coded, hasCode := errors.AsType[*codeError](err); hasCode {
-		r.Code, r.Message = coded.code, coded.message
-	} else if err != nil {
-		r.Code, r.Message = CodeUnavailable, err.Error()
+// NewOutcome returns the outcome that err stands for. An error without a code is CodeUnavailable.
+func NewOutcome(size uint64, err error) Outcome {
+	if err == nil {
+		return Outcome{Size: size}
 	}
+	if coded, hasCode := errors.AsType[*codeError](err); hasCode {
+		return Outcome{Code: coded.code, Message: coded.message, Size: size}
+	}
+	return Outcome{Code: CodeUnavailable, Message: err.Error(), Size: size}
+}
+
+// SetError sets the code and message of the NewOutcome of err.
+func (r *Response) SetError(err error) {
+	outcome := NewOutcome(0, err)
+	r.Code, r.Message = outcome.Code, outcome.Message
 }
 
 // GetError returns the outcome as an error, nil for CodeOK.

@@ -23,7 +23,8 @@ type Method uint8
 const (
 	// MethodAppend makes Payload, entries that follow Position, durable in Key.
 	// An empty Payload asks for a confirmation of Position. For a link, the
-	// response's Payload lists the blobs that the store lacks.
+	// response's Payload lists the blobs that the store lacks. The caller is to
+	// upload the first Cursor of them, at most Limit; others are uploading the rest.
 	MethodAppend Method = iota + 1
 	// MethodRead returns whole entries of Key from offset Position.Size: at
 	// least one, if there is one, and otherwise at most Limit bytes.
@@ -42,6 +43,9 @@ const (
 	MethodFindRevocation
 	// MethodFindRemoved returns those of the removals in Payload that the store's tombstones cover.
 	MethodFindRemoved
+	// MethodAppendBatch is MethodAppend for each Append in Payload, all of which are for streams.
+	// The response's Payload has their outcomes.
+	MethodAppendBatch
 )
 
 const maxPrefixCount = 64
@@ -130,9 +134,10 @@ func (r *Request) Encode() [][]byte {
 	return append([][]byte{encoder.Buffer}, r.Payload...)
 }
 
-// IsAppend reports whether encoded is a MethodAppend request.
+// IsAppend reports whether encoded is a MethodAppend or MethodAppendBatch request.
 func IsAppend(encoded []byte) bool {
-	return Method((&object.Decoder{Buffer: encoded}).GetUint()) == MethodAppend
+	method := Method((&object.Decoder{Buffer: encoded}).GetUint())
+	return method == MethodAppend || method == MethodAppendBatch
 }
 
 // DecodeRequest parses a request. Its payload aliases encoded.
@@ -158,7 +163,7 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 
 // Encode returns the parts of the response's wire form.
 func (r *Response) Encode() [][]byte {
-	var encoder object.Encoder
+	encoder := object.Encoder{Buffer: make([]byte, 0, 64+128*len(r.Objects))}
 	encoder.PutUint(uint64(r.Code))
 	encoder.PutString(r.Message)
 	encoder.PutUint(r.View.Own)

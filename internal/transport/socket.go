@@ -11,7 +11,8 @@ import (
 
 const (
 	tlsRecordSize    = 16 << 10
-	socketReadSize   = 128 << 10
+	minReadSize      = 8 << 10
+	maxReadSize      = 128 << 10
 	socketWriteSize  = 256 << 10
 	minPooledLogSize = 15
 )
@@ -19,17 +20,31 @@ const (
 // socket lies beneath TLS, which would otherwise make a system call for each record.
 type socket struct {
 	net.Conn
-	reader *bufio.Reader
+	readBuffer, unread []byte
 
 	mutex   sync.Mutex
 	pending []byte // not nil during writeFrames
 }
 
 func newSocket(connection net.Conn) *socket {
-	return &socket{Conn: connection, reader: bufio.NewReaderSize(connection, socketReadSize)}
+	return &socket{Conn: connection, readBuffer: make([]byte, minReadSize)}
 }
 
-func (s *socket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
+// Read enlarges the read buffer once it was full. Most connections of a store never fill the first.
+func (s *socket) Read(buffer []byte) (int, error) {
+	if len(s.unread) == 0 {
+		count, err := s.Conn.Read(s.readBuffer)
+		if count == 0 {
+			return 0, err
+		}
+		if s.unread = s.readBuffer[:count]; count == len(s.readBuffer) && count < maxReadSize {
+			s.readBuffer = make([]byte, maxReadSize)
+		}
+	}
+	count := copy(buffer, s.unread)
+	s.unread = s.unread[count:]
+	return count, nil
+}
 
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
