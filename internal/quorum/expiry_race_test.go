@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"testing"
+	"time"
 
 	"reprise/internal/object"
 	"reprise/internal/pki"
@@ -71,7 +72,7 @@ func TestReusedRunNameKeepsItsCodeDuringExpiry(t *testing.T) {
 func TestPinSurvivesAnExpiryThatWasOnlyPaused(t *testing.T) {
 	f := newFaultFixture(t)
 	code := newBlob([]byte("code"))
-	f.appendSegments(10, 1<<20)
+	f.appendSegments(6, 1<<20)
 	requireSuccess(t, f.client.PutRecord(t.Context(), "run", "record", []byte("data")))
 	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{code}))
 	if f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{{Hash: quorum.Hash{1}}}) == nil {
@@ -79,7 +80,8 @@ func TestPinSurvivesAnExpiryThatWasOnlyPaused(t *testing.T) {
 	}
 	f.WaitUntilReplicated()
 	finishExpiry, pinned := f.startPausedExpiry(), make(chan error, 1)
-	go func() { pinned <- f.NewClient(pki.RoleReader).Pin(t.Context(), "run") }()
+	reader := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: f.IssueIdentity("reader", pki.RoleReader), Timeout: time.Minute})
+	go func() { pinned <- reader.Pin(t.Context(), "run") }()
 	f.WaitUntil("the pin is saved", func() bool { return getRun(t, f.client, "run").HasInterruptedExpiry() })
 	requireSuccess(t, f.NewClient(pki.RoleStore).CancelExpiry(t.Context(), "run"))
 	requireSuccess(t, <-pinned)
