@@ -20,8 +20,8 @@ const (
 	maxLoadedOperationCount = 16 << 20
 	// While small partitions remain, large ones may take only maxLargeOperationCount, so that no worker is idle.
 	maxSmallOperationCount, maxLargeOperationCount = 400_000, 11 << 20
-	// loaderCount is the number of threads that load a large partition.
-	loaderCount = 8
+	// A large partition has one thread for every operationsPerLoader operations.
+	operationsPerLoader, minLoaderCount = 200_000, 4
 	// A key is loaded into one bucket of time for every writesPerBucket writes, so that a bucket is sorted within the cache.
 	writesPerBucket = 256
 	maxBucketCount  = 2048
@@ -84,9 +84,10 @@ func (i *inference) orderPartitions(ctx context.Context, partitions operationPar
 		defer queue.releasePartition(partition)
 		loader := keyLoader{inference: i, partitions: partitions, partition: partition, threadCount: 1}
 		if queue.sizes[partition] > i.getWindowEventCount() {
-			loader.threadCount = min(loaderCount, len(i.workers))
+			loader.threadCount = min(max(queue.sizes[partition]/operationsPerLoader, minLoaderCount), len(i.workers))
 			defer i.offloadEdges(w)()
 		}
+		w.orderer.ThreadCount = loader.threadCount
 		defer w.orderer.Flush()
 		loader.findKeys()
 		operations, free := spill.AllocateArray[infer.Operation](loader.countOperations(w))

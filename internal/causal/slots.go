@@ -2,8 +2,10 @@ package causal
 
 import (
 	"encoding/binary"
-	"slices"
+	"math/bits"
 	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
 )
 
 // slotShardCount is the number of windows that can assign slots at once. A node belongs to the
@@ -21,96 +23,103 @@ type slotRequest struct {
 
 const noOffset = -1
 
-type nodeState struct {
+// liveNode is a node with remaining uses. It is an empty element of the table if useCount is 0.
+type liveNode struct {
+	node     nodeID
 	slot     uint32
 	useCount int32
 }
 
-// nodePageSize is large enough for the lists of pages to stay in the cache.
-const nodePageSize = 8192
-
-// nodeTable holds the entries, or the effects, of one process, in pages that are freed when unused.
-type nodeTable struct {
-	pages      [][]nodeState
-	liveCounts []int32
-}
-
 type slotAllocator struct {
-	tables    []nodeTable
 	slotCount atomic.Uint32
 	shards    [slotShardCount]slotShard
 }
 
+// slotShard holds its live nodes in an open-addressed table with linear probing, which is at most half full.
 type slotShard struct {
+	table     []liveNode
+	shift     uint
+	liveCount int
 	freeSlots []uint32
 	// prefetchSum keeps the compiler from removing the loads that only warm the cache.
 	prefetchSum uint32
+	_           cpu.CacheLinePad
 }
 
-func newSlotAllocator(processCount int) *slotAllocator {
-	return &slotAllocator{tables: make([]nodeTable, 2*processCount)}
+func (s *slotShard) findHome(node nodeID) uint {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return uint((uint64(node.process)<<32 | uint64(node.key)) * goldenRatio >> (s.shift & 63))
 }
 
-func (a *slotAllocator) locateNode(node nodeID) (table *nodeTable, page, offset uint) {
-	return &a.tables[node.process<<1|uint32(node.key&1)], uint(node.key>>1) / nodePageSize, uint(node.key>>1) % nodePageSize
+// findNode returns the index of a node, or of the empty element where it belongs.
+func (s *slotShard) findNode(node nodeID) uint {
+	index := s.findHome(node)
+	for s.table[index].useCount != 0 && s.table[index].node != node {
+		index = (index + 1) & uint(len(s.table)-1)
+	}
+	return index
 }
 
-func (t *nodeTable) hasState(page, offset uint) bool {
-	return page < uint(len(t.pages)) && offset < uint(len(t.pages[page]))
-}
-
-func (t *nodeTable) allocateState(page, offset uint) {
-	if missingCount := int(page) + 1 - len(t.pages); missingCount > 0 {
-		if last := len(t.pages) - 1; last >= 0 && t.liveCounts[last] == 0 {
-			t.pages[last] = nil
+// removeNode fills the hole with the following nodes that belong at or before it.
+func (s *slotShard) removeNode(hole uint) {
+	mask := uint(len(s.table) - 1)
+	for index := (hole + 1) & mask; s.table[index].useCount != 0; index = (index + 1) & mask {
+		if (index-s.findHome(s.table[index].node))&mask >= (index-hole)&mask {
+			s.table[hole], hole = s.table[index], index
 		}
-		t.pages, t.liveCounts = append(t.pages, make([][]nodeState, missingCount)...), append(t.liveCounts, make([]int32, missingCount)...)
 	}
-	if page == 0 { // most processes need only a few nodes
-		t.pages[0] = append(t.pages[0], make([]nodeState, int(offset)+1-len(t.pages[0]))...)
-	} else {
-		t.pages[page] = make([]nodeState, nodePageSize)
+	s.table[hole].useCount = 0
+	s.liveCount--
+}
+
+func (s *slotShard) growTable() {
+	previous := s.table
+	s.table = make([]liveNode, max(2*len(previous), 4*prefetchCount))
+	s.shift = uint(64 - bits.TrailingZeros(uint(len(s.table))))
+	for _, live := range previous {
+		if live.useCount != 0 {
+			s.table[s.findNode(live.node)] = live
+		}
 	}
 }
 
-// assignSlots serves the requests to one shard. It first loads the states of several, so that
+// assignSlots serves the requests to one shard. It first loads the nodes of several, so that
 // their cache misses overlap.
 func (a *slotAllocator) assignSlots(shardIndex int, requests []slotRequest, encoded []byte) {
-	shard := a.shards[shardIndex] // a copy, since neighbors share a cache line
-	for group := range slices.Chunk(requests, prefetchCount) {
-		for index := range group {
-			if table, page, offset := a.locateNode(group[index].node); table.hasState(page, offset) {
-				shard.prefetchSum += table.pages[page][offset].slot
-			}
+	shard := &a.shards[shardIndex]
+	for ; len(requests) > 0; requests = requests[min(prefetchCount, len(requests)):] {
+		group, sum := requests[:min(prefetchCount, len(requests))], shard.prefetchSum
+		if 2*(shard.liveCount+len(group)) > len(shard.table) {
+			shard.growTable()
 		}
 		for index := range group {
-			if slot := a.changeUses(&shard, &group[index]); group[index].offset != noOffset {
+			sum += shard.table[shard.findHome(group[index].node)].slot
+		}
+		shard.prefetchSum = sum
+		for index := range group {
+			if slot := a.changeUses(shard, &group[index]); group[index].offset != noOffset {
 				binary.LittleEndian.PutUint32(encoded[group[index].offset:], slot)
 			}
 		}
 	}
-	a.shards[shardIndex] = shard
 }
 
 func (a *slotAllocator) changeUses(shard *slotShard, request *slotRequest) (slot uint32) {
-	table, page, offset := a.locateNode(request.node)
-	if !table.hasState(page, offset) {
-		table.allocateState(page, offset)
-	}
-	state := &table.pages[page][offset]
-	if state.useCount == 0 {
+	index := shard.findNode(request.node)
+	live := &shard.table[index]
+	if live.useCount == 0 {
 		if last := len(shard.freeSlots) - 1; last >= 0 {
-			state.slot, shard.freeSlots = shard.freeSlots[last], shard.freeSlots[:last]
+			live.slot, shard.freeSlots = shard.freeSlots[last], shard.freeSlots[:last]
 		} else {
-			state.slot = a.slotCount.Add(1) - 1
+			live.slot = a.slotCount.Add(1) - 1
 		}
-		table.liveCounts[page]++
+		live.node = request.node
+		shard.liveCount++
 	}
-	if state.useCount += request.useChange; state.useCount == 0 {
-		shard.freeSlots = append(shard.freeSlots, state.slot)
-		if table.liveCounts[page]--; table.liveCounts[page] == 0 && int(page) < len(table.pages)-1 {
-			table.pages[page] = nil
-		}
+	slot = live.slot
+	if live.useCount += request.useChange; live.useCount == 0 {
+		shard.freeSlots = append(shard.freeSlots, slot)
+		shard.removeNode(index)
 	}
-	return state.slot
+	return slot
 }

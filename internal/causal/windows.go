@@ -216,7 +216,7 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 	}
 	close(handOffs[0].open)
 	close(handOffs[0].shards)
-	log := &orderLog{file: b.file, allocator: newSlotAllocator(len(b.programs)), progress: make(progressTable, len(b.programs))}
+	log := &orderLog{file: b.file, allocator: &slotAllocator{}, progress: make(progressTable, len(b.programs))}
 	writers := make([]*orderWriter, len(b.workers))
 	for index := range writers {
 		writers[index] = &orderWriter{orderLog: log}

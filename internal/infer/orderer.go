@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 
 	"reprise/internal/protocol"
 )
@@ -35,6 +36,8 @@ type Orderer struct {
 	// EmitToken, if set, receives operations for OrderToken: the values that were written,
 	// and the values that were read and that no write explains.
 	EmitToken func(*Operation)
+	// ThreadCount is the number of goroutines that may analyze a large group. 0 means 1.
+	ThreadCount int
 
 	operations []Operation // the current group, by Start
 	// slack bounds the error of comparing any two times of the group.
@@ -67,6 +70,23 @@ func (o *Orderer) Flush() {
 		o.search.freeBuffers()
 		o.sortKeys, o.sorter = nil, Sorter{}
 	}
+}
+
+// forEachRange divides the current group into ranges, and visits them concurrently if it is large.
+func (o *Orderer) forEachRange(visit func(start, end int32)) {
+	const minRangeSize = 1 << 14
+	rangeCount := min(o.ThreadCount, len(o.operations)/minRangeSize)
+	if rangeCount < 2 {
+		visit(0, int32(len(o.operations)))
+		return
+	}
+	var running sync.WaitGroup
+	for index := range rangeCount {
+		running.Go(func() {
+			visit(int32(index*len(o.operations)/rangeCount), int32((index+1)*len(o.operations)/rangeCount))
+		})
+	}
+	running.Wait()
 }
 
 // setGroup sorts operations in place and makes them the current group.
@@ -284,7 +304,7 @@ func (o *Orderer) orderTarget(operations []Operation) {
 		}
 	}
 	const messageKinds = 1<<protocol.KindPush | 1<<protocol.KindPop | 1<<protocol.KindPublish | 1<<protocol.KindDeliver
-	o.history.reset(len(operations))
+	o.resetHistory()
 	if o.orderByRevision() {
 		return
 	}

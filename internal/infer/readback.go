@@ -85,7 +85,7 @@ func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
 			commands[len(commands)-1].Revision = int64(index) // the search sorts its operations
 		}
 		searcher.setGroup(commands)
-		searcher.history.reset(len(commands))
+		searcher.resetHistory()
 		searcher.findSources()
 		var order []int64
 		for _, position := range searcher.findLinearization() {

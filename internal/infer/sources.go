@@ -39,9 +39,24 @@ type entry struct {
 	// isProven means that the edge from source has been emitted.
 	isProven bool
 	// isUnique means that no other write of the key than uniqueWrite has the observed value.
-	isUnique    bool
-	uniqueWrite int32
+	isUnique bool
+	// isUnexplained means that no write has it.
+	isUnexplained bool
+	uniqueWrite   int32
+	candidates    candidates
 }
+
+// candidates describes the certain writes that match what an operation observed, did not follow it,
+// and were not overwritten before it.
+type candidates struct {
+	// write is one of them. count is at most 2, or else tooManyWrites.
+	write        int32
+	count        int8
+	canBeInitial bool
+}
+
+// tooManyWrites means that more than maxScanCount writes overlap the operation.
+const tooManyWrites = -1
 
 // history is the analysis of one key's values.
 type history struct {
@@ -69,14 +84,19 @@ type history struct {
 	prefixEndBuffer spill.Buffer[int64]
 }
 
-func (h *history) reset(operationCount int) {
+func (o *Orderer) resetHistory() {
+	h, operationCount := &o.history, len(o.operations)
 	h.entries, h.capacity = h.entryBuffer.Resize(operationCount), max(h.capacity, operationCount)
 	h.writes, h.prefixEnds = h.writeBuffer.Resize(operationCount)[:0], h.prefixEndBuffer.Resize(operationCount)[:0]
 	h.uncertainWrites, h.elements, h.initial, h.initialObserverCount = h.uncertainWrites[:0], h.elements[:0], digestAbsent, 0
 	h.isInitialObserved, h.hasUnknownSource, h.hasStaleRead, h.isQueue = false, false, false, false
-	for index := range int32(operationCount) {
-		h.entries[index] = entry{source: sourceAmbiguous, producer: -1, earliestEnd: index, latestStart: index}
-	}
+	o.forEachRange(func(start, end int32) {
+		for index := start; index < end; index++ {
+			current := &h.entries[index]
+			*current = entry{}
+			current.source, current.producer, current.earliestEnd, current.latestStart = sourceAmbiguous, -1, index, index
+		}
+	})
 }
 
 func (h *history) freeBuffers() {
@@ -93,20 +113,31 @@ func (o *Orderer) findSources() {
 		return
 	}
 	o.proveUniqueValues()
+	o.forEachRange(func(start, end int32) {
+		nextWrite, _ := slices.BinarySearch(h.writes, start)
+		for index := start; index < end; index++ {
+			if nextWrite < len(h.writes) && h.writes[nextWrite] < index {
+				nextWrite++
+			}
+			if o.operations[index].Observed != digestUnknown && !h.entries[index].isExcluded {
+				h.entries[index].candidates = o.findCandidates(index, nextWrite)
+			}
+		}
+	})
 	o.startPass()
-	nextWrite := 0
 	for index := range int32(len(o.operations)) {
 		operation, current := &o.operations[index], &h.entries[index]
-		for nextWrite < len(h.writes) && h.writes[nextWrite] < index {
-			nextWrite++
-		}
 		if operation.Observed == digestUnknown || current.isExcluded {
 			continue
 		}
-		if candidate, candidateCount, canBeInitial := o.findCandidates(index, nextWrite); candidateCount == 0 {
-			o.explainObservation(index, canBeInitial)
-		} else if candidateCount == 1 && !o.hasUncertainRival(operation) && (!canBeInitial || o.excludesInitial(index)) {
-			current.source = candidate
+		found := current.candidates
+		if found.count == tooManyWrites {
+			found = o.findUniqueCandidate(index)
+		}
+		if found.count == 0 {
+			o.explainObservation(index, found.canBeInitial)
+		} else if found.count == 1 && !o.hasUncertainRival(operation) && (!found.canBeInitial || o.excludesInitial(index)) {
+			current.source = found.write
 		}
 		o.addObserver(index)
 	}
@@ -152,21 +183,20 @@ func (o *Orderer) indexWrites() {
 	h.values.setWrites(mutations)
 }
 
-// findCandidates counts, up to 2, the certain writes that match what an operation observed,
-// did not follow it, and were not overwritten before it. writes[nextWrite:] start after it.
-func (o *Orderer) findCandidates(index int32, nextWrite int) (candidate int32, candidateCount int, canBeInitial bool) {
+// findCandidates only reads the history. writes[nextWrite:] start after the operation.
+func (o *Orderer) findCandidates(index int32, nextWrite int) (found candidates) {
 	h, operation := &o.history, &o.operations[index]
 	var overwrite *Operation // the write that started last among those before the operation
-	for position := nextWrite - 1; position >= 0 && candidateCount < 2; position-- {
+	for position := nextWrite - 1; position >= 0 && found.count < 2; position-- {
 		if overwrite != nil && h.prefixEnds[position]+o.slack < overwrite.Start {
 			break
 		}
 		if nextWrite-position > maxScanCount {
-			return o.findUniqueCandidate(index)
+			return candidates{count: tooManyWrites}
 		}
 		write := &o.operations[h.writes[position]]
 		if matchDigests(write.Installed, operation.Observed) && (overwrite == nil || !isBefore(write, overwrite)) {
-			candidate, candidateCount = h.writes[position], candidateCount+1
+			found.write, found.count = h.writes[position], found.count+1
 		}
 		if overwrite == nil && isBefore(write, operation) {
 			overwrite = write
@@ -174,28 +204,30 @@ func (o *Orderer) findCandidates(index int32, nextWrite int) (candidate int32, c
 	}
 	for scanCount, position := range h.writes[nextWrite:] {
 		write := &o.operations[position]
-		if write.Start > operation.End+o.slack || candidateCount >= 2 {
+		if write.Start > operation.End+o.slack || found.count >= 2 {
 			break
 		}
 		if scanCount > maxScanCount {
-			return o.findUniqueCandidate(index)
+			return candidates{count: tooManyWrites}
 		}
 		if position != index && matchDigests(write.Installed, operation.Observed) && !isBefore(operation, write) {
-			candidate, candidateCount = position, candidateCount+1
+			found.write, found.count = position, found.count+1
 		}
 	}
-	return candidate, candidateCount, overwrite == nil
+	found.canBeInitial = overwrite == nil
+	return found
 }
 
 // findUniqueCandidate replaces findCandidates when too many writes overlap the operation.
-func (o *Orderer) findUniqueCandidate(index int32) (candidate int32, candidateCount int, canBeInitial bool) {
-	if current := &o.history.entries[index]; current.isUnique {
-		if write := current.uniqueWrite; !o.history.entries[write].isExcluded {
-			return write, 1, false
-		}
-		return 0, 0, false
+func (o *Orderer) findUniqueCandidate(index int32) candidates {
+	switch current := &o.history.entries[index]; {
+	case !current.isUnique:
+		return candidates{count: 2}
+	case o.history.entries[current.uniqueWrite].isExcluded:
+		return candidates{}
+	default:
+		return candidates{write: current.uniqueWrite, count: 1}
 	}
-	return 0, 2, false
 }
 
 // excludesInitial reports whether an operation that overlaps the first write of its value

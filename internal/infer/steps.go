@@ -74,6 +74,15 @@ func (o *Orderer) takeMatchingReads() {
 	}
 }
 
+// Penalties that are added to the estimated effect of an option, so that it is tried after the others.
+const (
+	// latePenalty is for an option that needs the clock error.
+	latePenalty = NoEnd / 2
+	// deadEndPenalty is for a mutation that has an observer which starts after another unordered
+	// mutation, or an observer of that, has ended. It is still tried, since a history may have no valid order.
+	deadEndPenalty = NoEnd
+)
+
 // listOptions sets search.options to the mutations and inexact reads that can be next, in no order.
 func (o *Orderer) listOptions() {
 	s := &o.search
@@ -82,19 +91,36 @@ func (o *Orderer) listOptions() {
 	if s.relaxedSize > 0 {
 		slack = o.slack
 	}
+	// A mutation and its observers are contiguous. These are the two earliest ends of such runs.
+	firstRun, firstEnd, secondEnd := int32(-1), int64(NoEnd), int64(NoEnd)
 	for current := o.openWindow(); o.isInWindow(current, slack); current = o.advanceWindow(current) {
-		operation, source := &o.operations[current.index], o.history.entries[current.index].source
-		changesState := operation.IsMutation() || source == sourceUnknown
-		isLastObserver := s.awaitedCount <= 0 || s.awaitedCount == 1 && source == s.owner
+		operation, analysis := &o.operations[current.index], &o.history.entries[current.index]
+		changesState := operation.IsMutation() || analysis.source == sourceUnknown
+		if changesState && !s.links[analysis.earliestEnd].isOrdered {
+			end := o.operations[analysis.earliestEnd].End
+			if secondEnd = min(secondEnd, max(end, firstEnd)); end < firstEnd {
+				firstRun, firstEnd = current.index, end
+			}
+		}
+		isLastObserver := s.awaitedCount <= 0 || s.awaitedCount == 1 && analysis.source == s.owner
 		if (isLastObserver || !changesState) && o.isApplicable(current.index) && o.isMinimal(current) {
 			option := sortKey{operation.estimateEffect(), current.index}
-			if operation.Start > current.earliestEnd { // it is tried after all the options of the strict search
-				option.time += NoEnd
+			if operation.Start > current.earliestEnd {
+				option.time += latePenalty
 			}
 			options = append(options, option)
 		}
 	}
 	s.options = options
+	for position := 0; position < len(options) && len(options) > 1; position++ {
+		analysis, otherEnd := &o.history.entries[options[position].index], firstEnd
+		if options[position].index == firstRun {
+			otherEnd = secondEnd
+		}
+		if analysis.observerCount > 0 && o.operations[analysis.latestStart].Start > otherEnd+slack {
+			options[position].time += deadEndPenalty
+		}
+	}
 }
 
 // selectOption returns the option with the given rank by estimated effect.

@@ -7,7 +7,6 @@ import "reprise/internal/protocol"
 // times across hosts, except to discard an impossible edge, so clock skew does not affect it.
 func (o *Orderer) proveUniqueValues() {
 	h := &o.history
-	unexplained, unexplainedCount := digestUnknown, 0
 	expires, hasUnknownWrite, counterDirections := false, false, 0
 	for index := range o.operations {
 		operation := &o.operations[index]
@@ -26,16 +25,24 @@ func (o *Orderer) proveUniqueValues() {
 	}
 	// A counter that moves in one direction never repeats a value, even an unknown one.
 	isMonotonic := counterDirections != 3 && !expires
-	for index := range o.operations {
-		observed := o.operations[index].Observed
-		if !observed.isDefinite() || observed == unexplained || observed == digestAbsent && expires {
-			continue
+	o.forEachRange(func(start, end int32) {
+		for index := start; index < end; index++ {
+			observed, current := o.operations[index].Observed, &h.entries[index]
+			if !observed.isDefinite() || observed == digestAbsent && expires {
+				continue
+			}
+			switch writes := h.values.listWrites(observed); {
+			case len(writes) == 0:
+				current.isUnexplained = true
+			case len(writes) == 1 && observed.isContent() && writes[0].index != index:
+				current.isUnique, current.uniqueWrite = isMonotonic || !hasUnknownWrite, writes[0].index
+			}
 		}
-		switch writes := h.values.listWrites(observed); {
-		case len(writes) == 0:
-			unexplained, unexplainedCount = observed, unexplainedCount+1
-		case len(writes) == 1 && observed.isContent() && writes[0].index != int32(index):
-			h.entries[index].isUnique, h.entries[index].uniqueWrite = isMonotonic || !hasUnknownWrite, writes[0].index
+	})
+	unexplained, unexplainedCount := digestUnknown, 0
+	for index := range h.entries {
+		if h.entries[index].isUnexplained && o.operations[index].Observed != unexplained {
+			unexplained, unexplainedCount = o.operations[index].Observed, unexplainedCount+1
 		}
 	}
 	// One unexplained value is the initial one. A second shows an unrecorded writer.
