@@ -9,9 +9,11 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -35,11 +37,13 @@ type workload struct {
 }
 
 var workloads = []workload{
-	{name: "call", arguments: []string{"./calls"}, peers: []string{"strace"}},
+	{name: "call-socket", arguments: []string{"./calls", "socket"}, peers: []string{"strace"}},
+	{name: "call-null", arguments: []string{"./calls", "null"}},
+	{name: "call-clock", arguments: []string{"./calls", "clock"}},
 	{name: "call-p99.9", arguments: []string{"./calls", "tail"}},
 	{name: "redis-py", arguments: []string{python, "redis_requests.py", "1"}, peers: []string{"strace", "tcpdump", "proxy"}},
 	{name: "thread-pool", arguments: []string{python, "redis_requests.py", "8"}},
-	{name: "bash-forks", arguments: []string{"bash", "forks.sh"}},
+	{name: "bash-forks", arguments: []string{"bash", "forks.sh"}, peers: []string{"strace"}},
 	{name: "start-true", arguments: []string{"/bin/true"}, isTimed: true},
 	{name: "start-netmiko", arguments: []string{python, "-c", "import netmiko"}, isTimed: true},
 }
@@ -47,18 +51,18 @@ var workloads = []workload{
 const python = "/usr/bin/python3"
 
 func main() {
-	binary := flag.String("reprise", "bin/reprise", "`path` of the reprise binary")
-	roundCount := flag.Int("rounds", 9, "number of rounds")
+	binaries := flag.String("reprise", "bin/reprise", "comma-separated `paths` of the reprise binaries to compare")
+	roundCount := flag.Int("rounds", 41, "number of rounds")
 	filter := flag.String("workloads", "", "regular `expression` that selects workloads")
 	hasPeers := flag.Bool("peers", false, "also measure strace, tcpdump and a logging socat proxy; tcpdump needs root")
 	flag.Parse()
-	if err := measureAll(*binary, *filter, *roundCount, *hasPeers); err != nil {
+	if err := measureAll(strings.Split(*binaries, ","), *filter, *roundCount, *hasPeers); err != nil {
 		fmt.Fprintln(os.Stderr, "cost:", err)
 		os.Exit(1)
 	}
 }
 
-func measureAll(binary, filter string, roundCount int, hasPeers bool) (err error) {
+func measureAll(binaries []string, filter string, roundCount int, hasPeers bool) (err error) {
 	selector, err := regexp.Compile(filter)
 	if err != nil || roundCount < 1 {
 		return errors.Join(fmt.Errorf("-workloads (%q) must be a regular expression and -rounds (%d) positive", filter, roundCount), err)
@@ -78,16 +82,19 @@ func measureAll(binary, filter string, roundCount int, hasPeers bool) (err error
 		return err
 	}
 	defer func() { err = errors.Join(err, servers.Stop()) }()
-	client, err := driver.StartCluster(ctx, binary)
-	if err != nil {
-		return err
+	runner := &runner{clients: map[string]driver.Client{}, directory: directory, redisAddress: servers.GetVariable("REDIS")}
+	for _, binary := range binaries {
+		client, startError := driver.StartCluster(ctx, binary)
+		if startError != nil {
+			return startError
+		}
+		defer func() { err = errors.Join(err, client.DeleteCluster(ctx)) }()
+		runner.clients[binary] = client
 	}
-	defer func() { err = errors.Join(err, client.DeleteCluster(ctx)) }()
 
-	runner := &runner{client: client, directory: directory, redisAddress: servers.GetVariable("REDIS")}
-	fmt.Printf("%-14s %-8s %12s %25s %12s %7s\n", "workload", "recorder", "median ns", "range", "added ns", "rate")
+	fmt.Printf("%-14s %-16s %10s %10s %21s %6s %11s\n", "workload", "recorder", "median ns", "added ns", "95% interval", "rate %", "95% interval")
 	for _, workload := range workloads {
-		recorders := []string{"native", "reprise"}
+		recorders := append([]string{"native"}, binaries...)
 		if hasPeers {
 			recorders = append(recorders, workload.peers...)
 		}
@@ -128,12 +135,26 @@ func measureWorkload(ctx context.Context, runner *runner, workload workload, rec
 			}
 		}
 	}
-	native := slices.Sorted(slices.Values(samples["native"]))[roundCount/2]
 	for _, recorder := range recorders {
-		sorted := slices.Sorted(slices.Values(samples[recorder]))
-		median := sorted[roundCount/2]
-		fmt.Printf("%-14s %-8s %12.0f %25s %12.0f %6.1f%%\n", workload.name, recorder, median,
-			fmt.Sprintf("%.0f-%.0f", sorted[0], sorted[roundCount-1]), median-native, 100*native/median)
+		// Each sample is compared with the native one of its round, which cancels slow drifts of the machine.
+		var differences, rates []float64
+		for round, native := range samples["native"] {
+			differences, rates = append(differences, samples[recorder][round]-native), append(rates, 100*native/samples[recorder][round])
+		}
+		total, added, rate := estimateMedian(samples[recorder]), estimateMedian(differences), estimateMedian(rates)
+		fmt.Printf("%-14s %-16s %10.0f %10.0f %21s %6.1f %11s\n", workload.name, filepath.Base(recorder), total.median,
+			added.median, fmt.Sprintf("%.0f..%.0f", added.low, added.high), rate.median, fmt.Sprintf("%.1f..%.1f", rate.low, rate.high))
 	}
 	return nil
+}
+
+// estimate is a median and its 95% confidence interval.
+type estimate struct{ median, low, high float64 }
+
+// estimateMedian takes the interval from the order statistics, so it assumes no distribution.
+func estimateMedian(samples []float64) estimate {
+	const normalQuantile = 1.96
+	sorted, count := slices.Sorted(slices.Values(samples)), float64(len(samples))
+	lowIndex := max(0, int(math.Round((count-normalQuantile*math.Sqrt(count))/2))-1)
+	return estimate{sorted[len(sorted)/2], sorted[lowIndex], sorted[len(sorted)-1-lowIndex]}
 }

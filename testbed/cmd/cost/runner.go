@@ -16,7 +16,7 @@ import (
 
 // runner runs a workload under one recorder.
 type runner struct {
-	client                  driver.Client
+	clients                 map[string]driver.Client // by the path of the binary
 	directory, redisAddress string
 	runCount                int
 }
@@ -40,21 +40,22 @@ func (r *runner) run(ctx context.Context, recorder string, arguments []string) (
 	}
 	defer stop()
 	command := driver.Command{Arguments: arguments, Directory: r.directory, Environment: []string{"REDIS=" + address}}
-	if recorder == "reprise" {
-		command = r.client.NewRecordCommand(run, "script", command)
+	client, isRecorded := r.clients[recorder]
+	if isRecorded {
+		command = client.NewRecordCommand(run, "script", command)
 	}
 	start := time.Now()
 	result, err := command.RunSuccessfully(ctx)
 	duration = time.Since(start)
-	if err == nil && recorder == "reprise" {
-		err = r.requireNoGap(ctx, run)
+	if err == nil && isRecorded {
+		err = requireNoGap(ctx, client, run)
 	}
 	return result.Stdout, duration, err
 }
 
 // requireNoGap keeps dropped events from passing for speed.
-func (r *runner) requireNoGap(ctx context.Context, run string) error {
-	recording, err := r.client.Seal(ctx, run)
+func requireNoGap(ctx context.Context, client driver.Client, run string) error {
+	recording, err := client.Seal(ctx, run)
 	if err == nil && recording.GapCount > 0 {
 		err = fmt.Errorf("run %s has %d gaps", run, recording.GapCount)
 	}

@@ -1,15 +1,27 @@
-// Prints the median time per call in nanoseconds or, with the argument "tail", the 99.9th
-// percentile of single calls. Each round is send, poll, recv, write and read of 64 bytes.
+// Prints the time per call in nanoseconds. The argument selects the calls:
+//
+//   socket  send, poll, recv, write and read of 64 bytes, in turn
+//   null    a write of 64 bytes to /dev/null, the cheapest access
+//   clock   clock_gettime, which natively stays in the vDSO
+//   tail    as socket, but the 99.9th percentile of single calls
+//
+// The time is the median over batches that are long enough to include the ring's upkeep.
+#define _GNU_SOURCE
+#include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <time.h>
 #include <unistd.h>
 #include <x86intrin.h>
-#include <time.h>
 
-enum { CALLS_PER_ROUND = 5, ROUNDS_PER_BATCH = 200, MAX_CALL_COUNT = 1000000, MESSAGE_SIZE = 64 };
+enum { SOCKET_CALL_COUNT = 5, BATCH_SIZE = 2000, CALL_COUNT = 100000, MESSAGE_SIZE = 64 };
+
+static int sockets[2], null_descriptor;
+static char message[MESSAGE_SIZE] = "SET interface/eth0/mtu 9000";
 
 static int compare(const void *left, const void *right) { return (*(double *)left > *(double *)right) - (*(double *)left < *(double *)right); }
 
@@ -19,31 +31,46 @@ static double read_clock(void) {
   return time.tv_sec * 1e9 + time.tv_nsec;
 }
 
-static void make_call(const int *sockets, long index) {
-  static char message[MESSAGE_SIZE] = "SET interface/eth0/mtu 9000";
-  struct pollfd readable = {sockets[1], POLLIN, 0};
-  long result = 0;
-  switch (index % CALLS_PER_ROUND) {
-  case 0: result = send(sockets[0], message, sizeof message, 0); break;
-  case 1: result = poll(&readable, 1, -1) * MESSAGE_SIZE; break;
-  case 2: result = recv(sockets[1], message, sizeof message, 0); break;
-  case 3: result = write(sockets[1], message, sizeof message); break;
-  case 4: result = read(sockets[0], message, sizeof message); break;
-  }
-  if (result != MESSAGE_SIZE) abort();
+// The last processor, so that every run has the same one.
+static void pin_process(void) {
+  cpu_set_t processors;
+  int last = CPU_SETSIZE - 1;
+  if (sched_getaffinity(0, sizeof processors, &processors)) abort();
+  while (!CPU_ISSET(last, &processors)) last--;
+  CPU_ZERO(&processors);
+  CPU_SET(last, &processors);
+  if (sched_setaffinity(0, sizeof processors, &processors)) abort();
 }
 
+static long call_socket(long index) {
+  struct pollfd readable = {sockets[1], POLLIN, 0};
+  switch (index % SOCKET_CALL_COUNT) {
+  case 0: return send(sockets[0], message, sizeof message, 0);
+  case 1: return poll(&readable, 1, -1) * MESSAGE_SIZE;
+  case 2: return recv(sockets[1], message, sizeof message, 0);
+  case 3: return write(sockets[1], message, sizeof message);
+  default: return read(sockets[0], message, sizeof message);
+  }
+}
+
+static long call_null(long index) { return write(null_descriptor, message, sizeof message); }
+
+static long call_clock(long index) { return read_clock() > 0 ? MESSAGE_SIZE : 0; }
+
 int main(int argc, char **argv) {
-  static double samples[MAX_CALL_COUNT];
-  int sockets[2], is_tail = argc > 1 && !strcmp(argv[1], "tail");
-  long batch_size = is_tail ? 1 : CALLS_PER_ROUND * ROUNDS_PER_BATCH, call_count = 0, sample_count = 0;
-  if (socketpair(AF_UNIX, SOCK_STREAM, 0, sockets)) abort();
+  static double samples[CALL_COUNT];
+  if (argc != 2 || socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) || (null_descriptor = open("/dev/null", O_WRONLY)) < 0) abort();
+  long (*make_call)(long) = !strcmp(argv[1], "null") ? call_null : !strcmp(argv[1], "clock") ? call_clock : call_socket;
+  int is_tail = !strcmp(argv[1], "tail");
+  long batch_size = is_tail ? 1 : BATCH_SIZE, call_count = 0, sample_count = 0;
+  pin_process();
   memset(samples, 1, sizeof samples);
-  // The time stamp counter is not a recorded call. It counts at about 3 GHz, which bounds the run to about a second.
+  // The time stamp counter is not a recorded call. It counts at about 3 GHz, which bounds the run to about a third of a second.
   double start_time = read_clock(), start_ticks = __rdtsc();
-  while (call_count < MAX_CALL_COUNT && __rdtsc() - start_ticks < 3e9) {
+  while (call_count < CALL_COUNT && __rdtsc() - start_ticks < 1e9) {
     double batch_start = __rdtsc();
-    for (long index = 0; index < batch_size; index++) make_call(sockets, call_count++);
+    for (long index = 0; index < batch_size; index++)
+      if (make_call(call_count++) != MESSAGE_SIZE) abort();
     samples[sample_count++] = (__rdtsc() - batch_start) / batch_size;
   }
   double tick_duration = (read_clock() - start_time) / (__rdtsc() - start_ticks);
