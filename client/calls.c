@@ -1,14 +1,6 @@
 // Interprets the generated call table: finds a call's buffers and writes records.
 #include "shim.h"
 
-#include <net/if.h>
-#include <sys/socket.h>
-#include <sys/uio.h>
-
-#define MAX_VECTOR_COUNT 1024
-#define MAX_STRING_SIZE (128 << 10)
-#define MAX_STRUCT_SIZE (16ul << 20)
-
 static const struct call_spec call_specs[] = CALL_SPECS;
 
 // Returns the bytes at address as a little-endian integer, or 0 if they are unreadable.
@@ -119,51 +111,41 @@ static void visit_string(struct thread *thread, visitor *visit, int role, uint64
   if (size >= 0) visit(thread, role, size, string, size);
 }
 
-void visit_buffers(struct thread *thread, const struct call *call, int directions, visitor *visit) {
-  bool is_output = directions != DIRECTION_IN;
-  for (int index = 0; index < call->spec->buffer_count; index++) {
-    const struct buffer_spec *buffer = &call->spec->buffers[index];
-    uint64_t address = call->arguments[buffer->argument], count = call->arguments[buffer->count_argument];
-    size_t payload_size = is_output ? call->result : MAX_ENTRY_PAYLOAD;
-    if (!(buffer->direction & directions) || !address) continue;
-    switch (buffer->shape) {
-    case SHAPE_FIXED:
-      visit_range(thread, visit, buffer->role, address, buffer->size);
-      break;
-    case SHAPE_COUNTED:
-      visit_range(thread, visit, buffer->role, address,
-                  buffer->role == ROLE_PAYLOAD ? MIN(count, payload_size) : MIN((size_t)(uint32_t)count * buffer->size, MAX_STRUCT_SIZE));
-      break;
-    case SHAPE_RESULT:
-      visit_range(thread, visit, buffer->role, address, MIN(count, payload_size) * buffer->size);
-      break;
-    case SHAPE_STRING:
-      visit_string(thread, visit, buffer->role, address);
-      break;
-    case SHAPE_STRING_ARRAY:
-      for (uint64_t string; (string = read_integer(address, sizeof string)); address += sizeof string)
-        visit_string(thread, visit, buffer->role, string);
-      break;
-    case SHAPE_LENGTH_POINTER:
-      visit_returned(thread, visit, buffer->role, address, count, call->capacity);
-      break;
-    case SHAPE_DESCRIPTOR_SET:
-      visit_range(thread, visit, buffer->role, address, MIN(ROUND_UP((size_t)(uint32_t)count, 64ul) / 8, MAX_STRUCT_SIZE));
-      break;
-    case SHAPE_INTERFACE_LIST:
-      visit_range(thread, visit, buffer->role, READ_FIELD(struct ifconf, address, ifc_buf), MIN(READ_FIELD(struct ifconf, address, ifc_len), MAX_STRUCT_SIZE));
-      break;
-    case SHAPE_VECTOR:
-      visit_vector(thread, visit, buffer->role, address, (uint32_t)count, 0, payload_size);
-      break;
-    case SHAPE_MESSAGE:
-      visit_message(thread, visit, call, address, payload_size, is_output);
-      break;
-    case SHAPE_MESSAGE_ARRAY:
-      visit_messages(thread, visit, call, address, is_output ? payload_size : (uint32_t)count, is_output);
-      break;
-    }
+static void visit_buffer(struct thread *thread, visitor *visit, const struct call *call, const struct buffer_spec *buffer, bool is_output) {
+  uint64_t address = call->arguments[buffer->argument], count = call->arguments[buffer->count_argument];
+  size_t payload_size = is_output ? call->result : MAX_ENTRY_PAYLOAD;
+  switch (buffer->shape) {
+  case SHAPE_FIXED:
+    return visit_range(thread, visit, buffer->role, address, buffer->size);
+  case SHAPE_COUNTED:
+    return visit_range(thread, visit, buffer->role, address,
+                       buffer->role == ROLE_PAYLOAD ? MIN(count, payload_size) : MIN((size_t)(uint32_t)count * buffer->size, MAX_STRUCT_SIZE));
+  case SHAPE_RESULT:
+    return visit_range(thread, visit, buffer->role, address, MIN(count, payload_size) * buffer->size);
+  case SHAPE_STRING:
+    return visit_string(thread, visit, buffer->role, address);
+  case SHAPE_STRING_ARRAY:
+    for (uint64_t string; (string = read_integer(address, sizeof string)); address += sizeof string)
+      visit_string(thread, visit, buffer->role, string);
+    break;
+  case SHAPE_LENGTH_POINTER:
+    return visit_returned(thread, visit, buffer->role, address, count, call->capacity);
+  case SHAPE_DESCRIPTOR_SET:
+    return visit_range(thread, visit, buffer->role, address, MIN(ROUND_UP((size_t)(uint32_t)count, 64ul) / 8, MAX_STRUCT_SIZE));
+  case SHAPE_INTERFACE_LIST:
+    return visit_range(thread, visit, buffer->role, READ_FIELD(struct ifconf, address, ifc_buf), MIN(READ_FIELD(struct ifconf, address, ifc_len), MAX_STRUCT_SIZE));
+  case SHAPE_VECTOR:
+    return visit_vector(thread, visit, buffer->role, address, (uint32_t)count, 0, payload_size);
+  case SHAPE_MESSAGE:
+    return visit_message(thread, visit, call, address, payload_size, is_output);
+  case SHAPE_MESSAGE_ARRAY:
+    return visit_messages(thread, visit, call, address, is_output ? payload_size : (uint32_t)count, is_output);
   }
+}
+
+void visit_buffers(struct thread *thread, const struct call *call, int directions, visitor *visit) {
+  for (const struct buffer_spec *buffer = call->spec->buffers; buffer < call->spec->buffers + call->spec->buffer_count; buffer++)
+    if (buffer->direction & directions && call->arguments[buffer->argument]) visit_buffer(thread, visit, call, buffer, directions != DIRECTION_IN);
 }
 
 bool has_payload_rest(const struct call *call) { return call->spec->flags & FLAG_SEND && call->result > MAX_ENTRY_PAYLOAD; }

@@ -4,8 +4,17 @@
 #include "shim.h"
 
 #define LABEL(name) .globl name; .hidden name; name:
-#define ARGUMENT(index) %gs:FRAME_ARGUMENTS + 8 * index
-#define PRESERVED(index) %gs:FRAME_PRESERVED + 8 * index
+
+// Applies operation to the registers of struct frame, in their order there.
+.macro visit_registers operation
+  offset = FRAME_ARGUMENTS
+  .irp register, rdi, rsi, rdx, r10, r8, r9, rax, rcx, rsp, rbx, rbp, r12, r13, r14, r15
+  \operation %\register, offset
+  offset = offset + 8
+  .endr
+.endm
+.macro save_register register, offset; mov \register, %gs:\offset; .endm
+.macro load_register register, offset; mov %gs:\offset, \register; .endm
 
   .text
   .globl _start
@@ -25,50 +34,20 @@ LABEL(issue_pseudo_call)
 
 // The registers are those of a syscall instruction, which may clobber rcx and r11.
 // rcx holds the return address.
-LABEL(enter_shim_trapped)
-  mov $FRAME_PENDING | FRAME_TRAPPED, %r11d
-  jmp 1f
 LABEL(enter_shim)
   mov $FRAME_PENDING, %r11d
-1:
   mov %eax, %eax
 save_frame:
   movb $0, %gs:THREAD_IS_IN_SCRIPT
-  mov %rdi, ARGUMENT(0)
-  mov %rsi, ARGUMENT(1)
-  mov %rdx, ARGUMENT(2)
-  mov %r10, ARGUMENT(3)
-  mov %r8, ARGUMENT(4)
-  mov %r9, ARGUMENT(5)
-  mov %rax, %gs:FRAME_ACCUMULATOR
-  mov %rcx, %gs:FRAME_RETURN_ADDRESS
-  mov %rsp, %gs:FRAME_STACK_POINTER
-  mov %rbx, PRESERVED(0)
-  mov %rbp, PRESERVED(1)
-  mov %r12, PRESERVED(2)
-  mov %r13, PRESERVED(3)
-  mov %r14, PRESERVED(4)
-  mov %r15, PRESERVED(5)
+  visit_registers save_register
   mov %r11, %gs:FRAME_STATE
+LABEL(handle_frame)
   mov %gs:THREAD_STACK_TOP, %rsp
   mov %gs:THREAD_SELF, %rdi
-  call handle_call
+  push $0 // a call without a return would misalign the return predictor
+  jmp handle_call
 LABEL(resume_script)
-  mov ARGUMENT(0), %rdi
-  mov ARGUMENT(1), %rsi
-  mov ARGUMENT(2), %rdx
-  mov ARGUMENT(3), %r10
-  mov ARGUMENT(4), %r8
-  mov ARGUMENT(5), %r9
-  mov %gs:FRAME_ACCUMULATOR, %rax
-  mov %gs:FRAME_RETURN_ADDRESS, %rcx
-  mov PRESERVED(0), %rbx
-  mov PRESERVED(1), %rbp
-  mov PRESERVED(2), %r12
-  mov PRESERVED(3), %r13
-  mov PRESERVED(4), %r14
-  mov PRESERVED(5), %r15
-  mov %gs:FRAME_STACK_POINTER, %rsp
+  visit_registers load_register
   xor %r11d, %r11d
   movb $1, %gs:THREAD_IS_IN_SCRIPT
   jmp *%rcx
@@ -121,12 +100,11 @@ LABEL(invoke_clone)
 LABEL(checked_start)
 LABEL(copy_checked)
   xor %eax, %eax
-  cmp $8, %rdx
-  jb 3f
-  cmp $128, %rdx
-  ja 2f
-  // Short copies avoid the start-up cost of rep movsb. The last word may overlap.
+  mov %rdx, %rcx
   sub $8, %rdx
+  cmp $120, %rdx
+  ja 2f
+  // Copies of 8 to 128 bytes avoid the start-up cost of rep movsb. The last word may overlap.
 1:
   mov (%rsi, %rax), %rcx
   mov %rcx, (%rdi, %rax)
@@ -137,17 +115,7 @@ LABEL(copy_checked)
   mov %rcx, (%rdi, %rdx)
   ret
 2:
-  mov %rdx, %rcx
   rep movsb
-  ret
-3:
-  cmp %rdx, %rax
-  je 4f
-  movzbl (%rsi, %rax), %ecx
-  mov %cl, (%rdi, %rax)
-  inc %rax
-  jmp 3b
-4:
   ret
 LABEL(measure_checked)
   xor %eax, %eax
@@ -165,21 +133,9 @@ LABEL(checked_failure)
   mov $-1, %rax
   ret
 
-// The compiler emits calls to these after link-time optimization, so they cannot be in C.
-LABEL(memcpy)
-  mov %rdi, %rax
-  mov %rdx, %rcx
-  rep movsb
-  ret
-LABEL(memset)
-  mov %rdi, %r8
-  mov %esi, %eax
-  mov %rdx, %rcx
-  rep stosb
-  mov %r8, %rax
-  ret
-
+// The top of the first thread's stack shares a page with that thread, as each page costs a fault after a fork.
   .bss
-  .balign 16
-  .skip STACK_SIZE
+  .balign 4096
+  .skip STACK_SIZE - INITIAL_THREAD_SIZE
 LABEL(initial_stack_top)
+  .skip INITIAL_THREAD_SIZE

@@ -97,6 +97,31 @@
 #define THREAD_STEP_COUNT 0xa0
 #define FRAME_PENDING 0x1
 #define FRAME_TRAPPED 0x2
+#define STACK_SIZE 0xc000
+#define INITIAL_THREAD_SIZE 0xc00
+#define MAX_STACK_SLOT_COUNT 0x400
+#define MAX_PATH_SIZE 0x1000
+#define MAX_VECTOR_COUNT 0x400
+#define MAX_STRING_SIZE 0x20000
+#define MAX_INTERPRETER_DEPTH 0x4
+#define MAX_LINE_SIZE 0x100
+#define SIGNAL_COUNT 0x41
+#define MAX_STRUCT_SIZE 0x1000000
+#define NEW_FILE_AGE_SECONDS 0xa
+#define NEW_FILE_MAX_SIZE 0x400000
+#define MAX_INLINE_SIZE 0x40000000
+#define STALL_SLEEP 0xc350
+#define TRAPS_BEFORE_PATCH 0x8
+#define STUB_AREA_SIZE 0x10000
+#define PREEMPT_SIGNAL 0x10
+#define PREEMPT_VALUE 0x52505253
+#define RESERVED_SIGNALS 0x40008000
+#define FAULT_SIGNALS 0x4d8
+#define UNCATCHABLE_SIGNALS 0x40100
+#define NONFATAL_SIGNALS 0x87b0000
+#define ADVICE_POPULATE_WRITE 0x17
+#define RESTORER_FLAG 0x4000000
+#define DISPATCH_SIGNAL_CODE 0x2
 #define FRAME_ARGUMENTS 0
 #define FRAME_ACCUMULATOR 48
 #define FRAME_RETURN_ADDRESS 56
@@ -105,6 +130,8 @@
 #define FRAME_STATE 120
 #define FRAME_SIZE 128
 #define HOOKED_LIBRARIES "libc.so.\0libpthread\0libssl.so.\0libcrypto.so.\0"
+#define COMMON_FUNCTIONS "mmap\0__open64_nocancel\0__close_nocancel\0fstatat64\0write"
+#define COMMON_FUNCTION_COUNT 5
 
 #ifndef __ASSEMBLER__
 #include <stdint.h>
@@ -131,8 +158,10 @@ struct ring_header {
   uint64_t claimed[64];
   int64_t output_timeout;
   struct output_stream output_streams[2];
+  uint64_t allocated[64];
+  uint8_t path[1024];
 };
-_Static_assert(sizeof(struct ring_header) == 632, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 2168, "layout differs from Go");
 
 struct chunk_header {
   uint32_t state;

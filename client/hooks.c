@@ -110,6 +110,7 @@ static void hook_function(char *image, size_t size, function **original, const c
 void hook_library(char *image, size_t size) {
   const Elf64_Phdr *first_segment = memcmp(image, ELFMAG, SELFMAG) ? NULL : find_segment(image, PT_LOAD);
   if (!first_segment || INVOKE(SYS_mprotect, image, first_segment->p_filesz, PROT_READ | PROT_WRITE)) return;
+  find_common_pages(image, size);
   HOOKED_FUNCTIONS(INSTALL_HOOK)
   hook_function(image, size, &original_sem_getvalue, "sem_getvalue", hook_sem_getvalue);
   hook_function(image, size, &original_memcpy, "memcpy", resolve_memcpy);

@@ -1,31 +1,33 @@
-// The fast path: rewrites a system call site that traps often to jump into the shim.
+// The fast path: rewrites system call sites to jump into the shim.
 //
 // Two instruction sequences cover the wrappers of glibc:
 //
 //   mov $N, %eax; syscall          the mov becomes a jump; the syscall stays valid
 //   syscall; cmp $-4096, %rax      both become a jump; the stub repeats the cmp
 //
+// Writing a page costs as much as ten traps. So a site that traps often is patched with all
+// others in its page, and the pages of COMMON_FUNCTIONS are patched together at their first trap.
 // Only one thread of a process runs at a time, so no other thread executes the site
 // while it is written. Other sites keep trapping, which is slower and equivalent.
 #include "shim.h"
 
-// A patch costs about as much as this many traps.
-#define TRAPS_BEFORE_PATCH 32
+#define MOVE_OPCODE 0xb8
 #define JUMP_OPCODE 0xe9
 #define JUMP_SIZE 5
+#define SYSCALL_OPCODE 0x050f
 #define SYSCALL_SIZE 2
 #define STUB_SIZE 32
 #define STUB_RETURN_OFFSET 20
+#define GET_PAGE(address) ((uint8_t *)ROUND_DOWN((uint64_t)(address), PAGE_SIZE))
 
 char *stub_area;
 static size_t stub_count;
 static uint8_t trap_counts[512];
+static uint8_t *common_pages[COMMON_FUNCTION_COUNT];
 
-static bool is_jump_in_range(const void *from, const void *to) { return to - from > INT32_MIN / 2 && to - from < INT32_MAX / 2; }
-
-static void encode_jump(uint8_t *code, const void *address, const void *target) {
-  code[0] = JUMP_OPCODE;
-  *(int32_t *)(code + 1) = target - (address + JUMP_SIZE);
+static void write_jump(uint8_t *address, const uint8_t *target) {
+  address[0] = JUMP_OPCODE;
+  *(int32_t *)(address + 1) = target - (address + JUMP_SIZE);
 }
 
 // Conservatively reports whether a nearby branch leads into (site, site + size).
@@ -44,39 +46,60 @@ static bool has_branch_into(const uint8_t *site, size_t size) {
   return false;
 }
 
-static bool write_code(void *address, const void *code, size_t size) {
-  uint64_t start = ROUND_DOWN((uint64_t)address, PAGE_SIZE), length = (uint64_t)address + size - start;
-  if (INVOKE(SYS_mprotect, start, length, PROT_READ | PROT_WRITE | PROT_EXEC)) return false;
-  memcpy(address, code, size);
-  INVOKE(SYS_mprotect, start, length, PROT_READ | PROT_EXEC);
-  return true;
+// Replaces the code at site, which becomes the stub's prologue or its epilogue.
+static void install_stub(uint8_t *site, uint8_t *return_address, size_t epilogue_size) {
+  static const uint8_t code[] = {0x0f, 0x1f, 0x44, 0x00, 0x00,                   // nop, or the mov
+                                 0x48, 0x8d, 0x0d, 0x08, 0x00, 0x00, 0x00,       // lea STUB_RETURN_OFFSET(%rip), %rcx
+                                 0x65, 0xff, 0x24, 0x25, THREAD_ENTRY, 0, 0, 0}; // jmp *%gs:THREAD_ENTRY
+  if (stub_count == STUB_AREA_SIZE / STUB_SIZE) return;
+  uint8_t *stub = memcpy(stub_area + stub_count++ * STUB_SIZE, code, sizeof code);
+  if (!epilogue_size) memcpy(stub, site, JUMP_SIZE);
+  memcpy(stub + STUB_RETURN_OFFSET, return_address, epilogue_size);
+  write_jump(stub + STUB_RETURN_OFFSET + epilogue_size, return_address + epilogue_size);
+  write_jump(site, stub);
 }
 
-// Replaces size bytes at site, which are the stub's prologue or its epilogue.
-static void install_stub(uint8_t *site, uint8_t *return_address, size_t epilogue_size) {
-  uint8_t jump[JUMP_SIZE], code[STUB_SIZE] = {
-      0x0f, 0x1f, 0x44, 0x00, 0x00,                   // nop, or the mov
-      0x48, 0x8d, 0x0d, 0x08, 0x00, 0x00, 0x00,       // lea STUB_RETURN_OFFSET(%rip), %rcx
-      0x65, 0xff, 0x24, 0x25, THREAD_ENTRY, 0, 0, 0}; // jmp *%gs:THREAD_ENTRY
-  char *stub = stub_area + stub_count * STUB_SIZE;
-  if (!stub_area || stub_count == STUB_AREA_SIZE / STUB_SIZE || !is_jump_in_range(site, stub)) return;
-  if (!epilogue_size) memcpy(code, site, JUMP_SIZE);
-  memcpy(code + STUB_RETURN_OFFSET, return_address, epilogue_size);
-  encode_jump(code + STUB_RETURN_OFFSET + epilogue_size, stub + STUB_RETURN_OFFSET + epilogue_size, return_address + epilogue_size);
-  encode_jump(jump, site, stub);
-  if (write_code(stub, code, sizeof code) && write_code(site, jump, sizeof jump)) stub_count++;
+// The sequence is exact enough not to occur inside other instructions. The prefix 0x41 would make it a mov to r8.
+static bool follows_move(const uint8_t *syscall) {
+  return syscall[-JUMP_SIZE] == MOVE_OPCODE && *(uint32_t *)(syscall - 4) < CALL_SIGNAL && syscall[-JUMP_SIZE - 1] != 0x41;
+}
+
+static void patch_page(uint8_t *page) {
+  for (uint8_t *code = page + JUMP_SIZE + 1; page && code < page + PAGE_SIZE - 1; code++)
+    if (*(uint16_t *)code == SYSCALL_OPCODE && follows_move(code)) install_stub(code - JUMP_SIZE, code + SYSCALL_SIZE, 0);
+}
+
+static bool set_protection(uint8_t *start, uint8_t *end, int protection) {
+  return !INVOKE(SYS_mprotect, stub_area, STUB_AREA_SIZE, protection) && !INVOKE(SYS_mprotect, start, end - start, protection);
+}
+
+void find_common_pages(char *image, size_t size) {
+  const char *name = COMMON_FUNCTIONS;
+  for (int index = 0; index < COMMON_FUNCTION_COUNT; index++, name += measure_string(name) + 1) {
+    Elf64_Sym *symbol = find_symbol(image, size, name, NULL);
+    if (!symbol && !index) return; // the library is not libc
+    common_pages[index] = symbol ? GET_PAGE(image + symbol->st_value) : NULL;
+  }
 }
 
 void count_trap(struct frame *frame) {
-  uint8_t *next = (uint8_t *)frame->return_address, *syscall = next - SYSCALL_SIZE, code[13];
-  if (!(frame->state & FRAME_TRAPPED)) return;
+  uint8_t *next = (uint8_t *)frame->return_address, *syscall = next - SYSCALL_SIZE, *start = GET_PAGE(syscall - JUMP_SIZE), *end = next + 6, code[14];
+  bool is_common = false;
+  for (int index = 0; index < COMMON_FUNCTION_COUNT; index++) is_common |= common_pages[index] == GET_PAGE(syscall);
+  // The first page to be patched is the dynamic loader's, which has nearly all of its calls.
+  if (++trap_counts[frame->return_address % sizeof trap_counts] % (stub_count ? TRAPS_BEFORE_PATCH : 2) && !is_common) return;
+  if (!stub_area || (uint64_t)((char *)syscall - stub_area + INT32_MAX / 2) > INT32_MAX || copy_checked(code, end - sizeof code, sizeof code) < 0) return;
+  size_t compare_size = follows_move(syscall) ? 0 : next[0] == 0x3d ? 5 : next[0] == 0x48 && next[1] == 0x3d ? 6 : 0;
   // The child of a clone does not know that it trapped.
-  if (frame->accumulator == SYS_clone || frame->accumulator == SYS_fork || frame->accumulator == SYS_vfork) return;
-  if (++trap_counts[frame->return_address % sizeof trap_counts] % TRAPS_BEFORE_PATCH) return;
-  if (copy_checked(code, syscall - JUMP_SIZE, sizeof code) < 0) return;
-  if (code[0] == 0xb8 && *(uint32_t *)(code + 1) == frame->accumulator) return install_stub(syscall - JUMP_SIZE, next, 0);
-  size_t compare_size = next[0] == 0x3d ? 5 : next[0] == 0x48 && next[1] == 0x3d ? 6 : 0;
-  if (compare_size && !has_branch_into(syscall, SYSCALL_SIZE + compare_size)) install_stub(syscall, next, compare_size);
+  if (!follows_move(syscall) && (!compare_size || frame->accumulator == SYS_clone || has_branch_into(syscall, SYSCALL_SIZE + compare_size))) return;
+  for (int index = 0; is_common && index < COMMON_FUNCTION_COUNT; index++)
+    if (common_pages[index]) start = MIN(start, common_pages[index]), end = MAX(end, common_pages[index] + PAGE_SIZE);
+  // The advice succeeds only in a writable page, which must stay so.
+  if (!INVOKE(SYS_madvise, start, PAGE_SIZE, ADVICE_POPULATE_WRITE) || !set_protection(start, end, PROT_READ | PROT_WRITE | PROT_EXEC)) return;
+  install_stub(compare_size ? syscall : syscall - JUMP_SIZE, next, compare_size);
+  for (int index = 0; is_common && index < COMMON_FUNCTION_COUNT; index++) patch_page(common_pages[index]), common_pages[index] = NULL;
+  if (!is_common) patch_page(GET_PAGE(syscall));
+  set_protection(start, end, PROT_READ | PROT_EXEC);
 }
 
 // A thread that trapped at a site whose cmp has since been overwritten returns into the stub.

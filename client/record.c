@@ -48,7 +48,7 @@ long record_own_call(struct record_thread *thread, uint64_t number, const uint64
 
 __attribute__((used)) void handle_call(struct thread *base) {
   struct record_thread *thread = (struct record_thread *)base;
-  count_trap(&base->frame);
+  if (base->frame.state & FRAME_TRAPPED) count_trap(&base->frame);
   do {
     // These two must be the next event, so that replay knows that no call precedes them.
     uint32_t number = base->frame.accumulator;

@@ -3,14 +3,7 @@
 
 #include "shim.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
-#define SIGNAL_COUNT 65
 #define SIGNAL_BIT(number) (1ul << ((number)-1))
-// The kernel never raises SIGSTKFLT, so the shim uses it to preempt a thread.
-#define PREEMPT_SIGNAL SIGSTKFLT
-#define RESERVED_SIGNALS (SIGNAL_BIT(SIGSYS) | SIGNAL_BIT(PREEMPT_SIGNAL))
 #define NANOSECONDS 1000000000l
 #define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
 #define SELF_EXECUTABLE "/proc/self/exe"
@@ -30,10 +23,10 @@ struct process {
   struct record_thread *running_thread;
   uint32_t thread_count, last_thread_number;
 
-  uint64_t known_descriptors; // the valid elements of output_streams; see record_output.c
-  struct output_stream *output_streams[64];
+  uint64_t known_descriptors; // the valid elements of stream_indexes; see record_output.c
+  uint8_t stream_indexes[64];
 
-  uint64_t handled_signals;
+  uint64_t handled_signals; // a child inherits the fields from here on
   struct action actions[SIGNAL_COUNT]; // as the script set them
 };
 
@@ -46,7 +39,7 @@ struct record_thread {
   uint32_t child_number;  // of the process that the access in progress created
   uint32_t *exit_futex;   // cleared when the thread exits
   uint32_t *start_id;     // receives the thread ID when the thread starts
-  uint64_t start_arguments[START_ARGUMENT_COUNT];
+  uint64_t start_arguments[START_ARGUMENT_COUNT]; // of the process that is being created
 
   int64_t output_interval[2]; // of the write in progress, if it is to a standard stream
 
@@ -72,7 +65,7 @@ struct record_thread {
 
 extern struct ring_header *ring;
 extern uint32_t mapped_chunk_count;
-extern char ring_path[MAX_PATH_SIZE], executable_path[MAX_PATH_SIZE];
+extern char executable_path[MAX_PATH_SIZE];
 
 // record.c
 long record_own_call(struct record_thread *thread, uint64_t number, const uint64_t *arguments);
@@ -91,10 +84,12 @@ long execute_write(struct record_thread *thread, const struct call *call);
 
 // record_annotate.c
 long read_descriptor_path(int descriptor, char *path);
+void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
 
 // record_ring.c
 struct chunk_header *get_chunk(uint32_t index);
+struct chunk_header *map_pages(struct chunk_header *chunk);
 uint32_t get_chunk_index(const struct chunk_header *chunk);
 struct chunk_header *wait_for_chunk(struct process *process);
 void attach_chunk(struct process *process, struct chunk_header *chunk);
@@ -116,6 +111,7 @@ void release_turn(struct process *process);
 void yield_turn(struct record_thread *thread);
 
 // record_clone.c
+void initialize_process(struct record_thread *thread, struct process *process, struct chunk_header *chunk);
 long execute_clone(struct record_thread *thread, const uint64_t *arguments);
 _Noreturn void exit_thread(struct record_thread *thread, int status);
 _Noreturn void exit_process(struct record_thread *thread, int status);

@@ -1,14 +1,6 @@
 // Adds what only the kernel knows about a call: socket addresses and file identities.
 #include "record.h"
 
-#include <sys/socket.h>
-
-// A mapped file that is this new and this small may be temporary, and be gone before
-// the agent reads it. Its content goes through the ring.
-#define NEW_FILE_AGE_SECONDS 10
-#define NEW_FILE_MAX_SIZE (4 << 20)
-#define MAX_INLINE_SIZE (1ul << 30)
-
 // Returns the length of the path, which is also terminated, or an error.
 long read_descriptor_path(int descriptor, char *path) {
   char link[32] = "/proc/self/fd/", *end = link + measure_string(link);
@@ -43,13 +35,19 @@ static bool add_file_status(struct thread *thread, int descriptor, struct stat *
 static struct stat last_status;
 static char last_path[MAX_PATH_SIZE];
 
-static void add_opened_file(struct thread *thread, const struct call *call) {
-  const char *path = (char *)call->arguments[call->spec->buffers[0].argument];
-  add_file_status(thread, call->result, &last_status);
+void remember_file(int descriptor, const char *path) {
+  if (INVOKE(SYS_fstat, descriptor, &last_status)) last_status = (struct stat){0};
   if (*path == '/' && !has_prefix(path, "/proc/") && !has_prefix(path, "/dev/"))
     memcpy(last_path, path, measure_string(path) + 1);
-  else if (read_descriptor_path(call->result, last_path) > 0 && *path != '/')
-    write_buffer(thread, ROLE_FILE_PATH, last_path, measure_string(last_path));
+  else
+    read_descriptor_path(descriptor, last_path);
+}
+
+static void add_opened_file(struct thread *thread, const struct call *call) {
+  const char *path = (char *)call->arguments[call->spec->buffers[0].argument];
+  remember_file(call->result, path);
+  if (last_status.st_mode) write_buffer(thread, ROLE_FILE_STATUS, &last_status, sizeof last_status);
+  if (*path != '/' && *last_path) write_buffer(thread, ROLE_FILE_PATH, last_path, measure_string(last_path));
 }
 
 // Identifies the descriptors of SCM_RIGHTS, which may be the script's own standard streams.

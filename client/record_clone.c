@@ -18,12 +18,20 @@ static struct record_thread *allocate_thread(void) {
   return thread;
 }
 
+// Makes thread the only one of process, which keeps its signal actions. Without a chunk it is not recorded.
+void initialize_process(struct record_thread *thread, struct process *process, struct chunk_header *chunk) {
+  memset(process, 0, offsetof(struct process, handled_signals));
+  process->turn = process->thread_count = 1;
+  process->running_thread = thread;
+  attach_chunk(process, chunk ? chunk : &process->private_chunk);
+}
+
 static void start_child(struct thread *base) {
   struct record_thread *thread = (struct record_thread *)base;
   struct process *process = thread->process;
   activate_thread(base);
   thread->id = INVOKE(SYS_gettid, 0);
-  if (process == &thread->own_process) {
+  if (!thread->number) {
     process->chunk->pid = thread->start_arguments[2] = thread->id;
     write_event(thread, KIND_START, 0, START_ARGUMENT_COUNT, thread->start_arguments, 0);
   } else {
@@ -35,75 +43,68 @@ static void start_child(struct thread *base) {
   run_script(thread);
 }
 
-// The parent claims the child's first chunk, so that the agent knows of every child that exists.
-static void prepare_process(struct record_thread *parent, struct record_thread *child) {
-  struct chunk_header *parent_chunk = parent->process->chunk;
-  struct process *process = child->process = &child->own_process;
-  *process = (struct process){.turn = 1, .running_thread = child, .thread_count = 1, .handled_signals = parent->process->handled_signals};
-  memcpy(process->actions, parent->process->actions, sizeof process->actions);
-  child->number = 0;
-  child->start_arguments[0] = parent_chunk->process;
-  child->start_arguments[1] = parent_chunk->child_count + 1;
-  child->start_arguments[3] = parent->access;
-
-  struct chunk_header *chunk = parent_chunk == &parent->process->private_chunk ? NULL : wait_for_chunk(parent->process);
-  if (!chunk) chunk = &process->private_chunk, ADD(ring->lost_process_count, 1);
+// The parent claims the child's first chunk, so that the agent knows of every child that exists. Returns NULL if it gets none.
+static struct chunk_header *claim_child_chunk(struct record_thread *parent) {
+  struct chunk_header *parent_chunk = parent->process->chunk, *chunk = parent_chunk == &parent->process->private_chunk ? NULL : wait_for_chunk(parent->process);
+  memcpy(parent->start_arguments, ARGUMENTS(parent_chunk->process, parent_chunk->child_count + 1, 0, parent->access), sizeof parent->start_arguments);
   uint32_t number = ADD(ring->process_count, 1);
-  parent->child_number = chunk == &process->private_chunk ? 0 : number; // a fork without a number marks an unrecorded child
-  *chunk = (struct chunk_header){.process = number, .parent_process = parent_chunk->process, .first_record_offset = NO_RECORD, .exit_status = -1};
+  if (!chunk) return ADD(ring->lost_process_count, 1), NULL; // a fork without a child_number marks an unrecorded child
+  *chunk = (struct chunk_header){.process = parent->child_number = number, .parent_process = parent_chunk->process, .first_record_offset = NO_RECORD, .exit_status = -1};
   STORE(chunk->state, CHUNK_OPEN);
-  attach_chunk(process, chunk);
+  return chunk;
 }
 
-// The kernel clears is_in_use instead of the script's thread ID, which exit_thread clears
-// while it still holds the turn.
-static long clone_child(struct record_thread *parent, struct record_thread *child, const uint64_t *arguments) {
-  uint64_t flags = (arguments[0] & ~(CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) | (arguments[0] & CLONE_VM ? CLONE_CHILD_CLEARTID : 0);
-  uint64_t parent_id = arguments[2];
-  bool is_thread = flags & CLONE_THREAD;
-  if (is_thread) {
-    child->process = parent->process;
-    child->number = parent->process->last_thread_number + 1;
-  } else {
-    if (flags & CLONE_NEWPID) write_event(parent, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, flags), 0);
-    prepare_process(parent, child);
-    if (!(flags & (CLONE_PARENT_SETTID | CLONE_PIDFD))) flags |= CLONE_PARENT_SETTID, parent_id = (uint64_t)&child->process->chunk->pid;
+// The child of a fork is parent itself: it goes on in its copy of that memory, and so writes few pages.
+static void prepare_child(struct record_thread *parent, struct record_thread *child, const uint64_t *arguments, struct chunk_header *chunk, uint64_t mask) {
+  struct process *process = parent->process;
+  child->base.frame = parent->base.frame;
+  child->base.frame.accumulator = child->base.frame.state = child->base.step_count = 0;
+  if (arguments[1]) child->base.frame.stack_pointer = arguments[1];
+  child->start_id = arguments[0] & CLONE_CHILD_SETTID ? (uint32_t *)arguments[3] : NULL;
+  child->exit_futex = arguments[0] & CLONE_CHILD_CLEARTID ? (uint32_t *)arguments[3] : NULL;
+  child->pending_signal = child->child_number = child->output_interval[0] = child->is_sending = child->is_strict = 0;
+  child->preempt_timer = -1;
+  child->saved_mask = mask;
+  child->reserved_mask = parent->reserved_mask;
+  child->number = arguments[0] & CLONE_THREAD ? process->last_thread_number + 1 : 0;
+  if (!child->number) {
+    if (child != parent) process = memcpy(&child->own_process, process, sizeof *process);
+    memcpy(child->start_arguments, parent->start_arguments, sizeof child->start_arguments);
+    initialize_process(child, process, chunk);
   }
-  child->base.output = &child->process->output;
-
-  long result = invoke_clone(flags, &child->base, parent_id, (long)&child->is_in_use, arguments[4], start_child);
-  if (is_error(result) || !(flags & CLONE_VM)) child->is_in_use = false;
-  if (is_error(result) && !is_thread) {
-    parent->child_number = 0;
-    STORE(child->process->chunk->state, CHUNK_CLOSED);
-  } else if (!is_thread) {
-    parent->process->chunk->child_count++;
-  } else if (!is_error(result)) {
-    parent->process->last_thread_number++;
-    parent->process->thread_count++;
-  }
-  return result;
+  child->process = process;
+  child->base.output = &process->output;
 }
 
-// Signals are blocked until the child has its own gs register.
+// Signals are blocked until the child has its own gs register. The kernel clears is_in_use
+// instead of the script's thread ID, which exit_thread clears while it still holds the turn.
 long execute_clone(struct record_thread *thread, const uint64_t *arguments) {
-  uint64_t mask;
+  uint64_t mask, flags = (arguments[0] & ~(CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) | (arguments[0] & CLONE_VM ? CLONE_CHILD_CLEARTID : 0), parent_id = arguments[2];
   long result = invoke_for_script(thread, SYS_rt_sigprocmask, ARGUMENTS(SIG_SETMASK, &(uint64_t){~0ul}, &mask, 8));
   if (result) return result;
-  struct record_thread *child = allocate_thread();
-  if (child) {
-    child->base.frame = thread->base.frame;
-    child->base.frame.accumulator = child->base.frame.state = child->base.step_count = 0;
-    if (arguments[1]) child->base.frame.stack_pointer = arguments[1];
-    child->start_id = arguments[0] & CLONE_CHILD_SETTID ? (uint32_t *)arguments[3] : NULL;
-    child->exit_futex = arguments[0] & CLONE_CHILD_CLEARTID ? (uint32_t *)arguments[3] : NULL;
-    child->pending_signal = child->child_number = child->output_interval[0] = 0;
-    child->is_sending = child->is_strict = false;
-    child->preempt_timer = -1;
-    child->saved_mask = mask;
-    child->reserved_mask = thread->reserved_mask;
+  struct record_thread *child = flags & CLONE_VM ? allocate_thread() : thread;
+  if (!child) return set_signal_mask(thread, mask | thread->reserved_mask), -ENOMEM;
+  if (flags & CLONE_NEWPID) write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, flags), 0);
+  struct chunk_header *chunk = flags & CLONE_THREAD ? NULL : claim_child_chunk(thread);
+  if (chunk && !(flags & (CLONE_PARENT_SETTID | CLONE_PIDFD))) flags |= CLONE_PARENT_SETTID, parent_id = (uint64_t)&chunk->pid;
+
+  if (child != thread) {
+    prepare_child(thread, child, arguments, chunk, mask);
+    result = invoke_clone(flags, &child->base, parent_id, (long)&child->is_in_use, arguments[4], start_child);
+    if (is_error(result)) child->is_in_use = false;
+  } else if (!(result = INVOKE(SYS_clone, flags, 0, parent_id, 0, arguments[4]))) {
+    prepare_child(thread, child, arguments, chunk, mask);
+    start_child(&child->base);
   }
-  result = child ? clone_child(thread, child, arguments) : -ENOMEM;
+  if (is_error(result) && chunk) {
+    thread->child_number = 0;
+    STORE(chunk->state, CHUNK_CLOSED);
+  } else if (!is_error(result) && flags & CLONE_THREAD) {
+    thread->process->last_thread_number++;
+    thread->process->thread_count++;
+  } else if (!is_error(result)) {
+    thread->process->chunk->child_count++;
+  }
   set_signal_mask(thread, mask | thread->reserved_mask);
   return result;
 }

@@ -9,12 +9,6 @@
 // is executed natively, after a CALL_UNRECORDED_EXEC event.
 #include "record.h"
 
-#include <linux/prctl.h>
-#include <unistd.h>
-
-// The kernel's limits on "#!" lines.
-#define MAX_INTERPRETER_DEPTH 4
-#define MAX_LINE_SIZE 256
 #define NOT_RECORDABLE (-ENOEXEC)
 
 static bool read_exactly(int descriptor, void *target, size_t size, size_t offset) {
@@ -130,14 +124,16 @@ static char *append_number(char *cursor, uint32_t value) {
 
 static long execute_shim(struct record_thread *thread, int program, const struct prefix *prefix, const char *path, const char **argv, const char **environment) {
   size_t argument_count = count_strings(argv), variable_count = count_strings(environment), skipped_count = prefix->count && argument_count;
-  char parameters[sizeof PARAMETER_PREFIX + 4 * 8 + MAX_PATH_SIZE] = PARAMETER_PREFIX;
-  if (!reserve_scratch(thread, (prefix->count + argument_count + variable_count + 3) * sizeof(char *))) return NOT_RECORDABLE;
-  long ring_descriptor = INVOKE(SYS_open, ring_path, O_RDWR);
+  size_t path_size = measure_string(path) + 1, slot_count = prefix->count + argument_count + variable_count + 3;
+  char parameters[sizeof PARAMETER_PREFIX + 4 * 8 + path_size];
+  const char *stack_slots[slot_count <= MAX_STACK_SLOT_COUNT ? slot_count : 1];
+  if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *))) return NOT_RECORDABLE;
+  long ring_descriptor = INVOKE(SYS_open, ring->path, O_RDWR);
   if (ring_descriptor < 0) return NOT_RECORDABLE;
-  char *cursor = append_number(append_number(parameters + sizeof PARAMETER_PREFIX - 1, ring_descriptor), program);
-  memcpy(append_number(append_number(cursor, get_chunk_index(thread->process->chunk)), mapped_chunk_count), path, measure_string(path) + 1);
+  char *cursor = append_number(append_number((char *)memcpy(parameters, PARAMETER_PREFIX, sizeof PARAMETER_PREFIX) + sizeof PARAMETER_PREFIX - 1, ring_descriptor), program);
+  memcpy(append_number(append_number(cursor, get_chunk_index(thread->process->chunk)), mapped_chunk_count), path, path_size);
 
-  const char **new_argv = (const char **)thread->scratch, **slot = new_argv;
+  const char **new_argv = slot_count <= MAX_STACK_SLOT_COUNT ? stack_slots : (const char **)thread->scratch, **slot = new_argv;
   for (int index = prefix->count; index--;) *slot++ = prefix->arguments[index];
   for (size_t index = skipped_count; index < argument_count; index++) *slot++ = argv[index];
   *slot++ = NULL;
@@ -154,7 +150,7 @@ long execute_exec(struct record_thread *thread, const struct call *call) {
   bool is_relative = call->number == SYS_execveat;
   const uint64_t *arguments = call->arguments + is_relative;
   const char *path = (const char *)arguments[0];
-  char descriptor_path[MAX_PATH_SIZE];
+  char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct prefix prefix;
   prefix.count = 0;
   if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH && read_descriptor_path(call->arguments[0], descriptor_path) > 0)

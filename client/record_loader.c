@@ -5,13 +5,11 @@
 // same address space.
 #include "record.h"
 
-#include <linux/prctl.h>
-#include <sys/resource.h>
-
 #define NO_PROGRAM 0xffffffff // `reprise record` started the shim, with the command as its argv
 
-char ring_path[MAX_PATH_SIZE], executable_path[MAX_PATH_SIZE];
-static struct record_thread first_thread;
+char executable_path[MAX_PATH_SIZE];
+#define first_thread (*(struct record_thread *)initial_stack_top)
+_Static_assert(sizeof first_thread <= INITIAL_THREAD_SIZE, "entry.S reserves the memory");
 
 // As in the kernel, an exec that fails after the old program is gone kills the process.
 static long require(long result) {
@@ -34,9 +32,10 @@ static void map_segment(int descriptor, const Elf64_Phdr *segment, uint64_t bias
 }
 
 // Maps the program, with extra_size bytes reserved below it, and returns its load bias.
-static uint64_t map_program(int descriptor, struct program *program, size_t extra_size, uint64_t *segments_address) {
+static uint64_t map_program(int descriptor, const char *path, struct program *program, size_t extra_size, uint64_t *segments_address) {
   uint64_t start = UINT64_MAX, end = 0;
   require(read_program(descriptor, program) ? 0 : -ENOEXEC);
+  remember_file(descriptor, path);
   const Elf64_Phdr *segments = program->segments, *segments_end = segments + program->header.e_phnum;
   for (const Elf64_Phdr *segment = segments; segment < segments_end; segment++) {
     if (segment->p_type != PT_LOAD) continue;
@@ -65,9 +64,9 @@ static _Noreturn void start_program(int descriptor, const char *path, uint64_t *
   struct program program, interpreter;
   uint64_t segments_address = 0, unused;
   read_descriptor_path(descriptor, executable_path);
-  uint64_t bias = map_program(descriptor, &program, 0, &segments_address);
+  uint64_t bias = map_program(descriptor, executable_path, &program, 0, &segments_address);
   // Libraries are mapped next to the dynamic loader, so the patch stubs are within reach of their jumps.
-  uint64_t interpreter_bias = map_program(require(INVOKE(SYS_open, program.interpreter, O_RDONLY)), &interpreter, STUB_AREA_SIZE, &unused);
+  uint64_t interpreter_bias = map_program(require(INVOKE(SYS_open, program.interpreter, O_RDONLY)), program.interpreter, &interpreter, STUB_AREA_SIZE, &unused);
 
   const char *last_string = (char *)find_auxiliary(auxiliary, AT_EXECFN)->a_un.a_val, *name = path;
   uint64_t stack_end = (uint64_t)last_string + measure_string(last_string) + 1;
@@ -125,7 +124,6 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   ring = (void *)require(INVOKE(SYS_mmap, 0, RING_MAPPING_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED, ring_descriptor, 0));
   require(ring->magic == RING_MAGIC && ring->version == RING_VERSION ? 0 : -EINVAL);
   INVOKE(SYS_madvise, ring, RING_MAPPING_SIZE, MADV_DONTDUMP); // a core dump would allocate every page
-  read_descriptor_path(ring_descriptor, ring_path);
   INVOKE(SYS_close, ring_descriptor);
 
   struct record_thread *thread = &first_thread;
@@ -133,9 +131,8 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   thread->base.stack_top = initial_stack_top;
   thread->base.output = &process->output;
   thread->preempt_timer = -1;
-  (process->running_thread = thread)->id = INVOKE(SYS_gettid, 0);
-  process->turn = process->thread_count = 1;
-  attach_chunk(process, get_chunk(chunk_index));
+  thread->id = INVOKE(SYS_gettid, 0);
+  initialize_process(thread, process, map_pages(get_chunk(chunk_index)));
   activate_thread(&thread->base);
   initialize_signals(thread);
   if (program == NO_PROGRAM) start_script(parameters, stack + 1, environment);

@@ -6,18 +6,19 @@
 #include "record.h"
 
 enum { OUTPUT_FREE, OUTPUT_HELD, OUTPUT_CONTENDED };
+#define STREAM_COUNT (sizeof ring->output_streams / sizeof *ring->output_streams)
 
 // Returns the standard stream that descriptor refers to, or NULL.
 static struct output_stream *find_output_stream(struct process *process, uint32_t descriptor) {
   struct stat status;
   if (descriptor >= 64 || (ring->process_count == 1 && process->thread_count == 1)) return NULL;
   if (!(process->known_descriptors >> descriptor & 1)) {
-    struct output_stream *stream = INVOKE(SYS_fstat, descriptor, &status) ? NULL : ring->output_streams;
-    if (stream && (stream->inode != status.st_ino || stream->device != status.st_dev)) stream++;
-    process->output_streams[descriptor] = stream && stream->inode == status.st_ino && stream->device == status.st_dev ? stream : NULL;
+    uint8_t index = INVOKE(SYS_fstat, descriptor, &status) ? STREAM_COUNT : 0;
+    while (index < STREAM_COUNT && (ring->output_streams[index].inode != status.st_ino || ring->output_streams[index].device != status.st_dev)) index++;
+    process->stream_indexes[descriptor] = index;
     process->known_descriptors |= 1ul << descriptor;
   }
-  return process->output_streams[descriptor];
+  return process->stream_indexes[descriptor] < STREAM_COUNT ? &ring->output_streams[process->stream_indexes[descriptor]] : NULL;
 }
 
 long execute_write(struct record_thread *thread, const struct call *call) {

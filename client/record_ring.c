@@ -1,12 +1,6 @@
 // Appends records to the ring. internal/ring/layout.go describes the protocol.
 #include "record.h"
 
-#ifndef MADV_POPULATE_WRITE
-#define MADV_POPULATE_WRITE 23
-#endif
-// Timer slack makes this sleep about twice as long.
-#define STALL_SLEEP 50000
-
 struct ring_header *ring;
 uint32_t mapped_chunk_count;
 
@@ -16,6 +10,9 @@ uint32_t get_chunk_index(const struct chunk_header *chunk) { return ((char *)chu
 
 static char *get_data(const struct chunk_header *chunk) { return (char *)chunk + CHUNK_HEADER_SIZE; }
 
+// A read fault also maps the pages around it, and a write fault does not.
+struct chunk_header *map_pages(struct chunk_header *chunk) { return (void)LOAD(chunk->state), (void)LOAD(((char *)chunk)[CHUNK_SIZE - 1]), chunk; }
+
 static struct chunk_header *claim_chunk(void) {
   uint32_t limit = MIN(LOAD(ring->chunk_limit), mapped_chunk_count);
   for (uint32_t word = 0; word * 64 < limit; word++) {
@@ -24,7 +21,8 @@ static struct chunk_header *claim_chunk(void) {
       uint64_t bit = free & -free;
       if (index >= limit) return NULL;
       if (__atomic_fetch_or(&ring->claimed[word], bit, __ATOMIC_SEQ_CST) & bit) continue;
-      if (!INVOKE(SYS_madvise, get_chunk(index), CHUNK_SIZE, MADV_POPULATE_WRITE)) return get_chunk(index);
+      if (LOAD(ring->allocated[word]) & bit) return map_pages(get_chunk(index));
+      if (!INVOKE(SYS_madvise, get_chunk(index), CHUNK_SIZE, ADVICE_POPULATE_WRITE)) return __atomic_fetch_or(&ring->allocated[word], bit, __ATOMIC_SEQ_CST), get_chunk(index);
       __atomic_fetch_and(&ring->claimed[word], ~bit, __ATOMIC_SEQ_CST);
       return NULL;
     }

@@ -6,12 +6,6 @@
 // Signals that kill the process are caught too, only to note the exit status.
 #include "record.h"
 
-#define FAULT_SIGNALS (SIGNAL_BIT(SIGSEGV) | SIGNAL_BIT(SIGBUS) | SIGNAL_BIT(SIGFPE) | SIGNAL_BIT(SIGILL) | SIGNAL_BIT(SIGTRAP))
-#define UNCATCHABLE_SIGNALS (SIGNAL_BIT(SIGKILL) | SIGNAL_BIT(SIGSTOP))
-#define NONFATAL_SIGNALS                                                                                                 \
-  (SIGNAL_BIT(SIGCHLD) | SIGNAL_BIT(SIGCONT) | SIGNAL_BIT(SIGURG) | SIGNAL_BIT(SIGWINCH) | SIGNAL_BIT(SIGTSTP) | \
-   SIGNAL_BIT(SIGTTIN) | SIGNAL_BIT(SIGTTOU))
-#define PREEMPT_VALUE 0x52505253
 #define DEFAULT_ACTION 0
 #define IGNORE_ACTION 1
 
@@ -68,6 +62,7 @@ static void defer_signal(struct record_thread *thread, siginfo_t *info, ucontext
 static void handle_signal(int number, siginfo_t *info, void *untyped_context) {
   ucontext_t *context = untyped_context;
   if (redirect_trap(number, info, context)) return;
+  if (number == SIGSYS) INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &(uint64_t){~0ul}, 0, 8);
   struct record_thread *thread = (struct record_thread *)get_thread();
   greg_t *instruction = &context->uc_mcontext.gregs[REG_RIP];
   bool is_fault = SIGNAL_BIT(number) & FAULT_SIGNALS && info->si_code > 0;
@@ -95,18 +90,23 @@ static void apply_action(struct process *process, int number) {
   uint64_t bit = SIGNAL_BIT(number), kernel_flags = action->flags & (SA_RESTART | SA_ONSTACK | SA_NOCLDSTOP | SA_NOCLDWAIT);
   process->handled_signals = action->handler > IGNORE_ACTION ? process->handled_signals | bit : process->handled_signals & ~bit;
   if (bit & RESERVED_SIGNALS)
-    install_handler(number, handle_signal, SA_RESTART, ~0ul);
+    install_handler(number, handle_signal, SA_RESTART | SA_NODEFER, number == SIGSYS ? 0 : ~0ul, NULL);
   else if (action->handler == IGNORE_ACTION || (action->handler == DEFAULT_ACTION && bit & NONFATAL_SIGNALS))
     INVOKE(SYS_rt_sigaction, number, action, 0, 8);
   else
-    install_handler(number, handle_signal, kernel_flags, ~0ul);
+    install_handler(number, handle_signal, kernel_flags, ~0ul, NULL);
 }
 
+// After an exec each action is the default or to ignore. The call that reads one installs the handler for the former.
 void initialize_signals(struct record_thread *thread) {
   uint64_t mask;
   for (int number = 1; number < SIGNAL_COUNT; number++) {
-    INVOKE(SYS_rt_sigaction, number, 0, &thread->process->actions[number], 8);
-    if (!(SIGNAL_BIT(number) & (UNCATCHABLE_SIGNALS | NONFATAL_SIGNALS))) apply_action(thread->process, number);
+    struct action *action = &thread->process->actions[number];
+    if (SIGNAL_BIT(number) & (UNCATCHABLE_SIGNALS | NONFATAL_SIGNALS))
+      INVOKE(SYS_rt_sigaction, number, 0, action, 8);
+    else
+      install_handler(number, handle_signal, 0, ~0ul, action);
+    if (action->handler == IGNORE_ACTION || SIGNAL_BIT(number) & RESERVED_SIGNALS) apply_action(thread->process, number);
   }
   INVOKE(SYS_rt_sigprocmask, SIG_UNBLOCK, &(uint64_t){RESERVED_SIGNALS}, &mask, 8);
   thread->reserved_mask = mask & RESERVED_SIGNALS;

@@ -2,8 +2,6 @@
 // commands. internal/channel/layout.go describes both.
 #include "shim.h"
 
-#include <asm/prctl.h>
-
 struct replay_thread {
   struct thread base;
   struct output output;
@@ -211,7 +209,7 @@ static void run_commands(struct replay_thread *thread) {
 }
 
 __attribute__((used)) void handle_call(struct thread *base) {
-  count_trap(&base->frame);
+  if (base->frame.state & FRAME_TRAPPED) count_trap(&base->frame);
   while (base->frame.state & FRAME_PENDING) {
     report_call((struct replay_thread *)base);
     run_commands((struct replay_thread *)base);
@@ -235,6 +233,6 @@ __attribute__((used)) void start_shim(uint64_t *initial_stack) {
   (void)initial_stack;
   if (is_error(INVOKE(SYS_mmap, ARENA_ADDRESS, ARENA_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE, ARENA_DESCRIPTOR, 0)))
     INVOKE(SYS_exit_group, 126);
-  for (size_t index = 0; index < sizeof signals; index++) install_handler(signals[index], handle_signal, SA_NODEFER | SA_RESTART, 0);
+  for (size_t index = 0; index < sizeof signals; index++) install_handler(signals[index], handle_signal, SA_NODEFER | SA_RESTART, 0, NULL);
   start_process(&prepare_thread(ARENA_ADDRESS + ARENA_HEADER_SIZE)->base);
 }

@@ -1,22 +1,25 @@
 // What both shims need in place of libc, and the set-up of a thread.
 #include "shim.h"
 
-#include <asm/prctl.h>
-#include <linux/prctl.h>
-
-#define SA_RESTORER 0x04000000
-#define SYS_USER_DISPATCH 2
-
 _Static_assert(offsetof(struct thread, entry) == THREAD_ENTRY && offsetof(struct thread, self) == THREAD_SELF &&
                    offsetof(struct thread, stack_top) == THREAD_STACK_TOP &&
                    offsetof(struct thread, is_in_script) == THREAD_IS_IN_SCRIPT && offsetof(struct thread, step_count) == THREAD_STEP_COUNT,
                "entry.S depends on these offsets");
 
+// The compiler emits calls to memcpy and memset after link-time optimization.
+__attribute__((used)) void *memcpy(void *target, const void *source, size_t size) {
+  __asm__ volatile("rep movsb" : "+D"((void *){target}), "+S"(source), "+c"(size) : : "memory");
+  return target;
+}
+
+__attribute__((used)) void *memset(void *target, int value, size_t size) {
+  __asm__ volatile("rep stosb" : "+D"((void *){target}), "+c"(size) : "a"(value) : "memory");
+  return target;
+}
+
 int memcmp(const void *left, const void *right, size_t size) {
-  for (size_t index = 0; index < size; index++) {
-    int difference = ((const uint8_t *)left)[index] - ((const uint8_t *)right)[index];
-    if (difference) return difference;
-  }
+  for (const uint8_t *a = left, *b = right; size--; a++, b++)
+    if (*a != *b) return *a - *b;
   return 0;
 }
 
@@ -41,21 +44,17 @@ void activate_thread(struct thread *thread) {
   }
 }
 
-long install_handler(int number, void (*handler)(int, siginfo_t *, void *), uint64_t flags, uint64_t mask) {
-  struct action action = {(uint64_t)handler, flags | SA_SIGINFO | SA_RESTORER, (uint64_t)return_from_signal, mask};
-  return INVOKE(SYS_rt_sigaction, number, &action, 0, sizeof mask);
+long install_handler(int number, void (*handler)(int, siginfo_t *, void *), uint64_t flags, uint64_t mask, struct action *previous) {
+  struct action action = {(uint64_t)handler, flags | SA_SIGINFO | RESTORER_FLAG, (uint64_t)return_from_signal, mask};
+  return INVOKE(SYS_rt_sigaction, number, &action, previous, sizeof mask);
 }
 
-// Handles the signals that are the shim's own: a trapped system call continues in
-// enter_shim_trapped, outside the handler, and a fault in a checked copy fails the copy.
+// Handles the signals that are the shim's own: a trapped system call continues
+// outside the handler, and a fault in a checked copy fails the copy.
 bool redirect_trap(int number, const siginfo_t *info, ucontext_t *context) {
   greg_t *registers = context->uc_mcontext.gregs;
   char *instruction = (char *)registers[REG_RIP];
-  if (number == SIGSYS && info->si_code == SYS_USER_DISPATCH) {
-    registers[REG_RCX] = registers[REG_RIP];
-    registers[REG_RIP] = (greg_t)enter_shim_trapped;
-    return true;
-  }
+  if (number == SIGSYS && info->si_code == DISPATCH_SIGNAL_CODE) leave_trap_handler(context);
   if ((number == SIGSEGV || number == SIGBUS) && info->si_code > 0 && instruction >= checked_start && instruction < checked_end) {
     registers[REG_RIP] = (greg_t)checked_failure;
     return true;

@@ -14,29 +14,35 @@
 #define THREAD_SELF (FRAME_SIZE + 8)
 #define THREAD_STACK_TOP (FRAME_SIZE + 16)
 #define THREAD_IS_IN_SCRIPT (FRAME_SIZE + 24)
-#define STACK_SIZE (48 << 10)
 // Distinguishes the shim's pseudo-calls from system calls with the same number.
 #define PSEUDO_CALL_BIT 32
 
 #ifndef __ASSEMBLER__
+#include <asm/prctl.h>
 #include <elf.h>
 #include <errno.h>
+#include <fcntl.h>
+#include <linux/filter.h>
 #include <linux/futex.h>
+#include <linux/prctl.h>
+#include <linux/seccomp.h>
+#include <net/if.h>
 #include <sched.h>
 #include <signal.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
-#include <ucontext.h>
 
 #pragma GCC visibility push(hidden)
 
 #define PAGE_SIZE 4096ul
-#define STUB_AREA_SIZE (4 * PAGE_SIZE)
-#define MAX_PATH_SIZE 4096
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define ROUND_DOWN(value, unit) ((value) & ~((unit)-1))
 #define ROUND_UP(value, unit) ROUND_DOWN((value) + (unit)-1, unit)
 #define LOAD(variable) __atomic_load_n(&(variable), __ATOMIC_ACQUIRE)
@@ -105,8 +111,8 @@ bool extend_output(struct thread *thread); // returns false to discard the rest 
 extern char __ehdr_start[], __etext[], initial_stack_top[];
 extern char cancel_window_start[], cancel_window_end[], cancel_call[];
 extern char checked_start[], checked_end[], checked_failure[];
-void enter_shim(void), enter_shim_trapped(void), return_from_signal(void);
-_Noreturn void resume_script(void);
+void enter_shim(void), return_from_signal(void);
+_Noreturn void handle_frame(void), resume_script(void);
 long issue_pseudo_call(long a, long b, long c, long d, long number);
 // Returns -ERRNO_RESTART without making the call if *is_cancelled is set before it starts.
 long invoke_cancellable(long number, const uint64_t *arguments, const volatile int *is_cancelled);
@@ -124,7 +130,7 @@ size_t measure_string(const char *string);
 bool has_prefix(const char *string, const char *prefix);
 bool is_equal(const char *left, const char *right);
 void activate_thread(struct thread *thread);
-long install_handler(int number, void (*handler)(int, siginfo_t *, void *), uint64_t flags, uint64_t mask);
+long install_handler(int number, void (*handler)(int, siginfo_t *, void *), uint64_t flags, uint64_t mask, struct action *previous);
 bool is_shim_address(uint64_t address);
 bool redirect_trap(int number, const siginfo_t *info, ucontext_t *context);
 
@@ -142,6 +148,7 @@ visitor write_piece;
 
 // patch.c
 extern char *stub_area;
+void find_common_pages(char *image, size_t size);
 void count_trap(struct frame *frame);
 _Noreturn void leave_shim(struct frame *frame);
 
@@ -153,4 +160,5 @@ void hook_library(char *image, size_t size);
 void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer, const siginfo_t *info, uint64_t mask, uint64_t fault_context);
 uint64_t get_saved_mask(const struct frame *frame);
 void pop_signal_frame(struct frame *frame);
+_Noreturn void leave_trap_handler(const ucontext_t *context);
 #endif

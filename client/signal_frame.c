@@ -39,9 +39,29 @@ uint64_t get_saved_mask(const struct frame *frame) {
   return *(uint64_t *)&((struct signal_frame *)frame->stack_pointer)->context.uc_sigmask;
 }
 
+static void load_frame(struct frame *frame, const ucontext_t *context) {
+  for (size_t index = 0; index < sizeof frame_registers; index++) ((uint64_t *)frame)[index] = context->uc_mcontext.gregs[frame_registers[index]];
+}
+
 void pop_signal_frame(struct frame *frame) {
   const struct signal_frame *saved = (void *)frame->stack_pointer;
   __asm__ volatile("fxrstor64 %0" : : "m"(saved->floating_point));
-  for (size_t index = 0; index < sizeof frame_registers; index++)
-    ((uint64_t *)frame)[index] = saved->context.uc_mcontext.gregs[frame_registers[index]];
+  load_frame(frame, &saved->context);
+}
+
+// Handles a trapped call without an rt_sigreturn. The handler of SIGSYS blocks nothing, so only the
+// extended state needs restoring, and an alternate stack with SS_AUTODISARM, which is the sign bit.
+void leave_trap_handler(const ucontext_t *context) {
+  const struct _fpx_sw_bytes *layout = (void *)(context->uc_mcontext.fpregs + 1) - sizeof *layout;
+  struct thread *thread = get_thread();
+  thread->is_in_script = false;
+  if (context->uc_stack.ss_flags < 0) INVOKE(SYS_sigaltstack, &context->uc_stack);
+  if (layout->magic1 == FP_XSTATE_MAGIC1)
+    __asm__ volatile("xrstor64 (%0)" : : "r"(context->uc_mcontext.fpregs), "a"(layout->xstate_bv), "d"(layout->xstate_bv >> 32) : "memory");
+  else
+    __asm__ volatile("fxrstor64 %0" : : "m"(*context->uc_mcontext.fpregs));
+  load_frame(&thread->frame, context);
+  thread->frame.accumulator = (uint32_t)thread->frame.accumulator;
+  thread->frame.state = FRAME_PENDING | FRAME_TRAPPED;
+  handle_frame();
 }

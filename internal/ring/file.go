@@ -74,6 +74,9 @@ func Create(path string, owner Owner, parameters Parameters) (Mapping, error) {
 }
 
 func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping, error) {
+	if maxSize := len(Header{}.Path) - 1; len(file.Name()) > maxSize {
+		return nil, fmt.Errorf("the path is longer than %d bytes", maxSize)
+	}
 	if err := file.Truncate(FileSize); err != nil {
 		return nil, err
 	}
@@ -90,6 +93,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
 		ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
 	}
+	copy(mapping.GetHeader().Path[:], file.Name())
 	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID,
 		FirstRecordOffset: NoRecord, ExitStatus: event.UnknownStatus}
 	// The owner gets access last, so nothing above can fault.

@@ -10,7 +10,7 @@
 // without alignment, and may span chunks.
 //
 // The shim claims the lowest free chunk by setting its bit in Header.Claimed, allocates
-// its pages with MADV_POPULATE_WRITE (which fails where a store would raise SIGBUS),
+// its pages if need be with MADV_POPULATE_WRITE (which fails where a store would raise SIGBUS),
 // fills in the ChunkHeader and then stores State. It closes its previous chunk only
 // after that, so every live process has an open chunk. Readers must therefore read the
 // ChunkHeader only of claimed chunks, and tolerate a fault in them. The agent frees a closed
@@ -65,6 +65,10 @@ type Header struct {
 	OutputTimeout int64
 	// OutputStreams are the script's standard output and error. SetOutputStreams identifies them.
 	OutputStreams [2]OutputStream
+	// Allocated has the bits of the chunks that have all of their pages. Only whoever has claimed a chunk changes its bit.
+	Allocated [ChunkCount / 64]uint64
+	// Path is the ring's own, terminated by a zero byte. The shim opens it before an exec.
+	Path [1024]byte
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

@@ -185,6 +185,7 @@ func (r *Reader) trimChunks(start, end int) (isTrimmed bool) {
 		word, mask := &r.mapping.GetHeader().Claimed[start/64], ^uint64(0)>>(64-(end-start))<<(start%64)
 		claimed := mask &^ atomic.OrUint64(word, mask)
 		isTrimmed = claimed == mask
+		atomic.AndUint64(&r.mapping.GetHeader().Allocated[start/64], ^claimed)
 		for remaining := claimed; remaining != 0; {
 			offset := bits.TrailingZeros64(remaining)
 			count := bits.TrailingZeros64(^(remaining >> offset))

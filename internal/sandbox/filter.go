@@ -32,7 +32,7 @@ var allowedCalls = []allowedCall{
 	{number: unix.SYS_MUNMAP},
 	{number: unix.SYS_MREMAP},
 	{number: unix.SYS_MPROTECT},
-	{number: unix.SYS_MADVISE, argument: 2, values: AllowedAdvice},
+	{number: unix.SYS_MADVISE, argument: 2, values: append([]uint32{unix.MADV_POPULATE_WRITE}, AllowedAdvice...)},
 	{number: unix.SYS_CLONE, argument: 0, values: []uint32{uint32(unix.SIGCHLD), uint32(ForkFlags), uint32(VforkFlags)}},
 	{number: unix.SYS_PRCTL, argument: 0, values: []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SET_PDEATHSIG}},
 	{number: unix.SYS_SETITIMER},

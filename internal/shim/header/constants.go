@@ -6,11 +6,13 @@ import (
 	"reprise/internal/ring"
 )
 
-// constants become preprocessor definitions.
-var constants = []struct {
+// constant becomes a preprocessor definition.
+type constant struct {
 	name  string
 	value uint64
-}{
+}
+
+var constants = []constant{
 	{"KIND_START", uint64(event.KindStart)},
 	{"KIND_ENTRY", uint64(event.KindEntry)},
 	{"KIND_EXIT", uint64(event.KindExit)},

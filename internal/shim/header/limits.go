@@ -1,0 +1,59 @@
+package header
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel never raises SIGSTKFLT, so the shim uses it to preempt a thread.
+const preemptSignal = unix.SIGSTKFLT
+
+// limits are the shim's limits and policies that do not depend on the configuration.
+var limits = []constant{
+	{"STACK_SIZE", 48 << 10},
+	{"INITIAL_THREAD_SIZE", 3072},  // the rest of its page is the top of its stack
+	{"MAX_STACK_SLOT_COUNT", 1024}, // pointers of an exec's arguments and environment that are copied to that stack
+
+	// The kernel's limits.
+	{"MAX_PATH_SIZE", unix.PathMax},
+	{"MAX_VECTOR_COUNT", 1024},
+	{"MAX_STRING_SIZE", 128 << 10},
+	{"MAX_INTERPRETER_DEPTH", 4}, // of "#!" lines
+	{"MAX_LINE_SIZE", 256},
+	{"SIGNAL_COUNT", 65},
+
+	{"MAX_STRUCT_SIZE", 16 << 20},
+	// A mapped file that is this new and this small may be temporary, and be gone before
+	// the agent reads it. Its content goes through the ring.
+	{"NEW_FILE_AGE_SECONDS", 10},
+	{"NEW_FILE_MAX_SIZE", 4 << 20},
+	{"MAX_INLINE_SIZE", 1 << 30},
+	{"STALL_SLEEP", uint64(50 * time.Microsecond)}, // timer slack makes it about twice as long
+
+	{"TRAPS_BEFORE_PATCH", 8},
+	{"STUB_AREA_SIZE", 64 << 10},
+
+	{"PREEMPT_SIGNAL", uint64(preemptSignal)},
+	{"PREEMPT_VALUE", 0x52505253}, // tells the shim's signal from the script's
+	{"RESERVED_SIGNALS", newSignalSet(unix.SIGSYS, preemptSignal)},
+	{"FAULT_SIGNALS", newSignalSet(unix.SIGSEGV, unix.SIGBUS, unix.SIGFPE, unix.SIGILL, unix.SIGTRAP)},
+	{"UNCATCHABLE_SIGNALS", newSignalSet(unix.SIGKILL, unix.SIGSTOP)},
+	{"NONFATAL_SIGNALS", newSignalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)},
+
+	// Kernel constants that the headers of older C libraries lack.
+	{"ADVICE_POPULATE_WRITE", unix.MADV_POPULATE_WRITE},
+	{"RESTORER_FLAG", 0x04000000}, // SA_RESTORER
+	{"DISPATCH_SIGNAL_CODE", 2},   // SYS_USER_DISPATCH
+}
+
+// commonFunctions are the system call wrappers that nearly every program calls many times as it
+// starts, if only for setlocale. Only libc defines the first.
+var commonFunctions = []string{"mmap", "__open64_nocancel", "__close_nocancel", "fstatat64", "write"}
+
+func newSignalSet(signals ...unix.Signal) (set uint64) {
+	for _, signal := range signals {
+		set |= 1 << (signal - 1)
+	}
+	return set
+}
