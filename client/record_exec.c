@@ -6,10 +6,16 @@
 //
 // with eight hexadecimal digits per number. It does not depend on the script's
 // environment, so clearing that changes nothing. A program that the shim cannot enter
-// is executed natively, after a CALL_UNRECORDED_EXEC event.
+// is executed natively, after a CALL_UNRECORDED_EXEC event. So is one for which the shim lacks
+// a descriptor, the ring or its own executable, but that is a gap.
 #include "record.h"
 
 #define NOT_RECORDABLE (-ENOEXEC)
+
+static long report_gap(struct record_thread *thread, long error) {
+  write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_execve, -error), 0);
+  return NOT_RECORDABLE;
+}
 
 static bool read_exactly(int descriptor, void *target, size_t size, size_t offset) {
   return INVOKE(SYS_pread64, descriptor, target, size, offset) == (long)size;
@@ -80,7 +86,7 @@ struct prefix {
 };
 
 // Returns a descriptor of the program that path leads to, NOT_RECORDABLE, or the error of execve.
-static long open_program(const char *path, struct prefix *prefix) {
+static long open_program(struct record_thread *thread, const char *path, struct prefix *prefix) {
   for (int depth = 0; depth <= MAX_INTERPRETER_DEPTH; depth++) {
     struct stat status;
     char *line = prefix->lines[depth];
@@ -88,7 +94,7 @@ static long open_program(const char *path, struct prefix *prefix) {
     if (result) return result;
     if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS)) break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
-    if (descriptor < 0) break;
+    if (descriptor < 0) return descriptor == -EACCES ? NOT_RECORDABLE : report_gap(thread, descriptor);
     long size = INVOKE(SYS_pread64, descriptor, line, MAX_LINE_SIZE, 0);
     line[size < 0 ? 0 : size] = 0;
     if (!has_prefix(line, "#!") && is_recordable(descriptor, &status)) return descriptor;
@@ -127,9 +133,9 @@ static long execute_shim(struct record_thread *thread, int program, const struct
   size_t path_size = measure_string(path) + 1, slot_count = prefix->count + argument_count + variable_count + 3;
   char parameters[sizeof PARAMETER_PREFIX + 4 * 8 + path_size];
   const char *stack_slots[slot_count <= MAX_STACK_SLOT_COUNT ? slot_count : 1];
-  if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *))) return NOT_RECORDABLE;
+  if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *))) return report_gap(thread, -ENOMEM);
   long ring_descriptor = INVOKE(SYS_open, ring->path, O_RDWR);
-  if (ring_descriptor < 0) return NOT_RECORDABLE;
+  if (ring_descriptor < 0) return report_gap(thread, ring_descriptor);
   char *cursor = append_number(append_number((char *)memcpy(parameters, PARAMETER_PREFIX, sizeof PARAMETER_PREFIX) + sizeof PARAMETER_PREFIX - 1, ring_descriptor), program);
   memcpy(append_number(append_number(cursor, get_chunk_index(thread->process->chunk)), mapped_chunk_count), path, path_size);
 
@@ -142,7 +148,7 @@ static long execute_shim(struct record_thread *thread, int program, const struct
   slot[variable_count + 1] = NULL;
   long result = invoke_exec(thread, SYS_execve, ARGUMENTS(SELF_EXECUTABLE, new_argv, slot));
   INVOKE(SYS_close, ring_descriptor);
-  return result == -ERRNO_RESTART ? result : NOT_RECORDABLE;
+  return result == -ERRNO_RESTART ? result : result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(thread, result);
 }
 
 // Returns only if the exec fails.
@@ -157,13 +163,15 @@ long execute_exec(struct record_thread *thread, const struct call *call) {
     path = descriptor_path; // fexecve
 
   long result = NOT_RECORDABLE;
-  if (thread->process->chunk != &thread->process->private_chunk && (!is_relative || path == descriptor_path)) {
-    int program = result = open_program(path, &prefix);
+  if (is_relative && path != descriptor_path && (arguments[3] || (int)call->arguments[0] != AT_FDCWD)) {
+    report_gap(thread, -ENOTSUP);
+  } else if (thread->process->chunk != &thread->process->private_chunk) {
+    int program = result = open_program(thread, path, &prefix);
     if (program >= 0) {
       result = execute_shim(thread, program, &prefix, path, (const char **)arguments[1], (const char **)arguments[2]);
       INVOKE(SYS_close, program);
-    } else if (is_relative) {
-      result = NOT_RECORDABLE;
+    } else if (path == descriptor_path && result != NOT_RECORDABLE) {
+      result = report_gap(thread, result); // the file was deleted, or never had a name
     }
   }
   if (result != NOT_RECORDABLE) return result;

@@ -24,12 +24,7 @@ var ErrNoAgent = errors.New("the agent is not running")
 // ResponseMargin whatever the agent does. Any error is a refusal, which Admit has
 // already left for the agent to add to the run.
 func Admit(socketPath string, script *event.Script, admissionTimeout time.Duration) (ringPath string, err error) {
-	if script.ID == (event.ScriptID{}) {
-		rand.Read(script.ID[:]) // never fails
-	}
-	if script.PID == 0 {
-		script.PID = uint32(os.Getpid()) // the agent compares it with the PID in its own namespace
-	}
+	identifyScript(script)
 	timeout := admissionTimeout + ResponseMargin
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
 	defer cancel()
@@ -38,10 +33,26 @@ func Admit(socketPath string, script *event.Script, admissionTimeout time.Durati
 	if err == nil {
 		return ringPath, nil
 	}
-	if writeError := writeRefusal(socketPath, &abridged, err.Error()); writeError != nil {
-		return "", fmt.Errorf("%w; the run will not show this refusal: %w", err, writeError)
+	return "", Refuse(socketPath, script, err)
+}
+
+// Refuse leaves a refusal of script for the agent to add to the run, and returns reason.
+func Refuse(socketPath string, script *event.Script, reason error) error {
+	identifyScript(script)
+	abridged := abridgeScript(*script)
+	if err := writeRefusal(socketPath, &abridged, reason.Error()); err != nil {
+		return fmt.Errorf("%w; the run will not show this refusal: %w", reason, err)
 	}
-	return "", err
+	return reason
+}
+
+func identifyScript(script *event.Script) {
+	if script.ID == (event.ScriptID{}) {
+		rand.Read(script.ID[:]) // never fails
+	}
+	if script.PID == 0 {
+		script.PID = uint32(os.Getpid()) // the agent compares it with the PID in its own namespace
+	}
 }
 
 // abridgeScript keeps a long command line within MaxMessageSize. The script's first access holds all of it.

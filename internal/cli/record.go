@@ -129,17 +129,15 @@ func execRecorded(command *cobra.Command, script *event.Script, path string, arg
 	if reason := configuration.Recording.FindSkipReason(config.Script{Run: script.Run, Name: script.Name, Host: host, Command: script.Argv}); reason != "" {
 		return fmt.Errorf("%w: %s", errSkipped, reason)
 	}
-	if err := shim.CheckKernel(); err != nil {
-		return err
-	}
-	image, err := shim.RecordImage.Open()
+	socketPath := configuration.Agent.SocketPath
+	image, err := shim.OpenRecordImage()
 	if err != nil {
-		return err
+		return admission.Refuse(socketPath, script, err)
 	}
 	defer image.Close()
-	ringPath, err := admission.Admit(configuration.Agent.SocketPath, script, configuration.Agent.AdmissionTimeout.Duration)
+	ringPath, err := admission.Admit(socketPath, script, configuration.Agent.AdmissionTimeout.Duration)
 	if err != nil {
 		return err
 	}
-	return shim.ExecRecorded(image, ringPath, path, argv)
+	return admission.Refuse(socketPath, script, shim.ExecRecorded(image, ringPath, path, argv))
 }

@@ -110,6 +110,8 @@ func classifyInput(e *Event) (GapKind, string) {
 		return GapConcurrentThreads, fmt.Sprintf("thread %d was preempted between calls", e.Thread)
 	case e.GetErrno() != 0:
 		return 0, "" // a failed call has no effect to capture
+	case e.Call == CallUnsupported && e.Arguments[0] == unix.SYS_EXECVE:
+		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[1]))
 	case e.Call == CallUnsupported:
 		return GapUnsupportedCall, fmt.Sprintf("%s(%#x, %#x) is not supported", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
 	case e.Call == unix.SYS_UNSHARE && e.Arguments[0]&unix.CLONE_NEWPID != 0,

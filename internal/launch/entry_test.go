@@ -30,6 +30,16 @@ func TestCommandIsRecordedUnderLimits(t *testing.T) {
 	}
 }
 
+func TestFailureToStartTheShimIsRefusal(t *testing.T) {
+	cluster := testcluster.Start(t)
+	if result := runUnderLimit(t, cluster, "-f 8", cluster.Binary, "record", "--run", "limited", "echo", "started"); result.Stdout != "started\n" {
+		t.Fatalf("result is %+v", result)
+	}
+	if dump := cluster.RequireSuccess("dump", "limited"); !strings.Contains(dump, "refused") {
+		t.Errorf("dump is %q, expected a refused gap", dump)
+	}
+}
+
 func TestScriptKeepsItsAddressSpace(t *testing.T) {
 	cluster := testcluster.Start(t)
 	result := runUnderLimit(t, cluster, "-v 300000", cluster.Binary, "record", "--required", "/usr/bin/python3", "-c", "import mmap; mmap.mmap(-1, 260 << 20, mmap.MAP_PRIVATE)")

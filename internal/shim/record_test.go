@@ -69,6 +69,21 @@ os.wait()`, t.TempDir())
 	if !hasCall(log.Events[1], event.CallUnrecordedExec) || !hasCall(log.Events[2], unix.SYS_WRITE) {
 		t.Error("expected the first child to be marked as unrecorded and the second to be recorded")
 	}
+	if gaps := log.ListProcesses()[1].Gaps; len(gaps) != 1 {
+		t.Errorf("the first child has gaps %+v, expected one", gaps)
+	}
+}
+
+func TestExecThatLosesTheShimIsGap(t *testing.T) {
+	for detail, script := range map[string]string{
+		"no such file":        `rm "$(grep -m 1 -o '/.*ring$' /proc/$$/maps)"; exec /bin/echo done`,
+		"too many open files": `ulimit -n 4; exec /bin/echo done`,
+	} {
+		log, outcome := shimtest.Record(t, "bash", "-c", script)
+		if gaps := log.ListProcesses()[0].Gaps; outcome.Stdout != "done\n" || len(gaps) != 1 || !strings.Contains(gaps[0].Detail, detail) {
+			t.Errorf("%s has outcome %+v and gaps %+v, expected one with %q", script, outcome, gaps, detail)
+		}
+	}
 }
 
 func hasCall(events []event.Event, call event.Call) bool {

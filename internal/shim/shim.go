@@ -35,6 +35,9 @@ func (image Image) Open() (*os.File, error) {
 	if errors.Is(err, unix.EINVAL) { // before Linux 6.3 every such file is executable
 		descriptor, err = unix.MemfdCreate(name, flags)
 	}
+	if errors.Is(err, unix.EACCES) {
+		return nil, fmt.Errorf("create the shim's executable, which needs the sysctl vm.memfd_noexec below 2: %w", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("create the shim's executable: %w", err)
 	}
