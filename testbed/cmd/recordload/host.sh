@@ -51,7 +51,7 @@ check_overload() {
     setsid taskset -c "$cpu" sh -c 'echo -20 >/proc/self/autogroup; while :; do :; done' &
     loop_pids+=($!)
   done
-  (sleep 6 && bin/reprise record --required -- true 2>&1 || true) &
+  (sleep 6; bin/reprise record --required -- true 2>&1 || true) &
   report=$(measure_load overload -processes $process_count -verbose -- "${copy[@]}" count="$block_count") || true
   kill "${loop_pids[@]}"
   wait
