@@ -129,7 +129,7 @@ static void visit_buffer(struct thread *thread, visitor *visit, const struct cal
       visit_string(thread, visit, buffer->role, string);
     break;
   case SHAPE_LENGTH_POINTER:
-    return visit_returned(thread, visit, buffer->role, address, count, call->capacity);
+    return visit_returned(thread, visit, buffer->role, address + buffer->size, count, call->capacity);
   case SHAPE_DESCRIPTOR_SET:
     return visit_range(thread, visit, buffer->role, address, MIN(ROUND_UP((size_t)(uint32_t)count, 64ul) / 8, MAX_STRUCT_SIZE));
   case SHAPE_INTERFACE_LIST:

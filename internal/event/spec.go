@@ -37,7 +37,7 @@ const (
 	ShapeResult                         // as many elements of Size bytes as the call returned, at most count
 	ShapeString                         // NUL-terminated
 	ShapeStringArray                    // a null-terminated array of strings
-	ShapeLengthPointer                  // count points to the socklen_t that the kernel updates
+	ShapeLengthPointer                  // count points to the socklen_t that the kernel updates; the buffer starts after Size bytes
 	ShapeDescriptorSet                  // an fd_set of count bits
 	ShapeInterfaceList                  // the array that a struct ifconf points to
 	ShapeVector                         // count iovecs

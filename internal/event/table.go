@@ -1,5 +1,7 @@
 package event
 
+import "golang.org/x/sys/unix"
+
 // This file holds the vocabulary of the call table, and the table_*.go files its entries.
 
 // Sizes of kernel structures on x86-64.
@@ -33,8 +35,17 @@ func defineInput(call Call, name, arguments string, buffers ...BufferSpec) {
 	specs[call] = newSpec(name, arguments, 0, buffers...)
 }
 
-func defineDisabled(call Call, name string, errno uint8) {
-	specs[call] = Spec{Name: name, Flags: FlagDisabled, Errno: errno}
+func defineDisabled(call Call, name string, errno unix.Errno) {
+	specs[call] = Spec{Name: name, Flags: FlagDisabled, Errno: uint8(errno)}
+}
+
+// disableVariants makes the call fail with errno for some values of its selector.
+func disableVariants(call Call, selectors []uint32, arguments string, errno unix.Errno) {
+	base := &specs[call]
+	for _, selector := range selectors {
+		disabled := Spec{Name: base.Name, Arguments: arguments, Flags: base.Flags&FlagAccess | FlagDisabled, Errno: uint8(errno)}
+		base.Variants = append(base.Variants, Variant{selector, disabled})
+	}
 }
 
 // defineMultiplexed adds a call whose behavior depends on the bits mask of one argument.

@@ -13,7 +13,8 @@ func defineFileChanges() {
 	defineAccess(unix.SYS_OPEN, "open", "pi", FlagAddFileStatus, first)
 	defineAccess(unix.SYS_OPENAT, "openat", "dpi", FlagAddFileStatus, second)
 	defineAccess(unix.SYS_CREAT, "creat", "pi", FlagAddFileStatus, first)
-	defineDisabled(unix.SYS_OPENAT2, "openat2", uint8(unix.ENOSYS))
+	defineAccess(unix.SYS_OPEN_BY_HANDLE_AT, "open_by_handle_at", "dpi", 0)
+	defineDisabled(unix.SYS_OPENAT2, "openat2", unix.ENOSYS)
 	defineAccess(unix.SYS_FLOCK, "flock", "di", 0)
 	defineAccess(unix.SYS_FSYNC, "fsync", "d", 0)
 	defineAccess(unix.SYS_FDATASYNC, "fdatasync", "d", 0)
@@ -49,9 +50,10 @@ func defineFileChanges() {
 	defineAccess(unix.SYS_UTIMES, "utimes", "pp", 0, first)
 	defineAccess(unix.SYS_FUTIMESAT, "futimesat", "dpp", 0, second)
 	defineAccess(unix.SYS_UTIMENSAT, "utimensat", "dppi", 0, second)
-	defineAccess(unix.SYS_SETXATTR, "setxattr", "pppli", 0, first, second)
-	defineAccess(unix.SYS_LSETXATTR, "lsetxattr", "pppli", 0, first, second)
-	defineAccess(unix.SYS_FSETXATTR, "fsetxattr", "dppli", 0, second)
+	attributeValue := describeArray(DirectionIn, ShapeCounted, RoleStruct, 2, 3, 1)
+	defineAccess(unix.SYS_SETXATTR, "setxattr", "pppli", 0, first, second, attributeValue)
+	defineAccess(unix.SYS_LSETXATTR, "lsetxattr", "pppli", 0, first, second, attributeValue)
+	defineAccess(unix.SYS_FSETXATTR, "fsetxattr", "dppli", 0, second, attributeValue)
 	defineAccess(unix.SYS_REMOVEXATTR, "removexattr", "pp", 0, first, second)
 	defineAccess(unix.SYS_LREMOVEXATTR, "lremovexattr", "pp", 0, first, second)
 	defineAccess(unix.SYS_FREMOVEXATTR, "fremovexattr", "dp", 0, second)
@@ -59,6 +61,9 @@ func defineFileChanges() {
 	defineAccess(unix.SYS_FCHDIR, "fchdir", "d", 0)
 	defineAccess(unix.SYS_CHROOT, "chroot", "p", 0, first)
 	defineAccess(unix.SYS_MOUNT, "mount", "pppl", 0, second)
+	defineAccess(unix.SYS_PIVOT_ROOT, "pivot_root", "pp", 0, first, second)
+	defineAccess(unix.SYS_FINIT_MODULE, "finit_module", "dpi", 0, second)
+	defineAccess(unix.SYS_DELETE_MODULE, "delete_module", "pi", 0, first)
 	defineAccess(unix.SYS_UMOUNT2, "umount2", "pi", 0, first)
 }
 
@@ -90,14 +95,22 @@ func defineFileQueries() {
 	defineInput(unix.SYS_LISTXATTR, "listxattr", "ppl", first, describeResult(RoleStruct, 1, 2))
 	defineInput(unix.SYS_LLISTXATTR, "llistxattr", "ppl", first, describeResult(RoleStruct, 1, 2))
 	defineInput(unix.SYS_FLISTXATTR, "flistxattr", "dpl", describeResult(RoleStruct, 1, 2))
+	const sizeHandleHeader = 8 // struct file_handle starts with the length of the bytes that follow it
+	defineInput(unix.SYS_NAME_TO_HANDLE_AT, "name_to_handle_at", "dpppi", second, describeOutput(2, sizeHandleHeader),
+		describeArray(DirectionOut, ShapeLengthPointer, RoleStruct, 2, 2, sizeHandleHeader), describeOutput(3, sizeInt))
 	defineInput(unix.SYS_LSEEK, "lseek", "dli")
 	defineInput(unix.SYS_FADVISE64, "fadvise64", "dlli")
 	defineInput(unix.SYS_READAHEAD, "readahead", "dll")
 	defineInput(unix.SYS_UMASK, "umask", "i")
 
-	// Callers of these recent calls fall back to /proc/self/mountinfo and to the calls above.
-	defineDisabled(unix.SYS_STATMOUNT, "statmount", uint8(unix.ENOSYS))
-	defineDisabled(unix.SYS_LISTMOUNT, "listmount", uint8(unix.ENOSYS))
-	defineDisabled(unix.SYS_GETXATTRAT, "getxattrat", uint8(unix.ENOSYS))
-	defineDisabled(unix.SYS_LISTXATTRAT, "listxattrat", uint8(unix.ENOSYS))
+	// Callers of these calls fall back to /proc/self/mountinfo and to the calls above.
+	defineDisabled(unix.SYS_STATMOUNT, "statmount", unix.ENOSYS)
+	defineDisabled(unix.SYS_LISTMOUNT, "listmount", unix.ENOSYS)
+	defineDisabled(unix.SYS_GETXATTRAT, "getxattrat", unix.ENOSYS)
+	defineDisabled(unix.SYS_LISTXATTRAT, "listxattrat", unix.ENOSYS)
+	defineDisabled(unix.SYS_SETXATTRAT, "setxattrat", unix.ENOSYS)
+	defineDisabled(unix.SYS_REMOVEXATTRAT, "removexattrat", unix.ENOSYS)
+	defineDisabled(unix.SYS_FSOPEN, "fsopen", unix.ENOSYS)
+	defineDisabled(unix.SYS_OPEN_TREE, "open_tree", unix.ENOSYS)
+	defineDisabled(unix.SYS_MOUNT_SETATTR, "mount_setattr", unix.ENOSYS)
 }

@@ -39,9 +39,16 @@ func defineTransfers() {
 	// These move bytes that the process never sees, so only their counts are recorded.
 	defineAccess(unix.SYS_SENDFILE, "sendfile", "ddpl", 0, describeOutput(2, sizeLong))
 	defineAccess(unix.SYS_SPLICE, "splice", "dpdpli", 0, describeOutput(1, sizeLong), describeOutput(3, sizeLong))
-	defineDisabled(unix.SYS_COPY_FILE_RANGE, "copy_file_range", uint8(unix.ENOSYS))
-	defineDisabled(unix.SYS_IO_URING_SETUP, "io_uring_setup", uint8(unix.ENOSYS))
-	defineDisabled(unix.SYS_IO_SETUP, "io_setup", uint8(unix.ENOSYS))
+	// Output must be recorded. splice fails like this for a terminal or a log file, so programs
+	// that use it on a standard stream, as cat does, fall back to write.
+	const targetArgument = 2
+	specs[unix.SYS_SPLICE].SelectorArgument, specs[unix.SYS_SPLICE].SelectorMask = targetArgument, ^uint32(0)
+	disableVariants(unix.SYS_SPLICE, []uint32{1, 2}, "dpdpli", unix.EINVAL)
+	defineDisabled(unix.SYS_TEE, "tee", unix.ENOSYS)
+	defineDisabled(unix.SYS_VMSPLICE, "vmsplice", unix.ENOSYS)
+	defineDisabled(unix.SYS_COPY_FILE_RANGE, "copy_file_range", unix.ENOSYS)
+	defineDisabled(unix.SYS_IO_URING_SETUP, "io_uring_setup", unix.ENOSYS)
+	defineDisabled(unix.SYS_IO_SETUP, "io_setup", unix.ENOSYS)
 }
 
 func defineSockets() {
@@ -106,10 +113,12 @@ func defineDescriptors() {
 	defineInput(unix.SYS_INOTIFY_ADD_WATCH, "inotify_add_watch", "dpi", describePath(1))
 	defineInput(unix.SYS_INOTIFY_RM_WATCH, "inotify_rm_watch", "di")
 
-	const sizeFileLock = 32
+	defineInput(unix.SYS_KCMP, "kcmp", "iiiii")
+
+	const sizeFileLock, queryDuplicate, queryCreated = 32, 1027, 1028 // F_DUPFD_QUERY, F_CREATED_QUERY
 	defineMultiplexed(unix.SYS_FCNTL, "fcntl", 1, ^uint32(0))
-	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_GETFD, unix.F_GETFL, unix.F_GETOWN, unix.F_GETSIG, unix.F_GETLEASE, unix.F_GETPIPE_SZ, unix.F_GET_SEALS}, "di", 0)
-	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_SETFD, unix.F_SETFL, unix.F_SETOWN, unix.F_SETSIG, unix.F_SETLEASE, unix.F_NOTIFY, unix.F_SETPIPE_SZ, unix.F_ADD_SEALS}, "dii", 0)
+	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_GETFD, unix.F_GETFL, unix.F_GETOWN, unix.F_GETSIG, unix.F_GETLEASE, unix.F_GETPIPE_SZ, unix.F_GET_SEALS, queryCreated}, "di", 0)
+	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_SETFD, unix.F_SETFL, unix.F_SETOWN, unix.F_SETSIG, unix.F_SETLEASE, unix.F_NOTIFY, unix.F_SETPIPE_SZ, unix.F_ADD_SEALS, queryDuplicate}, "dii", 0)
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_DUPFD, unix.F_DUPFD_CLOEXEC}, "dii", FlagAccess)
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_SETLK, unix.F_OFD_SETLKW}, "dip", FlagAccess|FlagBlocking, describeStruct(DirectionIn, 2, sizeFileLock))
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_GETLK, unix.F_OFD_GETLK}, "dip", 0, describeOutput(2, sizeFileLock))

@@ -38,17 +38,19 @@ func defineTerminalControls() {
 		unix.TIOCGDEV, unix.TIOCGPKT, unix.TIOCGPTLCK, unix.TIOCGEXCL)
 	defineCommands(0, unix.TCSETS, unix.TCSETS2, unix.TCFLSH, unix.TCXONC, unix.TIOCSWINSZ, unix.TIOCSPGRP, unix.TIOCSCTTY, unix.TIOCNOTTY,
 		unix.TIOCSPTLCK, unix.TIOCPKT, unix.TIOCEXCL, unix.TIOCNXCL, unix.TIOCGPTPEER, unix.TIOCMSET, unix.TIOCMBIS, unix.TIOCMBIC,
-		unix.TIOCSETD, unix.TIOCSSERIAL, unix.TIOCSIG)
+		unix.TIOCSETD, unix.TIOCSSERIAL, unix.TIOCSIG, unix.TIOCSTI)
 	defineCommands(FlagBlocking, unix.TCSETSW, unix.TCSETSF, unix.TCSETSW2, unix.TCSETSF2, unix.TCSBRK, unix.TCSBRKP, unix.TIOCSBRK, unix.TIOCCBRK, unix.TIOCMIWAIT)
 }
 
 func defineFileControls() {
 	const getExtendedAttributes, sizeExtendedAttributes, getBlockSize = 0x801c581f, 28, 2 // FS_IOC_FSGETXATTR, struct fsxattr, FIGETBSZ
 	const getVersion = 0x80087601                                                         // FS_IOC_GETVERSION, which writes an int
-	defineCommands(0, IoctlSetNonblocking, IoctlSetCloseOnExec, IoctlClearCloseOnExec, IoctlSetAsync, unix.FICLONE, unix.FS_IOC_SETFLAGS)
+	defineCommands(0, IoctlSetNonblocking, IoctlSetCloseOnExec, IoctlClearCloseOnExec, IoctlSetAsync, unix.FICLONE, unix.FICLONERANGE, unix.FS_IOC_SETFLAGS)
 	defineQueries(sizeInt, unix.FS_IOC_GETFLAGS, getVersion, getBlockSize, unix.BLKSSZGET, unix.BLKPBSZGET, unix.BLKROGET, unix.RNDGETENTCNT)
 	defineQueries(sizeLong, unix.BLKGETSIZE, unix.BLKGETSIZE64)
 	defineQueries(sizeExtendedAttributes, getExtendedAttributes)
+	const mapExtents = 0xc020660b // FS_IOC_FIEMAP, which cp and apt try and many file systems lack
+	disableVariants(unix.SYS_IOCTL, []uint32{mapExtents}, "di", unix.EOPNOTSUPP)
 }
 
 func defineNetworkControls() {

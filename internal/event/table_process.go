@@ -24,7 +24,7 @@ func defineLifecycle() {
 	defineImmediateAccess(unix.SYS_CLONE, "clone", "laaaa", 0)
 	defineImmediateAccess(unix.SYS_FORK, "fork", "", 0)
 	defineImmediateAccess(unix.SYS_VFORK, "vfork", "", 0)
-	defineDisabled(unix.SYS_CLONE3, "clone3", uint8(unix.ENOSYS))
+	defineDisabled(unix.SYS_CLONE3, "clone3", unix.ENOSYS)
 	defineImmediateAccess(unix.SYS_EXECVE, "execve", "ppp", 0, describePath(0), describeStrings(RoleArgument, 1), describeStrings(RoleEnvironment, 2))
 	defineImmediateAccess(unix.SYS_EXECVEAT, "execveat", "dpppi", 0, describePath(1), describeStrings(RoleArgument, 2), describeStrings(RoleEnvironment, 3))
 	defineImmediateAccess(unix.SYS_EXIT_GROUP, "exit_group", "i", 0)
@@ -61,12 +61,15 @@ func defineThreads() {
 	defineInput(unix.SYS_SET_TID_ADDRESS, "set_tid_address", "a")
 	defineInput(unix.SYS_SET_ROBUST_LIST, "set_robust_list", "pl")
 	defineInput(unix.SYS_MEMBARRIER, "membarrier", "ii")
-	defineDisabled(unix.SYS_RSEQ, "rseq", uint8(unix.ENOSYS)) // the kernel would write CPU numbers to memory
+	defineDisabled(unix.SYS_RSEQ, "rseq", unix.ENOSYS) // the kernel would write CPU numbers to memory
 
 	const setThreadPointer, getThreadPointer = 0x1002, 0x1003
 	defineMultiplexed(unix.SYS_ARCH_PRCTL, "arch_prctl", 0, ^uint32(0))
 	defineVariants(unix.SYS_ARCH_PRCTL, []uint32{setThreadPointer}, "ia", 0)
 	defineVariants(unix.SYS_ARCH_PRCTL, []uint32{getThreadPointer}, "ip", 0, describeOutput(1, sizeLong))
+	// Numeric libraries ask for the AMX registers, which the processor of a replay may lack.
+	const getSupportedState, getPermittedState, requestState = 0x1021, 0x1022, 0x1023
+	disableVariants(unix.SYS_ARCH_PRCTL, []uint32{getSupportedState, getPermittedState, requestState}, "i", unix.EINVAL)
 }
 
 func defineSignals() {
@@ -129,8 +132,8 @@ func defineMemory() {
 	defineInput(unix.SYS_MSEAL, "mseal", "all")
 	defineInput(unix.SYS_SET_MEMPOLICY, "set_mempolicy", "ipl")
 	defineInput(unix.SYS_MBIND, "mbind", "ali")
-	defineDisabled(unix.SYS_GET_MEMPOLICY, "get_mempolicy", uint8(unix.ENOSYS))
-	defineDisabled(unix.SYS_PKEY_ALLOC, "pkey_alloc", uint8(unix.ENOSPC))
+	defineDisabled(unix.SYS_GET_MEMPOLICY, "get_mempolicy", unix.ENOSYS)
+	defineDisabled(unix.SYS_PKEY_ALLOC, "pkey_alloc", unix.ENOSPC)
 }
 
 func defineIdentity() {
@@ -204,7 +207,7 @@ func defineResources() {
 		unix.PR_GET_SECUREBITS, unix.PR_SET_SECUREBITS, unix.PR_GET_NO_NEW_PRIVS, unix.PR_SET_NO_NEW_PRIVS, unix.PR_GET_SECCOMP,
 		unix.PR_SET_CHILD_SUBREAPER, unix.PR_GET_TIMERSLACK, unix.PR_SET_TIMERSLACK, unix.PR_GET_THP_DISABLE,
 		unix.PR_SET_THP_DISABLE, unix.PR_SET_PTRACER, unix.PR_SET_VMA, unix.PR_SET_SECCOMP, unix.PR_SET_MM,
-		unix.PR_GET_SPECULATION_CTRL, unix.PR_SET_SPECULATION_CTRL}, "i", 0)
+		unix.PR_GET_SPECULATION_CTRL, unix.PR_SET_SPECULATION_CTRL, unix.PR_GET_MDWE}, "i", 0)
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_NAME}, "ip", 0, describeOutput(1, sizeThreadName))
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_PDEATHSIG, unix.PR_GET_CHILD_SUBREAPER}, "ip", 0, describeOutput(1, sizeInt))
 }

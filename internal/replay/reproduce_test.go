@@ -148,6 +148,12 @@ for _ in range(2000): os.write(null, b"x" * 100)
 os.write(1, b"allowed\n")
 os.getppid()
 os.write(1, b"not filtered\n")`}},
+	{"output moved in the kernel", `^Invalid argument\n\S+\n$`, []string{python, "-c", `
+import os, sys
+source = open("/proc/sys/kernel/random/uuid")
+try: os.splice(source.fileno(), 1, 99)
+except OSError as error: print(error.strerror)
+sys.stdout.write(source.read())`}},
 	{"static child", `^\d+\n$`, []string{"bash", "-c", `/sbin/ldconfig -p | wc -l`}},
 	{"perl", `^0\.\d+ `, []string{"perl", "-e", `my %h = map { $_ => 1 } 'a'..'z'; print rand(), " ", keys %h`}},
 }
