@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -94,7 +95,12 @@ func TestOldSpoolDoesNotAddRefusalToRemovedRun(t *testing.T) {
 	spoolRefusal := func() *testScript {
 		h.killStores()
 		refused := h.requireRefusal("run", "")
-		testcluster.WaitUntil(t, "the registration and the refusal are spooled", func() bool { return len(h.listSpool("*.segments")) == 2 })
+		testcluster.WaitUntil(t, "the refusal is spooled", func() bool {
+			return slices.ContainsFunc(h.listSpool("*.segments"), func(path string) bool {
+				content, _ := os.ReadFile(path)
+				return bytes.Contains(content, []byte("refusal-"))
+			})
+		})
 		h.KillNode("agent")
 		return refused
 	}
@@ -113,6 +119,29 @@ func TestOldSpoolDoesNotAddRefusalToRemovedRun(t *testing.T) {
 	saved := h.readRun("run").metadata
 	if len(saved) != 1 || saved[0].Refusals[0].Script.ID != later.ID || len(h.listSpool("*")) != 0 {
 		t.Errorf("the run has %+v and the spool has %q, expected only the refusal of %s", saved, h.listSpool("*"), later.ID)
+	}
+}
+
+func TestScriptThatAwaitedAdmissionIsNotResumed(t *testing.T) {
+	h := startHarness(t)
+	h.killStores()
+	refused := make(chan error, 1)
+	go func() {
+		_, err := h.tryAdmit("run")
+		refused <- err
+	}()
+	testcluster.WaitUntil(t, "the ring exists", func() bool {
+		registrations, _ := filepath.Glob(filepath.Join(h.settings.RingDirectory, "*.json"))
+		return len(registrations) != 0
+	})
+	h.KillNode("agent")
+	if <-refused == nil {
+		t.Fatal("a script was admitted without stores")
+	}
+	h.StartNodes()
+	h.flushRun("run")
+	if saved := h.readRun("run"); len(saved.scripts) != 0 || len(saved.metadata) != 1 {
+		t.Errorf("the run has %+v, expected only the refusal", saved.metadata)
 	}
 }
 

@@ -116,7 +116,9 @@ func openScript(pathPrefix string) (*script, error) {
 		return nil, err
 	}
 	content, origin, _ := bytes.Cut(content, []byte("\n"))
-	s.origin = string(origin)
+	if s.origin = string(origin); s.origin == "" {
+		return nil, fmt.Errorf("the registration was not saved: %w", os.ErrNotExist)
+	}
 	if err := json.Unmarshal(content, &s.registration); err != nil {
 		return nil, fmt.Errorf("registration: %w", err)
 	}
@@ -180,9 +182,7 @@ func (a *Agent) resumeScripts() error {
 	}
 	byAdmission := func(a, b *script) int { return cmp.Compare(a.AdmissionTime, b.AdmissionTime) }
 	for _, s := range slices.SortedFunc(slices.Values(a.scripts), byAdmission) {
-		if s.origin != "" { // without one, the script never started
-			s.run.events.origin.Store(&s.origin)
-		}
+		s.run.events.origin.Store(&s.origin)
 	}
 	return nil
 }

@@ -80,8 +80,9 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 			file := &spoolFile{path: filepath.Join(s.directory, entry.Name())}
 			if err := s.recoverFile(file); err != nil {
 				s.setAside(file, err)
-			} else if file.segmentCount == 0 {
-				// It has only registrations. Each was either saved or ended in a refusal, which repeats it.
+			} else if file.segmentCount == 0 || file.origin == "" {
+				// It has only registrations, or no script of its run had been admitted. A registration
+				// was either saved or ended in a refusal, which repeats it.
 				s.removeFile(file)
 			} else {
 				files = append(files, file)

@@ -23,7 +23,7 @@ const (
 // spoolContent is consecutive segments of one run, with all that a new stream needs to save them.
 type spoolContent struct {
 	Run string `json:"run"`
-	// Origin, unless it is empty, names a stream that was saved no earlier than the admission of
+	// Origin, which is empty before any admission, names a stream that was saved no earlier than the admission of
 	// any of the scripts. If it has been removed, so have they. For a refusal it is the refusal's own stream.
 	Origin       string          `json:"origin,omitempty"`
 	Time         int64           `json:"time"` // of the last segment

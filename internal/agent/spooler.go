@@ -119,9 +119,6 @@ func (s *stream) loadUpload(spooled *upload) {
 // isObsolete reports whether a recovered file belongs to a run that has been removed, which
 // resending it would revive. It waits for a quorum, as the file's segments would.
 func (s *stream) isObsolete(ctx context.Context, file *spoolFile) bool {
-	if file.origin == "" {
-		return false
-	}
 	for s.checkedOrigin != file.origin {
 		if isRemoved, err := s.stores.IsStreamRemoved(ctx, s.run, file.origin); err == nil {
 			s.checkedOrigin, s.isOriginRemoved = file.origin, isRemoved
