@@ -170,7 +170,7 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		From: AccessID{int(source.fromProcess), uint64(source.fromAccess)}, To: AccessID{int(id.Process), uint64(source.toAccess)},
 		FromRequest: traffic.RequestID{Process: int(source.fromProcess), Number: source.fromRequest},
 		ToRequest:   traffic.RequestID{Process: int(id.Process), Number: source.toRequest},
-		Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key,
+		Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key, LabelNumber: source.label,
 		Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
 		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
 	}

@@ -88,7 +88,7 @@ func isRelatedKey(first, second string) bool {
 		first, second = second, first
 	}
 	prefix, hasSuffix := strings.CutSuffix(first, second)
-	return hasSuffix && (prefix == "" || len(second) > 3 && strings.ContainsAny(prefix[len(prefix)-1:], ":/"))
+	return hasSuffix && (prefix == "" || len(second) > 3 && (prefix[len(prefix)-1] == ':' || prefix[len(prefix)-1] == '/'))
 }
 
 // newKeyHistory selects the requests on key, which may have taken effect, from an order.

@@ -37,8 +37,13 @@ type checkpoint struct {
 }
 
 // EnableCheckpoints makes going back quick in long scripts, at the cost of checkpointCount
-// further replays in the background. It suits a player that a person drives.
-func (p *Player) EnableCheckpoints() { p.checkpoints.isEnabled = true }
+// further replays in the background. It suits a player that a person drives, so it also starts to
+// load the lanes that the first step needs.
+func (p *Player) EnableCheckpoints() {
+	if p.checkpoints.isEnabled = true; len(p.selected) <= maxCheckpointProcessCount {
+		p.background.Go(func() { _ = p.LoadLanes(context.Background(), p.selected) }) // a step reports any error
+	}
+}
 
 // getDistance returns the number of accesses from the checkpoint to a cut, and false if a process is past the cut.
 func (c *checkpoint) getDistance(cut []uint64) (distance uint64, isBefore bool) {
@@ -69,7 +74,7 @@ func (p *Player) updateCheckpoints() error {
 		return !isBefore || distance > minCheckpointAccessCount+checkpointDistance*uint64(len(p.selected))
 	})
 	if accessCount >= minCheckpointAccessCount && len(p.checkpoints.waiting) < checkpointCount {
-		cut = findConsistentCut(p.plan, p.selected, cut)
+		cut = findConsistentCut(p.gates.listGates(), p.selected, cut)
 		for len(p.checkpoints.waiting) < checkpointCount {
 			p.checkpoints.waiting = append(p.checkpoints.waiting, p.startCheckpoint(cut))
 		}

@@ -216,11 +216,11 @@ func (a *Analyzer) loadDependencyHistories(ctx context.Context, dependenciesByKe
 	}
 	keys := slices.Sorted(maps.Keys(dependenciesByKey))
 	requests, err := a.loadRequests(ctx, processIndexes, 0, func(request *decodedRequest) bool {
-		return request.hasKey(func(key string) bool {
+		return request.findOperation(func(key string) bool {
 			return slices.ContainsFunc(keys, func(dependencyKey string) bool {
 				return isRelatedKey(key, dependencyKey) && isNearby(request, dependenciesByKey[dependencyKey])
 			})
-		})
+		}) != nil
 	})
 	if err != nil {
 		return nil, 0, err

@@ -9,8 +9,8 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 
+	"reprise/internal/causal"
 	"reprise/internal/display"
 	"reprise/internal/protocol"
 )
@@ -39,7 +39,9 @@ type Comparison struct {
 type diffSide struct {
 	*Analyzer
 	explanation *Explanation // nil if the run passed
-	groups      map[string]*requestOrder
+	// notes holds those of the steps of the cause.
+	notes  map[causal.AccessID]string
+	groups map[string]*requestOrder
 }
 
 // CompareRuns compares the order and outcome of the requests on each key, and ignores
@@ -48,11 +50,10 @@ func CompareRuns(ctx context.Context, first, second *Analyzer, scripts []string)
 	sides := [2]*diffSide{{Analyzer: first}, {Analyzer: second}}
 	comparison := &Comparison{Statuses: compareStatuses(first.Engine, second.Engine), Differences: []Difference{}, Caveats: []string{}}
 	isRestricted := len(scripts) == 0 && (first.listAllIfSmall() == nil || second.listAllIfSmall() == nil)
+	if err := forEachSide(ctx, sides, (*diffSide).loadExplanation); err != nil {
+		return nil, err
+	}
 	for _, side := range sides {
-		var err error
-		if side.explanation, err = side.ExplainFailure(ctx); err != nil && !errors.Is(err, ErrNoFailure) {
-			return nil, err
-		}
 		if isRestricted && side.explanation != nil {
 			scripts = append(scripts, side.explanation.Scripts...)
 		}
@@ -62,10 +63,8 @@ func CompareRuns(ctx context.Context, first, second *Analyzer, scripts []string)
 	} else if isRestricted {
 		comparison.Caveats = append(comparison.Caveats, "Only the scripts that explain the failure were compared; -p selects others.")
 	}
-	for _, side := range sides {
-		if err := side.loadGroups(ctx, scripts); err != nil {
-			return nil, err
-		}
+	if err := forEachSide(ctx, sides, func(side *diffSide, ctx context.Context) error { return side.loadGroups(ctx, scripts) }); err != nil {
+		return nil, err
 	}
 	firstSteps, secondSteps := sides[0].groupSteps(sides[1]), sides[1].groupSteps(sides[0])
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(firstSteps)), maps.Keys(secondSteps))
@@ -77,6 +76,24 @@ func CompareRuns(ctx context.Context, first, second *Analyzer, scripts []string)
 	}
 	slices.SortStableFunc(comparison.Differences, compareRelevance)
 	return comparison, nil
+}
+
+func forEachSide(ctx context.Context, sides [2]*diffSide, load func(*diffSide, context.Context) error) error {
+	_, err := mapInParallel(ctx, sides[:], func(ctx context.Context, side *diffSide) (struct{}, error) { return struct{}{}, load(side, ctx) })
+	return err
+}
+
+func (s *diffSide) loadExplanation(ctx context.Context) (err error) {
+	if s.explanation, err = s.ExplainFailure(ctx); errors.Is(err, ErrNoFailure) {
+		return nil
+	} else if err != nil || s.explanation.Cause == nil {
+		return err
+	}
+	s.notes = map[causal.AccessID]string{}
+	for _, step := range s.explanation.Steps {
+		s.notes[step.ID] = step.Note
+	}
+	return nil
 }
 
 func compareRelevance(a, b Difference) int {
@@ -152,9 +169,17 @@ func (s *diffSide) groupSteps(other *diffSide) map[string][]*Request {
 	return requestsByKey
 }
 
+// requestLabel is what is compared of a request.
+type requestLabel struct {
+	script     string
+	outcome    protocol.Outcome
+	isMutation bool
+}
+
 // phase is one mutation, or the reads between two mutations, whose order does not matter.
 type phase struct {
-	signature string
+	// labels is sorted, and has no duplicates.
+	labels []requestLabel
 	// start and end are indexes into the requests of the key.
 	start, end int
 }
@@ -165,12 +190,14 @@ func (s *diffSide) splitPhases(requests []*Request) []phase {
 		for !requests[start].IsMutation() && end < len(requests) && !requests[end].IsMutation() {
 			end++
 		}
-		var labels []string
+		var labels []requestLabel
 		for _, request := range requests[start:end] {
-			labels = append(labels, fmt.Sprint(s.processes[s.GetScriptIndex(request.ID.Process)].Name, request.IsMutation(), request.Outcome))
+			labels = append(labels, requestLabel{s.processes[s.GetScriptIndex(request.ID.Process)].Name, request.Outcome, request.IsMutation()})
 		}
-		slices.Sort(labels)
-		phases = append(phases, phase{strings.Join(slices.Compact(labels), "\n"), start, end})
+		slices.SortFunc(labels, func(a, b requestLabel) int {
+			return cmp.Or(cmp.Compare(a.script, b.script), cmp.Compare(a.outcome, b.outcome))
+		})
+		phases = append(phases, phase{slices.Compact(labels), start, end})
 	}
 	return phases
 }
@@ -181,7 +208,7 @@ func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*Request) 
 	requests := [2][]*Request{firstRequests, secondRequests}
 	phases := [2][]phase{sides[0].splitPhases(firstRequests), sides[1].splitPhases(secondRequests)}
 	equalCount := 0
-	for equalCount < min(len(phases[0]), len(phases[1])) && phases[0][equalCount].signature == phases[1][equalCount].signature {
+	for equalCount < min(len(phases[0]), len(phases[1])) && slices.Equal(phases[0][equalCount].labels, phases[1][equalCount].labels) {
 		equalCount++
 	}
 	if equalCount == max(len(phases[0]), len(phases[1])) {
@@ -193,18 +220,11 @@ func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*Request) 
 		if equalCount < len(phases[index]) {
 			start = phases[index][equalCount].start
 		}
-		notes := map[string]string{}
-		if side.explanation != nil && side.explanation.Cause != nil {
-			for _, step := range side.explanation.Steps {
-				notes[step.FormatLocation()] = step.Note
-			}
-		}
 		for position, request := range requests[index] {
-			step := side.newRequestStep(request, "")
-			step.Note = notes[step.FormatLocation()]
-			difference.IsCause = difference.IsCause || step.Note != ""
+			note := side.notes[request.GetAccessID()]
+			difference.IsCause = difference.IsCause || note != ""
 			if position >= start-contextCount && len(steps[index]) < maxStepCount {
-				steps[index] = append(steps[index], step)
+				steps[index] = append(steps[index], side.newRequestStep(request, note))
 			}
 		}
 	}

@@ -1,7 +1,7 @@
 package debugger
 
 import (
-	"slices"
+	"context"
 	"time"
 
 	"reprise/internal/access"
@@ -48,15 +48,13 @@ func (p *Player) newExecution() *execution {
 // instead of handing off at every edge. The gates after the cut stay in force.
 // See journal/going-back.md.
 func (p *Player) startExecution(started *execution, cut []uint64) (err error) {
-	plan := p.plan
 	if cut != nil {
-		plan = &causal.Plan{Gates: make([][]causal.Gate, len(p.processes))}
 		for _, processIndex := range p.selected {
 			started.limits[processIndex].requiredAccess = cut[processIndex]
-			plan.Gates[processIndex] = slices.DeleteFunc(slices.Clone(p.plan.Gates[processIndex]), func(gate causal.Gate) bool {
-				return isGatePassed(gate, cut[processIndex])
-			})
 		}
+	}
+	streamGates := func(ctx context.Context, deliver func([]causal.GateUpdate) error) error {
+		return p.gates.followGates(ctx, cut, deliver)
 	}
 	writeOutput := func(scriptIndex int, stream descriptor.Stream, content []byte) error {
 		if started.isOutputSuppressed || p.OnOutput == nil {
@@ -64,7 +62,8 @@ func (p *Player) startExecution(started *execution, cut []uint64) (err error) {
 		}
 		return p.OnOutput(scriptIndex, stream, content)
 	}
-	started.session, err = replay.Start(replay.Options{Log: p.log, Selected: p.selected, Plan: plan, Control: started.controlEvent, WriteOutput: writeOutput})
+	started.session, err = replay.Start(replay.Options{Log: p.log, Selected: p.selected, Plan: p.plan, StreamGates: streamGates,
+		Control: started.controlEvent, WriteOutput: writeOutput})
 	return err
 }
 

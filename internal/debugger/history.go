@@ -116,7 +116,7 @@ func (a *Analyzer) ListHistory(ctx context.Context, options HistoryOptions) ([]H
 	isSelectedKey := newKeyMatcher(options.Key)
 	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
 	requests, err := a.loadLatestRequests(ctx, clients, 2*min(options.Limit, math.MaxInt32), func(request *decodedRequest) bool {
-		return (options.Peer == "" || isSelectedChannel[request.Connection.Channel.ID]) && (options.Key == "" || request.hasKey(isSelectedKey))
+		return (options.Peer == "" || isSelectedChannel[request.Connection.Channel.ID]) && (options.Key == "" || request.findOperation(isSelectedKey) != nil)
 	})
 	if err != nil {
 		return nil, err
@@ -153,8 +153,10 @@ func groupByKey(order *requestOrder) map[string]*requestOrder {
 		for _, operation := range request.Operations {
 			key := operation.Key
 			for offset := range len(operation.Key) {
-				if _, isKey := groups[operation.Key[offset:]]; isKey && isRelatedKey(operation.Key, operation.Key[offset:]) {
-					key = operation.Key[offset:]
+				if suffix := operation.Key[offset:]; offset > 0 && isRelatedKey(operation.Key, suffix) {
+					if _, isKey := groups[suffix]; isKey {
+						key = suffix
+					}
 				}
 			}
 			if groups[key] == nil {

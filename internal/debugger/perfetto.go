@@ -46,8 +46,8 @@ func (b *traceBuilder) addTrack(track int, name string) {
 }
 
 func (b *traceBuilder) addMark(processIndex int, processName string, mark *Mark) {
-	arguments := map[string]any{"access": fmt.Sprintf("%s:%d", processName, mark.Access), "call": mark.Call}
-	b.addEvent(traceEvent{Name: cmp.Or(mark.Label, mark.Call), Category: mark.Kind, Phase: "X", Process: processIndex + 1, Thread: mark.Thread,
+	arguments := map[string]any{"access": fmt.Sprintf("%s:%d", processName, mark.Access), "call": mark.Call.String()}
+	b.addEvent(traceEvent{Name: cmp.Or(mark.Label, mark.Call.String()), Category: mark.Kind, Phase: "X", Process: processIndex + 1, Thread: mark.Thread,
 		Duration: float64(max(mark.End-mark.Start, 1)) / float64(time.Microsecond), Arguments: arguments}, mark.Start)
 	if track := b.trackByChannel[mark.ChannelID]; track != 0 {
 		// Requests overlap, so they are asynchronous slices, which need not nest.

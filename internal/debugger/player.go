@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/causal"
@@ -27,7 +28,12 @@ type Player struct {
 	OnOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
 
 	selected []int
-	plan     *causal.Plan
+	// plan has no gates.
+	plan  *causal.Plan
+	gates *gateLog
+	// background ends after cancel.
+	background sync.WaitGroup
+	cancel     context.CancelFunc
 	*execution
 	checkpoints checkpointSet
 
@@ -86,9 +92,12 @@ func (a *Analyzer) NewPlayer(ctx context.Context, processIndexes []int) (*Player
 	player.stop.enteredCounts = make([]uint64, len(a.processes))
 	player.stop.current, player.filesByProcess = player.selected[0], map[int][]*CodeFile{}
 	var err error
-	if player.plan, err = a.index.BuildPlan(ctx, player.selected, true); err != nil {
+	if player.plan, err = a.index.CountEdges(player.selected, true); err != nil {
 		return nil, err
 	}
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	player.gates, player.cancel = newGateLog(len(a.processes), player.selected), cancel
+	player.background.Go(func() { player.gates.collectGates(lifetime, a.index) })
 	if err = player.restartSession(ctx, nil); err != nil {
 		return nil, errors.Join(err, player.Close())
 	}
@@ -97,6 +106,8 @@ func (a *Analyzer) NewPlayer(ctx context.Context, processIndexes []int) (*Player
 
 // Close ends the replay and its checkpoints.
 func (p *Player) Close() error {
+	defer p.background.Wait()
+	defer p.cancel()
 	return errors.Join(p.closeSession(), p.discardCheckpoints(func(*checkpoint) bool { return true }))
 }
 

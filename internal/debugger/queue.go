@@ -69,7 +69,8 @@ func startProducer[T any](group *producerGroup, produce producer[T]) *queue[T] {
 
 // takeItem returns nil and the producer's error, if any, after the last item.
 func (q *queue[T]) takeItem() (*T, error) {
-	for isOpen := true; len(q.unread) == 0; {
+	for len(q.unread) == 0 {
+		var isOpen bool
 		if q.unread, isOpen = <-q.batches; !isOpen {
 			return nil, q.err
 		}

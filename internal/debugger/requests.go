@@ -104,7 +104,7 @@ type decodedRequest struct {
 	operations []protocol.Operation
 	// followsPrompt marks an opaque request that answers a password prompt.
 	followsPrompt bool
-	target        []byte // storage for hasKey
+	target        []byte // storage for findOperation
 }
 
 func (d *decodedRequest) getSendTime() time.Time {
@@ -114,14 +114,14 @@ func (d *decodedRequest) getSendTime() time.Time {
 	return d.clock.GetWallTime(d.Send.First.Time)
 }
 
-// hasKey reports whether isMatch accepts the raw key of an operation. The key is valid only during that call.
-func (d *decodedRequest) hasKey(isMatch func(key string) bool) bool {
+// findOperation returns the first operation whose raw key isMatch accepts, or nil. The key is valid only during that call.
+func (d *decodedRequest) findOperation(isMatch func(key string) bool) *protocol.Operation {
 	for index := range d.operations {
 		if d.target = d.operations[index].AppendTarget(d.target[:0]); isMatch(unsafe.String(&d.target[0], len(d.target))) {
-			return true
+			return &d.operations[index]
 		}
 	}
-	return false
+	return nil
 }
 
 // visitRequests decodes the requests of a process to hidden components and data files.
@@ -171,14 +171,15 @@ func (a *Analyzer) keepRequest(decoded *decodedRequest) *Request {
 		value := operation.Value.Bytes[:min(len(operation.Value.Bytes), maxValueSize)]
 		request.Operations = append(request.Operations, Operation{operation.FormatTarget(), string(value), operation.Kind, operation.Value.State, len(decoded.Operations) == 0})
 	}
-	request.Summary = a.summarizeRequest(decoded, request.Operations)
+	request.Summary = a.summarizeRequest(decoded)
 	return request
 }
 
-func (a *Analyzer) summarizeRequest(decoded *decodedRequest, operations []Operation) string {
-	isSecret := func(operation Operation) bool { return display.IsSecretName(strings.TrimSuffix(operation.Key, "]")) }
-	if index := slices.IndexFunc(operations, isSecret); index >= 0 && !a.Formatter.Reveal {
-		return operations[index].Kind.String() + " " + a.Formatter.FormatText(operations[index].Key) + " " + display.Mask
+func isSecretKey(key string) bool { return display.IsSecretName(strings.TrimSuffix(key, "]")) }
+
+func (a *Analyzer) summarizeRequest(decoded *decodedRequest) string {
+	if secret := decoded.findOperation(isSecretKey); secret != nil && !a.Formatter.Reveal {
+		return secret.Kind.String() + " " + a.Formatter.FormatText(secret.FormatTarget()) + " " + display.Mask
 	}
 	if decoded.IsOpaque {
 		formatMessage := func(content []byte) string { return string(bytes.TrimSpace(a.Formatter.MaskBytes(content))) }

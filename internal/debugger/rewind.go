@@ -11,7 +11,7 @@ import (
 // rewindSession replaces the replay by one in which each process has entered at most the
 // access in enteredCounts, which is indexed by process.
 func (p *Player) rewindSession(ctx context.Context, enteredCounts []uint64) error {
-	cut := findConsistentCut(p.plan, p.selected, enteredCounts)
+	cut := findConsistentCut(p.gates.listGates(), p.selected, enteredCounts)
 	isRestored, err := p.restoreCheckpoint(ctx, cut)
 	if err == nil && !isRestored {
 		err = p.restartSession(ctx, cut)
@@ -30,12 +30,12 @@ func isGatePassed(gate causal.Gate, enteredCount uint64) bool {
 }
 
 // findConsistentCut lowers enteredCounts until every gate before the cut is open within it.
-func findConsistentCut(plan *causal.Plan, selected []int, enteredCounts []uint64) []uint64 {
+func findConsistentCut(gates [][]causal.Gate, selected []int, enteredCounts []uint64) []uint64 {
 	cut := slices.Clone(enteredCounts)
 	for isLowered := true; isLowered; {
 		isLowered = false
 		for _, processIndex := range selected {
-			for _, gate := range plan.Gates[processIndex] {
+			for _, gate := range gates[processIndex] {
 				if !isGatePassed(gate, cut[processIndex]) || uint64(gate.EnteredAccess) <= cut[gate.Process] {
 					continue
 				}

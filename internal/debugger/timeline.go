@@ -101,7 +101,7 @@ func (a *Analyzer) readWindowLane(ctx context.Context, processIndex int, options
 		return result, err
 	}
 	chunks, bins := loaded.selectChunks(start, end), timeBins{start, end, make([]float32, options.BinCount)}
-	if len(chunks) > max(maxDecodedChunkCount, options.MaxMarkCount/marksPerChunk+2) {
+	if len(chunks) > max(maxDecodedChunkCount, options.MaxMarkCount/accessesPerChunk+2) {
 		for _, chunk := range chunks {
 			bins.addCount(chunk.Start, chunk.End, chunk.MarkCount)
 			result.ErrorTimes = bins.appendTime(result.ErrorTimes, chunk.ErrorTime)
@@ -161,7 +161,7 @@ func (a *Analyzer) locateGaps(loaded *lane, processIndex int, start, end int64) 
 	for _, gap := range a.processes[processIndex].Gaps {
 		// Skip, without decoding, a gap that lies more than one chunk away from the window.
 		isFar := len(chunks) > 0 && gap.AccessCount != event.UnknownCount &&
-			(gap.FirstAccess > chunks[len(chunks)-1].LastAccess+marksPerChunk || gap.FirstAccess+uint64(gap.AccessCount)+marksPerChunk < chunks[0].FirstAccess)
+			(gap.FirstAccess > chunks[len(chunks)-1].LastAccess+accessesPerChunk || gap.FirstAccess+uint64(gap.AccessCount)+accessesPerChunk < chunks[0].FirstAccess)
 		if isFar || len(gaps) >= maxGapCount && gap.AccessCount != event.UnknownCount {
 			continue
 		}

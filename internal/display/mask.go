@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unsafe"
 )
 
 // Mask replaces a secret. Its length does not depend on the secret.
@@ -44,7 +45,7 @@ func (f *Formatter) MaskBytes(content []byte) []byte {
 func (f *Formatter) findSecrets(content []byte) (spans [][2]int) {
 	for _, secret := range f.secrets {
 		for offset := 0; ; {
-			index := bytes.Index(content[offset:], []byte(secret))
+			index := bytes.Index(content[offset:], viewBytes(secret))
 			if index < 0 {
 				break
 			}
@@ -56,11 +57,23 @@ func (f *Formatter) findSecrets(content []byte) (spans [][2]int) {
 }
 
 // FormatText masks and escapes text.
-func (f *Formatter) FormatText(text string) string { return Escape(string(f.MaskBytes([]byte(text)))) }
+func (f *Formatter) FormatText(text string) string { return Escape(f.maskText(text)) }
+
+// maskText copies only a text that has a secret.
+func (f *Formatter) maskText(text string) string {
+	content := viewBytes(text)
+	if masked := f.MaskBytes(content); unsafe.SliceData(masked) != unsafe.SliceData(content) {
+		return string(masked)
+	}
+	return text
+}
+
+// viewBytes returns the bytes of text, which must not be modified.
+func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
 // FormatLines is FormatText, except that it keeps line feeds and turns tabs into spaces.
 func (f *Formatter) FormatLines(text string) string {
-	lines := strings.Split(strings.ReplaceAll(string(f.MaskBytes([]byte(text))), "\t", "    "), "\n")
+	lines := strings.Split(strings.ReplaceAll(f.maskText(text), "\t", "    "), "\n")
 	for index, line := range lines {
 		lines[index] = Escape(strings.TrimSuffix(line, "\r"))
 	}

@@ -188,7 +188,7 @@ var getSecretNamePattern = sync.OnceValue(func() *regexp.Regexp {
 
 // IsSecretName reports whether a variable, option or key with this name holds a secret.
 func IsSecretName(name string) bool {
-	_, patterns := getSecretMatcher().findHint([]byte(name), 0)
+	_, patterns := getSecretMatcher().findHint(viewBytes(name), 0)
 	return patterns != 0 && getSecretNamePattern().MatchString(name)
 }
 

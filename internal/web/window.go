@@ -53,7 +53,7 @@ type edgeResponse struct {
 }
 
 func (s *Server) newMarkResponse(processIndex int, mark *debugger.Mark) markResponse {
-	return markResponse{processIndex, mark.Access, s.getUnixOffset(mark.Start), s.getUnixOffset(mark.End), mark.Kind, mark.Call, mark.Label,
+	return markResponse{processIndex, mark.Access, s.getUnixOffset(mark.Start), s.getUnixOffset(mark.End), mark.Kind, mark.Call.String(), mark.Label,
 		formatChannelID(mark.ChannelID), s.getOptionalOffset(mark.ReplyTime), mark.Outcome == protocol.OutcomeFailed}
 }
 
