@@ -4,7 +4,7 @@
 static const struct call_spec call_specs[] = CALL_SPECS;
 
 // Returns the bytes at address as a little-endian integer, or 0 if they are unreadable.
-static uint64_t read_integer(uint64_t address, size_t size) {
+static OUT_OF_LINE uint64_t read_integer(uint64_t address, size_t size) {
   uint64_t value = 0;
   if (address) copy_checked(&value, (void *)address, size);
   return value;
@@ -53,7 +53,7 @@ int get_output_directions(const struct call *call) {
 }
 
 // Visits bytes [offset, limit) of the concatenated iovecs as one buffer.
-static void visit_vector(struct thread *thread, visitor *visit, int role, uint64_t vector, size_t count, size_t offset, size_t limit) {
+static OUT_OF_LINE void visit_vector(struct thread *thread, visitor *visit, int role, uint64_t vector, size_t count, size_t offset, size_t limit) {
   size_t total = 0, position = 0;
   count = MIN(count, MAX_VECTOR_COUNT);
   for (size_t index = 0; index < count && total < limit; index++)
@@ -72,7 +72,7 @@ static void visit_range(struct thread *thread, visitor *visit, int role, uint64_
 }
 
 // The length comes first, so that the replay shim has restored it when it is read here.
-static void visit_returned(struct thread *thread, visitor *visit, int role, uint64_t address, uint64_t length_address, size_t capacity) {
+static OUT_OF_LINE void visit_returned(struct thread *thread, visitor *visit, int role, uint64_t address, uint64_t length_address, size_t capacity) {
   if (!address) return;
   visit_range(thread, visit, ROLE_LENGTH, length_address, sizeof(socklen_t));
   visit_range(thread, visit, role, address, MIN(read_integer(length_address, sizeof(socklen_t)), capacity));
@@ -82,7 +82,7 @@ static void visit_message_payload(struct thread *thread, visitor *visit, int rol
   visit_vector(thread, visit, role, READ_FIELD(struct msghdr, message, msg_iov), READ_FIELD(struct msghdr, message, msg_iovlen), offset, limit);
 }
 
-static void visit_message(struct thread *thread, visitor *visit, const struct call *call, uint64_t message, size_t payload_size, bool is_received) {
+static OUT_OF_LINE void visit_message(struct thread *thread, visitor *visit, const struct call *call, uint64_t message, size_t payload_size, bool is_received) {
   uint64_t name = READ_FIELD(struct msghdr, message, msg_name), control = READ_FIELD(struct msghdr, message, msg_control);
   visit_message_payload(thread, visit, ROLE_PAYLOAD, message, 0, payload_size);
   if (is_received) {
@@ -95,7 +95,7 @@ static void visit_message(struct thread *thread, visitor *visit, const struct ca
   }
 }
 
-static void visit_messages(struct thread *thread, visitor *visit, const struct call *call, uint64_t message, size_t count, bool is_output) {
+static OUT_OF_LINE void visit_messages(struct thread *thread, visitor *visit, const struct call *call, uint64_t message, size_t count, bool is_output) {
   for (count = MIN(count, MAX_VECTOR_COUNT); count; count--, message += sizeof(struct mmsghdr)) {
     if (!is_output) {
       visit_message(thread, visit, call, message, MAX_ENTRY_PAYLOAD, false);
@@ -106,7 +106,7 @@ static void visit_messages(struct thread *thread, visitor *visit, const struct c
   }
 }
 
-static void visit_string(struct thread *thread, visitor *visit, int role, uint64_t string) {
+static OUT_OF_LINE void visit_string(struct thread *thread, visitor *visit, int role, uint64_t string) {
   long size = measure_checked(string, MAX_STRING_SIZE);
   if (size >= 0) visit(thread, role, size, string, size);
 }
@@ -150,7 +150,7 @@ void visit_buffers(struct thread *thread, const struct call *call, int direction
 
 bool has_payload_rest(const struct call *call) { return call->spec->flags & FLAG_SEND && call->result > MAX_ENTRY_PAYLOAD; }
 
-void write_payload_rest(struct thread *thread, const struct call *call) {
+OUT_OF_LINE void write_payload_rest(struct thread *thread, const struct call *call) {
   uint64_t address = call->arguments[1];
   switch (call->spec->buffers[0].shape) {
   case SHAPE_VECTOR:
@@ -186,7 +186,7 @@ void write_piece(struct thread *thread, int role, size_t buffer_size, uint64_t a
   write_bytes(thread, (void *)address, size);
 }
 
-void write_buffer(struct thread *thread, int role, const void *source, size_t size) { write_piece(thread, role, size, (uint64_t)source, size); }
+OUT_OF_LINE void write_buffer(struct thread *thread, int role, const void *source, size_t size) { write_piece(thread, role, size, (uint64_t)source, size); }
 
 void write_header(struct thread *thread, const struct record_header *header, const uint64_t *arguments) {
   struct output *output = thread->output;

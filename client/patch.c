@@ -82,7 +82,7 @@ void find_common_pages(char *image, size_t size) {
   }
 }
 
-void count_trap(struct frame *frame) {
+OUT_OF_LINE void count_trap(struct frame *frame) {
   uint8_t *next = (uint8_t *)frame->return_address, *syscall = next - SYSCALL_SIZE, *start = GET_PAGE(syscall - JUMP_SIZE), *end = next + 6, code[14];
   bool is_common = false;
   for (int index = 0; index < COMMON_FUNCTION_COUNT; index++) is_common |= common_pages[index] == GET_PAGE(syscall);
@@ -107,5 +107,5 @@ void leave_shim(struct frame *frame) {
   const uint8_t *site = (uint8_t *)frame->return_address - SYSCALL_SIZE;
   if (frame->state & FRAME_TRAPPED && *site == JUMP_OPCODE)
     frame->return_address = (uint64_t)site + JUMP_SIZE + *(int32_t *)(site + 1) + STUB_RETURN_OFFSET;
-  resume_script();
+  RESUME_SCRIPT();
 }

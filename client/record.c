@@ -6,7 +6,7 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
   end_record(thread);
 }
 
-static inline __attribute__((always_inline)) void record_call(struct record_thread *thread) {
+static void record_call(struct record_thread *thread) {
   struct call call;
   decode_call(&thread->base.frame, &call);
   const struct call_spec *spec = call.spec;
@@ -46,7 +46,7 @@ long record_own_call(struct record_thread *thread, uint64_t number, const uint64
   return frame->accumulator;
 }
 
-__attribute__((used)) void handle_call(struct thread *base) {
+__attribute__((used, flatten)) void handle_call(struct thread *base) {
   struct record_thread *thread = (struct record_thread *)base;
   if (base->frame.state & FRAME_TRAPPED) count_trap(&base->frame);
   do {
@@ -69,5 +69,5 @@ __attribute__((used)) void handle_call(struct thread *base) {
 // Starts running a new program, process or thread.
 void run_script(struct record_thread *thread) {
   while (thread->pending_signal) deliver_signal(thread, true);
-  resume_script();
+  RESUME_SCRIPT();
 }

@@ -11,13 +11,13 @@ long read_descriptor_path(int descriptor, char *path) {
   return size;
 }
 
-static void add_socket_address(struct thread *thread, int role, long number, int descriptor) {
+static OUT_OF_LINE void add_socket_address(struct thread *thread, int role, long number, int descriptor) {
   struct sockaddr_storage address;
   socklen_t size = sizeof address;
   if (!INVOKE(number, descriptor, &address, &size)) write_buffer(thread, role, &address, MIN(size, sizeof address));
 }
 
-static void add_connection(struct thread *thread, int descriptor) {
+static OUT_OF_LINE void add_connection(struct thread *thread, int descriptor) {
   struct ucred credentials;
   socklen_t size = sizeof credentials;
   add_socket_address(thread, ROLE_LOCAL_ADDRESS, SYS_getsockname, descriptor);
@@ -43,7 +43,7 @@ void remember_file(int descriptor, const char *path) {
     read_descriptor_path(descriptor, last_path);
 }
 
-static void add_opened_file(struct thread *thread, const struct call *call) {
+static OUT_OF_LINE void add_opened_file(struct thread *thread, const struct call *call) {
   const char *path = (char *)call->arguments[call->spec->buffers[0].argument];
   remember_file(call->result, path);
   if (last_status.st_mode) write_buffer(thread, ROLE_FILE_STATUS, &last_status, sizeof last_status);
@@ -51,7 +51,7 @@ static void add_opened_file(struct thread *thread, const struct call *call) {
 }
 
 // Identifies the descriptors of SCM_RIGHTS, which may be the script's own standard streams.
-static void add_received_files(struct thread *thread, const struct msghdr *message) {
+static OUT_OF_LINE void add_received_files(struct thread *thread, const struct msghdr *message) {
   struct stat status;
   for (size_t offset = 0; offset + sizeof(struct cmsghdr) <= message->msg_controllen;) {
     const struct cmsghdr *control = message->msg_control + offset;
@@ -70,7 +70,7 @@ static bool is_hooked_library(const char *path) {
   return false;
 }
 
-static void add_mapped_file(struct thread *thread, const struct call *call) {
+static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call *call) {
   uint64_t length = call->arguments[1], protection = call->arguments[2], flags = call->arguments[3], offset = call->arguments[5];
   struct stat status;
   if (!add_file_status(thread, call->arguments[4], &status)) return;

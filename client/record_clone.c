@@ -78,7 +78,7 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
 
 // Signals are blocked until the child has its own gs register. The kernel clears is_in_use
 // instead of the script's thread ID, which exit_thread clears while it still holds the turn.
-long execute_clone(struct record_thread *thread, const uint64_t *arguments) {
+OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arguments) {
   uint64_t mask, flags = (arguments[0] & ~(CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) | (arguments[0] & CLONE_VM ? CLONE_CHILD_CLEARTID : 0), parent_id = arguments[2];
   long result = invoke_for_script(thread, SYS_rt_sigprocmask, ARGUMENTS(SIG_SETMASK, &(uint64_t){~0ul}, &mask, 8));
   if (result) return result;
@@ -109,14 +109,14 @@ long execute_clone(struct record_thread *thread, const uint64_t *arguments) {
   return result;
 }
 
-void exit_process(struct record_thread *thread, int status) {
+OUT_OF_LINE void exit_process(struct record_thread *thread, int status) {
   INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &(uint64_t){~0ul}, 0, 8);
   STORE(thread->process->chunk->exit_status, (status & 0xff) << 8);
   write_event(thread, KIND_END, 0, 0, NULL, (status & 0xff) << 8); // the agent may now free the chunk
   for (;;) INVOKE(SYS_exit_group, status);
 }
 
-void exit_thread(struct record_thread *thread, int status) {
+OUT_OF_LINE void exit_thread(struct record_thread *thread, int status) {
   INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &(uint64_t){~0ul}, 0, 8);
   write_event(thread, KIND_INPUT, SYS_exit, 1, ARGUMENTS(status), 0);
   if (!--thread->process->thread_count) exit_process(thread, status);

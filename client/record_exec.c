@@ -152,7 +152,7 @@ static long execute_shim(struct record_thread *thread, int program, const struct
 }
 
 // Returns only if the exec fails.
-long execute_exec(struct record_thread *thread, const struct call *call) {
+OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *call) {
   bool is_relative = call->number == SYS_execveat;
   const uint64_t *arguments = call->arguments + is_relative;
   const char *path = (const char *)arguments[0];

@@ -23,7 +23,7 @@ int64_t read_clock(clockid_t clock) {
 }
 
 // Makes a call that the script's signals interrupt and the shim's own do not.
-__attribute__((always_inline)) inline long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments) {
+long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments) {
   long result;
   do {
     thread->was_preempt_ignored = false;
@@ -35,7 +35,7 @@ __attribute__((always_inline)) inline long invoke_for_script(struct record_threa
 // The first word of glibc's sem_t: the value in the low half, the number of waiters in the high half.
 #define SEMAPHORE_WAITER (1ul << 32)
 
-static long wait_for_semaphore(struct record_thread *thread, uint64_t *semaphore, int clock, uint64_t deadline) {
+static OUT_OF_LINE long wait_for_semaphore(struct record_thread *thread, uint64_t *semaphore, int clock, uint64_t deadline) {
   for (;;) {
     uint64_t state = LOAD(*semaphore);
     if ((uint32_t)state) {
@@ -57,7 +57,7 @@ static long post_semaphore(uint64_t *semaphore) {
 }
 
 // realpath resolves /proc/self first, and then reads /proc/PID/exe.
-static bool is_self_executable(uint64_t address) {
+static OUT_OF_LINE bool is_self_executable(uint64_t address) {
   const char *path = (const char *)address;
   long process_id = 0;
   if ((size_t)measure_checked(address, 32) >= 32 || !has_prefix(path, "/proc/")) return false;
@@ -88,7 +88,7 @@ static long execute_with_path(struct record_thread *thread, struct call *call) {
 
 // The kernel counts the shim's mappings against RLIMIT_AS, so its limit is higher than the
 // script's if the hard limit allows that. A limit that was raised is odd.
-long execute_address_space_limit(const uint64_t *arguments) {
+OUT_OF_LINE long execute_address_space_limit(const uint64_t *arguments) {
   const uint64_t reserved_size = RING_MAPPING_SIZE + (1 << 20);
   uint64_t limits[2] = {0}, raised[2], previous[2];
   if (arguments[2] && copy_checked(limits, (void *)arguments[2], sizeof limits) < 0) return -EFAULT;
@@ -106,7 +106,7 @@ long execute_address_space_limit(const uint64_t *arguments) {
 }
 
 // The script's seccomp filter would kill the process at the shim's own calls, so FILTER_PREFIX precedes it.
-static long install_filter(struct record_thread *thread, long number, const uint64_t *arguments) {
+static OUT_OF_LINE long install_filter(struct record_thread *thread, long number, const uint64_t *arguments) {
   static const struct sock_filter prefix[] = FILTER_PREFIX;
   struct sock_fprog program;
   if (copy_checked(&program, (void *)arguments[2], sizeof program) < 0) return -EFAULT;
@@ -119,7 +119,7 @@ static long install_filter(struct record_thread *thread, long number, const uint
 }
 
 // Strict mode would kill the thread at the shim's own calls. A filter confines the shim instead, and the shim the script.
-static long enter_strict_mode(struct record_thread *thread) {
+static OUT_OF_LINE long enter_strict_mode(struct record_thread *thread) {
   struct sock_filter filter[] = STRICT_FILTER(thread->id);
   if (INVOKE(SYS_prctl, PR_GET_SECCOMP)) return -EINVAL;
   INVOKE(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
@@ -129,14 +129,14 @@ static long enter_strict_mode(struct record_thread *thread) {
 }
 
 // The kernel kills only the thread that makes another call.
-static void enforce_strict_mode(struct record_thread *thread, uint64_t number) {
+static OUT_OF_LINE void enforce_strict_mode(struct record_thread *thread, uint64_t number) {
   if (number == SYS_read || number == SYS_write || number == SYS_exit || number == SYS_rt_sigreturn || number >> PSEUDO_CALL_BIT) return;
   if (number == SYS_time || number == SYS_clock_gettime || number == SYS_gettimeofday) return; // natively in the vDSO
   if (thread->process->thread_count > 1) exit_thread(thread, 0);
   INVOKE(SYS_tkill, thread->id, SIGKILL);
 }
 
-__attribute__((always_inline)) inline long execute_call(struct record_thread *thread, struct call *call) {
+long execute_call(struct record_thread *thread, struct call *call) {
   const uint64_t *arguments = thread->base.frame.arguments;
   if (thread->is_strict) enforce_strict_mode(thread, thread->base.frame.accumulator);
   if (call->spec->flags & FLAG_DISABLED) return -call->spec->error;

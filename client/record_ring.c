@@ -67,7 +67,7 @@ static void continue_in_chunk(struct process *process, struct chunk_header *next
 }
 
 // Called when the chunk is full.
-bool extend_output(struct thread *thread) {
+OUT_OF_LINE bool extend_output(struct thread *thread) {
   struct process *process = ((struct record_thread *)thread)->process;
   if (!process->output.cursor) return false;
   STORE(process->chunk->committed, CHUNK_CAPACITY);
@@ -79,23 +79,29 @@ bool extend_output(struct thread *thread) {
   return next;
 }
 
-void begin_record(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result, bool is_timed) {
+// Precedes the first record of a chunk, and every record while there is no chunk to write to.
+static OUT_OF_LINE void prepare_chunk(struct record_thread *thread) {
   struct process *process = thread->process;
-  process->event_stall = 0;
   if (process->output.cursor == process->output.limit && !extend_output(&thread->base) && process->chunk != &process->private_chunk) {
     struct chunk_header *next = claim_chunk();
     if (next) continue_in_chunk(process, next);
   }
   struct chunk_header *chunk = process->chunk;
-  if (chunk->first_record_offset == NO_RECORD && process->output.cursor) {
-    chunk->first_event_index = chunk->event_count;
-    chunk->first_access_count = chunk->access_count;
-    STORE(chunk->first_record_offset, process->output.cursor - get_data(chunk));
-  }
+  if (chunk->first_record_offset != NO_RECORD || !process->output.cursor) return;
+  chunk->first_event_index = chunk->event_count;
+  chunk->first_access_count = chunk->access_count;
+  STORE(chunk->first_record_offset, process->output.cursor - get_data(chunk));
+}
+
+void begin_record(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result, bool is_timed) {
+  struct process *process = thread->process;
+  int64_t time = is_timed ? read_clock(CLOCK_MONOTONIC) : 0;
+  process->event_stall = 0;
+  if (process->output.cursor == process->output.limit || process->chunk->first_record_offset == NO_RECORD) prepare_chunk(thread);
+  struct chunk_header *chunk = process->chunk;
   chunk->event_count++;
   if (kind == KIND_ENTRY) thread->access = ++chunk->access_count;
-  struct record_header header = {kind, argument_count, call, thread->number, is_timed ? read_clock(CLOCK_MONOTONIC) : 0,
-                                 kind == KIND_ENTRY || kind == KIND_EXIT ? thread->access : 0, result};
+  struct record_header header = {kind, argument_count, call, thread->number, time, kind == KIND_ENTRY || kind == KIND_EXIT ? thread->access : 0, result};
   write_header(&thread->base, &header, arguments);
 }
 

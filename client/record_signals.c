@@ -125,13 +125,13 @@ long invoke_exec(struct record_thread *thread, long number, const uint64_t *argu
 }
 
 // If a signal is deferred meanwhile, the mask takes effect when that signal is delivered.
-void set_signal_mask(struct record_thread *thread, uint64_t mask) {
+OUT_OF_LINE void set_signal_mask(struct record_thread *thread, uint64_t mask) {
   thread->reserved_mask = mask & RESERVED_SIGNALS;
   mask &= ~RESERVED_SIGNALS;
   if (invoke_cancellable(SYS_rt_sigprocmask, ARGUMENTS(SIG_SETMASK, &mask, 0, 8), &thread->pending_signal)) thread->saved_mask = mask;
 }
 
-long execute_sigaction(struct record_thread *thread, const uint64_t *arguments) {
+OUT_OF_LINE long execute_sigaction(struct record_thread *thread, const uint64_t *arguments) {
   int number = arguments[0];
   if (number < 1 || number >= SIGNAL_COUNT || arguments[3] != 8 || (arguments[1] && SIGNAL_BIT(number) & UNCATCHABLE_SIGNALS)) return -EINVAL;
   struct action *current = &thread->process->actions[number], previous = *current, action;
@@ -157,7 +157,7 @@ long execute_sigprocmask(struct record_thread *thread, const uint64_t *arguments
 }
 
 // Records the deferred signal and makes the thread's frame enter its handler.
-void deliver_signal(struct record_thread *thread, bool is_after_call) {
+OUT_OF_LINE void deliver_signal(struct record_thread *thread, bool is_after_call) {
   int number = thread->pending_signal;
   struct action action = thread->process->actions[number];
   uint64_t mask = thread->saved_mask | thread->reserved_mask, arguments[] = {number, action.handler, is_after_call, action.restorer};

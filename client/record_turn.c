@@ -11,7 +11,7 @@ enum { TURN_FREE, TURN_HELD, TURN_CONTENDED };
 // The kernel's encoding of another thread's CPU clock.
 static int64_t read_thread_clock(int thread_id) { return read_clock(~(unsigned)thread_id << 3 | 6); }
 
-static void wait_for_turn(struct process *process) {
+static OUT_OF_LINE void wait_for_turn(struct process *process) {
   struct timespec time_slice = {ring->time_slice / NANOSECONDS, ring->time_slice % NANOSECONDS};
   uint32_t observed_turn_count = LOAD(process->turn_count) - 1;
   int64_t observed_cpu_time = 0;
@@ -42,7 +42,7 @@ void release_turn(struct process *process) {
   if (EXCHANGE(process->turn, TURN_FREE) == TURN_CONTENDED) INVOKE(SYS_futex, &process->turn, FUTEX_WAKE_PRIVATE, 1);
 }
 
-void yield_turn(struct record_thread *thread) {
+OUT_OF_LINE void yield_turn(struct record_thread *thread) {
   struct process *process = thread->process;
   uint32_t turn_count = process->turn_count;
   STORE(process->is_handoff_requested, false);

@@ -40,6 +40,8 @@
 
 #pragma GCC visibility push(hidden)
 
+// handle_call inlines all that it calls, except these functions. A return that spans a system call is mispredicted.
+#define OUT_OF_LINE __attribute__((noinline))
 #define PAGE_SIZE 4096ul
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
@@ -112,7 +114,8 @@ extern char __ehdr_start[], __etext[], initial_stack_top[];
 extern char cancel_window_start[], cancel_window_end[], cancel_call[];
 extern char checked_start[], checked_end[], checked_failure[];
 void enter_shim(void), return_from_signal(void);
-_Noreturn void handle_frame(void), resume_script(void);
+_Noreturn void handle_frame(void);
+#define RESUME_SCRIPT() ({ __asm__ volatile("jmp resume_script" : : : "memory"); __builtin_unreachable(); })
 long issue_pseudo_call(long a, long b, long c, long d, long number);
 // Returns -ERRNO_RESTART without making the call if *is_cancelled is set before it starts.
 long invoke_cancellable(long number, const uint64_t *arguments, const volatile int *is_cancelled);

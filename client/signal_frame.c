@@ -43,7 +43,7 @@ static void load_frame(struct frame *frame, const ucontext_t *context) {
   for (size_t index = 0; index < sizeof frame_registers; index++) ((uint64_t *)frame)[index] = context->uc_mcontext.gregs[frame_registers[index]];
 }
 
-void pop_signal_frame(struct frame *frame) {
+OUT_OF_LINE void pop_signal_frame(struct frame *frame) {
   const struct signal_frame *saved = (void *)frame->stack_pointer;
   __asm__ volatile("fxrstor64 %0" : : "m"(saved->floating_point));
   load_frame(frame, &saved->context);
