@@ -144,6 +144,13 @@ struct output_stream {
 };
 _Static_assert(sizeof(struct output_stream) == 24, "layout differs from Go");
 
+struct tick_scale {
+  uint64_t duration;
+  uint32_t max_age;
+  uint32_t max_read_duration;
+};
+_Static_assert(sizeof(struct tick_scale) == 16, "layout differs from Go");
+
 struct ring_header {
   uint64_t magic;
   uint32_t version;
@@ -160,8 +167,9 @@ struct ring_header {
   struct output_stream output_streams[2];
   uint64_t allocated[64];
   uint8_t path[1024];
+  struct tick_scale tick_scale;
 };
-_Static_assert(sizeof(struct ring_header) == 2168, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 2184, "layout differs from Go");
 
 struct chunk_header {
   uint32_t state;

@@ -17,6 +17,7 @@ struct process {
   struct chunk_header *chunk;
   struct chunk_header private_chunk; // the chunk of a process that is not recorded
   int64_t event_stall, window_stall, window_start;
+  uint64_t base_ticks, base_time; // the last reading of the clock for an event
 
   uint32_t turn; // a futex; see record_turn.c
   uint32_t turn_count, waiter_count, is_handoff_requested;

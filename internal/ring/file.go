@@ -91,7 +91,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 		Magic: Magic, Version: Version, ChunkLimit: uint32(min(parameters.ChunkLimit, ChunkCount)),
 		MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
 		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
-		ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
+		TickScale: getTickScale(), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
 	}
 	copy(mapping.GetHeader().Path[:], file.Name())
 	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID,

@@ -68,7 +68,8 @@ type Header struct {
 	// Allocated has the bits of the chunks that have all of their pages. Only whoever has claimed a chunk changes its bit.
 	Allocated [ChunkCount / 64]uint64
 	// Path is the ring's own, terminated by a zero byte. The shim opens it before an exec.
-	Path [1024]byte
+	Path      [1024]byte
+	TickScale TickScale
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

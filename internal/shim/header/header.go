@@ -34,6 +34,7 @@ func Generate() []byte {
 
 	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <stdint.h>\n")
 	writeStruct[ring.OutputStream](output, "output_stream")
+	writeStruct[ring.TickScale](output, "tick_scale")
 	writeStruct[ring.Header](output, "ring_header")
 	writeStruct[ring.ChunkHeader](output, "chunk_header")
 	writeStruct[ring.RecordHeader](output, "record_header")
