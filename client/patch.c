@@ -11,13 +11,7 @@
 // while it is written. Other sites keep trapping, which is slower and equivalent.
 #include "shim.h"
 
-#define MOVE_OPCODE 0xb8
-#define JUMP_OPCODE 0xe9
-#define JUMP_SIZE 5
-#define SYSCALL_OPCODE 0x050f
-#define SYSCALL_SIZE 2
-#define STUB_SIZE 32
-#define STUB_RETURN_OFFSET 20
+enum { MOVE_OPCODE = 0xb8, JUMP_OPCODE = 0xe9, JUMP_SIZE = 5, SYSCALL_OPCODE = 0x050f, SYSCALL_SIZE = 2, STUB_SIZE = 32, STUB_RETURN_OFFSET = 20 };
 #define GET_PAGE(address) ((uint8_t *)ROUND_DOWN((uint64_t)(address), PAGE_SIZE))
 
 char *stub_area;
@@ -65,8 +59,12 @@ static bool follows_move(const uint8_t *syscall) {
 }
 
 static void patch_page(uint8_t *page) {
-  for (uint8_t *code = page + JUMP_SIZE + 1; page && code < page + PAGE_SIZE - 1; code++)
-    if (*(uint16_t *)code == SYSCALL_OPCODE && follows_move(code)) install_stub(code - JUMP_SIZE, code + SYSCALL_SIZE, 0);
+  const uint64_t ones = UINT64_MAX / 0xff;
+  for (uint8_t *word = page + 8; page && word < page + PAGE_SIZE - 8; word += 8) {
+    uint64_t difference = (*(uint64_t *)word ^ ones * 0x0f) | (*(uint64_t *)(word + 1) ^ ones * 0x05); // has a zero byte at each syscall
+    for (uint8_t *code = word; (difference - ones) & ~difference & ones << 7 && code < word + 8; code++)
+      if (*(uint16_t *)code == SYSCALL_OPCODE && follows_move(code)) install_stub(code - JUMP_SIZE, code + SYSCALL_SIZE, 0);
+  }
 }
 
 static bool set_protection(uint8_t *start, uint8_t *end, int protection) {
@@ -87,7 +85,7 @@ OUT_OF_LINE void count_trap(struct frame *frame) {
   bool is_common = false;
   for (int index = 0; index < COMMON_FUNCTION_COUNT; index++) is_common |= common_pages[index] == GET_PAGE(syscall);
   // The first page to be patched is the dynamic loader's, which has nearly all of its calls.
-  if (++trap_counts[frame->return_address % sizeof trap_counts] % (stub_count ? TRAPS_BEFORE_PATCH : 2) && !is_common) return;
+  if (++trap_counts[stub_count ? frame->return_address % sizeof trap_counts : 0] % (stub_count ? TRAPS_BEFORE_PATCH : 2) && !is_common) return;
   if (!stub_area || (uint64_t)((char *)syscall - stub_area + INT32_MAX / 2) > INT32_MAX || copy_checked(code, end - sizeof code, sizeof code) < 0) return;
   size_t compare_size = follows_move(syscall) ? 0 : next[0] == 0x3d ? 5 : next[0] == 0x48 && next[1] == 0x3d ? 6 : 0;
   // The child of a clone does not know that it trapped.

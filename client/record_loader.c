@@ -122,7 +122,6 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   find_clocks((char *)find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_un.a_val);
 
   ring = (void *)require(INVOKE(SYS_mmap, 0, RING_MAPPING_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED, ring_descriptor, 0));
-  require(ring->magic == RING_MAGIC && ring->version == RING_VERSION ? 0 : -EINVAL);
   INVOKE(SYS_madvise, ring, RING_MAPPING_SIZE, MADV_DONTDUMP); // a core dump would allocate every page
   INVOKE(SYS_close, ring_descriptor);
 

@@ -47,7 +47,8 @@ static void defer_signal(struct record_thread *thread, siginfo_t *info, ucontext
   uint64_t *mask = get_context_mask(context);
   if (!thread->pending_signal) {
     thread->saved_mask = *mask;
-    if (!is_fault) start_preempt_timer(thread);
+    // A signal that arrives as a call returns is delivered at once.
+    if (!is_fault && context->uc_mcontext.gregs[REG_RIP] != (greg_t)cancel_window_end) start_preempt_timer(thread);
   } else {
     raise_again(thread, is_fault ? &thread->pending_info : info);
   }

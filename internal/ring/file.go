@@ -113,6 +113,22 @@ func Map(path string) (Mapping, error) {
 	return mapFile(file)
 }
 
+// CheckFile returns an error unless the open ring file has this layout. An agent of another release may have created it.
+func CheckFile(ringDescriptor int) error {
+	var header Header
+	if _, err := unix.Pread(ringDescriptor, unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), 0); err != nil {
+		return fmt.Errorf("read the ring's header: %w", err)
+	}
+	return checkVersion(header.Magic, header.Version)
+}
+
+func checkVersion(magic uint64, version uint32) error {
+	if magic != Magic || version != Version {
+		return fmt.Errorf("ring has magic %#x and version %d, expected %#x and %d", magic, version, uint64(Magic), Version)
+	}
+	return nil
+}
+
 func mapFile(file *os.File) (Mapping, error) {
 	memory, err := unix.Mmap(int(file.Fd()), 0, FileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {

@@ -28,7 +28,7 @@ package ring
 // Geometry and identification of a ring file.
 const (
 	Magic           = 0x474e495253525052 // "RPRSRING"
-	Version         = 1
+	Version         = 2
 	HeaderSize      = 4096
 	ChunkSize       = 32 << 10
 	ChunkCount      = 4096

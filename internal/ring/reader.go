@@ -1,7 +1,6 @@
 package ring
 
 import (
-	"fmt"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -39,8 +38,8 @@ func NewReader(mapping Mapping) (*Reader, error) {
 	var magic uint64
 	var version uint32
 	mapping.catchFault(func() { magic, version = mapping.GetHeader().Magic, mapping.GetHeader().Version })
-	if magic != Magic || version != Version {
-		return nil, fmt.Errorf("ring has magic %#x and version %d, expected %#x and %d", magic, version, uint64(Magic), Version)
+	if err := checkVersion(magic, version); err != nil {
+		return nil, err
 	}
 	r := &Reader{mapping: mapping, unread: map[chunkKey]int{}}
 	mapping.catchFault(func() { r.isStopped = mapping.GetHeader().ChunkLimit == 0 })

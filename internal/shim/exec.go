@@ -18,13 +18,16 @@ func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
 	if err != nil {
 		return fmt.Errorf("open the ring %s: %w", ringPath, err)
 	}
-	if err := ring.SetOutputStreams(ringDescriptor); err != nil {
+	if err = ring.CheckFile(ringDescriptor); err == nil {
+		err = ring.SetOutputStreams(ringDescriptor)
+	}
+	if err != nil {
 		return errors.Join(err, unix.Close(ringDescriptor))
 	}
 	// client/record_exec.c describes the variable.
 	const noProgram, firstChunk = 0xffffffff, 0
 	parameters := fmt.Sprintf("REPRISE_SHIM=%08x%08x%08x%08x%s", ringDescriptor, noProgram, firstChunk, getMappedChunkCount(), path)
-	err = launch.Exec(GetDescriptorPath(image), argv, append(os.Environ(), parameters))
+	err = launch.Exec(GetDescriptorPath(image), argv, parameters)
 	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
 }
 

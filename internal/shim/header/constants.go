@@ -77,8 +77,6 @@ var constants = []constant{
 	{"SHAPE_VECTOR", uint64(event.ShapeVector)},
 	{"SHAPE_MESSAGE", uint64(event.ShapeMessage)},
 	{"SHAPE_MESSAGE_ARRAY", uint64(event.ShapeMessageArray)},
-	{"RING_MAGIC", uint64(ring.Magic)},
-	{"RING_VERSION", uint64(ring.Version)},
 	{"RING_HEADER_SIZE", uint64(ring.HeaderSize)},
 	{"CHUNK_SIZE", uint64(ring.ChunkSize)},
 	{"CHUNK_COUNT", uint64(ring.ChunkCount)},
