@@ -75,7 +75,7 @@ func (f *recordFlags) recordCommand(command *cobra.Command, argv []string) error
 	if !errors.Is(err, errSkipped) {
 		launch.ReportRefusal(fmt.Sprintf("%s of run %s runs unrecorded: %v", script.Name, script.Run, err))
 	}
-	return newExecError(fmt.Errorf("execute %s: %w", path, launch.Exec(path, argv, os.Environ())))
+	return newExecError(fmt.Errorf("execute %s: %w", path, launch.Exec(path, argv)))
 }
 
 func newExecError(err error) error {

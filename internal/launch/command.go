@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -41,12 +42,14 @@ func isPlainText(path string) bool {
 	return err == nil && !bytes.HasPrefix(sample, []byte("#!")) && !bytes.Contains(sample, []byte{0})
 }
 
+var interpreters = []string{"python", "perl", "tclsh", "expect", "ruby", "node", "bash", "dash", "sh"}
+
 // DeriveName returns the default name of a script: its file name without the extension,
 // looking past an interpreter such as python3.
 func DeriveName(argv []string) string {
 	const maxLength = 64
 	name := filepath.Base(argv[0])
-	if regexp.MustCompile(`^(python|perl|tclsh|expect|ruby|node|bash|dash|sh)[0-9.]*$`).MatchString(name) {
+	if slices.Contains(interpreters, strings.TrimRight(name, "0123456789.")) {
 		for _, argument := range argv[1:] {
 			if argument == "-c" || argument == "-e" {
 				break

@@ -37,12 +37,21 @@ func (s *initialStack) getArgument(index int) string {
 
 func (s *initialStack) getArgumentCount() int { return *(*int)(unsafe.Pointer(s)) }
 
+// getEnvironment omits the terminating nil, which follows in memory.
+func (s *initialStack) getEnvironment() []*byte {
+	environment, count := s[s.getArgumentCount()+2:], 0
+	for environment[count] != nil {
+		count++
+	}
+	return environment[:count]
+}
+
 // prepareProcess lets `reprise record` start under any resource limits and later restore the state that it inherited.
 func prepareProcess(stack *initialStack, runtimeCallHandler uintptr) {
 	if stack.getArgument(1) != "record" {
 		return
 	}
-	inherited.save()
+	inherited.save(stack.getEnvironment())
 	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
 		execWithoutRuntime(stack, lowLimit)
 	}
@@ -90,9 +99,9 @@ func execWithoutRuntime(stack *initialStack, lowLimit string) {
 		unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
 	}
 	ReportRefusal(stack.getArgument(index), " runs unrecorded: ", lowLimit, " is too low")
-	environment, argv := &stack[stack.getArgumentCount()+2], stack[index-2:]
+	argv := stack[index-2:]
 	argv[0], argv[1], argv[2] = unsafe.StringData(nice), unsafe.StringData("-n0\x00"), unsafe.StringData("--\x00")
-	_ = inherited.exec(argv[0], &argv[0], environment)
+	_ = inherited.exec(argv[0], &argv[0], unsafe.SliceData(inherited.environment))
 	writeMessage(standardError, messagePrefix, "cannot execute ", nice[:len(nice)-1])
 	unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
 }

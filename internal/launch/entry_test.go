@@ -40,6 +40,22 @@ func TestFailureToStartTheShimIsRefusal(t *testing.T) {
 	}
 }
 
+func TestCommandKeepsRepeatedVariablesAndParentDeathSignal(t *testing.T) {
+	cluster := testcluster.Start(t)
+	const start = `
+import ctypes, os, sys
+def to_array(strings): return (ctypes.c_char_p * (len(strings) + 1))(*map(os.fsencode, strings))
+libc = ctypes.CDLL(None)
+libc.prctl(1, 15)
+libc.execve(os.fsencode(sys.argv[1]), to_array(sys.argv[1:]), to_array(["A=1", "A=2", "REPRISE_HOME=" + os.environ["REPRISE_HOME"]]))`
+	for expected, argv := range map[string][]string{"A=1\nA=2\n": {"/usr/bin/env"}, "Parent death signal: TERM": {"/usr/bin/setpriv", "--dump"}} {
+		command := cluster.NewProgramCommand("/usr/bin/python3", append([]string{"-c", start, cluster.Binary, "record", "--required"}, argv...)...)
+		if output := testcluster.RequireOutput(t, command); !strings.Contains(output, expected) {
+			t.Errorf("%v printed %q, expected %q", argv, output, expected)
+		}
+	}
+}
+
 func TestScriptKeepsItsAddressSpace(t *testing.T) {
 	cluster := testcluster.Start(t)
 	result := runUnderLimit(t, cluster, "-v 300000", cluster.Binary, "record", "--required", "/usr/bin/python3", "-c", "import mmap; mmap.mmap(-1, 260 << 20, mmap.MAP_PRIVATE)")

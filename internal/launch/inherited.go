@@ -1,8 +1,10 @@
 package launch
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -14,6 +16,7 @@ const (
 	signalMaskSize          = 8
 	standardDescriptorCount = 3
 	addressSpaceIndex       = 0
+	dataIndex               = 1
 )
 
 // runtimeLimits are the resource limits below which the Go runtime crashes, with a margin.
@@ -23,7 +26,7 @@ var runtimeLimits = [...]struct {
 	name     string
 }{
 	addressSpaceIndex: {unix.RLIMIT_AS, 224 << 20, "the address space limit (ulimit -v)"},
-	{unix.RLIMIT_DATA, 96 << 20, "the data size limit (ulimit -d)"},
+	dataIndex:         {unix.RLIMIT_DATA, 96 << 20, "the data size limit (ulimit -d)"},
 	{unix.RLIMIT_NOFILE, 12, "the descriptor limit (ulimit -n)"},
 	{unix.RLIMIT_NPROC, 16, "the process limit (ulimit -u)"},
 	{unix.RLIMIT_FSIZE, 0, "the file size limit (ulimit -f)"},
@@ -42,7 +45,10 @@ type inheritedState struct {
 	mask     uint64
 	isClosed [standardDescriptorCount]bool
 	limits   [len(runtimeLimits)]unix.Rlimit
-	isSaved  bool
+	// parentDeathSignal belongs to the first thread, and another may execute the command.
+	parentDeathSignal int32
+	environment       []*byte // os.Environ omits repeated names
+	isSaved           bool
 }
 
 var inherited inheritedState
@@ -59,7 +65,9 @@ func exchangeLimit(resource int, limit, previous *unix.Rlimit) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_PRLIMIT64, 0, uintptr(resource), uintptr(unsafe.Pointer(limit)), uintptr(unsafe.Pointer(previous)), 0, 0)
 }
 
-func (s *inheritedState) save() {
+func (s *inheritedState) save(environment []*byte) {
+	s.environment = environment
+	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&s.parentDeathSignal)), 0)
 	exchangeMask(unix.SIG_BLOCK, nil, &s.mask)
 	for number := range s.actions {
 		exchangeAction(number, nil, &s.actions[number])
@@ -99,6 +107,7 @@ func (s *inheritedState) exec(path *byte, argv, environment **byte) syscall.Errn
 				unix.RawSyscallNoError(unix.SYS_FCNTL, uintptr(number), unix.F_SETFD, unix.FD_CLOEXEC)
 			}
 		}
+		unix.RawSyscallNoError(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uintptr(s.parentDeathSignal), 0)
 		exchangeMask(unix.SIG_SETMASK, &s.mask, nil)
 		for index := range s.limits {
 			exchangeLimit(runtimeLimits[index].resource, &s.limits[index], nil)
@@ -111,9 +120,12 @@ func (s *inheritedState) exec(path *byte, argv, environment **byte) syscall.Errn
 	return errno
 }
 
-// Exec replaces the calling process by the program at path, with the signal dispositions,
+// Exec replaces the calling process by the program at path, with the environment, signal dispositions,
 // closed descriptors and resource limits that the process inherited. It returns only on failure.
-func Exec(path string, argv, environment []string) error {
+func Exec(path string, argv []string, addedVariables ...string) error {
+	if !inherited.isSaved {
+		addedVariables = append(os.Environ(), addedVariables...)
+	}
 	pathPointer, err := syscall.BytePtrFromString(path)
 	if err != nil {
 		return err
@@ -122,12 +134,15 @@ func Exec(path string, argv, environment []string) error {
 	if err != nil {
 		return err
 	}
-	environmentPointers, err := syscall.SlicePtrFromStrings(environment)
+	addedPointers, err := syscall.SlicePtrFromStrings(addedVariables)
 	if err != nil {
 		return err
 	}
+	environmentPointers := slices.Concat(inherited.environment, addedPointers)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // waits for a running collection, which could map memory
+	if min(inherited.limits[addressSpaceIndex].Cur, inherited.limits[dataIndex].Cur) != unix.RLIM_INFINITY {
+		defer debug.SetGCPercent(debug.SetGCPercent(-1)) // waits for a running collection, which could map memory
+	}
 	return inherited.exec(pathPointer, &argvPointers[0], &environmentPointers[0])
 }
