@@ -65,6 +65,7 @@
 #define SHAPE_VECTOR 0x9
 #define SHAPE_MESSAGE 0xa
 #define SHAPE_MESSAGE_ARRAY 0xb
+#define NO_PROGRAM 0xffffffff
 #define RING_HEADER_SIZE 0x1000
 #define CHUNK_SIZE 0x8000
 #define CHUNK_COUNT 0x1000
@@ -92,7 +93,6 @@
 #define COMMAND_CLONE 0x7
 #define COMMAND_START 0x8
 #define COMMAND_HOOK 0x9
-#define THREAD_STEP_COUNT 0xa0
 #define FRAME_PENDING 0x1
 #define FRAME_TRAPPED 0x2
 #define STACK_SIZE 0xc000
@@ -127,6 +127,11 @@
 #define FRAME_PRESERVED 72
 #define FRAME_STATE 120
 #define FRAME_SIZE 128
+#define THREAD_ENTRY 128
+#define THREAD_SELF 136
+#define THREAD_STACK_TOP 144
+#define THREAD_IS_IN_SCRIPT 152
+#define THREAD_STEP_COUNT 160
 #define HOOKED_LIBRARIES "libc.so.\0libpthread\0libssl.so.\0libcrypto.so.\0"
 #define COMMON_FUNCTIONS "mmap\0__open64_nocancel\0__close_nocancel\0fstatat64\0write"
 #define COMMON_FUNCTION_COUNT 5
@@ -1000,6 +1005,24 @@ _Static_assert(sizeof(struct call_spec) == 48, "layout differs from Go");
   [526] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* zero_memory */ \
   [527] = {0x2, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* resume */ \
 }
+
+#define HOOKED_FUNCTIONS(X) \
+  X(TLS, SSL_read, result, CALL_TLS_READ) \
+  X(TLS, SSL_read_ex, *(size_t *)d, CALL_TLS_READ) \
+  X(TLS, SSL_write, result, CALL_TLS_WRITE) \
+  X(TLS, SSL_write_ex, *(size_t *)d, CALL_TLS_WRITE) \
+  X(RANDOM, RAND_bytes, a, (int)b) \
+  X(RANDOM, RAND_priv_bytes, a, (int)b) \
+  X(RANDOM, RAND_bytes_ex, b, c) \
+  X(RANDOM, RAND_priv_bytes_ex, b, c) \
+  X(SEMAPHORE, sem_wait, CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0) \
+  X(SEMAPHORE, sem_timedwait, CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b) \
+  X(SEMAPHORE, sem_trywait, CALL_SEMAPHORE_WAIT, -1, 0) \
+  X(SEMAPHORE, sem_clockwait, CALL_SEMAPHORE_WAIT, (int)b, c) \
+  X(SEMAPHORE, sem_post, CALL_SEMAPHORE_POST, 0, 0) \
+  X(STEP, malloc, ) \
+  X(STEP, pthread_mutex_lock, ) \
+  X(STEP, pthread_mutex_unlock, )
 
 #define FILTER_PREFIX { \
   {0x20, 0, 0, 4}, \

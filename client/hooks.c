@@ -81,14 +81,6 @@ static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, fu
     return is_requested ? preempt_step(a, b, c, hook_##name) : original_##name(a, b, c, d); \
   }
 
-// Each has the kind of its hook, its name, and values for that hook in terms of its parameters a to d.
-#define HOOKED_FUNCTIONS(X)                                                                                                                 \
-  X(TLS, SSL_read, result, CALL_TLS_READ) X(TLS, SSL_read_ex, *(size_t *)d, CALL_TLS_READ)                                                  \
-  X(TLS, SSL_write, result, CALL_TLS_WRITE) X(TLS, SSL_write_ex, *(size_t *)d, CALL_TLS_WRITE)                                              \
-  X(RANDOM, RAND_bytes, a, (int)b) X(RANDOM, RAND_priv_bytes, a, (int)b) X(RANDOM, RAND_bytes_ex, b, c) X(RANDOM, RAND_priv_bytes_ex, b, c) \
-  X(SEMAPHORE, sem_wait, CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0) X(SEMAPHORE, sem_timedwait, CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b)       \
-  X(SEMAPHORE, sem_trywait, CALL_SEMAPHORE_WAIT, -1, 0) X(SEMAPHORE, sem_clockwait, CALL_SEMAPHORE_WAIT, (int)b, c)                         \
-  X(SEMAPHORE, sem_post, CALL_SEMAPHORE_POST, 0, 0) X(STEP, malloc) X(STEP, pthread_mutex_lock) X(STEP, pthread_mutex_unlock)
 #define DEFINE_HOOK(kind, name, ...) static function *original_##name; DEFINE_##kind##_HOOK(name, __VA_ARGS__)
 HOOKED_FUNCTIONS(DEFINE_HOOK)
 

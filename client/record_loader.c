@@ -5,8 +5,6 @@
 // same address space.
 #include "record.h"
 
-#define NO_PROGRAM 0xffffffff // `reprise record` started the shim, with the command as its argv
-
 char executable_path[MAX_PATH_SIZE];
 #define first_thread (*(struct record_thread *)initial_stack_top)
 _Static_assert(sizeof first_thread <= INITIAL_THREAD_SIZE, "entry.S reserves the memory");

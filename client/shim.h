@@ -10,10 +10,6 @@
 
 #include "generated.h"
 
-#define THREAD_ENTRY FRAME_SIZE
-#define THREAD_SELF (FRAME_SIZE + 8)
-#define THREAD_STACK_TOP (FRAME_SIZE + 16)
-#define THREAD_IS_IN_SCRIPT (FRAME_SIZE + 24)
 // Distinguishes the shim's pseudo-calls from system calls with the same number.
 #define PSEUDO_CALL_BIT 32
 

@@ -11,6 +11,9 @@ import (
 	"reprise/internal/ring"
 )
 
+// NoProgram, as the descriptor of the program, tells the shim to execute its own arguments as the script's first access.
+const NoProgram = 0xffffffff
+
 // ExecRecorded replaces the calling process by the program at path, which records
 // into the ring file at ringPath. image is the open RecordImage. It returns only on failure.
 func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
@@ -25,8 +28,8 @@ func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
 		return errors.Join(err, unix.Close(ringDescriptor))
 	}
 	// client/record_exec.c describes the variable.
-	const noProgram, firstChunk = 0xffffffff, 0
-	parameters := fmt.Sprintf("REPRISE_SHIM=%08x%08x%08x%08x%s", ringDescriptor, noProgram, firstChunk, getMappedChunkCount(), path)
+	const firstChunk = 0
+	parameters := fmt.Sprintf("REPRISE_SHIM=%08x%08x%08x%08x%s", ringDescriptor, NoProgram, firstChunk, getMappedChunkCount(), path)
 	err = launch.Exec(GetDescriptorPath(image), argv, parameters)
 	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
 }

@@ -4,6 +4,7 @@ import (
 	"reprise/internal/channel"
 	"reprise/internal/event"
 	"reprise/internal/ring"
+	"reprise/internal/shim"
 )
 
 // constant becomes a preprocessor definition.
@@ -77,6 +78,7 @@ var constants = []constant{
 	{"SHAPE_VECTOR", uint64(event.ShapeVector)},
 	{"SHAPE_MESSAGE", uint64(event.ShapeMessage)},
 	{"SHAPE_MESSAGE_ARRAY", uint64(event.ShapeMessageArray)},
+	{"NO_PROGRAM", shim.NoProgram},
 	{"RING_HEADER_SIZE", uint64(ring.HeaderSize)},
 	{"CHUNK_SIZE", uint64(ring.ChunkSize)},
 	{"CHUNK_COUNT", uint64(ring.ChunkCount)},
@@ -104,7 +106,6 @@ var constants = []constant{
 	{"COMMAND_CLONE", uint64(channel.CommandClone)},
 	{"COMMAND_START", uint64(channel.CommandStart)},
 	{"COMMAND_HOOK", uint64(channel.CommandHook)},
-	{"THREAD_STEP_COUNT", uint64(channel.StepCountOffset)},
 	{"FRAME_PENDING", uint64(channel.FramePending)},
 	{"FRAME_TRAPPED", uint64(channel.FrameTrapped)},
 }

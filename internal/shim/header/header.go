@@ -29,6 +29,10 @@ func Generate() []byte {
 		fmt.Fprintf(output, "#define FRAME_%s %d\n", strings.ToUpper(convertName(field.Name)), field.Offset)
 	}
 	fmt.Fprintf(output, "#define FRAME_SIZE %d\n", frame.Size())
+	// The fields of struct thread that follow its frame. client/runtime.c checks these.
+	for index, name := range []string{"ENTRY", "SELF", "STACK_TOP", "IS_IN_SCRIPT", "STEP_COUNT"} {
+		fmt.Fprintf(output, "#define THREAD_%s %d\n", name, int(frame.Size())+8*index)
+	}
 	fmt.Fprintf(output, "#define HOOKED_LIBRARIES \"%s\\0\"\n", strings.Join(event.HookedLibraries, `\0`))
 	fmt.Fprintf(output, "#define COMMON_FUNCTIONS \"%s\"\n#define COMMON_FUNCTION_COUNT %d\n", strings.Join(commonFunctions, `\0`), len(commonFunctions))
 
@@ -45,6 +49,7 @@ func Generate() []byte {
 	writeStruct[event.BufferSpec](output, "buffer_spec")
 	writeStruct[callSpec](output, "call_spec")
 	writeCallTable(output)
+	writeHookTable(output)
 	writeFilters(output)
 	output.WriteString("#endif\n")
 	return output.Bytes()

@@ -1,0 +1,39 @@
+package header
+
+import (
+	"bytes"
+	"fmt"
+)
+
+// hookedFunctions are the library functions that client/hooks.c interposes. kind selects its
+// DEFINE_kind_HOOK macro, and values are C expressions for that macro over the parameters a to d.
+var hookedFunctions = []struct{ kind, name, values string }{
+	// The size of the plaintext, and the call.
+	{"TLS", "SSL_read", "result, CALL_TLS_READ"},
+	{"TLS", "SSL_read_ex", "*(size_t *)d, CALL_TLS_READ"},
+	{"TLS", "SSL_write", "result, CALL_TLS_WRITE"},
+	{"TLS", "SSL_write_ex", "*(size_t *)d, CALL_TLS_WRITE"},
+	// The buffer and its size.
+	{"RANDOM", "RAND_bytes", "a, (int)b"},
+	{"RANDOM", "RAND_priv_bytes", "a, (int)b"},
+	{"RANDOM", "RAND_bytes_ex", "b, c"},
+	{"RANDOM", "RAND_priv_bytes_ex", "b, c"},
+	// The call, the clock (-1 not to wait) and the deadline.
+	{"SEMAPHORE", "sem_wait", "CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0"},
+	{"SEMAPHORE", "sem_timedwait", "CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b"},
+	{"SEMAPHORE", "sem_trywait", "CALL_SEMAPHORE_WAIT, -1, 0"},
+	{"SEMAPHORE", "sem_clockwait", "CALL_SEMAPHORE_WAIT, (int)b, c"},
+	{"SEMAPHORE", "sem_post", "CALL_SEMAPHORE_POST, 0, 0"},
+
+	{"STEP", "malloc", ""},
+	{"STEP", "pthread_mutex_lock", ""},
+	{"STEP", "pthread_mutex_unlock", ""},
+}
+
+func writeHookTable(output *bytes.Buffer) {
+	output.WriteString("\n#define HOOKED_FUNCTIONS(X)")
+	for _, function := range hookedFunctions {
+		fmt.Fprintf(output, " \\\n  X(%s, %s, %s)", function.kind, function.name, function.values)
+	}
+	output.WriteString("\n")
+}
