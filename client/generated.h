@@ -93,6 +93,7 @@
 #define COMMAND_CLONE 0x7
 #define COMMAND_START 0x8
 #define COMMAND_HOOK 0x9
+#define THREAD_STEP_COUNT 0xa0
 #define FRAME_PENDING 0x1
 #define FRAME_TRAPPED 0x2
 #define STACK_SIZE 0xc000
@@ -131,7 +132,6 @@
 #define THREAD_SELF 136
 #define THREAD_STACK_TOP 144
 #define THREAD_IS_IN_SCRIPT 152
-#define THREAD_STEP_COUNT 160
 #define HOOKED_LIBRARIES "libc.so.\0libpthread\0libssl.so.\0libcrypto.so.\0"
 #define COMMON_FUNCTIONS "mmap\0__open64_nocancel\0__close_nocancel\0fstatat64\0write"
 #define COMMON_FUNCTION_COUNT 5

@@ -106,6 +106,7 @@ var constants = []constant{
 	{"COMMAND_CLONE", uint64(channel.CommandClone)},
 	{"COMMAND_START", uint64(channel.CommandStart)},
 	{"COMMAND_HOOK", uint64(channel.CommandHook)},
+	{"THREAD_STEP_COUNT", uint64(channel.StepCountOffset)},
 	{"FRAME_PENDING", uint64(channel.FramePending)},
 	{"FRAME_TRAPPED", uint64(channel.FrameTrapped)},
 }

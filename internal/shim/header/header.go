@@ -30,7 +30,7 @@ func Generate() []byte {
 	}
 	fmt.Fprintf(output, "#define FRAME_SIZE %d\n", frame.Size())
 	// The fields of struct thread that follow its frame. client/runtime.c checks these.
-	for index, name := range []string{"ENTRY", "SELF", "STACK_TOP", "IS_IN_SCRIPT", "STEP_COUNT"} {
+	for index, name := range []string{"ENTRY", "SELF", "STACK_TOP", "IS_IN_SCRIPT"} {
 		fmt.Fprintf(output, "#define THREAD_%s %d\n", name, int(frame.Size())+8*index)
 	}
 	fmt.Fprintf(output, "#define HOOKED_LIBRARIES \"%s\\0\"\n", strings.Join(event.HookedLibraries, `\0`))
