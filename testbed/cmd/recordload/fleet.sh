@@ -22,9 +22,9 @@ copy_home() {
   } >"$2/reprise.toml"
 }
 
-# start_node HOME ARGUMENT... starts a node that ends with this script.
+# start_node HOME ARGUMENT... starts a node that ends with this script. Its priority stands in for CPUWeight in the systemd unit.
 start_node() {
-  REPRISE_HOME=$1 reprise "${@:2}" 2>>"$1/log" &
+  REPRISE_HOME=$1 nice -n -20 reprise "${@:2}" 2>>"$1/log" &
   node_pid=$!
   trap 'kill $node_pid; wait $node_pid' EXIT
 }
