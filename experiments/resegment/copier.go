@@ -92,7 +92,7 @@ func (c *scriptCopier) addBlobs(ctx context.Context, hashes []event.Hash) {
 
 func (c *scriptCopier) appendSegment(ctx context.Context, metadata *segment.Metadata, ranges ...*segment.RangeEncoder) error {
 	metadata.Time = time.Now().UnixNano()
-	encoded, err := segment.Encode(metadata, ranges, segment.LevelFast)
+	encoded, err := segment.Encode(metadata, ranges)
 	if err != nil {
 		return err
 	}

@@ -60,12 +60,15 @@ func claimDirectory(directory *os.File, mode fs.FileMode) error {
 	return directory.Chmod(mode)
 }
 
-// LimitMemory sets the garbage collector's soft limit, unless GOMEMLIMIT does, for a process
-// that runs only an agent. What the agent keeps alive is bounded well below it.
-func LimitMemory() {
-	const memoryLimit = 200 << 20
+// ConfigureGarbageCollector sets what GOMEMLIMIT and GOGC do not, for a process that runs only an agent. What the
+// agent keeps alive is bounded well below the limit, and is so little that collections would be frequent.
+func ConfigureGarbageCollector() {
+	const memoryLimit, growthPercent = 200 << 20, 300
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(growthPercent)
 	}
 }
 

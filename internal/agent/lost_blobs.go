@@ -33,7 +33,7 @@ func markLostBlobs(encoded []byte, isLost map[event.Hash]bool) ([]byte, error) {
 		}
 		encoders[index] = encoder
 	}
-	return segment.Encode(&decoded.Metadata, encoders, segment.LevelFast)
+	return segment.Encode(&decoded.Metadata, encoders)
 }
 
 // removeLostReferences returns e, a mapping without content (which event.FindGap reports), or a gap.

@@ -61,7 +61,7 @@ func (a *Agent) addRefusal(path string, refusal *admission.Refusal, refusalTime 
 	script := refusal.Script
 	script.Host, script.BootID = a.options.Host, cmp.Or(script.BootID, a.bootID)
 	metadata := segment.Metadata{Time: refusalTime.UnixNano(), Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}
-	encoded, err := segment.Encode(&metadata, nil, segment.LevelFast)
+	encoded, err := segment.Encode(&metadata, nil)
 	if err != nil {
 		a.logger.Error("cannot encode a refusal", "path", path, "error", err)
 		return

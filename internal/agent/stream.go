@@ -234,7 +234,7 @@ func (s *stream) appendUpload(next *upload) error {
 	for _, script := range next.scripts {
 		if !s.registered[script.ID] {
 			s.registered[script.ID] = true
-			encoded, err := segment.Encode(&segment.Metadata{Time: next.metadata.Time, Scripts: []event.Script{*script}}, nil, segment.LevelFast)
+			encoded, err := segment.Encode(&segment.Metadata{Time: next.metadata.Time, Scripts: []event.Script{*script}}, nil)
 			if err != nil {
 				s.logger.Error("cannot encode a registration", "run", s.run, "error", err)
 				continue

@@ -64,7 +64,7 @@ func (u *uploader) encodeUpload(run string, batch *upload) {
 		return
 	}
 	u.encoderSlots <- struct{}{}
-	encoded, err := segment.Encode(&batch.metadata, batch.ranges, segment.LevelFast)
+	encoded, err := segment.Encode(&batch.metadata, batch.ranges)
 	<-u.encoderSlots
 	if err == nil { // a segment that no store accepts would block its stream
 		err = quorum.Segment{Data: encoded}.Validate()

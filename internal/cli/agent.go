@@ -37,7 +37,7 @@ the rings and the spool. It must run as root to record the scripts of other user
 }
 
 func serveAgent(ctx context.Context, configuration *config.Config, host *node.Node) error {
-	agent.LimitMemory()
+	agent.ConfigureGarbageCollector()
 	stores, err := dialQuorumAs(configuration, config.AgentName)
 	if err != nil {
 		return err

@@ -48,7 +48,7 @@ var testEndTime = eventtest.StartTime.Add(time.Minute)
 
 func (b *streamBuilder) addSegment(metadata segment.Metadata, ranges ...*segment.RangeEncoder) *streamBuilder {
 	metadata.Time = cmp.Or(b.time, testEndTime).UnixNano()
-	encoded, err := segment.Encode(&metadata, ranges, segment.LevelFast)
+	encoded, err := segment.Encode(&metadata, ranges)
 	if err != nil {
 		panic(err)
 	}

@@ -90,7 +90,7 @@ func (w *spanWriter) appendEvent(e *event.Event, accessCount uint64) {
 }
 
 func (w *spanWriter) writeBlock(packer *repacker) error {
-	encoded, err := segment.Encode(&segment.Metadata{}, []*segment.RangeEncoder{w.encoder}, segment.LevelFast)
+	encoded, err := segment.Encode(&segment.Metadata{}, []*segment.RangeEncoder{w.encoder})
 	rangeEncoders.Put(w.encoder)
 	w.updateBufferedSize(packer, 0)
 	w.encoder, w.current.NextIndex = nil, w.cursor

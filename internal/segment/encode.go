@@ -7,70 +7,47 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/klauspost/compress/zstd"
-
 	"reprise/internal/segment/zstdframe"
-)
-
-// Level trades encoding time for size. The decoder does not depend on it.
-type Level int
-
-// The compression levels.
-const (
-	LevelFast    Level = iota // for agents
-	LevelCompact              // for repacking
 )
 
 // compressor is the reusable state of one Encode call.
 type compressor struct {
-	compress     func(output, body []byte, columnSizes [columnCount]int) []byte
-	body, output []byte
+	matcher
+	columns, output []byte
 }
 
 // maxPooledSize keeps the buffers of an unusually large segment out of the pool.
 const maxPooledSize = 4 << 20
 
-// idleCompressors are free lists. A sync.Pool would hold one compressor of several
+// idleCompressors is a free list. A sync.Pool would hold one compressor of several
 // megabytes per processor, and rebuild them after garbage collections.
-var idleCompressors = [...]chan *compressor{
-	LevelFast:    make(chan *compressor, runtime.NumCPU()),
-	LevelCompact: make(chan *compressor, runtime.NumCPU()),
-}
+var idleCompressors = make(chan *compressor, runtime.NumCPU())
 
-func acquireCompressor(level Level) *compressor {
+func acquireCompressor() *compressor {
 	select {
-	case idle := <-idleCompressors[level]:
+	case idle := <-idleCompressors:
 		return idle
 	default:
+		return new(compressor)
 	}
-	if level == LevelFast {
-		return &compressor{compress: new(matcher).appendFrame}
-	}
-	// Stores and spools verify whole segments, so the frame needs no checksum.
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithWindowSize(4<<20),
-		zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
-	if err != nil {
-		panic(err) // the options are constant
-	}
-	return &compressor{compress: func(output, body []byte, _ [columnCount]int) []byte { return encoder.EncodeAll(body, output) }}
 }
 
-func releaseCompressor(level Level, released *compressor) {
-	if cap(released.body) > maxPooledSize {
-		released.body, released.output = nil, nil
+func releaseCompressor(released *compressor) {
+	if cap(released.columns) > maxPooledSize {
+		released.columns, released.output = nil, nil
 	}
 	select {
-	case idleCompressors[level] <- released:
+	case idleCompressors <- released:
 	default:
 	}
 }
 
 // Encode returns the segment of the ranges, none of which may be empty. It fails if the
 // segment would exceed a limit. It is safe for concurrent use.
-func Encode(metadata *Metadata, ranges []*RangeEncoder, level Level) ([]byte, error) {
-	state := acquireCompressor(level)
-	defer releaseCompressor(level, state)
-	body, eventCount := state.body[:0], 0
+func Encode(metadata *Metadata, ranges []*RangeEncoder) ([]byte, error) {
+	state := acquireCompressor()
+	defer releaseCompressor(state)
+	body, eventCount := state.columns[:0], 0
 	var columnSizes [columnCount]int
 	for column := range columnCount {
 		for _, encoder := range ranges {
@@ -92,11 +69,11 @@ func Encode(metadata *Metadata, ranges []*RangeEncoder, level Level) ([]byte, er
 	output := header
 	if len(body) != 0 {
 		body = slices.Grow(body, zstdframe.Padding)
-		output = state.compress(header, body, columnSizes)
+		output = state.appendFrame(header, body, columnSizes)
 	}
 	encoded := append(make([]byte, 0, 1+binary.MaxVarintLen32+len(output)), Version)
 	encoded = append(binary.AppendUvarint(encoded, uint64(len(header))), output...)
-	state.body, state.output = body, output
+	state.columns, state.output = body, output
 	return encoded, nil
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	tableBits = 14
+	maxTableBits = 14
 	// Buffers of these sizes, header included, are looked up as a whole. The content of a shorter
 	// one, as from a shell that reads one byte at a time, takes less space as literals.
 	minMessageSize, maxMessageSize = 9, 256
@@ -19,7 +19,7 @@ const (
 	hashMultiplier  = 0x9e3779b97f4a7c15
 )
 
-// matcher compresses a body for LevelFast. A general compressor hashes every position. Most buffers
+// matcher compresses a body. A general compressor hashes every position. Most buffers
 // of a script, however, repeat an earlier one, or differ in a few fields from the previous one of
 // their length, so this one searches only what those two candidates leave.
 type matcher struct {
@@ -27,8 +27,9 @@ type matcher struct {
 	body   []byte // including zstdframe.Padding
 	// The tables hold positions plus base. Those of earlier bodies are below base, so the output depends on the body alone.
 	base      int
-	byPrefix  [1 << tableBits]int32 // by the hash of the bytes that start there
-	byContent [1 << tableBits]int32 // by the hash of the buffer that starts there
+	hashShift int                      // a small body uses only the start of each table, which stays in the cache
+	byPrefix  [1 << maxTableBits]int32 // by the hash of the bytes that start there
+	byContent [1 << maxTableBits]int32 // by the hash of the buffer that starts there
 	byLength  [2 * maxMessageSize]int32
 }
 
@@ -38,6 +39,7 @@ func (m *matcher) appendFrame(output, body []byte, columnSizes [columnCount]int)
 		*m = matcher{base: 1}
 	}
 	m.body = body[:len(body)+zstdframe.Padding]
+	m.hashShift = 64 - min(max(bits.Len(uint(len(body)))-3, 6), maxTableBits)
 	m.writer.Start(output, body)
 	controlEnd := columnSizes[columnControl]
 	m.compressBytes(0, controlEnd)
@@ -62,11 +64,11 @@ func (m *matcher) compressBytes(start, end int) {
 // saves too little of those of network calls to be worth its time. A first, short block tells them apart.
 func (m *matcher) compressTimes(start, end int) {
 	const sampleSize = 2 << 10
-	if start == end {
-		return
+	position, isCompressible := start, false
+	if end-start > sampleSize {
+		position += sampleSize
+		isCompressible = m.writer.EndBlock(position) < sampleSize*3/4
 	}
-	position := min(start+sampleSize, end)
-	isCompressible := m.writer.EndBlock(position) < (position-start)*3/4
 	for position < end {
 		if position = min(position+zstdframe.MaxBlockSize, end); isCompressible {
 			m.writer.EndBlock(position)
@@ -105,6 +107,10 @@ func loadWord(data []byte, position int) uint64 {
 	return binary.LittleEndian.Uint64(data[position : position+8])
 }
 
+func (m *matcher) getIndex(key uint64) uint64 {
+	return key * hashMultiplier >> (m.hashShift & 63) % (1 << maxTableBits)
+}
+
 // replaceEntry stores position in a table, and returns the distance to the position that was there, or 0.
 func (m *matcher) replaceEntry(entry *int32, position int) (offset int) {
 	previous := int(*entry) - m.base
@@ -125,8 +131,8 @@ func (m *matcher) matchMessage(start, end int) {
 	for ; position+8 < end; position += 8 {
 		hash = bits.RotateLeft64(hash, 13) + loadWord(body, position)
 	}
-	hash = (bits.RotateLeft64(hash, 13) + loadWord(body, position)<<(8*(position+8-end)&63)) * hashMultiplier
-	repeatOffset := m.replaceEntry(&m.byContent[hash>>(64-tableBits)], start)
+	hash = bits.RotateLeft64(hash, 13) + loadWord(body, position)<<(8*(position+8-end)&63)
+	repeatOffset := m.replaceEntry(&m.byContent[m.getIndex(hash)], start)
 	similarOffset := m.replaceEntry(&m.byLength[(size+37*int(body[start+event.BufferHeaderSize]))%len(m.byLength)], start)
 	if repeatOffset != 0 && size >= minMessageSize && m.isRepeated(start, end, repeatOffset) {
 		m.addMatch(start, end, repeatOffset)
@@ -182,7 +188,7 @@ func (m *matcher) searchMatches(position, end int) {
 	body := m.body
 	for literalStart := position; position+hashedSize <= end; {
 		prefix := loadWord(body, position) << (64 - 8*hashedSize)
-		offset := m.replaceEntry(&m.byPrefix[prefix*hashMultiplier>>(64-tableBits)], position)
+		offset := m.replaceEntry(&m.byPrefix[m.getIndex(prefix)], position)
 		if offset == 0 || loadWord(body, position-offset)<<(64-8*hashedSize) != prefix {
 			position += 1 + (position-literalStart)>>stepShift
 			continue

@@ -15,7 +15,7 @@ import (
 	"reprise/internal/ring/ringtest"
 )
 
-func encodeRanges(t rapid.TB, metadata *Metadata, level Level, ranges ...[]event.Event) []byte {
+func encodeRanges(t rapid.TB, metadata *Metadata, ranges ...[]event.Event) []byte {
 	encoders := make([]*RangeEncoder, len(ranges))
 	for index, events := range ranges {
 		encoders[index] = new(RangeEncoder)
@@ -24,7 +24,7 @@ func encodeRanges(t rapid.TB, metadata *Metadata, level Level, ranges ...[]event
 			encoders[index].Append(&events[eventIndex])
 		}
 	}
-	encoded, err := Encode(metadata, encoders, level)
+	encoded, err := Encode(metadata, encoders)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +59,7 @@ func drawEvents(t *rapid.T) []event.Event {
 func TestArbitraryEventsRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ranges := rapid.SliceOfN(rapid.Custom(drawEvents), 1, 4).Draw(t, "ranges")
-		decoded, err := Decode(encodeRanges(t, &Metadata{}, Level(rapid.IntRange(0, 1).Draw(t, "level")), ranges...))
+		decoded, err := Decode(encodeRanges(t, &Metadata{}, ranges...))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -103,7 +103,7 @@ func buildLifecycle() []event.Event {
 func TestHeaderSummarizesRangeWithoutBody(t *testing.T) {
 	metadata := Metadata{Time: 99, Scripts: []event.Script{{Run: "run"}}, Refusals: []Refusal{{Reason: "no quorum"}},
 		LostChildren: []LostChildren{{Count: 2}}, ClockSamples: []event.ClockSample{{Monotonic: 1}}}
-	encoded := encodeRanges(t, &metadata, LevelFast, buildLifecycle())
+	encoded := encodeRanges(t, &metadata, buildLifecycle())
 	header, err := DecodeHeader(encoded[:len(encoded)-10])
 	if err != nil {
 		t.Fatal(err)
@@ -127,14 +127,14 @@ func TestHeaderSummarizesRangeWithoutBody(t *testing.T) {
 }
 
 func TestHeartbeatRoundTrips(t *testing.T) {
-	decoded, err := Decode(encodeRanges(t, &Metadata{Time: 7}, LevelFast))
+	decoded, err := Decode(encodeRanges(t, &Metadata{Time: 7}))
 	if err != nil || decoded.Time != 7 || len(decoded.Ranges) != 0 {
 		t.Errorf("Decode returned %+v and %v, expected an empty segment of time 7", decoded, err)
 	}
 }
 
 func TestTruncatedSegmentIsRejected(t *testing.T) {
-	encoded := encodeRanges(t, &Metadata{}, LevelFast, buildLifecycle())
+	encoded := encodeRanges(t, &Metadata{}, buildLifecycle())
 	for size := range encoded {
 		if _, err := Decode(encoded[:size]); !errors.Is(err, ErrMalformed) {
 			t.Errorf("Decode of %d of %d bytes returned %v, expected ErrMalformed", size, len(encoded), err)
@@ -143,8 +143,8 @@ func TestTruncatedSegmentIsRejected(t *testing.T) {
 }
 
 func TestBodyLargerThanDeclaredIsRejected(t *testing.T) {
-	encoded := encodeRanges(t, &Metadata{}, LevelFast)
-	encoded = acquireCompressor(LevelCompact).compress(encoded, make([]byte, 32<<20), [columnCount]int{})
+	encoded := encodeRanges(t, &Metadata{})
+	encoded = acquireCompressor().appendFrame(encoded, make([]byte, 32<<20, 33<<20), [columnCount]int{columnControl: 32 << 20})
 	if _, err := Decode(encoded); !errors.Is(err, ErrMalformed) {
 		t.Errorf("Decode returned %v, expected ErrMalformed", err)
 	}
@@ -155,7 +155,7 @@ func TestEncodeRejectsTooManyEvents(t *testing.T) {
 	for index := range uint64(MaxEventCount + 1) {
 		encoder.Append(&event.Event{Kind: event.KindInput, Index: index})
 	}
-	if _, err := Encode(&Metadata{}, []*RangeEncoder{&encoder}, LevelFast); err == nil {
+	if _, err := Encode(&Metadata{}, []*RangeEncoder{&encoder}); err == nil {
 		t.Errorf("Encode accepted %d events", MaxEventCount+1)
 	}
 }
@@ -176,21 +176,21 @@ func generateRanges(processCount, requestCount int) (ranges [][]event.Event, raw
 
 func TestSegmentIsAtMostOneEighthOfRecords(t *testing.T) {
 	ranges, rawSize := generateRanges(40, 40)
-	if size := len(encodeRanges(t, &Metadata{}, LevelFast, ranges...)); size*8 > rawSize {
+	if size := len(encodeRanges(t, &Metadata{}, ranges...)); size*8 > rawSize {
 		t.Errorf("%d bytes of records became %d bytes, expected at most one eighth", rawSize, size)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
 	ranges, _ := generateRanges(2, 1)
-	f.Add(encodeRanges(f, &Metadata{Scripts: []event.Script{{}}}, LevelFast, buildLifecycle()))
-	f.Add(encodeRanges(f, &Metadata{}, LevelFast, ranges...))
+	f.Add(encodeRanges(f, &Metadata{Scripts: []event.Script{{}}}, buildLifecycle()))
+	f.Add(encodeRanges(f, &Metadata{}, ranges...))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := Decode(encoded)
 		if err != nil {
 			return
 		}
-		again, err := Decode(encodeRanges(t, &Metadata{}, LevelFast, decoded.Events...))
+		again, err := Decode(encodeRanges(t, &Metadata{}, decoded.Events...))
 		if err != nil || !reflect.DeepEqual(again.Events, decoded.Events) {
 			t.Fatalf("the decoded events do not round-trip: %v", err)
 		}
@@ -225,10 +225,9 @@ func BenchmarkCodec(b *testing.B) {
 	for _, shape := range []struct {
 		name                       string
 		processCount, requestCount int
-		level                      Level
-	}{{"typical", 1, 2, LevelFast}, {"burst", 400, 40, LevelFast}, {"repacked", 1, 8000, LevelCompact}} {
+	}{{"typical", 1, 2}, {"burst", 400, 40}, {"repacked", 1, 8000}} {
 		ranges, rawSize := generateRanges(shape.processCount, shape.requestCount)
-		encoded := encodeRanges(b, &Metadata{}, shape.level, ranges...)
+		encoded := encodeRanges(b, &Metadata{}, ranges...)
 		eventCount := float64(len(ranges) * len(ranges[0]))
 		report := func(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/eventCount, "ns/event")
@@ -247,7 +246,7 @@ func BenchmarkCodec(b *testing.B) {
 						encoders[index].Append(&events[eventIndex])
 					}
 				}
-				if _, err := Encode(&Metadata{}, encoders, shape.level); err != nil {
+				if _, err := Encode(&Metadata{}, encoders); err != nil {
 					b.Fatal(err)
 				}
 			}

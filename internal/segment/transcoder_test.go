@@ -35,7 +35,7 @@ func encodeRecords(t testing.TB, records []byte, transcoder *segment.Transcoder)
 			entryTimes = append(entryTimes, e.Time)
 		}
 	}
-	encoded, err := segment.Encode(&segment.Metadata{}, []*segment.RangeEncoder{&encoder}, segment.LevelFast)
+	encoded, err := segment.Encode(&segment.Metadata{}, []*segment.RangeEncoder{&encoder})
 	if err != nil {
 		t.Fatal(err)
 	}
