@@ -2,6 +2,10 @@
 #include "shim.h"
 
 static const struct call_spec call_specs[] = CALL_SPECS;
+static const struct ethtool_layout ethtool_layouts[] = ETHTOOL_LAYOUTS;
+// The last small mappings that other processes can write. Each call that may have waited for them outputs their content.
+static struct iovec shared_mappings[SHARED_MAPPING_COUNT];
+static size_t shared_count;
 
 // Returns the bytes at address as a little-endian integer, or 0 if they are unreadable.
 static OUT_OF_LINE uint64_t read_integer(uint64_t address, size_t size) {
@@ -43,6 +47,11 @@ void decode_call(const struct frame *frame, struct call *call) {
 void finish_call(struct thread *thread, const struct call *call) {
   if (call->result == -ERRNO_RESTART) return;
   if (call->number == SYS_rt_sigreturn) return pop_signal_frame(&thread->frame);
+  if (call->number == SYS_mmap && !is_error(call->result) && call->arguments[2] & PROT_WRITE && call->arguments[3] & MAP_SHARED &&
+      call->arguments[1] != SEMAPHORE_SIZE && call->arguments[1] <= MAX_SHARED_MAPPING_SIZE)
+    shared_mappings[shared_count++ % SHARED_MAPPING_COUNT] = (struct iovec){(void *)call->result, call->arguments[1]};
+  for (int index = 0; call->number == SYS_munmap && index < SHARED_MAPPING_COUNT; index++)
+    if ((uint64_t)shared_mappings[index].iov_base - call->arguments[0] < call->arguments[1]) shared_mappings[index].iov_len = 0;
   thread->frame.accumulator = call->result;
   thread->frame.state &= ~FRAME_PENDING;
 }
@@ -134,6 +143,12 @@ static void visit_buffer(struct thread *thread, visitor *visit, const struct cal
     return visit_range(thread, visit, buffer->role, address, MIN(ROUND_UP((size_t)(uint32_t)count, 64ul) / 8, MAX_STRUCT_SIZE));
   case SHAPE_INTERFACE_LIST:
     return visit_range(thread, visit, buffer->role, READ_FIELD(struct ifconf, address, ifc_buf), MIN(READ_FIELD(struct ifconf, address, ifc_len), MAX_STRUCT_SIZE));
+  case SHAPE_ETHTOOL_REQUEST:
+    address = READ_FIELD(struct ifreq, address, ifr_data);
+    const struct ethtool_layout *layout = &ethtool_layouts[MIN(read_integer(address, sizeof(int)), ETHTOOL_LAYOUT_COUNT - 1)];
+    visit_range(thread, visit, buffer->role, address, layout->header_size);
+    long length = (int)read_integer(address + layout->count_offset, sizeof(int)) >> layout->count_shift;
+    return visit_range(thread, visit, buffer->role, address + layout->header_size, length < 0 ? 0 : MIN((size_t)length * layout->element_size, MAX_STRUCT_SIZE));
   case SHAPE_VECTOR:
     return visit_vector(thread, visit, buffer->role, address, (uint32_t)count, 0, payload_size);
   case SHAPE_MESSAGE:
@@ -146,6 +161,8 @@ static void visit_buffer(struct thread *thread, visitor *visit, const struct cal
 void visit_buffers(struct thread *thread, const struct call *call, int directions, visitor *visit) {
   for (const struct buffer_spec *buffer = call->spec->buffers; buffer < call->spec->buffers + call->spec->buffer_count; buffer++)
     if (buffer->direction & directions && call->arguments[buffer->argument]) visit_buffer(thread, visit, call, buffer, directions != DIRECTION_IN);
+  if (shared_count && directions != DIRECTION_IN && (call->spec->flags & (FLAG_ACCESS | FLAG_BLOCKING | FLAG_SEND)) == (FLAG_ACCESS | FLAG_BLOCKING))
+    visit_vector(thread, visit, ROLE_SHARED_MEMORY, (uint64_t)shared_mappings, SHARED_MAPPING_COUNT, 0, SIZE_MAX);
 }
 
 bool has_payload_rest(const struct call *call) { return call->spec->flags & FLAG_SEND && call->result > MAX_ENTRY_PAYLOAD; }

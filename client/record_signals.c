@@ -31,7 +31,7 @@ static void start_preempt_timer(struct record_thread *thread) {
 // Makes a call boundary of the interrupted instruction. The kernel's frame holds the script's registers meanwhile.
 static void interrupt_script(ucontext_t *context, int call, int signal_number) {
   INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, get_context_mask(context), 0, 8);
-  issue_pseudo_call(signal_number, (long)context, 0, 0, call);
+  issue_pseudo_call(signal_number, (long)context, context->uc_mcontext.gregs[REG_CR2], 0, call);
   INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &(uint64_t){~0ul}, get_context_mask(context), 8);
 }
 

@@ -222,9 +222,13 @@ static void handle_signal(int number, siginfo_t *info, void *context) {
   if (redirect_trap(number, info, context)) return;
   bool is_in_script = get_thread()->is_in_script;
   if (number != SIGPROF && !is_in_script) INVOKE(SYS_exit_group, 126);
-  if (number != SIGPROF)
+  greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
+  size_t rdtsc_size = info->si_code != SI_KERNEL || number != SIGSEGV ? 0 : has_prefix((char *)registers[REG_RIP], "\x0f\x31") ? 2 : 3 * has_prefix((char *)registers[REG_RIP], "\x0f\x01\xf9");
+  if (rdtsc_size)
+    registers[REG_RIP] += rdtsc_size, registers[REG_RAX] = (uint32_t)(get_thread()->timestamp += 1000), registers[REG_RDX] = get_thread()->timestamp >> 32;
+  else if (number != SIGPROF)
     issue_pseudo_call(number, (long)context, 0, 0, CALL_FAULT);
-  else if (is_in_script && !is_shim_address(((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP]))
+  else if (is_in_script && !is_shim_address(registers[REG_RIP]))
     issue_pseudo_call(0, 0, 0, 0, CALL_PREEMPT);
 }
 
@@ -233,6 +237,6 @@ __attribute__((used)) void start_shim(uint64_t *initial_stack) {
   (void)initial_stack;
   if (is_error(INVOKE(SYS_mmap, ARENA_ADDRESS, ARENA_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE, ARENA_DESCRIPTOR, 0)))
     INVOKE(SYS_exit_group, 126);
-  for (size_t index = 0; index < sizeof signals; index++) install_handler(signals[index], handle_signal, SA_NODEFER | SA_RESTART, 0, NULL);
+  for (size_t index = 0; index < sizeof signals; index++) install_handler(signals[index], handle_signal, SA_NODEFER | SA_RESTART | (signals[index] == SIGSEGV ? SA_ONSTACK : 0), 0, NULL);
   start_process(&prepare_thread(ARENA_ADDRESS + ARENA_HEADER_SIZE)->base);
 }

@@ -3,7 +3,7 @@
 
 _Static_assert(offsetof(struct thread, entry) == THREAD_ENTRY && offsetof(struct thread, self) == THREAD_SELF &&
                    offsetof(struct thread, stack_top) == THREAD_STACK_TOP &&
-                   offsetof(struct thread, is_in_script) == THREAD_IS_IN_SCRIPT && offsetof(struct thread, step_count) == THREAD_STEP_COUNT,
+                   offsetof(struct thread, is_in_script) == THREAD_IS_IN_SCRIPT && offsetof(struct thread, step_count) == THREAD_STEP_COUNT && offsetof(struct thread, timestamp) == THREAD_TIMESTAMP,
                "entry.S depends on these offsets");
 
 // The compiler emits calls to memcpy and memset after link-time optimization.

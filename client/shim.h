@@ -60,6 +60,7 @@ struct thread {
   char *stack_top;
   volatile bool is_in_script; // the selector of Syscall User Dispatch
   int64_t step_count;         // since the last call; see hooks.c
+  uint64_t timestamp;         // replay: what rdtsc returns while the worker makes it fault
   struct output *output;
 };
 

@@ -59,11 +59,28 @@ calls no function between locks. Those keep the timer, now started from the last
 A waiting thread also runs after about 15 ms instead of 100 ms. The first version counted a step at which the thread had stopped only once, which is
 off by one when replay stops at the next step and the recording did not; the step now begins again on both sides.
 
+## Newer and larger programs
+
+About 100 more programs ran, from Debian 12, from Debian unstable (glibc 2.43, the Rust coreutils) and from conda-forge (Python 3.12 and 3.14 with
+gRPC, aiohttp, uvloop, asyncssh and pandas; Node 26; coreutils 9.11). None mismatched silently or hung. These halted:
+
+| Program | Cause | Options | Choice |
+|---|---|---|---|
+| `cat` 9.11 | It moves its output with `splice` | Disable `splice`, which breaks callers without a fallback | Fail it on descriptors 1 and 2 only, with the error that a terminal gives. The same for `sendfile` made Ruby's `copy_stream` replay, and was withdrawn: `os.sendfile(1, ...)` has no fallback, and a changed script is worse than a gap |
+| Node 26 (3 of 3), gRPC (5 of 6) | Abseil measures the frequency of `rdtsc` against `CLOCK_MONOTONIC_RAW` until two results agree, and replay's sleeps take no time | Trap `rdtsc` while recording: the shim's own vDSO clock would trap too, and a thread that blocks SIGSEGV would be killed. Fake the frequency file in `/sys`, which changes the script | Trap it in replay only, from such a clock read to the next call, and return that time. 15 of 15 reproduce. A recording whose calibration needed a third round would still diverge |
+| `multiprocessing.Value`, `Barrier` | Shared memory | Share it in replay and order the semaphores, which fails for spawned children and with `--run-ahead`. Record it only when its hash changes, which misses a value that one process raises and another restores | Copy small mappings after every call that can wait |
+| Ruby's `SystemStackError`, `faulthandler` | The replayed stack was larger, and there was no alternate stack | Track `sigaltstack` and the limit for each thread | Record the fault's address and frame, and set up both just before it |
+| `psutil`, `ethtool -i`, `-S` | `SIOCETHTOOL` points to a structure whose size depends on its first word | Capture a fixed size, which would restore memory beyond the structure | A table of layouts in Go |
+| `ss -e`, `apt-cache` | `name_to_handle_at`, `FS_IOC_FIEMAP` | Disabling the first changed the output of `ss` | Record the first and refuse the second |
+
+OpenBLAS starts a thread per core that spins. Under turns a matrix product of 800 by 800 and the import of pandas took 35 s; it replays.
+
 ## Not fixed
 
 - With a print added at four positions in each of 13 Python scripts of the corpus, 45 of 52 replays reproduced. One was the traceback above. Three
   waited for the interpreter's lock where the recording did not. Three made their calls in another order, as iterating over a set of objects does.
-- Symmetric encryption with `gpg` diverges. The likely cause is libgcrypt's entropy from `rdtsc` and `rdrand`.
+- Symmetric encryption with `gpg` diverges. So does making a key; decryption replays. The likely cause is libgcrypt's entropy from `rdtsc` and `rdrand`.
+  `rdrand` cannot be trapped, and turning those sources off through libgcrypt's configuration would weaken the keys of a production host.
 
 No fault appeared with glibc 2.41 and Python 3.13 in a Debian 13 root (5 recordings of 23 processes).
 

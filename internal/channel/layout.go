@@ -119,6 +119,9 @@ type Frame struct {
 // increment. The thread is preempted when that sets its sign bit.
 const StepCountOffset = 160
 
+// TimestampOffset locates, from the Frame, the value that rdtsc returns while PR_SET_TSC makes it fault.
+const TimestampOffset = StepCountOffset + 8
+
 // Context is a thread that is not running.
 type Context struct {
 	FloatingPoint [512]uint8 // the image of fxsave

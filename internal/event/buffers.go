@@ -53,6 +53,9 @@ const (
 	// RoleOutputInterval is the start and the end, as 8 bytes each like Event.Time, of a write
 	// to the script's standard output or error, without the wait for the script's other writers.
 	RoleOutputInterval
+	// RoleSharedMemory is the content of the process's last SharedMappingCount shared writable
+	// mappings of at most MaxSharedMappingSize. It is in the Exit of each blocking access but a send.
+	RoleSharedMemory
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80
@@ -62,6 +65,12 @@ const (
 	// MaxEntryPayload bounds the payload of an Entry, so that repeated short writes
 	// of a large buffer are recorded in linear space.
 	MaxEntryPayload = 64 << 10
+	// SharedMappingCount and MaxSharedMappingSize bound RoleSharedMemory. They cover the Value,
+	// Array and Barrier of Python's multiprocessing, and leave out the index of SQLite's write-ahead log.
+	SharedMappingCount   = 4
+	MaxSharedMappingSize = 16 << 10
+	// SemaphoreSize is the size of the shared mapping of sem_open. The shim records the operations on it instead.
+	SemaphoreSize = 32
 	// BufferHeaderSize is the size of a buffer's role and length.
 	BufferHeaderSize = 5
 )

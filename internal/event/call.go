@@ -27,7 +27,8 @@ const (
 	// number of steps (client/hooks.c) that the thread had begun since its last call. Argument:
 	// 1 if it stopped at the last of them, and 0 if at an unknown point after it. CallResume follows.
 	CallPreempt
-	// CallFault is an input: the thread raised a synchronous signal. Argument: signal number.
+	// CallFault is an input: the thread raised a synchronous signal. Arguments: signal number,
+	// address of the kernel's ucontext, address that was accessed.
 	CallFault
 	// CallUnsupported is an input: a call that is not in the table. Arguments: its
 	// number and its first arguments.

@@ -114,6 +114,8 @@ func classifyInput(e *Event) (GapKind, string) {
 		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[1]))
 	case e.Call == CallUnsupported:
 		return GapUnsupportedCall, fmt.Sprintf("%s(%#x, %#x) is not supported", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
+	case isUnknownEthtoolCommand(e):
+		return GapUnsupportedCall, "a command of SIOCETHTOOL is not supported"
 	case e.Call == unix.SYS_UNSHARE && e.Arguments[0]&unix.CLONE_NEWPID != 0,
 		e.Call == unix.SYS_SETNS && (e.Arguments[1] == 0 || e.Arguments[1]&unix.CLONE_NEWPID != 0):
 		// The agent could not tell which of the descendants are alive.
@@ -127,13 +129,11 @@ func classifyInput(e *Event) (GapKind, string) {
 }
 
 func checkMapping(e *Event) string {
-	// sem_open maps one sem_t. The shim records the operations on it.
-	const semaphoreSize = 32
 	length, protection, flags := e.Arguments[1], e.Arguments[2], e.Arguments[3]
 	if lacksMappedContent(e) {
 		return fmt.Sprintf("the mapped file %q could not be saved", e.Buffers.Find(RoleFilePath))
 	}
-	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && length != semaphoreSize {
+	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && length != SemaphoreSize {
 		return fmt.Sprintf("mmap of %d bytes of shared writable memory", length)
 	}
 	return ""

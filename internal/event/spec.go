@@ -32,17 +32,18 @@ type Shape uint8
 
 // The shapes of a BufferSpec. "Count" is the argument that BufferSpec.CountArgument selects.
 const (
-	ShapeFixed         Shape = iota + 1 // Size bytes
-	ShapeCounted                        // count elements of Size bytes
-	ShapeResult                         // as many elements of Size bytes as the call returned, at most count
-	ShapeString                         // NUL-terminated
-	ShapeStringArray                    // a null-terminated array of strings
-	ShapeLengthPointer                  // count points to the socklen_t that the kernel updates; the buffer starts after Size bytes
-	ShapeDescriptorSet                  // an fd_set of count bits
-	ShapeInterfaceList                  // the array that a struct ifconf points to
-	ShapeVector                         // count iovecs
-	ShapeMessage                        // a msghdr
-	ShapeMessageArray                   // count mmsghdrs
+	ShapeFixed          Shape = iota + 1 // Size bytes
+	ShapeCounted                         // count elements of Size bytes
+	ShapeResult                          // as many elements of Size bytes as the call returned, at most count
+	ShapeString                          // NUL-terminated
+	ShapeStringArray                     // a null-terminated array of strings
+	ShapeLengthPointer                   // count points to the socklen_t that the kernel updates; the buffer starts after Size bytes
+	ShapeDescriptorSet                   // an fd_set of count bits
+	ShapeInterfaceList                   // the array that a struct ifconf points to
+	ShapeEthtoolRequest                  // what the ifr_data of a struct ifreq points to; see EthtoolLayout
+	ShapeVector                          // count iovecs
+	ShapeMessage                         // a msghdr
+	ShapeMessageArray                    // count mmsghdrs
 )
 
 // BufferSpec describes one argument that points to memory.

@@ -64,6 +64,7 @@ func defineNetworkControls() {
 	// The length comes first, so that the replay shim has restored it when it finds the array.
 	defineVariants(unix.SYS_IOCTL, []uint32{unix.SIOCGIFCONF}, "dip", 0, describeOutput(2, sizeInt),
 		describeArray(DirectionOut, ShapeInterfaceList, RoleStruct, 2, 0, 0))
+	defineVariants(unix.SYS_IOCTL, []uint32{unix.SIOCETHTOOL}, "dip", 0, describeArray(DirectionOut, ShapeEthtoolRequest, RoleStruct, 2, 0, 0))
 	defineCommands(0, unix.SIOCSIFFLAGS, unix.SIOCSIFADDR, unix.SIOCSIFDSTADDR, unix.SIOCSIFBRDADDR, unix.SIOCSIFNETMASK, unix.SIOCSIFMTU,
 		unix.SIOCSIFHWADDR, unix.SIOCSIFTXQLEN, unix.SIOCSIFNAME, unix.SIOCDIFADDR, unix.SIOCADDRT, unix.SIOCDELRT, unix.SIOCSARP, unix.SIOCDARP,
 		unix.SIOCBRADDBR, unix.SIOCBRDELBR, unix.SIOCBRADDIF, unix.SIOCBRDELIF, unix.TUNSETPERSIST, unix.TUNSETOWNER, unix.TUNSETGROUP)

@@ -84,7 +84,7 @@ func defineSignals() {
 	defineAccess(unix.SYS_PAUSE, "pause", "", 0)
 	defineAccess(unix.SYS_RT_SIGSUSPEND, "rt_sigsuspend", "p", 0)
 	defineAccess(unix.SYS_RT_SIGTIMEDWAIT, "rt_sigtimedwait", "ppp", 0, describeOutput(1, sizeSignalInfo))
-	defineInput(CallFault, "fault", "i")
+	defineInput(CallFault, "fault", "iaa")
 	defineInput(unix.SYS_RT_SIGACTION, "rt_sigaction", "ippl", describeOutput(2, sizeAction))
 	defineInput(unix.SYS_RT_SIGPROCMASK, "rt_sigprocmask", "ippl", describeOutput(2, sizeLong))
 	defineInput(unix.SYS_RT_SIGPENDING, "rt_sigpending", "p", describeOutput(0, sizeLong))

@@ -88,6 +88,9 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if e.Call == event.CallPreempt {
 		return p.feedPreemption(owner, e), nil
 	}
+	if e.Call == event.CallFault && p.needsResume {
+		p.prepareFault(e)
+	}
 	// A handler that ran right after a call starts before the script continues.
 	if isSignalAfterCall := e.Call == event.CallSignal && (e.Kind == event.KindExit || e.Arguments[2] != 0); p.needsResume && !isSignalAfterCall {
 		p.resume()
@@ -131,6 +134,11 @@ func (p *process) haltAtGap(gap event.Gap) bool {
 
 // resume runs the current thread up to its next call.
 func (p *process) resume() {
+	if clockRead := p.rawClockRead; clockRead != nil {
+		p.rawClockRead = nil
+		p.resumeAfterRawClock(clockRead)
+		return
+	}
 	p.needsResume = false
 	p.channel.Resume()
 	p.checks.push(check{kind: checkCall, thread: p.thread})
@@ -239,6 +247,10 @@ func (p *process) applyInput(owner *thread, e *event.Event) error {
 		return p.createThread(owner, call, uint32(e.Result))
 	case unix.SYS_EXIT:
 		p.clearExitFutex(owner)
+	case unix.SYS_CLOCK_GETTIME:
+		if isRawClockRead(e) {
+			p.rawClockRead = e
+		}
 	case unix.SYS_SET_TID_ADDRESS:
 		owner.exitFutex = call.Arguments[0]
 	case unix.SYS_ARCH_PRCTL:

@@ -27,8 +27,9 @@ func roundUpToPage(size uint64) uint64 { return (size + pageSize - 1) &^ (pageSi
 
 // addressSpace is what replay must remember of a process's memory layout.
 type addressSpace struct {
-	programBreak uint64
-	scratchSize  uint64 // the used part of the area at channel.ScratchAddress
+	programBreak         uint64
+	stackStart, stackEnd uint64 // of the first thread
+	scratchSize          uint64 // the used part of the area at channel.ScratchAddress
 	// isLayoutChanged is set once an edited script has kept memory that the recorded one released.
 	isLayoutChanged bool
 	objects         []mappedObject // shared with forked children, so never appended to in place
@@ -128,6 +129,7 @@ func (p *process) startImage(image *event.Event) error {
 	content := image.Buffers.Find(event.RoleStruct)
 	stackEnd, stackSize := roundUpToPage(stackPointer+uint64(len(content))), roundUpToPage(min(max(stackLimit, minStackSize), maxStackSize))
 	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite, unix.MAP_FIXED_NOREPLACE)
+	p.memory.stackStart, p.memory.stackEnd = stackEnd-stackSize, stackEnd
 	p.channel.Send(channel.CommandWrite, content, stackPointer)
 	p.channel.Send(channel.CommandStart, nil, entry, stackPointer, stubArea)
 	p.memory.programBreak, p.isLoading, p.needsResume = programBreak, false, true

@@ -95,10 +95,10 @@ func TestPassedStreamIsReported(t *testing.T) {
 	}
 }
 
-func TestSharedMemoryThatAffectsCallDiverges(t *testing.T) {
+func TestLargeSharedMemoryThatAffectsCallDiverges(t *testing.T) {
 	log, _ := shimtest.Record(t, python, "-c", `
 import mmap, os
-memory = mmap.mmap(-1, 4096)
+memory = mmap.mmap(-1, 1 << 20)
 if not os.fork():
     memory.write(b"child")
     os._exit(0)

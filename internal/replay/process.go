@@ -41,7 +41,8 @@ type process struct {
 	needsResume  bool   // the running thread's call is finished
 	isLoading    bool   // between an exec and its image
 	wasPreempted bool
-	thread       *thread // the one whose registers are in the shim's frame
+	rawClockRead *event.Event // the finished call, if it read CLOCK_MONOTONIC_RAW
+	thread       *thread      // the one whose registers are in the shim's frame
 	threads      []*thread
 	memory       addressSpace
 	vforkChild   *process

@@ -154,6 +154,41 @@ source = open("/proc/sys/kernel/random/uuid")
 try: os.splice(source.fileno(), 1, 99)
 except OSError as error: print(error.strerror)
 sys.stdout.write(source.read())`}},
+	{"small shared memory", `^150 \[\d, \d, \d\]\n$`, []string{python, "-c", `
+import multiprocessing
+count, order, barrier = multiprocessing.Value("i"), multiprocessing.Array("i", 3), multiprocessing.Barrier(3)
+def work(index):
+    order[barrier.wait()] = index
+    for _ in range(50):
+        with count.get_lock(): count.value += 1
+workers = [multiprocessing.Process(target=work, args=[index]) for index in range(3)]
+for worker in workers: worker.start()
+for worker in workers: worker.join()
+print(count.value, order[:])`}},
+	{"ethtool", `^1 b'tx-scatter-gather'\n$`, []string{python, "-c", `
+import array, fcntl, socket, struct
+SIOCETHTOOL, GLINK, GSTRINGS, FEATURE_NAMES = 0x8946, 0xa, 0x1b, 4
+def request(*words):
+    data = array.array("I", [*words] + [0] * 2000)
+    with socket.socket() as handle: fcntl.ioctl(handle, SIOCETHTOOL, struct.pack("16sP16x", b"lo", data.buffer_info()[0]))
+    return data
+print(request(GLINK)[1], request(GSTRINGS, FEATURE_NAMES)[3:11].tobytes().rstrip(bytes(1)))`}},
+	{"stack overflow", `^overflow\noverflow\n$`, []string{"ruby", "-e", `
+nested = (1..200_000).reduce([]) { |inner, _| [inner] }
+flatten = -> { begin; nested.join; rescue SystemStackError; puts "overflow"; end }
+flatten.call
+Thread.new(&flatten).join`}},
+	{"time-stamp calibration", `^True\n$`, []string{python, "-c", `
+import ctypes, mmap, time
+code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+code.write(bytes.fromhex("0f31 48c1e220 4809d0 c3"))  # rdtsc; shl $32, %rdx; or %rdx, %rax; ret
+read_counter = ctypes.CFUNCTYPE(ctypes.c_uint64)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+def read_clock(): return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+def read_pair(): return min(((read_clock(), read_counter(), read_clock()) for _ in range(10)), key=lambda sample: sample[2] - sample[0])
+def measure_frequency(seconds):
+    start, _, end = read_pair(), time.sleep(seconds), read_pair()
+    return (end[1] - start[1]) / (end[0] - start[0])
+print(0.9 < measure_frequency(0.02) / measure_frequency(0.2) < 1.1)`}},
 	{"static child", `^\d+\n$`, []string{"bash", "-c", `/sbin/ldconfig -p | wc -l`}},
 	{"perl", `^0\.\d+ `, []string{"perl", "-e", `my %h = map { $_ => 1 } 'a'..'z'; print rand(), " ", keys %h`}},
 }

@@ -49,3 +49,13 @@ func writeSpec(output *bytes.Buffer, index int, spec *event.Spec, firstVariant i
 	}
 	fmt.Fprintf(output, "}}, /* %s */ \\\n", spec.Name)
 }
+
+func writeEthtoolLayouts(output *bytes.Buffer) {
+	output.WriteString("\n#define ETHTOOL_LAYOUTS { \\\n")
+	for command, layout := range event.EthtoolLayouts {
+		if layout.HeaderSize != 0 || command == len(event.EthtoolLayouts)-1 { // the last stands for all higher commands
+			fmt.Fprintf(output, "  [%d] = {%d, %d, %d, %d}, \\\n", command, layout.HeaderSize, layout.CountOffset, layout.CountShift, layout.ElementSize)
+		}
+	}
+	output.WriteString("}\n")
+}
