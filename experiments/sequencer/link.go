@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"sync"
+	"syscall"
 )
 
 // A message is a u32 process and a u64 value. Its meaning depends on the direction and the stage.
@@ -27,8 +30,37 @@ type link struct {
 	sending    []byte
 }
 
-func newLink(connection net.Conn) *link {
-	return &link{connection: connection, reader: bufio.NewReaderSize(connection, 1<<16)}
+// newLink returns a link that, if polls is set, never sleeps and flushes itself while it receives.
+func newLink(connection net.Conn, polls bool) (*link, error) {
+	created, source := &link{connection: connection}, io.Reader(connection)
+	if polls {
+		raw, err := connection.(syscall.Conn).SyscallConn()
+		if err != nil {
+			return nil, err
+		}
+		source = &pollingReader{raw, created.flush}
+	}
+	created.reader = bufio.NewReaderSize(source, 1<<16)
+	return created, nil
+}
+
+// pollingReader repeats a nonblocking read, and calls beforeRead before each attempt.
+type pollingReader struct {
+	raw        syscall.RawConn
+	beforeRead func()
+}
+
+func (r *pollingReader) Read(buffer []byte) (size int, err error) {
+	controlErr := r.raw.Control(func(descriptor uintptr) {
+		for err = syscall.EAGAIN; errors.Is(err, syscall.EAGAIN); {
+			r.beforeRead()
+			size, err = syscall.Read(int(descriptor), buffer)
+		}
+	})
+	if err = cmp.Or(controlErr, err); err == nil && size == 0 {
+		err = io.EOF
+	}
+	return max(0, size), err
 }
 
 func (l *link) queueMessage(process uint32, value uint64) {

@@ -27,7 +27,10 @@ func main() {
 	listenAddress := flag.String("listen", "", "be the sequencer, on `address`")
 	workerCount := flag.Int("workers", 1, "number of workers to wait for")
 	connectAddress := flag.String("connect", "", "be a worker of the sequencer at `address`")
-	isLockstep := flag.Bool("lockstep", false, "stop the scripts themselves at closed gates")
+	runsAhead := flag.Bool("run-ahead", false, "as the flag of reprise replay")
+	// Polling makes a hand-off on one machine several times faster, and costs a core at each end of each
+	// link. Turn it on unless the workers have few cores. See journal/replay-scale.md.
+	polls := flag.Bool("poll", false, "poll the sockets instead of sleeping on them")
 	flag.Parse()
 
 	ctx := context.Background()
@@ -35,9 +38,9 @@ func main() {
 	switch {
 	case err != nil:
 	case *listenAddress != "":
-		err = runSequencer(ctx, opened, *pattern, *listenAddress, *workerCount)
+		err = runSequencer(ctx, opened, *pattern, *listenAddress, *workerCount, *polls)
 	case *connectAddress != "":
-		err = runWorker(ctx, opened, *connectAddress, !*isLockstep)
+		err = runWorker(ctx, opened, *connectAddress, *runsAhead, *polls)
 	default:
 		err = errors.New("expected -listen or -connect")
 	}

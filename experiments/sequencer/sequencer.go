@@ -75,7 +75,7 @@ func buildPlan(ctx context.Context, opened *recording.Recording, pattern string,
 	return plan, worker.PlaceScripts(opened.ListProcesses(), selected, workerCount, index.CountEdgesTo), err
 }
 
-func runSequencer(ctx context.Context, opened *recording.Recording, pattern, address string, workerCount int) error {
+func runSequencer(ctx context.Context, opened *recording.Recording, pattern, address string, workerCount int, polls bool) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
@@ -94,7 +94,9 @@ func runSequencer(ctx context.Context, opened *recording.Recording, pattern, add
 		if err != nil {
 			return err
 		}
-		links[ordinal] = newLink(connection)
+		if links[ordinal], err = newLink(connection, polls); err != nil {
+			return err
+		}
 	}
 	startTime := time.Now()
 	for ordinal, share := range shares {

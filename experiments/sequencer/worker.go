@@ -13,19 +13,26 @@ import (
 )
 
 // runWorker receives its processes, then barriers. It ends its counters only if it reproduced the recording.
-func runWorker(ctx context.Context, log event.Log, address string, runsAhead bool) error {
+func runWorker(ctx context.Context, log event.Log, address string, runsAhead, polls bool) error {
 	connection, err := net.Dial("tcp", address)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	central, barriers := newLink(connection), make([]atomic.Uint64, len(log.ListProcesses()))
-	hasQueued := make(chan struct{}, 1)
-	go func() {
-		for range hasQueued {
-			central.flush()
-		}
-	}()
+	central, err := newLink(connection, polls)
+	if err != nil {
+		return err
+	}
+	barriers := make([]atomic.Uint64, len(log.ListProcesses()))
+	var hasQueued chan struct{} // nil if the link flushes itself
+	if !polls {
+		hasQueued = make(chan struct{}, 1)
+		go func() {
+			for range hasQueued {
+				central.flush()
+			}
+		}()
+	}
 	options := replay.Options{
 		Log: log, Plan: &causal.Plan{Gates: make([][]causal.Gate, len(barriers))}, RunsAhead: runsAhead, CoreCount: runtime.GOMAXPROCS(0),
 		Advance: func(process int, enteredCount uint64) {
