@@ -3,7 +3,6 @@ package causal
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"runtime"
@@ -99,20 +98,36 @@ func (i *Index) runProjection(ctx context.Context, p *projection) error {
 	return nil
 }
 
+// projectionBatchSize is the number of instructions whose slots, 64 KiB, are loaded together.
+const projectionBatchSize = 1024
+
+// instruction is an instruction of the order log, in the byte order of x86-64.
+type instruction struct{ header, operand, slot uint32 }
+
+func listInstructions(block []byte) []instruction {
+	return unsafe.Slice((*instruction)(unsafe.Pointer(unsafe.SliceData(block))), len(block)/instructionSize)
+}
+
 func (p *projection) executeBlock(content []byte) {
-	for batch := range slices.Chunk(content, prefetchCount*instructionSize) {
+	for batch := range slices.Chunk(listInstructions(content), projectionBatchSize) {
+		p.prefetchSum += loadSlots(p.slots, batch)
 		p.executeBatch(batch)
 	}
 }
 
-// executeBatch first loads the slots of all its instructions, so that their cache misses overlap.
-func (p *projection) executeBatch(batch []byte) {
-	sum := p.prefetchSum
-	for rest := batch; len(rest) >= instructionSize; rest = rest[instructionSize:] {
-		sum += p.slots[binary.LittleEndian.Uint32(rest[8:])][0]
+// loadSlots overlaps the cache misses of a batch. The shorter the loop, the more of them are in flight.
+//
+//go:noinline
+func loadSlots(slots []clock, batch []instruction) (sum uint32) {
+	for index := range batch {
+		sum += slots[batch[index].slot][0]
 	}
-	for p.prefetchSum = sum; len(batch) >= instructionSize; batch = batch[instructionSize:] {
-		header, operand, slot := binary.LittleEndian.Uint32(batch), binary.LittleEndian.Uint32(batch[4:]), &p.slots[binary.LittleEndian.Uint32(batch[8:])]
+	return sum
+}
+
+func (p *projection) executeBatch(batch []instruction) {
+	for _, next := range batch {
+		header, operand, slot := next.header, next.operand, &p.slots[next.slot]
 		switch process := header >> processShift; header & opcodeMask {
 		case opcodeSave:
 			if *slot = p.processClocks[process]; p.isSelected[process] {
@@ -120,7 +135,7 @@ func (p *projection) executeBatch(batch []byte) {
 			}
 		case opcodeJoin:
 			if p.useInferred {
-				p.slots[operand].joinClock(slot, ^uint32(clockRecorded))
+				p.joinClock(&p.slots[operand], slot, ^uint32(clockRecorded))
 			}
 		case opcodeEntered:
 			p.enteredCount = operand
@@ -130,7 +145,7 @@ func (p *projection) executeBatch(batch []byte) {
 				if p.isSelected[process] {
 					p.addGates(process, Gate{Access: operand, Phase: Phase(header / opcodeExitFlag & 1)}, slot, mask)
 				}
-				p.processClocks[process].joinClock(slot, mask)
+				p.joinClock(&p.processClocks[process], slot, mask)
 			}
 			p.enteredCount = 0
 		}
@@ -161,12 +176,23 @@ func (p *projection) addGates(process uint32, gate Gate, awaited *clock, mask ui
 	}
 }
 
-func (c *clock) joinClock(other *clock, mask uint32) {
-	for column := 0; column < columnCount; column += 4 {
-		target, joined := (*[4]uint32)(c[column:]), (*[4]uint32)(other[column:])
-		target[0], target[1] = max(target[0], joined[0]&mask), max(target[1], joined[1]&mask)
-		target[2], target[3] = max(target[2], joined[2]&mask), max(target[3], joined[3]&mask)
+// joinClock is unrolled, and leaves out most of the unused columns, which no gate reads.
+func (p *projection) joinClock(target, joined *clock, mask uint32) {
+	joinColumns((*[4]uint32)(target[0:]), (*[4]uint32)(joined[0:]), mask)
+	if len(p.columns) > 4 {
+		joinColumns((*[4]uint32)(target[4:]), (*[4]uint32)(joined[4:]), mask)
 	}
+	if len(p.columns) > 8 {
+		joinColumns((*[4]uint32)(target[8:]), (*[4]uint32)(joined[8:]), mask)
+	}
+	if len(p.columns) > 12 {
+		joinColumns((*[4]uint32)(target[12:]), (*[4]uint32)(joined[12:]), mask)
+	}
+}
+
+func joinColumns(target, joined *[4]uint32, mask uint32) {
+	target[0], target[1] = max(target[0], joined[0]&mask), max(target[1], joined[1]&mask)
+	target[2], target[3] = max(target[2], joined[2]&mask), max(target[3], joined[3]&mask)
 }
 
 // rankedGate is a gate with its position among the waits of its process.

@@ -1,8 +1,6 @@
 package causal
 
 import (
-	"encoding/binary"
-	"math/bits"
 	"slices"
 )
 
@@ -16,22 +14,16 @@ type directPass struct {
 	slots []directSlot
 	// joined has, for the slots of some effects, the entries that precede them through inferred edges.
 	joined map[uint32][]entryID
-	// lastWaits has the last access of one process that another has waited for. It is a direct-mapped
-	// cache, because a pair that is evicted only costs a redundant gate.
-	lastWaits     []lastWait
+	// awaitedCounts is a matrix with the last access of each process that each other has waited for.
+	// It is empty beyond maxMatrixProcessCount, which only leaves redundant gates.
+	awaitedCounts []uint32
 	coveredCounts []uint32
 	gates         [][]Gate
 }
 
 type entryID struct{ process, access uint32 }
 
-type lastWait struct {
-	waiter  uint32
-	awaited entryID
-}
-
-// maxLastWaitCount has room for every pair of 512 processes.
-const maxLastWaitCount = 1 << 18
+const maxMatrixProcessCount = 4096
 
 type directSlot struct {
 	entryID
@@ -49,17 +41,25 @@ func (i *Index) isClosed(isSelected []bool) bool {
 }
 
 func (i *Index) newDirectPass(isSelected []bool, useInferred bool) *directPass {
-	return &directPass{
+	pass := &directPass{
 		isSelected: isSelected, useInferred: useInferred, slots: make([]directSlot, i.metadata.SlotCount+1), joined: map[uint32][]entryID{},
-		lastWaits: make([]lastWait, min(1<<bits.Len(uint(len(isSelected)*len(isSelected))), maxLastWaitCount)), coveredCounts: make([]uint32, len(isSelected)),
+		coveredCounts: make([]uint32, len(isSelected)),
 	}
+	if len(isSelected) <= maxMatrixProcessCount {
+		pass.awaitedCounts = make([]uint32, len(isSelected)*len(isSelected))
+	}
+	return pass
 }
 
 func (p *directPass) projectBlocks(blocks [][]byte) projectedPart {
+	previous := p.gates
 	p.gates = make([][]Gate, len(p.isSelected))
+	for process, gates := range previous { // a process has about as many gates in each part
+		p.gates[process] = slices.Grow(p.gates[process], len(gates)+len(gates)/4)
+	}
 	for _, block := range blocks {
-		for ; len(block) >= instructionSize; block = block[instructionSize:] {
-			p.executeInstruction(binary.LittleEndian.Uint32(block), binary.LittleEndian.Uint32(block[4:]), binary.LittleEndian.Uint32(block[8:]))
+		for _, next := range listInstructions(block) {
+			p.executeInstruction(next.header, next.operand, next.slot)
 		}
 	}
 	gates := p.gates
@@ -115,10 +115,15 @@ func (p *directPass) joinSlot(target, source uint32) {
 }
 
 func (p *directPass) addGate(process uint32, gate Gate, awaited entryID) {
-	last := &p.lastWaits[(process*uint32(len(p.isSelected))+awaited.process)&uint32(len(p.lastWaits)-1)]
-	isImplied := last.waiter == process && last.awaited.process == awaited.process && awaited.access <= last.awaited.access
-	if awaited.process != process && awaited.access > 0 && !isImplied {
-		*last, gate.Process, gate.EnteredAccess = lastWait{process, awaited}, int32(awaited.process), awaited.access
-		p.gates[process] = append(p.gates[process], gate)
+	if awaited.process == process || awaited.access == 0 {
+		return
 	}
+	if len(p.awaitedCounts) > 0 {
+		count := &p.awaitedCounts[int(process)*len(p.isSelected)+int(awaited.process)]
+		if awaited.access <= *count {
+			return
+		}
+		*count = awaited.access
+	}
+	p.gates[process] = append(p.gates[process], Gate{gate.Access, awaited.access, int32(awaited.process), gate.Phase, gate.IsInferred})
 }
