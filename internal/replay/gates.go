@@ -2,9 +2,11 @@ package replay
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"reprise/internal/causal"
 	"reprise/internal/event"
@@ -119,9 +121,11 @@ func (s *Session) startGateStream() {
 	s.prefetchers.Go(func() {
 		err := s.options.StreamGates(s.lifetime, func(updates []causal.GateUpdate) error {
 			for _, update := range updates {
+				s.queuedGateCount.Add(int64(len(update.Gates)))
 				s.processes[update.Process].gates.addUpdate(update)
 			}
 			s.Wake()
+			s.throttleGateStream()
 			return nil
 		})
 		if err != nil {
@@ -131,6 +135,19 @@ func (s *Session) startGateStream() {
 		s.isGateListComplete.Store(true)
 		s.Wake()
 	})
+}
+
+// throttleGateStream keeps the plan from running gigabytes ahead of the replay. It waits only while
+// the processes take gates, because one that takes none may need those that follow.
+func (s *Session) throttleGateStream() {
+	const maxQueuedGateCount, checkInterval = 4 << 20, 100 * time.Millisecond
+	for previous := int64(math.MaxInt64); s.lifetime.Err() == nil; time.Sleep(checkInterval) {
+		queuedCount := s.queuedGateCount.Load()
+		if queuedCount <= maxQueuedGateCount || queuedCount == previous {
+			return
+		}
+		previous = queuedCount
+	}
 }
 
 // checkGates reports whether the gates of an Entry or Exit are open and Options.Control
@@ -144,6 +161,7 @@ func (p *process) checkGates(next *verifiedEvent, enteredCount uint64, watcher *
 			}
 			isComplete := p.session.isGateListComplete.Load()
 			if gates.takeUpdate() {
+				p.session.queuedGateCount.Add(-int64(len(gates.current)))
 				continue
 			}
 			if !isComplete {

@@ -78,3 +78,17 @@ func TestDivergenceWaitsForItsGate(t *testing.T) {
 		}
 	})
 }
+
+// The parent cannot take its queued gates before the child has received its own, which come last.
+func TestThrottledGateStreamContinuesForAWaitingProcess(t *testing.T) {
+	const gateCount = 5 << 20 // more than the stream may be ahead
+	log, firstWrites := recordTwoWriters(t)
+	gate := causal.Gate{Access: firstWrites[0], Process: 1, EnteredAccess: firstWrites[1]}
+	streamGates := func(_ context.Context, deliver func([]causal.GateUpdate) error) error {
+		return deliver([]causal.GateUpdate{
+			{Process: 0, Gates: []causal.Gate{gate}, CoveredCount: gate.Access - 1},
+			{Process: 0, Gates: slices.Repeat([]causal.Gate{gate}, gateCount), CoveredCount: causal.AllCovered},
+		})
+	}
+	startReplay(t, log, replay.Options{StreamGates: streamGates}).requireStatus(t, replay.StatusReproduced)
+}

@@ -103,6 +103,7 @@ type Session struct {
 	committer     committer
 	// isGateListComplete is set once Options.StreamGates has delivered every gate.
 	isGateListComplete atomic.Bool
+	queuedGateCount    atomic.Int64 // in the updates of all gate lists
 
 	// lifetime ends the prefetchers at Close.
 	lifetime    context.Context
