@@ -21,6 +21,8 @@ import urllib.request
 REPRISE = os.environ.get("REPRISE", "bin/reprise")
 DUMP_ACCESS_COUNT = 1000
 VISIBLE_LANE_COUNT = 12
+# The start and the end of an output are checked.
+KEPT_SIZE = 1 << 20
 
 
 @dataclasses.dataclass
@@ -125,9 +127,10 @@ def time_command(command, timeout, directory):
                 seconds = time.monotonic() - start
                 child.terminate()
             else:
-                output = child.stdout.read(1 << 24)
-                while child.stdout.read(1 << 20):
-                    pass
+                output, tail = child.stdout.read(KEPT_SIZE), b""
+                while block := child.stdout.read(KEPT_SIZE):
+                    tail = tail[-KEPT_SIZE:] + block
+                output += tail
                 seconds = time.monotonic() - start
         except (OSError, ValueError) as error:
             child.kill()
