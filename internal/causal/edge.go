@@ -43,8 +43,6 @@ type Edge struct {
 	Evidence               infer.Evidence
 	// Channel and Key are unescaped. Key is protocol.Operation.FormatTarget, or empty.
 	Channel, Key string
-	// LabelNumber is equal for the edges of one Channel and Key.
-	LabelNumber uint32
 	// GateAccess and GatePhase are the event of To's process that replay holds until From is
 	// entered. For an inferred edge that is the earliest of these that makes no cycle: the
 	// Entry of To, its Exit, the Exit of its reply. GateAccess is 0 if there is no such event.

@@ -56,43 +56,51 @@ func isSelectedIndex(isSelected []bool, index uint32) bool {
 
 // ReadEdgesTo iterates over the edges that end at accesses firstAccess to lastAccess of a process.
 func (i *Index) ReadEdgesTo(processIndex int, firstAccess, lastAccess uint64) iter.Seq2[Edge, error] {
-	return i.ReadFilteredEdges(processIndex, firstAccess, lastAccess, EdgeFilter{})
+	return func(yield func(Edge, error) bool) {
+		err := i.VisitEdgesTo(processIndex, firstAccess, lastAccess, EdgeFilter{}, func(edge *Edge, _ uint32) (bool, error) { return yield(*edge, nil), nil })
+		if err != nil {
+			yield(Edge{}, err)
+		}
+	}
 }
 
-// ReadFilteredEdges is ReadEdgesTo for the edges that filter selects.
-func (i *Index) ReadFilteredEdges(processIndex int, firstAccess, lastAccess uint64, filter EdgeFilter) iter.Seq2[Edge, error] {
-	return func(yield func(Edge, error) bool) {
-		process, cycleBlocks, sources := uint32(processIndex), blockCache{}, filter.isSelectedProcess
-		if isSelectedIndex(sources, process) {
-			sources = nil
+// EdgeVisitor receives an edge that is valid during the call, and returns false to stop. labelNumber is
+// equal for the edges of one Channel and Key, and differs between two builds of an index.
+type EdgeVisitor func(edge *Edge, labelNumber uint32) (bool, error)
+
+// VisitEdgesTo is a faster ReadEdgesTo for the edges that filter selects.
+func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, filter EdgeFilter, visit EdgeVisitor) (err error) {
+	process, cycleBlocks, sources := uint32(processIndex), blockCache{}, filter.isSelectedProcess
+	if isSelectedIndex(sources, process) {
+		sources = nil
+	}
+	block := idleEdgeBlocks.Get().(*decodedEdgeBlock)
+	defer idleEdgeBlocks.Put(block)
+	var edge Edge
+	for blockIndex, stored := range i.metadata.Processes[process].EdgeBlocks {
+		if uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
+			continue
 		}
-		block := idleEdgeBlocks.Get().(*decodedEdgeBlock)
-		defer idleEdgeBlocks.Put(block)
-		var edge Edge
-		for blockIndex, stored := range i.metadata.Processes[process].EdgeBlocks {
-			if uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
+		if err := i.readEdgeBlock(process, blockIndex, block); err != nil {
+			return err
+		}
+		for offset := range block.edges {
+			source := &block.edges[offset]
+			if uint64(source.toAccess) < firstAccess || uint64(source.toAccess) > lastAccess ||
+				!isSelectedIndex(filter.isSelectedLabel, source.label) || !isSelectedIndex(sources, source.fromProcess) {
 				continue
 			}
-			err := i.readEdgeBlock(process, blockIndex, block)
-			for offset := 0; offset < len(block.edges) && err == nil; offset++ {
-				source := &block.edges[offset]
-				if uint64(source.toAccess) < firstAccess || uint64(source.toAccess) > lastAccess ||
-					!isSelectedIndex(filter.isSelectedLabel, source.label) || !isSelectedIndex(sources, source.fromProcess) {
-					continue
-				}
-				if cycle := i.expandEdge(block, offset, &edge); cycle != nil {
-					edge.Cycle, err = i.readCycle(cycleBlocks, cycle)
-				}
-				if err == nil && !yield(edge, nil) {
-					return
+			if cycle := i.expandEdge(block, offset, &edge); cycle != nil {
+				if edge.Cycle, err = i.readCycle(cycleBlocks, cycle); err != nil {
+					return err
 				}
 			}
-			if err != nil {
-				yield(Edge{}, err)
-				return
+			if isContinued, err := visit(&edge, source.label); err != nil || !isContinued {
+				return err
 			}
 		}
 	}
+	return nil
 }
 
 // ListRejected returns the rejected edges.
@@ -170,7 +178,7 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		From: AccessID{int(source.fromProcess), uint64(source.fromAccess)}, To: AccessID{int(id.Process), uint64(source.toAccess)},
 		FromRequest: traffic.RequestID{Process: int(source.fromProcess), Number: source.fromRequest},
 		ToRequest:   traffic.RequestID{Process: int(id.Process), Number: source.toRequest},
-		Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key, LabelNumber: source.label,
+		Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key,
 		Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
 		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"reprise/internal/debugger"
 	"reprise/internal/debugger/prompt"
 	"reprise/internal/display"
+	"reprise/internal/replay"
 )
 
 func init() { registerCommand(newDebugCommand) }
@@ -47,8 +49,10 @@ Unless that is a terminal, the first command that fails ends the debugger with s
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
 			if flags.until != "" {
-				if _, _, err := parseAccess(run.opened, flags.until); err != nil {
+				if processIndex, _, err := parseAccess(run.opened, flags.until); err != nil {
 					return err
+				} else if !slices.Contains(replay.ExpandSelection(run.ListProcesses(), run.selected), processIndex) {
+					return newUsageError("--until %q names a process that -p does not select", flags.until)
 				}
 			}
 			player, err := analyzer.NewPlayer(command.Context(), run.selected)

@@ -43,7 +43,7 @@ The exit status is 4 if a check failed, and otherwise 0.`,
 		},
 	}
 	command.Flags().SetInterspersed(false)
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON Lines")
+	bindJSONFlag(command, &isJSON)
 	return command
 }
 

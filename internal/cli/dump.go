@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,6 +34,9 @@ With --json, every access and gap is listed, process by process, and payloads ar
 	command.Flags().IntVarP(&flags.formatter.PayloadLimit, "string-limit", "s", defaultPayloadLimit, "show at most `N` bytes of each payload (0: all)")
 	command.MarkFlagsMutuallyExclusive("json", "inputs")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if flags.formatter.PayloadLimit < 0 {
+			return newUsageError("--string-limit is %d, expected at least 0", flags.formatter.PayloadLimit)
+		}
 		return flags.inspectRun(command, arguments[0], func(run *inspectedRun) error {
 			options.Processes = run.selected
 			if len(arguments) > 1 {
@@ -72,6 +76,9 @@ func applyAccessRange(run *inspectedRun, text string, options *debugger.DumpOpti
 		processIndex, _, err := parseAccess(run.opened, text[:separator+1]+firstText)
 		if err != nil {
 			return err
+		}
+		if !slices.Contains(run.selected, processIndex) {
+			return newUsageError("range %q names a process that -p does not select", text)
 		}
 		options.Processes = []int{processIndex}
 	}

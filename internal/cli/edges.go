@@ -49,7 +49,7 @@ effect first. A rejected edge would have closed a cycle, and replay does not enf
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
 	command.Flags().BoolVar(&options.IsInferredOnly, "inferred", false, "list only inferred edges")
 	command.Flags().BoolVar(&options.IsRejectedOnly, "rejected", false, "list only rejected edges")
-	command.Flags().StringVar(&options.Key, "key", "", "list only the edges of `KEY`")
+	command.Flags().StringVar(&options.Key, "key", "", "list only the edges of `KEY` (a glob)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
 			options.Processes = run.selected

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 
@@ -35,6 +36,19 @@ func addRunFilterFlags(command *cobra.Command) *runFilterFlags {
 	return values
 }
 
+func (f *runFilterFlags) addFailedFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&f.filter.OnlyFailed, "failed", false, "only runs that failed")
+}
+
+func checkGlobs(patterns ...string) error {
+	for _, pattern := range patterns {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return newUsageError("glob %q: %w", pattern, err)
+		}
+	}
+	return nil
+}
+
 // isEmpty reports whether no flag restricts the selection.
 func (f *runFilterFlags) isEmpty() bool {
 	return f.filter.RunPattern+f.since+f.until+f.filter.HostPattern+f.peer == "" && len(f.filter.Labels) == 0
@@ -43,10 +57,8 @@ func (f *runFilterFlags) isEmpty() bool {
 // parseFilter validates the flags and resolves the name of a peer.
 func (f *runFilterFlags) parseFilter(ctx context.Context) (filter recording.Filter, err error) {
 	filter = f.filter
-	for _, pattern := range []string{filter.RunPattern, filter.HostPattern} {
-		if _, err := path.Match(pattern, ""); err != nil {
-			return filter, newUsageError("glob %q: %w", pattern, err)
-		}
+	if err := checkGlobs(filter.RunPattern, filter.HostPattern); err != nil {
+		return filter, err
 	}
 	if filter.Since, filter.Until, err = parseTimeRange(f.since, f.until, time.Now()); err != nil {
 		return filter, newUsageError("%w", err)
@@ -110,6 +122,8 @@ func resolvePeer(ctx context.Context, peer string) ([]string, error) {
 	host, port, err := net.SplitHostPort(peer)
 	if err != nil {
 		host = strings.Trim(peer, "[]")
+	} else if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		return nil, fmt.Errorf("the port %q is not a number from 0 to 65535", port)
 	}
 	if host == "" {
 		return []string{peer}, nil

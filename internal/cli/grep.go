@@ -25,6 +25,8 @@ type grepFlags struct {
 	runs                                  *runFilterFlags
 	ignoresCase, isLiteral, listsRunsOnly bool
 	maxCount                              uint
+	// hasSelectedProcess says that some run had a process to search.
+	hasSelectedProcess bool
 }
 
 func newGrepCommand() *cobra.Command {
@@ -41,7 +43,7 @@ The exit status is 1 if nothing matches.
 		Args:    cobra.MinimumNArgs(1),
 	}
 	flags := &grepFlags{inspection: newInspection(command).addJSONFlag(command).addProcessFlag(command), runs: addRunFilterFlags(command)}
-	command.Flags().BoolVar(&flags.runs.filter.OnlyFailed, "failed", false, "only runs that failed")
+	flags.runs.addFailedFlag(command)
 	command.Flags().BoolVarP(&flags.ignoresCase, "ignore-case", "i", false, "ignore the case of letters")
 	command.Flags().BoolVarP(&flags.isLiteral, "fixed-strings", "F", false, "take PATTERN literally")
 	command.Flags().BoolVarP(&flags.listsRunsOnly, "runs-with-matches", "l", false, "print only the first match of each run")
@@ -74,6 +76,9 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 		return err
 	}
 	filter, err := f.runs.parseFilter(ctx)
+	if err == nil {
+		err = checkGlobs(f.processPatterns...)
+	}
 	if err != nil {
 		return err
 	}
@@ -106,6 +111,9 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 	if err := errors.Join(errs...); err != nil || hasMatch {
 		return err
 	}
+	if len(runs) > 0 && !f.hasSelectedProcess && len(f.processPatterns) > 0 {
+		return newUsageError("no process matches %q in %s", f.processPatterns, display.FormatCount(len(runs), "run", "runs"))
+	}
 	return &exitError{status: exitNoMatch, cause: fmt.Errorf("no match in %s", display.FormatCount(len(runs), "run", "runs"))}
 }
 
@@ -124,6 +132,10 @@ func (f *grepFlags) searchRun(ctx context.Context, catalog *recording.Catalog, r
 		options.Processes, _ = recording.SelectProcesses(opened.ListProcesses(), nil)
 	}
 	options.Processes = slices.Compact(slices.Sorted(slices.Values(options.Processes)))
+	if len(options.Processes) == 0 {
+		return nil, nil
+	}
+	f.hasSelectedProcess = true
 	engine, err := debugger.NewEngine(ctx, opened, f.formatter)
 	if err != nil {
 		return nil, err

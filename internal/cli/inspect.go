@@ -32,7 +32,7 @@ func newInspection(command *cobra.Command) *inspection {
 }
 
 func (i *inspection) addJSONFlag(command *cobra.Command) *inspection {
-	command.Flags().BoolVar(&i.isJSON, "json", false, "print JSON Lines")
+	bindJSONFlag(command, &i.isJSON)
 	return i
 }
 

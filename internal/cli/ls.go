@@ -29,7 +29,7 @@ its scripts succeeded and it has no gap.
 		Args:    cobra.NoArgs,
 	}
 	filterFlags, isJSON := addRunFilterFlags(command), addJSONFlag(command)
-	command.Flags().BoolVar(&filterFlags.filter.OnlyFailed, "failed", false, "only runs that failed")
+	filterFlags.addFailedFlag(command)
 	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, _ []string) error {
 		filter, err := filterFlags.parseFilter(ctx)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"reprise/internal/causal"
+	"reprise/internal/config"
 	"reprise/internal/display"
 	"reprise/internal/event"
 	"reprise/internal/live"
@@ -23,6 +24,9 @@ func (l *liveReplay) prepareStandIn(ctx context.Context, options *replay.Options
 		return nil
 	}
 	configuration, err := loadConfig()
+	if errors.Is(err, config.ErrNotConfigured) { // an export file needs no cluster
+		configuration, err = config.LoadDefaults()
+	}
 	if err != nil {
 		return err
 	}

@@ -98,6 +98,16 @@ func classifyRunErrors(command *cobra.Command) {
 	}
 }
 
+func addJSONFlag(command *cobra.Command) *bool {
+	isJSON := new(bool)
+	bindJSONFlag(command, isJSON)
+	return isJSON
+}
+
+func bindJSONFlag(command *cobra.Command, isJSON *bool) {
+	command.Flags().BoolVar(isJSON, "json", false, "print JSON Lines")
+}
+
 // newInterruptContext returns a context that SIGINT and SIGTERM cancel. Commands
 // that must clean up opt in; the others keep the default signal actions.
 func newInterruptContext(command *cobra.Command) (context.Context, context.CancelFunc) {

@@ -53,10 +53,6 @@ Otherwise RUN becomes the name of the combination.
 	return command
 }
 
-func addJSONFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("json", false, "print JSON Lines")
-}
-
 // recordingRecord is the JSON output of seal, export and import.
 type recordingRecord struct {
 	Recording    recording.Hash `json:"recording"`

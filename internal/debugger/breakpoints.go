@@ -150,7 +150,7 @@ func newRecordMatcher(ctx context.Context, parsed condition) (func(*Record) (boo
 		}, err
 	case "peer":
 		isMatch = func(record *Record) bool {
-			return record.Description.IsSocket() && MatchPeer(parsed.operand, record.getTarget())
+			return record.Description.IsSocket() && matchPeer(parsed.operand, record.getTarget())
 		}
 	case "errno":
 		isMatch = func(record *Record) bool {
@@ -190,7 +190,7 @@ func (p *Player) findRecordHits(ctx context.Context, processIndex int, isMatch f
 func (p *Player) findKeyHits(ctx context.Context, processIndex int, parsed condition) (hits []target, err error) {
 	err = p.visitRequests(ctx, processIndex, func(request *decodedRequest) {
 		if slices.ContainsFunc(request.operations, func(operation protocol.Operation) bool {
-			return (parsed.kind == "key" || operation.Kind.IsMutation()) && MatchKey(parsed.operand, operation.FormatTarget())
+			return (parsed.kind == "key" || operation.Kind.IsMutation()) && matchKey(parsed.operand, operation.FormatTarget())
 		}) {
 			hits = append(hits, target{causal.AccessID{Process: processIndex, Number: request.GetAccess()}, request.getSendTime()})
 		}

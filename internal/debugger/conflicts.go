@@ -146,7 +146,7 @@ func (r *conflictRanker) newConflict(edge *causal.Edge) conflict {
 	}
 }
 
-// conflictTable is indexed by causal.Edge.LabelNumber.
+// conflictTable is indexed by the labelNumber of a causal.EdgeVisitor.
 type conflictTable map[uint32]*keyConflicts
 
 func (t conflictTable) addConflicts(other *keyConflicts) {
@@ -191,22 +191,25 @@ func (r *conflictRanker) rankKeys(ctx context.Context, processIndexes []int) ([]
 }
 
 func (r *conflictRanker) collectConflicts(processIndex int, table conflictTable) error {
-	for edge, err := range r.index.ReadEdgesTo(processIndex, 0, math.MaxUint32) {
-		if err != nil {
-			return err
-		}
-		if !r.isConflict(&edge) {
-			continue
-		}
-		conflicts := table[edge.LabelNumber]
+	return r.visitConflicts(processIndex, func(edge *causal.Edge, labelNumber uint32) (bool, error) {
+		conflicts := table[labelNumber]
 		if conflicts == nil {
-			conflicts = &keyConflicts{channel: edge.Channel, key: edge.Key, labelNumber: edge.LabelNumber, candidates: make([]conflict, 0, maxCandidateCount)}
-			table[edge.LabelNumber] = conflicts
+			conflicts = &keyConflicts{channel: edge.Channel, key: edge.Key, labelNumber: labelNumber, candidates: make([]conflict, 0, maxCandidateCount)}
+			table[labelNumber] = conflicts
 		}
 		conflicts.count++
-		conflicts.addCandidate(r.newConflict(&edge))
-	}
-	return nil
+		conflicts.addCandidate(r.newConflict(edge))
+		return true, nil
+	})
+}
+
+func (r *conflictRanker) visitConflicts(processIndex int, visit causal.EdgeVisitor) error {
+	return r.index.VisitEdgesTo(processIndex, 0, math.MaxUint64, causal.EdgeFilter{}, func(edge *causal.Edge, labelNumber uint32) (bool, error) {
+		if !r.isConflict(edge) {
+			return true, nil
+		}
+		return visit(edge, labelNumber)
+	})
 }
 
 // addUnorderedConflicts searches all conflicts of each key whose best ones are ordered by
@@ -228,18 +231,20 @@ func (r *conflictRanker) addUnorderedConflicts(ctx context.Context, recorded *ca
 		if len(undecided) == 0 {
 			break
 		}
-		for edge, err := range r.index.ReadEdgesTo(processIndex, 0, math.MaxUint32) {
-			conflicts, isOrdered := undecided[edge.LabelNumber], true
-			if err == nil && conflicts != nil && r.isConflict(&edge) {
-				isOrdered, err = recorded.IsOrdered(ctx, edge.From, edge.To)
+		err := r.visitConflicts(processIndex, func(edge *causal.Edge, labelNumber uint32) (bool, error) {
+			conflicts := undecided[labelNumber]
+			if conflicts == nil {
+				return true, nil
 			}
-			if err != nil {
-				return err
-			}
+			isOrdered, err := recorded.IsOrdered(ctx, edge.From, edge.To)
 			if !isOrdered {
-				conflicts.candidates = append(conflicts.candidates, r.newConflict(&edge))
-				delete(undecided, edge.LabelNumber)
+				conflicts.candidates = append(conflicts.candidates, r.newConflict(edge))
+				delete(undecided, labelNumber)
 			}
+			return len(undecided) > 0, err
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil

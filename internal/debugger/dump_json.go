@@ -39,7 +39,7 @@ func (e *Engine) DumpJSON(ctx context.Context, options DumpOptions, write func(a
 	if options.ErrorsOnly { // few lines, so reading ahead takes little memory and saves most of the time
 		return concatProcesses(ctx, options.Processes, func(processIndex int) producer[any] {
 			return func(ctx context.Context, emit func(any) error) error {
-				return e.dumpProcessJSON(ctx, processIndex, &options, emit)
+				return e.dumpErrorsJSON(ctx, processIndex, &options, emit)
 			}
 		}, write)
 	}
@@ -69,7 +69,7 @@ func (e *Engine) dumpProcessJSON(ctx context.Context, processIndex int, options 
 		if options.isAfterRange(record.AccessNumber, record.Gap) {
 			return nil
 		}
-		if options.isBeforeRange(record.AccessNumber, record.Gap) || options.ErrorsOnly && !record.IsError() {
+		if options.isBeforeRange(record.AccessNumber, record.Gap) {
 			continue
 		}
 		line, err := e.newRecordJSON(ctx, &record)
@@ -80,6 +80,21 @@ func (e *Engine) dumpProcessJSON(ctx context.Context, processIndex int, options 
 			return err
 		}
 	}
+}
+
+// dumpErrorsJSON reads records, because inputs decide what is a timeout.
+func (e *Engine) dumpErrorsJSON(ctx context.Context, processIndex int, options *DumpOptions, write func(any) error) error {
+	return e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
+		if record.Access == nil && record.Gap == nil || !record.IsError() ||
+			options.isBeforeRange(record.AccessNumber, record.Gap) || options.isAfterRange(record.AccessNumber, record.Gap) {
+			return true, nil
+		}
+		line, err := e.newRecordJSON(ctx, record.cloneRecord())
+		if err != nil {
+			return false, err
+		}
+		return true, write(line)
+	})
 }
 
 func (e *Engine) newRecordJSON(ctx context.Context, record *Record) (any, error) {

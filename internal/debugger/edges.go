@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"math"
-	"strings"
 
 	"reprise/internal/causal"
 )
@@ -13,7 +12,7 @@ import (
 type EdgeOptions struct {
 	// Processes holds the processes in which an edge has an end.
 	Processes []int
-	// Key selects the edges of one key and its fields, unless it is empty.
+	// Key is a glob, as in HistoryOptions. An empty one matches all.
 	Key                            string
 	IsInferredOnly, IsRejectedOnly bool
 }
@@ -21,8 +20,8 @@ type EdgeOptions struct {
 // VisitEdges visits the selected edges that join two processes or were rejected, by process and access of To.
 func (a *Analyzer) VisitEdges(ctx context.Context, options EdgeOptions, visit func(causal.Edge) error) error {
 	var isSelectedKey func(string) bool
-	if fieldPrefix := options.Key + "["; options.Key != "" {
-		isSelectedKey = func(key string) bool { return key == options.Key || strings.HasPrefix(key, fieldPrefix) }
+	if options.Key != "" {
+		isSelectedKey = func(key string) bool { return key != "" && matchKeyOrField(options.Key, key) }
 	}
 	filter, err := a.index.NewEdgeFilter(isSelectedKey, options.Processes)
 	if err != nil {
@@ -33,16 +32,13 @@ func (a *Analyzer) VisitEdges(ctx context.Context, options EdgeOptions, visit fu
 		processIndexes = a.index.ListRejectingProcesses()
 	}
 	return concatProcesses(ctx, processIndexes, func(processIndex int) producer[causal.Edge] {
-		return func(ctx context.Context, emit func(causal.Edge) error) error {
-			for edge, err := range a.index.ReadFilteredEdges(processIndex, 0, math.MaxUint64, filter) {
-				if err == nil && (edge.IsRejected || edge.From.Process != processIndex && !options.IsRejectedOnly) && (edge.IsInferred() || !options.IsInferredOnly) {
-					err = emit(edge)
+		return func(_ context.Context, emit func(causal.Edge) error) error {
+			return a.index.VisitEdgesTo(processIndex, 0, math.MaxUint64, filter, func(edge *causal.Edge, _ uint32) (bool, error) {
+				if !edge.IsRejected && (edge.From.Process == processIndex || options.IsRejectedOnly) || options.IsInferredOnly && !edge.IsInferred() {
+					return true, nil
 				}
-				if err != nil {
-					return err
-				}
-			}
-			return ctx.Err()
+				return true, emit(*edge)
+			})
 		}
 	}, visit)
 }

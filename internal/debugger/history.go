@@ -41,19 +41,24 @@ type HistoryEntry struct {
 	Note string `json:"note,omitempty"`
 }
 
-// MatchKey reports whether a glob selects a key, one of its fields, or a copy of it under a prefix.
-func MatchKey(pattern, key string) bool {
-	name, _, _ := strings.Cut(key, "[")
-	return match.Match(key, pattern) || name == pattern || len(key) > len(pattern) && isRelatedKey(key, pattern)
+// matchKey reports whether a glob selects a key, one of its fields, or a copy of it under a prefix.
+func matchKey(pattern, key string) bool {
+	return matchKeyOrField(pattern, key) || len(key) > len(pattern) && isRelatedKey(key, pattern)
 }
 
-// newKeyMatcher returns MatchKey for one pattern. Most keys fail its quicker first test.
+// matchKeyOrField also takes the pattern literally, since a key may contain a backslash.
+func matchKeyOrField(pattern, key string) bool {
+	rest, hasPrefix := strings.CutPrefix(key, pattern)
+	return hasPrefix && (rest == "" || rest[0] == '[') || match.Match(key, pattern)
+}
+
+// newKeyMatcher returns matchKey for one pattern. Most keys fail its quicker first test.
 func newKeyMatcher(pattern string) func(key string) bool {
 	literal := pattern
 	if index := strings.IndexAny(pattern, `*?\`); index >= 0 {
 		literal = pattern[:index]
 	}
-	return func(key string) bool { return strings.Contains(key, literal) && MatchKey(pattern, key) }
+	return func(key string) bool { return strings.Contains(key, literal) && matchKey(pattern, key) }
 }
 
 // loadLatestRequests is loadRequests for the limit requests of all processes that were sent last.
@@ -94,8 +99,8 @@ func (a *Analyzer) loadLatestRequests(ctx context.Context, processIndexes []int,
 	return latest, err
 }
 
-// MatchPeer reports whether a glob selects an address, with or without its port.
-func MatchPeer(pattern, address string) bool {
+// matchPeer reports whether a glob selects an address, with or without its port.
+func matchPeer(pattern, address string) bool {
 	address, _, _ = strings.Cut(strings.TrimPrefix(address, "@"), "@")
 	return match.Match(address, strings.TrimPrefix(pattern, "@")) || match.Match(address, pattern+":*") || match.Match(address, "["+pattern+"]:*")
 }
@@ -104,7 +109,7 @@ func MatchPeer(pattern, address string) bool {
 func (a *Analyzer) ListHistory(ctx context.Context, options HistoryOptions) ([]HistoryEntry, error) {
 	isSelectedChannel := map[uint64]bool{}
 	clients := a.listClients(func(component *causal.Component) bool {
-		isMatch := func(address string) bool { return options.Peer == component.Name || MatchPeer(options.Peer, address) }
+		isMatch := func(address string) bool { return options.Peer == component.Name || matchPeer(options.Peer, address) }
 		isSelectedChannel[component.ChannelID] = options.Peer == "" || isMatch(component.Name) || slices.ContainsFunc(component.Addresses, isMatch)
 		return isSelectedChannel[component.ChannelID]
 	})

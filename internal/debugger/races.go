@@ -129,7 +129,7 @@ func (a *Analyzer) newRace(conflicts *keyConflicts, chosen *conflict, first, sec
 		race.Key = second.Operations[0].Key
 	}
 	for edge, err := range a.index.ReadEdgesTo(second.ID.Process, uint64(chosen.toAccess), uint64(chosen.toAccess)) {
-		if err != nil || edge.FromRequest == first.ID && edge.ToRequest == second.ID && edge.LabelNumber == conflicts.labelNumber && edge.Rule == chosen.rule {
+		if err != nil || edge.FromRequest == first.ID && edge.ToRequest == second.ID && edge.Key == conflicts.key && edge.Rule == chosen.rule {
 			race.Second.After = []Link{a.NewLink(&edge)}
 			return race, err
 		}

@@ -79,8 +79,9 @@ type recordReader struct {
 	queueOffset  int
 	exchanges    exchangeTable
 	// classified is the last description for which isCodeFile was computed.
-	classified *descriptor.Description
-	isCodeFile bool
+	classified         *descriptor.Description
+	isCodeFile         bool
+	socketsWithTimeout map[descriptor.ID]bool
 }
 
 func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordReader, error) {
@@ -166,6 +167,7 @@ func (r *recordReader) enqueueEvent(current *event.Event) {
 	if current.Kind == event.KindInput {
 		if index := strings.IndexByte(current.GetSpec().Arguments, byte(event.ArgumentDescriptor)); index >= 0 {
 			record.Description = r.reader.GetTable().Get(int(current.Arguments[index]))
+			r.noteSocketOption(current, record.Description)
 		}
 	}
 	r.queue = append(r.queue, record)
