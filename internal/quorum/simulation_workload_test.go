@@ -118,7 +118,9 @@ func (a actor) writeStream() {
 	for start.Length < uint64(len(simulatedSegments)) && a.ctx.Err() == nil {
 		writer, _ := a.client.OpenStream(keptRun, "stream", start)
 		var end quorum.Position
+		other, _ := a.client.OpenStream(keptRun+"-too", fmt.Sprint(a.random.Uint64()), quorum.Position{}) // shares the requests
 		for _, segment := range simulatedSegments[start.Length:][:1+a.random.IntN(len(simulatedSegments)-int(start.Length))] {
+			_, _ = other.Append(segment)
 			end, _ = writer.Append(segment)
 			if a.random.IntN(2) == 0 {
 				a.pause()
@@ -134,6 +136,7 @@ func (a actor) writeStream() {
 		}
 		cancel()
 		writer.Close()
+		other.Close()
 		if a.random.IntN(4) > 0 {
 			start, _ = writer.GetSaved()
 		}

@@ -10,8 +10,8 @@ import (
 
 // Limits on what a writer has in flight to one store.
 const (
-	maxRequestSize      = 1 << 20 // exceeded only by a single segment
-	maxRequestsInFlight = 8
+	maxRequestSize      = 256 << 10 // exceeded only by a single segment
+	maxRequestsInFlight = 16
 )
 
 // window is the replication state of one stream. It has no I/O or clock:

@@ -73,6 +73,31 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 	}
 }
 
+func TestEachAppendOfABatchIsAuthorized(t *testing.T) {
+	t.Parallel()
+	cluster := storetest.Start(t)
+	connection := connect(t, cluster.Groups[0].Stores[0], cluster.IssueIdentity("caller", pki.RoleAgent))
+	ownName, request := storerpc.GetOwnerPrefix("caller")+"name", &storerpc.Request{Method: storerpc.MethodAppendBatch}
+	keys := []object.Key{
+		{Run: "run", Kind: object.KindStream, Name: storerpc.GetOwnerPrefix("other") + "name"},
+		{Run: "run", Kind: object.KindStream, Name: ownName},
+		{Run: "run", Kind: object.KindPin, Name: ownName},
+	}
+	for _, key := range keys {
+		entries := newAppendRequest(key, nil).Payload[0]
+		request.Payload = append(request.Payload, storerpc.EncodeAppendHeader(nil, key, object.Position{}, len(entries)), entries)
+	}
+	response, err := storerpc.Call(t.Context(), connection, request)
+	requireSuccess(t, err)
+	outcomes, err := storerpc.DecodeOutcomes(response.Payload, len(keys))
+	requireSuccess(t, err)
+	for index, expected := range []storerpc.Code{storerpc.CodeDenied, storerpc.CodeOK, storerpc.CodeDenied} {
+		if outcomes[index].Code != expected {
+			t.Errorf("append to %s gave %v, expected %v", keys[index], outcomes[index].Code, expected)
+		}
+	}
+}
+
 func TestRevocationAppliesToOpenConnections(t *testing.T) {
 	t.Parallel()
 	cluster := storetest.Start(t)

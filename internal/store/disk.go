@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -105,7 +106,12 @@ func (d *osDisk) Truncate(path string, size int64) error {
 	return os.Truncate(filepath.Join(d.root, path), size)
 }
 
+// Sync opens the file anew. Since Linux 4.17 that still reports a failed writeback that no one has
+// seen, unless the inode has left the cache; checksums then find the damage.
 func (d *osDisk) Sync(path string) error {
+	if !strings.Contains(path, "/") { // a directory, for whose entries fsync(2) promises nothing of fdatasync
+		return d.useFile("sync", path, unix.O_RDONLY, unix.Fsync)
+	}
 	return d.useFile("sync", path, unix.O_RDONLY, unix.Fdatasync)
 }
 

@@ -74,23 +74,17 @@ func appendJournalRecord(buffer []byte, key object.Key, from object.Position, en
 	return buffer
 }
 
-// decodeJournal returns the operations before the first torn or damaged record.
-func decodeJournal(contents []byte) (operations []appendOperation) {
-	for len(contents) > journalHeaderSize {
-		end := journalHeaderSize + int(binary.LittleEndian.Uint32(contents[4:]))
-		if contents[journalHeaderSize] != journalVersion || end <= journalHeaderSize || end > min(len(contents), maxJournalRecordSize) ||
-			object.Checksum(contents[4:end]) != binary.LittleEndian.Uint32(contents) {
-			// Recorded bytes could imitate a record, so nothing after damage is trusted.
-			return operations
-		}
-		decoder := object.Decoder{Buffer: contents[journalHeaderSize+1 : end]}
-		info := decoder.GetInfo()
-		if operation, err := parseAppend(info.Key, info.Position, decoder.Buffer); err == nil {
-			operations = append(operations, operation)
-		}
-		contents = contents[end:]
+// decodeJournalRecord returns the first record of contents and what follows it. The record is nil if it is torn or damaged.
+func decodeJournalRecord(contents []byte) (record, rest []byte) {
+	if len(contents) <= journalHeaderSize {
+		return nil, nil
 	}
-	return operations
+	end := journalHeaderSize + int(binary.LittleEndian.Uint32(contents[4:]))
+	if contents[journalHeaderSize] != journalVersion || end <= journalHeaderSize || end > min(len(contents), maxJournalRecordSize) ||
+		object.Checksum(contents[4:end]) != binary.LittleEndian.Uint32(contents) {
+		return nil, nil
+	}
+	return contents[journalHeaderSize+1 : end], contents[end:]
 }
 
 // addRecord queues entries that were just written to file at from. The caller holds file.mutex.
@@ -259,8 +253,9 @@ func (j *journal) replayRecords() (map[string][]byte, error) {
 		} else if size > 0 {
 			replayed[getJournalPath(number)] = contents
 		}
-		for _, operation := range decodeJournal(contents) {
-			if err := e.replayOperation(operation); err != nil {
+		// Recorded bytes could imitate a record, so nothing after damage is trusted.
+		for record, rest := decodeJournalRecord(contents); record != nil; record, rest = decodeJournalRecord(rest) {
+			if err := e.replayRecord(record); err != nil {
 				return nil, err
 			}
 		}

@@ -153,16 +153,23 @@ func (e *engine) recoverTail(file *objectFile, size uint64) error {
 	return e.disk.Truncate(file.path, file.dataOffset+int64(file.written.Size))
 }
 
-// replayOperation repeats a journaled append. Only an error of the disk stops
+// replayRecord repeats a journaled append. Only an error of the disk stops
 // recovery; any other means that the object has lost an earlier part.
-func (e *engine) replayOperation(operation appendOperation) error {
-	file, err := e.lockFile(operation)
+func (e *engine) replayRecord(record []byte) error {
+	decoder := object.Decoder{Buffer: record}
+	from := decoder.GetInfo()
+	if file := e.runs[from.Run][from.Key]; file != nil && from.Kind == object.KindStream && file.written.Size >= from.Size+uint64(len(decoder.Buffer)) {
+		return nil
+	}
+	operation, err := parseAppend(from.Key, from.Position, decoder.Buffer)
+	var file *objectFile
+	if operation.isReplayed = true; err == nil {
+		file, err = e.lockFile(operation)
+	}
 	if err == nil {
-		if operation.isReplayed = true; file.key.Kind != object.KindStream || operation.end.Size > file.written.Size {
-			var added []byte
-			if added, err = e.writeEntries(file, operation); len(added) > 0 {
-				e.markDirty(file)
-			}
+		var added []byte
+		if added, err = e.writeEntries(file, operation); len(added) > 0 {
+			e.markDirty(file)
 		}
 		file.mutex.Unlock()
 	}

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"io/fs"
@@ -100,13 +101,31 @@ func TestUnfinishedUploadIsInvisibleAndHasNoClaim(t *testing.T) {
 	}
 }
 
+func TestMissingBlobIsAssignedToOneClientAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened, err := startIsolatedStore(t, store.Options{Disk: storetest.NewMemoryDisk()})
+		requireSuccess(t, err)
+		for _, step := range []struct {
+			delay         time.Duration // virtual
+			expectedCount uint64
+		}{{0, 2}, {0, 1}, {100 * time.Millisecond, 0}, {time.Second, 2}} {
+			time.Sleep(step.delay)
+			link := newAppendRequest(object.Key{Run: "run", Kind: object.KindLink, Name: rand.Text()}, object.EncodeHashes([]object.Hash{{1}, {2}, {3}}))
+			link.Limit = 2
+			if response := handleRequest(opened, link); response.Cursor != step.expectedCount || len(response.Payload) != 3*sha256.Size {
+				t.Errorf("response is %+v, expected %d of 3 missing blobs to be assigned", response, step.expectedCount)
+			}
+		}
+	})
+}
+
 var fuzzStream = object.Key{Run: "run", Kind: object.KindStream, Name: "stream"}
 
 // FuzzHandleRequest checks that no request crashes a store or changes what it holds, short of a tombstone.
 func FuzzHandleRequest(f *testing.F) {
 	saved := newAppendRequest(fuzzStream, []byte("saved"))
 	f.Add(bytes.Join(saved.Encode(), nil))
-	for method := range storerpc.MethodFindRemoved + 1 {
+	for method := range storerpc.MethodAppendBatch + 1 {
 		f.Add(bytes.Join((&storerpc.Request{Method: method, Key: fuzzStream, Prefixes: []string{""}}).Encode(), nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {

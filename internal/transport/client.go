@@ -20,6 +20,9 @@ const (
 	maxPendingCalls = 1 << 16
 )
 
+// minDialInterval makes the retries of hundreds of callers share their attempts to connect.
+const minDialInterval = 10 * time.Millisecond
+
 var (
 	errQueueFull = errors.New("send queue is full")
 	errStalled   = fmt.Errorf("no reply within %v", stallTimeout)
@@ -34,9 +37,10 @@ type Client struct {
 	address string
 	config  *tls.Config
 
-	mutex    sync.Mutex
-	session  *session // nil when not connected
-	isClosed bool
+	mutex        sync.Mutex
+	session      *session // nil when not connected
+	nextDialTime time.Time
+	isClosed     bool
 }
 
 // session is one connection attempt and its calls. Client.mutex protects its fields.
@@ -110,7 +114,7 @@ func (c *Client) enqueueRequest(request frame, onReply func([]byte, error)) erro
 			stallTimer: time.AfterFunc(stallTimeout, func() { cancel(errStalled) }),
 			pending:    map[uint64]func([]byte, error){},
 		}
-		go c.runSession(ctx, c.session)
+		go c.runSession(ctx, c.session, time.Until(c.nextDialTime))
 	}
 	current := c.session
 	if current.queuedBytes+size > maxQueuedBytes || len(current.pending) >= maxPendingCalls {
@@ -131,7 +135,9 @@ func (c *Client) enqueueRequest(request frame, onReply func([]byte, error)) erro
 	return nil
 }
 
-func (c *Client) runSession(ctx context.Context, current *session) {
+func (c *Client) runSession(ctx context.Context, current *session, dialDelay time.Duration) {
+	time.Sleep(dialDelay)
+	dialTime := time.Now()
 	connection, err := c.dialServer(ctx)
 	if err == nil && c.IsRevoked != nil {
 		server := pki.GetPrincipal(connection.ConnectionState().PeerCertificates[0])
@@ -146,7 +152,7 @@ func (c *Client) runSession(ctx context.Context, current *session) {
 	current.cancel(err)
 
 	c.mutex.Lock()
-	c.session = nil
+	c.session, c.nextDialTime = nil, dialTime.Add(minDialInterval)
 	current.stallTimer.Stop()
 	c.mutex.Unlock()
 	for _, onReply := range current.pending {

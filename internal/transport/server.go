@@ -20,10 +20,11 @@ import (
 const (
 	maxConnectionCalls = 64
 	// smallCallsPerCall requests with small replies count as one call.
-	smallCallsPerCall  = 256
-	maxConnectionBytes = 2 * MaxMessageSize
-	maxServerBytes     = 256 << 20
-	acceptRetryDelay   = 50 * time.Millisecond
+	smallCallsPerCall   = 256
+	maxConnectionBytes  = 2 * MaxMessageSize
+	maxPoolBytes        = 128 << 20 // for each pool of serverMemory
+	maxSmallRequestSize = 512 << 10
+	acceptRetryDelay    = 50 * time.Millisecond
 )
 
 // Handler serves one request. It runs on the connection's read loop, so slow
@@ -47,7 +48,7 @@ type Server struct {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	config := s.Identity.NewServerConfig()
 	config.NextProtos = []string{s.Protocol}
-	memory := semaphore.NewWeighted(maxServerBytes)
+	memory := serverMemory{small: semaphore.NewWeighted(maxPoolBytes), large: semaphore.NewWeighted(maxPoolBytes)}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -68,7 +69,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, serverMemory *semaphore.Weighted) error {
+func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, memory serverMemory) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })
@@ -96,26 +97,52 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, serv
 		if err != nil {
 			return err
 		}
-		if replies.memory.Acquire(ctx, int64(size)) != nil || serverMemory.Acquire(ctx, int64(size)) != nil {
-			return ctx.Err()
-		}
-		call := serverCall{request: allocateBuffer(size), weight: smallCallsPerCall}
-		_ = connection.SetReadDeadline(time.Now().Add(stallTimeout))
-		if _, err = io.ReadFull(connection, call.request); err == nil {
-			if s.HasSmallReply != nil && s.HasSmallReply(call.request) {
-				call.weight = 1
-			}
-			err = replies.calls.Acquire(ctx, call.weight)
-		}
-		if err != nil {
-			serverMemory.Release(int64(size))
+		if err := replies.memory.Acquire(ctx, int64(size)); err != nil {
 			return err
 		}
-		s.Handler(caller, call.request, func(parts ...[]byte) {
-			serverMemory.Release(int64(size))
+		request, pool, err := memory.readRequest(ctx, connection, size)
+		if err != nil {
+			return err
+		}
+		call := serverCall{request: request, weight: smallCallsPerCall}
+		if s.HasSmallReply != nil && s.HasSmallReply(request) {
+			call.weight = 1
+		}
+		if err := replies.calls.Acquire(ctx, call.weight); err != nil {
+			pool.Release(int64(size))
+			return err
+		}
+		s.Handler(caller, request, func(parts ...[]byte) {
+			pool.Release(int64(size))
 			replies.addReply(call, frame{callID: callID, parts: parts})
 		})
 	}
+}
+
+// serverMemory bounds the unanswered requests of all connections. A large request takes its share before it is
+// read. A small one takes it afterwards, from another pool, so senders that stall in mid-message hold up no small request.
+type serverMemory struct{ small, large *semaphore.Weighted }
+
+// readRequest returns size bytes, which the caller must release to pool.
+func (m serverMemory) readRequest(ctx context.Context, connection net.Conn, size int) (request []byte, pool *semaphore.Weighted, err error) {
+	readBody := func() error {
+		request = allocateBuffer(size)
+		_ = connection.SetReadDeadline(time.Now().Add(stallTimeout))
+		_, err := io.ReadFull(connection, request)
+		return err
+	}
+	if size <= maxSmallRequestSize {
+		if err = readBody(); err == nil {
+			err = m.small.Acquire(ctx, int64(size))
+		}
+		return request, m.small, err
+	}
+	if err = m.large.Acquire(ctx, int64(size)); err == nil {
+		if err = readBody(); err != nil {
+			m.large.Release(int64(size))
+		}
+	}
+	return request, m.large, err
 }
 
 // serverCall is what a request holds until its reply, which may alias it, is written.

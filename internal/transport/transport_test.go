@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"log/slog"
@@ -82,6 +83,32 @@ func TestOversizedMessagesAreRefused(t *testing.T) {
 	}
 	if reply, err := client.Call(t.Context(), make([]byte, MaxMessageSize)); err != nil || len(reply) != MaxMessageSize {
 		t.Errorf("largest request gave %d bytes, %v", len(reply), err)
+	}
+}
+
+func TestStalledSendersHoldUpNoSmallRequest(t *testing.T) {
+	client := startServer(t, func(_ pki.Principal, _ []byte, reply func(...[]byte)) { reply() })
+	const sentSize = 1 << 10
+	var stalled []net.Conn
+	for range 2 * maxPoolBytes / MaxMessageSize {
+		connection, err := (&tls.Dialer{Config: client.config}).DialContext(t.Context(), "tcp", client.address)
+		if err == nil {
+			defer connection.Close()
+			_, err = connection.Write(append(binary.LittleEndian.AppendUint32(nil, MaxMessageSize), make([]byte, 8+sentSize)...))
+		}
+		if stalled = append(stalled, connection); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := client.Call(t.Context(), []byte("small")); err != nil {
+		t.Fatal(err)
+	}
+	// The server has not had to close a connection to make room.
+	if _, err := stalled[0].Write(make([]byte, MaxMessageSize-sentSize)); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := readFrameHeader(stalled[0]); err != nil {
+		t.Error(err)
 	}
 }
 
