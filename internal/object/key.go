@@ -24,6 +24,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 )
 
 // MaxNameSize is the limit, in bytes, on run and object names.
@@ -95,8 +96,10 @@ func (k Key) String() string {
 
 // Compare orders keys by run, kind, name and generation.
 func (k Key) Compare(other Key) int {
-	return cmp.Or(cmp.Compare(k.Run, other.Run), cmp.Compare(k.Kind, other.Kind),
-		cmp.Compare(k.Name, other.Name), cmp.Compare(k.Generation, other.Generation))
+	if order := cmp.Or(strings.Compare(k.Run, other.Run), cmp.Compare(k.Kind, other.Kind)); order != 0 {
+		return order
+	}
+	return cmp.Or(strings.Compare(k.Name, other.Name), cmp.Compare(k.Generation, other.Generation))
 }
 
 // Validate returns an error if no store would accept the key.

@@ -111,7 +111,9 @@ func (c *Client) listRuns(ctx context.Context, name string, recordPrefixes []str
 	var objects []Object
 	areAllVerified := !slices.Contains(areVerified, false)
 	for index, group := range c.groups {
-		for _, merged := range mergeListings(listings[index], c.isQuorum) {
+		groupObjects := mergeListings(listings[index], c.isQuorum)
+		objects = slices.Grow(objects, len(groupObjects))
+		for _, merged := range groupObjects {
 			merged.group = group
 			if !merged.hasData && storerpc.NeedsData(merged.Key, recordPrefixes) { // damaged where it was listed
 				var err error
@@ -177,6 +179,7 @@ func (c *Client) collectListings(ctx context.Context, group *group, request stor
 
 func (c *Client) listMember(ctx context.Context, member *member, request storerpc.Request) (listing, error) {
 	result := listing{member: member}
+	var pages [][]storerpc.Listed
 	for {
 		page := request
 		response, err := c.callMember(ctx, member, &page)
@@ -191,8 +194,9 @@ func (c *Client) listMember(ctx context.Context, member *member, request storerp
 		if response.View != result.view { // the view confirms the objects only if it held throughout
 			result.view.Peers = [2]uint64{}
 		}
-		result.objects = append(result.objects, response.Objects...)
+		pages = append(pages, response.Objects)
 		if !response.HasMore || len(response.Objects) == 0 {
+			result.objects = slices.Concat(pages...)
 			return result, nil
 		}
 		request.Key = response.Objects[len(response.Objects)-1].Key

@@ -58,7 +58,7 @@ func mergeListings(listings []listing, isQuorum func(first, second storerpc.View
 			removals.Add(removal)
 		}
 	}
-	var merged []Object
+	merged := make([]Object, 0, len(listings[0].objects))
 	offsets := make([]int, len(listings))
 	var copies []reportedCopy
 	for {
@@ -119,7 +119,10 @@ func mergeCopies(copies []reportedCopy, isQuorum func(first, second storerpc.Vie
 
 // buildRuns divides the objects of all groups into runs.
 func buildRuns(objects []Object, isVerified bool) []*Run {
-	slices.SortStableFunc(objects, func(a, b Object) int { return cmp.Or(a.Compare(b.Key), cmp.Compare(a.Size, b.Size)) })
+	compare := func(a, b Object) int { return cmp.Or(a.Compare(b.Key), cmp.Compare(a.Size, b.Size)) }
+	if !slices.IsSortedFunc(objects, compare) {
+		slices.SortStableFunc(objects, compare)
+	}
 	var runs []*Run
 	for _, listed := range objects {
 		if len(runs) == 0 || runs[len(runs)-1].Name != listed.Run {

@@ -37,6 +37,9 @@ func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, e
 func (c *Client) findRemovals(ctx context.Context, target *listing, listings []listing) (found []object.Removal, err error) {
 	var candidates []byte
 	for _, other := range listings {
+		if other.member == target.member {
+			continue
+		}
 		own := target.objects
 		for _, listed := range other.objects {
 			for len(own) > 0 && own[0].Compare(listed.Key) < 0 {

@@ -36,10 +36,12 @@ type engine struct {
 
 	flushQueue  chan *bufferedFile
 	scrubWakeup signal
+	runIndex    runIndex
 
 	mutex              sync.Mutex                            // protects the remaining fields
 	runs               map[string]map[object.Key]*objectFile // blobs, revocations and tombstones are in run ""
 	filesByFingerprint map[object.Fingerprint]*objectFile
+	changedRuns        map[string]bool // whether each exists, for those that runIndex may have wrong
 	changes            changeLog
 	objectCount        int
 	storedBytes        uint64
@@ -110,7 +112,7 @@ func newEngine(store *Store) *engine {
 	e := &engine{
 		Store: store, flushQueue: make(chan *bufferedFile, flushQueueLength), scrubWakeup: newSignal(),
 		runs: map[string]map[object.Key]*objectFile{}, filesByFingerprint: map[object.Fingerprint]*objectFile{},
-		incomplete: fileSet{}, pulling: map[object.Key]chan struct{}{}, suspects: fileSet{},
+		changedRuns: map[string]bool{}, incomplete: fileSet{}, pulling: map[object.Key]chan struct{}{}, suspects: fileSet{},
 		removals: object.Removals{}, unappliedTombstones: fileSet{}, smallTombstones: map[*objectFile]time.Time{},
 		blobReferences: map[object.Hash]int{}, unappliedLinks: fileSet{},
 		missingBlobs: map[object.Hash]time.Time{}, unreferencedBlobs: map[object.Hash]struct{}{},
@@ -150,7 +152,7 @@ func (e *engine) findFileLocked(key object.Key) (*objectFile, object.Position) {
 
 func (e *engine) addFileLocked(file *objectFile) {
 	if e.runs[file.key.Run] == nil {
-		e.runs[file.key.Run] = map[object.Key]*objectFile{}
+		e.runs[file.key.Run], e.changedRuns[file.key.Run] = map[object.Key]*objectFile{}, true
 	}
 	e.runs[file.key.Run][file.key] = file
 	if file.key.Kind != object.KindStream {
@@ -163,6 +165,7 @@ func (e *engine) dropFileLocked(file *objectFile) {
 	run := file.key.Run
 	if delete(e.runs[run], file.key); len(e.runs[run]) == 0 {
 		delete(e.runs, run)
+		e.changedRuns[run] = false
 	}
 	delete(e.filesByFingerprint, file.fingerprint)
 }

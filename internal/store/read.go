@@ -2,19 +2,13 @@ package store
 
 import (
 	"crypto/sha256"
-	"errors"
-	"maps"
-	"slices"
 
 	"reprise/internal/object"
 	"reprise/internal/storerpc"
 )
 
-// Responses are cut at these sizes. One entry or record may come on top.
-const (
-	maxReadSize     = 4 << 20
-	maxListPageSize = 4 << 20
-)
+// maxReadSize is where a response is cut. One entry may come on top.
+const maxReadSize = 4 << 20
 
 // readObject serves MethodRead and MethodReadMetadata.
 func (e *engine) readObject(request *storerpc.Request, response *storerpc.Response) error {
@@ -72,62 +66,4 @@ func (e *engine) resolveGeneration(key object.Key) (*objectFile, object.Position
 			return file, end
 		}
 	}
-}
-
-// listObjects serves MethodList.
-func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Response) {
-	runs := []string{request.Run}
-	if request.Run == "" {
-		e.mutex.Lock()
-		runs = slices.Collect(maps.Keys(e.runs))
-		e.mutex.Unlock()
-		runs = slices.DeleteFunc(runs, func(run string) bool { return run == "" || run < request.Key.Run })
-		slices.Sort(runs)
-	}
-	remainingSize := maxListPageSize
-	for _, run := range runs {
-		objects, size, isStale := e.listRun(run, request, remainingSize)
-		for isStale {
-			objects, size, isStale = e.listRun(run, request, remainingSize)
-		}
-		response.Objects = append(response.Objects, objects...)
-		if remainingSize -= size; remainingSize <= 0 {
-			response.HasMore = true
-			return
-		}
-	}
-}
-
-// listRun lists objects until their size reaches sizeLimit. The result is stale
-// if one was removed meanwhile, because it may then show a part of a removed run.
-func (e *engine) listRun(run string, request *storerpc.Request, sizeLimit int) (objects []storerpc.Listed, size int, isStale bool) {
-	const fixedSize = 80
-	type snapshot struct {
-		file *objectFile
-		end  object.Position
-	}
-	e.mutex.Lock()
-	snapshots := make([]snapshot, 0, len(e.runs[run]))
-	for key, file := range e.runs[run] {
-		if file.durable.Size > 0 && key.Compare(request.Key) > 0 && !e.isRemovedLocked(key.Kind, file.fingerprint, file.durable.Length) {
-			snapshots = append(snapshots, snapshot{file, file.durable})
-		}
-	}
-	e.mutex.Unlock()
-	slices.SortFunc(snapshots, func(a, b snapshot) int { return a.file.key.Compare(b.file.key) })
-	for _, next := range snapshots {
-		listed := storerpc.Listed{Info: object.Info{Key: next.file.key, Position: next.end}}
-		if storerpc.NeedsData(listed.Key, request.Prefixes) {
-			data, err := e.readData(next.file, next.end)
-			if errors.Is(err, storerpc.CodeRemoved) {
-				return nil, 0, true
-			}
-			listed.Data, listed.HasData = data, err == nil
-		}
-		objects = append(objects, listed)
-		if size += fixedSize + len(run) + len(listed.Name) + len(listed.Data); size >= sizeLimit {
-			break
-		}
-	}
-	return objects, size, false
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/object"
 	"reprise/internal/storerpc"
 )
 
@@ -98,6 +99,9 @@ func (e *engine) syncFiles(files []*objectFile) error {
 	for _, file := range files {
 		if err := file.flushBuffer(e.disk); err != nil {
 			return e.checkWriteError(err)
+		}
+		if file.key.Kind != object.KindStream {
+			file.freeBuffer()
 		}
 		if file.mutex.Lock(); !file.hasDirectoryEntry {
 			directories[path.Dir(file.path)] = struct{}{}

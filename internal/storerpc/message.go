@@ -163,7 +163,11 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 
 // Encode returns the parts of the response's wire form.
 func (r *Response) Encode() [][]byte {
-	encoder := object.Encoder{Buffer: make([]byte, 0, 64+128*len(r.Objects))}
+	size := 64
+	for index := range r.Objects {
+		size += 64 + len(r.Objects[index].Run) + len(r.Objects[index].Name) + len(r.Objects[index].Data)
+	}
+	encoder := object.Encoder{Buffer: make([]byte, 0, size)}
 	encoder.PutUint(uint64(r.Code))
 	encoder.PutString(r.Message)
 	encoder.PutUint(r.View.Own)
@@ -192,7 +196,10 @@ func DecodeResponse(encoded []byte) (*Response, error) {
 		IsCaughtUp: decoder.GetBool(), Size: decoder.GetUint(), Cursor: decoder.GetUint(),
 		Generation: decoder.GetUint(), HasMore: decoder.GetBool(),
 	}
-	for count := decoder.GetUint(); count > 0 && decoder.Err == nil; count-- {
+	const minListedSize = 50
+	count := decoder.GetUint()
+	response.Objects = slices.Grow(response.Objects, int(min(count, uint64(len(decoder.Buffer)/minListedSize))))
+	for ; count > 0 && decoder.Err == nil; count-- {
 		response.Objects = append(response.Objects, Listed{Info: decoder.GetInfo(), HasData: decoder.GetBool(), Data: decoder.GetBytes()})
 	}
 	if decoder.Err != nil {

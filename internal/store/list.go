@@ -1,0 +1,111 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"reprise/internal/object"
+	"reprise/internal/storerpc"
+)
+
+const (
+	// maxListPageSize is where a response is cut. One record may come on top.
+	maxListPageSize = 4 << 20
+	// listedSize is about the encoded size of an object in a listing, besides its names and data.
+	listedSize = 80
+)
+
+// runIndex has the names of the runs as of the latest listing of all of them.
+type runIndex struct {
+	mutex sync.Mutex // is taken before engine.mutex
+	names []string   // sorted, and replaced instead of modified
+}
+
+// getRunNames returns the sorted names. If isUpdated is set they include every run that exists
+// now. It holds the engine's mutex only to take the names that have come or gone.
+func (e *engine) getRunNames(isUpdated bool) []string {
+	e.runIndex.mutex.Lock()
+	defer e.runIndex.mutex.Unlock()
+	if !isUpdated {
+		return e.runIndex.names
+	}
+	e.mutex.Lock()
+	isPresent := e.changedRuns
+	e.changedRuns = map[string]bool{}
+	e.mutex.Unlock()
+	if delete(isPresent, ""); len(isPresent) == 0 {
+		return e.runIndex.names
+	}
+	rest := e.runIndex.names
+	names := make([]string, 0, len(rest)+len(isPresent))
+	for _, name := range slices.Sorted(maps.Keys(isPresent)) {
+		index, isFound := slices.BinarySearch(rest, name)
+		if names, rest = append(names, rest[:index]...), rest[index:]; isFound {
+			rest = rest[1:]
+		}
+		if isPresent[name] {
+			names = append(names, name)
+		}
+	}
+	e.runIndex.names = append(names, rest...)
+	return e.runIndex.names
+}
+
+// listObjects serves MethodList.
+func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Response) {
+	runs := []string{request.Run}
+	if request.Run == "" {
+		runs = e.getRunNames(request.Key.Run == "")
+		first, _ := slices.BinarySearch(runs, request.Key.Run)
+		runs = runs[first:]
+		response.Objects = make([]storerpc.Listed, 0, min(4*len(runs), maxListPageSize/listedSize))
+	}
+	remainingSize := maxListPageSize
+	for _, run := range runs {
+		objects, size, isStale := e.listRun(response.Objects, run, request, remainingSize)
+		for isStale {
+			objects, size, isStale = e.listRun(response.Objects, run, request, remainingSize)
+		}
+		response.Objects = objects
+		if remainingSize -= size; remainingSize <= 0 {
+			response.HasMore = true
+			return
+		}
+	}
+}
+
+// listRun appends to objects until their added size reaches sizeLimit. The result is stale
+// if one was removed meanwhile, because it may then show a part of a removed run.
+func (e *engine) listRun(objects []storerpc.Listed, run string, request *storerpc.Request, sizeLimit int) (_ []storerpc.Listed, size int, isStale bool) {
+	type snapshot struct {
+		file *objectFile
+		end  object.Position
+	}
+	snapshots := make([]snapshot, 0, 16)
+	e.mutex.Lock()
+	for _, file := range e.runs[run] {
+		isListed := file.durable.Size > 0 && (run != request.Key.Run || file.key.Compare(request.Key) > 0)
+		if isListed && !e.isRemovedLocked(file.key.Kind, file.fingerprint, file.durable.Length) {
+			snapshots = append(snapshots, snapshot{file, file.durable})
+		}
+	}
+	e.mutex.Unlock()
+	slices.SortFunc(snapshots, func(a, b snapshot) int { return a.file.key.Compare(b.file.key) })
+	for _, next := range snapshots {
+		listed := storerpc.Listed{Info: object.Info{Key: next.file.key, Position: next.end}}
+		if storerpc.NeedsData(listed.Key, request.Prefixes) {
+			data, err := e.readData(next.file, next.end)
+			if errors.Is(err, storerpc.CodeRemoved) {
+				return nil, 0, true
+			}
+			listed.Data, listed.HasData = data, err == nil
+		}
+		objects = append(objects, listed)
+		if size += listedSize + len(run) + len(listed.Name) + len(listed.Data); size >= sizeLimit {
+			break
+		}
+	}
+	return objects, size, false
+}
