@@ -20,16 +20,12 @@ import (
 // each build their own.
 const packVersion = "pack1"
 
-// Block summarizes consecutive saved events of one process, the unit of random access.
+// Block is consecutive saved events of one process, the unit of random access.
 type Block struct {
 	// The block has the events [FirstIndex, NextIndex).
 	FirstIndex, NextIndex uint64
 	// FirstAccess is the number of the first entry in or after the block.
 	FirstAccess uint64
-	// AccessCount counts the entries, and ErrorCount the exits with an errno other than EAGAIN.
-	AccessCount, ErrorCount uint64
-	// FirstTime and LastTime are the first and last Event.Time that is not 0, or 0.
-	FirstTime, LastTime int64
 }
 
 // packedBlock locates a Block, which is encoded as a segment with one range.

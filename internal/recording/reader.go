@@ -12,7 +12,7 @@ import (
 
 // OpenEvents implements event.Log.
 func (r *Recording) OpenEvents(ctx context.Context, processIndex int) (event.Reader, error) {
-	return r.openBlock(ctx, processIndex, func(*Block) bool { return true })
+	return r.OpenEventsAt(ctx, processIndex, 0)
 }
 
 // OpenTransientEvents is OpenEvents for a caller that keeps no event and no buffer beyond its
@@ -30,32 +30,12 @@ var idleBlockMemory = sync.Pool{New: func() any { return new(blockMemory) }}
 // OpenEventsAt is OpenEvents from the start of the block that has the entry of access, or
 // of the last block before it. The first events may be exits of earlier accesses.
 func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error) {
-	return r.openBlock(ctx, processIndex, func(block *Block) bool { return block.FirstAccess > access })
-}
-
-// OpenEventsAtTime is OpenEventsAt for the first event whose Time is at least monotonicTime.
-func (r *Recording) OpenEventsAtTime(ctx context.Context, processIndex int, monotonicTime int64) (event.Reader, error) {
-	return r.openBlock(ctx, processIndex, func(block *Block) bool { return block.FirstTime >= monotonicTime })
-}
-
-// ListBlocks returns the blocks of a process in event order, without reading them.
-func (r *Recording) ListBlocks(processIndex int) []Block {
-	packed := r.pack.Load().Blocks[processIndex]
-	blocks := make([]Block, len(packed))
-	for index := range packed {
-		blocks[index] = packed[index].Block
-	}
-	return blocks
-}
-
-// openBlock starts at the block before the first one that is too late, or else at index 0.
-func (r *Recording) openBlock(ctx context.Context, processIndex int, isTooLate func(*Block) bool) (event.Reader, error) {
 	if processIndex < 0 || processIndex >= len(r.processes) {
 		return nil, fmt.Errorf("process index %d is outside [0, %d)", processIndex, len(r.processes))
 	}
 	cursor := &eventCursor{recording: r, processIndex: processIndex, gaps: r.manifest.Processes[processIndex].Gaps}
 	for _, block := range r.pack.Load().Blocks[processIndex] {
-		if isTooLate(&block.Block) {
+		if block.FirstAccess > access {
 			break
 		}
 		cursor.index = block.FirstIndex

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
 	"reprise/internal/segment"
@@ -34,19 +32,15 @@ func TestSeekStartsWithinOneBlockBeforeItsTarget(t *testing.T) {
 		if e.Kind == event.KindExit {
 			continue
 		}
-		byAccess, err := opened.OpenEventsAt(t.Context(), 0, e.Access)
+		reader, err := opened.OpenEventsAt(t.Context(), 0, e.Access)
 		requireNoError(t, err)
-		byTime, err := opened.OpenEventsAtTime(t.Context(), 0, e.Time)
+		events, err := drainReader(reader)
 		requireNoError(t, err)
-		for _, reader := range []event.Reader{byAccess, byTime} {
-			events, err := drainReader(reader)
-			requireNoError(t, err)
-			first := len(script.Events) - len(events)
-			if first > target || target-first > blockEventCount+1 {
-				t.Fatalf("a seek to event %d started at event %d", target, first)
-			}
-			requireSameEvents(t, events, script.Events[first:])
+		first := len(script.Events) - len(events)
+		if first > target || target-first > blockEventCount+1 {
+			t.Fatalf("a seek to event %d started at event %d", target, first)
 		}
+		requireSameEvents(t, events, script.Events[first:])
 	}
 }
 
@@ -62,15 +56,15 @@ func TestSeekIntoAGapReturnsTheGap(t *testing.T) {
 	}
 }
 
-func TestBlocksSummarizeTheirEvents(t *testing.T) {
+func TestPackHasBlocksOfBoundedSizeAndSortedClockSamples(t *testing.T) {
 	script := eventtest.NewLog().AddScript("script", "10.0.0.1").ReadPayload(0, strings.Repeat("x", blockByteCount))
-	script.ReadPayload(0, "").SetErrno(unix.EAGAIN).ReadPayload(0, "").SetErrno(unix.EIO).ExitProcess(0)
+	script.ReadPayload(0, "").ReadPayload(0, "").ExitProcess(0)
 	stream := newStream("a", script).addSegment(segment.Metadata{ClockSamples: []event.ClockSample{{Monotonic: 9}, {Monotonic: 4}}})
 	opened := openStreams(t, newLocalCatalog(t), stream)
-	requireEqual(t, "blocks", opened.ListBlocks(0), []Block{
-		{FirstIndex: 0, NextIndex: 5, FirstAccess: 1, AccessCount: 2, FirstTime: script.Events[0].Time, LastTime: script.Events[4].Time},
-		{FirstIndex: 5, NextIndex: 11, FirstAccess: 3, AccessCount: 3, ErrorCount: 1, FirstTime: script.Events[5].Time, LastTime: script.Events[10].Time},
-	})
+	blocks := opened.pack.Load().Blocks[0]
+	requireEqual(t, "block count", len(blocks), 2)
+	requireEqual(t, "first block", blocks[0].Block, Block{FirstIndex: 0, NextIndex: 5, FirstAccess: 1})
+	requireEqual(t, "second block", blocks[1].Block, Block{FirstIndex: 5, NextIndex: 11, FirstAccess: 3})
 	requireEqual(t, "clock samples", opened.ListClockSamples("10.0.0.1"), []event.ClockSample{{Monotonic: 4}, {Monotonic: 9}})
 }
 

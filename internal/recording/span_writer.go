@@ -1,11 +1,8 @@
 package recording
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"reprise/internal/event"
 	"reprise/internal/segment"
@@ -79,14 +76,6 @@ func (w *spanWriter) appendEvent(e *event.Event, accessCount uint64) {
 	}
 	w.encoder.Append(e)
 	w.cursor++
-	if e.Time != 0 {
-		w.current.FirstTime, w.current.LastTime = cmp.Or(w.current.FirstTime, e.Time), e.Time
-	}
-	if e.Kind == event.KindEntry {
-		w.current.AccessCount++
-	} else if errno := e.GetErrno(); e.Kind == event.KindExit && errno != 0 && errno != unix.EAGAIN {
-		w.current.ErrorCount++
-	}
 }
 
 func (w *spanWriter) writeBlock(packer *repacker) error {
