@@ -70,3 +70,7 @@ Nothing was found in HPACK, HTTP/2 framing, chunked, `HEAD` or 1xx responses, RE
 Two fixes were considered and left out. Separate keys for each schema would be right for one schema per tenant, but would lose the edges between a
 script that writes `app.ports` and one that relies on its role's search path; the keys stay shared, and the values then prove nothing. A namespace for
 SNMP communities of the form `name@vlan` would put part of a password such as `pass@123` into keys.
+
+Scoring PostgreSQL against a version column that a trigger maintains found one more case, which reading had missed: 8 of 15,146 `likely` edges were wrong.
+A `REPEATABLE READ` transaction read a value from its snapshot, and a later commit had written the same value, so "the only write that fits the times" was the
+wrong one. Times now say nothing about the source of a possibly stale read, unless its value is unique. Three recordings then had no wrong edge among 70,074.

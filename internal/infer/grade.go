@@ -52,6 +52,8 @@ func (o *Orderer) gradeObservation(write, observer int32) grade {
 		return grade{rule, Likely, BasisUniqueValue, 0}
 	case current.source == write:
 		return grade{rule, Likely, BasisOnlyCandidate, 0}
+	case to.Observed.isDefinite() && o.mayObserveEarlierWrite(observer):
+		return grade{rule, Guess, BasisRepeatedValue, 0}
 	case current.source == sourceUnknown:
 		graded.basis, graded.detail = BasisUnknownSource, 0
 	case graded.confidence < Likely && to.Observed.isDefinite() && to.Observed == from.Installed:

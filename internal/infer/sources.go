@@ -136,7 +136,7 @@ func (o *Orderer) findSources() {
 		}
 		if found.count == 0 {
 			o.explainObservation(index, found.canBeInitial)
-		} else if found.count == 1 && !o.hasUncertainRival(operation) && (!found.canBeInitial || o.excludesInitial(index)) {
+		} else if found.count == 1 && !o.mayObserveEarlierWrite(index) && !o.hasUncertainRival(operation) && (!found.canBeInitial || o.excludesInitial(index)) {
 			current.source = found.write
 		}
 		o.addObserver(index)
@@ -262,6 +262,12 @@ func (o *Orderer) hasUncertainRival(operation *Operation) bool {
 	return rival >= 0 && operation.Start-o.operations[rival].Start < lateEffectHorizon
 }
 
+// mayObserveEarlierWrite reports whether the times say nothing about which write of its value a read
+// observed, because it may come from a snapshot or a replica.
+func (o *Orderer) mayObserveEarlierWrite(index int32) bool {
+	return o.operations[index].hasFlag(flagMayBeStale) && !o.history.entries[index].isUnique
+}
+
 // explainObservation finds the source of a state that no certain write can have left.
 func (o *Orderer) explainObservation(index int32, canBeInitial bool) {
 	h, operation, current := &o.history, &o.operations[index], &o.history.entries[index]
@@ -284,7 +290,11 @@ func (o *Orderer) explainObservation(index int32, canBeInitial bool) {
 		current.isExcluded, h.hasStaleRead = true, true
 		if len(earlier) > 0 && !current.isProven {
 			write := earlier[len(earlier)-1].index
-			o.addEdgeTo(write, index, gradeByTime(RuleWriteRead, &o.operations[write], operation))
+			graded := gradeByTime(RuleWriteRead, &o.operations[write], operation)
+			if o.mayObserveEarlierWrite(index) {
+				graded = grade{RuleWriteRead, Guess, BasisRepeatedValue, 0}
+			}
+			o.addEdgeTo(write, index, graded)
 		}
 		return
 	default:
