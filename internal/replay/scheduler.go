@@ -9,8 +9,12 @@ import (
 	"reprise/internal/affinity"
 )
 
-// sampleInterval is ten units of the kernel's idle times. A shorter replay reserves nothing.
-const sampleInterval = 100 * time.Millisecond
+const (
+	// sampleInterval is ten units of the kernel's idle times. A shorter replay reserves nothing.
+	sampleInterval = 100 * time.Millisecond
+	// stallsPerStart are not counted for each new process, since the kernel places short ones better.
+	stallsPerStart = 20
+)
 
 // scheduler runs the pollers of a session, and moves them and the scripts between shared and
 // reserved cores as its policy decides. That affects only the speed of a replay.
@@ -25,10 +29,10 @@ type scheduler struct {
 	isContended atomic.Bool
 
 	// The values at the last sample.
-	sampleTime  time.Time
-	accessCount uint64
-	// startedCount is that of the session when the processes were placed, placementAge samples ago.
-	startedCount uint64
+	sampleTime                time.Time
+	accessCount, startedCount uint64
+	// placedCount is the session's startedCount when the processes were placed, placementAge samples ago.
+	placedCount  uint64
 	placementAge int
 }
 
@@ -100,10 +104,11 @@ func (s *scheduler) startPollers(ctx context.Context) <-chan struct{} {
 
 // takeSample describes the time since its last call.
 func (s *scheduler) takeSample() loadSample {
-	now, accessCount := time.Now(), s.session.GetProgress()
+	now, accessCount, startedCount := time.Now(), s.session.GetProgress(), s.session.startedCount.Load()
+	stallCount := max(0, float64(s.stallCount.Swap(0))-float64(stallsPerStart*(startedCount-s.startedCount)))
 	seconds := now.Sub(s.sampleTime).Seconds()
 	sample := loadSample{
-		accessRate: float64(accessCount-s.accessCount) / seconds, stallRate: float64(s.stallCount.Swap(0)) / seconds,
+		accessRate: float64(accessCount-s.accessCount) / seconds, stallRate: stallCount / seconds,
 		idleCoreCount: s.reservation.MeasureIdleTime().Seconds() / seconds,
 		liveCount:     int(s.session.liveCount.Load()), reservedCount: len(s.reservation.ListCores()),
 	}
@@ -111,14 +116,14 @@ func (s *scheduler) takeSample() loadSample {
 		s.reservation.Register()
 	}
 	sample.coreLimit = s.reservation.GetCoreLimit()
-	s.sampleTime, s.accessCount = now, accessCount
+	s.sampleTime, s.accessCount, s.startedCount = now, accessCount, startedCount
 	s.placementAge++
 	return sample
 }
 
 // isPlacementStale reports whether processes have been sharing the cores of their parents for a while.
 func (s *scheduler) isPlacementStale() bool {
-	return s.session.layout.isReserved() && s.placementAge > stableSampleCount && s.startedCount != s.session.startedCount.Load()
+	return s.session.layout.isReserved() && s.placementAge > stableSampleCount && s.placedCount != s.session.startedCount.Load()
 }
 
 func (s *scheduler) reserveCores(coreCount int) {
@@ -128,7 +133,7 @@ func (s *scheduler) reserveCores(coreCount int) {
 		s.reservation.Resize(0)
 		s.setLayout(newSharedLayout(&s.session.options))
 	}
-	s.startedCount, s.placementAge = s.session.startedCount.Load(), 0
+	s.placedCount, s.placementAge = s.session.startedCount.Load(), 0
 }
 
 func (s *scheduler) setLayout(next layout) {
