@@ -28,7 +28,7 @@ func TestOnlyItsUserOpensRingWithoutOwningIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer mapping.Unmap()
+	t.Cleanup(func() { _ = mapping.Unmap() })
 	for _, test := range []struct {
 		credential syscall.Credential
 		script     string

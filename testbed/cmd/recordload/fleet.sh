@@ -63,14 +63,14 @@ run_host() {
   copy_home "host$index" "$data/agent" "$groups" '[agent]' "host = \"host$index\"" "metrics_address = \"$metrics\""
   copy_home reader "$data/reader" '.*'
   start_node "$data/agent" agent
-  local six=(-processes 6 -keys 2000) burst=(-rate 5000 -pipeline 16)
+  local six=(-processes 6 -keys 2000) burst=(-rate 4700 -pipeline 16)
   case $scenario in
   start) flags=("${six[@]}" -rate 210 -requests 500) ;;
   typical) flags=("${six[@]}" -rate 210 -requests 2100) ;;
   typical-runs) flags=("${six[@]}" -rate 210 -requests 2100 -separate-runs) ;;
   mixed) # 402 scripts at the burst rate, and the others at the typical rate
-    if ((index < 67)); then flags=("${six[@]}" "${burst[@]}" -requests 125000); else flags=("${six[@]}" -rate 210 -requests 5250); fi ;;
-  burst) flags=("${six[@]}" "${burst[@]}" -requests 165000) ;;
+    if ((index < 67)); then flags=("${six[@]}" "${burst[@]}" -requests 117500); else flags=("${six[@]}" -rate 210 -requests 5250); fi ;;
+  burst) flags=("${six[@]}" "${burst[@]}" -requests 155000) ;;
   bytes-*) flags=(-processes "${scenario#bytes-}" -separate-runs -replays 1 -- /usr/bin/python3 -IS -c "$random_reader") ;;
   *) echo "unknown scenario $scenario" >&2 && exit 2 ;;
   esac

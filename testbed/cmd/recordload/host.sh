@@ -23,7 +23,8 @@ measure_load() {
 }
 
 typical=(-rate 210 -requests 1500)
-burst=(-processes 400 -rate 5000 -pipeline 16 -kvstores 16)
+# The sleeps and the messages between scripts are accesses too, which makes this a little over 5,000 per second.
+burst=(-processes 400 -rate 4650 -pipeline 16 -kvstores 16)
 netmiko=(-- /usr/bin/python3 -c 'import netmiko')
 copy=(dd if=/dev/zero of=/dev/null bs=64 status=none)
 
@@ -35,7 +36,7 @@ measure_store_loss() {
     sleep $(($1 * 40 / 100)) && kill -KILL "$pid" && echo "killed store2 at $(date +%s)" && rm -rf "$directory"
     sleep $(($1 * 5 / 100)) && echo "started store2 at $(date +%s)" && start_nodes && echo "store2 was ready at $(date +%s)"
   ) &
-  measure_load store-loss "${burst[@]}" -requests $(($1 * 2500)) -sample-run
+  measure_load store-loss "${burst[@]}" -requests $(($1 * 2325)) -sample-run
   wait
 }
 
