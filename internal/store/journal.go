@@ -19,10 +19,15 @@ const (
 	journalDirectory     = "journal"
 	journalVersion       = 1
 	journalHeaderSize    = 8
-	maxJournalSize       = 512 << 20 // starts a checkpoint
 	maxJournalRecordSize = 1 << 20
-	minBusyFileCount     = 64
-	maxSpareSize         = 32 << 20
+	// A checkpoint costs a sync for each file, and delays other syncs by what it writes. One
+	// starts at checkpointSizePerFile of journal for each file, within the two limits.
+	checkpointSizePerFile = 128 << 10
+	minCheckpointSize     = 64 << 20
+	maxCheckpointSize     = 512 << 20
+	// minBusyFileCount is the number of files in the journal from which every small append is buffered.
+	minBusyFileCount = 64
+	maxSpareSize     = 32 << 20 // of a buffer that is kept for the next flush
 )
 
 // journal makes small appends to any number of files durable with one sync.
@@ -48,9 +53,10 @@ type journal struct {
 
 // journalFile is used by one flush at a time.
 type journalFile struct {
-	number uint64
-	size   int64
-	err    error // of the first failed flush; later records would follow a hole
+	number                uint64
+	size                  int64
+	isCheckpointRequested bool
+	err                   error // of the first failed flush; later records would follow a hole
 }
 
 type journalWaiter struct {
@@ -137,13 +143,16 @@ func (j *journal) flushRecords() {
 		for _, waiter := range waiters {
 			j.engine.markDirtyLocked(waiter.file)
 		}
-		j.isBusy.Store(len(j.engine.dirty) >= minBusyFileCount)
+		fileCount := int64(len(j.engine.dirty))
 		j.engine.mutex.Unlock()
+		j.isBusy.Store(fileCount >= minBusyFileCount)
 		j.mutex.Unlock()
 		if target.err == nil {
 			target.err = cmp.Or(context.Cause(j.engine.ctx), j.writeRecords(target, buffer))
 		}
-		if target.err != nil || target.size >= maxJournalSize {
+		isFull := target.size >= min(max(fileCount*checkpointSizePerFile, minCheckpointSize), maxCheckpointSize)
+		if (isFull || target.err != nil) && !target.isCheckpointRequested {
+			target.isCheckpointRequested = true
 			j.checkpointWakeup.notify()
 		}
 		j.engine.finishRecords(waiters, target.err == nil)

@@ -216,6 +216,9 @@ func (e *engine) runTasks(ctx context.Context) {
 			if err := e.loadRevocations(); err != nil {
 				e.logger.Error("keeping the previous revocations", "error", err)
 			}
+			if e.checkFreeSpace(object.KindStream) != nil {
+				e.journal.checkpointWakeup.notify() // frees the journal's space
+			}
 			e.sweepUploads()
 			e.sweepBlobs()
 			if err := e.mergeTombstones(); err != nil && e.ctx.Err() == nil {
