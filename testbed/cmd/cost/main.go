@@ -39,6 +39,7 @@ type workload struct {
 var workloads = []workload{
 	{name: "call-socket", arguments: []string{"./calls", "socket"}, peers: []string{"strace"}},
 	{name: "call-null", arguments: []string{"./calls", "null"}},
+	{name: "call-cold", arguments: []string{"./calls", "cold"}},
 	{name: "call-clock", arguments: []string{"./calls", "clock"}},
 	{name: "call-p99.9", arguments: []string{"./calls", "tail"}},
 	{name: "redis-py", arguments: []string{python, "redis_requests.py", "1"}, peers: []string{"strace", "tcpdump", "proxy"}},

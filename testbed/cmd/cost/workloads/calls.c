@@ -4,8 +4,9 @@
 //   null    a write of 64 bytes to /dev/null, the cheapest access
 //   clock   clock_gettime, which natively stays in the vDSO
 //   tail    as socket, but the 99.9th percentile of single calls
+//   cold    as null, but without a warm-up, so that every page of the ring is new
 //
-// The time is the median over batches that are long enough to include the ring's upkeep.
+// The time is the median over batches that are long enough to include the claims of chunks.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <poll.h>
@@ -18,7 +19,7 @@
 #include <unistd.h>
 #include <x86intrin.h>
 
-enum { SOCKET_CALL_COUNT = 5, BATCH_SIZE = 2000, CALL_COUNT = 100000, MESSAGE_SIZE = 64 };
+enum { SOCKET_CALL_COUNT = 5, BATCH_SIZE = 2000, SAMPLED_CALL_COUNT = 100000, MESSAGE_SIZE = 64, MAX_TICK_COUNT = 600000000 };
 
 static int sockets[2], null_descriptor;
 static char message[MESSAGE_SIZE] = "SET interface/eth0/mtu 9000";
@@ -58,16 +59,17 @@ static long call_null(long index) { return write(null_descriptor, message, sizeo
 static long call_clock(long index) { return read_clock() > 0 ? MESSAGE_SIZE : 0; }
 
 int main(int argc, char **argv) {
-  static double samples[CALL_COUNT];
+  static double samples[SAMPLED_CALL_COUNT];
   if (argc != 2 || socketpair(AF_UNIX, SOCK_STREAM, 0, sockets) || (null_descriptor = open("/dev/null", O_WRONLY)) < 0) abort();
-  long (*make_call)(long) = !strcmp(argv[1], "null") ? call_null : !strcmp(argv[1], "clock") ? call_clock : call_socket;
+  long (*make_call)(long) = !strcmp(argv[1], "null") || !strcmp(argv[1], "cold") ? call_null : !strcmp(argv[1], "clock") ? call_clock : call_socket;
   int is_tail = !strcmp(argv[1], "tail");
   long batch_size = is_tail ? 1 : BATCH_SIZE, call_count = 0, sample_count = 0;
   pin_process();
   memset(samples, 1, sizeof samples);
-  // The time stamp counter is not a recorded call. It counts at about 3 GHz, which bounds the run to about a third of a second.
+  // The time stamp counter is not a recorded call. It counts at about 3 GHz, which bounds each loop to about 0.2 s.
   double start_time = read_clock(), start_ticks = __rdtsc();
-  while (call_count < CALL_COUNT && __rdtsc() - start_ticks < 1e9) {
+  while (strcmp(argv[1], "cold") && __rdtsc() - start_ticks < MAX_TICK_COUNT) make_call(call_count++);
+  for (double loop_start = __rdtsc(); sample_count * batch_size < SAMPLED_CALL_COUNT && __rdtsc() - loop_start < MAX_TICK_COUNT;) {
     double batch_start = __rdtsc();
     for (long index = 0; index < batch_size; index++)
       if (make_call(call_count++) != MESSAGE_SIZE) abort();
