@@ -209,7 +209,7 @@ void write_header(struct thread *thread, const struct record_header *header, con
   struct output *output = thread->output;
   size_t argument_size = header->argument_count * sizeof *arguments;
   if (output->limit - output->cursor < (long)(sizeof *header + argument_size)) {
-    write_bytes(thread, header, sizeof *header);
+    write_bytes(thread, (struct record_header[]){*header}, sizeof *header); // a copy, so that header can stay in registers
     return write_bytes(thread, arguments, argument_size);
   }
   uint64_t *target = (uint64_t *)(output->cursor + sizeof *header);

@@ -57,29 +57,6 @@ LABEL(return_from_signal)
   syscall
   ud2
 
-// A signal handler that interrupts the cancel window redirects it to cancel_call. The
-// window includes the syscall instruction, where the kernel restarts an SA_RESTART call.
-LABEL(invoke_cancellable)
-  mov %rdi, %rax
-  mov %rdx, %r11
-  mov (%rsi), %rdi
-  mov 16(%rsi), %rdx
-  mov 24(%rsi), %r10
-  mov 32(%rsi), %r8
-  mov 40(%rsi), %r9
-  mov 8(%rsi), %rsi
-LABEL(cancel_window_start)
-  cmpl $0, (%r11)
-  jne cancel_call
-  syscall
-LABEL(cancel_window_end)
-  // Kernel mitigations empty the processor's return predictor, which this jump does not use.
-  pop %rcx
-  jmp *%rcx
-LABEL(cancel_call)
-  mov $-ERRNO_RESTART, %rax
-  ret
-
 LABEL(invoke_clone)
   push %rbx
   mov %rsi, %rbx

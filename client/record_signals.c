@@ -11,6 +11,8 @@
 
 static uint64_t *get_context_mask(ucontext_t *context) { return (uint64_t *)&context->uc_sigmask; }
 
+static bool is_cancel_marker(uint64_t address) { return is_shim_address(address) && has_prefix((char *)address, CANCEL_MARKER); }
+
 static void raise_again(struct record_thread *thread, const siginfo_t *info) {
   INVOKE(SYS_rt_tgsigqueueinfo, INVOKE(SYS_getpid, 0), thread->id, info->si_signo, info);
 }
@@ -48,7 +50,7 @@ static void defer_signal(struct record_thread *thread, siginfo_t *info, ucontext
   if (!thread->pending_signal) {
     thread->saved_mask = *mask;
     // A signal that arrives as a call returns is delivered at once.
-    if (!is_fault && context->uc_mcontext.gregs[REG_RIP] != (greg_t)cancel_window_end) start_preempt_timer(thread);
+    if (!is_fault && !is_cancel_marker(context->uc_mcontext.gregs[REG_RIP])) start_preempt_timer(thread);
   } else {
     raise_again(thread, is_fault ? &thread->pending_info : info);
   }
@@ -82,7 +84,8 @@ static void handle_signal(int number, siginfo_t *info, void *untyped_context) {
   } else if (handler != IGNORE_ACTION) {
     defer_signal(thread, info, context, is_fault);
     if (is_fault) return interrupt_script(context, CALL_FAULT, number);
-    if (*instruction >= (greg_t)cancel_window_start && *instruction < (greg_t)cancel_window_end) *instruction = (greg_t)cancel_call;
+    for (int distance = 2; distance <= 4; distance += 2)
+      if (is_cancel_marker(*instruction + distance)) *instruction += distance, context->uc_mcontext.gregs[REG_RCX] = 0;
   }
 }
 

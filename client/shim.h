@@ -98,6 +98,16 @@ static inline long invoke6(long number, long a, long b, long c, long d, long e, 
 #define INVOKE(number, ...) invoke6(number, PAD_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0))
 #define ARGUMENTS(...) ((const uint64_t[6]){PAD_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0)})
 
+// Returns -ERRNO_RESTART without making the call if *is_cancelled is set before it starts. A signal handler
+// that interrupts the jne or the syscall, where the kernel restarts a call, clears rcx and skips to the marker.
+#define CANCEL_MARKER "\x0f\x1f\x80RPRS" // a nop
+static inline long invoke_cancellable(long number, const uint64_t *arguments, const volatile int *is_cancelled) {
+  register long r10 __asm__("r10") = arguments[3], r8 __asm__("r8") = arguments[4], r9 __asm__("r9") = arguments[5], was_made __asm__("rcx") = 0;
+  __asm__ volatile("cmpl $0, %2; jne 1f; syscall; 1: .ascii \"" CANCEL_MARKER "\"" : "+a"(number), "+r"(was_made)
+                   : "m"(*is_cancelled), "D"(arguments[0]), "S"(arguments[1]), "d"(arguments[2]), "r"(r10), "r"(r8), "r"(r9) : "r11", "memory");
+  return was_made ? number : -ERRNO_RESTART;
+}
+
 static inline bool is_error(long result) { return (unsigned long)result > -4096ul; }
 
 // Defined by each of the two shims.
@@ -108,14 +118,11 @@ bool extend_output(struct thread *thread); // returns false to discard the rest 
 
 // entry.S
 extern char __ehdr_start[], __etext[], initial_stack_top[];
-extern char cancel_window_start[], cancel_window_end[], cancel_call[];
 extern char checked_start[], checked_end[], checked_failure[];
 void enter_shim(void), return_from_signal(void);
 _Noreturn void handle_frame(void);
 #define RESUME_SCRIPT() ({ __asm__ volatile("jmp resume_script" : : : "memory"); __builtin_unreachable(); })
 long issue_pseudo_call(long a, long b, long c, long d, long number);
-// Returns -ERRNO_RESTART without making the call if *is_cancelled is set before it starts.
-long invoke_cancellable(long number, const uint64_t *arguments, const volatile int *is_cancelled);
 // The child runs start(child) on the child's stack.
 long invoke_clone(long flags, struct thread *child, long parent_id, long child_id, long thread_pointer, void (*start)(struct thread *));
 // These two return -1 if the script's pointer is invalid.

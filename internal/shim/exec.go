@@ -11,7 +11,7 @@ import (
 	"reprise/internal/ring"
 )
 
-// NoProgram, as the descriptor of the program, tells the shim to execute its own arguments as the script's first access.
+// NoProgram is the descriptor that tells the shim to execute its own arguments, as the script's first access.
 const NoProgram = 0xffffffff
 
 // ExecRecorded replaces the calling process by the program at path, which records
