@@ -21,6 +21,9 @@ const (
 	shortIDLength   = 12
 	// defaultLargeRunSize is the StoredBytes from which repacking takes long enough to publish the pack.
 	defaultLargeRunSize = 32 << 20
+	// maxDownloadCount bounds concurrent transfers of blobs. Hundreds of readers would otherwise queue
+	// behind each other in the network, be hedged to all three stores, and time out.
+	maxDownloadCount = 16
 )
 
 // ErrNotFound is wrapped by the error for a name that is neither a run nor a recording.
@@ -57,11 +60,12 @@ type timeouts struct {
 
 // Catalog finds, seals and manages recordings. It is safe for concurrent use.
 type Catalog struct {
-	options     Options
-	client      *quorum.Client
-	cache       *cache
-	imports     importDirectory
-	blobFetches singleflight.Group
+	options       Options
+	client        *quorum.Client
+	cache         *cache
+	imports       importDirectory
+	blobFetches   singleflight.Group
+	downloadSlots chan struct{} // a semaphore
 
 	timeouts           timeouts
 	checkpointInterval uint64
@@ -77,6 +81,7 @@ func NewCatalog(options Options) *Catalog {
 		timeouts: timeouts{
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
 		},
+		downloadSlots:      make(chan struct{}, maxDownloadCount),
 		checkpointInterval: checkpointInterval, largeRunSize: defaultLargeRunSize, repackCoreCount: runtime.GOMAXPROCS(0),
 	}
 }

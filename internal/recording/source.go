@@ -63,7 +63,11 @@ func (s quorumSource) readBlob(ctx context.Context, hash event.Hash) ([]byte, er
 func (c *Catalog) fetchBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
 	results := c.blobFetches.DoChan(string(hash[:]), func() (any, error) {
 		// The transfer outlives a canceled caller, since others may be waiting for it.
-		return c.cache.readBlob(hash, func() ([]byte, error) { return downloadBlob(context.WithoutCancel(ctx), c.client, hash) })
+		return c.cache.readBlob(hash, func() ([]byte, error) {
+			c.downloadSlots <- struct{}{}
+			defer func() { <-c.downloadSlots }()
+			return downloadBlob(context.WithoutCancel(ctx), c.client, hash)
+		})
 	})
 	select {
 	case result := <-results:
