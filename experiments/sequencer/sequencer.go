@@ -13,7 +13,7 @@ import (
 	"reprise/internal/causal"
 	"reprise/internal/recording"
 	"reprise/internal/replay"
-	"reprise/internal/worker"
+	"reprise/internal/worker/placement"
 )
 
 // noBarrier is the barrier of a process whose gates are all open. That of 0 holds every event.
@@ -72,7 +72,7 @@ func buildPlan(ctx context.Context, opened *recording.Recording, pattern string,
 	}
 	selected = replay.ExpandSelection(opened.ListProcesses(), selected)
 	plan, err := index.BuildPlan(ctx, selected, true)
-	return plan, worker.PlaceScripts(opened.ListProcesses(), selected, workerCount, index.CountEdgesTo), err
+	return plan, placement.NewSequence(opened.ListProcesses(), selected, index.CountEdgesTo).DivideScripts(workerCount), err
 }
 
 func runSequencer(ctx context.Context, opened *recording.Recording, pattern, address string, workerCount int, polls bool) error {
@@ -85,7 +85,6 @@ func runSequencer(ctx context.Context, opened *recording.Recording, pattern, add
 	if err != nil {
 		return err
 	}
-	printCriticalPath(plan, shares, opened.ListProcesses())
 	processCount := len(plan.Gates)
 	s := &sequencer{gates: plan.Gates, enteredCounts: make([]uint32, processCount), waiters: make([][]uint32, processCount), links: make([]*link, processCount)}
 	links := make([]*link, len(shares))

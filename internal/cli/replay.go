@@ -29,6 +29,7 @@ type replayFlags struct {
 	outputDirectory, tracePath, until string
 	sources, workerAddresses          []string
 	omitsInferred, runsAhead          bool
+	usesAllWorkers                    bool
 
 	rejectedEdges []causal.Edge // found by buildOptions
 	untilAccess   *worker.Access
@@ -64,6 +65,9 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 	// journal/replay-scale.md.
 	command.Flags().BoolVar(&flags.runsAhead, "run-ahead", false, "let a script compute past a closed gate and hold back only the effects of its calls; faster on large runs")
 	command.Flags().StringSliceVar(&flags.workerAddresses, "workers", nil, "spread the scripts over the workers at `ADDRESS,...`")
+	// Using every worker helps only if the estimate is wrong, as for a run whose middle is not typical of
+	// it. It is off because scripts that share keys are many times slower on several workers. See journal/workers.md.
+	command.Flags().BoolVar(&flags.usesAllWorkers, "all-workers", false, "use every address of --workers, also if fewer are predicted to be faster")
 	command.MarkFlagsMutuallyExclusive("live", "until")
 	command.MarkFlagsMutuallyExclusive("workers", "live")
 	command.MarkFlagsMutuallyExclusive("workers", "source")

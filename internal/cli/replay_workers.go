@@ -35,8 +35,13 @@ func (f *replayFlags) newCoordinator(opened *recording.Recording, index *causal.
 	if err != nil {
 		return nil, err
 	}
+	stores, err := dialQuorum(configuration)
+	if err != nil {
+		return nil, err
+	}
+	opened.AddCleanup(stores.Close)
 	return worker.NewCoordinator(worker.Options{
-		Replay: *options, Recording: opened.ID, Until: f.untilAccess, Identity: identity, Addresses: f.workerAddresses,
-		Shares: worker.PlaceScripts(opened.ListProcesses(), options.Selected, len(f.workerAddresses), index.CountEdgesTo),
+		Replay: *options, Recording: opened, Index: index, UsesInferred: !f.omitsInferred, Until: f.untilAccess, Identity: identity, IsRevoked: stores.IsRevoked,
+		Addresses: f.workerAddresses, UsesAllWorkers: f.usesAllWorkers, Notify: printNotice,
 	}), nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -14,80 +15,108 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/causal"
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
 	"reprise/internal/pki"
+	"reprise/internal/recording"
 	"reprise/internal/replay"
 	"reprise/internal/transport"
 )
 
 // Options configure a Coordinator.
 type Options struct {
-	// Replay supplies Log, StreamGates, RunsAhead, Observe and WriteOutput. The events that
+	// Replay supplies Selected, StreamGates, RunsAhead, Observe and WriteOutput. The events that
 	// Observe receives have only their Kind and Access.
 	Replay    replay.Options
-	Recording event.Hash
-	Until     *Access
-	Identity  *pki.Identity
-	// Shares, as PlaceScripts returns them, go to the first Addresses.
-	Shares    [][]int
-	Addresses []string
+	Recording *recording.Recording
+	Index     *causal.Index
+	// UsesInferred is what Replay.StreamGates passes to Index.
+	UsesInferred bool
+	Until        *Access
+	Identity     *pki.Identity
+	IsRevoked    RevocationCheck
+	Addresses    []string
+	// UsesAllWorkers turns off the choice of the number of workers that is predicted to be fastest.
+	UsesAllWorkers bool
+	Notify         func(message string)
 }
 
 // Coordinator runs one replay on workers.
 type Coordinator struct {
-	options  Options
-	id       jobID
-	workers  []*remoteWorker
-	ordinals []int // the worker of each process, or -1
+	options         Options
+	id              jobID
+	workers         []*remoteWorker
+	ordinals        []int // the worker of each process, or -1
+	messageInterval time.Duration
+	accessCount     atomic.Uint64
 
 	// isSettled is closed when no process will advance, or one has diverged or is held.
 	isSettled chan struct{}
 	settle    func()
 
-	mutex  sync.Mutex // guards merger, observed and each snapshot
+	mutex  sync.Mutex // guards the fields below and each snapshot
 	merger reportMerger
 	// observed is reused, since an argument of Observe escapes.
-	observed event.Event
+	observed   event.Event
+	divergence *replay.Divergence // the first that was merged
 }
 
 type remoteWorker struct {
-	address     string
-	client      *transport.Client
-	accessCount atomic.Uint64
-	snapshot    *snapshot
+	address   string
+	client    *transport.Client
+	principal atomic.Pointer[pki.Principal] // set by the TLS handshake
+	probed    probeReply
+	share     []int
+	snapshot  *snapshot
+}
+
+func newRemoteWorker(address string, identity *pki.Identity) *remoteWorker {
+	remote, config := &remoteWorker{address: address}, identity.NewClientConfig(pki.RoleWorker, "")
+	config.VerifyPeerCertificate = func(_ [][]byte, chains [][]*x509.Certificate) error {
+		remote.principal.Store(new(pki.GetPrincipal(chains[0][0])))
+		return nil
+	}
+	remote.client = transport.NewClient(address, protocolName, config)
+	return remote
 }
 
 // NewCoordinator does no I/O.
 func NewCoordinator(options Options) *Coordinator {
-	options.Addresses = options.Addresses[:len(options.Shares)]
-	c := &Coordinator{options: options, ordinals: slices.Repeat([]int{-1}, len(options.Replay.Log.ListProcesses())), isSettled: make(chan struct{})}
+	c := &Coordinator{options: options, ordinals: slices.Repeat([]int{-1}, len(options.Recording.ListProcesses())), isSettled: make(chan struct{})}
 	c.settle = sync.OnceFunc(func() { close(c.isSettled) })
-	c.merger = reportMerger{streams: make([]mergedStream, len(options.Shares)), handle: c.handleRecord}
 	_, _ = rand.Read(c.id[:]) // never fails
-	for ordinal, address := range options.Addresses {
-		c.workers = append(c.workers, &remoteWorker{address: address, client: transport.NewClient(address, protocolName, options.Identity.NewClientConfig(pki.RoleWorker, ""))})
-		for _, process := range options.Shares[ordinal] {
-			c.ordinals[process] = ordinal
-		}
+	for _, address := range options.Addresses {
+		c.workers = append(c.workers, newRemoteWorker(address, options.Identity))
 	}
 	return c
 }
 
 // GetProgress returns the number of accesses that have been entered. It may be called during Run.
-func (c *Coordinator) GetProgress() (accessCount uint64) {
-	for _, remote := range c.workers {
-		accessCount += remote.accessCount.Load()
-	}
-	return accessCount
-}
+func (c *Coordinator) GetProgress() (accessCount uint64) { return c.accessCount.Load() }
 
 // Run replays once. The loss of a worker is an error that names it.
 func (c *Coordinator) Run(ctx context.Context) (*replay.Result, error) {
 	defer c.closeWorkers(ctx)
+	if err := c.runWorkers(ctx); ctx.Err() != nil {
+		return nil, fmt.Errorf("replay interrupted: %w", ctx.Err())
+	} else if err != nil {
+		return nil, err
+	}
+	return replay.NewResult(c.options.Recording.ListProcesses(), c.listStatuses(), c.divergence)
+}
+
+func (c *Coordinator) runWorkers(ctx context.Context) error {
+	if len(c.options.Replay.Selected) == 0 {
+		return nil
+	}
+	if err := c.chooseWorkers(ctx); err != nil {
+		return err
+	}
+	c.merger = reportMerger{streams: make([]mergedStream, len(c.workers)), handle: c.handleRecord}
 	// Every worker knows the job before any has a gate, and thus before any sends a counter.
 	if err := c.forEachWorker(ctx, c.startWorker); err != nil {
-		return nil, err
+		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	planContext, stopPlan := context.WithCancelCause(groupContext)
@@ -108,12 +137,7 @@ func (c *Coordinator) Run(ctx context.Context) (*replay.Result, error) {
 			return nil
 		}
 	})
-	if err := group.Wait(); ctx.Err() != nil {
-		return nil, fmt.Errorf("replay interrupted: %w", ctx.Err())
-	} else if err != nil {
-		return nil, err
-	}
-	return c.buildResult()
+	return group.Wait()
 }
 
 func (c *Coordinator) forEachWorker(ctx context.Context, run func(ctx context.Context, ordinal int) error) error {
@@ -132,8 +156,11 @@ func (c *Coordinator) forEachWorker(ctx context.Context, run func(ctx context.Co
 func (c *Coordinator) startWorker(ctx context.Context, ordinal int) error {
 	local := &c.options.Replay
 	spec := jobSpec{
-		Recording: c.options.Recording, Addresses: c.options.Addresses, Ordinal: ordinal, Selected: c.options.Shares[ordinal],
+		Recording: c.options.Recording.ID, Ordinal: ordinal, Selected: c.workers[ordinal].share, MessageInterval: c.messageInterval,
 		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil,
+	}
+	for _, remote := range c.workers {
+		spec.Addresses = append(spec.Addresses, remote.address)
 	}
 	if until := c.options.Until; until != nil && c.ordinals[until.Process] == ordinal {
 		spec.Until = until
@@ -150,7 +177,9 @@ func (c *Coordinator) closeWorkers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	_ = c.forEachWorker(ctx, func(ctx context.Context, ordinal int) error {
-		_ = c.finishWorker(ctx, ordinal)
+		if c.workers[ordinal].share != nil {
+			_ = c.finishWorker(ctx, ordinal)
+		}
 		c.workers[ordinal].client.Close()
 		return nil
 	})
@@ -161,6 +190,7 @@ func (c *Coordinator) pollWorker(ctx context.Context, ordinal int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.renewLease(ctx, remote)
+	var accessCount uint64
 	for request := (pollRequest{}); ; {
 		var reply pollReply
 		err := callWorker(ctx, remote.client, methodPoll, c.id, &request, &reply)
@@ -169,7 +199,10 @@ func (c *Coordinator) pollWorker(ctx context.Context, ordinal int) error {
 		} else if err != nil {
 			return err
 		}
-		remote.accessCount.Store(max(remote.accessCount.Load(), reply.AccessCount))
+		if reply.AccessCount > accessCount {
+			c.accessCount.Add(reply.AccessCount - accessCount)
+			accessCount = reply.AccessCount
+		}
 		c.mutex.Lock()
 		err = c.merger.addContent(ordinal, reply.Content)
 		request.IsFull = c.merger.isFull(ordinal)
@@ -218,14 +251,14 @@ func (c *Coordinator) handleSnapshot(ordinal int, content []byte) error {
 	if err := decodeValue(content, &received); err != nil {
 		return err
 	}
-	share := c.options.Shares[ordinal]
+	share := c.workers[ordinal].share
 	isValid := slices.EqualFunc(received.Statuses, share, func(status replay.ProcessStatus, process int) bool {
 		return status.Process == process && status.Gate.Process >= 0 && int(status.Gate.Process) < len(c.ordinals)
 	})
 	if !isValid || received.Divergence != nil && !slices.Contains(share, received.Divergence.Process) {
 		return errors.New("a snapshot names processes that the worker does not run")
 	}
-	c.workers[ordinal].snapshot = &received
+	c.workers[ordinal].snapshot, c.divergence = &received, cmp.Or(c.divergence, received.Divergence)
 	isHeld := slices.ContainsFunc(received.Statuses, func(status replay.ProcessStatus) bool { return status.State == replay.StateHeld })
 	if isHeld || received.Divergence != nil || c.isQuiescent() {
 		c.settle()
@@ -250,25 +283,15 @@ func (c *Coordinator) isQuiescent() bool {
 }
 
 func (c *Coordinator) listStatuses() (statuses []replay.ProcessStatus) {
-	for ordinal, remote := range c.workers {
+	for _, remote := range c.workers {
 		if remote.snapshot != nil {
 			statuses = append(statuses, remote.snapshot.Statuses...)
 			continue
 		}
-		for _, process := range c.options.Shares[ordinal] {
+		for _, process := range remote.share {
 			statuses = append(statuses, replay.ProcessStatus{Process: process, WaitStatus: event.UnknownStatus})
 		}
 	}
 	slices.SortFunc(statuses, func(first, second replay.ProcessStatus) int { return cmp.Compare(first.Process, second.Process) })
 	return statuses
-}
-
-func (c *Coordinator) buildResult() (*replay.Result, error) {
-	var divergence *replay.Divergence
-	for _, remote := range c.workers {
-		if remote.snapshot != nil {
-			divergence = cmp.Or(divergence, remote.snapshot.Divergence)
-		}
-	}
-	return replay.NewResult(c.options.Replay.Log.ListProcesses(), c.listStatuses(), divergence)
 }

@@ -1,35 +1,67 @@
 package worker
 
 import (
-	"cmp"
 	"context"
+	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/causal"
 )
 
-// maxBatchLength keeps the gates, or the exports, of one message well below transport.MaxMessageSize.
-const maxBatchLength = 100_000
+const (
+	// maxBatchLength keeps the gates and exports of one message well below transport.MaxMessageSize.
+	maxBatchLength = 100_000
+	// queuedBatchCount is how far the plan may be ahead of the slowest connection.
+	queuedBatchCount = 8
+)
 
 // distributeGates sends each worker its gates, and the counter values that the gates of others name.
 func (c *Coordinator) distributeGates(ctx context.Context) error {
-	err := c.options.Replay.StreamGates(ctx, func(updates []causal.GateUpdate) error {
-		batches := c.divideUpdates(updates)
-		return c.forEachWorker(ctx, func(ctx context.Context, ordinal int) error {
-			for _, batch := range splitBatch(batches[ordinal]) {
-				if err := callWorker(ctx, c.workers[ordinal].client, methodAddGates, c.id, &batch, nil); err != nil {
+	queues := make([]chan gateBatch, len(c.workers))
+	for ordinal := range queues {
+		queues[ordinal] = make(chan gateBatch, queuedBatchCount)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	queueBatches := func(batches []gateBatch) error {
+		for ordinal, batch := range batches {
+			select {
+			case queues[ordinal] <- batch:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	}
+	group.Go(func() error {
+		if err := c.options.Replay.StreamGates(ctx, func(updates []causal.GateUpdate) error { return queueBatches(c.divideUpdates(updates)) }); err != nil {
+			return err
+		}
+		return queueBatches(slices.Repeat([]gateBatch{{IsLast: true}}, len(queues)))
+	})
+	group.Go(func() error {
+		return c.forEachWorker(ctx, func(ctx context.Context, ordinal int) error { return c.sendBatches(ctx, ordinal, queues[ordinal]) })
+	})
+	return group.Wait()
+}
+
+func (c *Coordinator) sendBatches(ctx context.Context, ordinal int, queue <-chan gateBatch) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case whole := <-queue:
+			if whole.IsLast {
+				return callWorker(ctx, c.workers[ordinal].client, methodAddGates, c.id, &whole, nil)
+			}
+			for _, part := range splitBatch(whole) {
+				if err := callWorker(ctx, c.workers[ordinal].client, methodAddGates, c.id, &part, nil); err != nil {
 					return err
 				}
 			}
-			return nil
-		})
-	})
-	if err != nil {
-		return err
+		}
 	}
-	return c.forEachWorker(ctx, func(ctx context.Context, ordinal int) error {
-		return callWorker(ctx, c.workers[ordinal].client, methodAddGates, c.id, &gateBatch{IsLast: true}, nil)
-	})
 }
 
 func (c *Coordinator) divideUpdates(updates []causal.GateUpdate) []gateBatch {
@@ -46,12 +78,9 @@ func (c *Coordinator) divideUpdates(updates []causal.GateUpdate) []gateBatch {
 	return batches
 }
 
-// splitBatch sorts the exports, drops the repeated ones, and returns batches of a bounded size.
+// splitBatch returns batches of a bounded size.
 func splitBatch(whole gateBatch) (parts []gateBatch) {
-	slices.SortFunc(whole.Exports, func(first, second export) int {
-		return cmp.Or(cmp.Compare(first.Access, second.Access), cmp.Compare(first.Process, second.Process), cmp.Compare(first.Peer, second.Peer))
-	})
-	for exports := range slices.Chunk(slices.Compact(whole.Exports), maxBatchLength) {
+	for exports := range slices.Chunk(whole.Exports, maxBatchLength) {
 		parts = append(parts, gateBatch{Exports: exports})
 	}
 	length := 0
@@ -69,4 +98,58 @@ func splitBatch(whole gateBatch) (parts []gateBatch) {
 		addUpdate(update)
 	}
 	return parts
+}
+
+func (j *job) receiveGates(body []byte) error {
+	var batch gateBatch
+	if err := decodeValue(body, &batch); err != nil {
+		return err
+	}
+	addedExports := map[uint32][]export{}
+	for _, added := range batch.Exports {
+		if j.exports[added.Process] == nil || int(added.Peer) >= len(j.peers) {
+			return fmt.Errorf("cannot export process %d to worker %d", added.Process, added.Peer)
+		}
+		j.peers[added.Peer].connect()
+		addedExports[added.Process] = append(addedExports[added.Process], added)
+	}
+	for process, added := range addedExports {
+		j.exports[process].addExports(added, j.peers)
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	batch.Exports = nil
+	j.gateBatches = append(j.gateBatches, batch)
+	j.hasGates.notify()
+	return nil
+}
+
+// streamGates is a replay.Options.StreamGates.
+func (j *job) streamGates(ctx context.Context, deliver func([]causal.GateUpdate) error) error {
+	isUnknown := func(gate causal.Gate) bool { return gate.Process < 0 || int(gate.Process) >= j.processCount }
+	defer j.timeline.markStage("last_gates")
+	for isFirst := true; ; isFirst = false {
+		select {
+		case <-j.hasGates:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if isFirst {
+			j.timeline.markStage("first_gates")
+		}
+		j.mutex.Lock()
+		batches := j.gateBatches
+		j.gateBatches = nil
+		j.mutex.Unlock()
+		for _, batch := range batches {
+			for _, update := range batch.Updates {
+				if _, isSelected := slices.BinarySearch(j.spec.Selected, update.Process); !isSelected || slices.ContainsFunc(update.Gates, isUnknown) {
+					return fmt.Errorf("the gates of process %d do not belong to this job", update.Process)
+				}
+			}
+			if err := deliver(batch.Updates); err != nil || batch.IsLast {
+				return err
+			}
+		}
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/pki"
 	"reprise/internal/replay"
-	"reprise/internal/transport"
 )
 
 // errFinished is the cause with which a coordinator stops a job.
@@ -21,13 +20,15 @@ var errFinished = errors.New("the replay is finished")
 
 // job is one worker's share of one replay.
 type job struct {
-	id      jobID
-	spec    jobSpec
-	owner   pki.Principal
-	report  *reportWriter
-	peers   []*peer
-	exports map[uint32]*exportList // has each selected process
-	lease   *time.Timer
+	id       jobID
+	spec     jobSpec
+	owner    pki.Principal
+	identity *pki.Identity
+	timeline timeline
+	report   *reportWriter
+	peers    []*peer
+	exports  map[uint32]*exportList // has each selected process
+	lease    *time.Timer
 
 	running context.Context
 	stop    context.CancelCauseFunc
@@ -56,17 +57,16 @@ func (s signal) notify() {
 
 func newJob(ctx context.Context, id jobID, spec jobSpec, owner pki.Principal, identity *pki.Identity) *job {
 	created := &job{
-		id: id, spec: spec, owner: owner, report: newReportWriter(), exports: map[uint32]*exportList{}, isDone: make(chan struct{}),
+		id: id, spec: spec, owner: owner, identity: identity, report: newReportWriter(), exports: map[uint32]*exportList{}, isDone: make(chan struct{}),
 		hasGates: make(signal, 1), hasCounters: make(signal, 1), hasSnapshot: make(signal, 1), earlyCounters: map[uint32]uint32{},
 	}
+	created.timeline.startTime = time.Now()
 	created.running, created.stop = context.WithCancelCause(ctx)
 	for _, address := range spec.Addresses {
-		client := transport.NewClient(address, protocolName, identity.NewClientConfig(pki.RoleWorker, ""))
-		created.peers = append(created.peers, &peer{job: created, address: address, client: client, unsent: map[uint32]uint32{}})
-		context.AfterFunc(created.running, client.Close)
+		created.peers = append(created.peers, newPeer(created, address))
 	}
 	for _, process := range spec.Selected {
-		created.exports[uint32(process)] = &exportList{}
+		created.exports[uint32(process)] = &exportList{process: uint32(process)}
 	}
 	return created
 }
@@ -78,6 +78,7 @@ func (j *job) runJob(server *Server) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, closeLog()) }()
+	j.timeline.markStage("opened")
 	processes := log.ListProcesses()
 	if slices.ContainsFunc(j.spec.Selected, func(index int) bool { return index < 0 || index >= len(processes) }) ||
 		!slices.Equal(j.spec.Selected, replay.ExpandSelection(processes, j.spec.Selected)) {
@@ -88,8 +89,10 @@ func (j *job) runJob(server *Server) (err error) {
 	if err != nil {
 		return err
 	}
+	j.timeline.markStage("sandbox_started")
 	j.setSession(session)
 	final, err := j.runSession(session)
+	j.timeline.markStage("finished")
 	j.setSession(nil)
 	if err = errors.Join(err, session.Close()); err != nil {
 		return err
@@ -102,7 +105,7 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 		Log: log, Selected: j.spec.Selected, Plan: &causal.Plan{Gates: make([][]causal.Gate, j.processCount)}, StreamGates: j.streamGates,
 		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount,
 		Advance: func(process int, enteredCount uint64) {
-			j.exports[uint32(process)].update(j.peers, uint32(enteredCount))
+			j.exports[uint32(process)].advanceCounter(uint32(enteredCount), j.peers)
 		},
 	}
 	if until := j.spec.Until; until != nil {
@@ -199,51 +202,6 @@ func (j *job) receiveCounters(body []byte) error {
 	}
 	j.hasCounters.notify()
 	return nil
-}
-
-func (j *job) receiveGates(body []byte) error {
-	var batch gateBatch
-	if err := decodeValue(body, &batch); err != nil {
-		return err
-	}
-	for _, added := range batch.Exports {
-		if j.exports[added.Process] == nil || int(added.Peer) >= len(j.peers) {
-			return fmt.Errorf("cannot export process %d to worker %d", added.Process, added.Peer)
-		}
-		j.exports[added.Process].update(j.peers, 0, added)
-	}
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	batch.Exports = nil
-	j.gateBatches = append(j.gateBatches, batch)
-	j.hasGates.notify()
-	return nil
-}
-
-// streamGates is a replay.Options.StreamGates.
-func (j *job) streamGates(ctx context.Context, deliver func([]causal.GateUpdate) error) error {
-	isUnknown := func(gate causal.Gate) bool { return gate.Process < 0 || int(gate.Process) >= j.processCount }
-	for {
-		select {
-		case <-j.hasGates:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		j.mutex.Lock()
-		batches := j.gateBatches
-		j.gateBatches = nil
-		j.mutex.Unlock()
-		for _, batch := range batches {
-			for _, update := range batch.Updates {
-				if _, isSelected := slices.BinarySearch(j.spec.Selected, update.Process); !isSelected || slices.ContainsFunc(update.Gates, isUnknown) {
-					return fmt.Errorf("the gates of process %d do not belong to this job", update.Process)
-				}
-			}
-			if err := deliver(batch.Updates); err != nil || batch.IsLast {
-				return err
-			}
-		}
-	}
 }
 
 // awaitReport answers a poll: at once if there is much to send, and otherwise within pollInterval.

@@ -1,9 +1,10 @@
 // Package worker spreads one replay over several machines.
 //
-// The command that starts the replay is the coordinator. It assigns scripts to workers,
-// streams each its own gates and collects the results, but takes no part in any hand-off:
-// a worker sends a counter straight to the workers that wait for it, and only when it passes
-// a value that one of their gates names. Workers read events and code from the stores.
+// The command that starts the replay is the coordinator. It probes the workers, assigns
+// scripts to those that are of use (package placement), streams each its own gates and collects
+// the results. It takes no part in any hand-off: a worker sends a counter straight to the workers
+// that wait for it, and only when it passes a value that one of their gates names. Workers read
+// events and code from the stores.
 //
 // A request is a method byte, the 16 bytes of a jobID and a body. A reply is a status byte and
 // either a body or the text of an error. Bodies are gobs, except for the frequent methodSetCounters.
@@ -20,6 +21,7 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/event"
+	"reprise/internal/pki"
 	"reprise/internal/replay"
 	"reprise/internal/transport"
 )
@@ -31,11 +33,15 @@ const MaxCount = 1024
 
 // A worker that is silent for the 15 s of package transport ends the replay too.
 const (
-	pollInterval = 50 * time.Millisecond
+	revocationTimeout = 10 * time.Second
+	// pollInterval bounds the delay of output and progress. The end of a worker's share is reported at once.
+	pollInterval = 200 * time.Millisecond
 	// leaseTimeout ends a job whose coordinator has stopped polling.
 	leaseTimeout = 30 * time.Second
 	// peerTimeout is how long a worker retries after it has failed to send counters.
 	peerTimeout = 5 * time.Second
+	// replyDelay collects the replies to counter messages, which only detect a lost peer, into one packet.
+	replyDelay = 100 * time.Millisecond
 )
 
 type method uint8
@@ -46,6 +52,8 @@ const (
 	methodPoll                          // pollRequest, answered by pollReply
 	methodFinish                        // no body
 	methodSetCounters                   // counterMessage, from another worker
+	methodProbe                         // probeRequest, answered by probeReply; the jobID is ignored
+	methodPing                          // no body, from another worker; the jobID is ignored
 )
 
 const (
@@ -64,6 +72,17 @@ type Access struct {
 	Number  uint64
 }
 
+type probeRequest struct {
+	PeerAddress string // another worker, or ""
+}
+
+// probeReply has only CoreCount if the request has no PeerAddress.
+type probeReply struct {
+	CoreCount     int
+	Speed         float64 // of all cores together; comparable between workers
+	RoundTripTime time.Duration
+}
+
 // jobSpec is one worker's share of a replay.
 type jobSpec struct {
 	Recording event.Hash
@@ -71,6 +90,8 @@ type jobSpec struct {
 	Ordinal   int      // this worker's index into Addresses
 	Selected  []int
 	Until     *Access // nil unless the access is in Selected
+	// MessageInterval is the least time between two counter messages to one peer.
+	MessageInterval time.Duration
 
 	RunsAhead, ReportsEvents, ReportsOutput bool
 }
@@ -82,7 +103,7 @@ type export struct {
 
 type gateBatch struct {
 	Updates []causal.GateUpdate
-	Exports []export // by ascending Access
+	Exports []export
 	IsLast  bool
 }
 
@@ -143,6 +164,26 @@ func encodeValue(value any) ([]byte, error) {
 
 func decodeValue(encoded []byte, value any) error {
 	return gob.NewDecoder(bytes.NewReader(encoded)).Decode(value)
+}
+
+func newWorkerClient(address string, identity *pki.Identity) *transport.Client {
+	return transport.NewClient(address, protocolName, identity.NewClientConfig(pki.RoleWorker, ""))
+}
+
+// RevocationCheck reports whether the certificate with the serial has been revoked.
+type RevocationCheck func(ctx context.Context, serial string) (bool, error)
+
+func checkRevocation(ctx context.Context, holder pki.Principal, isRevoked RevocationCheck) error {
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	hasRevocation, err := isRevoked(ctx, holder.Serial)
+	if err != nil {
+		return fmt.Errorf("ask the stores whether certificate %s is revoked: %w", holder.Serial, err)
+	}
+	if hasRevocation {
+		return fmt.Errorf("certificate %s of %q is revoked", holder.Serial, holder.Name)
+	}
+	return nil
 }
 
 func newRequestHeader(requested method, id jobID) []byte {

@@ -14,10 +14,7 @@ import (
 	"reprise/internal/transport"
 )
 
-const (
-	maxJobCount          = 64
-	authorizationTimeout = 10 * time.Second
-)
+const maxJobCount = 64
 
 // Server is a worker. The caller sets the exported fields before Serve.
 type Server struct {
@@ -26,28 +23,31 @@ type Server struct {
 	// CoreCount is passed to replay.Options.
 	CoreCount int
 	// OpenLog opens a recording, and returns the function that closes it.
-	OpenLog func(ctx context.Context, recording event.Hash) (event.Log, func() error, error)
-	// IsRevoked reports whether the certificate with the serial has been revoked.
-	IsRevoked func(ctx context.Context, serial string) (bool, error)
+	OpenLog   func(ctx context.Context, recording event.Hash) (event.Log, func() error, error)
+	IsRevoked RevocationCheck
 
-	tasks sync.WaitGroup
-	mutex sync.Mutex
-	jobs  map[jobID]*job
+	tasks          sync.WaitGroup
+	mutex          sync.Mutex
+	jobs           map[jobID]*job // a job stays for a while after its end
+	delayedReplies []func(parts ...[]byte)
 }
 
 // Serve runs replays until ctx ends, and then kills their processes.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	s.jobs = map[jobID]*job{}
-	server := transport.Server{Identity: s.Identity, Protocol: protocolName, Logger: s.Logger}
+	isCounterMessage := func(request []byte) bool { return len(request) > 0 && method(request[0]) == methodSetCounters }
+	server := transport.Server{Identity: s.Identity, Protocol: protocolName, Logger: s.Logger, HasSmallReply: isCounterMessage}
 	server.Handler = func(caller pki.Principal, request []byte, reply func(parts ...[]byte)) {
 		respond := func() {
 			if body, err := s.handleRequest(ctx, caller, request); err != nil {
 				reply([]byte{statusFailed}, []byte(err.Error()))
+			} else if isCounterMessage(request) {
+				s.delayReply(reply)
 			} else {
 				reply([]byte{statusOK}, body)
 			}
 		}
-		if len(request) > 0 && method(request[0]) == methodSetCounters {
+		if isCounterMessage(request) {
 			respond() // it does not block, and a goroutine would add to every hand-off
 		} else {
 			s.tasks.Go(respond)
@@ -57,12 +57,34 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	s.tasks.Wait()
 }
 
+func (s *Server) delayReply(reply func(parts ...[]byte)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.delayedReplies = append(s.delayedReplies, reply); len(s.delayedReplies) > 1 {
+		return
+	}
+	time.AfterFunc(replyDelay, func() {
+		s.mutex.Lock()
+		replies := s.delayedReplies
+		s.delayedReplies = nil
+		s.mutex.Unlock()
+		for _, reply := range replies {
+			reply([]byte{statusOK})
+		}
+	})
+}
+
 func (s *Server) handleRequest(ctx context.Context, caller pki.Principal, request []byte) ([]byte, error) {
 	if len(request) < requestHeaderSize {
 		return nil, fmt.Errorf("the request has %d bytes, expected at least %d", len(request), requestHeaderSize)
 	}
 	requested, id, body := method(request[0]), jobID(request[1:requestHeaderSize]), request[requestHeaderSize:]
-	if requested == methodStart {
+	switch {
+	case requested == methodPing && caller.Role == pki.RoleWorker:
+		return nil, nil
+	case requested == methodProbe:
+		return s.answerProbe(ctx, caller, body)
+	case requested == methodStart:
 		return nil, s.startJob(ctx, caller, id, body)
 	}
 	s.mutex.Lock()
@@ -86,25 +108,29 @@ func (s *Server) handleRequest(ctx context.Context, caller pki.Principal, reques
 	return nil, fmt.Errorf("method %d is unknown or not allowed for role %q", requested, caller.Role)
 }
 
-func (s *Server) authorizeReader(ctx context.Context, caller pki.Principal) error {
-	if caller.Role != pki.RoleReader && caller.Role != pki.RoleAdmin {
-		return fmt.Errorf("role %q of %q may not start a replay", caller.Role, caller.Name)
+func (s *Server) authorizeReader(ctx context.Context, caller pki.Principal) (err error) {
+	if caller.Role == pki.RoleReader || caller.Role == pki.RoleAdmin {
+		err = checkRevocation(ctx, caller, s.IsRevoked)
+	} else {
+		err = fmt.Errorf("role %q of %q may not start a replay", caller.Role, caller.Name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, authorizationTimeout)
-	defer cancel()
-	isRevoked, err := s.IsRevoked(ctx, caller.Serial)
 	if err != nil {
-		return fmt.Errorf("ask the stores whether certificate %s is revoked: %w", caller.Serial, err)
+		s.Logger.Warn("replay refused", "caller", caller.Name, "error", err)
 	}
-	if isRevoked {
-		return fmt.Errorf("certificate %s of %q is revoked", caller.Serial, caller.Name)
+	return err
+}
+
+func (s *Server) countRunningJobsLocked() (count int) {
+	for _, other := range s.jobs {
+		if other.running.Err() == nil {
+			count++
+		}
 	}
-	return nil
+	return count
 }
 
 func (s *Server) startJob(ctx context.Context, caller pki.Principal, id jobID, body []byte) error {
 	if err := s.authorizeReader(ctx, caller); err != nil {
-		s.Logger.Warn("replay refused", "caller", caller.Name, "error", err)
 		return err
 	}
 	var spec jobSpec
@@ -119,7 +145,7 @@ func (s *Server) startJob(ctx context.Context, caller pki.Principal, id jobID, b
 	if s.jobs[id] != nil {
 		return errors.New("two of the addresses name this worker")
 	}
-	if len(s.jobs) >= maxJobCount {
+	if s.countRunningJobsLocked() >= maxJobCount {
 		return fmt.Errorf("the worker already runs %d replays", maxJobCount)
 	}
 	started := newJob(ctx, id, spec, caller, s.Identity)
@@ -133,8 +159,10 @@ func (s *Server) startJob(ctx context.Context, caller pki.Principal, id jobID, b
 			started.err = nil // it was still opening the recording
 		}
 		started.stop(errFinished)
+		started.timeline.markStage("closed")
 		close(started.isDone)
-		s.Logger.Info("replay ended", "recording", spec.Recording.String(), "error", started.err)
+		s.Logger.Info("replay ended", "recording", spec.Recording.String(), "error", started.err,
+			"message_count", started.timeline.messageCount.Load(), started.timeline.getAttribute())
 	})
 	return nil
 }

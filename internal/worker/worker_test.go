@@ -3,25 +3,20 @@ package worker
 import (
 	"bytes"
 	"encoding/binary"
-	"reflect"
 	"slices"
 	"testing"
 
 	"reprise/internal/causal"
-	"reprise/internal/event"
 )
 
-func TestPlacementKeepsGroupsAndChildrenTogether(t *testing.T) {
-	// Scripts 0 to 5 wait for those of the same parity, and a little for the next one. 6 is a child of 1.
-	processes := slices.Repeat([]event.Process{{Parent: event.NoParent, AccessCount: 100}}, 7)
-	processes[6] = event.Process{Parent: 1}
-	countEdgesTo := func(process int) map[int]int { return map[int]int{(process + 2) % 6: 50, (process + 1) % 6: 1} }
-	selected := []int{0, 1, 2, 3, 4, 5, 6}
-	if shares, expected := PlaceScripts(processes, selected, 2, countEdgesTo), [][]int{{0, 2, 4}, {1, 3, 5, 6}}; !reflect.DeepEqual(shares, expected) {
-		t.Errorf("shares are %v, expected %v", shares, expected)
-	}
-	if shares := PlaceScripts(processes, selected, 10, countEdgesTo); len(shares) != 6 {
-		t.Errorf("6 scripts on 10 workers have the shares %v", shares)
+// A process may stop at a gap between two exported values. The lower one must be sent although
+// it was added later, or the replay would wait for a gate that the snapshots show as open.
+func TestExportIsNotHeldBehindAnEarlierHigherOne(t *testing.T) {
+	peers, list := []*peer{newPeer(nil, ""), newPeer(nil, "")}, exportList{process: 3}
+	list.addExports([]export{{Access: 9, Peer: 0}}, peers)
+	list.addExports([]export{{Access: 12, Peer: 1}, {Access: 5, Peer: 1}}, peers)
+	if list.advanceCounter(7, peers); len(peers[0].unsent) != 0 || peers[1].unsent[3] != 7 {
+		t.Errorf("the unsent counters are %v and %v, expected none and 7 for process 3", peers[0].unsent, peers[1].unsent)
 	}
 }
 
@@ -78,7 +73,7 @@ func FuzzDecodeCounters(f *testing.F) {
 func FuzzMergeReports(f *testing.F) {
 	f.Add(append(binary.LittleEndian.AppendUint64([]byte{byte(recordSnapshot), 0, 0, 0, 0}, 2), "ab"...))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		coordinator := &Coordinator{options: Options{Shares: [][]int{{0}}}, ordinals: []int{0}, workers: []*remoteWorker{{}}, settle: func() {}}
+		coordinator := &Coordinator{ordinals: []int{0}, workers: []*remoteWorker{{share: []int{0}}}, settle: func() {}}
 		merger := reportMerger{streams: make([]mergedStream, 1), handle: coordinator.handleRecord}
 		if err := merger.addContent(0, content); err == nil && int(merger.streams[0].mergedSize)+len(merger.streams[0].unread) != len(content) {
 			t.Errorf("the merger lost bytes of %x", content)

@@ -113,7 +113,7 @@ func (f *fleet) startWorker(name, configuration string) {
 
 // addWorkerFlags returns arguments with the flags that use every worker.
 func (f *fleet) addWorkerFlags(arguments ...string) []string {
-	return append(slices.Clip(arguments), "--workers="+strings.Join(f.addresses, ","))
+	return append(slices.Clip(arguments), "--all-workers", "--workers="+strings.Join(f.addresses, ","))
 }
 
 // replayLoad replays on the workers, and returns the trace too.

@@ -80,6 +80,25 @@ func TestOnlyValidReadersStartReplays(t *testing.T) {
 	}
 }
 
+func TestRevokedWorkerIsRefused(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	f.RequireSuccess("record", "--required", "--run", "secret", "--", "/bin/echo", "password")
+	f.RequireSuccess(f.addWorkerFlags("replay", "secret")...)
+	f.RequireSuccess("cluster", "revoke", config.WorkerName)
+	if result := f.RunCommand(f.addWorkerFlags("replay", "secret")...); result.ExitStatus != driver.ExitFailure || !strings.Contains(result.Stderr, "revoked") {
+		t.Errorf("expected an error about the revocation, got %+v", result)
+	}
+}
+
+func TestUnneededWorkersAreLeftOut(t *testing.T) {
+	f := startFixture(t).startFleet(t)
+	f.RequireSuccess("record", "--required", "--run", "single", "--", "/bin/echo", "output")
+	result := f.RunCommand("replay", "single", "--workers", strings.Join(f.addresses, ","))
+	if result.ExitStatus != driver.ExitReproduced || result.Stdout != "output\n" || !strings.Contains(result.Stderr, "using 1 of 3 workers") {
+		t.Errorf("expected the output and a notice, got %+v", result)
+	}
+}
+
 // Any host that records chooses the names of runs, and workers open a recording by its ID.
 func TestRunNamedLikeRecordingIsNotReplayedInstead(t *testing.T) {
 	f := startFixture(t).startFleet(t)

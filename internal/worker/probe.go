@@ -1,0 +1,75 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/pki"
+)
+
+const (
+	pingCount = 5
+	// speedTestDuration spans several time slices, of this kernel and of a hypervisor.
+	speedTestDuration = 100 * time.Millisecond
+	// speedTestLength numbers take about as long to sort as a script runs between two closed gates.
+	speedTestLength = 2000
+)
+
+func (s *Server) answerProbe(ctx context.Context, caller pki.Principal, body []byte) (_ []byte, err error) {
+	if err := s.authorizeReader(ctx, caller); err != nil {
+		return nil, err
+	}
+	var request probeRequest
+	if err := decodeValue(body, &request); err != nil {
+		return nil, err
+	}
+	reply := probeReply{CoreCount: s.CoreCount}
+	if request.PeerAddress != "" {
+		if reply.RoundTripTime, err = s.measureRoundTrip(ctx, request.PeerAddress); err != nil {
+			return nil, fmt.Errorf("cannot reach worker %s: %w", request.PeerAddress, err)
+		}
+		reply.Speed = measureSpeed(s.CoreCount)
+	}
+	return encodeValue(&reply)
+}
+
+// measureRoundTrip returns the median, which the first call with its handshake does not affect.
+func (s *Server) measureRoundTrip(ctx context.Context, address string) (time.Duration, error) {
+	client := newWorkerClient(address, s.Identity)
+	defer client.Close()
+	var durations []time.Duration
+	for range pingCount {
+		startTime := time.Now()
+		if err := callWorker(ctx, client, methodPing, jobID{}, nil, nil); err != nil {
+			return 0, err
+		}
+		durations = append(durations, time.Since(startTime))
+	}
+	return findMedian(durations), nil
+}
+
+// measureSpeed computes and sleeps in turn on every core, as scripts do, and returns the rounds
+// per second. It falls with a slower processor, other replays, and a hypervisor's delays.
+func measureSpeed(coreCount int) float64 {
+	var roundCount atomic.Int64
+	var running sync.WaitGroup
+	startTime, shuffled := time.Now(), rand.Perm(speedTestLength)
+	for range coreCount {
+		running.Go(func() {
+			for time.Since(startTime) < speedTestDuration {
+				slices.Sort(slices.Clone(shuffled))
+				_ = unix.Nanosleep(&unix.Timespec{Nsec: 1}, nil) // an interrupt only shortens one round
+				roundCount.Add(1)
+			}
+		})
+	}
+	running.Wait()
+	return float64(roundCount.Load()) / time.Since(startTime).Seconds()
+}
