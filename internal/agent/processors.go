@@ -13,9 +13,10 @@ const (
 	maxProcessorCount = 8
 	// backlogProcessorCount leaves the drain loop a processor of its own while it is behind.
 	backlogProcessorCount = 4
-	// The count grows when a window uses more than saturatedUtilization of the processors.
-	saturatedUtilization = 0.85
-	utilizationWindow    = 50 * time.Millisecond
+	// The count grows when a window uses more than saturatedUtilization of the processors, beyond which
+	// segments queue. It shrinks only if the average usage would then be below trialUtilization.
+	saturatedUtilization, trialUtilization = 0.75, 0.8
+	utilizationWindow                      = 50 * time.Millisecond
 	// Idle processors inflate the usage, so only a trial shows whether fewer suffice. The delay before the
 	// next trial doubles after one that fails.
 	minTrialDelay, maxTrialDelay = 250 * time.Millisecond, 30 * time.Second
@@ -29,6 +30,7 @@ type processorGovernor struct {
 	trialDelay             time.Duration
 	isTrial                bool // the latest change was a decrease, less than a second ago
 	windowTime, changeTime time.Time
+	averageUsage           float64 // in processors, over about eight windows
 	windowCPUTime          time.Duration
 }
 
@@ -46,16 +48,17 @@ func (g *processorGovernor) adjustCount(now time.Time, hasBacklog bool) {
 		return
 	}
 	cpuTime := getProcessCPUTime()
-	// On a saturated host the threads wait for a CPU, so low usage does not prove that they keep up.
-	isSaturated := float64(cpuTime-g.windowCPUTime) > saturatedUtilization*float64(elapsed)*float64(g.count) || hasBacklog && g.count < backlogProcessorCount
-	count := g.selectCount(now, isSaturated, hasBacklog)
+	count := g.selectCount(now, float64(cpuTime-g.windowCPUTime)/float64(elapsed), hasBacklog)
 	if g.windowTime, g.windowCPUTime = now, cpuTime; count != g.count {
 		g.count = count
 		runtime.GOMAXPROCS(count)
 	}
 }
 
-func (g *processorGovernor) selectCount(now time.Time, isSaturated, hasBacklog bool) int {
+func (g *processorGovernor) selectCount(now time.Time, usage float64, hasBacklog bool) int {
+	g.averageUsage += (usage - g.averageUsage) / 8
+	// On a saturated host the threads wait for a CPU, so low usage does not prove that they keep up.
+	isSaturated := usage > saturatedUtilization*float64(g.count) || hasBacklog && g.count < backlogProcessorCount
 	age := now.Sub(g.changeTime)
 	if g.isTrial && age > time.Second {
 		g.isTrial, g.trialDelay = false, minTrialDelay
@@ -67,7 +70,7 @@ func (g *processorGovernor) selectCount(now time.Time, isSaturated, hasBacklog b
 		}
 		g.isTrial, g.changeTime = false, now
 		return min(g.count+1, g.maxCount)
-	case g.count > 1 && age > g.trialDelay && !hasBacklog:
+	case g.count > 1 && age > g.trialDelay && !hasBacklog && g.averageUsage < trialUtilization*float64(g.count-1):
 		g.isTrial, g.changeTime = true, now
 		return g.count - 1
 	default:

@@ -8,13 +8,14 @@ import (
 // simulateGovernor returns how many of the windows had fewer and more processors than neededCount.
 func simulateGovernor(g *processorGovernor, now *time.Time, neededCount, windowCount int) (shortCount, excessCount int) {
 	for range windowCount {
+		usage := float64(neededCount) / 2
 		if g.count < neededCount {
-			shortCount++
+			shortCount, usage = shortCount+1, float64(g.count)
 		} else if g.count > neededCount {
 			excessCount++
 		}
 		*now = now.Add(utilizationWindow)
-		g.count = g.selectCount(*now, g.count < neededCount, false)
+		g.count = g.selectCount(*now, usage, false)
 	}
 	return shortCount, excessCount
 }
@@ -30,5 +31,15 @@ func TestProcessorCountFollowsLoadWithFewTrials(t *testing.T) {
 	}
 	if simulateGovernor(g, &now, 1, windowCount); g.count != 1 {
 		t.Errorf("an idle agent keeps %d processors, expected 1", g.count)
+	}
+}
+
+func TestUsageNearOneProcessorKeepsTwo(t *testing.T) {
+	g, now := &processorGovernor{count: 1, maxCount: maxProcessorCount, trialDelay: minTrialDelay, averageUsage: 0.9}, time.Now()
+	for window := range 1000 {
+		now = now.Add(utilizationWindow)
+		if g.count = g.selectCount(now, 0.9, false); g.count != 2 {
+			t.Fatalf("window %d has %d processors, expected 2", window, g.count)
+		}
 	}
 }

@@ -29,11 +29,12 @@ netmiko=(-- /usr/bin/python3 -c 'import netmiko')
 copy=(dd if=/dev/zero of=/dev/null bs=64 status=none)
 
 # measure_store_loss SECONDS runs the burst. A store is killed after 40% of the time and starts empty after 45%.
+# A store takes 31 MB per second. store1, which stays up, uses the empty directory SPARE_DIRECTORY, if it is set.
 measure_store_loss() {
   local pid directory
   pid=$(get_node_field store2 pid) directory=$(get_node_field store2 data_directory)
   (
-    sleep $(($1 * 40 / 100)) && kill -KILL "$pid" && echo "killed store2 at $(date +%s)" && rm -rf "$directory"
+    sleep $(($1 * 40 / 100)) && kill -KILL "$pid" && echo "killed store2 at $(date +%s)" && find -H "$directory" -mindepth 1 -delete
     sleep $(($1 * 5 / 100)) && echo "started store2 at $(date +%s)" && start_nodes && echo "store2 was ready at $(date +%s)"
   ) &
   measure_load store-loss "${burst[@]}" -requests $(($1 * 2325)) -sample-run
@@ -62,6 +63,10 @@ check_overload() {
   taskset -apc "$cpus" "$agent_pid" >/dev/null
 }
 
+if [ -n "${SPARE_DIRECTORY:-}" ]; then
+  mkdir -m 700 "$REPRISE_HOME/data"
+  ln -s "$SPARE_DIRECTORY" "$REPRISE_HOME/data/store1"
+fi
 start_nodes
 for scenario in "$@"; do
   case $scenario in
