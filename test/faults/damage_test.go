@@ -3,6 +3,7 @@ package faults
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -13,6 +14,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/testbed/driver"
 	"reprise/testbed/faultcheck"
@@ -90,12 +94,30 @@ sys.exit(status)`
 	}
 }
 
-// recordAfterSignal records a script that sends signal to pids and then writes more than three chunks of events.
-func recordAfterSignal(t *testing.T, fleet *faultcheck.Fleet, run, signal string, pids ...int) {
+// recordAfterSignal starts a script, stops or kills pids, and only then lets it write more than three chunks of events.
+func recordAfterSignal(t *testing.T, fleet *faultcheck.Fleet, run string, signal syscall.Signal, pids ...int) {
 	t.Helper()
-	script := fmt.Sprintf("kill -%s %s; i=0; while [ $i -lt 2000 ]; do echo $((i += 1)); done", signal, strings.Trim(fmt.Sprint(pids), "[]"))
-	_, err := fleet.GetHost().NewRecordCommand(run, "script", driver.Command{Arguments: []string{"sh", "-c", script}}).RunSuccessfully(t.Context())
-	requireNoError(t, err)
+	fifoPath := filepath.Join(t.TempDir(), "fifo")
+	requireNoError(t, syscall.Mkfifo(fifoPath, 0o600))
+	const script = `read -r line <"$0"; i=0; while [ $i -lt 2000 ]; do echo $((i += 1)); done`
+	results := make(chan error, 1)
+	go func() {
+		_, err := fleet.GetHost().NewRecordCommand(run, "script", driver.Command{Arguments: []string{"sh", "-c", script, fifoPath}}).RunSuccessfully(t.Context())
+		results <- err
+	}()
+	var fifo *os.File
+	for err := error(syscall.ENXIO); errors.Is(err, syscall.ENXIO); time.Sleep(time.Millisecond) {
+		if len(results) > 0 {
+			t.Fatalf("the script ended before it opened %s: %v", fifoPath, <-results)
+		}
+		fifo, err = os.OpenFile(fifoPath, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+	}
+	// On a busy machine, threads keep running for milliseconds after kill(2) returns.
+	for _, pid := range pids {
+		requireNoError(t, syscall.Kill(pid, signal))
+		requireNoError(t, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil))
+	}
+	requireNoError(t, errors.Join(fifo.Close(), <-results))
 }
 
 // overwriteChunks writes contents at offset in the ring's first 64 chunks, which hold the whole script.
@@ -119,7 +141,7 @@ func TestDamagedRingIsReported(t *testing.T) {
 		"random-file":       func(file *os.File) error { _, err := file.Write(generateBytes(4 << 20)); return err },
 	} {
 		t.Run(name, func(t *testing.T) {
-			recordAfterSignal(t, fleet, name, "STOP", fleet.GetAgentPID())
+			recordAfterSignal(t, fleet, name, syscall.SIGSTOP, fleet.GetAgentPID())
 			paths, err := filepath.Glob(filepath.Join(fleet.GetRingDirectory(), "*.ring"))
 			requireNoError(t, err)
 			for _, path := range paths {
@@ -179,7 +201,7 @@ func TestDamagedSegmentIsReported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			fleet, recording := recordSecret(t)
-			recordAfterSignal(t, fleet, name, "KILL", fleet.ListStorePIDs()...)
+			recordAfterSignal(t, fleet, name, syscall.SIGKILL, fleet.ListStorePIDs()...)
 			requireNoError(t, fleet.WaitUntilSpooled(t.Context()))
 			requireNoError(t, fleet.RestartNodesAfter(t.Context(), func() {
 				paths, err := filepath.Glob(filepath.Join(fleet.GetHost().Home, "data", "*", "*.segments"))
