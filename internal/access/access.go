@@ -132,6 +132,10 @@ func (a *Access) AppendMessages(ctx context.Context, messages []Message) ([]Mess
 	case !a.IsSend():
 		return messages, nil
 	}
+	if role, content, rest, ok := source.Buffers.Cut(); ok && role == event.RolePayload && len(rest) == 0 && a.Exit != nil &&
+		int64(len(content)) == a.Exit.Result && a.Entry.Call != unix.SYS_SENDMMSG { // nearly every call
+		return append(messages, Message{Payload: content}), nil
+	}
 	// The n-th address belongs to the n-th payload, whichever of the two comes first.
 	payloadIndex, addressIndex := first, first
 	for role, content := range source.Buffers.All() {

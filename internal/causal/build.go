@@ -30,6 +30,8 @@ const (
 	eventsPerPartition = 50_000
 	maxPartitionCount  = 256
 	maxWorkerCount     = 32
+	// prefetchDistance is the number of iterations by which a prefetch precedes its use.
+	prefetchDistance = 16
 )
 
 // builder holds the state that the stages of one build share. The package comment describes them.
@@ -76,7 +78,9 @@ type worker struct {
 	lastLabel       uint64
 	lastLabelNumber uint32
 	pendingLabels   labelBatch
-	_               cpu.CacheLinePad
+	// operations holds the partition that the worker orders.
+	operations spill.Buffer[infer.Operation]
+	_          cpu.CacheLinePad
 }
 
 // buildIndex writes the index of log to file and returns its metadata.
@@ -85,13 +89,10 @@ func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *
 		return nil, fmt.Errorf("the recording has %d processes, and the causal index holds at most %d", processCount, maxProcessCount)
 	}
 	b := newBuilder(log, options, resolver, file)
-	defer func() { err = errors.Join(err, b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close()) }()
-	var restoreCollector func()
-	defer func() {
-		if restoreCollector != nil {
-			restoreCollector()
-		}
-	}()
+	defer func() { err = errors.Join(err, b.freeStores()) }()
+	if b.isLarge {
+		defer tightenCollector()()
+	}
 	for _, stage := range []struct {
 		name string
 		run  func(context.Context) error
@@ -108,20 +109,19 @@ func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *
 		if err := cmp.Or(stage.run(ctx), b.scanStore.GetError(), b.edgeStore.GetError(), b.stepStore.GetError()); err != nil {
 			return nil, fmt.Errorf("build the causal index: %w", err)
 		}
-		if b.isLarge {
-			if restoreCollector == nil {
-				restoreCollector = tightenCollector()
-			}
-			debug.FreeOSMemory() // otherwise the next stage's heap grows on top of this one's garbage
-		}
 	}
 	return &b.metadata, nil
 }
 
-// tightenCollector makes collections frequent. That costs little after the scan, when the
-// heap is mostly large arrays without pointers.
+func (b *builder) freeStores() error {
+	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.datagrams, b.edges, b.sources)
+	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
+}
+
+// tightenCollector makes collections frequent. That costs little, since the heap is
+// mostly large arrays without pointers.
 func tightenCollector() (restore func()) {
-	const gcPercent = 30
+	const gcPercent = 50
 	previous := debug.SetGCPercent(gcPercent)
 	return func() { debug.SetGCPercent(previous) }
 }

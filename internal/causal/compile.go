@@ -126,6 +126,7 @@ func (c *compiler) sortEdges(partition, keyCount int, getKey func(*storedEdge) i
 	}
 	edges = c.sortedEdges.Resize(len(loaded))
 	for index := range loaded {
+		spill.Prefetch(&edges[min(int(ends[getKey(&loaded[min(index+prefetchDistance, len(loaded)-1)])]), len(edges)-1)])
 		end := &ends[getKey(&loaded[index])]
 		edges[*end] = loaded[index]
 		*end++

@@ -81,7 +81,7 @@ func (c *compiler) writeEdges(process uint32, edges []storedEdge) error {
 	}
 	for index := range stored.EdgeCounts {
 		from := stored.EdgeCounts[index].From
-		stored.EdgeCounts[index].Recorded, stored.EdgeCounts[index].Inferred = int(c.edgeCounts[from][0]), int(c.edgeCounts[from][1])
+		stored.EdgeCounts[index].Recorded, stored.EdgeCounts[index].Inferred = c.edgeCounts[from][0], c.edgeCounts[from][1]
 		c.edgeCounts[from] = [2]uint32{}
 	}
 	slices.SortFunc(stored.EdgeCounts, func(first, second edgeCount) int { return cmp.Compare(first.From, second.From) })

@@ -12,8 +12,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"reprise/internal/spill"
 )
 
 // An index file is a sequence of blocks and a footer:
@@ -47,13 +50,30 @@ type rejection struct {
 
 type edgeCount struct {
 	From               uint32
-	Recorded, Inferred int
+	Recorded, Inferred uint32
+}
+
+// flatSlice is stored as its bytes in memory, which gob reads 20 times as fast. T has no pointers.
+type flatSlice[T any] []T
+
+func (s flatSlice[T]) viewBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(s))), len(s)*spill.GetRecordSize[T]())
+}
+
+// GobEncode implements gob.GobEncoder.
+func (s flatSlice[T]) GobEncode() ([]byte, error) { return s.viewBytes(), nil }
+
+// GobDecode implements gob.GobDecoder.
+func (s *flatSlice[T]) GobDecode(content []byte) error {
+	*s = make([]T, len(content)/spill.GetRecordSize[T]())
+	copy(s.viewBytes(), content)
+	return nil
 }
 
 type processMetadata struct {
 	Span       Span
-	EdgeBlocks []edgeBlock
-	EdgeCounts []edgeCount
+	EdgeBlocks flatSlice[edgeBlock]
+	EdgeCounts flatSlice[edgeCount]
 	// MovedGates maps the ordinal of an edge that does not hold the Entry of its send to
 	// the access whose Exit it holds, or to 0.
 	MovedGates map[uint32]uint32
@@ -64,7 +84,7 @@ type metadata struct {
 	Components []Component
 	Rejections []rejection
 	Labels     blockLocation
-	Order      []blockLocation
+	Order      flatSlice[blockLocation]
 	Progress   progressTable
 	SlotCount  int
 }

@@ -70,6 +70,18 @@ func TestSpilledBuildEqualsBuildInMemory(t *testing.T) {
 	}
 }
 
+// With small windows the key counts as large, so several threads load and analyze it.
+func TestBusyKeyHasTheSameEdgesOnSeveralThreads(t *testing.T) {
+	t.Parallel()
+	load := typicalWorkload
+	load.keyCount, load.valueCount, load.requestCount, load.thinkTime = 1, 50_000, 3500, 0
+	log, _ := load.simulate()
+	parallel := listEdges(t, openIndexWithOptions(t, log, causal.Options{WindowEventCount: 10_000}))
+	if expected := listEdges(t, openIndexWithOptions(t, log, causal.Options{})); len(expected) == 0 || !reflect.DeepEqual(parallel, expected) {
+		t.Errorf("the %d edges differ from the %d of one thread", len(parallel), len(expected))
+	}
+}
+
 func TestFailedBuildLeavesNoFile(t *testing.T) {
 	log, directory := generateFleet(rand.New(rand.NewPCG(1, 0)), 2), t.TempDir()
 	config := infer.Config{Edges: []infer.EdgeConfig{{Run: testRun, From: "p0:1", To: "p1:9999"}}}

@@ -81,6 +81,7 @@ func (b *builder) inferEdges(ctx context.Context) error {
 		b.sources.Flush(writer)
 		return nil
 	})
+	spill.FreeBuffers(b.tokens.reads, b.tokens.writes)
 	return cmp.Or(err, b.scanStore.Close())
 }
 

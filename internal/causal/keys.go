@@ -15,11 +15,11 @@ import (
 // time, and storing its edges.
 
 const (
-	// maxLoadedOperationCount bounds the operations that all workers hold at once. A larger
-	// partition, which one key fills, is ordered alone.
-	maxLoadedOperationCount = 16 << 20
-	// While small partitions remain, large ones may take only maxLargeOperationCount, so that no worker is idle.
-	maxSmallOperationCount, maxLargeOperationCount = 400_000, 11 << 20
+	// maxLoadedOperationCount bounds the operations of large partitions that all workers hold at
+	// once. A larger partition, which one key fills, is ordered alone.
+	maxLoadedOperationCount = 11 << 20
+	// A partition of up to maxSmallOperationCount operations is not large, so that no worker is idle.
+	maxSmallOperationCount = 400_000
 	// A large partition has one thread for every operationsPerLoader operations.
 	operationsPerLoader, minLoaderCount = 200_000, 4
 	// A key is loaded into one bucket of time for every writesPerBucket writes, so that a bucket is sorted within the cache.
@@ -35,8 +35,8 @@ type partitionQueue struct {
 	released sync.Cond
 	sizes    []int // by partition
 	pending  []int // by descending size
-	// loadedCount is the size of the partitions in use, and largeCount that of the large ones.
-	loadedCount, largeCount int
+	// loadedCount is the size of the large partitions in use.
+	loadedCount int
 }
 
 func (q *partitionQueue) getLargeSize(partition int) int {
@@ -51,15 +51,11 @@ func (q *partitionQueue) takePartition() int {
 	defer q.mutex.Unlock()
 	for ; ; q.released.Wait() {
 		if index := slices.IndexFunc(q.pending, func(partition int) bool {
-			size := q.sizes[partition]
-			if size > maxSmallOperationCount && q.sizes[q.pending[len(q.pending)-1]] <= maxSmallOperationCount {
-				return q.loadedCount == 0 || q.largeCount+size <= maxLargeOperationCount && q.loadedCount+size <= maxLoadedOperationCount
-			}
-			return q.loadedCount == 0 || q.loadedCount+size <= maxLoadedOperationCount
+			size := q.getLargeSize(partition)
+			return q.loadedCount == 0 || size == 0 || q.loadedCount+size <= maxLoadedOperationCount
 		}); index >= 0 {
 			partition := q.pending[index]
-			q.pending, q.loadedCount = slices.Delete(q.pending, index, index+1), q.loadedCount+q.sizes[partition]
-			q.largeCount += q.getLargeSize(partition)
+			q.pending, q.loadedCount = slices.Delete(q.pending, index, index+1), q.loadedCount+q.getLargeSize(partition)
 			return partition
 		}
 	}
@@ -68,7 +64,7 @@ func (q *partitionQueue) takePartition() int {
 func (q *partitionQueue) releasePartition(partition int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.loadedCount, q.largeCount = q.loadedCount-q.sizes[partition], q.largeCount-q.getLargeSize(partition)
+	q.loadedCount -= q.getLargeSize(partition)
 	q.released.Broadcast()
 }
 
@@ -79,6 +75,7 @@ func (i *inference) orderPartitions(ctx context.Context, partitions operationPar
 		queue.sizes[partition] = partitions.writes.GetCount(partition) + partitions.reads.GetCount(partition)
 	}
 	queue.released.L, queue.pending = &queue.mutex, listLargestFirst(len(queue.sizes), func(partition int) int { return queue.sizes[partition] })
+	defer forEachIndex(len(i.workers), func(index int) { i.workers[index].operations.Free() })
 	return i.runParallel(ctx, len(queue.sizes), func(w *worker, _ int) error {
 		partition := queue.takePartition()
 		defer queue.releasePartition(partition)
@@ -90,8 +87,10 @@ func (i *inference) orderPartitions(ctx context.Context, partitions operationPar
 		w.orderer.ThreadCount = loader.threadCount
 		defer w.orderer.Flush()
 		loader.findKeys()
-		operations, free := spill.AllocateArray[infer.Operation](loader.countOperations(w))
-		defer free()
+		operations := w.operations.Resize(loader.countOperations(w))
+		if len(operations) > maxSmallOperationCount {
+			defer w.operations.Free()
+		}
 		if loader.loadOperations(operations); i.scanStore.GetError() != nil {
 			return i.scanStore.GetError()
 		}
@@ -151,7 +150,12 @@ type keyLoader struct {
 
 func (l *keyLoader) findKeys() {
 	l.keys = map[uint64]*writtenKey{}
-	for batch := range l.partitions.writes.AllBatches(l.partition, 0, 1) {
+	source := l.partitions.writes
+	// A token makes an edge only if it was both sent and received, so the smaller side lists them.
+	if l.partitions == l.tokens && l.partitions.reads.GetCount(l.partition) < source.GetCount(l.partition) {
+		source = l.partitions.reads
+	}
+	for batch := range source.AllBatches(l.partition, 0, 1) {
 		for index := range batch {
 			operation := &batch[index]
 			if l.isRecorded[operation.Scope] {
@@ -207,6 +211,9 @@ func (l *keyLoader) visitOperations(thread int, visit func(*infer.Operation, *wr
 func (l *keyLoader) countOperations(w *worker) (operationCount int) {
 	var tokenMutex sync.Mutex
 	hasTokens := l.partitions == l.builder.keys && w.orderer.EmitToken != nil
+	if len(l.keys) == 0 && !hasTokens {
+		return 0
+	}
 	l.runThreads(func(thread int) {
 		counts := make([]int, len(l.bucketStarts))
 		var recentTokens hashCache
@@ -245,6 +252,7 @@ func (l *keyLoader) loadOperations(operations []infer.Operation) {
 					offset := &offsets[key.findBucket(operation.Start)]
 					operations[*offset] = *operation
 					*offset++
+					spill.Prefetch(&operations[min(*offset, len(operations)-1)])
 				}
 			})
 		})

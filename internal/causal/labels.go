@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"reprise/internal/protocol"
+	"reprise/internal/spill"
 	"reprise/internal/traffic"
 )
 
@@ -117,12 +118,10 @@ func (t *labelTable) listUsedLabels() (labels []label, hashes []uint64) {
 }
 
 // labelBatch holds the targets of recent operations. They are looked up in builder.knownLabels
-// together, so that their cache misses overlap.
+// later, when their slots have been prefetched.
 type labelBatch struct {
 	targets []labelTarget
 	text    []byte
-	// prefetchSum keeps the compiler from removing the loads that only warm the cache.
-	prefetchSum uint64
 }
 
 // labelTarget has the ends of its three parts in labelBatch.text.
@@ -134,6 +133,7 @@ type labelTarget struct {
 
 func (b *builder) addOperationLabel(w *worker, hash uint64, channel *traffic.Channel, source *protocol.Operation) {
 	batch := &w.pendingLabels
+	spill.Prefetch(&b.knownLabels[b.knownLabels.getIndex(hash)])
 	namespaceEnd := len(batch.text) + len(source.Namespace)
 	batch.text = append(append(append(batch.text, source.Namespace...), source.Key...), source.Field...)
 	batch.targets = append(batch.targets, labelTarget{hash, channel, namespaceEnd, namespaceEnd + len(source.Key), len(batch.text)})
@@ -146,9 +146,6 @@ const maxPendingLabelSize = 64 << 10
 
 func (b *builder) flushLabels(w *worker) {
 	batch, start := &w.pendingLabels, 0
-	for index := range batch.targets {
-		batch.prefetchSum += b.knownLabels[b.knownLabels.getIndex(batch.targets[index].hash)].Load()
-	}
 	for index := range batch.targets {
 		target := &batch.targets[index]
 		if b.knownLabels.addHash(target.hash) {

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+
+	"reprise/internal/spill"
 )
 
 // The order log lists the graph in topological order, as instructions for a machine that
@@ -86,6 +88,15 @@ func (w *orderWriter) startWindow(current *window, isCommitted bool) {
 		w.lastMarks = make([]int32, len(current.start))
 	}
 	w.clearBuffers()
+	// A step makes about one instruction. Growing by append would touch five times the memory.
+	if count := min(current.countSteps(), maxBufferedInstructionCount); count*instructionSize > cap(w.encoded) {
+		count += count / 4
+		w.encoded = spill.MakeHugeSlice[byte](count * instructionSize)[:0]
+		requests, shardSize := spill.MakeHugeSlice[slotRequest](count), count/slotShardCount
+		for shard := range w.requests {
+			w.requests[shard] = requests[shard*shardSize:][:0:shardSize]
+		}
+	}
 }
 
 func (w *orderWriter) clearBuffers() {

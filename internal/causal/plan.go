@@ -316,8 +316,8 @@ func (i *Index) countEdges(plan *Plan, isSelected []bool, useInferred bool) erro
 	for process := range i.metadata.Processes {
 		for _, count := range i.metadata.Processes[process].EdgeCounts {
 			if isSelected[process] && isSelected[count.From] && int(count.From) != process {
-				plan.RecordedEdgeCount += count.Recorded
-				plan.InferredEdgeCount += count.Inferred
+				plan.RecordedEdgeCount += int(count.Recorded)
+				plan.InferredEdgeCount += int(count.Inferred)
 			}
 		}
 	}

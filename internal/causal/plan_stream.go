@@ -37,7 +37,7 @@ func (i *Index) CountEdges(selected []int, useInferred bool) (*Plan, error) {
 func (i *Index) CountEdgesTo(process int) map[int]int {
 	counts := map[int]int{}
 	for _, count := range i.metadata.Processes[process].EdgeCounts {
-		counts[int(count.From)] += count.Recorded + count.Inferred
+		counts[int(count.From)] += int(count.Recorded) + int(count.Inferred)
 	}
 	return counts
 }

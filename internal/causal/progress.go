@@ -16,7 +16,7 @@ type sectionProgress struct {
 }
 
 // progressTable holds, by process, the sections that have an instruction of that process.
-type progressTable [][]sectionProgress
+type progressTable []flatSlice[sectionProgress]
 
 // addAccess records that a save or wait in the block at blockIndex names an access.
 func (t progressTable) addAccess(blockIndex int, process, accessNumber uint32) {

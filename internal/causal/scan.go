@@ -89,8 +89,9 @@ func (b *builder) scanProcesses(ctx context.Context) error {
 	})
 	return cmp.Or(err, b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.flushLabels(&b.workers[writer])
-		b.keys.reads.Flush(writer)
-		b.keys.writes.Flush(writer)
+		for _, partitions := range []interface{ Flush(int) }{b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.datagrams} {
+			partitions.Flush(writer)
+		}
 		return nil
 	}))
 }
@@ -159,7 +160,9 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 		if s.exitRank++; s.exitRank > 1 || current.Access != uint64(s.lastEntry.access) {
 			s.lateExits.Append(s.edgeStore, lateExit{newPosition(s.lastEntry.access, s.exitRank), uint32(current.Access)})
 		}
-		s.lifecycle.addAccess(s.process, made)
+		if !made.IsSend() && !made.IsReceive() {
+			s.lifecycle.addAccess(s.process, made)
+		}
 		return s.addTransfers(ctx, made)
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
+
+	"reprise/internal/spill"
 )
 
 // slotShardCount is the number of windows that can assign slots at once. A node belongs to the
@@ -41,9 +43,7 @@ type slotShard struct {
 	shift     uint
 	liveCount int
 	freeSlots []uint32
-	// prefetchSum keeps the compiler from removing the loads that only warm the cache.
-	prefetchSum uint32
-	_           cpu.CacheLinePad
+	_         cpu.CacheLinePad
 }
 
 func (s *slotShard) findHome(node nodeID) uint {
@@ -73,8 +73,9 @@ func (s *slotShard) removeNode(hole uint) {
 }
 
 func (s *slotShard) growTable() {
+	const minTableSize = 16
 	previous := s.table
-	s.table = make([]liveNode, max(2*len(previous), 4*prefetchCount))
+	s.table = spill.MakeHugeSlice[liveNode](max(2*len(previous), minTableSize))
 	s.shift = uint(64 - bits.TrailingZeros(uint(len(s.table))))
 	for _, live := range previous {
 		if live.useCount != 0 {
@@ -83,23 +84,18 @@ func (s *slotShard) growTable() {
 	}
 }
 
-// assignSlots serves the requests to one shard. It first loads the nodes of several, so that
-// their cache misses overlap.
+// assignSlots serves the requests to one shard.
 func (a *slotAllocator) assignSlots(shardIndex int, requests []slotRequest, encoded []byte) {
 	shard := &a.shards[shardIndex]
-	for ; len(requests) > 0; requests = requests[min(prefetchCount, len(requests)):] {
-		group, sum := requests[:min(prefetchCount, len(requests))], shard.prefetchSum
-		if 2*(shard.liveCount+len(group)) > len(shard.table) {
+	for index := range requests {
+		if 2*shard.liveCount >= len(shard.table) {
 			shard.growTable()
 		}
-		for index := range group {
-			sum += shard.table[shard.findHome(group[index].node)].slot
+		if ahead := index + prefetchDistance; ahead < len(requests) {
+			spill.Prefetch(&shard.table[shard.findHome(requests[ahead].node)])
 		}
-		shard.prefetchSum = sum
-		for index := range group {
-			if slot := a.changeUses(shard, &group[index]); group[index].offset != noOffset {
-				binary.LittleEndian.PutUint32(encoded[group[index].offset:], slot)
-			}
+		if slot := a.changeUses(shard, &requests[index]); requests[index].offset != noOffset {
+			binary.LittleEndian.PutUint32(encoded[requests[index].offset:], slot)
 		}
 	}
 }

@@ -246,15 +246,18 @@ type window struct {
 	isLast         bool
 }
 
+func (w *window) countSteps() (stepCount int) {
+	for process := range w.end {
+		stepCount += w.end[process].stepCount - w.start[process].stepCount
+	}
+	return stepCount
+}
+
 // sweepWindow first assumes that no effect is open at the start of the window, which is true
 // unless a gate made a cycle there. Otherwise it sweeps again after the previous window.
 func (b *builder) sweepWindow(ctx context.Context, current *window, order *orderWriter) error {
-	stepCount := 0
-	for process := range current.end {
-		stepCount += current.end[process].stepCount - current.start[process].stepCount
-	}
 	var swept *sweep
-	if stepCount <= maxBufferedInstructionCount {
+	if current.countSteps() <= maxBufferedInstructionCount {
 		order.startWindow(current, false)
 		swept = b.runSweep(ctx, current, order, nil)
 	}

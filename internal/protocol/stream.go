@@ -19,6 +19,8 @@ func (s *Stream) Append(content []byte, tag Tag, sequence uint64) {
 	if s.byteIndex >= len(s.buffer)-s.byteIndex {
 		if s.byteIndex == len(s.buffer) && cap(s.buffer) > maxIdleCapacity {
 			s.buffer, s.chunks = nil, nil
+		} else if s.byteIndex == len(s.buffer) {
+			s.buffer, s.chunks = s.buffer[:0], s.chunks[:0]
 		} else {
 			s.buffer = append(s.buffer[:0], s.buffer[s.byteIndex:]...)
 			s.chunks = append(s.chunks[:0], s.chunks[s.chunkIndex:]...)
@@ -26,7 +28,9 @@ func (s *Stream) Append(content []byte, tag Tag, sequence uint64) {
 		s.byteIndex, s.chunkIndex = 0, 0
 	}
 	s.buffer = append(s.buffer, content...)
-	s.chunks = append(s.chunks, Chunk{Tag: tag, End: s.offset + int64(s.GetSize()), Sequence: sequence})
+	s.chunks = append(s.chunks, Chunk{})
+	added := &s.chunks[len(s.chunks)-1] // a composite literal would be built on the stack and copied
+	added.Tag, added.End, added.Sequence = tag, s.offset+int64(s.GetSize()), sequence
 }
 
 // GetBytes returns the unconsumed bytes.

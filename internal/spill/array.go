@@ -22,6 +22,15 @@ func AllocateArray[T any](count int) (records []T, free func()) {
 	return make([]T, count), func() {}
 }
 
+// MakeHugeSlice returns count zero records on the Go heap, in huge pages if there are enough of them.
+func MakeHugeSlice[T any](count int) []T {
+	records := make([]T, count)
+	if size := count * GetRecordSize[T](); size >= hugePageSize {
+		_ = unix.Madvise(unsafe.Slice((*byte)(unsafe.Pointer(&records[0])), size), unix.MADV_HUGEPAGE) // only a hint
+	}
+	return records
+}
+
 // Buffer is an array of AllocateArray that grows on demand. The zero Buffer is empty.
 type Buffer[T any] struct {
 	records []T
@@ -32,7 +41,7 @@ type Buffer[T any] struct {
 func (b *Buffer[T]) Resize(count int) []T {
 	if count > len(b.records) {
 		b.Free()
-		b.records, b.free = AllocateArray[T](count + count/8)
+		b.records, b.free = AllocateArray[T](count + count/16)
 	}
 	return b.records[:count:count]
 }
@@ -51,3 +60,10 @@ func FreeBuffers(buffers ...interface{ Free() }) {
 		buffer.Free()
 	}
 }
+
+// Prefetch starts to load two cache lines from record on. Stores retire in order, so one that
+// misses the cache soon stalls everything after it.
+func Prefetch[T any](record *T) { prefetchLines(unsafe.Pointer(record)) }
+
+//go:noescape
+func prefetchLines(address unsafe.Pointer)

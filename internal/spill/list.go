@@ -38,6 +38,8 @@ func GetRecordSize[T any]() int {
 	return int(unsafe.Sizeof(record))
 }
 
+func getBlockRecordCount[T any]() int { return min(blockSize/GetRecordSize[T](), maxBlockRecordCount) }
+
 // Append adds a record.
 func (l *List[T]) Append(store *Store, record T) { *l.AddRecord(store) = record }
 
@@ -52,7 +54,7 @@ func (l *List[T]) AddRecord(store *Store) *T {
 
 func (l *List[T]) growTail(store *Store) {
 	const growthFactor = 4
-	if maxCount := min(blockSize/GetRecordSize[T](), maxBlockRecordCount); len(l.tail) < maxCount {
+	if maxCount := getBlockRecordCount[T](); len(l.tail) < maxCount {
 		l.tail = append(make([]T, 0, min(growthFactor*len(l.tail)+1, maxCount)), l.tail...)
 	} else {
 		l.sealTail(store)

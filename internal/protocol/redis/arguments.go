@@ -44,6 +44,40 @@ func (p *argumentParser) parse(command []byte) ([][]byte, error) {
 	return p.arguments, nil
 }
 
+// parseComplete is scanCommand and parse in one pass, for an array of bulk strings that is
+// complete and well-formed, as nearly all commands are. Otherwise it returns a size of 0.
+func (p *argumentParser) parseComplete(content []byte) (size int) {
+	count, offset := parseLengthLine(content, 0, '*')
+	if count < 1 {
+		return 0
+	}
+	arguments := p.arguments[:0]
+	for range count {
+		length, start := parseLengthLine(content, offset, '$')
+		if offset = start + length + len("\r\n"); length < 0 || offset > len(content) {
+			return 0
+		}
+		arguments = append(arguments, content[start:start+length])
+	}
+	p.arguments = arguments
+	return offset
+}
+
+// parseLengthLine parses a marker, up to 7 digits and CRLF at offset. Otherwise its length is -1.
+func parseLengthLine(content []byte, offset int, marker byte) (length, end int) {
+	const maxDigitCount = 7
+	if offset >= len(content) || content[offset] != marker {
+		return -1, 0
+	}
+	for end = offset + 1; end < min(len(content), offset+1+maxDigitCount) && content[end]-'0' <= 9; end++ {
+		length = 10*length + int(content[end]-'0')
+	}
+	if end == offset+1 || end+2 > len(content) || content[end] != '\r' || content[end+1] != '\n' {
+		return -1, 0
+	}
+	return length, end + 2
+}
+
 const whitespace = " \t\r\n\v\f"
 
 // parseInline follows sdssplitargs of the server. The server refuses unbalanced quotes,

@@ -99,6 +99,11 @@ func (d *decoder) Finish() {
 // peekCommand returns the next command that has arguments, and its size, which is 0 if there is none.
 func (d *decoder) peekCommand() ([][]byte, int, error) {
 	sent := &d.conversation.Sent
+	if d.commandScanner.offset == 0 { // a command that arrives in parts is not parsed again for each
+		if size := d.parser.parseComplete(sent.GetBytes()); size > 0 {
+			return d.parser.arguments, size, nil
+		}
+	}
 	for {
 		size, err := scanCommand(&d.commandScanner, sent.GetBytes())
 		if size == 0 {
