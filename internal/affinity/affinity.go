@@ -69,6 +69,7 @@ func RunOnCore(core int, run func()) {
 func moveUnpinnedThreads(cores []int) {
 	pinnedThreads.Lock()
 	defer pinnedThreads.Unlock()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0)) // or the runtime would lower it to len(cores), and stall the pinned threads
 	entries, _ := os.ReadDir("/proc/self/task")
 	for _, entry := range entries {
 		if threadID, err := strconv.Atoi(entry.Name()); err == nil && !pinnedThreads.ids[threadID] {
