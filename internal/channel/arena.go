@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,9 +51,11 @@ func (a *Arena) Allocate(doorbell *Doorbell) (*Channel, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	offset := ArenaHeaderSize + a.usedCount*Size
-	switch {
-	case len(a.released) > 0 && a.released[0].HasEnded():
-		offset, a.released = a.released[0].offset, a.released[1:]
+	switch index := slices.IndexFunc(a.released, (*Channel).HasEnded); {
+	case index >= 0:
+		offset = a.released[index].offset
+		a.released[index] = a.released[0]
+		a.released = a.released[1:]
 	case a.usedCount == MaxCount:
 		return nil, fmt.Errorf("more than %d replayed processes are alive at once", MaxCount)
 	default:

@@ -12,6 +12,9 @@ import (
 	"reprise/internal/ring"
 )
 
+// The fields of a robust futex.
+const futexOwnerDied, futexTIDMask = 0x40000000, 0x3fffffff
+
 // ErrEnded reports that a channel's process ended before it replied.
 var ErrEnded = errors.New("the replayed process ended")
 
@@ -49,13 +52,11 @@ func (c *Channel) SetDoorbell(doorbell *Doorbell) {
 
 // GetProcessID returns the PID of the channel's process inside the sandbox, or 0 if it is not alive.
 func (c *Channel) GetProcessID() int {
-	const futexTIDMask = 0x3fffffff
 	return int(atomic.LoadUint32(&c.control.Owner) & futexTIDMask)
 }
 
 // HasEnded reports whether the channel's process has started and has since ended.
 func (c *Channel) HasEnded() bool {
-	const futexOwnerDied = 0x40000000
 	return atomic.LoadUint32(&c.control.Owner)&futexOwnerDied != 0
 }
 
