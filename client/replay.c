@@ -182,11 +182,6 @@ static void run_commands(struct replay_thread *thread) {
     case COMMAND_WRITE:
       read_payload(thread, (void *)arguments[0], command.payload_size);
       break;
-    case COMMAND_READ:
-      begin_reply(thread, 0);
-      write_buffer(&thread->base, ROLE_STRUCT, (void *)arguments[0], arguments[1]);
-      end_record(thread);
-      break;
     case COMMAND_SIGNAL:
       enter_handler(thread, arguments[0], arguments[1], arguments[2]);
       break;

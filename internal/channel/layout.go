@@ -73,22 +73,20 @@ const (
 	CommandSystemCall = 2
 	// CommandWrite copies its payload to memory. Arguments: address.
 	CommandWrite = 3
-	// CommandRead replies with memory as an event.RoleStruct. Arguments: address, length.
-	CommandRead = 4
 	// CommandSignal enters a signal handler. Arguments: handler, restorer, 1 if the
 	// finished call was event.CallFault. Payload: siginfo.
-	CommandSignal = 5
+	CommandSignal = 4
 	// CommandSwitch saves the running thread to one Context and loads another. Arguments: their addresses.
-	CommandSwitch = 6
+	CommandSwitch = 5
 	// CommandClone creates a process and replies with the result of clone. The child
 	// has a copy of the Frame. Arguments: clone flags, address of the child's channel.
-	CommandClone = 7
+	CommandClone = 6
 	// CommandStart prepares the start of a program. Arguments: entry point, stack pointer, address of the patch stubs.
-	CommandStart = 8
+	CommandStart = 7
 	// CommandHook interposes functions of a library. Arguments: address and length of its first mapping.
-	CommandHook = 9
+	CommandHook = 8
 	// CommandNone only carries Resume.
-	CommandNone = 10
+	CommandNone = 9
 )
 
 // Command is followed by PayloadSize bytes.

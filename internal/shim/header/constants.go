@@ -106,7 +106,6 @@ var constants = []constant{
 	{"COMMAND_FINISH", uint64(channel.CommandFinish)},
 	{"COMMAND_SYSTEM_CALL", uint64(channel.CommandSystemCall)},
 	{"COMMAND_WRITE", uint64(channel.CommandWrite)},
-	{"COMMAND_READ", uint64(channel.CommandRead)},
 	{"COMMAND_SIGNAL", uint64(channel.CommandSignal)},
 	{"COMMAND_SWITCH", uint64(channel.CommandSwitch)},
 	{"COMMAND_CLONE", uint64(channel.CommandClone)},
