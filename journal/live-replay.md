@@ -36,3 +36,17 @@ recordings, which reproduced 100 times with inferred edges and 13, 4 and 14 time
 
 Ordering all etcd requests by revision inside the stand-in would keep revisions comparable. It was rejected because those waits would be outside
 the graph that was checked for cycles.
+
+## A hang that the review found
+
+Three psycopg scripts that read and then wrote a row in one pipeline hung a live replay for good. The causal graph orders each operation, so "A reads, B reads,
+A writes, B writes" has no cycle there, but a pipeline up to its `Sync` was one request, and between whole requests that is A before B before A. The package comment's
+claim that every wait is an edge of an acyclic graph was wrong for any request with several operations.
+
+- The PostgreSQL decoder now ends a request at a `Flush` whose results the client received. That removes this cycle, and all 249 requests are answered as recorded.
+- Other cycles between requests lose their weakest edge before the replay starts. Refusing the replay was the alternative, but a guess on one key of an atomic
+  request is enough to make such a cycle, and the comparison of the replies still decides.
+- A cycle that also passes through the scripts' own messages is not seen beforehand, so a timeout reports it.
+
+With the finer requests, one `likely` edge was rejected: a request that took and released a row lock was ordered by the time of its reply, which can be late. Such a lock is
+no longer reported. asyncpg's `fetchval` diverged in 3 of 3 replays because its row limit suspends the portal, and the decoder dropped the value; it is now kept, as with `LIMIT 1`.

@@ -132,27 +132,6 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 	return group.Wait()
 }
 
-// loadEdges orders the effects by the inferred edges that were not rejected.
-func (s *StandIn) loadEdges() error {
-	effects := map[traffic.RequestID]*effect{}
-	for _, owner := range s.clients {
-		for _, current := range owner.effects {
-			effects[current.id] = current
-		}
-	}
-	for _, owner := range s.clients {
-		for edge, err := range s.options.Index.ReadEdgesTo(owner.index, 1, s.summaries[owner.index].AccessCount) {
-			if err != nil {
-				return err
-			}
-			if from, to := effects[edge.FromRequest], effects[edge.ToRequest]; from != nil && to != nil && from != to && !edge.IsRejected {
-				from.addSuccessor(to)
-			}
-		}
-	}
-	return nil
-}
-
 // checkGaps refuses a process that would stop before requests that others wait for.
 func checkGaps(summary *event.Process) error {
 	for _, gap := range summary.Gaps {

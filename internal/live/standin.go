@@ -7,8 +7,8 @@
 // nothing orders run concurrently, so the scratch service tests the inferred order and nothing else.
 //
 // A client that is not replayed is walked through its recorded accesses, under the same gates
-// as if it were, so its requests are forwarded too. Every wait is an edge of the causal graph,
-// which has no cycle, and every exchange with the scratch service has a timeout.
+// as if it were, so its requests are forwarded too. Cycles among whole requests are broken
+// beforehand, and every exchange with the scratch service and every stall has a timeout.
 package live
 
 import (
@@ -25,8 +25,11 @@ import (
 	"reprise/internal/replay"
 )
 
-// DefaultReplyTimeout is the default of Options.ReplyTimeout.
-const DefaultReplyTimeout = 10 * time.Second
+// The defaults of Options.
+const (
+	defaultReplyTimeout = 10 * time.Second
+	defaultStallTimeout = time.Minute
+)
 
 // Options configure a StandIn.
 type Options struct {
@@ -41,6 +44,8 @@ type Options struct {
 	UseInferred bool
 	// ReplyTimeout is how much longer than when it was recorded a reply may take.
 	ReplyTimeout time.Duration
+	// StallTimeout is how long a request may wait while nothing else happens.
+	StallTimeout time.Duration
 }
 
 // StandIn answers for the routed components during one replay. Its Control and Observe
@@ -57,7 +62,9 @@ type StandIn struct {
 
 	mutex          sync.Mutex
 	forwardedCount int
-	failure        error
+	// activeCount is the number of exchanges in progress, and stepCount grows at any progress.
+	activeCount, stepCount int
+	failure                error
 }
 
 // process is a replayed process or an unreplayed client. Its state is guarded by StandIn.mutex.
@@ -88,7 +95,7 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.ReplyTimeout = cmp.Or(options.ReplyTimeout, DefaultReplyTimeout)
+	options.ReplyTimeout = cmp.Or(options.ReplyTimeout, defaultReplyTimeout)
 	s := &StandIn{options: options, summaries: options.Log.ListProcesses()}
 	var clientIndexes []int
 	for _, target := range routes {
@@ -143,6 +150,7 @@ func (s *StandIn) Start(ctx context.Context, wakeReplay func()) {
 	for _, index := range s.options.Selected {
 		s.processes[index].wake = wakeReplay
 	}
+	go s.watchForStall()
 	for _, client := range s.clients {
 		if client.isReplayed {
 			continue
@@ -151,6 +159,44 @@ func (s *StandIn) Start(ctx context.Context, wakeReplay func()) {
 		client.wake = func() { signalWakeup(wakeups) }
 		s.running.Go(func() { s.fail(s.walkProcess(client.index, wakeups)) })
 	}
+}
+
+// watchForStall ends a replay whose requests wait for each other through the scripts' own
+// messages, which breakCycles does not see.
+func (s *StandIn) watchForStall() {
+	timeout := cmp.Or(s.options.StallTimeout, defaultStallTimeout)
+	ticker := time.NewTicker(timeout)
+	defer ticker.Stop()
+	for previousCount := -1; ; {
+		select {
+		case <-ticker.C:
+		case <-s.lifetime.Done():
+			return
+		}
+		s.mutex.Lock()
+		var waiting *effect
+		if s.activeCount == 0 && s.stepCount == previousCount {
+			waiting = s.findWaitingEffect()
+		}
+		previousCount = s.stepCount
+		s.mutex.Unlock()
+		if waiting != nil {
+			s.fail(fmt.Errorf("the live replay made no progress for %v: the request of %s:%d waits for one that was not sent",
+				timeout, s.summaries[waiting.id.Process].Name, waiting.sendAccess))
+		}
+	}
+}
+
+// findWaitingEffect requires s.mutex.
+func (s *StandIn) findWaitingEffect() *effect {
+	for _, client := range s.clients {
+		for _, current := range client.effects {
+			if !current.isComplete && current.sendAccess <= client.enteredCount {
+				return current
+			}
+		}
+	}
+	return nil
 }
 
 func signalWakeup(wakeups chan<- struct{}) {
@@ -208,6 +254,7 @@ func (s *StandIn) Observe(processIndex int, e *event.Event) error {
 	}
 	current := s.processes[processIndex]
 	current.enteredCount = e.Access
+	s.stepCount++
 	for _, watcher := range current.watchers {
 		watcher.wake()
 	}
@@ -221,6 +268,7 @@ func (s *StandIn) Observe(processIndex int, e *event.Event) error {
 // satisfyPrerequisite requires s.mutex.
 func (s *StandIn) satisfyPrerequisite(waiting *effect) {
 	if waiting.prerequisiteCount--; waiting.prerequisiteCount == 0 {
+		s.activeCount++
 		s.running.Go(func() { s.fail(s.applyEffect(waiting)) })
 	}
 }
@@ -236,7 +284,7 @@ func (s *StandIn) applyEffect(current *effect) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current.isComplete = true
-	s.forwardedCount++
+	s.forwardedCount, s.activeCount, s.stepCount = s.forwardedCount+1, s.activeCount-1, s.stepCount+1
 	for _, successor := range current.successors {
 		s.satisfyPrerequisite(successor)
 	}

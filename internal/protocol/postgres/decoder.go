@@ -2,7 +2,8 @@
 // pipelines, COPY, transactions and notifications.
 //
 // A request is the client's messages up to a Query or Sync, and its reply ends with
-// ReadyForQuery. The namespace of an operation is "database.table", its key is a row such as
+// ReadyForQuery. It ends at a Flush if the client received the result of an Execute before it sent
+// more. The namespace of an operation is "database.table", its key is a row such as
 // "id=7", and its field is a column. The schema is not in the traffic, so a row is named by the
 // equalities in WHERE, and an inserted row by its ON CONFLICT target or else its first column.
 // Every other statement reads or writes whole tables.
@@ -103,8 +104,29 @@ type decoder struct {
 	requestScanner, replyScanner messageScanner
 	copyCount                    int  // CopyInResponses in the reply, less the ends of COPY data in the request
 	isSimpleQuery                bool // the last statement that was scanned came in a Query, which may follow a Parse and a Flush
-	statements, portals          map[string]*prepared
+	flushState
+	statements, portals map[string]*prepared
 	session
+}
+
+// flushState follows a request that has no Sync yet.
+type flushState struct {
+	// unansweredCount is the number of scanned messages of the extended protocol, less their last responses.
+	unansweredCount           int
+	hasExecute, endsWithFlush bool
+}
+
+func (f *flushState) addSent(messageType byte) {
+	if strings.IndexByte("PBDEC", messageType) >= 0 {
+		f.unansweredCount++
+	}
+	f.hasExecute, f.endsWithFlush = f.hasExecute || messageType == 'E', messageType == 'H'
+}
+
+func (f *flushState) addReceived(messageType byte) {
+	if strings.IndexByte("123TnCIs", messageType) >= 0 {
+		f.unansweredCount--
+	}
 }
 
 func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
@@ -113,7 +135,7 @@ func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
 
 // isEndOfReply accepts ReadyForQuery, and an authentication message that the client must answer.
 func (d *decoder) isEndOfReply(messageType byte, body []byte) bool {
-	if messageType == 'G' {
+	if d.addReceived(messageType); messageType == 'G' {
 		d.copyCount++
 	}
 	if messageType == 'R' && len(body) >= 4 {
@@ -139,7 +161,7 @@ func (d *decoder) scanRequest() error {
 	}
 	scanner.isComplete = scanner.isComplete && d.copyCount <= 0
 	return scanner.scan(sent, func(messageType byte, _ []byte) bool {
-		if messageType == 'c' || messageType == 'f' {
+		if d.addSent(messageType); messageType == 'c' || messageType == 'f' {
 			d.copyCount--
 			return d.copyCount == 0 && d.isSimpleQuery // an extended query goes on to its Sync
 		}
@@ -171,7 +193,13 @@ func (d *decoder) Decode() error {
 		})
 		switch {
 		case !d.replyScanner.isComplete:
-			return err
+			if err != nil || !d.isAnsweredUpToFlush() {
+				return err
+			}
+			d.replyScanner.isComplete, d.spansRequests = true, true
+			if err := d.emitRequest(); err != nil {
+				return err
+			}
 		case isNotification:
 			d.emitNotification()
 		default:
@@ -184,6 +212,12 @@ func (d *decoder) Decode() error {
 		}
 	}
 	return nil
+}
+
+// isAnsweredUpToFlush reports whether the client has stopped at a Flush and has every response.
+func (d *decoder) isAnsweredUpToFlush() bool {
+	return d.isStarted && d.scanRequest() == nil && !d.requestScanner.isComplete && d.hasExecute && d.endsWithFlush && d.unansweredCount == 0 &&
+		d.replyScanner.size > 0
 }
 
 func (d *decoder) Finish() {
@@ -200,8 +234,8 @@ func (d *decoder) startRequest(replySize int) *exchange {
 	}
 	d.conversation.Sent.Consume(d.requestScanner.size, &d.request.Send)
 	d.conversation.Received.Consume(replySize, &d.request.Reply)
-	d.requestScanner, d.replyScanner, d.copyCount = messageScanner{}, messageScanner{}, 0
-	current := &exchange{decoder: d, reply: d.request.Reply.Bytes, isAnswered: d.request.Outcome == protocol.OutcomeAcknowledged}
+	current := &exchange{decoder: d, reply: d.request.Reply.Bytes, isAnswered: d.replyScanner.isComplete, isFlushed: !d.requestScanner.isComplete}
+	d.requestScanner, d.replyScanner, d.copyCount, d.flushState = messageScanner{}, messageScanner{}, 0, flushState{}
 	d.request.Summarize = current.summarizeRequest
 	return current
 }
@@ -251,10 +285,11 @@ func (d *decoder) emitRequest() error {
 		}
 	}
 	if len(current.sentTexts) == 0 {
-		current.sentTexts = []string{cmp.Or(map[byte]string{'p': "(authenticate)", 'X': "(terminate)"}[request.Send.Bytes[0]], "(prepare)")}
+		current.sentTexts = []string{cmp.Or(map[byte]string{'p': "(authenticate)", 'S': "(sync)", 'X': "(terminate)"}[request.Send.Bytes[0]], "(prepare)")}
 	}
 	current.readReply("")
 	d.finishTransaction(current)
+	d.removeTransientLocks()
 	for _, body := range current.notifications { // the server sends them after the commit
 		d.addDelivery(body)
 	}
@@ -267,6 +302,7 @@ func (d *decoder) finishTransaction(current *exchange) {
 	request, hasError := d.request, current.errorText != ""
 	isAnswered := current.isAnswered
 	switch {
+	case current.isFlushed:
 	case request.Send.Bytes[0] == 'X':
 		d.endTransaction(false)
 		d.releaseAdvisoryLocks()

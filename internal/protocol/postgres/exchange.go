@@ -37,6 +37,7 @@ type exchange struct {
 	reply         []byte // the unread messages
 	notifications [][]byte
 	isAnswered    bool // the reply is complete
+	isFlushed     bool // the request ends at a Flush
 	errorText     string
 	// fatalText describes an error that ended the session. It can follow a commit, so it leaves the outcome open.
 	fatalText        string
@@ -211,12 +212,13 @@ func parseColumns(body []byte) (columns []column) {
 func (x *exchange) executePortal(portal *prepared) {
 	result := execution{statement: portal.statement, parameters: portal.parameters, parameterTypes: portal.parameterTypes, rowCount: -1}
 	isResumed := portal.isSuspended
+	receivedCount := 0
 	for isComplete := false; !isComplete; {
 		switch messageType, body := x.readReply("TDCIs"); messageType {
 		case 'T':
 			portal.columns = parseColumns(body)
 		case 'D':
-			if result.firstRow == nil {
+			if receivedCount++; receivedCount == 1 {
 				result.setFirstRow(portal, body)
 			}
 		case 'C':
@@ -232,11 +234,14 @@ func (x *exchange) executePortal(portal *prepared) {
 	if x.isAnswered && !result.isAnswered || !result.matchTag() { // the server parsed or rewrote the text differently
 		result.statement = &statement{}
 	}
+	if portal.isSuspended && result.kind == statementSelect { // as with LIMIT
+		result.rowCount = receivedCount
+	}
 	if result.rowCount < 0 {
 		result.firstRow = nil // it may not be the only row
 	}
-	if len(x.notes) < protocol.MaxSummaryPartSize && result.tag != "" {
-		note := result.tag
+	if len(x.notes) < protocol.MaxSummaryPartSize && (result.tag != "" || portal.isSuspended) {
+		note := cmp.Or(result.tag, "(suspended)")
 		if len(result.firstRow) > 0 {
 			note += fmt.Sprint(" ", result.firstRow)
 		}

@@ -34,6 +34,23 @@ func (s *session) releaseRowLocks(keptCount int) {
 	s.locks = s.locks[:keptCount]
 }
 
+// removeTransientLocks removes each lock that the request also released. The reply to such a
+// request says nothing about when it held the lock.
+func (s *session) removeTransientLocks() {
+	operations, lockIndexes := s.request.Operations, map[string]int{}
+	for index, operation := range operations {
+		if string(operation.Namespace) != lockNamespace {
+			continue
+		}
+		if lockIndex, isLocked := lockIndexes[string(operation.Key)]; operation.Kind == protocol.KindLock {
+			lockIndexes[string(operation.Key)] = index
+		} else if isLocked {
+			operations[lockIndex].Kind, operations[index].Kind = 0, 0
+		}
+	}
+	s.request.Operations = slices.DeleteFunc(operations, func(operation protocol.Operation) bool { return operation.Kind == 0 })
+}
+
 func (s *session) applyAdvisoryLock(e *execution) {
 	key := e.evaluateOperand(e.operand)
 	if key.State != protocol.StateKnown || len(s.advisoryLocks) >= maxUncommittedCount {

@@ -33,6 +33,7 @@ type session struct {
 
 type transaction struct {
 	isExplicit      bool
+	spansRequests   bool   // a request has ended at a Flush
 	isolationLevel  string // empty for the session's default
 	uncommitted     []protocol.Operation
 	uncommittedSize int
@@ -120,7 +121,7 @@ func (s *session) applyDataStatement(e *execution) {
 	keyColumns := schemaPrefix + e.formatKeyColumns()
 	for _, operation := range operations {
 		operation.KeyColumns = keyColumns
-		if operation.Key != nil && s.isExplicit && (operation.Kind.IsMutation() && e.kind != statementInsert || e.locksRow && e.rowCount != 0) {
+		if operation.Key != nil && (s.isExplicit || s.spansRequests) && (operation.Kind.IsMutation() && e.kind != statementInsert || e.locksRow && e.rowCount != 0) {
 			s.lockRow(schemaPrefix+e.name, operation.Key)
 		}
 		s.addDataOperation(e.name, operation)
