@@ -73,12 +73,22 @@ gRPC, aiohttp, uvloop, asyncssh and pandas; Node 26; coreutils 9.11). None misma
 | `psutil`, `ethtool -i`, `-S` | `SIOCETHTOOL` points to a structure whose size depends on its first word | Capture a fixed size, which would restore memory beyond the structure | A table of layouts in Go |
 | `ss -e`, `apt-cache` | `name_to_handle_at`, `FS_IOC_FIEMAP` | Disabling the first changed the output of `ss` | Record the first and refuse the second |
 
-OpenBLAS starts a thread per core that spins. Under turns a matrix product of 800 by 800 and the import of pandas took 35 s; it replays.
+OpenBLAS starts a thread per core that spins, and each spins for 100 ms of its turn. On 16 cores, importing NumPy took 1.75 s instead of 0.18 s, and
+with one product of 800 by 800 matrices 29 s instead of 0.21 s. It replays. Reporting one processor would fix that, and change the size of every pool.
+
+## Edited threads
+
+With a print added at four positions in each of 13 Python scripts of the corpus, 45 of 52 replays reproduced. A second sample took only the 10 scripts
+with threads, asyncio or multiprocessing, with three recordings and up to six positions each: 159 of 177.
+
+The guess was that a print shifts the count of steps before a preemption. Running on through added calls gained nothing by itself. A trace showed that half of
+the thread failures came before the print ran: the edit had moved the `Thread` objects, so the pool joined them in another order. Waits are now
+not compared. A wait that the recording lacks returns early, and if the thread then waits again, the others run through their clock reads and
+futex calls until it gets its lock. That gives 164 of 177. Five of the rest print inside a pool of computing threads, which changes who takes the next
+job. Eight are `multiprocessing` polling its set of children in another order, which changes accesses and so is a divergence.
 
 ## Not fixed
 
-- With a print added at four positions in each of 13 Python scripts of the corpus, 45 of 52 replays reproduced. One was the traceback above. Three
-  waited for the interpreter's lock where the recording did not. Three made their calls in another order, as iterating over a set of objects does.
 - Symmetric encryption with `gpg` diverges. So does making a key; decryption replays. The likely cause is libgcrypt's entropy from `rdtsc` and `rdrand`.
   `rdrand` cannot be trapped, and turning those sources off through libgcrypt's configuration would weaken the keys of a production host.
 

@@ -25,6 +25,12 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 	}
 	actual := &owner.call
 	actualTolerance, recordedTolerance := p.classifyCall(actual), p.classifyCall(e)
+	if isFutexWait(actual) && !isFutexWait(e) {
+		if isAttempted, err := p.wakeThread(owner, e, recordedTolerance); isAttempted {
+			return true, false, err
+		}
+		actualTolerance = edit.Required
+	}
 	switch {
 	case actualTolerance == edit.Replaced || p.editor.IsRedirected(actual):
 		return true, false, p.emulateCall(owner)
@@ -33,6 +39,9 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		return true, true, nil
 	case isEqualCall(e, actual, !isMemoryCall(e)):
 		return p.feedMatch(owner, e)
+	case isFutexWait(e) && (isFutexWait(actual) || actualTolerance == edit.Required):
+		p.skipEvent(owner, e)
+		return true, true, nil
 	case actualTolerance == edit.Optional && (recordedTolerance == edit.Required || !isMemoryCall(e)):
 		return true, false, p.emulateCall(owner)
 	case recordedTolerance == edit.Optional:

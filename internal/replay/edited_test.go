@@ -39,6 +39,16 @@ for _ in range(3):
     print(b.recv(100), random.random(), time.monotonic())
 `
 
+// Reversing the list stands for an edit that changes the order of a set of threads.
+const threadedScript = `
+import os, threading, time
+threads = [threading.Thread(target=time.sleep, args=[index / 20]) for index in range(1, 5)]
+for thread in threads: thread.start()
+#EDIT
+for thread in threads: thread.join()
+print(os.urandom(4))
+`
+
 func TestEditedSourceMayAddOutput(t *testing.T) {
 	testCases := []struct {
 		name, interpreter, replacement string
@@ -48,6 +58,7 @@ func TestEditedSourceMayAddOutput(t *testing.T) {
 		{"log line", python, `logging.warning("added")`, [][2]string{{"main.py", pythonScript}}},
 		{"more memory", python, `print("added", len([str(x) for x in range(300000)]), len(bytearray(50 << 20)), file=sys.stderr)`, [][2]string{{"main.py", pythonScript}}},
 		{"module", python, `print("added")`, [][2]string{{"main.py", "import module"}, {"module.py", pythonScript}}},
+		{"other waits", python, `print("added"); threads.reverse()`, [][2]string{{"main.py", threadedScript}}},
 		{"bash", "bash", `echo added; echo "added $x" >&2`, [][2]string{{"main.sh", "x=$(date +%N)\n#EDIT\necho $x | cat\necho $RANDOM >&2\n"}}},
 		{"stream by name", "bash", `echo "added $x" >/dev/stderr`, [][2]string{{"main.sh", "x=$(date +%N)\n#EDIT\necho $x | cat\necho $RANDOM >/dev/stderr\n"}}},
 		{"tcl", "tclsh", `puts "added $x"`, [][2]string{{"main.tcl", "set x [expr rand()]\n#EDIT\nputs [exec date +%N]\n"}}},

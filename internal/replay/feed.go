@@ -86,7 +86,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	}
 	owner := p.threads[e.Thread]
 	if e.Call == event.CallPreempt {
-		return p.feedPreemption(owner, e), nil
+		return p.feedPreemption(owner, e)
 	}
 	if e.Call == event.CallFault && p.needsResume {
 		p.prepareFault(e)

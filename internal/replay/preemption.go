@@ -8,6 +8,7 @@ import (
 
 	"reprise/internal/channel"
 	"reprise/internal/event"
+	"reprise/internal/replay/edit"
 )
 
 // A preemption after a step has no position, so replay can only approximate it: from that
@@ -18,37 +19,45 @@ const preemptionDelay = 20 * time.Millisecond
 
 // feedPreemption runs the owner to the point at which it was preempted, or to its next call
 // if that comes first. It reports whether it consumed e.
-func (p *process) feedPreemption(owner *thread, e *event.Event) bool {
+func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err error) {
 	stepCount, isAtStep := uint64(e.Result), e.Arguments[0] != 0
-	switch {
-	case owner.isAtLastStep:
-		owner.isAtLastStep = !p.endPreemption(owner)
-		if owner.isAtLastStep {
-			return false
+	if p.needsResume && stepCount > 0 {
+		p.setStepLimit(stepCount)
+		p.resume()
+		owner.isCountingSteps = true
+	}
+	if owner.isCountingSteps {
+		if !p.checks.isEmpty() {
+			return false, nil
 		}
-	case p.needsResume && stepCount > 0:
-		p.runSteps(stepCount)
+		if p.editor != nil && !isFutexWait(&owner.call) && p.classifyCall(&owner.call) != edit.Required { // an added print
+			err := p.emulateCall(owner)
+			p.resume()
+			return false, err
+		}
+		p.setStepLimit(noStepLimit)
+		owner.isCountingSteps = false
 		if !isAtStep {
-			owner.isAtLastStep = true
-			return p.feedPreemption(owner, e)
+			p.endPreemption(owner)
 		}
 	}
 	if p.needsResume && !isAtStep {
 		p.setPreemptionTimer(e, preemptionDelay)
-		p.runSteps(min(stepCount, 1) + 1) // the last step begins again
+		p.setStepLimit(min(stepCount, 1) + 1) // the last step begins again
+		p.resume()
+		p.setStepLimit(noStepLimit)
 		p.setPreemptionTimer(e, 0)
 	}
 	p.wasPreempted = p.wasPreempted || !isAtStep
-	return true
+	return true, nil
 }
 
-// runSteps resumes the current thread, which is preempted at the start of step number stepCount.
-func (p *process) runSteps(stepCount uint64) {
-	const signBit = 1 << 63
-	address := p.channel.GetFrameAddress() + channel.StepCountOffset
-	p.writeUint64(address, signBit-stepCount)
-	p.resume()
-	p.writeUint64(address, 0)
+// noStepLimit is the sign bit of the counter of steps.
+const noStepLimit = 1 << 63
+
+// setStepLimit preempts the current thread at the start of its step number stepCount.
+func (p *process) setStepLimit(stepCount uint64) {
+	p.writeUint64(p.channel.GetFrameAddress()+channel.StepCountOffset, noStepLimit-stepCount)
 }
 
 func (p *process) setPreemptionTimer(e *event.Event, period time.Duration) {

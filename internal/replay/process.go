@@ -72,8 +72,10 @@ type thread struct {
 	// The Entry of the access in progress, as the feeder and the verifier see it.
 	fedEntry, verifiedEntry *event.Event
 	exitFutex               uint64
-	isSkipping              bool // an edited script did not make the access in progress
-	isAtLastStep            bool // of the preemption that is being fed
+	isSkipping              bool         // an edited script did not make the access in progress
+	wakeEvent               *event.Event // the recorded event for which wakeCount counts the attempts of wakeThread
+	wakeCount               int
+	isCountingSteps         bool // towards the preemption that is being fed
 }
 
 func newProcess(session *Session, index int, summary *event.Process) *process {

@@ -98,7 +98,7 @@ func (p *Process) findTarget(call *event.Event, table *descriptor.Table) target 
 
 // Classify returns the tolerance of an Entry or input, recorded or not. table is the recorded descriptor table.
 func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance {
-	if isQuery(call) {
+	if IsQuery(call) {
 		return Optional
 	}
 	target := p.findTarget(call, table)
@@ -128,7 +128,7 @@ func isTimeZoneFile(path string) bool {
 
 // Emulate answers a call of the script that is not Required.
 func (p *Process) Emulate(call *event.Event, table *descriptor.Table, now Instant) Answer {
-	if isQuery(call) {
+	if IsQuery(call) {
 		return p.answerQuery(call, now)
 	}
 	target := p.findTarget(call, table)

@@ -21,13 +21,11 @@ type query struct {
 	argument uint64
 }
 
-// isQuery reports whether a call affects nothing but the process's own bookkeeping.
-func isQuery(call *event.Event) bool {
+// IsQuery reports whether a call affects nothing but the process's own bookkeeping.
+func IsQuery(call *event.Event) bool {
 	switch call.Call {
-	case unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME, unix.SYS_GETPID, unix.SYS_GETTID, unix.SYS_RT_SIGPROCMASK:
+	case unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME, unix.SYS_GETPID, unix.SYS_GETTID, unix.SYS_RT_SIGPROCMASK, unix.SYS_FUTEX:
 		return true
-	case unix.SYS_FUTEX: // printing releases the interpreter's lock
-		return call.GetSpec().Flags&event.FlagBlocking == 0
 	default:
 		return false
 	}
@@ -35,7 +33,7 @@ func isQuery(call *event.Event) bool {
 
 // Remember notes the answer of a recorded input, for added calls of the same kind.
 func (p *Process) Remember(input *event.Event) {
-	if isQuery(input) && input.Call != unix.SYS_FUTEX && input.GetErrno() == 0 {
+	if IsQuery(input) && input.Call != unix.SYS_FUTEX && input.GetErrno() == 0 {
 		p.recordedAnswers[query{input.Call, input.Arguments[0]}] = Answer{Result: input.Result, Buffers: input.Buffers}
 	}
 }

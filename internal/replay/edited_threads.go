@@ -1,0 +1,45 @@
+package replay
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/event"
+	"reprise/internal/replay/edit"
+)
+
+// An edit changes which threads wait for each other: a print releases the interpreter's lock,
+// and a set of threads is joined in another order. So the waits of an edited script are not
+// compared. A futex wait may always return early, and its caller then checks its condition again.
+
+// maxWakeCount bounds the attempts to get a thread past its waits to one recorded call.
+const maxWakeCount = 10_000
+
+func isFutexWait(call *event.Event) bool {
+	return call.Call == unix.SYS_FUTEX && call.GetSpec().Flags&event.FlagBlocking != 0
+}
+
+// wakeThread makes one attempt to end a wait of the owner that the recording lacks, and reports
+// whether any was left. Other threads run early only if the owner's recorded call is required.
+func (p *process) wakeThread(owner *thread, e *event.Event, tolerance edit.Tolerance) (isAttempted bool, err error) {
+	if owner.wakeEvent != e {
+		owner.wakeEvent, owner.wakeCount = e, 0
+	}
+	owner.wakeCount++
+	switch {
+	case owner.wakeCount > maxWakeCount || owner.wakeCount > 1 && tolerance != edit.Required:
+		return false, nil
+	case owner.wakeCount%2 == 1:
+		return true, p.emulateCall(owner)
+	}
+	// A thread that has stopped at a call such as a clock read may hold the lock.
+	next := slices.IndexFunc(p.threads, func(other *thread) bool {
+		return !isFutexWait(&other.call) && (edit.IsQuery(&other.call) || isMemoryCall(&other.call))
+	})
+	if next >= 0 {
+		return true, p.emulateCall(p.threads[next])
+	}
+	waiters := slices.DeleteFunc(slices.Clone(p.threads), func(other *thread) bool { return !isFutexWait(&other.call) })
+	return true, p.emulateCall(waiters[owner.wakeCount/2%len(waiters)])
+}
