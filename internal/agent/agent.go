@@ -94,6 +94,7 @@ type Agent struct {
 	runs           map[string]*run
 	exits          *exitWatcher
 	contents       *contentCache
+	mappedFiles    map[mappedFileKey]*mappedFile
 	transcoder     segment.Transcoder
 	flushRequests  []*flushRequest
 	pass           uint64
@@ -124,7 +125,7 @@ func Open(options Options) (*Agent, error) {
 	const taskCapacity = 4096
 	a := &Agent{options: options, logger: options.Logger, metrics: newMetrics(options.Registerer, options.SpoolQuota), bootID: bootID,
 		clocks: clockProber{results: map[string]probeResult{}}, tasks: make(chan func(), taskCapacity), stopped: make(chan struct{}),
-		runs: map[string]*run{}, exits: exits, contents: newContentCache()}
+		runs: map[string]*run{}, exits: exits, contents: newContentCache(), mappedFiles: map[mappedFileKey]*mappedFile{}}
 	a.uploader = &uploader{stores: options.Stores, logger: a.logger, metrics: a.metrics, encoderSlots: make(chan struct{}, maxEncoderCount),
 		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
 	a.processors = newProcessorGovernor(options.OwnsProcess)

@@ -129,6 +129,7 @@ func (a *Agent) runTask(task func()) bool {
 
 func (a *Agent) cleanUp(now time.Time) {
 	a.removeIdleRuns(now)
+	a.removeOldMappedFiles(now)
 	a.files.removeUnused(now)
 }
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,18 +17,25 @@ const maxEventSize = 6 << 20
 // mappedFileTimeout bounds how long a hung file system holds up the events of a process.
 const mappedFileTimeout = 10 * time.Second
 
+// The result of a lookup serves all runs for mappedFileLifetime. Each lookup holds up the events of
+// a process, usually beyond the pass, and a program maps dozens of files as it starts.
+const (
+	mappedFileLifetime = 10 * time.Second
+	maxMappedFileCount = 4096
+)
+
 // mappedFileKey includes the credentials, because the result depends on permissions.
 type mappedFileKey struct {
-	version  fileVersion
-	uid, gid uint32
+	version           fileVersion
+	path, credentials string
 }
 
-// mappedFile is the result, for one run, of looking up a mapped file.
+// mappedFile is the result of looking up a mapped file.
 type mappedFile struct {
-	deadline time.Time
-	waiters  []*process
-	isDone   bool
-	hash     *event.Hash // nil if the lookup failed
+	startTime time.Time
+	waiters   []*process
+	isDone    bool
+	blob      *blob // nil if the lookup failed
 }
 
 // addReferences rewrites e to name code by hash. It returns false, and leaves e as it
@@ -80,40 +88,45 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 	if !exists {
 		return true
 	}
-	run, reader := p.script.run, p.script.Credentials
-	key := mappedFileKey{version: version, uid: reader.UID, gid: reader.GID}
-	file := run.mappedFiles[key]
+	key := mappedFileKey{version: version, path: string(path), credentials: fmt.Sprint(p.script.Credentials)}
+	file := a.mappedFiles[key]
 	if file == nil {
-		file = &mappedFile{deadline: time.Now().Add(mappedFileTimeout)}
-		run.mappedFiles[key] = file
-		go a.lookUpMappedFile(run, file, string(path), version, reader)
+		if len(a.mappedFiles) >= maxMappedFileCount {
+			clear(a.mappedFiles)
+		}
+		file = &mappedFile{startTime: time.Now()}
+		a.mappedFiles[key] = file
+		go a.lookUpMappedFile(file, key, p.script.Credentials)
 	}
-	if !file.isDone && time.Now().Before(file.deadline) {
+	if !file.isDone && time.Since(file.startTime) < mappedFileTimeout {
 		if p.heldEvent == nil {
 			file.waiters = append(file.waiters, p)
 		}
 		return false
 	}
-	if file.hash != nil { // without it, event.FindGap reports the mapping as a gap
-		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleFileContent|event.RoleReference, file.hash[:])
+	if file.blob != nil { // without it, event.FindGap reports the mapping as a gap
+		p.script.run.addBlob(file.blob)
+		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleFileContent|event.RoleReference, file.blob.hash[:])
 	}
 	return true
 }
 
-func (a *Agent) lookUpMappedFile(run *run, file *mappedFile, path string, version fileVersion, reader credentials) {
-	found, err := a.files.getBlob(path, version, reader)
+func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader credentials) {
+	found, err := a.files.getBlob(key.path, key.version, reader)
 	if err != nil {
-		a.logger.Warn("cannot save a mapped file", "run", run.name, "path", path, "error", err)
+		a.logger.Warn("cannot save a mapped file", "path", key.path, "uid", reader.UID, "error", err)
 	}
 	a.submitTask(func() {
-		if file.isDone = true; err == nil {
-			file.hash = new(found.hash)
-			run.addBlob(found)
-		}
-		// A program maps dozens of files as it starts, too many to wait for a poll each.
-		for _, p := range file.waiters {
+		file.isDone, file.blob = true, found
+		for _, p := range file.waiters { // the next pass would add its interval for each file
 			a.drainProcess(p)
 		}
 		file.waiters = nil
+	})
+}
+
+func (a *Agent) removeOldMappedFiles(now time.Time) {
+	maps.DeleteFunc(a.mappedFiles, func(_ mappedFileKey, file *mappedFile) bool {
+		return file.isDone && now.Sub(file.startTime) > mappedFileLifetime
 	})
 }

@@ -40,10 +40,8 @@ type run struct {
 	scripts            map[*script]bool
 	hasUnlistedScripts bool // some script was in no upload of the current event stream
 	batch              batch
-	isPending          bool // it is in Agent.pendingRuns
-	// blobs and mappedFiles are what earlier batches have linked to the run.
-	blobs       map[event.Hash]bool
-	mappedFiles map[mappedFileKey]*mappedFile
+	isPending          bool                // it is in Agent.pendingRuns
+	blobs              map[event.Hash]bool // what earlier batches have linked to the run
 
 	lastFlushTime, lastSampleTime, lastUseTime time.Time
 }
@@ -103,9 +101,7 @@ func (a *Agent) resendSpoolFile(file *spoolFile) {
 	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
 }
 
-func (r *run) forgetBlobs() {
-	r.blobs, r.mappedFiles = map[event.Hash]bool{}, map[mappedFileKey]*mappedFile{}
-}
+func (r *run) forgetBlobs() { r.blobs = map[event.Hash]bool{} }
 
 func (r *run) removeScript(s *script) {
 	if delete(r.scripts, s); len(r.scripts) == 0 {

@@ -23,12 +23,6 @@ type Workload struct {
 	text     []byte
 }
 
-// AccessesPerRequest and EventsPerRequest describe the result of GenerateRequest.
-const (
-	AccessesPerRequest = 3
-	EventsPerRequest   = 2*AccessesPerRequest + 1
-)
-
 // NewWorkload returns a deterministic generator. Its events are numbered from index 1, after a KindStart.
 func NewWorkload(seed uint64) *Workload {
 	const keyCount = 100_000
