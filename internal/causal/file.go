@@ -2,6 +2,7 @@ package causal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -43,8 +44,8 @@ type edgeID struct {
 }
 
 type rejection struct {
-	Cycle      []edgeID // starts with the rejected edge
-	From       uint32   // the process in which that edge starts
+	Cycle      flatSlice[edgeID] // starts with the rejected edge
+	From       uint32            // the process in which that edge starts
 	IsRecorded bool
 }
 
@@ -70,13 +71,31 @@ func (s *flatSlice[T]) GobDecode(content []byte) error {
 	return nil
 }
 
+// storedGate says that an edge does not hold the Entry of its send, but the Exit of Access, or nothing if that is 0.
+type storedGate struct {
+	Ordinal, Access uint32
+}
+
 type processMetadata struct {
 	Span       Span
 	EdgeBlocks flatSlice[edgeBlock]
 	EdgeCounts flatSlice[edgeCount]
-	// MovedGates maps the ordinal of an edge that does not hold the Entry of its send to
-	// the access whose Exit it holds, or to 0.
-	MovedGates map[uint32]uint32
+	MovedGates flatSlice[storedGate] // by ordinal
+}
+
+func (m *processMetadata) findMovedGate(ordinal uint32) (accessNumber uint32, isMoved bool) {
+	index, isMoved := slices.BinarySearchFunc(m.MovedGates, ordinal, func(gate storedGate, ordinal uint32) int { return cmp.Compare(gate.Ordinal, ordinal) })
+	if !isMoved {
+		return 0, false
+	}
+	return m.MovedGates[index].Access, true
+}
+
+// sortMovedGates keeps the last move of each edge.
+func (m *processMetadata) sortMovedGates() {
+	slices.Reverse(m.MovedGates)
+	slices.SortStableFunc(m.MovedGates, func(first, second storedGate) int { return cmp.Compare(first.Ordinal, second.Ordinal) })
+	m.MovedGates = slices.CompactFunc(m.MovedGates, func(first, second storedGate) bool { return first.Ordinal == second.Ordinal })
 }
 
 type metadata struct {

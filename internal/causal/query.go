@@ -140,19 +140,28 @@ var idleEdgeBlocks = sync.Pool{New: func() any { return new(decodedEdgeBlock) }}
 // blockCache holds decoded blocks by the ID of their first edge. Consecutive cycles tend to share them.
 type blockCache map[edgeID]*decodedEdgeBlock
 
-const maxCachedBlockCount = 128
+// maxCachedBlockCount covers one block of each of several hundred processes, in 100 MB.
+const maxCachedBlockCount = 512
+
+// takeBlock evicts a random block if the cache is full.
+func (c blockCache) takeBlock() *decodedEdgeBlock {
+	if len(c) == maxCachedBlockCount {
+		for first, block := range c {
+			delete(c, first)
+			return block
+		}
+	}
+	return &decodedEdgeBlock{edges: make([]storedEdge, 0, edgesPerBlock)}
+}
 
 func (i *Index) readCycle(blocks blockCache, ids []edgeID) ([]Edge, error) {
 	cycle := make([]Edge, len(ids))
 	for position, id := range ids {
 		first := edgeID{id.Process, id.Ordinal - id.Ordinal%edgesPerBlock}
 		if blocks[first] == nil {
-			block := new(decodedEdgeBlock)
+			block := blocks.takeBlock()
 			if err := i.readEdgeBlock(id.Process, int(id.Ordinal/edgesPerBlock), block); err != nil {
 				return nil, err
-			}
-			if len(blocks) == maxCachedBlockCount {
-				clear(blocks)
 			}
 			blocks[first] = block
 		}
@@ -182,7 +191,7 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
 		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
 	}
-	if moved, isMoved := i.metadata.Processes[id.Process].MovedGates[id.Ordinal]; edge.IsRejected {
+	if moved, isMoved := i.metadata.Processes[id.Process].findMovedGate(id.Ordinal); edge.IsRejected {
 		edge.GateAccess = 0
 	} else if isMoved {
 		edge.GateAccess = uint64(moved)

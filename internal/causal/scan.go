@@ -63,7 +63,7 @@ type scanner struct {
 	worker  *worker
 	process uint32
 	script  *event.Script
-	clock   *infer.HostClock
+	clock   infer.ClockCursor
 	reader  *access.Reader
 	decoder *traffic.Decoder
 
@@ -104,7 +104,7 @@ func (b *builder) scanProcess(ctx context.Context, w *worker, processIndex int) 
 	defer reader.Close()
 	s := &scanner{
 		builder: b, processScan: &b.scans[processIndex], worker: w, process: uint32(processIndex), script: b.processes[processIndex].Script,
-		clock: b.getClock(uint32(processIndex)), reader: reader, lastEffects: map[*traffic.Connection]uint32{},
+		clock: infer.ClockCursor{HostClock: b.getClock(uint32(processIndex))}, reader: reader, lastEffects: map[*traffic.Connection]uint32{},
 	}
 	s.decoder = traffic.NewDecoder(processIndex, s.script, b.resolver, traffic.Handler{OnRequest: s.addRequest, OnClose: s.addConnection})
 	table := reader.GetTable()

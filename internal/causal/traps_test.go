@@ -362,3 +362,16 @@ func TestMutationOfUnknownContentWithdrawsProof(t *testing.T) {
 	r.addCommand("unknown", 2, 7, "MODULE.TRIM", okReply)
 	s.requireEdges(t, "first -> second chain likely")
 }
+
+func TestRevisionsOrderOverlappingRequests(t *testing.T) {
+	s := newScenario()
+	addCall := func(name string, start int, method, request, reply string) {
+		s.addClient(name, "10.0.0.1", "10.0.0.100:2379").addExchange(name, start, 20,
+			fmt.Sprintf("POST /v3/kv/%s HTTP/1.1\r\nHost: etcd\r\nContent-Length: %d\r\n\r\n%s", method, len(request), request),
+			fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(reply), reply))
+	}
+	addCall("second", 0, "put", `{"key":"aw==","value":"dg=="}`, `{"header":{"revision":"6"}}`)
+	addCall("read", 1, "range", `{"key":"aw=="}`, `{"header":{"revision":"5"},"kvs":[{"key":"aw==","value":"dg==","mod_revision":"5"}],"count":"1"}`)
+	addCall("first", 2, "put", `{"key":"aw==","value":"dg=="}`, `{"header":{"revision":"5"}}`)
+	s.requireEdges(t, "first -> second revision proven", "first -> read revision proven", "read -> second revision proven")
+}

@@ -228,6 +228,7 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 	for _, location := range log.locations {
 		b.metadata.Order = append(b.metadata.Order, *location)
 	}
+	forEachIndex(len(b.metadata.Processes), func(process int) { b.metadata.Processes[process].sortMovedGates() })
 	b.metadata.Progress, b.metadata.SlotCount = log.progress, int(log.allocator.slotCount.Load())
 	return cmp.Or(err, ctx.Err())
 }
@@ -268,10 +269,7 @@ func (b *builder) sweepWindow(ctx context.Context, current *window, order *order
 	b.metadata.Rejections = append(b.metadata.Rejections, swept.rejections...)
 	for _, moved := range swept.movedGates {
 		process := &b.metadata.Processes[moved.edge.Process]
-		if process.MovedGates == nil {
-			process.MovedGates = map[uint32]uint32{}
-		}
-		process.MovedGates[moved.edge.Ordinal] = moved.access
+		process.MovedGates = append(process.MovedGates, storedGate{moved.edge.Ordinal, moved.access})
 	}
 	order.placeBlocks()
 	current.next.open <- swept.listOpenEffects()

@@ -55,9 +55,9 @@ type search struct {
 
 type link struct {
 	previous, next int32
-	isOrdered      bool
-	// overlapsOwnProcess means that an earlier operation of the process had not ended at the Start of this one.
-	overlapsOwnProcess bool
+	// ownPrevious is the previous operation of the process, or -1 if all had ended at the Start of this one.
+	ownPrevious int32
+	isOrdered   bool
 }
 
 func (s *search) freeBuffers() {
@@ -199,14 +199,17 @@ func (o *Orderer) resetSearch() (operationCount int) {
 	last := head
 	o.startPass()
 	for index := range head {
-		if s.links[index] = (link{previous: last, isOrdered: true}); o.history.entries[index].isExcluded {
+		if s.links[index] = (link{previous: last, ownPrevious: -1, isOrdered: true}); o.history.entries[index].isExcluded {
 			continue
 		}
 		operation, state := &o.operations[index], &o.processes[o.operations[index].Process]
 		if state.visitEpoch != o.epoch {
 			state.visitEpoch, state.latestEnd = o.epoch, math.MinInt64
 		}
-		s.links[index].overlapsOwnProcess, state.latestEnd = state.latestEnd >= operation.Start, max(state.latestEnd, operation.End)
+		if state.latestEnd >= operation.Start {
+			s.links[index].ownPrevious = state.lastVisited
+		}
+		state.lastVisited, state.latestEnd = index, max(state.latestEnd, operation.End)
 		s.links[last].next, s.links[index].isOrdered, last = index, false, index
 		operationCount++
 	}

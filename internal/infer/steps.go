@@ -31,10 +31,16 @@ func (o *Orderer) isMinimal(current window) bool {
 		return false
 	}
 	// If it overlaps every earlier operation, only one of its own process can precede it.
-	if operation.Start <= current.earliestEnd && !links[current.index].overlapsOwnProcess {
+	first := links[len(o.operations)].next
+	if operation.Start <= current.earliestEnd {
+		for other := links[current.index].ownPrevious; other >= first; other = links[other].ownPrevious {
+			if !links[other].isOrdered && isBefore(&o.operations[other], operation) {
+				return false
+			}
+		}
 		return true
 	}
-	for other := links[len(o.operations)].next; other != current.index; other = links[other].next {
+	for other := first; other != current.index; other = links[other].next {
 		if isBefore(&o.operations[other], operation) {
 			return false
 		}

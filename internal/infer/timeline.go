@@ -31,7 +31,28 @@ type HostClock struct {
 
 // ConvertTime returns the common time and its error bound in nanoseconds.
 func (c *HostClock) ConvertTime(monotonic int64) (int64, uint32) {
-	next := sort.Search(len(c.points), func(index int) bool { return c.points[index].monotonic > monotonic })
+	return c.convertBefore(c.findNextPoint(monotonic), monotonic)
+}
+
+func (c *HostClock) findNextPoint(monotonic int64) int {
+	return sort.Search(len(c.points), func(index int) bool { return c.points[index].monotonic > monotonic })
+}
+
+// ClockCursor is a HostClock for one goroutine. It is faster if consecutive times are close.
+type ClockCursor struct {
+	*HostClock
+	nextPoint int
+}
+
+// ConvertTime is HostClock.ConvertTime.
+func (c *ClockCursor) ConvertTime(monotonic int64) (int64, uint32) {
+	if next := c.nextPoint; next > 0 && c.points[next-1].monotonic > monotonic || next < len(c.points) && c.points[next].monotonic <= monotonic {
+		c.nextPoint = c.findNextPoint(monotonic)
+	}
+	return c.convertBefore(c.nextPoint, monotonic)
+}
+
+func (c *HostClock) convertBefore(next int, monotonic int64) (int64, uint32) {
 	left, right := &c.points[max(next-1, 0)], &c.points[min(next, len(c.points)-1)]
 	offset := left.offset
 	if left != right {

@@ -42,6 +42,7 @@ func TestHostClocksStayWithinTheirBounds(t *testing.T) {
 		}
 	}
 	for host, clock := range infer.NewHostClocks(log) {
+		cursor := infer.ClockCursor{HostClock: clock}
 		for previous, now := int64(0), int64(0); now < duration; now += int64(70 * time.Millisecond) {
 			common, bound := clock.ConvertTime(clocks[host](now))
 			actualError := max(common-clocks["store1"](now), clocks["store1"](now)-common)
@@ -49,6 +50,12 @@ func TestHostClocksStayWithinTheirBounds(t *testing.T) {
 				t.Fatalf("%s at %d: common time %d after %d, error %d, bound %d", host, now, common, previous, actualError, bound)
 			}
 			previous = common
+			for _, monotonic := range []int64{clocks[host](now), clocks[host](now / 2), clocks[host](now)} {
+				actual, _ := cursor.ConvertTime(monotonic)
+				if expected, _ := clock.ConvertTime(monotonic); actual != expected {
+					t.Fatalf("%s: a cursor converts %d to %d, expected %d", host, monotonic, actual, expected)
+				}
+			}
 		}
 	}
 }
