@@ -1,6 +1,6 @@
 #!/bin/bash
 # Prints the nanoseconds per iteration of a loop with a subshell, a pipeline and two programs.
-iteration_count=40
+iteration_count=150
 start=$EPOCHREALTIME
 for ((index = 0; index < iteration_count; index++)); do
     name=$(echo "interface eth$index up" | cut -d ' ' -f 2)
