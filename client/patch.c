@@ -84,12 +84,12 @@ OUT_OF_LINE void count_trap(struct frame *frame) {
   uint8_t *next = (uint8_t *)frame->return_address, *syscall = next - SYSCALL_SIZE, *start = GET_PAGE(syscall - JUMP_SIZE), *end = next + 6, code[14];
   bool is_common = false;
   for (int index = 0; index < COMMON_FUNCTION_COUNT; index++) is_common |= common_pages[index] == GET_PAGE(syscall);
-  // The first page to be patched is the dynamic loader's, which has nearly all of its calls.
-  if (++trap_counts[stub_count ? frame->return_address % sizeof trap_counts : 0] % (stub_count ? TRAPS_BEFORE_PATCH : 2) && !is_common) return;
+  if (++trap_counts[frame->return_address % sizeof trap_counts] % TRAPS_BEFORE_PATCH && !is_common) return;
   if (!stub_area || (uint64_t)((char *)syscall - stub_area + INT32_MAX / 2) > INT32_MAX || copy_checked(code, end - sizeof code, sizeof code) < 0) return;
   size_t compare_size = follows_move(syscall) ? 0 : next[0] == 0x3d ? 5 : next[0] == 0x48 && next[1] == 0x3d ? 6 : 0;
-  // The child of a clone does not know that it trapped.
-  if (!follows_move(syscall) && (!compare_size || frame->accumulator == SYS_clone || has_branch_into(syscall, SYSCALL_SIZE + compare_size))) return;
+  // The cmp must stay for the stub of a patched mov, and for the child of a clone, which does not know that it trapped.
+  bool needs_compare = syscall[-JUMP_SIZE] == JUMP_OPCODE || frame->accumulator == SYS_clone;
+  if (!follows_move(syscall) && (!compare_size || needs_compare || has_branch_into(syscall, SYSCALL_SIZE + compare_size))) return;
   for (int index = 0; is_common && index < COMMON_FUNCTION_COUNT; index++)
     if (common_pages[index]) start = MIN(start, common_pages[index]), end = MAX(end, common_pages[index] + PAGE_SIZE);
   // The advice succeeds only in a writable page, which must stay so.

@@ -152,9 +152,6 @@ long execute_call(struct record_thread *thread, struct call *call) {
   case SYS_open: case SYS_openat: case SYS_stat: case SYS_newfstatat: case SYS_readlink: case SYS_readlinkat: case SYS_execve: case SYS_execveat:
     return execute_with_path(thread, call);
 
-  case SYS_mmap: // without MAP_NORESERVE, each page that patch.c writes would stay a mapping of its own, for every fork to copy
-    if (arguments[2] != (PROT_READ | PROT_EXEC)) break;
-    return invoke_for_script(thread, SYS_mmap, ARGUMENTS(arguments[0], arguments[1], arguments[2], arguments[3] | MAP_NORESERVE, arguments[4], arguments[5]));
   case SYS_write: case SYS_writev:
     return execute_write(thread, call);
   case SYS_close: case SYS_close_range: case SYS_dup2: case SYS_dup3:

@@ -88,7 +88,7 @@ func (p *process) mapMemory(call, e *event.Event) error {
 		if err != nil {
 			return err
 		}
-		p.sendSystemCall(e, address, unix.SYS_MMAP, address, length, protection, unix.MAP_PRIVATE|unix.MAP_NORESERVE|placement, sandbox.CodeDescriptor, extent.Offset+offset)
+		p.sendSystemCall(e, address, unix.SYS_MMAP, address, length, protection, unix.MAP_PRIVATE|placement, sandbox.CodeDescriptor, extent.Offset+offset)
 		if offset == 0 && protection&unix.PROT_WRITE == 0 && (p.isLoading || flags&unix.MAP_DENYWRITE != 0) {
 			p.memory.objects = append(slices.Clip(p.memory.objects), mappedObject{hash, address})
 		}
