@@ -17,7 +17,7 @@ type TickScale struct {
 	MaxReadDuration uint32
 }
 
-// An event's time is thus never late, and early by 150 ns at most, which is about the shortest system call.
+// An event's time is thus early by 150 ns at most, which is about the shortest system call.
 const (
 	maxExtrapolation = 30 * time.Microsecond
 	maxReadDuration  = 100 * time.Nanosecond

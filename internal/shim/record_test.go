@@ -133,3 +133,15 @@ func TestUncapturedEffectsAreGaps(t *testing.T) {
 		}
 	}
 }
+
+// Most times are extrapolated from a reading of the clock.
+func TestEventTimesNeverDecrease(t *testing.T) {
+	log, _ := shimtest.Record(t, "dd", "if=/dev/zero", "of=/dev/null", "bs=1", "count=20000")
+	var previous int64
+	for _, e := range log.Events[0] {
+		if e.Time != 0 && e.Time < previous {
+			t.Fatalf("event %d has time %d, after %d", e.Index, e.Time, previous)
+		}
+		previous = max(previous, e.Time)
+	}
+}
