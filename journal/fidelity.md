@@ -87,6 +87,9 @@ not compared. A wait that the recording lacks returns early, and if the thread t
 futex calls until it gets its lock. That gives 164 of 177. Five of the rest print inside a pool of computing threads, which changes who takes the next
 job. Eight are `multiprocessing` polling its set of children in another order, which changes accesses and so is a divergence.
 
+An edited script that looped over clock reads or prints hung the replay: each was answered, and the watchdog saw progress. The stall timeout now
+runs from the last recorded call.
+
 ## Not fixed
 
 - Symmetric encryption with `gpg` diverges. So does making a key; decryption replays. The likely cause is libgcrypt's entropy from `rdtsc` and `rdrand`.

@@ -65,9 +65,10 @@ const (
 	// MaxEntryPayload bounds the payload of an Entry, so that repeated short writes
 	// of a large buffer are recorded in linear space.
 	MaxEntryPayload = 64 << 10
-	// SharedMappingCount and MaxSharedMappingSize bound RoleSharedMemory. They cover the Value,
-	// Array and Barrier of Python's multiprocessing, and leave out the index of SQLite's write-ahead log.
-	SharedMappingCount   = 4
+	// SharedMappingCount is the number of mappings in RoleSharedMemory.
+	SharedMappingCount = 4
+	// MaxSharedMappingSize covers the Value, Array and Barrier of Python's multiprocessing, and
+	// leaves out the index of SQLite's write-ahead log.
 	MaxSharedMappingSize = 16 << 10
 	// SemaphoreSize is the size of the shared mapping of sem_open. The shim records the operations on it instead.
 	SemaphoreSize = 32

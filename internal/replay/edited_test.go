@@ -109,7 +109,10 @@ func TestEditedRequestDiverges(t *testing.T) {
 }
 
 func TestEditedScriptThatMakesNoCallDiverges(t *testing.T) {
-	for replacement, reason := range map[string]string{"while True: pass": "made no call", "os.abort()": "differs", "os.unlink(__file__)": "differs"} {
+	for replacement, reason := range map[string]string{
+		"while True: pass": "made no call", "while True: time.time()": "not recorded", "import _thread; lock = _thread.allocate_lock(); lock.acquire(); lock.acquire()": "",
+		"os.abort()": "differs", "os.unlink(__file__)": "differs",
+	} {
 		session, _ := recordAndEdit(t, python, [][2]string{{"main.py", pythonScript}}, replacement, replay.Options{StallTimeout: time.Second})
 		if divergence := session.requireStatus(t, replay.StatusDiverged).Divergence; !strings.Contains(divergence.Reason, reason) {
 			t.Errorf("%s diverged because %q, expected %q", replacement, divergence.Reason, reason)

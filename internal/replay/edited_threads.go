@@ -22,15 +22,13 @@ func isFutexWait(call *event.Event) bool {
 
 // wakeThread makes one attempt to end a wait of the owner that the recording lacks, and reports
 // whether any was left. Other threads run early only if the owner's recorded call is required.
-func (p *process) wakeThread(owner *thread, e *event.Event, tolerance edit.Tolerance) (isAttempted bool, err error) {
-	if owner.wakeEvent != e {
-		owner.wakeEvent, owner.wakeCount = e, 0
-	}
-	owner.wakeCount++
+func (p *process) wakeThread(owner *thread, tolerance edit.Tolerance) (isAttempted bool, err error) {
+	p.alignment.wakeCount++
+	wakeCount := p.alignment.wakeCount
 	switch {
-	case owner.wakeCount > maxWakeCount || owner.wakeCount > 1 && tolerance != edit.Required:
+	case wakeCount > maxWakeCount || wakeCount > 1 && tolerance != edit.Required:
 		return false, nil
-	case owner.wakeCount%2 == 1:
+	case wakeCount%2 == 1:
 		return true, p.emulateCall(owner)
 	}
 	// A thread that has stopped at a call such as a clock read may hold the lock.
@@ -41,5 +39,5 @@ func (p *process) wakeThread(owner *thread, e *event.Event, tolerance edit.Toler
 		return true, p.emulateCall(p.threads[next])
 	}
 	waiters := slices.DeleteFunc(slices.Clone(p.threads), func(other *thread) bool { return !isFutexWait(&other.call) })
-	return true, p.emulateCall(waiters[owner.wakeCount/2%len(waiters)])
+	return true, p.emulateCall(waiters[wakeCount/2%len(waiters)])
 }

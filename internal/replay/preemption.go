@@ -2,6 +2,7 @@ package replay
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,7 +32,7 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 			return false, nil
 		}
 		if p.editor != nil && !isFutexWait(&owner.call) && p.classifyCall(&owner.call) != edit.Required { // an added print
-			err := p.emulateCall(owner)
+			err := errors.Join(p.checkAlignment(e), p.emulateCall(owner))
 			p.resume()
 			return false, err
 		}

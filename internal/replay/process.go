@@ -49,6 +49,7 @@ type process struct {
 	isExitSent   bool
 	isQueueFull  bool          // until half of the checks have run
 	editor       *edit.Process // nil unless sources are edited
+	alignment    alignment     // of the editor
 
 	// The verifier.
 	checks          checkQueue
@@ -72,9 +73,7 @@ type thread struct {
 	// The Entry of the access in progress, as the feeder and the verifier see it.
 	fedEntry, verifiedEntry *event.Event
 	exitFutex               uint64
-	isSkipping              bool         // an edited script did not make the access in progress
-	wakeEvent               *event.Event // the recorded event for which wakeCount counts the attempts of wakeThread
-	wakeCount               int
+	isSkipping              bool // an edited script did not make the access in progress
 	isCountingSteps         bool // towards the preemption that is being fed
 }
 

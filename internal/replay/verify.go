@@ -211,16 +211,19 @@ func (p *process) checkLiveness(now time.Time) error {
 		}
 		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")
 	}
-	const recordedTimeFactor = 10
-	timeout := p.session.options.StallTimeout
-	for e := range p.listUnverified {
-		if e.Time != 0 {
-			timeout += recordedTimeFactor * time.Duration(max(0, e.Time-p.recordedTime))
-			break
-		}
-	}
-	if now.Sub(p.progressTime) > timeout {
+	if timeout := p.getStallTimeout(); now.Sub(p.progressTime) > timeout {
 		return p.newDivergence(p.findNextEvent(), nil, fmt.Sprintf("the process made no call for %v", timeout.Round(time.Second)))
 	}
 	return nil
+}
+
+// getStallTimeout returns how long the process may take to make its next recorded call.
+func (p *process) getStallTimeout() time.Duration {
+	const recordedTimeFactor = 10
+	for e := range p.listUnverified {
+		if e.Time != 0 {
+			return p.session.options.StallTimeout + recordedTimeFactor*time.Duration(max(0, e.Time-p.recordedTime))
+		}
+	}
+	return p.session.options.StallTimeout
 }
