@@ -57,3 +57,28 @@ The first run of the 58-script corpus replayed 1,450 of 1,450 recordings with AS
 
 The commit that completed the main job, from the shim to the README, is tagged `baseline`:
 `91ac98b44266f01e14e20c56d72810a7ffe07d87`. Later versions are measured against it.
+
+## Resource limits and strict mode
+
+A `ulimit -v` of 300 MB crashed the Go runtime before `main`, so the command never ran. Worse, 900 to 1,100 MB worked and 1,200 MB did not: the runtime's page
+allocator reserves 585 MB and then 512 MB with `PROT_NONE`, and goes on when the second reservation fails.
+
+| Option | Result |
+|---|---|
+| Raise the limit until the exec | Kept, but it helps only with a soft limit, and `ulimit -v` sets both |
+| Run unrecorded below 1.4 GB | Would have stopped recording under the common limit of 1 GB |
+| Answer the reservations with an unused range, through Syscall User Dispatch, while the runtime starts | Kept. The runtime later maps the few pages that it uses with `MAP_FIXED`, and starts in 224 MiB |
+
+Below that, Go code that runs on a placeholder goroutine before the runtime executes the command unrecorded. It cannot parse the configuration, so it leaves no refusal in the run.
+The ring's 128 MiB would have taken 43% of a 300 MB limit from the script, so under a hard limit the shim maps fewer chunks.
+
+Seccomp's strict mode allows four calls, and the shim needs more to leave a trap. Leaving the recording at that point is impossible, since patched sites still
+lead into the shim. So the shim enforces strict mode on the script, and installs a filter that confines the shim itself.
+
+## Faults that a review found
+
+- An ignored or blocked `SIGSYS` or `SIGSTKFLT` was lost at an exec, and a parent death signal and repeated environment variables at `record`'s own.
+- A system call instruction that is reached both through its `mov` and by a jump was patched twice, and the first stub returned into the second's jump.
+- A patch removed write permission from a writable code page.
+- The shim killed the script if an agent of another release had created the ring. `record` now checks the version and refuses.
+- An exec ran unrecorded without a gap when the ring could not be opened, as after `systemd-logind` removes a user's files in `/dev/shm`.

@@ -47,3 +47,101 @@ stores to sync. A separate small launcher would save a few milliseconds and brea
 The per-call gain is less certain than its row suggests. A later set of three runs of the same commit gave 140, 538 and -139 ns, and
 three of the final code gave 57, 162 and 290 ns. A process's time per call seems to depend on where it is scheduled, by about 130 ns or
 more, natively too. The medians of all nine runs after the change and of the six before it are 133 and 384 ns.
+
+## Second attempt
+
+### A measurement that resolves the question
+
+The figures above compared medians of separate one-second runs, which differ by more than the effect. `testbed/cmd/cost` now pins the
+caller, pairs each sample with the native one of its round, and reports the median of the pairs with a 95% interval. Beside the socket
+mix it times a write to `/dev/null`, whose native time is 230 ns and steady. The first result was that the earlier 102 ns had been luck:
+the cost was 200 to 350 ns.
+
+A first version ran 100,000 calls from a new ring and showed no gain from any change below. Those calls mostly measure the allocation of
+ring pages, about 100 ns per call. That is now its own row, `call-cold`, and the other rows warm up first.
+
+### Per call
+
+Time added to a write to `/dev/null` with a warm ring, on a busy machine. Each row is one paired run of 9 to 13 rounds, before and after.
+
+| Change | Before | After |
+|---|---|---|
+| One function from entry to exit (`flatten`), entered and left by jumps | 223, 235 ns | 181, 203 ns |
+| Event times extrapolated with `rdtsc` (14 ns) for up to 30 µs instead of read from the vDSO (36 ns) | 203 | 161 |
+| The record header stays in registers; a copy of it stalled on store forwarding | 144 | 137 |
+| The system call is inline, found by a marker, instead of a function that ended in an indirect jump | 137 | 124 |
+| Prefetching the ring for writing (not kept) | 124 | 123 |
+
+The last three differences are inside their intervals of about ±25 ns; the profile shows that the samples left the instructions in question.
+What remains in that profile is two `rdtsc` (a third), saving and loading 15 registers, the table lookups and the stores. The kernel's
+slower entry path for Syscall User Dispatch comes on top.
+
+Storing raw ticks and converting them in the agent would save only the multiplication, and needs a history of calibrations that survives
+a restart of the agent. The extrapolation was first allowed for 100 µs, with an error of up to 450 ns. That is longer than a system
+call, so two writes to a shared file could have appeared disjoint in the wrong order; the bound is now 150 ns.
+
+### Fork and exec
+
+One iteration of `forks.sh` is four forks and two execs. Before this attempt it made 274 traps, 750 more system calls and 105 more page
+faults than natively. CPU time per iteration by kernel entry point, from `perf record -C` on a busy machine, where the native total is 9.8 to 9.9 ms:
+
+| Added by | Before | After |
+|---|---|---|
+| Signal delivery and `rt_sigreturn` of traps | 1,230 µs | 240 µs |
+| System call entry, of traps and the shim's own calls | 910 | 450 |
+| Page faults in the shim: its stack, data and text, the ring, patched and hooked pages | 780 | 640 |
+| The shim's own instructions, mostly on cold caches | 640 | 570 |
+| `exit_group` and `clone`: more mappings and page tables | 1,130 | 380 |
+| `execve`, `/proc` lookups, reading the ELF headers | 580 | 170 |
+| `MADV_POPULATE_WRITE` | 190 | 80 |
+| `mprotect` for patches and hooks | 80 | 170 |
+
+The runs are single, and the "after" one was about 10% faster in the rows that recording does not touch. The guess that ring creation dominates was wrong: a
+child only claims a chunk. One profile did show 15% in `madvise`, because `perf` had hard-linked libc into its cache, which made libc a "new file" whose
+content goes through the ring.
+
+Rate against native, cumulative, in one paired run of 65 rounds of 15 iterations; each interval is about ±2.5 points:
+
+| Change | Rate | Added per iteration |
+|---|---|---|
+| Before | 67.6% | 2.68 ms |
+| A trap restores the extended state itself and skips `rt_sigreturn` | 65.9% | 2.80 |
+| Patch a whole page at its fourth trap | 64.6% | 3.04 |
+| `MAP_NORESERVE` on code, so that a patched page merges with its mapping again (this build also hooks four more functions) | 66.9% | 2.71 |
+| Patch the five pages of libc's common wrappers together at their first trap, and others at a site's eighth | 69.9% | 2.45 |
+| A forked child keeps its parent's thread memory and stack, which share a page | 69.6% | 2.37 |
+| A chunk that has its pages needs no `madvise` | 72.7% | 2.22 |
+| The ring's path from its header and not `/proc`; one `rt_sigaction` per signal; no mapping for the new argv | 71.1% | 2.27 |
+
+Only the sum is outside the noise. Patching by page on demand halved the traps and gained nothing, since each page costs four `mprotect` calls of 10 µs and a copy.
+It is also why the earlier batch failed: the cost is per page and per `mprotect`, not per site.
+
+Four variants of the result were then within one run's noise of its 70.8% (71 rounds, ±2 points), so the simpler code stayed:
+
+| Variant | Rate |
+|---|---|
+| `MAP_POPULATE` for small file mappings | 71.2% |
+| The shim aligned to one fault-around window | 71.2% |
+| No early patch of the dynamic loader's page (kept) | 71.3% |
+| No `MAP_NORESERVE` (kept): the page tables that a fork copies for merged code cost what the faults that they save do | 72.5% |
+
+**Not built.** Copies of libc and the dynamic loader that are patched and hooked beforehand, and shared by all processes, would remove the patches, the
+hooks' eight copied pages and most traps: by the profile about a third of what is left, or 78 to 80%. They need a cache of executable code that other
+users must not be able to write, on a file system without `noexec`, and room for stubs at a fixed distance. Sharing trap counts through the ring would be
+simpler, but replay would then trap at other calls than the recording did, and signal frames would leave other stale bytes on the script's stack.
+
+### Start
+
+Medians of 80 starts of `/bin/true` on a busy machine, in ms: kernel exec 0.7; Go runtime and package initializers 5.6 (an empty Go program needs 1.0); flags, descriptors,
+configuration and the shim's image 1.2; admission 3.2; the two execs of the shim and the program 2.8.
+
+| Tried | Added to the start |
+|---|---|
+| Nothing | 11.5 ms |
+| `GOMAXPROCS=1` (180 fewer faults) | 11.3 |
+| That, and populating the data segment from the entry point | 11.6 |
+| That, and populating the text | 12.4 |
+
+None was kept. The initializers cannot be skipped either: the linker runs them in the order of import paths, so a package of ours cannot come before Prometheus and protobuf.
+What helped netmiko is the work above: it went from 711 traps to 122, and from 310 `madvise` calls to 172. Its largest remaining cost is the allocation of
+ring pages for the 9 MB of modules that it reads. Having the agent allocate them ahead would move that cost to the one core that 400 simultaneous starts already saturate.
