@@ -53,7 +53,7 @@ data directory is empty or missing catches up from the other two.`,
 			return printNodes(command.OutOrStdout(), nodes, isJSON)
 		},
 	}
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON Lines")
+	bindJSONFlag(command, &isJSON)
 	command.Flags().DurationVar(&timeout, "timeout", cluster.DefaultStartTimeout, "how long to wait for the nodes")
 	return command
 }
@@ -82,7 +82,7 @@ func newClusterDownCommand() *cobra.Command {
 			return printClusterStatus(command, configuration, isJSON)
 		},
 	}
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON Lines")
+	bindJSONFlag(command, &isJSON)
 	return command
 }
 
@@ -101,7 +101,7 @@ func newClusterStatusCommand() *cobra.Command {
 			return printClusterStatus(command, configuration, isJSON)
 		},
 	}
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON Lines")
+	bindJSONFlag(command, &isJSON)
 	return command
 }
 

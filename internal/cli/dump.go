@@ -48,7 +48,7 @@ With --json, every access and gap is listed, process by process, and payloads ar
 				return run.writeJSONLines(func(write func(any) error) error { return run.DumpJSON(command.Context(), options, write) })
 			}
 			width := run.GetLocationWidth(options.Processes)
-			return run.Dump(command.Context(), options, func(line debugger.DumpLine) error {
+			return run.DumpRecords(command.Context(), options, func(line debugger.DumpLine) error {
 				_, err := fmt.Fprintf(run.output, "%s %-*s %s\n", display.FormatTimeOfDay(line.Time), width, line.Location, line.Text)
 				return err
 			})

@@ -140,7 +140,7 @@ func (f *grepFlags) searchRun(ctx context.Context, catalog *recording.Catalog, r
 	if err != nil {
 		return nil, err
 	}
-	matches, err := engine.Search(ctx, options)
+	matches, err := engine.SearchPayloads(ctx, options)
 	if f.listsRunsOnly {
 		matches = matches[:min(len(matches), 1)]
 	}

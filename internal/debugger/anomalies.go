@@ -81,16 +81,6 @@ func (s *keyStep) hasObserved(write *keyStep) bool {
 	}
 }
 
-// isRelatedKey reports whether two keys are equal or one is the other under a prefix, as
-// when a device agent copies its setting NAME to the database key device:NAME.
-func isRelatedKey(first, second string) bool {
-	if len(first) < len(second) {
-		first, second = second, first
-	}
-	prefix, hasSuffix := strings.CutSuffix(first, second)
-	return hasSuffix && (prefix == "" || len(second) > 3 && (prefix[len(prefix)-1] == ':' || prefix[len(prefix)-1] == '/'))
-}
-
 // newKeyHistory selects the requests on key, which may have taken effect, from an order.
 func (a *Analyzer) newKeyHistory(order *requestOrder, key string, recorded *causal.RecordedOrder) *keyHistory {
 	history := &keyHistory{Analyzer: a, recorded: recorded}

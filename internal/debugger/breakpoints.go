@@ -217,8 +217,8 @@ func (p *Player) findNextTargets(breakpoint *Breakpoint) []target {
 
 func compareTargetTimes(first, second target) int { return first.time.Compare(second.time) }
 
-// Continue runs to the next breakpoint and returns it, or runs to the end and returns nil.
-func (p *Player) Continue(ctx context.Context) (*Breakpoint, error) {
+// ContinueForward runs to the next breakpoint and returns it, or runs to the end and returns nil.
+func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
 	for {
 		var best *Breakpoint
 		var bestTargets []target
@@ -253,7 +253,7 @@ func (p *Player) ContinueBack(ctx context.Context) (*Breakpoint, error) {
 		}
 	}
 	if best == nil {
-		return nil, p.Restart(ctx)
+		return nil, p.RestartReplay(ctx)
 	}
 	return best, p.movePlayer(func() error { return p.runToTargets(ctx, []target{bestHit}, targetsAtTheirTime) })
 }

@@ -30,7 +30,7 @@ func TestDelayedCallThatDoesNotBlockIsNoTimeout(t *testing.T) {
 	script.ExitProcess(0)
 	analyzer, options := newTestAnalyzer(t, log), DumpOptions{Processes: []int{0}, ErrorsOnly: true}
 	var fromText, fromJSON []string
-	textErr := analyzer.Dump(t.Context(), options, func(line DumpLine) error {
+	textErr := analyzer.DumpRecords(t.Context(), options, func(line DumpLine) error {
 		fromText = append(fromText, line.Location)
 		return nil
 	})

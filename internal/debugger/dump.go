@@ -46,8 +46,8 @@ func (o *DumpOptions) isAfterRange(accessNumber uint64, gap *event.Gap) bool {
 	return o.LastAccess != 0 && accessNumber > o.LastAccess
 }
 
-// Dump calls write for each selected record, in order of wall-clock time.
-func (e *Engine) Dump(ctx context.Context, options DumpOptions, write func(DumpLine) error) error {
+// DumpRecords calls write for each selected record, in order of wall-clock time.
+func (e *Engine) DumpRecords(ctx context.Context, options DumpOptions, write func(DumpLine) error) error {
 	group := newProducerGroup(ctx)
 	defer group.stopProducers()
 	var cursors dumpHeap

@@ -7,12 +7,9 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/tidwall/match"
 
 	"reprise/internal/causal"
 	"reprise/internal/display"
@@ -39,26 +36,6 @@ type HistoryEntry struct {
 	After []Link `json:"after"`
 	// Note is the role of the request in an anomaly, such as "stale read".
 	Note string `json:"note,omitempty"`
-}
-
-// matchKey reports whether a glob selects a key, one of its fields, or a copy of it under a prefix.
-func matchKey(pattern, key string) bool {
-	return matchKeyOrField(pattern, key) || len(key) > len(pattern) && isRelatedKey(key, pattern)
-}
-
-// matchKeyOrField also takes the pattern literally, since a key may contain a backslash.
-func matchKeyOrField(pattern, key string) bool {
-	rest, hasPrefix := strings.CutPrefix(key, pattern)
-	return hasPrefix && (rest == "" || rest[0] == '[') || match.Match(key, pattern)
-}
-
-// newKeyMatcher returns matchKey for one pattern. Most keys fail its quicker first test.
-func newKeyMatcher(pattern string) func(key string) bool {
-	literal := pattern
-	if index := strings.IndexAny(pattern, `*?\`); index >= 0 {
-		literal = pattern[:index]
-	}
-	return func(key string) bool { return strings.Contains(key, literal) && matchKey(pattern, key) }
 }
 
 // loadLatestRequests is loadRequests for the limit requests of all processes that were sent last.
@@ -97,12 +74,6 @@ func (a *Analyzer) loadLatestRequests(ctx context.Context, processIndexes []int,
 		return cmp.Or(cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.Access, second.Access), cmp.Compare(first.ID.Number, second.ID.Number))
 	})
 	return latest, err
-}
-
-// matchPeer reports whether a glob selects an address, with or without its port.
-func matchPeer(pattern, address string) bool {
-	address, _, _ = strings.Cut(strings.TrimPrefix(address, "@"), "@")
-	return match.Match(address, strings.TrimPrefix(pattern, "@")) || match.Match(address, pattern+":*") || match.Match(address, "["+pattern+"]:*")
 }
 
 // ListHistory returns the selected requests in the order in which they took effect.

@@ -191,7 +191,7 @@ func (p *Player) clearLimits() {
 	}
 }
 
-// movePlayer records the present stop for Undo and calls move, which sets limits and runs.
+// movePlayer records the present stop for UndoMove and calls move, which sets limits and runs.
 func (p *Player) movePlayer(move func() error) error {
 	previous := p.stop
 	p.isOutputSuppressed = false

@@ -17,8 +17,8 @@ import (
 // ErrNoEarlierStop is the error of a backward move at the start of the replay.
 var ErrNoEarlierStop = errors.New("the replay is at its start")
 
-// Seek stops the fleet just before an access, forward or backward.
-func (p *Player) Seek(ctx context.Context, id causal.AccessID) error {
+// SeekAccess stops the fleet just before an access, forward or backward.
+func (p *Player) SeekAccess(ctx context.Context, id causal.AccessID) error {
 	if err := p.checkSelected(id.Process); err != nil {
 		return err
 	}
@@ -178,16 +178,16 @@ func (p *Player) RunToEnd(ctx context.Context) error {
 	})
 }
 
-// Restart returns to the start.
-func (p *Player) Restart(ctx context.Context) error {
+// RestartReplay returns to the start.
+func (p *Player) RestartReplay(ctx context.Context) error {
 	return p.movePlayer(func() error {
 		p.stop.time, p.stop.targets = time.Time{}, nil
 		return p.restartSession(ctx, nil)
 	})
 }
 
-// Undo returns to the previous stop.
-func (p *Player) Undo(ctx context.Context) error {
+// UndoMove returns to the previous stop.
+func (p *Player) UndoMove(ctx context.Context) error {
 	if len(p.history) == 0 {
 		return ErrNoEarlierStop
 	}

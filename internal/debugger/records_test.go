@@ -31,7 +31,7 @@ func TestDumpForPeople(t *testing.T) {
 	analyzer := newTestAnalyzer(t, newDumpLog())
 	dump := func(options DumpOptions) (lines []string) {
 		options.Processes = []int{0}
-		if err := analyzer.Dump(t.Context(), options, func(line DumpLine) error {
+		if err := analyzer.DumpRecords(t.Context(), options, func(line DumpLine) error {
 			lines = append(lines, line.Location+" "+strings.TrimSuffix(line.Text, " <1ms>"))
 			return nil
 		}); err != nil {
@@ -93,7 +93,7 @@ func TestOutputIsJoinedIntoLinesAndMerged(t *testing.T) {
 func TestSearchFindsPlaintextAndMasksExcerpts(t *testing.T) {
 	log := newDumpLog()
 	var lines []string
-	for _, match := range requireValue(newTestAnalyzer(t, log).Search(t.Context(), SearchOptions{Pattern: requireValue(CompilePattern("hunter|GET|code")), Processes: []int{0}})) {
+	for _, match := range requireValue(newTestAnalyzer(t, log).SearchPayloads(t.Context(), SearchOptions{Pattern: requireValue(CompilePattern("hunter|GET|code")), Processes: []int{0}})) {
 		lines = append(lines, match.FormatText())
 	}
 	requireLines(t, lines, `execve "push --token ***"`, `sendto <10.0.0.9:443> "login ***"`, `tls_write <10.0.0.9:443> "GET /"`)

@@ -16,7 +16,7 @@ import (
 // maxMatchCount bounds the memory of a search, which sorts its matches.
 const maxMatchCount = 1_000_000
 
-// SearchOptions say what Search looks for.
+// SearchOptions say what SearchPayloads looks for.
 type SearchOptions struct {
 	// Pattern is matched against each payload, TLS plaintext, path, command and connect address.
 	// It does not match across two accesses.
@@ -49,8 +49,8 @@ func (m *Match) FormatText() string {
 	return m.Call + " <" + m.Target + "> " + m.Excerpt
 }
 
-// Search returns the matches in order of time. It skips the loading of code.
-func (e *Engine) Search(ctx context.Context, options SearchOptions) ([]Match, error) {
+// SearchPayloads returns the matches in order of time. It skips the loading of code.
+func (e *Engine) SearchPayloads(ctx context.Context, options SearchOptions) ([]Match, error) {
 	var matchCount atomic.Int64
 	matchesByProcess, err := mapInParallel(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
 		err = e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {

@@ -20,7 +20,7 @@ func TestAnswersToPromptsAndQueriesAreMasked(t *testing.T) {
 	analyzer := newTestAnalyzer(t, log)
 	formatRun := func() string {
 		var text strings.Builder
-		if err := analyzer.Dump(t.Context(), DumpOptions{Processes: []int{0}}, func(line DumpLine) error {
+		if err := analyzer.DumpRecords(t.Context(), DumpOptions{Processes: []int{0}}, func(line DumpLine) error {
 			_, err := text.WriteString(line.Text + "\n")
 			return err
 		}); err != nil {

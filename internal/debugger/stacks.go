@@ -3,7 +3,6 @@ package debugger
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -45,7 +44,7 @@ func (a *Analyzer) LocateCode(ctx context.Context, explanation *Explanation, mod
 		if err := a.readStepStacks(ctx, processIndexes, steps); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
-			explanation.Caveats = append(explanation.Caveats, fmt.Sprintf("Stacks are missing: %v.", err))
+			explanation.Caveats = append(explanation.Caveats, "Stacks are missing: "+a.Formatter.FormatText(err.Error())+".")
 		}
 	}
 	return a.guessCode(ctx, explanation.Steps)
@@ -65,7 +64,7 @@ func (a *Analyzer) readStepStacks(ctx context.Context, processIndexes []int, ste
 	defer func() { err = errors.Join(err, player.Close()) }()
 	var stackErr error
 	for _, step := range steps {
-		if err := player.Seek(ctx, step.ID); err != nil {
+		if err := player.SeekAccess(ctx, step.ID); err != nil {
 			return err
 		}
 		frames, err := player.ReadStack(ctx)

@@ -17,7 +17,7 @@ import (
 func Escape(text string) string {
 	for index := range len(text) {
 		if text[index] < ' ' || text[index] > '~' {
-			return escape(text, "")
+			return escapeCharacters(text, "")
 		}
 	}
 	return text
@@ -29,7 +29,7 @@ func Quote(content []byte, limit int) string {
 	if limit > 0 && len(content) > limit {
 		return Quote(content[:limit], 0) + "..."
 	}
-	return `"` + escape(string(content), `"\`) + `"`
+	return `"` + escapeCharacters(string(content), `"\`) + `"`
 }
 
 // Truncate shortens escaped text to at most limit characters, ending it with "...".
@@ -52,7 +52,7 @@ func QuoteShellWord(word string) string {
 	return "'" + strings.ReplaceAll(Escape(word), "'", `'\''`) + "'"
 }
 
-func escape(text, backslashedCharacters string) string {
+func escapeCharacters(text, backslashedCharacters string) string {
 	var output strings.Builder
 	output.Grow(len(text))
 	for len(text) > 0 {

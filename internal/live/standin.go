@@ -157,7 +157,7 @@ func (s *StandIn) Start(ctx context.Context, wakeReplay func()) {
 		}
 		wakeups := make(chan struct{}, 1)
 		client.wake = func() { signalWakeup(wakeups) }
-		s.running.Go(func() { s.fail(s.walkProcess(client.index, wakeups)) })
+		s.running.Go(func() { s.recordFailure(s.walkProcess(client.index, wakeups)) })
 	}
 }
 
@@ -181,7 +181,7 @@ func (s *StandIn) watchForStall() {
 		previousCount = s.stepCount
 		s.mutex.Unlock()
 		if waiting != nil {
-			s.fail(fmt.Errorf("the live replay made no progress for %v: the request of %s:%d waits for one that was not sent",
+			s.recordFailure(fmt.Errorf("the live replay made no progress for %v: the request of %s:%d waits for one that was not sent",
 				timeout, s.summaries[waiting.id.Process].Name, waiting.sendAccess))
 		}
 	}
@@ -269,7 +269,7 @@ func (s *StandIn) Observe(processIndex int, e *event.Event) error {
 func (s *StandIn) satisfyPrerequisite(waiting *effect) {
 	if waiting.prerequisiteCount--; waiting.prerequisiteCount == 0 {
 		s.activeCount++
-		s.running.Go(func() { s.fail(s.applyEffect(waiting)) })
+		s.running.Go(func() { s.recordFailure(s.applyEffect(waiting)) })
 	}
 }
 
@@ -292,8 +292,8 @@ func (s *StandIn) applyEffect(current *effect) error {
 	return nil
 }
 
-// fail keeps the first error that is not nil, and stops all forwarding.
-func (s *StandIn) fail(err error) {
+// recordFailure keeps the first error that is not nil, and stops all forwarding.
+func (s *StandIn) recordFailure(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil || s.failure != nil {

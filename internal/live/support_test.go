@@ -108,7 +108,7 @@ func simulateReplay(t *testing.T, options Options) (*replay.Result, int, error) 
 	})
 	var running sync.WaitGroup
 	for ordinal, processIndex := range options.Selected {
-		running.Go(func() { standIn.fail(standIn.walkProcess(processIndex, wakeups[ordinal])) })
+		running.Go(func() { standIn.recordFailure(standIn.walkProcess(processIndex, wakeups[ordinal])) })
 	}
 	running.Wait()
 	result := &replay.Result{Status: replay.StatusReproduced}

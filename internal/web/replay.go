@@ -37,7 +37,7 @@ func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error)
 		move = func(player *debugger.Player) error { return player.StepFleet(ctx, action == "backward") }
 	case "seek":
 		id := parameters.getAccessID()
-		move, processIndexes = func(player *debugger.Player) error { return player.Seek(ctx, id) }, append(processIndexes, id.Process)
+		move, processIndexes = func(player *debugger.Player) error { return player.SeekAccess(ctx, id) }, append(processIndexes, id.Process)
 	case "end":
 		move = func(player *debugger.Player) error { return player.RunToEnd(ctx) }
 	default:

@@ -169,7 +169,7 @@ func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error)
 	} else if len(processIndexes) == 0 {
 		processIndexes = s.selected
 	}
-	matches, err := s.analyzer.Search(ctx, debugger.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxCountPerProcess})
+	matches, err := s.analyzer.SearchPayloads(ctx, debugger.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxCountPerProcess})
 	response := []matchResponse{}
 	for _, match := range matches[:min(len(matches), maxMatchCount)] {
 		response = append(response, matchResponse{match.ProcessIndex, match.Access, s.analyzer.FormatAccess(match.ProcessIndex, match.Access),

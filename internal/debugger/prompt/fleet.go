@@ -128,7 +128,7 @@ func (i *Interpreter) printAccesses(ctx context.Context, _ string) error {
 		center = recording.GetLastAccess(&i.player.ListProcesses()[position.Process])
 	}
 	options := debugger.DumpOptions{Processes: []int{position.Process}, ShowCodeLoading: true, FirstAccess: center - min(center, contextCount), LastAccess: center + contextCount}
-	return i.player.Dump(ctx, options, func(line debugger.DumpLine) error {
+	return i.player.DumpRecords(ctx, options, func(line debugger.DumpLine) error {
 		marker := "  "
 		if line.Location == i.player.FormatAccess(position.Process, position.Access) {
 			marker = "=>"

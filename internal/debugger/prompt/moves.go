@@ -58,11 +58,11 @@ func (i *Interpreter) stepProcessBack(ctx context.Context, count string) error {
 }
 
 func (i *Interpreter) undoMove(ctx context.Context, _ string) error {
-	return i.finishMove(ctx, i.player.Undo(ctx))
+	return i.finishMove(ctx, i.player.UndoMove(ctx))
 }
 
 func (i *Interpreter) restartReplay(ctx context.Context, _ string) error {
-	return i.finishMove(ctx, i.player.Restart(ctx))
+	return i.finishMove(ctx, i.player.RestartReplay(ctx))
 }
 
 func (i *Interpreter) runToBreakpoint(ctx context.Context, move func(context.Context) (*debugger.Breakpoint, error)) error {
@@ -74,7 +74,7 @@ func (i *Interpreter) runToBreakpoint(ctx context.Context, move func(context.Con
 }
 
 func (i *Interpreter) continueForward(ctx context.Context, _ string) error {
-	return i.runToBreakpoint(ctx, i.player.Continue)
+	return i.runToBreakpoint(ctx, i.player.ContinueForward)
 }
 
 func (i *Interpreter) continueBackward(ctx context.Context, _ string) error {
@@ -104,7 +104,7 @@ func (i *Interpreter) seekAccess(ctx context.Context, text string) error {
 	if err != nil {
 		return err
 	}
-	return i.finishMove(ctx, i.player.Seek(ctx, id))
+	return i.finishMove(ctx, i.player.SeekAccess(ctx, id))
 }
 
 func (i *Interpreter) addBreakpoint(ctx context.Context, text string) error {

@@ -25,26 +25,6 @@ import (
 // Protocol is PostgreSQL.
 var Protocol = protocol.Protocol{Name: "postgres", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies}
 
-// The client's first messages have no type byte: a length and one of these codes.
-const (
-	codeVersion3   = 3 << 16 // plus the minor version
-	codeCancel     = 80877102
-	codeSSL        = 80877103
-	codeGSS        = 80877104
-	startupMinSize = 8
-	startupMaxSize = 10000 // the server's limit
-	headerSize     = 5     // type and length
-)
-
-// parseStartup returns the size and code of an untyped message, or size 0 if it is invalid.
-func parseStartup(content []byte) (size int, code uint32) {
-	size, code = int(binary.BigEndian.Uint32(content)), binary.BigEndian.Uint32(content[4:])
-	if size < startupMinSize || size > startupMaxSize || code&^0xff != codeVersion3 && (code < codeCancel || code > codeGSS) {
-		return 0, 0
-	}
-	return size, code
-}
-
 func detectProtocol(conversation *protocol.Conversation) protocol.Match {
 	sent := conversation.Sent.GetBytes()
 	if conversation.IsDatagram || len(sent) == 0 || sent[0] != 0 {
@@ -59,45 +39,6 @@ func detectProtocol(conversation *protocol.Conversation) protocol.Match {
 	return protocol.MatchYes
 }
 
-// measureMessage returns the size of the first typed message, or 0 if it is incomplete.
-func measureMessage(content []byte) (int, error) {
-	if len(content) < headerSize {
-		return 0, nil
-	}
-	size := 1 + int(binary.BigEndian.Uint32(content[1:]))
-	if size < headerSize || size > protocol.MaxBufferedSize {
-		return 0, fmt.Errorf("PostgreSQL message %q has the size %d, expected %d to %d", content[0], size, headerSize, protocol.MaxBufferedSize)
-	}
-	if size > len(content) {
-		return 0, nil
-	}
-	return size, nil
-}
-
-// cutMessage splits off a message that measureMessage accepted.
-func cutMessage(content []byte) (messageType byte, body, rest []byte) {
-	size := 1 + int(binary.BigEndian.Uint32(content[1:]))
-	return content[0], content[headerSize:size], content[size:]
-}
-
-// messageScanner finds the end of a request or reply, resuming where it stopped.
-type messageScanner struct {
-	size       int // of the whole messages so far
-	isComplete bool
-}
-
-func (s *messageScanner) scan(content []byte, isLast func(messageType byte, body []byte) bool) error {
-	for !s.isComplete {
-		size, err := measureMessage(content[s.size:])
-		if size == 0 {
-			return err
-		}
-		messageType, body, _ := cutMessage(content[s.size:])
-		s.size, s.isComplete = s.size+size, isLast(messageType, body)
-	}
-	return nil
-}
-
 type decoder struct {
 	conversation                 *protocol.Conversation
 	isStarted                    bool // the startup message has been consumed
@@ -107,26 +48,6 @@ type decoder struct {
 	flushState
 	statements, portals map[string]*prepared
 	session
-}
-
-// flushState follows a request that has no Sync yet.
-type flushState struct {
-	// unansweredCount is the number of scanned messages of the extended protocol, less their last responses.
-	unansweredCount           int
-	hasExecute, endsWithFlush bool
-}
-
-func (f *flushState) addSent(messageType byte) {
-	if strings.IndexByte("PBDEC", messageType) >= 0 {
-		f.unansweredCount++
-	}
-	f.hasExecute, f.endsWithFlush = f.hasExecute || messageType == 'E', messageType == 'H'
-}
-
-func (f *flushState) addReceived(messageType byte) {
-	if strings.IndexByte("123TnCIs", messageType) >= 0 {
-		f.unansweredCount--
-	}
 }
 
 func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
@@ -160,7 +81,7 @@ func (d *decoder) scanRequest() error {
 		return nil
 	}
 	scanner.isComplete = scanner.isComplete && d.copyCount <= 0
-	return scanner.scan(sent, func(messageType byte, _ []byte) bool {
+	return scanner.scanMessages(sent, func(messageType byte, _ []byte) bool {
 		if d.addSent(messageType); messageType == 'c' || messageType == 'f' {
 			d.copyCount--
 			return d.copyCount == 0 && d.isSimpleQuery // an extended query goes on to its Sync
@@ -188,7 +109,7 @@ func (d *decoder) Decode() error {
 			}
 		}
 		isNotification := received.GetBytes()[0] == 'A'
-		err := d.replyScanner.scan(received.GetBytes(), func(messageType byte, body []byte) bool {
+		err := d.replyScanner.scanMessages(received.GetBytes(), func(messageType byte, body []byte) bool {
 			return isNotification || d.isEndOfReply(messageType, body)
 		})
 		switch {
@@ -340,29 +261,3 @@ func summarizeNotification(request *protocol.Request) string {
 
 // isReady reports whether a reply ends with ReadyForQuery outside a transaction.
 func isReady(reply []byte) bool { return bytes.HasSuffix(reply, []byte("Z\x00\x00\x00\x05I")) }
-
-// compareReplies compares rows, command tags, error codes and the transaction status. The other
-// messages hold process IDs, object IDs and settings of the server. Where the recorded server
-// asked for a password, the other must not, since answers to a challenge cannot be repeated.
-func compareReplies(_, recorded, actual []byte) bool {
-	if bytes.HasPrefix(recorded, []byte("R")) {
-		return isReady(actual)
-	}
-	return bytes.Equal(filterReply(recorded), filterReply(actual))
-}
-
-func filterReply(reply []byte) (filtered []byte) {
-	for {
-		size, _ := measureMessage(reply)
-		if size == 0 {
-			return append(filtered, reply...)
-		}
-		var response pgproto3.ErrorResponse
-		if messageType, body, _ := cutMessage(reply); strings.IndexByte("DCdRZ", messageType) >= 0 {
-			filtered = append(filtered, reply[:size]...)
-		} else if messageType == 'E' && response.Decode(body) == nil {
-			filtered = append(filtered, response.Code...)
-		}
-		reply = reply[size:]
-	}
-}

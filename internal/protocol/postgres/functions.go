@@ -20,7 +20,7 @@ func hasUnknownFunction(tokens []token) bool {
 		return false
 	}
 	for p := (parser{tokens}); !p.isAtEnd(); {
-		isTable := p.accept("into") || p.accept("as") // a list of columns may follow
+		isTable := p.acceptWords("into") || p.acceptWords("as") // a list of columns may follow
 		if name := p.takeName(); name == "" {
 			p.takeToken()
 		} else if !isTable && p.peekToken() == (token{"(", tokenSymbol}) && !strings.Contains(harmlessWords, " "+name+" ") {

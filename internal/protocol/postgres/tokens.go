@@ -169,8 +169,8 @@ func (p *parser) takeToken() token {
 	return next
 }
 
-// accept consumes the keywords or symbols if all of them come next.
-func (p *parser) accept(texts ...string) bool {
+// acceptWords consumes the keywords or symbols if all of them come next.
+func (p *parser) acceptWords(texts ...string) bool {
 	for index, text := range texts {
 		if index >= len(p.tokens) || p.tokens[index].text != text || p.tokens[index].kind != tokenWord && p.tokens[index].kind != tokenSymbol {
 			return false
@@ -188,7 +188,7 @@ func (p *parser) takeName() string {
 
 // takeQualifiedName is takeName that also returns the part before the last.
 func (p *parser) takeQualifiedName() (qualifier, name string) {
-	for hasPart := true; hasPart; hasPart = p.accept(".") {
+	for hasPart := true; hasPart; hasPart = p.acceptWords(".") {
 		if kind := p.peekToken().kind; kind != tokenWord && kind != tokenName {
 			return "", ""
 		}

@@ -242,7 +242,7 @@ def capture_nginx(directory):
             run_client("curl -s " + " --next ".join((
                 f"-T - {url}/a", f"--compressed {url}/a", f"-I {url}/a", f"-r 0-1 {url}/a", f"-d x=1 {url}/form",
                 f"-X PUT -H 'Expect: 100-continue' -d {'x' * 301} {url}/a", f"-X DELETE {url}/a")), "up and running")
-            # The server takes the place of a proxy here: the two hosts are never contacted.
+            # The server acts as a proxy here: the two hosts are never contacted.
             run_client(f"curl -s --noproxy '' -x {HOST}:{port} http://127.0.0.2/a http://127.0.0.3:81/a")
 
 

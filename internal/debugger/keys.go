@@ -1,0 +1,43 @@
+package debugger
+
+import (
+	"strings"
+
+	"github.com/tidwall/match"
+)
+
+// matchKey reports whether a glob selects a key, one of its fields, or a copy of it under a prefix.
+func matchKey(pattern, key string) bool {
+	return matchKeyOrField(pattern, key) || len(key) > len(pattern) && isRelatedKey(key, pattern)
+}
+
+// matchKeyOrField also takes the pattern literally, since a key may contain a backslash.
+func matchKeyOrField(pattern, key string) bool {
+	rest, hasPrefix := strings.CutPrefix(key, pattern)
+	return hasPrefix && (rest == "" || rest[0] == '[') || match.Match(key, pattern)
+}
+
+// newKeyMatcher returns matchKey for one pattern. Most keys fail its quicker first test.
+func newKeyMatcher(pattern string) func(key string) bool {
+	literal := pattern
+	if index := strings.IndexAny(pattern, `*?\`); index >= 0 {
+		literal = pattern[:index]
+	}
+	return func(key string) bool { return strings.Contains(key, literal) && matchKey(pattern, key) }
+}
+
+// matchPeer reports whether a glob selects an address, with or without its port.
+func matchPeer(pattern, address string) bool {
+	address, _, _ = strings.Cut(strings.TrimPrefix(address, "@"), "@")
+	return match.Match(address, strings.TrimPrefix(pattern, "@")) || match.Match(address, pattern+":*") || match.Match(address, "["+pattern+"]:*")
+}
+
+// isRelatedKey reports whether two keys are equal or one is the other under a prefix, as
+// when a device agent copies its setting NAME to the database key device:NAME.
+func isRelatedKey(first, second string) bool {
+	if len(first) < len(second) {
+		first, second = second, first
+	}
+	prefix, hasSuffix := strings.CutSuffix(first, second)
+	return hasSuffix && (prefix == "" || len(second) > 3 && (prefix[len(prefix)-1] == ':' || prefix[len(prefix)-1] == '/'))
+}
