@@ -29,3 +29,11 @@ for _ in range(100):
 		t.Errorf("outcome is %+v", outcome)
 	}
 }
+
+func TestTrapsAndSignalsKeepRegisters(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "program")
+	testcluster.RequireOutput(t, exec.CommandContext(t.Context(), "cc", "-O2", "-o", program, "testdata/registers.c", "-lm"))
+	if _, outcome := shimtest.Record(t, program); outcome.WaitStatus != 0 {
+		t.Errorf("outcome is %+v", outcome)
+	}
+}
