@@ -47,8 +47,71 @@ label cache was expected to save a tenth of the scan; its own cache misses cost 
 It is saved in chunks of 2 MiB that are fetched and verified when read: `why` needs a few, and a replay starts on the first. The store builds it
 in a child process, because a decoder that panicked on recorded bytes would otherwise stop each store in turn.
 
-**What remains.** The target is missed: 13.6 million events per second, with 19 of 32 cores busy on average. Real recordings gain less. The one of
+**What remained.** The target is missed: 13.6 million events per second, with 19 of 32 cores busy on average. Real recordings gain less. The one of
 300 million events was timed only on a shared machine (load average 30 to 55, single runs): 84 s before and 62 s after. Inference took 27 s before
 and 19 to 23 s after, so the rules on the busiest key remain its longest serial part. Compilation holds a whole process
 in memory, which limits its workers; compiling by window would not. A sixth of the scan decodes events into new 112-byte structures that
 `event.Reader` does not allow it to reuse. Neither was tried.
+
+## Second round: real recordings
+
+**Problem.** The work above was tuned on generated events. On a recording of `testbed/cmd/load` (400 processes, 100,000 Zipf keys, 30% writes)
+the build made 5.9 million events per second on 32 cores, with 8 to 17 cores busy.
+
+**Roofline.** 20 million events per second allow 1.6 µs of CPU per event on 32 cores. Only reading the pack (hash, zstd, decoding) takes
+0.1 µs. The build took 1.5 µs, a third of it in the kernel, so the first measurement was of the kernel. With 16 threads on ext4:
+
+| Operation | CPU per byte |
+|---|---|
+| Writing to the page cache in pieces of 16 KB, and freeing it | 1.3 ns, and 0.3 ns |
+| The same in aligned pieces of 256 KiB or 2 MiB, which get large folios | 0.4 to 0.6 ns, and 0.06 ns |
+| Either, into pages that the virtual machine must first get from its host | 1.2 to 2.3 ns more |
+| Reading pieces of 16 KB | 0.25 ns |
+| Touching anonymous memory in small pages; in huge pages | 0.8 ns; 0.06 ns |
+
+By the sizes of its records, a build of 300 million events wrote 29 GB, so bytes were the first limit. Writes to the index file are also serial,
+because of the inode's lock: 5 GB into fresh pages are 14 s on their own. The third limit is the busiest key, with 6.1 million operations.
+
+**Method.** Each row is one run of `BenchmarkBuild` on a real recording of 344 million events, on 16 cores, while other work used the other 16.
+So wall times are noisy, and only the stage that a row changes says anything. The first row is a run of 30 million events, scaled to
+344, because the old build needed more disk than was free. Each cell has the wall time and the CPU time in seconds.
+
+| Commit and change | Scan | Infer | Compile | Sweep |
+|---|---|---|---|---|
+| Before (CPU only, scaled) | 243 | 149 | 72 | 64 |
+| ec74d95: events and accesses reused; large writes; blocks packed by column; label numbers; programs merged in one pass, with implied steps | 9.5, 139 | 17.4, 116 | 8.3, 49 | 4.6, 58 |
+| da26568: search without restarts, values by hash, counting sort, batches of edges (infer); pages of the index allocated in parallel (compile) | 8.5, 124 | 9.3, 76 | 3.6, 49 | 4.9, 64 |
+| b3d98a7: lookahead in the search, parallel look-ups (infer); hash tables of live nodes (sweep) | 9.8, 144 | 6.2, 84 | 3.8, 49 | 3.5, 43 |
+| Buffers in huge pages and reused, one-pass RESP parser (scan) | 8.2, 122 | 5.4, 68 | 3.6, 48 | 3.5, 45 |
+| 4e1a7ee: prefetches | 7.4, 111 | 5.5, 72 | 3.8, 49 | 3.0, 38 |
+
+The changes within one row and stage were measured only together. The hashes of all edges and gates (`-digest`) of recordings of 30 and 100
+million events are equal before and after.
+
+**Packing by column.** S2 had cost what it saved. A spilled block now stores, for each 32-bit word of its record type, only the low bytes that differ
+within the block. That needs no knowledge of the type, and no branch on the data. An effect is stored as its difference from the request number, which
+makes that column constant. A varint format for each type would be smaller still, but at 2 ns a field it costs more than a warm page.
+
+**One file, many writers.** Writing 1.2 GB from 16 threads into fresh pages:
+
+| Method | Time | CPU |
+|---|---|---|
+| `pwrite` under a mutex | 3.5 s | 3.9 s |
+| After `fallocate` | 2.8 s | 3.1 s |
+| Copying into a shared mapping | 1.0 s | 11 s; a full disk would be a SIGBUS |
+| Reading the hole first, then `pwrite` | 0.7 s | 3.0 s |
+| **`MADV_POPULATE_READ` in huge pages first, then `pwrite`** | 0.5 s | 6.2 s (0.9 s for reused pages, against 0.7 s) |
+
+**The busiest key.** The guess was that the search was slow because its window is wide (27 operations). Counting showed 4 million dead ends for 1.4
+million writes: it tried writes whose readers began after another write had ended. Such a write is now tried last. It is not removed, so that
+a history with no valid order is searched as before. Splitting the search over time, with speculation, was then not needed.
+
+**A stall in the wrong function.** The profile gave 7 s to the prologue of `traffic.Decoder.AddEvent`, which looked like false sharing. The instructions
+were spills to the stack: a store into one of 512 partition buffers had missed the cache, and the store queue filled behind it. Go has no prefetch
+intrinsic, and a load would block retirement, so `spill.Prefetch` is three instructions of assembly. The same prefetch gained nothing in the counting sorts.
+
+**Pipelining defeats the windows.** With `-pipeline 16` on a saturated store, no cut can be closed: a request depends on one that was sent later, whose
+batch depends on later ones again. The sweep is then one window, and takes 10 s for 27 million events. Adding each request's reply to the cut, so that
+no effect is open at it, only failed sooner, and was reverted. What would work is to cut at an instant and to let each window rebuild the effects that
+are open at its start; rejections and use counts would then have to be reconciled between windows. It was not built. In that recording 2% of the edges are
+rejected: the order of a connection links requests on different keys, which are searched separately.

@@ -87,3 +87,7 @@ binary has published. That cost was too high: an engineer's binary rarely equals
 name has a version number again, now guarded. Digests of the index of every scenario test, of generated runs and of the decoders' golden files are checked in
 with the version, and `-update` refuses to change one unless the version has changed. A checked-in index file guards the format. A change that no test
 observes still escapes.
+
+**Calls that made no edge.** Comparing the call table with the matching code found recorded signals from `sigqueue`, `tkill` and `pidfd_send_signal`
+without an edge, and semaphores with none. A post is now matched like an equal datagram: the n-th wait follows the n-th post that was entered before it
+returned. That is true on one clock whatever the initial value was, but the value is not recorded, so the edge is `likely`.

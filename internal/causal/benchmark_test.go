@@ -10,7 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -114,21 +116,36 @@ func getCPUTimes() (user, system time.Duration) {
 	return time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())
 }
 
-// stageTimer prints the duration and CPU time of each stage.
+// stageTimer prints the duration, CPU time and peak memory of each stage.
 type stageTimer struct {
 	name         string
 	start        time.Time
 	user, system time.Duration
+	// peakSize is the largest resident set of any stage, in bytes.
+	peakSize float64
+}
+
+// resetPeakSize returns the largest resident set since its last call, in bytes.
+func resetPeakSize() float64 {
+	status, _ := os.ReadFile("/proc/self/status") // a failure reports a peak of 0
+	_, line, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibyteCount float64
+	_, _ = fmt.Sscan(line, &kibibyteCount)
+	_ = os.WriteFile("/proc/self/clear_refs", []byte("5"), 0) // otherwise later peaks include this one
+	return kibibyteCount * 1024
 }
 
 // startStage ends the current stage. An empty name starts none.
 func (t *stageTimer) startStage(name string) {
 	user, system := getCPUTimes()
+	peakSize := resetPeakSize()
 	if elapsed := time.Since(t.start).Seconds(); t.name != "" {
 		userSeconds, systemSeconds := (user - t.user).Seconds(), (system - t.system).Seconds()
-		fmt.Printf("%-8s %6.2f s, user %5.1f s, system %5.1f s, %4.1f cores\n", t.name, elapsed, userSeconds, systemSeconds, (userSeconds+systemSeconds)/elapsed)
+		fmt.Printf("%-8s %6.2f s, user %5.1f s, system %5.1f s, %4.1f cores, %4.0f MB\n",
+			t.name, elapsed, userSeconds, systemSeconds, (userSeconds+systemSeconds)/elapsed, peakSize/1e6)
+		t.peakSize = max(t.peakSize, peakSize)
 	}
-	*t = stageTimer{name, time.Now(), user, system}
+	*t = stageTimer{name, time.Now(), user, system, t.peakSize}
 }
 
 func measureIndex(b *testing.B, log event.Log, parentDirectory string) (index *causal.Index) {
@@ -142,20 +159,18 @@ func measureIndex(b *testing.B, log event.Log, parentDirectory string) (index *c
 	for _, process := range log.ListProcesses() {
 		eventCount += process.EventCount
 	}
-	var elapsed time.Duration
 	var timer stageTimer
 	options := causal.Options{CacheDirectory: directory, OnStage: func(name string) {
 		timer.startStage(name)
 		pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("stage", name)))
 	}}
-	_, peak := measurePeak(residentMetric, func() {
-		start := time.Now()
-		if index, err = causal.Open(b.Context(), log, options); err != nil {
-			b.Fatal(err)
-		}
-		elapsed = time.Since(start)
-		timer.startStage("")
-	})
+	debug.FreeOSMemory()
+	start := time.Now()
+	if index, err = causal.Open(b.Context(), log, options); err != nil {
+		b.Fatal(err)
+	}
+	elapsed := time.Since(start)
+	timer.startStage("")
 	status, err := os.Stat(filepath.Join(options.CacheDirectory, options.GetFileName()))
 	if err != nil {
 		b.Fatal(err)
@@ -163,7 +178,7 @@ func measureIndex(b *testing.B, log event.Log, parentDirectory string) (index *c
 	b.ReportMetric(float64(eventCount)/1e6, "Mevents")
 	b.ReportMetric(elapsed.Seconds(), "build-s")
 	b.ReportMetric(float64(eventCount)/elapsed.Seconds()/1e6, "Mevents/s")
-	b.ReportMetric(float64(peak)/1e6, "peak-MB")
+	b.ReportMetric(timer.peakSize/1e6, "peak-MB")
 	b.ReportMetric(float64(status.Size())/1e6, "index-MB")
 	return index
 }

@@ -156,7 +156,7 @@ func (f *blockFile) writeAt(content []byte, offset int64) error {
 func (f *blockFile) allocatePages(offset int64, size int) {
 	f.growthMutex.Lock()
 	if end := offset + int64(size); end > f.extendedSize {
-		// No write can be running beyond the new size, since all are within reserved blocks.
+		// With writeMutex, every write so far lies within the new size, so none is cut off.
 		f.writeMutex.Lock()
 		f.extendedSize = f.size.Load() + extensionSize
 		_ = f.file.Truncate(f.extendedSize)

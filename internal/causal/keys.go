@@ -10,16 +10,16 @@ import (
 	"reprise/internal/spill"
 )
 
-// The rules order one key on one thread, so the busiest key bounds the infer stage. Everything
-// else about a large partition is therefore done by other threads: loading it, sorting it by
-// time, and storing its edges.
+// The search for the order of one key runs on one thread, so the busiest key bounds the infer
+// stage. Everything else about a large partition is therefore done by other threads: loading it,
+// sorting it by time, finding the sources of its values, and storing its edges.
 
 const (
 	// maxLoadedOperationCount bounds the operations of large partitions that all workers hold at
 	// once. A larger partition, which one key fills, is ordered alone.
-	maxLoadedOperationCount = 11 << 20
-	// A partition of up to maxSmallOperationCount operations is not large, so that no worker is idle.
-	maxSmallOperationCount = 400_000
+	maxLoadedOperationCount = 10 << 20
+	// Each worker may hold a partition of up to maxSmallOperationCount operations besides, so that none is idle.
+	maxSmallOperationCount = 250_000
 	// A large partition has one thread for every operationsPerLoader operations.
 	operationsPerLoader, minLoaderCount = 200_000, 4
 	// A key is loaded into one bucket of time for every writesPerBucket writes, so that a bucket is sorted within the cache.

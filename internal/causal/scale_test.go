@@ -149,22 +149,16 @@ func (r *generatedReader) addAccess(call event.Call, descriptor uint64, now int6
 	r.batch = append(r.batch, entry, r.last)
 }
 
-// measurePeak returns the resident set, or a runtime memory metric, before run and at its peak during it.
-func measurePeak(metric string, run func()) (baseline, peak uint64) {
+// measureHeapGrowth returns the peak growth of the live heap while run runs.
+func measureHeapGrowth(run func()) uint64 {
 	readMetric := func() uint64 {
-		if metric == residentMetric {
-			var totalPageCount, residentPageCount uint64
-			content, _ := os.ReadFile("/proc/self/statm")
-			_, _ = fmt.Sscan(string(content), &totalPageCount, &residentPageCount) // a failure reports a peak of 0
-			return residentPageCount * uint64(os.Getpagesize())
-		}
-		samples := []metrics.Sample{{Name: metric}}
+		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(samples)
 		return samples[0].Value.Uint64()
 	}
 	debug.FreeOSMemory()
 	baseline, isDone := readMetric(), make(chan struct{})
-	peak = baseline
+	peak := baseline
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
 		for ticks := time.Tick(5 * time.Millisecond); ; peak = max(peak, readMetric()) {
@@ -178,10 +172,8 @@ func measurePeak(metric string, run func()) (baseline, peak uint64) {
 	run()
 	close(isDone)
 	sampler.Wait()
-	return baseline, peak
+	return peak - baseline
 }
-
-const residentMetric, liveHeapMetric = "resident", "/gc/heap/live:bytes"
 
 func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 	t.Parallel()
@@ -195,7 +187,7 @@ func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 	}
 	const readCount, maxHeapSize = 2_000_000, 48 << 20 // the operations alone are 176 MB
 	log := generateLog(4, 4*readCount, 1, 0)
-	baseline, peak := measurePeak(liveHeapMetric, func() {
+	peak := measureHeapGrowth(func() {
 		index, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), MemoryBudget: 1 << 20, OnStage: func(string) { runtime.GC() }})
 		if err != nil {
 			t.Fatal(err)
@@ -205,7 +197,7 @@ func TestMemoryIsBoundedForKeyThatIsNeverWritten(t *testing.T) {
 			t.Errorf("the store has %d requests", requestCount)
 		}
 	})
-	if t.Logf("the live heap grew by %d bytes", peak-baseline); peak-baseline > maxHeapSize {
+	if t.Logf("the live heap grew by %d bytes", peak); peak > maxHeapSize {
 		t.Errorf("expected at most %d bytes", maxHeapSize)
 	}
 }
