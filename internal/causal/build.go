@@ -78,6 +78,8 @@ type worker struct {
 	lastLabel       uint64
 	lastLabelNumber uint32
 	pendingLabels   labelBatch
+	// scopes has the scopes that the worker has seen, by hash.
+	scopes map[uint64]*scope
 	// operations holds the partition that the worker orders.
 	operations spill.Buffer[infer.Operation]
 	_          cpu.CacheLinePad
@@ -148,7 +150,7 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	}
 	b.eventCount, b.sampleInterval = eventCount, 1<<bits.Len(uint(b.getWindowEventCount()/samplesPerWindow/2))
 	for index := range b.workers {
-		b.workers[index].index = index
+		b.workers[index].index, b.workers[index].scopes = index, map[uint64]*scope{}
 	}
 	newOperations := func() *spill.Partitions[infer.Operation] {
 		return spill.NewPartitions[infer.Operation](b.scanStore, workerCount, partitionCount)

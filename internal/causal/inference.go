@@ -57,7 +57,7 @@ func (b *builder) inferEdges(ctx context.Context) error {
 			return edges
 		})
 		if len(b.metadata.Components) > 1 {
-			w.orderer.EmitToken = func(token *infer.Operation) { b.tokens.addOperation(w, token) }
+			w.orderer.EmitToken = func(token infer.Operation) { b.tokens.addOperation(w, &token) }
 		}
 	}
 	for _, round := range []struct {

@@ -227,7 +227,7 @@ func (l *keyLoader) countOperations(w *worker) (operationCount int) {
 				if token, isToken := operation.GetObservedToken(); isToken && recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
 					tokenMutex.Lock()
 					defer tokenMutex.Unlock()
-					w.orderer.EmitToken(&token)
+					w.orderer.EmitToken(token)
 				}
 			}
 		})

@@ -238,7 +238,7 @@ func (s *scanner) addRequest(request *traffic.Request) {
 			operationScope.addKeyColumns(source.KeyColumns)
 		}
 		if len(source.Key) == 0 {
-			s.scopes.addOperation(operationScope, operation)
+			operationScope.addOperation(operation)
 		} else {
 			s.keys.addOperation(s.worker, operation)
 		}
@@ -298,13 +298,16 @@ func (s *scanner) addOpaqueRequest(request *traffic.Request) {
 	if !request.IsNotification {
 		s.opaqueRequests.Append(s.worker.index, uint32(operation.Key), operation)
 	}
-	operation.EmitTokens(request.Request, func(token *infer.Operation) { s.tokens.addOperation(s.worker, token) })
+	operation.EmitTokens(request.Request, func(token infer.Operation) { s.tokens.addOperation(s.worker, &token) })
 }
 
 // getScope also sets the scope of the current operation.
 func (s *scanner) getScope(channel *traffic.Channel, namespace []byte) *scope {
 	if hash := hashScope(channel, namespace); s.lastScope == nil || s.lastScope.hash != hash {
-		s.lastScope = s.scopes.internScope(channel, hash)
+		if s.lastScope = s.worker.scopes[hash]; s.lastScope == nil { // internScope takes a global lock
+			s.lastScope = s.scopes.internScope(channel, hash)
+			s.worker.scopes[hash] = s.lastScope
+		}
 	}
 	s.operation.Scope = s.lastScope.index
 	return s.lastScope

@@ -15,7 +15,8 @@ type scope struct {
 	index   uint32
 	hash    uint64
 	channel *traffic.Channel
-	// operations cover every key of the namespace. scopeTable.mutex guards them.
+	// operations cover every key of the namespace. mutex guards them during the scan.
+	mutex      sync.Mutex
 	operations []infer.Operation
 	// keyColumns is that of the first write that has any. hasAliases means that another write had others.
 	keyColumns atomic.Pointer[string]
@@ -63,20 +64,20 @@ func (t *scopeTable) internScope(channel *traffic.Channel, hash uint64) *scope {
 }
 
 // addOperation keeps the earliest operations, whatever the order in which they arrive.
-func (t *scopeTable) addOperation(target *scope, operation *infer.Operation) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (s *scope) addOperation(operation *infer.Operation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	latest, count := -1, 0
-	for index := range target.operations {
-		if other := &target.operations[index]; other.IsMutation() == operation.IsMutation() {
-			if count++; latest < 0 || other.Start > target.operations[latest].Start {
+	for index := range s.operations {
+		if other := &s.operations[index]; other.IsMutation() == operation.IsMutation() {
+			if count++; latest < 0 || other.Start > s.operations[latest].Start {
 				latest = index
 			}
 		}
 	}
 	if count < maxScopeOperationCount {
-		target.operations = append(target.operations, *operation)
-	} else if operation.Start < target.operations[latest].Start {
-		target.operations[latest] = *operation
+		s.operations = append(s.operations, *operation)
+	} else if operation.Start < s.operations[latest].Start {
+		s.operations[latest] = *operation
 	}
 }

@@ -35,7 +35,7 @@ type Orderer struct {
 	EmitEdges func([]Edge) []Edge
 	// EmitToken, if set, receives operations for OrderToken: the values that were written,
 	// and the values that were read and that no write explains.
-	EmitToken func(*Operation)
+	EmitToken func(Operation)
 	// ThreadCount is the number of goroutines that may analyze a large group. 0 means 1.
 	ThreadCount int
 

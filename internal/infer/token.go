@@ -44,12 +44,12 @@ func appendTokens(tokens []Digest, content []byte) []Digest {
 
 // EmitTokens passes to emit one operation for each token that the opaque request o sent,
 // and one for each other token in its reply.
-func (o *Operation) EmitTokens(request *protocol.Request, emit func(*Operation)) {
+func (o *Operation) EmitTokens(request *protocol.Request, emit func(Operation)) {
 	var storage [2 * maxTokenCount]Digest
 	tokens := appendTokens(storage[:0], request.Send.Bytes)
 	sentCount := len(tokens)
 	for index, token := range appendTokens(tokens, request.Reply.Bytes) {
-		emit(new(o.convertToToken(token, index < sentCount)))
+		emit(o.convertToToken(token, index < sentCount))
 	}
 }
 
@@ -70,7 +70,7 @@ func (o *Operation) GetObservedToken() (Operation, bool) {
 
 func (o *Orderer) emitValueToken(operation *Operation, value Digest, isSent bool) {
 	if o.EmitToken != nil && operation.hasFlag(flagToken) && value.isContent() && (isSent || value == operation.Installed) {
-		o.EmitToken(new(operation.convertToToken(value, isSent)))
+		o.EmitToken(operation.convertToToken(value, isSent))
 	}
 }
 
