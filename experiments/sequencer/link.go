@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -51,13 +50,14 @@ type pollingReader struct {
 }
 
 func (r *pollingReader) Read(buffer []byte) (size int, err error) {
-	controlErr := r.raw.Control(func(descriptor uintptr) {
-		for err = syscall.EAGAIN; errors.Is(err, syscall.EAGAIN); {
-			r.beforeRead()
-			size, err = syscall.Read(int(descriptor), buffer)
+	read := func(descriptor uintptr) { size, err = syscall.Read(int(descriptor), buffer) }
+	for err = syscall.EAGAIN; errors.Is(err, syscall.EAGAIN); {
+		r.beforeRead()
+		if closedErr := r.raw.Control(read); closedErr != nil {
+			return 0, closedErr
 		}
-	})
-	if err = cmp.Or(controlErr, err); err == nil && size == 0 {
+	}
+	if err == nil && size == 0 {
 		err = io.EOF
 	}
 	return max(0, size), err
