@@ -16,7 +16,8 @@ Hand-off times and rates are from the scale prototype: 10 of 400 processes, Zipf
 | **Polling worker, script spins** | 0.65 µs | 1,266,000 |
 | Scripts read each other's counters (gating in C) | 0.28 µs | 1,284,000 |
 
-Spinning fell to 29,000/s with 400 processes on 32 cores, so scripts spin only while live processes and pollers fit the cores.
+Spinning fell to 29,000/s with 400 processes on 32 cores, so on shared cores scripts spin only while live processes and pollers
+fit them. Longer replays [reserve cores](replay-scale.md#the-default-mode).
 
 ## Decision
 
@@ -24,7 +25,7 @@ Spinning fell to 29,000/s with 400 processes on 32 cores, so scripts spin only w
   compares the calls as they arrive, and only then advances the counter and releases output. A diverging script may receive
   answers that do not fit, but it is sandboxed and nobody observes it. Edited sources need the call to choose the answer, so they
   run in lockstep.
-- **The shim is a command interpreter.** Mappings, thread creation and signal delivery are sequences of nine commands that Go
+- **The shim is a command interpreter.** Mappings, thread creation and signal delivery are sequences of a few commands that Go
   composes. The same commands give the debugger a forked copy to run `pdb` in, with no more C.
 - **Replayed threads are contexts of one kernel thread.** They ran one at a time when recorded, so a switch is a register copy
   instead of a futex hand-off.
