@@ -185,7 +185,7 @@ func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error
 	}
 	entry := owner.fedEntry
 	switch {
-	case entry == nil || entry.Access != e.Access || entry.Call != e.Call:
+	case entry == nil || entry.Access != e.Access || entry.Call != e.Call && (!isExec || entry.Call != unix.SYS_EXECVEAT): // the new program says execve
 		return false, p.describeDamage(e, "it has no Entry")
 	case p.children[e.Access] != nil && !p.isForkComplete(e):
 		return false, nil

@@ -135,6 +135,7 @@ print(requests.tobytes()[:size].split(bytes(1))[0])`}},
 import os, threading
 threading.Thread(target=os.execv, args=("/bin/date", ["date", "+%N"])).start()
 threading.Event().wait()`}},
+	{"exec of a descriptor", `^\d+\n$`, []string{python, "-c", `import os; os.execve(os.open("/bin/date", os.O_RDONLY), ["date", "+%N"], {})`}},
 	{"seccomp filter", `^allowed\n$`, []string{python, "-c", `
 import ctypes, os, struct
 LOAD, JUMP_IF_EQUAL, RETURN, ALLOW, KILL, WRITE, EXIT_GROUP = 0x20, 0x15, 6, 0x7fff0000, 0x80000000, 1, 231

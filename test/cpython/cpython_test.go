@@ -34,8 +34,9 @@ var quickPatterns = map[string]string{
 }
 
 // The tests bind to wildcard addresses and connect to public ones, so each run gets a
-// network namespace with only a loopback interface.
-var namespacePrefix = []string{"/usr/bin/unshare", "--map-root-user", "--net", "/bin/sh", "-c", `/bin/ip link set lo up && exec "$@"`, "sh"}
+// network namespace with only a loopback interface. test_socket queries /dev/vsock when it is imported.
+var namespacePrefix = []string{"/usr/bin/unshare", "--map-root-user", "--net", "--mount", "/bin/sh", "-c",
+	`/bin/ip link set lo up && { [ ! -e /dev/vsock ] || /bin/mount --no-mtab --bind /dev/null /dev/vsock; } && exec "$@"`, "sh"}
 
 func TestRecordedCasesPass(t *testing.T) {
 	client, err := driver.StartCluster(t.Context(), testcluster.GetBinary(t))
