@@ -203,9 +203,9 @@ func (t *Table) applyOpen(entry, exit *event.Event, directoryNumber, flags int) 
 		opened.Path = string(resolved)
 	}
 	if status := exit.Buffers.Find(event.RoleFileStatus); len(status) >= modeOffset+4 {
-		opened.Device, opened.Inode = binary.LittleEndian.Uint64(status[deviceOffset:]), binary.LittleEndian.Uint64(status[inodeOffset:])
+		opened.Device, opened.Inode = parseIdentity(status)
 		opened.Kind = getKindOfMode(binary.LittleEndian.Uint32(status[modeOffset:]))
-		if output := t.findOutput(status); output != nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
+		if output := t.findOutput(opened.Device, opened.Inode); output != nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
 			opened.Stream = output.Stream // another name of the stream, such as a symbolic link to /dev/stdout
 		}
 	}

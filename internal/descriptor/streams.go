@@ -12,17 +12,19 @@ import (
 // Offsets in struct stat.
 const deviceOffset, inodeOffset, modeOffset = 0, 8, 24
 
-// findOutput returns the script's standard output or error if status, a struct stat, describes it.
-func (t *Table) findOutput(status []byte) *Description {
-	if len(status) < modeOffset {
-		return nil
-	}
+// findOutput returns the script's standard output or error if it is that file.
+func (t *Table) findOutput(device, inode uint64) *Description {
 	for _, output := range t.outputs {
-		if output.Device == binary.LittleEndian.Uint64(status[deviceOffset:]) && output.Inode == binary.LittleEndian.Uint64(status[inodeOffset:]) {
+		if output.Device == device && output.Inode == inode {
 			return output
 		}
 	}
 	return nil
+}
+
+// parseIdentity returns the device and the inode of a struct stat of at least modeOffset bytes.
+func parseIdentity(status []byte) (device, inode uint64) {
+	return binary.LittleEndian.Uint64(status[deviceOffset:]), binary.LittleEndian.Uint64(status[inodeOffset:])
 }
 
 // IsStreamInherited reports whether a program that the process executes has a descriptor of stream.
@@ -49,10 +51,10 @@ func ListPassed(e *event.Event) (numbers []int) {
 func (t *Table) receiveStreams(entry, exit *event.Event) {
 	numbers := ListPassed(exit)
 	for role, status := range exit.Buffers.All() {
-		if role != event.RoleFileStatus || len(numbers) == 0 {
+		if role != event.RoleFileStatus || len(numbers) == 0 || len(status) < modeOffset {
 			continue
 		}
-		if output := t.findOutput(status); output != nil {
+		if output := t.findOutput(parseIdentity(status)); output != nil {
 			t.create(entry, numbers[0], *output, entry.Arguments[2]&unix.MSG_CMSG_CLOEXEC != 0)
 		}
 		numbers = numbers[1:]

@@ -1,11 +1,13 @@
 package descriptor
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"maps"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -45,7 +47,8 @@ type Table struct {
 // NewTable returns the table with which a script's first process starts.
 func NewTable(processIndex int, script *event.Script) *Table {
 	table := &Table{processIndex: int32(processIndex), pid: script.PID, workingDirectory: script.WorkingDirectory}
-	for _, inherited := range script.Descriptors {
+	byNumber := func(left, right event.Inherited) int { return cmp.Compare(left.Descriptor, right.Descriptor) }
+	for _, inherited := range slices.SortedFunc(slices.Values(script.Descriptors), byNumber) {
 		description := &Description{
 			ID:   ID{Process: int32(processIndex), Ordinal: int32(inherited.Descriptor)},
 			Kind: getKindOfMode(inherited.Mode), Path: inherited.Path,
@@ -60,6 +63,9 @@ func NewTable(processIndex int, script *event.Script) *Table {
 		}
 		if description.Stream > Stdin && description.Path != os.DevNull {
 			table.outputs = append(table.outputs, description)
+		}
+		if output := table.findOutput(inherited.Device, inherited.Inode); output != nil && inherited.Descriptor > unix.Stderr {
+			description.Stream = output.Stream // the launcher duplicated it, as 3>&1 does
 		}
 		table.install(inherited.Descriptor, &handle{description: description}, false)
 	}

@@ -149,3 +149,14 @@ func FuzzApplyAccess(f *testing.F) {
 		table.requireOpen(t)
 	})
 }
+
+func TestInheritedDuplicateIsTheSameStream(t *testing.T) {
+	table := descriptor.NewTable(0, &event.Script{Descriptors: []event.Inherited{
+		{Descriptor: 1, Inode: 5}, {Descriptor: 10, Inode: 6}, {Descriptor: 2, Inode: 6}, {Descriptor: 3, Inode: 5}, {Descriptor: 4, Inode: 7},
+	}})
+	for number, expected := range map[int]descriptor.Stream{3: descriptor.Stdout, 4: descriptor.NoStream, 10: descriptor.Stderr} {
+		if actual := table.Get(number).Stream; actual != expected {
+			t.Errorf("descriptor %d is stream %d, expected %d", number, actual, expected)
+		}
+	}
+}
