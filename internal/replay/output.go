@@ -2,17 +2,12 @@ package replay
 
 import (
 	"cmp"
-	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/descriptor"
-	"reprise/internal/event"
 )
 
 // scriptOutput merges what the processes of one script write to its standard streams.
@@ -89,110 +84,4 @@ func (o *scriptOutput) flushAll() error {
 	o.processes = nil
 	o.mutex.Unlock()
 	return o.flush()
-}
-
-// OutputLimits says how the replayed output may differ from what the script's caller received.
-type OutputLimits struct {
-	// OverlapCount is, for a script's first process, the number of the script's writes that
-	// began during another write to the same stream, because that one blocked for longer than
-	// ring.Header.OutputTimeout. The kernel's order of those is not recorded.
-	OverlapCount int
-	// HasUnrecordedStdout and HasUnrecordedStderr are true if the process became an
-	// unrecorded program that inherited that stream of the script.
-	HasUnrecordedStdout, HasUnrecordedStderr bool
-	// HasPassedStream is true if the process sent a stream of the script over a Unix socket.
-	HasPassedStream bool
-	// HasUnfinishedWrite is true if SIGKILL or another thread ended the process inside a write to a stream, whose result is unknown.
-	HasUnfinishedWrite bool
-}
-
-func (p *process) getOutputLimits() OutputLimits {
-	limits := OutputLimits{HasPassedStream: p.hasPassedStream, HasUnfinishedWrite: p.state == StateEnded && len(p.streamWrites) > 0}
-	if p.summary.Parent == event.NoParent {
-		p.output.mutex.Lock()
-		limits.OverlapCount = p.output.overlapCount
-		p.output.mutex.Unlock()
-	}
-	if p.state == StateEnded && !p.summary.Recorded {
-		limits.HasUnrecordedStdout, limits.HasUnrecordedStderr = p.table.IsStreamInherited(descriptor.Stdout), p.table.IsStreamInherited(descriptor.Stderr)
-	}
-	return limits
-}
-
-// streamWrite is a write to a standard stream whose Exit has not been verified.
-type streamWrite struct {
-	entry  *event.Event
-	stream descriptor.Stream
-}
-
-// getStream returns the standard output or error that a descriptor refers to, or descriptor.NoStream.
-func (p *process) getStream(number int) descriptor.Stream {
-	if description := p.table.Get(number); description != nil && description.Stream != descriptor.Stdin {
-		return description.Stream
-	}
-	return descriptor.NoStream
-}
-
-// findOutputGap reports an access that moved bytes to a standard stream within the kernel, unrecorded.
-func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
-	if exit.Result <= 0 || entry.Call != unix.SYS_SENDFILE && entry.Call != unix.SYS_SPLICE {
-		return event.Gap{}, false
-	}
-	target := entry.Arguments[0]
-	if entry.Call == unix.SYS_SPLICE {
-		target = entry.Arguments[2]
-	}
-	detail := fmt.Sprintf("%v wrote %d bytes of output that are not recorded", entry.Call, exit.Result)
-	return event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: detail}, p.getStream(int(target)) != descriptor.NoStream
-}
-
-func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
-	if entry.Call.GetSpec().Flags&event.FlagSend == 0 {
-		return
-	}
-	if entry.Call == unix.SYS_SENDMSG && slices.ContainsFunc(descriptor.ListPassed(entry), func(number int) bool { return p.getStream(number) != descriptor.NoStream }) {
-		p.hasPassedStream = true
-	}
-	if stream := p.getStream(int(entry.Arguments[0])); stream != descriptor.NoStream && !isReplaced {
-		p.streamWrites = append(p.streamWrites, streamWrite{entry, stream})
-	}
-}
-
-// endOutput returns the recorded payload, which has been verified to be what the script wrote, or nil.
-func (p *process) endOutput(entry, exit *event.Event) *outcome {
-	index := slices.IndexFunc(p.streamWrites, func(write streamWrite) bool { return write.entry == entry })
-	if index < 0 {
-		return nil
-	}
-	stream := p.streamWrites[index].stream
-	p.streamWrites = slices.Delete(p.streamWrites, index, index+1)
-	if exit.Result <= 0 {
-		return nil
-	}
-	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
-	chunk := outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)]}
-	if interval := exit.Buffers.Find(event.RoleOutputInterval); len(interval) == 16 {
-		chunk.time, chunk.endTime = int64(binary.LittleEndian.Uint64(interval)), int64(binary.LittleEndian.Uint64(interval[8:]))
-	}
-	return &outcome{chunk: chunk}
-}
-
-// limitOutputTime keeps time from passing a write that has not returned.
-func (p *process) limitOutputTime(time int64) int64 {
-	if len(p.streamWrites) > 0 {
-		return min(time, p.streamWrites[0].entry.Time)
-	}
-	return time
-}
-
-// advanceOutputTime says that the process enters no further write before time.
-func (p *process) advanceOutputTime(time int64) { p.setOutputTime(p.limitOutputTime(time)) }
-
-func (p *process) setOutputTime(time int64) {
-	if time > p.outputTime.Load() {
-		p.outputTime.Store(time)
-	}
-	if p.output.hasPending.Load() {
-		_ = p.output.flush() // addChunk and removeProcess return the error
-	}
 }
