@@ -113,6 +113,9 @@ func runModule(t *testing.T, module string, client *driver.Client) map[string]te
 	if err != nil || readErr != nil {
 		t.Fatalf("%v: %v, %v\n%s%s", command, err, readErr, result.Stdout, result.Stderr)
 	}
+	if client != nil {
+		checkReplay(t, client, module, result)
+	}
 	var report struct {
 		Cases []testCase `xml:"testsuite>testcase"`
 	}
@@ -124,4 +127,22 @@ func runModule(t *testing.T, module string, client *driver.Client) map[string]te
 		cases[reported.Name] = reported
 	}
 	return cases
+}
+
+// checkReplay accepts a gap, which the cases that change their user or leave a process running cause.
+func checkReplay(t *testing.T, client *driver.Client, module string, recorded driver.Result) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), *moduleTimeout)
+	defer cancel()
+	replay, err := client.Replay(ctx, module, t.TempDir())
+	switch {
+	case err != nil:
+		t.Error(err)
+	case *isFull && replay.Report.Status == "gap":
+		t.Logf("the replay halted: %s", replay.Describe())
+	default:
+		if err := replay.CheckScript(module, recorded); err != nil {
+			t.Error(err)
+		}
+	}
 }
