@@ -70,12 +70,21 @@ func moveUnpinnedThreads(cores []int) {
 	pinnedThreads.Lock()
 	defer pinnedThreads.Unlock()
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0)) // or the runtime would lower it to len(cores), and stall the pinned threads
-	entries, _ := os.ReadDir("/proc/self/task")
-	for _, entry := range entries {
-		if threadID, err := strconv.Atoi(entry.Name()); err == nil && !pinnedThreads.ids[threadID] {
+	for _, threadID := range listThreads() {
+		if !pinnedThreads.ids[threadID] {
 			MoveTask(threadID, cores...)
 		}
 	}
+}
+
+func listThreads() (threadIDs []int) {
+	entries, _ := os.ReadDir("/proc/self/task")
+	for _, entry := range entries {
+		if threadID, err := strconv.Atoi(entry.Name()); err == nil {
+			threadIDs = append(threadIDs, threadID)
+		}
+	}
+	return threadIDs
 }
 
 // SetBatchPolicy switches a task between SCHED_BATCH and the normal policy, and keeps its
@@ -89,4 +98,11 @@ func SetBatchPolicy(taskID int, isBatch bool) {
 		attributes.Policy = unix.SCHED_BATCH
 	}
 	_ = unix.SchedSetAttr(taskID, &unix.SchedAttr{Policy: attributes.Policy, Nice: attributes.Nice}, 0)
+}
+
+// SetProcessBatchPolicy makes every thread of this process a batch task. Later threads and children inherit that.
+func SetProcessBatchPolicy() {
+	for _, threadID := range listThreads() {
+		SetBatchPolicy(threadID, true)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/affinity"
 	"reprise/internal/config"
 	"reprise/internal/event"
 	"reprise/internal/node"
@@ -81,6 +82,12 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 			}
 			return opened, opened.Close, nil
 		},
+	}
+	// On a small machine the poller shares a core with scripts, and would preempt one at each of
+	// its calls. As a batch task it takes the calls together. See journal/workers.md.
+	const maxSharingCoreCount = 3
+	if server.CoreCount <= maxSharingCoreCount {
+		affinity.SetProcessBatchPolicy()
 	}
 	running.SetHealthCheck(func() error { return nil })
 	running.Logger.Info("listening", "address", listener.Addr().String())
