@@ -73,7 +73,8 @@ func (w *Writer) AddMatch(start, end, offset int) {
 		}
 	}
 	if literalLength <= 32 { // a copy of fixed size needs no call
-		*(*[32]byte)(w.literals[w.literalCount:]) = [32]byte(w.content[w.position : w.position+32])
+		literals := [32]byte(w.content[w.position : w.position+32])
+		*(*[32]byte)(w.literals[w.literalCount:]) = literals
 	} else {
 		copy(w.literals[w.literalCount:], w.content[w.position:start])
 	}

@@ -10,11 +10,17 @@ trap 'bin/reprise cluster down >/dev/null; rm -rf "$REPRISE_HOME"' EXIT
 get_node_field() { bin/reprise cluster status --json | jq -r "select(.name == \"$1\") | .$2"; }
 
 # The priority stands in for CPUWeight in the agent's systemd unit, and for the stores' own machines.
-start_nodes() {
-  bin/reprise cluster up >/dev/null
-  for pid in $(bin/reprise cluster status --json | jq .pid); do
+raise_priority() {
+  for pid in $(bin/reprise cluster status --json | jq '.pid // empty'); do
     echo -20 >"/proc/$pid/autogroup"
   done
+}
+
+restart_store() {
+  bin/reprise cluster up >/dev/null 2>&1 & # a long catch-up exceeds its timeout
+  sleep 0.5
+  raise_priority
+  until [ "$(get_node_field store2 state)" = ready ]; do sleep 1; done
 }
 
 # measure_load SCENARIO FLAG... prints the report, with the saved count and the p99 of each second.
@@ -35,7 +41,7 @@ measure_store_loss() {
   pid=$(get_node_field store2 pid) directory=$(get_node_field store2 data_directory)
   (
     sleep $(($1 * 40 / 100)) && kill -KILL "$pid" && echo "killed store2 at $(date +%s)" && find -H "$directory" -mindepth 1 -delete
-    sleep $(($1 * 5 / 100)) && echo "started store2 at $(date +%s)" && start_nodes && echo "store2 was ready at $(date +%s)"
+    sleep $(($1 * 5 / 100)) && echo "started store2 at $(date +%s)" && restart_store && echo "store2 was ready at $(date +%s)"
   ) &
   measure_load store-loss "${burst[@]}" -requests $(($1 * 2325)) -sample-run
   wait
@@ -67,7 +73,8 @@ if [ -n "${SPARE_DIRECTORY:-}" ]; then
   mkdir -m 700 "$REPRISE_HOME/data"
   ln -s "$SPARE_DIRECTORY" "$REPRISE_HOME/data/store1"
 fi
-start_nodes
+bin/reprise cluster up >/dev/null
+raise_priority
 for scenario in "$@"; do
   case $scenario in
   six) flags=(-processes 6 "${typical[@]}" -separate-runs) ;;
