@@ -67,11 +67,14 @@ gRPC, aiohttp, uvloop, asyncssh and pandas; Node 26; coreutils 9.11). None misma
 | Program | Cause | Options | Choice |
 |---|---|---|---|
 | `cat` 9.11 | It moves its output with `splice` | Disable `splice`, which breaks callers without a fallback | Fail it on descriptors 1 and 2 only, with the error that a terminal gives. The same for `sendfile` made Ruby's `copy_stream` replay, and was withdrawn: `os.sendfile(1, ...)` has no fallback, and a changed script is worse than a gap |
-| Node 26 (3 of 3), gRPC (5 of 6) | Abseil measures the frequency of `rdtsc` against `CLOCK_MONOTONIC_RAW` until two results agree, and replay's sleeps take no time | Trap `rdtsc` while recording: the shim's own vDSO clock would trap too, and a thread that blocks SIGSEGV would be killed. Fake the frequency file in `/sys`, which changes the script | Trap it in replay only, from such a clock read to the next call, and return that time. 15 of 15 reproduce. A recording whose calibration needed a third round would still diverge |
+| Node 26 (3 of 3), gRPC (5 of 6) | Abseil measures the frequency of `rdtsc` against `CLOCK_MONOTONIC_RAW` until two results agree, and replay's sleeps take no time | Trap `rdtsc` while recording: the shim's own vDSO clock would trap too, and a thread that blocks SIGSEGV would be killed. Fake the frequency file in `/sys`, which changes the script | Trap it in replay only, from such a clock read to the next call, and return that time. 90 of 90 reproduce. A recording whose calibration needed a third round would still diverge |
 | `multiprocessing.Value`, `Barrier` | Shared memory | Share it in replay and order the semaphores, which fails for spawned children and with `--run-ahead`. Record it only when its hash changes, which misses a value that one process raises and another restores | Copy small mappings after every call that can wait |
 | Ruby's `SystemStackError`, `faulthandler` | The replayed stack was larger, and there was no alternate stack | Track `sigaltstack` and the limit for each thread | Record the fault's address and frame, and set up both just before it |
 | `psutil`, `ethtool -i`, `-S` | `SIOCETHTOOL` points to a structure whose size depends on its first word | Capture a fixed size, which would restore memory beyond the structure | A table of layouts in Go |
 | `ss -e`, `apt-cache` | `name_to_handle_at`, `FS_IOC_FIEMAP` | Disabling the first changed the output of `ss` | Record the first and refuse the second |
+
+Replaying CPython's own tests, 320 groups of cases from 33 modules, found one more fault: the Exit of an `fexecve` is recorded as `execve`, and replay
+called the recording damaged. Reading the descriptor table found that an inherited duplicate of a stream (`3>&1`) was not replayed as output.
 
 OpenBLAS starts a thread per core that spins, and each spins for 100 ms of its turn. On 16 cores, importing NumPy took 1.75 s instead of 0.18 s, and
 with one product of 800 by 800 matrices 29 s instead of 0.21 s. It replays. Reporting one processor would fix that, and change the size of every pool.
@@ -92,8 +95,10 @@ runs from the last recorded call.
 
 ## Not fixed
 
-- Symmetric encryption with `gpg` diverges. So does making a key; decryption replays. The likely cause is libgcrypt's entropy from `rdtsc` and `rdrand`.
-  `rdrand` cannot be trapped, and turning those sources off through libgcrypt's configuration would weaken the keys of a production host.
+- Symmetric encryption with `gpg` diverges. So does making a key; decryption replays. With `intel-rdrand` in libgcrypt's `hwf.deny` encryption
+  replays, and with `intel-rdtsc` too so does a new key. `rdrand` cannot be trapped, and which entropy a production host uses is not the recorder's choice.
+- `tcpdump` reads packets from a ring of 2 MiB that the kernel writes.
+- A thread that is inside a write when another thread exits the process cannot record its result, since it needs the turn.
 
 No fault appeared with glibc 2.41 and Python 3.13 in a Debian 13 root (5 recordings of 23 processes).
 
