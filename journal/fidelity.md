@@ -91,7 +91,8 @@ futex calls until it gets its lock. That gives 164 of 177. Five of the rest prin
 job. Eight are `multiprocessing` polling its set of children in another order, which changes accesses and so is a divergence.
 
 An edited script that looped over clock reads or prints hung the replay: each was answered, and the watchdog saw progress. The stall timeout now
-runs from the last recorded call.
+runs from the last recorded call. A `--source` for a compiled program counted as used once the shell had looked at the file, and the recorded program
+ran; that is now an error.
 
 ## Not fixed
 

@@ -17,7 +17,7 @@ func recordAndEdit(t *testing.T, interpreter string, files [][2]string, replacem
 	t.Helper()
 	recordedDirectory, editedDirectory := t.TempDir(), t.TempDir()
 	for _, file := range files {
-		writeFile(t, filepath.Join(recordedDirectory, file[0]), file[1])
+		writeFile(t, filepath.Join(recordedDirectory, file[0]), strings.ReplaceAll(file[1], "#EDIT", ""))
 		writeFile(t, filepath.Join(editedDirectory, file[0]), strings.ReplaceAll(file[1], "#EDIT", replacement))
 	}
 	log, recorded := shimtest.Record(t, interpreter, filepath.Join(recordedDirectory, files[0][0]))
@@ -62,6 +62,10 @@ func TestEditedSourceMayAddOutput(t *testing.T) {
 		{"bash", "bash", `echo added; echo "added $x" >&2`, [][2]string{{"main.sh", "x=$(date +%N)\n#EDIT\necho $x | cat\necho $RANDOM >&2\n"}}},
 		{"stream by name", "bash", `echo "added $x" >/dev/stderr`, [][2]string{{"main.sh", "x=$(date +%N)\n#EDIT\necho $x | cat\necho $RANDOM >/dev/stderr\n"}}},
 		{"tcl", "tclsh", `puts "added $x"`, [][2]string{{"main.tcl", "set x [expr rand()]\n#EDIT\nputs [exec date +%N]\n"}}},
+		{"ruby", "ruby", `puts "added #{x}"`, [][2]string{{"main.rb", "x = rand\n#EDIT\nputs x, `date +%N`\n"}}},
+		{"node", "/usr/bin/node", `console.log("added", x);`, [][2]string{{"main.js", "const x = Math.random();\nconsole.log(x);\n#EDIT\nconsole.log(Math.random());\n"}}},
+		{"size by statx", "/usr/bin/node", `console.log("added");`, [][2]string{
+			{"main.js", "console.log(Math.random());\neval(require('fs').readFileSync(__dirname + '/part.js').toString());\n"}, {"part.js", "#EDIT\n1;"}}},
 		{"perl", "perl", `print STDERR "added ", time, "\n";`, [][2]string{{"main.pl", "my $x = rand;\n#EDIT\nprint qq{$x\\n}, `date +%N`;\n"}}},
 	}
 	for _, testCase := range testCases {
@@ -116,6 +120,21 @@ func TestEditedScriptThatMakesNoCallDiverges(t *testing.T) {
 		session, _ := recordAndEdit(t, python, [][2]string{{"main.py", pythonScript}}, replacement, replay.Options{StallTimeout: time.Second})
 		if divergence := session.requireStatus(t, replay.StatusDiverged).Divergence; !strings.Contains(divergence.Reason, reason) {
 			t.Errorf("%s diverged because %q, expected %q", replacement, divergence.Reason, reason)
+		}
+	}
+}
+
+// A program is mapped, so its recorded content would run in place of the edited one.
+func TestEditedProgramIsRefused(t *testing.T) {
+	log, _ := shimtest.Record(t, "bash", "-c", "/usr/bin/date; :")
+	for replacement, isRefused := range map[string]bool{"/usr/bin/echo": true, "/usr/bin/date": false} {
+		sources, err := edit.ParseSources([]string{"/usr/bin/date=" + replacement}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = startReplay(t, log, replay.Options{Sources: sources}).Run(t.Context())
+		if (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "/usr/bin/date") {
+			t.Errorf("with %s the error is %v, expected one that names the program: %v", replacement, err, isRefused)
 		}
 	}
 }

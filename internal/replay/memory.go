@@ -78,6 +78,11 @@ func (p *process) mapAnonymous(e *event.Event, address, length, protection, plac
 // mapMemory makes every mapping private: nothing that is replayed shares memory.
 func (p *process) mapMemory(call, e *event.Event) error {
 	address, length, protection, flags, offset := uint64(e.Result), call.Arguments[1], call.Arguments[2], call.Arguments[3], call.Arguments[5]
+	if p.editor != nil && flags&unix.MAP_ANONYMOUS == 0 {
+		if err := p.editor.CheckMapping(e); err != nil {
+			return err
+		}
+	}
 	placement := uint64(unix.MAP_FIXED_NOREPLACE)
 	if flags&unix.MAP_FIXED != 0 {
 		placement = unix.MAP_FIXED

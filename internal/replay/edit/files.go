@@ -1,7 +1,10 @@
 package edit
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"io"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +28,7 @@ func isWritable(call *event.Event, target target) bool {
 // classifyFileCall leaves the descriptor of an edited file as it was recorded where it can, and replaces the content.
 func classifyFileCall(call *event.Event) Tolerance {
 	switch call.Call {
-	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_LSEEK, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT:
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_LSEEK, unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX:
 		return Replaced
 	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_CLOSE, unix.SYS_IOCTL:
 		return Optional
@@ -39,10 +42,16 @@ func classifyFileCall(call *event.Event) Tolerance {
 	}
 }
 
+const blockSize = 4096
+
 func newStatusAnswer(mode uint32, size int) Answer {
-	const blockSize = 4096
-	status, _ := binary.Append(nil, binary.LittleEndian, &unix.Stat_t{Nlink: 1, Mode: mode, Size: int64(size), Blksize: blockSize}) // the type has a fixed size
-	return Answer{Buffers: event.Buffers(nil).Append(event.RoleStruct, status)}
+	return newStructAnswer(&unix.Stat_t{Nlink: 1, Mode: mode, Size: int64(size), Blksize: blockSize})
+}
+
+// newStructAnswer takes a value of a fixed size.
+func newStructAnswer(value any) Answer {
+	content, _ := binary.Append(nil, binary.LittleEndian, value)
+	return Answer{Buffers: event.Buffers(nil).Append(event.RoleStruct, content)}
 }
 
 func newReadAnswer(content []byte, offset int64, count uint64) Answer {
@@ -57,6 +66,8 @@ func (p *Process) emulateFileCall(call *event.Event, target target, content []by
 		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: -1, Ordinal: int32(p.addedCount)}, Kind: descriptor.KindFile, Path: target.path})
 	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT:
 		return newStatusAnswer(unix.S_IFREG|0o755, len(content))
+	case unix.SYS_STATX:
+		return newStructAnswer(&unix.Statx_t{Mask: unix.STATX_BASIC_STATS, Nlink: 1, Mode: unix.S_IFREG | 0o755, Size: uint64(len(content)), Blksize: blockSize})
 	case unix.SYS_PREAD64:
 		return newReadAnswer(content, int64(call.Arguments[3]), call.Arguments[2])
 	case unix.SYS_READ:
@@ -76,4 +87,21 @@ func (p *Process) emulateFileCall(call *event.Event, target target, content []by
 	default:
 		return newFailure(unix.ENOTTY)
 	}
+}
+
+// CheckMapping returns an error if mapping, a recorded mmap, maps a file that was edited.
+// Replay would run the recorded content.
+func (p *Process) CheckMapping(mapping *event.Event) error {
+	const offsetArgument = 5
+	path := string(mapping.Buffers.Find(event.RoleFilePath))
+	content := p.sources.findContent(path)
+	if content == nil {
+		return nil
+	}
+	hash, recordedRange := sha256.Sum256(content), mapping.Buffers.Find(event.RoleFileContent)
+	if bytes.Equal(hash[:], mapping.Buffers.Find(event.RoleFileContent|event.RoleReference)) ||
+		recordedRange != nil && bytes.HasPrefix(content[min(mapping.Arguments[offsetArgument], uint64(len(content))):], recordedRange) {
+		return nil
+	}
+	return fmt.Errorf("--source cannot replace %q, which the script maps into memory as it does a program or a library", path)
 }
