@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"reprise/internal/causal"
@@ -15,7 +16,7 @@ import (
 type Summary struct {
 	Status            replay.Status    `json:"status"`
 	IsStopped         bool             `json:"stopped,omitempty"` // --until ended the replay early
-	IsOutputExact     bool             `json:"output_exact"`      // no process has OutputLimits
+	IsOutputExact     bool             `json:"output_exact"`      // the unedited scripts ran to their end, and no process has OutputLimits
 	RecordedEdgeCount int              `json:"recorded_edge_count"`
 	InferredEdgeCount int              `json:"inferred_edge_count"`
 	Processes         []ProcessSummary `json:"processes"`
@@ -66,7 +67,8 @@ type Gap struct {
 // NewSummary describes the result of a replay.
 func NewSummary(log event.Log, options *replay.Options, result *replay.Result, formatter *display.Formatter) *Summary {
 	processes := log.ListProcesses()
-	summary := &Summary{Status: result.Status, RecordedEdgeCount: options.Plan.RecordedEdgeCount, InferredEdgeCount: options.Plan.InferredEdgeCount, Gaps: []Gap{}, IsOutputExact: true}
+	summary := &Summary{Status: result.Status, RecordedEdgeCount: options.Plan.RecordedEdgeCount, InferredEdgeCount: options.Plan.InferredEdgeCount, Gaps: []Gap{}}
+	summary.IsOutputExact = result.Status == replay.StatusReproduced && options.Sources == nil
 	if result.Status == replay.StatusStopped {
 		summary.Status, summary.IsStopped = replay.StatusReproduced, true
 	}
@@ -173,7 +175,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 			headline = "stopped after"
 		}
 		outputNote := ""
-		if !s.IsOutputExact {
+		if slices.ContainsFunc(s.Processes, func(process ProcessSummary) bool { return len(process.OutputLimits) > 0 }) {
 			outputNote = "; the output may differ from the original, as listed above"
 		}
 		fmt.Fprintf(&text, "reprise: %s %s of %s, ordered by %d recorded and %d inferred edges%s\n", headline,
