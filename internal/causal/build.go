@@ -26,6 +26,8 @@ const (
 	maxAccessNumber = 1<<30 - 1
 	// defaultMemoryBudget is what each stage may keep in memory before it spills.
 	defaultMemoryBudget = 128 << 20
+	// Above spilledEventCount nearly everything is spilled anyway, so the memory is left to inference.
+	spilledEventCount = 100_000_000
 	// eventsPerPartition and maxPartitionCount size the partitions of keys and of edges.
 	eventsPerPartition = 50_000
 	maxPartitionCount  = 256
@@ -138,6 +140,9 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	workerCount := min(runtime.GOMAXPROCS(0), maxWorkerCount, max(partitionCount, len(processes)))
 	options.MemoryBudget = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
 	budget := options.MemoryBudget
+	if eventCount > spilledEventCount {
+		budget /= 8
+	}
 	b := &builder{
 		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
 		metadata: metadata{Processes: make([]processMetadata, len(processes))},

@@ -41,7 +41,8 @@ type Options struct {
 	Config         infer.Config
 	// Runs are the names of the recording's runs, which select entries of Config.
 	Runs []string
-	// MemoryBudget is the number of bytes that a stage keeps before it spills. 0 selects a default.
+	// MemoryBudget is the number of bytes that a stage keeps before it spills, unless the
+	// recording is very large. 0 selects a default.
 	MemoryBudget int64
 	// WindowEventCount is the number of events that one worker sorts at a time. 0 selects a default.
 	WindowEventCount int

@@ -17,7 +17,7 @@ import (
 const (
 	// maxLoadedOperationCount bounds the operations of large partitions that all workers hold at
 	// once. A larger partition, which one key fills, is ordered alone.
-	maxLoadedOperationCount = 10 << 20
+	maxLoadedOperationCount = 13 << 20
 	// Each worker may hold a partition of up to maxSmallOperationCount operations besides, so that none is idle.
 	maxSmallOperationCount = 250_000
 	// A large partition has one thread for every operationsPerLoader operations.
