@@ -106,6 +106,17 @@ func GetEntrySize(encoded []byte) (int, error) {
 	return EntryOverhead + int(dataSize) + int(binary.LittleEndian.Uint16(encoded[8:])), nil
 }
 
+// CountEntries returns the number of entries in encoded, judging only by their headers.
+func CountEntries(encoded []byte) (count int) {
+	for ; ; count++ {
+		size, err := GetEntrySize(encoded)
+		if err != nil || size > len(encoded) {
+			return count
+		}
+		encoded = encoded[size:]
+	}
+}
+
 // DecodeEntry checks the checksum of the first entry in encoded. It returns the
 // entry, which aliases encoded, its stored head and the remaining bytes.
 func DecodeEntry(encoded []byte) (entry Entry, head Hash, rest []byte, err error) {

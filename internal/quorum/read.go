@@ -251,7 +251,7 @@ func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answe
 // decodeBatch checks the entries of a response. A ranged read of a derived
 // object has no previous head, so only its checksums are checked.
 func decodeBatch(request *storerpc.Request, payload []byte) ([]fetchedEntry, error) {
-	var batch []fetchedEntry
+	batch := make([]fetchedEntry, 0, object.CountEntries(payload))
 	position := request.Position
 	for len(payload) > 0 {
 		entry, head, rest, err := object.DecodeEntry(payload)

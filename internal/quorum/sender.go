@@ -24,7 +24,7 @@ type sender struct {
 type batch struct {
 	payload []byte
 	large   [][]byte // the entries of the last append, if they were too large to copy
-	senders []batchedAppend
+	appends []batchedAppend
 }
 
 type batchedAppend struct {
@@ -80,16 +80,16 @@ func (s *sender) takeRequests(w *StreamWriter, member int, next *batch, expected
 	for w.err == nil && w.window.hasRequest(member) {
 		from, entries, sent := w.window.takeRequest(member)
 		size := int(w.window.getPosition(sent.endLength).Size - from.Size)
-		if len(next.payload)+size > maxBatchSize || len(next.senders) == storerpc.MaxBatchCount {
+		if len(next.payload)+size > maxBatchSize || len(next.appends) == storerpc.MaxBatchCount {
 			s.sendBatch(member, next)
 		}
 		isLarge := size > maxBatchSize/8
 		if next.payload == nil && !isLarge {
 			next.payload = make([]byte, 0, min(expectedCount*(typicalHeaderSize+size), maxBatchSize))
-			next.senders = make([]batchedAppend, 0, min(expectedCount, storerpc.MaxBatchCount))
+			next.appends = make([]batchedAppend, 0, min(expectedCount, storerpc.MaxBatchCount))
 		}
 		next.payload = storerpc.EncodeAppendHeader(next.payload, w.window.key, from, size)
-		next.senders = append(next.senders, batchedAppend{w, sent})
+		next.appends = append(next.appends, batchedAppend{w, sent})
 		for _, entry := range entries {
 			if isLarge {
 				next.large = append(next.large, entry.encoded)
@@ -105,8 +105,8 @@ func (s *sender) takeRequests(w *StreamWriter, member int, next *batch, expected
 
 // sendBatch sends next, unless it is empty, and resets it.
 func (s *sender) sendBatch(member int, next *batch) {
-	senders := next.senders
-	if len(senders) == 0 {
+	appends := next.appends
+	if len(appends) == 0 {
 		return
 	}
 	request := &storerpc.Request{Method: storerpc.MethodAppendBatch, Payload: append([][]byte{next.payload}, next.large...)}
@@ -117,9 +117,9 @@ func (s *sender) sendBatch(member int, next *batch) {
 			err = response.GetError()
 		}
 		if err == nil {
-			outcomes, err = storerpc.DecodeOutcomes(response.Payload, len(senders))
+			outcomes, err = storerpc.DecodeOutcomes(response.Payload, len(appends))
 		}
-		for index, appended := range senders {
+		for index, appended := range appends {
 			if err != nil {
 				appended.writer.handleOutcome(appended.sent, response, err)
 				continue

@@ -35,15 +35,17 @@ func (e *engine) readObject(request *storerpc.Request, response *storerpc.Respon
 		response.Payload = entries
 		return nil
 	}
+	var summary object.Encoder
 	for len(entries) > 0 {
 		entry, head, rest, err := object.DecodeEntry(entries)
 		if err != nil {
 			return err
 		}
-		var summary object.Encoder
+		summary.Buffer = summary.Buffer[:0]
 		summary.PutUint(uint64(len(entry.Data)))
 		dataHash := sha256.Sum256(entry.Data)
-		entry.Data = append(summary.Buffer, dataHash[:]...)
+		summary.Buffer = append(summary.Buffer, dataHash[:]...)
+		entry.Data = summary.Buffer
 		response.Payload, entries = object.AppendEntry(response.Payload, entry, head), rest
 	}
 	return nil

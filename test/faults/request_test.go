@@ -68,8 +68,8 @@ func requireStoreError(t *testing.T, connection net.Conn, request []byte) {
 func TestDamagedStoreRequestIsRefused(t *testing.T) {
 	t.Parallel()
 	fleet, recording := recordSecret(t)
-	// An append to stream "s" of run "r" at position 0, up to its number of prefixes.
-	appendFields := slices.Concat([]byte("\x01\x01r\x01\x01s\x00"), make([]byte, 49+4))
+	// An append to the agent's stream "s" of run "r" at position 0, up to its number of prefixes.
+	appendFields := slices.Concat([]byte("\x01\x01r\x01\x07agent s\x00"), make([]byte, 49+4))
 	hugeCount, largest := binary.AppendUvarint(nil, 1<<40), generateBytes(maxMessageSize)
 	connection := dialStore(t, fleet)
 	for _, request := range [][]byte{
