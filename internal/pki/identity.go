@@ -24,7 +24,7 @@ const (
 	RoleStore  Role = "store"  // replicates, repacks and expires
 	RoleAgent  Role = "agent"  // appends and never reads
 	RoleReader Role = "reader" // reads, seals, marks and pins
-	RoleAdmin  Role = "admin"  // also imports, unpins, removes and revokes
+	RoleAdmin  Role = "admin"  // also unpins, removes and revokes
 	RoleWorker Role = "worker" // reads, and serves replays
 )
 

@@ -1,7 +1,11 @@
 package quorum_test
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -90,6 +94,52 @@ func TestFrozenStoreCostsBoundedMemoryAndRejoins(t *testing.T) {
 	if size := f.client.GetRetainedBytes(); size != 0 {
 		t.Errorf("client retains %d bytes after Close", size)
 	}
+}
+
+func TestDamagedTailThatWasNeverSavedBlocksNoCatchUp(t *testing.T) {
+	f := newMemoryFixture(t)
+	f.appendSegments(3, 100)
+	f.WaitUntilReplicated()
+	f.StopStore(1)
+	f.StopStore(2)
+	writer, err := f.client.OpenStream("run", "stream", f.end)
+	requireSuccess(t, err)
+	end, err := writer.Append(f.segments[0])
+	requireSuccess(t, err)
+	f.WaitUntil("one store has the tail", func() bool { return f.GetStatus(0).StoredBytes == end.Size })
+	writer.Close()
+	f.StopStore(0)
+	path := f.disks[0].ListFiles()[0]
+	size, err := f.disks[0].GetSize(path)
+	requireSuccess(t, errors.Join(err, f.disks[0].WriteAt(path, []byte("damage"), size-50)))
+	f.startStores()
+	f.WaitUntilReplicated()
+	f.requireThreeCopies()
+}
+
+// The streams share batches and the journal, and their buffers are written in the background.
+func TestManyStreamsSurviveAPowerLoss(t *testing.T) {
+	f := newMemoryFixture(t)
+	segments, saved := generateSegments(25, 1000), make([]quorum.StreamRange, 80)
+	var writers sync.WaitGroup
+	for index := range saved {
+		writers.Go(func() {
+			var end quorum.Position
+			for batch := range slices.Chunk(segments, 1+index%10) {
+				saved[index], end = saveSegments(t, f.client, "run", fmt.Sprint("stream", index), end, batch)
+			}
+		})
+	}
+	writers.Wait()
+	requireAll := func() {
+		for _, stream := range saved {
+			requireSegments(t, f.client, stream, segments)
+		}
+	}
+	requireAll()
+	f.cutPower(0, 1, 2)
+	f.startStores()
+	requireAll()
 }
 
 func TestStoreThatCrashedOnAFullDiskListsAndServesItsJournal(t *testing.T) {

@@ -349,7 +349,7 @@ func (s *simulation) checkConvergence(promised history) error {
 func (s *simulation) checkStore(node *simulatedStore, promised history) error {
 	checker, _ := s.newChecker(nil).WithStore(node.name)
 	if status, err := checker.GetStatus(s.ctx, node.name); err != nil || !status.IsCaughtUp || status.DamagedCount > 0 {
-		return fmt.Errorf("status is %+v, error %w", status, err)
+		return errors.Join(err, fmt.Errorf("status is %+v", status))
 	}
 	runs, _, err := checker.ListRuns(s.ctx, "")
 	if err == nil {

@@ -230,6 +230,10 @@ func (e *engine) lockPull(key object.Key) (unlock func()) {
 	}
 }
 
+func isAbsence(err error) bool {
+	return errors.Is(err, storerpc.CodeAbsent) || errors.Is(err, storerpc.CodeUnknown)
+}
+
 // pullObject copies an object up to the peer's present end.
 func (p *peer) pullObject(item *backlogItem) error {
 	e := p.engine
@@ -243,8 +247,7 @@ func (p *peer) pullObject(item *backlogItem) error {
 		if response != nil && response.View.Own != p.backlog.incarnation {
 			return errPeerChanged
 		}
-		isGone := errors.Is(err, storerpc.CodeAbsent) || errors.Is(err, storerpc.CodeUnknown) || errors.Is(err, storerpc.CodeRemoved)
-		if isGone || (err == nil && response.Generation != item.Generation) {
+		if isAbsence(err) || errors.Is(err, storerpc.CodeRemoved) || (err == nil && response.Generation != item.Generation) {
 			item.isAbandoned = true
 			return nil
 		}

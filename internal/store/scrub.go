@@ -19,8 +19,6 @@ const (
 	scrubFileCost = 16 << 10
 )
 
-var errNoReplacement = errors.New("no peer supplied a replacement")
-
 // markSuspect schedules a scrub of one object ahead of all others.
 func (e *engine) markSuspect(file *objectFile) {
 	e.mutex.Lock()
@@ -50,9 +48,7 @@ func (e *engine) runRepair() {
 		for _, file := range suspects {
 			err := e.scrubFile(file, e.repairEntries, func(int) {})
 			if err != nil && !errors.Is(err, storerpc.CodeRemoved) {
-				if isDone = false; file.key.Kind == object.KindTombstone && errors.Is(err, errNoReplacement) {
-					e.discardLostTombstone(file)
-				}
+				isDone = false
 				continue
 			}
 			e.mutex.Lock()
@@ -153,16 +149,20 @@ func (e *engine) repairEntries(file *objectFile, at object.Position, header []by
 		e.logger.Error("object is damaged; repairing it from a peer", "object", file.key.String(), "offset", at.Size, "error", cause)
 	}
 	replacement, offset := header, int64(0)
+	var isOnlyCopy bool
 	if header == nil {
-		replacement, offset = e.fetchReplacement(file.key, at, end), file.dataOffset+int64(at.Size)
+		replacement, isOnlyCopy = e.fetchReplacement(file.key, at, end)
+		offset = file.dataOffset + int64(at.Size)
 	}
 	file.mutex.Lock()
 	var err error
 	switch {
 	case file.isRemoved:
 		err = storerpc.CodeRemoved.Errorf("%s was removed", file.key)
+	case isOnlyCopy && errors.Is(cause, object.ErrCorrupt): // an I/O error may pass
+		err = e.discardDamage(file, at)
 	case replacement == nil:
-		err = fmt.Errorf("%s at offset %d: %w", file.key, at.Size, errNoReplacement)
+		err = fmt.Errorf("no peer supplied %s at offset %d", file.key, at.Size)
 	default:
 		if err = file.flushBuffer(e.disk); err == nil {
 			err = e.disk.WriteAt(file.path, replacement, offset)
@@ -176,25 +176,49 @@ func (e *engine) repairEntries(file *objectFile, at object.Position, header []by
 	return e.syncAndWait(file)
 }
 
+// discardDamage gives up an object from a damaged entry that neither peer has, which would otherwise block
+// their catch-up for ever. Unless another disk has failed too, that entry was never saved. The store has lost
+// data, so its incarnation ends; recovery then cuts the file at the first damage after the slot's position.
+func (e *engine) discardDamage(file *objectFile, at object.Position) error {
+	err := fmt.Errorf("%s is damaged at offset %d, and no peer has that part", file.key, at.Size)
+	if file.key.Kind != object.KindStream {
+		at = object.Position{}
+	}
+	if writeErr := e.disk.WriteAt(file.path, encodeSlot(at), int64(slotOffset)); writeErr != nil {
+		return writeErr
+	}
+	e.fail(err)
+	return err
+}
+
 // fetchReplacement returns a peer's entries from at, up to end at most, or nil.
-func (e *engine) fetchReplacement(key object.Key, at, end object.Position) []byte {
-	results := make(chan []byte, len(e.peers))
+// isOnlyCopy is set if both peers have answered that they lack them.
+func (e *engine) fetchReplacement(key object.Key, at, end object.Position) (replacement []byte, isOnlyCopy bool) {
+	type result struct {
+		entries []byte
+		err     error
+	}
+	results := make(chan result, len(e.peers))
 	for _, peer := range e.peers {
 		go func() {
 			var entries []byte
-			if response, err := peer.callPeer(&storerpc.Request{Method: storerpc.MethodRead, Key: key, Position: at, Limit: scanBatchSize}); err == nil && end.Size > at.Size {
+			response, err := peer.callPeer(&storerpc.Request{Method: storerpc.MethodRead, Key: key, Position: at, Limit: scanBatchSize})
+			if err == nil && end.Size > at.Size {
 				entries = response.Payload[:min(uint64(len(response.Payload)), end.Size-at.Size)]
 			}
 			if reached, err := object.VerifyEntries(at, entries, nil); err != nil || ((reached.IsFinal || reached.Size == end.Size) && reached != end) {
 				entries = nil
 			}
-			results <- entries
+			results <- result{entries, err}
 		}()
 	}
+	isOnlyCopy = true
 	for range e.peers {
-		if entries := <-results; len(entries) > 0 {
-			return entries
+		next := <-results
+		if len(next.entries) > 0 {
+			return next.entries, false
 		}
+		isOnlyCopy = isOnlyCopy && (isAbsence(next.err) || errors.Is(next.err, storerpc.CodeBehind))
 	}
-	return nil
+	return nil, isOnlyCopy
 }

@@ -5,8 +5,6 @@ package store
 // changes no removal, so it needs no agreement: the result replicates like any tombstone.
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -108,19 +106,4 @@ func (e *engine) mergeTombstones() error {
 		}
 	}
 	return nil
-}
-
-// discardLostTombstone deletes a damaged tombstone that neither peer has, since it would block
-// listings forever. The next incarnation fetches the tombstones that it may have replaced.
-func (e *engine) discardLostTombstone(tombstone *objectFile) {
-	for _, peer := range e.peers {
-		_, err := peer.callPeer(&storerpc.Request{Method: storerpc.MethodRead, Key: tombstone.key})
-		if !errors.Is(err, storerpc.CodeAbsent) && !errors.Is(err, storerpc.CodeUnknown) {
-			return
-		}
-	}
-	e.removeFile(tombstone, func() bool {
-		e.fail(fmt.Errorf("%s is damaged, and no peer has it", tombstone.key))
-		return true
-	})
 }
