@@ -78,3 +78,56 @@ which they leave unchanged, and 1.5 to 1.8 times at 2 KiB.
 
 Left: at 3,000 streams the journal reaches 64 MiB about every 3 s, and each checkpoint syncs 3,000 files on the journal's disk. That, or
 the 22 busy cores, may be the remaining tail; I did not separate them. A preallocated journal is untried.
+
+## A fleet's load
+
+On real machines the p99 was 250 ms with 3,000 streams. The earlier benchmark ran clients and stores in one process, so its profile and its collector
+were shared. `experiments/storeload` replaced it for this work. This machine's ext4 has no journal, which hid the cost of checkpoints: the old code had a p99 of 27 ms on it,
+11 ms on tmpfs and 182 ms on a loop device with a journal (single runs on a busy machine). The figures below use the loop device.
+
+An append cost a store 12 µs when saturated, spread over cache misses, allocations and per-request work. SHA-256 and AES were under 5%. Every 2 s a checkpoint
+also wrote and synced all 3,000 files, holding each file's buffer lock meanwhile.
+
+Each row turns one change off in the final code: 500 hosts with 6 streams, 3 cores for each store, three runs on a busy machine. The first two rows alternated, and so did the last two.
+
+| Code | Cores | Memory, MB | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Final | 1.26, 1.40, 1.40 | 230 to 297 | 5.5, 4.3, 11.3 | 15, 21, 69 |
+| One append in each request | 1.66, 1.67, 1.67 | 261 to 274 | 5.6, 5.9, 6.5 | 96, 42, 40 |
+| A checkpoint at 64 MiB, whatever the number of files | 1.37, 1.39, 1.50 | 244 to 290 | 9.6, 8.8, 8.2 | 24, 19, 20 |
+| Buffers are written at 256 KiB instead of 16 | 1.23, 1.35, 1.37 | 535 to 552 | 4.9, 5.3, 5.5 | 17, 23, 21 |
+
+Batching saves CPU, rarer checkpoints lower the median, and early writes halve the memory. No row separates the p99 from the noise. Not measured by themselves: writing a buffer without its lock,
+one map lookup for an append, small read buffers, and a change log that is compacted in chunks and skips changes that no peer has listed yet.
+
+All changes together, against commit 52c70ed, alternately on an idle 32-core machine with 5 cores for each store. The harness does not build at `baseline`.
+
+| Load | p99 before, ms | After | Cores before | After |
+|---|---|---|---|---|
+| 500 hosts, 6 streams | 68, 33, 21 | 17, 16, 15 | 2.1 to 2.2 | 1.4 to 1.5 |
+| The same, one store erased | 30, 22, 25 | 16, 23, 13 | 2.1 to 2.2 | 1.4 to 1.5 |
+| 1,000 hosts, 6 streams | 1,449, 468, 68 | 83, 85, 43 | 3.1 to 3.6 | 2.5 to 2.6 |
+| 500 hosts save the same new 2 MB (the gain of assigned uploads) | 1,600, 1,492, 1,447 | 41, 29, 22 | 1.6 to 1.7 | 1.2 to 1.3 |
+| Ratio to JetStream, 256 KiB | 3.07, 3.22, 3.12 | 3.08, 2.78, 3.10 | | |
+| Ratio to JetStream, 2 KiB | 2.55, 2.26, 2.46 | 2.40, 2.63, 2.45 | | |
+
+The idle machine never showed 250 ms at 3,000 streams, so the fleet's network and disks probably had a share in that figure. With one stream on each of 1,000 hosts nothing
+can be batched, and the gain was nil (33 ms before and 40 after, single runs): a request costs about 60 µs, 38% of it in system calls.
+
+A fixed 512 MiB checkpoint was worse for 500 streams of 6 KB segments, 42 ms against 23, because each sync wrote more. Sizing it by the number of files gave 29 (single runs).
+It also filled a 5 GB test disk, and appends then waited 16 s for the next checkpoint, so a store that is short of space now starts one. `syncfs` was rejected
+on paper: one burst of hundreds of megabytes would stand in front of the journal's sync. A preallocated journal is still untried; a sync takes 2 to 4 ms.
+
+## Stalls of 10 s at 200 to 250 MB/s
+
+I suspected a collapse: peers pull what lags by 250 ms, which adds traffic to a full link. With `tc tbf` on the loopback of a network namespace, 500 hosts and 1.2 times the link's capacity,
+some hosts waited 10 s while the median was 104 ms and a store used one core, as on the fleet. But pulls were 4 to 6% of the bytes, and at 2.3 times the capacity 90% of the link still carried
+useful bytes. The stalls are TCP's sharing of a full link, and the cure is another group. I infer that the fleet's tunnel was full; I did not measure it.
+
+Reading found one real cause of such stalls: a request took its share of the store's 256 MiB before its bytes arrived, so stalled senders could block all others for 15 s. Small
+requests now have their own pool and take their share afterwards.
+
+## Listing many runs
+
+Each page of a listing collected all run names under the engine's mutex and sorted them. With a sorted index that is merged once for a listing, and buffers of the right size, 100,000 runs
+took 2.0 s instead of 3.5 (single runs on a busy machine). Sizing a read's batch once removed a fifth of the decoding in a profile, but its gain in time was within the noise.

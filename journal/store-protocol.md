@@ -57,3 +57,46 @@ Reading the code against the one-object model found no fault in the pairing rule
 
 The next long simulation failed at seeds 14817 and 75474: a store looked for missing blobs only when a peer's links or blobs changed, so it
 never copied those of a link that it repaired later. After that fix seeds 1 to 100,800 passed.
+
+## The four faults that the second review left
+
+**Links.** A link is now named by its hashes and an owner: a random name for each upload of an agent, and the recording's ID for a manifest or a pack.
+A random name for each call was simpler, but every retry during an outage, and every seal, would have added a link. The simulation finds the old
+naming at seed 140.
+
+**A pin after an interrupted expiry.** No protocol can tell a dead expirer from a paused one, so its tombstone has to be made harmless.
+
+| Option | Result |
+|---|---|
+| A write-once register that pin and expiry race for | Rejected on paper: a store that loses its disk can vote twice, and a correct version is Paxos |
+| Finish the expiry, since it had decided | Safe, but it deletes a run that a user has just asked to keep |
+| Void the tombstone | Rejected on paper: stores would have to undo a deletion, and a voided tombstone no longer stops an old disk |
+| **Copy the run to the next generation of each key** | Chosen. Stores need no new rule. The intent's name carries the highest generation that the expiry saw |
+
+My first version removed the originals after the copy. A listing that spans the copy and the removal can then show neither, so they stay, at twice the
+space. The simulation passed 4,500 schedules with the copy switched off, because its expirer was never slow between its decision and its tombstone.
+With a delay there it fails at seed 9.
+
+**Tombstones.** I found no safe rule for deleting one. An epoch that marks old disks as untrusted would have to be known before a store answers anything,
+and old spools need tombstones too. A list of what is alive deletes by absence. So they became small: 16 bytes for each object, in tombstones that any
+store may merge, since merging changes no removal. A short script's run cost two files of 4 KiB; it now costs 144 bytes of disk and 251 of heap
+(`BenchmarkListAfterExpiry`, 20,000 runs). The heap could be avoided with sorted files and filters, which was not built.
+
+Tombstones no longer belong to a run, so a listing cannot carry them. The client instead asks each store about the objects that only others listed.
+Merging brought two new cases. A catch-up whose tombstone has vanished must fetch its replacement; the simulation did not find the omission in 4,500 schedules,
+so it has a unit test. And a merged tombstone that is damaged before any peer has it must be discarded (see below).
+
+**Appends to another agent's stream.** Storing the creator's certificate with each stream would have had to survive catch-up and repair. A prefix in the
+name needs no state. The store checks it against the certificate's name, so a renewed certificate keeps its streams.
+
+**A restart on a full disk.** Recovery ended with a checkpoint, which needs space. It now falls back to rewriting the journal in place and syncing it.
+
+**Old spools.** A refusal had no origin, because it may belong to a later run of the same name. It is now a stream named by its content, so a tombstone
+identifies it. The new test then found three more ways to the same ghost run: a spooled registration of a refused script, the ring or the heartbeats
+of a script that was never admitted, and the spool of an agent that had restarted during an outage.
+
+## Damage to the only copy
+
+The simulation's writers used to retry until everything was saved. With writers that give up, 7 of 8 batches of 2,500 schedules failed to converge (seed 20662, for
+one). An unsaved tail on one store was corrupted, no peer could repair it, and a restarted peer needed it to catch up, for ever. The store now discards a part with a
+wrong checksum once both peers say that they lack it, and starts a new incarnation. It cannot wait for them to be caught up, since it is what blocks them.
