@@ -84,6 +84,7 @@ So wall times are noisy, and only the stage that a row changes says anything. Th
 | b3d98a7: lookahead in the search, parallel look-ups (infer); hash tables of live nodes (sweep) | 9.8, 144 | 6.2, 84 | 3.8, 49 | 3.5, 43 |
 | Buffers in huge pages and reused, one-pass RESP parser (scan) | 8.2, 122 | 5.4, 68 | 3.6, 48 | 3.5, 45 |
 | 4e1a7ee: prefetches | 7.4, 111 | 5.5, 72 | 3.8, 49 | 3.0, 38 |
+| f7fc407: an eighth of the blocks in memory for a large run, and 13 instead of 11 million operations loaded (infer) | 7.0, 104 | 4.6, 62 | 2.9, 41 | 3.5, 44 |
 
 The changes within one row and stage were measured only together. The hashes of all edges and gates (`-digest`) of recordings of 30 and 100
 million events are equal before and after.

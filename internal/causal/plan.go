@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"reprise/internal/spill"
 )
 
 // Gate holds one event of a process until another process has entered an access.
@@ -73,12 +73,8 @@ type projection struct {
 
 func (i *Index) allocateClocks(p *projection) {
 	p.coveredCounts = make([]uint32, len(i.processes))
-	p.processClocks, p.slots = make([]clock, len(i.processes)), make([]clock, i.metadata.SlotCount+1)
 	// Slots are read at random, and with small pages most of a pass is spent in TLB misses.
-	const hugePageSize = 2 << 20
-	if memory := unsafe.Slice((*byte)(unsafe.Pointer(&p.slots[0])), len(p.slots)*int(unsafe.Sizeof(clock{}))); len(memory) > 2*hugePageSize {
-		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // only a hint
-	}
+	p.processClocks, p.slots = make([]clock, len(i.processes)), spill.MakeHugeSlice[clock](i.metadata.SlotCount+1)
 	p.ownColumns, p.waitCounts = slices.Repeat([]int8{-1}, len(i.processes)), make([]uint32, len(i.processes))
 	for column, process := range p.columns {
 		p.ownColumns[process] = int8(column)

@@ -9,10 +9,10 @@ import (
 // hugePageSize is also the size below which an array is not worth a mapping.
 const hugePageSize = 2 << 20
 
-// AllocateArray returns count zero records, which must not contain pointers, and a function that
+// allocateArray returns count zero records, which must not contain pointers, and a function that
 // frees them. A large array lies outside the Go heap, in huge pages where the kernel has them: it
 // takes few page faults, and its memory is returned without waiting for a collection.
-func AllocateArray[T any](count int) (records []T, free func()) {
+func allocateArray[T any](count int) (records []T, free func()) {
 	if size := count * GetRecordSize[T](); size >= hugePageSize {
 		if mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err == nil {
 			_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // only a hint
@@ -31,7 +31,8 @@ func MakeHugeSlice[T any](count int) []T {
 	return records
 }
 
-// Buffer is an array of AllocateArray that grows on demand. The zero Buffer is empty.
+// Buffer is an array without pointers that grows on demand. A large one lies outside the Go heap,
+// so its owner must call Free. The zero Buffer is empty.
 type Buffer[T any] struct {
 	records []T
 	free    func()
@@ -41,7 +42,7 @@ type Buffer[T any] struct {
 func (b *Buffer[T]) Resize(count int) []T {
 	if count > len(b.records) {
 		b.Free()
-		b.records, b.free = AllocateArray[T](count + count/16)
+		b.records, b.free = allocateArray[T](count + count/16)
 	}
 	return b.records[:count:count]
 }

@@ -1,5 +1,6 @@
 // Package spill provides append-only lists of fixed-size records that stay in memory up to
 // a budget and go to unlinked temporary files beyond it. A small job touches no file.
+// It also provides the large arrays into which such lists are loaded.
 package spill
 
 import (
