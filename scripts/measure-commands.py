@@ -48,6 +48,8 @@ def read_json_lines(*arguments, line_limit=None):
 
 def list_commands(run, key, text, directory):
     processes = read_json_lines("ps", run)
+    if not processes:
+        sys.exit(f"'{REPRISE} ps {run}' lists no process")
     busiest = max(processes, key=lambda process: process["access_count"])
     name, access_count = busiest["process"], busiest["access_count"]
     script, first_access = name.split("/")[0], max(access_count - DUMP_ACCESS_COUNT + 1, 1)
