@@ -2,6 +2,7 @@ package causal_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -374,4 +375,22 @@ func TestRevisionsOrderOverlappingRequests(t *testing.T) {
 	addCall("read", 1, "range", `{"key":"aw=="}`, `{"header":{"revision":"5"},"kvs":[{"key":"aw==","value":"dg==","mod_revision":"5"}],"count":"1"}`)
 	addCall("first", 2, "put", `{"key":"aw==","value":"dg=="}`, `{"header":{"revision":"5"}}`)
 	s.requireEdges(t, "first -> second revision proven", "first -> read revision proven", "read -> second revision proven")
+}
+
+// An HTTP body without a length is complete only at the end of the stream.
+func TestHTTPBodyCutShortIsNotAValue(t *testing.T) {
+	for _, hasServerClosed := range []bool{false, true} {
+		s := newScenario()
+		p, q, r := s.addClients()
+		const created = "HTTP/1.1 204 No Content\r\n\r\n"
+		p.addExchange("short", 0, 50, "PUT /vlan HTTP/1.1\r\nContent-Length: 1\r\n\r\n1", created)
+		q.addExchange("long", 0, 50, "PUT /vlan HTTP/1.1\r\nContent-Length: 2\r\n\r\n12", created)
+		r.addExchange("read", 10, 40, "GET /vlan HTTP/1.0\r\n\r\n", "HTTP/1.0 200 OK\r\n\r\n1")
+		if hasServerClosed {
+			r.ReceivePayload(storeSocket, "")
+		}
+		if edges := s.describeEdges(t); slices.Contains(edges, "short -> read write_read likely") != hasServerClosed {
+			t.Errorf("hasServerClosed is %v, and the edges are %q", hasServerClosed, edges)
+		}
+	}
 }

@@ -125,6 +125,7 @@ func (c *scratchConnection) exchangeBytes(current *effect, timeout time.Duration
 			c.received = append(c.received, c.buffer[:size]...)
 		}
 		if errors.Is(err, io.EOF) {
+			c.decoder.MarkEndOfStream()
 			if c.decoder.MarkGap(); c.hasReply(current) { // the end of the stream ends an HTTP/1.0 body
 				return nil
 			}

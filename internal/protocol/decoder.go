@@ -20,6 +20,8 @@ type Conversation struct {
 	Emit           Handler
 	// IsDatagram is true if each chunk is one message.
 	IsDatagram bool
+	// HasServerClosed is true once the client has read the end of the stream.
+	HasServerClosed bool
 	// UndecodedSize counts the consumed bytes of requests that were emitted with IsOpaque.
 	UndecodedSize int64
 }

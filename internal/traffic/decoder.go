@@ -188,13 +188,16 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	}
 	isSend := made.IsSend()
 	if call := made.Entry.Call; !isSend && (call == unix.SYS_SENDFILE || call == unix.SYS_SPLICE) && made.Exit.Result > 0 {
-		d.markUnrecordedBytes(made.Description)
+		d.markConnection(made.Description, (*decode.Connection).MarkGap) // their payload is not recorded
 	}
 	if made.Description.IsAccepted || made.Description.IsPair || !isSend && (!made.IsReceive() || made.IsPeek()) {
 		return nil
 	}
 	if d.emitShared(made.Description, made.GetNumber()) {
 		return nil
+	}
+	if !isSend && made.Exit != nil && made.Exit.Result == 0 {
+		d.markConnection(made.Description, (*decode.Connection).MarkEndOfStream)
 	}
 	var err error
 	if d.messages, err = made.AppendMessages(ctx, d.messages[:0]); err != nil {
@@ -216,10 +219,10 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	return nil
 }
 
-// markUnrecordedBytes stops the decoder of a socket that sendfile or splice used, since their payload is not recorded.
-func (d *Decoder) markUnrecordedBytes(description *descriptor.Description) {
+// markConnection applies mark to the decoder of a connected socket, if it has one.
+func (d *Decoder) markConnection(description *descriptor.Description, mark func(*decode.Connection)) {
 	if owner := d.sockets[description.ID]; owner != nil && owner.connections[description.Remote] != nil {
-		owner.connections[description.Remote].decoder.MarkGap()
+		mark(owner.connections[description.Remote].decoder)
 	}
 }
 

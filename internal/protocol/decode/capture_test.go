@@ -92,6 +92,7 @@ func decodeCapture(input capture, split func(index int, content []byte) [][]byte
 			addTransfer(connection, transfer{next.isSent, chunk}, index+1)
 		}
 	}
+	connection.MarkEndOfStream()
 	statistics := connection.Close()
 	return fmt.Sprintf("%s%+v\n", text.String(), statistics)
 }

@@ -62,6 +62,9 @@ func (c *Connection) AddReceived(content []byte, tag protocol.Tag) {
 	c.addChunk(&c.conversation.Received, content, tag)
 }
 
+// MarkEndOfStream says that the client has received everything that the server sent.
+func (c *Connection) MarkEndOfStream() { c.conversation.HasServerClosed = true }
+
 // MarkGap says that bytes may be missing here. Open requests end with an unknown outcome,
 // and the rest of a byte stream is opaque, since its message boundaries are lost.
 func (c *Connection) MarkGap() {

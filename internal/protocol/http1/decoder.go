@@ -152,7 +152,9 @@ func (d *decoder) emitLines() {
 }
 
 func (d *decoder) finishExchange() {
-	if d.exchange.Response != nil {
+	// A body without a length is only a prefix if a timeout, an error or the client ended the exchange.
+	d.exchange.ResponseBody = nil
+	if d.exchange.Response != nil && (d.responseScanner.state != stateBodyUntilClose || d.conversation.HasServerClosed) {
 		d.exchange.ResponseBody = d.responseScanner.decodeBody(d.exchange.Response.Header)
 	}
 	if d.streamingSend == nil || len(d.exchange.ResponseBody) > 0 {
