@@ -22,6 +22,37 @@ Building that pack took 17.6 s of CPU. With 30 million events it took 76 s from 
 segments of 4,000 events in one stream. With 100 million it took 239 s, so it is linear. One stream uses several cores because each
 batch is decoded in parallel by segment and then encoded in parallel by process.
 
+## Repacking without allocation
+
+The first figures came from synthetic events. `experiments/resegment` cuts real ones into a stream per script and segments of ten
+events. Recording those for real was rejected: it takes an hour and 400 agents, about 9 cores, for every change of a format.
+
+30 million real events in 3 million segments, 16 cores, three runs each, old and new alternating by three:
+
+| | Wall | CPU |
+|---|---|---|
+| `segment.Decode` for each segment, batches of 8 MB | 5.1, 4.6, 4.7 s | 54, 51, 51 s |
+| A reusable `Decoder`, a zstd decoder per core, one header decode, batches of 1 MB per core, writes behind a mutex | 1.5, 1.5, 1.5 s | 21, 21, 21 s |
+
+These were changed together. In the old profile allocation and collection were 22%, the lock of the shared zstd decoder 10%, and
+the second header decode 3%; the rest of the gain is presumably the cache. One stream of large segments did not gain (1.3 to 1.5 s
+either way), and its memory doubled, because each worker's arena grew to its largest share of a batch; an arena now keeps 2 MiB at most.
+
+Huffman tables were then 19% of the time. Without entropy coding, segments of 10 events are 1.7% larger, encode twice as fast and
+repack with 17% less CPU; those of 60 events are 15% larger. That went into the agent's encoder ([segment encoding](segment-encoding.md)).
+
+Rejected without a trial: concatenating the columns of ranges instead of decoding events. Decoding and encoding events were a tenth of
+the time, and import relies on them to check the file.
+
+## Publishing
+
+A store published on the goroutine of its maintenance passes, so for three minutes it sealed and expired nothing, and it read,
+hashed and uploaded 64 chunks at a time, and only then began the index. Publishing now runs beside the passes, uploads four batches
+at once, and uploads the pack while the index is built. These were not timed separately.
+
+Every pass lists all runs. With 100,000 small runs that listing takes seconds, so the pause between passes is now at least ten times
+its duration. Each idle store then used 0.14 to 0.17 cores and 1.6 to 2.2 GB, and `ls` took 6.1, 7.1 and 8.0 s (16 cores, a busy machine).
+
 ## Compression level
 
 The guess was that a pack, written once, deserves the better zstd level. On blocks of 4,096 events it was slower and larger:
@@ -43,6 +74,8 @@ million events. The two changes were measured together, and not side by side wit
 ## Not done
 
 - The pack is built after the run ends, so the first minutes after a large failure are slow. Repacking while the run is going on
-  would remove that, at 2.4 µs of CPU per event for the 1,999 of 2,000 runs that pass.
+  would remove that, at 0.7 µs of CPU per event and a third more disk for the 1,999 of 2,000 runs that pass.
+- The segments of a kept run stay beside its pack. The ID is a hash over the segments, so without them `export` and `verify` could
+  not prove a recording, and one run in 2,000 is kept, so the stores' disks are mostly the segments of runs that pass.
 - The manifest does not hold the hashes of blocks. Compressed bytes may change with the library's version, and hashing decoded
   events would make every seal read bodies.

@@ -74,3 +74,8 @@ SNMP communities of the form `name@vlan` would put part of a password such as `p
 Scoring PostgreSQL against a version column that a trigger maintains found one more case, which reading had missed: 8 of 15,146 `likely` edges were wrong.
 A `REPEATABLE READ` transaction read a value from its snapshot, and a later commit had written the same value, so "the only write that fits the times" was the
 wrong one. Times now say nothing about the source of a possibly stale read, unless its value is unique. Three recordings then had no wrong edge among 70,074.
+
+A second reading, of the HTTP framing against the message-length rules of RFC 7230, found one more: a body that ends at the close of the connection was taken as
+complete even if the script had stopped reading, so a response that a timeout cut to `1` was matched with a write of `1` and not of `12`. The decoder now learns of the
+end of the stream. Accepting only self-delimiting bodies was simpler, but would lose every plain-text value of an HTTP/1.0 server. A connection that is shared across
+`fork` does not report its end, so such a body has no value there.
