@@ -41,10 +41,10 @@ run_store() {
   copy_home "$1" "$2" '.*' '[store]' "metrics_address = \"$3\""
   start_node "$2" store --name "$1"
   echo "$node_pid" >"$2/pid"
-  echo "time machine_idle_seconds cpu_seconds caught_up written_bytes"
+  echo "time machine_idle_seconds cpu_seconds caught_up pulled_bytes sync_seconds sync_count written_bytes"
   while sleep 1 && kill -0 $node_pid; do
     curl -s -m 5 "$3/metrics" | awk -v time="$(date +%s.%2N)" -v idle="$(cut -d' ' -f2 /proc/uptime)" '
-      /^(process_cpu_seconds_total|reprise_store_caught_up|reprise_store_written_bytes_total) / { values = values " " $2 }
+      /^(process_cpu_seconds_total|reprise_store_(caught_up|pulled_bytes_total|sync_seconds_(sum|count)|written_bytes_total)) / { values = values " " $2 }
       END { print time, idle values }' || true
   done
 }
