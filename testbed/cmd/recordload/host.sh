@@ -47,7 +47,7 @@ measure_store_loss() {
   wait
 }
 
-# The agent shares one CPU with two busy loops of its priority, and the scripts use the other CPUs. Each script makes two
+# The agent shares one CPU with three busy loops of its priority, and the scripts use the other CPUs. Each script makes two
 # accesses per block, and as many others as a script that copies none. The saved counts and those in gaps must add up to that.
 check_overload() {
   local process_count=24 block_count=$1 base_count report agent_pid cpus cpu loop_pids=()
@@ -55,7 +55,7 @@ check_overload() {
   agent_pid=$(get_node_field agent pid) cpus=$(taskset -pc $$ | sed 's/.*: //')
   cpu=${cpus%%[-,]*}
   taskset -apc "$cpu" "$agent_pid" >/dev/null
-  for _ in 1 2; do
+  for _ in 1 2 3; do
     setsid taskset -c "$cpu" sh -c 'echo -20 >/proc/self/autogroup; while :; do :; done' &
     loop_pids+=($!)
   done
