@@ -9,10 +9,10 @@ run=$1
 recorded=$2
 worker_count=$3
 first_port=17400
+mapfile -t cores < <(/usr/bin/python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 
 run_pinned() {
-    local first_core=$((2 * $1 % $(nproc)))
-    exec taskset -c "$first_core,$((first_core + 1))" "${@:2}"
+    exec taskset -c "${cores[2 * $1 % ${#cores[@]}]},${cores[(2 * $1 + 1) % ${#cores[@]}]}" "${@:2}"
 }
 
 wait_for_port() {

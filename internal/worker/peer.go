@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/transport"
 )
 
@@ -42,17 +40,23 @@ func (p *peer) sendCounter(process, enteredCount uint32) {
 
 // runSender sends a counter at once, unless the last message left within jobSpec.MessageInterval.
 func (p *peer) runSender() {
+	timer, err := newPacer()
+	if err != nil {
+		p.job.stop(err)
+		return
+	}
+	defer timer.file.Close()
 	client := newWorkerClient(p.address, p.job.identity)
 	defer client.Close()
 	client.Send([][]byte{newRequestHeader(methodPing, p.job.id)}, func([]byte, error) {}) // a counter meets any error too
-	for interval := unix.NsecToTimespec(min(p.job.spec.MessageInterval, maxMessageInterval).Nanoseconds()); ; {
+	for nextTime := time.Now(); ; {
 		select {
 		case <-p.job.running.Done():
 			return
 		case <-p.hasUnsent:
 		}
-		if p.sendMessage(client) {
-			_ = unix.Nanosleep(&interval, nil) // the timers of an idle Go runtime round up to a millisecond
+		if timer.sleepUntil(nextTime); p.sendMessage(client) {
+			nextTime = time.Now().Add(min(p.job.spec.MessageInterval, maxMessageInterval))
 		}
 	}
 }
