@@ -1,0 +1,90 @@
+# Workers
+
+The protocol's first decisions are in [replay-scale.md](replay-scale.md#workers). This entry is about why more workers did not help.
+
+## Problem
+
+64 workers were slower than 16, on a run of seven seconds, and nobody had looked why. All figures below are in the default mode, on
+virtual machines of two cores whose software tunnels give a round trip of 1.7 to 4.6 ms and cost 75 µs of CPU per packet. The runs
+(`sites`, `paced`, `hot`) are those of [the manual](../docs/workers.md#performance). Unless a range is given, a figure is one run, and the
+same command varied by 30% within ten minutes, so only large steps mean anything.
+
+## The timeline
+
+Each worker now logs when it reached each stage. On 64 workers and `sites`, in a replay of 16.5 s:
+
+| Stage | Done after |
+|---|---|
+| Recording opened | 40 to 60 ms |
+| Sandbox started | 50 to 80 ms |
+| First gates | 60 to 90 ms |
+| Last of the gates, from one planning thread | 1.0 to 1.5 s |
+| Teardown | 5 to 15 ms more |
+
+So every suspect was innocent: fetching, planning by the coordinator alone, gob, start and end. A compact gate encoding was planned and
+dropped. But `vmstat` showed a worker idle for the first nine seconds of a 15-second replay. The load starts with a barrier, 400 `INCR`
+and the `GET`s that poll it, which is a chain of 800 hand-offs between random pairs of workers, and each new pair made its TCP and TLS
+handshake on that chain.
+
+## Steps
+
+| Change | Run; 64 workers unless stated | Before | After |
+|---|---|---|---|
+| Placement that keeps groups whole; a gate queue per worker instead of a barrier per batch; paced messages with delayed replies | `sites` | 21.4, 26.2 s | 16.9, 19.6 s |
+| Connect to a peer when its first export arrives (together with an engine that spins less) | `sites` | 16.9 s | 13.5 s |
+| | `paced` | 11.8 s | 8.0 s |
+| Probe each worker's speed, weigh its share, and leave out the slowest | `paced` | 11.5, 11.8 s | 8.4 to 10.1 s |
+| The worker is a batch task | `sites`, 16 workers | 21.5 s | 18.0, 19.0 s |
+| | `paced`, 16 workers | 14.5 s | 13.0, 13.2 s |
+| | 25 scripts, one worker | 12.7 to 13.1 s | 10.1, 10.7 s |
+| Pace messages with a timerfd instead of `nanosleep` | One store, 2 million accesses, 4 workers on loopback of a busy machine | 14.4, 15.2, 22.4 s | 9.7, 11.1, 11.3 s |
+| At most 16 downloads at once | `sites`, one worker, cold | 248 s | 187 to 212 s |
+
+- **Placement.** The first version grew a share until it had its quota. With groups of six and seven scripts that cuts groups, and it
+  grew along the ring in both directions, so a share was two arcs. Now the scripts form one sequence, by edges to the *recent* ones, and
+  dynamic programming cuts it.
+- **Stragglers.** In a ring everybody runs at the pace of the slowest. A fixed loop took 0.19 to 0.51 s on the 64 machines, and three of them
+  lost 43% of their time to the hypervisor. A probe that only computes would miss the latter, so it computes and sleeps in turn. It put
+  the same four machines among the last six twice in a row.
+- **Batch policy.** With 25 scripts on two cores a worker was idle for 15 to 30% of the time. The guess was that woken scripts preempt the
+  poller. It is the reverse: making only the scripts batch tasks gained nothing, and only the worker's threads gained it all. It also
+  made one worker faster (`paced`: 131 to 159 s, then 80 to 108 s, though on quieter hosts), so it *lowers* the share of the allowed speed-up.
+- **Pacing.** An idle Go runtime rounds a sleep up to a millisecond, so the first version called `nanosleep`. A goroutine in a system call
+  keeps its P for a while, and three senders and the poller held all four, so nothing received counters.
+- **Downloads.** A worker with 400 scripts asked for 400 chunks at once. Each was hedged to all three stores after 200 ms, some timed out, and
+  the reader concluded that the pack was lost and rebuilt it.
+- **The number of workers** comes from a model: the hypotenuse of the work on the most loaded worker and the critical path of a sample of the
+  gates, with the measured round trip on each hand-off between workers. For `hot` it picks one worker. Forced onto four, that run
+  advanced by 40,000 accesses per second for the 40 s that it was watched, a third of one worker's rate.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| 4 ms between counter messages instead of 0.7 | No change (10.0 and 10.1 s; 11.8 and 11.5 s) |
+| One single-core worker per core, to avoid interrupts between cores | No change on 16 machines (13.0, 14.2 s against 12.6, 13.3 s). One such worker per machine was slower on 64 |
+| Two pollers on two cores | 13.1 and 15.6 s against 12.7 to 13.1 s |
+| Idle loops that keep the virtual cores awake | At most 13% stolen time instead of 43%, and about a fifth more accesses per second on `paced`, but `sites` stayed at 14.4 s. Not worth the power |
+| A penalty for divisions that cut a group, since a group may be idle in the sample | 22.7 and 23.7 s against 19.8 to 22.7 s |
+| Reporting an idle worker after 250 ms instead of 50 | The barrier took as long, and `--until` would stop later |
+
+Replaying a neighbor's scripts twice, as ghost cells do in a stencil, was considered and not built: a path then crosses the network half
+as often for twice the work, which half as many workers achieve too.
+
+## What remains
+
+- The barrier costs 1.6 to 2.4 s on any number of workers above one. It is the graph's: 800 network delays.
+- A group cannot be split without putting the network on its hot keys. So 64 groups balance badly over 40 to 64 unequal machines.
+- The machines share hosts. The same replay on one worker was up to a third faster when the others were idle, and the allowed speed-up assumes
+  that it is not.
+- With hot keys and scripts that stop at gates, no design beats one network delay per crossing of the critical path.
+
+## Bugs found by the review
+
+- Workers open a recording by its ID, and a run name took precedence over an ID. A run *named* like another's recording was replayed in its
+  stead, and reported as reproduced. Any host that records could arrange that.
+- Exports were sorted within a batch only, with a comment that this delays a counter at worst. If the process stops at a gap below the higher
+  value, the lower one is never sent, and the coordinator waits for ever, since the snapshots show that gate as open.
+- A revoked worker was still trusted by the command.
+- The old fault tests blocked the trace to hold the replay. Workers buffer 32 MB of it, so they had finished before the fault. The new ones
+  strike after 300 messages between workers, and each script ends with a program that no worker has fetched yet.
