@@ -143,5 +143,14 @@ configuration and the shim's image 1.2; admission 3.2; the two execs of the shim
 | That, and populating the text | 12.4 |
 
 None was kept. The initializers cannot be skipped either: the linker runs them in the order of import paths, so a package of ours cannot come before Prometheus and protobuf.
-What helped netmiko is the work above: it went from 711 traps to 122, and from 310 `madvise` calls to 172. Its largest remaining cost is the allocation of
+With the work above netmiko went from 711 traps to 122, and from 310 `madvise` calls to 172. Its largest remaining cost is the allocation of
 ring pages for the 9 MB of modules that it reads. Having the agent allocate them ahead would move that cost to the one core that 400 simultaneous starts already saturate.
+
+### Result
+
+The manual has the final figures. A cheap access went from 196 to 100 ns against `baseline`, and bash from 56 to 71%. Two rows did not move:
+
+- **Socket calls** measured 165 to 307 ns, although the shim's own samples are about 100 ns of that. The guess was that misses on ring lines stall the kernel's locked
+  instructions. Prefetching 512 bytes ahead gave 255 ns against 212 without (41 rounds, ±40), so that is not it. The cause was not found.
+- **netmiko** measured 15, 19 and 17 ms against 38, 37 and 29 before this work, in runs of 11 rounds whose intervals were ±35 ms. With 41 rounds it is 25 to 28 ms, and `baseline` 17 to 29.
+  The first result was noise as much as gain. `baseline` does not hook `malloc`, `memcpy` and the mutex functions; their share was not measured.
