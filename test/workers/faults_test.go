@@ -141,6 +141,21 @@ func (f *fleet) killCommand() {
 	})
 }
 
+func TestColdReplayStartsWithoutOneStore(t *testing.T) {
+	f := startFixture(t).recordLoad(t)
+	replayWithEmptyCaches := func() {
+		requireNoError(t, os.RemoveAll(f.LoadConfig().CacheDirectory))
+		workers := f.startFleet(t)
+		replay, trace := workers.replayLoad()
+		workers.requireSameResult(replay, trace, loadScriptCount)
+	}
+	resume := f.PauseNode("store1")
+	replayWithEmptyCaches()
+	resume()
+	f.KillNode("store2")
+	replayWithEmptyCaches()
+}
+
 func TestWorkersOutliveOneStore(t *testing.T) {
 	f := startFixture(t).recordLoad(t)
 	var resume func()
