@@ -234,3 +234,18 @@ func TestManifestIsDeterministic(t *testing.T) {
 		requireEqual(t, "ID", source.sealSource(t).id, expected)
 	}
 }
+
+func TestChildInsideLostEventsIsAGap(t *testing.T) {
+	script := eventtest.NewLog().AddScript("script", "10.0.0.1")
+	firstLostIndex := len(script.Events)
+	script.WaitChild(script.ForkChild().ExitProcess(0))
+	nextSavedIndex := len(script.Events)
+	script.ExitProcess(0)
+	stream := (&streamBuilder{name: "a"}).addScript(script).addEvents(script, 0, firstLostIndex, 10).addEvents(script, nextSavedIndex, len(script.Events), 10)
+	opened := openStreams(t, newLocalCatalog(t), stream)
+	requireEqual(t, "names", listNames(opened), []string{"script", "script/lost"})
+	gaps := opened.ListProcesses()[1].Gaps
+	if len(gaps) != 1 || gaps[0].Kind != event.GapDataLoss || gaps[0].AccessCount != event.UnknownCount {
+		t.Errorf("script/lost has the gaps %+v, expected one data_loss of unknown size", gaps)
+	}
+}

@@ -93,14 +93,24 @@ func (t *processTree) appendProcesses(processes []ProcessEntry) []ProcessEntry {
 	t.linkNodes()
 	rootIndex := len(processes)
 	processes = t.appendSubtree(processes, t.nodes[event.RootProcess], root)
-	if t.lostChildCount > 0 {
-		// The forks of these children lie in gaps, or happened in other unrecorded children.
-		root.Parent = rootIndex
-		root.Name, root.Number, root.PID, root.Argv = t.name+"/lost", 0, 0, nil
-		root.Gaps = []GapEntry{newWholeProcessGap(event.GapOverflow, fmt.Sprintf("%d descendants ran unrecorded because the ring was full", t.lostChildCount))}
+	if root.Gaps = t.listLostChildGaps(processes[rootIndex:]); len(root.Gaps) > 0 {
+		root.Name, root.Parent, root.Number, root.PID, root.Argv = t.name+"/lost", rootIndex, 0, 0, nil
 		processes = append(processes, root)
 	}
 	return processes
+}
+
+// listLostChildGaps returns the gaps that stand for descendants of which neither the fork nor an event is saved.
+func (t *processTree) listLostChildGaps(processes []ProcessEntry) (gaps []GapEntry) {
+	if t.lostChildCount > 0 {
+		// The forks of these children lie in gaps, or happened in other unrecorded children.
+		gaps = append(gaps, newWholeProcessGap(event.GapOverflow, fmt.Sprintf("%d descendants ran unrecorded because the ring was full", t.lostChildCount)))
+	}
+	mayHideFork := func(gap GapEntry) bool { return gap.Kind == event.GapDataLoss && gap.AccessCount != 0 }
+	if slices.ContainsFunc(processes, func(process ProcessEntry) bool { return slices.ContainsFunc(process.Gaps, mayHideFork) }) {
+		gaps = append(gaps, newWholeProcessGap(event.GapDataLoss, "any descendants that were forked in the lost events and have no saved events"))
+	}
+	return gaps
 }
 
 func newWholeProcessGap(kind event.GapKind, detail string) GapEntry {
