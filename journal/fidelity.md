@@ -105,3 +105,6 @@ No fault appeared with glibc 2.41 and Python 3.13 in a Debian 13 root (5 recordi
 
 The first long run of the larger corpus, with 20 jobs and about 55 new scripts per second, failed: of 4,970 scripts the agent refused 449, and 8
 halted at `overflow` gaps. The agent kept each ended run open for a minute, and has since been fixed. With 8 jobs, 5,041 of 5,041 reproduced.
+
+With 79 scripts, 5,056 of 5,056 reproduced at `202c075`, with 16 jobs on 16 CPUs at a load average of 90. In the same minutes the recording of CPython's
+`test_asyncio` had a gap, which two other recordings of it did not have. The test had deleted that recording, so the kind of the gap is not known.
