@@ -75,7 +75,9 @@ naming at seed 140.
 
 My first version removed the originals after the copy. A listing that spans the copy and the removal can then show neither, so they stay, at twice the
 space. The simulation passed 4,500 schedules with the copy switched off, because its expirer was never slow between its decision and its tombstone.
-With a delay there it fails at seed 9.
+With a delay there it fails at seed 9. Seed 47437 then found a fault of the copy itself: the tombstone arrived between the records and the streams, and a
+second `pin` was confirmed on what was left. An intent now lists its objects and is copied first, and that copy blocks pins until all are safe. Deleting the
+remains instead would be another expiry that could be paused.
 
 **Tombstones.** I found no safe rule for deleting one. An epoch that marks old disks as untrusted would have to be known before a store answers anything,
 and old spools need tombstones too. A list of what is alive deletes by absence. So they became small: 16 bytes for each object, in tombstones that any

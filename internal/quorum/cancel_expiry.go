@@ -4,6 +4,10 @@ package quorum
 // no one can tell which. But the tombstone names exact keys, none with a generation above
 // the one in the intent's name. A copy of the run in a later generation is therefore out
 // of its reach, and every later expiry sees the pin.
+//
+// The tombstone may still arrive during the copy. An intent therefore lists the streams and records
+// that it will remove, and is itself copied first. That copy is withdrawn only once they all are
+// safe, so no pin is confirmed on a part of a run.
 
 import (
 	"bytes"
@@ -21,6 +25,70 @@ import (
 	"reprise/internal/storerpc"
 )
 
+// intentCopySuffix ends the name of the copy of an expiry's intent.
+const intentCopySuffix = "-copy"
+
+// getIntentEntry returns the entry for listed in the data of an intent. It is the same for every generation.
+func getIntentEntry(listed Object) object.Removal {
+	listed.Generation = 0
+	return object.NewRemoval(listed.Info)
+}
+
+// encodeIntentData returns the data of the intent to expire run.
+func encodeIntentData(run *Run) (data []byte) {
+	for _, listed := range run.selectObjects(object.KindStream, object.KindRecord) {
+		data = object.AppendRemoval(data, getIntentEntry(listed))
+	}
+	return data[:min(len(data), object.MaxDataSize)]
+}
+
+// countPresent returns how many entries of an intent the run has in full, in minGeneration or later.
+func (r *Run) countPresent(entries []object.Removal, minGeneration uint64) (count int) {
+	present := object.Removals{}
+	for _, listed := range r.objects {
+		if listed.Generation >= minGeneration {
+			present.Add(getIntentEntry(listed))
+		}
+	}
+	for _, entry := range entries {
+		if present.Covers(entry.Fingerprint, uint64(entry.Length)) {
+			count++
+		}
+	}
+	return count
+}
+
+// copyIntents returns the entries of the run's intents, except those of an expiry that has removed them all.
+func (c *Client) copyIntents(ctx context.Context, run *Run) (required []object.Removal, err error) {
+	for _, intent := range run.selectObjects(object.KindExpiry) {
+		data, err := c.readData(ctx, intent.Key)
+		if err != nil {
+			return nil, err
+		}
+		entries, err := object.DecodeRemovals(data)
+		if err != nil {
+			return nil, err
+		}
+		originalName, isCopy := strings.CutSuffix(intent.Name, intentCopySuffix)
+		switch count := run.countPresent(entries, 0); {
+		case count == 0 && !isCopy:
+			continue
+		case count < len(entries):
+			return nil, newPartialExpiryError(run.Name)
+		}
+		key := object.Key{Run: run.Name, Kind: object.KindExpiry, Name: originalName + intentCopySuffix}
+		if err := c.putEntry(ctx, intent.group, key, data); err != nil {
+			return nil, err
+		}
+		required = append(required, entries...)
+	}
+	return required, nil
+}
+
+func newPartialExpiryError(run string) error {
+	return fmt.Errorf("run %q: %w, and a part of it is gone: it cannot be pinned, and 'reprise rm --force' removes the rest", run, ErrExpiring)
+}
+
 // HasInterruptedExpiry reports whether the run has a pin that cannot be confirmed before CancelExpiry.
 func (r *Run) HasInterruptedExpiry() bool {
 	return r.IsPinned && slices.ContainsFunc(r.objects, func(listed Object) bool { return listed.Kind == object.KindExpiry })
@@ -34,6 +102,16 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 		return err
 	}
 	intents := run.selectObjects(object.KindExpiry)
+	if err := c.Repair(ctx, &Run{objects: run.selectObjects(object.KindPin)}); err != nil {
+		return err
+	}
+	required, err := c.copyIntents(ctx, run)
+	if err != nil {
+		return err
+	}
+	if len(required) == 0 {
+		return c.RemoveObjects(ctx, intents)
+	}
 	var lastGeneration uint64
 	var owner string // of the new links, which none of these intents can have seen
 	for _, intent := range intents {
@@ -41,7 +119,7 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 		generation, _ := strconv.ParseUint(text, 10, 64)
 		lastGeneration, owner = max(lastGeneration, generation), owner+intent.Name
 	}
-	// If the tombstone arrives meanwhile, what remains has its code, and the summaries that show its loss.
+	// Links go first, so that the code is safe if the streams are.
 	for _, kind := range []object.Kind{object.KindLink, object.KindRecord, object.KindStream} {
 		if run, err = c.getVerifiedRun(ctx, name); err != nil {
 			return err
@@ -57,6 +135,17 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 		}
 		if err := copies.Wait(); err != nil {
 			return fmt.Errorf("cancel the expiry of run %q: %w", name, err)
+		}
+	}
+	if run, err = c.getVerifiedRun(ctx, name); err != nil {
+		return err
+	}
+	if run.countPresent(required, lastGeneration+1) < len(required) {
+		return newPartialExpiryError(name)
+	}
+	for _, listed := range run.selectObjects(object.KindExpiry) {
+		if slices.ContainsFunc(intents, func(intent Object) bool { return intent.Name+intentCopySuffix == listed.Name }) {
+			intents = append(intents, listed)
 		}
 	}
 	return c.RemoveObjects(ctx, intents)

@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -96,6 +97,44 @@ func TestPinSurvivesAnExpiryThatWasOnlyPaused(t *testing.T) {
 	requireSuccess(t, f.client.Expire(t.Context(), getRun(t, f.client, "run")))
 	if run := getRun(t, f.client, "run"); !run.IsEmpty() {
 		t.Errorf("expired run is %+v", run)
+	}
+}
+
+// hookedConnection calls beforeSend with each request.
+type hookedConnection struct {
+	storerpc.Connection
+	beforeSend func(*storerpc.Request)
+}
+
+func (c hookedConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	go func() {
+		c.beforeSend(request)
+		c.Connection.Send(request, onResponse)
+	}()
+}
+
+func TestNoPinIsConfirmedOnAPartlyCopiedRun(t *testing.T) {
+	f := newFaultFixture(t)
+	f.appendSegments(3, 100)
+	requireSuccess(t, f.client.PutRecord(t.Context(), "run", "record", []byte("data")))
+	f.WaitUntilReplicated()
+	finishExpiry := sync.OnceValue(f.startPausedExpiry())
+	pinner := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: f.IssueIdentity("reader", pki.RoleReader), Timeout: time.Second})
+	f.WaitUntil("a pin is saved and not confirmed", func() bool { return errors.Is(pinner.Pin(t.Context(), "run"), quorum.ErrExpiring) })
+	dialer := storerpc.NewDialer(f.IssueIdentity("maintainer", pki.RoleAdmin), nil)
+	maintainer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+		return hookedConnection{dialer(endpoint), func(request *storerpc.Request) {
+			if request.Method == storerpc.MethodAppend && request.Key.Kind == object.KindRecord {
+				_ = finishExpiry() // checked below
+			}
+		}}
+	}})
+	for range 2 {
+		requireError(t, maintainer.CancelExpiry(t.Context(), "run"), quorum.ErrExpiring)
+	}
+	requireSuccess(t, finishExpiry())
+	if pinner.Pin(t.Context(), "run") == nil {
+		t.Error("a pin was confirmed on a run whose stream has expired")
 	}
 }
 

@@ -301,6 +301,8 @@ func TestShortestCopyComesBackFirst(t *testing.T) {
 	oldDisk := f.disks[0].Clone()
 	f.StopStore(2)
 	f.appendSegments(10, 100)
+	f.client.Close() // a request that still waits for its connection would reach store 2 after its restart
+	f.client = f.NewClient(pki.RoleAdmin)
 	f.cutPower(0, 1)
 	f.disks[0] = oldDisk
 	f.StartStore(2)

@@ -28,7 +28,7 @@ func (c *Client) Pin(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.putIntent(ctx, name, object.KindPin, ""); err != nil {
+	if _, err := c.putIntent(ctx, name, object.KindPin, "", nil); err != nil {
 		return err
 	}
 	if err := c.waitUntilNotExpiring(ctx, name); err != nil {
@@ -54,7 +54,7 @@ func (c *Client) waitUntilNotExpiring(ctx context.Context, name string) error {
 			return err
 		}
 	}
-	return fmt.Errorf("pin run %q: %w: the pin is saved, and can be confirmed once the stores have copied the run; try again", name, ErrExpiring)
+	return fmt.Errorf("pin run %q: %w: the pin is saved, but can be confirmed only once the stores have copied the whole run; their logs say if they cannot", name, ErrExpiring)
 }
 
 // includesNames reports whether objects, which is sorted by name, has one of the same name for each of expected, and no shorter.
@@ -85,7 +85,7 @@ func (c *Client) Expire(ctx context.Context, run *Run) error {
 	for _, listed := range run.objects {
 		lastGeneration = max(lastGeneration, listed.Generation)
 	}
-	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry, fmt.Sprint(lastGeneration, "-"))
+	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry, fmt.Sprint(lastGeneration, "-"), encodeIntentData(run))
 	var current *Run
 	if err == nil {
 		current, err = c.getVerifiedRun(ctx, run.Name)
@@ -116,10 +116,10 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 	return c.RemoveObjects(ctx, run.objects)
 }
 
-func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, namePrefix string) (Object, error) {
+func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, namePrefix string, data []byte) (Object, error) {
 	key := object.Key{Run: run, Kind: kind, Name: namePrefix + rand.Text()}
-	intent := Object{Info: object.Info{Key: key, Position: Position{}.Advance(object.Entry{IsFinal: true})}, group: c.selectGroup(key)}
-	return intent, c.putEntry(ctx, intent.group, key, nil)
+	intent := Object{Info: object.Info{Key: key, Position: Position{}.Advance(object.Entry{Data: data, IsFinal: true})}, group: c.selectGroup(key)}
+	return intent, c.putEntry(ctx, intent.group, key, data)
 }
 
 func (c *Client) getVerifiedRun(ctx context.Context, name string) (*Run, error) {

@@ -46,7 +46,7 @@ type history struct {
 	isPinned          bool
 	isExpiryStarted   bool
 	isExpired         bool
-	isCancelStarted   bool
+	isCancelStarted   bool // before the expiry succeeded; a paused one cannot know that its run was copied
 	isReusedRunSaved  bool
 	isReusedBlobSaved bool // for the later script
 }
@@ -215,7 +215,7 @@ func (a actor) pinOldRun() {
 func (a actor) cancelExpiries(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		if run, err := a.client.GetRun(ctx, oldRun); err == nil && run.HasInterruptedExpiry() {
-			a.updateHistory(func(h *history) { h.isCancelStarted = true })
+			a.updateHistory(func(h *history) { h.isCancelStarted = h.isCancelStarted || !h.isExpired })
 			_ = a.client.CancelExpiry(ctx, oldRun)
 		}
 	}
@@ -311,7 +311,7 @@ func checkRuns(runs []*quorum.Run, promised history) error {
 		return fmt.Errorf("%w: a confirmed pin lost to expiry", errDataLoss)
 	case promised.isOldRunSaved && !promised.isExpiryStarted && old.IsEmpty():
 		return fmt.Errorf("%w: the old run is absent", errDataLoss)
-	case promised.isExpired && !promised.isCancelStarted && !old.IsEmpty():
+	case promised.isExpired && !old.IsEmpty() && (!promised.isCancelStarted || !old.IsPinned):
 		return errors.New("an expired run came back")
 	}
 	return nil

@@ -99,8 +99,8 @@ func (c *Catalog) markRun(ctx context.Context, name string) error {
 // combination. Unless force is set, it refuses a pinned run and a combination's ID.
 func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error {
 	if c.client != nil && name != "" {
-		// The name of a combination can be removed even after one of its runs has been.
-		if run, err := c.client.GetRun(ctx, name); err == nil && len(run.Streams) == 0 && hasRecord(run, aliasPrefix) {
+		// The name of a combination can be removed even after one of its runs has been, and so can the remains of an expiry.
+		if run, err := c.client.GetRun(ctx, name); err == nil && len(run.Streams) == 0 && (hasRecord(run, aliasPrefix) || force && run.HasInterruptedExpiry()) {
 			return c.client.Remove(ctx, name)
 		}
 	}
