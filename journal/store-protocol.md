@@ -102,3 +102,5 @@ of a script that was never admitted, and the spool of an agent that had restarte
 The simulation's writers used to retry until everything was saved. With writers that give up, 7 of 8 batches of 2,500 schedules failed to converge (seed 20662, for
 one). An unsaved tail on one store was corrupted, no peer could repair it, and a restarted peer needed it to catch up, for ever. The store now discards a part with a
 wrong checksum once both peers say that they lack it, and starts a new incarnation. It cannot wait for them to be caught up, since it is what blocks them.
+
+With the final code seeds 1 to 9,600 and 44,001 to 60,000 passed. About 92,000 others ran before the fix for seed 47437, which was their only failure.
