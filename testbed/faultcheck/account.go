@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,11 +17,28 @@ const (
 	batchSize         = 16
 	greetingSize      = 88
 	messageHeaderSize = 88
+	forkPeriod        = 8 * batchSize
+	extraThreadCount  = 2
 )
+
+// scriptKind is the KIND argument of source/script.c.
+type scriptKind uint8
+
+const (
+	kindSingle scriptKind = iota
+	kindForking
+	kindThreaded
+	// kindOutput is no script: the rest of the connection is the standard output of the named script.
+	kindOutput
+)
+
+// anyProcessID is the Result of a call that returns a process ID, which the script does not report.
+const anyProcessID = math.MaxInt64
 
 // greeting is a script's first message.
 type greeting struct {
-	Name                  [48]byte
+	Name                  [47]byte
+	Kind                  scriptKind
 	LaunchTime, StartTime int64
 	Pause                 time.Duration
 	FillerSize            int64
@@ -78,6 +96,14 @@ func (a *Account) GetHost() string {
 
 func getAccountPath(directory, name string) string { return filepath.Join(directory, name+".account") }
 
+func getOutputPath(directory, name string) string { return filepath.Join(directory, name+".stdout") }
+
+// getScriptName returns the script of an account. Those of children and threads are named SCRIPT+NUMBER.
+func getScriptName(accountName string) string {
+	name, _, _ := strings.Cut(accountName, "+")
+	return name
+}
+
 // ReadAccount derives every access of script name from the bytes that the witness received.
 func ReadAccount(directory, name string) (*Account, error) {
 	contents, err := os.ReadFile(getAccountPath(directory, name))
@@ -112,7 +138,13 @@ func (a *Account) addIteration(decoded message, encoded []byte) {
 		addAccess("write", fmt.Appendf(nil, "%d\n", decoded.Time))
 		addAccess("clock_nanosleep", nil)
 	}
-	if a.IsComplete = decoded.IsLast != 0; a.IsComplete {
+	if a.greeting.Kind == kindForking && len(a.messages)%forkPeriod == batchSize {
+		for _, call := range []string{"clone", "clone", "wait4", "wait4"} {
+			a.Accesses = append(a.Accesses, Access{call, anyProcessID, nil, decoded.Time})
+		}
+	}
+	isExtraThread := a.greeting.Kind == kindThreaded && a.Name != getScriptName(a.Name)
+	if a.IsComplete = decoded.IsLast != 0; a.IsComplete && !isExtraThread {
 		addAccess("exit_group", nil)
 	}
 }
@@ -128,6 +160,12 @@ func (a *Account) getOutput(accessCount int) string {
 	return output.String()
 }
 
+// measureTail returns the time from Accesses[firstLost] to the last access, or 0 if none is lost.
+func (a *Account) measureTail(firstLost int) time.Duration {
+	last := len(a.Accesses) - 1
+	return time.Duration(a.Accesses[last].Time - a.Accesses[min(firstLost, last)].Time)
+}
+
 // Delays are the longest times for which a script was blocked.
 type Delays struct {
 	Launch    time.Duration // from the launch of `reprise record` until main
@@ -139,6 +177,9 @@ type Delays struct {
 // in the kernel's run queue, which a busy machine causes with or without recording.
 func (a *Account) measureDelays() Delays {
 	delays := Delays{Launch: time.Duration(a.greeting.StartTime - a.greeting.LaunchTime)}
+	if a.greeting.Kind != kindSingle { // it also waits for its children, or for its thread's turn
+		return delays
+	}
 	// The run queue time is read before the clock, so only a later reading covers the interval.
 	getBlockedTime := func(first, last int) time.Duration {
 		start, end := a.messages[first], a.messages[last]

@@ -13,7 +13,9 @@ import (
 
 // Kinds of gap that the checks treat specially.
 const (
+	gapDataLoss = "data_loss"
 	gapLostTail = "lost_tail"
+	gapOverflow = "overflow"
 	gapRefused  = "refused"
 )
 
@@ -22,6 +24,7 @@ type Row struct {
 	driver.DumpRow
 	Result *int64 `json:"result"` // nil if the call has no exit
 	Errno  string `json:"errno"`
+	Thread int    `json:"thread"`
 }
 
 // Expectation says what the faults of a run may cost.
@@ -42,6 +45,16 @@ type comparison struct {
 	tail                     time.Duration
 }
 
+func (c *comparison) addGap(row Row) {
+	c.gapKinds = append(c.gapKinds, row.Gap)
+	if c.firstGap == 0 {
+		c.firstGap = row.FirstAccess
+	}
+	if row.AccessCount != nil {
+		c.droppedCount += *row.AccessCount
+	}
+}
+
 // findGreeting returns the access number of a script's greeting, or 0 if it is not saved.
 func findGreeting(rows []Row) int {
 	index := slices.IndexFunc(rows, func(row Row) bool { return row.Call == "sendto" && len(row.Payload) == greetingSize })
@@ -58,6 +71,8 @@ func isSameAccess(row Row, expected Access) bool {
 		return false
 	case row.Result == nil: // the call never returns, or its exit is in the gap that follows
 		return len(row.Payload) == 0 || bytes.Equal(row.Payload, expected.Payload)
+	case expected.Result == anyProcessID:
+		return *row.Result > 0 && row.Errno == ""
 	case expected.Result < 0:
 		return row.Errno == unix.ErrnoName(syscall.Errno(-expected.Result))
 	}
@@ -78,13 +93,9 @@ func compareRows(verdict *Verdict, account *Account, rows []Row, greetingAccess 
 				verdict.addViolation(Accounting, "%s: %s gap starts at access %d, expected %d", account.Name, row.Gap, row.FirstAccess, nextAccess)
 				return result
 			}
-			result.gapKinds = append(result.gapKinds, row.Gap)
-			if result.firstGap == 0 {
-				result.firstGap = nextAccess
-			}
+			result.addGap(row)
 			if hasUnknownEnd = row.AccessCount == nil; !hasUnknownEnd {
 				nextAccess += *row.AccessCount
-				result.droppedCount += *row.AccessCount
 			}
 			continue
 		}
@@ -107,8 +118,7 @@ func compareRows(verdict *Verdict, account *Account, rows []Row, greetingAccess 
 	// A destroyed host may have saved accesses whose report had not reached the witness.
 	switch {
 	case hasUnknownEnd && nextAccess <= lastAccess:
-		firstLost := account.Accesses[max(nextAccess-greetingAccess, 0)]
-		result.tail = time.Duration(account.Accesses[len(account.Accesses)-1].Time - firstLost.Time)
+		result.tail = account.measureTail(max(nextAccess-greetingAccess, 0))
 		result.droppedCount += lastAccess - nextAccess + 1
 	case nextAccess <= lastAccess, account.IsComplete && nextAccess > lastAccess+1:
 		verdict.addViolation(Accounting, "%s: saved accesses plus gaps are %d, expected %d", account.Name, nextAccess-1, lastAccess)

@@ -94,3 +94,78 @@ func TestDelayExcludesOnlyTheRunQueue(t *testing.T) {
 		}
 	}
 }
+
+// newTree returns the accounts of a script and of its two children or threads.
+func newTree(kind scriptKind) (accounts []*Account) {
+	for _, name := range []string{"host.tree", "host.tree+16", "host.tree+18"} {
+		account := newAccount(true, getZeroTime)
+		account.Name = name
+		copy(account.Accesses[0].Payload, name)
+		if kind == kindThreaded && len(accounts) > 0 {
+			account.Accesses = account.Accesses[:len(account.Accesses)-1] // only the main thread calls exit_group
+		}
+		accounts = append(accounts, account)
+	}
+	return accounts
+}
+
+// joinRows numbers the rows of accounts as one process, with a thread for each, after setupCount other accesses.
+func joinRows(process string, setupCount int, accounts ...*Account) []Row {
+	rows := slices.Repeat([]Row{{Result: new(int64(0))}}, setupCount)
+	for thread, account := range accounts {
+		for _, row := range newFaithfulRows(account) {
+			row.Thread = thread
+			rows = append(rows, row)
+		}
+	}
+	for index := range rows {
+		rows[index].Process, rows[index].Access = process, index+1
+	}
+	return rows
+}
+
+func TestThreadComparisonFindsEachDefect(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDefect bool
+		change   func([]Row) []Row
+	}{
+		"faithful":       {false, slices.Clone[[]Row]},
+		"exact gap":      {false, func(rows []Row) []Row { return slices.Replace(rows, 400, 410, newGap("overflow", 401, new(10))) }},
+		"short gap":      {true, func(rows []Row) []Row { return slices.Replace(rows, 400, 410, newGap("overflow", 401, new(9))) }},
+		"missing end":    {true, func(rows []Row) []Row { return rows[:len(rows)-1] }},
+		"other call":     {true, func(rows []Row) []Row { rows[400].Call = "read"; return rows }},
+		"another thread": {true, func(rows []Row) []Row { rows[400].Thread = 0; return rows }},
+	} {
+		accounts, verdict := newTree(kindThreaded), newVerdict()
+		compareThreads(verdict, accounts, test.change(joinRows("host.tree", extraThreadCount*setupAccessCount, accounts...)), 1)
+		if (len(verdict.Violations) > 0) != test.isDefect {
+			t.Errorf("%s: violations are %v, expected any: %t", name, verdict.Violations, test.isDefect)
+		}
+	}
+}
+
+func TestEveryChildMustBeSavedOrMarked(t *testing.T) {
+	accounts := newTree(kindForking)
+	newWholeGap := func(process string) []Row {
+		gap := newGap("overflow", 1, nil)
+		gap.Process = process
+		return []Row{gap}
+	}
+	secondChild := joinRows("host.tree/2", setupAccessCount, accounts[2])
+	for name, test := range map[string]struct {
+		isDefect bool
+		rows     []Row
+	}{
+		"saved":     {false, secondChild},
+		"whole gap": {false, newWholeGap("host.tree/2")},
+		"lost fork": {false, newWholeGap("host.tree/lost")},
+		"absent":    {true, nil},
+		"truncated": {true, secondChild[:100]},
+	} {
+		j := &judge{verdict: newVerdict(), expectation: permitGaps("overflow"), greetingAccess: 1, gapCounts: map[string]int{}}
+		j.checkChildren(accounts, slices.Concat(joinRows("host.tree", 0, accounts[0]), joinRows("host.tree/1", setupAccessCount, accounts[1]), test.rows))
+		if (len(j.verdict.Violations) > 0) != test.isDefect {
+			t.Errorf("%s: violations are %v, expected any: %t", name, j.verdict.Violations, test.isDefect)
+		}
+	}
+}

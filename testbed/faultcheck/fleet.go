@@ -16,20 +16,23 @@ import (
 
 const runName = "faultcheck"
 
-// Fleet is three stores and an agent on this machine, each with the home that a separate machine would have.
+// Fleet is groups of three stores, an agent and any workers on this machine, each with the home that a separate machine would have.
 type Fleet struct {
 	Admin         driver.Client
 	directory     string
 	ringDirectory string
 	stores        []*node
 	agent         *node
+	workers       []*node
 	mountPoints   []string
 }
 
 // FleetOptions configures a Fleet.
 type FleetOptions struct {
-	Binary, Directory string // absolute paths
-	AgentSettings     string // lines of the [agent] table
+	Binary, Directory            string // absolute paths
+	AgentSettings                string // lines of the [agent] table
+	StoreSettings                string // lines of the [store] table
+	ExtraGroupCount, WorkerCount int
 	// DiskSize, unless 0, mounts a tmpfs of that many bytes on each data directory and on the rings, which needs root.
 	DiskSize int64
 }
@@ -39,10 +42,15 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 	f := &Fleet{Admin: driver.Client{Binary: options.Binary, Home: filepath.Join(options.Directory, "admin")}, directory: options.Directory}
 	address := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 	arguments := []string{"cluster", "init"}
-	for number := 1; number <= 3; number++ {
+	for number := 1; number <= 3*(1+options.ExtraGroupCount); number++ {
 		name := fmt.Sprintf("store%d", number)
 		store := &node{name: name, address: fmt.Sprintf("%s:%d", address, 17400+number), arguments: []string{"store", "--name", name}}
 		arguments, f.stores = append(arguments, name+"="+store.address), append(f.stores, store)
+	}
+	for number := 1; number <= options.WorkerCount; number++ {
+		worker := &node{name: fmt.Sprintf("worker%d", number), address: fmt.Sprintf("%s:%d", address, 17450+number), metricsAddress: fmt.Sprintf("%s:%d", address, 17460+number)}
+		worker.arguments = []string{"worker", "--listen", worker.address, "--metrics", worker.metricsAddress}
+		f.workers = append(f.workers, worker)
 	}
 	f.agent = &node{name: "agent", arguments: []string{"agent"}}
 	_, err := f.Admin.NewCommand(arguments...).RunSuccessfully(ctx)
@@ -57,8 +65,14 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 		if node.Client, err = f.IssueHome(ctx, role, node.name); err != nil {
 			return f, err
 		}
+		if role == "worker" {
+			continue
+		}
 		node.metricsAddress = fmt.Sprintf("%s:%d", address, 17410+index)
 		err = errors.Join(os.Mkdir(node.getDataDirectory(), 0o755), appendSettings(node.Client, "[%s]\nmetrics_address = %q", role, node.metricsAddress))
+		if err == nil && role == "store" {
+			err = appendSettings(node.Client, "%s", options.StoreSettings)
+		}
 		if err == nil && options.DiskSize > 0 {
 			err = f.mountSmallDisk(node.getDataDirectory(), options.DiskSize)
 		}
@@ -104,7 +118,7 @@ func (f *Fleet) mountSmallDisk(directory string, size int64) error {
 	return nil
 }
 
-func (f *Fleet) listNodes() []*node { return append(slices.Clone(f.stores), f.agent) }
+func (f *Fleet) listNodes() []*node { return slices.Concat(f.stores, []*node{f.agent}, f.workers) }
 
 // restartNodes starts the nodes that are down, and waits until all are ready.
 func (f *Fleet) restartNodes(ctx context.Context) error {

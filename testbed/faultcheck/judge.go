@@ -23,8 +23,9 @@ type judge struct {
 	expectation    Expectation
 	verdict        *Verdict
 	recording      string
-	greetingAccess int            // the same in every script, since they run the same program
-	confirmed      map[string]int // the accesses of each script that a snapshot held without a gap
+	greetingAccess int                 // the same in every script, since they run the same program
+	confirmed      map[string]int      // the accesses of each script that a snapshot held without a gap
+	memberNames    map[string][]string // the accounts of each script's children or threads
 
 	mutex                    sync.Mutex
 	savedCount, droppedCount int
@@ -50,7 +51,7 @@ func (r Reader) Judge(ctx context.Context, expectation Expectation) (*Verdict, e
 	}
 	j := &judge{Reader: r, expectation: expectation, verdict: newVerdict(), recording: recording.ID,
 		confirmed: findConfirmedAccesses(snapshots), gapCounts: map[string]int{}, replayCounts: map[string]int{},
-		completeOutputs: map[string]string{}}
+		completeOutputs: map[string]string{}, memberNames: map[string][]string{}}
 	if err := j.checkScripts(ctx); err != nil {
 		return nil, err
 	}
@@ -101,10 +102,18 @@ func (j *judge) checkScripts(ctx context.Context) error {
 	}
 	hasAccount := map[string]bool{}
 	for _, path := range paths {
-		hasAccount[strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))] = true
+		name := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+		if script := getScriptName(name); script != name {
+			j.memberNames[script] = append(j.memberNames[script], name)
+		} else {
+			hasAccount[name] = true
+		}
 	}
 	var names []string
 	for _, process := range processes {
+		if strings.Contains(process.Name, "/") { // checked with its script
+			continue
+		}
 		host, _, _ := strings.Cut(process.Name, ".")
 		if _, isHostLost := j.expectation.LostHosts[host]; hasAccount[process.Name] {
 			names = append(names, process.Name)
@@ -117,6 +126,9 @@ func (j *judge) checkScripts(ctx context.Context) error {
 		j.verdict.addViolation(Accounting, "%s ran, and the recording has neither its accesses nor a gap", name)
 	}
 	for index := len(names) - 1; index >= 0 && j.greetingAccess == 0; index-- {
+		if len(j.memberNames[names[index]]) > 0 {
+			continue
+		}
 		rows, err := j.readRows(ctx, names[index])
 		if err != nil {
 			return err
@@ -143,24 +155,33 @@ func (j *judge) checkScript(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	result, delays := compareRows(j.verdict, account, rows, j.greetingAccess), account.measureDelays()
+	otherRows := checkLostProcess(j.verdict, account, rows)
+	if account.greeting.Kind != kindForking {
+		rows = otherRows
+	}
+	if account.greeting.Kind != kindSingle {
+		return j.checkTree(ctx, account, rows)
+	}
+	result := compareRows(j.verdict, account, rows, j.greetingAccess)
+	j.checkProcess(name, account, result)
+	if result.firstGap != 0 {
+		return j.checkReplayToGap(ctx, account, result)
+	}
+	j.expectOutput(name, account.getOutput(len(account.Accesses)))
+	return nil
+}
+
+// checkProcess checks the gaps, the delays and the confirmed accesses of process name, and adds it to the totals.
+func (j *judge) checkProcess(name string, account *Account, result comparison) {
+	delays := account.measureDelays()
 	j.expectation.checkGaps(j.verdict, account, result)
 	j.expectation.checkDelays(j.verdict, name, delays)
 	if confirmed := j.confirmed[name]; result.savedCount < confirmed || result.firstGap != 0 && result.firstGap <= confirmed {
 		j.verdict.addViolation(Durability, "%s: %d accesses were confirmed; now %d are saved and the first gap is at %d", name, confirmed, result.savedCount, result.firstGap)
 	}
-	status := ""
-	if result.firstGap != 0 {
-		status, err = j.checkReplayToGap(ctx, account, result)
-	}
 
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	if result.firstGap != 0 {
-		j.replayCounts[status]++
-	} else {
-		j.completeOutputs[name] = account.getOutput(len(account.Accesses))
-	}
 	j.savedCount += result.savedCount
 	j.droppedCount += result.droppedCount
 	for _, kind := range result.gapKinds {
@@ -171,17 +192,32 @@ func (j *judge) checkScript(ctx context.Context, name string) error {
 	}
 	longest := j.longestDelays
 	j.longestDelays = Delays{max(longest.Launch, delays.Launch), max(longest.Iteration, delays.Iteration), max(longest.Second, delays.Second)}
-	return err
 }
 
-func (j *judge) replayScripts(ctx context.Context, names ...string) (driver.Replay, error) {
+// expectOutput adds script name, which has no gap, to the replay of checkCompleteReplay.
+func (j *judge) expectOutput(name, output string) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.completeOutputs[name] = output
+}
+
+// replayScripts replays on workers, or locally if that is empty.
+func (j *judge) replayScripts(ctx context.Context, workers string, names ...string) (driver.Replay, error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	var flags []string
 	for _, name := range names {
 		flags = append(flags, "-p", name)
 	}
-	return j.Client.Replay(ctx, j.recording, filepath.Join(j.Directory, "replay"), flags...)
+	directory, location := "replay", ""
+	if workers != "" {
+		directory, location, flags = "replay-on-workers", " on workers", append(flags, "--all-workers", "--workers", workers)
+	}
+	replay, err := j.Client.Replay(ctx, j.recording, filepath.Join(j.Directory, directory), flags...)
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.replayCounts[replay.Report.Status+location] += len(names)
+	return replay, err
 }
 
 // checkCompleteReplay replays the scripts that have no gap, and requires the whole output of each.
@@ -189,24 +225,25 @@ func (j *judge) checkCompleteReplay(ctx context.Context) error {
 	if len(j.completeOutputs) == 0 {
 		return nil
 	}
-	replay, err := j.replayScripts(ctx, slices.Collect(maps.Keys(j.completeOutputs))...)
-	if err != nil {
-		return err
-	}
-	for name, output := range j.completeOutputs {
-		j.replayCounts[replay.Report.Status]++
-		if err := replay.CheckScript(name, driver.Result{Stdout: output}); err != nil {
-			j.verdict.addViolation(Replay, "%s: %v", name, err)
+	for _, workers := range slices.Compact([]string{"", j.Workers}) {
+		replay, err := j.replayScripts(ctx, workers, slices.Collect(maps.Keys(j.completeOutputs))...)
+		if err != nil {
+			return err
+		}
+		for name, output := range j.completeOutputs {
+			if err := replay.CheckScript(name, driver.Result{Stdout: output}); err != nil {
+				j.verdict.addViolation(Replay, "%s with workers %q: %v", name, workers, err)
+			}
 		}
 	}
 	return nil
 }
 
 // checkReplayToGap requires a halt at the script's first gap, after exactly the output that precedes it.
-func (j *judge) checkReplayToGap(ctx context.Context, account *Account, result comparison) (string, error) {
-	replay, err := j.replayScripts(ctx, account.Name)
+func (j *judge) checkReplayToGap(ctx context.Context, account *Account, result comparison) error {
+	replay, err := j.replayScripts(ctx, "", account.Name)
 	if err != nil {
-		return "", err
+		return err
 	}
 	// A missing file is empty output.
 	contents, _ := os.ReadFile(filepath.Join(replay.OutputDirectory, account.Name+".stdout"))
@@ -218,7 +255,7 @@ func (j *judge) checkReplayToGap(ctx context.Context, account *Account, result c
 		j.verdict.addViolation(Replay, "%s: exit status %d after %d bytes of output, expected a halt at access %d after %d bytes: %s",
 			account.Name, replay.ExitStatus, len(output), result.firstGap, len(longest), replay.Describe())
 	}
-	return replay.Report.Status, nil
+	return nil
 }
 
 // checkExports requires every recording from every store, with the bytes that it had during the run.

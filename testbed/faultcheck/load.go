@@ -3,6 +3,7 @@ package faultcheck
 import (
 	"context"
 	_ "embed"
+	"encoding/binary"
 	"errors"
 	"flag"
 	"fmt"
@@ -25,8 +26,10 @@ const shortIterationCount = 3 * batchSize
 
 // Load is the scripts of one host.
 type Load struct {
-	Host           string
-	ScriptCount    int
+	Host        string
+	ScriptCount int
+	// TreeCount is the number of long forking scripts, and of long threaded ones. Unless it is 0, short ones start too.
+	TreeCount      int
 	Pause          time.Duration
 	FillerSize     int
 	LaunchInterval time.Duration
@@ -35,6 +38,7 @@ type Load struct {
 // RegisterFlags binds the fields of l, except Host, to command-line flags.
 func (l *Load) RegisterFlags(flags *flag.FlagSet) {
 	flags.IntVar(&l.ScriptCount, "scripts", 8, "number of scripts that last for the whole run")
+	flags.IntVar(&l.TreeCount, "trees", 1, "number of forking scripts, and of threaded scripts, that last for the whole run")
 	flags.DurationVar(&l.Pause, "pause", 10*time.Millisecond, "sleep of a script after every 50 accesses")
 	flags.IntVar(&l.FillerSize, "filler", 40, "random bytes in each message")
 	flags.DurationVar(&l.LaunchInterval, "launch-interval", 400*time.Millisecond, "interval at which short scripts start")
@@ -42,7 +46,7 @@ func (l *Load) RegisterFlags(flags *flag.FlagSet) {
 
 // estimateFillerBytes returns the incompressible bytes that the long scripts send in duration.
 func (l Load) estimateFillerBytes(duration time.Duration) int64 {
-	return int64(duration/max(l.Pause, time.Millisecond)) * int64(batchSize*l.ScriptCount*l.FillerSize)
+	return int64(duration/max(l.Pause, time.Millisecond)) * int64(batchSize*(l.ScriptCount+(2+extraThreadCount)*l.TreeCount)*l.FillerSize)
 }
 
 // BuildScript compiles the script in directory and returns its path.
@@ -51,7 +55,7 @@ func BuildScript(ctx context.Context, directory string) (string, error) {
 	if err := os.WriteFile(path+".c", scriptSource, 0o600); err != nil {
 		return "", err
 	}
-	_, err := driver.Command{Arguments: []string{"cc", "-O2", "-Wall", "-Werror", "-o", path, path + ".c"}}.RunSuccessfully(ctx)
+	_, err := driver.Command{Arguments: []string{"cc", "-O2", "-Wall", "-Werror", "-pthread", "-o", path, path + ".c"}}.RunSuccessfully(ctx)
 	return path, err
 }
 
@@ -65,17 +69,24 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, scriptPath, wi
 	defer connection.Close()
 	peer := connection.RemoteAddr().(*net.TCPAddr)
 	var scripts errgroup.Group
-	launchScript := func(name string, iterationCount int) {
+	launchScript := func(name string, kind scriptKind, iterationCount int) {
 		name = l.Host + "." + name
 		scripts.Go(func() error {
-			_, err := client.NewCommand("record", "--run", run, "--name", name, "--", scriptPath, name,
+			result, err := client.NewCommand("record", "--run", run, "--name", name, "--", scriptPath, name,
 				peer.IP.String(), strconv.Itoa(peer.Port), strconv.Itoa(iterationCount), fmt.Sprint(l.Pause.Nanoseconds()),
-				strconv.Itoa(l.FillerSize), fmt.Sprint(time.Now().UnixNano())).RunSuccessfully(ctx)
-			return err
+				strconv.Itoa(l.FillerSize), fmt.Sprint(time.Now().UnixNano()), fmt.Sprint(kind)).RunSuccessfully(ctx)
+			if err != nil || kind == kindSingle {
+				return err
+			}
+			return sendOutput(witnessAddress, name, result.Stdout)
 		})
 	}
 	for index := range l.ScriptCount {
-		launchScript(fmt.Sprintf("long%d", index), 0)
+		launchScript(fmt.Sprintf("long%d", index), kindSingle, 0)
+	}
+	for index := range l.TreeCount {
+		launchScript(fmt.Sprintf("forking%d", index), kindForking, 0)
+		launchScript(fmt.Sprintf("threaded%d", index), kindThreaded, 0)
 	}
 	for index := 0; ctx.Err() == nil; index++ {
 		if err := connection.SetReadDeadline(time.Now().Add(l.LaunchInterval)); err != nil {
@@ -84,7 +95,28 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, scriptPath, wi
 		if _, err := io.Copy(io.Discard, connection); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return errors.Join(err, scripts.Wait())
 		}
-		launchScript(fmt.Sprintf("short%d", index), shortIterationCount)
+		launchScript(fmt.Sprintf("short%d", index), kindSingle, shortIterationCount)
+		if l.TreeCount > 0 && index%2 == 0 {
+			launchScript(fmt.Sprintf("tree%d", index), []scriptKind{kindForking, kindThreaded}[index/2%2], shortIterationCount)
+		}
 	}
 	return errors.Join(ctx.Err(), scripts.Wait())
+}
+
+// sendOutput gives the witness the standard output of script name, whose order no single account determines.
+func sendOutput(witnessAddress, name, output string) error {
+	connection, err := net.Dial("tcp4", witnessAddress)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	header := greeting{Kind: kindOutput}
+	copy(header.Name[:], name)
+	if err := binary.Write(connection, binary.LittleEndian, header); err != nil {
+		return err
+	}
+	_, err = io.WriteString(connection, output)
+	err = errors.Join(err, connection.(*net.TCPConn).CloseWrite())
+	_, readError := io.Copy(io.Discard, connection) // end of file shows that the witness has accepted the connection
+	return errors.Join(err, readError)
 }

@@ -22,7 +22,7 @@ const (
 	pollInterval    = 50 * time.Millisecond
 )
 
-// node is a store or an agent: a child process with its own home.
+// node is a store, an agent or a worker: a child process with its own home.
 type node struct {
 	driver.Client
 	name           string

@@ -37,6 +37,8 @@ type Reader struct {
 	Run        string
 	StoreNames []string
 	Directory  string // holds the accounts and the snapshots
+	// Workers, unless empty, are the addresses of workers on which Judge repeats its replay.
+	Workers string
 }
 
 // clearCache makes the next command read from the stores.

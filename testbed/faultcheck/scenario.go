@@ -14,8 +14,10 @@ type Scenario struct {
 	Expectation Expectation
 	NeedsRoot   bool
 
-	agentSettings string
-	listFaults    func(*injector) []fault
+	agentSettings                string
+	extraGroupCount, workerCount int
+	checksRetention              bool
+	listFaults                   func(*injector) []fault
 }
 
 type step = func() error
@@ -37,10 +39,12 @@ var Scenarios = []Scenario{
 	{Name: "agent", Expectation: permitGaps(gapRefused), listFaults: listAgentFaults},
 	{Name: "overlapping", Expectation: permitGaps(gapRefused), listFaults: listOverlappingFaults},
 	{Name: "full-disks", Expectation: permitGaps(gapRefused), NeedsRoot: true, listFaults: listFullDiskFaults},
-	{Name: "overflow", Expectation: permitGaps(gapRefused, "overflow"), agentSettings: `ring_quota = "1MiB"`, listFaults: listOverflowFaults},
-	{Name: "full-rings", Expectation: permitGaps(gapRefused, "overflow"), NeedsRoot: true, listFaults: listFullRingFaults},
-	{Name: "lost-spool", Expectation: permitGaps(gapRefused, "data_loss", gapLostTail), listFaults: listLostSpoolFaults},
+	{Name: "overflow", Expectation: permitGaps(gapRefused, gapOverflow), agentSettings: `ring_quota = "1MiB"`, listFaults: listOverflowFaults},
+	{Name: "full-rings", Expectation: permitGaps(gapRefused, gapOverflow), NeedsRoot: true, listFaults: listFullRingFaults},
+	{Name: "lost-spool", Expectation: permitGaps(gapRefused, gapDataLoss, gapLostTail), listFaults: listLostSpoolFaults},
 	{Name: "lost-host", Expectation: Expectation{LostHosts: map[string]time.Duration{localHost: 250 * time.Millisecond}}, listFaults: listLostHostFaults},
+	{Name: "two-groups", Expectation: permitGaps(gapRefused), extraGroupCount: 1, workerCount: 3, listFaults: listTwoGroupFaults},
+	{Name: "retention", Expectation: permitGaps(gapRefused), checksRetention: true, listFaults: listRetentionFaults},
 }
 
 func listStoreFaults(i *injector) (faults []fault) {
@@ -149,6 +153,36 @@ func listLostHostFaults(i *injector) []fault {
 	killScripts := func() error { i.killScripts(); return nil }
 	eraseRings := func() error { return eraseDirectory(i.ringDirectory) }
 	return []fault{newFault("destroy the host", i.wait, i.agent.freeze, killScripts, i.agent.kill, eraseRings, i.eraseDisk(i.agent))}
+}
+
+// listTwoGroupFaults restarts the agent with each fault, because each start's stream may go to the other group.
+func listTwoGroupFaults(i *injector) (faults []fault) {
+	agent := i.agent
+	for index := range 3 {
+		first, second := i.stores[index], i.stores[3+index]
+		names := first.name + " and " + second.name
+		faults = append(faults,
+			newFault("wipe "+names, first.kill, second.kill, i.eraseDisk(first), i.eraseDisk(second), agent.kill, agent.start, i.wait),
+			newFault("freeze "+names, first.freeze, second.freeze, agent.kill, agent.start, i.wait, first.resume, second.resume))
+	}
+	for group := range slices.Chunk(i.stores, 3) {
+		killGroup := func() error { return applyToNodes(group, (*node).kill) }
+		faults = append(faults, newFault("kill the group of "+group[0].name, killGroup, i.wait, agent.kill, agent.start, i.wait, i.wait))
+	}
+	return faults
+}
+
+// listRetentionFaults keeps a store away for long enough that it misses removals and expiries.
+func listRetentionFaults(i *injector) (faults []fault) {
+	waitForExpiry := func() error { return runSteps(slices.Repeat([]step{i.wait}, 5)) }
+	for _, store := range i.stores {
+		faults = append(faults,
+			newFault("roll back "+store.name, store.kill, i.backUpDisk(store), i.recoverNodes, waitForExpiry, store.kill, i.restoreDisk(store)),
+			newFault("freeze "+store.name, store.freeze, waitForExpiry, store.resume),
+			newFault("wipe "+store.name, store.kill, i.eraseDisk(store)),
+			newFault("kill all stores", i.killStores, i.waitBriefly))
+	}
+	return append(faults, newFault("restore an old spool", i.killStores, i.wait, i.agent.kill, i.backUpDisk(i.agent), i.recoverNodes, waitForExpiry, i.agent.kill, i.addBackup(i.agent)))
 }
 
 func (i *injector) killStores() error { return applyToNodes(i.stores, (*node).kill) }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,10 +45,13 @@ type injector struct {
 
 // Run injects the scenario's faults under load, in an order that the seed determines, and judges the result.
 func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, err error) {
-	options := FleetOptions{Binary: t.Binary, Directory: t.Directory,
+	options := FleetOptions{Binary: t.Binary, Directory: t.Directory, ExtraGroupCount: scenario.extraGroupCount, WorkerCount: scenario.workerCount,
 		AgentSettings: fmt.Sprintf("admission_timeout = %q\n%s", t.AdmissionTimeout, scenario.agentSettings)}
 	if scenario.NeedsRoot {
 		options.DiskSize = baseDiskSize + t.Load.estimateFillerBytes(30*t.FaultDuration)
+	}
+	if scenario.checksRetention {
+		options.StoreSettings = fmt.Sprintf("retention = %q", retentionPeriod)
 	}
 	fleet, err := StartFleet(ctx, options)
 	defer func() { err = errors.Join(err, fleet.Close()) }()
@@ -61,7 +65,16 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 	for _, store := range fleet.stores {
 		reader.StoreNames = append(reader.StoreNames, store.name)
 	}
-	if err := t.runLoad(ctx, scenario, fleet, reader); err != nil {
+	var workerAddresses []string
+	for _, worker := range fleet.workers {
+		workerAddresses = append(workerAddresses, worker.address)
+	}
+	reader.Workers = strings.Join(workerAddresses, ",")
+	var retention *retentionLoad
+	if scenario.checksRetention {
+		retention = &retentionLoad{host: fleet.GetHost(), admin: fleet.Admin, seed: t.Seed}
+	}
+	if err := t.runLoad(ctx, scenario, fleet, reader, retention); err != nil {
 		return nil, err
 	}
 	if err := fleet.WaitUntilSaved(ctx); err != nil {
@@ -71,10 +84,13 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 	if t.IsTimingJudged {
 		expectation.AdmissionTimeout = t.AdmissionTimeout
 	}
-	return reader.Judge(ctx, expectation)
+	if verdict, err = reader.Judge(ctx, expectation); err != nil || retention == nil {
+		return verdict, err
+	}
+	return verdict, retention.checkRuns(ctx, verdict, reader)
 }
 
-func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, reader Reader) error {
+func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, reader Reader, retention *retentionLoad) error {
 	scriptPath, err := BuildScript(ctx, t.Directory)
 	if err != nil {
 		return err
@@ -99,6 +115,10 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, rea
 	// Each fault needs running scripts and saved accesses to act on.
 	if err = witness.WaitUntilConnected(ctx, t.Load.ScriptCount); err == nil {
 		err = reader.waitUntilGreetingsSaved(ctx, t.Load.ScriptCount)
+	}
+	if err == nil && retention != nil {
+		_, err = fleet.Admin.NewCommand("pin", runName).RunSuccessfully(ctx)
+		tasks.Go(func() error { retention.runUntilDone(ctx, runContext); return nil })
 	}
 	if err == nil {
 		tasks.Go(func() error { return reader.Observe(runContext, t.FaultDuration/2) })

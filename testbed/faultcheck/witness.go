@@ -86,7 +86,15 @@ func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 	if binary.Read(reader, binary.LittleEndian, &first) != nil {
 		return // a Load, which only waits for end of file
 	}
-	if first.IterationCount == 0 {
+	if first.Kind == kindOutput {
+		if output, err := io.ReadAll(reader); err == nil {
+			w.connections.Go(func() error {
+				return os.WriteFile(getOutputPath(w.directory, filepath.Base(first.getName())), output, 0o600)
+			})
+		}
+		return
+	}
+	if first.IterationCount == 0 && first.Kind == kindSingle {
 		w.longScriptCount.Add(1)
 	}
 	messages := make(chan []byte, queuedMessageCount)

@@ -73,10 +73,12 @@ func runJudge(ctx context.Context, flags *flag.FlagSet) error {
 		expectation.LostHosts[host], err = time.ParseDuration(duration)
 		return err
 	})
+	workers := flags.String("workers", "", "`ADDRESS,...` of workers on which to repeat the replay")
 	reader, err := parseReaderFlags(flags)
 	if err != nil {
 		return err
 	}
+	reader.Workers = *workers
 	verdict, err := reader.Judge(ctx, expectation)
 	if err != nil {
 		return err

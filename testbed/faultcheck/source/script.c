@@ -1,7 +1,10 @@
 // The fault check's script. It reports everything that it does and sees to a witness,
 // so the bytes that the witness receives are an account of each of its accesses.
 //
-// Usage: script NAME IPV4_ADDRESS PORT ITERATION_COUNT PAUSE_NS FILLER_SIZE LAUNCH_TIME_NS
+// Usage: script NAME IPV4_ADDRESS PORT ITERATION_COUNT PAUSE_NS FILLER_SIZE LAUNCH_TIME_NS KIND
+//
+// KIND selects one thread, a script that starts children, or one that starts threads. Each child
+// and each thread reports under its own name, over its own connection.
 //
 // account.go describes the same messages and the same sequence of calls.
 #include <arpa/inet.h>
@@ -9,17 +12,21 @@
 #include <fcntl.h>
 #include <inttypes.h>
 #include <netinet/tcp.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { BATCH_SIZE = 16, MAX_FILLER_SIZE = 16384 };
+enum { BATCH_SIZE = 16, MAX_FILLER_SIZE = 16384, FORK_PERIOD = 8 * BATCH_SIZE, EXTRA_THREAD_COUNT = 2 };
+enum { KIND_SINGLE, KIND_FORKING, KIND_THREADED };
 
 struct greeting {
-	char name[48];
+	char name[47];
+	uint8_t kind;
 	int64_t launch_time, start_time, pause, filler_size;
 	int64_t iteration_count; // after which the witness ends the script; 0: at the end of the run
 };
@@ -56,23 +63,42 @@ static int connect_to_witness(const char *address, const char *port) {
 	return connection;
 }
 
-int main(int argument_count, char **arguments) {
-	require(argument_count == 8, "argument count");
-	struct greeting greeting = {
-		.launch_time = atoll(arguments[7]),
-		.start_time = read_clock(CLOCK_REALTIME),
-		.iteration_count = atoll(arguments[4]),
-		.pause = atoll(arguments[5]),
-		.filler_size = atoll(arguments[6]),
-	};
-	require(greeting.filler_size <= MAX_FILLER_SIZE, "FILLER_SIZE");
-	strncpy(greeting.name, arguments[1], sizeof greeting.name - 1);
-	int schedstat = open("/proc/self/schedstat", O_RDONLY);
-	require(schedstat >= 0, "open /proc/self/schedstat");
+static char **arguments;
+
+static void report_accesses(struct greeting greeting);
+
+// run_children runs two children at once. The second executes this program again.
+static void run_children(struct greeting greeting, int64_t iteration) {
+	pid_t pids[2];
+	for (int index = 0; index < 2; index++) {
+		greeting.launch_time = read_clock(CLOCK_REALTIME);
+		require((pids[index] = fork()) >= 0, "fork");
+		if (pids[index] != 0)
+			continue;
+		char launch_time[32];
+		snprintf(launch_time, sizeof launch_time, "%" PRId64, greeting.launch_time);
+		require(snprintf(greeting.name, sizeof greeting.name, "%s+%" PRId64, arguments[1], iteration + index) < (int)sizeof greeting.name, "NAME");
+		if (index == 1) {
+			execl(arguments[0], arguments[0], greeting.name, arguments[2], arguments[3], "16", arguments[5], arguments[6], launch_time, "0", NULL);
+			require(0, "execl");
+		}
+		greeting.kind = KIND_SINGLE;
+		greeting.iteration_count = BATCH_SIZE;
+		greeting.start_time = read_clock(CLOCK_REALTIME);
+		report_accesses(greeting);
+		_exit(0);
+	}
+	for (int index = 0, status; index < 2; index++)
+		require(waitpid(pids[index], &status, 0) == pids[index] && status == 0, "waitpid");
+}
+
+static void report_accesses(struct greeting greeting) {
+	int schedstat = open("/proc/thread-self/schedstat", O_RDONLY);
+	require(schedstat >= 0, "open /proc/thread-self/schedstat");
 	int connection = connect_to_witness(arguments[2], arguments[3]);
 	require(send(connection, &greeting, sizeof greeting, 0) == sizeof greeting, "send");
 
-	static struct message message;
+	struct message message = {0};
 	ssize_t message_size = sizeof message - MAX_FILLER_SIZE + greeting.filler_size;
 	uint64_t random_state = greeting.start_time;
 	for (int64_t iteration = 1; !message.is_last; iteration++) {
@@ -92,6 +118,39 @@ int main(int argument_count, char **arguments) {
 			require(write(STDOUT_FILENO, line, size) == size, "write");
 			require(nanosleep(&(struct timespec){.tv_nsec = greeting.pause}, NULL) == 0, "nanosleep");
 		}
+		if (greeting.kind == KIND_FORKING && iteration % FORK_PERIOD == BATCH_SIZE)
+			run_children(greeting, iteration);
 	}
+}
+
+static void *run_thread(void *greeting) {
+	report_accesses(*(struct greeting *)greeting);
+	return NULL;
+}
+
+int main(int argument_count, char **argument_values) {
+	require(argument_count == 9, "argument count");
+	arguments = argument_values;
+	struct greeting greeting = {
+		.kind = atoi(arguments[8]),
+		.launch_time = atoll(arguments[7]),
+		.start_time = read_clock(CLOCK_REALTIME),
+		.iteration_count = atoll(arguments[4]),
+		.pause = atoll(arguments[5]),
+		.filler_size = atoll(arguments[6]),
+	};
+	require(greeting.filler_size <= MAX_FILLER_SIZE, "FILLER_SIZE");
+	strncpy(greeting.name, arguments[1], sizeof greeting.name - 1);
+	int thread_count = greeting.kind == KIND_THREADED ? EXTRA_THREAD_COUNT : 0;
+	pthread_t threads[EXTRA_THREAD_COUNT];
+	struct greeting greetings[EXTRA_THREAD_COUNT];
+	for (int index = 0; index < thread_count; index++) {
+		greetings[index] = greeting;
+		require(snprintf(greetings[index].name, sizeof greeting.name, "%s+%d", arguments[1], index) < (int)sizeof greeting.name, "NAME");
+		require(pthread_create(&threads[index], NULL, run_thread, &greetings[index]) == 0, "pthread_create");
+	}
+	report_accesses(greeting);
+	for (int index = 0; index < thread_count; index++)
+		require(pthread_join(threads[index], NULL) == 0, "pthread_join");
 	_exit(0);
 }
