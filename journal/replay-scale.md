@@ -161,6 +161,24 @@ Full-size order log, 228 million instructions and 555,000 slots; the variants ra
 
 A third of what is left is cache misses on the slots. The plan of all scripts ran 1.5 GB ahead of the replay, and is now throttled.
 
+### Result
+
+The full run (150 million accesses) on an idle 32-core machine, with `scripts/measure-replay.sh`. The variant publishes an Entry before
+the events after it are fed, and loads a waiting script's next 16 events into the cache. The two alternated, and the variant was dropped.
+
+| | As committed | Variant | Roofline |
+|---|---|---|---|
+| First access | 0.24, 0.26, 0.20 s | 0.23, 0.23, 0.24 s | |
+| 10 scripts | 5.28, 5.32, 5.17 s | 5.20, 5.13, 5.25 s | 4.8 s |
+| Five at once | 10.1, 10.2, 9.2 s | 9.7, 9.3, 9.3 s | |
+| 400 scripts | 78.1, 75.1, 73.5 s | 75.0, 80.0, 69.9 s | 39 s on 24 cores, 28 s on any number |
+
+The trace of all scripts of the twentieth (15 million lines, 5.5 million edges) has no violation.
+
+The sequencer gets the same reserved cores, and can now poll its sockets, since one that sleeps pays the wake-ups that replay no longer
+does. On 16 cores of a busy host and the twentieth, one run each: 26.6 s sleeping and 13.1 s polling, without start-up, against 8.4 s for
+the whole `replay` command. Five times the polling sequencer would be faster than the simulation allows on those cores.
+
 ### What failed
 
 - **Loading each slot 16 instructions early, inside the main loop**: 8 to 9 s. A load blocks retirement, and Go has no prefetch.
@@ -169,6 +187,7 @@ A third of what is left is cache misses on the slots. The plan of all scripts ra
 - **A poller on the same core as its scripts**: 127 k/s on one core and 167 on two, no better than shared cores (175 on two).
 - **Batch policy, or waking the poller only when a script blocks, on shared cores**: no gain on 2 or 16 cores.
 - **Rings of 16 KB instead of 128**, and **`GOMAXPROCS` matched to the unreserved cores**: within the noise.
+- **Batch policy for the poller of a local replay on 2 cores**, which workers use: from 27% slower to 16% faster in six pairs of runs.
 - Dropping implied gates for all scripts (97 M to 43 M) was not tried again: an open gate costs one load, and the stops are the same.
 
 ## Workers
