@@ -89,6 +89,18 @@ So wall times are noisy, and only the stage that a row changes says anything. Th
 The changes within one row and stage were measured only together. The hashes of all edges and gates (`-digest`) of recordings of 30 and 100
 million events are equal before and after.
 
+**Result.** Three alternating runs on an idle 32-core machine, in million events per second:
+
+| Recording | Start | End |
+|---|---|---|
+| 30 million events, 91ac98b and ec8d7c7 | 6.4, 5.3, 6.0 | 17.9, 18.1, 19.1 |
+| 100 million, the same commits | 5.5, 5.5, 6.4 | 22.3, 24.1, 23.6 |
+| 100 million, f2e5ea5 and b3d98a7, on a busy host | 5.6, 5.9, 5.9 | 11.5, 9.3, 19.9 |
+
+In the last row the cores waited 66 to 132 s for the host in every run but the fastest. At 100 million events the scan now takes 1.5 s on 28 cores,
+inference 1.2 s on 17, compilation 0.7 s on 23 and the sweep 0.8 s on 17. With every core busy the same CPU time would give 35 million. The stages do
+not overlap, the busiest key's search is serial, and so are the writes to the index file.
+
 **Packing by column.** S2 had cost what it saved. A spilled block now stores, for each 32-bit word of its record type, only the low bytes that differ
 within the block. That needs no knowledge of the type, and no branch on the data. An effect is stored as its difference from the request number, which
 makes that column constant. A varint format for each type would be smaller still, but at 2 ns a field it costs more than a warm page.

@@ -91,3 +91,7 @@ observes still escapes.
 **Calls that made no edge.** Comparing the call table with the matching code found recorded signals from `sigqueue`, `tkill` and `pidfd_send_signal`
 without an edge, and semaphores with none. A post is now matched like an equal datagram: the n-th wait follows the n-th post that was entered before it
 returned. That is true on one clock whatever the initial value was, but the value is not recorded, so the edge is `likely`.
+
+**Saturated servers, again.** After the search was made faster, one recording of each service on 10 busy cores gave 98.79% for Redis and for the testbed
+store, and 98.47% with skewed clocks. The rules had not changed, so the difference from 98.0% is that of the load. Learning the order within a batch of
+replies from the pairs that values do order was considered, and not built: it needs a second pass over every key.
