@@ -69,3 +69,33 @@ So it wins on messages and tiny segments, and loses a little on process starts. 
   they have little entropy. Huffman coding of all times would cost the burst 12 ns for 5% of its size, so a first block of 2 KiB decides.
 - Other options, measured on the payloads alone: S2 15.8 B in 97 ns and Huffman alone 30.5 B in 116 ns, against 9.2 B in 207 ns.
 
+By itself, idle, three alternated runs at 2.17 million accesses/s, commit e07b09b against the same commit with the library: **1.25 to 1.35 cores with the library, 1.07 to 1.11 with the
+matcher**, and 4% fewer bytes. Hand-written entropy coding on the only copy of every event is a risk, and it stays only because the library misses the target by a fifth.
+Random bodies are decoded by the library and by the `zstd` command in a test, and there is a fuzz target. Commit e2fd307 is the last with the library.
+
+## Smaller changes
+
+| Change | Result | Kept |
+|---|---|---|
+| One processor instead of two (shared, three runs each) | 406 to 430 ns per access instead of 443 to 453, but a p99 of 87 to 94 ms instead of 59 to 62 | no: the agent now stays at two above 0.8 cores |
+| Batches of 256 KiB, which fit the L2 cache | 3% less time with one processor, none with two; 2% more bytes | no |
+| Batches of 2 MiB | Within the noise (416 to 578 ns); p99 10 ms higher | no |
+| Look up the candidates of 64 buffers before matching any, so that the cache misses overlap | 107 to 111 ns against 103 to 105 alone; within the noise in the agent | no |
+| Copies of fixed size and branch-free varints in the transcoder | 65 to 68 ns against 61 to 64 | no |
+| `GOGC` 300, smaller tables for small bodies, no Huffman table for few times (together) | 400 runs: 1.0 to 1.3 cores at 1.1 to 1.8 million/s, from 2.0 to 2.1 at 2.0 million/s; not alternated. Memory doubled, to the limit of 200 MiB | yes |
+| Four concurrent links of blobs per stream | 400 netmiko runs, one pair: p99 138 ms against 134 | no |
+| Runs share the lookup of a mapped file | 400 netmiko runs: p99 132 to 156 ms, from 134 to 224; not alternated, so no gain is shown | yes: it saves about 30 opens per start |
+
+What remains is flat. The result is at the target, not clearly below it. Not tried: transcoding from the ring without the private
+copy (4%), and passes every 50 ms. A run's link and its first segment are two round trips in turn; sending them together would let a dead host leave a segment without its code.
+
+## Fleet
+
+The order was 150 agents on one machine, 21 machines, and then 513.
+
+- 200 agents on 16 shared cores, without priority over their 1,200 scripts, refused dozens of them.
+- The first rounds with groups of stores offered 164 MB/s per group on a fixed schedule. Backlogs overran it, so the runs overlapped, and they were discarded. They showed that a store with
+  one saturated core confirms less (about 50 MB/s), partly because it also pulls from its peers what the agents are still sending, and that an agent with 20 such runs reached 268 MB.
+- The check of each run makes the stores repack and index its sample, which competes with the tail of that run and the start of the next. The manual's window avoids the first only.
+- 15 million accesses/s had not been sustained with one group, at 200 to 250 MB/s per store. With four groups it needed no further change. One and two groups were not tried again at that rate.
+- Growing the fleet from 513 to 1,000 machines took 11 minutes instead of the 6 that were planned, which used up the budget for machines before that load ran.
