@@ -71,6 +71,16 @@ handshake on that chain.
 Replaying a neighbor's scripts twice, as ghost cells do in a stencil, was considered and not built: a path then crosses the network half
 as often for twice the work, which half as many workers achieve too.
 
+## Two sets of measurements
+
+Before the batch policy and the timerfd, one worker took 211 s (187 to 212) for `sites` and 137 s (131 to 159) for `paced`, and the shares
+on 4, 16 and 64 workers were 87, 58 and 76%, and 86, 62 and 27%. Afterwards, on other machines, every time was shorter, but that of one
+worker most, so the shares in the manual are lower. The allowed speed-up of 21.5 on 64 workers was thus met only against the slower baseline.
+
+The sequencer was run again with the later build: 95 and 37 s for `sites` on 4 and 16 workers, and 57 and 36 s for `paced`. Its machines were
+planning other replays during the first of these, three replays ran at once, and there was no time for 64 workers. The manual therefore has
+the earlier figures, in which it ties on four workers: with 100 scripts each, a worker has other work while a round trip is under way.
+
 ## What remains
 
 - The barrier costs 1.6 to 2.4 s on any number of workers above one. It is the graph's: 800 network delays.
