@@ -21,6 +21,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -95,8 +96,13 @@ type group struct {
 	name    string
 	members [GroupSize]*member
 	sender  sender
-	// preferred is the index of the member that answered the latest read.
-	preferred atomic.Int32
+	// preferred has, for each third of the object names, the index of the member that answered the
+	// latest read. They start out different, so one reader gets the bandwidth of all three stores.
+	preferred [GroupSize]atomic.Int32
+}
+
+func (g *group) getPreference(key object.Key) *atomic.Int32 {
+	return &g.preferred[crc32.ChecksumIEEE([]byte(key.Name))%GroupSize]
 }
 
 type member struct {
@@ -134,7 +140,9 @@ func NewClient(config Config) (*Client, error) {
 			added.members[index] = &member{name: endpoint.Name, connection: config.Dialer(endpoint), uploadConnection: config.Dialer(endpoint)}
 			added.members[index].dialUnchecked = func() storerpc.Connection { return uncheckedDialer(endpoint) }
 		}
-		added.preferred.Store(rand.Int32N(GroupSize)) // spreads the readers
+		for index, memberIndex := range rand.Perm(GroupSize) {
+			added.preferred[index].Store(int32(memberIndex))
+		}
 		client.groups = append(client.groups, added)
 	}
 	names := slices.Sorted(slices.Values(client.GetStoreNames()))
@@ -225,12 +233,12 @@ func (m *member) wrapError(err error) error {
 	return fmt.Errorf("store %s: %w", m.name, err)
 }
 
-// getReadMembers returns the members of group that may be read, the preferred one first.
-func (c *Client) getReadMembers(group *group) []*member {
+// getReadMembers returns the members of group that may be read, the one preferred for key first.
+func (c *Client) getReadMembers(group *group, key object.Key) []*member {
 	if slices.Contains(group.members[:], c.onlyStore) {
 		return []*member{c.onlyStore}
 	}
-	first := group.preferred.Load()
+	first := group.getPreference(key).Load()
 	return slices.Concat(group.members[first:], group.members[:first])
 }
 

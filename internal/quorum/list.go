@@ -146,7 +146,7 @@ func (c *Client) collectListings(ctx context.Context, group *group, request stor
 		listing listing
 		err     error
 	}
-	members := c.getReadMembers(group)
+	members := c.getReadMembers(group, request.Key)
 	outcomes := make(chan outcome, len(members))
 	for _, member := range members {
 		go func() {

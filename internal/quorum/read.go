@@ -187,7 +187,7 @@ type absence map[*group][]listing
 func (c *Client) isAbsent(answers, earlier absence) bool {
 	return !slices.ContainsFunc(c.groups, func(group *group) bool {
 		caughtUpCount := countCaughtUp(answers[group])
-		return caughtUpCount < len(c.getReadMembers(group)) && !isVerified(caughtUpCount, getIncarnations(answers[group]), getIncarnations(earlier[group]))
+		return caughtUpCount < len(c.getReadMembers(group, object.Key{})) && !isVerified(caughtUpCount, getIncarnations(answers[group]), getIncarnations(earlier[group]))
 	})
 }
 
@@ -203,7 +203,7 @@ func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answe
 	var candidates []outcome
 	home := slices.Index(c.groups, c.selectGroup(request.Key))
 	for _, group := range slices.Concat(c.groups[home:], c.groups[:home]) {
-		for _, member := range c.getReadMembers(group) {
+		for _, member := range c.getReadMembers(group, request.Key) {
 			candidates = append(candidates, outcome{group: group, member: member})
 		}
 	}
@@ -229,7 +229,7 @@ func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answe
 			}
 		case next := <-outcomes:
 			if next.err == nil {
-				next.group.preferred.Store(int32(slices.Index(next.group.members[:], next.member)))
+				next.group.getPreference(request.Key).Store(int32(slices.Index(next.group.members[:], next.member)))
 				return next.batch, nil
 			}
 			isNotFound := errors.Is(next.err, ErrNotFound)
