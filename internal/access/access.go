@@ -69,6 +69,11 @@ func (a *Access) IsSend() bool { return a.Entry.Call.GetSpec().Flags&event.FlagS
 // IsReceive reports whether the call reads a payload from Description.
 func (a *Access) IsReceive() bool { return a.Entry.Call.GetSpec().Flags&event.FlagReceive != 0 }
 
+// IsEmptyReceive reports whether a receive asked for 0 bytes, so that a result of 0 is not the end of the stream.
+func (a *Access) IsEmptyReceive() bool {
+	return (a.Entry.Call == unix.SYS_READ || a.Entry.Call == unix.SYS_RECVFROM) && a.Entry.Arguments[2] == 0
+}
+
 // IsPeek reports whether the call is a receive that leaves its payload in the socket.
 func (a *Access) IsPeek() bool {
 	switch a.Entry.Call {

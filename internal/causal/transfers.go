@@ -227,18 +227,13 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 		added.size = uint32(made.Exit.Result)
 	}
 	if added.size == 0 {
-		if added.kind == transferSend || target.isReadShutdown || isEmptyReceive(made.Entry) {
+		if added.kind == transferSend || target.isReadShutdown || made.IsEmptyReceive() {
 			return nil
 		}
 		added.kind = transferEOF
 	}
 	target.transfers.Append(s.scanStore, added)
 	return nil
-}
-
-// isEmptyReceive reports whether a receive asked for 0 bytes, so that a result of 0 is not the end of the stream.
-func isEmptyReceive(entry *event.Event) bool {
-	return (entry.Call == unix.SYS_READ || entry.Call == unix.SYS_RECVFROM) && entry.Arguments[2] == 0
 }
 
 // addSemaphoreCall treats a post as a datagram to the waiters. Only descendants of one script can

@@ -196,7 +196,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if d.emitShared(made.Description, made.GetNumber()) {
 		return nil
 	}
-	if !isSend && made.Exit != nil && made.Exit.Result == 0 {
+	if !isSend && made.Exit != nil && made.Exit.Result == 0 && !made.IsEmptyReceive() {
 		d.markConnection(made.Description, (*decode.Connection).MarkEndOfStream)
 	}
 	var err error
