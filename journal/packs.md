@@ -44,6 +44,12 @@ repack with 17% less CPU; those of 60 events are 15% larger. That went into the 
 Rejected without a trial: concatenating the columns of ranges instead of decoding events. Decoding and encoding events were a tenth of
 the time, and import relies on them to check the file.
 
+At full size (37 million segments, 13 GB), a replay from nothing averaged 11 of 32 cores: every stream came from one store, over one TLS connection.
+Each third of the object names now prefers another store. With builds whose pack and index versions the stores did not have, alternating: 39.6 and
+41.9 s before, 34.8, 33.4 and 34.2 s after. Fifteen minutes earlier, right after a 20 GB trace, and with stores that were at their quota so that they published
+nothing, the code before the change had taken 54.0, 54.4 and 51.9 s; the cause of that difference is not known. The index is 16 to 18 s of what remains and the
+replay 8 s, so reaching 30 s needs those stages to overlap, or the index to read segments without a pack.
+
 ## Publishing
 
 A store published on the goroutine of its maintenance passes, so for three minutes it sealed and expired nothing, and it read,
