@@ -18,9 +18,8 @@ import (
 	"strconv"
 	"time"
 
+	"reprise/experiments/home"
 	"reprise/internal/causal"
-	"reprise/internal/config"
-	"reprise/internal/quorum"
 	"reprise/internal/recording"
 	"reprise/internal/worker/placement"
 )
@@ -43,16 +42,7 @@ func printBounds(ctx context.Context, arguments []string) error {
 	if len(arguments) < 2 {
 		return errors.New("expected RUN WORKER_COUNT")
 	}
-	configuration, err := config.Load()
-	if err != nil {
-		return err
-	}
-	client, err := quorum.DialCluster(configuration, config.ClientName)
-	if err != nil {
-		return err
-	}
-	catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize)})
-	opened, err := catalog.OpenRecording(ctx, arguments[0])
+	opened, _, err := home.OpenRecording(ctx, arguments[0])
 	if err != nil {
 		return err
 	}

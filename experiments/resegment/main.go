@@ -16,10 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/config"
+	"reprise/experiments/home"
 	"reprise/internal/event"
-	"reprise/internal/quorum"
-	"reprise/internal/recording"
 )
 
 func main() {
@@ -44,20 +42,11 @@ func main() {
 }
 
 func resegmentRun(ctx context.Context, source string, targets []string, segmentLength int) error {
-	configuration, err := config.Load()
-	if err != nil {
-		return err
-	}
-	client, err := quorum.DialCluster(configuration, config.ClientName)
+	opened, client, err := home.OpenRecording(ctx, source)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	options := recording.Options{Client: client, CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize)}
-	opened, err := recording.NewCatalog(options).OpenRecording(ctx, source)
-	if err != nil {
-		return err
-	}
 	defer opened.Close()
 	if summary := opened.GetSummary(); summary.GapCount > 0 {
 		return fmt.Errorf("run %q has %d gaps, expected none", source, summary.GapCount)

@@ -16,9 +16,7 @@ import (
 	"fmt"
 	"os"
 
-	"reprise/internal/config"
-	"reprise/internal/quorum"
-	"reprise/internal/recording"
+	"reprise/experiments/home"
 )
 
 func main() {
@@ -34,7 +32,7 @@ func main() {
 	flag.Parse()
 
 	ctx := context.Background()
-	opened, err := openRecording(ctx, *run)
+	opened, _, err := home.OpenRecording(ctx, *run)
 	switch {
 	case err != nil:
 	case *listenAddress != "":
@@ -48,17 +46,4 @@ func main() {
 		fmt.Fprintln(os.Stderr, "sequencer:", err)
 		os.Exit(1)
 	}
-}
-
-func openRecording(ctx context.Context, run string) (*recording.Recording, error) {
-	configuration, err := config.Load()
-	if err != nil {
-		return nil, err
-	}
-	client, err := quorum.DialCluster(configuration, config.ClientName)
-	if err != nil {
-		return nil, err
-	}
-	options := recording.Options{Client: client, CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize)}
-	return recording.NewCatalog(options).OpenRecording(ctx, run)
 }

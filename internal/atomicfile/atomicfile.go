@@ -19,14 +19,14 @@ func WriteFile(path string, content []byte, mode fs.FileMode) error {
 
 // WriteFrom is WriteFile for content that need not fit in memory.
 func WriteFrom(path string, content io.Reader, mode fs.FileMode) error {
-	return WriteWith(path, mode, func(file io.Writer) error {
+	return WriteWith(path, mode, func(file *os.File) error {
 		_, err := io.Copy(file, content)
 		return err
 	})
 }
 
 // WriteWith is WriteFile for the content that write produces. If write fails, path is unchanged.
-func WriteWith(path string, mode fs.FileMode, write func(io.Writer) error) error {
+func WriteWith(path string, mode fs.FileMode, write func(*os.File) error) error {
 	err := replaceFile(path, mode, func(file *os.File) error {
 		if err := write(file); err != nil {
 			return err

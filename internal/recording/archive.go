@@ -36,21 +36,25 @@ const (
 	blobHeaderSize    = 8
 )
 
-// writeArchive writes the export file of a recording.
-func writeArchive(ctx context.Context, output io.Writer, manifest *sealedManifest, from source) error {
+// emptyFile is an output that may be written at any offset.
+type emptyFile struct{ *os.File }
+
+// writeArchive writes the export file of a recording. To an emptyFile it writes many streams at once.
+func writeArchive(ctx context.Context, output io.Writer, manifest *sealedManifest, from source) (err error) {
 	// A bufio.Writer reports its first error again from every later call.
 	writer := bufio.NewWriterSize(output, archiveBufferSize)
 	header := archiveHeader{Magic: [8]byte([]byte(archiveMagic)), Version: archiveVersion, ManifestSize: uint32(len(manifest.encoded)), ID: manifest.id}
 	_ = binary.Write(writer, binary.LittleEndian, header)
 	_, _ = writer.Write(manifest.encoded)
-	for index := range manifest.Streams {
-		err := from.readStream(ctx, index, func(stored quorum.Segment, end quorum.Position) error {
-			_, err := writer.Write(object.AppendEntry(writer.AvailableBuffer(), stored, end.Head))
-			return err
-		})
-		if err != nil {
-			return err
+	if file, isFile := output.(emptyFile); isFile {
+		err = errors.Join(writer.Flush(), writeStreamsAt(ctx, file.File, int64(binary.Size(header)+len(manifest.encoded)), manifest.Streams, from))
+	} else {
+		for index := 0; index < len(manifest.Streams) && err == nil; index++ {
+			err = writeStream(ctx, writer, from, index)
 		}
+	}
+	if err != nil {
+		return err
 	}
 	for _, hash := range manifest.Blobs {
 		content, err := from.readBlob(ctx, event.Hash(hash))
@@ -63,6 +67,29 @@ func writeArchive(ctx context.Context, output io.Writer, manifest *sealedManifes
 		}
 	}
 	return writer.Flush()
+}
+
+// writeStreamsAt writes the streams from offset on, and leaves the position of file after them.
+func writeStreamsAt(ctx context.Context, file *os.File, offset int64, streams []Stream, from source) error {
+	offsets := make([]int64, len(streams))
+	for index := range streams {
+		offsets[index], offset = offset, offset+int64(streams[index].ByteCount)
+	}
+	err := forEach(ctx, len(streams), func(ctx context.Context, index int) error {
+		writer := bufio.NewWriterSize(io.NewOffsetWriter(file, offsets[index]), int(min(streams[index].ByteCount, archiveBufferSize)))
+		return errors.Join(writeStream(ctx, writer, from, index), writer.Flush())
+	})
+	if err == nil {
+		_, err = file.Seek(offset, io.SeekStart)
+	}
+	return err
+}
+
+func writeStream(ctx context.Context, writer *bufio.Writer, from source, streamIndex int) error {
+	return from.readStream(ctx, streamIndex, func(stored quorum.Segment, end quorum.Position) error {
+		_, err := writer.Write(object.AppendEntry(writer.AvailableBuffer(), stored, end.Head))
+		return err
+	})
 }
 
 // archive is an open export file, and the source of its recording. Its content is

@@ -64,8 +64,8 @@ func (c *Catalog) ExportToFile(ctx context.Context, name, storeName, path string
 		summary, err = c.ExportRecording(ctx, name, storeName, file)
 		return summary, errors.Join(err, file.Close())
 	}
-	err = atomicfile.WriteWith(path, privateFileMode, func(file io.Writer) error {
-		summary, err = c.ExportRecording(ctx, name, storeName, file)
+	err = atomicfile.WriteWith(path, privateFileMode, func(file *os.File) error {
+		summary, err = c.ExportRecording(ctx, name, storeName, emptyFile{file})
 		return err
 	})
 	return summary, err

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -209,4 +210,22 @@ func FuzzSealSegment(f *testing.F) {
 			readEverything(t, &resolved{manifest: source.sealSource(t), source: source})
 		}
 	})
+}
+
+func TestExportToAFileEqualsExportToAStream(t *testing.T) {
+	f, log := startFixture(t), eventtest.NewLog()
+	for index := range 2 * runConcurrency {
+		f.saveStream("run", newStream(fmt.Sprint("host-", index), newScript(log, "script", index, 0)))
+	}
+	var expected bytes.Buffer
+	_, err := f.newCatalog().ExportRecording(f.ctx, "run", "", &expected)
+	requireNoError(t, err)
+	path := filepath.Join(t.TempDir(), "export")
+	_, err = f.newCatalog().ExportToFile(f.ctx, "run", "", path)
+	requireNoError(t, err)
+	actual, err := os.ReadFile(path)
+	requireNoError(t, err)
+	if !bytes.Equal(actual, expected.Bytes()) {
+		t.Errorf("the file of %d bytes differs from the stream of %d", len(actual), expected.Len())
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -113,9 +112,9 @@ func (c *Catalog) ImportFile(ctx context.Context, path string) (Summary, error) 
 	if err := os.MkdirAll(string(c.imports), privateDirectoryMode); err != nil {
 		return Summary{}, err
 	}
-	err = atomicfile.WriteWith(c.imports.getPath(summary.Recording, archiveExtension), privateFileMode, func(file io.Writer) error {
+	err = atomicfile.WriteWith(c.imports.getPath(summary.Recording, archiveExtension), privateFileMode, func(file *os.File) error {
 		// Copying verifies again, so a file that changes meanwhile is not imported.
-		return writeArchive(ctx, file, opened.manifest, opened.source)
+		return writeArchive(ctx, emptyFile{file}, opened.manifest, opened.source)
 	})
 	if err != nil {
 		return Summary{}, err
