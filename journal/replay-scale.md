@@ -199,8 +199,7 @@ the whole `replay` command. Five times the polling sequencer would be faster tha
 - **The end is found from stale snapshots.** If every waiting process waits for a value above the awaited one's snapshot, none can be
   the first to move. That needs no rounds and no count of messages in flight.
 - **A lost worker is an error**, not a restart elsewhere: its scripts' output has been shown, and a rerun costs seconds.
-- **64 workers were slower than 16** (6.9 s against 4.7 s for 6.5 million accesses). The guess had been that hand-offs over the
-  network would be the only limit, but about 630 of them explain only a second or so. It was not profiled.
+- **64 workers were slower than 16** at first (6.9 s against 4.7 s for 6.5 million accesses); [Workers](workers.md) has the causes.
 
 ## Not done
 
