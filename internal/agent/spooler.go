@@ -37,6 +37,17 @@ func (s *stream) setPressure(isPressed bool) {
 	}
 }
 
+func (s *stream) getSpoolDelay() time.Duration {
+	switch {
+	case isRefusalStream(s.name):
+		return 0 // after a power loss, nothing else would show that the script ran
+	case s.isPressed.Load():
+		return shortSpoolDelay
+	default:
+		return spoolDelay
+	}
+}
+
 // startSpoolingIfDue returns, if it is too early, when to call it again.
 func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 	first := len(s.queue)
@@ -46,11 +57,7 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 	if s.spooling != nil || first == len(s.queue) {
 		return time.Time{}, false
 	}
-	delay := spoolDelay
-	if s.isPressed.Load() {
-		delay = shortSpoolDelay
-	}
-	if dueTime = s.queue[first].creationTime.Add(delay); dueTime.Before(s.nextSpoolTime) {
+	if dueTime = s.queue[first].creationTime.Add(s.getSpoolDelay()); dueTime.Before(s.nextSpoolTime) {
 		dueTime = s.nextSpoolTime
 	}
 	if time.Until(dueTime) > 0 {
