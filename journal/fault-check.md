@@ -61,3 +61,37 @@ every long script has 50 saved accesses. No limit, seed or load changed, and sho
 | `admission_timeout` of 30 s or 1 min in tests, after a refusal under load | Justified where a test is about something else, but it also hid that the default refused scripts on a busy host. The refusal tests and the timed fault check keep 200 ms and 1 s |
 | The default `admission_timeout`, from 200 ms to 2 s | A change of the product, with a cost: a frozen agent delays each start by 2.3 s instead of 0.5 s |
 | Fewer simulation schedules (100 to 60), plan cases (1,000 to 300) and live replays (5 to 3) | No sign of a preceding failure, and all three pass at the original counts |
+
+## Children, threads, two groups, workers and retention
+
+**Problem.** After batched appends, tombstones, upload leases, a new compressor and new fork and exec paths, the ten scenarios still passed
+(`ad03ceb`). But their scripts never forked or started a thread, and nothing independent raced an expiry.
+
+**Choice.** Each child and thread opens its own connection to the witness, so the account and the comparison stay the same. A child is
+identified by the greeting in its payload, not by its name, which a fork inside a gap can shift. No account determines the order of a shared
+standard output, so the launcher sends the witness what the real pipe received. The new scripts are added to the old load, not substituted.
+
+| Found | How it showed |
+|---|---|
+| A child whose fork and events were all inside a `data_loss` gap was in no gap and not in `ps` | `lost-spool`, on the first run with children: 30 of 178 were absent, and the parent's gap counted only its own accesses. Since `4acc88c`, `NAME/lost` stands for them |
+
+The check accepts `NAME/lost` only beside another gap of the same kind in that script. It also appears for a script that never forked, which the
+recording cannot know, and its size is unknown, so the check cannot count the children behind it.
+
+The first run of `retention` gave no verdict: a frozen store died of `SIGHUP` when the shell that had started the check in the background ended.
+A stopped `sleep` died in the same way, and the product was not involved. Run the check in the foreground.
+
+### Review of the fault tests that changed since `58cac1f`
+
+| Change | Finding |
+|---|---|
+| `99e1110`: the damage tests wait until the agent has stopped or the stores have died | As strict. The damage, the 2,000 writes and the assertions are the same. The events are now certain to be in the ring or the spool when it is damaged |
+| `TestDamagedStoreRequestIsRefused` names the stream `agent s` | As strict. The old name would now be denied for its owner |
+| `TestLostWorkerIsNamed` became cases of `TestFaultGivesSameResultOrNamesItsCause` | Stricter: 16 faults, and a failure if the replay ends before the fault |
+| `TestWorkersOutliveOneStore` injects its faults during the replay | Was weaker: no replay started with a store down and an empty cache. `e5a33d7` restored that case beside it |
+| The simulation lets an expired run exist if a cancellation had started | Was weaker than needed. Since `8896cbe` the cancellation must start before the expiry returns, and the run must be pinned or gone. The deletion of its blob is still not checked in those schedules |
+| The simulation's delayed tombstones, interrupted expiries, reused run, shared requests and restarts on a full disk | Stricter. A pinned run must now have its stream and record. Old seeds give other schedules |
+| `TestShortestCopyComesBackFirst` closes its writer before the power loss, after failing 3 times in 150 | As strict. A queued append lengthened the copy that the test needs to be short, which is correct behavior. The assertions are the same |
+| The agent's loss tests | Stricter: one was split into a helper with the same assertions, and three are new |
+| The agent's `TestLoad` was deleted | It ran only on request. `recordload` compares the stores with the agent's own count, which is weaker than the writers' count; this check still makes that comparison, at a lower rate |
+| The roles test lets a store append to a stream | A change of the product, for the copy of an interrupted expiry. Appends under another owner's name are newly denied to agents |
