@@ -95,3 +95,29 @@ A stopped `sleep` died in the same way, and the product was not involved. Run th
 | The agent's loss tests | Stricter: one was split into a helper with the same assertions, and three are new |
 | The agent's `TestLoad` was deleted | It ran only on request. `recordload` compares the stores with the agent's own count, which is weaker than the writers' count; this check still makes that comparison, at a lower rate |
 | The roles test lets a store append to a stream | A change of the product, for the copy of an interrupted expiry. Appends under another owner's name are newly denied to agents |
+
+### Results, including the failures
+
+| Run | Result |
+|---|---|
+| Twelve local scenarios at `0d5a31a`, on two machines of 8 vCPUs | All `ok` |
+| The same at `2d43a94`, on the same machines | `delay` failed in `outage`: 97 ms in one second |
+| The same at `2d43a94`, on the development machine | All `ok` |
+| Separate machines at `0d5a31a`: one store of each group | All `ok` |
+| The same: outages | `delay` failed for 25 processes |
+| The same: lost hosts | `accounting` failed for 7 scripts, and `delay` for 12 processes (64 ms in one iteration, 270 ms in one second) |
+| Lost hosts at `b740dbf`, on new machines | `accounting` failed for 2 scripts; `delay` was `ok` |
+
+**Lost refusals.** A host that was cut off from the stores lost power, and the scripts that it had refused in its last 2 s were in the run neither as
+accesses nor as a gap. Their files were on a disk but not synced, so they came back empty and the agent discarded them. Their streams also waited the full
+spool delay of 2 s. `b740dbf` spools a refusal at once. The two that were still lost had started 101 ms before the last message of their host, inside
+the agent's scan interval. Closing that window needs a sync before the script starts. The check was not relaxed, so it fails whenever a refusal falls there.
+
+**The delays.** In the lost-hosts run, 442 of the 455 iterations over 10 ms contained the script's own `nanosleep`, and 440 were on one host. They began before the first fault.
+Unrecorded scripts on that host stalled at the same instants, and in the outage run for up to 55 ms. The starts over 600 ms that were examined were all on that host. It was destroyed before
+its steal time was read; the other two hosts had 41 s and 8 s, against 0.4 s on the new machines that passed. The local failure was on a machine with 63 s, against 18 s
+on the one that passed. This points to the hypervisor, but no run measured steal time per second. An unrecorded long script on each host would be the control.
+
+**Workers are slow on this load.** The first run's replay (16 million accesses, 6,703 processes) took about 21 s on 8 vCPUs and 148 s on three workers of 2 vCPUs with
+`--all-workers`, of which one had 4,885 processes. The outputs were identical. That judge was then cut off by the operator's timeout during its exports, and the same record was judged again without workers, after the
+faults of the other two runs.
