@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"reprise/internal/pki"
 	"reprise/internal/quorum"
 )
 
@@ -27,8 +28,12 @@ func TestExpiryFreesSpaceAndKeepsSharedBlobs(t *testing.T) {
 	f := newFaultFixture(t)
 	shared, private := newBlob([]byte("shared")), newBlob(generateBytes(1, 1<<20))
 	f.appendSegments(10, 100<<10)
-	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{shared, private}))
-	requireSuccess(t, f.client.SaveBlobs(t.Context(), "other", "owner", []quorum.Blob{shared}))
+	// A client abandons its upload to the third store. A part of it that arrived after the expiry
+	// would be kept as an unfinished upload for an hour, so that client is closed first.
+	uploader := f.NewClient(pki.RoleAdmin)
+	requireSuccess(t, uploader.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{shared, private}))
+	requireSuccess(t, uploader.SaveBlobs(t.Context(), "other", "owner", []quorum.Blob{shared}))
+	uploader.Close()
 	f.WaitUntilReplicated()
 	requireSuccess(t, f.client.Expire(t.Context(), getRun(t, f.client, "run")))
 	for index := range quorum.GroupSize {
