@@ -3,6 +3,7 @@ package workers
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -126,8 +127,9 @@ func findPeerInode(accepted net.Conn) uint32 {
 func (n *network) findSource(accepted net.Conn) string {
 	socketName := fmt.Sprintf("socket:[%d]", findPeerInode(accepted))
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for name, pid := range n.workerPIDs {
+	workerPIDs := maps.Clone(n.workerPIDs)
+	n.mutex.Unlock() // forwarding must not wait for /proc
+	for name, pid := range workerPIDs {
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 		for _, path := range paths {
 			if target, err := os.Readlink(path); err == nil && target == socketName {
