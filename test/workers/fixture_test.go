@@ -49,15 +49,9 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// fixtureSlots bounds the clusters that run at once. This one process is the network of all of them,
-// and on a saturated machine it would delay connections that no test has cut.
-var fixtureSlots = make(chan struct{}, 8)
-
 func startFixture(t *testing.T) *fixture {
 	t.Helper()
 	t.Parallel()
-	fixtureSlots <- struct{}{}
-	t.Cleanup(func() { <-fixtureSlots })
 	f := &fixture{Cluster: testcluster.New(t)}
 	f.client = driver.Client{Binary: f.Binary, Home: f.Home}
 	requireNoError(t, f.client.CreateCluster(t.Context()))
