@@ -76,8 +76,14 @@ func (b *browser) runSteps(steps ...chromedp.Action[chromedp.Void]) {
 	if err := chromedp.Do(b.ctx, steps...); err != nil {
 		b.t.Fatal(err)
 	}
-	testcluster.WaitUntil(b.t, "the page is idle", func() bool { return evaluate[bool](b, `document.body.ariaBusy === "false"`) })
-	if status := b.getText("#status"); status != "" {
+	// One evaluation reads both, since the page may start another task between two.
+	const busyStatus = "busy"
+	var status string
+	testcluster.WaitUntil(b.t, "the page is idle", func() bool {
+		status = evaluate[string](b, `document.body.ariaBusy === "false" ? document.querySelector("#status").innerText : "`+busyStatus+`"`)
+		return status != busyStatus
+	})
+	if status != "" {
 		b.t.Fatalf("the page reports %q", status)
 	}
 }
