@@ -41,13 +41,7 @@ type harness struct {
 func startHarness(t *testing.T, agentSettings ...string) *harness {
 	t.Helper()
 	t.Parallel()
-	h := &harness{Cluster: testcluster.Start(t), t: t}
-	if !strings.Contains(strings.Join(agentSettings, ""), "admission_timeout") {
-		agentSettings = append(agentSettings, `admission_timeout = "1m"`)
-	}
-	h.StopNode(config.AgentName)
-	h.AppendConfig("[agent]\n" + strings.Join(agentSettings, "\n"))
-	h.StartNodes()
+	h := &harness{Cluster: testcluster.Start(t, "[agent]\n"+strings.Join(agentSettings, "\n")), t: t}
 	h.settings, h.stores = h.LoadConfig().Agent, h.dialStores(config.ClientName)
 	return h
 }

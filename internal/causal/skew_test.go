@@ -46,7 +46,7 @@ func startSkewedFleet(t *testing.T) (*testcluster.Cluster, func(script int, argu
 		arguments = append(arguments, fmt.Sprintf("%s=%s:%d", name, config.GetLocalAddress(admin.Home), 17400+index))
 	}
 	admin.RequireSuccess(arguments...)
-	admin.AppendConfig("[agent]\nadmission_timeout = \"1m\"")
+	admin.AppendConfig(testcluster.LongAdmissionTimeout)
 	issueHome := func(role, name string) *testcluster.Cluster {
 		home := testcluster.New(t)
 		admin.RequireSuccess("cluster", "issue", role, name, "-o", home.Home)

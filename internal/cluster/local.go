@@ -66,14 +66,18 @@ func lockCluster(ctx context.Context, home string) (unlock func(), err error) {
 	}
 }
 
-// loadOrCreateLocal requires the cluster lock.
-func loadOrCreateLocal(home string) (*config.Config, error) {
+// LoadOrCreateLocal returns the configuration in home, after writing that of a new local cluster
+// if there is none. The caller must exclude concurrent calls, as Start does with the cluster lock.
+func LoadOrCreateLocal(home string) (*config.Config, error) {
 	configuration, err := config.LoadHome(home)
 	if !errors.Is(err, config.ErrNotConfigured) {
 		return configuration, err
 	}
 	firstPort, err := findFreePorts(config.GetLocalAddress(home))
 	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(filepath.Dir(getFirstStartPath(home)), 0o755); err != nil {
 		return nil, err
 	}
 	if err := os.WriteFile(getFirstStartPath(home), nil, 0o600); err != nil {
@@ -83,7 +87,7 @@ func loadOrCreateLocal(home string) (*config.Config, error) {
 	if err := atomicfile.WriteFile(filepath.Join(home, config.FileName), content, 0o644); err != nil {
 		return nil, err
 	}
-	return loadOrCreateLocal(home)
+	return LoadOrCreateLocal(home)
 }
 
 // issueLocalIdentities issues the identities that are missing, or all of them if the authority is.

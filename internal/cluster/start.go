@@ -66,7 +66,7 @@ func Start(ctx context.Context, home string) ([]NodeStatus, error) {
 	}
 	defer unlock()
 	defer os.Remove(getFirstStartPath(home))
-	configuration, err := loadOrCreateLocal(home)
+	configuration, err := LoadOrCreateLocal(home)
 	if err != nil {
 		return nil, err
 	}

@@ -3,15 +3,23 @@ package testcluster
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/pelletier/go-toml/v2"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/atomicfile"
 	"reprise/internal/cluster"
 	"reprise/internal/config"
 )
+
+// LongAdmissionTimeout keeps an overloaded test machine from refusing scripts.
+const LongAdmissionTimeout = "[agent]\nadmission_timeout = '1m'"
 
 // Cluster is a home and the nodes that run in it: store1, store2, store3 and agent.
 type Cluster struct {
@@ -35,12 +43,24 @@ func NewAt(t testing.TB, home string) *Cluster {
 	return c
 }
 
-// Start returns a new home whose cluster is ready.
-func Start(t testing.TB) *Cluster {
+// Start returns a new home whose cluster is ready. See CreateConfig for tables.
+func Start(t testing.TB, tables ...string) *Cluster {
 	t.Helper()
 	c := New(t)
+	c.CreateConfig(tables...)
 	c.StartNodes()
 	return c
+}
+
+// CreateConfig writes the configuration of a local cluster, with LongAdmissionTimeout and then the given TOML tables.
+func (c *Cluster) CreateConfig(tables ...string) {
+	c.t.Helper()
+	_, err := cluster.LoadOrCreateLocal(c.Home)
+	c.requireNoError(err)
+	c.AppendConfig(LongAdmissionTimeout)
+	for _, table := range tables {
+		c.AppendConfig(table)
+	}
 }
 
 // StartNodes starts the nodes that are not running and waits until all are ready.
@@ -57,13 +77,25 @@ func (c *Cluster) LoadConfig() *config.Config {
 	return configuration
 }
 
-// AppendConfig adds TOML tables to the configuration. Running nodes do not reread it.
+// AppendConfig merges TOML tables into the configuration; a key replaces its previous value.
+// Running nodes do not reread it.
 func (c *Cluster) AppendConfig(tables string) {
 	c.t.Helper()
 	path := filepath.Join(c.Home, config.FileName)
 	content, err := os.ReadFile(path)
 	c.requireNoError(err)
-	c.requireNoError(os.WriteFile(path, append(content, "\n"+tables+"\n"...), 0o644))
+	var document, additions map[string]any
+	c.requireNoError(errors.Join(toml.Unmarshal(content, &document), toml.Unmarshal([]byte(tables), &additions)))
+	for name, addition := range additions {
+		table, hasTable := document[name].(map[string]any)
+		if keys, isTable := addition.(map[string]any); hasTable && isTable {
+			maps.Copy(table, keys)
+		} else {
+			document[name] = addition
+		}
+	}
+	content, err = toml.Marshal(document)
+	c.requireNoError(errors.Join(err, atomicfile.WriteFile(path, content, 0o644)))
 }
 
 // ListNodes returns the output of 'cluster status'.
@@ -99,7 +131,7 @@ func (c *Cluster) EraseNode(name string) {
 	c.requireNoError(os.RemoveAll(c.GetNode(name).DataDirectory))
 }
 
-// PauseNode sends SIGSTOP and returns a function that resumes the node.
+// PauseNode sends SIGSTOP, waits until every thread has stopped, and returns a function that resumes the node.
 func (c *Cluster) PauseNode(name string) (resume func()) {
 	c.t.Helper()
 	pid := c.GetNode(name).PID
@@ -107,7 +139,17 @@ func (c *Cluster) PauseNode(name string) (resume func()) {
 		c.t.Fatalf("node %q is not running", name)
 	}
 	c.requireNoError(unix.Kill(pid, unix.SIGSTOP))
+	WaitUntil(c.t, name+" has stopped", func() bool { return IsStopped(pid) })
 	return func() { c.requireNoError(unix.Kill(pid, unix.SIGCONT)) }
+}
+
+// IsStopped reports whether a signal has stopped every thread of a process. kill(2) returns before that.
+func IsStopped(pid int) bool {
+	threads, err := procfs.AllThreads(pid)
+	return err == nil && !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		status, err := thread.Stat()
+		return err != nil || status.State != "T"
+	})
 }
 
 func (c *Cluster) endNode(name string, signal unix.Signal) {

@@ -52,7 +52,7 @@ func TestFleetOfSeparateHomes(t *testing.T) {
 		arguments = append(arguments, fmt.Sprintf("%s=%s:%d", name, config.GetLocalAddress(admin.Home), 17400+index))
 	}
 	admin.RequireSuccess(arguments...)
-	admin.AppendConfig(generousAdmissionTimeout)
+	admin.AppendConfig(testcluster.LongAdmissionTimeout)
 	for _, name := range storeNames {
 		startForegroundNode(t, issueHome(t, admin, "store", name), "store", "--name", name)
 	}

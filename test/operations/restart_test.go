@@ -10,18 +10,12 @@ import (
 	"reprise/internal/testcluster"
 )
 
-// generousAdmissionTimeout keeps a slow test machine from refusing scripts.
-const generousAdmissionTimeout = "[agent]\nadmission_timeout = '30s'"
-
 // counterScript writes consecutive numbers until the file in its argument exists.
 const counterScript = `for (my $n = 0; !-e $ARGV[0]; $n++) { syswrite STDOUT, "$n\n"; select undef, undef, undef, 0.001 }`
 
 func TestRollingRestartUnderLoadLosesNothing(t *testing.T) {
 	const scriptCount = 8
 	home := testcluster.Start(t)
-	home.AppendConfig(generousAdmissionTimeout)
-	home.StopNode("agent")
-	home.StartNodes()
 
 	recorded, replayed := t.TempDir(), t.TempDir()
 	stopPath := filepath.Join(recorded, "stop")

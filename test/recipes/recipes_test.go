@@ -81,7 +81,7 @@ func readRecipe(t *testing.T, heading string) string {
 }
 
 // startSharedCluster returns a cluster that other users can record to, with extra configuration.
-func startSharedCluster(t *testing.T, agentTable string) *testcluster.Cluster {
+func startSharedCluster(t *testing.T, tables ...string) *testcluster.Cluster {
 	t.Helper()
 	directory := t.TempDir()
 	for _, path := range []string{directory, filepath.Dir(directory)} {
@@ -90,9 +90,7 @@ func startSharedCluster(t *testing.T, agentTable string) *testcluster.Cluster {
 		}
 	}
 	home := testcluster.NewAt(t, directory)
-	home.StartNodes()
-	home.AppendConfig(agentTable + "\nadmission_timeout = '30s'")
-	home.StopNode("agent")
+	home.CreateConfig(tables...)
 	home.StartNodes()
 	return home
 }
@@ -137,7 +135,7 @@ func TestLaunchersCarryTheRun(t *testing.T) {
 	} {
 		t.Run(recipe.heading, func(t *testing.T) {
 			t.Parallel()
-			home := startSharedCluster(t, "[agent]")
+			home := startSharedCluster(t)
 			runRecipe(t, home, recipe.heading, recipe.script)
 			run := requireOneRun(t, home).Run
 			if !regexp.MustCompile(recipe.expectedRun).MatchString(run) {
@@ -153,7 +151,7 @@ func TestLaunchersCarryTheRun(t *testing.T) {
 }
 
 func TestDaemonGetsALabeledRun(t *testing.T) {
-	home := startSharedCluster(t, "[agent]")
+	home := startSharedCluster(t)
 	runRecipe(t, home, "Daemons", `
 cp /opt/network/sync.sh /opt/network/poller.py
 $(sed -n 's|^ExecStart=/usr/bin/||p' "$RECIPE")`)
