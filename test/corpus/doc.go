@@ -2,8 +2,11 @@
 // realistic scripts that replay identically with every server stopped.
 //
 // Each file scripts/KIND/FILE is one script, whose output depends on timing and
-// randomness. Its extension selects the interpreter. Two optional comment lines
-// name the servers that it needs (see package services) and its exit status:
+// randomness. Whatever the schedule, that output must include at least 32 random
+// bits or a time in microseconds, so that TestNative never sees it repeat.
+//
+// The extension selects the interpreter. Two optional comment lines name the
+// servers that the script needs (see package services) and its exit status:
 //
 //	# services: redis ssh
 //	# exit status: 137

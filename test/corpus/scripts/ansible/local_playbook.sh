@@ -3,7 +3,7 @@ cat > site.yml <<'PLAYBOOK'
 - hosts: all
   gather_subset: ["!all", network]
   tasks:
-    - copy: {content: "{{ ansible_lo.mtu }} {{ 1000000 | random }}", dest: "{{ playbook_dir }}/router.conf"}
+    - copy: {content: "{{ ansible_lo.mtu }} {{ (2 ** 62) | random }}", dest: "{{ playbook_dir }}/router.conf"}
     - command: cat {{ playbook_dir }}/router.conf
       register: configuration
     - debug: {var: configuration.stdout}

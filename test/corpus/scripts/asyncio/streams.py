@@ -20,7 +20,7 @@ async def poll_device(variable):
 
 async def poll_devices():
     for task in asyncio.as_completed([poll_device(variable) for variable in ["DEVICE", "FLAKY_DEVICE"] * 5]):
-        print(await task)
+        print(await task, fleet.create_stamp())
 
 
 asyncio.run(poll_devices())

@@ -2,7 +2,7 @@
 set -e
 /usr/bin/python3 -m venv --without-pip --copies environment
 for directory in environment/lib/python*/site-packages; do
-    echo 'import random; vlan = random.randrange(10**9)' > "$directory/inventory.py"
+    echo 'import random; vlan = random.getrandbits(64)' > "$directory/inventory.py"
 done
 environment/bin/python -c 'import inventory; print(inventory.vlan)'
 rm -r environment

@@ -14,4 +14,4 @@ results = Queue.new
     results << [index, error.class]
   end
 end
-4.times { p results.pop }
+4.times { p results.pop, rand }

@@ -25,4 +25,4 @@ with socket.create_connection(listener.getsockname()) as connection:
         except BlockingIOError:
             byte_counts.append(None)
             select.select([], [connection], [])
-print(byte_counts, os.wait())
+print(byte_counts, os.wait(), fleet.create_stamp())
