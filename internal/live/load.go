@@ -34,7 +34,8 @@ type effect struct {
 	sendAccess, replyAccess        uint64
 	recordedDuration               time.Duration
 	hasReply, isOpaque, isBlocking bool
-	isLastOfConnection             bool
+	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
+	closesConnection, leavesConnectionOpen bool
 
 	// These are guarded by StandIn.mutex.
 	prerequisiteCount int
@@ -95,7 +96,8 @@ func (l *connectionLoader) linkEffects(recorded *traffic.Connection, target *rou
 			l.effects[index-1].addSuccessor(current)
 		}
 		// Publishers learn the number of subscribers, so a subscription outlasts its last request.
-		current.isLastOfConnection = recorded.Endpoint.IsDatagram || index == len(l.effects)-1 && !l.hasSubscription
+		isLast := recorded.Endpoint.IsDatagram || index == len(l.effects)-1
+		current.closesConnection, current.leavesConnectionOpen = isLast && !l.hasSubscription, isLast && l.hasSubscription
 		owner.addEffect(current)
 	}
 	return nil

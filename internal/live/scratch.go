@@ -74,9 +74,18 @@ func (c *scratchConnection) closeSocket() {
 	}
 }
 
+// awaitClose closes a socket that its last request left open. It returns once the scratch service has
+// closed its side, which shows that it has ended the connection's subscriptions, or after timeout.
+func (c *scratchConnection) awaitClose(timeout time.Duration) {
+	if stream, isStream := c.socket.(*net.TCPConn); isStream && stream.CloseWrite() == nil && stream.SetDeadline(time.Now().Add(timeout)) == nil {
+		_, _ = io.Copy(io.Discard, stream) // any error also ends the connection
+	}
+	c.closeSocket()
+}
+
 // forwardRequest sends a recorded request and waits until it has taken effect.
 func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect, replyTimeout time.Duration) error {
-	if current.isLastOfConnection {
+	if current.closesConnection {
 		defer c.closeSocket()
 	}
 	// A pop that the client abandoned would wait in the scratch service and take another client's element.

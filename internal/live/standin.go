@@ -306,6 +306,19 @@ func (s *StandIn) recordFailure(err error) {
 	}
 }
 
+// closeConnections ends the subscriptions, so that the next client of the scratch service finds none.
+func (s *StandIn) closeConnections() {
+	var closing sync.WaitGroup
+	for _, client := range s.clients {
+		for _, current := range client.effects {
+			if current.leavesConnectionOpen {
+				closing.Go(func() { current.connection.awaitClose(s.options.ReplyTimeout) })
+			}
+		}
+	}
+	closing.Wait()
+}
+
 // Finish closes the scratch connections and returns the number of forwarded requests. If result
 // is reproduced it first forwards what the unreplayed clients did later, and turns a
 // mismatch among those requests into result's divergence. result is nil if the replay failed.
@@ -315,7 +328,10 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 		s.cancel()
 	}
 	s.running.Wait()
+	s.closeConnections()
 	s.cancel()
+	s.mutex.Lock() // watchForStall may still be running
+	defer s.mutex.Unlock()
 	if !isReproduced {
 		return s.forwardedCount, nil
 	}

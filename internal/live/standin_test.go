@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +61,21 @@ func TestBlockingPopAndSubscriptionWaitForTheirCounterparts(t *testing.T) {
 	options := newOptions(t, log, string(scratch), 0, 1, 2)
 	for range 20 {
 		requireReproduced(t, options, 5)
+	}
+}
+
+// Otherwise the next replay against the same scratch service could count a subscriber of this one.
+func TestFinishWaitsUntilSubscriptionsHaveEnded(t *testing.T) {
+	const confirmation = "*3\r\n$9\r\nsubscribe\r\n$4\r\nnews\r\n:1\r\n"
+	var hasEnded atomic.Bool
+	scratch := startServer(t, func(connection net.Conn) {
+		_, _ = io.WriteString(connection, confirmation)
+		_, _ = io.Copy(io.Discard, connection)
+		time.Sleep(50 * time.Millisecond) // a busy server notices the close late
+		hasEnded.Store(true)
+	})
+	if requireReproduced(t, newOptions(t, newExchangeLog("", encodeCommand("SUBSCRIBE news"), confirmation), scratch, 0), 1); !hasEnded.Load() {
+		t.Error("Finish returned before the scratch service had ended the subscription")
 	}
 }
 
