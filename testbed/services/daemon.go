@@ -1,16 +1,19 @@
 package services
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -28,13 +31,13 @@ type daemon struct {
 	getCommands func(port string) (server, probe []string)
 }
 
-// startDaemon returns the port of the ready server. Another program can take a
-// free port before the server binds it, so a server that exits is started again.
+// startDaemon returns the port of the ready server. Only the TCP port is reserved, so a server that
+// exits because another program has the UDP port of that number is started again.
 func (s *Set) startDaemon(ctx context.Context, daemon daemon) (port string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for range startAttemptCount {
-		if port, err = findFreePort(); err != nil {
+		if port, err = s.reservePort(true); err != nil {
 			break
 		}
 		if err = s.launchDaemon(ctx, daemon, port); err == nil || ctx.Err() != nil {
@@ -57,11 +60,8 @@ func (s *Set) launchDaemon(ctx context.Context, daemon daemon, port string) erro
 	server.Cancel = func() error { return server.Process.Signal(os.Interrupt) }
 	server.WaitDelay = stopTimeout
 	exited := make(chan struct{})
-	if err := server.Start(); err != nil {
-		cancel()
-		return err
-	}
-	go func() { _ = server.Wait(); close(exited) }()
+	var exitError error
+	go func() { exitError = runOnOneThread(server.Run); close(exited) }()
 	s.addStopFunction(func() error { cancel(); <-exited; return nil })
 
 	for {
@@ -73,7 +73,7 @@ func (s *Set) launchDaemon(ctx context.Context, daemon daemon, port string) erro
 		case <-time.After(probeInterval):
 			continue
 		case <-exited:
-			err = fmt.Errorf("%s: %v", serverArguments[0], server.ProcessState)
+			err = errors.Join(fmt.Errorf("%s ended before it was ready", serverArguments[0]), exitError)
 		case <-ctx.Done():
 			err = errors.Join(ctx.Err(), probeError)
 		}
@@ -90,17 +90,41 @@ func (d daemon) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	return command
 }
 
+// runOnOneThread keeps the thread that starts a command alive until run returns. The kernel sends
+// Pdeathsig when that thread ends, and any goroutine that locks a thread can end it.
+func runOnOneThread(run func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	return run()
+}
+
 func (d daemon) runCommand(ctx context.Context, arguments ...string) error {
-	if output, err := d.newCommand(ctx, arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w\n%s", arguments[0], err, output)
+	var output bytes.Buffer
+	command := d.newCommand(ctx, arguments...)
+	command.Stdout, command.Stderr = &output, &output
+	if err := runOnOneThread(command.Run); err != nil {
+		return fmt.Errorf("%s: %w\n%s", arguments[0], err, &output)
 	}
 	return nil
 }
 
-func findFreePort() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+// reservePort binds a TCP socket until Stop and never listens on it, so the kernel gives its port to no
+// other program and refuses connections. If isForServer, a server that sets SO_REUSEADDR, as all of ours do, can listen on it.
+func (s *Set) reservePort(isForServer bool) (string, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return "", err
 	}
-	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port), listener.Close()
+	s.addStopFunction(func() error { return unix.Close(descriptor) })
+	if err := unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err != nil {
+		return "", err
+	}
+	address, err := unix.Getsockname(descriptor)
+	if err != nil {
+		return "", err
+	}
+	if isForServer {
+		err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	}
+	return strconv.Itoa(address.(*unix.SockaddrInet4).Port), err
 }

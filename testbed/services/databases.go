@@ -33,7 +33,7 @@ func startEtcd(ctx context.Context, set *Set) error {
 		const peerURL = "http://127.0.0.1:0" // A single member never dials a peer.
 		url := "http://127.0.0.1:" + port
 		return []string{
-				"etcd", "--data-dir", "data-" + port, "--heartbeat-interval", "10", "--election-timeout", "100",
+				"etcd", "--data-dir", "data-" + port, "--heartbeat-interval", "10", "--election-timeout", "100", "--unsafe-no-fsync",
 				"--listen-client-urls", url, "--advertise-client-urls", url, "--listen-peer-urls", peerURL,
 				"--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default=" + peerURL,
 			},

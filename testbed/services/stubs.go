@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"encoding/pem"
-	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -13,8 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"reprise/testbed/device"
 	"reprise/testbed/kvstore"
@@ -44,7 +41,9 @@ func startFaultyDevices(_ context.Context, set *Set) error {
 			return err
 		}
 	}
-	return set.reserveRefusedAddress()
+	port, err := set.reservePort(false)
+	set.setVariable("REFUSED_ADDRESS", "127.0.0.1:"+port)
+	return err
 }
 
 func (s *Set) startDevice(variable string, config stub.Config, storeAddress string) error {
@@ -54,25 +53,6 @@ func (s *Set) startDevice(variable string, config stub.Config, storeAddress stri
 	}
 	s.addStopFunction(server.Close)
 	s.setVariable(variable, server.GetAddress())
-	return nil
-}
-
-// reserveRefusedAddress binds a socket and never listens on it, so connections
-// are refused and no other program can take the port.
-func (s *Set) reserveRefusedAddress() error {
-	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	s.addStopFunction(func() error { return unix.Close(descriptor) })
-	if err := unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err != nil {
-		return err
-	}
-	address, err := unix.Getsockname(descriptor)
-	if err != nil {
-		return err
-	}
-	s.setVariable("REFUSED_ADDRESS", fmt.Sprintf("127.0.0.1:%d", address.(*unix.SockaddrInet4).Port))
 	return nil
 }
 
