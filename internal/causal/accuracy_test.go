@@ -2,8 +2,10 @@ package causal_test
 
 import (
 	"bufio"
+	"cmp"
 	"flag"
 	"fmt"
+	"io"
 	"net"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,7 +40,7 @@ var (
 // recordClients runs testdata/client.py and returns the recording and each script's output.
 func recordClients(t *testing.T, cluster *testcluster.Cluster, protocolName, address string) (event.Log, []string) {
 	t.Helper()
-	return recordClientsWith(t, cluster, func(_ int, arguments ...string) *exec.Cmd { return cluster.NewCommand(arguments...) }, protocolName, address)
+	return recordScripts(t, cluster, newLocalLauncher(cluster), "client.py", protocolName, address, fmt.Sprint(thinkTime.Seconds()))
 }
 
 func getTestdataPath(t *testing.T, name string) string {
@@ -45,29 +48,60 @@ func getTestdataPath(t *testing.T, name string) string {
 	return filepath.Join(testcluster.GetRepositoryRoot(t), "internal/causal/testdata", name)
 }
 
-// recordClientsWith is recordClients for scripts whose reprise command newCommand prepares.
-func recordClientsWith(t *testing.T, cluster *testcluster.Cluster, newCommand func(script int, arguments ...string) *exec.Cmd, protocolName, address string) (event.Log, []string) {
+// launcher prepares a reprise command on the host of a script.
+type launcher func(script int, arguments ...string) *exec.Cmd
+
+func newLocalLauncher(cluster *testcluster.Cluster) launcher {
+	return func(_ int, arguments ...string) *exec.Cmd { return cluster.NewCommand(arguments...) }
+}
+
+// recordScripts runs the scripts p0, p1, ... with the arguments INDEX SCRIPT_COUNT REQUEST_COUNT ARGUMENTS. Each
+// prints an empty line once it is connected, and then waits for the end of its input, so that all of them overlap.
+func recordScripts(t *testing.T, cluster *testcluster.Cluster, newCommand launcher, scriptName string, arguments ...string) (event.Log, []string) {
 	t.Helper()
 	var group errgroup.Group
+	var connecting sync.WaitGroup
 	outputs := make([]string, *scriptCount)
-	script := getTestdataPath(t, "client.py")
+	connecting.Add(len(outputs))
 	for index := range outputs {
-		command := newCommand(index, "record", "--required", "--run", testRun, "--name", fmt.Sprint("p", index), "--",
-			"/usr/bin/python3", script, protocolName, address, fmt.Sprint(index), fmt.Sprint(*scriptCount), fmt.Sprint(*requestCount), fmt.Sprint(thinkTime.Seconds()))
-		group.Go(func() error {
-			output, err := command.CombinedOutput()
-			if outputs[index] = string(output); err != nil {
-				return fmt.Errorf("%w: %s", err, output)
-			}
-			return nil
+		command := newCommand(index, append([]string{"record", "--required", "--run", testRun, "--name", fmt.Sprint("p", index), "--",
+			"/usr/bin/python3", getTestdataPath(t, scriptName), fmt.Sprint(index), fmt.Sprint(*scriptCount), fmt.Sprint(*requestCount)}, arguments...)...)
+		group.Go(func() (err error) {
+			outputs[index], err = runWithBarrier(command, &connecting)
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	path := filepath.Join(t.TempDir(), "run.reprise")
-	cluster.RequireSuccess("export", testRun, "-o", path)
-	return openExport(t, path), outputs
+	var log event.Log
+	testcluster.WaitUntil(t, "the recording has no gap", func() bool { // export does not flush the agents of other hosts
+		path := filepath.Join(t.TempDir(), "run.reprise")
+		cluster.RequireSuccess("export", testRun, "-o", path)
+		log = openExport(t, path)
+		return !slices.ContainsFunc(log.ListProcesses(), func(process event.Process) bool { return len(process.Gaps) > 0 })
+	})
+	return log, outputs
+}
+
+func runWithBarrier(command *exec.Cmd, barrier *sync.WaitGroup) (string, error) {
+	var stderr strings.Builder
+	command.Stderr = &stderr
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := cmp.Or(inputErr, outputErr, command.Start()); err != nil {
+		barrier.Done()
+		return "", err
+	}
+	_, _ = output.Read(make([]byte, 1)) // Wait reports a script that ended early
+	barrier.Done()
+	barrier.Wait()
+	closeErr := input.Close()
+	printed, readErr := io.ReadAll(output)
+	if err := cmp.Or(command.Wait(), closeErr, readErr); err != nil {
+		return "", fmt.Errorf("%s: %w: %s", command, err, &stderr)
+	}
+	return string(printed), nil
 }
 
 func openExport(t testing.TB, path string) event.Log {

@@ -3,11 +3,8 @@ package causal_test
 import (
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
-
-	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/causal"
 	"reprise/internal/infer"
@@ -25,33 +22,18 @@ type rowOperation struct {
 // A trigger counts the versions of each row, in a column that no statement assigns, so inference cannot use it.
 func TestAccuracyAgainstPostgresVersions(t *testing.T) {
 	t.Parallel()
-	url, script := startService(t, services.PostgreSQL).GetVariable("POSTGRES_URL"), getTestdataPath(t, "postgres_client.py")
-	testcluster.RequireOutput(t, exec.CommandContext(t.Context(), "/usr/bin/python3", script, url))
-	cluster, outputs := testcluster.Start(t), make([][]byte, *scriptCount)
-	var group errgroup.Group
-	for index := range outputs {
-		command := cluster.NewCommand("record", "--required", "--run", testRun, "--name", fmt.Sprint(index), "--",
-			"/usr/bin/python3", script, url, fmt.Sprint(index), fmt.Sprint(*requestCount))
-		group.Go(func() (err error) {
-			if outputs[index], err = command.CombinedOutput(); err != nil {
-				return fmt.Errorf("%w: %s", err, outputs[index][max(len(outputs[index])-1000, 0):])
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		t.Fatal(err)
-	}
-	path := filepath.Join(t.TempDir(), "run.reprise")
-	cluster.RequireSuccess("export", testRun, "-o", path)
-	log := openExport(t, path)
+	const scriptName = "postgres_client.py"
+	url := startService(t, services.PostgreSQL).GetVariable("POSTGRES_URL")
+	testcluster.RequireOutput(t, exec.CommandContext(t.Context(), "/usr/bin/python3", getTestdataPath(t, scriptName), url))
+	cluster := testcluster.Start(t)
+	log, outputs := recordScripts(t, cluster, newLocalLauncher(cluster), scriptName, url)
 	index, ranks := openIndex(t, log, infer.Config{}), map[rowOperation]int{}
 	for processIndex, process := range log.ListProcesses() {
 		var scriptIndex int
-		if _, err := fmt.Sscan(process.Name, &scriptIndex); err != nil {
+		if _, err := fmt.Sscanf(process.Name, "p%d", &scriptIndex); err != nil {
 			t.Fatal(err)
 		}
-		addRanks(t, index, processIndex, strings.NewReader(string(outputs[scriptIndex])), ranks)
+		addRanks(t, index, processIndex, strings.NewReader(outputs[scriptIndex]), ranks)
 	}
 	byConfidence := map[infer.Confidence]*ratio{infer.Guess: {}, infer.Likely: {}, infer.Proven: {}}
 	for _, edge := range listEdges(t, index) {

@@ -37,8 +37,8 @@ func startNode(t *testing.T, command *exec.Cmd) {
 }
 
 // startSkewedFleet starts three stores, and agents that each have their own time namespace. It
-// returns the administrator's home, and a function that prepares reprise on the host of a script.
-func startSkewedFleet(t *testing.T) (*testcluster.Cluster, func(script int, arguments ...string) *exec.Cmd) {
+// returns the administrator's home.
+func startSkewedFleet(t *testing.T) (*testcluster.Cluster, launcher) {
 	t.Helper()
 	admin, storeNames := testcluster.New(t), []string{"store1", "store2", "store3"}
 	arguments := []string{"cluster", "init"}
@@ -108,7 +108,7 @@ func TestAccuracyWithSkewedClocks(t *testing.T) {
 			log, truth := recordWithOrderLog(t, start, func(server *stub.Server) event.Log {
 				admin, newCommand := startSkewedFleet(t)
 				settings.Services = []infer.ServiceConfig{{Name: name, Addresses: []string{server.GetAddress()}}}
-				log, _ := recordClientsWith(t, admin, newCommand, name, server.GetAddress())
+				log, _ := recordScripts(t, admin, newCommand, "client.py", name, server.GetAddress(), fmt.Sprint(thinkTime.Seconds()))
 				return log
 			})
 			stepped := modifySamples(log, func(host int, isSecondHalf bool, sample *event.ClockSample) {
@@ -130,8 +130,8 @@ func TestAccuracyWithSkewedClocks(t *testing.T) {
 					}
 				}
 			}
-			// The control shows that the skew is large enough to mislead.
-			ignored := modifySamples(log, func(_ int, _ bool, sample *event.ClockSample) { sample.Offset = 0 })
+			// The control shows that the skew is large enough to mislead. On a busy machine the error bounds can exceed it.
+			ignored := modifySamples(log, func(_ int, _ bool, sample *event.ClockSample) { sample.Offset, sample.ErrorBound = 0, 0 })
 			wrongCount := scoreConfiguredIndex(t, ignored, truth, settings).wrongTimingCount
 			if t.Logf("without the measured offsets, %d timing edges are wrong", wrongCount); wrongCount == 0 {
 				t.Error("the hosts' clocks do not differ")

@@ -1,4 +1,4 @@
-"""Send skewed requests with repeated values. Usage: client.py PROTOCOL HOST:PORT INDEX SCRIPT_COUNT REQUEST_COUNT PAUSE
+"""Send skewed requests with repeated values. Usage: client.py INDEX SCRIPT_COUNT REQUEST_COUNT PROTOCOL HOST:PORT PAUSE
 
 Keys are Zipf-distributed over 100, there are four values, and a quarter of the requests write.
 """
@@ -14,7 +14,7 @@ import time
 KEY_COUNT = 100
 VALUES = ["up", "down", "draining", "maintenance"]
 
-protocol, address, index, script_count, request_count, mean_pause = sys.argv[1:]
+index, script_count, request_count, protocol, address, mean_pause = sys.argv[1:]
 host, port = address.rsplit(":", 1)
 connection = socket.create_connection((host, int(port)))
 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -78,6 +78,8 @@ send_request = {
     "device": send_device_request,
     "etcd": send_etcd_request,
 }[protocol]
+print(flush=True)
+sys.stdin.read()  # ends when every script has connected
 for rank in generator.choices(range(KEY_COUNT), [1 / (rank + 1) for rank in range(KEY_COUNT)], k=int(request_count)):
     send_request(f"port{rank}", generator.choice(VALUES) if generator.random() < 0.25 else None)
     if float(mean_pause):

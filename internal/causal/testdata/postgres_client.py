@@ -1,6 +1,6 @@
 """Read and write rows with few distinct values. Print the version of each read and committed write.
 
-Usage: postgres_client.py URL SEED REQUEST_COUNT, or postgres_client.py URL to create the table.
+Usage: postgres_client.py INDEX SCRIPT_COUNT REQUEST_COUNT URL, or postgres_client.py URL to create the table.
 """
 
 import contextlib
@@ -48,13 +48,15 @@ def run_transaction(first, second, third):
     cursor.execute("ROLLBACK")
 
 
-connection = psycopg2.connect(sys.argv[1], options="-c deadlock_timeout=5")
+connection = psycopg2.connect(sys.argv[-1], options="-c deadlock_timeout=5")
 connection.autocommit = True
 cursor = connection.cursor()
 if len(sys.argv) == 2:
     cursor.execute(SCHEMA)
     sys.exit()
-random.seed(sys.argv[2])
+random.seed(sys.argv[1])
+print(flush=True)
+sys.stdin.read()  # ends when every script has connected
 for _ in range(int(sys.argv[3])):
     time.sleep(random.expovariate(1000))
     rows, choice = random.sample(range(1, ROW_COUNT + 1), 3), random.random()
