@@ -7,20 +7,36 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"reprise/internal/event"
 )
 
+// readRefusals omits a file that is incomplete.
+func readRefusals(t *testing.T, client Client) (refusals []*Refusal) {
+	t.Helper()
+	for _, directory := range ListRefusalDirectories(client.SpoolDirectory, client.SocketPath) {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*"))
+		for _, path := range paths {
+			if refusal, err := ReadRefusal(path); err == nil {
+				refusals = append(refusals, refusal)
+			}
+		}
+	}
+	return refusals
+}
+
 func TestRefusalFileHasAbridgedScriptAndRealOwner(t *testing.T) {
-	socketPath := filepath.Join(t.TempDir(), "run", "agent.sock")
+	client := newTestClient(t, time.Minute)
 	script := event.Script{Run: "run", UID: uint32(os.Getuid()) + 1, Argv: []string{"command", strings.Repeat("<", 1<<20), "last"}}
-	if _, err := Admit(socketPath, &script, 0); !errors.Is(err, ErrNoAgent) {
+	if _, err := client.Admit(&script); !errors.Is(err, ErrNoAgent) {
 		t.Fatalf("Admit returned %v, expected ErrNoAgent", err)
 	}
-	refusal, err := ReadRefusal(filepath.Join(GetRefusalDirectory(socketPath), script.ID.String()+RefusalSuffix))
-	if err != nil {
-		t.Fatal(err)
+	refusals := readRefusals(t, client)
+	if len(refusals) == 0 {
+		t.Fatal("there is no refusal file")
 	}
+	refusal := refusals[0]
 	if saved := refusal.Script; saved.Run != "run" || int(saved.UID) != os.Getuid() || len(saved.Argv) != 2 || len(script.Argv) != 3 {
 		t.Errorf("the refusal has run %q, user %d and %d arguments, expected run, %d and 2", saved.Run, saved.UID, len(saved.Argv), os.Getuid())
 	}
@@ -28,10 +44,10 @@ func TestRefusalFileHasAbridgedScriptAndRealOwner(t *testing.T) {
 
 func TestRefusalIsNotReadThroughSymbolicLink(t *testing.T) {
 	target := filepath.Join(t.TempDir(), "target")
-	if err := errors.Join(os.WriteFile(target, []byte(`{"version":1}`), 0o600), os.Symlink(target, target+RefusalSuffix)); err != nil {
+	if err := errors.Join(os.WriteFile(target, []byte(`{"version":1}`), 0o600), os.Symlink(target, target+".json")); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := ReadRefusal(target + RefusalSuffix); err == nil {
+	if _, err := ReadRefusal(target + ".json"); err == nil {
 		t.Error("ReadRefusal followed a symbolic link")
 	}
 }

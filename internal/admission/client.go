@@ -13,35 +13,47 @@ import (
 	"reprise/internal/event"
 )
 
-// ResponseMargin is how much longer than the admission timeout Admit waits for the agent.
-const ResponseMargin = 300 * time.Millisecond
+const (
+	// responseMargin is how much longer than the admission timeout a client waits for the agent.
+	responseMargin = 100 * time.Millisecond
+	// refusalMargin is how much longer than the admission timeout it waits for a refusal to be durable.
+	refusalMargin = 300 * time.Millisecond
+)
 
 // ErrNoAgent says that nothing listens on the socket.
 var ErrNoAgent = errors.New("the agent is not running")
 
+// Client asks for admission. Its fields are those of the agent's configuration.
+type Client struct {
+	SocketPath       string
+	SpoolDirectory   string
+	AdmissionTimeout time.Duration
+}
+
 // Admit registers the calling process as script and returns the path of its ring. It
-// gives script a random ID if it has none, and returns within admissionTimeout plus
-// ResponseMargin whatever the agent does. Any error is a refusal, which Admit has
-// already left for the agent to add to the run.
-func Admit(socketPath string, script *event.Script, admissionTimeout time.Duration) (ringPath string, err error) {
+// gives script a random ID if it has none, and returns within the admission timeout plus
+// refusalMargin whatever the agent and the disk do. Any error is a refusal, as of Refuse.
+func (c Client) Admit(script *event.Script) (ringPath string, err error) {
 	identifyScript(script)
-	timeout := admissionTimeout + ResponseMargin
+	startTime, timeout := time.Now(), c.AdmissionTimeout+responseMargin
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
 	defer cancel()
 	abridged := abridgeScript(*script)
-	ringPath, err = sendRequest(ctx, socketPath, Request{Version: Version, Script: &abridged})
+	ringPath, err = sendRequest(ctx, c.SocketPath, Request{Version: Version, Script: &abridged})
 	if err == nil {
 		return ringPath, nil
 	}
-	return "", Refuse(socketPath, script, err)
+	return "", c.Refuse(script, min(time.Since(startTime), timeout), err)
 }
 
-// Refuse leaves a refusal of script for the agent to add to the run, and returns reason.
-func Refuse(socketPath string, script *event.Script, reason error) error {
+// Refuse makes a refusal of script durable, for the agent to add to the run, and returns reason. It gives up, and
+// says so, at the admission timeout plus refusalMargin, of which the script has already waited for elapsed.
+func (c Client) Refuse(script *event.Script, elapsed time.Duration, reason error) error {
 	identifyScript(script)
-	abridged := abridgeScript(*script)
-	if err := writeRefusal(socketPath, &abridged, reason.Error()); err != nil {
-		return fmt.Errorf("%w; the run will not show this refusal: %w", reason, err)
+	ctx, cancel := context.WithTimeout(context.Background(), c.AdmissionTimeout+refusalMargin-elapsed)
+	defer cancel()
+	if err := c.saveRefusal(ctx, abridgeScript(*script), reason.Error()); err != nil {
+		return fmt.Errorf("%w; the run may not show this refusal: %w", reason, err)
 	}
 	return reason
 }

@@ -1,8 +1,8 @@
 // Package admission is the protocol between the commands on a host and its agent.
 //
 // A client connects to the agent's Unix socket, sends one JSON Request and receives one
-// JSON Response. A refused script leaves a refusal file beside the socket, so its gap
-// reaches the run even if the agent is down or frozen at the time.
+// JSON Response. A refused script leaves a durable refusal file, so its gap reaches the
+// run even if the agent is down or frozen at the time, or the host then loses power.
 package admission
 
 import (

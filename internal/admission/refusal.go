@@ -1,48 +1,97 @@
 package admission
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
+	"time"
 
 	"reprise/internal/event"
 )
 
-// RefusalSuffix ends the name of each complete refusal file.
-const RefusalSuffix = ".json"
+// RefusalDirectoryMode lets every user add a file, and none replace another's. Users can also
+// read the directory, since they could not sync it otherwise.
+const RefusalDirectoryMode = fs.ModeSticky | 0o777
 
-// RefusalDirectoryMode lets every user add a file, and none list or replace another's.
-const RefusalDirectoryMode = fs.ModeSticky | 0o733
+const (
+	// fallbackDelay is how long the disk has before a refusal is also written beside the socket.
+	fallbackDelay = 100 * time.Millisecond
+	// fallbackFlushTimeout bounds the wait for the stores to save a refusal that is only on tmpfs.
+	fallbackFlushTimeout = 300 * time.Millisecond
+)
 
 // Refusal is the content of a refusal file.
 type Refusal struct {
 	Version int          `json:"version"`
+	Time    time.Time    `json:"time"`
 	Script  event.Script `json:"script"`
 	Reason  string       `json:"reason"`
 }
 
-// GetRefusalDirectory returns where the clients of the agent at socketPath leave refusal files.
-func GetRefusalDirectory(socketPath string) string { return socketPath + ".refusals" }
+// ListRefusalDirectories returns where clients leave refusal files: beside the spool, which is on a
+// disk, and as a fallback beside the socket. A refusal has the same name and content in both.
+func ListRefusalDirectories(spoolDirectory, socketPath string) [2]string {
+	const suffix = ".refusals"
+	return [2]string{filepath.Clean(spoolDirectory) + suffix, socketPath + suffix}
+}
 
-// writeRefusal does not sync, since a script must not wait for a disk.
-func writeRefusal(socketPath string, script *event.Script, reason string) error {
-	content, err := json.Marshal(Refusal{Version: Version, Script: *script, Reason: reason})
+// ReadBootID returns the ID of the current boot of this host.
+func ReadBootID() (string, error) {
+	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(content)), err
+}
+
+// saveRefusal returns nil once the refusal is on a disk or on the stores. ctx bounds the wait.
+func (c Client) saveRefusal(ctx context.Context, script event.Script, reason string) error {
+	script.BootID, _ = ReadBootID() // the agent, which may read the file after a reboot, has a default
+	content, err := json.Marshal(Refusal{Version: Version, Time: time.Now(), Script: script, Reason: reason})
 	if err != nil {
 		return err
 	}
-	directory := GetRefusalDirectory(socketPath)
-	if err := os.MkdirAll(directory, 0o755); err != nil { // it is missing only if the agent has never run
-		return err
+	directories, name := ListRefusalDirectories(c.SpoolDirectory, c.SocketPath), script.ID.String()+".json"
+	primary, fallback := make(chan error, 1), make(chan error, 1)
+	startDurableWrite(filepath.Join(directories[0], name), content, primary)
+	var failures []string
+	select {
+	case err := <-primary:
+		if err == nil {
+			return nil
+		}
+		primary, failures = nil, append(failures, err.Error())
+	case <-time.After(fallbackDelay):
 	}
-	path := filepath.Join(directory, script.ID.String())
-	if err := os.WriteFile(path, content, 0o600); err != nil {
-		return err
+	startDurableWrite(filepath.Join(directories[1], name), content, fallback)
+	for primary != nil || fallback != nil {
+		select {
+		case err = <-primary:
+			primary = nil
+		case err = <-fallback:
+			if errors.Is(err, errVolatile) {
+				go c.flushRefusal(ctx, script.Run, fallback)
+			} else {
+				fallback = nil
+			}
+		case <-ctx.Done():
+			return errors.New(strings.Join(append(failures, "the disk did not answer in time"), "; "))
+		}
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, err.Error())
 	}
-	return os.Rename(path, path+RefusalSuffix)
+	return errors.New(strings.Join(failures, "; "))
+}
+
+func (c Client) flushRefusal(ctx context.Context, run string, result chan<- error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, fallbackFlushTimeout, fmt.Errorf("the stores did not save it within %v", fallbackFlushTimeout))
+	defer cancel()
+	result <- Flush(ctx, c.SocketPath, run)
 }
 
 // ReadRefusal reads a file that any user may have created. Script.UID is the file's owner.

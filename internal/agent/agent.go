@@ -78,8 +78,8 @@ type Agent struct {
 	files       fileCache
 	goroutines  sync.WaitGroup
 
-	refusalMutex         sync.Mutex
-	pendingRefusals      sync.Map     // the paths of the refusal files that are not yet saved
+	refusalDirectories   [2]refusalDirectory
+	pendingRefusals      sync.Map     // the file names of the refusals that are not yet saved
 	volatileRefusalCount atomic.Int64 // those of them that are not spooled either
 
 	// durableBatches await the next pass, which needs no wakeup of the drain loop for each.
@@ -115,7 +115,7 @@ func Open(options Options) (*Agent, error) {
 		return nil, fmt.Errorf("ring_quota is %d bytes, expected at least %d", options.RingQuota, minChunkLimit*ring.ChunkSize)
 	}
 	host, hostError := os.Hostname()
-	bootID, bootError := readBootID()
+	bootID, bootError := admission.ReadBootID()
 	memorySize, memoryError := getMemorySize()
 	exits, watcherError := newExitWatcher()
 	if err := errors.Join(hostError, bootError, memoryError, watcherError); err != nil {
@@ -138,11 +138,14 @@ func Open(options Options) (*Agent, error) {
 }
 
 func (a *Agent) takeOver() error {
-	for path, mode := range map[string]fs.FileMode{
-		a.options.RingDirectory:                             0o711, // a script can open its own ring, and list none
-		a.options.SpoolDirectory:                            0o700,
-		admission.GetRefusalDirectory(a.options.SocketPath): admission.RefusalDirectoryMode,
-	} {
+	modes := map[string]fs.FileMode{
+		a.options.RingDirectory:  0o711, // a script can open its own ring, and list none
+		a.options.SpoolDirectory: 0o700,
+	}
+	for index, path := range admission.ListRefusalDirectories(a.options.SpoolDirectory, a.options.SocketPath) {
+		a.refusalDirectories[index].path, modes[path] = path, admission.RefusalDirectoryMode
+	}
+	for path, mode := range modes {
 		lock, err := lockDirectory(path, mode)
 		if err != nil {
 			return err
@@ -175,11 +178,14 @@ func (a *Agent) Run(ctx context.Context) {
 		a.goroutines.Go(func() { a.clocks.probeStore(ctx, a.options.Stores, name) })
 	}
 	a.goroutines.Go(func() { a.acceptConnections(ctx) })
-	a.goroutines.Go(func() {
-		for a.collectRefusals(); sleep(ctx, refusalInterval); {
-			a.collectRefusals()
-		}
-	})
+	for index := range a.refusalDirectories { // a disk that hangs must not delay the scans of the other directory
+		directory := &a.refusalDirectories[index]
+		a.goroutines.Go(func() {
+			for a.collectRefusals(directory); sleep(ctx, refusalInterval); {
+				a.collectRefusals(directory)
+			}
+		})
+	}
 	a.runDrainLoop(ctx, func() bool { return false })
 
 	a.logIfFailed("cannot close the socket", a.listener.Close())

@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/admission"
 	"reprise/internal/event"
 	"reprise/internal/testcluster"
 )
@@ -158,7 +157,7 @@ func TestInvalidRequestsGetAnError(t *testing.T) {
 		"file exists":   {Name: "script", Run: "run", ID: admitted.ID},
 		"PID namespace": {Name: "script", Run: "run", PID: 1},
 	} {
-		if _, err := admission.Admit(h.settings.SocketPath, &script, generousTimeout); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := h.newClient().Admit(&script); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Admit returned %v, expected an error about %q", err, expected)
 		}
 	}

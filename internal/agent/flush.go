@@ -16,7 +16,9 @@ type flushRequest struct {
 
 // flushRuns returns once all that the matching runs have done on this host is saved.
 func (a *Agent) flushRuns(ctx context.Context, pattern string) error {
-	a.collectRefusals()
+	for index := range a.refusalDirectories {
+		a.collectRefusals(&a.refusalDirectories[index])
+	}
 	request := &flushRequest{ctx: ctx, pattern: pattern, saved: make(chan []<-chan struct{}, 1)}
 	a.submitTask(func() {
 		request.pass = a.pass

@@ -104,10 +104,14 @@ type testScript struct {
 	isDropped []bool
 }
 
+func (h *harness) newClient() admission.Client {
+	return admission.Client{SocketPath: h.settings.SocketPath, SpoolDirectory: h.settings.SpoolDirectory, AdmissionTimeout: h.settings.AdmissionTimeout.Duration}
+}
+
 func (h *harness) tryAdmit(run string) (*testScript, error) {
 	s := &testScript{Script: event.Script{Run: run, Name: "script"}}
 	var err error
-	if s.ringPath, err = admission.Admit(h.settings.SocketPath, &s.Script, h.settings.AdmissionTimeout.Duration); err != nil {
+	if s.ringPath, err = h.newClient().Admit(&s.Script); err != nil {
 		return s, err
 	}
 	if s.mapping, err = ring.Map(s.ringPath); err != nil {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,10 +27,25 @@ func lockDirectory(path string, mode fs.FileMode) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := claimDirectory(directory, mode); err != nil {
+	if err := cmp.Or(claimDirectory(directory, mode), syncAncestors(path)); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), directory.Close())
 	}
 	return directory, nil
+}
+
+// syncAncestors makes the directory at path durable, with its mode and the entries that lead to it.
+func syncAncestors(path string) error {
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		directory, err := os.Open(path)
+		if err != nil {
+			return nil //nolint:nilerr // the agent did not create what it cannot read
+		}
+		// A read-only or special file system has nothing to sync.
+		if err := errors.Join(directory.Sync(), directory.Close()); err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EROFS) {
+			return err
+		}
+	}
+	return nil
 }
 
 // makeTraversableDirectory is os.MkdirAll with mode 0755 whatever the umask is.
@@ -70,11 +86,6 @@ func ConfigureGarbageCollector() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(growthPercent)
 	}
-}
-
-func readBootID() (string, error) {
-	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return strings.TrimSpace(string(content)), err
 }
 
 // readMonotonicOffset returns the offset of CLOCK_MONOTONIC in the time namespace of a directory

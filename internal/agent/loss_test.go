@@ -112,7 +112,9 @@ func TestOldSpoolDoesNotAddRefusalToRemovedRun(t *testing.T) {
 
 	// A later refusal under the same run name must survive, from the spool alone.
 	later := spoolRefusal()
-	h.requireNoError(os.RemoveAll(admission.GetRefusalDirectory(h.settings.SocketPath)))
+	for _, directory := range admission.ListRefusalDirectories(h.settings.SpoolDirectory, h.settings.SocketPath) {
+		h.requireNoError(os.RemoveAll(directory))
+	}
 	h.requireNoError(os.CopyFS(h.settings.SpoolDirectory, os.DirFS(backup)))
 	h.StartNodes()
 	h.flushRun("run")

@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,66 +23,81 @@ const (
 	maxVolatileRefusalCount = 1024
 	// maxRefusalFileCount is how many files one scan lists. Further ones wait until those are saved.
 	maxRefusalFileCount = 1 << 16
+	// incompleteRefusalTimeout is how long an invalid file may be one that a client is still writing.
+	incompleteRefusalTimeout = time.Minute
 	// refusalStreamPrefix, and then the hash of its only segment, name the stream of a refusal. A tombstone
 	// thus tells a refusal that was removed with its run from one that belongs to a later run of that name.
 	refusalStreamPrefix = "refusal-"
 )
 
+type refusalDirectory struct {
+	path      string
+	scanMutex sync.Mutex
+}
+
 // collectRefusals hands the refusal files to their runs. Each is deleted only once it is
 // saved: nothing else would show that a lost spool had held it.
-func (a *Agent) collectRefusals() {
-	a.refusalMutex.Lock()
-	defer a.refusalMutex.Unlock()
-	directoryPath := admission.GetRefusalDirectory(a.options.SocketPath)
-	directory, err := os.Open(directoryPath)
+func (a *Agent) collectRefusals(source *refusalDirectory) {
+	source.scanMutex.Lock()
+	defer source.scanMutex.Unlock()
+	directory, err := os.Open(source.path)
 	if err != nil {
 		return
 	}
 	defer directory.Close()
 	names, _ := directory.Readdirnames(maxRefusalFileCount)
 	for _, name := range names {
-		path := filepath.Join(directoryPath, name)
-		if _, isPending := a.pendingRefusals.Load(path); isPending || a.volatileRefusalCount.Load() >= maxVolatileRefusalCount {
+		if _, isPending := a.pendingRefusals.Load(name); isPending || a.volatileRefusalCount.Load() >= maxVolatileRefusalCount {
 			continue
 		}
+		path := filepath.Join(source.path, name)
 		refusal, err := admission.ReadRefusal(path)
 		if err == nil {
 			err = validateScript(&refusal.Script)
 		}
-		switch info, statError := os.Lstat(path); {
-		case statError != nil:
-		case err == nil && strings.HasSuffix(name, admission.RefusalSuffix):
-			a.addRefusal(path, refusal, info.ModTime())
-		case strings.HasSuffix(name, admission.RefusalSuffix) || time.Since(info.ModTime()).Abs() > requestTimeout:
+		if err == nil {
+			a.addRefusal(name, refusal)
+		} else if info, statError := os.Lstat(path); statError == nil && time.Since(info.ModTime()).Abs() > incompleteRefusalTimeout {
 			a.logger.Warn("discarding an invalid refusal file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		}
 	}
 }
 
-func (a *Agent) addRefusal(path string, refusal *admission.Refusal, refusalTime time.Time) {
+// removeRefusalFiles deletes the copies of a saved refusal. If one remains, it stays pending, so that it is not saved repeatedly.
+func (a *Agent) removeRefusalFiles(name string) {
+	for index := range a.refusalDirectories {
+		if err := os.Remove(filepath.Join(a.refusalDirectories[index].path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			a.logger.Warn("cannot remove a refusal file", "error", err)
+			return
+		}
+	}
+	a.pendingRefusals.Delete(name)
+}
+
+func (a *Agent) addRefusal(name string, refusal *admission.Refusal) {
 	script := refusal.Script
 	script.Host, script.BootID = a.options.Host, cmp.Or(script.BootID, a.bootID)
-	metadata := segment.Metadata{Time: refusalTime.UnixNano(), Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}
+	metadata := segment.Metadata{Time: refusal.Time.UnixNano(), Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}
 	encoded, err := segment.Encode(&metadata, nil)
 	if err != nil {
-		a.logger.Error("cannot encode a refusal", "path", path, "error", err)
+		a.logger.Error("cannot encode a refusal", "file", name, "error", err)
 		return
 	}
-	a.metrics.refusals.Inc()
-	a.logger.Warn("a script ran unrecorded", "run", script.Run, "script", script.Name, "uid", script.UID, "reason", refusal.Reason)
-	a.pendingRefusals.Store(path, true)
 	next := &upload{segments: [][]byte{encoded}}
-	a.volatileRefusalCount.Add(1)
 	next.onDurable = func() { a.volatileRefusalCount.Add(-1) }
 	next.onFinished = []func(bool){func(isSaved bool) {
 		if isSaved {
-			if err := os.Remove(path); err != nil {
-				a.logger.Warn("cannot remove a refusal file", "error", err)
-				return
-			}
+			a.removeRefusalFiles(name)
+		} else {
+			a.pendingRefusals.Delete(name)
 		}
-		a.pendingRefusals.Delete(path)
 	}}
+	if _, isPending := a.pendingRefusals.LoadOrStore(name, true); isPending {
+		return // the other directory has it too
+	}
+	a.metrics.refusals.Inc()
+	a.logger.Warn("a script ran unrecorded", "run", script.Run, "script", script.Name, "uid", script.UID, "reason", refusal.Reason)
+	a.volatileRefusalCount.Add(1)
 	a.submitTask(func() {
 		a.saveRefusal(script.Run, fmt.Sprintf("%s%x", refusalStreamPrefix, sha256.Sum256(encoded)), next)
 	})

@@ -129,15 +129,18 @@ func execRecorded(command *cobra.Command, script *event.Script, path string, arg
 	if reason := configuration.Recording.FindSkipReason(config.Script{Run: script.Run, Name: script.Name, Host: host, Command: script.Argv}); reason != "" {
 		return fmt.Errorf("%w: %s", errSkipped, reason)
 	}
-	socketPath := configuration.Agent.SocketPath
+	agent := configuration.Agent
+	client := admission.Client{SocketPath: agent.SocketPath, SpoolDirectory: agent.SpoolDirectory, AdmissionTimeout: agent.AdmissionTimeout.Duration}
 	image, err := shim.OpenRecordImage()
 	if err != nil {
-		return admission.Refuse(socketPath, script, err)
+		return client.Refuse(script, 0, err)
 	}
 	defer image.Close()
-	ringPath, err := admission.Admit(socketPath, script, configuration.Agent.AdmissionTimeout.Duration)
+	startTime := time.Now()
+	ringPath, err := client.Admit(script)
 	if err != nil {
 		return err
 	}
-	return admission.Refuse(socketPath, script, shim.ExecRecorded(image, ringPath, path, argv))
+	elapsed := time.Since(startTime)
+	return client.Refuse(script, elapsed, shim.ExecRecorded(image, ringPath, path, argv))
 }

@@ -1,0 +1,152 @@
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// errVolatile says that a file was written, but to a file system in memory.
+var errVolatile = errors.New("the directory is on tmpfs")
+
+// volatileStatus is the exit status of a writer for errVolatile. Any other is 0 or an errno.
+const volatileStatus = 255
+
+// fileWriter creates and syncs a file in a child process. A thread would not do: execve waits
+// for all other threads to end, and one that waits for a disk cannot be killed.
+//
+// The child has no exit signal, so a command that the caller executes before the child has
+// ended does not find it with wait(2). That command receives one SIGCHLD.
+type fileWriter struct {
+	path, directory *byte
+	ancestors       []*byte // directory and those above it, outermost first
+	content         []byte
+	fileSystem      unix.Statfs_t
+}
+
+func newCString(text string) *byte { return &[]byte(text + "\x00")[0] }
+
+// startDurableWrite sends one result, which is nil once the new file at path would survive a power loss.
+func startDurableWrite(path string, content []byte, results chan<- error) {
+	writer := &fileWriter{path: newCString(path), directory: newCString(filepath.Dir(path)), content: content}
+	for directory := filepath.Dir(path); directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
+		writer.ancestors = slices.Insert(writer.ancestors, 0, newCString(directory))
+	}
+	pid, errno := writer.startChild()
+	if errno != 0 { // as at the limit of processes; the caller then waits for the disk
+		results <- describeStatus(path, writer.writeFile())
+		return
+	}
+	go func() {
+		var status unix.WaitStatus
+		_, err := unix.Wait4(pid, &status, unix.WALL, nil)
+		for errors.Is(err, unix.EINTR) {
+			_, err = unix.Wait4(pid, &status, unix.WALL, nil)
+		}
+		if err != nil || !status.Exited() {
+			results <- errors.Join(fmt.Errorf("the writer of %s has wait status %#x", path, status), err)
+			return
+		}
+		results <- describeStatus(path, status.ExitStatus())
+	}()
+}
+
+func describeStatus(path string, status int) error {
+	switch status {
+	case 0:
+		return nil
+	case volatileStatus:
+		return &os.PathError{Op: "write", Path: path, Err: errVolatile}
+	default:
+		return &os.PathError{Op: "write", Path: path, Err: syscall.Errno(status)}
+	}
+}
+
+// startChild blocks all signals for the child, which must not run the Go runtime's handlers.
+func (w *fileWriter) startChild() (pid int, errno syscall.Errno) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	allSignals, previousMask := unix.Sigset_t{Val: [16]uint64{^uint64(0)}}, unix.Sigset_t{}
+	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &allSignals, &previousMask) // fails only for an invalid argument
+	defer func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &previousMask, nil) }()
+	return w.forkAndWrite()
+}
+
+// forkAndWrite returns only in the parent. The child has none of the runtime's threads, so this
+// function and those that it calls must not allocate or grow the stack.
+//
+//go:nosplit
+//go:norace
+func (w *fileWriter) forkAndWrite() (pid int, errno syscall.Errno) {
+	if pid = callKernel(unix.SYS_CLONE, 0, 0, 0); pid != 0 {
+		return pid, syscall.Errno(max(0, -pid))
+	}
+	callKernel(unix.SYS_CLOSE_RANGE, 0, math.MaxUint32, 0) // the reader of an inherited pipe must not wait for this process
+	callKernel(unix.SYS_EXIT_GROUP, uintptr(w.writeFile()), 0, 0)
+	return 0, 0
+}
+
+// callKernel returns the result of a system call, or its negated errno.
+//
+//go:nosplit
+//go:norace
+func callKernel(number, first, second, third uintptr) int {
+	result, _ := unix.RawSyscallNoError(number, first, second, third)
+	return int(result)
+}
+
+// writeFile returns the exit status of a writer. The stack does not move while it runs, so addresses stay valid.
+//
+//go:nosplit
+//go:norace
+func (w *fileWriter) writeFile() (status int) {
+	const createFlags = unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL | unix.O_CLOEXEC
+	file := callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.path)), createFlags, 0o600)
+	if file == -int(unix.ENOENT) { // the agent has never run
+		for _, directory := range w.ancestors {
+			callKernel(unix.SYS_MKDIR, uintptr(unsafe.Pointer(directory)), 0o755, 0)
+		}
+		file = callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.path)), createFlags, 0o600)
+	}
+	if file < 0 {
+		return -file
+	}
+	for offset := 0; offset < len(w.content); {
+		size := callKernel(unix.SYS_WRITE, uintptr(file), uintptr(unsafe.Pointer(unsafe.SliceData(w.content)))+uintptr(offset), uintptr(len(w.content)-offset))
+		if size < 0 {
+			callKernel(unix.SYS_UNLINK, uintptr(unsafe.Pointer(w.path)), 0, 0)
+			callKernel(unix.SYS_CLOSE, uintptr(file), 0, 0)
+			return -size
+		}
+		offset += size
+	}
+	callKernel(unix.SYS_FSTATFS, uintptr(file), uintptr(unsafe.Pointer(&w.fileSystem)), 0)
+	if status = syncAndClose(file); status == 0 {
+		status = syncAndClose(callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.directory)), unix.O_RDONLY|unix.O_CLOEXEC, 0))
+	}
+	if w.fileSystem.Type == unix.TMPFS_MAGIC {
+		return volatileStatus
+	}
+	return status
+}
+
+// syncAndClose takes the result of open(2) and returns an errno or 0.
+//
+//go:nosplit
+//go:norace
+func syncAndClose(descriptor int) int {
+	if descriptor < 0 {
+		return -descriptor
+	}
+	result := callKernel(unix.SYS_FSYNC, uintptr(descriptor), 0, 0)
+	callKernel(unix.SYS_CLOSE, uintptr(descriptor), 0, 0)
+	return -result
+}
