@@ -31,7 +31,11 @@ func runScenario(t *testing.T, checkPath, binary, scenario string, faultCount in
 	t.Helper()
 	directory, err := os.MkdirTemp("", "") // t.TempDir is too long for the agent's socket
 	requireNoError(t, err)
-	defer os.RemoveAll(directory)
+	t.Cleanup(func() {
+		if !t.Failed() { // the check prints the directory of its evidence
+			requireNoError(t, os.RemoveAll(directory))
+		}
+	})
 	arguments := strings.Fields("-seed 1 -scripts 2 -pause 5ms -filler 40 -launch-interval 300ms -fault-duration 600ms -admission-timeout 1m -timing=false")
 	result, err := driver.Command{Environment: []string{"TMPDIR=" + directory},
 		Arguments: slices.Concat([]string{checkPath, "local", "-reprise", binary, "-faults", strconv.Itoa(faultCount)}, arguments, []string{scenario}),

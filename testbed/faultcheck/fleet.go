@@ -151,6 +151,14 @@ func (f *Fleet) Close() error {
 	return errors.Join(err, os.RemoveAll(f.ringDirectory))
 }
 
+// saveEvidence ends the nodes with a dump of their goroutines, and copies the rings, which Close removes.
+func (f *Fleet) saveEvidence(ctx context.Context) error {
+	if f.ringDirectory == "" {
+		return nil
+	}
+	return errors.Join(applyToNodes(f.listNodes(), (*node).dumpGoroutines), copyDirectory(ctx, f.ringDirectory, filepath.Join(f.directory, "rings")))
+}
+
 func applyToNodes(nodes []*node, action func(*node) error) (err error) {
 	for _, node := range nodes {
 		err = errors.Join(err, action(node))

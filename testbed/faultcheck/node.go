@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"time"
 
@@ -87,9 +88,22 @@ func (n *node) waitUntil(ctx context.Context, path string, isDone func(body stri
 			}
 		}
 		if !sleepUnlessDone(ctx, pollInterval) {
-			return fmt.Errorf("%s did not recover within %v; its last %s was %q", n.name, recoveryTimeout, path, body[max(len(body)-2000, 0):])
+			return fmt.Errorf("%s did not recover within %v; its last %s was:\n%s", n.name, recoveryTimeout, path, verboseMetricLines.ReplaceAll(body, nil))
 		}
 	}
+}
+
+var verboseMetricLines = regexp.MustCompile(`(?m)^(#|go_|process_|\w+_bucket).*\n`)
+
+// dumpGoroutines ends the node with SIGQUIT, which appends the stack of each goroutine to its log.
+func (n *node) dumpGoroutines() error {
+	if n.process == nil {
+		return nil
+	}
+	err := errors.Join(n.process.Process.Signal(syscall.SIGQUIT), n.resume())
+	_ = n.process.Wait() // its exit status is 2
+	n.process = nil
+	return err
 }
 
 func (n *node) waitUntilReady(ctx context.Context) error {

@@ -54,7 +54,12 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 		options.StoreSettings = fmt.Sprintf("retention = %q", retentionPeriod)
 	}
 	fleet, err := StartFleet(ctx, options)
-	defer func() { err = errors.Join(err, fleet.Close()) }()
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, fleet.saveEvidence(ctx))
+		}
+		err = errors.Join(err, fleet.Close())
+	}()
 	if err != nil {
 		return nil, err
 	}
