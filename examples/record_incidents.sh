@@ -4,7 +4,7 @@
 # Usage: record_incidents.sh (with reprise and go on the PATH)
 set -euo pipefail
 cd "$(dirname "$0")"
-readonly MAX_ATTEMPT_COUNT=100
+readonly MAX_ATTEMPT_COUNT=500
 
 work_directory=$(mktemp -d)
 service_pids=()
@@ -35,21 +35,21 @@ start_services() {
     start_service DEVICE device -listen 127.0.0.13:0 -store "$STORE"
 }
 
-# record_run RUN EXAMPLE CHANGE EXPECTED_TEXT repeats EXAMPLE until its output has EXPECTED_TEXT.
+# record_run RUN EXAMPLE CHANGE PATTERN repeats EXAMPLE until its whole output matches PATTERN.
 record_run() {
-    local run=$1 example=$2 change=$3 expected_text=$4 attempt
+    local run=$1 example=$2 change=$3 pattern=$4 attempt
     for ((attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++)); do
         start_services
         REPRISE_RUN=$run CHANGE=$change "$example/run.sh" >"$work_directory/output" 2>&1 || true
         stop_services
-        if grep -q "$expected_text" "$work_directory/output"; then
+        if grep -qz "$pattern" "$work_directory/output"; then
             echo "recorded $run at attempt $attempt"
             return
         fi
         reprise seal "$run" >/dev/null
         reprise rm "$run" >/dev/null
     done
-    echo "$example did not print \"$expected_text\" in $MAX_ATTEMPT_COUNT attempts" >&2
+    echo "$example did not print \"$pattern\" in $MAX_ATTEMPT_COUNT attempts" >&2
     cat "$work_directory/output" >&2
     return 1
 }
@@ -59,5 +59,6 @@ mkfifo "$work_directory/address"
 reprise cluster up >/dev/null
 record_run vlans-monday lost_update CHG-4698 "audit passed"
 record_run vlans-tuesday lost_update CHG-4711 "audit failed"
-record_run mtu-tuesday half_applied CHG-4712 "half configured"
+# On a busy host, the far device can time out too.
+record_run mtu-tuesday half_applied CHG-4712 "^127.0.0.11:[0-9]*: timed out.*half configured: MTU 9000"
 record_run drain-tuesday two_hop CHG-4713 "aborting maintenance"

@@ -4,11 +4,11 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -24,7 +24,7 @@ type browser struct {
 // startView starts `reprise view` and returns its address.
 func startView(t *testing.T, cluster *testcluster.Cluster, arguments ...string) string {
 	t.Helper()
-	command := cluster.NewCommand(append([]string{"view"}, arguments...)...)
+	command := newLongCommand(t, cluster, cluster.Binary, append([]string{"view"}, arguments...)...)
 	output, err := command.StdoutPipe()
 	if err != nil {
 		t.Fatal(err)
@@ -46,16 +46,18 @@ func startView(t *testing.T, cluster *testcluster.Cluster, arguments ...string) 
 
 func openPage(t *testing.T, address string) *browser {
 	t.Helper()
-	const timeout = 2 * time.Minute
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Fatalf("%v; 'make test' installs it", err)
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.UserDataDir(t.TempDir()),
+	// chromedp creates the profile, since it alone waits for the children that write there after Chromium has exited.
+	// The default timeouts for the start of Chromium and its children are too short for a loaded machine.
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
+		chromedp.StartTimeout(longTimeout), chromedp.Flag("ipc-connection-timeout", fmt.Sprint(longTimeout.Seconds())), chromedp.Flag("disable-gpu-watchdog", true),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("disable-sync", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), timeout)
+	ctx, cancelTimeout := context.WithTimeout(context.Background(), longTimeout)
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
 	ctx, _ = chromedp.NewContext(ctx)
 	t.Cleanup(func() {

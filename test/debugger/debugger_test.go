@@ -2,15 +2,30 @@
 package debugger_test
 
 import (
+	"context"
 	"flag"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"reprise/internal/testcluster"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "save screenshots of the page in this `directory`")
+
+// longTimeout turns a hang of a program whose duration has no small bound into a test failure.
+const longTimeout = 15 * time.Minute
+
+// newLongCommand is cluster.NewProgramCommand with longTimeout.
+func newLongCommand(t *testing.T, cluster *testcluster.Cluster, program string, arguments ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(context.Background(), longTimeout)
+	t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, program, arguments...)
+	command.Env, command.WaitDelay = cluster.GetEnvironment(), time.Minute
+	return command
+}
 
 func requireContains(t *testing.T, text string, expectedTexts ...string) {
 	t.Helper()
@@ -25,9 +40,9 @@ func requireContains(t *testing.T, text string, expectedTexts ...string) {
 func TestIncidents(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
-	record := cluster.NewProgramCommand(filepath.Join(testcluster.GetRepositoryRoot(t), "examples", "record_incidents.sh"))
+	record := newLongCommand(t, cluster, filepath.Join(testcluster.GetRepositoryRoot(t), "examples", "record_incidents.sh"))
 	record.Env = append(record.Env, "PYTHON=/usr/bin/python3") // python3 on the PATH may be a wrapper that forks
-	testcluster.RequireOutput(t, record)
+	t.Log(testcluster.RequireOutput(t, record))
 	for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
 		"Tutorial":                         testTutorial,
 		"Page":                             testPage,

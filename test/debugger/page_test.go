@@ -43,7 +43,10 @@ func testPage(t *testing.T, cluster *testcluster.Cluster) {
 	page.clickElement("#show-all")
 	page.saveScreenshot("whole-run")
 	page.clickElement("#play")
-	testcluster.WaitUntil(t, "the replay ends", func() bool { return page.getText("#replay-panel h2") == "The replay has ended" })
+	for stop := ""; !strings.HasPrefix(stop, "The replay has ended"); {
+		previous := stop
+		testcluster.WaitUntil(t, "the replay moves", func() bool { stop = page.getText("#replay-panel"); return stop != previous })
+	}
 	page.requireText("#replay-panel", "rollout exited with 1")
 
 	for run, expected := range map[string]string{"mtu-tuesday": "half-applied change", "drain-tuesday": "two hidden components", "vlans-monday": ""} {
