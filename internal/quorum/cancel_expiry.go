@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/object"
+	"reprise/internal/stall"
 	"reprise/internal/storerpc"
 )
 
@@ -203,7 +204,7 @@ func (c *Client) copyStream(ctx context.Context, original Object, target object.
 	writer.window.isRemovalFinal = true
 	defer writer.Close()
 	waitUntilSaved := func(length uint64) error {
-		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		ctx, cancel := stall.WithTimeout(ctx, c.timeout)
 		defer cancel()
 		return writer.WaitUntilSaved(ctx, length)
 	}

@@ -23,13 +23,15 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"reprise/internal/object"
 	"reprise/internal/pki"
+	"reprise/internal/stall"
 	"reprise/internal/storerpc"
 )
 
@@ -75,7 +77,7 @@ type Config struct {
 	Groups   []Group
 	Identity *pki.Identity
 	// Timeout bounds the wait for a quorum on one small write and for one
-	// response. The default is 10 s. Stream writers retry without limit.
+	// response, as a stall.Timer. The default is 10 s. Stream writers retry without limit.
 	Timeout time.Duration
 	// Dialer replaces TLS connections as Identity, for tests.
 	Dialer storerpc.Dialer
@@ -200,6 +202,23 @@ func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error
 	return status, member.wrapError(err)
 }
 
+// CheckWritable returns ErrNoQuorum as soon as two stores of a group have failed to answer or refuse new data.
+func (c *Client) CheckWritable(ctx context.Context) error {
+	probes, ctx := errgroup.WithContext(ctx)
+	for _, group := range c.groups {
+		var failureCount atomic.Int32
+		for _, member := range group.members {
+			probes.Go(func() error {
+				if status, err := c.GetStatus(ctx, member.name); (err != nil || !status.IsWritable) && failureCount.Add(1) == 2 {
+					return fmt.Errorf("group %q: %w", group.name, ErrNoQuorum)
+				}
+				return nil
+			})
+		}
+	}
+	return probes.Wait()
+}
+
 func (c *Client) findMember(name string) (*member, error) {
 	for _, group := range c.groups {
 		for _, member := range group.members {
@@ -216,10 +235,10 @@ func (c *Client) callMember(ctx context.Context, member *member, request *storer
 }
 
 func (c *Client) callConnection(ctx context.Context, connection storerpc.Connection, request *storerpc.Request) (*storerpc.Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := stall.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	response, err := storerpc.Call(ctx, connection, request)
-	if networkErr, isNetworkErr := errors.AsType[net.Error](err); response == nil && ctx.Err() == nil && (!isNetworkErr || !networkErr.Timeout()) {
+	if response == nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
 		// The connection may predate a restart of the store. Every request is idempotent.
 		return storerpc.Call(ctx, connection, request)
 	}

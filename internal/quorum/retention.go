@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"reprise/internal/object"
+	"reprise/internal/stall"
 )
 
 // pinPollInterval is how often Pin checks whether an expiry has ended or was cancelled.
@@ -49,7 +50,9 @@ func (c *Client) Pin(ctx context.Context, name string) error {
 }
 
 func (c *Client) waitUntilNotExpiring(ctx context.Context, name string) error {
-	for deadline := time.Now().Add(2 * c.timeout); time.Now().Before(deadline); time.Sleep(pinPollInterval) {
+	waiting, cancel := stall.WithTimeout(context.Background(), 2*c.timeout)
+	defer cancel()
+	for ; waiting.Err() == nil; time.Sleep(pinPollInterval) {
 		if run, err := c.getVerifiedRun(ctx, name); err != nil || len(run.selectObjects(object.KindExpiry)) == 0 {
 			return err
 		}

@@ -9,13 +9,17 @@ import (
 
 	"reprise/internal/object"
 	"reprise/internal/pki"
+	"reprise/internal/stall"
 	"reprise/internal/storerpc"
 )
 
 const (
 	// revocationCheckInterval is how long the certificate of a store is accepted without asking again.
 	revocationCheckInterval = time.Minute
-	revocationCheckTimeout  = time.Second
+	// A check waits firstAnswerTimeout for either peer, which delays only a client that can reach
+	// no quorum. A slow handshake must not let a revoked store pass.
+	firstAnswerTimeout  = 5 * time.Second
+	secondAnswerTimeout = time.Second
 )
 
 // Revoke saves, on a quorum of each group, that the certificate with the given serial is refused.
@@ -99,8 +103,10 @@ func (s *storeChecker) isRevoked(ctx context.Context, serial string) bool {
 // countRevocations returns how many peers report the serial as revoked, or 0 if a
 // caught-up one denies it: one compromised store must not exclude the other two.
 func (s *storeChecker) countRevocations(ctx context.Context, serial string) (count int) {
-	ctx, cancel := context.WithTimeout(ctx, revocationCheckTimeout)
+	ctx, cancel := stall.WithTimeout(ctx, firstAnswerTimeout)
 	defer cancel()
+	secondAnswerTimer := stall.NewTimer(secondAnswerTimeout, cancel)
+	defer secondAnswerTimer.Stop()
 	request := &storerpc.Request{Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: serial}}
 	results := make(chan error, len(s.peers))
 	for _, peer := range s.peers {
@@ -112,10 +118,14 @@ func (s *storeChecker) countRevocations(ctx context.Context, serial string) (cou
 		}()
 	}
 	for range s.peers {
-		if err := <-results; errors.Is(err, ErrNotFound) {
+		switch err := <-results; {
+		case errors.Is(err, ErrNotFound):
 			return 0
-		} else if err == nil {
+		case err == nil:
 			count++
+			fallthrough
+		case errors.Is(err, storerpc.CodeUnknown):
+			secondAnswerTimer.Reset()
 		}
 	}
 	return count

@@ -120,7 +120,7 @@ func (w *StreamWriter) WaitUntilSaved(ctx context.Context, length uint64) error 
 			return w.err
 		}
 		if ctx.Err() != nil {
-			failures := []error{ctx.Err()}
+			failures := []error{context.Cause(ctx)}
 			for index, replica := range w.window.replicas {
 				failures = append(failures, w.group.members[index].wrapError(replica.failure))
 			}

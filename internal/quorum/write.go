@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise/internal/object"
+	"reprise/internal/stall"
 	"reprise/internal/storerpc"
 )
 
@@ -24,6 +25,9 @@ func getNextRetryDelay(previous time.Duration) time.Duration {
 func isPermanent(err error) bool {
 	return errors.Is(err, ErrConflict) || errors.Is(err, ErrDenied) || errors.Is(err, storerpc.CodeInvalid)
 }
+
+// isRefusal reports whether a store will refuse the same request until another object arrives or is removed.
+func isRefusal(err error) bool { return errors.Is(err, storerpc.CodeFull) }
 
 // PutRecord saves an immutable record of at most object.MaxDataSize bytes.
 // Repeating it is harmless; other data under the same name is ErrConflict.
@@ -101,8 +105,10 @@ func (t *tally) countConfirmations() int {
 // quorum. It gives up one timeout after the first moment at which two stores
 // have answered without one, so a long upload that progresses is not cut off.
 func (c *Client) writeToQuorum(ctx context.Context, group *group, key object.Key, write writeFunc) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := stall.NewTimer(c.timeout, func() { cancel(stall.TimeoutError(c.timeout)) })
+	defer timer.Stop()
 	type outcome struct {
 		index    int
 		response *storerpc.Response
@@ -123,7 +129,6 @@ func (c *Client) writeToQuorum(ctx context.Context, group *group, key object.Key
 	}
 	var results tally
 	var sizes [GroupSize]uint64
-	var expired <-chan time.Time
 	for {
 		for index := range GroupSize {
 			// Confirmations that do not match each other are renewed: a view was stale.
@@ -134,15 +139,14 @@ func (c *Client) writeToQuorum(ctx context.Context, group *group, key object.Key
 		}
 		select {
 		case <-ctx.Done():
-			return newQuorumError(key, append(results.failures[:], ctx.Err()))
-		case <-expired:
-			return newQuorumError(key, append(results.failures[:], fmt.Errorf("timeout after %v", c.timeout)))
+			return newQuorumError(key, append(results.failures[:], context.Cause(ctx)))
 		case next := <-outcomes:
-			if expired == nil && (hasAnswered[(next.index+1)%GroupSize] || hasAnswered[(next.index+2)%GroupSize]) {
-				expired = time.After(c.timeout)
+			if isSecond := hasAnswered[(next.index+1)%GroupSize] != hasAnswered[(next.index+2)%GroupSize]; isSecond && !hasAnswered[next.index] {
+				timer.Reset()
 			}
 			if errors.Is(next.err, storerpc.CodeBehind) && next.response != nil && next.response.Size > sizes[next.index] { // it is fetching from a peer
-				sizes[next.index], expired = next.response.Size, time.After(c.timeout)
+				sizes[next.index] = next.response.Size
+				timer.Reset()
 			}
 			isRunning[next.index], hasAnswered[next.index] = false, true
 			results.failures[next.index] = group.members[next.index].wrapError(next.err)
@@ -159,6 +163,9 @@ func (c *Client) writeToQuorum(ctx context.Context, group *group, key object.Key
 		}
 		if results.countFailures(isPermanent) >= 2 {
 			return fmt.Errorf("save %s: %w", key, joinErrors(results.failures[:]))
+		}
+		if results.countFailures(isRefusal) == GroupSize {
+			return newQuorumError(key, results.failures[:])
 		}
 	}
 }

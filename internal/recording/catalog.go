@@ -56,6 +56,7 @@ type timeouts struct {
 	// silence is how long a stream must not grow before its host counts as lost.
 	silence time.Duration
 	lag     time.Duration // for one store to catch up with the other two
+	probe   time.Duration // for the status of a store, after which the others maintain its runs
 }
 
 // Catalog finds, seals and manages recordings. It is safe for concurrent use.
@@ -80,6 +81,7 @@ func NewCatalog(options Options) *Catalog {
 		cache: &cache{directory: options.CacheDirectory, sizeLimit: options.CacheSize},
 		timeouts: timeouts{
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
+			probe: time.Second,
 		},
 		downloadSlots:      make(chan struct{}, maxDownloadCount),
 		checkpointInterval: checkpointInterval, largeRunSize: defaultLargeRunSize, repackCoreCount: runtime.GOMAXPROCS(0),

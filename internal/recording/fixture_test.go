@@ -217,7 +217,7 @@ func startFixture(t testing.TB) *fixture {
 // for heartbeats or for lagging stores.
 func (f *fixture) newCatalog() *Catalog {
 	catalog := NewCatalog(Options{Client: f.client, CacheDirectory: f.t.TempDir(), CacheSize: 1 << 30, ImportDirectory: f.t.TempDir(), Retention: testRetention})
-	catalog.timeouts = timeouts{}
+	catalog.timeouts = timeouts{probe: storetest.Timeout}
 	return catalog
 }
 

@@ -109,10 +109,7 @@ func (c *Catalog) listStoredRuns(ctx context.Context, runPattern string) ([]RunS
 	if c.client == nil {
 		return nil, c.options.ClientError
 	}
-	// A listing is cheap to repeat, so it gives a busy agent less time than a seal does.
-	flushContext, cancel := context.WithTimeout(ctx, c.timeouts.settle)
-	defer cancel()
-	c.flushAgent(flushContext, cmp.Or(runPattern, "*"))
+	c.flushAgent(ctx, cmp.Or(runPattern, "*"))
 	runs, isVerified, err := c.client.ListRuns(ctx, listedPrefixes...)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 
 	"reprise/internal/event"
 	"reprise/internal/quorum"
+	"reprise/internal/stall"
 )
 
 const (
@@ -23,8 +24,7 @@ const (
 	maintenanceInterval = 5 * time.Second
 	// idleFactor is the least ratio of the time between passes to the time for listing all runs,
 	// which grows with their number.
-	idleFactor   = 10
-	probeTimeout = time.Second
+	idleFactor = 10
 )
 
 // Maintainer does the work on runs that nobody asks for: it seals those that have stopped
@@ -115,7 +115,7 @@ func (m *Maintainer) runPass(ctx context.Context, now time.Time) ([]publication,
 }
 
 func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := stall.WithTimeout(ctx, m.catalog.timeouts.probe)
 	defer cancel()
 	names := m.catalog.client.GetStoreNames()
 	var probes sync.WaitGroup

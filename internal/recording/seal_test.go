@@ -101,6 +101,27 @@ func TestSealFlushesTheLocalAgentFirst(t *testing.T) {
 	requireEqual(t, "names", listNames(f.openRecording(catalog, "a[1]")), []string{"a[1]"})
 }
 
+func TestListingWaitsForASlowAgentOnlyWhileItCanSave(t *testing.T) {
+	f := startFixture(t)
+	catalog, notices := f.newCatalog(), ""
+	catalog.timeouts.flush, catalog.options.Notify = time.Hour, func(message string) { notices += message }
+	catalog.options.Flush = func(ctx context.Context, _ string) error {
+		f.saveRun("run", 0)
+		return ctx.Err()
+	}
+	requireEqual(t, "runs", f.listRunNames(catalog, Filter{}), []string{"run"})
+	requireEqual(t, "notices", notices, "")
+
+	f.StopStore(0)
+	f.StopStore(1)
+	catalog.options.Flush = func(ctx context.Context, _ string) error {
+		<-ctx.Done()
+		return context.Cause(ctx)
+	}
+	f.listRunNames(catalog, Filter{RunPattern: "other"})
+	requireError(t, errors.New(notices), "may have unsaved events")
+}
+
 func TestSealSurvivesTheLossOfAnyStore(t *testing.T) {
 	f := startFixture(t)
 	for index, run := range []string{"a", "b", "c"} {
@@ -205,8 +226,7 @@ func TestReaderOfAPublishedPackFetchesOnlyItsOwnScript(t *testing.T) {
 func TestRunIsReadableWhenTheStoresAreFull(t *testing.T) {
 	var maxStoredBytes uint64
 	cluster := storetest.StartGroups(t, 1, func(_ int, options *store.Options) { options.MaxStoredBytes = maxStoredBytes })
-	client := cluster.NewConfiguredClient(quorum.Config{Groups: cluster.Groups, Identity: cluster.IssueIdentity("user", pki.RoleAdmin), Timeout: 2 * time.Second})
-	f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), client: client}
+	f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), client: cluster.NewClient(pki.RoleAdmin)}
 	script := f.saveRun("run", 1)
 	f.WaitUntilReplicated()
 	maxStoredBytes = 1

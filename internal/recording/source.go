@@ -10,6 +10,7 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/quorum"
 	"reprise/internal/segment"
+	"reprise/internal/stall"
 )
 
 // maxBlobSize bounds one code file. Blobs are held in memory.
@@ -135,7 +136,9 @@ func (s *storeSource) readBlob(ctx context.Context, hash event.Hash) (content []
 
 func (s *storeSource) retryRead(ctx context.Context, read func() error) error {
 	err := read()
-	for deadline := time.Now().Add(s.lagTimeout); err != nil && time.Now().Before(deadline); err = read() {
+	waiting, cancel := stall.WithTimeout(ctx, s.lagTimeout)
+	defer cancel()
+	for ; err != nil && waiting.Err() == nil; err = read() {
 		if _, statusErr := s.client.GetStatus(ctx, s.storeName); statusErr != nil {
 			return statusErr
 		}

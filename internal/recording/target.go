@@ -7,9 +7,11 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/event"
 	"reprise/internal/quorum"
+	"reprise/internal/stall"
 )
 
 // target is what a RUN argument names. Exactly one of runs and archivePath is set.
@@ -90,11 +92,6 @@ func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error
 
 // getFlushedRun takes a snapshot that includes all that this host's scripts have done so far.
 func (c *Catalog) getFlushedRun(ctx context.Context, name string) (*quorum.Run, error) {
-	// Without a quorum the agent can save nothing, so there is nothing to wait for.
-	run, err := c.client.GetRun(ctx, name)
-	if err != nil || !run.IsVerified || c.options.Flush == nil {
-		return run, err
-	}
 	c.flushAgent(ctx, globEscaper.Replace(name))
 	return c.client.GetRun(ctx, name)
 }
@@ -106,8 +103,16 @@ func (c *Catalog) flushAgent(ctx context.Context, runPattern string) {
 	if c.options.Flush == nil {
 		return
 	}
-	flushContext, cancel := context.WithTimeout(ctx, c.timeouts.flush)
+	flushContext, cancel := stall.WithTimeout(ctx, c.timeouts.flush)
 	defer cancel()
+	flushContext, abandon := context.WithCancelCause(flushContext)
+	defer abandon(nil)
+	// A slow agent is worth waiting for, but not one that has nowhere to save.
+	defer time.AfterFunc(c.timeouts.settle, func() {
+		if err := c.client.CheckWritable(flushContext); err != nil {
+			abandon(err)
+		}
+	}).Stop()
 	if err := c.options.Flush(flushContext, runPattern); err != nil && ctx.Err() == nil {
 		c.notify("this host's agent may have unsaved events: %v", err)
 	}

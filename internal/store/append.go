@@ -279,7 +279,7 @@ func (e *engine) checkFreeSpace(kind object.Kind) error {
 		storedBytes := e.storedBytes
 		e.mutex.Unlock()
 		if storedBytes >= quota {
-			return fmt.Errorf("disk is full: %d bytes are stored, and the quota is %d", storedBytes, quota)
+			return storerpc.CodeFull.Errorf("%d bytes are stored, and the quota is %d", storedBytes, quota)
 		}
 	}
 	if checkTime := e.spaceCheckTime.Load(); checkTime != nil && time.Since(*checkTime) < spaceCheckInterval {
@@ -287,7 +287,7 @@ func (e *engine) checkFreeSpace(kind object.Kind) error {
 	}
 	freeBytes, err := e.disk.GetFreeBytes()
 	if err == nil && freeBytes < e.options.MinFreeBytes {
-		err = fmt.Errorf("disk is full: %d bytes are free, and %d are reserved", freeBytes, e.options.MinFreeBytes)
+		err = storerpc.CodeFull.Errorf("%d bytes are free, and %d are reserved", freeBytes, e.options.MinFreeBytes)
 	} else if err == nil {
 		e.spaceCheckTime.Store(new(time.Now()))
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/object"
+	"reprise/internal/stall"
 	"reprise/internal/storerpc"
 )
 
@@ -53,7 +53,7 @@ func newPeer(e *engine, index int) *peer {
 }
 
 func (p *peer) callPeer(request *storerpc.Request) (*storerpc.Response, error) {
-	ctx, cancel := context.WithTimeout(p.engine.ctx, peerTimeout)
+	ctx, cancel := stall.WithTimeout(p.engine.ctx, peerTimeout)
 	defer cancel()
 	return storerpc.Call(ctx, p.engine.connections[p.index], request)
 }
@@ -172,8 +172,8 @@ func (p *peer) pullBacklog() error {
 			p.backlog.checkBlobs = p.hasRepairedLink.Swap(false) || p.backlog.checkBlobs
 			p.backlog.addMissingBlobs(e.listMissingBlobs, !p.isCaughtUp.Load())
 		}
-		isReachable, err := p.pullItems(p.backlog.takeDue(phase, requested, time.Now()))
-		if firstErr = cmp.Or(firstErr, err); !isReachable {
+		canContinue, err := p.pullItems(p.backlog.takeDue(phase, requested, time.Now()))
+		if firstErr = cmp.Or(firstErr, err); !canContinue {
 			break
 		}
 	}
@@ -181,13 +181,14 @@ func (p *peer) pullBacklog() error {
 }
 
 // pullItems pulls items in order for up to maxPhaseDuration, and leaves the rest to the next pass.
-func (p *peer) pullItems(items []*backlogItem) (isReachable bool, err error) {
+// It cannot continue if the peer is unreachable or this store is full.
+func (p *peer) pullItems(items []*backlogItem) (canContinue bool, err error) {
 	var pulls errgroup.Group
 	pulls.SetLimit(pullConcurrency)
-	var isUnreachable atomic.Bool
+	var isBlocked atomic.Bool
 	deadline := time.Now().Add(maxPhaseDuration)
 	for index, item := range items {
-		if isUnreachable.Load() {
+		if isBlocked.Load() {
 			items = items[:index]
 			break
 		}
@@ -198,15 +199,15 @@ func (p *peer) pullItems(items []*backlogItem) (isReachable bool, err error) {
 		}
 		pulls.Go(func() error {
 			err := p.pullObject(item)
-			if _, hasCode := errors.AsType[storerpc.Code](err); err != nil && !hasCode {
-				isUnreachable.Store(true)
+			if _, hasCode := errors.AsType[storerpc.Code](err); err != nil && !hasCode || errors.Is(err, storerpc.CodeFull) {
+				isBlocked.Store(true)
 			}
 			return err
 		})
 	}
 	err = pulls.Wait()
 	p.backlog.dropSatisfied(items, p.engine.isLacking)
-	return !isUnreachable.Load(), err
+	return !isBlocked.Load(), err
 }
 
 // lockPull keeps the two peers from sending the same bytes.

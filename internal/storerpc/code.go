@@ -19,11 +19,12 @@ const (
 	CodeDamaged          // the store's copy awaits repair
 	CodeDenied           // the certificate is revoked or has the wrong role
 	CodeInvalid          // the request is malformed
-	CodeUnavailable      // the disk is full or has failed
+	CodeUnavailable      // the disk has failed
+	CodeFull             // the disk or the quota has no room for new data
 )
 
 var codeNames = [...]string{"ok", "not found", "unknown until caught up", "behind", "conflict", "removed",
-	"damaged", "permission denied", "invalid request", "unavailable"}
+	"damaged", "permission denied", "invalid request", "unavailable", "disk is full"}
 
 // CodeCount is the number of codes.
 const CodeCount = len(codeNames)

@@ -63,6 +63,6 @@ func Call(ctx context.Context, connection Connection, request *Request) (*Respon
 		}
 		return response, response.GetError()
 	case <-ctx.Done():
-		return nil, fmt.Errorf("no response: %w", ctx.Err())
+		return nil, fmt.Errorf("no response: %w", context.Cause(ctx))
 	}
 }

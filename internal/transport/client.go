@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"reprise/internal/pki"
+	"reprise/internal/stall"
 )
 
 // Limits on what a client holds for a server that does not answer.
@@ -20,8 +21,13 @@ const (
 	maxPendingCalls = 1 << 16
 )
 
-// minDialInterval makes the retries of hundreds of callers share their attempts to connect.
-const minDialInterval = 10 * time.Millisecond
+const (
+	// minDialInterval makes the retries of hundreds of callers share their attempts to connect.
+	minDialInterval = 10 * time.Millisecond
+	// connectTimeout bounds the TCP handshake, which the server's kernel completes however busy the
+	// server is. With more time the backoff of SYN would delay the end of a partition.
+	connectTimeout = 5 * time.Second
+)
 
 var (
 	errQueueFull = errors.New("send queue is full")
@@ -47,7 +53,7 @@ type Client struct {
 type session struct {
 	cancel      context.CancelCauseFunc
 	wakeup      chan struct{}
-	stallTimer  *time.Timer
+	stallTimer  *stall.Timer
 	lastCallID  uint64
 	queue       []frame
 	queuedBytes int
@@ -82,7 +88,7 @@ func (c *Client) Call(ctx context.Context, parts ...[]byte) ([]byte, error) {
 	case err := <-result:
 		return reply, err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, context.Cause(ctx)
 	}
 }
 
@@ -111,7 +117,7 @@ func (c *Client) enqueueRequest(request frame, onReply func([]byte, error)) erro
 		c.session = &session{
 			cancel:     cancel,
 			wakeup:     make(chan struct{}, 1),
-			stallTimer: time.AfterFunc(stallTimeout, func() { cancel(errStalled) }),
+			stallTimer: stall.NewTimer(stallTimeout, func() { cancel(errStalled) }),
 			pending:    map[uint64]func([]byte, error){},
 		}
 		go c.runSession(ctx, c.session, time.Until(c.nextDialTime))
@@ -121,7 +127,7 @@ func (c *Client) enqueueRequest(request frame, onReply func([]byte, error)) erro
 		return errQueueFull
 	}
 	if len(current.pending) == 0 {
-		current.stallTimer.Reset(stallTimeout)
+		current.stallTimer.Reset()
 	}
 	current.lastCallID++
 	request.callID = current.lastCallID
@@ -146,6 +152,7 @@ func (c *Client) runSession(ctx context.Context, current *session, dialDelay tim
 		}
 	}
 	if err == nil {
+		current.stallTimer.Reset() // the first requests are still pending
 		go func() { current.cancel(c.writeRequests(ctx, current, connection)) }()
 		err = c.readReplies(current, connection)
 	}
@@ -181,16 +188,18 @@ func (c *Client) watchServer(ctx context.Context, server pki.Principal) (err err
 
 // dialServer returns a connection that is closed when ctx ends.
 func (c *Client) dialServer(ctx context.Context) (*tls.Conn, error) {
-	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	connectContext, cancel := stall.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(handshakeContext, "tcp", c.address)
-	if err != nil {
+	raw, err := new(net.Dialer).DialContext(connectContext, "tcp", c.address)
+	if err != nil && connectContext.Err() != nil {
+		return nil, fmt.Errorf("connect to %s: %w", c.address, context.Cause(connectContext))
+	} else if err != nil {
 		return nil, err
 	}
 	// Closing the TLS layer would wait to send an alert to a frozen server.
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	connection := tls.Client(newSocket(raw), c.config)
-	if err := connection.HandshakeContext(handshakeContext); err != nil {
+	if err := connection.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", c.address, err)
 	}
 	return connection, nil
@@ -238,7 +247,7 @@ func (c *Client) readReplies(current *session, connection net.Conn) error {
 		if len(current.pending) == 0 {
 			current.stallTimer.Stop()
 		} else {
-			current.stallTimer.Reset(stallTimeout)
+			current.stallTimer.Reset()
 		}
 		c.mutex.Unlock()
 		if onReply == nil {

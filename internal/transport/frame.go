@@ -22,9 +22,9 @@ import (
 const MaxMessageSize = 16 << 20
 
 const (
-	frameHeaderSize  = 12
-	handshakeTimeout = 5 * time.Second
+	frameHeaderSize = 12
 	// stallTimeout closes a connection that has outstanding work and makes no progress.
+	// For a client that includes the TLS handshake.
 	stallTimeout = 15 * time.Second
 )
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"reprise/internal/pki"
+	"reprise/internal/stall"
 )
 
 // Limits on unanswered requests. Past them the server stops reading.
@@ -24,7 +25,12 @@ const (
 	maxConnectionBytes  = 2 * MaxMessageSize
 	maxPoolBytes        = 128 << 20 // for each pool of serverMemory
 	maxSmallRequestSize = 512 << 10
-	acceptRetryDelay    = 50 * time.Millisecond
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	// handshakeTimeout is long because only the client can tell whether a slow handshake is still of use.
+	handshakeTimeout = time.Minute
 )
 
 // Handler serves one request. It runs on the connection's read loop, so slow
@@ -73,8 +79,10 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, memo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })
-	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
-	if err := connection.Handshake(); err != nil {
+	handshakeTimer := stall.NewTimer(handshakeTimeout, cancel)
+	handshakeTimer.Reset()
+	err := connection.Handshake()
+	if handshakeTimer.Stop(); err != nil {
 		return err
 	}
 	state := connection.ConnectionState()
@@ -89,10 +97,9 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, memo
 	}
 	go func() {
 		defer cancel()
-		replies.writeReplies(ctx, connection)
+		replies.writeReplies(ctx, connection, stall.NewTimer(stallTimeout, cancel))
 	}()
-	for {
-		_ = connection.SetReadDeadline(time.Time{})
+	for readTimer := stall.NewTimer(stallTimeout, cancel); ; {
 		callID, size, err := readFrameHeader(connection)
 		if err != nil {
 			return err
@@ -100,7 +107,7 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, memo
 		if err := replies.memory.Acquire(ctx, int64(size)); err != nil {
 			return err
 		}
-		request, pool, err := memory.readRequest(ctx, connection, size)
+		request, pool, err := memory.readRequest(ctx, connection, size, readTimer)
 		if err != nil {
 			return err
 		}
@@ -124,10 +131,11 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, memo
 type serverMemory struct{ small, large *semaphore.Weighted }
 
 // readRequest returns size bytes, which the caller must release to pool.
-func (m serverMemory) readRequest(ctx context.Context, connection net.Conn, size int) (request []byte, pool *semaphore.Weighted, err error) {
+func (m serverMemory) readRequest(ctx context.Context, connection net.Conn, size int, timer *stall.Timer) (request []byte, pool *semaphore.Weighted, err error) {
 	readBody := func() error {
 		request = allocateBuffer(size)
-		_ = connection.SetReadDeadline(time.Now().Add(stallTimeout))
+		timer.Reset()
+		defer timer.Stop()
 		_, err := io.ReadFull(connection, request)
 		return err
 	}
@@ -171,7 +179,7 @@ func (q *replyQueue) addReply(call serverCall, reply frame) {
 	}
 }
 
-func (q *replyQueue) writeReplies(ctx context.Context, connection *tls.Conn) {
+func (q *replyQueue) writeReplies(ctx context.Context, connection *tls.Conn, timer *stall.Timer) {
 	writer := newFrameWriter(connection)
 	for {
 		select {
@@ -183,13 +191,14 @@ func (q *replyQueue) writeReplies(ctx context.Context, connection *tls.Conn) {
 		answered, frames := q.answered, q.frames
 		q.answered, q.frames = nil, nil
 		q.mutex.Unlock()
-		for len(frames) > 0 { // each batch has its own deadline
+		for len(frames) > 0 { // each batch has its own timeout
 			count := 0
 			for size := 0; count < len(frames) && size < socketWriteSize; count++ {
 				size += frames[count].getSize()
 			}
-			_ = connection.SetWriteDeadline(time.Now().Add(stallTimeout))
-			if writer.writeFrames(frames[:count]) != nil {
+			timer.Reset()
+			err := writer.writeFrames(frames[:count])
+			if timer.Stop(); err != nil {
 				return
 			}
 			for _, call := range answered[:count] {

@@ -14,22 +14,32 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"reprise/internal/pki"
 )
 
 const testProtocol = "test/1"
 
-// startServer returns a client of a new server.
-func startServer(t *testing.T, handler Handler) *Client {
+func issueIdentity(t *testing.T) *pki.Identity {
 	directory := t.TempDir()
 	authority, err := pki.CreateAuthority(directory)
 	if err != nil {
 		t.Fatal(err)
 	}
-	identity, issueErr := authority.Issue("worker", pki.RoleWorker, filepath.Join(directory, "worker.pem"))
-	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
-	if err := errors.Join(issueErr, listenErr); err != nil {
+	identity, err := authority.Issue("worker", pki.RoleWorker, filepath.Join(directory, "worker.pem"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return identity
+}
+
+// startServer returns a client of a new server.
+func startServer(t *testing.T, handler Handler) *Client {
+	identity := issueIdentity(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
 		t.Fatal(err)
 	}
 	server := Server{Identity: identity, Protocol: testProtocol, Handler: handler, Logger: slog.New(slog.DiscardHandler)}
@@ -131,6 +141,32 @@ func TestQueueForASilentServerIsBounded(t *testing.T) {
 	if _, err := client.Call(context.Background()); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("call after Close gave %v", err)
 	}
+}
+
+// newPipeClient returns the client's end of a connection that a server is serving, before the handshake.
+func newPipeClient(t *testing.T) *tls.Conn {
+	identity := issueIdentity(t)
+	server, config := Server{Protocol: testProtocol}, identity.NewServerConfig()
+	config.NextProtos = []string{testProtocol}
+	clientEnd, serverEnd := net.Pipe()
+	go func() {
+		_ = server.serveConnection(t.Context(), tls.Server(newSocket(serverEnd), config), serverMemory{})
+	}()
+	return tls.Client(clientEnd, NewClient("", testProtocol, identity.NewClientConfig(pki.RoleWorker, "")).config)
+}
+
+func TestServerAcceptsASlowHandshakeAndBoundsASilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow, silent := newPipeClient(t), newPipeClient(t)
+		time.Sleep(2 * stallTimeout)
+		if err := slow.Handshake(); err != nil {
+			t.Errorf("handshake after %v: %v", 2*stallTimeout, err)
+		}
+		time.Sleep(handshakeTimeout)
+		if silent.Handshake() == nil {
+			t.Errorf("the server waited for more than %v", handshakeTimeout)
+		}
+	})
 }
 
 func FuzzReadFrameHeader(f *testing.F) {

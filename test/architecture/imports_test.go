@@ -13,7 +13,7 @@ import (
 // layers orders the directories of internal/ along the data flow. A package may import
 // its own layer and earlier ones. Test files may import anything.
 var layers = [][]string{
-	{"affinity", "atomicfile", "spill", "tomlfile", "version"},
+	{"affinity", "atomicfile", "spill", "stall", "tomlfile", "version"},
 	{"config", "node", "pki"},
 	{"event", "descriptor", "display"},
 	{"ring", "channel", "shim", "launch", "admission", "segment"},

@@ -5,6 +5,7 @@ package storetest
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,12 +14,18 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/object"
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
+	"reprise/internal/stall"
 	"reprise/internal/store"
+	"reprise/internal/storerpc"
 )
 
 const waitTimeout = 30 * time.Second
+
+// Timeout is the quorum.Config.Timeout of NewClient. A sync on a busy disk can take longer than the default.
+const Timeout = time.Minute
 
 // Cluster is one or more groups of three stores. Store index i is in group i/3.
 // Everything is stopped when the test ends.
@@ -91,7 +98,7 @@ func (c *Cluster) GetIdentityPath(name string) string { return filepath.Join(c.d
 
 // NewClient returns a client of all groups with a new identity.
 func (c *Cluster) NewClient(role pki.Role) *quorum.Client {
-	return c.NewConfiguredClient(quorum.Config{Groups: c.Groups, Identity: c.IssueIdentity(string(role), role)})
+	return c.NewConfiguredClient(quorum.Config{Groups: c.Groups, Identity: c.IssueIdentity(string(role), role), Timeout: Timeout})
 }
 
 // NewConfiguredClient returns a client that is closed when the test ends.
@@ -167,14 +174,17 @@ func (c *Cluster) WaitUntilCaughtUp() {
 }
 
 // WaitUntilReplicated waits until the stores of each group are caught up and
-// hold the same number of objects and bytes. All must be running.
+// hold the same objects. All must be running.
 func (c *Cluster) WaitUntilReplicated() {
 	c.test.Helper()
 	c.WaitUntilCaughtUp()
 	c.WaitUntil("the stores of each group are equal", func() bool {
 		for index := range c.nodes {
-			actual, expected := c.GetStatus(index), c.GetStatus(index-index%quorum.GroupSize)
-			if actual.ObjectCount != expected.ObjectCount || actual.StoredBytes != expected.StoredBytes {
+			first := index - index%quorum.GroupSize
+			if c.GetStatus(index).StoredBytes != c.GetStatus(first).StoredBytes {
+				return false
+			}
+			if actual := c.nodes[index].listObjects(); actual == nil || !maps.Equal(actual, c.nodes[first].listObjects()) {
 				return false
 			}
 		}
@@ -182,11 +192,32 @@ func (c *Cluster) WaitUntilReplicated() {
 	})
 }
 
+// listObjects returns all objects of the store as a peer would list them, or nil if it cannot.
+func (n *node) listObjects() map[object.Key]object.Position {
+	call := func(request storerpc.Request) *storerpc.Response {
+		responses := make(chan *storerpc.Response, 1)
+		n.store.HandleRequest(pki.Principal{Role: pki.RoleStore}, &request, func(response *storerpc.Response) { responses <- response })
+		return <-responses
+	}
+	objects, view := map[object.Key]object.Position{}, call(storerpc.Request{Method: storerpc.MethodGetStatus}).View
+	for page := (&storerpc.Response{HasMore: true}); page.HasMore; {
+		if page = call(storerpc.Request{Method: storerpc.MethodListChanges, Cursor: page.Cursor, Incarnation: view.Peers[0]}); page.GetError() != nil || page.View != view {
+			return nil
+		}
+		for _, listed := range page.Objects {
+			objects[listed.Key] = listed.Position
+		}
+	}
+	return objects
+}
+
 // WaitUntil polls condition and fails the test if it does not become true.
 func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	c.test.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
+	waiting, cancel := stall.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	for ; !condition(); time.Sleep(2 * time.Millisecond) {
+		if waiting.Err() != nil {
 			c.test.Fatalf("timeout after %v waiting until %s", waitTimeout, description)
 		}
 	}

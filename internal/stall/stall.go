@@ -1,0 +1,81 @@
+// Package stall has timeouts for the silence of another process.
+//
+// An ordinary timer also counts the time in which this process is paused or waits for a
+// core, and then fires although the reply is in a socket's buffer. These timeouts are a
+// sequence of sliceCount timers, each started when the previous one has run. They take their
+// nominal time on an idle host, and grow by sliceCount scheduling delays on an overloaded one.
+package stall
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const sliceCount = 40
+
+// Timer calls a function once a timeout has passed. It is safe for concurrent use.
+type Timer struct {
+	sliceDuration time.Duration
+	onTimeout     func()
+
+	mutex          sync.Mutex
+	timer          *time.Timer // nil before the first Reset
+	remainingCount int         // of slices; 0 while the timer is stopped
+}
+
+// NewTimer returns a stopped timer.
+func NewTimer(timeout time.Duration, onTimeout func()) *Timer {
+	return &Timer{sliceDuration: timeout / sliceCount, onTimeout: onTimeout}
+}
+
+// Reset starts the whole timeout again.
+func (t *Timer) Reset() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.remainingCount = sliceCount; t.timer == nil {
+		t.timer = time.AfterFunc(t.sliceDuration, t.endSlice)
+	} else {
+		t.timer.Reset(t.sliceDuration)
+	}
+}
+
+// Stop cancels the timeout, unless it has passed.
+func (t *Timer) Stop() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.remainingCount = 0; t.timer != nil {
+		t.timer.Stop()
+	}
+}
+
+func (t *Timer) endSlice() {
+	t.mutex.Lock()
+	isLast := t.remainingCount == 1
+	if t.remainingCount = max(t.remainingCount-1, 0); t.remainingCount > 0 {
+		t.timer.Reset(t.sliceDuration)
+	}
+	t.mutex.Unlock()
+	if isLast {
+		t.onTimeout()
+	}
+}
+
+// TimeoutError is a timeout that has passed. It matches context.DeadlineExceeded.
+type TimeoutError time.Duration
+
+func (e TimeoutError) Error() string { return fmt.Sprintf("timeout after %v", time.Duration(e)) }
+func (e TimeoutError) Unwrap() error { return context.DeadlineExceeded }
+
+// WithTimeout is context.WithTimeout with a Timer. The context has no deadline, and only
+// its context.Cause, a TimeoutError, distinguishes the timeout from a cancellation.
+func WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := NewTimer(timeout, func() { cancel(TimeoutError(timeout)) })
+	timer.Reset()
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
