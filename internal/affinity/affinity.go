@@ -1,6 +1,7 @@
-// Package affinity reserves cores for a replay, and moves threads and processes to them.
+// Package affinity measures CPU load, reserves cores for a replay, and moves threads and
+// processes to them.
 //
-// Everything here only affects speed. A call that the system refuses leaves the thread or
+// Reservations only affect speed. A call that the system refuses leaves the thread or
 // process where it was, so few functions return an error.
 package affinity
 
@@ -70,21 +71,26 @@ func moveUnpinnedThreads(cores []int) {
 	pinnedThreads.Lock()
 	defer pinnedThreads.Unlock()
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0)) // or the runtime would lower it to len(cores), and stall the pinned threads
-	for _, threadID := range listThreads() {
+	forEachThread(func(threadID int) {
 		if !pinnedThreads.ids[threadID] {
 			MoveTask(threadID, cores...)
 		}
-	}
+	})
 }
 
-func listThreads() (threadIDs []int) {
-	entries, _ := os.ReadDir("/proc/self/task")
-	for _, entry := range entries {
-		if threadID, err := strconv.Atoi(entry.Name()); err == nil {
-			threadIDs = append(threadIDs, threadID)
+// forEachThread lists the threads until none is new, since one that has not been changed yet may create another.
+func forEachThread(change func(threadID int)) {
+	isChanged := map[int]bool{}
+	for previousCount := -1; len(isChanged) > previousCount; {
+		previousCount = len(isChanged)
+		entries, _ := os.ReadDir("/proc/self/task")
+		for _, entry := range entries {
+			if threadID, err := strconv.Atoi(entry.Name()); err == nil && !isChanged[threadID] {
+				isChanged[threadID] = true
+				change(threadID)
+			}
 		}
 	}
-	return threadIDs
 }
 
 // SetBatchPolicy switches a task between SCHED_BATCH and the normal policy, and keeps its
@@ -102,7 +108,5 @@ func SetBatchPolicy(taskID int, isBatch bool) {
 
 // SetProcessBatchPolicy makes every thread of this process a batch task. Later threads and children inherit that.
 func SetProcessBatchPolicy() {
-	for _, threadID := range listThreads() {
-		SetBatchPolicy(threadID, true)
-	}
+	forEachThread(func(threadID int) { SetBatchPolicy(threadID, true) })
 }

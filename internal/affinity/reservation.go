@@ -18,10 +18,10 @@ type Reservation struct {
 	// CoreCount is the CPU time that the process may use, in cores.
 	CoreCount int
 
-	claims *claims // nil before Register
-	cores  []int
-	// idleTimes are the last ones read, and idleDeltas their growth since those before.
-	idleTimes, idleDeltas map[int]time.Duration
+	claims    *claims // nil before Register
+	cores     []int
+	idleMeter IdleMeter
+	idleTimes map[int]time.Duration // the last result of idleMeter
 }
 
 // Register asks the other reservations to leave this one a share, until Close.
@@ -36,8 +36,8 @@ func (r *Reservation) GetCoreLimit() int {
 	if r.claims == nil {
 		return 0
 	}
-	countReservable := func(coreCount int) int { return coreCount - max(1, coreCount/unreservedFraction) }
-	return min(countReservable(r.CoreCount), countReservable(len(ListAllowedCores()))/r.claims.countClaimants())
+	coreCount := min(r.CoreCount, len(ListAllowedCores())) // the claimants may share one CPU quota
+	return (coreCount - max(1, coreCount/unreservedFraction)) / r.claims.countClaimants()
 }
 
 // ListCores returns the reserved cores. The caller must not change them.
@@ -51,13 +51,10 @@ func (r *Reservation) listUnreserved() []int {
 
 // MeasureIdleTime returns the sum of the unreserved cores' idle times since its last call.
 func (r *Reservation) MeasureIdleTime() (total time.Duration) {
-	times := readIdleTimes()
-	r.idleDeltas = map[int]time.Duration{}
+	r.idleTimes = r.idleMeter.MeasureIdleTimes()
 	for _, core := range r.listUnreserved() {
-		r.idleDeltas[core] = max(0, times[core]-r.idleTimes[core])
-		total += r.idleDeltas[core]
+		total += r.idleTimes[core]
 	}
-	r.idleTimes = times
 	return total
 }
 
@@ -71,7 +68,7 @@ func (r *Reservation) Resize(coreCount int) {
 		r.claims.unlock(r.cores[len(r.cores)-1])
 	}
 	candidates := r.listUnreserved()
-	slices.SortStableFunc(candidates, func(first, second int) int { return cmp.Compare(r.idleDeltas[second], r.idleDeltas[first]) })
+	slices.SortStableFunc(candidates, func(first, second int) int { return cmp.Compare(r.idleTimes[second], r.idleTimes[first]) })
 	for ; len(r.cores) < coreCount && len(candidates) > 1; candidates = candidates[1:] {
 		if r.claims.tryLock(candidates[0]) {
 			r.cores = append(r.cores, candidates[0])

@@ -1,12 +1,10 @@
 package affinity
 
 import (
-	"maps"
-	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,12 +19,11 @@ func countThreadCores(t *testing.T) int {
 }
 
 func TestReservationsShareTheCores(t *testing.T) {
-	allowedCount, path := len(ListAllowedCores()), filepath.Join(t.TempDir(), "claims")
+	runtime.LockOSThread() // a thread whose creation overlaps a Resize may keep the earlier cores
+	defer runtime.UnlockOSThread()
+	allowedCount, path := len(ListAllowedCores()), createFile(t, filepath.Join(t.TempDir(), "claims"), "")
 	if allowedCount < 2 {
 		t.Skip("one core cannot be divided")
-	}
-	if err := os.WriteFile(path, nil, 0o400); err != nil {
-		t.Fatal(err)
 	}
 	first, second := &Reservation{ClaimPath: path, CoreCount: allowedCount}, &Reservation{ClaimPath: path, CoreCount: allowedCount}
 	defer second.Close()
@@ -58,16 +55,17 @@ func TestMissingClaimFileReservesNothing(t *testing.T) {
 	}
 }
 
-const statExample = "cpu  9 9 9 9 9 9 9 0 0 0\ncpu0 1 2 3 40 5 6 7 0 0 0\ncpu2 1 2 3 7 0 6 7 0 0 0\nintr 1 2 3 4 5 6\n"
-
-func TestParseIdleTimesAddsIOWait(t *testing.T) {
-	expected := map[int]time.Duration{0: 450 * time.Millisecond, 2: 70 * time.Millisecond}
-	if times := parseIdleTimes(statExample); !maps.Equal(times, expected) {
-		t.Errorf("parsed %v, expected %v", times, expected)
+// A container has a CPU quota of CoreCount, and sees all cores of its host.
+func TestReservationsShareTheQuota(t *testing.T) {
+	if len(ListAllowedCores()) < 3 {
+		t.Skip("the quota of 3 cores is not the limit")
 	}
-}
-
-func FuzzParseIdleTimes(f *testing.F) {
-	f.Add(statExample)
-	f.Fuzz(func(_ *testing.T, content string) { parseIdleTimes(content) })
+	path := createFile(t, filepath.Join(t.TempDir(), "claims"), "")
+	for _, expectedLimit := range []int{2, 1, 0} {
+		reservation := &Reservation{ClaimPath: path, CoreCount: 3}
+		t.Cleanup(reservation.Close)
+		if reservation.Register(); reservation.GetCoreLimit() != expectedLimit {
+			t.Errorf("the limit is %d, expected %d", reservation.GetCoreLimit(), expectedLimit)
+		}
+	}
 }

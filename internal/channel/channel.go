@@ -188,7 +188,8 @@ func (c *Channel) Receive(record *event.Event) (bool, error) {
 func (c *Channel) Await(doorbell *Doorbell, record *event.Event, timeout time.Duration) error {
 	const checkInterval = 10 * time.Millisecond
 	defer doorbell.Disarm()
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
+	for waitTime := time.Duration(0); waitTime < timeout; {
+		startTime := time.Now()
 		doorbell.Arm(WakeOnRecord)
 		hasEnded := c.HasEnded()
 		c.Flush()
@@ -199,6 +200,7 @@ func (c *Channel) Await(doorbell *Doorbell, record *event.Event, timeout time.Du
 			return ErrEnded
 		}
 		doorbell.Wait(checkInterval)
+		waitTime += min(time.Since(startTime), checkInterval) // the excess is time in which this process was suspended or had no core
 	}
 	return fmt.Errorf("the replayed process did not answer within %v", timeout)
 }

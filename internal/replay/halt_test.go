@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -88,4 +89,17 @@ func TestUntilStopsAfterAccess(t *testing.T) {
 			t.Errorf("stopped after access %d with output %q, expected access %d and 12", result.Processes[0].EnteredCount, output, access)
 		}
 	})
+}
+
+func TestSpinningScriptIsReported(t *testing.T) {
+	log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" or do { 1 while 1 }`)
+	failed := &log.Events[0][findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE)]
+	failed.Result = -int64(unix.EIO)
+	for index := range log.Events[0] {
+		log.Events[0][index].Time = 0 // the timeout grows with the recorded time
+	}
+	divergence := startReplay(t, log, replay.Options{StallTimeout: time.Second}).requireStatus(t, replay.StatusDiverged).Divergence
+	if divergence.Access != failed.Access+1 || divergence.Reason != "the process made no call for 1s" {
+		t.Errorf("the divergence is %q, expected a stall after access %d", divergence, failed.Access)
+	}
 }

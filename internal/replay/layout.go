@@ -69,7 +69,7 @@ func (s *Session) getSpinLimits() (pollerTime time.Duration, shimCount uint32) {
 }
 
 // applyLayout hands the processes to the pollers of next, and moves them to its cores. No poller may run.
-func (s *Session) applyLayout(next layout) error {
+func (s *Session) applyLayout(next layout) {
 	s.layout = next
 	var live []*process
 	for _, poller := range s.pollers {
@@ -78,9 +78,8 @@ func (s *Session) applyLayout(next layout) error {
 	for ordinal, index := range s.options.Selected {
 		s.processes[index].setPoller(s.pollers[ordinal%next.pollerCount])
 	}
-	err := s.placeProcesses(live)
+	s.placeProcesses(live)
 	for _, process := range live {
 		process.poller.addProcess(process)
 	}
-	return err
 }

@@ -56,7 +56,7 @@ func (p *process) closeChannel() bool {
 		}
 	}
 	p.session.sandbox.Arena.Release(p.channel)
-	p.channel, p.isExitSent, p.needsResume = nil, false, false
+	p.channel, p.hostID, p.isExitSent, p.needsResume = nil, 0, false, false
 	p.hasLeftImage.Store(true)
 	p.counter.wakeWatchers(p.session)
 	return true

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,8 +33,6 @@ type scriptCore struct {
 type placement struct {
 	core      *scriptCore
 	isRunning bool // and counted in core
-	hostID    int
-	channel   *channel.Channel // of the program that hostID runs
 }
 
 // markRunning follows a command to the process.
@@ -56,7 +53,7 @@ func (p *placement) markWaiting() {
 // moveToIdlestCore precedes a wake-up. With a fixed core, a script would often wait for it while another is idle.
 func (p *process) moveToIdlestCore() {
 	current := &p.placement
-	if current.core == nil || current.isRunning || current.channel != p.channel || p.channel.HasEnded() {
+	if current.core == nil || current.isRunning || p.hostID == 0 || p.channel.HasEnded() {
 		return
 	}
 	idlest := current.core
@@ -67,13 +64,13 @@ func (p *process) moveToIdlestCore() {
 	}
 	if idlest != current.core {
 		current.core = idlest
-		affinity.MoveTask(current.hostID, idlest.number)
+		affinity.MoveTask(p.hostID, idlest.number)
 	}
 }
 
 // placeProcesses moves the sandbox's processes to the cores of the layout. Those that start
 // later inherit the core of their parent or, after an exec, all cores of the template.
-func (s *Session) placeProcesses(live []*process) error {
+func (s *Session) placeProcesses(live []*process) {
 	cores, isReserved := s.layout.scriptCores, s.layout.isReserved()
 	_, spinCount := s.getSpinLimits()
 	if !isReserved {
@@ -83,7 +80,7 @@ func (s *Session) placeProcesses(live []*process) error {
 	if isReserved && spinCount == 0 {
 		loopCount = len(cores)
 	}
-	err := s.setIdleLoopCount(loopCount)
+	s.setIdleLoopCount(loopCount)
 	hostIDs := s.sandbox.MapProcessIDs()
 	for _, hostID := range hostIDs {
 		affinity.MoveTask(hostID, cores...)
@@ -110,16 +107,15 @@ func (s *Session) placeProcesses(live []*process) error {
 		if hostID, isKnown := hostIDs[process.channel.GetProcessID()]; isKnown && isReserved {
 			index := ordinal % len(scriptCores)
 			process.setPoller(s.pollers[index%s.layout.pollerCount])
-			process.placement = placement{core: scriptCores[index], hostID: hostID, channel: process.channel}
+			process.hostID, process.placement.core = hostID, scriptCores[index]
 			affinity.MoveTask(hostID, scriptCores[index].number)
 		}
 	}
-	return err
 }
 
 // setIdleLoopCount starts the loops that are missing, and puts all to sleep until restartIdleLoops.
-func (s *Session) setIdleLoopCount(count int) error {
-	s.idleLoopCount = 0
+// A core whose loop cannot start, for example at a limit on processes, is only slower.
+func (s *Session) setIdleLoopCount(count int) {
 	for _, loop := range s.idleLoops {
 		loop.SetSpinCount(0)
 	}
@@ -134,12 +130,11 @@ func (s *Session) setIdleLoopCount(count int) error {
 			err = loop.Await(doorbell, &event.Event{}, idleLoopTimeout)
 		}
 		if err != nil {
-			return fmt.Errorf("start the idle loop of a reserved core: %w", err)
+			break
 		}
 		s.idleLoops = append(s.idleLoops, loop)
 	}
-	s.idleLoopCount = count
-	return nil
+	s.idleLoopCount = min(count, len(s.idleLoops))
 }
 
 func (s *Session) restartIdleLoops() {

@@ -17,9 +17,6 @@ const (
 	roundInterval = 500 * time.Microsecond
 	// partialIdleTime keeps the pollers of a partial session alive between counters from elsewhere.
 	partialIdleTime = 50 * time.Millisecond
-
-	watchdogInterval = 20 * time.Millisecond
-	maxWatchdogDelay = 500 * time.Millisecond
 )
 
 // watch lets a poller skip a process at a closed gate, without touching the process's memory.
@@ -65,32 +62,22 @@ func (p *poller) addProcess(arrival *process) {
 
 func (p *poller) run(ctx context.Context) {
 	startTime := time.Now()
-	p.restartStallTimers(startTime)
-	var lastProgress, nextRound, nextWatchdog time.Duration
+	p.runWatchdog(ctx, 0)
+	var lastProgress, nextRound, lastWatchdog time.Duration
 	for !p.session.isStopping.Load() {
 		hasProgress, now := p.stepAll(), time.Since(startTime)
 		if now >= nextRound {
 			nextRound, p.round = now+roundInterval, p.round+1
 		}
-		if now >= nextWatchdog {
-			// A poller that was suspended, or blocked on its output, has starved its scripts.
-			if now > nextWatchdog+maxWatchdogDelay {
-				p.restartStallTimers(startTime.Add(now))
-			}
-			nextWatchdog = now + watchdogInterval
-			p.runWatchdog(ctx, startTime.Add(now))
+		if interval := now - lastWatchdog; interval >= watchdogInterval {
+			lastWatchdog = now
+			p.runWatchdog(ctx, interval)
 		}
 		if idleTime := now - lastProgress; hasProgress || idleTime >= p.spinTime && p.sleep(idleTime) {
 			lastProgress = now
 		}
 	}
 	for p.wakeOneShim() {
-	}
-}
-
-func (p *poller) restartStallTimers(now time.Time) {
-	for _, current := range p.watches {
-		current.process.progressTime = now
 	}
 }
 
@@ -202,24 +189,4 @@ func (p *poller) setIdle(isIdle bool) (areAllIdle bool) {
 	defer p.session.mutex.Unlock()
 	p.isIdle = isIdle
 	return !slices.ContainsFunc(p.session.pollers[:p.session.layout.pollerCount], func(other *poller) bool { return !other.isIdle || !other.doorbell.IsArmed() })
-}
-
-func (p *poller) runWatchdog(ctx context.Context, now time.Time) {
-	if ctx.Err() != nil {
-		p.session.stop()
-	}
-	p.session.scheduler.stallCount.Add(p.stallCount)
-	p.stallCount = 0
-	var spinCount uint32
-	p.spinTime, spinCount = p.session.getSpinLimits()
-	for index := range p.watches {
-		process := p.watches[index].process
-		if process.channel != nil {
-			process.channel.SetSpinCount(spinCount)
-		}
-		if err := process.checkLiveness(now); err != nil {
-			process.fail(err)
-		}
-		p.watches[index] = watch{process: process} // checkLiveness may have verified calls
-	}
 }

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"sync/atomic"
-	"time"
 
 	"reprise/internal/channel"
 	"reprise/internal/descriptor"
@@ -28,6 +27,7 @@ type process struct {
 	state   State
 	gap     event.Gap
 	channel *channel.Channel // nil before the first program starts and after the end
+	hostID  int              // the PID of channel's process outside the sandbox, or 0 if it has not been looked up
 
 	commits commitQueue // used only if the script runs ahead
 	gates   gateList    // then the committer's, and otherwise the feeder's
@@ -59,7 +59,7 @@ type process struct {
 	record          event.Event
 	recordedTime    int64 // of the last verified event that has one
 	hasProgress     bool  // since the watchdog last looked
-	progressTime    time.Time
+	stall           stallTimer
 	waitStatus      int64
 	streamWrites    []streamWrite
 	hasPassedStream bool

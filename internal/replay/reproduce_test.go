@@ -52,10 +52,13 @@ while not flag: pass
 print("done")`}},
 	{"signal in a blocked call", `^alarm\n$`, []string{python, "-c", `
 import os, signal
-def handle(*_): raise TimeoutError
+def handle(*_):
+    signal.signal(signal.SIGALRM, signal.SIG_IGN)
+    raise TimeoutError
 signal.signal(signal.SIGALRM, handle)
-signal.setitimer(signal.ITIMER_REAL, 0.05)
-try: os.read(os.pipe()[0], 1)
+try:
+    signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)  # Python does not notice one that arrives just before the call
+    os.read(os.pipe()[0], 1)
 except TimeoutError: print("alarm")`}},
 	{"signal in a spin loop", `^done\n$`, []string{python, "-c", `
 import signal
@@ -99,7 +102,7 @@ signal.setitimer(signal.ITIMER_REAL, 0)
 print(sum(times))`}},
 	{"fault handler", `^$`, []string{python, "-X", "faulthandler", "-c", `import ctypes; ctypes.string_at(0)`}},
 	{"killed", `^before\n$`, []string{"bash", "-c", `echo before; kill -9 $$`}},
-	{"terminated child", `^143\n$`, []string{"bash", "-c", `sleep 10 & sleep 0.05; kill $!; wait $!; echo $?`}},
+	{"terminated child", `^143\n$`, []string{"bash", "-c", `sleep 600 & sleep 0.05; kill $!; wait $!; echo $?`}},
 	{"bad pointer", `^-1 14\n$`, []string{python, "-c", `
 import ctypes, os
 libc = ctypes.CDLL(None, use_errno=True)

@@ -57,7 +57,7 @@ func (s *scheduler) runPollers(ctx context.Context) {
 		select {
 		case <-stopped:
 			if s.session.layout.isReserved() {
-				s.setLayout(newSharedLayout(&s.session.options))
+				s.session.applyLayout(newSharedLayout(&s.session.options))
 			}
 			return
 		case <-ticker.C:
@@ -128,16 +128,10 @@ func (s *scheduler) isPlacementStale() bool {
 
 func (s *scheduler) reserveCores(coreCount int) {
 	if s.reservation.Resize(coreCount); len(s.reservation.ListCores()) >= 2 {
-		s.setLayout(newReservedLayout(s.reservation.ListCores(), int(s.session.liveCount.Load())))
+		s.session.applyLayout(newReservedLayout(s.reservation.ListCores(), int(s.session.liveCount.Load())))
 	} else {
 		s.reservation.Resize(0)
-		s.setLayout(newSharedLayout(&s.session.options))
+		s.session.applyLayout(newSharedLayout(&s.session.options))
 	}
 	s.placedCount, s.placementAge = s.session.startedCount.Load(), 0
-}
-
-func (s *scheduler) setLayout(next layout) {
-	if err := s.session.applyLayout(next); err != nil {
-		s.session.fail(err)
-	}
 }

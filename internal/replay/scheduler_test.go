@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -38,6 +39,8 @@ func TestGatesHoldWhileReservationsChange(t *testing.T) {
 			previous = causal.Gate{Process: int32(child), EnteredAccess: previous.Access}
 		}
 	}
+	runtime.LockOSThread() // a thread whose creation overlaps a change of the reservation may keep the earlier cores
+	defer runtime.UnlockOSThread()
 	var mutex sync.Mutex
 	session := startReplay(t, log, replay.Options{Plan: plan, Observe: func(process int, e *event.Event) error {
 		mutex.Lock()

@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/affinity"
 	"reprise/internal/causal"
 	"reprise/internal/channel"
 	"reprise/internal/descriptor"
@@ -71,7 +72,7 @@ type Options struct {
 	// Sources, if not nil, replaces recorded files by edited ones.
 	Sources *edit.Sources
 	// StallTimeout is how long a script may run without making a call, in addition to ten
-	// times as long as it did when it was recorded.
+	// times as long as it did when it was recorded. Time in which it waits for a core does not count.
 	StallTimeout time.Duration
 
 	// Control is asked before each Entry and Exit whose gates are open, and again until it
@@ -145,6 +146,9 @@ func Start(options Options) (*Session, error) {
 	started, err := sandbox.Start()
 	if err != nil {
 		return nil, err
+	}
+	for _, hostID := range started.MapProcessIDs() { // the reservation of another session may have confined this thread
+		affinity.MoveTask(hostID, affinity.ListAllowedCores()...)
 	}
 	session := &Session{options: options, sandbox: started, processes: make([]*process, len(options.Log.ListProcesses()))}
 	session.lifetime, session.cancel = context.WithCancel(context.Background())

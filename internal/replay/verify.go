@@ -3,7 +3,6 @@ package replay
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	"reprise/internal/event"
 )
@@ -196,34 +195,4 @@ func (p *process) findNextEvent() *event.Event {
 		return e
 	}
 	return nil
-}
-
-// checkLiveness reports a process that has died or spins instead of making its next call.
-func (p *process) checkLiveness(now time.Time) error {
-	if p.hasProgress || !p.isAwaitingRecord() {
-		p.hasProgress, p.progressTime = false, now
-		return nil
-	}
-	if p.channel.HasEnded() {
-		p.poller.round++
-		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil {
-			return err
-		}
-		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")
-	}
-	if timeout := p.getStallTimeout(); now.Sub(p.progressTime) > timeout {
-		return p.newDivergence(p.findNextEvent(), nil, fmt.Sprintf("the process made no call for %v", timeout.Round(time.Second)))
-	}
-	return nil
-}
-
-// getStallTimeout returns how long the process may take to make its next recorded call.
-func (p *process) getStallTimeout() time.Duration {
-	const recordedTimeFactor = 10
-	for e := range p.listUnverified {
-		if e.Time != 0 {
-			return p.session.options.StallTimeout + recordedTimeFactor*time.Duration(max(0, e.Time-p.recordedTime))
-		}
-	}
-	return p.session.options.StallTimeout
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/affinity"
 	"reprise/internal/pki"
 )
 
@@ -20,6 +21,8 @@ const (
 	speedTestDuration = 100 * time.Millisecond
 	// speedTestLength numbers take about as long to sort as a script runs between two closed gates.
 	speedTestLength = 2000
+	// maxSpeedTestThreadCount keeps the probe from delaying other replays, and the handshakes of this one.
+	maxSpeedTestThreadCount = 2
 )
 
 func (s *Server) answerProbe(ctx context.Context, caller pki.Principal, body []byte) (_ []byte, err error) {
@@ -55,13 +58,16 @@ func (s *Server) measureRoundTrip(ctx context.Context, address string) (time.Dur
 	return findMedian(durations), nil
 }
 
-// measureSpeed computes and sleeps in turn on every core, as scripts do, and returns the rounds
-// per second. It falls with a slower processor, other replays, and a hypervisor's delays.
+// measureSpeed returns the rounds per second that coreCount cores would complete. A few threads
+// compute and sleep in turn, as scripts do, and each idle core counts as one more of them. The
+// result falls with a slower processor, other load, and a hypervisor's delays.
 func measureSpeed(coreCount int) float64 {
 	var roundCount atomic.Int64
 	var running sync.WaitGroup
-	startTime, shuffled := time.Now(), rand.Perm(speedTestLength)
-	for range coreCount {
+	var meter affinity.IdleMeter
+	meter.MeasureIdleTimes()
+	startTime, shuffled, threadCount := time.Now(), rand.Perm(speedTestLength), min(coreCount, maxSpeedTestThreadCount)
+	for range threadCount {
 		running.Go(func() {
 			for time.Since(startTime) < speedTestDuration {
 				slices.Sort(slices.Clone(shuffled))
@@ -71,5 +77,9 @@ func measureSpeed(coreCount int) float64 {
 		})
 	}
 	running.Wait()
-	return float64(roundCount.Load()) / time.Since(startTime).Seconds()
+	seconds, availableCount := time.Since(startTime).Seconds(), float64(threadCount)
+	for _, idleTime := range meter.MeasureIdleTimes() {
+		availableCount += idleTime.Seconds() / seconds
+	}
+	return float64(roundCount.Load()) / seconds / float64(threadCount) * min(availableCount, float64(coreCount))
 }

@@ -91,6 +91,8 @@ func (s *Server) handleRequest(ctx context.Context, caller pki.Principal, reques
 	found := s.jobs[id]
 	s.mutex.Unlock()
 	switch {
+	case found == nil && requested == methodSetCounters:
+		return nil, nil // this share has ended, or the coordinator's next poll fails
 	case found == nil:
 		return nil, errors.New("the worker does not know this replay: it has restarted, or has not heard from the coordinator in time")
 	case requested == methodSetCounters && caller.Role == pki.RoleWorker:
@@ -178,8 +180,7 @@ func (s *Server) pollJob(polled *job, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	if reply.IsLast {
-		// Peers may still send counters for a moment, and must not see an error.
-		polled.lease.Reset(peerTimeout)
+		polled.lease.Reset(0)
 	}
 	return encodeValue(&reply)
 }

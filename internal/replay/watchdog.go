@@ -1,0 +1,97 @@
+package replay
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"reprise/internal/affinity"
+)
+
+const (
+	watchdogInterval = 20 * time.Millisecond
+	// usageInterval is how often the watchdog reads the CPU time of a process that makes no call.
+	usageInterval = 500 * time.Millisecond
+)
+
+// stallTimer measures how long a process has made no call. It leaves out the time in which the
+// process waited for a core, so that a busy machine or a CPU quota causes no divergence.
+type stallTimer struct {
+	stallTime time.Duration
+	// unsampledTime has passed since cpuTime was read, which hasSample says it was.
+	unsampledTime, cpuTime time.Duration
+	hasSample              bool
+}
+
+// advance adds the time since the last call of the watchdog.
+func (t *stallTimer) advance(interval time.Duration, readUsage func() affinity.Usage) {
+	if t.unsampledTime += interval; t.unsampledTime < usageInterval {
+		return
+	}
+	usage := readUsage()
+	if !usage.IsRunnable {
+		t.stallTime += usageInterval // a longer interval means that the poller was suspended, or blocked on its output
+	} else if t.hasSample {
+		t.stallTime += min(max(0, usage.CPUTime-t.cpuTime), t.unsampledTime)
+	}
+	t.unsampledTime, t.cpuTime, t.hasSample = 0, usage.CPUTime, true
+}
+
+func (p *poller) runWatchdog(ctx context.Context, interval time.Duration) {
+	if ctx.Err() != nil {
+		p.session.stop()
+	}
+	p.session.scheduler.stallCount.Add(p.stallCount)
+	p.stallCount = 0
+	var spinCount uint32
+	p.spinTime, spinCount = p.session.getSpinLimits()
+	for index := range p.watches {
+		process := p.watches[index].process
+		if process.channel != nil {
+			process.channel.SetSpinCount(spinCount)
+		}
+		if err := process.checkLiveness(interval); err != nil {
+			process.fail(err)
+		}
+		p.watches[index] = watch{process: process} // checkLiveness may have verified calls
+	}
+}
+
+// checkLiveness reports a process that has died or spins instead of making its next call.
+func (p *process) checkLiveness(interval time.Duration) error {
+	if p.hasProgress || !p.isAwaitingRecord() {
+		p.hasProgress, p.stall = false, stallTimer{}
+		return nil
+	}
+	if p.channel.HasEnded() {
+		p.poller.round++
+		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil {
+			return err
+		}
+		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")
+	}
+	p.stall.advance(interval, p.readUsage)
+	if timeout := p.getStallTimeout(); p.stall.stallTime > timeout {
+		return p.newDivergence(p.findNextEvent(), nil, fmt.Sprintf("the process made no call for %v", timeout.Round(time.Second)))
+	}
+	return nil
+}
+
+// readUsage returns the zero value for a process that cannot be found, whose stall is thus measured in real time.
+func (p *process) readUsage() affinity.Usage {
+	if p.hostID == 0 {
+		p.hostID = p.session.sandbox.MapProcessIDs()[p.channel.GetProcessID()]
+	}
+	return affinity.ReadUsage(p.hostID)
+}
+
+// getStallTimeout returns how long the process may take to make its next recorded call.
+func (p *process) getStallTimeout() time.Duration {
+	const recordedTimeFactor = 10
+	for e := range p.listUnverified {
+		if e.Time != 0 {
+			return p.session.options.StallTimeout + recordedTimeFactor*time.Duration(max(0, e.Time-p.recordedTime))
+		}
+	}
+	return p.session.options.StallTimeout
+}
