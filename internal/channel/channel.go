@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"reprise/internal/event"
 	"reprise/internal/ring"
+	"reprise/internal/stall"
 )
 
 // The fields of a robust futex.
@@ -188,8 +190,9 @@ func (c *Channel) Receive(record *event.Event) (bool, error) {
 func (c *Channel) Await(doorbell *Doorbell, record *event.Event, timeout time.Duration) error {
 	const checkInterval = 10 * time.Millisecond
 	defer doorbell.Disarm()
-	for waitTime := time.Duration(0); waitTime < timeout; {
-		startTime := time.Now()
+	ctx, cancel := stall.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	for ctx.Err() == nil {
 		doorbell.Arm(WakeOnRecord)
 		hasEnded := c.HasEnded()
 		c.Flush()
@@ -200,7 +203,6 @@ func (c *Channel) Await(doorbell *Doorbell, record *event.Event, timeout time.Du
 			return ErrEnded
 		}
 		doorbell.Wait(checkInterval)
-		waitTime += min(time.Since(startTime), checkInterval) // the excess is time in which this process was suspended or had no core
 	}
 	return fmt.Errorf("the replayed process did not answer within %v", timeout)
 }

@@ -13,6 +13,7 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/pki"
 	"reprise/internal/replay"
+	"reprise/internal/stall"
 )
 
 // errFinished is the cause with which a coordinator stops a job.
@@ -28,7 +29,7 @@ type job struct {
 	report   *reportWriter
 	peers    []*peer
 	exports  map[uint32]*exportList // has each selected process
-	lease    *time.Timer
+	lease    *stall.Timer
 
 	running context.Context
 	stop    context.CancelCauseFunc

@@ -12,6 +12,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/gob"
@@ -23,6 +24,7 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/pki"
 	"reprise/internal/replay"
+	"reprise/internal/stall"
 	"reprise/internal/transport"
 )
 
@@ -174,11 +176,11 @@ func newWorkerClient(address string, identity *pki.Identity) *transport.Client {
 type RevocationCheck func(ctx context.Context, serial string) (bool, error)
 
 func checkRevocation(ctx context.Context, holder pki.Principal, isRevoked RevocationCheck) error {
-	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	ctx, cancel := stall.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
 	hasRevocation, err := isRevoked(ctx, holder.Serial)
 	if err != nil {
-		return fmt.Errorf("ask the stores whether certificate %s is revoked: %w", holder.Serial, err)
+		return fmt.Errorf("ask the stores whether certificate %s is revoked: %w", holder.Serial, cmp.Or(context.Cause(ctx), err))
 	}
 	if hasRevocation {
 		return fmt.Errorf("certificate %s of %q is revoked", holder.Serial, holder.Name)

@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/event"
 	"reprise/internal/pki"
+	"reprise/internal/stall"
 	"reprise/internal/transport"
 )
 
@@ -28,7 +29,7 @@ type Server struct {
 
 	tasks          sync.WaitGroup
 	mutex          sync.Mutex
-	jobs           map[jobID]*job // a job stays for a while after its end
+	jobs           map[jobID]*job // a job stays until its report has been read
 	delayedReplies []func(parts ...[]byte)
 }
 
@@ -152,7 +153,8 @@ func (s *Server) startJob(ctx context.Context, caller pki.Principal, id jobID, b
 	}
 	started := newJob(ctx, id, spec, caller, s.Identity)
 	s.jobs[id] = started
-	started.lease = time.AfterFunc(leaseTimeout, func() { s.removeJob(started) })
+	started.lease = stall.NewTimer(leaseTimeout, func() { s.removeJob(started) })
+	started.lease.Reset()
 	s.tasks.Go(func() {
 		defer context.AfterFunc(ctx, started.report.abort)()
 		s.Logger.Info("replay started", "caller", caller.Name, "recording", spec.Recording.String(), "process_count", len(spec.Selected))
@@ -174,19 +176,20 @@ func (s *Server) pollJob(polled *job, body []byte) ([]byte, error) {
 	if err := decodeValue(body, &request); err != nil {
 		return nil, err
 	}
-	polled.lease.Reset(leaseTimeout)
+	polled.lease.Reset()
 	reply, err := polled.awaitReport(request)
 	if err != nil {
 		return nil, err
 	}
 	if reply.IsLast {
-		polled.lease.Reset(0)
+		s.removeJob(polled)
 	}
 	return encodeValue(&reply)
 }
 
 func (s *Server) removeJob(removed *job) {
 	removed.stop(fmt.Errorf("the coordinator has been silent for %v", leaseTimeout))
+	removed.lease.Stop()
 	removed.report.abort()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
