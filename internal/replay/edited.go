@@ -1,9 +1,6 @@
 package replay
 
 import (
-	"fmt"
-	"time"
-
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/access"
@@ -55,23 +52,6 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		return true, true, nil
 	}
 	return false, false, nil
-}
-
-// alignment is the wait of the feeder for an edited script to make one recorded call.
-type alignment struct {
-	event     *event.Event
-	startTime time.Time
-	wakeCount int // the attempts of wakeThread
-}
-
-// checkAlignment reports a script that keeps making added calls, which the watchdog takes for progress.
-func (p *process) checkAlignment(e *event.Event) error {
-	if p.alignment.event != e {
-		p.alignment = alignment{event: e, startTime: time.Now()}
-	} else if timeout := p.getStallTimeout(); time.Since(p.alignment.startTime) > timeout {
-		return p.newDivergence(e, nil, fmt.Sprintf("the process made only calls that are not recorded for %v", timeout.Round(time.Second)))
-	}
-	return nil
 }
 
 // isMemoryCall reports whether a call only manages private memory, of which an edited script needs other amounts.

@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"reprise/internal/affinity"
+	"reprise/internal/event"
 )
 
 const (
 	watchdogInterval = 20 * time.Millisecond
 	// usageInterval is how often the watchdog reads the CPU time of a process that makes no call.
 	usageInterval = 500 * time.Millisecond
+	// addedCallTime is about how long an edited script waits for the answer to an added call on an idle machine.
+	addedCallTime = 50 * time.Microsecond
 )
 
 // stallTimer measures how long a process has made no call. It leaves out the time in which the
@@ -73,6 +76,29 @@ func (p *process) checkLiveness(interval time.Duration) error {
 	p.stall.advance(interval, p.readUsage)
 	if timeout := p.getStallTimeout(); p.stall.stallTime > timeout {
 		return p.newDivergence(p.findNextEvent(), nil, fmt.Sprintf("the process made no call for %v", timeout.Round(time.Second)))
+	}
+	return nil
+}
+
+// alignment is the wait of the feeder for an edited script to make one recorded call.
+type alignment struct {
+	event     *event.Event
+	stall     stallTimer
+	checkTime time.Time
+	wakeCount int // the attempts of wakeThread
+}
+
+// checkAlignment reports a script that keeps making added calls, which checkLiveness takes for
+// progress. Such a script sleeps only while it waits for the poller, so no real time counts.
+func (p *process) checkAlignment(e *event.Event) error {
+	current, now := &p.alignment, time.Now()
+	if current.event != e {
+		*current = alignment{event: e, checkTime: now}
+	}
+	current.stall.advance(now.Sub(current.checkTime), func() affinity.Usage { return affinity.Usage{IsRunnable: true, CPUTime: p.readUsage().CPUTime} })
+	current.stall.stallTime, current.checkTime = current.stall.stallTime+addedCallTime, now
+	if timeout := p.getStallTimeout(); current.stall.stallTime > timeout {
+		return p.newDivergence(e, nil, fmt.Sprintf("the process made only calls that are not recorded for %v", timeout.Round(time.Second)))
 	}
 	return nil
 }
