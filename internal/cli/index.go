@@ -2,14 +2,12 @@ package cli
 
 import (
 	"context"
-	"os"
 	"path/filepath"
 
 	"reprise/internal/causal"
 	"reprise/internal/config"
 	"reprise/internal/infer"
 	"reprise/internal/recording"
-	"reprise/internal/replay/report"
 )
 
 func loadInferenceConfig() (infer.Config, error) {
@@ -35,8 +33,9 @@ func openIndex(ctx context.Context, opened *recording.Recording) (*causal.Index,
 	if err != nil {
 		return nil, err
 	}
-	progress := report.StartProgress(os.Stderr)
+	progress.Show(func() string { return "loading the causal index" })
 	defer progress.Clear()
-	options.OnStage, options.OpenPublished = progress.ShowStage, opened.OpenPublishedFile
+	options.OnStage = func(name string) { progress.Show(func() string { return "building the causal index (" + name + ")" }) }
+	options.OpenPublished = opened.OpenPublishedFile
 	return causal.Open(ctx, opened, options)
 }

@@ -14,6 +14,7 @@ import (
 	"reprise/internal/display"
 	"reprise/internal/event"
 	"reprise/internal/recording"
+	"reprise/internal/replay/report"
 )
 
 // openCatalog returns the catalog of the current home, and a function that closes its
@@ -57,7 +58,15 @@ func addClusterHint(ctx context.Context, err error) error {
 	return fmt.Errorf("%w; run 'reprise cluster up'", err)
 }
 
-func printNotice(message string) { fmt.Fprintln(os.Stderr, "reprise:", display.Escape(message)) }
+// progress is the status line of the command.
+var progress = &report.Progress{Output: os.Stderr}
+
+func printNotice(message string) {
+	_ = progress.Suspend(func() error {
+		_, err := fmt.Fprintln(os.Stderr, "reprise:", display.Escape(message))
+		return err
+	})
+}
 
 // runWithCatalog adapts a function to cobra.Command.RunE. An interrupt cancels its
 // context, so that it removes partial files.
@@ -81,6 +90,13 @@ func openRecording(ctx context.Context, runOrID string) (*recording.Recording, e
 	if err != nil {
 		return nil, err
 	}
+	progress.Show(func() string {
+		if count, totalCount := catalog.GetRepackProgress(); totalCount > 0 {
+			return "fetching and repacking the recording (" + report.FormatPercentage(count, totalCount) + ")"
+		}
+		return "opening the recording"
+	})
+	defer progress.Clear()
 	opened, err := catalog.OpenRecording(ctx, runOrID)
 	if err != nil {
 		closeCatalog()

@@ -169,7 +169,7 @@ func listWorkingDirectories(processes []event.Process) []string {
 }
 
 func (f *replayFlags) runWithReports(ctx context.Context, command *cobra.Command, opened *recording.Recording, index *causal.Index, options *replay.Options) (_ *replay.Result, err error) {
-	processes, progress := opened.ListProcesses(), report.StartProgress(command.ErrOrStderr())
+	processes := opened.ListProcesses()
 	if f.outputDirectory != "" {
 		files, createErr := report.CreateOutputFiles(f.outputDirectory, processes, options.Selected)
 		if createErr != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -67,6 +68,8 @@ type Catalog struct {
 	imports       importDirectory
 	blobFetches   singleflight.Group
 	downloadSlots chan struct{} // a semaphore
+	// repackedSize of repackTotalSize bytes of segments have been read to build packs.
+	repackedSize, repackTotalSize atomic.Uint64
 
 	timeouts           timeouts
 	checkpointInterval uint64
@@ -90,6 +93,11 @@ func NewCatalog(options Options) *Catalog {
 
 // FormatID returns the prefix of a recording ID that is shown to people.
 func FormatID[T Hash | event.Hash](id T) string { return event.Hash(id).String()[:shortIDLength] }
+
+// GetRepackProgress returns how many bytes of segments have been read to build packs, and how many are needed.
+func (c *Catalog) GetRepackProgress() (size, totalSize uint64) {
+	return c.repackedSize.Load(), c.repackTotalSize.Load()
+}
 
 func (c *Catalog) notify(format string, arguments ...any) {
 	if c.options.Notify != nil {

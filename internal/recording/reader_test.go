@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -66,6 +67,12 @@ func TestPackHasBlocksOfBoundedSizeAndSortedClockSamples(t *testing.T) {
 	requireEqual(t, "first block", blocks[0].Block, Block{FirstIndex: 0, NextIndex: 5, FirstAccess: 1})
 	requireEqual(t, "second block", blocks[1].Block, Block{FirstIndex: 5, NextIndex: 11, FirstAccess: 3})
 	requireEqual(t, "clock samples", opened.ListClockSamples("10.0.0.1"), []event.ClockSample{{Monotonic: 4}, {Monotonic: 9}})
+}
+
+func TestRepackProgressReachesTheStoredSize(t *testing.T) {
+	opened := openStreams(t, newLocalCatalog(t), newStream("a", newLongScript(eventtest.NewLog(), "script")))
+	size, totalSize := opened.catalog.GetRepackProgress()
+	requireEqual(t, "progress", []uint64{size, totalSize}, slices.Repeat([]uint64{opened.GetSummary().StoredBytes}, 2))
 }
 
 func flipByte(t *testing.T, path string, getOffset func(size int) int) {

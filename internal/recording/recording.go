@@ -134,7 +134,8 @@ func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, err
 			return existing, nil
 		}
 	}
-	if summary := r.manifest.computeSummary(); summary.StoredBytes >= 8*r.catalog.largeRunSize {
+	summary := r.manifest.computeSummary()
+	if r.catalog.repackTotalSize.Add(summary.StoredBytes); summary.StoredBytes >= 8*r.catalog.largeRunSize {
 		r.catalog.notify("repacking %d accesses of recording %s; later commands reuse the result", summary.AccessCount, FormatID(r.ID))
 	}
 	// The name is fixed, so that a command that is killed leaves at most one partial file.
@@ -143,7 +144,7 @@ func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, err
 		return nil, err
 	}
 	defer os.Remove(partial.Name())
-	size, err := repack(ctx, r.manifest.Manifest, r.source, partial, r.catalog.repackCoreCount)
+	size, err := repack(ctx, r.manifest.Manifest, r.source, partial, r.catalog.repackCoreCount, &r.catalog.repackedSize)
 	if err = errors.Join(err, partial.Close()); err == nil {
 		err = os.Rename(partial.Name(), path)
 	}

@@ -35,6 +35,7 @@ type repacker struct {
 	openStreamCount atomic.Int64
 	bufferedSize    atomic.Int64
 	idleBatches     sync.Pool
+	readSize        *atomic.Uint64
 
 	// fileMutex serializes writes, which the kernel would otherwise do by spinning on the inode.
 	fileMutex sync.Mutex
@@ -45,9 +46,10 @@ type repacker struct {
 	clockSamples map[string][]event.ClockSample
 }
 
-// repack writes the pack of manifest to file, and returns the size of its blocks.
-func repack(ctx context.Context, manifest *Manifest, from source, file *os.File, coreCount int) (int64, error) {
-	packer := &repacker{manifest: manifest, file: file, spans: make([][]*spanWriter, len(manifest.Processes)),
+// repack writes the pack of manifest to file, and returns the size of its blocks. It adds the
+// sizes of the segments to readSize as it reads them.
+func repack(ctx context.Context, manifest *Manifest, from source, file *os.File, coreCount int, readSize *atomic.Uint64) (int64, error) {
+	packer := &repacker{manifest: manifest, file: file, readSize: readSize, spans: make([][]*spanWriter, len(manifest.Processes)),
 		cores: make(chan struct{}, coreCount), decodedMemory: semaphore.NewWeighted(decodedMemoryLimit),
 		clockSamples: map[string][]event.ClockSample{}}
 	packer.idleBatches.New = func() any { return &segmentBatch{decoders: make([]segment.Decoder, coreCount)} }

@@ -27,8 +27,9 @@ type streamRepacker struct {
 	stream *Stream
 	routes map[event.ProcessKey]*processRoute
 	// batch is being collected while writer writes the previous one.
-	batch  *segmentBatch
-	writer errgroup.Group
+	batch                  *segmentBatch
+	writer                 errgroup.Group
+	startOffset, endOffset uint64 // of batch in the stream
 }
 
 // segmentBatch is consecutive segments of a stream, and the reusable memory for decoding them.
@@ -58,7 +59,10 @@ type decodedRange struct {
 
 func (s *streamRepacker) repackStream(ctx context.Context, from source, streamIndex int) error {
 	s.batch = s.idleBatches.Get().(*segmentBatch)
-	err := from.readStream(ctx, streamIndex, func(stored quorum.Segment, _ quorum.Position) error { return s.addSegment(ctx, stored) })
+	err := from.readStream(ctx, streamIndex, func(stored quorum.Segment, end quorum.Position) error {
+		s.endOffset = end.Size
+		return s.addSegment(ctx, stored)
+	})
 	if err == nil {
 		err = s.startBatch(ctx)
 	}
@@ -94,7 +98,8 @@ func (s *streamRepacker) startBatch(ctx context.Context) error {
 	if err := s.decodedMemory.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	s.batch = s.idleBatches.Get().(*segmentBatch)
+	s.readSize.Add(s.endOffset - s.startOffset)
+	s.batch, s.startOffset = s.idleBatches.Get().(*segmentBatch), s.endOffset
 	s.writer.Go(func() error {
 		defer s.decodedMemory.Release(weight)
 		defer s.releaseBatch(batch)

@@ -2,9 +2,11 @@ package report
 
 import (
 	"fmt"
-	"io"
+	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/term"
 
 	"reprise/internal/display"
 )
@@ -15,56 +17,57 @@ const (
 )
 
 // Progress keeps one line of status on a terminal, and writes nothing elsewhere. The line
-// first appears after progressInterval, so a quick command shows none.
+// first appears after progressInterval, so a quick command shows none. It is safe for concurrent use.
 type Progress struct {
-	output io.Writer
-	ticker *time.Timer // nil unless output is a terminal
+	Output *os.File
 
 	mutex     sync.Mutex
 	describe  func() string // nil shows nothing
+	timer     *time.Timer   // nil before the first line
+	startTime time.Time
 	isVisible bool
 }
 
-// StartProgress returns a Progress that the caller ends with Clear.
-func StartProgress(output io.Writer) *Progress {
-	progress := &Progress{output: output}
-	if isTerminal(output) {
-		progress.mutex.Lock()
-		defer progress.mutex.Unlock()
-		progress.ticker = time.AfterFunc(progressInterval, progress.drawLine)
+// Show draws the result of describe, and the time since the first Show, until the next Show or Clear.
+func (p *Progress) Show(describe func() string) {
+	if !isTerminal(p.Output) || os.Getenv("TERM") == "dumb" {
+		return
 	}
-	return progress
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.timer == nil {
+		p.timer, p.startTime = time.AfterFunc(progressInterval, p.drawLine), time.Now()
+	} else if p.describe == nil {
+		p.timer.Reset(progressInterval)
+	}
+	p.describe = describe
 }
 
 func (p *Progress) drawLine() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.describe != nil {
-		fmt.Fprint(p.output, eraseLine+"reprise: "+p.describe())
-		p.isVisible = true
-		p.ticker.Reset(progressInterval)
+	if p.describe == nil {
+		return
 	}
+	line := fmt.Sprintf("reprise: %s, %v", p.describe(), time.Since(p.startTime).Truncate(time.Second))
+	if width, _, err := term.GetSize(int(p.Output.Fd())); err == nil && width > 0 {
+		line = line[:min(len(line), width-1)] // eraseLine would leave the first row of a wrapped line
+	}
+	fmt.Fprint(p.Output, eraseLine+line)
+	p.isVisible = true
+	p.timer.Reset(progressInterval)
 }
 
-func (p *Progress) setDescription(describe func() string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.describe == nil && p.ticker != nil {
-		p.ticker.Reset(progressInterval)
-	}
-	p.describe = describe
-}
-
-// ShowStage shows a stage of the build of the causal index.
-func (p *Progress) ShowStage(name string) {
-	p.setDescription(func() string { return "building the causal index: " + name })
+// FormatPercentage returns count as a part of totalCount.
+func FormatPercentage(count, totalCount uint64) string {
+	return fmt.Sprintf("%d%%", 100*min(count, totalCount)/max(1, totalCount))
 }
 
 // ShowAccesses shows how many of totalCount accesses have been replayed.
 func (p *Progress) ShowAccesses(getCount func() uint64, totalCount uint64) {
-	p.setDescription(func() string {
+	p.Show(func() string {
 		count := min(getCount(), totalCount)
-		return fmt.Sprintf("replayed %d of %s (%d%%)", count, display.FormatCount(totalCount, "access", "accesses"), 100*count/max(1, totalCount))
+		return fmt.Sprintf("replayed %d of %s (%s)", count, display.FormatCount(totalCount, "access", "accesses"), FormatPercentage(count, totalCount))
 	})
 }
 
@@ -73,7 +76,7 @@ func (p *Progress) Suspend(write func() error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isVisible {
-		fmt.Fprint(p.output, eraseLine)
+		fmt.Fprint(p.Output, eraseLine)
 		p.isVisible = false
 	}
 	return write()
