@@ -33,7 +33,7 @@ func detectProtocol(conversation *protocol.Conversation) protocol.Match {
 		switch {
 		case !isDecided:
 			return protocol.MatchUndecided
-		case strings.HasPrefix(method, "/etcdserverpb."), strings.HasPrefix(method, "/v3lockpb."):
+		case getMethodName(method) != method:
 			return protocol.MatchYes
 		}
 	}
@@ -77,9 +77,32 @@ func (d *decoder) Finish() {
 // service is the gRPC encoding.
 type service struct{}
 
-func (service) IsNotification(method string, response []byte) bool {
-	decoded := binaryMessage(response)
-	return path.Base(method) == methodWatch && decoded.getInteger(watchCreated) == 0 && decoded.getInteger(watchCanceled) == 0
+// getMethodName returns the last part of the path of one of etcd's methods, and any other path whole.
+// The same connection may carry /grpc.health.v1.Health/Watch.
+func getMethodName(methodPath string) string {
+	if strings.HasPrefix(methodPath, "/etcdserverpb.") || strings.HasPrefix(methodPath, "/v3lockpb.") || strings.HasPrefix(methodPath, "/v3electionpb.") {
+		return path.Base(methodPath)
+	}
+	return methodPath
+}
+
+// IsAnswer tells the requests of a watch stream apart, since etcd may never answer one to cancel or for
+// progress, and also cancels a watch by itself.
+func (service) IsAnswer(exchange grpc.Exchange) bool {
+	if getMethodName(exchange.Method) != methodWatch || exchange.Request == nil {
+		return true
+	}
+	response, requestField := binaryMessage(exchange.Response), watchProgressRequest
+	switch {
+	case response.getInteger(watchCreated) != 0:
+		requestField = watchCreateRequest
+	case response.getInteger(watchCanceled) != 0:
+		requestField = watchCancelRequest
+	case response.getInteger(watchID) != allWatchesID:
+		return false
+	}
+	_, isFound := findMessage(binaryMessage(exchange.Request), requestField)
+	return isFound
 }
 
 func (service) InterpretCall(exchange grpc.Exchange, request *protocol.Request) {
@@ -87,7 +110,7 @@ func (service) InterpretCall(exchange grpc.Exchange, request *protocol.Request) 
 	if exchange.Response != nil {
 		responses = append(responses, binaryMessage(exchange.Response))
 	}
-	interpretCall(path.Base(exchange.Method), binaryMessage(exchange.Request), responses, request)
+	interpretCall(getMethodName(exchange.Method), binaryMessage(exchange.Request), responses, exchange.Error, request)
 }
 
 // gateway is the JSON encoding.
@@ -161,7 +184,11 @@ func (gateway) InterpretExchange(exchange *http1.Exchange, request *protocol.Req
 		request.Outcome == protocol.OutcomeFailed && !isRefusal(exchange.Response.StatusCode) {
 		request.Outcome = protocol.OutcomeUnknown
 	}
-	interpretCall(findGatewayMethod(exchange.Request), requests[0], responses, request)
+	errorText := ""
+	if exchange.Response != nil && exchange.Response.StatusCode != http.StatusOK {
+		errorText = exchange.Response.Status
+	}
+	interpretCall(findGatewayMethod(exchange.Request), requests[0], responses, errorText, request)
 }
 
 // isRefusal reports whether a status shows that nothing was applied. A canceled write (408 or 499) may

@@ -59,12 +59,15 @@ var (
 	compareValue          = field{7, "value"}
 	compareRangeEnd       = field{64, "range_end"}
 
-	watchCreateRequest = field{1, "create_request"}
-	watchCreated       = field{3, "created"}
-	watchCanceled      = field{4, "canceled"}
-	watchEvents        = field{11, "events"}
-	eventType          = field{1, "type"}
-	eventKeyValue      = field{2, "kv"}
+	watchCreateRequest   = field{1, "create_request"}
+	watchCancelRequest   = field{2, "cancel_request"}
+	watchProgressRequest = field{3, "progress_request"}
+	watchID              = field{2, "watch_id"}
+	watchCreated         = field{3, "created"}
+	watchCanceled        = field{4, "canceled"}
+	watchEvents          = field{11, "events"}
+	eventType            = field{1, "type"}
+	eventKeyValue        = field{2, "kv"}
 
 	leaseRequestID = field{1, "ID"}
 	leaseGrantedID = field{2, "ID"}
@@ -81,6 +84,9 @@ var transactionSteps = [...]struct {
 	{methodDeleteRange, field{3, "request_delete_range"}, field{3, "response_delete_range"}},
 	{methodTransaction, field{4, "request_txn"}, field{4, "response_txn"}},
 }
+
+// allWatchesID is the watch ID of the answer to a request for progress.
+const allWatchesID = -1
 
 // Values of enumerations.
 const (

@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -26,21 +27,29 @@ type interpreter struct {
 }
 
 // interpretCall takes several responses only for the lines of a watch.
-func interpretCall(method string, sent message, responses []message, request *protocol.Request) {
+func interpretCall(method string, sent message, responses []message, errorText string, request *protocol.Request) {
 	var call interpreter
-	if method == methodWatch {
+	switch {
+	case method == methodWatch:
 		call.interpretWatch(sent, responses, request.IsNotification)
-	} else if len(responses) > 0 {
+	case len(responses) > 0:
 		call.revision = getRevision(responses[0])
 		call.interpretMethod(method, sent, responses[0])
-	} else if request.Outcome != protocol.OutcomeFailed {
+	default:
 		call.interpretMethod(method, sent, nil)
 	}
 	request.Operations, request.IsOpaque, request.IsBlocking = call.operations, call.isOpaque, method == methodLock
-	request.Summarize = func(request *protocol.Request) string { return summarizeCall(method, call.revision, request) }
+	if request.Outcome == protocol.OutcomeFailed {
+		if request.Operations, request.IsOpaque = nil, false; len(call.operations) > 0 {
+			method += " " + call.operations[0].FormatTarget()
+		}
+	}
+	request.Summarize = func(request *protocol.Request) string {
+		return summarizeCall(method, call.revision, errorText, request)
+	}
 }
 
-func summarizeCall(method string, revision int64, request *protocol.Request) string {
+func summarizeCall(method string, revision int64, errorText string, request *protocol.Request) string {
 	var steps []string
 	for index := range min(len(request.Operations), protocol.MaxSummaryPartSize) {
 		operation := &request.Operations[index]
@@ -50,7 +59,7 @@ func summarizeCall(method string, revision int64, request *protocol.Request) str
 		}
 		steps = append(steps, step)
 	}
-	sent, received := strings.TrimSuffix(method+": "+strings.Join(steps, ", "), ": "), request.Outcome.String()
+	sent, received := strings.TrimSuffix(method+": "+strings.Join(steps, ", "), ": "), cmp.Or(errorText, request.Outcome.String())
 	if request.IsNotification {
 		received = sent
 	} else if revision > 0 {

@@ -1,6 +1,6 @@
 // Package grpc splits an HTTP/2 connection into gRPC messages and pairs them. A Service gives
-// them meaning. On each stream, a response answers the oldest open request message, unless
-// the Service calls it a notification.
+// them meaning. On each stream, a response answers the oldest open request message that the
+// Service accepts for it. If there is none, it is a notification.
 package grpc
 
 import (
@@ -17,11 +17,14 @@ import (
 type Exchange struct {
 	Method            string // the HTTP/2 path
 	Request, Response []byte
+	// Error says what ended the call before the response. It is empty if the server did not say.
+	Error string
 }
 
 // Service interprets the calls of one kind of server.
 type Service interface {
-	IsNotification(method string, response []byte) bool
+	// IsAnswer reports whether the response can answer the request.
+	IsAnswer(exchange Exchange) bool
 	// InterpretCall sets Operations and Summarize, and may set IsBlocking and IsOpaque.
 	InterpretCall(exchange Exchange, request *protocol.Request)
 }
@@ -36,6 +39,8 @@ const (
 type message struct {
 	content  []byte // with its header
 	position protocol.Message
+	// errorText is set instead of content for the frame that ended a call.
+	errorText string
 }
 
 func (m *message) getPayload() []byte {
@@ -125,13 +130,20 @@ func (d *decoder) isReceivedFirst() bool {
 
 // precedesRequest reports whether a received frame was recorded before the exit of the send that it answers.
 func (d *decoder) precedesRequest(received *frame) bool {
+	if received.kind != frameData && received.kind != frameHeaders && received.kind != frameResetStream {
+		return false // a PRIORITY or unknown frame may name a stream that is never opened
+	}
 	current := d.calls[received.streamID]
 	return received.streamID > d.lastStreamID || current != nil && received.kind == frameData && !current.firstSend.IsPresent()
 }
 
-func (d *decoder) Finish() {
+func (d *decoder) Finish() { d.endCallsAfter(0, message{}, protocol.OutcomeUnknown) }
+
+func (d *decoder) endCallsAfter(lastStreamID uint32, end message, outcome protocol.Outcome) {
 	for _, streamID := range slices.Sorted(maps.Keys(d.calls)) {
-		d.endCall(streamID, protocol.Message{}, protocol.OutcomeUnknown)
+		if streamID > lastStreamID {
+			d.endCall(streamID, end, outcome)
+		}
 	}
 }
 
@@ -149,7 +161,7 @@ func (d *decoder) handleSentFrame(next *frame) error {
 		d.heldSize += itemOverhead + len(block.path)
 	case current == nil:
 	case next.kind == frameResetStream:
-		d.endCall(next.streamID, protocol.Message{}, protocol.OutcomeUnknown)
+		d.endCall(next.streamID, message{}, protocol.OutcomeUnknown)
 	case next.kind == frameData:
 		d.heldSize += len(next.payload)
 		current.partialRequest.addData(next.payload, &position, func(request message) {
@@ -172,18 +184,26 @@ func (d *decoder) handleReceivedFrame(next *frame) error {
 	d.conversation.Received.Consume(next.size, &frameMessage)
 	position.Extend(&frameMessage)
 	switch current := d.calls[next.streamID]; {
+	case next.kind == frameGoAway:
+		d.endCallsAfter(next.getFirstWord()&streamIDMask, message{position: position, errorText: "GOAWAY"}, protocol.OutcomeFailed)
 	case current == nil:
 	case block != nil && block.endsStream:
-		d.endCall(next.streamID, position, getErrorOutcome(block.status))
+		d.endCall(next.streamID, message{position: position, errorText: block.errorText}, getErrorOutcome(block.status))
+	case next.kind == frameResetStream && next.getFirstWord() == codeRefusedStream:
+		d.endCall(next.streamID, message{position: position, errorText: "REFUSED_STREAM"}, protocol.OutcomeFailed)
 	case next.kind == frameResetStream:
-		d.endCall(next.streamID, position, protocol.OutcomeUnknown)
+		d.endCall(next.streamID, message{position: position, errorText: fmt.Sprint("RST_STREAM ", next.getFirstWord())}, protocol.OutcomeUnknown)
 	case next.kind == frameData:
 		d.heldSize += len(next.payload)
 		current.partialResponse.addData(next.payload, &position, func(response message) {
 			d.heldSize -= len(response.content)
-			isNotification := len(current.openRequests) == 0 || d.service.IsNotification(current.method, response.getPayload())
-			d.emitRequest(current, isNotification, response, protocol.OutcomeAcknowledged)
+			d.emitRequest(current, slices.IndexFunc(current.openRequests, func(request message) bool {
+				return d.service.IsAnswer(Exchange{Method: current.method, Request: request.getPayload(), Response: response.getPayload()})
+			}), response, protocol.OutcomeAcknowledged)
 		})
+		if next.flags&flagEndStream != 0 { // such as the error page of a proxy
+			d.endCall(next.streamID, message{position: position, errorText: "a response without a gRPC status"}, protocol.OutcomeUnknown)
+		}
 	}
 	return nil
 }
@@ -202,10 +222,10 @@ func getErrorOutcome(status string) protocol.Outcome {
 	}
 }
 
-func (d *decoder) endCall(streamID uint32, position protocol.Message, outcome protocol.Outcome) {
+func (d *decoder) endCall(streamID uint32, end message, outcome protocol.Outcome) {
 	current := d.calls[streamID]
 	for len(current.openRequests) > 0 {
-		d.emitRequest(current, false, message{position: position}, outcome)
+		d.emitRequest(current, 0, end, outcome)
 	}
 	partialSize := len(current.partialRequest.content) + len(current.partialResponse.content)
 	d.conversation.UndecodedSize += int64(partialSize)
@@ -213,14 +233,17 @@ func (d *decoder) endCall(streamID uint32, position protocol.Message, outcome pr
 	delete(d.calls, streamID)
 }
 
-func (d *decoder) emitRequest(current *call, isNotification bool, response message, outcome protocol.Outcome) {
+// emitRequest takes an index into openRequests, or -1 for a notification.
+func (d *decoder) emitRequest(current *call, requestIndex int, response message, outcome protocol.Outcome) {
 	sent := message{position: protocol.Message{First: current.firstSend.First, Last: current.firstSend.Last}}
-	if !isNotification {
-		sent, current.openRequests = current.openRequests[0], current.openRequests[1:]
+	if requestIndex >= 0 {
+		sent = current.openRequests[requestIndex]
+		copy(current.openRequests[1:], current.openRequests[:requestIndex]) // the index is usually 0
+		current.openRequests = current.openRequests[1:]
 		d.heldSize -= itemOverhead + len(sent.content)
 	}
-	request := protocol.Request{Send: sent.position, Reply: response.position, Outcome: outcome, IsNotification: isNotification}
-	d.service.InterpretCall(Exchange{Method: current.method, Request: sent.getPayload(), Response: response.getPayload()}, &request)
+	request := protocol.Request{Send: sent.position, Reply: response.position, Outcome: outcome, IsNotification: requestIndex < 0}
+	d.service.InterpretCall(Exchange{current.method, sent.getPayload(), response.getPayload(), response.errorText}, &request)
 	isCompressed := sent.content != nil && sent.getPayload() == nil || response.content != nil && response.getPayload() == nil
 	if request.IsOpaque || isCompressed {
 		d.conversation.UndecodedSize += int64(len(sent.content) + len(response.content))

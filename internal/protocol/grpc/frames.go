@@ -1,8 +1,10 @@
 package grpc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"net/url"
 
 	"golang.org/x/net/http2/hpack"
 )
@@ -10,19 +12,23 @@ import (
 // Preface starts the client's side of an HTTP/2 connection.
 const Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 
-// Frame types and flags of RFC 9113.
+// Frame types, error codes and flags of RFC 9113.
 const (
 	frameData         = 0
 	frameHeaders      = 1
 	frameResetStream  = 3
 	framePushPromise  = 5
+	frameGoAway       = 7
 	frameContinuation = 9
+
+	codeRefusedStream = 7
 
 	flagEndStream  = 0x01
 	flagEndHeaders = 0x04
 	flagPadded     = 0x08
 	flagPriority   = 0x20
 
+	streamIDMask    = 1<<31 - 1
 	frameHeaderSize = 9
 	prioritySize    = 5
 )
@@ -43,6 +49,9 @@ type frame struct {
 	kind, flags byte
 }
 
+// getFirstWord returns the error code of RST_STREAM, or the last stream ID of GOAWAY with its reserved bit.
+func (f *frame) getFirstWord() uint32 { return binary.BigEndian.Uint32(f.payload) }
+
 // parseFrame returns a frame of size 0 if content does not hold a whole one.
 func parseFrame(content []byte) (frame, error) {
 	if len(content) < frameHeaderSize {
@@ -53,9 +62,12 @@ func parseFrame(content []byte) (frame, error) {
 		return frame{}, nil
 	}
 	parsed := frame{payload: content[frameHeaderSize:size], size: size, kind: content[3], flags: content[4],
-		streamID: binary.BigEndian.Uint32(content[5:]) &^ (1 << 31)}
+		streamID: binary.BigEndian.Uint32(content[5:]) & streamIDMask}
 	if parsed.kind == framePushPromise {
 		return frame{}, fmt.Errorf("stream %d uses server push", parsed.streamID)
+	}
+	if (parsed.kind == frameResetStream || parsed.kind == frameGoAway) && len(parsed.payload) < 4 {
+		return frame{}, fmt.Errorf("an HTTP/2 frame of type %d has only %d bytes", parsed.kind, len(parsed.payload))
 	}
 	prefixSize, paddingSize := 0, 0
 	if (parsed.kind == frameData || parsed.kind == frameHeaders) && parsed.flags&flagPadded != 0 && len(parsed.payload) > 0 {
@@ -73,8 +85,8 @@ func parseFrame(content []byte) (frame, error) {
 
 // headerBlock has the fields of a header block that matter.
 type headerBlock struct {
-	path, status string
-	endsStream   bool
+	path, status, errorText string
+	endsStream              bool
 }
 
 // headerDecoder holds the HPACK state of one direction.
@@ -91,6 +103,9 @@ func newHeaderDecoder() *headerDecoder {
 			d.block.path = field.Value
 		case "grpc-status":
 			d.block.status = field.Value
+		case "grpc-message":
+			decoded, _ := url.PathUnescape(field.Value) // an invalid value stays encoded
+			d.block.errorText = cmp.Or(decoded, field.Value)
 		}
 	})
 	d.decoder.SetAllowedMaxDynamicTableSize(maxTableSize)
@@ -103,10 +118,11 @@ func (d *headerDecoder) addFrame(next *frame) (*headerBlock, error) {
 	if next.kind != frameHeaders && next.kind != frameContinuation {
 		return nil, nil
 	}
+	fragment := next.payload
 	if next.kind == frameHeaders {
-		d.block = headerBlock{endsStream: next.flags&flagEndStream != 0}
+		d.block, fragment = headerBlock{endsStream: next.flags&flagEndStream != 0}, d.applySizeUpdate(fragment)
 	}
-	_, err := d.decoder.Write(next.payload)
+	_, err := d.decoder.Write(fragment)
 	if err == nil && next.flags&flagEndHeaders == 0 {
 		return nil, nil
 	}
@@ -117,6 +133,25 @@ func (d *headerDecoder) addFrame(next *frame) (*headerBlock, error) {
 		return nil, fmt.Errorf("invalid HTTP/2 header block on stream %d: %w", next.streamID, err)
 	}
 	return &d.block, nil
+}
+
+// applySizeUpdate applies a dynamic table size update at the start of a block, and returns the rest.
+// RFC 7541 allows two there, and package hpack rejects the second unless the table is empty.
+func (d *headerDecoder) applySizeUpdate(block []byte) []byte {
+	const updatePattern, prefixMask = 0x20, 0x1f
+	if len(block) == 0 || block[0]&^prefixMask != updatePattern {
+		return block
+	}
+	tableSize, rest := uint64(block[0]&prefixMask), block[1:]
+	if tableSize == prefixMask {
+		excess, size := binary.Uvarint(rest)
+		if size <= 0 || excess > maxTableSize-prefixMask {
+			return block
+		}
+		tableSize, rest = tableSize+excess, rest[size:]
+	}
+	d.decoder.SetMaxDynamicTableSize(uint32(tableSize))
+	return rest
 }
 
 // FindFirstMethod returns the path of the first call in the frames that follow the Preface.

@@ -10,9 +10,7 @@ package snmp
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/gosnmp/gosnmp"
 
@@ -176,67 +174,20 @@ func (d *decoder) emitRequest(sent, received datagram) {
 	default:
 		request.Outcome = protocol.OutcomeFailed
 	}
-	if sent.packet != nil && request.Outcome != protocol.OutcomeFailed {
-		request.Operations = listOperations(sent.packet, received.packet)
+	switch {
+	case sent.packet == nil:
+	case sent.packet.PDUType != gosnmp.SetRequest:
+		request.Operations = listReads(sent.packet, received.packet)
+	case request.Outcome != protocol.OutcomeFailed:
+		request.Operations = listWrites(sent.packet)
 	}
 	d.conversation.Emit(&request)
 }
 
-// mayHaveApplied reports whether an error leaves a SET open. Version 1 reports undoFailed as genErr (RFC 3584).
+// mayHaveApplied reports whether an error leaves a SET open. RFC 3416 says so only of undoFailed. But net-snmp
+// undoes nothing after commitFailed in its last phase, and reports the timeout of a subagent as genErr.
 func mayHaveApplied(response *gosnmp.SnmpPacket) bool {
-	return response.Error == gosnmp.UndoFailed || response.Error == gosnmp.GenErr && response.Version == gosnmp.Version1
-}
-
-func listOperations(sent, received *gosnmp.SnmpPacket) (operations []protocol.Operation) {
-	kind, variables := protocol.KindRead, sent.Variables
-	switch isRead := sent.PDUType == gosnmp.GetRequest || sent.PDUType == gosnmp.GetNextRequest || sent.PDUType == gosnmp.GetBulkRequest; {
-	case sent.PDUType == gosnmp.SetRequest:
-		kind = protocol.KindWrite
-	case isRead && received != nil:
-		variables = received.Variables
-	default:
-		return nil
-	}
-	for _, variable := range variables {
-		if variable.Type != gosnmp.EndOfMibView {
-			operations = append(operations, protocol.Operation{Kind: kind, Key: []byte(strings.TrimPrefix(variable.Name, ".")), Value: getValue(variable)})
-		}
-	}
-	return operations
-}
-
-func getValue(variable gosnmp.SnmpPDU) protocol.Value {
-	switch variable.Type {
-	case gosnmp.Null, gosnmp.EndOfMibView:
-		return protocol.Value{}
-	case gosnmp.NoSuchObject, gosnmp.NoSuchInstance:
-		return protocol.NewExistence(false)
-	case gosnmp.Counter32, gosnmp.Counter64, gosnmp.TimeTicks: // the device changes these by itself
-		return protocol.NewExistence(true)
-	}
-	if content, isBytes := variable.Value.([]byte); isBytes {
-		return protocol.NewValue(content)
-	}
-	return protocol.NewValue(fmt.Append(nil, variable.Value))
-}
-
-// formatPacket leaves out the community, which is a password.
-func formatPacket(packet *gosnmp.SnmpPacket) string {
-	if packet == nil {
-		return "(not SNMP)"
-	}
-	if packet.Error != gosnmp.NoError {
-		return packet.Error.String()
-	}
-	words := []string{packet.PDUType.String()}
-	for _, variable := range packet.Variables {
-		word := strings.TrimPrefix(variable.Name, ".")
-		if content := getValue(variable); content.State != protocol.StateUnknown {
-			word += "=" + content.String()
-		}
-		words = append(words, word)
-	}
-	return strings.Join(words, " ")
+	return response.Error == gosnmp.UndoFailed || response.Error == gosnmp.CommitFailed || response.Error == gosnmp.GenErr
 }
 
 // compareReplies ignores the values of counters and clocks.

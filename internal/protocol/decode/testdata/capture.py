@@ -405,6 +405,17 @@ def capture_snmp(directory):
                                        ("snmpset -v2c -c private", "1.3.6.1.2.1.1.5.0 s other"),
                                        ("snmpset -v2c -r1 -t0.1 -c wrong", location + " s rack8")):
                 run_client(f"{program} {HOST}:{port} {variables} 2>/dev/null")
+        with capture_traffic("snmp_traps", server_port, is_datagram=True) as port:
+            row_status, spin_lock = "1.3.6.1.6.3.13.1.1.1.5.97", "1.3.6.1.6.3.12.1.1.0"
+            get, put = (f"{program} -v2c -Oqv -c private {HOST}:{port}" for program in ("snmpget", "snmpset"))
+            for command in (f"{get} {row_status}", f"{put} {row_status} i 4", f"{get} {row_status}",
+                            f"{put} {row_status} i 4", f"{put} {row_status} i 6", f"{get} {row_status}",
+                            f"{put} {spin_lock} i $({get} {spin_lock})", f"{get} {spin_lock}",
+                            f"{put} {location} s first {location} s second", f"{get} {location}",
+                            f"snmpget -v1 -Cf -c private {HOST}:{port} {location} {row_status}",
+                            f"snmpgetnext -v2c -c private {HOST}:{port} 2.0",
+                            f"snmpget -v3 -r0 -u nobody {HOST}:{port} {location}"):
+                run_client(command + " 2>/dev/null")
 
 
 if __name__ == "__main__":
