@@ -256,7 +256,7 @@ func TestHistoryFollowsEffectsAndShowsOutcomes(t *testing.T) {
 	a.SendPayload(storeDescriptor, encodeCommand("SET", "k", "late")).SetTime(time.Second)
 	b.readKey("k", "")
 	b.readKey("other", "")
-	b.sendCommand("-WRONGTYPE\r\n", "GET", "k")
+	b.sendCommand("-NOPERM\r\n", "GET", "k")
 	b.readKey("k", "late")
 	b.readKey("db/password", "hunter2")
 	list := func(options HistoryOptions) (lines []string) {
@@ -266,7 +266,7 @@ func TestHistoryFollowsEffectsAndShowsOutcomes(t *testing.T) {
 		}
 		return lines
 	}
-	requireLines(t, list(HistoryOptions{Key: "k"}), "acknowledged GET k -> nil", "unknown SET k late -> (no reply)", "failed GET k -> WRONGTYPE", `acknowledged GET k -> "late"`)
+	requireLines(t, list(HistoryOptions{Key: "k"}), "acknowledged GET k -> nil", "unknown SET k late -> (no reply)", "failed GET k -> NOPERM", `acknowledged GET k -> "late"`)
 	requireLines(t, list(HistoryOptions{Peer: "10.0.0.9", Limit: 1}), "acknowledged read db/password ***")
 	requireLines(t, list(HistoryOptions{Peer: "10.0.0.99"}))
 }

@@ -14,7 +14,7 @@ func (o *Orderer) matchMessages() {
 	hasUnknownProducer := o.context.HasOpaque[o.operations[0].Scope]
 	for index := range o.operations {
 		switch operation := &o.operations[index]; {
-		case !operation.IsMutation() || operation.Kind == protocol.KindPop || operation.Kind == protocol.KindSubscribe:
+		case !operation.IsMutation() || operation.Kind == protocol.KindPop || operation.isSubscription():
 		case operation.Installed.isContent():
 			producers[operation.Installed] = append(producers[operation.Installed], int32(index))
 		case operation.Installed != digestAbsent:

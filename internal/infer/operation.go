@@ -194,6 +194,10 @@ func (o *Operation) hasFlag(flag flags) bool { return o.flags&flag != 0 }
 // IsMutation reports whether the operation changes its key.
 func (o *Operation) IsMutation() bool { return o.Kind.IsMutation() }
 
+func (o *Operation) isSubscription() bool {
+	return o.Kind == protocol.KindSubscribe || o.Kind == protocol.KindUnsubscribe
+}
+
 // effectDivisor puts the estimated effect early in the round trip, because a reply also waits
 // for its client to be scheduled. journal/inference.md has the alternatives.
 const effectDivisor = 8

@@ -67,7 +67,7 @@ func (o *Orderer) listRevisions() (mutations []sortKey, isLength, hasRevisions b
 		operation := &o.operations[index]
 		expires = expires || operation.hasFlag(flagExpires)
 		switch {
-		case !operation.IsMutation() || operation.Kind == protocol.KindSubscribe:
+		case !operation.IsMutation() || operation.isSubscription():
 		case operation.Revision == 0 && operation.hasFlag(flagUncertain):
 			hasUnanswered = true
 		case operation.Revision == 0 || operation.Kind == protocol.KindPop || len(mutations) > 0 && operation.hasFlag(flagLength) != isLength:

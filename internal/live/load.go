@@ -28,7 +28,9 @@ type effect struct {
 	id          traffic.RequestID
 	connection  *scratchConnection
 	sent, reply []byte
-	summary     string
+	// queued is protocol.Request.Queued.
+	queued  []byte
+	summary string
 	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess
 	// is 0 if the script did not wait for a reply.
 	sendAccess, replyAccess        uint64
@@ -36,6 +38,9 @@ type effect struct {
 	hasReply, isOpaque, isBlocking bool
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
 	closesConnection, leavesConnectionOpen bool
+
+	// receivers are the processes that wait for the effect.
+	receivers []*process
 
 	// These are guarded by StandIn.mutex.
 	prerequisiteCount int
@@ -66,7 +71,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 	}
 	added := &effect{
 		id: request.ID, sent: bytes.Clone(request.Send.Bytes), reply: append(l.unsolicited, request.Reply.Bytes...), summary: request.GetSummary(),
-		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: request.IsOpaque, isBlocking: request.IsBlocking,
+		queued: bytes.Clone(request.Queued), sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: request.IsOpaque, isBlocking: request.IsBlocking,
 	}
 	// A server may refuse a request before all of it has been sent.
 	if duration := request.Reply.Last.Time - request.Send.Last.Time; added.hasReply && duration >= 0 {
@@ -112,8 +117,11 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 		group.Go(func() error {
 			loaders := map[*traffic.Connection]*connectionLoader{}
 			err := s.options.Index.ReadRequests(ctx, owner.index, func(request *traffic.Request) {
-				if routes[request.Connection.Channel.ID] == nil || heldSize.Add(int64(effectOverhead+len(request.Send.Bytes)+len(request.Reply.Bytes))) > maxHeldSize {
+				if routes[request.Connection.Channel.ID] == nil || heldSize.Add(int64(effectOverhead+len(request.Queued)+len(request.Send.Bytes)+len(request.Reply.Bytes))) > maxHeldSize {
 					return
+				}
+				if request.IsNotification {
+					owner.notifications[request.ID] = true
 				}
 				if loaders[request.Connection] == nil {
 					loaders[request.Connection] = &connectionLoader{}

@@ -32,7 +32,11 @@ func (s *StandIn) loadEdges() error {
 			if err != nil {
 				return err
 			}
-			if from, to := effects[edge.FromRequest], effects[edge.ToRequest]; from != nil && to != nil && from != to && !edge.IsRejected {
+			switch from, to := effects[edge.FromRequest], effects[edge.ToRequest]; {
+			case from == nil || from == to || edge.IsRejected:
+			case owner.notifications[edge.ToRequest]:
+				owner.awaitEffect(edge.To.Number, from)
+			case to != nil:
 				inferred = append(inferred, &dependency{from: from, to: to, confidence: edge.Confidence})
 			}
 		}

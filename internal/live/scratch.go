@@ -113,7 +113,7 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 		return &mismatchError{fmt.Sprintf("no complete reply: %v", err)}
 	case current.isOpaque:
 		return c.compareOpaqueReply(current)
-	case !c.protocol.CompareReplies(current.sent, current.reply, c.reply):
+	case !c.protocol.CompareReplies(append(current.queued, current.sent...), current.reply, c.reply):
 		return describeMismatch(current, c.replySummary, c.reply)
 	default:
 		return nil

@@ -23,6 +23,7 @@ import (
 	"reprise/internal/causal"
 	"reprise/internal/event"
 	"reprise/internal/replay"
+	"reprise/internal/traffic"
 )
 
 // The defaults of Options.
@@ -72,8 +73,10 @@ type process struct {
 	index      int
 	isReplayed bool
 	effects    []*effect
-	// bySend and byReply index the effects by access number.
+	// bySend and byReply index effects by access number. byReply also has those of other
+	// processes, at the receive of a notification that they caused.
 	bySend, byReply map[uint64][]*effect
+	notifications   map[traffic.RequestID]bool
 	gates           []causal.Gate
 	enteredCount    uint64
 	// watchers wait at a gate for enteredCount.
@@ -85,7 +88,12 @@ func (p *process) addEffect(added *effect) {
 	added.prerequisiteCount++ // its send
 	p.effects = append(p.effects, added)
 	p.bySend[added.sendAccess] = append(p.bySend[added.sendAccess], added)
-	p.byReply[added.replyAccess] = append(p.byReply[added.replyAccess], added)
+	p.awaitEffect(added.replyAccess, added)
+}
+
+// awaitEffect holds the Exit of an access until awaited is complete.
+func (p *process) awaitEffect(accessNumber uint64, awaited *effect) {
+	p.byReply[accessNumber], awaited.receivers = append(p.byReply[accessNumber], awaited), append(awaited.receivers, p)
 }
 
 // Prepare checks the routes and loads their requests. It connects to nothing, and does not
@@ -120,7 +128,7 @@ func (s *StandIn) createProcesses(ctx context.Context, clientIndexes []int) erro
 		if err := checkGaps(&s.summaries[index]); err != nil {
 			return err
 		}
-		s.processes[index] = &process{index: index, bySend: map[uint64][]*effect{}, byReply: map[uint64][]*effect{}}
+		s.processes[index] = &process{index: index, bySend: map[uint64][]*effect{}, byReply: map[uint64][]*effect{}, notifications: map[traffic.RequestID]bool{}}
 	}
 	for _, index := range s.options.Selected {
 		s.processes[index].isReplayed = true
@@ -288,7 +296,9 @@ func (s *StandIn) applyEffect(current *effect) error {
 	for _, successor := range current.successors {
 		s.satisfyPrerequisite(successor)
 	}
-	s.processes[current.id.Process].wake()
+	for _, receiver := range current.receivers {
+		receiver.wake()
+	}
 	return nil
 }
 

@@ -41,10 +41,12 @@ const (
 	KindExpire
 	// KindSubscribe started the deliveries for the channel Key.
 	KindSubscribe
+	// KindUnsubscribe ended them.
+	KindUnsubscribe
 )
 
 var kindNames = [...]string{"", "read", "write", "delete", "counter", "append", "compare_and_set",
-	"push", "pop", "publish", "deliver", "lock", "unlock", "expire", "subscribe"}
+	"push", "pop", "publish", "deliver", "lock", "unlock", "expire", "subscribe", "unsubscribe"}
 
 func (k Kind) String() string { return kindNames[k] }
 

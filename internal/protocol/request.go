@@ -64,7 +64,10 @@ type Request struct {
 	// Operations are in the order in which the component applied them. The writes of a
 	// transaction belong to the request that commits it.
 	Operations []Operation
-	Outcome    Outcome
+	// Queued holds the earlier requests that the component executes only at this one, and whose results
+	// are in its reply. They precede Send.Bytes in the request argument of Protocol.CompareReplies.
+	Queued  []byte
+	Outcome Outcome
 	// IsNotification marks a further reply: a published message, a watch event or
 	// unsolicited bytes. Send has only the Tags of the subscribing request, if it is known.
 	IsNotification bool

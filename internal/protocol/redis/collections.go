@@ -1,6 +1,10 @@
 package redis
 
-import "reprise/internal/protocol"
+import (
+	"bytes"
+
+	"reprise/internal/protocol"
+)
 
 // This file interprets the commands on hashes, sets and lists. A set member is a field
 // whose value is the member.
@@ -123,26 +127,47 @@ func (s *session) addPop(key []byte, element value) {
 	s.addOperation(kind, key).Value = element.getKeyValue()
 }
 
-func interpretPop(s *session, arguments [][]byte, reply value) {
+// addPops takes a reply that is one element, an array of them, or null.
+func (s *session) addPops(key []byte, reply value) {
 	if !reply.isAggregate() {
-		s.addPop(arguments[1], reply)
+		s.addPop(key, reply)
 	} else if reply.childCount == 0 {
-		s.addOperation(protocol.KindRead, arguments[1])
+		s.addOperation(protocol.KindRead, key)
 	}
 	for reply.childCount > 0 {
-		s.addPop(arguments[1], reply.takeChild())
+		s.addPop(key, reply.takeChild())
+	}
+}
+
+func interpretPop(s *session, arguments [][]byte, reply value) { s.addPops(arguments[1], reply) }
+
+// addFirstPop pops from the first of keys that has elements, and so finds those before it empty.
+func (s *session) addFirstPop(keys [][]byte, reply value) {
+	hasElements := reply.isAggregate()
+	poppedKey, elements := reply.takeChild(), reply.takeChild()
+	for _, key := range keys {
+		switch {
+		case !hasElements:
+			s.addPop(key, reply)
+		case bytes.Equal(key, poppedKey.content):
+			s.addPops(key, elements)
+			return
+		default:
+			s.addPop(key, value{marker: markerNull})
+		}
 	}
 }
 
 func interpretBlockingPop(s *session, arguments [][]byte, reply value) {
-	if reply.isAggregate() {
-		key := reply.takeChild()
-		s.addPop(key.content, reply.takeChild())
-		return
-	}
-	for _, key := range arguments[1 : len(arguments)-1] { // the last argument is the timeout
-		s.addPop(key, reply)
-	}
+	s.addFirstPop(arguments[1:len(arguments)-1], reply) // the last argument is the timeout
+}
+
+func interpretMultiplePop(s *session, arguments [][]byte, reply value) {
+	s.addFirstPop(s.selectCountedKeys(arguments[1:]), reply)
+}
+
+func interpretBlockingMultiplePop(s *session, arguments [][]byte, reply value) {
+	interpretMultiplePop(s, arguments[1:], reply) // the first argument is the timeout
 }
 
 func interpretMove(s *session, arguments [][]byte, reply value) {

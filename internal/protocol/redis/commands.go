@@ -61,18 +61,12 @@ func findCommand(name []byte) command {
 		return command{interpretRename, 3, classPlain}
 	case "KEYS", "SCAN", "DBSIZE", "RANDOMKEY":
 		return command{interpretDatabaseRead, 1, classPlain}
-	case "FLUSHDB", "FLUSHALL":
+	case "FLUSHDB":
 		return command{interpretFlush, 1, classPlain}
-	case "EVAL", "EVALSHA", "FCALL":
-		return command{interpretScript, 3, classScript}
-	case "STRLEN", "GETRANGE", "GETBIT", "BITCOUNT", "TYPE", "TTL", "PTTL", "PERSIST", "EXPIRETIME", "DUMP", "PFCOUNT",
-		"HLEN", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD", "LLEN", "LRANGE", "LINDEX", "LPOS", "SCARD", "SSCAN", "SRANDMEMBER",
-		"ZCARD", "ZCOUNT", "ZSCORE", "ZRANK", "ZREVRANK", "ZRANGE", "ZREVRANGE", "ZRANGEBYSCORE", "ZREVRANGEBYSCORE", "ZSCAN",
-		"XLEN", "XRANGE", "XREVRANGE":
-		return command{interpretKeyRead, 2, classPlain}
-	case "SETRANGE", "SETBIT", "RESTORE", "PFADD", "LSET", "LINSERT", "LREM", "LTRIM",
-		"ZADD", "ZREM", "ZINCRBY", "ZPOPMIN", "ZPOPMAX", "ZREMRANGEBYSCORE", "ZREMRANGEBYRANK", "XADD", "XDEL", "XTRIM":
-		return command{interpretKeyMutation, 2, classPlain}
+	case "FLUSHALL":
+		return command{interpretFlushAll, 1, classPlain}
+	case "PERSIST":
+		return command{interpretPersist, 2, classPlain}
 	default:
 		return findCollectionCommand(name)
 	}
@@ -102,8 +96,6 @@ func findCollectionCommand(name []byte) command {
 		return command{interpretSetMembers, 2, classPlain}
 	case "SPOP":
 		return command{interpretSetPop, 2, classPlain}
-	case "SINTER", "SUNION", "SDIFF":
-		return command{interpretKeyReads, 2, classPlain}
 	case "LPUSH", "RPUSH", "LPUSHX", "RPUSHX":
 		return command{interpretPush, 3, classPlain}
 	case "LPOP", "RPOP":
@@ -114,8 +106,50 @@ func findCollectionCommand(name []byte) command {
 		return command{interpretMove, 3, classPlain}
 	case "BRPOPLPUSH", "BLMOVE":
 		return command{interpretMove, 4, classBlocking}
-	case "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP", "XREAD", "XREADGROUP":
-		return command{class: classBlocking}
+	case "LMPOP":
+		return command{interpretMultiplePop, 4, classPlain}
+	case "BLMPOP":
+		return command{interpretBlockingMultiplePop, 5, classBlocking}
+	default:
+		return findUnmodeledCommand(name)
+	}
+}
+
+func findUnmodeledCommand(name []byte) command {
+	switch string(name) {
+	case "STRLEN", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "DUMP",
+		"HLEN", "HSTRLEN", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD", "LLEN", "LRANGE", "LINDEX", "LPOS", "SCARD", "SSCAN", "SRANDMEMBER",
+		"ZCARD", "ZCOUNT", "ZLEXCOUNT", "ZSCORE", "ZMSCORE", "ZRANK", "ZREVRANK", "ZRANGE", "ZREVRANGE", "ZRANGEBYSCORE", "ZREVRANGEBYSCORE",
+		"ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZSCAN", "ZRANDMEMBER", "XLEN", "XRANGE", "XREVRANGE", "XPENDING", "GEODIST", "GEOHASH", "GEOPOS", "GEOSEARCH":
+		return command{interpretKeyRead, 2, classPlain}
+	case "SINTER", "SUNION", "SDIFF", "PFCOUNT", "TOUCH":
+		return command{interpretKeyReads, 2, classPlain}
+	case "SINTERCARD", "ZINTER", "ZINTERCARD", "ZUNION", "ZDIFF":
+		return command{interpretCountedReads, 3, classPlain}
+	case "SETRANGE", "SETBIT", "BITFIELD", "RESTORE", "PFADD", "LSET", "LINSERT", "LREM", "LTRIM", "GEOADD",
+		"ZADD", "ZREM", "ZINCRBY", "ZPOPMIN", "ZPOPMAX", "ZREMRANGEBYSCORE", "ZREMRANGEBYRANK", "ZREMRANGEBYLEX",
+		"XADD", "XDEL", "XTRIM", "XACK", "XCLAIM", "XAUTOCLAIM", "XSETID":
+		return command{interpretKeyMutation, 2, classPlain}
+	case "SMOVE":
+		return command{interpretSetMove, 4, classPlain}
+	case "SINTERSTORE", "SUNIONSTORE", "SDIFFSTORE", "PFMERGE":
+		return command{interpretStore, 2, classPlain}
+	case "ZINTERSTORE", "ZUNIONSTORE", "ZDIFFSTORE":
+		return command{interpretCountedStore, 4, classPlain}
+	case "ZMPOP":
+		return command{interpretCountedMutations, 4, classPlain}
+	case "BZMPOP":
+		return command{interpretScript, 5, classBlocking} // its timeout stands where a script's text does
+	case "BZPOPMIN", "BZPOPMAX":
+		return command{interpretBlockingMutations, 3, classBlocking}
+	case "XREAD", "XREADGROUP":
+		return command{interpretStreamRead, 4, classBlocking}
+	case "XGROUP":
+		return command{interpretGroupMutation, 2, classPlain}
+	case "EVAL", "EVALSHA", "FCALL":
+		return command{interpretScript, 3, classScript}
+	case "EVAL_RO", "EVALSHA_RO", "FCALL_RO":
+		return command{interpretReadOnlyScript, 3, classPlain}
 	default:
 		return findConnectionCommand(name)
 	}
@@ -139,17 +173,22 @@ func findConnectionCommand(name []byte) command {
 		return command{interpretSelect, 2, classPlain}
 	case "READONLY":
 		return command{interpretReadOnly, 1, classPlain}
+	case "READWRITE":
+		return command{interpretReadWrite, 1, classPlain}
 	case "PUBLISH", "SPUBLISH":
 		return command{interpretPublish, 3, classPlain}
 	case "SUBSCRIBE", "SSUBSCRIBE":
 		return command{interpretSubscribe, 2, classSubscription}
 	case "PSUBSCRIBE":
 		return command{interpretPatternSubscribe, 2, classSubscription}
-	case "UNSUBSCRIBE", "PUNSUBSCRIBE", "SUNSUBSCRIBE":
-		return command{interpretNothing, 1, classSubscription}
-	case "PING", "ECHO", "AUTH", "HELLO", "QUIT", "CLIENT", "COMMAND", "CONFIG", "INFO", "TIME", "SCRIPT", "WAIT", "ROLE", "READWRITE":
+	case "UNSUBSCRIBE", "SUNSUBSCRIBE":
+		return command{interpretUnsubscribe, 1, classSubscription}
+	case "PUNSUBSCRIBE":
+		return command{interpretPatternUnsubscribe, 1, classSubscription}
+	case "PING", "ECHO", "AUTH", "HELLO", "QUIT", "CLIENT", "COMMAND", "CONFIG", "INFO", "TIME", "SCRIPT", "FUNCTION", "WAIT", "WAITAOF", "ROLE",
+		"ACL", "ASKING", "CLUSTER", "SENTINEL", "PUBSUB", "SAVE", "BGSAVE", "BGREWRITEAOF", "LASTSAVE", "SLOWLOG", "LATENCY":
 		return command{interpretNothing, 1, classPlain}
-	case "MONITOR", "SYNC", "PSYNC":
+	case "MONITOR", "SYNC", "PSYNC", "REPLCONF":
 		return command{class: classUnpaired}
 	default:
 		return command{}

@@ -52,7 +52,6 @@ type decoder struct {
 	parser                       argumentParser
 	request                      protocol.Request
 	session
-	subscription
 }
 
 func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
@@ -72,7 +71,7 @@ func (d *decoder) Decode() error {
 			return err
 		}
 		switch {
-		case d.isNotification(reply, arguments):
+		case d.subscription.isNotification(reply, arguments):
 			d.emitNotification(reply, replySize)
 		case commandSize == 0:
 			// With threads, the exit of a send can be recorded after the receipt of its reply.
@@ -123,7 +122,8 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 	var buffer nameBuffer
 	name := buffer.convert(arguments[0])
 	command := findCommand(name)
-	if command.class == classUnpaired || string(name) == "CLIENT" && len(arguments) > 1 && bytes.EqualFold(arguments[1], []byte("REPLY")) {
+	// The confirmations of a queued subscription do not fit the length of the reply to EXEC.
+	if command.class == classUnpaired || command.class == classSubscription && d.transaction.isOpen || string(name) == "CLIENT" && disablesReplies(arguments) {
 		return fmt.Errorf("after the command %q, replies no longer pair with commands", string(name))
 	}
 	if d.transaction.getSize() > protocol.MaxBufferedSize {
@@ -144,20 +144,25 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 		if reply.marker == markerNull {
 			request.Outcome = protocol.OutcomeFailed
 		}
-		d.isSubscribed = d.isSubscribed && string(name) != "RESET"
-	case request.Outcome == protocol.OutcomeFailed:
 	case d.transaction.isOpen:
-		d.transaction.queueCommand(request.Send.Bytes)
-	case command.class == classSubscription:
-		d.updateSubscription(arguments, reply, request.Send.Last)
+		if request.Outcome != protocol.OutcomeFailed {
+			d.transaction.queueCommand(request.Send.Bytes)
+		}
+	case command.class == classSubscription && request.Outcome == protocol.OutcomeAcknowledged:
+		d.subscription.applyCommand(arguments, reply, request.Send.Last)
 		fallthrough
 	default:
 		d.interpretCommand(command, arguments, reply)
 		d.transaction.rememberReads(d.operations)
 	}
-	request.Operations = d.operations
+	request.Operations, request.Queued = d.operations, d.queued
 	d.conversation.EmitPartlyDecoded(request, d.hasUnknownCommand)
 	return nil
+}
+
+// disablesReplies reports whether a CLIENT command is CLIENT REPLY OFF or CLIENT REPLY SKIP.
+func disablesReplies(arguments [][]byte) bool {
+	return len(arguments) == 3 && bytes.EqualFold(arguments[1], []byte("REPLY")) && !bytes.EqualFold(arguments[2], []byte("ON"))
 }
 
 func getOutcome(command command, reply *value) protocol.Outcome {

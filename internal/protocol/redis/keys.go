@@ -1,6 +1,10 @@
 package redis
 
-import "reprise/internal/protocol"
+import (
+	"bytes"
+
+	"reprise/internal/protocol"
+)
 
 // This file interprets the commands on strings and on whole keys.
 
@@ -177,11 +181,23 @@ func interpretExists(s *session, arguments [][]byte, reply value) {
 
 func interpretExpire(s *session, arguments [][]byte, reply value) {
 	operation := s.addOperation(protocol.KindExpire, arguments[1])
-	operation.Expires = true
-	if hasCondition := len(arguments) > 3; reply.getInteger() == 0 && hasCondition {
+	expiry, isValid := parseInteger(arguments[2])
+	switch hasCondition := len(arguments) > 3; {
+	case reply.getInteger() == 0 && hasCondition:
 		convertToRead(operation, protocol.Value{})
-	} else if reply.getInteger() == 0 {
+	case reply.getInteger() == 0:
 		convertToRead(operation, protocol.NewExistence(false))
+	case isValid && expiry <= 0: // a time in the past deletes the key at once
+		operation.Kind = protocol.KindDelete
+		applyDeletion(operation, getCommonState(reply.getInteger(), 1))
+	default:
+		operation.Expires = true
+	}
+}
+
+func interpretPersist(s *session, arguments [][]byte, reply value) {
+	if operation := s.addOperation(protocol.KindExpire, arguments[1]); reply.getInteger() == 0 { // no key, or no time to live
+		convertToRead(operation, protocol.Value{})
 	}
 }
 
@@ -194,21 +210,6 @@ func interpretRename(s *session, arguments [][]byte, reply value) {
 	s.addOperation(protocol.KindWrite, arguments[2]).Value = protocol.NewExistence(true)
 }
 
-func interpretKeyRead(s *session, arguments [][]byte, reply value) {
-	interpretKeyReads(s, arguments[:2], reply)
-}
-
-func interpretKeyReads(s *session, arguments [][]byte, _ value) {
-	for _, key := range arguments[1:] {
-		s.addOperation(protocol.KindRead, key)
-	}
-}
-
-// interpretKeyMutation is for commands whose result is not modeled.
-func interpretKeyMutation(s *session, arguments [][]byte, _ value) {
-	s.addOperation(protocol.KindWrite, arguments[1]).IsUncertain = true
-}
-
 func interpretDatabaseRead(s *session, _ [][]byte, _ value) {
 	s.addOperation(protocol.KindRead, nil).Key = nil
 }
@@ -218,15 +219,15 @@ func interpretFlush(s *session, _ [][]byte, _ value) {
 	operation.Key, operation.Value = nil, protocol.NewExistence(false)
 }
 
-// interpretScript assumes that a script may write every key that it declares.
-func interpretScript(s *session, arguments [][]byte, _ value) {
-	keys := arguments[3:]
-	keyCount, _ := parseInteger(arguments[2])
-	if keyCount <= 0 || keyCount > int64(len(keys)) {
-		s.hasUnknownCommand = true
-		return
+// interpretFlushAll covers the selected database and those of a server with the default configuration.
+func interpretFlushAll(s *session, arguments [][]byte, reply value) {
+	const defaultDatabaseCount = 16
+	selected := s.namespace
+	interpretFlush(s, arguments, reply)
+	for index := range int64(defaultDatabaseCount) {
+		if s.namespace = getNamespace(index); !bytes.Equal(s.namespace, selected) {
+			interpretFlush(s, arguments, reply)
+		}
 	}
-	for _, key := range keys[:keyCount] {
-		s.addOperation(protocol.KindWrite, key).IsUncertain = true
-	}
+	s.namespace = selected
 }

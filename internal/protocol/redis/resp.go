@@ -165,6 +165,14 @@ func (v *value) takeChild() value {
 	return child
 }
 
+// getOwnContent returns content without what follows the last child of an aggregate.
+func (v *value) getOwnContent() []byte {
+	if !v.isAggregate() {
+		return v.content
+	}
+	return v.content[:len(v.content)-len(skipValues(v.content, v.childCount))]
+}
+
 func (v *value) isError() bool { return v.marker == '-' || v.marker == '!' }
 
 func (v *value) isAggregate() bool {

@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"bytes"
 	"strconv"
 
 	"reprise/internal/protocol"
@@ -11,21 +12,39 @@ type session struct {
 	namespace         []byte // empty for database 0
 	isReplica         bool   // the client sent READONLY
 	transaction       transaction
+	subscription      subscription
 	operations        []protocol.Operation
+	queued            []byte // the commands that the request executed, if it is an EXEC
 	numbers           []byte // storage for computed values
 	hasUnknownCommand bool
 }
 
 func (s *session) resetOperations() {
-	s.operations, s.numbers, s.hasUnknownCommand = s.operations[:0], s.numbers[:0], false
+	s.operations, s.queued, s.numbers, s.hasUnknownCommand = s.operations[:0], nil, s.numbers[:0], false
 }
 
+// interpretCommand adds the operations of a command that the server executed or refused.
 func (s *session) interpretCommand(command command, arguments [][]byte, reply value) {
-	if command.interpret == nil || len(arguments) < command.minArgumentCount {
-		s.hasUnknownCommand = true
-		return
+	isFailed := getOutcome(command, &reply) == protocol.OutcomeFailed
+	switch {
+	case isFailed && !isKeyError(reply.content):
+	case command.interpret == nil || len(arguments) < command.minArgumentCount:
+		s.hasUnknownCommand = s.hasUnknownCommand || !isFailed
+	case isFailed:
+		start := len(s.operations)
+		command.interpret(s, arguments, value{})
+		for index := start; index < len(s.operations); index++ {
+			s.operations[index].Field = nil
+			convertToRead(&s.operations[index], protocol.Value{})
+		}
+	default:
+		command.interpret(s, arguments, reply)
 	}
-	command.interpret(s, arguments, reply)
+}
+
+// isKeyError reports whether an error depends on the state of a key, which the command therefore read.
+func isKeyError(message []byte) bool {
+	return bytes.HasPrefix(message, []byte("WRONGTYPE")) || bytes.HasPrefix(message, []byte("ERR no such key"))
 }
 
 // emptyName stands for the empty key or field, since an empty target covers all of them.
@@ -84,16 +103,24 @@ func applyDeletion(operation *protocol.Operation, previous protocol.Value) {
 
 func interpretNothing(*session, [][]byte, value) {}
 
-func interpretSelect(s *session, arguments [][]byte, _ value) {
-	s.namespace = nil
-	if index, _ := parseInteger(arguments[1]); index != 0 {
-		s.namespace = strconv.AppendInt([]byte("db"), index, 10)
+func getNamespace(databaseIndex int64) []byte {
+	if databaseIndex == 0 {
+		return nil
 	}
+	return strconv.AppendInt([]byte("db"), databaseIndex, 10)
 }
 
-func interpretReadOnly(s *session, _ [][]byte, _ value) { s.isReplica = true }
+func interpretSelect(s *session, arguments [][]byte, _ value) {
+	index, _ := parseInteger(arguments[1])
+	s.namespace = getNamespace(index)
+}
 
-func interpretReset(s *session, _ [][]byte, _ value) {
-	s.namespace, s.isReplica = nil, false
-	s.transaction.reset()
+func interpretReadOnly(s *session, _ [][]byte, _ value)  { s.isReplica = true }
+func interpretReadWrite(s *session, _ [][]byte, _ value) { s.isReplica = false }
+
+func interpretReset(s *session, _ [][]byte, reply value) {
+	if !reply.isError() {
+		s.namespace, s.isReplica, s.subscription = nil, false, subscription{}
+		s.transaction.reset()
+	}
 }

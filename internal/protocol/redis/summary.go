@@ -1,29 +1,26 @@
 package redis
 
 import (
-	"bytes"
-	"slices"
-	"strconv"
 	"strings"
 
 	"reprise/internal/protocol"
 )
 
-// parseCommand returns the name in upper case and the arguments of a whole command, or nothing.
-func parseCommand(command []byte) (string, [][]byte) {
-	size, _ := scanCommand(new(frameScanner), command)
-	if size == 0 {
-		return "", nil
+// parseCommand returns the name in upper case and the arguments of the first whole command, or
+// nothing, and the bytes after it.
+func parseCommand(commands []byte) (name string, arguments [][]byte, rest []byte) {
+	size, _ := scanCommand(new(frameScanner), commands)
+	if size > 0 {
+		arguments, _ = new(argumentParser).parse(commands[:size])
 	}
-	arguments, _ := new(argumentParser).parse(command[:size])
 	if len(arguments) == 0 {
-		return "", nil
+		return "", nil, nil
 	}
-	return strings.ToUpper(string(arguments[0])), arguments[1:]
+	return strings.ToUpper(string(arguments[0])), arguments[1:], commands[size:]
 }
 
 func summarizeRequest(request *protocol.Request) string {
-	name, arguments := parseCommand(request.Send.Bytes)
+	name, arguments, _ := parseCommand(request.Send.Bytes)
 	words, isSecret := []string{name}, name == "AUTH"
 	for _, argument := range arguments[:min(len(arguments), protocol.MaxSummaryPartSize)] {
 		word := string(argument[:min(len(argument), protocol.MaxSummaryPartSize+1)])
@@ -60,42 +57,4 @@ func appendValue(text []byte, v value) []byte {
 		text = appendValue(append(text, separator...), v.takeChild())
 	}
 	return append(text, ']')
-}
-
-// compareReplies ignores what differs between two servers with the same data.
-func compareReplies(command, recorded, actual []byte) bool {
-	if bytes.Equal(recorded, actual) {
-		return true
-	}
-	recordedValue, _ := parseValue(recorded)
-	actualValue, _ := parseValue(actual)
-	switch name, _ := parseCommand(command); name {
-	case "HELLO", "CLIENT", "COMMAND", "CONFIG", "INFO", "TIME", "ROLE":
-		return true
-	case "TTL", "PTTL", "EXPIRETIME": // -1 and -2 mean no expiry and no key
-		return recordedValue.getInteger() >= 0 && actualValue.getInteger() >= 0
-	case "KEYS", "SMEMBERS", "SINTER", "SUNION", "SDIFF", "HKEYS", "HVALS":
-		return hasSameElements(recordedValue, actualValue, 1)
-	case "HGETALL":
-		return hasSameElements(recordedValue, actualValue, 2)
-	default:
-		return false
-	}
-}
-
-// hasSameElements compares two aggregates as multisets of tuples of tupleSize scalars.
-func hasSameElements(a, b value, tupleSize int) bool {
-	listTuples := func(aggregate value) []string {
-		var tuples []string
-		for aggregate.childCount > 0 {
-			var tuple string
-			for range tupleSize {
-				tuple += strconv.Quote(string(aggregate.takeChild().content))
-			}
-			tuples = append(tuples, tuple)
-		}
-		slices.Sort(tuples)
-		return tuples
-	}
-	return a.isAggregate() && b.isAggregate() && slices.Equal(listTuples(a), listTuples(b))
 }

@@ -104,8 +104,8 @@ func interpretMulti(s *session, _ [][]byte, reply value) {
 	s.transaction.isOpen = s.transaction.isOpen || !reply.isError()
 }
 
-func interpretDiscard(s *session, _ [][]byte, _ value) {
-	if s.transaction.isOpen {
+func interpretDiscard(s *session, _ [][]byte, reply value) {
+	if s.transaction.isOpen && !reply.isError() {
 		s.transaction.reset()
 	}
 }
@@ -127,16 +127,13 @@ func interpretExec(s *session, _ [][]byte, reply value) {
 		}
 		return
 	}
-	t.parser.storage = t.parser.storage[:0]
+	t.parser.storage, s.queued = t.parser.storage[:0], t.commands
 	for commands := t.commands; len(commands) > 0; {
 		size, _ := scanCommand(new(frameScanner), commands) // each was parsed before it was queued
 		arguments, _ := t.parser.parse(commands[:size])
 		commands = commands[size:]
 		var name nameBuffer
-		command, result := findCommand(name.convert(arguments[0])), reply.takeChild()
-		if getOutcome(command, &result) != protocol.OutcomeFailed {
-			s.interpretCommand(command, arguments, result)
-		}
+		s.interpretCommand(findCommand(name.convert(arguments[0])), arguments, reply.takeChild())
 	}
 	t.markCompareAndSet(s.operations)
 }
