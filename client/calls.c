@@ -56,10 +56,7 @@ void finish_call(struct thread *thread, const struct call *call) {
   thread->frame.state &= ~FRAME_PENDING;
 }
 
-int get_output_directions(const struct call *call) {
-  if (!is_error(call->result)) return DIRECTION_OUT | DIRECTION_OUT_ALWAYS;
-  return call->result == -EINTR ? DIRECTION_OUT_ALWAYS : 0;
-}
+int get_output_directions(const struct call *call) { return is_error(call->result) ? DIRECTION_OUT_ALWAYS : DIRECTION_OUT | DIRECTION_OUT_ALWAYS; }
 
 // Visits bytes [offset, limit) of the concatenated iovecs as one buffer.
 static OUT_OF_LINE void visit_vector(struct thread *thread, visitor *visit, int role, uint64_t vector, size_t count, size_t offset, size_t limit) {
@@ -121,7 +118,7 @@ static OUT_OF_LINE void visit_string(struct thread *thread, visitor *visit, int 
 }
 
 static void visit_buffer(struct thread *thread, visitor *visit, const struct call *call, const struct buffer_spec *buffer, bool is_output) {
-  uint64_t address = call->arguments[buffer->argument], count = call->arguments[buffer->count_argument];
+  uint64_t address = call->arguments[buffer->argument] + buffer->offset, count = call->arguments[buffer->count_argument];
   size_t payload_size = is_output ? call->result : MAX_ENTRY_PAYLOAD;
   switch (buffer->shape) {
   case SHAPE_FIXED:
@@ -138,7 +135,7 @@ static void visit_buffer(struct thread *thread, visitor *visit, const struct cal
       visit_string(thread, visit, buffer->role, string);
     break;
   case SHAPE_LENGTH_POINTER:
-    return visit_returned(thread, visit, buffer->role, address + buffer->size, count, call->capacity);
+    return visit_returned(thread, visit, buffer->role, address, count, call->capacity);
   case SHAPE_DESCRIPTOR_SET:
     return visit_range(thread, visit, buffer->role, address, MIN(ROUND_UP((size_t)(uint32_t)count, 64ul) / 8, MAX_STRUCT_SIZE));
   case SHAPE_INTERFACE_LIST:
@@ -179,12 +176,12 @@ OUT_OF_LINE void write_payload_rest(struct thread *thread, const struct call *ca
   }
 }
 
-// Unreadable memory is written as zeros: the call itself then fails with EFAULT.
+// Unreadable memory is written as zeros: the call fails with EFAULT, or uses only the readable start of the buffer.
 void write_bytes(struct thread *thread, const void *source, size_t size) {
   struct output *output = thread->output;
   while (size && (output->cursor < output->limit || extend_output(thread))) {
     size_t part = MIN(size, (size_t)(output->limit - output->cursor));
-    if (copy_checked(output->cursor, source, part) < 0) memset(output->cursor, 0, part);
+    if (copy_checked(output->cursor, source, part) < 0) copy_checked(memset(output->cursor, 0, part), source, part);
     output->cursor += part;
     source += part;
     size -= part;

@@ -86,12 +86,22 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   if (!offset && flags & MAP_DENYWRITE && is_hooked_library(last_path)) hook_library((char *)call->result, length);
 }
 
+// The bytes that sendfile moved to a standard stream are read from their file, if it can be mapped.
+static OUT_OF_LINE void add_sent_range(struct thread *thread, const struct call *call) {
+  uint64_t end = call->arguments[2] ? *(uint64_t *)call->arguments[2] : (uint64_t)INVOKE(SYS_lseek, call->arguments[1], 0, SEEK_CUR);
+  uint64_t offset = ROUND_DOWN(end - call->result, PAGE_SIZE), address = INVOKE(SYS_mmap, 0, end - offset, PROT_READ, MAP_PRIVATE, call->arguments[1], offset);
+  if (is_error(address)) return;
+  write_buffer(thread, ROLE_PAYLOAD_REST, (char *)address + (end - call->result - offset), call->result);
+  INVOKE(SYS_munmap, address, end - offset);
+}
+
 void annotate_call(struct record_thread *thread, const struct call *call) {
   int flags = call->spec->flags;
   // A send without a destination uses a socket that already has its address.
   if (flags & FLAG_ADD_LOCAL_ADDRESS && (call->number != SYS_sendto || call->arguments[4]))
     add_socket_address(&thread->base, ROLE_LOCAL_ADDRESS, SYS_getsockname, call->arguments[0]);
   if (thread->output_interval[0]) write_buffer(&thread->base, ROLE_OUTPUT_INTERVAL, thread->output_interval, sizeof thread->output_interval);
+  if (thread->output_interval[0] && call->number == SYS_sendfile && call->result > 0) add_sent_range(&thread->base, call);
   thread->output_interval[0] = 0;
   if (is_error(call->result)) return;
   if (flags & FLAG_ADD_CONNECTION) add_connection(&thread->base, call->result);

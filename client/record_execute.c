@@ -152,7 +152,7 @@ long execute_call(struct record_thread *thread, struct call *call) {
   case SYS_open: case SYS_openat: case SYS_stat: case SYS_newfstatat: case SYS_readlink: case SYS_readlinkat: case SYS_execve: case SYS_execveat:
     return execute_with_path(thread, call);
 
-  case SYS_write: case SYS_writev:
+  case SYS_write: case SYS_writev: case SYS_sendfile:
     return execute_write(thread, call);
   case SYS_close: case SYS_close_range: case SYS_dup2: case SYS_dup3:
     thread->process->known_descriptors = 0;

@@ -11,7 +11,7 @@ enum { OUTPUT_FREE, OUTPUT_HELD, OUTPUT_CONTENDED };
 // Returns the standard stream that descriptor refers to, or NULL.
 static struct output_stream *find_output_stream(struct process *process, uint32_t descriptor) {
   struct stat status;
-  if (descriptor >= 64 || (ring->process_count == 1 && process->thread_count == 1)) return NULL;
+  if (descriptor >= 64) return NULL;
   if (!(process->known_descriptors >> descriptor & 1)) {
     uint8_t index = INVOKE(SYS_fstat, descriptor, &status) ? STREAM_COUNT : 0;
     while (index < STREAM_COUNT && (ring->output_streams[index].inode != status.st_ino || ring->output_streams[index].device != status.st_dev)) index++;
@@ -22,7 +22,8 @@ static struct output_stream *find_output_stream(struct process *process, uint32_
 }
 
 long execute_write(struct record_thread *thread, const struct call *call) {
-  struct output_stream *stream = find_output_stream(thread->process, call->arguments[0]);
+  bool is_only_writer = ring->process_count == 1 && thread->process->thread_count == 1;
+  struct output_stream *stream = is_only_writer && call->number != SYS_sendfile ? NULL : find_output_stream(thread->process, call->arguments[0]);
   if (!stream) return invoke_for_script(thread, call->number, call->arguments);
   struct timespec timeout = {ring->output_timeout / NANOSECONDS, ring->output_timeout % NANOSECONDS};
   if (!__sync_bool_compare_and_swap(&stream->lock, OUTPUT_FREE, OUTPUT_HELD))

@@ -14,7 +14,8 @@ const (
 	// RolePayload is data sent, in an Entry, or received, in an Exit. Vectored I/O has
 	// one payload per message. An Entry holds at most MaxEntryPayload bytes of it.
 	RolePayload Role = iota + 1
-	// RolePayloadRest is what the call of an Exit sent beyond MaxEntryPayload.
+	// RolePayloadRest is what the call of an Exit sent beyond the payload of its Entry: the bytes
+	// after MaxEntryPayload, or all that sendfile moved from a file to the script's standard output or error.
 	RolePayloadRest
 	// RolePath is a file name without its terminator. rename and link have two.
 	RolePath

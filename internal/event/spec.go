@@ -14,7 +14,7 @@ const (
 	FlagAddLocalAddress                   // the shim adds RoleLocalAddress
 	FlagAddConnection                     // the shim adds the addresses and credentials of the returned socket
 	FlagAddFileStatus                     // the shim adds RoleFileStatus and RoleFilePath of the returned descriptor
-	FlagUnsupported                       // a multiplexed call whose other variants are recorded as CallUnsupported
+	FlagUnsupported                       // recorded as CallUnsupported, unless a variant applies
 )
 
 // Direction says when a buffer is captured.
@@ -24,7 +24,7 @@ type Direction uint8
 const (
 	DirectionIn        Direction = 1 << iota // before the call
 	DirectionOut                             // after the call, if it succeeded
-	DirectionOutAlways                       // after the call, also if a signal interrupted it
+	DirectionOutAlways                       // after the call, also if it failed
 )
 
 // Shape says how the extent of a buffer is found.
@@ -37,7 +37,7 @@ const (
 	ShapeResult                          // as many elements of Size bytes as the call returned, at most count
 	ShapeString                          // NUL-terminated
 	ShapeStringArray                     // a null-terminated array of strings
-	ShapeLengthPointer                   // count points to the socklen_t that the kernel updates; the buffer starts after Size bytes
+	ShapeLengthPointer                   // count points to the socklen_t that the kernel updates
 	ShapeDescriptorSet                   // an fd_set of count bits
 	ShapeInterfaceList                   // the array that a struct ifconf points to
 	ShapeEthtoolRequest                  // what the ifr_data of a struct ifreq points to; see EthtoolLayout
@@ -53,6 +53,7 @@ type BufferSpec struct {
 	Role          Role
 	Argument      uint8
 	CountArgument uint8
+	Offset        uint8 // of the buffer from the address in Argument
 	Size          uint16
 }
 

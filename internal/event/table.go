@@ -48,9 +48,15 @@ func disableVariants(call Call, selectors []uint32, arguments string, errno unix
 	}
 }
 
-// defineMultiplexed adds a call whose behavior depends on the bits mask of one argument.
+// defineMultiplexed adds a call that is supported only for some values of the bits mask of one argument.
 func defineMultiplexed(call Call, name string, selectorArgument uint8, mask uint32) {
-	specs[call] = Spec{Name: name, Flags: FlagUnsupported, SelectorArgument: selectorArgument, SelectorMask: mask}
+	specs[call] = Spec{Name: name, Flags: FlagUnsupported}
+	setSelector(call, selectorArgument, mask)
+}
+
+// setSelector says which bits of which argument select a variant of the call.
+func setSelector(call Call, argument uint8, mask uint32) {
+	specs[call].SelectorArgument, specs[call].SelectorMask = argument, mask
 }
 
 func defineVariants(call Call, selectors []uint32, arguments string, flags Flags, buffers ...BufferSpec) {
@@ -70,6 +76,17 @@ func describeStruct(direction Direction, argument uint8, size uint16) BufferSpec
 
 func describeOutput(argument uint8, size uint16) BufferSpec {
 	return describeStruct(DirectionOut, argument, size)
+}
+
+// describeFailureOutput describes an output that the kernel writes also when the call fails.
+func describeFailureOutput(argument uint8, size uint16) BufferSpec {
+	return describeStruct(DirectionOutAlways, argument, size)
+}
+
+// addOffset returns the buffer for the bytes that follow a header of offset bytes.
+func (b BufferSpec) addOffset(offset uint8) BufferSpec {
+	b.Offset = offset
+	return b
 }
 
 // describeArray describes a buffer whose extent depends on countArgument.

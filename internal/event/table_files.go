@@ -95,9 +95,12 @@ func defineFileQueries() {
 	defineInput(unix.SYS_LISTXATTR, "listxattr", "ppl", first, describeResult(RoleStruct, 1, 2))
 	defineInput(unix.SYS_LLISTXATTR, "llistxattr", "ppl", first, describeResult(RoleStruct, 1, 2))
 	defineInput(unix.SYS_FLISTXATTR, "flistxattr", "dpl", describeResult(RoleStruct, 1, 2))
-	const sizeHandleHeader = 8 // struct file_handle starts with the length of the bytes that follow it
-	defineInput(unix.SYS_NAME_TO_HANDLE_AT, "name_to_handle_at", "dpppi", second, describeOutput(2, sizeHandleHeader),
-		describeArray(DirectionOut, ShapeLengthPointer, RoleStruct, 2, 2, sizeHandleHeader), describeOutput(3, sizeInt))
+	// struct file_handle starts with the length of the bytes that follow it. With EOVERFLOW that is the required length.
+	const sizeHandleHeader, uniqueMountID = 8, 1 // AT_HANDLE_MNT_ID_UNIQUE
+	header, handle := describeFailureOutput(2, sizeHandleHeader), describeArray(DirectionOut, ShapeLengthPointer, RoleStruct, 2, 2, 0).addOffset(sizeHandleHeader)
+	defineInput(unix.SYS_NAME_TO_HANDLE_AT, "name_to_handle_at", "dpppi", second, header, handle, describeFailureOutput(3, sizeInt))
+	setSelector(unix.SYS_NAME_TO_HANDLE_AT, 4, uniqueMountID)
+	defineVariants(unix.SYS_NAME_TO_HANDLE_AT, []uint32{uniqueMountID}, "dpppi", 0, second, header, handle, describeFailureOutput(3, sizeLong))
 	defineInput(unix.SYS_LSEEK, "lseek", "dli")
 	defineInput(unix.SYS_FADVISE64, "fadvise64", "dlli")
 	defineInput(unix.SYS_READAHEAD, "readahead", "dll")
@@ -110,6 +113,10 @@ func defineFileQueries() {
 	defineDisabled(unix.SYS_LISTXATTRAT, "listxattrat", unix.ENOSYS)
 	defineDisabled(unix.SYS_SETXATTRAT, "setxattrat", unix.ENOSYS)
 	defineDisabled(unix.SYS_REMOVEXATTRAT, "removexattrat", unix.ENOSYS)
+	defineDisabled(unix.SYS_FILE_GETATTR, "file_getattr", unix.ENOSYS)
+	defineDisabled(unix.SYS_FILE_SETATTR, "file_setattr", unix.ENOSYS)
+	defineDisabled(unix.SYS_FSPICK, "fspick", unix.ENOSYS)
+	defineDisabled(unix.SYS_OPEN_TREE_ATTR, "open_tree_attr", unix.ENOSYS)
 	defineDisabled(unix.SYS_FSOPEN, "fsopen", unix.ENOSYS)
 	defineDisabled(unix.SYS_OPEN_TREE, "open_tree", unix.ENOSYS)
 	defineDisabled(unix.SYS_MOUNT_SETATTR, "mount_setattr", unix.ENOSYS)

@@ -36,13 +36,14 @@ func defineTransfers() {
 	defineAccess(unix.SYS_SENDMSG, "sendmsg", "dpi", FlagSend|FlagAddLocalAddress, describeArray(DirectionIn, ShapeMessage, RolePayload, 1, 0, 0))
 	defineAccess(unix.SYS_SENDMMSG, "sendmmsg", "dpii", FlagSend|FlagAddLocalAddress, describeArray(DirectionIn|DirectionOut, ShapeMessageArray, RolePayload, 1, 2, 0))
 
-	// These move bytes that the process never sees, so only their counts are recorded.
+	// These move bytes that the process never sees, so only their counts are recorded, except for
+	// what sendfile writes to a standard stream.
 	defineAccess(unix.SYS_SENDFILE, "sendfile", "ddpl", 0, describeOutput(2, sizeLong))
 	defineAccess(unix.SYS_SPLICE, "splice", "dpdpli", 0, describeOutput(1, sizeLong), describeOutput(3, sizeLong))
 	// Output must be recorded. splice fails like this for a terminal or a log file, so programs
 	// that use it on a standard stream, as cat does, fall back to write.
 	const targetArgument = 2
-	specs[unix.SYS_SPLICE].SelectorArgument, specs[unix.SYS_SPLICE].SelectorMask = targetArgument, ^uint32(0)
+	setSelector(unix.SYS_SPLICE, targetArgument, ^uint32(0))
 	disableVariants(unix.SYS_SPLICE, []uint32{1, 2}, "dpdpli", unix.EINVAL)
 	defineDisabled(unix.SYS_TEE, "tee", unix.ENOSYS)
 	defineDisabled(unix.SYS_VMSPLICE, "vmsplice", unix.ENOSYS)
@@ -56,17 +57,22 @@ func defineSockets() {
 	returnedAddress := describeArray(DirectionOut, ShapeLengthPointer, RolePeerAddress, 1, 2, 0)
 
 	defineImmediateAccess(unix.SYS_SOCKET, "socket", "iii", 0)
-	defineImmediateAccess(unix.SYS_SOCKETPAIR, "socketpair", "iiip", 0, describeOutput(3, 2*sizeInt))
+	defineImmediateAccess(unix.SYS_SOCKETPAIR, "socketpair", "iiip", 0, describeFailureOutput(3, 2*sizeInt))
 	defineImmediateAccess(unix.SYS_BIND, "bind", "dpi", FlagAddLocalAddress, givenAddress)
 	defineImmediateAccess(unix.SYS_LISTEN, "listen", "di", FlagAddLocalAddress)
 	defineImmediateAccess(unix.SYS_SHUTDOWN, "shutdown", "di", 0)
 	defineAccess(unix.SYS_CONNECT, "connect", "dpi", FlagAddLocalAddress, givenAddress)
 	defineAccess(unix.SYS_ACCEPT, "accept", "dpp", FlagAddConnection, returnedAddress)
 	defineAccess(unix.SYS_ACCEPT4, "accept4", "dppi", FlagAddConnection, returnedAddress)
-	defineInput(unix.SYS_GETSOCKNAME, "getsockname", "dpp", returnedAddress)
-	defineInput(unix.SYS_GETPEERNAME, "getpeername", "dpp", returnedAddress)
 	defineInput(unix.SYS_SETSOCKOPT, "setsockopt", "diipi")
-	defineInput(unix.SYS_GETSOCKOPT, "getsockopt", "diipp", describeArray(DirectionOut, ShapeLengthPointer, RoleStruct, 3, 4, 0))
+
+	// A caller asks for the required length with a null buffer, or gets it with ERANGE.
+	describeLength := func(argument uint8) BufferSpec {
+		return BufferSpec{Direction: DirectionOutAlways, Shape: ShapeFixed, Role: RoleLength, Argument: argument, Size: sizeInt}
+	}
+	defineInput(unix.SYS_GETSOCKNAME, "getsockname", "dpp", describeLength(2), returnedAddress)
+	defineInput(unix.SYS_GETPEERNAME, "getpeername", "dpp", describeLength(2), returnedAddress)
+	defineInput(unix.SYS_GETSOCKOPT, "getsockopt", "diipp", describeLength(4), describeArray(DirectionOut, ShapeLengthPointer, RoleStruct, 3, 4, 0))
 }
 
 func defineReadiness() {
@@ -122,6 +128,7 @@ func defineDescriptors() {
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_DUPFD, unix.F_DUPFD_CLOEXEC}, "dii", FlagAccess)
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_SETLK, unix.F_OFD_SETLKW}, "dip", FlagAccess|FlagBlocking, describeStruct(DirectionIn, 2, sizeFileLock))
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_GETLK, unix.F_OFD_GETLK}, "dip", 0, describeOutput(2, sizeFileLock))
-	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_SETOWN_EX}, "dip", 0)
+	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_SETOWN_EX, unix.F_SET_RW_HINT}, "dip", 0)
 	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_GETOWN_EX}, "dip", 0, describeOutput(2, 2*sizeInt))
+	defineVariants(unix.SYS_FCNTL, []uint32{unix.F_GET_RW_HINT}, "dip", 0, describeOutput(2, sizeLong))
 }

@@ -28,17 +28,18 @@ func defineQueries(size uint16, requests ...uint32) {
 }
 
 func defineTerminalControls() {
-	const sizeTerminal, sizeTerminal2, sizeWindow, sizeSerialPort, sizeSerialCounters = 36, 44, 8, 72, 80
-	defineQueries(sizeTerminal, unix.TCGETS)
+	const sizeTerminal, sizeTerminal2, sizeWindow, sizeSerialPort, sizeSerialCounters, sizeRS485 = 36, 44, 8, 72, 80, 32
+	defineQueries(sizeTerminal, unix.TCGETS, unix.TIOCGLCKTRMIOS)
 	defineQueries(sizeTerminal2, unix.TCGETS2)
 	defineQueries(sizeWindow, unix.TIOCGWINSZ)
 	defineQueries(sizeSerialPort, unix.TIOCGSERIAL)
 	defineQueries(sizeSerialCounters, unix.TIOCGICOUNT)
+	defineQueries(sizeRS485, unix.TIOCGRS485, unix.TIOCSRS485)
 	defineQueries(sizeInt, unix.TIOCINQ, unix.TIOCOUTQ, unix.TIOCGPGRP, unix.TIOCGSID, unix.TIOCGPTN, unix.TIOCGETD, unix.TIOCMGET,
-		unix.TIOCGDEV, unix.TIOCGPKT, unix.TIOCGPTLCK, unix.TIOCGEXCL)
+		unix.TIOCGDEV, unix.TIOCGPKT, unix.TIOCGPTLCK, unix.TIOCGEXCL, unix.TIOCGSOFTCAR)
 	defineCommands(0, unix.TCSETS, unix.TCSETS2, unix.TCFLSH, unix.TCXONC, unix.TIOCSWINSZ, unix.TIOCSPGRP, unix.TIOCSCTTY, unix.TIOCNOTTY,
 		unix.TIOCSPTLCK, unix.TIOCPKT, unix.TIOCEXCL, unix.TIOCNXCL, unix.TIOCGPTPEER, unix.TIOCMSET, unix.TIOCMBIS, unix.TIOCMBIC,
-		unix.TIOCSETD, unix.TIOCSSERIAL, unix.TIOCSIG, unix.TIOCSTI)
+		unix.TIOCSETD, unix.TIOCSSERIAL, unix.TIOCSIG, unix.TIOCSTI, unix.TIOCSSOFTCAR)
 	defineCommands(FlagBlocking, unix.TCSETSW, unix.TCSETSF, unix.TCSETSW2, unix.TCSETSF2, unix.TCSBRK, unix.TCSBRKP, unix.TIOCSBRK, unix.TIOCCBRK, unix.TIOCMIWAIT)
 }
 
@@ -55,7 +56,7 @@ func defineFileControls() {
 
 func defineNetworkControls() {
 	const sizeInterfaceRequest, sizeARPRequest = 40, 68
-	defineQueries(sizeInt, unix.SIOCATMARK, unix.SIOCOUTQNSD, unix.TUNGETFEATURES)
+	defineQueries(sizeInt, unix.SIOCATMARK, unix.SIOCGPGRP, unix.SIOCOUTQNSD, unix.TUNGETFEATURES)
 	defineQueries(sizeTime, unix.SIOCGSTAMP, unix.SIOCGSTAMPNS)
 	defineQueries(sizeARPRequest, unix.SIOCGARP)
 	defineQueries(sizeInterfaceRequest, unix.SIOCGIFNAME, unix.SIOCGIFINDEX, unix.SIOCGIFFLAGS, unix.SIOCGIFADDR, unix.SIOCGIFDSTADDR,
@@ -66,6 +67,7 @@ func defineNetworkControls() {
 		describeArray(DirectionOut, ShapeInterfaceList, RoleStruct, 2, 0, 0))
 	defineVariants(unix.SYS_IOCTL, []uint32{unix.SIOCETHTOOL}, "dip", 0, describeArray(DirectionOut, ShapeEthtoolRequest, RoleStruct, 2, 0, 0))
 	defineCommands(0, unix.SIOCSIFFLAGS, unix.SIOCSIFADDR, unix.SIOCSIFDSTADDR, unix.SIOCSIFBRDADDR, unix.SIOCSIFNETMASK, unix.SIOCSIFMTU,
-		unix.SIOCSIFHWADDR, unix.SIOCSIFTXQLEN, unix.SIOCSIFNAME, unix.SIOCDIFADDR, unix.SIOCADDRT, unix.SIOCDELRT, unix.SIOCSARP, unix.SIOCDARP,
+		unix.SIOCSIFHWADDR, unix.SIOCSIFTXQLEN, unix.SIOCSIFNAME, unix.SIOCDIFADDR, unix.SIOCADDRT, unix.SIOCDELRT, unix.SIOCSPGRP,
+		unix.SIOCADDMULTI, unix.SIOCDELMULTI, unix.SIOCSARP, unix.SIOCDARP,
 		unix.SIOCBRADDBR, unix.SIOCBRDELBR, unix.SIOCBRADDIF, unix.SIOCBRDELIF, unix.TUNSETPERSIST, unix.TUNSETOWNER, unix.TUNSETGROUP)
 }

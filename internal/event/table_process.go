@@ -11,7 +11,6 @@ func init() {
 	defineIdentity()
 	defineResources()
 	defineSecurity()
-	defineSystemSemaphores()
 	defineLibraryCalls()
 }
 
@@ -22,6 +21,8 @@ func describeStrings(role Role, argument uint8) BufferSpec {
 func defineLifecycle() {
 	// The arguments of clone: flags, stack, parent's thread ID, child's thread ID, thread pointer.
 	defineImmediateAccess(unix.SYS_CLONE, "clone", "laaaa", 0)
+	setSelector(unix.SYS_CLONE, 0, unix.CLONE_PIDFD)
+	defineVariants(unix.SYS_CLONE, []uint32{unix.CLONE_PIDFD}, "lapaa", FlagAccess, describeOutput(2, sizeInt))
 	defineImmediateAccess(unix.SYS_FORK, "fork", "", 0)
 	defineImmediateAccess(unix.SYS_VFORK, "vfork", "", 0)
 	defineDisabled(unix.SYS_CLONE3, "clone3", unix.ENOSYS)
@@ -29,7 +30,7 @@ func defineLifecycle() {
 	defineImmediateAccess(unix.SYS_EXECVEAT, "execveat", "dpppi", 0, describePath(1), describeStrings(RoleArgument, 2), describeStrings(RoleEnvironment, 3))
 	defineImmediateAccess(unix.SYS_EXIT_GROUP, "exit_group", "i", 0)
 	defineAccess(unix.SYS_WAIT4, "wait4", "ipip", 0, describeOutput(1, sizeInt), describeOutput(3, sizeUsage))
-	defineAccess(unix.SYS_WAITID, "waitid", "iipip", 0, describeOutput(2, sizeSignalInfo), describeOutput(4, sizeUsage))
+	defineAccess(unix.SYS_WAITID, "waitid", "iipip", 0, describeFailureOutput(2, sizeSignalInfo), describeOutput(4, sizeUsage))
 
 	defineInput(CallImage, "image", "aaala")
 	defineInput(CallZeroMemory, "zero_memory", "al")
@@ -93,8 +94,8 @@ func defineSignals() {
 }
 
 func defineClocks() {
-	defineAccess(unix.SYS_NANOSLEEP, "nanosleep", "pp", 0, describeStruct(DirectionIn, 0, sizeTime), describeStruct(DirectionOutAlways, 1, sizeTime))
-	defineAccess(unix.SYS_CLOCK_NANOSLEEP, "clock_nanosleep", "iipp", 0, describeStruct(DirectionIn, 2, sizeTime), describeStruct(DirectionOutAlways, 3, sizeTime))
+	defineAccess(unix.SYS_NANOSLEEP, "nanosleep", "pp", 0, describeStruct(DirectionIn, 0, sizeTime), describeFailureOutput(1, sizeTime))
+	defineAccess(unix.SYS_CLOCK_NANOSLEEP, "clock_nanosleep", "iipp", 0, describeStruct(DirectionIn, 2, sizeTime), describeFailureOutput(3, sizeTime))
 	defineInput(unix.SYS_CLOCK_GETTIME, "clock_gettime", "ip", describeOutput(1, sizeTime))
 	defineInput(unix.SYS_CLOCK_GETRES, "clock_getres", "ip", describeOutput(1, sizeTime))
 	defineInput(unix.SYS_GETTIMEOFDAY, "gettimeofday", "pp", describeOutput(0, sizeTime), describeOutput(1, 2*sizeInt))
@@ -163,8 +164,9 @@ func defineIdentity() {
 	defineInput(unix.SYS_SETFSUID, "setfsuid", "i")
 	defineInput(unix.SYS_SETFSGID, "setfsgid", "i")
 	defineInput(unix.SYS_SETGROUPS, "setgroups", "ip")
-	defineInput(unix.SYS_CAPGET, "capget", "pp", describeOutput(0, 2*sizeInt), describeOutput(1, sizeCapabilities))
-	defineInput(unix.SYS_CAPSET, "capset", "pp")
+	supportedVersion := describeFailureOutput(0, sizeInt)
+	defineInput(unix.SYS_CAPGET, "capget", "pp", supportedVersion, describeOutput(1, sizeCapabilities))
+	defineInput(unix.SYS_CAPSET, "capset", "pp", supportedVersion)
 	defineInput(unix.SYS_UNAME, "uname", "p", describeOutput(0, sizeSystemName))
 	defineInput(unix.SYS_SETHOSTNAME, "sethostname", "pi")
 	defineInput(unix.SYS_SETDOMAINNAME, "setdomainname", "pi")
@@ -190,7 +192,7 @@ func defineResources() {
 	defineInput(unix.SYS_SCHED_GETPARAM, "sched_getparam", "ip", describeOutput(1, sizeInt))
 	defineInput(unix.SYS_SCHED_SETPARAM, "sched_setparam", "ip")
 	defineInput(unix.SYS_SCHED_GETATTR, "sched_getattr", "ipii", describeArray(DirectionOut, ShapeCounted, RoleStruct, 1, 2, 1))
-	defineInput(unix.SYS_SCHED_SETATTR, "sched_setattr", "ipi")
+	defineInput(unix.SYS_SCHED_SETATTR, "sched_setattr", "ipi", describeFailureOutput(1, sizeInt)) // the supported size, with E2BIG
 	defineInput(unix.SYS_SCHED_GETSCHEDULER, "sched_getscheduler", "i")
 	defineInput(unix.SYS_SCHED_SETSCHEDULER, "sched_setscheduler", "iip")
 	defineInput(unix.SYS_SCHED_GET_PRIORITY_MAX, "sched_get_priority_max", "i")
@@ -207,9 +209,10 @@ func defineResources() {
 		unix.PR_GET_SECUREBITS, unix.PR_SET_SECUREBITS, unix.PR_GET_NO_NEW_PRIVS, unix.PR_SET_NO_NEW_PRIVS, unix.PR_GET_SECCOMP,
 		unix.PR_SET_CHILD_SUBREAPER, unix.PR_GET_TIMERSLACK, unix.PR_SET_TIMERSLACK, unix.PR_GET_THP_DISABLE,
 		unix.PR_SET_THP_DISABLE, unix.PR_SET_PTRACER, unix.PR_SET_VMA, unix.PR_SET_SECCOMP, unix.PR_SET_MM,
-		unix.PR_GET_SPECULATION_CTRL, unix.PR_SET_SPECULATION_CTRL, unix.PR_GET_MDWE}, "i", 0)
+		unix.PR_GET_SPECULATION_CTRL, unix.PR_SET_SPECULATION_CTRL, unix.PR_GET_MDWE, unix.PR_MCE_KILL, unix.PR_MCE_KILL_GET, unix.PR_GET_TIMING,
+		unix.PR_GET_IO_FLUSHER, unix.PR_SET_IO_FLUSHER, unix.PR_GET_MEMORY_MERGE, unix.PR_SET_MEMORY_MERGE}, "i", 0)
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_NAME}, "ip", 0, describeOutput(1, sizeThreadName))
-	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_PDEATHSIG, unix.PR_GET_CHILD_SUBREAPER}, "ip", 0, describeOutput(1, sizeInt))
+	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_PDEATHSIG, unix.PR_GET_CHILD_SUBREAPER, unix.PR_GET_TSC}, "ip", 0, describeOutput(1, sizeInt))
 }
 
 // defineSecurity adds the calls of PAM, Kerberos and programs that sandbox themselves.
@@ -229,18 +232,6 @@ func defineSecurity() {
 	defineInput(unix.SYS_LANDLOCK_CREATE_RULESET, "landlock_create_ruleset", "pli")
 	defineInput(unix.SYS_LANDLOCK_ADD_RULE, "landlock_add_rule", "dipi")
 	defineInput(unix.SYS_LANDLOCK_RESTRICT_SELF, "landlock_restrict_self", "di")
-}
-
-// defineSystemSemaphores adds System V semaphores, which the kernel holds.
-func defineSystemSemaphores() {
-	const sizeOperation, commandMask = 6, 0xff
-	const getProcessID, getValue, getWaiterCount, getZeroWaiterCount, setValue, setAll = 11, 12, 14, 15, 16, 17
-	operations := describeArray(DirectionIn, ShapeCounted, RoleStruct, 1, 2, sizeOperation)
-	defineInput(unix.SYS_SEMGET, "semget", "iii")
-	defineAccess(unix.SYS_SEMOP, "semop", "ipi", 0, operations)
-	defineAccess(unix.SYS_SEMTIMEDOP, "semtimedop", "ipip", 0, operations)
-	defineMultiplexed(unix.SYS_SEMCTL, "semctl", 2, commandMask)
-	defineVariants(unix.SYS_SEMCTL, []uint32{unix.IPC_RMID, unix.IPC_SET, getProcessID, getValue, getWaiterCount, getZeroWaiterCount, setValue, setAll}, "iii", 0)
 }
 
 func defineLibraryCalls() {

@@ -51,7 +51,7 @@ func TestRecordedErrorIsInjected(t *testing.T) {
 
 func TestGapHaltsAfterEarlierOutput(t *testing.T) {
 	forEachMode(t, func(t *testing.T, options replay.Options) {
-		for _, statement := range []string{`ctypes.CDLL(None).mincore(0, 0, 0)`, `os.sendfile(1, os.open("/etc/passwd", os.O_RDONLY), 0, 4)`} {
+		for _, statement := range []string{`ctypes.CDLL(None).mincore(0, 0, 0)`, `os.sendfile(1, os.open("/proc/version", os.O_RDONLY), 0, 4)`} {
 			log, _ := shimtest.Record(t, python, "-uc", "import ctypes, os; print('before'); "+statement+"; print('after')")
 			session := startReplay(t, log, options)
 			result := session.requireStatus(t, replay.StatusGap)

@@ -44,6 +44,14 @@ def write_lines(descriptor):
         os.write(descriptor, b"%d %d\n" % (descriptor, line))
 for _ in range(4):
     threading.Thread(target=write_lines, args=[os.dup(1)]).start()`},
+		"sendfile": {python, "-c", `
+import os, tempfile
+source = tempfile.TemporaryFile(buffering=0)
+source.write(os.urandom(100000).hex().encode())
+os.sendfile(2, source.fileno(), 4090, 10)
+source.seek(5000)
+os.write(1, b"start")
+while os.sendfile(1, source.fileno(), None, 1 << 30): os.write(1, b"part")`},
 		"writers that a signal ends": {"bash", "-c", `for writer in {1..20}; do while :; do echo $writer; done & sleep 0.005; kill $!; wait; done`},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -53,21 +53,25 @@ func (p *process) getStream(number int) descriptor.Stream {
 	return descriptor.NoStream
 }
 
-// findOutputGap reports an access that moved bytes to a standard stream within the kernel, unrecorded.
+// findOutputGap reports an access that wrote to a standard stream and whose bytes are not all recorded.
 func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
-	if exit.Result <= 0 || entry.Call != unix.SYS_SENDFILE && entry.Call != unix.SYS_SPLICE {
+	target := entry.Arguments[0]
+	switch {
+	case entry.Call == unix.SYS_SPLICE:
+		target = entry.Arguments[2]
+	case entry.Call == unix.SYS_SENDFILE && exit.Buffers.Find(event.RolePayloadRest) == nil, entry.Call == unix.SYS_SENDMMSG:
+	default:
 		return event.Gap{}, false
 	}
-	target := entry.Arguments[0]
-	if entry.Call == unix.SYS_SPLICE {
-		target = entry.Arguments[2]
+	if exit.Result <= 0 || p.getStream(int(target)) == descriptor.NoStream {
+		return event.Gap{}, false
 	}
-	detail := fmt.Sprintf("%v wrote %d bytes of output that are not recorded", entry.Call, exit.Result)
-	return event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: detail}, p.getStream(int(target)) != descriptor.NoStream
+	detail := fmt.Sprintf("%v wrote output that is not recorded", entry.Call)
+	return event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: detail}, true
 }
 
 func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
-	if entry.Call.GetSpec().Flags&event.FlagSend == 0 {
+	if entry.Call.GetSpec().Flags&event.FlagSend == 0 && entry.Call != unix.SYS_SENDFILE {
 		return
 	}
 	if entry.Call == unix.SYS_SENDMSG && slices.ContainsFunc(descriptor.ListPassed(entry), func(number int) bool { return p.getStream(number) != descriptor.NoStream }) {

@@ -33,7 +33,7 @@ func TestWorkersReproduceAndHonorEveryEdge(t *testing.T) {
 func TestGapOnOneWorkerEndsTheWaitOfAnother(t *testing.T) {
 	f := startFixture(t).startFleet(t)
 	directory := t.TempDir()
-	writer := `import os, sys; os.sendfile(1, os.open("/etc/passwd", os.O_RDONLY), 0, 4); open(sys.argv[1], "w").write("token-4711")`
+	writer := `import os, sys; os.sendfile(1, os.open("/proc/version", os.O_RDONLY), 0, 4); open(sys.argv[1], "w").write("token-4711")`
 	f.RequireSuccess("record", "--required", "--run", "gap", "--name", "writer", "--", "/usr/bin/python3", "-c", writer, directory+"/file")
 	f.RequireSuccess("record", "--required", "--run", "gap", "--name", "reader", "--", "perl", "-ne", "print", directory+"/file")
 	local, remote := f.RunCommand("replay", "gap", "--json"), f.RunCommand(f.addWorkerFlags("replay", "gap", "--json")...)

@@ -45,7 +45,7 @@ func writeSpec(output *bytes.Buffer, index int, spec *event.Spec, firstVariant i
 	fmt.Fprintf(output, "  [%d] = {%#x, %d, %d, %d, %d, %d, %d, %#x, {", index, spec.Flags, len(spec.Arguments), spec.Errno,
 		len(spec.Buffers), spec.SelectorArgument, len(spec.Variants), firstVariant, selector)
 	for _, buffer := range spec.Buffers {
-		fmt.Fprintf(output, "{%d, %d, %d, %d, %d, %d},", buffer.Direction, buffer.Shape, buffer.Role, buffer.Argument, buffer.CountArgument, buffer.Size)
+		fmt.Fprintf(output, "{%d, %d, %d, %d, %d, %d, %d},", buffer.Direction, buffer.Shape, buffer.Role, buffer.Argument, buffer.CountArgument, buffer.Offset, buffer.Size)
 	}
 	fmt.Fprintf(output, "}}, /* %s */ \\\n", spec.Name)
 }

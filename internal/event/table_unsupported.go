@@ -1,0 +1,28 @@
+package event
+
+import "golang.org/x/sys/unix"
+
+// These calls are gaps if they succeed, as any call outside the table is. The entries give the gaps a name.
+func init() {
+	for call, name := range map[Call]string{
+		unix.SYS_ACCT: "acct", unix.SYS_BPF: "bpf", unix.SYS_CACHESTAT: "cachestat", unix.SYS_FANOTIFY_INIT: "fanotify_init",
+		unix.SYS_FANOTIFY_MARK: "fanotify_mark", unix.SYS_FSCONFIG: "fsconfig", unix.SYS_FSMOUNT: "fsmount",
+		unix.SYS_FUTEX_REQUEUE: "futex_requeue", unix.SYS_FUTEX_WAIT: "futex_wait", unix.SYS_FUTEX_WAITV: "futex_waitv",
+		unix.SYS_FUTEX_WAKE: "futex_wake", unix.SYS_GET_ROBUST_LIST: "get_robust_list", unix.SYS_INIT_MODULE: "init_module",
+		unix.SYS_IOPERM: "ioperm", unix.SYS_IOPL: "iopl", unix.SYS_KEXEC_FILE_LOAD: "kexec_file_load", unix.SYS_KEXEC_LOAD: "kexec_load",
+		unix.SYS_LISTNS: "listns", unix.SYS_LSM_GET_SELF_ATTR: "lsm_get_self_attr", unix.SYS_LSM_LIST_MODULES: "lsm_list_modules",
+		unix.SYS_LSM_SET_SELF_ATTR: "lsm_set_self_attr", unix.SYS_MAP_SHADOW_STACK: "map_shadow_stack", unix.SYS_MEMFD_SECRET: "memfd_secret",
+		unix.SYS_MIGRATE_PAGES: "migrate_pages", unix.SYS_MINCORE: "mincore", unix.SYS_MODIFY_LDT: "modify_ldt", unix.SYS_MOVE_MOUNT: "move_mount",
+		unix.SYS_MOVE_PAGES: "move_pages", unix.SYS_MQ_GETSETATTR: "mq_getsetattr", unix.SYS_MQ_NOTIFY: "mq_notify", unix.SYS_MQ_OPEN: "mq_open",
+		unix.SYS_MQ_TIMEDRECEIVE: "mq_timedreceive", unix.SYS_MQ_TIMEDSEND: "mq_timedsend", unix.SYS_MQ_UNLINK: "mq_unlink",
+		unix.SYS_PERF_EVENT_OPEN: "perf_event_open", unix.SYS_PIDFD_GETFD: "pidfd_getfd", unix.SYS_PKEY_MPROTECT: "pkey_mprotect",
+		unix.SYS_PROCESS_MADVISE: "process_madvise", unix.SYS_PROCESS_MRELEASE: "process_mrelease", unix.SYS_PROCESS_VM_READV: "process_vm_readv",
+		unix.SYS_PROCESS_VM_WRITEV: "process_vm_writev", unix.SYS_PTRACE: "ptrace", unix.SYS_QUOTACTL: "quotactl",
+		unix.SYS_QUOTACTL_FD: "quotactl_fd", unix.SYS_REBOOT: "reboot", unix.SYS_REMAP_FILE_PAGES: "remap_file_pages",
+		unix.SYS_SET_MEMPOLICY_HOME_NODE: "set_mempolicy_home_node", unix.SYS_SHMAT: "shmat", unix.SYS_SHMCTL: "shmctl", unix.SYS_SHMDT: "shmdt",
+		unix.SYS_SHMGET: "shmget", unix.SYS_SWAPOFF: "swapoff", unix.SYS_SWAPON: "swapon", unix.SYS_SYSFS: "sysfs",
+		unix.SYS_USERFAULTFD: "userfaultfd", unix.SYS_USTAT: "ustat", unix.SYS_VHANGUP: "vhangup",
+	} {
+		specs[call] = Spec{Name: name, Flags: FlagUnsupported}
+	}
+}

@@ -1,0 +1,49 @@
+package replay_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/event"
+	"reprise/internal/shim/shimtest"
+)
+
+// The kernel is the oracle: see testdata/call_probe.c.
+func TestCallTableNamesAllThatTheKernelWrites(t *testing.T) {
+	t.Parallel()
+	probe := filepath.Join(t.TempDir(), "call_probe")
+	if output, err := exec.Command("cc", "-Wall", "-Werror", "-o", probe, "testdata/call_probe.c").CombinedOutput(); err != nil {
+		t.Fatalf("compile the probe: %v\n%s", err, output)
+	}
+	native, err := exec.Command("unshare", "--map-root-user", probe, t.TempDir()).CombinedOutput()
+	if err != nil {
+		t.Fatalf("run the probe: %v\n%s", err, native)
+	}
+	log, recorded := shimtest.Record(t, "unshare", "--map-root-user", probe, t.TempDir())
+	checksum := regexp.MustCompile(`\t\w+\n`)
+	if expected, actual := checksum.ReplaceAllString(string(native), "\n"), checksum.ReplaceAllString(recorded.Stdout, "\n"); actual != expected {
+		t.Fatalf("the recorded calls returned\n%s%s\nexpected\n%s", actual, recorded.Stderr, expected)
+	}
+	requireReproduced(t, log, recorded)
+
+	// The kernel's log is not the test's to read, and the pseudo-calls are not the kernel's.
+	isProbed := map[event.Call]bool{unix.SYS_SYSLOG: true}
+	for _, e := range log.Events[0] {
+		isProbed[e.Call] = true
+	}
+	for call := range event.CallSignal {
+		spec := call.GetSpec()
+		if !isProbed[call] && (hasOutput(spec) || slices.ContainsFunc(spec.Variants, func(variant event.Variant) bool { return hasOutput(&variant.Spec) })) {
+			t.Errorf("%v writes memory, and the probe does not make it", call)
+		}
+	}
+}
+
+func hasOutput(spec *event.Spec) bool {
+	return slices.ContainsFunc(spec.Buffers, func(buffer event.BufferSpec) bool { return buffer.Direction != event.DirectionIn })
+}
