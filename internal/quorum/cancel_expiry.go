@@ -5,9 +5,10 @@ package quorum
 // the one in the intent's name. A copy of the run in a later generation is therefore out
 // of its reach, and every later expiry sees the pin.
 //
-// The tombstone may still arrive during the copy. An intent therefore lists the streams and records
-// that it will remove, and is itself copied first. That copy is withdrawn only once they all are
-// safe, so no pin is confirmed on a part of a run.
+// Stores refuse the tombstone of an expiry that resumes late, but one that a single store accepted
+// in time, before it was cut off, may still spread during the copy. An intent therefore lists the
+// streams and records that it will remove, and is itself copied first. That copy is withdrawn only
+// once they all are safe, so no pin is confirmed on a part of a run.
 
 import (
 	"bytes"
@@ -174,7 +175,7 @@ func (c *Client) copyRecord(ctx context.Context, original Object, target object.
 	if err != nil {
 		return sourceError{err}
 	}
-	return c.writeToQuorum(ctx, original.group, target, c.newEntryWriter(data))
+	return c.writeToQuorum(ctx, original.group, target, c.newEntryWriter(data, object.Key{}))
 }
 
 // copyLink links the blobs of original again, for owner.

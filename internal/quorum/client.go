@@ -261,6 +261,12 @@ func (c *Client) getReadMembers(group *group, key object.Key) []*member {
 	return slices.Concat(group.members[first:], group.members[:first])
 }
 
+// listGroupsFrom returns all groups, starting with first.
+func (c *Client) listGroupsFrom(first *group) []*group {
+	index := slices.Index(c.groups, first)
+	return slices.Concat(c.groups[index:], c.groups[:index])
+}
+
 // selectGroup returns the group in which key is written, by rendezvous hashing.
 func (c *Client) selectGroup(key object.Key) *group {
 	if key.Kind != object.KindStream {

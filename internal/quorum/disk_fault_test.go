@@ -10,10 +10,12 @@ import (
 	"syscall"
 	"testing"
 
+	"reprise/internal/object"
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
 	"reprise/internal/store"
 	"reprise/internal/store/storetest"
+	"reprise/internal/storerpc"
 )
 
 func TestFailedSyncIsNeverConfirmed(t *testing.T) {
@@ -115,6 +117,48 @@ func TestDamagedTailThatWasNeverSavedBlocksNoCatchUp(t *testing.T) {
 	f.startStores()
 	f.WaitUntilReplicated()
 	f.requireThreeCopies()
+}
+
+// slowDisk holds back its first read until resumed is closed.
+type slowDisk struct {
+	store.Disk
+	hasRead *atomic.Bool
+	resumed chan struct{}
+}
+
+func (d slowDisk) ReadAt(path string, buffer []byte, offset int64) (int, error) {
+	if !d.hasRead.Swap(true) {
+		<-d.resumed
+	}
+	return d.Disk.ReadAt(path, buffer, offset)
+}
+
+// The third store has a link from a client that then abandons it, and hears of the blob while it is still reading that link.
+func TestBlobIsCopiedForALinkThatIsBeingApplied(t *testing.T) {
+	t.Parallel()
+	disk := slowDisk{storetest.NewMemoryDisk(), new(atomic.Bool), make(chan struct{})}
+	cluster := storetest.StartGroups(t, 1, func(index int, options *store.Options) {
+		if index == 2 {
+			options.Disk = disk
+		}
+	})
+	defer close(disk.resumed)
+	blob, dialer := newBlob([]byte("code")), storerpc.NewDialer(cluster.IssueIdentity("uploader", pki.RoleAdmin), nil)
+	encode := func(key object.Key, data []byte) *storerpc.Request {
+		entry, _ := object.EncodeEntry(quorum.Position{}, object.Entry{Data: data, IsFinal: true})
+		return &storerpc.Request{Method: storerpc.MethodAppend, Key: key, Payload: [][]byte{entry}}
+	}
+	link := encode(object.Key{Run: "run", Kind: object.KindLink, Name: "link"}, blob.Hash[:])
+	first, third := dialer(cluster.Groups[0].Stores[0]), dialer(cluster.Groups[0].Stores[2])
+	defer first.Close()
+	defer third.Close()
+	third.Send(link, func(*storerpc.Response, error) {})
+	cluster.WaitUntil("the link is being read", disk.hasRead.Load)
+	for _, request := range []*storerpc.Request{link, encode(object.GetBlobKey(blob.Hash), []byte("code"))} {
+		_, err := storerpc.Call(t.Context(), first, request)
+		requireSuccess(t, err)
+	}
+	cluster.WaitUntilReplicated()
 }
 
 // The streams share batches and the journal, and their buffers are written in the background.

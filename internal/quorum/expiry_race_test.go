@@ -21,6 +21,8 @@ type pausingConnection struct {
 	storerpc.Connection
 	markPaused func()
 	resumed    chan struct{}
+	// isAccepted makes them arrive as if from a store that accepted them before the pause.
+	isAccepted bool
 }
 
 func (c pausingConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
@@ -28,7 +30,9 @@ func (c pausingConnection) Send(request *storerpc.Request, onResponse func(*stor
 		c.Connection.Send(request, onResponse)
 		return
 	}
-	c.markPaused()
+	if c.markPaused(); c.isAccepted {
+		request.Intent = object.Key{}
+	}
 	go func() {
 		<-c.resumed
 		c.Connection.Send(request, onResponse)
@@ -36,11 +40,11 @@ func (c pausingConnection) Send(request *storerpc.Request, onResponse func(*stor
 }
 
 // startPausedExpiry returns once an expiry of "run" has decided to remove it, and before any store has its tombstone.
-func (f *faultFixture) startPausedExpiry() (finishExpiry func() error) {
+func (f *faultFixture) startPausedExpiry(isAccepted bool) (finishExpiry func() error) {
 	paused, resumed, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	dialer, markPaused := storerpc.NewDialer(f.IssueIdentity("expirer", pki.RoleAdmin), nil), sync.OnceFunc(func() { close(paused) })
-	expirer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
-		return pausingConnection{dialer(endpoint), markPaused, resumed}
+	expirer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: time.Hour, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+		return pausingConnection{dialer(endpoint), markPaused, resumed, isAccepted}
 	}})
 	snapshot := getRun(f.t, expirer, "run")
 	go func() { result <- expirer.Expire(f.t.Context(), snapshot) }()
@@ -58,7 +62,7 @@ func TestReusedRunNameKeepsItsCodeDuringExpiry(t *testing.T) {
 	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{shared}))
 	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{private}))
 	f.WaitUntilReplicated()
-	finishExpiry := f.startPausedExpiry()
+	finishExpiry := f.startPausedExpiry(false)
 	saveSegments(t, f.client, "run", "later", quorum.Position{}, generateSegments(1, 100))
 	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "later", []quorum.Blob{shared}))
 	requireSuccess(t, finishExpiry())
@@ -80,7 +84,7 @@ func TestPinSurvivesAnExpiryThatWasOnlyPaused(t *testing.T) {
 		t.Fatal("saved a blob without content")
 	}
 	f.WaitUntilReplicated()
-	finishExpiry, pinned := f.startPausedExpiry(), make(chan error, 1)
+	finishExpiry, pinned := f.startPausedExpiry(true), make(chan error, 1)
 	reader := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: f.IssueIdentity("reader", pki.RoleReader), Timeout: time.Minute})
 	go func() { pinned <- reader.Pin(t.Context(), "run") }()
 	f.WaitUntil("the pin is saved", func() bool { return getRun(t, f.client, "run").HasInterruptedExpiry() })
@@ -113,22 +117,39 @@ func (c hookedConnection) Send(request *storerpc.Request, onResponse func(*store
 	}()
 }
 
-func TestNoPinIsConfirmedOnAPartlyCopiedRun(t *testing.T) {
-	f := newFaultFixture(t)
+// startInterruptedCopy returns a maintainer that resumes a paused expiry of a pinned run in the middle of its copy.
+func (f *faultFixture) startInterruptedCopy(isAccepted bool) (maintainer, pinner *quorum.Client, finishExpiry func() error) {
+	t := f.t
 	f.appendSegments(3, 100)
 	requireSuccess(t, f.client.PutRecord(t.Context(), "run", "record", []byte("data")))
 	f.WaitUntilReplicated()
-	finishExpiry := sync.OnceValue(f.startPausedExpiry())
-	pinner := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: f.IssueIdentity("reader", pki.RoleReader), Timeout: time.Second})
+	finishExpiry = sync.OnceValue(f.startPausedExpiry(isAccepted))
+	pinner = f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: f.IssueIdentity("reader", pki.RoleReader), Timeout: time.Second})
 	f.WaitUntil("a pin is saved and not confirmed", func() bool { return errors.Is(pinner.Pin(t.Context(), "run"), quorum.ErrExpiring) })
+	f.WaitUntilReplicated()
 	dialer := storerpc.NewDialer(f.IssueIdentity("maintainer", pki.RoleAdmin), nil)
-	maintainer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+	maintainer = f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 		return hookedConnection{dialer(endpoint), func(request *storerpc.Request) {
 			if request.Method == storerpc.MethodAppend && request.Key.Kind == object.KindRecord {
-				_ = finishExpiry() // checked below
+				_ = finishExpiry() // the caller checks it
 			}
 		}}
 	}})
+	return maintainer, pinner, finishExpiry
+}
+
+func TestExpiryThatResumesDuringTheCopyIsRefused(t *testing.T) {
+	f := newFaultFixture(t)
+	maintainer, _, finishExpiry := f.startInterruptedCopy(false)
+	requireSuccess(t, maintainer.CancelExpiry(t.Context(), "run"))
+	requireError(t, finishExpiry(), storerpc.CodeFenced)
+	requireSuccess(t, f.client.Pin(t.Context(), "run"))
+	f.requireThreeCopies()
+}
+
+func TestNoPinIsConfirmedOnAPartlyCopiedRun(t *testing.T) {
+	f := newFaultFixture(t)
+	maintainer, pinner, finishExpiry := f.startInterruptedCopy(true)
 	for range 2 {
 		requireError(t, maintainer.CancelExpiry(t.Context(), "run"), quorum.ErrExpiring)
 	}

@@ -201,8 +201,7 @@ func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answe
 		err      error
 	}
 	var candidates []outcome
-	home := slices.Index(c.groups, c.selectGroup(request.Key))
-	for _, group := range slices.Concat(c.groups[home:], c.groups[:home]) {
+	for _, group := range c.listGroupsFrom(c.selectGroup(request.Key)) {
 		for _, member := range c.getReadMembers(group, request.Key) {
 			candidates = append(candidates, outcome{group: group, member: member})
 		}

@@ -69,7 +69,13 @@ func (c *Client) findRemovals(ctx context.Context, target *listing, listings []l
 
 // RemoveObjects saves tombstones for listed objects. Each store frees their space when it receives the tombstone.
 func (c *Client) RemoveObjects(ctx context.Context, objects []Object) error {
-	for _, group := range c.groups {
+	return c.saveTombstones(ctx, objects, Object{group: c.groups[0]})
+}
+
+// saveTombstones starts in the group of intent, where the stores may refuse the first tombstone
+// if intent has a key. Once that is saved the others have to follow, or a part of the run would remain.
+func (c *Client) saveTombstones(ctx context.Context, objects []Object, intent Object) error {
+	for _, group := range c.listGroupsFrom(intent.group) {
 		var removals []byte
 		for _, listed := range objects {
 			if listed.group == group {
@@ -77,10 +83,12 @@ func (c *Client) RemoveObjects(ctx context.Context, objects []Object) error {
 			}
 		}
 		for data := range slices.Chunk(removals, maxRemovalCount*object.RemovalSize) {
-			if err := c.putEntry(ctx, group, object.GetTombstoneKey(data), data); err != nil {
+			if err := c.writeToQuorum(ctx, group, object.GetTombstoneKey(data), c.newEntryWriter(data, intent.Key)); err != nil {
 				return err
 			}
+			intent.Key = object.Key{}
 		}
+		intent.Key = object.Key{}
 	}
 	return nil
 }

@@ -101,7 +101,8 @@ func (c *Client) Expire(ctx context.Context, run *Run) error {
 	}
 	// The intent goes last: while it exists no pin is confirmed. Intents of
 	// other attempts go too, since those can remove nothing that is left.
-	if err := c.RemoveObjects(ctx, current.selectData()); err != nil {
+	// It stays after a refusal, which does not prove that no store has the tombstone.
+	if err := c.saveTombstones(ctx, current.selectData(), intent); err != nil {
 		return err
 	}
 	return c.RemoveObjects(ctx, append(run.selectObjects(object.KindExpiry), intent))

@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"reprise/internal/object"
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
+	"reprise/internal/storerpc"
 )
 
 func sumObjectFileSizes(t *testing.T, directory string) (total int64) {
@@ -28,12 +30,8 @@ func TestExpiryFreesSpaceAndKeepsSharedBlobs(t *testing.T) {
 	f := newFaultFixture(t)
 	shared, private := newBlob([]byte("shared")), newBlob(generateBytes(1, 1<<20))
 	f.appendSegments(10, 100<<10)
-	// A client abandons its upload to the third store. A part of it that arrived after the expiry
-	// would be kept as an unfinished upload for an hour, so that client is closed first.
-	uploader := f.NewClient(pki.RoleAdmin)
-	requireSuccess(t, uploader.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{shared, private}))
-	requireSuccess(t, uploader.SaveBlobs(t.Context(), "other", "owner", []quorum.Blob{shared}))
-	uploader.Close()
+	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{shared, private}))
+	requireSuccess(t, f.client.SaveBlobs(t.Context(), "other", "owner", []quorum.Blob{shared}))
 	f.WaitUntilReplicated()
 	requireSuccess(t, f.client.Expire(t.Context(), getRun(t, f.client, "run")))
 	for index := range quorum.GroupSize {
@@ -41,6 +39,17 @@ func TestExpiryFreesSpaceAndKeepsSharedBlobs(t *testing.T) {
 		requireSuccess(t, restrictToStore(t, f.client, index).ReadBlob(t.Context(), shared.Hash, io.Discard))
 	}
 	requireError(t, f.client.Pin(t.Context(), "run"), quorum.ErrNotFound)
+}
+
+// A client abandons its upload to the third store, where a part of it may arrive after the run has expired.
+func TestLatePartOfAnUploadIsDeleted(t *testing.T) {
+	f := newFaultFixture(t)
+	connection := storerpc.NewDialer(f.IssueIdentity("uploader", pki.RoleAgent), nil)(f.Groups[0].Stores[0])
+	defer connection.Close()
+	part, _ := object.EncodeEntry(quorum.Position{}, object.Entry{Data: make([]byte, object.ChunkSize)})
+	_, err := storerpc.Call(t.Context(), connection, &storerpc.Request{Method: storerpc.MethodAppend, Key: object.GetBlobKey(quorum.Hash{1}), Payload: [][]byte{part}})
+	requireSuccess(t, err)
+	f.WaitUntil("the part is deleted", func() bool { return sumObjectFileSizes(t, f.GetDirectory(0)) == 0 })
 }
 
 func TestPinAndNewDataStopExpiry(t *testing.T) {
@@ -103,6 +112,7 @@ func TestRemovedRunCanBeWrittenAgain(t *testing.T) {
 		requireSuccess(t, f.client.PutRecord(t.Context(), "run", "record", []byte("data")))
 		requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{blob}))
 		f.requireSealable(true)
+		f.WaitUntilReplicated() // a store that lacks the last tombstone serves the removed generation
 		f.requireThreeCopies()
 		requireSuccess(t, f.client.ReadBlob(t.Context(), blob.Hash, io.Discard))
 		if records := getRun(t, f.client, "run").Records; len(records) != 1 || string(records[0].Data) != "data" {

@@ -102,6 +102,10 @@ func (s *simulation) newDialer(caller pki.Principal) storerpc.Dialer {
 func (c simulatedConnection) Close() {}
 
 func (c simulatedConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	if c.simulation.isUnfenced {
+		unfenced := *request
+		unfenced.Intent, request = object.Key{}, &unfenced
+	}
 	if delay := c.simulation.tombstoneDelay; delay > 0 && request.Key.Kind == object.KindTombstone && c.caller.Name == expirerName {
 		c.simulation.tasks.Go(func() {
 			time.Sleep(delay)

@@ -8,6 +8,7 @@ package quorum_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -49,6 +50,8 @@ type simulation struct {
 	failureProbability float64
 	directSyncSize     int
 	tombstoneDelay     time.Duration // of the client that expires oldRun
+	// isUnfenced makes the stores accept every tombstone, since no promise may depend on a refusal.
+	isUnfenced bool
 	// isIsolating concentrates confirmations and data loss on the first store.
 	isIsolating bool
 	tasks       sync.WaitGroup
@@ -178,7 +181,7 @@ func runSchedule(seed int, weakened mutation) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	random := rand.New(rand.NewPCG(uint64(seed), 0))
 	s := &simulation{
-		mutation: weakened, ctx: ctx, random: random, rates: map[string]float64{}, isIsolating: seed%4 == 0,
+		mutation: weakened, ctx: ctx, random: random, rates: map[string]float64{}, isIsolating: seed%4 == 0, isUnfenced: seed%3 != 0,
 		failureProbability: []float64{0, 0.005, 0.03}[random.IntN(3)], directSyncSize: []int{1, 150, 1 << 20}[random.IntN(3)],
 		tombstoneDelay: []time.Duration{0, 0, 300 * time.Millisecond, 3 * time.Second}[random.IntN(4)],
 	}
@@ -233,8 +236,10 @@ func (s *simulation) waitForTasks() {
 	time.Sleep(time.Second) // virtual; ends the backoff of abandoned retries
 }
 
-// findViolation runs schedules concurrently until one breaks a promise.
+// findViolation runs schedules concurrently until one breaks a promise. A weakened protocol
+// breaks others besides errDataLoss, and the search then goes on.
 func findViolation(t *testing.T, count int, getSeed func(index int) int, weakened mutation) error {
+	isWeakened := weakened.quorumRule != nil || weakened.ignoresSync
 	var nextIndex atomic.Int64
 	var violation atomic.Pointer[error]
 	t.Run("schedules", func(t *testing.T) {
@@ -243,7 +248,7 @@ func findViolation(t *testing.T, count int, getSeed func(index int) int, weakene
 				t.Parallel()
 				for index := int(nextIndex.Add(1)); index <= count && violation.Load() == nil; index = int(nextIndex.Add(1)) {
 					synctest.Test(t, func(*testing.T) {
-						if err := runSchedule(getSeed(index), weakened); err != nil {
+						if err := runSchedule(getSeed(index), weakened); err != nil && (!isWeakened || errors.Is(err, errDataLoss)) {
 							violation.CompareAndSwap(nil, &err)
 						}
 					})

@@ -27,7 +27,9 @@ func isPermanent(err error) bool {
 }
 
 // isRefusal reports whether a store will refuse the same request until another object arrives or is removed.
-func isRefusal(err error) bool { return errors.Is(err, storerpc.CodeFull) }
+func isRefusal(err error) bool {
+	return errors.Is(err, storerpc.CodeFull) || errors.Is(err, storerpc.CodeFenced)
+}
 
 // PutRecord saves an immutable record of at most object.MaxDataSize bytes.
 // Repeating it is harmless; other data under the same name is ErrConflict.
@@ -42,13 +44,16 @@ func (c *Client) putEntry(ctx context.Context, group *group, key object.Key, dat
 	if err := (object.Entry{Data: data}).Validate(); err != nil {
 		return fmt.Errorf("save %s: %w", key, err)
 	}
-	return c.putObject(ctx, group, key, c.newEntryWriter(data))
+	return c.putObject(ctx, group, key, c.newEntryWriter(data, object.Key{}))
 }
 
-func (c *Client) newEntryWriter(data []byte) writeFunc {
+// newEntryWriter writes data as one entry. intent is the storerpc.Request.Intent, or zero.
+func (c *Client) newEntryWriter(data []byte, intent object.Key) writeFunc {
 	encoded, _ := object.EncodeEntry(Position{}, object.Entry{Data: data, IsFinal: true})
 	return func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
-		return c.callMember(ctx, member, newAppendRequest(key, Position{}, encoded))
+		request := newAppendRequest(key, Position{}, encoded)
+		request.Intent = intent
+		return c.callMember(ctx, member, request)
 	}
 }
 

@@ -87,7 +87,11 @@ func (c *cache) getRecordingDirectory(id event.Hash) string {
 // until the returned file is closed.
 func (c *cache) lockRecording(id event.Hash) (*os.File, error) {
 	for path := c.getRecordingDirectory(id); ; {
-		if err := os.MkdirAll(path, privateDirectoryMode); err != nil {
+		if err := os.MkdirAll(filepath.Dir(path), privateDirectoryMode); err != nil {
+			return nil, err
+		}
+		// MkdirAll would fail if one command created path just before it and another then evicted it.
+		if err := os.Mkdir(path, privateDirectoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
 		directory, err := lockPath(path, os.O_RDONLY, unix.LOCK_SH)
@@ -104,11 +108,7 @@ func lockPath(path string, flags, operation int) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	var status unix.Stat_t
-	if err = unix.Flock(int(file.Fd()), operation); err == nil {
-		err = unix.Fstat(int(file.Fd()), &status)
-	}
-	if err == nil && status.Nlink == 0 {
+	if err = unix.Flock(int(file.Fd()), operation); err == nil && !isFileAt(file, path) {
 		err = fs.ErrNotExist
 	}
 	if err != nil {

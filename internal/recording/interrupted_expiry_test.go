@@ -9,6 +9,7 @@ import (
 	"reprise/internal/object"
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
+	"reprise/internal/store/storetest"
 	"reprise/internal/storerpc"
 )
 
@@ -27,7 +28,7 @@ func TestMaintenanceLetsAPinSucceedAfterAnInterruptedExpiry(t *testing.T) {
 	f := startFixture(t)
 	f.saveRun("run", 0)
 	dialer := storerpc.NewDialer(f.IssueIdentity("expirer", pki.RoleAdmin), nil)
-	expirer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+	expirer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 		return tombstoneDropper{dialer(endpoint)}
 	}})
 	snapshot, err := expirer.GetRun(f.ctx, "run")

@@ -137,5 +137,9 @@ func (s *runScanner) saveCheckpoint(ctx context.Context, interval uint64) error 
 		return err
 	}
 	s.checkpointSize = scannedSize
-	return s.client.RemoveObjects(ctx, listCheckpoints(s.run))
+	// A reader may not remove anything; the stores' next checkpoint replaces its own.
+	if err := s.client.RemoveObjects(ctx, listCheckpoints(s.run)); !errors.Is(err, quorum.ErrDenied) {
+		return err
+	}
+	return nil
 }

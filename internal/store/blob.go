@@ -77,17 +77,15 @@ func (e *engine) renewLeaseLocked(hash object.Hash) {
 
 // listMissingBlobs returns the blobs that links name and this store lacks.
 func (e *engine) listMissingBlobs() []object.Hash {
-	if !e.isCaughtUp() {
-		// Catch-up must not miss a link that has just become durable through another goroutine.
-		_ = e.applyPending(e.unappliedLinks) // a failure schedules its repair
-	}
+	// A link may have just become durable through another goroutine, and no peer will report it again.
+	_ = e.applyPending(e.unappliedLinks) // a failure schedules its repair
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return slices.Collect(maps.Keys(e.missingBlobs))
 }
 
-// sweepBlobs deletes the blobs that no link names. A store that may lack a
-// link, because it is not caught up or cannot read one, keeps all blobs.
+// sweepBlobs deletes the blobs that no link names, also unfinished ones, since an upload follows
+// its link. A store that may lack a link, because it is not caught up or cannot read one, keeps all blobs.
 func (e *engine) sweepBlobs() {
 	if !e.isCaughtUp() || e.applyPending(e.unappliedLinks) != nil {
 		return
@@ -95,9 +93,18 @@ func (e *engine) sweepBlobs() {
 	e.mutex.Lock()
 	candidates := e.unreferencedBlobs
 	e.unreferencedBlobs = map[object.Hash]struct{}{}
+	for file := range e.incomplete {
+		if hash, isBlob := getBlobHash(file.key); isBlob {
+			candidates[hash] = struct{}{}
+		}
+	}
 	e.mutex.Unlock()
 	for hash := range candidates {
-		if file, _ := e.findFile(object.GetBlobKey(hash)); file != nil {
+		key := object.GetBlobKey(hash)
+		e.mutex.Lock()
+		file := e.runs[key.Run][key]
+		e.mutex.Unlock()
+		if file != nil {
 			e.removeFile(file, func() bool { return e.blobReferences[hash] == 0 })
 		}
 	}

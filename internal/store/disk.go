@@ -53,6 +53,12 @@ func openDisk(root string) (*osDisk, error) {
 	return disk, nil
 }
 
+// releaseLock does not rely on close: a child process holds a copy of the descriptor until its exec.
+func (d *osDisk) releaseLock() {
+	_ = unix.Flock(int(d.lock.Fd()), unix.LOCK_UN)
+	_ = d.lock.Close()
+}
+
 func (d *osDisk) useFile(operation, path string, flags int, use func(descriptor int) error) error {
 	path = d.root + "/" + path
 	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o600)

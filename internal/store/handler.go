@@ -61,6 +61,9 @@ func joinParts(parts [][]byte) []byte {
 
 func (e *engine) handleAppend(request *storerpc.Request, entries []byte, finish func(*storerpc.Response, error)) {
 	operation, err := parseAppend(request.Key, request.Position, entries)
+	if err == nil && request.Intent != (object.Key{}) {
+		err = e.checkFence(request.Intent, request.Key)
+	}
 	if err != nil {
 		finish(&storerpc.Response{}, err)
 		return

@@ -84,8 +84,10 @@ type Options struct {
 	DirectSyncSize int
 	// TombstoneMergeCount is the number of small tombstones that are merged into one. The default is 256.
 	TombstoneMergeCount int
-	Logger              *slog.Logger
-	Registerer          prometheus.Registerer
+	// ExpiryLease is how long after its intent an expiry may still remove a run. The default is 5 s.
+	ExpiryLease time.Duration
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 
 	// Disk and Dialer replace Directory and TLS connections, for tests.
 	Disk   Disk
@@ -117,6 +119,7 @@ func Open(options Options) (*Store, error) {
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 32<<20)
 	options.DirectSyncSize = min(cmp.Or(options.DirectSyncSize, 128<<10), maxJournalRecordSize/2)
 	options.TombstoneMergeCount = max(cmp.Or(options.TombstoneMergeCount, 256), 2)
+	options.ExpiryLease = cmp.Or(options.ExpiryLease, 5*time.Second)
 	if options.Dialer == nil {
 		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) bool {
 			return s.engine.Load().isRevoked(peer.Serial)
@@ -255,7 +258,7 @@ func (s *Store) closeResources() {
 		connection.Close()
 	}
 	if disk, isOwned := s.disk.(*osDisk); isOwned {
-		_ = disk.lock.Close()
+		disk.releaseLock()
 	}
 }
 

@@ -119,6 +119,34 @@ func TestMissingBlobIsAssignedToOneClientAtATime(t *testing.T) {
 	})
 }
 
+func TestTombstoneOfAnExpiryNeedsARecentIntentAndNoPin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened, err := startIsolatedStore(t, store.Options{Disk: storetest.NewMemoryDisk()})
+		requireSuccess(t, err)
+		saveObject := func(run string, kind object.Kind) {
+			requireSuccess(t, handleRequest(opened, newAppendRequest(object.Key{Run: run, Kind: kind, Name: "name"}, nil)).GetError())
+		}
+		requireCode := func(run string, expected storerpc.Code) {
+			data := object.AppendRemoval(nil, object.NewRemoval(object.Info{Key: object.Key{Run: run}}))
+			request := newAppendRequest(object.GetTombstoneKey(data), data)
+			request.Intent = object.Key{Run: run, Kind: object.KindExpiry, Name: "name"}
+			if actual := handleRequest(opened, request).Code; actual != expected {
+				t.Errorf("tombstone of run %q gave %v, expected %v", run, actual, expected)
+			}
+		}
+		for _, run := range []string{"prompt", "pinned", "paused"} {
+			saveObject(run, object.KindExpiry)
+		}
+		saveObject("pinned", object.KindPin)
+		requireCode("prompt", storerpc.CodeOK)
+		requireCode("pinned", storerpc.CodeFenced)
+		requireCode("unknown", storerpc.CodeFenced)
+		time.Sleep(time.Minute) // virtual
+		requireCode("paused", storerpc.CodeFenced)
+		requireCode("prompt", storerpc.CodeOK) // a repetition
+	})
+}
+
 var fuzzStream = object.Key{Run: "run", Kind: object.KindStream, Name: "stream"}
 
 // FuzzHandleRequest checks that no request crashes a store or changes what it holds, short of a tombstone.

@@ -27,6 +27,34 @@ func (e *engine) isRemovedLocked(kind object.Kind, fingerprint object.Fingerprin
 	return kind != object.KindBlob && kind != object.KindRevocation && e.removals.Covers(fingerprint, length)
 }
 
+// checkFence refuses the tombstone of an expiry that has stalled, since its run may be being copied for
+// a pin by now. A store that was paused with the expiry lacks that pin, so it goes by the age of the
+// intent. The copy is safe without this check, which only keeps it from being interrupted.
+func (e *engine) checkFence(intentKey, tombstoneKey object.Key) error {
+	var isPinned bool
+	e.mutex.Lock()
+	intent := e.runs[intentKey.Run][intentKey]
+	isAccepted := e.runs[tombstoneKey.Run][tombstoneKey] != nil || e.isRemovedLocked(tombstoneKey.Kind, tombstoneKey.GetFingerprint(), 0)
+	for key := range e.runs[intentKey.Run] {
+		isPinned = isPinned || key.Kind == object.KindPin
+	}
+	e.mutex.Unlock()
+	switch {
+	case isAccepted:
+		return nil
+	case isPinned:
+		return storerpc.CodeFenced.Errorf("run %q has a pin", intentKey.Run)
+	case intent == nil:
+		return storerpc.CodeFenced.Errorf("%s is not here", intentKey)
+	}
+	intent.mutex.Lock()
+	defer intent.mutex.Unlock()
+	if time.Since(intent.writeTime) > e.options.ExpiryLease {
+		return storerpc.CodeFenced.Errorf("%s is older than %v", intentKey, e.options.ExpiryLease)
+	}
+	return nil
+}
+
 // applyTombstone deletes the objects that the data of a durable tombstone names.
 func (e *engine) applyTombstone(tombstone *objectFile, data []byte) error {
 	removals, err := object.DecodeRemovals(data)

@@ -21,10 +21,11 @@ const (
 	CodeInvalid          // the request is malformed
 	CodeUnavailable      // the disk has failed
 	CodeFull             // the disk or the quota has no room for new data
+	CodeFenced           // the expiry that sent a tombstone is too late
 )
 
 var codeNames = [...]string{"ok", "not found", "unknown until caught up", "behind", "conflict", "removed",
-	"damaged", "permission denied", "invalid request", "unavailable", "disk is full"}
+	"damaged", "permission denied", "invalid request", "unavailable", "disk is full", "fenced"}
 
 // CodeCount is the number of codes.
 const CodeCount = len(codeNames)

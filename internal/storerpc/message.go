@@ -25,6 +25,7 @@ const (
 	// An empty Payload asks for a confirmation of Position. For a link, the
 	// response's Payload lists the blobs that the store lacks. The caller is to
 	// upload the first Cursor of them, at most Limit; others are uploading the rest.
+	// A new tombstone with an Intent is refused once that intent is old or its run has a pin.
 	MethodAppend Method = iota + 1
 	// MethodRead returns whole entries of Key from offset Position.Size: at
 	// least one, if there is one, and otherwise at most Limit bytes.
@@ -63,6 +64,7 @@ type Request struct {
 	Cursor      uint64
 	Incarnation uint64
 	Run         string
+	Intent      object.Key
 	Prefixes    []string
 	Payload     [][]byte // concatenated on the wire; a decoded request has one part
 }
@@ -127,6 +129,7 @@ func (r *Request) Encode() [][]byte {
 	encoder.PutUint(r.Cursor)
 	encoder.PutUint(r.Incarnation)
 	encoder.PutString(r.Run)
+	encoder.PutKey(r.Intent)
 	encoder.PutUint(uint64(len(r.Prefixes)))
 	for _, prefix := range r.Prefixes {
 		encoder.PutString(prefix)
@@ -146,6 +149,7 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	request := &Request{
 		Method: Method(decoder.GetUint()), Key: decoder.GetKey(), Position: decoder.GetPosition(),
 		Limit: decoder.GetUint(), Cursor: decoder.GetUint(), Incarnation: decoder.GetUint(), Run: decoder.GetString(),
+		Intent: decoder.GetKey(),
 	}
 	prefixCount := decoder.GetUint()
 	if prefixCount > maxPrefixCount {

@@ -32,7 +32,7 @@ func fuzzCodec[Message interface{ Encode() [][]byte }](f *testing.F, example Mes
 func FuzzDecodeRequest(f *testing.F) {
 	fuzzCodec(f, &Request{
 		Method: MethodList, Key: exampleInfo.Key, Position: exampleInfo.Position, Limit: 5, Cursor: 6, Incarnation: 7,
-		Run: "other", Prefixes: []string{"a", ""}, Payload: [][]byte{[]byte("payload")},
+		Run: "other", Intent: exampleInfo.Key, Prefixes: []string{"a", ""}, Payload: [][]byte{[]byte("payload")},
 	}, DecodeRequest)
 }
 

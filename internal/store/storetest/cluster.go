@@ -125,7 +125,7 @@ func (c *Cluster) StartStore(index int) {
 		return
 	}
 	options := store.Options{
-		Name: node.endpoint.Name, Directory: c.GetDirectory(index), Identity: node.identity, MinFreeBytes: 1,
+		Name: node.endpoint.Name, Directory: c.GetDirectory(index), Identity: node.identity, MinFreeBytes: 1, ExpiryLease: time.Hour,
 		RevocationPath: pki.GetRevocationPath(c.directory),
 		Peers:          slices.DeleteFunc(slices.Clone(c.Groups[index/quorum.GroupSize].Stores), func(e quorum.Endpoint) bool { return e == node.endpoint }),
 	}
@@ -178,6 +178,11 @@ func (c *Cluster) WaitUntilCaughtUp() {
 func (c *Cluster) WaitUntilReplicated() {
 	c.test.Helper()
 	c.WaitUntilCaughtUp()
+	defer func() {
+		for index := 0; c.test.Failed() && index < len(c.nodes); index++ {
+			c.test.Logf("store %d has %v", index, slices.SortedFunc(maps.Keys(c.nodes[index].listObjects()), object.Key.Compare))
+		}
+	}()
 	c.WaitUntil("the stores of each group are equal", func() bool {
 		for index := range c.nodes {
 			first := index - index%quorum.GroupSize
