@@ -18,7 +18,11 @@ const (
 	responseMargin = 100 * time.Millisecond
 	// refusalMargin is how much longer than the admission timeout it waits for a refusal to be durable.
 	refusalMargin = 300 * time.Millisecond
+	maxArgvSize   = 16 << 10
 )
+
+// RunVariable is the environment variable that names the default run.
+const RunVariable = "REPRISE_RUN"
 
 // ErrNoAgent says that nothing listens on the socket.
 var ErrNoAgent = errors.New("the agent is not running")
@@ -34,7 +38,7 @@ type Client struct {
 // gives script a random ID if it has none, and returns within the admission timeout plus
 // refusalMargin whatever the agent and the disk do. Any error is a refusal, as of Refuse.
 func (c Client) Admit(script *event.Script) (ringPath string, err error) {
-	identifyScript(script)
+	IdentifyScript(script)
 	startTime, timeout := time.Now(), c.AdmissionTimeout+responseMargin
 	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
 	defer cancel()
@@ -49,7 +53,7 @@ func (c Client) Admit(script *event.Script) (ringPath string, err error) {
 // Refuse makes a refusal of script durable, for the agent to add to the run, and returns reason. It gives up, and
 // says so, at the admission timeout plus refusalMargin, of which the script has already waited for elapsed.
 func (c Client) Refuse(script *event.Script, elapsed time.Duration, reason error) error {
-	identifyScript(script)
+	IdentifyScript(script)
 	ctx, cancel := context.WithTimeout(context.Background(), c.AdmissionTimeout+refusalMargin-elapsed)
 	defer cancel()
 	if err := c.saveRefusal(ctx, abridgeScript(*script), reason.Error()); err != nil {
@@ -58,7 +62,8 @@ func (c Client) Refuse(script *event.Script, elapsed time.Duration, reason error
 	return reason
 }
 
-func identifyScript(script *event.Script) {
+// IdentifyScript gives script a random ID and the PID of the caller, unless it has them.
+func IdentifyScript(script *event.Script) {
 	if script.ID == (event.ScriptID{}) {
 		rand.Read(script.ID[:]) // never fails
 	}
@@ -69,7 +74,7 @@ func identifyScript(script *event.Script) {
 
 // abridgeScript keeps a long command line within MaxMessageSize. The script's first access holds all of it.
 func abridgeScript(script event.Script) event.Script {
-	const maxArgvSize, quotingSize = 16 << 10, 3
+	const quotingSize = 3
 	size := 0
 	for index, argument := range script.Argv {
 		if size+len(argument) > maxArgvSize {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 const RefusalDirectoryMode = fs.ModeSticky | 0o777
 
 const (
+	refusalSuffix = ".json"
 	// fallbackDelay is how long the disk has before a refusal is also written beside the socket.
 	fallbackDelay = 100 * time.Millisecond
 	// fallbackFlushTimeout bounds the wait for the stores to save a refusal that is only on tmpfs.
@@ -32,6 +34,9 @@ type Refusal struct {
 	Time    time.Time    `json:"time"`
 	Script  event.Script `json:"script"`
 	Reason  string       `json:"reason"`
+	// RecordArguments and DefaultRun, the value of RunVariable, stand for Script in a file of RefuseWithoutRuntime.
+	RecordArguments []string `json:"record_arguments,omitempty"`
+	DefaultRun      string   `json:"default_run,omitempty"`
 }
 
 // ListRefusalDirectories returns where clients leave refusal files: beside the spool, which is on a
@@ -54,7 +59,7 @@ func (c Client) saveRefusal(ctx context.Context, script event.Script, reason str
 	if err != nil {
 		return err
 	}
-	directories, name := ListRefusalDirectories(c.SpoolDirectory, c.SocketPath), script.ID.String()+".json"
+	directories, name := ListRefusalDirectories(c.SpoolDirectory, c.SocketPath), script.ID.String()+refusalSuffix
 	primary, fallback := make(chan error, 1), make(chan error, 1)
 	startDurableWrite(filepath.Join(directories[0], name), content, primary)
 	var failures []string
@@ -111,6 +116,11 @@ func ReadRefusal(path string) (*Refusal, error) {
 	var refusal Refusal
 	if err := readMessage(file, &refusal, &refusal.Version); err != nil {
 		return nil, fmt.Errorf("refusal: %w", err)
+	}
+	if refusal.RecordArguments != nil {
+		digest := sha256.Sum256([]byte(info.Name()))
+		refusal.Time = info.ModTime()
+		refusal.Script = event.Script{ID: event.ScriptID(digest[:len(event.ScriptID{})]), StartTime: refusal.Time}
 	}
 	refusal.Script.UID = info.Sys().(*syscall.Stat_t).Uid
 	return &refusal, nil

@@ -58,6 +58,8 @@ type Options struct {
 	// ScriptQuota bounds the uncompressed events of one script. 0 means no bound.
 	ScriptQuota      int64
 	AdmissionTimeout time.Duration
+	// DescribeScript completes the Script of a refusal from its RecordArguments, or says why that script is not to be recorded.
+	DescribeScript func(*admission.Refusal) error
 	// OwnsProcess lets the agent set GOMAXPROCS.
 	OwnsProcess bool
 	Logger      *slog.Logger

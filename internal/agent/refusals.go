@@ -52,13 +52,18 @@ func (a *Agent) collectRefusals(source *refusalDirectory) {
 		}
 		path := filepath.Join(source.path, name)
 		refusal, err := admission.ReadRefusal(path)
-		if err == nil {
-			err = validateScript(&refusal.Script)
+		if err != nil {
+			if info, err := os.Lstat(path); err != nil || time.Since(info.ModTime()).Abs() < incompleteRefusalTimeout {
+				continue
+			}
+		} else if refusal.RecordArguments != nil {
+			err = a.options.DescribeScript(refusal)
 		}
 		if err == nil {
-			a.addRefusal(name, refusal)
-		} else if info, statError := os.Lstat(path); statError == nil && time.Since(info.ModTime()).Abs() > incompleteRefusalTimeout {
-			a.logger.Warn("discarding an invalid refusal file", "path", path, "error", errors.Join(err, os.Remove(path)))
+			err = a.addRefusal(name, refusal)
+		}
+		if err != nil {
+			a.logger.Warn("discarding a refusal file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		}
 	}
 }
@@ -74,14 +79,13 @@ func (a *Agent) removeRefusalFiles(name string) {
 	a.pendingRefusals.Delete(name)
 }
 
-func (a *Agent) addRefusal(name string, refusal *admission.Refusal) {
+func (a *Agent) addRefusal(name string, refusal *admission.Refusal) error {
 	script := refusal.Script
 	script.Host, script.BootID = a.options.Host, cmp.Or(script.BootID, a.bootID)
 	metadata := segment.Metadata{Time: refusal.Time.UnixNano(), Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}
 	encoded, err := segment.Encode(&metadata, nil)
-	if err != nil {
-		a.logger.Error("cannot encode a refusal", "file", name, "error", err)
-		return
+	if err := cmp.Or(validateScript(&script), err); err != nil {
+		return err
 	}
 	next := &upload{segments: [][]byte{encoded}}
 	next.onDurable = func() { a.volatileRefusalCount.Add(-1) }
@@ -93,7 +97,7 @@ func (a *Agent) addRefusal(name string, refusal *admission.Refusal) {
 		}
 	}}
 	if _, isPending := a.pendingRefusals.LoadOrStore(name, true); isPending {
-		return // the other directory has it too
+		return nil // the other directory has it too
 	}
 	a.metrics.refusals.Inc()
 	a.logger.Warn("a script ran unrecorded", "run", script.Run, "script", script.Name, "uid", script.UID, "reason", refusal.Reason)
@@ -101,6 +105,7 @@ func (a *Agent) addRefusal(name string, refusal *admission.Refusal) {
 	a.submitTask(func() {
 		a.saveRefusal(script.Run, fmt.Sprintf("%s%x", refusalStreamPrefix, sha256.Sum256(encoded)), next)
 	})
+	return nil
 }
 
 func isRefusalStream(name string) bool { return strings.HasPrefix(name, refusalStreamPrefix) }

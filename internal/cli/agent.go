@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/admission"
 	"reprise/internal/agent"
 	"reprise/internal/config"
 	"reprise/internal/node"
@@ -50,6 +51,7 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 		SpoolQuota: int64(settings.SpoolQuota), RingQuota: int64(settings.RingQuota),
 		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),
 		AdmissionTimeout: settings.AdmissionTimeout.Duration, OwnsProcess: true, Logger: host.Logger, Registerer: host.Registerer,
+		DescribeScript: func(refusal *admission.Refusal) error { return describeRefusedScript(configuration, refusal) },
 	})
 	if err != nil {
 		return err

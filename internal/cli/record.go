@@ -1,9 +1,11 @@
 package cli
 
 import (
-	"crypto/rand"
+	"cmp"
+	"encoding/base32"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"reprise/internal/admission"
 	"reprise/internal/cluster"
@@ -51,17 +54,23 @@ be executed with 126, and one that is not found with 127.`,
 		RunE:    flags.recordCommand,
 	}
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return &exitError{status: exitNotRecorded, cause: err} })
-	command.Flags().SetInterspersed(false)
-	command.Flags().StringVar(&flags.run, "run", "", "the `RUN` to join (default: $REPRISE_RUN, or a new unique name)")
-	command.Flags().StringVar(&flags.name, "name", "", "the script's `NAME` within the run (default: its file name)")
-	command.Flags().StringArrayVar(&flags.labels, "label", nil, "attach `KEY=VALUE` to the run (repeatable)")
-	command.Flags().BoolVar(&flags.isRequired, "required", false, "exit with 125 instead of running the command unrecorded")
+	flags.addTo(command.Flags())
 	return command
 }
 
+func (f *recordFlags) addTo(flags *pflag.FlagSet) {
+	flags.SetInterspersed(false)
+	flags.StringVar(&f.run, "run", "", "the `RUN` to join (default: $REPRISE_RUN, or a new unique name)")
+	flags.StringVar(&f.name, "name", "", "the script's `NAME` within the run (default: its file name)")
+	flags.StringArrayVar(&f.labels, "label", nil, "attach `KEY=VALUE` to the run (repeatable)")
+	flags.BoolVar(&f.isRequired, "required", false, "exit with 125 instead of running the command unrecorded")
+}
+
 func (f *recordFlags) recordCommand(command *cobra.Command, argv []string) error {
-	script, err := f.describeScript(argv)
-	if err != nil {
+	script := &event.Script{StartTime: time.Now(), Descriptors: launch.ListInherited()}
+	script.WorkingDirectory, _ = os.Getwd() // a script may run in a directory that was deleted
+	admission.IdentifyScript(script)
+	if err := f.describeScript(script, argv, os.Getenv(admission.RunVariable)); err != nil {
 		return &exitError{status: exitNotRecorded, cause: err}
 	}
 	path, argv, err := launch.ResolveCommand(argv)
@@ -85,36 +94,54 @@ func newExecError(err error) error {
 	return &exitError{status: exitNotExecutable, cause: err}
 }
 
-func (f *recordFlags) describeScript(argv []string) (*event.Script, error) {
+// describeScript completes script, which has an ID and a start time.
+func (f *recordFlags) describeScript(script *event.Script, argv []string, defaultRun string) error {
 	if len(argv) == 0 {
-		return nil, errors.New("record needs a command: reprise record [flags] -- COMMAND [ARGUMENT...]")
+		return errors.New("record needs a command: reprise record [flags] -- COMMAND [ARGUMENT...]")
 	}
-	script := &event.Script{Run: f.run, Name: f.name, Argv: argv, StartTime: time.Now(), Descriptors: launch.ListInherited()}
-	script.WorkingDirectory, _ = os.Getwd() // a script may run in a directory that was deleted
-	if script.Name == "" {
-		script.Name = launch.DeriveName(argv)
-	}
-	if script.Run == "" {
-		script.Run = os.Getenv("REPRISE_RUN")
-	}
-	if script.Run == "" {
-		const suffixLength = 6
-		script.Run = fmt.Sprintf("%s-%s-%s", script.Name, script.StartTime.UTC().Format("20060102-150405"), strings.ToLower(rand.Text()[:suffixLength]))
-	}
+	const suffixLength = 6
+	suffix := strings.ToLower(base32.StdEncoding.EncodeToString(script.ID[:])[:suffixLength])
+	script.Argv, script.Name = argv, cmp.Or(f.name, launch.DeriveName(argv))
+	script.Run = cmp.Or(f.run, defaultRun, fmt.Sprintf("%s-%s-%s", script.Name, script.StartTime.UTC().Format("20060102-150405"), suffix))
 	for _, label := range f.labels {
 		key, value, hasValue := strings.Cut(label, "=")
 		if !hasValue || key == "" {
-			return nil, fmt.Errorf("label %q is not KEY=VALUE", label)
+			return fmt.Errorf("label %q is not KEY=VALUE", label)
 		}
 		if script.Labels == nil {
 			script.Labels = map[string]string{}
 		}
 		script.Labels[key] = value
 	}
-	return script, admission.ValidateScript(script)
+	return admission.ValidateScript(script)
 }
 
 var errSkipped = errors.New("the recording policy skips it")
+
+func checkRecordingPolicy(configuration *config.Config, script *event.Script) error {
+	host := configuration.Agent.Host
+	if host == "" {
+		host, _ = os.Hostname() // an unknown name matches no selector
+	}
+	if reason := configuration.Recording.FindSkipReason(config.Script{Run: script.Run, Name: script.Name, Host: host, Command: script.Argv}); reason != "" {
+		return fmt.Errorf("%w: %s", errSkipped, reason)
+	}
+	return nil
+}
+
+// describeRefusedScript does in the agent what record could not do without the Go runtime.
+func describeRefusedScript(configuration *config.Config, refusal *admission.Refusal) error {
+	parsed, flags := &recordFlags{}, pflag.NewFlagSet("record", pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	parsed.addTo(flags)
+	if err := flags.Parse(refusal.RecordArguments); err != nil {
+		return err
+	}
+	if err := parsed.describeScript(&refusal.Script, flags.Args(), refusal.DefaultRun); err != nil {
+		return err
+	}
+	return checkRecordingPolicy(configuration, &refusal.Script)
+}
 
 // execRecorded returns only if the command was not started.
 func execRecorded(command *cobra.Command, script *event.Script, path string, argv []string) error {
@@ -122,12 +149,8 @@ func execRecorded(command *cobra.Command, script *event.Script, path string, arg
 	if err != nil {
 		return err
 	}
-	host := configuration.Agent.Host
-	if host == "" {
-		host, _ = os.Hostname() // an unknown name matches no selector
-	}
-	if reason := configuration.Recording.FindSkipReason(config.Script{Run: script.Run, Name: script.Name, Host: host, Command: script.Argv}); reason != "" {
-		return fmt.Errorf("%w: %s", errSkipped, reason)
+	if err := checkRecordingPolicy(configuration, script); err != nil {
+		return err
 	}
 	agent := configuration.Agent
 	client := admission.Client{SocketPath: agent.SocketPath, SpoolDirectory: agent.SpoolDirectory, AdmissionTimeout: agent.AdmissionTimeout.Duration}

@@ -4,6 +4,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"reprise/internal/admission"
 )
 
 // The code in this file, and all that it calls, runs before the Go runtime has started. It
@@ -27,13 +29,7 @@ var (
 // initialStack is the argument count, followed by the pointers of argv and of the environment.
 type initialStack [1 << 28]*byte
 
-func (s *initialStack) getArgument(index int) string {
-	argument, length := s[1+index], 0
-	for argument != nil && *(*byte)(unsafe.Add(unsafe.Pointer(argument), length)) != 0 {
-		length++
-	}
-	return unsafe.String(argument, length)
-}
+func (s *initialStack) getArgument(index int) string { return admission.GetCString(s[1+index]) }
 
 func (s *initialStack) getArgumentCount() int { return *(*int)(unsafe.Pointer(s)) }
 
@@ -94,11 +90,15 @@ func execWithoutRuntime(stack *initialStack, lowLimit string) {
 	if index >= stack.getArgumentCount() {
 		return
 	}
+	warning := ""
+	if !admission.RefuseWithoutRuntime(stack[3:1+stack.getArgumentCount()], inherited.environment, lowLimit) {
+		warning = "; the run may not show this refusal"
+	}
 	if isRequired {
 		writeMessage(standardError, messagePrefix, "cannot record ", stack.getArgument(index), ": ", lowLimit, " is too low")
 		unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
 	}
-	ReportRefusal(stack.getArgument(index), " runs unrecorded: ", lowLimit, " is too low")
+	ReportRefusal(stack.getArgument(index), " runs unrecorded: ", lowLimit, " is too low", warning)
 	argv := stack[index-2:]
 	argv[0], argv[1], argv[2] = unsafe.StringData(nice), unsafe.StringData("-n0\x00"), unsafe.StringData("--\x00")
 	_ = inherited.exec(argv[0], &argv[0], unsafe.SliceData(inherited.environment))

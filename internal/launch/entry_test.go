@@ -64,6 +64,19 @@ func TestScriptKeepsItsAddressSpace(t *testing.T) {
 	}
 }
 
+func TestCommandBelowRuntimeLimitsLeavesGap(t *testing.T) {
+	cluster := testcluster.Start(t, "[recording]\nexclude = ['skipped']")
+	for index, limit := range []string{"-v 100000", "-d 40000", "-n 10"} {
+		run := fmt.Sprint("run \"", index)
+		runUnderLimit(t, cluster, limit, cluster.Binary, "record", "--run", run, "--name=skipped", "true")
+		runUnderLimit(t, cluster, limit, "env", "REPRISE_RUN="+run, cluster.Binary, "record", "--label", "a=b", "--", "echo", strings.Repeat("\\\n", 50_000), "last")
+		testcluster.WaitUntil(t, "the run exists", func() bool { return cluster.RunCommand("seal", run).ExitStatus == 0 }) // record waits only 300 ms for its file
+		if dump := cluster.RequireSuccess("dump", run); strings.Count(dump, "\n") != 1 || !strings.Contains(dump, "echo") || !strings.Contains(dump, "GAP refused") || !strings.Contains(dump, "ulimit "+limit[:2]) {
+			t.Errorf("ulimit %s: dump is %q, expected only a refused gap of echo", limit, dump)
+		}
+	}
+}
+
 func TestCommandRunsUnrecordedBelowRuntimeLimits(t *testing.T) {
 	cluster := testcluster.New(t)
 	_, err := os.Stat("/dev/log")
