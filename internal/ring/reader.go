@@ -24,6 +24,8 @@ type Reader struct {
 	isStopped bool
 	// No chunk from allocatedCount on has pages, and none from peakCount on was used since the last Trim.
 	allocatedCount, peakCount int
+	// scanCount is the highest allocatedCount so far. While Trim holds chunks below it, the shim claims higher ones.
+	scanCount int
 }
 
 // Counters are the totals that the shim keeps in the Header.
@@ -66,7 +68,7 @@ func NewReader(mapping Mapping) (*Reader, error) {
 // ListProcesses looks for new processes and returns those that have events that are not
 // yet released. An empty result is final. The slice is not modified afterwards.
 func (r *Reader) ListProcesses() []*Process {
-	r.scan(r.allocatedCount)
+	r.scan(r.scanCount)
 	return r.processes
 }
 
@@ -105,7 +107,7 @@ func (r *Reader) addChunk(chunk int) {
 	}
 	r.known[chunk/64] |= 1 << (chunk % 64)
 	r.usedCount++
-	r.allocatedCount, r.peakCount = max(r.allocatedCount, chunk+1), max(r.peakCount, chunk+1)
+	r.allocatedCount, r.peakCount, r.scanCount = max(r.allocatedCount, chunk+1), max(r.peakCount, chunk+1), max(r.scanCount, chunk+1)
 	isDuplicate := func(process *Process) bool { return process.Number == key.process }
 	if key.sequence != 0 {
 		r.unread[key] = chunk
@@ -117,7 +119,7 @@ func (r *Reader) addChunk(chunk int) {
 // takeChunk hands an unread chunk to its process.
 func (r *Reader) takeChunk(key chunkKey) (chunk int, exists bool) {
 	if _, exists := r.unread[key]; !exists {
-		r.scan(r.allocatedCount)
+		r.scan(r.scanCount)
 	}
 	chunk, exists = r.unread[key]
 	delete(r.unread, key)

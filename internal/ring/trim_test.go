@@ -34,3 +34,22 @@ func TestTrimUnmarksAllocatedChunks(t *testing.T) {
 		t.Errorf("Allocated is %#x after the chunk was freed and trimmed, expected 0", header.Allocated[0])
 	}
 }
+
+func TestChunkClaimedAboveTrimmedOnesIsFound(t *testing.T) {
+	const trimmedChunk, laterChunk = 127, 128
+	f := startFixture(t, ring.ChunkCount)
+	header := f.mapping.GetHeader()
+	header.Claimed[trimmedChunk/64] |= 1 << (trimmedChunk % 64)
+	*f.mapping.GetChunkHeader(trimmedChunk) = ring.ChunkHeader{State: ring.ChunkClosed, Process: 2, FirstRecordOffset: ring.NoRecord} // of a failed fork
+	for _, process := range f.reader.ListProcesses() {
+		process.ReadEvent()
+	}
+	f.reader.Trim()
+	f.reader.Trim()
+	// The shim found no free chunk below this one, since Trim had claimed them.
+	header.Claimed[laterChunk/64] |= 1 << (laterChunk % 64)
+	*f.mapping.GetChunkHeader(laterChunk) = ring.ChunkHeader{State: ring.ChunkOpen, Process: 3, FirstRecordOffset: ring.NoRecord}
+	if count := len(f.reader.ListProcesses()); count != 2 {
+		t.Errorf("the ring has %d processes, expected the root and that of chunk %d", count, laterChunk)
+	}
+}
