@@ -138,6 +138,9 @@ func (s *stream) serve(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
+			if s.spooling != nil { // the file is removed if its uploads have been saved meanwhile
+				s.finishSpooling(<-s.spoolResults)
+			}
 			return
 		case <-s.wakeup:
 			s.encodeIncoming(ctx)
