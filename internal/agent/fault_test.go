@@ -2,13 +2,17 @@ package agent_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"reprise/internal/admission"
 	"reprise/internal/event"
 	"reprise/internal/ring"
 	"reprise/internal/segment"
@@ -209,6 +213,22 @@ func TestEveryRefusalReachesTheRun(t *testing.T) {
 		}) {
 			t.Errorf("refusal %d is not saved", index)
 		}
+	}
+}
+
+func TestFlushSavesMoreRefusalsThanFitInMemory(t *testing.T) {
+	const refusalCount = 1100
+	h := startHarness(t)
+	h.KillNode("agent")
+	directory := admission.ListRefusalDirectories(h.settings.SpoolDirectory, h.settings.SocketPath)[0]
+	for index := range refusalCount {
+		content, err := json.Marshal(admission.Refusal{Version: admission.Version, Time: time.Now(), Script: event.Script{Run: "run", Name: fmt.Sprint("script", index)}})
+		h.requireNoError(errors.Join(err, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), content, 0o600)))
+	}
+	h.StartNodes()
+	h.flushRun("run")
+	if listing, err := h.stores.GetRun(t.Context(), "run"); err != nil || len(listing.Streams) != refusalCount {
+		t.Errorf("the run has %d streams (error %v), expected %d", len(listing.Streams), err, refusalCount)
 	}
 }
 

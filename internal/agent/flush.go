@@ -17,7 +17,11 @@ type flushRequest struct {
 // flushRuns returns once all that the matching runs have done on this host is saved.
 func (a *Agent) flushRuns(ctx context.Context, pattern string) error {
 	for index := range a.refusalDirectories {
-		a.collectRefusals(&a.refusalDirectories[index])
+		for a.collectRefusals(&a.refusalDirectories[index]) {
+			if !sleep(ctx, retryDelay) {
+				return ctx.Err()
+			}
+		}
 	}
 	request := &flushRequest{ctx: ctx, pattern: pattern, saved: make(chan []<-chan struct{}, 1)}
 	a.submitTask(func() {

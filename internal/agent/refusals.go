@@ -36,19 +36,22 @@ type refusalDirectory struct {
 }
 
 // collectRefusals hands the refusal files to their runs. Each is deleted only once it is
-// saved: nothing else would show that a lost spool had held it.
-func (a *Agent) collectRefusals(source *refusalDirectory) {
+// saved: nothing else would show that a lost spool had held it. It reports whether it left files for a later scan.
+func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 	source.scanMutex.Lock()
 	defer source.scanMutex.Unlock()
 	directory, err := os.Open(source.path)
 	if err != nil {
-		return
+		return false
 	}
 	defer directory.Close()
 	names, _ := directory.Readdirnames(maxRefusalFileCount)
 	for _, name := range names {
-		if _, isPending := a.pendingRefusals.Load(name); isPending || a.volatileRefusalCount.Load() >= maxVolatileRefusalCount {
+		if _, isPending := a.pendingRefusals.Load(name); isPending {
 			continue
+		}
+		if a.volatileRefusalCount.Load() >= maxVolatileRefusalCount {
+			return true
 		}
 		path := filepath.Join(source.path, name)
 		refusal, err := admission.ReadRefusal(path)
@@ -66,6 +69,7 @@ func (a *Agent) collectRefusals(source *refusalDirectory) {
 			a.logger.Warn("discarding a refusal file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		}
 	}
+	return false
 }
 
 // removeRefusalFiles deletes the copies of a saved refusal. If one remains, it stays pending, so that it is not saved repeatedly.
