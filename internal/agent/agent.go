@@ -126,10 +126,12 @@ func Open(options Options) (*Agent, error) {
 	options.Host, options.HostRingQuota = cmp.Or(options.Host, host), cmp.Or(options.HostRingQuota, memorySize/8)
 	const taskCapacity = 4096
 	a := &Agent{options: options, logger: options.Logger, metrics: newMetrics(options.Registerer, options.SpoolQuota), bootID: bootID,
-		clocks: clockProber{results: map[string]probeResult{}}, tasks: make(chan func(), taskCapacity), stopped: make(chan struct{}),
+		tasks: make(chan func(), taskCapacity), stopped: make(chan struct{}),
 		runs: map[string]*run{}, exits: exits, contents: newContentCache(), mappedFiles: map[mappedFileKey]*mappedFile{}}
 	a.uploader = &uploader{stores: options.Stores, logger: a.logger, metrics: a.metrics, encoderSlots: make(chan struct{}, maxEncoderCount),
 		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
+	// A store that is slow, but within the admission timeout, must not count as down.
+	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}}
 	a.processors = newProcessorGovernor(options.OwnsProcess)
 	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())
 	if err := a.takeOver(); err != nil {
@@ -208,7 +210,7 @@ func (a *Agent) close() {
 		}
 	}
 	for _, lock := range a.locks {
-		a.logIfFailed("cannot unlock a directory", lock.Close())
+		a.logIfFailed("cannot unlock a directory", unlockDirectory(lock))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"reprise/internal/event"
 	"reprise/internal/quorum"
 	"reprise/internal/ring"
+	"reprise/internal/stall"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 
 // clockProber measures the host's clock against each store's, and so also knows which stores answer.
 type clockProber struct {
+	timeout   time.Duration // of one round trip
 	mutex     sync.Mutex
 	results   map[string]probeResult // by store name
 	hasQuorum atomic.Bool            // checkQuorum succeeded after the latest probe
@@ -33,7 +35,7 @@ type probeResult struct {
 
 func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
 	for delay := time.Duration(0); sleep(ctx, delay); {
-		result := measureClock(ctx, stores, name)
+		result := c.measureClock(ctx, stores, name)
 		c.mutex.Lock()
 		c.results[name] = result
 		c.mutex.Unlock()
@@ -46,14 +48,16 @@ func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, nam
 	}
 }
 
-func measureClock(ctx context.Context, stores *quorum.Client, name string) (result probeResult) {
-	ctx, cancel := context.WithTimeout(ctx, probeInterval)
-	defer cancel()
+func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, name string) (result probeResult) {
 	for range probeCount {
+		ctx, cancel := stall.WithTimeout(ctx, c.timeout)
 		before := ring.GetMonotonicTime()
 		status, err := stores.GetStatus(ctx, name)
 		sample := readClocks()
-		if err != nil {
+		if cause := context.Cause(ctx); err != nil && cause != nil {
+			err = fmt.Errorf("store %s: %w", name, cause)
+		}
+		if cancel(); err != nil {
 			return probeResult{err: err}
 		}
 		sample.Reference = fmt.Sprintf("%s/%x", name, status.Incarnation)

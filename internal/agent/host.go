@@ -10,12 +10,13 @@ import (
 	"runtime/debug"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // lockDirectory creates a directory that belongs to the agent, sets its mode, and holds an
-// exclusive lock on it until the result is closed.
+// exclusive lock on it until unlockDirectory.
 func lockDirectory(path string, mode fs.FileMode) (*os.File, error) {
 	if err := makeTraversableDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
@@ -70,10 +71,23 @@ func claimDirectory(directory *os.File, mode fs.FileMode) error {
 	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() {
 		return fmt.Errorf("the directory belongs to user %d, and the agent runs as user %d", owner, os.Geteuid())
 	}
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another agent uses the directory: %w", err)
+	// An agent that was killed keeps its locks until the kernel has torn down its process.
+	const attemptCount = 50
+	for attempt := 1; ; attempt++ {
+		err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if err == nil {
+			return directory.Chmod(mode)
+		}
+		if attempt == attemptCount {
+			return fmt.Errorf("another agent uses the directory: %w", err)
+		}
+		time.Sleep(retryDelay)
 	}
-	return directory.Chmod(mode)
+}
+
+// unlockDirectory does not rely on the close, since a child between its fork and its exec shares the lock.
+func unlockDirectory(directory *os.File) error {
+	return errors.Join(unix.Flock(int(directory.Fd()), unix.LOCK_UN), directory.Close())
 }
 
 // ConfigureGarbageCollector sets what GOMEMLIMIT and GOGC do not, for a process that runs only an agent. What the

@@ -1,6 +1,9 @@
 package agent
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/event"
+	"reprise/internal/stall"
 )
 
 // maxEventSize bounds the buffers of an event, so that its segment is within the stores' limit.
@@ -32,10 +36,10 @@ type mappedFileKey struct {
 
 // mappedFile is the result of looking up a mapped file.
 type mappedFile struct {
-	startTime time.Time
-	waiters   []*process
-	isDone    bool
-	blob      *blob // nil if the lookup failed
+	endTime time.Time // zero while the lookup runs, even after its timeout
+	waiters []*process
+	isDone  bool
+	blob    *blob // nil if the lookup failed
 }
 
 // addReferences rewrites e to name code by hash. It returns false, and leaves e as it
@@ -94,11 +98,11 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 		if len(a.mappedFiles) >= maxMappedFileCount {
 			clear(a.mappedFiles)
 		}
-		file = &mappedFile{startTime: time.Now()}
+		file = &mappedFile{}
 		a.mappedFiles[key] = file
 		go a.lookUpMappedFile(file, key, p.script.Credentials)
 	}
-	if !file.isDone && time.Since(file.startTime) < mappedFileTimeout {
+	if !file.isDone {
 		if p.heldEvent == nil {
 			file.waiters = append(file.waiters, p)
 		}
@@ -112,21 +116,30 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 }
 
 func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader credentials) {
-	found, err := a.files.getBlob(key.path, key.version, reader)
-	if err != nil {
-		a.logger.Warn("cannot save a mapped file", "path", key.path, "uid", reader.UID, "error", err)
-	}
-	a.submitTask(func() {
-		file.isDone, file.blob = true, found
-		for _, p := range file.waiters { // the next pass would add its interval for each file
-			a.drainProcess(p)
+	finishLookup := func(found *blob, err error) {
+		if err != nil {
+			a.logger.Warn("cannot save a mapped file", "path", key.path, "uid", reader.UID, "error", err)
 		}
-		file.waiters = nil
-	})
+		a.submitTask(func() {
+			file.isDone, file.blob = true, cmp.Or(found, file.blob)
+			if !errors.Is(err, context.DeadlineExceeded) {
+				file.endTime = time.Now()
+			}
+			for _, p := range file.waiters { // the next pass would add its interval for each file
+				a.drainProcess(p)
+			}
+			file.waiters = nil
+		})
+	}
+	timer := stall.NewTimer(mappedFileTimeout, func() { finishLookup(nil, stall.TimeoutError(mappedFileTimeout)) })
+	timer.Reset()
+	found, err := a.files.getBlob(key.path, key.version, reader)
+	timer.Stop()
+	finishLookup(found, err)
 }
 
 func (a *Agent) removeOldMappedFiles(now time.Time) {
 	maps.DeleteFunc(a.mappedFiles, func(_ mappedFileKey, file *mappedFile) bool {
-		return file.isDone && now.Sub(file.startTime) > mappedFileLifetime
+		return !file.endTime.IsZero() && now.Sub(file.endTime) > mappedFileLifetime
 	})
 }

@@ -18,7 +18,7 @@ import (
 
 const (
 	// requestTimeout bounds how long a client may take to send its request.
-	requestTimeout = 5 * time.Second
+	requestTimeout = time.Minute
 	// maxConnectionsPerUser keeps one user from exhausting the agent's descriptors.
 	maxConnectionsPerUser = 4096
 )
