@@ -31,9 +31,8 @@ type fixture struct {
 
 func newFixture(t *testing.T, serviceNames ...string) fixture {
 	t.Helper()
-	cluster := testcluster.New(t)
+	cluster := testcluster.Start(t)
 	f := fixture{T: t, cluster: cluster, client: driver.Client{Binary: cluster.Binary, Home: cluster.Home}}
-	f.requireNoError(f.client.CreateCluster(f.newContext()))
 	var err error
 	f.servers, err = services.Start(t.Context(), serviceNames...)
 	f.requireNoError(err)
