@@ -6,12 +6,13 @@
 //
 //   - a seccomp filter that allows only calls that act on the process itself,
 //   - no descriptor but a read-only one of the recorded code, and
-//   - where the kernel grants them, empty user, PID, network, mount and IPC namespaces.
+//   - where the kernel grants them, its own user, PID, network, mount and IPC namespaces.
 //
 // The filter is the boundary: it holds also against code that bypasses the shim.
 package sandbox
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -106,7 +107,7 @@ func (s *Sandbox) startTemplate() error {
 		command := &exec.Cmd{
 			Path: fmt.Sprintf("/proc/self/fd/%d", CodeDescriptor+1), Args: []string{"reprise-replay"}, Env: []string{}, Dir: "/",
 			ExtraFiles:  []*os.File{s.Arena.File, code, image},
-			SysProcAttr: &syscall.SysProcAttr{Cloneflags: cloneFlags, Setsid: true},
+			SysProcAttr: &syscall.SysProcAttr{Cloneflags: cloneFlags, Setsid: true, Pdeathsig: unix.SIGKILL},
 		}
 		if err = command.Start(); err == nil {
 			s.command = command
@@ -127,7 +128,7 @@ func (s *Sandbox) confineTemplate() error {
 		content []byte // is placed at the address argument
 		call    []uint64
 	}{
-		{nil, []uint64{unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uint64(unix.SIGKILL)}},
+		{nil, []uint64{unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uint64(unix.SIGKILL)}}, // an exec that gains capabilities clears it
 		// The kernel's stack and the vDSO lie among the recorded addresses.
 		{nil, []uint64{unix.SYS_MUNMAP, channel.ReservedEnd, userSpaceEnd - channel.ReservedEnd}},
 		{nil, []uint64{unix.SYS_MMAP, channel.ContextAddress, MaxThreadCount * uint64(unsafe.Sizeof(channel.Context{})),
@@ -136,7 +137,7 @@ func (s *Sandbox) confineTemplate() error {
 		{nil, []uint64{unix.SYS_CLOSE_RANGE, CodeDescriptor + 1, 1<<32 - 1}},
 		{[]byte{ignoreHandler, 31: 0}, []uint64{unix.SYS_RT_SIGACTION, uint64(unix.SIGCHLD), argument, 0, maskSize}},
 		{make([]byte, maskSize), []uint64{unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, argument, 0, maskSize}},
-		{make([]byte, unsafe.Sizeof(unix.Rlimit{})), []uint64{unix.SYS_SETRLIMIT, unix.RLIMIT_CORE, argument}},
+		{encodeCoreLimit(), []uint64{unix.SYS_SETRLIMIT, unix.RLIMIT_CORE, argument}},
 		{nil, []uint64{unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1}},
 		{encodeFilter(argument), []uint64{unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, argument}},
 	}
@@ -150,6 +151,15 @@ func (s *Sandbox) confineTemplate() error {
 		}
 	}
 	return nil
+}
+
+// encodeCoreLimit returns the struct rlimit that keeps recorded secrets out of core dumps. With a
+// limit of 0 the kernel still pipes a dump to the program in core_pattern, and with 1 it makes none.
+func encodeCoreLimit() []byte {
+	var inherited unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_CORE, &inherited) // it cannot fail
+	limit := binary.LittleEndian.AppendUint64(nil, min(1, inherited.Max))
+	return append(limit, limit...)
 }
 
 func (s *Sandbox) awaitSuccess() error {

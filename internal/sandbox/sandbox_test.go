@@ -86,3 +86,25 @@ func TestOnlyDescriptorIsReadOnlyCode(t *testing.T) {
 		}
 	}
 }
+
+func TestCoreDumpsAreDisabledAlsoForPipes(t *testing.T) {
+	started, err := sandbox.Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer started.Close()
+	var inherited unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_CORE, &inherited); err != nil {
+		t.Fatal(err)
+	}
+	hostIDs := started.MapProcessIDs()
+	if len(hostIDs) != 1 {
+		t.Fatalf("the sandbox has the processes %v, expected the template", hostIDs)
+	}
+	for _, template := range hostIDs {
+		var actual unix.Rlimit
+		if err := unix.Prlimit(template, unix.RLIMIT_CORE, nil, &actual); err != nil || actual.Cur != min(1, inherited.Max) {
+			t.Errorf("RLIMIT_CORE is %+v with error %v, expected 1", actual, err)
+		}
+	}
+}
