@@ -52,6 +52,8 @@ type Divergence struct {
 	ExpectedPayload []byte `json:"expected_payload,omitempty"`
 	ActualPayload   []byte `json:"actual_payload,omitempty"`
 	WasPreempted    bool   `json:"after_concurrent_threads,omitempty"`
+	// HasSharedMemory is true if the process or an ancestor had mapped shared memory, which replay makes private.
+	HasSharedMemory bool `json:"after_shared_memory,omitempty"`
 }
 
 // Gap is one gap of the recording.
@@ -100,8 +102,20 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	}
 	if divergence := result.Divergence; divergence != nil {
 		summary.Divergence = describeDivergence(processes[divergence.Process].Name, divergence, formatter)
+		summary.Divergence.HasSharedMemory = hasPassedUnsupportedCall(processes, divergence.Process, divergence.Access)
 	}
 	return summary
+}
+
+// hasPassedUnsupportedCall reports whether such a gap precedes the access, or the forks that lead to its process.
+// Shared memory is the only one of them past which a process is replayed.
+func hasPassedUnsupportedCall(processes []event.Process, index int, access uint64) bool {
+	for ; index != event.NoParent; index, access = processes[index].Parent, processes[index].ForkAccess {
+		if slices.ContainsFunc(processes[index].Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapUnsupportedCall && gap.FirstAccess <= access }) {
+			return true
+		}
+	}
+	return false
 }
 
 // AddRejectedEdges reports the inferred edges that the plan leaves out.
@@ -168,6 +182,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 		fmt.Fprintf(&text, "reprise: diverged at %s:%d\n  expected: %s\n  actual:   %s\n", display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
 		if divergence.WasPreempted {
 			text.WriteString("  The process had passed a concurrent_threads gap, which is the likely cause.\n")
+		}
+		if divergence.HasSharedMemory {
+			text.WriteString("  The process had shared memory. What the kernel or another process wrote there is not recorded, and may be the cause.\n")
 		}
 	} else {
 		headline := map[replay.Status]string{replay.StatusReproduced: "reproduced", replay.StatusGap: "halted at a gap after"}[s.Status]

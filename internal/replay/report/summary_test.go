@@ -12,14 +12,33 @@ import (
 	"reprise/internal/replay/report"
 )
 
-// oneScript is a log of which only the processes are read.
-type oneScript struct{ event.Log }
+// processLog is a log of which only the processes are read.
+type processLog struct {
+	event.Log
+	processes []event.Process
+}
 
-func (oneScript) ListProcesses() []event.Process {
-	return []event.Process{{Name: "script", Parent: event.NoParent, Recorded: true}}
+func (l processLog) ListProcesses() []event.Process { return l.processes }
+
+func TestDivergenceNamesEarlierSharedMemory(t *testing.T) {
+	log := processLog{processes: []event.Process{
+		{Parent: event.NoParent, Gaps: []event.Gap{{Kind: event.GapUnsupportedCall, FirstAccess: 5}}}, {Parent: 0, ForkAccess: 4}, {Parent: 0, ForkAccess: 5},
+	}}
+	for _, testCase := range []struct {
+		process  int
+		access   uint64
+		expected bool
+	}{{0, 4, false}, {0, 5, true}, {1, 9, false}, {2, 1, true}} {
+		result := &replay.Result{Status: replay.StatusDiverged, Divergence: &replay.Divergence{Process: testCase.process, Access: testCase.access}}
+		summary := report.NewSummary(log, &replay.Options{Plan: &causal.Plan{}}, result, &display.Formatter{})
+		if actual := summary.Divergence.HasSharedMemory; actual != testCase.expected {
+			t.Errorf("HasSharedMemory is %v for %+v", actual, testCase)
+		}
+	}
 }
 
 func TestOutputIsExactOnlyIfNothingLimitsIt(t *testing.T) {
+	log := processLog{processes: []event.Process{{Name: "script", Parent: event.NoParent, Recorded: true}}}
 	for name, testCase := range map[string]struct {
 		status  replay.Status
 		sources *edit.Sources
@@ -33,7 +52,7 @@ func TestOutputIsExactOnlyIfNothingLimitsIt(t *testing.T) {
 		"gap":        {status: replay.StatusGap},
 	} {
 		result := &replay.Result{Status: testCase.status, Processes: []replay.ProcessStatus{{State: replay.StateEnded, Output: testCase.limits}}}
-		summary := report.NewSummary(oneScript{}, &replay.Options{Plan: &causal.Plan{}, Sources: testCase.sources}, result, &display.Formatter{})
+		summary := report.NewSummary(log, &replay.Options{Plan: &causal.Plan{}, Sources: testCase.sources}, result, &display.Formatter{})
 		var text strings.Builder
 		err := summary.WriteText(&text)
 		if err != nil || summary.IsOutputExact != testCase.isExact || strings.Contains(text.String(), "may differ") != (name == "limited") {
