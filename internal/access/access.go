@@ -134,6 +134,12 @@ func (a *Access) AppendMessages(ctx context.Context, messages []Message) ([]Mess
 		return messages, nil
 	case a.IsReceive() && a.Exit != nil:
 		source = a.Exit
+	case a.Entry.Call == unix.SYS_SENDFILE && a.Exit != nil:
+		var sent Message // recorded only for a standard stream
+		if err := a.completeSentPayload(ctx, &sent); err != nil || sent.Payload == nil {
+			return messages, err
+		}
+		return append(messages, sent), nil
 	case !a.IsSend():
 		return messages, nil
 	}

@@ -65,9 +65,10 @@ func TestPayloadIsWhatWasTransferred(t *testing.T) {
 	process.EnterAccess(unix.SYS_READ, nil, 0, 1, 10).ExitAccess(6, eventtest.NewBuffers(event.RolePayload|event.RoleReference, hash[:]))
 	batch := eventtest.NewBuffers(event.RolePayload, "sent").Append(event.RolePayload, []byte("unsent"))
 	process.EnterAccess(unix.SYS_SENDMMSG, batch, 1, 1, 2).ExitAccess(1, nil)
+	process.EnterAccess(unix.SYS_SENDFILE, nil, 1, 3, 0, 9).ExitAccess(4, eventtest.NewBuffers(event.RolePayloadRest, "file"))
 	process.EnterAccess(unix.SYS_WRITE, eventtest.NewBuffers(event.RolePayload, "offered"), 1, 1, 7)
 	items := listItems(t, log, 0)[1:]
-	for index, expected := range []string{"short", large, "", "stored", "sent", "offered"} {
+	for index, expected := range []string{"short", large, "", "stored", "sent", "file", "offered"} {
 		if actual, err := items[index].Access.ReadPayload(t.Context()); err != nil || string(actual) != expected {
 			t.Errorf("access %d has the payload %.20q, %v; expected %.20q", index+2, actual, err, expected)
 		}

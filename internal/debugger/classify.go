@@ -130,10 +130,10 @@ func (r *Record) IsError() bool {
 
 // getStreamName returns "stdout" or "stderr" if the record wrote to that stream of its script.
 func (r *Record) getStreamName() string {
-	if r.Access == nil || r.Description == nil || r.Description.Stream < descriptor.Stdout || !r.Access.IsSend() {
+	if r.Access == nil || r.Description.GetOutput() == descriptor.NoStream || !r.Access.IsSend() && r.Access.Entry.Call != unix.SYS_SENDFILE {
 		return ""
 	}
-	return streamNames[r.Description.Stream]
+	return streamNames[r.Description.GetOutput()]
 }
 
 // getTarget returns the raw peer address or path of what the record operated on.

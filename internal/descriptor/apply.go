@@ -18,6 +18,9 @@ func (t *Table) ApplyEntry(entry *event.Event) {
 	case unix.SYS_CLOSE:
 		t.closeDescriptor(int(entry.Arguments[0]))
 	case unix.SYS_CLOSE_RANGE:
+		if entry.Arguments[2]&^(unix.CLOSE_RANGE_CLOEXEC|unix.CLOSE_RANGE_UNSHARE) != 0 {
+			return // EINVAL
+		}
 		first, last := int(uint32(entry.Arguments[0])), min(int(uint32(entry.Arguments[1])), len(t.slots)-1)
 		for number := first; number <= last; number++ {
 			if entry.Arguments[2]&unix.CLOSE_RANGE_CLOEXEC != 0 {
@@ -63,7 +66,6 @@ func (t *Table) ApplyExit(entry, exit *event.Event) {
 		t.receiveStreams(entry, exit)
 	case unix.SYS_BIND, unix.SYS_LISTEN:
 		t.updateLocalAddress(number, exit)
-		t.update(number, func(d *Description) { d.IsListening = entry.Call == unix.SYS_LISTEN })
 	case unix.SYS_SOCKET:
 		t.create(entry, result, describeSocket(entry), arguments[1]&unix.SOCK_CLOEXEC != 0)
 	case unix.SYS_SOCKETPAIR:
@@ -169,7 +171,7 @@ func (t *Table) applyConnect(entry, exit *event.Event) {
 		return
 	}
 	t.updateLocalAddress(number, exit)
-	t.update(number, func(d *Description) { d.Remote, d.ConnectAccess = remote, entry.Access })
+	t.update(number, func(d *Description) { d.Remote = remote })
 }
 
 func (t *Table) applyAccept(entry, exit *event.Event) {
@@ -196,8 +198,11 @@ func (t *Table) applyAccept(entry, exit *event.Event) {
 func (t *Table) applyOpen(entry, exit *event.Event, directoryNumber, flags int) {
 	opened := Description{Kind: KindFile, OpenFlags: flags, Path: t.ResolvePath(directoryNumber, string(entry.Buffers.Find(event.RolePath)))}
 	if reopened := t.getHandle(t.parseDescriptorPath(opened.Path)); reopened != nil {
-		t.install(int(exit.Result), reopened, flags&unix.O_CLOEXEC != 0)
-		return
+		if original := reopened.description; original.Kind != KindFile || original.Stream != NoStream {
+			t.install(int(exit.Result), reopened, flags&unix.O_CLOEXEC != 0)
+			return
+		}
+		opened.Path = reopened.description.Path // with its own flags and locks
 	}
 	if resolved := exit.Buffers.Find(event.RoleFilePath); len(resolved) > 0 && resolved[0] == '/' {
 		opened.Path = string(resolved)

@@ -40,7 +40,7 @@ const (
 )
 
 // ID identifies a description within a recording. It is preserved by dup, fork and
-// exec, and by reopening the descriptor through /dev/fd.
+// exec, and by reopening a pipe, device or standard stream through /dev/fd.
 type ID struct {
 	// Access is the access that created the description, or 0 if the script inherited it.
 	Access uint64
@@ -56,6 +56,8 @@ type Description struct {
 	ID     ID
 	Kind   Kind
 	Stream Stream
+	// outputOfStdin is, for Stdin, the output stream that is the same terminal or socket.
+	outputOfStdin Stream
 	// IsPair marks the ends of pipe and socketpair, whose IDs differ only in Ordinal.
 	IsPair bool
 	// Path is the absolute path of a file, or the /proc/self/fd target of an inherited descriptor.
@@ -69,11 +71,21 @@ type Description struct {
 	// SocketType is SOCK_STREAM, SOCK_DGRAM or another type, without flags.
 	SocketType    int
 	Local, Remote Address
-	// ConnectAccess is the connect that set Remote, or 0.
-	ConnectAccess           uint64
-	IsListening, IsAccepted bool
+	IsAccepted    bool
 	// PeerPID is the process that connected to an accepted Unix socket.
 	PeerPID uint32
+}
+
+// GetOutput returns the standard output or error that a write to d reaches, or NoStream. d may be nil.
+func (d *Description) GetOutput() Stream {
+	switch {
+	case d == nil:
+		return NoStream
+	case d.Stream == Stdin:
+		return d.outputOfStdin
+	default:
+		return d.Stream
+	}
 }
 
 // IsSocket reports whether d is a socket. d may be nil.

@@ -69,6 +69,9 @@ func NewTable(processIndex int, script *event.Script) *Table {
 		}
 		table.install(inherited.Descriptor, &handle{description: description}, false)
 	}
+	if stdin := table.Get(unix.Stdin); stdin != nil && (stdin.Kind == KindDevice || stdin.Kind == KindSocket) {
+		stdin.outputOfStdin = table.findOutput(stdin.Device, stdin.Inode).GetOutput()
+	}
 	return table
 }
 

@@ -70,6 +70,26 @@ func TestStandardStreamsSurviveDuplicationAndReopening(t *testing.T) {
 	}
 }
 
+func TestReopenedFileHasItsOwnFlags(t *testing.T) {
+	table := newTestTable()
+	table.openPath(3, unix.AT_FDCWD, "state", unix.O_PATH)
+	table.openPath(4, unix.AT_FDCWD, "/proc/self/fd/3", unix.O_WRONLY|unix.O_TRUNC)
+	if reopened := table.Get(4); reopened.Path != "/srv/state" || reopened.OpenFlags != unix.O_WRONLY|unix.O_TRUNC || reopened.ID == table.Get(3).ID {
+		t.Errorf("%+v was reopened as %+v", table.Get(3), reopened)
+	}
+}
+
+func TestWriteToStandardInputReachesTheSameTerminalOrSocket(t *testing.T) {
+	for mode, expected := range map[uint32]descriptor.Stream{unix.S_IFCHR: descriptor.Stderr, unix.S_IFSOCK: descriptor.Stderr, unix.S_IFREG: descriptor.NoStream} {
+		stdin := descriptor.NewTable(0, &event.Script{Descriptors: []event.Inherited{
+			{Descriptor: 0, Mode: mode, Inode: 5}, {Descriptor: 1, Mode: mode, Inode: 6}, {Descriptor: 2, Mode: mode, Inode: 5},
+		}}).Get(0)
+		if stdin.Stream != descriptor.Stdin || stdin.GetOutput() != expected {
+			t.Errorf("descriptor 0 with the mode %#o is stream %d and writes to %d, expected %d", mode, stdin.Stream, stdin.GetOutput(), expected)
+		}
+	}
+}
+
 func TestCloseOnExec(t *testing.T) {
 	table := newTestTable()
 	for number := 3; number <= 8; number++ {
@@ -79,6 +99,7 @@ func TestCloseOnExec(t *testing.T) {
 	table.ApplyInput(newEvent(unix.SYS_IOCTL, nil, 4, event.IoctlSetCloseOnExec))
 	table.applyAccess(newEvent(unix.SYS_DUP, nil, 5), 9, nil)
 	table.applyAccess(newEvent(unix.SYS_CLOSE_RANGE, nil, 8, 8, unix.CLOSE_RANGE_CLOEXEC), 0, nil)
+	table.applyAccess(newEvent(unix.SYS_CLOSE_RANGE, nil, 3, -1, 1), -int(unix.EINVAL), nil)
 	table.applyAccess(newEvent(unix.SYS_EXECVE, nil), -int(unix.ENOENT), nil)
 	table.requireOpen(t, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 	table.applyAccess(newEvent(unix.SYS_EXECVE, nil), 0, nil)

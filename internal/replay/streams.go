@@ -45,14 +45,6 @@ type streamWrite struct {
 	stream descriptor.Stream
 }
 
-// getStream returns the standard output or error that a descriptor refers to, or descriptor.NoStream.
-func (p *process) getStream(number int) descriptor.Stream {
-	if description := p.table.Get(number); description != nil && description.Stream != descriptor.Stdin {
-		return description.Stream
-	}
-	return descriptor.NoStream
-}
-
 // findOutputGap reports an access that wrote to a standard stream and whose bytes are not all recorded.
 func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
 	target := entry.Arguments[0]
@@ -63,7 +55,7 @@ func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
 	default:
 		return event.Gap{}, false
 	}
-	if exit.Result <= 0 || p.getStream(int(target)) == descriptor.NoStream {
+	if exit.Result <= 0 || p.table.Get(int(target)).GetOutput() == descriptor.NoStream {
 		return event.Gap{}, false
 	}
 	detail := fmt.Sprintf("%v wrote output that is not recorded", entry.Call)
@@ -74,10 +66,10 @@ func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
 	if entry.Call.GetSpec().Flags&event.FlagSend == 0 && entry.Call != unix.SYS_SENDFILE {
 		return
 	}
-	if entry.Call == unix.SYS_SENDMSG && slices.ContainsFunc(descriptor.ListPassed(entry), func(number int) bool { return p.getStream(number) != descriptor.NoStream }) {
+	if entry.Call == unix.SYS_SENDMSG && slices.ContainsFunc(descriptor.ListPassed(entry), func(number int) bool { return p.table.Get(number).GetOutput() != descriptor.NoStream }) {
 		p.hasPassedStream = true
 	}
-	if stream := p.getStream(int(entry.Arguments[0])); stream != descriptor.NoStream && !isReplaced {
+	if stream := p.table.Get(int(entry.Arguments[0])).GetOutput(); stream != descriptor.NoStream && !isReplaced {
 		p.streamWrites = append(p.streamWrites, streamWrite{entry, stream})
 	}
 }

@@ -65,13 +65,6 @@ type target struct {
 	description *descriptor.Description // nil if the call names a path
 }
 
-func (t target) getStream() descriptor.Stream {
-	if t.description == nil || t.description.Stream == descriptor.Stdin {
-		return descriptor.NoStream
-	}
-	return t.description.Stream
-}
-
 var streamNumbers = map[string]int{"/dev/stdout": unix.Stdout, "/dev/stderr": unix.Stderr}
 
 func (p *Process) findTarget(call *event.Event, table *descriptor.Table) target {
@@ -105,7 +98,7 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 	switch {
 	case target.description != nil && int(call.Arguments[0]) >= firstAddedDescriptor:
 		return Replaced
-	case target.getStream() != descriptor.NoStream:
+	case target.description.GetOutput() != descriptor.NoStream:
 		return classifyStreamCall(call)
 	case target.description != nil && target.description.Kind == descriptor.KindPipe && (call.Call == unix.SYS_FSTAT || call.Call == unix.SYS_NEWFSTATAT):
 		return Optional // stdio sizes its buffer at the first output, which an added line moves
@@ -136,7 +129,7 @@ func (p *Process) Emulate(call *event.Event, table *descriptor.Table, now Instan
 		delete(p.added, int(call.Arguments[0]))
 		return Answer{}
 	}
-	if target.getStream() != descriptor.NoStream {
+	if target.description.GetOutput() != descriptor.NoStream {
 		return p.emulateStreamCall(call, target, table)
 	}
 	if content := p.sources.findContent(target.path); content != nil {

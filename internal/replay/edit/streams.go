@@ -28,7 +28,7 @@ func (p *Process) emulateStreamCall(call *event.Event, target target, table *des
 	switch call.Call {
 	case unix.SYS_WRITE, unix.SYS_WRITEV:
 		output := append([]byte(nil), call.Buffers.Find(event.RolePayload)...)
-		return Answer{Result: int64(len(output)), Output: output, Stream: target.getStream()}
+		return Answer{Result: int64(len(output)), Output: output, Stream: target.description.GetOutput()}
 	case unix.SYS_FSTAT, unix.SYS_NEWFSTATAT:
 		return newStatusAnswer(unix.S_IFIFO|0o600, 0)
 	case unix.SYS_LSEEK:
