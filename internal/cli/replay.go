@@ -19,7 +19,6 @@ import (
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/report"
-	"reprise/internal/worker"
 )
 
 func init() { registerCommand(newReplayCommand) }
@@ -32,7 +31,7 @@ type replayFlags struct {
 	usesAllWorkers                    bool
 
 	rejectedEdges []causal.Edge // found by buildOptions
-	untilAccess   *worker.Access
+	untilAccess   *replay.Until
 	live          liveReplay
 }
 
@@ -154,7 +153,8 @@ func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Record
 		if !slices.Contains(options.Selected, processIndex) {
 			return nil, newUsageError("--until %s names a process that -p does not select", f.until)
 		}
-		options.Control, f.untilAccess = replay.NewUntilControl(processIndex, access), &worker.Access{Process: processIndex, Number: access}
+		f.untilAccess = &replay.Until{Process: processIndex, Access: access}
+		options.Control = f.untilAccess.DecideEvent
 	}
 	return options, nil
 }

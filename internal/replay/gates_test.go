@@ -71,7 +71,7 @@ func TestDivergenceWaitsForItsGate(t *testing.T) {
 			t.Errorf("diverged at access %d with the child at %d, expected %d and at least %d", result.Divergence.Access, count, firstWrites[0], awaitedAccess)
 		}
 
-		options.Control = replay.NewUntilControl(1, uint64(awaitedAccess)-1)
+		options.Control = (&replay.Until{Process: 1, Access: uint64(awaitedAccess) - 1}).DecideEvent
 		result = startReplay(t, log, options).requireStatus(t, replay.StatusStopped)
 		if count := result.Processes[0].EnteredCount; count >= uint64(firstWrites[0]) {
 			t.Errorf("the parent entered access %d behind a closed gate", count)

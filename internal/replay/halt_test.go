@@ -82,7 +82,7 @@ func TestUntilStopsAfterAccess(t *testing.T) {
 	forEachMode(t, func(t *testing.T, options replay.Options) {
 		log, _ := shimtest.Record(t, "perl", "-e", `syswrite STDOUT, $_ for 1 .. 3`)
 		access := log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WRITE)].Access + 1
-		options.Control = replay.NewUntilControl(0, access)
+		options.Control = (&replay.Until{Access: access}).DecideEvent
 		session := startReplay(t, log, options)
 		result := session.requireStatus(t, replay.StatusStopped)
 		if output := session.getOutcome(result).Stdout; output != "12" || result.Processes[0].EnteredCount != access {

@@ -8,16 +8,24 @@ import (
 	"reprise/internal/event"
 )
 
-// NewUntilControl returns an Options.Control that holds every process once one access has completed.
-func NewUntilControl(processIndex int, access uint64) func(int, *event.Event) Decision {
-	var isReached atomic.Bool
-	return func(index int, e *event.Event) Decision {
-		if isReached.Load() {
-			return Hold
-		}
-		if index == processIndex && e.Access == access && (e.Kind == event.KindExit || e.Call == unix.SYS_EXIT_GROUP) {
-			isReached.Store(true)
-		}
-		return Proceed
+// Until holds every process once one access has completed.
+type Until struct {
+	Process int
+	Access  uint64
+
+	isReached atomic.Bool
+}
+
+// IsReached reports whether the access has completed.
+func (u *Until) IsReached() bool { return u.isReached.Load() }
+
+// DecideEvent is an Options.Control.
+func (u *Until) DecideEvent(processIndex int, e *event.Event) Decision {
+	if u.IsReached() {
+		return Hold
 	}
+	if processIndex == u.Process && e.Access == u.Access && (e.Kind == event.KindExit || e.Call == unix.SYS_EXIT_GROUP) {
+		u.isReached.Store(true)
+	}
+	return Proceed
 }

@@ -33,7 +33,7 @@ type Options struct {
 	Index     *causal.Index
 	// UsesInferred is what Replay.StreamGates passes to Index.
 	UsesInferred bool
-	Until        *Access
+	Until        *replay.Until
 	Identity     *pki.Identity
 	IsRevoked    RevocationCheck
 	Addresses    []string
@@ -51,15 +51,16 @@ type Coordinator struct {
 	messageInterval time.Duration
 	accessCount     atomic.Uint64
 
-	// isSettled is closed when no process will advance, or one has diverged or is held.
+	// isSettled is closed when no process will advance, one has diverged, or Options.Until is reached.
 	isSettled chan struct{}
 	settle    func()
 
 	mutex  sync.Mutex // guards the fields below and each snapshot
 	merger reportMerger
 	// observed is reused, since an argument of Observe escapes.
-	observed   event.Event
-	divergence *replay.Divergence // the first that was merged
+	observed       event.Event
+	divergence     *replay.Divergence // the first that was merged
+	isUntilReached bool
 }
 
 type remoteWorker struct {
@@ -103,7 +104,14 @@ func (c *Coordinator) Run(ctx context.Context) (*replay.Result, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return replay.NewResult(c.options.Recording.ListProcesses(), c.listStatuses(), c.divergence)
+	return c.buildResult(c.options.Recording.ListProcesses())
+}
+
+func (c *Coordinator) buildResult(processes []event.Process) (*replay.Result, error) {
+	if c.isUntilReached && c.divergence == nil && !c.isQuiescent() { // the other workers were stopped, and hold no process
+		return &replay.Result{Status: replay.StatusStopped, Processes: c.listStatuses()}, nil
+	}
+	return replay.NewResult(processes, c.listStatuses(), c.divergence)
 }
 
 func (c *Coordinator) runWorkers(ctx context.Context) error {
@@ -259,8 +267,7 @@ func (c *Coordinator) handleSnapshot(ordinal int, content []byte) error {
 		return errors.New("a snapshot names processes that the worker does not run")
 	}
 	c.workers[ordinal].snapshot, c.divergence = &received, cmp.Or(c.divergence, received.Divergence)
-	isHeld := slices.ContainsFunc(received.Statuses, func(status replay.ProcessStatus) bool { return status.State == replay.StateHeld })
-	if isHeld || received.Divergence != nil || c.isQuiescent() {
+	if c.isUntilReached = c.isUntilReached || received.IsUntilReached; c.isUntilReached || received.Divergence != nil || c.isQuiescent() {
 		c.settle()
 	}
 	return nil

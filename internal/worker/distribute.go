@@ -13,7 +13,7 @@ import (
 const (
 	// maxBatchLength keeps the gates and exports of one message well below transport.MaxMessageSize.
 	maxBatchLength = 100_000
-	// queuedBatchCount is how far the plan may be ahead of the slowest connection.
+	// queuedBatchCount is how many batches wait on each side of a connection.
 	queuedBatchCount = 8
 )
 
@@ -116,11 +116,11 @@ func (j *job) receiveGates(body []byte) error {
 	for process, added := range addedExports {
 		j.exports[process].addExports(added, j.peers)
 	}
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	batch.Exports = nil
-	j.gateBatches = append(j.gateBatches, batch)
-	j.hasGates.notify()
+	// The session takes no gates while it has many, and this wait then keeps the plan from filling the worker's memory.
+	select {
+	case j.gateBatches <- gateBatch{Updates: batch.Updates, IsLast: batch.IsLast}:
+	case <-j.running.Done(): // the next poll reports the cause
+	}
 	return nil
 }
 
@@ -129,27 +129,22 @@ func (j *job) streamGates(ctx context.Context, deliver func([]causal.GateUpdate)
 	isUnknown := func(gate causal.Gate) bool { return gate.Process < 0 || int(gate.Process) >= j.processCount }
 	defer j.timeline.markStage("last_gates")
 	for isFirst := true; ; isFirst = false {
+		var batch gateBatch
 		select {
-		case <-j.hasGates:
+		case batch = <-j.gateBatches:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		if isFirst {
 			j.timeline.markStage("first_gates")
 		}
-		j.mutex.Lock()
-		batches := j.gateBatches
-		j.gateBatches = nil
-		j.mutex.Unlock()
-		for _, batch := range batches {
-			for _, update := range batch.Updates {
-				if _, isSelected := slices.BinarySearch(j.spec.Selected, update.Process); !isSelected || slices.ContainsFunc(update.Gates, isUnknown) {
-					return fmt.Errorf("the gates of process %d do not belong to this job", update.Process)
-				}
+		for _, update := range batch.Updates {
+			if _, isSelected := slices.BinarySearch(j.spec.Selected, update.Process); !isSelected || slices.ContainsFunc(update.Gates, isUnknown) {
+				return fmt.Errorf("the gates of process %d do not belong to this job", update.Process)
 			}
-			if err := deliver(batch.Updates); err != nil || batch.IsLast {
-				return err
-			}
+		}
+		if err := deliver(batch.Updates); err != nil || batch.IsLast {
+			return err
 		}
 	}
 }

@@ -37,13 +37,13 @@ type job struct {
 	isDone chan struct{}
 	err    error
 
-	hasGates, hasCounters, hasSnapshot signal
+	hasCounters, hasSnapshot signal
+	gateBatches              chan gateBatch
 
 	mutex         sync.Mutex
 	session       *replay.Session // nil while the recording opens, and after the end
 	processCount  int
 	earlyCounters map[uint32]uint32 // received without a session
-	gateBatches   []gateBatch
 }
 
 // signal wakes one waiter, now or when it next waits.
@@ -59,7 +59,7 @@ func (s signal) notify() {
 func newJob(ctx context.Context, id jobID, spec jobSpec, owner pki.Principal, identity *pki.Identity) *job {
 	created := &job{
 		id: id, spec: spec, owner: owner, identity: identity, report: newReportWriter(), exports: map[uint32]*exportList{}, isDone: make(chan struct{}),
-		hasGates: make(signal, 1), hasCounters: make(signal, 1), hasSnapshot: make(signal, 1), earlyCounters: map[uint32]uint32{},
+		gateBatches: make(chan gateBatch, queuedBatchCount), hasCounters: make(signal, 1), hasSnapshot: make(signal, 1), earlyCounters: map[uint32]uint32{},
 	}
 	created.timeline.startTime = time.Now()
 	created.running, created.stop = context.WithCancelCause(ctx)
@@ -109,8 +109,8 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 			j.exports[uint32(process)].advanceCounter(uint32(enteredCount), j.peers)
 		},
 	}
-	if until := j.spec.Until; until != nil {
-		options.Control = replay.NewUntilControl(until.Process, until.Number)
+	if j.spec.Until != nil {
+		options.Control = j.spec.Until.DecideEvent
 	}
 	if j.spec.ReportsEvents {
 		options.Observe = func(process int, e *event.Event) error {
@@ -144,7 +144,7 @@ func (j *job) runSession(session *replay.Session) (snapshot, error) {
 			break
 		}
 		if err == nil {
-			current = snapshot{result.Processes, result.Divergence}
+			current = snapshot{result.Processes, result.Divergence, j.spec.Until != nil && j.spec.Until.IsReached()}
 			err = j.addSnapshot(current)
 		}
 		if err != nil {
@@ -158,7 +158,8 @@ func (j *job) runSession(session *replay.Session) (snapshot, error) {
 	if cause := context.Cause(j.running); !errors.Is(cause, errFinished) {
 		return snapshot{}, cause
 	}
-	return snapshot{session.ListStatuses(), current.Divergence}, nil
+	current.Statuses = session.ListStatuses()
+	return current, nil
 }
 
 func (j *job) addSnapshot(current snapshot) error {

@@ -40,8 +40,9 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// leaseTimeout ends a job whose coordinator has stopped polling.
 	leaseTimeout = 30 * time.Second
-	// peerTimeout is how long a worker retries after it has failed to send counters.
-	peerTimeout = 5 * time.Second
+	// peerTimeout is how long a worker retries after it has failed to send counters. It outlasts
+	// a pause that the transport tolerates, during which the send queue may be full.
+	peerTimeout = 15 * time.Second
 	// replyDelay collects the replies to counter messages, which only detect a lost peer, into one packet.
 	replyDelay = 100 * time.Millisecond
 )
@@ -68,12 +69,6 @@ type jobID [16]byte
 
 const requestHeaderSize = 1 + len(jobID{})
 
-// Access names one access of a recording.
-type Access struct {
-	Process int
-	Number  uint64
-}
-
 type probeRequest struct {
 	PeerAddress string // another worker, or ""
 }
@@ -91,7 +86,7 @@ type jobSpec struct {
 	Addresses []string // of all workers
 	Ordinal   int      // this worker's index into Addresses
 	Selected  []int
-	Until     *Access // nil unless the access is in Selected
+	Until     *replay.Until // nil unless the access is in Selected
 	// MessageInterval is the least time between two counter messages to one peer.
 	MessageInterval time.Duration
 
@@ -122,8 +117,9 @@ type pollReply struct {
 
 // snapshot is the state of a worker at a moment when none of its processes could advance.
 type snapshot struct {
-	Statuses   []replay.ProcessStatus
-	Divergence *replay.Divergence
+	Statuses       []replay.ProcessStatus
+	Divergence     *replay.Divergence
+	IsUntilReached bool
 }
 
 // counterMessage is, little-endian: u32 sender, u64 reportSize, then u32 process and u32 count for each counter.

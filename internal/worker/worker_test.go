@@ -3,10 +3,13 @@ package worker
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 
 	"reprise/internal/causal"
+	"reprise/internal/event"
+	"reprise/internal/replay"
 )
 
 // A process may stop at a gap between two exported values. The lower one must be sent although
@@ -17,6 +20,21 @@ func TestExportIsNotHeldBehindAnEarlierHigherOne(t *testing.T) {
 	list.addExports([]export{{Access: 12, Peer: 1}, {Access: 5, Peer: 1}}, peers)
 	if list.advanceCounter(7, peers); len(peers[0].unsent) != 0 || peers[1].unsent[3] != 7 {
 		t.Errorf("the unsent counters are %v and %v, expected none and 7 for process 3", peers[0].unsent, peers[1].unsent)
+	}
+}
+
+// The script of the first worker ends with that access, so no process there is held.
+func TestUntilStopsTheOtherWorkers(t *testing.T) {
+	isSettled := false
+	coordinator := &Coordinator{ordinals: []int{0, 1}, workers: []*remoteWorker{{share: []int{0}}, {share: []int{1}}}, settle: func() { isSettled = true }}
+	for ordinal, state := range []replay.State{replay.StateEnded, replay.StateRunning} {
+		content, err := encodeValue(&snapshot{Statuses: []replay.ProcessStatus{{Process: ordinal, State: state}}, IsUntilReached: ordinal == 0})
+		if err = errors.Join(err, coordinator.handleSnapshot(ordinal, content)); err != nil || !isSettled {
+			t.Fatalf("after the snapshot of worker %d isSettled is %v; error: %v", ordinal, isSettled, err)
+		}
+	}
+	if result, err := coordinator.buildResult(make([]event.Process, 2)); err != nil || result.Status != replay.StatusStopped {
+		t.Errorf("the result is %+v, expected a stop; error: %v", result, err)
 	}
 }
 

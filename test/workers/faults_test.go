@@ -128,12 +128,16 @@ func TestFaultGivesSameResultOrNamesItsCause(t *testing.T) {
 // killCommand requires that workers end the scripts of a replay that nobody polls.
 func (f *fleet) killCommand() {
 	command := f.NewCommand(f.addWorkerFlags("replay", loadRun)...)
-	isDue := make(chan struct{})
-	f.scheduleFault(func() { close(isDue) })
+	isStarted := make(chan struct{})
+	f.scheduleFault(func() {
+		<-isStarted
+		_ = command.Process.Kill() // its status is checked below
+	})
 	requireNoError(f.t, command.Start())
-	<-isDue
-	requireNoError(f.t, command.Process.Kill())
-	_ = command.Wait()
+	close(isStarted)
+	if err := command.Wait(); command.ProcessState.Exited() {
+		f.t.Fatalf("the replay ended before the fault; error: %v", err)
+	}
 	testcluster.WaitUntil(f.t, "the workers have no sandbox", func() bool {
 		for _, worker := range f.workers {
 			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", worker.Pid))
