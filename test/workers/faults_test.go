@@ -112,14 +112,8 @@ func (f *fleet) runFaultCase(fault faultCase) {
 func TestFaultGivesSameResultOrNamesItsCause(t *testing.T) {
 	f := startFixture(t).recordLoad(t)
 	var cases sync.WaitGroup
-	// This process is the network of every case. With all at once, it delays connections that no case has cut.
-	slots := make(chan struct{}, 6)
 	for _, fault := range faultCases {
-		slots <- struct{}{}
-		cases.Go(func() {
-			defer func() { <-slots }()
-			t.Run(fault.name, func(t *testing.T) { f.startFleet(t).runFaultCase(fault) })
-		})
+		cases.Go(func() { t.Run(fault.name, func(t *testing.T) { f.startFleet(t).runFaultCase(fault) }) })
 	}
 	cases.Go(func() { t.Run("command killed", func(t *testing.T) { f.startFleet(t).killCommand() }) })
 	cases.Wait()
