@@ -25,12 +25,16 @@ The filter flags combine runs into one recording, for scripts that raced without
 run name. If RUN is an existing run, it is included, and the combination is named by its ID.
 Otherwise RUN becomes the name of the combination.
 
+Any agent can add scripts to any run. --exclude-agent writes a recording, known by its ID,
+that has a gap in place of what a faulty or compromised one saved.
+
 ` + timeFormsHelp,
 		Example: "  reprise seal nightly\n  reprise seal incident-4711 --runs 'cron-*' --since 02:00 --until 02:20",
 		GroupID: groupRecord,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	filterFlags, isJSON := addRunFilterFlags(command), addJSONFlag(command)
+	excludedAgents := command.Flags().StringArray("exclude-agent", nil, "omit the streams of the certificate `NAME`; may be repeated")
 	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) error {
 		filter, err := filterFlags.parseFilter(ctx)
 		if err != nil {
@@ -38,6 +42,10 @@ Otherwise RUN becomes the name of the combination.
 		}
 		var summary recording.Summary
 		switch {
+		case len(*excludedAgents) > 0 && (len(arguments) == 0 || !filterFlags.isEmpty()):
+			err = newUsageError("--exclude-agent expects RUN and no filter flag")
+		case len(*excludedAgents) > 0:
+			summary, err = catalog.SealWithoutAgents(ctx, arguments[0], *excludedAgents)
 		case !filterFlags.isEmpty():
 			summary, err = catalog.CombineRuns(ctx, append(arguments, "")[0], filter)
 		case len(arguments) == 0:

@@ -13,6 +13,7 @@ import (
 type ProcessSummary struct {
 	Process string `json:"process"`
 	Host    string `json:"host"`
+	Agent   string `json:"agent"`
 	PID     uint32 `json:"pid"`
 	// Argv is masked and not escaped.
 	Argv        []string `json:"argv"`
@@ -37,7 +38,7 @@ func (e *Engine) SummarizeProcesses(processIndexes []int) []ProcessSummary {
 			}
 		}
 		summaries[position] = ProcessSummary{
-			Process: process.Name, Host: process.Script.Host, PID: process.PID, Argv: e.Formatter.MaskArgv(process.Argv),
+			Process: process.Name, Host: process.Script.Host, Agent: process.Script.Agent, PID: process.PID, Argv: e.Formatter.MaskArgv(process.Argv),
 			Recorded: process.Recorded, AccessCount: process.AccessCount,
 			ExitStatus: display.GetExitStatus(process.WaitStatus), GapCount: len(process.Gaps),
 			status: display.FormatWaitStatus(process.WaitStatus), gapKinds: strings.Join(gapKinds, ", "), command: e.Formatter.FormatArgv(process.Argv),

@@ -36,6 +36,9 @@ type Script struct {
 	WorkingDirectory string            `json:"working_directory"`
 	StartTime        time.Time         `json:"start_time"`
 	Descriptors      []Inherited       `json:"descriptors"`
+	// Agent names the certificates whose streams hold the script, separated by spaces. Sealing
+	// sets it, so it is the only field that the script's host cannot choose.
+	Agent string `json:"agent,omitempty"`
 }
 
 // Inherited describes a descriptor that was open when a script started.

@@ -143,6 +143,7 @@ func TestBlobIsCopiedForALinkThatIsBeingApplied(t *testing.T) {
 		}
 	})
 	defer close(disk.resumed)
+	cluster.StopStore(1) // it would report the blob again
 	blob, dialer := newBlob([]byte("code")), storerpc.NewDialer(cluster.IssueIdentity("uploader", pki.RoleAdmin), nil)
 	encode := func(key object.Key, data []byte) *storerpc.Request {
 		entry, _ := object.EncodeEntry(quorum.Position{}, object.Entry{Data: data, IsFinal: true})
@@ -158,7 +159,7 @@ func TestBlobIsCopiedForALinkThatIsBeingApplied(t *testing.T) {
 		_, err := storerpc.Call(t.Context(), first, request)
 		requireSuccess(t, err)
 	}
-	cluster.WaitUntilReplicated()
+	cluster.WaitUntil("the third store has the blob", func() bool { return cluster.GetStatus(2).ObjectCount == 2 })
 }
 
 // The streams share batches and the journal, and their buffers are written in the background.

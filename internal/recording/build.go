@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
+	"reprise/internal/storerpc"
 )
 
 // scanSet is everything that a manifest is a function of.
@@ -63,7 +64,7 @@ func buildManifest(set *scanSet) *Manifest {
 	}
 	assignNames(trees)
 	for index, tree := range trees {
-		tree.scriptIndex = index
+		tree.scriptIndex, tree.script.Agent = index, strings.Join(slices.Sorted(maps.Keys(tree.agents)), " ")
 		manifest.Scripts = append(manifest.Scripts, tree.script)
 		manifest.Processes = tree.appendProcesses(manifest.Processes)
 	}
@@ -83,8 +84,9 @@ func collectTrees(set *scanSet) []*processTree {
 			if trees[id] == nil {
 				// The name remains only if the registration has been lost.
 				script := event.Script{ID: id, Run: scan.Stream.Run, Name: "unregistered", BootID: scan.Stream.BootID}
-				trees[id] = &processTree{script: script, nodes: map[uint32]*processNode{}, tailGap: set.getTailGap(scan.Stream.Run)}
+				trees[id] = &processTree{script: script, agents: map[string]bool{}, nodes: map[uint32]*processNode{}, tailGap: set.getTailGap(scan.Stream.Run)}
 			}
+			trees[id].agents[storerpc.GetOwner(scan.Stream.Name)] = true
 			if set.isLive(&scan.Stream) {
 				trees[id].tailGap = event.Gap{Kind: event.GapStillRunning}
 			}

@@ -3,7 +3,6 @@ package recording
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sort"
 
 	"golang.org/x/sync/errgroup"
@@ -67,7 +66,7 @@ func (s *streamRepacker) repackStream(ctx context.Context, from source, streamIn
 		err = s.startBatch(ctx)
 	}
 	if err = cmp.Or(err, s.writer.Wait()); err != nil {
-		return fmt.Errorf("stream %q of run %q: %w", s.stream.Name, s.stream.Run, err)
+		return s.stream.wrapError(err)
 	}
 	s.idleBatches.Put(s.batch)
 	return nil

@@ -72,7 +72,7 @@ func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) erro
 	s.decoder.Reset()
 	header, _, err := splitSegment(&s.decoder, stored)
 	if err != nil {
-		return fmt.Errorf("segment %d of stream %q of run %q: %w", end.Length-1, s.Stream.Name, s.Stream.Run, err)
+		return s.Stream.wrapError(fmt.Errorf("segment %d: %w", end.Length-1, err))
 	}
 	s.Stream.SegmentCount, s.Stream.ByteCount, s.Stream.Head = end.Length, end.Size, Hash(end.Head)
 	s.Stream.LastTime = header.Time

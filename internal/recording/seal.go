@@ -30,7 +30,8 @@ type sealer struct {
 	// losses describes, for each scanner, the saved segments that have disappeared.
 	losses []string
 	// repairErr says why segments that were scanned may be on one store only.
-	repairErr error
+	repairErr      error
+	excludedAgents []string
 }
 
 func (c *Catalog) newSealer(runCount int) *sealer {
@@ -143,6 +144,8 @@ func (s *sealer) scanRuns(ctx context.Context, runs []*quorum.Run) error {
 		if run.IsVerified && s.repairErr == nil {
 			repairErrs[index] = s.catalog.client.Repair(ctx, run)
 		}
+		run, exclusion := s.excludeStreams(run)
+		losses[index] = cmp.Or(losses[index], exclusion)
 		return s.scanners[index].scanRun(ctx, run)
 	})
 	s.losses, s.repairErr = losses, cmp.Or(s.repairErr, cmp.Or(repairErrs...))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"reprise/internal/quorum"
 	"reprise/internal/segment"
 	"reprise/internal/stall"
+	"reprise/internal/storerpc"
 )
 
 // maxBlobSize bounds one code file. Blobs are held in memory.
@@ -36,6 +38,14 @@ func splitSegment(decoder *segment.Decoder, stored quorum.Segment) (header *segm
 		return nil, nil, fmt.Errorf("%w: %d bytes follow the header in the metadata", segment.ErrMalformed, len(body))
 	}
 	return header, stored.Data, err
+}
+
+// wrapError names the stream in an error of reading it, and the remedy if its agent wrote what cannot be decoded.
+func (k StreamKey) wrapError(err error) error {
+	if agent := storerpc.GetOwner(k.Name); agent != "" && errors.Is(err, segment.ErrMalformed) {
+		err = fmt.Errorf("%w; 'reprise seal --exclude-agent %s' writes a recording of the rest", err, agent)
+	}
+	return fmt.Errorf("stream %q of run %q: %w", k.Name, k.Run, err)
 }
 
 func (s *Stream) getEnd() quorum.Position {

@@ -32,6 +32,7 @@ type processTree struct {
 	scriptIndex    int
 	script         event.Script
 	name           string
+	agents         map[string]bool // the owners of its streams
 	nodes          map[uint32]*processNode
 	lostChildCount uint32
 	// wholeGap, unless it is nil, says why the script has no events at all.

@@ -55,6 +55,9 @@ const maxPrefixCount = 64
 // cannot append to those of another. Names of certificates have no spaces.
 func GetOwnerPrefix(agentName string) string { return agentName + " " }
 
+// GetOwner returns the agent whose GetOwnerPrefix starts name, or "".
+func GetOwner(name string) string { return name[:max(strings.IndexByte(name, ' '), 0)] }
+
 // Request is a message to a store.
 type Request struct {
 	Method      Method
