@@ -69,7 +69,7 @@ func applyAccessRange(run *inspectedRun, text string, options *debugger.DumpOpti
 		last, err = strconv.ParseUint(lastText, 10, 64)
 	}
 	if err != nil || first == 0 || lastText != "" && last < first {
-		return newUsageError("range %q is not of the form [PROCESS:]FIRST[-[LAST]] with 1 <= FIRST <= LAST", text)
+		return newUsageError("range %q is not of the form [PROCESS:]FIRST[-[LAST]] with 1 <= FIRST <= LAST; -p selects a whole script", text)
 	}
 	options.FirstAccess, options.LastAccess, options.ShowCodeLoading = first, last, true
 	if separator >= 0 {

@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/causal"
 	"reprise/internal/debugger"
 	"reprise/internal/display"
 )
@@ -14,7 +18,7 @@ func init() { registerCommand(newHistoryCommand) }
 func newHistoryCommand() *cobra.Command {
 	const defaultLimit = 1000
 	command := &cobra.Command{
-		Use:   "history RUN {--key KEY | --peer ADDRESS}",
+		Use:   "history RUN {--key KEY | --peer PEER}",
 		Short: "List the requests on one key or to one peer",
 		Long: `List requests in the order in which they took effect, each as acknowledged, failed or of unknown outcome.
 A request of unknown outcome got no reply, and may have taken effect at any later time.`,
@@ -25,25 +29,31 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
 	var options debugger.HistoryOptions
 	command.Flags().StringVar(&options.Key, "key", "", "select the requests on `KEY` (a glob)")
-	command.Flags().StringVar(&options.Peer, "peer", "", "select the requests to `ADDRESS`, with or without its port (a glob)")
+	peer := command.Flags().String("peer", "", "select the requests to `PEER` (HOST, HOST:PORT, :PORT, CIDR or socket path; a glob)")
 	command.Flags().IntVarP(&options.Limit, "limit", "n", defaultLimit, "list only the last `N` requests (0: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if options.Key+options.Peer == "" || options.Limit < 0 {
+		if options.Key+*peer == "" || options.Limit < 0 {
 			return newUsageError("expected a nonempty --key or --peer, and a --limit of at least 0")
 		}
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
-			if options.Processes = run.selected; options.Peer == "" {
+			if options.Processes = run.selected; *peer == "" {
 				run.announceScan()
+			} else {
+				options.Peers = expandPeer(command.Context(), analyzer, *peer)
 			}
 			entries, err := analyzer.ListHistory(command.Context(), options)
 			switch {
 			case err != nil:
 				return err
+			case len(entries) == 0 && options.Key != "" && !strings.Contains(options.Key, "*"):
+				fmt.Fprintf(command.ErrOrStderr(), "No request matches. A key may have a prefix, such as its table: try --key %s.\n",
+					display.QuoteShellWord("*"+strings.TrimPrefix(options.Key, ".")+"*"))
+				return nil
 			case len(entries) == 0:
 				fmt.Fprintf(command.ErrOrStderr(), "No request matches. 'reprise peers %s' lists the peers.\n", display.QuoteShellWord(arguments[0]))
 				return nil
 			case len(entries) == options.Limit:
-				fmt.Fprintf(command.ErrOrStderr(), "Listing the last %d requests; --limit 0 lists all.\n", options.Limit)
+				fmt.Fprintf(command.ErrOrStderr(), "Listing the last %s; --limit 0 lists all.\n", display.FormatCount(options.Limit, "request", "requests"))
 			}
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, entries...)
@@ -52,4 +62,14 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 		})
 	}
 	return command
+}
+
+// expandPeer returns peer and, unless it is a glob or the name of a component, the addresses to which it resolves.
+func expandPeer(ctx context.Context, analyzer *debugger.Analyzer, peer string) []string {
+	isComponent := slices.ContainsFunc(analyzer.GetIndex().ListComponents(), func(component causal.Component) bool { return component.Name == peer })
+	if isComponent || strings.ContainsAny(peer, "*?") {
+		return []string{peer}
+	}
+	addresses, _ := resolvePeer(ctx, peer) // a name that does not resolve matches nothing
+	return append(addresses, peer)
 }

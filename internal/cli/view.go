@@ -64,6 +64,9 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 
 func (f *viewFlags) writeTrace(ctx context.Context, analyzer *debugger.Analyzer, selected []int) error {
 	start, end := analyzer.GetRunSpan()
+	if duration := end.Sub(start); f.from > duration {
+		return newUsageError("--from is %s, and the run lasts %s", f.from, display.FormatDuration(duration))
+	}
 	if f.to != 0 {
 		end = start.Add(f.to)
 	}

@@ -44,10 +44,11 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 			if err := analyzer.LocateCode(command.Context(), explanation, mode); err != nil {
 				return err
 			}
-			replayCommand := explanation.FormatCommand("replay", arguments[0])
+			until := ""
 			if len(arguments) > 1 {
-				replayCommand += " --until " + display.QuoteShellWord(arguments[1])
+				until = " --until " + display.QuoteShellWord(arguments[1])
 			}
+			replayCommand := explanation.FormatCommand("replay", arguments[0]) + until
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, struct {
 					*debugger.Explanation
@@ -55,7 +56,7 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 				}{explanation, replayCommand})
 			}
 			explanation.WriteText(run.output)
-			_, err = fmt.Fprintf(run.output, "\nReplay it:        %s\nStep through it:  %s\n", replayCommand, explanation.FormatCommand("debug", arguments[0]))
+			_, err = fmt.Fprintf(run.output, "\nReplay it:        %s\nStep through it:  %s\n", replayCommand, explanation.FormatCommand("debug", arguments[0])+until)
 			return err
 		})
 	}

@@ -24,6 +24,8 @@ const (
 	UnknownOutcome AnomalyKind = "unknown_outcome"
 	// HalfApplied is an UnknownOutcome that left two components with different values.
 	HalfApplied AnomalyKind = "half_applied"
+	// ExpiredLock is a lock that expired and that another script took while its holder still relied on it.
+	ExpiredLock AnomalyKind = "expired_lock"
 	// EarlyRead is a script's last read of a key, which another script then wrote.
 	EarlyRead AnomalyKind = "early_read"
 	// ObservedWrite is another script's write that a failure's message names. It need not be a race.
@@ -31,7 +33,7 @@ const (
 )
 
 // anomalyWeights rank the kinds by how seldom they occur in a run that works.
-var anomalyWeights = map[AnomalyKind]float64{LostUpdate: 4, HalfApplied: 4, UnknownOutcome: 3, OverwrittenWrite: 3, ObservedWrite: 1.3, EarlyRead: 1}
+var anomalyWeights = map[AnomalyKind]float64{LostUpdate: 4, HalfApplied: 4, ExpiredLock: 4, UnknownOutcome: 3, OverwrittenWrite: 3, ObservedWrite: 1.3, EarlyRead: 1}
 
 // anomaly is one instance of a pattern.
 type anomaly struct {
@@ -68,11 +70,25 @@ func (s *keyStep) hasSameTarget(other *keyStep) bool {
 	return s.ChannelID == other.ChannelID && s.operation.Key == other.operation.Key
 }
 
+// isIdempotent reports whether applying the step twice equals applying it once.
+func (s *keyStep) isIdempotent() bool {
+	return !slices.Contains([]protocol.Kind{protocol.KindCounter, protocol.KindAppend, protocol.KindPush, protocol.KindPop, protocol.KindPublish}, s.operation.Kind)
+}
+
+// hasMissed reports whether the step is a read that certainly did not return what write installed.
+func (s *keyStep) hasMissed(write *keyStep) bool {
+	read, written := s.operation.State, write.operation.State
+	if !s.isRead() || !write.isIdempotent() || read == protocol.StateUnknown || written == protocol.StateUnknown {
+		return false
+	}
+	return (read == protocol.StateAbsent) != (written == protocol.StateAbsent) || read == protocol.StateKnown && read == written && !s.hasObserved(write)
+}
+
 // hasObserved reports whether the step is a read that returned what write installed.
 func (s *keyStep) hasObserved(write *keyStep) bool {
 	read, written := s.operation, write.operation
 	switch {
-	case !s.isRead() || read.State != written.State || read.State == protocol.StateUnknown:
+	case !s.isRead() || read.State != written.State || read.State == protocol.StateUnknown || read.State == protocol.StateExists:
 		return false
 	case read.IsGuessed:
 		return written.Value != "" && strings.Contains(" "+read.Value+" ", " "+written.Value+" ")
@@ -89,6 +105,8 @@ func (a *Analyzer) newKeyHistory(order *requestOrder, key string, recorded *caus
 		if index >= 0 && (request.Outcome != protocol.OutcomeFailed || !request.Operations[index].IsGuessed) {
 			step := keyStep{request, request.findOperation(request.Operations[index].Key), a.GetScriptIndex(request.ID.Process)}
 			history.steps = append(history.steps, step)
+		} else if operation := request.findCoveringOperation(key); operation != nil {
+			history.steps = append(history.steps, keyStep{request, operation, a.GetScriptIndex(request.ID.Process)})
 		}
 	}
 	return history
@@ -122,7 +140,7 @@ func (h *keyHistory) listAnomalies(ctx context.Context) ([]*anomaly, error) {
 		if err != nil {
 			return nil, err
 		}
-		anomalies = append(anomalies, h.findLostUpdate(index), h.findUnknownOutcome(index), overwritten)
+		anomalies = append(anomalies, h.findLostUpdate(index), h.findUnknownOutcome(index), h.findExpiredLock(index), overwritten)
 	}
 	return slices.DeleteFunc(anomalies, func(found *anomaly) bool { return found == nil }), nil
 }
@@ -188,29 +206,60 @@ func (h *keyHistory) findOverwrittenWrite(ctx context.Context, index int) (*anom
 	return found, nil
 }
 
-// findUnknownOutcome matches a change without a reply, and adds what the first later read
-// at each component saw, and where the same change was acknowledged.
-func (h *keyHistory) findUnknownOutcome(index int) *anomaly {
-	change := &h.steps[index]
-	if change.isRead() || change.Outcome != protocol.OutcomeUnknown {
+// findExpiredLock matches: A takes a lock that expires, B takes it although nobody released it,
+// A uses it again. index is A's use.
+func (h *keyHistory) findExpiredLock(index int) *anomaly {
+	use := &h.steps[index]
+	isMutation := func(step *keyStep) bool { return !step.isRead() && step.hasSameTarget(use) }
+	ownIndex := h.findPrevious(index, func(step *keyStep) bool {
+		return step.script == use.script && isMutation(step) && step.operation.Kind != protocol.KindExpire
+	})
+	if ownIndex < 0 || use.operation.Kind == protocol.KindLock || h.steps[ownIndex].operation.Kind != protocol.KindLock || !h.steps[ownIndex].operation.Expires {
 		return nil
 	}
-	found := h.newAnomaly(UnknownOutcome, change, "%s got no reply to its change of %s.", h.GetProcessName(change.script), h.formatKey(change))
+	own, between := &h.steps[ownIndex], h.steps[ownIndex+1:index]
+	otherIndex := slices.IndexFunc(between, func(step keyStep) bool { return step.script != use.script && isMutation(&step) })
+	if otherIndex < 0 || between[otherIndex].operation.Kind != protocol.KindLock ||
+		own.Outcome != protocol.OutcomeAcknowledged || between[otherIndex].Outcome != protocol.OutcomeAcknowledged {
+		return nil
+	}
+	other, holder := &between[otherIndex], h.GetProcessName(use.script)
+	found := h.newAnomaly(ExpiredLock, own, "%s's lock %s expired, and %s took it before %s released it.", holder, h.formatKey(own), h.GetProcessName(other.script), holder)
+	found.notes[own.Request], found.notes[other.Request], found.notes[use.Request] = "takes the lock", "takes it again", "no longer holds it"
+	return found
+}
+
+// findUnknownOutcome matches a change whose result the script did not learn, and adds what later
+// reads at each component saw, and where the same change was acknowledged.
+func (h *keyHistory) findUnknownOutcome(index int) *anomaly {
+	change := &h.steps[index]
+	if change.isRead() || change.IsBlocking || change.operation.Kind == protocol.KindSubscribe || change.Outcome != protocol.OutcomeUnknown {
+		return nil
+	}
+	format := "%s got no reply to its change of %s."
+	if change.ReplyAccess != 0 {
+		format = "%s got an inconclusive reply to its change of %s."
+	}
+	found := h.newAnomaly(UnknownOutcome, change, format, h.GetProcessName(change.script), h.formatKey(change))
 	found.notes[change.Request] = "outcome unknown"
-	isApplied := map[string]bool{} // by channel
+	isApplied, isOverwritten := map[string]bool{}, map[string]bool{} // by channel
 	for otherIndex := range h.steps {
 		other := &h.steps[otherIndex]
-		_, isDecided := isApplied[other.Channel]
+		hasChange, isDecided := isApplied[other.Channel]
 		isSameChange := other.script == change.script && other.operation.Kind == change.operation.Kind && other.operation.Value == change.operation.Value
 		switch {
-		case isDecided || other.operation.Key != change.operation.Key || other.Outcome != protocol.OutcomeAcknowledged:
+		case other.operation.Key != change.operation.Key || other.Outcome != protocol.OutcomeAcknowledged:
+		case isSameChange && other.ChannelID == change.ChannelID && other.isIdempotent() && other.ReplyTime.After(change.SendTime):
+			return nil // a retry succeeded, or this is the retransmission of a request that did
+		case hasChange:
 		case isSameChange && other.ChannelID != change.ChannelID:
 			isApplied[other.Channel], found.notes[other.Request] = true, "acknowledged"
-		case isSameChange && otherIndex > index:
-			return nil // a retry succeeded
-		case otherIndex > index && other.hasObserved(change):
+		case otherIndex < index:
+		case !other.isRead():
+			isOverwritten[other.Channel] = true
+		case change.isIdempotent() && other.hasObserved(change):
 			isApplied[other.Channel], found.notes[other.Request] = true, "has the change"
-		case otherIndex > index && other.isRead():
+		case !isDecided && !isOverwritten[other.Channel] && other.hasMissed(change):
 			isApplied[other.Channel], found.notes[other.Request] = false, "lacks the change"
 		}
 	}
@@ -231,7 +280,7 @@ func (f *anomaly) describeOutcome(isApplied map[string]bool) {
 	slices.Sort(missing)
 	switch hasChange, isDecided := isApplied[f.channel]; {
 	case !isDecided:
-		f.description += " It may have taken effect: no later read shows it."
+		f.description += " It may have taken effect: no later read shows whether it did."
 	case hasChange:
 		f.description += " A later read shows that it took effect anyway."
 	default:

@@ -119,6 +119,8 @@ func (r *Record) IsError() bool {
 		return string(r.Access.Entry.Buffers.Find(event.RolePath)) != "/dev/tty"
 	case unix.EIO: // the end of a pseudo-terminal's output
 		return r.getTarget() != "/dev/ptmx"
+	case unix.EINTR: // these calls end in no other way
+		return r.Access.Entry.Call != unix.SYS_RT_SIGSUSPEND && r.Access.Entry.Call != unix.SYS_PAUSE
 	case unix.EBADF:
 		return r.Access.Entry.Call != unix.SYS_CLOSE
 	default:

@@ -107,7 +107,7 @@ func (a *Analyzer) listDependencies(ctx context.Context, failure *Failure, ances
 	}
 	requests, err := a.loadRequests(ctx, slices.Sorted(maps.Keys(byProcess)), 2*historyAccessCount, func(request *decodedRequest) bool {
 		last := byProcess[request.ID.Process].id.Number
-		return request.GetAccess() <= last && (request.GetAccess()+historyAccessCount > last || isMentioned(request))
+		return request.GetAccess() <= last && (request.GetAccess() >= failure.getRecentAccess(request.ID.Process, last) || isMentioned(request))
 	})
 	var dependencies []dependency
 	rankByProcess := map[int]int{}
@@ -218,7 +218,7 @@ func (a *Analyzer) loadDependencyHistories(ctx context.Context, dependenciesByKe
 	requests, err := a.loadRequests(ctx, processIndexes, 0, func(request *decodedRequest) bool {
 		return request.findOperation(func(key string) bool {
 			return slices.ContainsFunc(keys, func(dependencyKey string) bool {
-				return isRelatedKey(key, dependencyKey) && isNearby(request, dependenciesByKey[dependencyKey])
+				return (isRelatedKey(key, dependencyKey) || isFieldOf(dependencyKey, key)) && isNearby(request, dependenciesByKey[dependencyKey])
 			})
 		}) != nil
 	})

@@ -1,9 +1,10 @@
 package debugger
 
 import (
+	"bytes"
 	"context"
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,9 @@ import (
 
 // A failure is described by maxMessageLineCount of the last maxLineDistance lines of output.
 const maxMessageLineCount, maxLineDistance = 3, 16
+
+// noteUnfinished marks the access inside which a process was killed.
+const noteUnfinished = "never returns"
 
 // Failure is where an explanation ends: the end of a failed script, or a chosen access.
 type Failure struct {
@@ -37,6 +41,19 @@ type Failure struct {
 	lastError *Step
 	// origin is the process itself, or the descendant whose failure it passed on.
 	origin int
+	// lastWaitAccess is origin's last receive on a socket, or poll.
+	lastWaitAccess uint64
+	// recentAccesses holds the result of getRecentAccess for the processes from this one to origin.
+	recentAccesses map[int]uint64
+}
+
+// getRecentAccess returns the access that lies historyAccessCount before last. For a failed process it
+// does not count those that load code, of which a traceback makes hundreds.
+func (f *Failure) getRecentAccess(processIndex int, last uint64) uint64 {
+	if number, isKnown := f.recentAccesses[processIndex]; isKnown {
+		return number
+	}
+	return last - min(last, historyAccessCount)
 }
 
 // GetTimeSpan returns the wall-clock times of the first and last event of a process.
@@ -75,25 +92,47 @@ func (a *Analyzer) ListFailures() []causal.AccessID {
 	return failed
 }
 
-// readFailure reads a process up to an access. If the last child that it waited for failed,
-// as under `set -e`, the child's output and error are part of the failure.
-func (a *Analyzer) readFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
-	const maxWaitDistance = 32
-	failure, err := a.readOwnFailure(ctx, id)
-	if err != nil {
-		return nil, err
+// findFailedChild returns the child whose failure a process passed on, as under `set -e`, or that
+// was killed together with it, as by timeout(1).
+func (a *Analyzer) findFailedChild(failure *Failure) (end causal.AccessID, isFound bool, err error) {
+	const maxWaitDistance, maxKillInterval = 32, time.Second
+	id := failure.ID
+	for index := len(a.processes) - 1; index >= 0 && failure.isKilled; index-- {
+		if child := &a.processes[index]; child.Parent == id.Process && child.Recorded && (child.WaitStatus == event.UnknownStatus || isSignaled(child)) {
+			if _, endTime := a.GetTimeSpan(index); endTime.Sub(failure.Time).Abs() < maxKillInterval {
+				return causal.AccessID{Process: index, Number: recording.GetLastAccess(child)}, true, nil
+			}
+		}
 	}
 	waits, err := a.listRecentEdges(id, maxWaitDistance, func(edge *causal.Edge) bool {
 		return edge.Rule == infer.RuleExitWait && a.processes[edge.From.Process].Parent == id.Process
 	})
 	if err != nil || len(waits) == 0 || a.processes[waits[0].From.Process].WaitStatus <= 0 || failure.lastError != nil && failure.lastError.Access > waits[0].To.Number {
-		return failure, err
+		return end, false, err
 	}
-	child, err := a.readFailure(ctx, waits[0].From)
+	return waits[0].From, true, nil
+}
+
+func isSignaled(process *event.Process) bool {
+	return process.WaitStatus > 0 && unix.WaitStatus(process.WaitStatus).Signaled()
+}
+
+// readFailure reads a process up to an access. The output and error of a failed child are part of the failure.
+func (a *Analyzer) readFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
+	failure, err := a.readOwnFailure(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	failure.origin, failure.lastError = child.origin, child.lastError
+	childEnd, isFound, err := a.findFailedChild(failure)
+	if !isFound {
+		return failure, err
+	}
+	child, err := a.readFailure(ctx, childEnd)
+	if err != nil {
+		return nil, err
+	}
+	failure.origin, failure.lastError, failure.lastWaitAccess = child.origin, child.lastError, child.lastWaitAccess
+	maps.Copy(failure.recentAccesses, child.recentAccesses)
 	failure.Output, failure.rawOutput = append(child.Output, failure.Output...), child.rawOutput+failure.rawOutput
 	return failure, nil
 }
@@ -105,7 +144,8 @@ func (a *Analyzer) readOwnFailure(ctx context.Context, id causal.AccessID) (*Fai
 	failure := &Failure{Process: process.Name, Access: id.Number, Output: []string{}, ID: id, origin: id.Process}
 	var output outputCollector
 	var lastError, last *Record
-	remainingDistance := -1
+	var recent [historyAccessCount]uint64 // a ring
+	remainingDistance, ringOffset := -1, 0
 	err := a.visitRecords(ctx, id.Process, func(record *Record) (bool, error) {
 		if record.Access == nil && record.getErrno() == 0 || record.AccessNumber > id.Number {
 			return true, nil
@@ -120,18 +160,26 @@ func (a *Analyzer) readOwnFailure(ctx context.Context, id causal.AccessID) (*Fai
 			}
 		} else if !record.isCodeLoading() && record.getStreamName() == "" {
 			remainingDistance--
+			recent[ringOffset%len(recent)], ringOffset = record.AccessNumber, ringOffset+1
+		}
+		if record.isWait() {
+			failure.lastWaitAccess = record.AccessNumber
 		}
 		output.dropLinesBefore(maxLineDistance)
 		return record.AccessNumber != id.Number, output.addRecord(ctx, record)
 	})
+	failure.recentAccesses = map[int]uint64{id.Process: recent[ringOffset%len(recent)]}
 	_, failure.Time = a.GetTimeSpan(id.Process)
 	failure.Description = formatEnd(process.WaitStatus)
 	failure.isChosen = id.Number < recording.GetLastAccess(process)
-	failure.isKilled = !failure.isChosen && process.WaitStatus > 0 && unix.WaitStatus(process.WaitStatus).Signaled()
+	failure.isKilled = !failure.isChosen && isSignaled(process)
 	if last != nil && (failure.isChosen || process.WaitStatus == event.UnknownStatus) {
 		failure.Time, failure.Description = last.GetTime(), a.FormatRecord(last)
 	}
-	if remainingDistance >= 0 {
+	if last != nil && !failure.isChosen && (failure.isKilled || process.WaitStatus == event.UnknownStatus) && last.isUnfinished() {
+		failure.lastError = a.newAccessStep(last)
+		failure.lastError.Note = noteUnfinished
+	} else if remainingDistance >= 0 {
 		failure.lastError = a.newAccessStep(lastError)
 		failure.lastError.Note = lastError.getErrorName()
 	}
@@ -145,14 +193,26 @@ func (a *Analyzer) readOwnFailure(ctx context.Context, id causal.AccessID) (*Fai
 func (a *Analyzer) setFailureOutput(failure *Failure, lines []OutputLine) {
 	const maxLineLength = 400
 	lines = lines[max(len(lines)-maxLineDistance, 0):]
+	lines = slices.DeleteFunc(lines, func(line OutputLine) bool { return len(bytes.TrimSpace(line.Payload)) == 0 })
 	selected := slices.DeleteFunc(slices.Clone(lines), func(line OutputLine) bool { return line.Stream != "stderr" })
 	if len(selected) == 0 {
 		selected = lines[max(len(lines)-1, 0):]
 	}
-	for _, line := range selected[max(len(selected)-maxMessageLineCount, 0):] {
-		if text := a.FormatOutputLine(&line); strings.TrimSpace(text) != "" {
-			failure.Output = append(failure.Output, display.Truncate(text, maxLineLength))
-			failure.rawOutput += string(line.Payload) + "\n"
+	for _, line := range selectMessageLines(selected) {
+		failure.Output = append(failure.Output, display.Truncate(a.FormatOutputLine(&line), maxLineLength))
+		failure.rawOutput += string(line.Payload) + "\n"
+	}
+}
+
+// selectMessageLines returns the last lines, or the first lines of the exception that follows a Python traceback.
+func selectMessageLines(lines []OutputLine) []OutputLine {
+	start, isInTraceback := max(len(lines)-maxMessageLineCount, 0), false
+	for index, line := range lines {
+		if bytes.HasPrefix(line.Payload, []byte(`  File "`)) {
+			isInTraceback = true
+		} else if isInTraceback && line.Payload[0] != ' ' {
+			start, isInTraceback = index, false
 		}
 	}
+	return lines[start:min(start+maxMessageLineCount, len(lines))]
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,9 +17,10 @@ import (
 	"reprise/internal/display"
 )
 
-// HistoryOptions select requests. Key and Peer are globs, and an empty one matches all.
+// HistoryOptions select requests. Key and Peers are globs, and none matches all.
 type HistoryOptions struct {
-	Key, Peer string
+	Key       string
+	Peers     []string
 	Processes []int
 	// Limit keeps only the last requests. 0 is no limit.
 	Limit int
@@ -80,11 +83,13 @@ func (a *Analyzer) loadLatestRequests(ctx context.Context, processIndexes []int,
 func (a *Analyzer) ListHistory(ctx context.Context, options HistoryOptions) ([]HistoryEntry, error) {
 	isSelectedChannel := map[uint64]bool{}
 	clients := a.listClients(func(component *causal.Component) bool {
-		isMatch := func(address string) bool { return options.Peer == component.Name || matchPeer(options.Peer, address) }
-		isSelectedChannel[component.ChannelID] = options.Peer == "" || isMatch(component.Name) || slices.ContainsFunc(component.Addresses, isMatch)
+		isSelectedChannel[component.ChannelID] = slices.ContainsFunc(options.Peers, func(peer string) bool {
+			isMatch := func(address string) bool { return matchPeer(peer, address) }
+			return peer == component.Name || isMatch(component.Name) || slices.ContainsFunc(component.Addresses, isMatch)
+		})
 		return isSelectedChannel[component.ChannelID]
 	})
-	if options.Peer == "" {
+	if len(options.Peers) == 0 {
 		clients = options.Processes // the file system is not a component
 	} else {
 		clients = slices.DeleteFunc(clients, func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
@@ -92,7 +97,7 @@ func (a *Analyzer) ListHistory(ctx context.Context, options HistoryOptions) ([]H
 	isSelectedKey := newKeyMatcher(options.Key)
 	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
 	requests, err := a.loadLatestRequests(ctx, clients, 2*min(options.Limit, math.MaxInt32), func(request *decodedRequest) bool {
-		return (options.Peer == "" || isSelectedChannel[request.Connection.Channel.ID]) && (options.Key == "" || request.findOperation(isSelectedKey) != nil)
+		return (len(options.Peers) == 0 || isSelectedChannel[request.Connection.Channel.ID]) && (options.Key == "" || request.findOperation(isSelectedKey) != nil)
 	})
 	if err != nil {
 		return nil, err
@@ -154,7 +159,17 @@ func groupByKey(order *requestOrder) map[string]*requestOrder {
 // annotateRequests returns the role of each request that is part of an anomaly.
 func (a *Analyzer) annotateRequests(ctx context.Context, order *requestOrder) (map[*Request]string, error) {
 	notes, recorded := map[*Request]string{}, a.index.NewRecordedOrder()
-	for key, group := range groupByKey(order) {
+	groups, indexes := groupByKey(order), map[*Request]int{}
+	for index, request := range order.requests {
+		indexes[request] = index
+	}
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		group := groups[key]
+		if whole, _, isField := strings.Cut(key, "["); isField && groups[whole] != nil && slices.ContainsFunc(group.requests, (*Request).IsMutation) {
+			merged := slices.Concat(group.requests, groups[whole].requests)
+			slices.SortFunc(merged, func(first, second *Request) int { return cmp.Compare(indexes[first], indexes[second]) })
+			group = &requestOrder{requests: slices.Compact(merged)}
+		}
 		anomalies, err := a.newKeyHistory(group, key, recorded).listAnomalies(ctx)
 		if err != nil {
 			return nil, err

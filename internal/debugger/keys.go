@@ -4,32 +4,39 @@ import (
 	"strings"
 
 	"github.com/tidwall/match"
+
+	"reprise/internal/recording"
 )
 
-// matchKey reports whether a glob selects a key, one of its fields, or a copy of it under a prefix.
+// matchKey reports whether a glob selects a key, one of its fields, the key of a field, or a copy under a prefix.
 func matchKey(pattern, key string) bool {
-	return matchKeyOrField(pattern, key) || len(key) > len(pattern) && isRelatedKey(key, pattern)
+	return matchKeyOrField(pattern, key) || isFieldOf(pattern, key) || len(key) > len(pattern) && isRelatedKey(key, pattern)
+}
+
+// isFieldOf reports whether target is key[FIELD].
+func isFieldOf(target, key string) bool {
+	return key != "" && len(target) > len(key) && target[len(key)] == '[' && strings.HasPrefix(target, key)
 }
 
 // matchKeyOrField also takes the pattern literally, since a key may contain a backslash.
 func matchKeyOrField(pattern, key string) bool {
-	rest, hasPrefix := strings.CutPrefix(key, pattern)
-	return hasPrefix && (rest == "" || rest[0] == '[') || match.Match(key, pattern)
+	return key == pattern || isFieldOf(key, pattern) || match.Match(key, pattern)
 }
 
 // newKeyMatcher returns matchKey for one pattern. Most keys fail its quicker first test.
 func newKeyMatcher(pattern string) func(key string) bool {
 	literal := pattern
-	if index := strings.IndexAny(pattern, `*?\`); index >= 0 {
+	if index := strings.IndexAny(pattern, `*?\[`); index >= 0 {
 		literal = pattern[:index]
 	}
 	return func(key string) bool { return strings.Contains(key, literal) && matchKey(pattern, key) }
 }
 
-// matchPeer reports whether a glob selects an address, with or without its port.
+// matchPeer reports whether a glob selects an address, with or without its port. It also takes the patterns of recording.Filter.Peers.
 func matchPeer(pattern, address string) bool {
 	address, _, _ = strings.Cut(strings.TrimPrefix(address, "@"), "@")
-	return match.Match(address, strings.TrimPrefix(pattern, "@")) || match.Match(address, pattern+":*") || match.Match(address, "["+pattern+"]:*")
+	return recording.MatchPeer(pattern, address) || match.Match(address, strings.TrimPrefix(pattern, "@")) ||
+		match.Match(address, pattern+":*") || match.Match(address, "["+pattern+"]:*")
 }
 
 // isRelatedKey reports whether two keys are equal or one is the other under a prefix, as

@@ -60,7 +60,7 @@ func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit in
 		return nil, err
 	}
 	var races []Race
-	recorded := a.index.NewRecordedOrder()
+	recorded, keyByPair := a.index.NewRecordedOrder(), map[[2]causal.AccessID]string{}
 	for len(ranked) > 0 && (limit <= 0 || len(races) < limit) {
 		batch := ranked
 		if limit > 0 {
@@ -73,7 +73,14 @@ func (a *Analyzer) ListRaces(ctx context.Context, processIndexes []int, limit in
 		if err != nil {
 			return nil, err
 		}
-		races, ranked = append(races, confirmed...), ranked[examinedCount:]
+		for _, race := range confirmed {
+			// The requests that write a whole key also conflict on each of its fields.
+			pair := [2]causal.AccessID{race.First.ID, race.Second.ID}
+			if !isFieldOf(race.Key, keyByPair[pair]) {
+				races, keyByPair[pair] = append(races, race), race.Key
+			}
+		}
+		ranked = ranked[examinedCount:]
 	}
 	return &RaceList{races, len(ranked), len(processIndexes)}, nil
 }

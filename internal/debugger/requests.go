@@ -49,6 +49,7 @@ type Operation struct {
 	State      protocol.State
 	// IsGuessed marks an operation that was taken from the words of a request, not from a decoder.
 	IsGuessed bool
+	Expires   bool
 }
 
 // Request is one request to a hidden component, with its reply.
@@ -62,6 +63,7 @@ type Request struct {
 	// Channel is the raw name of the component.
 	Channel    string
 	Outcome    protocol.Outcome
+	IsBlocking bool
 	Operations []Operation
 	// Summary is masked and escaped, as in `GET vlan/12 -> "7"`.
 	Summary string
@@ -81,6 +83,20 @@ func (r *Request) findOperation(key string) *Operation {
 		}
 	}
 	return found
+}
+
+// findCoveringOperation returns what an operation on a whole key means for its field, or nil.
+func (r *Request) findCoveringOperation(field string) *Operation {
+	index := slices.IndexFunc(r.Operations, func(operation Operation) bool { return !operation.IsGuessed && isFieldOf(field, operation.Key) })
+	if index < 0 {
+		return nil
+	}
+	whole := r.findOperation(r.Operations[index].Key)
+	covering := &Operation{Key: field, Kind: whole.Kind}
+	if whole.State == protocol.StateAbsent {
+		covering.State = protocol.StateAbsent
+	}
+	return covering
 }
 
 // IsMutation reports whether the request has an operation that changes state.
@@ -153,7 +169,8 @@ func (a *Analyzer) guessRefusedKey(request *protocol.Request, operation *protoco
 	sent, _, _ := strings.Cut(request.Summarize(request), " -> ")
 	words := bytes.Fields(a.Formatter.MaskBytes([]byte(sent)))
 	if len(words) > 1 {
-		*operation = protocol.Operation{Kind: protocol.KindRead, Key: words[1]}
+		key, _, _ := bytes.Cut(words[1], []byte(`="`)) // the value of an SNMP variable
+		*operation = protocol.Operation{Kind: protocol.KindRead, Key: key}
 	}
 	return len(words) > 1
 }
@@ -162,14 +179,14 @@ func (a *Analyzer) guessRefusedKey(request *protocol.Request, operation *protoco
 func (a *Analyzer) keepRequest(decoded *decodedRequest) *Request {
 	channel := decoded.Connection.Channel
 	request := &Request{ID: decoded.ID, Access: decoded.GetAccess(), SendTime: decoded.getSendTime(),
-		ChannelID: channel.ID, Channel: channel.Name, Outcome: decoded.Outcome}
+		ChannelID: channel.ID, Channel: channel.Name, Outcome: decoded.Outcome, IsBlocking: decoded.IsBlocking}
 	if decoded.Reply.IsPresent() {
 		request.ReplyAccess, request.ReplyTime = decoded.GetReplyAccess(), decoded.clock.GetWallTime(decoded.Reply.Last.Time)
 	}
 	for index := range decoded.operations {
 		operation := &decoded.operations[index]
 		value := operation.Value.Bytes[:min(len(operation.Value.Bytes), maxValueSize)]
-		request.Operations = append(request.Operations, Operation{operation.FormatTarget(), string(value), operation.Kind, operation.Value.State, len(decoded.Operations) == 0})
+		request.Operations = append(request.Operations, Operation{operation.FormatTarget(), string(value), operation.Kind, operation.Value.State, len(decoded.Operations) == 0, operation.Expires})
 	}
 	request.Summary = a.summarizeRequest(decoded)
 	return request
@@ -193,10 +210,36 @@ func (a *Analyzer) summarizeRequest(decoded *decodedRequest) string {
 		return display.Escape(protocol.FormatSummary(decoded.Request.Request, sent, received))
 	}
 	sent, received, hasReply := strings.Cut(decoded.Summarize(decoded.Request.Request), " -> ")
-	if !hasReply {
-		return a.Formatter.FormatText(sent)
+	if !strings.Contains(sent, " ") { // such as COMMIT, which does not say what it writes
+		sent += describeWrites(decoded.operations)
 	}
-	return a.Formatter.FormatText(sent) + " -> " + a.Formatter.FormatText(received)
+	if !hasReply {
+		return a.Formatter.FormatSummary(sent)
+	}
+	return a.Formatter.FormatSummary(sent) + " -> " + a.Formatter.FormatSummary(received)
+}
+
+// describeWrites returns a raw text such as ` (write vlan 7, ...)`, or "".
+func describeWrites(operations []protocol.Operation) string {
+	const maxWriteCount = 2
+	var writes []string
+	for index := 0; index < len(operations) && len(writes) <= maxWriteCount; index++ {
+		operation := &operations[index]
+		if !operation.Kind.IsMutation() || operation.Kind == protocol.KindUnlock {
+			continue
+		}
+		text := operation.Kind.String() + " " + operation.FormatTarget()
+		if len(writes) == maxWriteCount {
+			text = "..."
+		} else if value := operation.Value; value.State == protocol.StateKnown && len(value.Bytes) <= protocol.MaxSummaryPartSize {
+			text += " " + string(value.Bytes)
+		}
+		writes = append(writes, text)
+	}
+	if len(writes) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(writes, ", ") + ")"
 }
 
 // loadRequests returns the requests of the processes that isSelected accepts, by process and

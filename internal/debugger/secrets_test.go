@@ -26,7 +26,7 @@ func TestAnswersToPromptsAndQueriesAreMasked(t *testing.T) {
 		}); err != nil {
 			t.Fatal(err)
 		}
-		for _, entry := range requireValue(analyzer.ListHistory(t.Context(), HistoryOptions{Peer: "*", Processes: []int{0}})) {
+		for _, entry := range requireValue(analyzer.ListHistory(t.Context(), HistoryOptions{Peers: []string{"*"}, Processes: []int{0}})) {
 			text.WriteString(entry.Request + "\n")
 		}
 		return text.String()

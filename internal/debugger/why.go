@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/display"
+	"reprise/internal/recording"
 )
 
 // ErrNoFailure is the error of ExplainFailure for a run in which every script succeeded.
@@ -116,6 +117,9 @@ func (a *Analyzer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Expl
 	if err != nil {
 		return nil, err
 	}
+	if !slices.ContainsFunc(ancestors, func(known *ancestor) bool { return known.id.Process == failure.origin }) {
+		ancestors = append(ancestors, &ancestor{id: causal.AccessID{Process: failure.origin, Number: recording.GetLastAccess(&a.processes[failure.origin])}})
+	}
 	dependencies, err := a.listDependencies(ctx, failure, ancestors)
 	if err != nil {
 		return nil, err
@@ -192,6 +196,9 @@ func (a *Analyzer) findBestCandidate(ctx context.Context, dependenciesByKey map[
 // observes the result of. A write that does not depend on a read ends the search, since it
 // erases whatever came before.
 func (h *keyHistory) findRelatedAnomaly(ctx context.Context, index int) (*anomaly, error) {
+	if found := h.findExpiredLock(index); found != nil {
+		return found, nil
+	}
 	if found, err := h.findOverwrittenWrite(ctx, index); found != nil || err != nil {
 		// Its writer may also have acted on a stale read, which is the more specific finding.
 		for earlier := index - 1; earlier >= 0 && found != nil; earlier-- {

@@ -1,6 +1,7 @@
 package debugger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"reprise/internal/causal"
 	"reprise/internal/display"
 	"reprise/internal/protocol"
+	"reprise/internal/traffic"
 )
 
 // addAnomalySteps explains a failure by the requests of an anomaly and the path from them to the failure.
@@ -62,7 +64,16 @@ func (a *Analyzer) addPathSteps(ctx context.Context, explanation *Explanation, p
 			}
 		}
 	}
-	steps, err := mapInParallel(ctx, ids, a.readAccessStep)
+	steps, err := mapInParallel(ctx, ids, func(ctx context.Context, id causal.AccessID) (*Step, error) {
+		for _, edge := range path {
+			if edge.From == id && edge.FromRequest.Number != 0 {
+				return a.readRequestStep(ctx, id, edge.FromRequest)
+			} else if edge.To == id && edge.ToRequest.Number != 0 {
+				return a.readRequestStep(ctx, id, edge.ToRequest)
+			}
+		}
+		return a.readAccessStep(ctx, id)
+	})
 	if err != nil {
 		return err
 	}
@@ -72,6 +83,38 @@ func (a *Analyzer) addPathSteps(ctx context.Context, explanation *Explanation, p
 		last.After = append(last.After, a.NewLink(&edge))
 	}
 	return nil
+}
+
+// readRequestStep falls back to the access if the request concerns a file of code.
+func (a *Analyzer) readRequestStep(ctx context.Context, id causal.AccessID, requestID traffic.RequestID) (*Step, error) {
+	requests, err := a.loadRequests(ctx, []int{id.Process}, 0, func(request *decodedRequest) bool { return request.ID == requestID && request.GetAccess() == id.Number })
+	if err != nil {
+		return nil, err
+	} else if len(requests) == 0 {
+		return a.readAccessStep(ctx, id)
+	}
+	return a.newRequestStep(requests[0], ""), nil
+}
+
+// findLastRequest returns the last request of the failure's origin for whose reply it waited. It passes over
+// those that only clean up after a refusal, such as ROLLBACK.
+func (a *Analyzer) findLastRequest(failure *Failure, dependencies []dependency) *Request {
+	var requests []*Request
+	for _, found := range dependencies {
+		isAwaited := found.Outcome != protocol.OutcomeUnknown || found.Access < failure.lastWaitAccess
+		if found.ID.Process == failure.origin && (a.isHidden[found.ChannelID] && isAwaited || found.IsMutation()) {
+			requests = append(requests, found.Request)
+		}
+	}
+	if len(requests) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(requests, func(first, second *Request) int { return cmp.Compare(second.Access, first.Access) })
+	isCleanup := !slices.ContainsFunc(requests[0].Operations, func(operation Operation) bool { return operation.Kind != protocol.KindUnlock })
+	if len(requests) > 1 && requests[0].Outcome == protocol.OutcomeAcknowledged && isCleanup && requests[1].Outcome == protocol.OutcomeFailed {
+		return requests[1]
+	}
+	return requests[0]
 }
 
 // addRecentSteps explains a failure that no anomaly precedes: the chain of latest edges
@@ -93,23 +136,24 @@ func (a *Analyzer) addRecentSteps(ctx context.Context, explanation *Explanation,
 	if err := a.addPathSteps(ctx, explanation, path); err != nil {
 		return err
 	}
-	var last *Request
-	for _, found := range dependencies {
-		if found.ID.Process == failure.origin && (a.isHidden[found.ChannelID] || found.IsMutation()) && (last == nil || found.Access > last.Access) {
-			last = found.Request
-		}
-	}
-	name := a.GetProcessName(failure.origin)
+	last, name := a.findLastRequest(failure, dependencies), a.GetProcessName(failure.origin)
 	if last != nil {
-		insertStep(explanation, a.newRequestStep(last, ""))
+		step := a.newRequestStep(last, "")
+		if !last.IsMutation() && len(last.Operations) > 0 && last.Operations[0].State == protocol.StateAbsent {
+			step.Note = "finds nothing"
+		}
+		insertStep(explanation, step)
 	}
 	switch lastError := failure.lastError; {
-	case last != nil && last.Outcome == protocol.OutcomeUnknown:
+	case last != nil && last.Outcome == protocol.OutcomeUnknown && last.ReplyAccess == 0:
 		explanation.Cause = &Cause{Kind: KindError, Channel: last.Channel, Description: fmt.Sprintf("%s got no reply from %s.", name, display.Escape(last.Channel))}
-	case last != nil && last.Outcome == protocol.OutcomeFailed && (lastError == nil || lastError.Access < last.Access):
-		explanation.Cause = &Cause{Kind: KindError, Channel: last.Channel, Description: fmt.Sprintf("%s refused %s's request: %s", display.Escape(last.Channel), name, last.Summary)}
+	case last != nil && last.Outcome != protocol.OutcomeAcknowledged && (lastError == nil || lastError.Access < last.Access):
+		explanation.Cause = &Cause{Kind: KindError, Channel: last.Channel, Description: fmt.Sprintf("%s answered %s with an error: %s", display.Escape(last.Channel), name, last.Summary)}
 	case lastError != nil:
 		explanation.Cause = &Cause{Kind: KindError, Description: fmt.Sprintf("%s: %s", lastError.FormatLocation(), lastError.Text)}
+		if lastError.Note == noteUnfinished {
+			explanation.Cause.Description = fmt.Sprintf("%s ended inside %s", name, lastError.Text)
+		}
 	}
 	if failure.lastError != nil {
 		insertStep(explanation, failure.lastError)

@@ -267,8 +267,12 @@ func TestHistoryFollowsEffectsAndShowsOutcomes(t *testing.T) {
 		return lines
 	}
 	requireLines(t, list(HistoryOptions{Key: "k"}), "acknowledged GET k -> nil", "unknown SET k late -> (no reply)", "failed GET k -> NOPERM", `acknowledged GET k -> "late"`)
-	requireLines(t, list(HistoryOptions{Peer: "10.0.0.9", Limit: 1}), "acknowledged read db/password ***")
-	requireLines(t, list(HistoryOptions{Peer: "10.0.0.99"}))
+	requireLines(t, list(HistoryOptions{Peers: []string{"10.0.0.9"}, Limit: 1}), "acknowledged read db/password ***")
+	for peer, expectedCount := range map[string]int{"10.0.0.99": 0, ":6379": 6, ":379": 0, "10.0.0.0/24": 6, "10.1.0.0/24": 0} {
+		if lines := list(HistoryOptions{Peers: []string{peer}}); len(lines) != expectedCount {
+			t.Errorf("peer %s has %d requests, expected %d", peer, len(lines), expectedCount)
+		}
+	}
 }
 
 func TestDiffIgnoresIdentifiersValuesAndTheOrderOfReads(t *testing.T) {

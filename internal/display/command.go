@@ -3,6 +3,7 @@ package display
 import (
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -24,6 +25,10 @@ var snmpOptions = []string{"-c", "-A", "-X"}
 // AddSecrets masks the values wherever they appear. It must not run concurrently with formatting.
 func (f *Formatter) AddSecrets(values []string) {
 	secrets := slices.DeleteFunc(slices.Concat(f.secrets, values), func(value string) bool { return len(value) < minSecretLength })
+	for _, value := range secrets[len(f.secrets):] { // decoders and scripts also show a value in quotes
+		quoted := strconv.Quote(value)
+		secrets = append(secrets, quoted[1:len(quoted)-1])
+	}
 	slices.Sort(secrets)
 	f.secrets = slices.Compact(secrets)
 }

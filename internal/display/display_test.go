@@ -195,3 +195,13 @@ func FuzzFormatPayload(f *testing.F) {
 		checkPrintable(t, FormatAddress(payload))
 	})
 }
+
+func TestSummaryMasksASecretThatADecoderQuotedOrCut(t *testing.T) {
+	var formatter Formatter
+	formatter.AddSecrets([]string{`hun"ter-2`})
+	for summary, expected := range map[string]string{`write k "hun\"ter-2"`: `write k "***"`, `SET k hun"te...`: "SET k ***...", "SET k other...": "SET k other..."} {
+		if actual := formatter.FormatSummary(summary); actual != expected {
+			t.Errorf("%s became %s, expected %s", summary, actual, expected)
+		}
+	}
+}

@@ -59,6 +59,19 @@ func (f *Formatter) findSecrets(content []byte) (spans [][2]int) {
 // FormatText masks and escapes text.
 func (f *Formatter) FormatText(text string) string { return Escape(f.maskText(text)) }
 
+// FormatSummary is FormatText for a text that a decoder may have cut short with "...", possibly inside a secret.
+func (f *Formatter) FormatSummary(text string) string {
+	const ellipsis = "..."
+	if kept, isCut := strings.CutSuffix(text, ellipsis); isCut && !f.Reveal {
+		for start := range len(kept) - minSecretLength + 1 {
+			if index, _ := slices.BinarySearch(f.secrets, kept[start:]); index < len(f.secrets) && strings.HasPrefix(f.secrets[index], kept[start:]) {
+				return f.FormatText(kept[:start]) + Mask + ellipsis
+			}
+		}
+	}
+	return f.FormatText(text)
+}
+
 // maskText copies only a text that has a secret.
 func (f *Formatter) maskText(text string) string {
 	content := viewBytes(text)

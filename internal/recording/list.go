@@ -215,7 +215,7 @@ func (f *Filter) matchesSummary(status *RunStatus) bool {
 // matchesPeers reads the manifest only if the summary's partial list does not decide.
 func (c *Catalog) matchesPeers(ctx context.Context, status *RunStatus, patterns []string) (bool, error) {
 	isMatch := func(peer string) bool {
-		return slices.ContainsFunc(patterns, func(pattern string) bool { return matchesPeer(pattern, peer) })
+		return slices.ContainsFunc(patterns, func(pattern string) bool { return MatchPeer(pattern, peer) })
 	}
 	if hasMatch := slices.ContainsFunc(status.Peers, isMatch); hasMatch || len(status.Peers) == status.PeerCount {
 		return hasMatch, nil
@@ -235,7 +235,8 @@ func (c *Catalog) matchesPeers(ctx context.Context, status *RunStatus, patterns 
 	return slices.ContainsFunc(manifest.Peers, isMatch), nil
 }
 
-func matchesPeer(pattern, peer string) bool {
+// MatchPeer reports whether peer matches an element of Filter.Peers.
+func MatchPeer(pattern, peer string) bool {
 	address, err := netip.ParseAddrPort(peer)
 	if err != nil || pattern == peer {
 		return pattern == peer

@@ -33,7 +33,7 @@ const breakHelp = `A CONDITION is PROCESS:NUMBER, or one of these, optionally fo
   key GLOB        a request on the key          errno NAME   an access that fails with the errno
   write GLOB      a request that changes it     error        any failed access or timeout
   peer ADDRESS    an access to the peer         call NAME    a system call
-  payload REGEXP  a payload that matches
+  payload REGEXP  a payload that matches; write \s for the space before "in" or "and"
 Conditions joined by "and" stop where they all hold at once, each in another process:
   break write vlan/12 in allocator-a and write vlan/12 in allocator-b`
 

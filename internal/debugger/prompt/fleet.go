@@ -144,6 +144,10 @@ func (i *Interpreter) printHistory(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
+	if len(entries) == 0 {
+		i.printLine("No request of a replayed process matches. KEY is a glob.")
+		return nil
+	}
 	return debugger.WriteHistoryTable(i.output, entries)
 }
 

@@ -93,7 +93,9 @@ func (i *Interpreter) parseAccess(ctx context.Context, text string) (causal.Acce
 			return causal.AccessID{}, fmt.Errorf("%q is not of the form PROCESS:NUMBER, and is no step of why: %w", text, err)
 		}
 	}
-	if number < 1 || number > len(i.explanation.Steps) {
+	if len(i.explanation.Steps) == 0 {
+		return causal.AccessID{}, errors.New("why has no steps; an access is PROCESS:NUMBER")
+	} else if number < 1 || number > len(i.explanation.Steps) {
 		return causal.AccessID{}, fmt.Errorf("why has steps 1 to %d, not %d; an access is PROCESS:NUMBER", len(i.explanation.Steps), number)
 	}
 	return i.explanation.Steps[number-1].ID, nil
