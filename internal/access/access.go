@@ -74,17 +74,20 @@ func (a *Access) IsEmptyReceive() bool {
 	return (a.Entry.Call == unix.SYS_READ || a.Entry.Call == unix.SYS_RECVFROM) && a.Entry.Arguments[2] == 0
 }
 
-// IsPeek reports whether the call is a receive that leaves its payload in the socket.
-func (a *Access) IsPeek() bool {
+// GetReceiveFlags returns the MSG_ flags of a receive, and 0 for other calls.
+func (a *Access) GetReceiveFlags() uint64 {
 	switch a.Entry.Call {
 	case unix.SYS_RECVFROM, unix.SYS_RECVMMSG:
-		return a.Entry.Arguments[3]&unix.MSG_PEEK != 0
+		return a.Entry.Arguments[3]
 	case unix.SYS_RECVMSG:
-		return a.Entry.Arguments[2]&unix.MSG_PEEK != 0
+		return a.Entry.Arguments[2]
 	default:
-		return false
+		return 0
 	}
 }
+
+// IsPeek reports whether the call is a receive that leaves its payload in the socket.
+func (a *Access) IsPeek() bool { return a.GetReceiveFlags()&unix.MSG_PEEK != 0 }
 
 // GetPeer returns the remote address of an access to a socket, or the zero Address.
 func (a *Access) GetPeer() descriptor.Address {

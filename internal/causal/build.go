@@ -251,7 +251,11 @@ type accessTime struct {
 
 // isImpossible reports whether an edge would run backward on the clock of one host.
 func (b *builder) isImpossible(from, to accessTime) bool {
-	return from.time > to.time && b.processes[from.process].Script.BootID == b.processes[to.process].Script.BootID
+	return from.time > to.time && b.isSameHost(from, to)
+}
+
+func (b *builder) isSameHost(first, second accessTime) bool {
+	return b.processes[first.process].Script.BootID == b.processes[second.process].Script.BootID
 }
 
 func (b *builder) getClock(process uint32) *infer.HostClock {

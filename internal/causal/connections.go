@@ -24,11 +24,11 @@ func (s side) getOpener() *endpoint {
 	return nil
 }
 
-// connection joins two sides. A pipe flows from client to server only.
+// connection joins two sides. A pipe flows from client to server only. The client of a terminal is its master.
 type connection struct {
-	client, server side
-	name           string
-	isPipe         bool
+	client, server     side
+	name               string
+	isPipe, isTerminal bool
 	// candidateCount is nonzero if the sides were paired by time among that many.
 	candidateCount int
 }
@@ -53,7 +53,7 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 		}
 		b.scans[processIndex].endpoints = nil
 	}
-	connections := slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides))
+	connections := slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides), b.pairTerminals(sides))
 	// Several processes that accept from one socket can each see it ready for another's connection.
 	acceptors := map[descriptor.ID]uint32{}
 	isShared := map[descriptor.ID]bool{}
@@ -75,7 +75,7 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 	}))
 }
 
-// pairLocalSides returns the pipes, socket pairs and FIFOs.
+// pairLocalSides returns the pipes, socket pairs, FIFOs and eventfds.
 func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 	type inode struct {
 		bootID         string
@@ -90,6 +90,8 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 			connections = append(connections, connection{client: second, server: first, name: "pipe", isPipe: true})
 		case description.IsPair && id.Ordinal == 0:
 			connections = append(connections, connection{client: second, server: first, name: "socketpair"})
+		case isEventCounter(description) && len(first) > 1: // a stream of as many bytes as its value
+			connections = append(connections, connection{client: first, server: first, name: "eventfd", isPipe: true})
 		case description.Kind == descriptor.KindPipe && description.Inode != 0:
 			key := inode{b.processes[first[0].process].Script.BootID, description.Device, description.Inode}
 			byInode[key] = append(byInode[key], first...)
@@ -216,8 +218,13 @@ func (b *builder) matchConnection(w *worker, paired *connection, isSharedListene
 			b.addAccessEdge(w, client.opening, accessTime{process: server.process, access: server.listenerReady}, edge)
 		}
 	}
-	b.matchStream(w, paired.client, paired.server, edge)
-	if !paired.isPipe {
-		b.matchStream(w, paired.server, paired.client, edge)
+	matchDirection := b.matchStream
+	if paired.isTerminal {
+		matchDirection = b.matchTerminalStream
 	}
+	if matchDirection(w, paired.client, paired.server, edge); !paired.isPipe {
+		matchDirection(w, paired.server, paired.client, edge)
+	}
+	b.matchFailures(w, paired.client, paired.server, edge)
+	b.matchFailures(w, paired.server, paired.client, edge)
 }

@@ -3,22 +3,34 @@ package causal
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/access"
+	"reprise/internal/descriptor"
 	"reprise/internal/event"
 	"reprise/internal/infer"
 )
 
-// Offsets and codes of siginfo_t.
+// The layouts of siginfo_t and struct signalfd_siginfo differ only in the offset of the PID.
 const (
-	signalCodeOffset = 8
-	signalPIDOffset  = 16
-	childExited      = 1 // CLD_EXITED; CLD_KILLED and CLD_DUMPED follow
-	childDumped      = 3
+	signalInfoSize, signalCodeOffset       = 128, 8
+	signalPIDOffset, queuedSignalPIDOffset = 16, 12
 )
+
+type signalInfo struct {
+	signal, code, pid int32
+}
+
+func parseSignalInfo(content []byte, pidOffset int) (info signalInfo, isValid bool) {
+	if len(content) < pidOffset+4 {
+		return info, false
+	}
+	readField := func(offset int) int32 { return int32(binary.LittleEndian.Uint32(content[offset:])) }
+	return signalInfo{readField(0), readField(signalCodeOffset), readField(pidOffset)}, true
+}
 
 // processMessage is an access that refers to another process by its PID.
 type processMessage struct {
@@ -69,23 +81,25 @@ func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 		message.time, message.pid = exit.Time, int32(exit.Result)
 		l.waits = append(l.waits, message)
 	case call == unix.SYS_WAITID || call == unix.SYS_RT_SIGTIMEDWAIT:
-		message.time = exit.Time
-		l.addSignalInfo(message, exit.Buffers.Find(event.RoleStruct))
+		l.addSignalInfo(message, exit.Buffers.Find(event.RoleStruct), signalPIDOffset, exit.Time)
 	case call == event.CallSignal:
-		message.time = exit.Time
-		l.addSignalInfo(message, entry.Buffers.Find(event.RoleStruct))
+		l.addSignalInfo(message, entry.Buffers.Find(event.RoleStruct), signalPIDOffset, exit.Time)
+	case made.Description != nil && made.Description.Path == descriptor.SignalQueuePath:
+		for content := range slices.Chunk(exit.Buffers.Find(event.RolePayload), signalInfoSize) {
+			l.addSignalInfo(message, content, queuedSignalPIDOffset, exit.Time)
+		}
 	}
 }
 
-func (l *lifecycle) addSignalInfo(message processMessage, info []byte) {
-	if len(info) < signalPIDOffset+4 {
-		return
-	}
-	message.signal, message.pid = int32(binary.LittleEndian.Uint32(info)), int32(binary.LittleEndian.Uint32(info[signalPIDOffset:]))
-	switch code := int32(binary.LittleEndian.Uint32(info[signalCodeOffset:])); {
-	case code <= 0: // a process sent it
+func (l *lifecycle) addSignalInfo(message processMessage, content []byte, pidOffset int, exitTime int64) {
+	const childExited, childDumped = 1, 3 // CLD_EXITED, CLD_DUMPED; CLD_KILLED lies between
+	info, isValid := parseSignalInfo(content, pidOffset)
+	message.time, message.signal, message.pid = exitTime, info.signal, info.pid
+	switch {
+	case !isValid:
+	case info.code <= 0: // a process sent it
 		l.signals = append(l.signals, message)
-	case message.signal == int32(unix.SIGCHLD) && code >= childExited && code <= childDumped:
+	case info.signal == int32(unix.SIGCHLD) && info.code >= childExited && info.code <= childDumped:
 		l.waits = append(l.waits, message)
 	}
 }
@@ -95,53 +109,100 @@ type hostPID struct {
 	pid    int32
 }
 
-// matchLifecycles adds the edges from fork to start, exit to wait and kill to signal.
+// lifecycleMatcher adds the edges from fork to start, exit to wait and kill to signal.
+type lifecycleMatcher struct {
+	*builder
+	worker *worker
+	label  uint64
+	byPID  map[hostPID][]uint32
+	// kills holds, by target process, the kills that name its PID.
+	kills map[uint32][]processMessage
+}
+
 func (b *builder) matchLifecycles(w *worker) {
-	edge := infer.Edge{Label: b.labels.addChannel("process"), Confidence: infer.Recorded, Rule: infer.RuleForkStart}
-	byPID := map[hostPID][]uint32{}
+	m := lifecycleMatcher{b, w, b.labels.addChannel("process"), map[hostPID][]uint32{}, map[uint32][]processMessage{}}
 	for index, process := range b.processes {
 		key := hostPID{process.Script.BootID, int32(process.PID)}
-		byPID[key] = append(byPID[key], uint32(index))
+		m.byPID[key] = append(m.byPID[key], uint32(index))
 		if process.Parent >= 0 && b.scans[index].lastEntry.access > 0 && process.ForkAccess <= uint64(b.scans[process.Parent].lastEntry.access) {
-			b.addAccessEdge(w, accessTime{process: uint32(process.Parent), access: uint32(process.ForkAccess)}, accessTime{process: uint32(index), access: 1}, edge)
+			fork, start := accessTime{process: uint32(process.Parent), access: uint32(process.ForkAccess)}, accessTime{process: uint32(index), access: 1}
+			m.addMatch(infer.RuleForkStart, fork, start, 1)
 		}
-	}
-	// findProcess returns the process that had a PID last before a message.
-	findProcess := func(message processMessage) (found uint32, isFound bool) {
-		for _, candidate := range byPID[hostPID{b.processes[message.process].Script.BootID, message.pid}] {
-			if start := b.metadata.Processes[candidate].Span.FirstTime; start <= message.time && (!isFound || start > b.metadata.Processes[found].Span.FirstTime) {
-				found, isFound = candidate, true
-			}
-		}
-		return found, isFound
 	}
 	for index := range b.scans {
-		edge.Rule = infer.RuleExitWait
-		for _, wait := range b.scans[index].lifecycle.waits {
-			if child, isFound := findProcess(wait); isFound && b.processes[child].Parent == index && !b.isImpossible(b.scans[child].lastEntry, wait.accessTime) {
-				b.addAccessEdge(w, b.scans[child].lastEntry, wait.accessTime, edge)
+		for _, kill := range b.scans[index].lifecycle.kills {
+			if target, isFound := m.findProcess(kill); isFound {
+				m.kills[target] = append(m.kills[target], kill)
 			}
 		}
-		edge.Rule = infer.RuleKillSignal
-		unmatched := map[[2]uint32][]processMessage{} // kills by sender and signal
-		for _, signal := range b.scans[index].lifecycle.signals {
-			sender, isFound := findProcess(signal)
-			if !isFound {
-				continue
-			}
-			key := [2]uint32{sender, uint32(signal.signal)}
-			kills, isKnown := unmatched[key]
-			if !isKnown {
-				kills = slices.DeleteFunc(slices.Clone(b.scans[sender].lifecycle.kills), func(kill processMessage) bool {
-					return kill.signal != signal.signal || kill.pid > 0 && kill.pid != int32(b.processes[index].PID)
-				})
-			}
-			// Pending signals merge, so the n-th delivery follows at least the n-th kill.
-			if len(kills) > 0 && kills[0].time <= signal.time {
-				b.addAccessEdge(w, kills[0].accessTime, signal.accessTime, edge)
-				kills = kills[1:]
-			}
-			unmatched[key] = kills
+	}
+	for index := range b.scans {
+		m.matchWaits(index)
+		m.matchSignals(index)
+	}
+}
+
+// addMatch adds an edge, which is inferred if from is one of several candidates.
+func (m *lifecycleMatcher) addMatch(rule infer.Rule, from, to accessTime, candidateCount int) {
+	edge := infer.Edge{Label: m.label, Rule: rule, Confidence: infer.Recorded}
+	if candidateCount > 1 {
+		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(candidateCount)
+	}
+	m.addAccessEdge(m.worker, from, to, edge)
+}
+
+// findProcess returns the process that had the PID of a message last before it.
+func (m *lifecycleMatcher) findProcess(message processMessage) (found uint32, isFound bool) {
+	for _, candidate := range m.byPID[hostPID{m.processes[message.process].Script.BootID, message.pid}] {
+		if start := m.metadata.Processes[candidate].Span.FirstTime; start <= message.time && (!isFound || start > m.metadata.Processes[found].Span.FirstTime) {
+			found, isFound = candidate, true
 		}
+	}
+	return found, isFound
+}
+
+func (m *lifecycleMatcher) matchWaits(parent int) {
+	for _, wait := range m.scans[parent].lifecycle.waits {
+		child, isFound := m.findProcess(wait)
+		if !isFound || m.processes[child].Parent != parent || m.isImpossible(m.scans[child].lastEntry, wait.accessTime) {
+			continue
+		}
+		m.addMatch(infer.RuleExitWait, m.scans[child].lastEntry, wait.accessTime, 1)
+		// A signal that ends a process runs no handler, so only the wait shows it.
+		status := syscall.WaitStatus(m.processes[child].WaitStatus)
+		fatal := slices.DeleteFunc(slices.Clone(m.kills[child]), func(kill processMessage) bool {
+			return !status.Signaled() || syscall.Signal(kill.signal) != status.Signal() || kill.time > wait.time
+		})
+		for _, kill := range fatal {
+			m.addMatch(infer.RuleKillSignal, kill.accessTime, wait.accessTime, len(fatal))
+		}
+	}
+}
+
+func (m *lifecycleMatcher) matchSignals(receiver int) {
+	const firstQueuedSignal = 32                  // SIGRTMIN of the kernel
+	unmatched := map[[2]uint32][]processMessage{} // kills by sender and signal
+	for _, signal := range m.scans[receiver].lifecycle.signals {
+		sender, isFound := m.findProcess(signal)
+		if !isFound {
+			continue
+		}
+		key := [2]uint32{sender, uint32(signal.signal)}
+		kills, isKnown := unmatched[key]
+		if !isKnown {
+			kills = slices.DeleteFunc(slices.Clone(m.scans[sender].lifecycle.kills), func(kill processMessage) bool {
+				return kill.signal != signal.signal || kill.pid > 0 && kill.pid != int32(m.processes[receiver].PID)
+			})
+		}
+		// The n-th delivery follows at least the n-th kill. It may be of a later one, if pending
+		// signals have merged or an earlier kill went to another process group.
+		if enteredCount := sort.Search(len(kills), func(index int) bool { return kills[index].time > signal.time }); enteredCount > 0 {
+			m.addMatch(infer.RuleKillSignal, kills[0].accessTime, signal.accessTime, 1)
+			if enteredCount > 1 && (signal.signal < firstQueuedSignal || kills[0].pid <= 0) {
+				m.addMatch(infer.RuleKillSignal, kills[enteredCount-1].accessTime, signal.accessTime, enteredCount)
+			}
+			kills = kills[1:]
+		}
+		unmatched[key] = kills
 	}
 }

@@ -77,6 +77,8 @@ type scanner struct {
 	operation   infer.Operation
 
 	transfers transferScanner
+	// semaphoreAdjustments has, by datagram.key, what the end of the process adds to a System V semaphore.
+	semaphoreAdjustments map[uint64]int
 }
 
 func (b *builder) scanProcesses(ctx context.Context) error {
@@ -160,7 +162,7 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 		if s.exitRank++; s.exitRank > 1 || current.Access != uint64(s.lastEntry.access) {
 			s.lateExits.Append(s.edgeStore, lateExit{newPosition(s.lastEntry.access, s.exitRank), uint32(current.Access)})
 		}
-		if !made.IsSend() && !made.IsReceive() {
+		if !made.Description.IsSocket() {
 			s.lifecycle.addAccess(s.process, made)
 		}
 		return s.addTransfers(ctx, made)
@@ -201,6 +203,7 @@ func (s *scanner) finishProcess(ctx context.Context) error {
 			return err
 		}
 	}
+	s.undoSemaphoreChanges()
 	err := s.decoder.Close(ctx, s.reader.ListPending(), s.reader.GetTable())
 	s.addTimeSample(s.lastEntry.access)
 	s.effects.Flush(s.edgeStore)

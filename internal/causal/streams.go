@@ -27,20 +27,27 @@ type streamSide struct {
 	hasGap       bool
 }
 
-func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
-	var events []streamEvent
+// loadEvents returns the selected transfers of one side by time.
+func (b *builder) loadEvents(users side, isSelected func(transferKind) bool) (events []streamEvent) {
 	for _, user := range users {
 		for made := range user.transfers.All(b.scanStore) {
-			if isReceive := made.kind == transferReceive || made.kind == transferEOF; isReceive != isSender || made.kind == transferGap {
+			if isSelected(made.kind) {
 				events = append(events, streamEvent{accessTime{made.time, user.process, made.access}, made.readyAccess, made.size, made.kind})
 			}
 		}
 	}
-	if len(users) > 1 { // they share a host, and therefore a clock
+	if len(users) > 1 || isTerminal(users[0].description) { // they share a host, and therefore a clock
 		slices.SortStableFunc(events, func(first, second streamEvent) int {
 			return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process))
 		})
 	}
+	return events
+}
+
+func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
+	events := b.loadEvents(users, func(kind transferKind) bool {
+		return (kind == transferReceive || kind == transferEOF) != isSender || kind == transferGap
+	})
 	loaded, isShutDown, processes := streamSide{transfers: events[:0]}, false, []uint32(nil)
 	for _, current := range events {
 		switch {
@@ -117,55 +124,34 @@ func (b *builder) addClosingEdges(w *worker, closings []accessTime, receive, rea
 	}
 }
 
-// matchDatagrams links each received message to a send of the same content to the same port.
-func (b *builder) matchDatagrams(w *worker, partition int) {
-	messages := b.datagrams.CopyPartition(partition, make([]datagram, b.datagrams.GetCount(partition)))
-	b.datagrams.Discard(partition)
-	slices.SortFunc(messages, func(first, second datagram) int {
-		return cmp.Or(cmp.Compare(first.key, second.key), cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process))
+// listReleases returns the closes of a side, the latest last.
+func (s side) listReleases() (releases []accessTime) {
+	for _, user := range s {
+		releases = append(releases, user.release)
+	}
+	slices.SortFunc(releases, func(first, second accessTime) int {
+		return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process))
 	})
-	for group := range splitRuns(messages, func(message *datagram) uint64 { return message.key }) {
-		if slices.ContainsFunc(group, func(message datagram) bool { return message.source == 0 }) {
-			b.matchEqualDatagrams(w, group)
-			continue
-		}
-		slices.SortStableFunc(group, func(first, second datagram) int { return cmp.Compare(first.source, second.source) })
-		for fromOneSource := range splitRuns(group, func(message *datagram) uint64 { return message.source }) {
-			b.matchEqualDatagrams(w, fromOneSource)
+	return releases
+}
+
+// addReleaseEdges links the closes of one side to an access that they may explain. They do only if
+// all of them precede it on one host: between hosts, the network can also reset a connection.
+func (b *builder) addReleaseEdges(w *worker, releases []accessTime, target accessTime, edge infer.Edge) {
+	if latest := releases[len(releases)-1]; latest.time <= target.time && b.isSameHost(latest, target) {
+		edge.Rule = infer.RuleCloseEOF
+		for _, release := range releases {
+			b.addAccessEdge(w, release, target, edge)
 		}
 	}
 }
 
-// matchEqualDatagrams links the n-th receive to the n-th send, which it follows even if
-// some were lost. Only a single send is a recorded edge.
-func (b *builder) matchEqualDatagrams(w *worker, messages []datagram) {
-	sends := slices.DeleteFunc(slices.Clone(messages), func(message datagram) bool { return !message.isSend })
-	if len(sends) == 0 {
-		return
-	}
-	edge, position := infer.Edge{Label: sends[0].label, Confidence: infer.Recorded}, -1
-	rule := infer.RuleSendReceive
-	if sends[0].isSemaphore { // its initial value is unknown
-		rule, edge.Confidence, edge.Basis, edge.Detail = infer.RuleReleaseAcquire, infer.Likely, infer.BasisAmbiguous, uint64(len(sends))
-	} else if len(sends) > 1 {
-		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(len(sends))
-		if slices.ContainsFunc(sends, func(send datagram) bool { return send.process != sends[0].process }) {
-			edge.Confidence = infer.Guess
-		}
-	}
-	for _, receive := range messages {
-		if receive.isSend {
-			continue
-		}
-		// Otherwise the network duplicated the previous one.
-		if position+1 < len(sends) && !b.isImpossible(sends[position+1].accessTime, receive.accessTime) {
-			position++
-		}
-		if position >= 0 {
-			edge.Rule = rule
-			b.addAccessEdge(w, sends[position].accessTime, receive.accessTime, edge)
-			edge.Rule = infer.RuleSendReady
-			b.addAccessEdge(w, sends[position].accessTime, accessTime{process: receive.process, access: receive.readyAccess}, edge)
+// matchFailures adds the edges from the closes of peers to the accesses of users that failed because of them.
+func (b *builder) matchFailures(w *worker, peers, users side, edge infer.Edge) {
+	releases := peers.listReleases()
+	for _, user := range users {
+		if user.failure.access != 0 {
+			b.addReleaseEdges(w, releases, user.failure, edge)
 		}
 	}
 }

@@ -2,14 +2,14 @@ package causal
 
 import (
 	"context"
+	"encoding/binary"
+	"math"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/access"
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
-	"reprise/internal/infer"
 	"reprise/internal/spill"
 	"reprise/internal/traffic"
 )
@@ -23,6 +23,8 @@ const (
 	transferShutdown // the end of sending, for every process that has the description
 	transferRelease  // this process closed its last descriptor
 	transferGap      // later offsets are unknown
+	transferReady    // a poll that reported a terminal as readable
+	transferSignal   // the handler of a signal that a character on the terminal raised
 )
 
 // transfer is one access to a byte stream.
@@ -31,17 +33,22 @@ type transfer struct {
 	access uint32
 	// readyAccess is the poll or peek that first reported what this receive returned, or 0.
 	readyAccess uint32
-	size        uint32
-	kind        transferKind
+	// size is in bytes, in messages of a SOCK_SEQPACKET socket, or the value of an eventfd. For a terminal it is a textSuffix.
+	size uint32
+	kind transferKind
 }
 
-// endpoint is one process's use of a pipe or socket.
+// endpoint is one process's use of a pipe, socket, eventfd or pseudoterminal.
 type endpoint struct {
 	process     uint32
 	description *descriptor.Description
 	transfers   spill.List[transfer]
 	// opening is the connect or accept of this process that made the connection.
 	opening accessTime
+	// firstUseTime is that of the first event that used it. release closed it, and failure is the
+	// first access that an error or a signal told that the peer had closed.
+	firstUseTime     int64
+	release, failure accessTime
 	// listener and listenerReady are the socket that accepted it and the poll that announced it.
 	listener      descriptor.ID
 	listenerReady uint32
@@ -49,15 +56,6 @@ type endpoint struct {
 	ready           uint32
 	lastReceiveTime int64
 	isReadShutdown  bool
-}
-
-// datagram is the send or receive of one message.
-type datagram struct {
-	// key hashes the destination and the content, and source the sender's port or path (0 if unknown).
-	key, source, label uint64
-	accessTime
-	readyAccess         uint32
-	isSend, isSemaphore bool
 }
 
 // transferScanner is the part of a scanner that follows pipes and sockets.
@@ -68,10 +66,14 @@ type transferScanner struct {
 	messages     []access.Message
 }
 
-// getEndpoint returns nil for a description that is not a pipe or socket.
+func isEventCounter(description *descriptor.Description) bool {
+	return description.Path == descriptor.EventCounterPath
+}
+
+// getEndpoint returns nil for a description that has no peer.
 func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 	t := &s.transfers
-	if description == nil || description.Kind != descriptor.KindPipe && description.Kind != descriptor.KindSocket {
+	if description == nil || description.Kind != descriptor.KindPipe && description.Kind != descriptor.KindSocket && !isTerminal(description) && !isEventCounter(description) {
 		return nil
 	}
 	if t.last == nil || t.last.description.ID != description.ID {
@@ -79,7 +81,7 @@ func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 			if t.open == nil {
 				t.open = map[descriptor.ID]*endpoint{}
 			}
-			t.last = &endpoint{process: s.process}
+			t.last = &endpoint{process: s.process, firstUseTime: s.span.LastTime}
 			t.open[description.ID] = t.last
 			if !description.IsDatagram() {
 				s.endpoints = append(s.endpoints, t.last)
@@ -102,7 +104,8 @@ func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry
 		if released.ready != 0 {
 			released.transfers.Append(s.scanStore, transfer{time: s.span.LastTime, readyAccess: released.ready, kind: transferReceive})
 		}
-		released.transfers.Append(s.scanStore, transfer{time: lastEntry.Time, access: uint32(lastEntry.Access), kind: transferRelease})
+		released.release = accessTime{lastEntry.Time, s.process, uint32(lastEntry.Access)}
+		released.transfers.Append(s.scanStore, transfer{time: lastEntry.Time, access: released.release.access, kind: transferRelease})
 		released.transfers.Flush(s.scanStore)
 	}
 	delete(s.transfers.open, description.ID)
@@ -118,7 +121,7 @@ func (s *scanner) markTransferGap() {
 	}
 }
 
-// addTransfers notes what an access did to pipes and sockets. Its Exit may be missing.
+// addTransfers notes what an access did to endpoints and semaphores. Its Exit may be missing.
 func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	if made.Entry.Call == unix.SYS_CLOSE { // its Entry released the endpoint
 		return nil
@@ -127,9 +130,17 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	switch call := made.Entry.Call; {
 	case target != nil && (made.IsSend() || made.IsReceive()):
 		return s.addPayload(ctx, target, made)
+	case target == nil && made.GetErrno() != 0:
 	case call == event.CallSemaphorePost || call == event.CallSemaphoreWait:
-		s.addSemaphoreCall(made)
+		s.addPOSIXSemaphoreCall(made)
+	case call == unix.SYS_SEMOP || call == unix.SYS_SEMTIMEDOP:
+		s.addSystemVSemaphoreCall(made)
 	case made.Exit == nil:
+	case call == event.CallSignal:
+		s.addTerminalSignal(made)
+	case (call == unix.SYS_EVENTFD || call == unix.SYS_EVENTFD2) && made.Entry.Arguments[0] != 0:
+		created := s.getEndpoint(s.reader.GetTable().Get(int(made.Exit.Result)))
+		s.addStreamTransfer(created, transfer{time: made.Entry.Time, access: number, size: uint32(made.Entry.Arguments[0]), kind: transferSend})
 	case call == unix.SYS_SENDFILE && made.Exit.Result > 0:
 		s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
 	case call == unix.SYS_SPLICE && made.Exit.Result > 0:
@@ -141,7 +152,11 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	default:
 		s.transfers.descriptions = made.AppendReadable(s.transfers.descriptions[:0], s.reader.GetTable())
 		for _, description := range s.transfers.descriptions {
-			s.getEndpoint(description).noteReady(made)
+			if polled := s.getEndpoint(description); isTerminal(description) {
+				polled.transfers.Append(s.scanStore, transfer{time: made.Exit.Time, access: number, kind: transferReady})
+			} else {
+				polled.noteReady(made)
+			}
 		}
 	}
 	return nil
@@ -163,6 +178,9 @@ func (e *endpoint) takeReady(exitTime int64) uint32 {
 
 func (s *scanner) addStreamTransfer(target *endpoint, added transfer) {
 	if target != nil && !target.description.IsDatagram() {
+		if isTerminal(target.description) {
+			added.size = 0 // the content is not recorded
+		}
 		target.transfers.Append(s.scanStore, added)
 	}
 }
@@ -199,111 +217,66 @@ func (s *scanner) addListener(description *descriptor.Description) {
 	}
 }
 
-func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access.Access) error {
-	added := transfer{time: made.Entry.Time, access: uint32(made.GetNumber()), kind: transferSend}
-	switch {
-	case made.IsSend():
-	case made.Exit == nil:
-		return nil
-	case made.IsPeek() && made.GetErrno() == 0:
-		target.noteReady(made)
-		return nil
-	default:
+// noteFailure keeps the first access that learned that the peer had closed.
+func (e *endpoint) noteFailure(made *access.Access) {
+	if e.failure.access == 0 {
+		e.failure = accessTime{made.Exit.Time, e.process, uint32(made.GetNumber())}
+	}
+}
+
+func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access.Access) (err error) {
+	added, errno := transfer{time: made.Entry.Time, access: uint32(made.GetNumber()), kind: transferSend}, made.GetErrno()
+	if !made.IsSend() {
+		switch flags := made.GetReceiveFlags(); {
+		case made.Exit == nil || flags&(unix.MSG_OOB|unix.MSG_ERRQUEUE) != 0: // these read beside the stream
+			return nil
+		case flags&unix.MSG_PEEK != 0 && errno == 0:
+			target.noteReady(made)
+			return nil
+		}
 		added.time, added.kind, added.readyAccess = made.Exit.Time, transferReceive, target.takeReady(made.Exit.Time)
 	}
-	isBatch := made.Entry.Call == unix.SYS_SENDMMSG || made.Entry.Call == unix.SYS_RECVMMSG
-	switch {
-	case made.GetErrno() != 0:
+	switch description := made.Description; {
+	case errno == unix.EPIPE || errno == unix.ECONNRESET || errno == unix.EIO:
+		target.noteFailure(made)
 		return nil
-	case made.Description.IsDatagram():
+	case errno != 0:
+		return nil
+	case description.IsDatagram():
 		return s.addDatagrams(ctx, made, added)
-	case made.Exit == nil || isBatch:
-		payload, err := made.ReadPayload(ctx)
-		if err != nil {
-			return err
-		}
-		added.size = uint32(len(payload))
-	default:
-		added.size = uint32(made.Exit.Result)
-	}
-	if added.size == 0 {
+	case made.Exit != nil && made.Exit.Result == 0:
 		if added.kind == transferSend || target.isReadShutdown || made.IsEmptyReceive() {
 			return nil
 		}
 		added.kind = transferEOF
+	default:
+		if added.size, err = measureTransfer(ctx, made); err != nil || added.size == 0 && !isTerminal(description) {
+			return err
+		}
 	}
 	target.transfers.Append(s.scanStore, added)
 	return nil
 }
 
-// addSemaphoreCall treats a post as a datagram to the waiters. Only descendants of one script can
-// be known to share a semaphore, since they have it at one address.
-func (s *scanner) addSemaphoreCall(made *access.Access) {
-	record := datagram{
-		key:        infer.CombineHashes(xxhash.Sum64(s.script.ID[:]), made.Entry.Arguments[0]),
-		accessTime: accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, isSemaphore: true,
-	}
+// measureTransfer returns the transfer.size of a send or receive.
+func measureTransfer(ctx context.Context, made *access.Access) (uint32, error) {
+	description, isBatch := made.Description, made.Entry.Call == unix.SYS_SENDMMSG || made.Entry.Call == unix.SYS_RECVMMSG
 	switch {
-	case made.GetErrno() != 0:
-		return
-	case made.Entry.Call == event.CallSemaphorePost:
-		record.isSend, record.label = true, s.labels.addChannel("semaphore")
-	case made.Exit == nil:
-		return
+	case description.SocketType == unix.SOCK_SEQPACKET: // a receive discards the part of its message that does not fit
+		if isBatch && made.Exit != nil {
+			return uint32(made.Exit.Result), nil
+		}
+		return 1, nil
+	case made.Exit != nil && !isBatch && (description.Kind == descriptor.KindSocket || description.Kind == descriptor.KindPipe):
+		return uint32(made.Exit.Result), nil
+	}
+	payload, err := made.ReadPayload(ctx)
+	switch {
+	case isTerminal(description):
+		return uint32(newTextSuffix(payload)), err
+	case isEventCounter(description) && len(payload) >= 8:
+		return uint32(min(binary.LittleEndian.Uint64(payload), math.MaxUint32)), err
 	default:
-		record.time = made.Exit.Time
+		return uint32(len(payload)), err
 	}
-	s.datagrams.Append(s.worker.index, uint32(record.key>>32), &record)
-}
-
-func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added transfer) error {
-	var err error
-	if s.transfers.messages, err = made.AppendMessages(ctx, s.transfers.messages[:0]); err != nil {
-		return err
-	}
-	description, isSend := made.Description, added.kind == transferSend
-	for _, message := range s.transfers.messages {
-		peer := description.Remote
-		if len(message.Address) > 0 {
-			peer = s.reader.GetTable().ResolveAddress(message.Address)
-		}
-		source, destination, host := peer, description.Local, traffic.GetHostScope(s.script)
-		if isSend {
-			source, destination, host = description.Local, peer, s.hosts.findHost(s.script, traffic.NewEndpoint(s.script, peer, true))
-		}
-		record := datagram{source: hashPort(source), accessTime: accessTime{added.time, s.process, added.access}, readyAccess: added.readyAccess, isSend: isSend}
-		switch id := description.ID; {
-		case description.IsPair:
-			if isSend {
-				id.Ordinal ^= 1
-			}
-			record.key = infer.CombineHashes(id.Access<<1|uint64(id.Ordinal), uint64(id.Process))
-		case host == "":
-			continue
-		default:
-			record.key = infer.CombineHashes(xxhash.Sum64String(host), hashPort(destination))
-		}
-		if isSend {
-			record.label = s.labels.addChannel(nameSocketChannel(destination))
-		}
-		record.key = infer.CombineHashes(record.key, xxhash.Sum64(message.Payload))
-		s.datagrams.Append(s.worker.index, uint32(record.key), &record)
-		added.readyAccess = 0
-	}
-	return nil
-}
-
-// hashPort ignores the IP address, which an unconnected socket does not know.
-func hashPort(address descriptor.Address) uint64 {
-	if address.Path != "" {
-		return xxhash.Sum64String(address.Path)
-	}
-	return uint64(address.IP.Port())
-}
-
-func nameSocketChannel(server descriptor.Address) string {
-	if server.IsZero() {
-		return "socketpair"
-	}
-	return server.String()
 }

@@ -44,6 +44,10 @@ func (t *Table) ApplyInput(input *event.Event) {
 		t.setCloseOnExec(number, input.Arguments[2]&unix.FD_CLOEXEC != 0)
 	case input.Call == unix.SYS_IOCTL && (request == event.IoctlSetCloseOnExec || request == event.IoctlClearCloseOnExec):
 		t.setCloseOnExec(number, request == event.IoctlSetCloseOnExec)
+	case input.Call == unix.SYS_IOCTL:
+		t.applyTerminalControl(input)
+	case input.Call == unix.SYS_SETSID:
+		t.isSessionLeader, t.controllingTerminal = true, nil
 	}
 }
 
@@ -109,13 +113,15 @@ func (t *Table) ApplyExit(entry, exit *event.Event) {
 func (t *Table) applyOther(entry *event.Event, result int) {
 	arguments := &entry.Arguments
 	switch entry.Call {
-	case unix.SYS_EVENTFD, unix.SYS_EVENTFD2, unix.SYS_TIMERFD_CREATE, unix.SYS_INOTIFY_INIT:
+	case unix.SYS_EVENTFD, unix.SYS_EVENTFD2:
+		t.create(entry, result, Description{Path: EventCounterPath}, arguments[1]&unix.EFD_CLOEXEC != 0)
+	case unix.SYS_TIMERFD_CREATE, unix.SYS_INOTIFY_INIT:
 		t.create(entry, result, Description{}, arguments[1]&unix.O_CLOEXEC != 0)
 	case unix.SYS_INOTIFY_INIT1:
 		t.create(entry, result, Description{}, arguments[0]&unix.O_CLOEXEC != 0)
 	case unix.SYS_SIGNALFD4:
 		if int(arguments[0]) != result {
-			t.create(entry, result, Description{}, arguments[3]&unix.O_CLOEXEC != 0)
+			t.create(entry, result, Description{Path: SignalQueuePath}, arguments[3]&unix.O_CLOEXEC != 0)
 		}
 	case unix.SYS_MEMFD_CREATE:
 		t.create(entry, result, Description{}, arguments[1]&unix.MFD_CLOEXEC != 0)
@@ -214,7 +220,9 @@ func (t *Table) applyOpen(entry, exit *event.Event, directoryNumber, flags int) 
 			opened.Stream = output.Stream // another name of the stream, such as a symbolic link to /dev/stdout
 		}
 	}
+	t.identifyTerminal(&opened)
 	t.create(entry, int(exit.Result), opened, flags&unix.O_CLOEXEC != 0)
+	t.acquireTerminal(t.Get(int(exit.Result)))
 }
 
 // parseDescriptorPath returns the descriptor that a path such as /dev/fd/3 names, or -1.

@@ -28,6 +28,12 @@ const (
 	KindEpoll                 // an epoll instance
 )
 
+// The values of Description.Path for an eventfd and a signalfd, as in /proc/self/fd.
+const (
+	EventCounterPath = "anon_inode:[eventfd]"
+	SignalQueuePath  = "anon_inode:[signalfd]"
+)
+
 // Stream says which of the script's inherited standard streams a description is.
 type Stream uint8
 
@@ -47,7 +53,7 @@ type ID struct {
 	// Process is the index of the process that created or first inherited it.
 	Process int32
 	// Ordinal is 1 for the second descriptor of pipe and socketpair, the descriptor
-	// number for an inherited description, and otherwise 0.
+	// number for an inherited description, negative for the slave that TIOCGPTPEER opened, and otherwise 0.
 	Ordinal int32
 }
 
@@ -65,6 +71,10 @@ type Description struct {
 	// OpenFlags are the flags of open. A pipe has O_RDONLY or O_WRONLY.
 	OpenFlags     int
 	Device, Inode uint64
+	// Terminal is the path of the slave, for both ends of a pseudoterminal that a recorded process opened.
+	// A master has it only once the process has asked for its number.
+	Terminal         string
+	IsTerminalMaster bool
 
 	// Family is AF_INET, AF_INET6, AF_UNIX or another address family.
 	Family int

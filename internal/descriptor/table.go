@@ -42,6 +42,9 @@ type Table struct {
 	workingDirectory string
 	slots            []slot
 	outputs          []*Description // the standard output and error that the script inherited
+
+	controllingTerminal *Description
+	isSessionLeader     bool
 }
 
 // NewTable returns the table with which a script's first process starts.
@@ -78,6 +81,7 @@ func NewTable(processIndex int, script *event.Script) *Table {
 // Fork returns the table of a child. Call it at the Entry of the fork.
 func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 	child := &Table{processIndex: int32(childIndex), pid: childPID, workingDirectory: t.workingDirectory, slots: make([]slot, len(t.slots)), outputs: t.outputs}
+	child.controllingTerminal = t.controllingTerminal
 	clones := map[*handle]*handle{}
 	for number, parentSlot := range t.slots {
 		if parentSlot.handle == nil {

@@ -159,7 +159,7 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 // Release ends the connections and locks of a description. Call it from Table.OnRelease,
 // with the reader's last Entry.
 func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.Event) {
-	d.releaseLock(description, lastEntry)
+	d.releaseLocks(description, lastEntry)
 	d.closeShared(description.ID)
 	if released := d.sockets[description.ID]; released != nil {
 		delete(d.sockets, description.ID)

@@ -36,11 +36,13 @@ type family struct {
 	// connections are those that several members transferred bytes on.
 	connections map[descriptor.ID]*sharedConnection
 	// lastHolders has an entry for each description that a member inherited and called flock on.
-	// It is the process whose close released the exclusive lock, or noHolder.
-	lastHolders map[descriptor.ID]int
+	lastHolders map[descriptor.ID]lastHolder
 }
 
-const noHolder = -1
+// lastHolder is the process that closed a description last. mode is the operation of the last flock, or 0 if it is unknown.
+type lastHolder struct {
+	process, mode int
+}
 
 // listFamilies returns the family of each process, or nil for a script without children.
 func listFamilies(processes []event.Process) []*family {
@@ -63,10 +65,10 @@ type usage struct {
 	description *descriptor.Description
 	chunks      []chunk
 	size        int
-	// lockTime is that of the last flock, which left an exclusive lock if isLocked.
+	// lockTime and lockMode are the time and the operation of the last flock.
 	lockTime, closeTime int64
-	isLocked, isClosed  bool
-	hasGap              bool
+	lockMode            int
+	isClosed, hasGap    bool
 }
 
 // isShareable reports whether a description is a client's stream socket, or a file that a script opened.
@@ -112,7 +114,7 @@ func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 	if err := readUsages(ctx, resolver.source, selected, usages); err != nil {
 		return err
 	}
-	f.connections, f.lastHolders, f.isLoaded = map[descriptor.ID]*sharedConnection{}, map[descriptor.ID]int{}, true
+	f.connections, f.lastHolders, f.isLoaded = map[descriptor.ID]*sharedConnection{}, map[descriptor.ID]lastHolder{}, true
 	script := resolver.source.ListProcesses()[f.members[0]].Script
 	for id, users := range usages {
 		slices.SortFunc(users, func(first, second *usage) int { return cmp.Compare(first.process, second.process) })
@@ -126,12 +128,13 @@ func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 	return nil
 }
 
-func findLastHolder(users []*usage) int {
-	locker := slices.MaxFunc(users, func(first, second *usage) int { return cmp.Compare(first.lockTime, second.lockTime) })
-	if !locker.isLocked || slices.ContainsFunc(users, func(used *usage) bool { return used.hasGap }) {
-		return noHolder
+func findLastHolder(users []*usage) lastHolder {
+	if slices.ContainsFunc(users, func(used *usage) bool { return used.hasGap }) {
+		return lastHolder{}
 	}
-	return slices.MaxFunc(users, func(first, second *usage) int { return cmp.Compare(first.closeTime, second.closeTime) }).process
+	locker := slices.MaxFunc(users, func(first, second *usage) int { return cmp.Compare(first.lockTime, second.lockTime) })
+	closer := slices.MaxFunc(users, func(first, second *usage) int { return cmp.Compare(first.closeTime, second.closeTime) })
+	return lastHolder{closer.process, locker.lockMode}
 }
 
 // readUsages appends to usages what each process did with its selected descriptions.
@@ -193,7 +196,8 @@ func addUsage(ctx context.Context, open map[descriptor.ID]*usage, made *access.A
 	}
 	used := open[made.Description.ID]
 	if made.Entry.Call == unix.SYS_FLOCK && made.Exit != nil && made.GetErrno() == 0 {
-		used.lockTime, used.isLocked = made.Exit.Time, made.Entry.Arguments[1]&unix.LOCK_EX != 0
+		_, used.lockMode = parseLockCall(made)
+		used.lockTime = made.Exit.Time
 	}
 	if !made.Description.IsSocket() || made.IsPeek() || used.size > maxSharedSize {
 		return nil

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"encoding/binary"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -12,17 +11,14 @@ import (
 	"reprise/internal/protocol"
 )
 
-// LockNamespace is the Namespace of operations on file locks.
-const LockNamespace = "lock"
-
 // fileState turns file accesses into requests. The key is the path, and content is not compared.
 type fileState struct {
 	connection *Connection
 	request    protocol.Request
-	// exclusiveLocks are the descriptions through which the process holds an exclusive lock.
-	exclusiveLocks map[descriptor.ID]bool
-	statusChecks   []statusCheck
-	call           event.Call
+	// locks has LOCK_SH or LOCK_EX for each lock that this process alone can release.
+	locks        map[lockOwner]int
+	statusChecks []statusCheck
+	call         event.Call
 }
 
 func (f *fileState) addOperation(kind protocol.Kind, namespace, path string, state protocol.State) {
@@ -43,8 +39,7 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	switch call := made.Entry.Call; {
 	case call == unix.SYS_FLOCK || call == unix.SYS_FCNTL:
 		if description != nil && description.Path != "" {
-			_, isShared := d.findLastHolder(description.ID)
-			files.addLockOperation(made, isShared || int(description.ID.Process) != d.processIndex)
+			d.addLockOperation(made)
 		}
 	case call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT:
 		if isFile || made.GetErrno() != 0 {
@@ -111,61 +106,6 @@ func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Tabl
 	case unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_TRUNCATE:
 		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[0], protocol.StateExists)
 	default:
-	}
-}
-
-// addLockOperation handles flock, and record locks of the whole file. A lock on a shared
-// description outlives this process's descriptors, as in the shell idiom `exec 9>FILE; flock 9`.
-func (f *fileState) addLockOperation(made *access.Access, isShared bool) {
-	operation := int(made.Entry.Arguments[1]) &^ unix.LOCK_NB
-	if made.Entry.Call == unix.SYS_FCNTL {
-		const lengthOffset = 16 // in struct flock
-		lock := made.Entry.Buffers.Find(event.RoleStruct)
-		if len(lock) < lengthOffset+8 || binary.LittleEndian.Uint64(lock[lengthOffset:]) != 0 {
-			return
-		}
-		isShared = false // a record lock belongs to the process
-		operation = [...]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}[min(lock[0], unix.F_UNLCK)]
-	}
-	id, path := made.Description.ID, made.Description.Path
-	switch errno := made.GetErrno(); {
-	case errno == unix.EAGAIN:
-		f.addOperation(protocol.KindRead, LockNamespace, path, protocol.StateUnknown)
-	case errno != 0 || operation == unix.LOCK_EX && f.exclusiveLocks[id]:
-	case operation == unix.LOCK_EX:
-		if f.exclusiveLocks == nil {
-			f.exclusiveLocks = map[descriptor.ID]bool{}
-		}
-		f.exclusiveLocks[id], f.request.IsBlocking = !isShared, true
-		f.addOperation(protocol.KindLock, LockNamespace, path, protocol.StateExists)
-	case f.exclusiveLocks[id] || isShared && operation == unix.LOCK_UN:
-		delete(f.exclusiveLocks, id)
-		f.addOperation(protocol.KindUnlock, LockNamespace, path, protocol.StateAbsent)
-	default: // a shared lock, which excludes only exclusive ones
-		f.request.IsBlocking = true
-		f.addOperation(protocol.KindRead, LockNamespace, path, protocol.StateAbsent)
-	}
-}
-
-// findLastHolder returns the process that releases the lock of a description, if processes share that lock.
-func (d *Decoder) findLastHolder(id descriptor.ID) (holder int, isShared bool) {
-	if d.family != nil {
-		if holder, isShared = d.family.lastHolders[id]; isShared {
-			return holder, true
-		}
-	}
-	return noHolder, false
-}
-
-// releaseLock unlocks a description that is being closed. The access may be the exit of
-// the process, so the release is timed at its Entry, or after the previous request.
-func (d *Decoder) releaseLock(description *descriptor.Description, lastEntry *event.Event) {
-	holder, _ := d.findLastHolder(description.ID)
-	if files := &d.files; files.exclusiveLocks[description.ID] || holder == d.processIndex {
-		delete(files.exclusiveLocks, description.ID)
-		files.addOperation(protocol.KindUnlock, LockNamespace, description.Path, protocol.StateAbsent)
-		releaseTime := max(lastEntry.Time, files.request.Reply.Last.Time+1)
-		d.emitFileRequest(lastEntry.Call, lastEntry.Access, releaseTime, releaseTime)
 	}
 }
 
