@@ -8,12 +8,11 @@ static struct iovec shared_mappings[SHARED_MAPPING_COUNT];
 static size_t shared_count;
 
 // Returns the bytes at address as a little-endian integer, or 0 if they are unreadable.
-static OUT_OF_LINE uint64_t read_integer(uint64_t address, size_t size) {
+OUT_OF_LINE uint64_t read_integer(uint64_t address, size_t size) {
   uint64_t value = 0;
   if (address) copy_checked(&value, (void *)address, size);
   return value;
 }
-#define READ_FIELD(type, address, field) read_integer((address) + offsetof(type, field), sizeof((type *)0)->field)
 
 static const struct call_spec *find_spec(uint64_t number, const uint64_t *arguments) {
   const struct call_spec *spec = &call_specs[number];
@@ -165,15 +164,10 @@ void visit_buffers(struct thread *thread, const struct call *call, int direction
 bool has_payload_rest(const struct call *call) { return call->spec->flags & FLAG_SEND && call->result > MAX_ENTRY_PAYLOAD; }
 
 OUT_OF_LINE void write_payload_rest(struct thread *thread, const struct call *call) {
-  uint64_t address = call->arguments[1];
-  switch (call->spec->buffers[0].shape) {
-  case SHAPE_VECTOR:
-    return visit_vector(thread, write_piece, ROLE_PAYLOAD_REST, address, (uint32_t)call->arguments[2], MAX_ENTRY_PAYLOAD, call->result);
-  case SHAPE_MESSAGE:
-    return visit_message_payload(thread, write_piece, ROLE_PAYLOAD_REST, address, MAX_ENTRY_PAYLOAD, call->result);
-  default:
-    return visit_range(thread, write_piece, ROLE_PAYLOAD_REST, address + MAX_ENTRY_PAYLOAD, call->result - MAX_ENTRY_PAYLOAD);
-  }
+  uint64_t address = call->arguments[1], shape = call->spec->buffers[0].shape;
+  if (shape == SHAPE_MESSAGE) return visit_message_payload(thread, write_piece, ROLE_PAYLOAD_REST, address, MAX_ENTRY_PAYLOAD, call->result);
+  if (shape == SHAPE_VECTOR) return visit_vector(thread, write_piece, ROLE_PAYLOAD_REST, address, (uint32_t)call->arguments[2], MAX_ENTRY_PAYLOAD, call->result);
+  visit_range(thread, write_piece, ROLE_PAYLOAD_REST, address + MAX_ENTRY_PAYLOAD, call->result - MAX_ENTRY_PAYLOAD);
 }
 
 // Unreadable memory is written as zeros: the call fails with EFAULT, or uses only the readable start of the buffer.

@@ -23,7 +23,7 @@ _start:
   lea initial_stack_top(%rip), %rsp
   call start_shim
 
-// long issue_pseudo_call(a, b, c, d, number): enters the shim from hooks and signal handlers.
+// long issue_pseudo_call(a, b, c, d, number): enters the shim from hooks.
 LABEL(issue_pseudo_call)
   mov %rcx, %r10
   mov %r8d, %eax
@@ -57,23 +57,7 @@ LABEL(return_from_signal)
   syscall
   ud2
 
-LABEL(invoke_clone)
-  push %rbx
-  mov %rsi, %rbx
-  mov THREAD_STACK_TOP(%rbx), %rsi
-  mov %rcx, %r10
-  mov $__NR_clone, %eax
-  syscall
-  test %rax, %rax
-  jz 1f
-  pop %rbx
-  ret
-1:
-  mov %rbx, %rdi
-  call *%r9
-  ud2
-
-// A fault between checked_start and checked_end continues at checked_failure.
+// A fault between checked_start and checked_failure continues at the latter.
 LABEL(checked_start)
 LABEL(copy_checked)
   xor %eax, %eax
@@ -95,17 +79,15 @@ LABEL(copy_checked)
   rep movsb
   ret
 LABEL(measure_checked)
-  xor %eax, %eax
+  mov $-1, %rax
 1:
+  inc %rax
   cmp %rsi, %rax
   je 2f
   cmpb $0, (%rdi, %rax)
-  je 2f
-  inc %rax
-  jmp 1b
+  jne 1b
 2:
   ret
-LABEL(checked_end)
 LABEL(checked_failure)
   mov $-1, %rax
   ret
@@ -113,6 +95,6 @@ LABEL(checked_failure)
 // The top of the first thread's stack shares a page with that thread, as each page costs a fault after a fork.
   .bss
   .balign 4096
-  .skip STACK_SIZE - INITIAL_THREAD_SIZE
+  .skip STACK_SIZE
 LABEL(initial_stack_top)
   .skip INITIAL_THREAD_SIZE

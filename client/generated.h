@@ -28,6 +28,7 @@
 #define ROLE_SHARED_MEMORY 0x12
 #define SHARED_MAPPING_COUNT 0x4
 #define MAX_SHARED_MAPPING_SIZE 0x4000
+#define ABANDONED_FUTEX 0xc0000000
 #define SEMAPHORE_SIZE 0x20
 #define ETHTOOL_LAYOUT_COUNT 0x80
 #define CALL_SIGNAL 0x200
@@ -98,34 +99,42 @@
 #define COMMAND_CLONE 0x6
 #define COMMAND_START 0x7
 #define COMMAND_HOOK 0x8
-#define THREAD_STEP_COUNT 0xa0
-#define THREAD_TIMESTAMP 0xa8
 #define FRAME_PENDING 0x1
 #define FRAME_TRAPPED 0x2
-#define STACK_SIZE 0xc000
+#define FRAME_INTERRUPTED 0x4
+#define STACK_SIZE 0xb400
 #define INITIAL_THREAD_SIZE 0xc00
 #define MAX_STACK_SLOT_COUNT 0x400
 #define MAX_PATH_SIZE 0x1000
 #define MAX_VECTOR_COUNT 0x400
 #define MAX_STRING_SIZE 0x20000
-#define MAX_INTERPRETER_DEPTH 0x4
+#define MAX_INTERPRETER_DEPTH 0x5
 #define MAX_LINE_SIZE 0x100
 #define SIGNAL_COUNT 0x41
+#define MIN_ALTERNATE_STACK_SIZE 0x800
+#define KNOWN_ACTION_FLAGS 0xdc000807
 #define MAX_STRUCT_SIZE 0x1000000
 #define NEW_FILE_AGE_SECONDS 0xa
 #define NEW_FILE_MAX_SIZE 0x400000
 #define MAX_INLINE_SIZE 0x40000000
 #define STALL_SLEEP 0xc350
 #define TRAPS_BEFORE_PATCH 0x8
+#define STUB_SIZE 0x20
+#define MAX_STUB_COUNT 0x800
 #define STUB_AREA_SIZE 0x10000
+#define PSEUDO_CALL_BIT 0x20
 #define PREEMPT_SIGNAL 0x10
 #define PREEMPT_VALUE 0x52505253
-#define RESERVED_SIGNALS 0x40008000
+#define RESERVED_SIGNALS 0x40008440
 #define FAULT_SIGNALS 0x4d8
 #define UNCATCHABLE_SIGNALS 0x40100
 #define NONFATAL_SIGNALS 0x87b0000
+#define SYSCALL_SIZE 0x2
+#define RED_ZONE_SIZE 0x80
+#define DEFAULT_MXCSR 0x1f80
 #define ADVICE_POPULATE_WRITE 0x17
 #define RESTORER_FLAG 0x4000000
+#define SYSTEM_ARCHITECTURE 0xc000003e
 #define DISPATCH_SIGNAL_CODE 0x2
 #define FRAME_ARGUMENTS 0
 #define FRAME_ACCUMULATOR 48
@@ -133,17 +142,30 @@
 #define FRAME_STACK_POINTER 64
 #define FRAME_PRESERVED 72
 #define FRAME_STATE 120
-#define FRAME_SIZE 128
+#define THREAD_FRAME 0
 #define THREAD_ENTRY 128
 #define THREAD_SELF 136
 #define THREAD_STACK_TOP 144
-#define THREAD_IS_IN_SCRIPT 152
+#define THREAD_OUTPUT 152
+#define THREAD_IS_IN_SCRIPT 160
+#define THREAD_STEP_COUNT 168
+#define THREAD_TIMESTAMP 176
+#define THREAD_FAULT_STACK_TOP 184
+#define PARAMETER_PREFIX "REPRISE_SHIM="
 #define HOOKED_LIBRARIES "libc.so.\0libpthread\0libssl.so.\0libcrypto.so.\0"
 #define COMMON_FUNCTIONS "mmap\0__open64_nocancel\0__close_nocancel\0fstatat64\0write"
 #define COMMON_FUNCTION_COUNT 5
 
 #ifndef __ASSEMBLER__
 #include <stdint.h>
+
+struct action {
+  uintptr_t handler;
+  uintptr_t flags;
+  uintptr_t restorer;
+  uintptr_t mask;
+};
+_Static_assert(sizeof(struct action) == 32, "layout differs from Go");
 
 struct output_stream {
   uint64_t device;
@@ -241,6 +263,19 @@ struct frame {
   uint64_t state;
 };
 _Static_assert(sizeof(struct frame) == 128, "layout differs from Go");
+
+struct thread {
+  struct frame frame;
+  void * entry;
+  struct thread * self;
+  char * stack_top;
+  struct output * output;
+  volatile uint8_t is_in_script;
+  int64_t step_count;
+  uint64_t timestamp;
+  uint64_t fault_stack_top;
+};
+_Static_assert(sizeof(struct thread) == 192, "layout differs from Go");
 
 struct context {
   uint8_t floating_point[512];
@@ -609,7 +644,7 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [154] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* modify_ldt */ \
   [155] = {0x3, 2, 0, 2, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},{1, 4, 3, 1, 0, 0, 0},}}, /* pivot_root */ \
   [156] = {.flags = FLAG_UNSUPPORTED}, \
-  [157] = {0x200, 0, 0, 0, 0, 37, 697, 0xffffffff, {}}, /* prctl */ \
+  [157] = {0x200, 0, 0, 0, 0, 38, 697, 0xffffffff, {}}, /* prctl */ \
   [697] = {0x0, 1, 0, 0, 0, 0, 0, 0xf, {}}, /* prctl */ \
   [698] = {0x0, 1, 0, 0, 0, 0, 0, 0x1, {}}, /* prctl */ \
   [699] = {0x0, 1, 0, 0, 0, 0, 0, 0x3, {}}, /* prctl */ \
@@ -643,16 +678,19 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [727] = {0x0, 1, 0, 0, 0, 0, 0, 0x39, {}}, /* prctl */ \
   [728] = {0x0, 1, 0, 0, 0, 0, 0, 0x44, {}}, /* prctl */ \
   [729] = {0x0, 1, 0, 0, 0, 0, 0, 0x43, {}}, /* prctl */ \
-  [730] = {0x0, 2, 0, 1, 0, 0, 0, 0x10, {{2, 1, 5, 1, 0, 0, 16},}}, /* prctl */ \
-  [731] = {0x0, 2, 0, 1, 0, 0, 0, 0x2, {{2, 1, 5, 1, 0, 0, 4},}}, /* prctl */ \
-  [732] = {0x0, 2, 0, 1, 0, 0, 0, 0x25, {{2, 1, 5, 1, 0, 0, 4},}}, /* prctl */ \
-  [733] = {0x0, 2, 0, 1, 0, 0, 0, 0x19, {{2, 1, 5, 1, 0, 0, 4},}}, /* prctl */ \
-  [158] = {0x200, 0, 0, 0, 0, 5, 734, 0xffffffff, {}}, /* arch_prctl */ \
-  [734] = {0x0, 2, 0, 0, 0, 0, 0, 0x1002, {}}, /* arch_prctl */ \
-  [735] = {0x0, 2, 0, 1, 0, 0, 0, 0x1003, {{2, 1, 5, 1, 0, 0, 8},}}, /* arch_prctl */ \
-  [736] = {0x20, 1, 22, 0, 0, 0, 0, 0x1021, {}}, /* arch_prctl */ \
-  [737] = {0x20, 1, 22, 0, 0, 0, 0, 0x1022, {}}, /* arch_prctl */ \
-  [738] = {0x20, 1, 22, 0, 0, 0, 0, 0x1023, {}}, /* arch_prctl */ \
+  [730] = {0x20, 1, 22, 0, 0, 0, 0, 0x3b, {}}, /* prctl */ \
+  [731] = {0x0, 2, 0, 1, 0, 0, 0, 0x10, {{2, 1, 5, 1, 0, 0, 16},}}, /* prctl */ \
+  [732] = {0x0, 2, 0, 1, 0, 0, 0, 0x2, {{2, 1, 5, 1, 0, 0, 4},}}, /* prctl */ \
+  [733] = {0x0, 2, 0, 1, 0, 0, 0, 0x25, {{2, 1, 5, 1, 0, 0, 4},}}, /* prctl */ \
+  [734] = {0x0, 2, 0, 1, 0, 0, 0, 0x19, {{2, 1, 5, 1, 0, 0, 4},}}, /* prctl */ \
+  [158] = {0x200, 0, 0, 0, 0, 7, 735, 0xffffffff, {}}, /* arch_prctl */ \
+  [735] = {0x0, 2, 0, 0, 0, 0, 0, 0x1002, {}}, /* arch_prctl */ \
+  [736] = {0x0, 2, 0, 1, 0, 0, 0, 0x1003, {{2, 1, 5, 1, 0, 0, 8},}}, /* arch_prctl */ \
+  [737] = {0x20, 1, 22, 0, 0, 0, 0, 0x1021, {}}, /* arch_prctl */ \
+  [738] = {0x20, 1, 22, 0, 0, 0, 0, 0x1022, {}}, /* arch_prctl */ \
+  [739] = {0x20, 1, 22, 0, 0, 0, 0, 0x1023, {}}, /* arch_prctl */ \
+  [740] = {0x20, 1, 22, 0, 0, 0, 0, 0x1001, {}}, /* arch_prctl */ \
+  [741] = {0x20, 1, 22, 0, 0, 0, 0, 0x5001, {}}, /* arch_prctl */ \
   [159] = {0x0, 1, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 208},}}, /* adjtimex */ \
   [160] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* setrlimit */ \
   [161] = {0x3, 1, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},}}, /* chroot */ \
@@ -696,13 +734,13 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [199] = {0x3, 2, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* fremovexattr */ \
   [200] = {0x1, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* tkill */ \
   [201] = {0x0, 1, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 8},}}, /* time */ \
-  [202] = {0x200, 0, 0, 0, 1, 6, 739, 0x7f, {}}, /* futex */ \
-  [739] = {0x0, 2, 0, 0, 0, 0, 0, 0x1, {}}, /* futex */ \
-  [740] = {0x0, 2, 0, 0, 0, 0, 0, 0xa, {}}, /* futex */ \
-  [741] = {0x0, 2, 0, 0, 0, 0, 0, 0x3, {}}, /* futex */ \
-  [742] = {0x0, 2, 0, 0, 0, 0, 0, 0x4, {}}, /* futex */ \
-  [743] = {0x2, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* futex */ \
-  [744] = {0x2, 2, 0, 0, 0, 0, 0, 0x9, {}}, /* futex */ \
+  [202] = {0x200, 0, 0, 0, 1, 6, 742, 0x7f, {}}, /* futex */ \
+  [742] = {0x0, 2, 0, 0, 0, 0, 0, 0x1, {}}, /* futex */ \
+  [743] = {0x0, 2, 0, 0, 0, 0, 0, 0xa, {}}, /* futex */ \
+  [744] = {0x0, 2, 0, 0, 0, 0, 0, 0x3, {}}, /* futex */ \
+  [745] = {0x0, 2, 0, 0, 0, 0, 0, 0x4, {}}, /* futex */ \
+  [746] = {0x2, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* futex */ \
+  [747] = {0x2, 2, 0, 0, 0, 0, 0, 0x9, {}}, /* futex */ \
   [203] = {0x0, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* sched_setaffinity */ \
   [204] = {0x0, 3, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 2, 1, 0, 1},}}, /* sched_getaffinity */ \
   [205] = {.flags = FLAG_UNSUPPORTED}, \
@@ -750,23 +788,23 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [247] = {0x3, 5, 0, 2, 0, 0, 0, 0x0, {{4, 1, 5, 2, 0, 0, 128},{2, 1, 5, 4, 0, 0, 144},}}, /* waitid */ \
   [248] = {0x0, 5, 0, 2, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},{1, 4, 3, 1, 0, 0, 0},}}, /* add_key */ \
   [249] = {0x0, 4, 0, 2, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},{1, 4, 3, 1, 0, 0, 0},}}, /* request_key */ \
-  [250] = {0x200, 0, 0, 0, 0, 16, 745, 0xffffffff, {}}, /* keyctl */ \
-  [745] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* keyctl */ \
-  [746] = {0x0, 1, 0, 0, 0, 0, 0, 0x1, {}}, /* keyctl */ \
-  [747] = {0x0, 1, 0, 0, 0, 0, 0, 0x2, {}}, /* keyctl */ \
-  [748] = {0x0, 1, 0, 0, 0, 0, 0, 0x3, {}}, /* keyctl */ \
-  [749] = {0x0, 1, 0, 0, 0, 0, 0, 0x4, {}}, /* keyctl */ \
-  [750] = {0x0, 1, 0, 0, 0, 0, 0, 0x5, {}}, /* keyctl */ \
-  [751] = {0x0, 1, 0, 0, 0, 0, 0, 0x7, {}}, /* keyctl */ \
-  [752] = {0x0, 1, 0, 0, 0, 0, 0, 0x8, {}}, /* keyctl */ \
-  [753] = {0x0, 1, 0, 0, 0, 0, 0, 0x9, {}}, /* keyctl */ \
-  [754] = {0x0, 1, 0, 0, 0, 0, 0, 0xa, {}}, /* keyctl */ \
-  [755] = {0x0, 1, 0, 0, 0, 0, 0, 0xf, {}}, /* keyctl */ \
-  [756] = {0x0, 1, 0, 0, 0, 0, 0, 0x15, {}}, /* keyctl */ \
-  [757] = {0x0, 1, 0, 0, 0, 0, 0, 0x16, {}}, /* keyctl */ \
-  [758] = {0x0, 4, 0, 1, 0, 0, 0, 0x6, {{2, 3, 5, 2, 3, 0, 1},}}, /* keyctl */ \
-  [759] = {0x0, 4, 0, 1, 0, 0, 0, 0xb, {{2, 3, 5, 2, 3, 0, 1},}}, /* keyctl */ \
-  [760] = {0x0, 4, 0, 1, 0, 0, 0, 0x11, {{2, 3, 5, 2, 3, 0, 1},}}, /* keyctl */ \
+  [250] = {0x200, 0, 0, 0, 0, 16, 748, 0xffffffff, {}}, /* keyctl */ \
+  [748] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* keyctl */ \
+  [749] = {0x0, 1, 0, 0, 0, 0, 0, 0x1, {}}, /* keyctl */ \
+  [750] = {0x0, 1, 0, 0, 0, 0, 0, 0x2, {}}, /* keyctl */ \
+  [751] = {0x0, 1, 0, 0, 0, 0, 0, 0x3, {}}, /* keyctl */ \
+  [752] = {0x0, 1, 0, 0, 0, 0, 0, 0x4, {}}, /* keyctl */ \
+  [753] = {0x0, 1, 0, 0, 0, 0, 0, 0x5, {}}, /* keyctl */ \
+  [754] = {0x0, 1, 0, 0, 0, 0, 0, 0x7, {}}, /* keyctl */ \
+  [755] = {0x0, 1, 0, 0, 0, 0, 0, 0x8, {}}, /* keyctl */ \
+  [756] = {0x0, 1, 0, 0, 0, 0, 0, 0x9, {}}, /* keyctl */ \
+  [757] = {0x0, 1, 0, 0, 0, 0, 0, 0xa, {}}, /* keyctl */ \
+  [758] = {0x0, 1, 0, 0, 0, 0, 0, 0xf, {}}, /* keyctl */ \
+  [759] = {0x0, 1, 0, 0, 0, 0, 0, 0x15, {}}, /* keyctl */ \
+  [760] = {0x0, 1, 0, 0, 0, 0, 0, 0x16, {}}, /* keyctl */ \
+  [761] = {0x0, 4, 0, 1, 0, 0, 0, 0x6, {{2, 3, 5, 2, 3, 0, 1},}}, /* keyctl */ \
+  [762] = {0x0, 4, 0, 1, 0, 0, 0, 0xb, {{2, 3, 5, 2, 3, 0, 1},}}, /* keyctl */ \
+  [763] = {0x0, 4, 0, 1, 0, 0, 0, 0x11, {{2, 3, 5, 2, 3, 0, 1},}}, /* keyctl */ \
   [251] = {0x0, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* ioprio_set */ \
   [252] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* ioprio_get */ \
   [253] = {0x1, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* inotify_init */ \
@@ -791,9 +829,9 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [272] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* unshare */ \
   [273] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* set_robust_list */ \
   [274] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* get_robust_list */ \
-  [275] = {0x3, 6, 0, 2, 2, 2, 761, 0xffffffff, {{2, 1, 5, 1, 0, 0, 8},{2, 1, 5, 3, 0, 0, 8},}}, /* splice */ \
-  [761] = {0x21, 6, 22, 0, 0, 0, 0, 0x1, {}}, /* splice */ \
-  [762] = {0x21, 6, 22, 0, 0, 0, 0, 0x2, {}}, /* splice */ \
+  [275] = {0x3, 6, 0, 2, 2, 2, 764, 0xffffffff, {{2, 1, 5, 1, 0, 0, 8},{2, 1, 5, 3, 0, 0, 8},}}, /* splice */ \
+  [764] = {0x21, 6, 22, 0, 0, 0, 0, 0x1, {}}, /* splice */ \
+  [765] = {0x21, 6, 22, 0, 0, 0, 0, 0x2, {}}, /* splice */ \
   [276] = {0x20, 0, 38, 0, 0, 0, 0, 0x0, {}}, /* tee */ \
   [277] = {0x3, 4, 0, 0, 0, 0, 0, 0x0, {}}, /* sync_file_range */ \
   [278] = {0x20, 0, 38, 0, 0, 0, 0, 0x0, {}}, /* vmsplice */ \
@@ -821,8 +859,8 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [300] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* fanotify_init */ \
   [301] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* fanotify_mark */ \
   [302] = {0x0, 4, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 3, 0, 0, 16},}}, /* prlimit64 */ \
-  [303] = {0x0, 5, 0, 4, 4, 1, 763, 0x1, {{1, 4, 3, 1, 0, 0, 0},{4, 1, 5, 2, 0, 0, 8},{2, 6, 5, 2, 2, 8, 0},{4, 1, 5, 3, 0, 0, 4},}}, /* name_to_handle_at */ \
-  [763] = {0x0, 5, 0, 4, 0, 0, 0, 0x1, {{1, 4, 3, 1, 0, 0, 0},{4, 1, 5, 2, 0, 0, 8},{2, 6, 5, 2, 2, 8, 0},{4, 1, 5, 3, 0, 0, 8},}}, /* name_to_handle_at */ \
+  [303] = {0x0, 5, 0, 4, 4, 1, 766, 0x1, {{1, 4, 3, 1, 0, 0, 0},{4, 1, 5, 2, 0, 0, 8},{2, 6, 5, 2, 2, 8, 0},{4, 1, 5, 3, 0, 0, 4},}}, /* name_to_handle_at */ \
+  [766] = {0x0, 5, 0, 4, 0, 0, 0, 0x1, {{1, 4, 3, 1, 0, 0, 0},{4, 1, 5, 2, 0, 0, 8},{2, 6, 5, 2, 2, 8, 0},{4, 1, 5, 3, 0, 0, 8},}}, /* name_to_handle_at */ \
   [304] = {0x3, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* open_by_handle_at */ \
   [305] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 208},}}, /* clock_adjtime */ \
   [306] = {0x3, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* syncfs */ \
@@ -836,11 +874,11 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [314] = {0x0, 3, 0, 1, 0, 0, 0, 0x0, {{4, 1, 5, 1, 0, 0, 4},}}, /* sched_setattr */ \
   [315] = {0x0, 4, 0, 1, 0, 0, 0, 0x0, {{2, 2, 5, 1, 2, 0, 1},}}, /* sched_getattr */ \
   [316] = {0x3, 5, 0, 2, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},{1, 4, 3, 3, 0, 0, 0},}}, /* renameat2 */ \
-  [317] = {0x200, 0, 0, 0, 0, 4, 764, 0xffffffff, {}}, /* seccomp */ \
-  [764] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* seccomp */ \
-  [765] = {0x0, 2, 0, 0, 0, 0, 0, 0x1, {}}, /* seccomp */ \
-  [766] = {0x0, 2, 0, 0, 0, 0, 0, 0x2, {}}, /* seccomp */ \
-  [767] = {0x0, 3, 0, 1, 0, 0, 0, 0x3, {{2, 1, 5, 2, 0, 0, 6},}}, /* seccomp */ \
+  [317] = {0x200, 0, 0, 0, 0, 4, 767, 0xffffffff, {}}, /* seccomp */ \
+  [767] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* seccomp */ \
+  [768] = {0x0, 2, 0, 0, 0, 0, 0, 0x1, {}}, /* seccomp */ \
+  [769] = {0x0, 2, 0, 0, 0, 0, 0, 0x2, {}}, /* seccomp */ \
+  [770] = {0x0, 3, 0, 1, 0, 0, 0, 0x3, {{2, 1, 5, 2, 0, 0, 6},}}, /* seccomp */ \
   [318] = {0x0, 3, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 0, 1, 0, 1},}}, /* getrandom */ \
   [319] = {0x1, 2, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},}}, /* memfd_create */ \
   [320] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* kexec_file_load */ \
@@ -1035,7 +1073,7 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [509] = {.flags = FLAG_UNSUPPORTED}, \
   [510] = {.flags = FLAG_UNSUPPORTED}, \
   [511] = {.flags = FLAG_UNSUPPORTED}, \
-  [512] = {0x1, 4, 0, 0, 0, 0, 0, 0x0, {}}, /* signal */ \
+  [512] = {0x1, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* signal */ \
   [513] = {0x0, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* image */ \
   [514] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* unrecorded_exec */ \
   [515] = {0x0, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* thread_create */ \
@@ -1054,6 +1092,8 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
 }
 
 #define HOOKED_FUNCTIONS(X) \
+  X(LOOKUP, SSL_get_fd, ) \
+  X(LOOKUP, __errno_location, ) \
   X(TLS, SSL_read, result, CALL_TLS_READ) \
   X(TLS, SSL_read_ex, *(size_t *)d, CALL_TLS_READ) \
   X(TLS, SSL_write, result, CALL_TLS_WRITE) \
@@ -1067,6 +1107,9 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   X(SEMAPHORE, sem_trywait, CALL_SEMAPHORE_WAIT, -1, 0) \
   X(SEMAPHORE, sem_clockwait, CALL_SEMAPHORE_WAIT, (int)b, c) \
   X(SEMAPHORE, sem_post, CALL_SEMAPHORE_POST, 0, 0) \
+  X(CUSTOM, sem_getvalue, ) \
+  X(DEFAULT, getenv, "OPENBLAS_THREAD_TIMEOUT", "4") \
+  X(CUSTOM, memcpy, ) \
   X(STEP, malloc, ) \
   X(STEP, pthread_mutex_lock, ) \
   X(STEP, pthread_mutex_unlock, )
@@ -1125,10 +1168,11 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
 
 #define FILTER_PREFIX { \
   {0x20, 0, 0, 4}, \
-  {0x15, 0, 19, 3221225534}, \
+  {0x15, 0, 20, 3221225534}, \
   {0x20, 0, 0, 0}, \
-  {0x15, 16, 0, 15}, \
-  {0x15, 15, 0, 14}, \
+  {0x15, 17, 0, 15}, \
+  {0x15, 16, 0, 14}, \
+  {0x15, 15, 0, 131}, \
   {0x15, 14, 0, 222}, \
   {0x15, 13, 0, 223}, \
   {0x15, 12, 0, 226}, \
@@ -1150,15 +1194,18 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
 
 #define STRICT_FILTER(thread_id) { \
   {0x20, 0, 0, 4}, \
-  {0x15, 0, 14, 3221225534}, \
+  {0x15, 0, 17, 3221225534}, \
   {0x20, 0, 0, 0}, \
-  {0x15, 11, 0, 0}, \
-  {0x15, 10, 0, 1}, \
-  {0x15, 9, 0, 60}, \
-  {0x15, 8, 0, 231}, \
-  {0x15, 7, 0, 273}, \
-  {0x15, 6, 0, 13}, \
+  {0x15, 14, 0, 0}, \
+  {0x15, 13, 0, 1}, \
+  {0x15, 12, 0, 60}, \
+  {0x15, 11, 0, 231}, \
+  {0x15, 10, 0, 273}, \
+  {0x15, 9, 0, 13}, \
   {0x15, 0, 2, 200}, \
+  {0x20, 0, 0, 16}, \
+  {0x15, 6, 7, thread_id}, \
+  {0x15, 0, 2, 129}, \
   {0x20, 0, 0, 16}, \
   {0x15, 3, 4, thread_id}, \
   {0x15, 0, 3, 297}, \

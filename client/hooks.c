@@ -16,7 +16,7 @@ static const Elf64_Phdr *find_segment(const char *image, uint32_t type) {
 
 // Returns the first definition of name that follows after, using the GNU hash table.
 // image is a mapping of size bytes in which addresses equal file offsets up to the symbol table.
-Elf64_Sym *find_symbol(const char *image, size_t size, const char *name, const Elf64_Sym *after) {
+static Elf64_Sym *find_symbol(const char *image, size_t size, const char *name, const Elf64_Sym *after) {
   const Elf64_Phdr *dynamic = find_segment(image, PT_DYNAMIC), *first_segment = find_segment(image, PT_LOAD);
   const uint32_t *table = NULL;
   const char *strings = NULL;
@@ -38,8 +38,12 @@ Elf64_Sym *find_symbol(const char *image, size_t size, const char *name, const E
   return NULL;
 }
 
+void *find_address(char *image, size_t size, const char *name) {
+  Elf64_Sym *symbol = image ? find_symbol(image, size, name, NULL) : NULL;
+  return symbol ? image + symbol->st_value : NULL;
+}
+
 typedef long function(long, long, long, long);
-static function *original_SSL_get_fd, *original_errno_location, *original_sem_getvalue, *original_memcpy;
 
 // Issues a pseudo-call after a function has succeeded. The random generator thus also runs
 // during replay, where it allocates the same memory, and its output is then replaced.
@@ -50,7 +54,7 @@ static function *original_SSL_get_fd, *original_errno_location, *original_sem_ge
     return result;                                         \
   }
 #define DEFINE_TLS_HOOK(name, size, call) DEFINE_RESULT_HOOK(name, a, (int)original_SSL_get_fd(a, 0, 0, 0), b, size, call)
-#define DEFINE_RANDOM_HOOK(name, buffer, size) DEFINE_RESULT_HOOK(name, buffer, size, 0, 0, CALL_RANDOM_BYTES)
+#define DEFINE_RANDOM_HOOK(name, buffer, size) DEFINE_RESULT_HOOK(name, buffer, size, 0, size, CALL_RANDOM_BYTES)
 
 // The third word of glibc's sem_t is nonzero if other processes may use it.
 static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; }
@@ -59,14 +63,12 @@ static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; 
   static int hook_##name(long a, long b, long c) {                                 \
     if (!is_shared_semaphore(a)) return original_##name(a, b, c, 0);               \
     long result = issue_pseudo_call(a, clock, deadline, 0, call);                  \
-    return result ? *(int *)original_errno_location(0, 0, 0, 0) = -result, -1 : 0; \
+    return result ? *(int *)original___errno_location(0, 0, 0, 0) = -result, -1 : 0; \
   }
 
-static int hook_sem_getvalue(long semaphore, int *value) {
-  if (!is_shared_semaphore(semaphore)) return original_sem_getvalue(semaphore, (long)value, 0, 0);
-  *value = issue_pseudo_call(semaphore, 0, 0, 0, CALL_SEMAPHORE_VALUE);
-  return 0;
-}
+// Gives a default to an environment variable that a library reads. The script's environment does not change.
+#define DEFINE_DEFAULT_HOOK(name, variable, value) \
+  static long hook_##name(long a) { return original_##name(a, 0, 0, 0) ?: is_equal((char *)a, variable) ? (long)value : 0; }
 
 // A call of a few frequent functions is a step, at which a thread can be preempted so that replay
 // finds the same point. Setting the sign bit of step_count requests that. The step then begins again.
@@ -81,18 +83,25 @@ static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, fu
     return is_requested ? preempt_step(a, b, c, hook_##name) : original_##name(a, b, c, d); \
   }
 
+#define DEFINE_LOOKUP_HOOK(name, ...) static void *const hook_##name = NULL;
+#define DEFINE_CUSTOM_HOOK(...)
 #define DEFINE_HOOK(kind, name, ...) static function *original_##name; DEFINE_##kind##_HOOK(name, __VA_ARGS__)
 HOOKED_FUNCTIONS(DEFINE_HOOK)
 
+static int hook_sem_getvalue(long semaphore, int *value) {
+  if (!is_shared_semaphore(semaphore)) return original_sem_getvalue(semaphore, (long)value, 0, 0);
+  return *value = issue_pseudo_call(semaphore, 0, 0, 0, CALL_SEMAPHORE_VALUE), 0;
+}
+
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
 DEFINE_HOOK(STEP, copy)
-static function *resolve_memcpy(void) { return original_copy = (function *)original_memcpy(0, 0, 0, 0), hook_copy; }
+static function *hook_memcpy(void) { return original_copy = (function *)original_memcpy(0, 0, 0, 0), hook_copy; }
 
 // Only the first library that defines a function is hooked. A null hook only looks the function up.
 static void hook_function(char *image, size_t size, function **original, const char *name, void *hook) {
   if (*original) return;
   for (Elf64_Sym *symbol = NULL; (symbol = find_symbol(image, size, name, symbol));) {
-    if ((ELF64_ST_TYPE(symbol->st_info) == STT_GNU_IFUNC) != (hook == resolve_memcpy)) continue;
+    if ((ELF64_ST_TYPE(symbol->st_info) == STT_GNU_IFUNC) != (hook == hook_memcpy)) continue;
     if (!*original) *original = (function *)(image + symbol->st_value);
     if (hook && *original == (function *)(image + symbol->st_value)) symbol->st_value = (char *)hook - image;
   }
@@ -104,9 +113,5 @@ void hook_library(char *image, size_t size) {
   if (!first_segment || INVOKE(SYS_mprotect, image, first_segment->p_filesz, PROT_READ | PROT_WRITE)) return;
   find_common_pages(image, size);
   HOOKED_FUNCTIONS(INSTALL_HOOK)
-  hook_function(image, size, &original_sem_getvalue, "sem_getvalue", hook_sem_getvalue);
-  hook_function(image, size, &original_memcpy, "memcpy", resolve_memcpy);
-  hook_function(image, size, &original_SSL_get_fd, "SSL_get_fd", NULL);
-  hook_function(image, size, &original_errno_location, "__errno_location", NULL);
   INVOKE(SYS_mprotect, image, first_segment->p_filesz, PROT_READ | (first_segment->p_flags & PF_X ? PROT_EXEC : 0));
 }

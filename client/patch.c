@@ -2,7 +2,7 @@
 //
 // Two instruction sequences cover the wrappers of glibc:
 //
-//   mov $N, %eax; syscall          the mov becomes a jump; the syscall stays valid
+//   mov (five bytes); syscall      the mov becomes a jump; the syscall stays valid
 //   syscall; cmp $-4096, %rax      both become a jump; the stub repeats the cmp
 //
 // Writing a page costs as much as ten traps. So a site that traps often is patched with all
@@ -11,11 +11,11 @@
 // while it is written. Other sites keep trapping, which is slower and equivalent.
 #include "shim.h"
 
-enum { MOVE_OPCODE = 0xb8, JUMP_OPCODE = 0xe9, JUMP_SIZE = 5, SYSCALL_OPCODE = 0x050f, SYSCALL_SIZE = 2, STUB_SIZE = 32, STUB_RETURN_OFFSET = 20 };
+enum { JUMP_OPCODE = 0xe9, JUMP_SIZE = 5, SYSCALL_OPCODE = 0x050f, STUB_RETURN_OFFSET = 20 };
 #define GET_PAGE(address) ((uint8_t *)ROUND_DOWN((uint64_t)(address), PAGE_SIZE))
 
 char *stub_area;
-static size_t stub_count;
+size_t stub_count;
 static uint8_t trap_counts[512];
 static uint8_t *common_pages[COMMON_FUNCTION_COUNT];
 
@@ -23,6 +23,10 @@ static void write_jump(uint8_t *address, const uint8_t *target) {
   address[0] = JUMP_OPCODE;
   *(int32_t *)(address + 1) = target - (address + JUMP_SIZE);
 }
+
+static uint64_t get_jump_target(const uint8_t *jump) { return (uint64_t)jump + JUMP_SIZE + *(int32_t *)(jump + 1); }
+
+static size_t measure_compare(const uint8_t *code) { return code[0] == 0x3d ? 5 : code[0] == 0x48 && code[1] == 0x3d ? 6 : 0; }
 
 // Conservatively reports whether a nearby branch leads into (site, site + size).
 static bool has_branch_into(const uint8_t *site, size_t size) {
@@ -45,7 +49,7 @@ static void install_stub(uint8_t *site, uint8_t *return_address, size_t epilogue
   static const uint8_t code[] = {0x0f, 0x1f, 0x44, 0x00, 0x00,                   // nop, or the mov
                                  0x48, 0x8d, 0x0d, 0x08, 0x00, 0x00, 0x00,       // lea STUB_RETURN_OFFSET(%rip), %rcx
                                  0x65, 0xff, 0x24, 0x25, THREAD_ENTRY, 0, 0, 0}; // jmp *%gs:THREAD_ENTRY
-  if (stub_count == STUB_AREA_SIZE / STUB_SIZE) return;
+  if (stub_count == MAX_STUB_COUNT) return;
   uint8_t *stub = memcpy(stub_area + stub_count++ * STUB_SIZE, code, sizeof code);
   if (!epilogue_size) memcpy(stub, site, JUMP_SIZE);
   memcpy(stub + STUB_RETURN_OFFSET, return_address, epilogue_size);
@@ -53,9 +57,11 @@ static void install_stub(uint8_t *site, uint8_t *return_address, size_t epilogue
   write_jump(site, stub);
 }
 
-// The sequence is exact enough not to occur inside other instructions. The prefix 0x41 would make it a mov to r8.
+// The sequences are exact enough not to occur inside other instructions: mov $N, %eax, which the prefix 0x41 would make
+// a mov to r8, and those of the calls that can be cancelled since glibc 2.41, mov N(%rsp), %rax and mov %r11, N(%rsp).
 static bool follows_move(const uint8_t *syscall) {
-  return syscall[-JUMP_SIZE] == MOVE_OPCODE && *(uint32_t *)(syscall - 4) < CALL_SIGNAL && syscall[-JUMP_SIZE - 1] != 0x41;
+  const char *move = (const char *)syscall - JUMP_SIZE;
+  return (*move == '\xb8' && *(uint32_t *)(move + 1) < CALL_SIGNAL && move[-1] != 0x41) || !memcmp(move, "\x48\x8b\x44\x24", 4) || !memcmp(move, "\x4c\x89\x5c\x24", 4);
 }
 
 static void patch_page(uint8_t *page) {
@@ -74,9 +80,9 @@ static bool set_protection(uint8_t *start, uint8_t *end, int protection) {
 void find_common_pages(char *image, size_t size) {
   const char *name = COMMON_FUNCTIONS;
   for (int index = 0; index < COMMON_FUNCTION_COUNT; index++, name += measure_string(name) + 1) {
-    Elf64_Sym *symbol = find_symbol(image, size, name, NULL);
-    if (!symbol && !index) return; // the library is not libc
-    common_pages[index] = symbol ? GET_PAGE(image + symbol->st_value) : NULL;
+    uint8_t *page = GET_PAGE(find_address(image, size, name));
+    if (!page && !index) return; // the library is not libc
+    common_pages[index] = page;
   }
 }
 
@@ -85,8 +91,8 @@ OUT_OF_LINE void count_trap(struct frame *frame) {
   bool is_common = false;
   for (int index = 0; index < COMMON_FUNCTION_COUNT; index++) is_common |= common_pages[index] == GET_PAGE(syscall);
   if (++trap_counts[frame->return_address % sizeof trap_counts] % TRAPS_BEFORE_PATCH && !is_common) return;
-  if (!stub_area || (uint64_t)((char *)syscall - stub_area + INT32_MAX / 2) > INT32_MAX || copy_checked(code, end - sizeof code, sizeof code) < 0) return;
-  size_t compare_size = follows_move(syscall) ? 0 : next[0] == 0x3d ? 5 : next[0] == 0x48 && next[1] == 0x3d ? 6 : 0;
+  if (stub_count == MAX_STUB_COUNT || (uint64_t)((char *)syscall - stub_area + INT32_MAX / 2) > INT32_MAX || copy_checked(code, end - sizeof code, sizeof code) < 0) return;
+  size_t compare_size = follows_move(syscall) ? 0 : measure_compare(next);
   // The cmp must stay for the stub of a patched mov, and for the child of a clone, which does not know that it trapped.
   bool needs_compare = syscall[-JUMP_SIZE] == JUMP_OPCODE || frame->accumulator == SYS_clone;
   if (!follows_move(syscall) && (!compare_size || needs_compare || has_branch_into(syscall, SYSCALL_SIZE + compare_size))) return;
@@ -100,10 +106,18 @@ OUT_OF_LINE void count_trap(struct frame *frame) {
   set_protection(start, end, PROT_READ | PROT_EXEC);
 }
 
+// Unwinders know the site of a call and not its stub, so this makes frame look as if the call had trapped.
+void return_to_site(struct frame *frame) {
+  const uint8_t *epilogue = (uint8_t *)frame->return_address;
+  if (frame->return_address - (uint64_t)stub_area >= STUB_AREA_SIZE) return;
+  frame->return_address = get_jump_target(epilogue + measure_compare(epilogue)) - measure_compare(epilogue);
+  frame->state |= FRAME_TRAPPED;
+}
+
 // A thread that trapped at a site whose cmp has since been overwritten returns into the stub.
-void leave_shim(struct frame *frame) {
-  const uint8_t *site = (uint8_t *)frame->return_address - SYSCALL_SIZE;
-  if (frame->state & FRAME_TRAPPED && *site == JUMP_OPCODE)
-    frame->return_address = (uint64_t)site + JUMP_SIZE + *(int32_t *)(site + 1) + STUB_RETURN_OFFSET;
+void leave_shim(struct thread *thread) {
+  const uint8_t *site = (uint8_t *)thread->frame.return_address - SYSCALL_SIZE;
+  if (thread->frame.state & FRAME_INTERRUPTED) resume_interrupted(thread);
+  if (thread->frame.state & FRAME_TRAPPED && *site == JUMP_OPCODE) thread->frame.return_address = get_jump_target(site) + STUB_RETURN_OFFSET;
   RESUME_SCRIPT();
 }

@@ -53,17 +53,17 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
     // These two must be the next event, so that replay knows that no call precedes them.
     uint32_t number = base->frame.accumulator;
     bool is_interruption = number == CALL_PREEMPT || number == CALL_FAULT;
-    if (thread->process->is_handoff_requested && !is_interruption) yield_turn(thread);
+    if ((thread->process->is_handoff_requested && !is_interruption) || number == SYS_sched_yield) yield_turn(thread);
     if (thread->pending_signal && !is_interruption)
       deliver_signal(thread, false);
     else
       record_call(thread);
     // Other threads run between the two events.
-    if (number == CALL_PREEMPT) base->frame.accumulator = CALL_RESUME | 1ul << PSEUDO_CALL_BIT, base->frame.state |= FRAME_PENDING;
+    if (number == CALL_PREEMPT) base->frame.accumulator = PSEUDO_CALL(CALL_RESUME), base->frame.state |= FRAME_PENDING;
     base->step_count = 0;
     while (thread->pending_signal) deliver_signal(thread, true);
   } while (base->frame.state & FRAME_PENDING);
-  leave_shim(&base->frame);
+  leave_shim(base);
 }
 
 // Starts running a new program, process or thread.

@@ -5,10 +5,9 @@
 
 #define SIGNAL_BIT(number) (1ul << ((number)-1))
 #define NANOSECONDS 1000000000l
+#define TIMESPEC(nanoseconds) ((struct timespec){(nanoseconds) / NANOSECONDS, (nanoseconds) % NANOSECONDS})
 #define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
 #define SELF_EXECUTABLE "/proc/self/exe"
-// The last environment variable of the shim. See record_exec.c.
-#define PARAMETER_PREFIX "REPRISE_SHIM="
 
 // A vfork child shares memory with its parent, so nothing that differs between
 // processes is a global variable.
@@ -36,23 +35,23 @@ struct record_thread {
   struct process *process;
   uint32_t number;
   int id;
-  uint64_t access;        // the number of the access in progress
-  uint32_t child_number;  // of the process that the access in progress created
-  uint32_t *exit_futex;   // cleared when the thread exits
-  uint32_t *start_id;     // receives the thread ID when the thread starts
+  uint32_t *exit_futex;      // cleared when the thread exits
+  uint32_t *start_id;        // receives the thread ID when the thread starts
+  volatile uint64_t mask;    // as the script set it
+  stack_t alternate_stack;   // as the script set it
   uint64_t start_arguments[START_ARGUMENT_COUNT]; // of the process that is being created
-
-  int64_t output_interval[2]; // of the write in progress, if it is to a standard stream
-
-  volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
-  volatile int pending_signal; // deferred until the next call boundary
-  volatile bool was_preempt_ignored;
-  bool is_strict;            // in seccomp's strict mode
-  int preempt_timer;         // -1 unless a signal is deferred
-  uint64_t saved_mask;       // the script's mask while the shim blocks more
-  uint64_t reserved_mask;    // the RESERVED_SIGNALS that the script believes to be blocked
-  uint64_t fault_context;
   siginfo_t pending_info;
+
+  uint64_t access;            // the number of the access in progress; a child clears the fields from here to next
+  uint32_t child_number;      // of the process that the access in progress created
+  int64_t output_interval[2]; // of the write in progress, if it is to a standard stream
+  uint64_t robust_list;       // the address of its head
+  uint64_t mask_change;       // what the temporary mask of the interrupted call inverted
+  volatile int pending_signal; // deferred until the next call boundary
+  volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
+  volatile bool has_caught_signal, is_sigsys_postponed;
+  bool is_strict;             // in seccomp's strict mode
+  int preempt_timer;          // its ID plus 1 while a signal is deferred, and otherwise 0
 
   struct record_thread *next;
   volatile uint32_t is_in_use; // the kernel clears it when the thread no longer runs in this memory
@@ -74,7 +73,7 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
 _Noreturn void run_script(struct record_thread *thread);
 
 // record_execute.c
-void find_clocks(const char *vdso);
+void find_clocks(char *vdso);
 int64_t read_clock(clockid_t clock);
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments);
 long execute_address_space_limit(const uint64_t *arguments);
@@ -100,9 +99,11 @@ void end_record(struct record_thread *thread);
 // record_signals.c
 void initialize_signals(struct record_thread *thread);
 long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments);
-void set_signal_mask(struct record_thread *thread, uint64_t mask);
+long set_signal_mask(struct record_thread *thread, uint64_t mask);
 long execute_sigaction(struct record_thread *thread, const uint64_t *arguments);
 long execute_sigprocmask(struct record_thread *thread, const uint64_t *arguments);
+long execute_sigaltstack(struct record_thread *thread, const uint64_t *arguments);
+long execute_masked_wait(struct record_thread *thread, long number, uint64_t mask_address);
 void deliver_signal(struct record_thread *thread, bool is_after_call);
 void request_preemption(int thread_id);
 

@@ -39,7 +39,7 @@ static void start_child(struct thread *base) {
     write_event(thread, KIND_INPUT, CALL_THREAD_START, 0, NULL, 0);
   }
   if (thread->start_id) *thread->start_id = thread->id;
-  set_signal_mask(thread, thread->saved_mask | thread->reserved_mask);
+  set_signal_mask(thread, thread->mask);
   run_script(thread);
 }
 
@@ -55,17 +55,16 @@ static struct chunk_header *claim_child_chunk(struct record_thread *parent) {
 }
 
 // The child of a fork is parent itself: it goes on in its copy of that memory, and so writes few pages.
-static void prepare_child(struct record_thread *parent, struct record_thread *child, const uint64_t *arguments, struct chunk_header *chunk, uint64_t mask) {
+static void prepare_child(struct record_thread *parent, struct record_thread *child, const uint64_t *arguments, struct chunk_header *chunk) {
   struct process *process = parent->process;
   child->base.frame = parent->base.frame;
   child->base.frame.accumulator = child->base.frame.state = child->base.step_count = 0;
   if (arguments[1]) child->base.frame.stack_pointer = arguments[1];
   child->start_id = arguments[0] & CLONE_CHILD_SETTID ? (uint32_t *)arguments[3] : NULL;
   child->exit_futex = arguments[0] & CLONE_CHILD_CLEARTID ? (uint32_t *)arguments[3] : NULL;
-  child->pending_signal = child->child_number = child->output_interval[0] = child->is_sending = child->is_strict = 0;
-  child->preempt_timer = -1;
-  child->saved_mask = mask;
-  child->reserved_mask = parent->reserved_mask;
+  memset(&child->access, 0, (char *)&child->next - (char *)&child->access);
+  child->mask = parent->mask;
+  child->alternate_stack = (arguments[0] & (CLONE_VM | CLONE_VFORK)) == CLONE_VM ? (stack_t){0} : parent->alternate_stack;
   child->number = arguments[0] & CLONE_THREAD ? process->last_thread_number + 1 : 0;
   if (!child->number) {
     if (child != parent) process = memcpy(&child->own_process, process, sizeof *process);
@@ -79,21 +78,21 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
 // Signals are blocked until the child has its own gs register. The kernel clears is_in_use
 // instead of the script's thread ID, which exit_thread clears while it still holds the turn.
 OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arguments) {
-  uint64_t mask, flags = (arguments[0] & ~(CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) | (arguments[0] & CLONE_VM ? CLONE_CHILD_CLEARTID : 0), parent_id = arguments[2];
-  long result = invoke_for_script(thread, SYS_rt_sigprocmask, ARGUMENTS(SIG_SETMASK, &(uint64_t){~0ul}, &mask, 8));
+  uint64_t flags = (arguments[0] & ~(CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) | (arguments[0] & CLONE_VM ? CLONE_CHILD_CLEARTID : 0), parent_id = arguments[2];
+  long result = invoke_for_script(thread, SYS_rt_sigprocmask, ARGUMENTS(SIG_SETMASK, &(uint64_t){~0ul}, 0, 8));
   if (result) return result;
   struct record_thread *child = flags & CLONE_VM ? allocate_thread() : thread;
-  if (!child) return set_signal_mask(thread, mask | thread->reserved_mask), -ENOMEM;
+  if (!child) return set_signal_mask(thread, thread->mask), -ENOMEM;
   if (flags & CLONE_NEWPID) write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, flags), 0);
   struct chunk_header *chunk = flags & CLONE_THREAD ? NULL : claim_child_chunk(thread);
   if (chunk && !(flags & (CLONE_PARENT_SETTID | CLONE_PIDFD))) flags |= CLONE_PARENT_SETTID, parent_id = (uint64_t)&chunk->pid;
 
   if (child != thread) {
-    prepare_child(thread, child, arguments, chunk, mask);
+    prepare_child(thread, child, arguments, chunk);
     result = invoke_clone(flags, &child->base, parent_id, (long)&child->is_in_use, arguments[4], start_child);
     if (is_error(result)) child->is_in_use = false;
   } else if (!(result = INVOKE(SYS_clone, flags, 0, parent_id, 0, arguments[4]))) {
-    prepare_child(thread, child, arguments, chunk, mask);
+    prepare_child(thread, child, arguments, chunk);
     start_child(&child->base);
   }
   if (is_error(result) && chunk) {
@@ -105,27 +104,44 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arg
   } else if (!is_error(result)) {
     thread->process->chunk->child_count++;
   }
-  set_signal_mask(thread, mask | thread->reserved_mask);
+  set_signal_mask(thread, thread->mask);
   return result;
 }
 
 OUT_OF_LINE void exit_process(struct record_thread *thread, int status) {
-  INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &(uint64_t){~0ul}, 0, 8);
+  set_kernel_mask(~0ul, NULL);
   STORE(thread->process->chunk->exit_status, (status & 0xff) << 8);
   write_event(thread, KIND_END, 0, 0, NULL, (status & 0xff) << 8); // the agent may now free the chunk
   for (;;) INVOKE(SYS_exit_group, status);
 }
 
-OUT_OF_LINE void exit_thread(struct record_thread *thread, int status) {
-  INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &(uint64_t){~0ul}, 0, 8);
-  write_event(thread, KIND_INPUT, SYS_exit, 1, ARGUMENTS(status), 0);
-  if (!--thread->process->thread_count) exit_process(thread, status);
-  if (thread->preempt_timer >= 0) INVOKE(SYS_timer_delete, thread->preempt_timer);
-  if (thread->pending_signal) INVOKE(SYS_kill, INVOKE(SYS_getpid, 0), thread->pending_signal);
-  if (thread->exit_futex) {
-    STORE(*thread->exit_futex, 0);
-    INVOKE(SYS_futex, thread->exit_futex, FUTEX_WAKE, 1);
+static void release_futex(uint32_t *futex, uint32_t value) {
+  STORE(*futex, value);
+  INVOKE(SYS_futex, futex, FUTEX_WAKE, 1);
+}
+
+// Marks each robust mutex that the thread holds, as the kernel would too late, and records its address. Any may have waiters.
+static void abandon_mutexes(struct record_thread *thread) {
+  const uint64_t head = thread->robust_list, inheritance_bit = 1;
+  uint64_t entry = read_integer(head, sizeof entry) & ~inheritance_bit;
+  for (int count = 0; entry && entry != head && count < ROBUST_LIST_LIMIT; count++) {
+    uint64_t futex = entry + READ_FIELD(struct robust_list_head, head, futex_offset);
+    entry = read_integer(entry, sizeof entry) & ~inheritance_bit;
+    if ((read_integer(futex, sizeof(uint32_t)) & FUTEX_TID_MASK) != (uint32_t)thread->id) continue;
+    write_buffer(&thread->base, ROLE_STRUCT, &futex, sizeof futex);
+    release_futex((uint32_t *)futex, ABANDONED_FUTEX);
   }
+}
+
+OUT_OF_LINE void exit_thread(struct record_thread *thread, int status) {
+  set_kernel_mask(~FAULT_SIGNALS, NULL);
+  begin_record(thread, KIND_INPUT, SYS_exit, 1, ARGUMENTS(status), 0, false);
+  abandon_mutexes(thread);
+  end_record(thread);
+  if (!--thread->process->thread_count) exit_process(thread, status);
+  if (thread->preempt_timer) INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
+  if (thread->pending_signal) INVOKE(SYS_kill, INVOKE(SYS_getpid, 0), thread->pending_signal);
+  if (thread->exit_futex) release_futex(thread->exit_futex, 0);
   // The list is in the script's stack, which another thread may unmap once the turn is released.
   INVOKE(SYS_set_robust_list, 0, sizeof(struct robust_list_head));
   release_turn(thread->process);

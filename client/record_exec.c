@@ -69,7 +69,7 @@ static bool parse_interpreter_line(char *line, const char **interpreter, const c
   char *end = line;
   while (*end && *end != '\n') end++;
   if (end - line == MAX_LINE_SIZE) return false;
-  while (is_blank(end[-1])) end--;
+  while (*end && is_blank(end[-1])) end--;
   *end = 0;
   for (line += 2; is_blank(*line);) line++;
   for (*interpreter = line; *line && !is_blank(*line);) line++;
@@ -110,7 +110,7 @@ static long open_program(struct record_thread *thread, const char *path, struct 
 
 static size_t count_strings(const char **strings) {
   size_t count = 0;
-  for (const char *string; strings && copy_checked(&string, &strings[count], sizeof string) >= 0 && string;) count++;
+  while (strings && read_integer((uint64_t)&strings[count], sizeof *strings)) count++;
   return count;
 }
 

@@ -1,34 +1,33 @@
 // Makes the script's calls. Most go to the kernel unchanged.
 #include "record.h"
 
-static long (*vdso_clock_gettime)(long, void *), (*vdso_gettimeofday)(long, long), (*vdso_time)(long);
-
-static void *find_vdso_function(const char *vdso, const char *name) {
-  Elf64_Sym *symbol = vdso ? find_symbol(vdso, SIZE_MAX, name, NULL) : NULL;
-  return symbol ? (void *)vdso + symbol->st_value : NULL;
-}
+static long (*vdso_clock_gettime)(long, long), (*vdso_gettimeofday)(long, long), (*vdso_time)(long, long);
 
 // The script is not told about the vDSO, so its clock reads are calls like any other.
-void find_clocks(const char *vdso) {
-  vdso_clock_gettime = find_vdso_function(vdso, "__vdso_clock_gettime");
-  vdso_gettimeofday = find_vdso_function(vdso, "__vdso_gettimeofday");
-  vdso_time = find_vdso_function(vdso, "__vdso_time");
+void find_clocks(char *vdso) {
+  vdso_clock_gettime = find_address(vdso, SIZE_MAX, "__vdso_clock_gettime");
+  vdso_gettimeofday = find_address(vdso, SIZE_MAX, "__vdso_gettimeofday");
+  vdso_time = find_address(vdso, SIZE_MAX, "__vdso_time");
 }
 
-static int get_time(long clock, void *time) { return vdso_clock_gettime ? vdso_clock_gettime(clock, time) : INVOKE(SYS_clock_gettime, clock, time); }
+// Unlike the system calls, two of these functions return an int.
+static long invoke_clock(long number, long a, long b) {
+  long (*function)(long, long) = number == SYS_clock_gettime ? vdso_clock_gettime : number == SYS_time ? vdso_time : vdso_gettimeofday;
+  return !function ? INVOKE(number, a, b) : number == SYS_time ? function(a, b) : (int)function(a, b);
+}
 
 int64_t read_clock(clockid_t clock) {
   struct timespec time;
-  return get_time(clock, &time) ? 0 : time.tv_sec * NANOSECONDS + time.tv_nsec;
+  return invoke_clock(SYS_clock_gettime, clock, (long)&time) ? 0 : time.tv_sec * NANOSECONDS + time.tv_nsec;
 }
 
-// Makes a call that the script's signals interrupt and the shim's own do not.
+// Makes a call that the script's signals interrupt and those that it would not notice do not.
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments) {
   long result;
   do {
-    thread->was_preempt_ignored = false;
+    thread->has_caught_signal = false;
     result = invoke_cancellable(number, arguments, &thread->pending_signal);
-  } while (result == -EINTR && thread->was_preempt_ignored && !thread->pending_signal);
+  } while (result == -EINTR && thread->has_caught_signal && !thread->pending_signal);
   return result;
 }
 
@@ -99,10 +98,9 @@ OUT_OF_LINE long execute_address_space_limit(const uint64_t *arguments) {
     if (limits[index] <= previous[1] && raised[index] > previous[1] && !(previous[1] & 1)) raised[index] = limits[index];
   }
   long result = arguments[2] ? INVOKE(SYS_prlimit64, 0, RLIMIT_AS, raised, 0) : 0;
-  if (result || !arguments[3]) return result;
   for (int index = 0; index < 2; index++)
     if (previous[index] != RLIM_INFINITY && previous[index] & 1 && previous[index] > reserved_size) previous[index] -= reserved_size + 1;
-  return copy_checked((void *)arguments[3], previous, sizeof previous) < 0 ? -EFAULT : 0;
+  return result ?: copy_result(arguments[3], previous, sizeof previous);
 }
 
 // The script's seccomp filter would kill the process at the shim's own calls, so FILTER_PREFIX precedes it.
@@ -114,7 +112,7 @@ static OUT_OF_LINE long install_filter(struct record_thread *thread, long number
   if (!reserve_scratch(thread, sizeof prefix + program.len * sizeof *prefix)) return -ENOMEM;
   if (copy_checked(thread->scratch + sizeof prefix, program.filter, program.len * sizeof *prefix) < 0) return -EFAULT;
   program = (struct sock_fprog){program.len + sizeof prefix / sizeof *prefix, memcpy(thread->scratch, prefix, sizeof prefix)};
-  stub_area = NULL; // patching needs mprotect
+  stub_count = MAX_STUB_COUNT; // patching needs mprotect
   return INVOKE(number, arguments[0], arguments[1], &program);
 }
 
@@ -141,14 +139,8 @@ long execute_call(struct record_thread *thread, struct call *call) {
   if (thread->is_strict) enforce_strict_mode(thread, thread->base.frame.accumulator);
   if (call->spec->flags & FLAG_DISABLED) return -call->spec->error;
   switch (call->number) {
-  case SYS_clock_gettime:
-    return get_time(arguments[0], (void *)arguments[1]);
-  case SYS_gettimeofday:
-    if (vdso_gettimeofday) return (int)vdso_gettimeofday(arguments[0], arguments[1]);
-    break;
-  case SYS_time:
-    if (vdso_time) return vdso_time(arguments[0]);
-    break;
+  case SYS_clock_gettime: case SYS_gettimeofday: case SYS_time:
+    return invoke_clock(call->number, arguments[0], arguments[1]);
   case SYS_open: case SYS_openat: case SYS_stat: case SYS_newfstatat: case SYS_readlink: case SYS_readlinkat: case SYS_execve: case SYS_execveat:
     return execute_with_path(thread, call);
 
@@ -158,14 +150,12 @@ long execute_call(struct record_thread *thread, struct call *call) {
     thread->process->known_descriptors = 0;
     break;
 
-  case SYS_seccomp:
-    if ((int)arguments[0] == SECCOMP_SET_MODE_STRICT && !(int)arguments[1] && !arguments[2]) return enter_strict_mode(thread);
-    if ((int)arguments[0] == SECCOMP_SET_MODE_FILTER && arguments[2]) return install_filter(thread, call->number, arguments);
+  case SYS_seccomp: case SYS_prctl: {
+    uint64_t mode = call->number == SYS_seccomp ? (uint32_t)arguments[0] + 1ul : (int)arguments[0] == PR_SET_SECCOMP ? arguments[1] : 0;
+    if (mode == SECCOMP_MODE_STRICT && (call->number == SYS_prctl || !((int)arguments[1] | arguments[2]))) return enter_strict_mode(thread);
+    if (mode == SECCOMP_MODE_FILTER && arguments[2]) return install_filter(thread, call->number, arguments);
     break;
-  case SYS_prctl:
-    if ((int)arguments[0] == PR_SET_SECCOMP && arguments[1] == SECCOMP_MODE_STRICT) return enter_strict_mode(thread);
-    if ((int)arguments[0] == PR_SET_SECCOMP && arguments[1] == SECCOMP_MODE_FILTER && arguments[2]) return install_filter(thread, call->number, arguments);
-    break;
+  }
   case SYS_prlimit64:
     if (!(int)arguments[0] && (int)arguments[1] == RLIMIT_AS) return execute_address_space_limit(arguments);
     break;
@@ -175,18 +165,24 @@ long execute_call(struct record_thread *thread, struct call *call) {
   case SYS_rt_sigprocmask:
     return execute_sigprocmask(thread, arguments);
   case SYS_rt_sigreturn:
-    set_signal_mask(thread, get_saved_mask(&thread->base.frame));
-    return 0;
+    return set_signal_mask(thread, ((struct signal_frame *)thread->base.frame.stack_pointer)->mask), 0;
+  case SYS_sigaltstack:
+    return execute_sigaltstack(thread, arguments);
+  case SYS_rt_sigsuspend: case SYS_ppoll: case SYS_epoll_pwait: case SYS_epoll_pwait2:
+    return execute_masked_wait(thread, call->number, arguments[call->number == SYS_rt_sigsuspend ? 0 : call->number == SYS_ppoll ? 3 : 4]);
+  case SYS_pselect6:
+    return execute_masked_wait(thread, call->number, read_integer(arguments[5], sizeof(void *)));
 
   case SYS_clone: case CALL_THREAD_CREATE:
     return execute_clone(thread, arguments);
-  case SYS_fork:
-    return execute_clone(thread, ARGUMENTS(SIGCHLD));
-  case SYS_vfork:
-    return execute_clone(thread, ARGUMENTS(CLONE_VM | CLONE_VFORK | SIGCHLD));
+  case SYS_fork: case SYS_vfork:
+    return execute_clone(thread, ARGUMENTS(SIGCHLD | (call->number == SYS_vfork ? CLONE_VM | CLONE_VFORK : 0)));
   case SYS_set_tid_address:
     thread->exit_futex = (uint32_t *)arguments[0];
     return thread->id;
+  case SYS_set_robust_list:
+    thread->robust_list = arguments[0];
+    break;
   case SYS_exit:
     exit_thread(thread, arguments[0]);
   case SYS_exit_group:
@@ -194,29 +190,14 @@ long execute_call(struct record_thread *thread, struct call *call) {
 
   case CALL_PREEMPT:
     return thread->base.step_count & INT64_MAX;
-  case CALL_RESUME: case CALL_FAULT:
-    return 0;
-  case CALL_ZERO_MEMORY:
-    memset((void *)arguments[0], 0, arguments[1]);
-    return 0;
-  case CALL_TLS_READ: case CALL_TLS_WRITE:
-    return arguments[3];
-  case CALL_RANDOM_BYTES:
-    return arguments[1];
+  case CALL_RESUME: case CALL_FAULT: case CALL_TLS_READ: case CALL_TLS_WRITE: case CALL_RANDOM_BYTES:
+    return arguments[3]; // they only report, and pass their result
   case CALL_SEMAPHORE_WAIT:
     return wait_for_semaphore(thread, (uint64_t *)arguments[0], arguments[1], arguments[2]);
   case CALL_SEMAPHORE_POST:
     return post_semaphore((uint64_t *)arguments[0]);
   case CALL_SEMAPHORE_VALUE:
     return LOAD(*(uint32_t *)arguments[0]);
-
-  case CALL_UNSUPPORTED: {
-    // The shim cannot share the gs register or Syscall User Dispatch with the script.
-    long number = call->arguments[0];
-    if ((number == SYS_arch_prctl && (int)arguments[0] == ARCH_SET_GS) || (number == SYS_prctl && (int)arguments[0] == PR_SET_SYSCALL_USER_DISPATCH))
-      return -EINVAL;
-    return invoke_for_script(thread, number, arguments);
   }
-  }
-  return invoke_for_script(thread, call->number, arguments);
+  return invoke_for_script(thread, (uint32_t)thread->base.frame.accumulator, arguments); // call->number may be CALL_UNSUPPORTED
 }

@@ -24,25 +24,29 @@ static void map_segment(int descriptor, const Elf64_Phdr *segment, uint64_t bias
   uint64_t start = ROUND_DOWN(bias + segment->p_vaddr, PAGE_SIZE), file_end = bias + segment->p_vaddr + segment->p_filesz;
   uint64_t mapped_end = segment->p_filesz ? ROUND_UP(file_end, PAGE_SIZE) : start, end = bias + segment->p_vaddr + segment->p_memsz;
   if (segment->p_filesz) map_memory(start, file_end - start, protection, MAP_FIXED, descriptor, ROUND_DOWN(segment->p_offset, PAGE_SIZE));
-  if (end > file_end && mapped_end > file_end && protection & PROT_WRITE)
-    record_own_call(&first_thread, CALL_ZERO_MEMORY | 1ul << PSEUDO_CALL_BIT, ARGUMENTS(file_end, mapped_end - file_end));
+  if (end > file_end && mapped_end > file_end && protection & PROT_WRITE) {
+    memset((void *)file_end, 0, mapped_end - file_end);
+    write_event(&first_thread, KIND_INPUT, CALL_ZERO_MEMORY, 2, ARGUMENTS(file_end, mapped_end - file_end), 0);
+  }
   if (end > mapped_end) map_memory(mapped_end, end - mapped_end, protection, MAP_FIXED | MAP_ANONYMOUS, -1, 0);
 }
 
 // Maps the program, with extra_size bytes reserved below it, and returns its load bias.
 static uint64_t map_program(int descriptor, const char *path, struct program *program, size_t extra_size, uint64_t *segments_address) {
-  uint64_t start = UINT64_MAX, end = 0;
+  uint64_t start = UINT64_MAX, end = 0, alignment = PAGE_SIZE;
   require(read_program(descriptor, program) ? 0 : -ENOEXEC);
   remember_file(descriptor, path);
+  bool is_fixed = program->header.e_type == ET_EXEC;
   const Elf64_Phdr *segments = program->segments, *segments_end = segments + program->header.e_phnum;
   for (const Elf64_Phdr *segment = segments; segment < segments_end; segment++) {
     if (segment->p_type != PT_LOAD) continue;
     start = MIN(start, ROUND_DOWN(segment->p_vaddr, PAGE_SIZE));
     end = segment->p_vaddr + segment->p_memsz;
+    if (!is_fixed && !(segment->p_align & (segment->p_align - 1))) alignment = MAX(alignment, segment->p_align);
   }
-  bool is_fixed = program->header.e_type == ET_EXEC;
   start -= extra_size;
-  uint64_t bias = map_memory(is_fixed ? start : 0, end - start, PROT_NONE, MAP_ANONYMOUS | (is_fixed ? MAP_FIXED_NOREPLACE : 0), -1, 0) - start;
+  uint64_t area = map_memory(is_fixed ? start : 0, end - start + alignment - PAGE_SIZE, PROT_NONE, MAP_ANONYMOUS | (is_fixed ? MAP_FIXED_NOREPLACE : 0), -1, 0);
+  uint64_t bias = ROUND_UP(area - start, alignment);
   for (const Elf64_Phdr *segment = segments; segment < segments_end; segment++) {
     if (segment->p_type != PT_LOAD) continue;
     map_segment(descriptor, segment, bias);
@@ -127,7 +131,6 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   struct process *process = thread->process = &thread->own_process;
   thread->base.stack_top = initial_stack_top;
   thread->base.output = &process->output;
-  thread->preempt_timer = -1;
   thread->id = INVOKE(SYS_gettid, 0);
   initialize_process(thread, process, map_pages(get_chunk(chunk_index)));
   activate_thread(&thread->base);

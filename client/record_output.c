@@ -25,10 +25,9 @@ long execute_write(struct record_thread *thread, const struct call *call) {
   bool is_only_writer = ring->process_count == 1 && thread->process->thread_count == 1;
   struct output_stream *stream = is_only_writer && call->number != SYS_sendfile ? NULL : find_output_stream(thread->process, call->arguments[0]);
   if (!stream) return invoke_for_script(thread, call->number, call->arguments);
-  struct timespec timeout = {ring->output_timeout / NANOSECONDS, ring->output_timeout % NANOSECONDS};
   if (!__sync_bool_compare_and_swap(&stream->lock, OUTPUT_FREE, OUTPUT_HELD))
     while (EXCHANGE(stream->lock, OUTPUT_CONTENDED) != OUTPUT_FREE) {
-      long result = invoke_for_script(thread, SYS_futex, ARGUMENTS(&stream->lock, FUTEX_WAIT, OUTPUT_CONTENDED, &timeout));
+      long result = invoke_for_script(thread, SYS_futex, ARGUMENTS(&stream->lock, FUTEX_WAIT, OUTPUT_CONTENDED, &TIMESPEC(ring->output_timeout)));
       if (result == -EINTR || result == -ERRNO_RESTART) return -ERRNO_RESTART;
       if (result && result != -EAGAIN) break;
     }

@@ -3,7 +3,7 @@
 //
 // The turn is a barging futex lock. A thread that has waited for the ring's time_slice
 // asks for a handoff at the running thread's next call. If that thread makes none, it is preempted at
-// its next step (hooks.c) after another time_slice of CPU time, and anywhere after preempt_after.
+// its next step (hooks.c) after another time_slice of CPU time, and anywhere after preempt_after. sched_yield hands off at once.
 #include "record.h"
 
 enum { TURN_FREE, TURN_HELD, TURN_CONTENDED };
@@ -12,12 +12,11 @@ enum { TURN_FREE, TURN_HELD, TURN_CONTENDED };
 static int64_t read_thread_clock(int thread_id) { return read_clock(~(unsigned)thread_id << 3 | 6); }
 
 static OUT_OF_LINE void wait_for_turn(struct process *process) {
-  struct timespec time_slice = {ring->time_slice / NANOSECONDS, ring->time_slice % NANOSECONDS};
   uint32_t observed_turn_count = LOAD(process->turn_count) - 1;
   int64_t observed_cpu_time = 0;
   ADD(process->waiter_count, 1);
   while (EXCHANGE(process->turn, TURN_CONTENDED) != TURN_FREE) {
-    if (INVOKE(SYS_futex, &process->turn, FUTEX_WAIT_PRIVATE, TURN_CONTENDED, &time_slice) != -ETIMEDOUT) continue;
+    if (INVOKE(SYS_futex, &process->turn, FUTEX_WAIT_PRIVATE, TURN_CONTENDED, &TIMESPEC(ring->time_slice)) != -ETIMEDOUT) continue;
     STORE(process->is_handoff_requested, true);
     uint32_t turn_count = LOAD(process->turn_count);
     struct record_thread *running = LOAD(process->running_thread);

@@ -74,9 +74,8 @@ static void read_payload(struct replay_thread *thread, void *target, size_t size
 }
 
 // Copies the next buffer of the payload into the script's memory if it has the role.
-static void load_piece(struct thread *base, int role, size_t buffer_size, uint64_t address, size_t size) {
+static void load_piece(struct thread *base, int role, __attribute__((unused)) size_t buffer_size, uint64_t address, size_t size) {
   struct replay_thread *thread = (struct replay_thread *)base;
-  (void)buffer_size;
   if (role) {
     read_payload(thread, NULL, thread->buffer_size);
     thread->buffer_size = 0;
@@ -124,13 +123,6 @@ static void answer_call(struct replay_thread *thread, long result) {
   finish_call(&thread->base, &call);
 }
 
-static void enter_handler(struct replay_thread *thread, uint64_t handler, uint64_t restorer, bool is_fault) {
-  struct frame *frame = &thread->base.frame;
-  siginfo_t info = {0};
-  read_payload(thread, &info, sizeof info);
-  push_signal_frame(frame, handler, restorer, &info, 0, is_fault ? frame->arguments[1] : 0);
-}
-
 static void switch_thread(struct frame *frame, struct context *saved, const struct context *loaded) {
   __asm__ volatile("fxsave64 %0" : "=m"(saved->floating_point));
   INVOKE(SYS_arch_prctl, ARCH_GET_FS, &saved->thread_pointer);
@@ -168,6 +160,7 @@ static long clone_process(struct replay_thread *thread, uint64_t flags, uint64_t
 
 static void run_commands(struct replay_thread *thread) {
   struct command command;
+  siginfo_t info;
   const uint64_t *arguments = command.arguments;
   do {
     read_bytes(thread, &command, sizeof command);
@@ -183,7 +176,8 @@ static void run_commands(struct replay_thread *thread) {
       read_payload(thread, (void *)arguments[0], command.payload_size);
       break;
     case COMMAND_SIGNAL:
-      enter_handler(thread, arguments[0], arguments[1], arguments[2]);
+      read_payload(thread, &info, sizeof info);
+      push_signal_frame(&thread->base.frame, arguments[0], arguments[1], arguments[2], &info, 0);
       break;
     case COMMAND_SWITCH:
       switch_thread(&thread->base.frame, (struct context *)arguments[0], (struct context *)arguments[1]);
@@ -209,29 +203,27 @@ __attribute__((used)) void handle_call(struct thread *base) {
     report_call((struct replay_thread *)base);
     run_commands((struct replay_thread *)base);
   }
-  leave_shim(&base->frame);
+  leave_shim(base);
 }
 
 // Faults and the worker's preemption timer become calls, as they were when recorded.
-static void handle_signal(int number, siginfo_t *info, void *context) {
-  if (redirect_trap(number, info, context)) return;
+void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   bool is_in_script = get_thread()->is_in_script;
   if (number != SIGPROF && !is_in_script) INVOKE(SYS_exit_group, 126);
-  greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
+  uint64_t *registers = context->registers;
   size_t rdtsc_size = info->si_code != SI_KERNEL || number != SIGSEGV ? 0 : has_prefix((char *)registers[REG_RIP], "\x0f\x31") ? 2 : 3 * has_prefix((char *)registers[REG_RIP], "\x0f\x01\xf9");
   if (rdtsc_size)
     registers[REG_RIP] += rdtsc_size, registers[REG_RAX] = (uint32_t)(get_thread()->timestamp += 1000), registers[REG_RDX] = get_thread()->timestamp >> 32;
   else if (number != SIGPROF)
-    issue_pseudo_call(number, (long)context, 0, 0, CALL_FAULT);
+    interrupt_script(context, EXCHANGE(get_thread()->fault_stack_top, 0), CALL_FAULT, number);
   else if (is_in_script && !is_shim_address(registers[REG_RIP]))
-    issue_pseudo_call(0, 0, 0, 0, CALL_PREEMPT);
+    interrupt_script(context, 0, CALL_PREEMPT, 0);
 }
 
-__attribute__((used)) void start_shim(uint64_t *initial_stack) {
+__attribute__((used)) void start_shim(__attribute__((unused)) uint64_t *initial_stack) {
   static const uint8_t signals[] = {SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGPROF};
-  (void)initial_stack;
   if (is_error(INVOKE(SYS_mmap, ARENA_ADDRESS, ARENA_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE, ARENA_DESCRIPTOR, 0)))
     INVOKE(SYS_exit_group, 126);
-  for (size_t index = 0; index < sizeof signals; index++) install_handler(signals[index], handle_signal, SA_NODEFER | SA_RESTART | (signals[index] == SIGSEGV ? SA_ONSTACK : 0), 0, NULL);
+  for (size_t index = 0; index < sizeof signals; index++) install_handler(signals[index], SA_RESTART, 0, NULL);
   start_process(&prepare_thread(ARENA_ADDRESS + ARENA_HEADER_SIZE)->base);
 }

@@ -5,13 +5,10 @@
 // Syscall User Dispatch or through a stub that patch.c installed. That saves the
 // registers in the thread's frame, which the gs register points to, switches to the
 // shim's own stack and runs handle_call. The script's stack is therefore the same, byte
-// for byte, whether it is recorded or replayed.
+// for byte, whether it is recorded or replayed. struct thread is channel.Thread.
 #pragma once
 
 #include "generated.h"
-
-// Distinguishes the shim's pseudo-calls from system calls with the same number.
-#define PSEUDO_CALL_BIT 32
 
 #ifndef __ASSEMBLER__
 #include <asm/prctl.h>
@@ -39,6 +36,7 @@
 // handle_call inlines all that it calls, except these functions. A return that spans a system call is mispredicted.
 #define OUT_OF_LINE __attribute__((noinline))
 #define PAGE_SIZE 4096ul
+#define PSEUDO_CALL(number) ((number) | 1ul << PSEUDO_CALL_BIT)
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define ROUND_DOWN(value, unit) ((value) & ~((unit)-1))
@@ -53,17 +51,6 @@ struct output {
   char *cursor, *limit;
 };
 
-struct thread {
-  struct frame frame;
-  void (*entry)(void); // the target of patch stubs
-  struct thread *self;
-  char *stack_top;
-  volatile bool is_in_script; // the selector of Syscall User Dispatch
-  int64_t step_count;         // since the last call; see hooks.c
-  uint64_t timestamp;         // replay: what rdtsc returns while the worker makes it fault
-  struct output *output;
-};
-
 // A call as the table describes it.
 struct call {
   const struct call_spec *spec;
@@ -73,9 +60,14 @@ struct call {
   long result;
 };
 
-// struct sigaction in the kernel's layout.
-struct action {
-  uint64_t handler, flags, restorer, mask;
+// The kernel's struct rt_sigframe, after the address of the restorer. The kernel ignores state and call.
+struct signal_frame {
+  uint64_t flags, link;
+  stack_t stack;
+  uint64_t registers[NGREG];
+  struct _libc_fpstate *floating_point;
+  uint64_t state, call, reserved[6], mask;
+  siginfo_t info;
 };
 
 // Receives one contiguous piece of a call's buffer. role is 0 if the piece continues
@@ -108,23 +100,32 @@ static inline long invoke_cancellable(long number, const uint64_t *arguments, co
   return was_made ? number : -ERRNO_RESTART;
 }
 
+// The child runs start(child) on the child's stack.
+static inline long invoke_clone(long flags, struct thread *child, long parent_id, long child_id, long thread_pointer, void (*start)(struct thread *)) {
+  register long r10 __asm__("r10") = child_id, r8 __asm__("r8") = thread_pointer, r9 __asm__("r9") = (long)start, result __asm__("rax") = SYS_clone;
+  __asm__ volatile("syscall; test %%rax, %%rax; jnz 1f; mov %%rbx, %%rdi; call *%%r9; 1:" : "+r"(result)
+                   : "D"(flags), "S"(child->stack_top), "d"(parent_id), "r"(r10), "r"(r8), "r"(r9), "b"(child) : "rcx", "r11", "memory");
+  return result;
+}
+
 static inline bool is_error(long result) { return (unsigned long)result > -4096ul; }
+static inline void set_kernel_mask(uint64_t mask, uint64_t *previous) { INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &mask, previous, sizeof mask); }
+static inline stack_t get_shim_stack(const struct thread *thread) { return (stack_t){thread->stack_top - STACK_SIZE, 0, STACK_SIZE}; }
 
 // Defined by each of the two shims.
 _Noreturn void start_shim(uint64_t *initial_stack);
 // Completes the pending call in thread->frame. It ends in leave_shim, as a return would be mispredicted.
 _Noreturn void handle_call(struct thread *thread);
+void handle_signal(int number, siginfo_t *info, struct signal_frame *context); // unless it is a trap or ends a checked copy
 bool extend_output(struct thread *thread); // returns false to discard the rest of the record
 
 // entry.S
 extern char __ehdr_start[], __etext[], initial_stack_top[];
-extern char checked_start[], checked_end[], checked_failure[];
+extern char checked_start[], checked_failure[];
 void enter_shim(void), return_from_signal(void);
 _Noreturn void handle_frame(void);
 #define RESUME_SCRIPT() ({ __asm__ volatile("jmp resume_script" : : : "memory"); __builtin_unreachable(); })
 long issue_pseudo_call(long a, long b, long c, long d, long number);
-// The child runs start(child) on the child's stack.
-long invoke_clone(long flags, struct thread *child, long parent_id, long child_id, long thread_pointer, void (*start)(struct thread *));
 // These two return -1 if the script's pointer is invalid.
 long copy_checked(void *target, const void *source, size_t size);
 long measure_checked(uint64_t string, size_t limit);
@@ -137,11 +138,12 @@ size_t measure_string(const char *string);
 bool has_prefix(const char *string, const char *prefix);
 bool is_equal(const char *left, const char *right);
 void activate_thread(struct thread *thread);
-long install_handler(int number, void (*handler)(int, siginfo_t *, void *), uint64_t flags, uint64_t mask, struct action *previous);
+long copy_result(uint64_t address, const void *source, size_t size);
 bool is_shim_address(uint64_t address);
-bool redirect_trap(int number, const siginfo_t *info, ucontext_t *context);
 
 // calls.c
+uint64_t read_integer(uint64_t address, size_t size);
+#define READ_FIELD(type, address, field) read_integer((address) + offsetof(type, field), sizeof((type *)0)->field)
 void decode_call(const struct frame *frame, struct call *call);
 void finish_call(struct thread *thread, const struct call *call);
 void visit_buffers(struct thread *thread, const struct call *call, int directions, visitor *visit);
@@ -155,17 +157,20 @@ visitor write_piece;
 
 // patch.c
 extern char *stub_area;
+extern size_t stub_count;
 void find_common_pages(char *image, size_t size);
 void count_trap(struct frame *frame);
-_Noreturn void leave_shim(struct frame *frame);
+void return_to_site(struct frame *frame);
+_Noreturn void leave_shim(struct thread *thread);
 
 // hooks.c
-Elf64_Sym *find_symbol(const char *image, size_t size, const char *name, const Elf64_Sym *after);
+void *find_address(char *image, size_t size, const char *name);
 void hook_library(char *image, size_t size);
 
 // signal_frame.c
-void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer, const siginfo_t *info, uint64_t mask, uint64_t fault_context);
-uint64_t get_saved_mask(const struct frame *frame);
+void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer, uint64_t alternate_top, const siginfo_t *info, uint64_t mask);
 void pop_signal_frame(struct frame *frame);
-_Noreturn void leave_trap_handler(const ucontext_t *context);
+_Noreturn void interrupt_script(const struct signal_frame *context, uint64_t alternate_top, int call, int signal_number);
+_Noreturn void resume_interrupted(struct thread *thread);
+long install_handler(int number, uint64_t flags, uint64_t mask, struct action *previous);
 #endif

@@ -14,6 +14,8 @@
 // The C declarations of these types are generated from this file.
 package channel
 
+import "unsafe"
+
 // The address space of a replayed process. Linux maps nothing between ShimAddress and
 // ReservedEnd by itself, so recorded addresses never collide with these.
 const (
@@ -28,7 +30,7 @@ const (
 const (
 	ArenaDescriptor = 3
 	ArenaHeaderSize = 64 << 10
-	ThreadOffset    = 4096 // the shim's thread state, which starts with a Frame
+	ThreadOffset    = 4096 // a Thread, which the shim's own state follows
 	CommandOffset   = 64 << 10
 	RingSize        = 128 << 10
 	CallOffset      = CommandOffset + RingSize
@@ -73,8 +75,8 @@ const (
 	CommandSystemCall = 2
 	// CommandWrite copies its payload to memory. Arguments: address.
 	CommandWrite = 3
-	// CommandSignal enters a signal handler. Arguments: handler, restorer, 1 if the
-	// finished call was event.CallFault. Payload: siginfo.
+	// CommandSignal enters a signal handler. Arguments: handler, restorer, top of the
+	// alternate stack to switch to or 0. Payload: siginfo.
 	CommandSignal = 4
 	// CommandSwitch saves the running thread to one Context and loads another. Arguments: their addresses.
 	CommandSwitch = 5
@@ -101,6 +103,8 @@ type Command struct {
 const (
 	FramePending = 1 // Accumulator is the number of a call that has not been made
 	FrameTrapped = 2 // the call came through SIGSYS, not through a patch stub
+	// FrameInterrupted says that the registers are in the kernel's signal frame at StackPointer.
+	FrameInterrupted = 4
 )
 
 // Frame holds the registers of a thread that is inside the shim.
@@ -113,12 +117,29 @@ type Frame struct {
 	State         uint64
 }
 
-// StepCountOffset locates, from the Frame, the counter that the hooks of client/hooks.c
-// increment. The thread is preempted when that sets its sign bit.
-const StepCountOffset = 160
+// Thread is the state of a kernel thread in both shims, to which its gs register points. A tag is the field's type in C.
+type Thread struct {
+	Frame      Frame
+	Entry      uint64 `c:"void *"` // the target of patch stubs
+	Self       uint64 `c:"struct thread *"`
+	StackTop   uint64 `c:"char *"`
+	Output     uint64 `c:"struct output *"`
+	IsInScript uint8  `c:"volatile uint8_t"` // the selector of Syscall User Dispatch
+	// StepCount is what the hooks of client/hooks.c have counted since the last call. The thread
+	// is preempted when an increment leaves its sign bit set.
+	StepCount int64
+	// Timestamp is what rdtsc returns during replay while PR_SET_TSC makes it fault.
+	Timestamp uint64
+	// FaultStackTop is the top of the alternate stack that the next fault during replay switches to, or 0.
+	FaultStackTop uint64
+}
 
-// TimestampOffset locates, from the Frame, the value that rdtsc returns while PR_SET_TSC makes it fault.
-const TimestampOffset = StepCountOffset + 8
+// Offsets in a Thread, and so from its Frame.
+const (
+	StepCountOffset     = uint64(unsafe.Offsetof(Thread{}.StepCount))
+	TimestampOffset     = uint64(unsafe.Offsetof(Thread{}.Timestamp))
+	FaultStackTopOffset = uint64(unsafe.Offsetof(Thread{}.FaultStackTop))
+)
 
 // Context is a thread that is not running.
 type Context struct {

@@ -10,7 +10,8 @@ type Call uint16
 const (
 	// CallSignal is an access: a signal handler runs. Arguments: signal number, handler
 	// address, 1 if it ran after the previous call and 0 if before the next, restorer
-	// address. The Entry has the siginfo as RoleStruct, and the Exit follows at once.
+	// address, top of the alternate stack that it switched to or 0. The Entry
+	// has the siginfo as RoleStruct, and the Exit follows at once.
 	CallSignal Call = 512 + iota
 	// CallImage is an input: a program starts. Arguments: entry point, stack pointer,
 	// program break, stack size, address of the patch stubs. RoleStruct is the initial stack, with argv, the
@@ -28,7 +29,7 @@ const (
 	// 1 if it stopped at the last of them, and 0 if at an unknown point after it. CallResume follows.
 	CallPreempt
 	// CallFault is an input: the thread raised a synchronous signal. Arguments: signal number,
-	// address of the kernel's ucontext, address that was accessed.
+	// top of the alternate stack that its handler switched to or 0, address that was accessed.
 	CallFault
 	// CallUnsupported is an input: a call that is not in the table. Arguments: its
 	// number and its first arguments.

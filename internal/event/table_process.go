@@ -38,6 +38,9 @@ func defineLifecycle() {
 	specs[CallUnsupported] = newSpec("unsupported", "iaa", FlagBlocking)
 }
 
+// AbandonedFutex is the value of a robust futex whose owner has exited: FUTEX_WAITERS and FUTEX_OWNER_DIED.
+const AbandonedFutex = 0xc0000000
+
 func defineThreads() {
 	const (
 		futexCommandMask    = 0x7f
@@ -58,7 +61,7 @@ func defineThreads() {
 	defineInput(CallThreadStart, "thread_start", "")
 	defineInput(CallPreempt, "preempt", "i")
 	specs[CallResume] = newSpec("resume", "", FlagBlocking)
-	defineInput(unix.SYS_EXIT, "exit", "i")
+	defineInput(unix.SYS_EXIT, "exit", "i") // the shim adds the address of each AbandonedFutex as RoleStruct
 	defineInput(unix.SYS_SET_TID_ADDRESS, "set_tid_address", "a")
 	defineInput(unix.SYS_SET_ROBUST_LIST, "set_robust_list", "pl")
 	defineInput(unix.SYS_MEMBARRIER, "membarrier", "ii")
@@ -71,11 +74,14 @@ func defineThreads() {
 	// Numeric libraries ask for the AMX registers, which the processor of a replay may lack.
 	const getSupportedState, getPermittedState, requestState = 0x1021, 0x1022, 0x1023
 	disableVariants(unix.SYS_ARCH_PRCTL, []uint32{getSupportedState, getPermittedState, requestState}, "i", unix.EINVAL)
+	// The shim needs the gs register, and enters signal handlers without a shadow stack.
+	const setSegmentBase, enableShadowStack = 0x1001, 0x5001
+	disableVariants(unix.SYS_ARCH_PRCTL, []uint32{setSegmentBase, enableShadowStack}, "i", unix.EINVAL)
 }
 
 func defineSignals() {
 	const sizeAction, sizeStack = 32, 24
-	defineImmediateAccess(CallSignal, "signal", "iaia", 0)
+	defineImmediateAccess(CallSignal, "signal", "iaiaa", 0)
 	defineImmediateAccess(unix.SYS_KILL, "kill", "ii", 0)
 	defineImmediateAccess(unix.SYS_TKILL, "tkill", "ii", 0)
 	defineImmediateAccess(unix.SYS_TGKILL, "tgkill", "iii", 0)
@@ -211,6 +217,7 @@ func defineResources() {
 		unix.PR_SET_THP_DISABLE, unix.PR_SET_PTRACER, unix.PR_SET_VMA, unix.PR_SET_SECCOMP, unix.PR_SET_MM,
 		unix.PR_GET_SPECULATION_CTRL, unix.PR_SET_SPECULATION_CTRL, unix.PR_GET_MDWE, unix.PR_MCE_KILL, unix.PR_MCE_KILL_GET, unix.PR_GET_TIMING,
 		unix.PR_GET_IO_FLUSHER, unix.PR_SET_IO_FLUSHER, unix.PR_GET_MEMORY_MERGE, unix.PR_SET_MEMORY_MERGE}, "i", 0)
+	disableVariants(unix.SYS_PRCTL, []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH}, "i", unix.EINVAL) // the shim uses it
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_NAME}, "ip", 0, describeOutput(1, sizeThreadName))
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_PDEATHSIG, unix.PR_GET_CHILD_SUBREAPER, unix.PR_GET_TSC}, "ip", 0, describeOutput(1, sizeInt))
 }

@@ -72,7 +72,7 @@ var (
 // precedes the first thread.
 func simulateReservations(handler uintptr) (isActive bool) {
 	const handlerSize, restorerFlag, siginfoFlag = 256, 0x04000000, 4
-	action, mask := signalAction{handler: handler, flags: restorerFlag | siginfoFlag}, uint64(1)<<(unix.SIGSYS-1)
+	action, mask := SignalAction{handler: handler, flags: restorerFlag | siginfoFlag}, uint64(1)<<(unix.SIGSYS-1)
 	if _, _, errno := unix.RawSyscall6(unix.SYS_PRCTL, unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SYS_DISPATCH_ON,
 		handler, handlerSize, uintptr(unsafe.Pointer(&isIntercepting)), 0); errno != 0 {
 		return false

@@ -32,8 +32,8 @@ var runtimeLimits = [...]struct {
 	{unix.RLIMIT_FSIZE, 0, "the file size limit (ulimit -f)"},
 }
 
-// signalAction is struct sigaction in the kernel's layout.
-type signalAction struct {
+// SignalAction is struct sigaction in the kernel's layout.
+type SignalAction struct {
 	handler, flags, restorer, mask uintptr
 }
 
@@ -41,7 +41,7 @@ type signalAction struct {
 // limits, and the Go runtime handles signals that were ignored, unblocks others, and opens closed
 // standard descriptors. Its methods also run before the runtime has started; see entry.go.
 type inheritedState struct {
-	actions  [signalCount]signalAction
+	actions  [signalCount]SignalAction
 	mask     uint64
 	isClosed [standardDescriptorCount]bool
 	limits   [len(runtimeLimits)]unix.Rlimit
@@ -53,7 +53,7 @@ type inheritedState struct {
 
 var inherited inheritedState
 
-func exchangeAction(number int, action, previous *signalAction) {
+func exchangeAction(number int, action, previous *SignalAction) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(action)), uintptr(unsafe.Pointer(previous)), signalMaskSize, 0, 0)
 }
 

@@ -10,31 +10,25 @@ import (
 	"reprise/internal/event"
 )
 
-// Indexes into the arguments of event.CallFault.
-const (
-	faultSignal = iota
-	faultContext
-	faultAddress
-)
-
-// prepareFault lets the current thread raise the SIGSEGV that it is about to, even if that is
-// the overflow of its stack. The kernel's frame goes where it went in the recording, which
-// is the script's alternate stack if it has one.
+// prepareFault lets the current thread raise the signal that it is about to, even if that is
+// the overflow of its stack.
 func (p *process) prepareFault(fault *event.Event) {
-	const minFrameSize, stackSize = 896, 64 << 10
-	if unix.Signal(fault.Arguments[faultSignal]) != unix.SIGSEGV || p.editor != nil {
-		return
-	}
+	const signalNumber, alternateTop, accessedAddress = 0, 1, 2
+	p.writeUint64(p.channel.GetFrameAddress()+channel.FaultStackTopOffset, p.getAlternateTop(fault.Arguments[alternateTop]))
 	// The replayed stack is larger than the recorded limit was.
-	if address, start := fault.Arguments[faultAddress], p.memory.stackStart; address >= start && address < p.memory.stackEnd {
+	address, start := fault.Arguments[accessedAddress], p.memory.stackStart
+	if unix.Signal(fault.Arguments[signalNumber]) == unix.SIGSEGV && p.editor == nil && address >= start && address < p.memory.stackEnd {
 		p.sendSystemCall(fault, 0, unix.SYS_MPROTECT, start, roundUpToPage(address+1)-start, unix.PROT_NONE)
 	}
-	p.setAlternateStack(fault, fault.Arguments[faultContext]+minFrameSize-stackSize, 0, stackSize)
 }
 
-func (p *process) setAlternateStack(e *event.Event, address, flags, size uint64) {
-	stack, _ := binary.Append(nil, binary.LittleEndian, []uint64{address, flags, size}) // a stack_t
-	p.sendSystemCall(e, 0, unix.SYS_SIGALTSTACK, p.channel.SendArgument(stack))
+// getAlternateTop returns the top of the stack that a handler switches to. An edited
+// script may use the recorded memory for something else, so its handlers do not switch.
+func (p *process) getAlternateTop(recordedTop uint64) uint64 {
+	if p.editor != nil {
+		return 0
+	}
+	return recordedTop
 }
 
 // isRawClockRead reports whether e is a successful read of CLOCK_MONOTONIC_RAW.
@@ -47,10 +41,8 @@ func isRawClockRead(e *event.Event) bool {
 // The time-stamp counter is not recorded. Abseil, and so V8 and gRPC, measures its frequency
 // against this clock and repeats that until two results agree, which in virtual time they never would.
 func (p *process) resumeAfterRawClock(clockRead *event.Event) {
-	const disableStack = 2 // SS_DISABLE
 	content, order := clockRead.Buffers.Find(event.RoleStruct), binary.LittleEndian
 	p.writeUint64(p.channel.GetFrameAddress()+channel.TimestampOffset, order.Uint64(content)*uint64(time.Second)+order.Uint64(content[8:]))
-	p.setAlternateStack(clockRead, 0, disableStack, 0)
 	p.sendSystemCall(clockRead, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
 	p.resume()
 	p.sendSystemCall(clockRead, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_ENABLE)

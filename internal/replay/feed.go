@@ -246,7 +246,7 @@ func (p *process) applyInput(owner *thread, e *event.Event) error {
 	case event.CallThreadCreate:
 		return p.createThread(owner, call, uint32(e.Result))
 	case unix.SYS_EXIT:
-		p.clearExitFutex(owner)
+		p.releaseFutexes(owner, e)
 	case unix.SYS_CLOCK_GETTIME:
 		if isRawClockRead(e) {
 			p.rawClockRead = e

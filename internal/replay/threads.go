@@ -48,7 +48,11 @@ func (p *process) createThread(creator *thread, call *event.Event, threadID uint
 	return nil
 }
 
-func (p *process) clearExitFutex(owner *thread) {
+// releaseFutexes repeats what the exit of a thread did to its robust mutexes and its thread ID.
+func (p *process) releaseFutexes(owner *thread, exit *event.Event) {
+	for _, address, rest, ok := exit.Buffers.Cut(); ok && len(address) == 8 && p.editor == nil; _, address, rest, ok = rest.Cut() {
+		p.writeUint32(binary.LittleEndian.Uint64(address), event.AbandonedFutex)
+	}
 	if owner.exitFutex != 0 {
 		p.writeUint32(owner.exitFutex, 0)
 	}
@@ -57,16 +61,8 @@ func (p *process) clearExitFutex(owner *thread) {
 // enterHandler delivers the signal of entry. A call that the thread has made and that is
 // not finished stays pending, and the thread makes it again when the handler returns.
 func (p *process) enterHandler(owner *thread, entry *event.Event) {
-	const handler, restorer, signalCodeOffset = 1, 3, 8
-	info, isFault := entry.Buffers.Find(event.RoleStruct), uint64(0)
-	switch unix.Signal(entry.Arguments[0]) {
-	case unix.SIGSEGV, unix.SIGBUS, unix.SIGFPE, unix.SIGILL, unix.SIGTRAP:
-		if len(info) >= signalCodeOffset+4 && int32(binary.LittleEndian.Uint32(info[signalCodeOffset:])) > 0 {
-			isFault = 1
-		}
-	default:
-	}
+	const handler, restorer, alternateTop = 1, 3, 4
 	p.switchTo(owner)
-	p.channel.Send(channel.CommandSignal, info, entry.Arguments[handler], entry.Arguments[restorer], isFault)
+	p.channel.Send(channel.CommandSignal, entry.Buffers.Find(event.RoleStruct), entry.Arguments[handler], entry.Arguments[restorer], p.getAlternateTop(entry.Arguments[alternateTop]))
 	p.needsResume = true
 }

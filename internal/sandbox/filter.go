@@ -37,6 +37,7 @@ var allowedCalls = []allowedCall{
 	{number: unix.SYS_PRCTL, argument: 0, values: []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SET_PDEATHSIG, unix.PR_SET_TSC}},
 	{number: unix.SYS_SETITIMER},
 	{number: unix.SYS_SIGALTSTACK},
+	{number: unix.SYS_RT_SIGPROCMASK},
 	{number: unix.SYS_SET_ROBUST_LIST},
 	{number: unix.SYS_GETTID},
 	{number: unix.SYS_RESTART_SYSCALL},

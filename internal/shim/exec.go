@@ -14,6 +14,9 @@ import (
 // NoProgram is the descriptor that tells the shim to execute its own arguments, as the script's first access.
 const NoProgram = 0xffffffff
 
+// ParameterPrefix starts the last environment variable of the shim, which client/record_exec.c describes.
+const ParameterPrefix = "REPRISE_SHIM="
+
 // ExecRecorded replaces the calling process by the program at path, which records
 // into the ring file at ringPath. image is the open RecordImage. It returns only on failure.
 func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
@@ -27,9 +30,8 @@ func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
 	if err != nil {
 		return errors.Join(err, unix.Close(ringDescriptor))
 	}
-	// client/record_exec.c describes the variable.
 	const firstChunk = 0
-	parameters := fmt.Sprintf("REPRISE_SHIM=%08x%08x%08x%08x%s", ringDescriptor, NoProgram, firstChunk, getMappedChunkCount(), path)
+	parameters := fmt.Sprintf("%s%08x%08x%08x%08x%s", ParameterPrefix, ringDescriptor, NoProgram, firstChunk, getMappedChunkCount(), path)
 	err = launch.Exec(GetDescriptorPath(image), argv, parameters)
 	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
 }

@@ -22,18 +22,19 @@ func TestMain(m *testing.M) { shimtest.RunMain(m) }
 func TestRecordingDoesNotChangeCommand(t *testing.T) {
 	directory := t.TempDir()
 	for name, script := range map[string]string{
-		"descriptors":      `ls /proc/self/fd`,
-		"command line":     `tr '\0' ' ' < /proc/$$/cmdline; cat /proc/$$/comm; readlink /proc/self/exe`,
-		"ignored signals":  `trap '' USR1 PIPE; bash -c 'grep -E "SigIgn|SigBlk" /proc/self/status; trap -p'`,
-		"reserved masks":   `env --ignore-signal=SYS --block-signal=STKFLT env --list-signal-handling true 2>&1`,
-		"interpreter line": `cd "$0"; printf '#!/bin/echo  a b \n' > first; echo '#!./first' > second; chmod +x first second; ./second c`,
-		"exec errors":      `cd "$0"; echo '#!/missing' > broken; : > plain; chmod +x broken; for c in ./broken ./plain ./none /; do env $c 2>&1; echo $?; done`,
-		"file size limit":  `ulimit -f 1; seq 100000 | sort -n | tail -1`,
-		"descriptor limit": `ulimit -n 5; /bin/echo within the limit`,
-		"memory limit":     `ulimit -v 100000; ulimit -v; /bin/echo within the limit; perl -e '$x = "a" x 2e8' 2>&1; ulimit -v 200000 2>&1; echo $?`,
-		"executable link":  `realpath /proc/self/exe; /usr/bin/python3 -c 'import os; print(os.path.realpath("/proc/self/exe"), os.path.islink("/proc/self/exe"))'`,
-		"many arguments":   `/bin/echo $(seq 100000) | wc -c`,
-		"reserved signals": `trap 'echo caught' SYS STKFLT; kill -SYS $$; kill -STKFLT $$; bash -c 'kill -SYS $$' 2>&1; echo $?`,
+		"descriptors":       `ls /proc/self/fd`,
+		"command line":      `tr '\0' ' ' < /proc/$$/cmdline; cat /proc/$$/comm; readlink /proc/self/exe`,
+		"ignored signals":   `trap '' USR1 PIPE; bash -c 'grep -E "SigIgn|SigBlk" /proc/self/status; trap -p'`,
+		"reserved masks":    `env --ignore-signal=SYS --block-signal=STKFLT env --list-signal-handling true 2>&1`,
+		"interpreter line":  `cd "$0"; printf '#!/bin/echo  a b \n' > first; echo '#!./first' > second; chmod +x first second; ./second c`,
+		"interpreter depth": `cd "$0"; p=/bin/echo; for n in 1 2 3 4 5 6; do printf '#!%s a ' $p > $n; chmod +x $n; p=./$n; env $p 2>&1; done; true`,
+		"exec errors":       `cd "$0"; echo '#!/missing' > broken; : > plain; chmod +x broken; for c in ./broken ./plain ./none /; do env $c 2>&1; echo $?; done`,
+		"file size limit":   `ulimit -f 1; seq 100000 | sort -n | tail -1`,
+		"descriptor limit":  `ulimit -n 5; /bin/echo within the limit`,
+		"memory limit":      `ulimit -v 100000; ulimit -v; /bin/echo within the limit; perl -e '$x = "a" x 2e8' 2>&1; ulimit -v 200000 2>&1; echo $?`,
+		"executable link":   `realpath /proc/self/exe; /usr/bin/python3 -c 'import os; print(os.path.realpath("/proc/self/exe"), os.path.islink("/proc/self/exe"))'`,
+		"many arguments":    `/bin/echo $(seq 100000) | wc -c`,
+		"reserved signals":  `trap 'echo caught' SYS STKFLT; kill -SYS $$; kill -STKFLT $$; bash -c 'kill -SYS $$' 2>&1; echo $?`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			argv := []string{"bash", "-c", script, directory}

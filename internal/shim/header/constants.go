@@ -41,6 +41,7 @@ var constants = []constant{
 	{"ROLE_SHARED_MEMORY", uint64(event.RoleSharedMemory)},
 	{"SHARED_MAPPING_COUNT", uint64(event.SharedMappingCount)},
 	{"MAX_SHARED_MAPPING_SIZE", uint64(event.MaxSharedMappingSize)},
+	{"ABANDONED_FUTEX", event.AbandonedFutex},
 	{"SEMAPHORE_SIZE", uint64(event.SemaphoreSize)},
 	{"ETHTOOL_LAYOUT_COUNT", uint64(len(event.EthtoolLayouts))},
 	{"CALL_SIGNAL", uint64(event.CallSignal)},
@@ -111,8 +112,7 @@ var constants = []constant{
 	{"COMMAND_CLONE", uint64(channel.CommandClone)},
 	{"COMMAND_START", uint64(channel.CommandStart)},
 	{"COMMAND_HOOK", uint64(channel.CommandHook)},
-	{"THREAD_STEP_COUNT", uint64(channel.StepCountOffset)},
-	{"THREAD_TIMESTAMP", uint64(channel.TimestampOffset)},
 	{"FRAME_PENDING", uint64(channel.FramePending)},
 	{"FRAME_TRAPPED", uint64(channel.FrameTrapped)},
+	{"FRAME_INTERRUPTED", uint64(channel.FrameInterrupted)},
 }

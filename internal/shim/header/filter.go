@@ -12,7 +12,7 @@ import (
 // seccomp: to return from a trap, defer signals, switch threads, claim chunks and annotate
 // events. None of them opens, changes or signals anything outside the process.
 var shimCalls = []uint32{
-	unix.SYS_RT_SIGRETURN, unix.SYS_RT_SIGPROCMASK, unix.SYS_TIMER_CREATE, unix.SYS_TIMER_SETTIME, unix.SYS_TIMER_DELETE,
+	unix.SYS_RT_SIGRETURN, unix.SYS_RT_SIGPROCMASK, unix.SYS_SIGALTSTACK, unix.SYS_TIMER_CREATE, unix.SYS_TIMER_SETTIME, unix.SYS_TIMER_DELETE,
 	unix.SYS_FUTEX, unix.SYS_SCHED_YIELD, unix.SYS_GETPID, unix.SYS_GETTID, unix.SYS_CLOCK_GETTIME, unix.SYS_NANOSLEEP,
 	unix.SYS_FSTAT, unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME,
 }
@@ -39,7 +39,8 @@ type filterRule struct {
 func writeFilters(output *bytes.Buffer) {
 	writeFilter(output, "FILTER_PREFIX", shimCalls, []filterRule{{unix.SYS_MADVISE, 2, strconv.Itoa(unix.MADV_POPULATE_WRITE)}},
 		unix.SockFilter{Code: unix.BPF_LD | unix.BPF_IMM}) // a filter starts with an accumulator of 0
-	writeFilter(output, "STRICT_FILTER(thread_id)", strictCalls, []filterRule{{unix.SYS_TKILL, 0, "thread_id"}, {unix.SYS_RT_TGSIGQUEUEINFO, 1, "thread_id"}},
+	writeFilter(output, "STRICT_FILTER(thread_id)", strictCalls,
+		[]filterRule{{unix.SYS_TKILL, 0, "thread_id"}, {unix.SYS_RT_SIGQUEUEINFO, 0, "thread_id"}, {unix.SYS_RT_TGSIGQUEUEINFO, 1, "thread_id"}},
 		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_KILL_THREAD})
 }
 

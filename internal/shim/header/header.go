@@ -6,6 +6,7 @@ package header
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -14,7 +15,9 @@ import (
 
 	"reprise/internal/channel"
 	"reprise/internal/event"
+	"reprise/internal/launch"
 	"reprise/internal/ring"
+	"reprise/internal/shim"
 )
 
 // Generate returns the text of the header.
@@ -24,19 +27,14 @@ func Generate() []byte {
 	for _, constant := range slices.Concat(constants, limits) {
 		fmt.Fprintf(output, "#define %s %#x\n", constant.name, constant.value)
 	}
-	frame := reflect.TypeFor[channel.Frame]()
-	for field := range frame.Fields() {
-		fmt.Fprintf(output, "#define FRAME_%s %d\n", strings.ToUpper(convertName(field.Name)), field.Offset)
-	}
-	fmt.Fprintf(output, "#define FRAME_SIZE %d\n", frame.Size())
-	// The fields of struct thread that follow its frame. client/runtime.c checks these.
-	for index, name := range []string{"ENTRY", "SELF", "STACK_TOP", "IS_IN_SCRIPT"} {
-		fmt.Fprintf(output, "#define THREAD_%s %d\n", name, int(frame.Size())+8*index)
-	}
+	writeOffsets[channel.Frame](output, "FRAME")
+	writeOffsets[channel.Thread](output, "THREAD")
+	fmt.Fprintf(output, "#define PARAMETER_PREFIX %q\n", shim.ParameterPrefix)
 	fmt.Fprintf(output, "#define HOOKED_LIBRARIES \"%s\\0\"\n", strings.Join(event.HookedLibraries, `\0`))
 	fmt.Fprintf(output, "#define COMMON_FUNCTIONS \"%s\"\n#define COMMON_FUNCTION_COUNT %d\n", strings.Join(commonFunctions, `\0`), len(commonFunctions))
 
 	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <stdint.h>\n")
+	writeStruct[launch.SignalAction](output, "action")
 	writeStruct[ring.OutputStream](output, "output_stream")
 	writeStruct[ring.TickScale](output, "tick_scale")
 	writeStruct[ring.Header](output, "ring_header")
@@ -45,6 +43,7 @@ func Generate() []byte {
 	writeStruct[channel.Control](output, "control")
 	writeStruct[channel.Command](output, "command")
 	writeStruct[channel.Frame](output, "frame")
+	writeStruct[channel.Thread](output, "thread")
 	writeStruct[channel.Context](output, "context")
 	writeStruct[event.BufferSpec](output, "buffer_spec")
 	writeStruct[callSpec](output, "call_spec")
@@ -63,6 +62,13 @@ func convertName(name string) string {
 	return strings.ToLower(wordBoundary.ReplaceAllString(name, "${1}_${2}"))
 }
 
+// writeOffsets defines the offset of each field for client/entry.S.
+func writeOffsets[T any](output *bytes.Buffer, prefix string) {
+	for field := range reflect.TypeFor[T]().Fields() {
+		fmt.Fprintf(output, "#define %s_%s %d\n", prefix, strings.ToUpper(convertName(field.Name)), field.Offset)
+	}
+}
+
 func writeStruct[T any](output *bytes.Buffer, name string) {
 	structType := reflect.TypeFor[T]()
 	fmt.Fprintf(output, "\nstruct %s {\n", name)
@@ -74,7 +80,7 @@ func writeStruct[T any](output *bytes.Buffer, name string) {
 		if fieldType.Kind() == reflect.Array {
 			fieldName, fieldType = fmt.Sprintf("%s[%d]", fieldName, fieldType.Len()), fieldType.Elem()
 		}
-		typeName := fieldType.Kind().String() + "_t"
+		typeName := cmp.Or(field.Tag.Get("c"), fieldType.Kind().String()+"_t")
 		if fieldType.Kind() == reflect.Struct {
 			typeName = "struct " + convertName(fieldType.Name())
 		}

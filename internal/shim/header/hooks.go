@@ -8,6 +8,9 @@ import (
 // hookedFunctions are the library functions that client/hooks.c interposes. kind selects its
 // DEFINE_kind_HOOK macro, and values are C expressions for that macro over the parameters a to d.
 var hookedFunctions = []struct{ kind, name, values string }{
+	// Other hooks call these.
+	{"LOOKUP", "SSL_get_fd", ""},
+	{"LOOKUP", "__errno_location", ""},
 	// The size of the plaintext, and the call.
 	{"TLS", "SSL_read", "result, CALL_TLS_READ"},
 	{"TLS", "SSL_read_ex", "*(size_t *)d, CALL_TLS_READ"},
@@ -24,7 +27,12 @@ var hookedFunctions = []struct{ kind, name, values string }{
 	{"SEMAPHORE", "sem_trywait", "CALL_SEMAPHORE_WAIT, -1, 0"},
 	{"SEMAPHORE", "sem_clockwait", "CALL_SEMAPHORE_WAIT, (int)b, c"},
 	{"SEMAPHORE", "sem_post", "CALL_SEMAPHORE_POST, 0, 0"},
+	{"CUSTOM", "sem_getvalue", ""},
+	// The variable and its default. An idle thread of OpenBLAS yields for 2 to this power of rdtsc
+	// cycles, which replay cannot repeat. With the minimum it yields once.
+	{"DEFAULT", "getenv", `"OPENBLAS_THREAD_TIMEOUT", "4"`},
 
+	{"CUSTOM", "memcpy", ""},
 	{"STEP", "malloc", ""},
 	{"STEP", "pthread_mutex_lock", ""},
 	{"STEP", "pthread_mutex_unlock", ""},

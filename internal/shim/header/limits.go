@@ -9,9 +9,11 @@ import (
 // The kernel never raises SIGSTKFLT, so the shim uses it to preempt a thread.
 const preemptSignal = unix.SIGSTKFLT
 
+const stubSize, maxStubCount = 32, 2048
+
 // limits are the shim's limits and policies that do not depend on the configuration.
 var limits = []constant{
-	{"STACK_SIZE", 48 << 10},
+	{"STACK_SIZE", 45 << 10},
 	{"INITIAL_THREAD_SIZE", 3072},  // the rest of its page is the top of its stack
 	{"MAX_STACK_SLOT_COUNT", 1024}, // pointers of an exec's arguments and environment that are copied to that stack
 
@@ -19,9 +21,11 @@ var limits = []constant{
 	{"MAX_PATH_SIZE", unix.PathMax},
 	{"MAX_VECTOR_COUNT", 1024},
 	{"MAX_STRING_SIZE", 128 << 10},
-	{"MAX_INTERPRETER_DEPTH", 4}, // of "#!" lines
+	{"MAX_INTERPRETER_DEPTH", 5}, // of "#!" lines
 	{"MAX_LINE_SIZE", 256},
 	{"SIGNAL_COUNT", 65},
+	{"MIN_ALTERNATE_STACK_SIZE", 2048},
+	{"KNOWN_ACTION_FLAGS", 0xdc000807}, // UAPI_SA_FLAGS
 
 	{"MAX_STRUCT_SIZE", 16 << 20},
 	// A mapped file that is this new and this small may be temporary, and be gone before
@@ -32,19 +36,28 @@ var limits = []constant{
 	{"STALL_SLEEP", uint64(50 * time.Microsecond)}, // timer slack makes it about twice as long
 
 	{"TRAPS_BEFORE_PATCH", 8},
-	{"STUB_AREA_SIZE", 64 << 10},
+	{"STUB_SIZE", stubSize},
+	{"MAX_STUB_COUNT", maxStubCount},
+	{"STUB_AREA_SIZE", stubSize * maxStubCount},
 
+	{"PSEUDO_CALL_BIT", 32}, // in rax; tells the shim's pseudo-calls from system calls with the same number
 	{"PREEMPT_SIGNAL", uint64(preemptSignal)},
 	{"PREEMPT_VALUE", 0x52505253}, // tells the shim's signal from the script's
-	{"RESERVED_SIGNALS", newSignalSet(unix.SIGSYS, preemptSignal)},
+	{"RESERVED_SIGNALS", newSignalSet(unix.SIGSYS, preemptSignal, unix.SIGSEGV, unix.SIGBUS)}, // the last two end a copy from a bad pointer
 	{"FAULT_SIGNALS", newSignalSet(unix.SIGSEGV, unix.SIGBUS, unix.SIGFPE, unix.SIGILL, unix.SIGTRAP)},
 	{"UNCATCHABLE_SIGNALS", newSignalSet(unix.SIGKILL, unix.SIGSTOP)},
 	{"NONFATAL_SIGNALS", newSignalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)},
 
+	// The x86-64 ABI.
+	{"SYSCALL_SIZE", 2},
+	{"RED_ZONE_SIZE", 128},
+	{"DEFAULT_MXCSR", 0x1f80},
+
 	// Kernel constants that the headers of older C libraries lack.
 	{"ADVICE_POPULATE_WRITE", unix.MADV_POPULATE_WRITE},
 	{"RESTORER_FLAG", 0x04000000}, // SA_RESTORER
-	{"DISPATCH_SIGNAL_CODE", 2},   // SYS_USER_DISPATCH
+	{"SYSTEM_ARCHITECTURE", unix.AUDIT_ARCH_X86_64},
+	{"DISPATCH_SIGNAL_CODE", 2}, // SYS_USER_DISPATCH
 }
 
 // commonFunctions are the system call wrappers that nearly every program calls many times as it

@@ -1,0 +1,215 @@
+// Prints what the kernel's signal semantics decide. argv[1] selects the case.
+#include "cases.h"
+
+#include <execinfo.h>
+#include <fenv.h>
+#include <poll.h>
+#include <setjmp.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/select.h>
+#include <sys/time.h>
+#include <time.h>
+#include <ucontext.h>
+
+enum { STACK_SIZE = 64 << 10, FILL_BYTE = 0x5a };
+static char stack_memory[STACK_SIZE];
+static volatile int handled_count;
+static int ends[2];
+static sigjmp_buf recovery_point;
+
+static void set_handler(int number, void *handler, int flags) { sigaction(number, &(struct sigaction){.sa_sigaction = handler, .sa_flags = flags | SA_SIGINFO}, 0); }
+
+static void change_mask(int operation, int number) {
+  sigset_t set;
+  sigemptyset(&set);
+  sigaddset(&set, number);
+  sigprocmask(operation, &set, 0);
+}
+
+static int is_blocked(int number) {
+  sigset_t set;
+  sigprocmask(SIG_BLOCK, 0, &set);
+  return sigismember(&set, number);
+}
+
+static void start_timer(long microseconds) { setitimer(ITIMER_REAL, &(struct itimerval){{0, microseconds}, {0, microseconds}}, 0); }
+
+static void count_signal(int number) { handled_count++; }
+
+static void write_bad_pointer(void) {
+  long result = write(ends[1], (void *)8, 4);
+  printf("%ld %s\n", result, strerror(errno));
+}
+
+CASE(bad_pointer) {
+  pipe(ends);
+  change_mask(SIG_BLOCK, SIGSEGV);
+  write_bad_pointer();
+  change_mask(SIG_UNBLOCK, SIGSEGV);
+  signal(SIGSEGV, SIG_IGN);
+  write_bad_pointer();
+}
+
+CASE(blocked_fault) {
+  set_handler(SIGSEGV, count_signal, 0);
+  change_mask(SIG_BLOCK, SIGSEGV);
+  *(volatile int *)8 = 0;
+}
+
+CASE(blocked_reserved_signals) {
+  sigset_t set, none;
+  sigemptyset(&none);
+  for (const int *number = (int[]){SIGSEGV, SIGBUS, SIGSTKFLT, SIGSYS, 0}; *number; number++) {
+    set_handler(*number, count_signal, 0);
+    change_mask(SIG_BLOCK, *number);
+    kill(getpid(), *number);
+    printf("%d while blocked, ", handled_count);
+    change_mask(SIG_UNBLOCK, *number);
+    printf("%d afterwards\n", handled_count);
+    if (*number == SIGSYS) break;
+    change_mask(SIG_BLOCK, *number);
+    raise(*number);
+    sigsuspend(&none);
+    kill(getpid(), *number);
+    sigpending(&set);
+    printf("%d after sigsuspend, %d waited for\n", handled_count, sigwaitinfo(&set, 0));
+  }
+}
+
+// Both signals become deliverable in one call.
+CASE(simultaneous_signals) {
+  sigset_t set;
+  sigfillset(&set);
+  sigprocmask(SIG_SETMASK, &set, 0);
+  for (int number = 1; number < 32; number++)
+    if (number != SIGKILL && number != SIGSTOP && number != SIGCONT) set_handler(number, count_signal, 0), raise(number);
+  sigprocmask(SIG_UNBLOCK, &set, 0);
+  printf("%d\n", handled_count);
+}
+
+static void print_mask(int number) { printf("%d%d ", is_blocked(SIGUSR2), is_blocked(SIGHUP)); }
+
+CASE(temporary_mask) {
+  sigset_t temporary;
+  sigemptyset(&temporary);
+  sigaddset(&temporary, SIGHUP);
+  set_handler(SIGUSR1, print_mask, 0);
+  change_mask(SIG_BLOCK, SIGUSR1);
+  change_mask(SIG_BLOCK, SIGUSR2);
+  raise(SIGUSR1), sigsuspend(&temporary);
+  raise(SIGUSR1), ppoll(0, 0, 0, &temporary);
+  raise(SIGUSR1), pselect(0, 0, 0, 0, 0, &temporary);
+  raise(SIGUSR1), epoll_pwait(epoll_create1(0), &(struct epoll_event){0}, 1, -1, &temporary);
+  print_mask(0);
+}
+
+static void print_stack_state(int number) {
+  stack_t stack;
+  sigaltstack(0, &stack);
+  printf("on the alternate stack %d, flags %d, change %d\n", (size_t)((char *)&stack - stack_memory) < STACK_SIZE, stack.ss_flags, sigaltstack(&(stack_t){stack_memory, 0, STACK_SIZE}, 0));
+}
+
+CASE(alternate_stack) {
+  printf("%d %d\n", sigaltstack(&(stack_t){stack_memory, 0, 100}, 0), sigaltstack(&(stack_t){stack_memory, 8, STACK_SIZE}, 0));
+  print_stack_state(0);
+  set_handler(SIGUSR1, print_stack_state, SA_ONSTACK);
+  set_handler(SIGUSR2, print_stack_state, 0);
+  raise(SIGUSR1);
+  raise(SIGUSR2);
+  if (!fork()) raise(SIGUSR1), exit(0);
+  wait(0);
+}
+
+static void repair_fault(int number, siginfo_t *info, void *context) {
+  write_bad_pointer();
+  raise(SIGUSR1);
+  if (!fork()) handled_count = 0;
+  wait(0);
+  mprotect(info->si_addr, 1, PROT_READ | PROT_WRITE);
+}
+
+// Nothing that the handler does may overwrite the frame that it returns through, in either process.
+CASE(calls_in_fault_handler) {
+  volatile char *page = mmap(0, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  pipe(ends);
+  sigaltstack(&(stack_t){stack_memory, 0, STACK_SIZE}, 0);
+  set_handler(SIGUSR1, count_signal, SA_ONSTACK);
+  set_handler(SIGSEGV, repair_fault, SA_ONSTACK);
+  *page = 7;
+  printf("%d %d %d\n", *page, handled_count, is_blocked(SIGSEGV));
+  write_bad_pointer();
+}
+
+static void make_call(void) { syscall(SYS_getppid); }
+
+// A coroutine or a goroutine has no room for a signal frame.
+CASE(small_stack) {
+  enum { USED_SIZE = 512 };
+  static ucontext_t caller, coroutine;
+  make_call();
+  memset(stack_memory, FILL_BYTE, STACK_SIZE);
+  getcontext(&coroutine);
+  coroutine.uc_stack = (stack_t){stack_memory + STACK_SIZE - USED_SIZE, 0, USED_SIZE};
+  coroutine.uc_link = &caller;
+  makecontext(&coroutine, make_call, 0);
+  swapcontext(&caller, &coroutine);
+  printf("%d\n", !memcmp(stack_memory, stack_memory + 1, STACK_SIZE - USED_SIZE - 1));
+}
+
+static void print_backtrace(int number) {
+  void *addresses[64];
+  int count = backtrace(addresses, 64);
+  char **names = backtrace_symbols(addresses, count), *found = 0;
+  while (count-- && !found) found = strstr(names[count], "(main+");
+  printf("signal %d unwinds to main: %d\n", number, !!found);
+  siglongjmp(recovery_point, 1);
+}
+
+CASE(unwinding) {
+  set_handler(SIGSEGV, print_backtrace, 0);
+  set_handler(SIGUSR1, print_backtrace, 0);
+  for (int index = 0; index < 100; index++) kill(getpid(), 0), syscall(SYS_kill, getpid(), 0); // patches both kinds of site
+  if (!sigsetjmp(recovery_point, 1)) *(volatile int *)8 = 0;
+  if (!sigsetjmp(recovery_point, 1)) kill(getpid(), SIGUSR1);
+  if (!sigsetjmp(recovery_point, 1)) syscall(SYS_kill, getpid(), SIGUSR1);
+}
+
+extern char read_instruction[];
+
+static void end_read(int number, siginfo_t *info, ucontext_t *context) {
+  if (context->uc_mcontext.gregs[REG_RIP] == (greg_t)read_instruction) write(ends[1], "", 1);
+  if (++handled_count == 10000) _exit(1);
+}
+
+// This is how glibc 2.41 decides that a cancelled thread's call has had no effect.
+CASE(restart_address) {
+  long result = SYS_read;
+  pipe(ends);
+  set_handler(SIGALRM, end_read, SA_RESTART);
+  start_timer(1000);
+  __asm__ volatile("read_instruction: syscall" : "+a"(result) : "D"(ends[0]), "S"(stack_memory), "d"(1) : "rcx", "r11", "memory");
+  start_timer(0);
+  printf("%ld\n", result);
+}
+
+static void print_rounding(int number) { printf("%#x %#x\n", fegetround(), __builtin_ia32_stmxcsr() & 0x6000); }
+
+CASE(handler_environment) {
+  struct sigaction action = {.sa_handler = print_rounding, .sa_flags = 0x400}; // SA_UNSUPPORTED
+  sigfillset(&action.sa_mask);
+  sigaction(SIGUSR1, &action, 0);
+  sigaction(SIGUSR1, 0, &action);
+  printf("%#x %d\n", action.sa_flags, sigismember(&action.sa_mask, SIGKILL));
+  fesetround(FE_UPWARD);
+  raise(SIGUSR1);
+  print_rounding(0);
+}
+
+CASE(ignored_reserved_signal) {
+  signal(SIGSYS, SIG_IGN);
+  timer_t timer;
+  timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGSYS}, &timer);
+  timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 10000000}, 0);
+  printf("%d\n", poll(0, 0, 50));
+}
