@@ -39,7 +39,7 @@ bench: build ## Measure recording and replay under a skewed load
 	go run ./testbed/cmd/bench -reprise bin/reprise $(BENCH_FLAGS)
 
 # The race detector needs cgo. The tests that start processes use bin/reprise as released.
-# Many packages start clusters in parallel tests. With all at once, processes wait seconds for a CPU and time out.
+# Most packages start several clusters at once, so six packages keep 32 cores busy.
 test: build lint ## Run the linters, then every test with the race detector
 	@scripts/install-packages.sh
 	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" CGO_ENABLED=1 go test -race -count=1 -p=6 -timeout=30m $(TEST_FLAGS) ./...
