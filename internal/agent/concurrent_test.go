@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"os"
@@ -67,12 +68,16 @@ func TestConcurrentRunsShareCodeThroughOutageAndRestart(t *testing.T) {
 
 	binary, err := os.ReadFile(h.Binary)
 	h.requireNoError(err)
+	binaryHash := sha256.Sum256(binary)
+	if !bytes.Equal(h.readBlob(binaryHash[:]), binary) {
+		t.Error("the blob differs from the mapped file")
+	}
 	for _, s := range scripts {
 		saved := h.readRun(s.Run)
 		events := saved.getRootEvents(s)
 		for index, module := range modules {
 			if !bytes.Equal(h.readBlob(events[index].Buffers.Find(event.RolePayload|event.RoleReference)), module) ||
-				!bytes.Equal(h.readBlob(events[index+3].Buffers.Find(event.RoleFileContent|event.RoleReference)), binary) {
+				!bytes.Equal(events[index+3].Buffers.Find(event.RoleFileContent|event.RoleReference), binaryHash[:]) {
 				t.Errorf("the module of event %d or the file of event %d has the wrong blob", index, index+3)
 			}
 			events[index], events[index+3] = s.written[index], s.written[index+3]

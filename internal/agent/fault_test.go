@@ -40,7 +40,7 @@ func TestStoppedAgentRepeatsNothing(t *testing.T) {
 	s := h.admitScript("run")
 	for range 3 {
 		s.writeRequests(100)
-		h.waitUntilDurable(s)
+		h.flushRun("run") // what is only spooled may be saved twice
 		h.StopNode("agent")
 		s.writeRequests(1000)
 		h.StartNodes()
@@ -80,9 +80,7 @@ func TestSpoolCarriesMoreThanTheRingThroughAnOutage(t *testing.T) {
 	if saved := h.finishScript(s); saved.duplicateCount != 0 || slices.Contains(s.isDropped, true) {
 		t.Errorf("%d events were saved twice, or some were dropped", saved.duplicateCount)
 	}
-	if paths := h.listSpool("*"); len(paths) != 0 || h.readMetrics()["spool_bytes"] != 0 {
-		t.Errorf("the spool still has %q", paths)
-	}
+	h.waitUntilSpoolIsEmpty()
 }
 
 func TestRestartedAgentResendsSpooledSegmentsAndBlobs(t *testing.T) {
@@ -100,9 +98,7 @@ func TestRestartedAgentResendsSpooledSegmentsAndBlobs(t *testing.T) {
 	if !bytes.Equal(h.readBlob(saved.getRootEvents(s)[moduleRead].Buffers.Find(event.RolePayload|event.RoleReference)), module) {
 		t.Error("the spooled blob differs from the payload")
 	}
-	if paths := h.listSpool("*"); len(paths) != 0 {
-		t.Errorf("the spool still has %q", paths)
-	}
+	h.waitUntilSpoolIsEmpty()
 }
 
 func TestOldSpoolOnlyRepeatsEvents(t *testing.T) {

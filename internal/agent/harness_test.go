@@ -78,6 +78,12 @@ func (h *harness) listSpool(pattern string) []string {
 	return paths
 }
 
+// waitUntilSpoolIsEmpty follows a flush, which does not wait for the removal of a file that was still being written.
+func (h *harness) waitUntilSpoolIsEmpty() {
+	h.t.Helper()
+	testcluster.WaitUntil(h.t, "the spool is empty", func() bool { return len(h.listSpool("*")) == 0 && h.readMetrics()["spool_bytes"] == 0 })
+}
+
 // readMetrics returns the samples of the agent's endpoint by name and labels.
 func (h *harness) readMetrics() map[string]float64 {
 	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + h.settings.MetricsAddress + "/metrics")

@@ -85,8 +85,9 @@ func (h *harness) checkSpoolRevivesNothing(s *testScript) {
 	h.requireNoError(os.CopyFS(h.settings.SpoolDirectory, os.DirFS(backup)))
 	h.StartNodes()
 	h.flushRun("run")
-	if saved := h.readRun("run"); len(saved.metadata) != 0 || len(h.listSpool("*")) != 0 {
-		t.Errorf("the removed run has %d segments, and the spool has %q", len(saved.metadata), h.listSpool("*"))
+	h.waitUntilSpoolIsEmpty()
+	if saved := h.readRun("run"); len(saved.metadata) != 0 {
+		t.Errorf("the removed run has %d segments", len(saved.metadata))
 	}
 }
 
@@ -108,6 +109,7 @@ func TestOldSpoolDoesNotAddRefusalToRemovedRun(t *testing.T) {
 	h.requireNoError(os.CopyFS(backup, os.DirFS(h.settings.SpoolDirectory)))
 	h.StartNodes()
 	h.flushRun("run")
+	h.waitUntilSpoolIsEmpty()
 	h.requireNoError(h.stores.Remove(t.Context(), "run"))
 
 	// A later refusal under the same run name must survive, from the spool alone.
@@ -118,14 +120,14 @@ func TestOldSpoolDoesNotAddRefusalToRemovedRun(t *testing.T) {
 	h.requireNoError(os.CopyFS(h.settings.SpoolDirectory, os.DirFS(backup)))
 	h.StartNodes()
 	h.flushRun("run")
-	saved := h.readRun("run").metadata
-	if len(saved) != 1 || saved[0].Refusals[0].Script.ID != later.ID || len(h.listSpool("*")) != 0 {
-		t.Errorf("the run has %+v and the spool has %q, expected only the refusal of %s", saved, h.listSpool("*"), later.ID)
+	h.waitUntilSpoolIsEmpty()
+	if saved := h.readRun("run").metadata; len(saved) != 1 || saved[0].Refusals[0].Script.ID != later.ID {
+		t.Errorf("the run has %+v, expected only the refusal of %s", saved, later.ID)
 	}
 }
 
 func TestScriptThatAwaitedAdmissionIsNotResumed(t *testing.T) {
-	h := startHarness(t)
+	h := startHarness(t, `admission_timeout = "1h"`) // the script must still wait when the agent is killed
 	h.killStores()
 	refused := make(chan error, 1)
 	go func() {

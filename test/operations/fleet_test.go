@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"reprise/internal/admission"
 	"reprise/internal/config"
 	"reprise/internal/doctor"
 	"reprise/internal/testcluster"
@@ -64,6 +65,7 @@ func TestFleetOfSeparateHomes(t *testing.T) {
 	})
 
 	host.RequireSuccess("record", "--required", "--run", "fleet", "--", "echo", "hello")
+	requireNoError(t, admission.Flush(t.Context(), host.LoadConfig().Agent.SocketPath, "fleet")) // a seal on another host waits only briefly
 	reader.RequireSuccess("replay", "fleet")
 
 	// The host cannot read, even with its identity in the file of a user's.
