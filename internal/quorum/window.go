@@ -133,6 +133,11 @@ func (w *window) handleOutcome(sent attempt, response *storerpc.Response, err er
 	if w.replicas[0].hasLostPrefix && w.replicas[1].hasLostPrefix && w.replicas[2].hasLostPrefix {
 		return nil, ErrStreamLost
 	}
+	for index := range w.replicas { // a store that had confirmed everything is asked again, since it may have lost it too
+		if other := &w.replicas[index]; replica.hasLostPrefix && other.requestCount == 0 && other.confirmedLength > w.saved.Length {
+			other.isProbing = true
+		}
+	}
 	if isPermanent(err) && (isPermanent(w.replicas[(sent.index+1)%GroupSize].failure) || isPermanent(w.replicas[(sent.index+2)%GroupSize].failure)) {
 		return nil, err
 	}

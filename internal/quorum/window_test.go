@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"errors"
 	"testing"
 
 	"reprise/internal/object"
@@ -46,5 +47,27 @@ func TestConfirmationOfASupersededIncarnationIsRenewed(t *testing.T) {
 	_, _, probe := w.takeRequest(0)
 	if _, _ = w.handleOutcome(probe, newConfirmation(3, 2), nil); w.saved.Length != 1 {
 		t.Errorf("saved length is %d after the new incarnation confirmed, expected 1", w.saved.Length)
+	}
+}
+
+func TestLossIsDetectedAlsoAtAStoreThatConfirmedEverything(t *testing.T) {
+	w, attempts := sendSegments(2)
+	_, _ = w.handleOutcome(attempts[1][0], newConfirmation(2, 1), nil)
+	for _, sent := range attempts[0] {
+		_, _ = w.handleOutcome(sent, newConfirmation(1, 2), nil)
+	}
+	w.trimEntries(0)
+	lost := &storerpc.Response{IsCaughtUp: true}
+	_, _ = w.handleOutcome(attempts[1][1], lost, storerpc.CodeBehind)
+	var fatal error
+	for _, index := range []int{2, 0} {
+		if !w.hasRequest(index) {
+			t.Fatalf("store %d is not asked", index)
+		}
+		_, _, sent := w.takeRequest(index)
+		_, fatal = w.handleOutcome(sent, lost, storerpc.CodeBehind)
+	}
+	if !errors.Is(fatal, ErrStreamLost) {
+		t.Errorf("the writer ends with %v, expected ErrStreamLost", fatal)
 	}
 }
