@@ -22,9 +22,15 @@ func (t *earlyText) add(parts ...string) {
 	}
 }
 
-func (t *earlyText) addHexadecimal(value byte) {
-	const digits = "0123456789abcdef"
-	t.add(digits[value>>4:][:1], digits[value&15:][:1])
+const digits = "0123456789abcdef"
+
+func (t *earlyText) addHexadecimal(value byte) { t.add(digits[value>>4:][:1], digits[value&15:][:1]) }
+
+func (t *earlyText) addDecimal(value uint64) {
+	if value >= 10 {
+		t.addDecimal(value / 10)
+	}
+	t.add(digits[value%10:][:1])
 }
 
 // addQuoted adds a JSON string. It shortens text to leave room for the end of the document, and reports whether it did not have to.
@@ -87,7 +93,11 @@ func (t *earlyText) addDefaultDirectory(environment []*byte, isFallback bool) {
 // only in a default directory that exists. It reports whether the refusal became durable within refusalMargin.
 func RefuseWithoutRuntime(arguments, environment []*byte, lowLimit string) (isDurable bool) {
 	var content earlyText
-	content.add(`{"version":1,"reason":"`, lowLimit, ` is too low","default_run":`)
+	var now unix.Timespec
+	callKernel(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0)
+	content.add(`{"version":1,"time":`)
+	content.addDecimal(uint64(now.Nano()))
+	content.add(`,"reason":"`, lowLimit, ` is too low","default_run":`)
 	content.addQuoted(getVariable(environment, RunVariable))
 	content.add(`,"record_arguments":[`)
 	for index, argument := range arguments {
@@ -103,20 +113,17 @@ func RefuseWithoutRuntime(arguments, environment []*byte, lowLimit string) (isDu
 	if callKernel(unix.SYS_GETRLIMIT, unix.RLIMIT_FSIZE, uintptr(unsafe.Pointer(&fileSizeLimit)), 0); fileSizeLimit.Cur < uint64(content.size) {
 		return false
 	}
-	status := writeEarlyRefusal(&content, environment, false)
-	if status != 0 && status != volatileStatus && status != int(unix.ETIMEDOUT) {
-		status = writeEarlyRefusal(&content, environment, true)
-	}
-	return status == 0
+	var name [16]byte
+	callKernel(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&name)), uintptr(len(name)), unix.GRND_INSECURE)
+	isDurable = writeEarlyRefusal(&content, name, environment, false) == 0
+	return writeEarlyRefusal(&content, name, environment, true) == 0 || isDurable
 }
 
 // writeEarlyRefusal returns the exit status of the writer, or ETIMEDOUT.
-func writeEarlyRefusal(content *earlyText, environment []*byte, isFallback bool) (status int) {
+func writeEarlyRefusal(content *earlyText, name [16]byte, environment []*byte, isFallback bool) (status int) {
 	var directory, path earlyText
-	var name [16]byte
 	directory.addDefaultDirectory(environment, isFallback)
 	path.add(GetCString(&directory.bytes[0]), "/")
-	callKernel(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&name)), uintptr(len(name)), unix.GRND_INSECURE)
 	for _, value := range name {
 		path.addHexadecimal(value)
 	}
@@ -129,7 +136,7 @@ func writeEarlyRefusal(content *earlyText, environment []*byte, isFallback bool)
 	const pollCount = 100
 	for range pollCount {
 		var waitStatus unix.WaitStatus
-		delay := unix.Timespec{Nsec: int64(refusalMargin / pollCount)}
+		delay := unix.Timespec{Nsec: int64(refusalMargin / 2 / pollCount)}
 		callKernel(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
 		if callKernel(unix.SYS_WAIT4, uintptr(pid), uintptr(unsafe.Pointer(&waitStatus)), unix.WALL|unix.WNOHANG) == pid {
 			return waitStatus.ExitStatus()

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -34,29 +36,50 @@ type fileWriter struct {
 
 func newCString(text string) *byte { return &[]byte(text + "\x00")[0] }
 
-// startDurableWrite sends one result, which is nil once the new file at path would survive a power loss.
-func startDurableWrite(path string, content []byte, results chan<- error) {
+// pendingWrite is the result of a fileWriter.
+type pendingWrite struct {
+	done chan struct{}
+	err  error
+}
+
+// wait returns nil once the file would survive a power loss.
+func (w *pendingWrite) wait(ctx context.Context) error {
+	select {
+	case <-w.done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-w.done:
+		return w.err
+	default:
+		return errors.New("the disk did not answer in time")
+	}
+}
+
+func startDurableWrite(path string, content []byte) *pendingWrite {
 	writer := &fileWriter{path: newCString(path), directory: newCString(filepath.Dir(path)), content: content}
 	for directory := filepath.Dir(path); directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
 		writer.ancestors = slices.Insert(writer.ancestors, 0, newCString(directory))
 	}
+	result := &pendingWrite{done: make(chan struct{})}
 	pid, errno := writer.startChild()
 	if errno != 0 { // as at the limit of processes; the caller then waits for the disk
-		results <- describeStatus(path, writer.writeFile())
-		return
+		result.err = describeStatus(path, writer.writeFile())
+		close(result.done)
+		return result
 	}
 	go func() {
+		defer close(result.done)
 		var status unix.WaitStatus
 		_, err := unix.Wait4(pid, &status, unix.WALL, nil)
 		for errors.Is(err, unix.EINTR) {
 			_, err = unix.Wait4(pid, &status, unix.WALL, nil)
 		}
-		if err != nil || !status.Exited() {
-			results <- errors.Join(fmt.Errorf("the writer of %s has wait status %#x", path, status), err)
-			return
+		if result.err = describeStatus(path, status.ExitStatus()); err != nil || !status.Exited() {
+			result.err = cmp.Or(err, fmt.Errorf("the writer of %s was killed by %v", path, status.Signal()))
 		}
-		results <- describeStatus(path, status.ExitStatus())
 	}()
+	return result
 }
 
 func describeStatus(path string, status int) error {

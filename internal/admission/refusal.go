@@ -22,16 +22,14 @@ const RefusalDirectoryMode = fs.ModeSticky | 0o777
 
 const (
 	refusalSuffix = ".json"
-	// fallbackDelay is how long the disk has before a refusal is also written beside the socket.
-	fallbackDelay = 100 * time.Millisecond
-	// fallbackFlushTimeout bounds the wait for the stores to save a refusal that is only on tmpfs.
-	fallbackFlushTimeout = 300 * time.Millisecond
+	// A refusal that is on tmpfs, and after flushDelay not on the disk, waits up to flushTimeout for the stores.
+	flushDelay, flushTimeout = 100 * time.Millisecond, 300 * time.Millisecond
 )
 
 // Refusal is the content of a refusal file.
 type Refusal struct {
 	Version int          `json:"version"`
-	Time    time.Time    `json:"time"`
+	Time    int64        `json:"time"` // Unix nanoseconds
 	Script  event.Script `json:"script"`
 	Reason  string       `json:"reason"`
 	// RecordArguments and DefaultRun, the value of RunVariable, stand for Script in a file of RefuseWithoutRuntime.
@@ -39,8 +37,8 @@ type Refusal struct {
 	DefaultRun      string   `json:"default_run,omitempty"`
 }
 
-// ListRefusalDirectories returns where clients leave refusal files: beside the spool, which is on a
-// disk, and as a fallback beside the socket. A refusal has the same name and content in both.
+// ListRefusalDirectories returns where clients leave refusal files: beside the spool, which is on a disk,
+// and beside the socket, in case that disk is full, hangs or is lost. A refusal has the same name and content in both.
 func ListRefusalDirectories(spoolDirectory, socketPath string) [2]string {
 	const suffix = ".refusals"
 	return [2]string{filepath.Clean(spoolDirectory) + suffix, socketPath + suffix}
@@ -55,48 +53,28 @@ func ReadBootID() (string, error) {
 // saveRefusal returns nil once the refusal is on a disk or on the stores. ctx bounds the wait.
 func (c Client) saveRefusal(ctx context.Context, script event.Script, reason string) error {
 	script.BootID, _ = ReadBootID() // the agent, which may read the file after a reboot, has a default
-	content, err := json.Marshal(Refusal{Version: Version, Time: time.Now(), Script: script, Reason: reason})
+	content, err := json.Marshal(Refusal{Version: Version, Time: time.Now().UnixNano(), Script: script, Reason: reason})
 	if err != nil {
 		return err
 	}
 	directories, name := ListRefusalDirectories(c.SpoolDirectory, c.SocketPath), script.ID.String()+refusalSuffix
-	primary, fallback := make(chan error, 1), make(chan error, 1)
-	startDurableWrite(filepath.Join(directories[0], name), content, primary)
-	var failures []string
-	select {
-	case err := <-primary:
-		if err == nil {
-			return nil
-		}
-		primary, failures = nil, append(failures, err.Error())
-	case <-time.After(fallbackDelay):
-	}
-	startDurableWrite(filepath.Join(directories[1], name), content, fallback)
-	for primary != nil || fallback != nil {
-		select {
-		case err = <-primary:
-			primary = nil
-		case err = <-fallback:
-			if errors.Is(err, errVolatile) {
-				go c.flushRefusal(ctx, script.Run, fallback)
-			} else {
-				fallback = nil
+	primary, fallback := startDurableWrite(filepath.Join(directories[0], name), content), startDurableWrite(filepath.Join(directories[1], name), content)
+	fallbackError := fallback.wait(ctx)
+	if errors.Is(fallbackError, errVolatile) {
+		diskContext, cancel := context.WithTimeout(ctx, flushDelay)
+		defer cancel()
+		if primary.wait(diskContext) != nil {
+			flushContext, cancel := context.WithTimeoutCause(ctx, flushTimeout, errors.New("the stores did not save it in time"))
+			defer cancel()
+			if fallbackError = Flush(flushContext, c.SocketPath, script.Run); fallbackError == nil {
+				return nil
 			}
-		case <-ctx.Done():
-			return errors.New(strings.Join(append(failures, "the disk did not answer in time"), "; "))
 		}
-		if err == nil {
-			return nil
-		}
-		failures = append(failures, err.Error())
 	}
-	return errors.New(strings.Join(failures, "; "))
-}
-
-func (c Client) flushRefusal(ctx context.Context, run string, result chan<- error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, fallbackFlushTimeout, fmt.Errorf("the stores did not save it within %v", fallbackFlushTimeout))
-	defer cancel()
-	result <- Flush(ctx, c.SocketPath, run)
+	if err := primary.wait(ctx); err != nil && fallbackError != nil {
+		return fmt.Errorf("%w; %w", err, fallbackError)
+	}
+	return nil
 }
 
 // ReadRefusal reads a file that any user may have created. Script.UID is the file's owner.
@@ -119,8 +97,7 @@ func ReadRefusal(path string) (*Refusal, error) {
 	}
 	if refusal.RecordArguments != nil {
 		digest := sha256.Sum256([]byte(info.Name()))
-		refusal.Time = info.ModTime()
-		refusal.Script = event.Script{ID: event.ScriptID(digest[:len(event.ScriptID{})]), StartTime: refusal.Time}
+		refusal.Script = event.Script{ID: event.ScriptID(digest[:len(event.ScriptID{})]), StartTime: time.Unix(0, refusal.Time).UTC()}
 	}
 	refusal.Script.UID = info.Sys().(*syscall.Stat_t).Uid
 	return &refusal, nil

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,62 +77,70 @@ func (i *syncInterceptor) control(request uintptr, argument unsafe.Pointer) {
 	}
 }
 
-// receiveSync returns the next fsync of directory or of a file in it. It leaves others unanswered.
-func (i *syncInterceptor) receiveSync(directory string) (call syncCall, path string) {
+// receiveSync returns the next fsync, and the path of its descriptor.
+func (i *syncInterceptor) receiveSync() (call syncCall, path string) {
 	i.t.Helper()
-	for !strings.HasPrefix(path, directory) {
-		call = syncCall{}
-		i.control(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call))
-		path, _ = os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", call.pid, call.arguments[0]))
-	}
+	i.control(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call))
+	path, _ = os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", call.pid, call.arguments[0]))
 	return call, path
 }
 
-func (i *syncInterceptor) answerSync(call syncCall, errno unix.Errno) {
+func (i *syncInterceptor) answerSync(call syncCall) {
 	i.t.Helper()
 	if len(i.result) != 0 {
 		i.t.Fatalf("Admit returned %v before its fsync did", <-i.result)
 	}
 	response := struct {
-		id, value    uint64
-		errno, flags int32
-	}{id: call.id, errno: -int32(errno)}
+		id uint64
+		_  [2]uint64 // a result and an errno of 0
+	}{id: call.id}
 	i.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response))
 }
 
-// requireSyncedRefusal expects the fsync of a complete refusal file, then that of directory, and then the return of Admit.
-func (i *syncInterceptor) requireSyncedRefusal(directory string) {
+// requireSyncedRefusals expects, for each directory, the fsync of a complete refusal file and then that of the directory.
+// Only then may Admit return.
+func (i *syncInterceptor) requireSyncedRefusals(directories ...string) {
 	i.t.Helper()
-	call, path := i.receiveSync(directory)
-	if _, err := ReadRefusal(path); err != nil {
-		i.t.Fatalf("the first fsync is of %s: %v", path, err)
+	hasSyncedFile := map[string]bool{}
+	for len(directories) != 0 {
+		call, path := i.receiveSync()
+		if index := slices.Index(directories, path); index >= 0 && hasSyncedFile[path] {
+			directories = slices.Delete(directories, index, index+1)
+		} else if _, err := ReadRefusal(path); err != nil {
+			i.t.Fatalf("unexpected fsync of %s: %v", path, err)
+		}
+		hasSyncedFile[filepath.Dir(path)] = true
+		i.answerSync(call)
 	}
-	i.answerSync(call, 0)
-	if call, path = i.receiveSync(directory); path != directory {
-		i.t.Fatalf("the second fsync is of %s, expected %s", path, directory)
-	}
-	i.answerSync(call, 0)
-	if err := <-i.result; !errors.Is(err, ErrNoAgent) || strings.Contains(err.Error(), "may not show") {
+	if err := <-i.result; !errors.Is(err, ErrNoAgent) || strings.Contains(err.Error(), "may not show") && !errors.Is(err, errVolatile) { // TMPDIR may be on tmpfs
 		i.t.Errorf("Admit returned %v, expected only ErrNoAgent", err)
 	}
 }
 
 func TestRefusalIsSyncedBeforeAdmitReturns(t *testing.T) {
 	client := newTestClient(t, time.Minute)
-	startAdmit(t, client).requireSyncedRefusal(ListRefusalDirectories(client.SpoolDirectory, client.SocketPath)[0])
+	directories := ListRefusalDirectories(client.SpoolDirectory, client.SocketPath)
+	startAdmit(t, client).requireSyncedRefusals(directories[:]...)
 }
 
-func TestRefusalUsesFallbackWhileDiskHangs(t *testing.T) {
-	client := newTestClient(t, time.Minute)
-	startAdmit(t, client).requireSyncedRefusal(ListRefusalDirectories(client.SpoolDirectory, client.SocketPath)[1])
-}
-
-func TestRefusalUsesFallbackAfterFailedWrite(t *testing.T) {
+func TestOneWritableDirectorySuffices(t *testing.T) {
 	client := newTestClient(t, time.Minute)
 	if err := os.WriteFile(filepath.Dir(client.SpoolDirectory), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	startAdmit(t, client).requireSyncedRefusal(ListRefusalDirectories(client.SpoolDirectory, client.SocketPath)[1])
+	startAdmit(t, client).requireSyncedRefusals(ListRefusalDirectories(client.SpoolDirectory, client.SocketPath)[1])
+}
+
+func TestRefusalOnTmpfsIsNotDurable(t *testing.T) {
+	directory, err := os.MkdirTemp("/dev/shm", "reprise-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(directory) })
+	client := Client{SocketPath: filepath.Join(directory, "agent.sock"), SpoolDirectory: filepath.Join(directory, "agent"), AdmissionTimeout: time.Minute}
+	if _, err := client.Admit(&event.Script{Run: "run"}); !errors.Is(err, errVolatile) || len(readRefusals(t, client)) != 2 {
+		t.Errorf("Admit returned %v and left %d files, expected errVolatile and 2", err, len(readRefusals(t, client)))
+	}
 }
 
 func TestAdmitGivesUpWhileEverySyncHangs(t *testing.T) {
@@ -141,7 +150,7 @@ func TestAdmitGivesUpWhileEverySyncHangs(t *testing.T) {
 		t.Errorf("Admit returned %v, expected a warning about the disk", err)
 	}
 	for range 2 { // both writers have outlived the call, with their files complete
-		call, path := interceptor.receiveSync("/")
+		call, path := interceptor.receiveSync()
 		descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", call.pid))
 		if _, readError := ReadRefusal(path); errors.Join(err, readError) != nil || len(descriptors) != 1 {
 			t.Errorf("the writer of %s has %d descriptors (%v, %v), expected 1", path, len(descriptors), err, readError)

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -193,6 +194,21 @@ func TestRefusalSurvivesLostSpool(t *testing.T) {
 				})
 			})
 		})
+	}
+}
+
+func TestEitherCopyOfRefusalReachesTheRun(t *testing.T) {
+	h := startHarness(t)
+	for index, directory := range admission.ListRefusalDirectories(h.settings.SpoolDirectory, h.settings.SocketPath) {
+		run := fmt.Sprint("run", index)
+		h.KillNode("agent")
+		h.requireRefusal(run, "not running")
+		h.requireNoError(os.RemoveAll(directory))
+		h.StartNodes()
+		h.flushRun(run)
+		if saved := h.readRun(run).metadata; len(saved) != 1 || len(saved[0].Refusals) != 1 {
+			t.Errorf("without %s the run has %+v, expected one refusal", directory, saved)
+		}
 	}
 }
 

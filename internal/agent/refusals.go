@@ -86,7 +86,7 @@ func (a *Agent) removeRefusalFiles(name string) {
 func (a *Agent) addRefusal(name string, refusal *admission.Refusal) error {
 	script := refusal.Script
 	script.Host, script.BootID = a.options.Host, cmp.Or(script.BootID, a.bootID)
-	metadata := segment.Metadata{Time: refusal.Time.UnixNano(), Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}
+	metadata := segment.Metadata{Time: refusal.Time, Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}
 	encoded, err := segment.Encode(&metadata, nil)
 	if err := cmp.Or(validateScript(&script), err); err != nil {
 		return err

@@ -135,7 +135,7 @@ func (f *Fleet) restartNodes(ctx context.Context) error {
 // WaitUntilSaved waits until the agent has no script, no refusal to report and no backlog.
 func (f *Fleet) WaitUntilSaved(ctx context.Context) error {
 	return f.agent.waitUntil(ctx, "/metrics", func(metrics string) bool {
-		refusals, _ := filepath.Glob(filepath.Join(f.agent.Home, "*", "*.refusals", "*")) // the pattern is valid
+		refusals, _ := filepath.Glob(filepath.Join(f.agent.Home, "[dr]*", "*.refusals", "*")) // in data and run
 		return len(refusals) == 0 && !slices.ContainsFunc([]string{"scripts", "ring_bytes", "spool_bytes"}, func(name string) bool {
 			return !strings.Contains(metrics, "\nreprise_agent_"+name+" 0\n")
 		})
