@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"reprise/internal/object"
+	"reprise/internal/stall"
 	"reprise/internal/storerpc"
 )
 
@@ -120,7 +121,7 @@ func (w *StreamWriter) WaitUntilSaved(ctx context.Context, length uint64) error 
 			return w.err
 		}
 		if ctx.Err() != nil {
-			failures := []error{context.Cause(ctx)}
+			failures := []error{stall.GetError(ctx)}
 			for index, replica := range w.window.replicas {
 				failures = append(failures, w.group.members[index].wrapError(replica.failure))
 			}

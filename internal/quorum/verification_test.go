@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -55,6 +56,24 @@ func TestThreeAnswersProveAbsenceOnlyFromConcurrentIncarnations(t *testing.T) {
 		}
 		if _, err := newScriptedClient(t, incarnations).GetRecord(t.Context(), "run", "record"); errors.Is(err, quorum.ErrNotFound) != isExpected {
 			t.Errorf("incarnations %v: error is %v, expected ErrNotFound: %t", incarnations, err, isExpected)
+		}
+	}
+}
+
+// An errgroup cancels its context with the error of another call.
+func TestCauseOfACancellationIsNoAnswer(t *testing.T) {
+	f := newFaultFixture(t)
+	for index := range quorum.GroupSize {
+		f.FreezeStore(index)
+	}
+	for _, cause := range []error{quorum.ErrNotFound, quorum.ErrRemoved} {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		cancel(cause)
+		_, readErr := f.client.GetRecord(ctx, "run", "record")
+		for _, err := range []error{readErr, f.client.PutRecord(ctx, "run", "record", nil)} {
+			if errors.Is(err, cause) || !errors.Is(err, context.Canceled) {
+				t.Errorf("error is %v, expected only %v", err, context.Canceled)
+			}
 		}
 	}
 }

@@ -144,7 +144,7 @@ func (c *Client) writeToQuorum(ctx context.Context, group *group, key object.Key
 		}
 		select {
 		case <-ctx.Done():
-			return newQuorumError(key, append(results.failures[:], context.Cause(ctx)))
+			return newQuorumError(key, append(results.failures[:], stall.GetError(ctx)))
 		case next := <-outcomes:
 			if isSecond := hasAnswered[(next.index+1)%GroupSize] != hasAnswered[(next.index+2)%GroupSize]; isSecond && !hasAnswered[next.index] {
 				timer.Reset()

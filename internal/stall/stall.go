@@ -8,6 +8,7 @@ package stall
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -69,7 +70,7 @@ func (e TimeoutError) Error() string { return fmt.Sprintf("timeout after %v", ti
 func (e TimeoutError) Unwrap() error { return context.DeadlineExceeded }
 
 // WithTimeout is context.WithTimeout with a Timer. The context has no deadline, and only
-// its context.Cause, a TimeoutError, distinguishes the timeout from a cancellation.
+// GetError distinguishes the timeout from a cancellation.
 func WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	timer := NewTimer(timeout, func() { cancel(TimeoutError(timeout)) })
@@ -78,4 +79,13 @@ func WithTimeout(parent context.Context, timeout time.Duration) (context.Context
 		timer.Stop()
 		cancel(nil)
 	}
+}
+
+// GetError is ctx.Err, but a TimeoutError after a timeout of this package. Any other
+// context.Cause is the error of another operation, which must not pass for that of this one.
+func GetError(ctx context.Context) error {
+	if timeout, isTimeout := errors.AsType[TimeoutError](context.Cause(ctx)); isTimeout {
+		return timeout
+	}
+	return ctx.Err()
 }

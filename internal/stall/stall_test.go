@@ -19,8 +19,8 @@ func TestTimeoutTakesItsNominalTimeOnAnIdleHost(t *testing.T) {
 		ctx, cancel := WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		<-ctx.Done()
-		if elapsed := time.Since(startTime); elapsed != time.Minute || !errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
-			t.Errorf("context ended after %v with %v, expected a timeout after %v", elapsed, context.Cause(ctx), time.Minute)
+		if elapsed := time.Since(startTime); elapsed != time.Minute || !errors.Is(GetError(ctx), context.DeadlineExceeded) {
+			t.Errorf("context ended after %v with %v, expected a timeout after %v", elapsed, GetError(ctx), time.Minute)
 		}
 	})
 }

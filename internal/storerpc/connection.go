@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"reprise/internal/pki"
+	"reprise/internal/stall"
 	"reprise/internal/transport"
 )
 
@@ -63,6 +64,6 @@ func Call(ctx context.Context, connection Connection, request *Request) (*Respon
 		}
 		return response, response.GetError()
 	case <-ctx.Done():
-		return nil, fmt.Errorf("no response: %w", context.Cause(ctx))
+		return nil, fmt.Errorf("no response: %w", stall.GetError(ctx))
 	}
 }

@@ -88,7 +88,7 @@ func (c *Client) Call(ctx context.Context, parts ...[]byte) ([]byte, error) {
 	case err := <-result:
 		return reply, err
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return nil, stall.GetError(ctx)
 	}
 }
 
@@ -192,7 +192,7 @@ func (c *Client) dialServer(ctx context.Context) (*tls.Conn, error) {
 	defer cancel()
 	raw, err := new(net.Dialer).DialContext(connectContext, "tcp", c.address)
 	if err != nil && connectContext.Err() != nil {
-		return nil, fmt.Errorf("connect to %s: %w", c.address, context.Cause(connectContext))
+		return nil, fmt.Errorf("connect to %s: %w", c.address, stall.GetError(connectContext))
 	} else if err != nil {
 		return nil, err
 	}
