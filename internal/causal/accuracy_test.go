@@ -127,9 +127,12 @@ func startService(t *testing.T, name string) *services.Set {
 // Recall depends on how often requests overlap, and so on the load of the machine. The
 // simulated tests assert it; these assert precision and report recall.
 
+const maxServiceDelay = 500 * time.Microsecond
+
 // stubServices are the testbed's services, by the name that client.py has for their protocol.
 var stubServices = map[string]func(stub.Config) (*stub.Server, error){
 	"redis":  kvstore.Start,
+	"http":   startRESTServer,
 	"device": func(config stub.Config) (*stub.Server, error) { return device.Start(config, "") },
 }
 
@@ -137,7 +140,7 @@ var stubServices = map[string]func(stub.Config) (*stub.Server, error){
 func recordWithOrderLog(t *testing.T, start func(stub.Config) (*stub.Server, error), record func(*stub.Server) event.Log) (event.Log, []trueRequest) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "order.jsonl")
-	server, err := start(stub.Config{OrderLogPath: path, MaxDelay: 500 * time.Microsecond})
+	server, err := start(stub.Config{OrderLogPath: path, MaxDelay: maxServiceDelay})
 	if err != nil {
 		t.Fatal(err)
 	}

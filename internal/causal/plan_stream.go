@@ -78,7 +78,7 @@ func (i *Index) streamParts(ctx context.Context, project func(blocks [][]byte) p
 			case <-ctx.Done(): // read is drained, so that its writer ends
 			}
 		}
-		return nil
+		return ctx.Err() // a part may have been dropped
 	})
 	group.Go(func() error {
 		deliveredCounts := make([]uint32, len(i.processes))

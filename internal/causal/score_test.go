@@ -83,6 +83,9 @@ func (s *score) requirePrecision(t *testing.T) {
 	if likely := s.precision[infer.Likely]; likely.getPercent() < 99.9 {
 		t.Errorf("likely edges are right in %v, expected 99.9%%", likely)
 	}
+	if s.precision[infer.Proven].total+s.precision[infer.Likely].total == 0 {
+		t.Error("no edge is proven or likely")
+	}
 }
 
 func (s *score) requireRecall(t *testing.T, minPercent float64) {

@@ -101,11 +101,11 @@ func TestAccuracyWithSkewedClocks(t *testing.T) {
 	if output, err := exec.CommandContext(t.Context(), "/usr/bin/python3", getTestdataPath(t, "enter_host.py"), "1", "1", "/bin/true").CombinedOutput(); err != nil {
 		t.Skipf("time namespaces are not available: %v: %s", err, output)
 	}
-	for name, start := range stubServices {
+	for _, name := range []string{"redis", "device"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var settings infer.Config
-			log, truth := recordWithOrderLog(t, start, func(server *stub.Server) event.Log {
+			log, truth := recordWithOrderLog(t, stubServices[name], func(server *stub.Server) event.Log {
 				admin, newCommand := startSkewedFleet(t)
 				settings.Services = []infer.ServiceConfig{{Name: name, Addresses: []string{server.GetAddress()}}}
 				log, _ := recordScripts(t, admin, newCommand, "client.py", name, server.GetAddress(), fmt.Sprint(thinkTime.Seconds()))

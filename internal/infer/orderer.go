@@ -234,6 +234,9 @@ func (o *Orderer) OrderKey(operations, namespaceOperations []Operation) {
 	if fields[0][0].Field == 0 {
 		wholeKey, fields = fields[0], fields[1:]
 	}
+	if areFieldsRedundant(wholeKey, operations[len(wholeKey):]) { // separate searches could contradict one another
+		fields = nil
+	}
 	covering := slices.Concat(wholeKey, namespaceOperations)
 	if len(covering)*len(fields) > maxCopyCount {
 		covering = slices.DeleteFunc(covering, func(operation Operation) bool { return !operation.IsMutation() })
@@ -252,6 +255,21 @@ func (o *Orderer) OrderKey(operations, namespaceOperations []Operation) {
 	}
 }
 
+type requestKey struct{ process, request uint32 }
+
+func (o *Operation) getRequestKey() requestKey { return requestKey{o.Process, o.Request} }
+
+// areFieldsRedundant reports whether each request that uses a field also reads or writes the content of the whole key.
+func areFieldsRedundant(wholeKey, fields []Operation) bool {
+	hasContent := map[requestKey]bool{}
+	for index := range wholeKey {
+		if wholeKey[index].Installed.isContent() {
+			hasContent[wholeKey[index].getRequestKey()] = true
+		}
+	}
+	return !slices.ContainsFunc(fields, func(operation Operation) bool { return !hasContent[operation.getRequestKey()] })
+}
+
 func hasField(operations []Operation) bool {
 	for index := range operations {
 		if operations[index].Field != 0 {
@@ -267,13 +285,13 @@ func appendCovering(operations, covering []Operation) []Operation {
 	if len(covering) == 0 {
 		return operations
 	}
-	requests := map[[2]uint32]bool{}
+	requests := map[requestKey]bool{}
 	for index := range operations {
-		requests[[2]uint32{operations[index].Process, operations[index].Request}] = true
+		requests[operations[index].getRequestKey()] = true
 	}
 	combined := slices.Clone(operations)
 	for _, operation := range covering {
-		if !operation.IsMutation() && requests[[2]uint32{operation.Process, operation.Request}] {
+		if !operation.IsMutation() && requests[operation.getRequestKey()] {
 			continue // the request also read the narrower target
 		}
 		operation.Key, operation.Field = operations[0].Key, operations[0].Field

@@ -5,6 +5,7 @@ Keys are Zipf-distributed over 100, there are four values, and a quarter of the 
 
 import base64
 import http.client
+import itertools
 import json
 import random
 import socket
@@ -16,8 +17,11 @@ VALUES = ["up", "down", "draining", "maintenance"]
 
 index, script_count, request_count, protocol, address, mean_pause = sys.argv[1:]
 host, port = address.rsplit(":", 1)
-connection = socket.create_connection((host, int(port)))
-connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+connection = socket.socket(type=socket.SOCK_DGRAM if protocol == "snmp" else socket.SOCK_STREAM)
+connection.connect((host, int(port)))
+if protocol != "snmp":
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+request_ids = itertools.count(1 << 24)
 replies = connection.makefile("rb")
 generator = random.Random(int(index))
 
@@ -62,12 +66,36 @@ def send_device_request(key, value):
     replies.readline()
 
 
+def exchange_http(method, path, body):
+    session = http.client.HTTPConnection(address)
+    session.sock = connection
+    session.request(method, path, body)
+    return session.getresponse().read()
+
+
+def send_http_request(key, value):
+    exchange_http("PUT" if value else "GET", f"/{key}", value and json.dumps({"state": value}))
+
+
+def encode_ber(tag, *parts):
+    content = b"".join(parts)
+    return bytes([tag, len(content)]) + content
+
+
+def send_snmp_request(key, value):
+    integer, string, null, identifier, sequence, get_request, set_request = 2, 4, 5, 6, 0x30, 0xA0, 0xA3
+    name = encode_ber(identifier, bytes([0x2B, 6, 1, 3, 1, int(key.removeprefix("port"))]))
+    variable = encode_ber(sequence, name, encode_ber(string, value.encode()) if value else encode_ber(null))
+    request_id, zero = encode_ber(integer, next(request_ids).to_bytes(4, "big")), encode_ber(integer, b"\0")
+    request = encode_ber(set_request if value else get_request, request_id, zero, zero, encode_ber(sequence, variable))
+    connection.send(encode_ber(sequence, encode_ber(integer, b"\1"), encode_ber(string, b"private"), request))
+    connection.recv(512)
+
+
 def send_etcd_request(key, value):
-    gateway = http.client.HTTPConnection(address)
-    gateway.sock = connection
     method, fields = ("put", {"key": key, "value": value}) if value else ("range", {"key": key})
-    gateway.request("POST", f"/v3/kv/{method}", json.dumps({name: base64.b64encode(text.encode()).decode() for name, text in fields.items()}))
-    revision = json.load(gateway.getresponse())["header"]["revision"]
+    body = json.dumps({name: base64.b64encode(text.encode()).decode() for name, text in fields.items()})
+    revision = json.loads(exchange_http("POST", f"/v3/kv/{method}", body))["header"]["revision"]
     print("%s:%d" % connection.getsockname(), key, method, revision)
 
 
@@ -76,6 +104,8 @@ send_request = {
     "pipeline": send_pipeline,
     "ring": pass_around_ring,
     "device": send_device_request,
+    "http": send_http_request,
+    "snmp": send_snmp_request,
     "etcd": send_etcd_request,
 }[protocol]
 print(flush=True)

@@ -33,7 +33,7 @@ def exchange_messages(post, wait):
 
 def use_eventfd():
     counters = [os.eventfd(0), os.eventfd(0)]
-    exchange_messages(lambda index: os.eventfd_write(counters[index], 5), lambda index: os.eventfd_read(counters[index]))
+    exchange_messages(lambda index: os.eventfd_write(counters[index], 5), lambda index: os.read(counters[index], 8))
 
 
 def use_semaphore():
