@@ -14,7 +14,9 @@ import (
 
 	"reprise/internal/config"
 	"reprise/internal/debugger"
+	"reprise/internal/debugger/player"
 	"reprise/internal/debugger/prompt"
+	"reprise/internal/debugger/timeline"
 	"reprise/internal/display"
 	"reprise/internal/replay"
 )
@@ -51,27 +53,27 @@ Unless that is a terminal, the first command that fails ends the debugger with s
 			if flags.until != "" {
 				if processIndex, _, err := parseAccess(run.opened, flags.until); err != nil {
 					return err
-				} else if !slices.Contains(replay.ExpandSelection(run.ListProcesses(), run.selected), processIndex) {
+				} else if !slices.Contains(replay.ExpandSelection(run.Processes, run.selected), processIndex) {
 					return newUsageError("--until %q names a process that -p does not select", flags.until)
 				}
 			}
-			player, err := analyzer.NewPlayer(command.Context(), run.selected)
+			replayer, err := player.New(command.Context(), timeline.New(analyzer), run.selected)
 			if err != nil {
 				return err
 			}
-			player.EnableCheckpoints()
-			if err = flags.runCommands(command, player); errors.Is(err, prompt.ErrQuit) {
+			replayer.EnableCheckpoints()
+			if err = flags.runCommands(command, replayer); errors.Is(err, prompt.ErrQuit) {
 				err = nil
 			}
-			return errors.Join(err, player.Close())
+			return errors.Join(err, replayer.Close())
 		})
 	}
 	return command
 }
 
-func (f *debugFlags) runCommands(command *cobra.Command, player *debugger.Player) error {
+func (f *debugFlags) runCommands(command *cobra.Command, replayer *player.Player) error {
 	ctx, output := command.Context(), command.OutOrStdout()
-	interpreter := prompt.NewInterpreter(player, output)
+	interpreter := prompt.NewInterpreter(replayer, output)
 	if err := f.runInitialCommands(ctx, interpreter); err != nil || f.isBatch {
 		return err
 	}
@@ -82,7 +84,7 @@ func (f *debugFlags) runCommands(command *cobra.Command, player *debugger.Player
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "Replaying %s. Try why, goto 1, next or help.\n", display.FormatCount(len(player.ListSelected()), "process", "processes"))
+	fmt.Fprintf(output, "Replaying %s. Try why, goto 1, next or help.\n", display.FormatCount(len(replayer.ListSelected()), "process", "processes"))
 	terminal := prompt.NewTerminal(os.Stdin, output, filepath.Join(home, "debug_history"), interpreter.ListCompletions)
 	err = interpreter.RunInteractively(ctx, terminal.ReadLine)
 	_ = terminal.SaveHistory() // a fleet's home is read-only for its users

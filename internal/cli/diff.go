@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/debugger"
+	"reprise/internal/debugger/explain"
 	"reprise/internal/display"
 )
 
@@ -27,17 +28,17 @@ The key that explains a failure comes first; otherwise the first that differs.`,
 				var scripts []string
 				if len(flags.processPatterns) > 0 {
 					for _, processIndex := range run.selected {
-						scripts = append(scripts, run.ListProcesses()[run.GetScriptIndex(processIndex)].Name)
+						scripts = append(scripts, run.Processes[run.GetScriptIndex(processIndex)].Name)
 					}
 				}
-				comparison, err := debugger.CompareRuns(command.Context(), first, second, scripts)
+				comparison, err := explain.CompareRuns(command.Context(), explain.New(first), explain.New(second), scripts)
 				if err != nil {
 					return err
 				}
 				if flags.isJSON {
 					return display.WriteJSONLines(run.output, comparison)
 				}
-				return run.WriteComparison(run.output, comparison, [2]string(arguments), int(*limit))
+				return explain.New(first).WriteComparison(run.output, comparison, [2]string(arguments), int(*limit))
 			})
 		})
 	}

@@ -55,7 +55,7 @@ effect first. A rejected edge would have closed a cycle, and replay does not enf
 			options.Processes = run.selected
 			visitLines := func(visit func(edgeLine) error) error {
 				return analyzer.VisitEdges(command.Context(), options, func(edge causal.Edge) error {
-					return visit(newEdgeLine(&edge, run.ListProcesses()))
+					return visit(newEdgeLine(&edge, run.Processes))
 				})
 			}
 			if flags.isJSON {

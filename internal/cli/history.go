@@ -10,6 +10,7 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/debugger"
+	"reprise/internal/debugger/explain"
 	"reprise/internal/display"
 )
 
@@ -27,7 +28,7 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
-	var options debugger.HistoryOptions
+	var options explain.HistoryOptions
 	command.Flags().StringVar(&options.Key, "key", "", "select the requests on `KEY` (a glob)")
 	peer := command.Flags().String("peer", "", "select the requests to `PEER` (HOST, HOST:PORT, :PORT, CIDR or socket path; a glob)")
 	command.Flags().IntVarP(&options.Limit, "limit", "n", defaultLimit, "list only the last `N` requests (0: all)")
@@ -41,7 +42,7 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 			} else {
 				options.Peers = expandPeer(command.Context(), analyzer, *peer)
 			}
-			entries, err := analyzer.ListHistory(command.Context(), options)
+			entries, err := explain.New(analyzer).ListHistory(command.Context(), options)
 			switch {
 			case err != nil:
 				return err
@@ -58,7 +59,7 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, entries...)
 			}
-			return debugger.WriteHistoryTable(run.output, entries)
+			return explain.WriteHistoryTable(run.output, entries)
 		})
 	}
 	return command
@@ -66,7 +67,7 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 
 // expandPeer returns peer and, unless it is a glob or the name of a component, the addresses to which it resolves.
 func expandPeer(ctx context.Context, analyzer *debugger.Analyzer, peer string) []string {
-	isComponent := slices.ContainsFunc(analyzer.GetIndex().ListComponents(), func(component causal.Component) bool { return component.Name == peer })
+	isComponent := slices.ContainsFunc(analyzer.Index.ListComponents(), func(component causal.Component) bool { return component.Name == peer })
 	if isComponent || strings.ContainsAny(peer, "*?") {
 		return []string{peer}
 	}

@@ -94,7 +94,7 @@ func (r *inspectedRun) announceScan() {
 	const minAccessCount = 20_000_000
 	var accessCount uint64
 	for _, processIndex := range r.selected {
-		accessCount += r.ListProcesses()[processIndex].AccessCount
+		accessCount += r.Processes[processIndex].AccessCount
 	}
 	if accessCount >= minAccessCount {
 		printNotice(fmt.Sprintf("reading all %d million accesses; -p selects fewer scripts", accessCount/1e6))

@@ -45,7 +45,7 @@ has no keys, so it is ordered only by content and timing, and races in it can be
 	flags := newInspection(command).addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
-			rows := listPeerRows(analyzer.GetIndex().ListComponents(), &run.Formatter)
+			rows := listPeerRows(analyzer.Index.ListComponents(), &run.Formatter)
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, rows...)
 			}

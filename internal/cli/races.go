@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/debugger"
+	"reprise/internal/debugger/explain"
 	"reprise/internal/display"
 )
 
@@ -29,7 +30,8 @@ func newRacesCommand() *cobra.Command {
 			if len(flags.processPatterns) > 0 {
 				selected = run.selected
 			}
-			list, err := analyzer.ListRaces(command.Context(), selected, int(*limit))
+			explainer := explain.New(analyzer)
+			list, err := explainer.ListRaces(command.Context(), selected, int(*limit))
 			if err != nil {
 				return err
 			}
@@ -44,7 +46,7 @@ func newRacesCommand() *cobra.Command {
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, list.Races...)
 			}
-			run.WriteRaces(run.output, list.Races)
+			explainer.WriteRaces(run.output, list.Races)
 			return nil
 		})
 	}

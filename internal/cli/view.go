@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/debugger"
+	"reprise/internal/debugger/timeline"
 	"reprise/internal/display"
 	"reprise/internal/web"
 )
@@ -71,7 +72,7 @@ func (f *viewFlags) writeTrace(ctx context.Context, analyzer *debugger.Analyzer,
 		end = start.Add(f.to)
 	}
 	var trace bytes.Buffer
-	if err := analyzer.WritePerfettoTrace(ctx, &trace, selected, start.Add(f.from), end); err != nil {
+	if err := timeline.New(analyzer).WritePerfettoTrace(ctx, &trace, selected, start.Add(f.from), end); err != nil {
 		return err
 	}
 	return os.WriteFile(f.perfettoPath, trace.Bytes(), 0o600)

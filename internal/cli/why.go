@@ -9,6 +9,7 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/debugger"
+	"reprise/internal/debugger/explain"
 	"reprise/internal/display"
 )
 
@@ -30,18 +31,19 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 	readsStacks := command.Flags().Bool("stacks", false, "replay the Python scripts to read their stacks (default: if the scripts are short)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
-			explanation, err := explainRun(command.Context(), run, analyzer, arguments[1:])
-			if errors.Is(err, debugger.ErrNoFailure) {
+			explainer := explain.New(analyzer)
+			explanation, err := explainRun(command.Context(), run, explainer, arguments[1:])
+			if errors.Is(err, explain.ErrNoFailure) {
 				fmt.Fprintf(command.ErrOrStderr(), "%s Name an access from 'reprise logs %[2]s', or try 'reprise races %[2]s'.\n", describeNoFailure(run), display.QuoteShellWord(arguments[0]))
 				return nil
 			} else if err != nil {
 				return err
 			}
-			mode := debugger.StacksIfQuick
+			mode := explain.StacksIfQuick
 			if command.Flags().Changed("stacks") {
-				mode = map[bool]debugger.StackMode{true: debugger.StacksAlways, false: debugger.StacksNever}[*readsStacks]
+				mode = map[bool]explain.StackMode{true: explain.StacksAlways, false: explain.StacksNever}[*readsStacks]
 			}
-			if err := analyzer.LocateCode(command.Context(), explanation, mode); err != nil {
+			if err := explainer.LocateCode(command.Context(), explanation, mode); err != nil {
 				return err
 			}
 			until := ""
@@ -51,7 +53,7 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 			replayCommand := explanation.FormatCommand("replay", arguments[0]) + until
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, struct {
-					*debugger.Explanation
+					*explain.Explanation
 					Command string `json:"command"`
 				}{explanation, replayCommand})
 			}
@@ -71,13 +73,13 @@ func describeNoFailure(run *inspectedRun) string {
 }
 
 // explainRun explains the access in arguments, or the failure if there is none.
-func explainRun(ctx context.Context, run *inspectedRun, analyzer *debugger.Analyzer, arguments []string) (*debugger.Explanation, error) {
+func explainRun(ctx context.Context, run *inspectedRun, explainer *explain.Explainer, arguments []string) (*explain.Explanation, error) {
 	if len(arguments) == 0 {
-		return analyzer.ExplainFailure(ctx)
+		return explainer.ExplainFailure(ctx)
 	}
 	processIndex, access, err := parseAccess(run.opened, arguments[0])
 	if err != nil {
 		return nil, err
 	}
-	return analyzer.ExplainAccess(ctx, causal.AccessID{Process: processIndex, Number: access})
+	return explainer.ExplainAccess(ctx, causal.AccessID{Process: processIndex, Number: access})
 }

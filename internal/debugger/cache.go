@@ -17,10 +17,10 @@ type cacheOwner interface {
 	GetCacheDirectory() (string, error)
 }
 
-// loadCachedForProcess is loadCached for a result of one process. A short process is read as quickly as a file.
-func loadCachedForProcess[T any](ctx context.Context, engine *Engine, kind string, processIndex int, compute func(context.Context, int) (T, error)) (T, error) {
+// LoadCachedForProcess is loadCached for a result of one process. A short process is read as quickly as a file.
+func LoadCachedForProcess[T any](ctx context.Context, engine *Engine, kind string, processIndex int, compute func(context.Context, int) (T, error)) (T, error) {
 	const minEventCount = 2000
-	if engine.processes[processIndex].EventCount < minEventCount {
+	if engine.Processes[processIndex].EventCount < minEventCount {
 		return compute(ctx, processIndex)
 	}
 	return loadCached(engine, fmt.Sprint(kind, "-", processIndex), func() (T, error) { return compute(ctx, processIndex) })
@@ -30,7 +30,7 @@ func loadCachedForProcess[T any](ctx context.Context, engine *Engine, kind strin
 // damaged or unwritable cache costs only time. The cache is private to one build of the program,
 // since masking and formatting change too often for a version number.
 func loadCached[T any](engine *Engine, name string, compute func() (T, error)) (T, error) {
-	owner, hasCache := engine.log.(cacheOwner)
+	owner, hasCache := engine.Log.(cacheOwner)
 	if !hasCache {
 		return compute()
 	}

@@ -31,14 +31,14 @@ func isSourcePath(filePath string) bool {
 	return slices.Contains(sourceExtensions, path.Ext(filePath))
 }
 
-// isLibraryPath reports whether a file was installed with an interpreter or as a package.
-func isLibraryPath(filePath string) bool {
+// IsLibraryPath reports whether a file was installed with an interpreter or as a package.
+func IsLibraryPath(filePath string) bool {
 	return slices.ContainsFunc(libraryDirectories, func(directory string) bool { return strings.Contains(filePath, directory) })
 }
 
 // isCodePath reports whether a file belongs to the program rather than to its data.
 func isCodePath(filePath string) bool {
-	return isSourcePath(filePath) || isLibraryPath(filePath) || strings.Contains(filePath, ".so.") || strings.Contains(filePath, "/__pycache__") ||
+	return isSourcePath(filePath) || IsLibraryPath(filePath) || strings.Contains(filePath, ".so.") || strings.Contains(filePath, "/__pycache__") ||
 		slices.ContainsFunc(runtimeSuffixes, func(suffix string) bool { return strings.HasSuffix(filePath, suffix) }) ||
 		slices.ContainsFunc(runtimePrefixes, func(prefix string) bool { return strings.HasPrefix(filePath, prefix) })
 }
@@ -47,9 +47,9 @@ func isOpenCall(call event.Call) bool {
 	return call == unix.SYS_OPEN || call == unix.SYS_OPENAT
 }
 
-// isCodeLoading reports whether the record is a step of starting an interpreter or
+// IsCodeLoading reports whether the record is a step of starting an interpreter or
 // loading a module, which says nothing about what the script did.
-func (r *Record) isCodeLoading() bool {
+func (r *Record) IsCodeLoading() bool {
 	switch {
 	case r.Access == nil:
 		return false
@@ -84,9 +84,9 @@ func (r *Record) isDataWrite() bool {
 	return r.Description != nil && r.Description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY && !strings.Contains(r.Description.Path, "/__pycache__/")
 }
 
-// getErrno returns the error of an access. A non-blocking connect fails later, and reports
+// GetErrno returns the error of an access. A non-blocking connect fails later, and reports
 // its error in a getsockopt of SO_ERROR, which is an input.
-func (r *Record) getErrno() syscall.Errno {
+func (r *Record) GetErrno() syscall.Errno {
 	if r.Access != nil {
 		return r.Access.GetErrno()
 	}
@@ -100,15 +100,15 @@ func (r *Record) getErrno() syscall.Errno {
 	return 0
 }
 
-// getErrorName returns the errno of a record for which IsError is true, or "timeout".
-func (r *Record) getErrorName() string { return cmp.Or(display.GetErrnoName(r.getErrno()), "timeout") }
+// GetErrorName returns the errno of a record for which IsError is true, or "timeout".
+func (r *Record) GetErrorName() string { return cmp.Or(display.GetErrnoName(r.GetErrno()), "timeout") }
 
 // IsError reports whether the record is a gap, a timeout or a failed access. It leaves
 // out the errors of normal operation: a non-blocking call that is not ready, and the
 // searches of an interpreter's start-up.
 func (r *Record) IsError() bool {
 	if r.Access == nil {
-		return r.Gap != nil || r.getErrno() != 0
+		return r.Gap != nil || r.GetErrno() != 0
 	}
 	switch r.Access.GetErrno() {
 	case 0, unix.EAGAIN:
@@ -118,7 +118,7 @@ func (r *Record) IsError() bool {
 	case unix.ENXIO: // a shell tests for a controlling terminal
 		return string(r.Access.Entry.Buffers.Find(event.RolePath)) != "/dev/tty"
 	case unix.EIO: // the end of a pseudo-terminal's output
-		return r.getTarget() != "/dev/ptmx"
+		return r.GetTarget() != "/dev/ptmx"
 	case unix.EINTR: // these calls end in no other way
 		return r.Access.Entry.Call != unix.SYS_RT_SIGSUSPEND && r.Access.Entry.Call != unix.SYS_PAUSE
 	case unix.EBADF:
@@ -126,20 +126,20 @@ func (r *Record) IsError() bool {
 	default:
 		// getaddrinfo probes routes by connecting to port 0.
 		isRouteProbe := r.Description.IsDatagram() && r.Access.Entry.Call == unix.SYS_CONNECT && r.Access.GetPeer().IP.Port() == 0 && r.Access.GetPeer().Path == ""
-		return !isRouteProbe && !r.isCodeLoading()
+		return !isRouteProbe && !r.IsCodeLoading()
 	}
 }
 
-// getStreamName returns "stdout" or "stderr" if the record wrote to that stream of its script.
-func (r *Record) getStreamName() string {
+// GetStreamName returns "stdout" or "stderr" if the record wrote to that stream of its script.
+func (r *Record) GetStreamName() string {
 	if r.Access == nil || r.Description.GetOutput() == descriptor.NoStream || !r.Access.IsSend() && r.Access.Entry.Call != unix.SYS_SENDFILE {
 		return ""
 	}
 	return streamNames[r.Description.GetOutput()]
 }
 
-// getTarget returns the raw peer address or path of what the record operated on.
-func (r *Record) getTarget() string {
+// GetTarget returns the raw peer address or path of what the record operated on.
+func (r *Record) GetTarget() string {
 	switch description := r.Description; {
 	case description == nil || description.Kind == descriptor.KindEpoll:
 		return ""

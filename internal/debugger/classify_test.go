@@ -1,4 +1,4 @@
-package debugger
+package debugger_test
 
 import (
 	"strings"
@@ -7,40 +7,42 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debugger"
+	"reprise/internal/debugger/debuggertest"
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
 )
 
 func TestDelayedCallThatDoesNotBlockIsNoTimeout(t *testing.T) {
 	log := eventtest.NewLog()
-	script, now := addClient(log, "push"), time.Second
+	script, now := debuggertest.AddClient(log, "push"), time.Second
 	addSlowAccess := func(call event.Call, result int, buffers event.Buffers, arguments ...int) string {
 		now += time.Second
 		return script.EnterAccess(call, buffers, arguments...).ExitAccess(result, nil).SetInterval(now, now+5*time.Millisecond).FormatLastAccess()
 	}
 	const eagain = -int(unix.EAGAIN)
-	addSlowAccess(unix.SYS_RECVFROM, eagain, nil, storeDescriptor)
+	addSlowAccess(unix.SYS_RECVFROM, eagain, nil, debuggertest.StoreDescriptor)
 	addSlowAccess(unix.SYS_POLL, 0, nil, 0, 1, 0)
 	addSlowAccess(unix.SYS_SELECT, 0, eventtest.NewBuffers(event.RoleStruct, make([]byte, 16)), 4)
-	script.AddInput(unix.SYS_SETSOCKOPT, 0, nil, storeDescriptor, unix.SOL_SOCKET, unix.SO_RCVTIMEO)
+	script.AddInput(unix.SYS_SETSOCKOPT, 0, nil, debuggertest.StoreDescriptor, unix.SOL_SOCKET, unix.SO_RCVTIMEO)
 	expected := []string{
-		addSlowAccess(unix.SYS_RECVFROM, eagain, nil, storeDescriptor), addSlowAccess(unix.SYS_POLL, 0, nil, 0, 1, 5),
+		addSlowAccess(unix.SYS_RECVFROM, eagain, nil, debuggertest.StoreDescriptor), addSlowAccess(unix.SYS_POLL, 0, nil, 0, 1, 5),
 		addSlowAccess(unix.SYS_SELECT, 0, eventtest.NewBuffers(event.RoleStruct, "\x01"+strings.Repeat("\x00", 15)), 4),
 	}
 	script.ExitProcess(0)
-	analyzer, options := newTestAnalyzer(t, log), DumpOptions{Processes: []int{0}, ErrorsOnly: true}
+	analyzer, options := debuggertest.NewAnalyzer(t, log), debugger.DumpOptions{Processes: []int{0}, ErrorsOnly: true}
 	var fromText, fromJSON []string
-	textErr := analyzer.DumpRecords(t.Context(), options, func(line DumpLine) error {
+	textErr := analyzer.DumpRecords(t.Context(), options, func(line debugger.DumpLine) error {
 		fromText = append(fromText, line.Location)
 		return nil
 	})
 	jsonErr := analyzer.DumpJSON(t.Context(), options, func(line any) error {
-		fromJSON = append(fromJSON, analyzer.FormatAccess(0, line.(AccessJSON).Access))
+		fromJSON = append(fromJSON, analyzer.FormatAccess(0, line.(debugger.AccessJSON).Access))
 		return nil
 	})
 	if textErr != nil || jsonErr != nil {
 		t.Fatal(textErr, jsonErr)
 	}
-	requireLines(t, fromText, expected...)
-	requireLines(t, fromJSON, expected...)
+	debuggertest.RequireLines(t, fromText, expected...)
+	debuggertest.RequireLines(t, fromJSON, expected...)
 }

@@ -101,7 +101,7 @@ func (h *dumpHeap) Pop() any {
 
 func (e *Engine) dumpProcess(ctx context.Context, processIndex int, options *DumpOptions, emit func(DumpLine) error) error {
 	var firstLoading, lastLoading uint64 // consecutive accesses that load code
-	return e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
+	return e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) {
 		switch {
 		case options.isAfterRange(record.AccessNumber, record.Gap):
 			pending := record.reader.pending
@@ -109,7 +109,7 @@ func (e *Engine) dumpProcess(ctx context.Context, processIndex int, options *Dum
 		case options.isBeforeRange(record.AccessNumber, record.Gap), options.ErrorsOnly && !record.IsError():
 			return true, nil
 		case options.ErrorsOnly:
-		case !options.ShowCodeLoading && record.isCodeLoading():
+		case !options.ShowCodeLoading && record.IsCodeLoading():
 			firstLoading, lastLoading = cmp.Or(firstLoading, record.AccessNumber), record.AccessNumber
 			return true, nil
 		case !options.ShowInputs && record.Event != nil && record.Event.Kind == event.KindInput && !record.IsError() && record.GetPlaintext() == nil:

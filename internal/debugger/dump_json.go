@@ -84,12 +84,12 @@ func (e *Engine) dumpProcessJSON(ctx context.Context, processIndex int, options 
 
 // dumpErrorsJSON reads records, because inputs decide what is a timeout.
 func (e *Engine) dumpErrorsJSON(ctx context.Context, processIndex int, options *DumpOptions, write func(any) error) error {
-	return e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
+	return e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) {
 		if record.Access == nil && record.Gap == nil || !record.IsError() ||
 			options.isBeforeRange(record.AccessNumber, record.Gap) || options.isAfterRange(record.AccessNumber, record.Gap) {
 			return true, nil
 		}
-		line, err := e.newRecordJSON(ctx, record.cloneRecord())
+		line, err := e.newRecordJSON(ctx, record.CloneRecord())
 		if err != nil {
 			return false, err
 		}
@@ -98,7 +98,7 @@ func (e *Engine) dumpErrorsJSON(ctx context.Context, processIndex int, options *
 }
 
 func (e *Engine) newRecordJSON(ctx context.Context, record *Record) (any, error) {
-	name := e.processes[record.Process].Name
+	name := e.Processes[record.Process].Name
 	if gap := record.Gap; gap != nil {
 		line := GapJSON{Process: name, Gap: gap.Kind, FirstAccess: gap.FirstAccess, Detail: gap.Detail}
 		if gap.AccessCount != event.UnknownCount {

@@ -1,4 +1,4 @@
-package debugger
+package debugger_test
 
 import (
 	"errors"
@@ -8,23 +8,25 @@ import (
 	"testing"
 
 	"reprise/internal/causal"
+	"reprise/internal/debugger"
+	"reprise/internal/debugger/debuggertest"
 	"reprise/internal/event/eventtest"
 )
 
 func TestVisitEdgesKeepsTheOrderOfTheIndex(t *testing.T) {
 	const clientCount, writeCount = 3, 20_000 // more edges than the queues hold
 	log := eventtest.NewLog()
-	var clients []client
+	var clients []debuggertest.Client
 	for index := range clientCount {
-		clients = append(clients, addClient(log, fmt.Sprint("client-", index)))
+		clients = append(clients, debuggertest.AddClient(log, fmt.Sprint("client-", index)))
 	}
 	for index := range writeCount {
-		clients[index%clientCount].writeKey("k"+strings.Repeat("2", index%10/9), fmt.Sprint(index))
+		clients[index%clientCount].WriteKey("k"+strings.Repeat("2", index%10/9), fmt.Sprint(index))
 	}
-	analyzer := newTestAnalyzer(t, log)
-	options := EdgeOptions{Processes: []int{1}, Key: "k"}
+	analyzer := debuggertest.NewAnalyzer(t, log)
+	options := debugger.EdgeOptions{Processes: []int{1}, Key: "k"}
 	var actual, expected []string
-	for edge, err := range analyzer.index.ReadEdges() {
+	for edge, err := range analyzer.Index.ReadEdges() {
 		if edge.Key == "k" && (edge.From.Process == 1 || edge.To.Process == 1) {
 			expected = append(expected, fmt.Sprint(edge.From, edge.To, err))
 		}
@@ -38,7 +40,7 @@ func TestVisitEdgesKeepsTheOrderOfTheIndex(t *testing.T) {
 	if len(expected) < writeCount/2 {
 		t.Fatalf("the index has %d selected edges, expected at least %d", len(expected), writeCount/2)
 	}
-	requireLines(t, actual, expected...)
+	debuggertest.RequireLines(t, actual, expected...)
 	// This returns only if the blocked producers end.
 	if err := analyzer.VisitEdges(t.Context(), options, func(causal.Edge) error { return io.ErrShortWrite }); !errors.Is(err, io.ErrShortWrite) {
 		t.Errorf("error %v, expected that of the visitor", err)

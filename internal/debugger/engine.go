@@ -1,19 +1,15 @@
-// Package debugger is the engine behind the inspection commands, the prompt and the web
-// page. It answers questions about one recording, and leaves layout to its callers.
+// Package debugger reads one recording for the inspection commands, the prompt and the web page.
+// An Engine presents the accesses of a process as records, and an Analyzer adds its decoded
+// requests and edges. Packages timeline, player and explain build on them, in that order.
 //
-// Questions about requests and their order are answered from the causal index. Questions
-// about payloads read the events of only the processes concerned. Text that the engine
-// returns is masked and escaped unless its documentation says that it is raw.
+// Text that these packages return is masked and escaped unless its documentation says that it is raw.
 package debugger
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"strconv"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/access"
 	"reprise/internal/display"
@@ -25,38 +21,36 @@ type Engine struct {
 	// Formatter masks the secrets that the recorded commands and environments hold.
 	Formatter display.Formatter
 
-	log       event.Log
-	processes []event.Process
+	Log       event.Log
+	Processes []event.Process
 	source    *access.Source
 }
 
 // NewEngine returns an engine that formats recorded data as formatter does.
 func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) (*Engine, error) {
-	engine := &Engine{Formatter: formatter, log: log, processes: log.ListProcesses(), source: access.NewSource(log)}
+	engine := &Engine{Formatter: formatter, Log: log, Processes: log.ListProcesses(), source: access.NewSource(log)}
 	if formatter.Reveal {
 		return engine, nil
 	}
 	secrets, err := loadCached(engine, "secrets", func() ([]string, error) {
-		return listStartSecrets(ctx, log, engine.listProcessIndexes())
+		return listStartSecrets(ctx, log, engine.ListProcessIndexes())
 	})
 	engine.Formatter.AddSecrets(secrets)
 	return engine, err
 }
 
-func (e *Engine) listProcessIndexes() []int {
-	processIndexes := make([]int, len(e.processes))
+// ListProcessIndexes returns the index of every process.
+func (e *Engine) ListProcessIndexes() []int {
+	processIndexes := make([]int, len(e.Processes))
 	for index := range processIndexes {
 		processIndexes[index] = index
 	}
 	return processIndexes
 }
 
-// ListProcesses returns the processes of the recording.
-func (e *Engine) ListProcesses() []event.Process { return e.processes }
-
 // GetProcessName returns the escaped name of a process.
 func (e *Engine) GetProcessName(processIndex int) string {
-	return display.Escape(e.processes[processIndex].Name)
+	return display.Escape(e.Processes[processIndex].Name)
 }
 
 // FormatAccess returns PROCESS:NUMBER.
@@ -66,14 +60,14 @@ func (e *Engine) FormatAccess(processIndex int, accessNumber uint64) string {
 
 // GetScriptIndex returns the index of the first process of the script that a process belongs to.
 func (e *Engine) GetScriptIndex(processIndex int) int {
-	for e.processes[processIndex].Parent != event.NoParent {
-		processIndex = e.processes[processIndex].Parent
+	for e.Processes[processIndex].Parent != event.NoParent {
+		processIndex = e.Processes[processIndex].Parent
 	}
 	return processIndex
 }
 
-// sortByTime is a stable sort that moves each element once.
-func sortByTime[T any](elements []T, getTime func(*T) time.Time) []T {
+// SortByTime is a stable sort that moves each element once.
+func SortByTime[T any](elements []T, getTime func(*T) time.Time) []T {
 	keys := make([][2]int64, len(elements))
 	for index := range elements {
 		keys[index] = [2]int64{getTime(&elements[index]).UnixNano(), int64(index)}
@@ -84,18 +78,4 @@ func sortByTime[T any](elements []T, getTime func(*T) time.Time) []T {
 		sorted[index] = elements[key[1]]
 	}
 	return sorted
-}
-
-// mapInParallel calls compute for each input, usually a process index, and returns the results in order.
-func mapInParallel[I, T any](ctx context.Context, inputs []I, compute func(context.Context, I) (T, error)) ([]T, error) {
-	results := make([]T, len(inputs))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for position, input := range inputs {
-		group.Go(func() (err error) {
-			results[position], err = compute(ctx, input)
-			return err
-		})
-	}
-	return results, group.Wait()
 }

@@ -18,9 +18,11 @@ func (e *Engine) FormatLocation(record *Record) string {
 	return e.FormatAccess(record.Process, record.AccessNumber)
 }
 
-// FormatRecord formats a record in the style of strace.
+// FormatRecord formats a record in the style of strace. A nil record is an access in a gap.
 func (e *Engine) FormatRecord(record *Record) string {
 	switch {
+	case record == nil:
+		return "(in a gap)"
 	case record.Gap != nil:
 		return "!!! " + display.FormatGap(*record.Gap)
 	case record.GetPlaintext() != nil:
@@ -28,19 +30,20 @@ func (e *Engine) FormatRecord(record *Record) string {
 		if e.Formatter.Reveal || !record.isSecret() {
 			payload = e.Formatter.FormatPayload(record.GetPlaintext())
 		}
-		return fmt.Sprintf("%s(%s, %s)", record.Event.Call, display.Escape(record.getTarget()), payload)
+		return fmt.Sprintf("%s(%s, %s)", record.Event.Call, display.Escape(record.GetTarget()), payload)
 	case record.Access != nil:
 		return e.formatAccessRecord(record)
-	case record.getErrno() != 0:
-		return fmt.Sprintf("getsockopt(%d<%s>, SO_ERROR) reports %s", record.Event.Arguments[0], display.Escape(record.getTarget()), display.FormatErrno(record.getErrno()))
+	case record.GetErrno() != 0:
+		return fmt.Sprintf("getsockopt(%d<%s>, SO_ERROR) reports %s", record.Event.Arguments[0], display.Escape(record.GetTarget()), display.FormatErrno(record.GetErrno()))
 	case record.Event.Kind == event.KindEnd:
-		return "+++ " + formatEnd(record.Event.Result) + " +++"
+		return "+++ " + FormatEnd(record.Event.Result) + " +++"
 	default:
-		return e.Formatter.FormatCall(display.Call{Entry: record.Event, Exit: record.Event, Target: record.getTarget()})
+		return e.Formatter.FormatCall(display.Call{Entry: record.Event, Exit: record.Event, Target: record.GetTarget()})
 	}
 }
 
-func formatEnd(waitStatus int64) string {
+// FormatEnd completes a sentence that starts with the name of a process.
+func FormatEnd(waitStatus int64) string {
 	if waitStatus == event.UnknownStatus {
 		return "ended with an unknown status"
 	}
@@ -50,7 +53,7 @@ func formatEnd(waitStatus int64) string {
 func (e *Engine) formatAccessRecord(record *Record) string {
 	call := display.Call{Entry: record.Access.Entry, Exit: record.Access.Exit, IsSecret: record.isSecret()}
 	if number := call.Entry.Call; !isOpenCall(number) && number != unix.SYS_CONNECT && number != unix.SYS_ACCEPT && number != unix.SYS_ACCEPT4 {
-		call.Target = record.getTarget()
+		call.Target = record.GetTarget()
 	}
 	text := e.Formatter.FormatCall(call)
 	if call.Exit != nil {

@@ -27,11 +27,11 @@ type OutputLine struct {
 
 // ListOutput returns the output of the processes, merged by time, with their gaps marked.
 func (e *Engine) ListOutput(ctx context.Context, processIndexes []int) ([]OutputLine, error) {
-	linesByProcess, err := mapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]OutputLine, error) {
-		return loadCachedForProcess(ctx, e, "output", processIndex, e.readOutput)
+	linesByProcess, err := MapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]OutputLine, error) {
+		return LoadCachedForProcess(ctx, e, "output", processIndex, e.readOutput)
 	})
 	lines := slices.Concat(linesByProcess...)
-	return sortByTime(lines, func(line *OutputLine) time.Time { return line.Time }), err
+	return SortByTime(lines, func(line *OutputLine) time.Time { return line.Time }), err
 }
 
 // FormatOutputLine returns the text of a line, without its terminator.
@@ -40,26 +40,26 @@ func (e *Engine) FormatOutputLine(line *OutputLine) string {
 }
 
 func (e *Engine) readOutput(ctx context.Context, processIndex int) ([]OutputLine, error) {
-	collector := outputCollector{processName: e.processes[processIndex].Name}
-	err := e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.addRecord(ctx, record) })
-	return collector.lines, err
+	collector := OutputCollector{processName: e.Processes[processIndex].Name}
+	err := e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.AddRecord(ctx, record) })
+	return collector.Lines, err
 }
 
-// outputCollector joins the writes of one process into lines.
-type outputCollector struct {
+// OutputCollector joins the writes of one process into lines.
+type OutputCollector struct {
 	processName string
-	lines       []OutputLine
+	Lines       []OutputLine
 	// unterminated maps a stream to the index of its last line, if that has no terminator yet.
 	unterminated map[string]int
 }
 
-// dropLinesBefore may drop all but the last keptCount lines.
-func (c *outputCollector) dropLinesBefore(keptCount int) {
-	droppedCount := len(c.lines) - keptCount
+// DropLinesBefore may drop all but the last keptCount lines.
+func (c *OutputCollector) DropLinesBefore(keptCount int) {
+	droppedCount := len(c.Lines) - keptCount
 	if droppedCount < keptCount {
 		return
 	}
-	c.lines = slices.Delete(c.lines, 0, droppedCount)
+	c.Lines = slices.Delete(c.Lines, 0, droppedCount)
 	for stream := range c.unterminated {
 		if c.unterminated[stream] -= droppedCount; c.unterminated[stream] < 0 {
 			delete(c.unterminated, stream)
@@ -67,15 +67,16 @@ func (c *outputCollector) dropLinesBefore(keptCount int) {
 	}
 }
 
-func (c *outputCollector) addRecord(ctx context.Context, record *Record) error {
-	stream := record.getStreamName()
+// AddRecord adds the output or the gap of a record, if it has any.
+func (c *OutputCollector) AddRecord(ctx context.Context, record *Record) error {
+	stream := record.GetStreamName()
 	if stream == "" && record.Gap == nil {
 		return nil
 	}
 	line := OutputLine{ProcessIndex: record.Process, Process: c.processName, Access: record.AccessNumber, Time: record.GetTime().UTC(), Stream: stream}
 	if record.Gap != nil {
 		line.Access, line.Stream, line.Payload = record.Gap.FirstAccess, StreamGap, []byte(display.FormatGap(*record.Gap))
-		c.lines, c.unterminated = append(c.lines, line), nil
+		c.Lines, c.unterminated = append(c.Lines, line), nil
 		return nil
 	}
 	if c.unterminated == nil {
@@ -85,9 +86,9 @@ func (c *outputCollector) addRecord(ctx context.Context, record *Record) error {
 	for text := range bytes.Lines(payload) {
 		index, isContinuation := c.unterminated[stream]
 		if !isContinuation {
-			index, c.lines = len(c.lines), append(c.lines, line)
+			index, c.Lines = len(c.Lines), append(c.Lines, line)
 		}
-		c.lines[index].Payload = append(c.lines[index].Payload, text...)
+		c.Lines[index].Payload = append(c.Lines[index].Payload, text...)
 		c.unterminated[stream] = index
 		if text[len(text)-1] == '\n' {
 			delete(c.unterminated, stream)

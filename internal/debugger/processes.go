@@ -30,7 +30,7 @@ type ProcessSummary struct {
 func (e *Engine) SummarizeProcesses(processIndexes []int) []ProcessSummary {
 	summaries := make([]ProcessSummary, len(processIndexes))
 	for position, processIndex := range processIndexes {
-		process := &e.processes[processIndex]
+		process := &e.Processes[processIndex]
 		var gapKinds []string
 		for _, gap := range process.Gaps {
 			if kind := gap.Kind.String(); !slices.Contains(gapKinds, kind) {
@@ -68,7 +68,7 @@ func WriteProcessTable(output io.Writer, summaries []ProcessSummary) error {
 func (e *Engine) GetLocationWidth(processIndexes []int) int {
 	width := 0
 	for _, processIndex := range processIndexes {
-		width = max(width, len(e.FormatAccess(processIndex, e.processes[processIndex].AccessCount)))
+		width = max(width, len(e.FormatAccess(processIndex, e.Processes[processIndex].AccessCount)))
 	}
 	return width
 }

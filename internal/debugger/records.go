@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/access"
+	"reprise/internal/causal"
 	"reprise/internal/descriptor"
 	"reprise/internal/event"
 )
@@ -43,8 +44,8 @@ func (r *Record) GetTime() time.Time {
 	return r.reader.clock.GetWallTime(r.monotonic)
 }
 
-// cloneRecord returns a copy that stays valid after the visit.
-func (r *Record) cloneRecord() *Record {
+// CloneRecord returns a copy that stays valid after the visit.
+func (r *Record) CloneRecord() *Record {
 	cloned := *r
 	cloned.answered = slices.Clone(r.answered)
 	if r.Event != nil {
@@ -89,8 +90,8 @@ func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordRead
 	if err != nil {
 		return nil, err
 	}
-	script := e.processes[processIndex].Script
-	return &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.log, script)}, nil
+	script := e.Processes[processIndex].Script
+	return &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}, nil
 }
 
 // readRecord returns the next record, which is valid until the next call, or io.EOF.
@@ -176,8 +177,8 @@ func (r *recordReader) enqueueEvent(current *event.Event) {
 // recordVisitor receives a record that is valid during the call, and returns false to stop.
 type recordVisitor func(*Record) (bool, error)
 
-// visitRecords visits the records of one process.
-func (e *Engine) visitRecords(ctx context.Context, processIndex int, visit recordVisitor) error {
+// VisitRecords visits the records of one process.
+func (e *Engine) VisitRecords(ctx context.Context, processIndex int, visit recordVisitor) error {
 	records, err := e.openRecords(ctx, processIndex)
 	if err != nil {
 		return err
@@ -195,6 +196,17 @@ func (e *Engine) visitRecords(ctx context.Context, processIndex int, visit recor
 			return err
 		}
 	}
+}
+
+// ReadAccess returns one access, or nil if it lies in a gap.
+func (e *Engine) ReadAccess(ctx context.Context, id causal.AccessID) (found *Record, err error) {
+	err = e.VisitRecords(ctx, id.Process, func(record *Record) (bool, error) {
+		if record.Access != nil && record.AccessNumber == id.Number {
+			found = record.CloneRecord()
+		}
+		return found == nil, nil
+	})
+	return found, err
 }
 
 func ignoreEOF(err error) error {

@@ -1,4 +1,4 @@
-package debugger
+package debugger_test
 
 import (
 	"encoding/json"
@@ -7,10 +7,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debugger"
+	"reprise/internal/debugger/debuggertest"
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
 )
@@ -28,10 +29,10 @@ func newDumpLog() *eventtest.Log {
 }
 
 func TestDumpForPeople(t *testing.T) {
-	analyzer := newTestAnalyzer(t, newDumpLog())
-	dump := func(options DumpOptions) (lines []string) {
+	analyzer := debuggertest.NewAnalyzer(t, newDumpLog())
+	dump := func(options debugger.DumpOptions) (lines []string) {
 		options.Processes = []int{0}
-		if err := analyzer.DumpRecords(t.Context(), options, func(line DumpLine) error {
+		if err := analyzer.DumpRecords(t.Context(), options, func(line debugger.DumpLine) error {
 			lines = append(lines, line.Location+" "+strings.TrimSuffix(line.Text, " <1ms>"))
 			return nil
 		}); err != nil {
@@ -40,29 +41,29 @@ func TestDumpForPeople(t *testing.T) {
 		return lines
 	}
 	const gap, reset = "a !!! GAP overflow: accesses 8-10 are missing", "a:11 recvfrom(3<10.0.0.9:443>, ..., 65536, 0, NULL, NULL) = -1 ECONNRESET (connection reset by peer)"
-	requireLines(t, dump(DumpOptions{})[1:],
+	debuggertest.RequireLines(t, dump(debugger.DumpOptions{})[1:],
 		"a ... accesses 2-4 load code and system files (see --all)",
 		"a:5 socket(AF_INET, SOCK_STREAM, 0) = 3",
 		"a:6 connect(3, 10.0.0.9:443, 16) = 0",
 		`a:7 sendto(3<10.0.0.9:443>, "login ***", 17, 0, NULL, 0) = 17`,
 		`a tls_write(10.0.0.9:443, "GET /")`,
 		gap, reset, "a:12 exit_group(1) = ?", "a +++ exited with 1 +++")
-	requireLines(t, dump(DumpOptions{ErrorsOnly: true}), gap, reset)
-	requireLines(t, dump(DumpOptions{FirstAccess: 9, LastAccess: 11}), gap, reset)
-	requireLines(t, dump(DumpOptions{FirstAccess: 7, LastAccess: 7, ShowInputs: true})[2:], "a getpid() = 7")
-	requireLines(t, dump(DumpOptions{FirstAccess: 3, LastAccess: 3, ShowCodeLoading: true}), `a:3 read(3</usr/lib/python3.11/os.py>, "code", 65536) = 4`)
+	debuggertest.RequireLines(t, dump(debugger.DumpOptions{ErrorsOnly: true}), gap, reset)
+	debuggertest.RequireLines(t, dump(debugger.DumpOptions{FirstAccess: 9, LastAccess: 11}), gap, reset)
+	debuggertest.RequireLines(t, dump(debugger.DumpOptions{FirstAccess: 7, LastAccess: 7, ShowInputs: true})[2:], "a getpid() = 7")
+	debuggertest.RequireLines(t, dump(debugger.DumpOptions{FirstAccess: 3, LastAccess: 3, ShowCodeLoading: true}), `a:3 read(3</usr/lib/python3.11/os.py>, "code", 65536) = 4`)
 }
 
 func TestDumpJSONAccountsForEveryAccess(t *testing.T) {
 	nextAccess := uint64(1)
-	err := newTestAnalyzer(t, newDumpLog()).DumpJSON(t.Context(), DumpOptions{Processes: []int{0}}, func(line any) error {
+	err := debuggertest.NewAnalyzer(t, newDumpLog()).DumpJSON(t.Context(), debugger.DumpOptions{Processes: []int{0}}, func(line any) error {
 		number, count := uint64(0), uint64(1)
 		switch line := line.(type) {
-		case AccessJSON:
+		case debugger.AccessJSON:
 			if number = line.Access; number == 7 && string(line.Payload) != "login hunter2\x1b[2J" || number == 11 && *line.Errno != "ECONNRESET" {
-				t.Errorf("access %d is %s", number, requireValue(json.Marshal(line)))
+				t.Errorf("access %d is %s", number, debuggertest.RequireValue(json.Marshal(line)))
 			}
-		case GapJSON:
+		case debugger.GapJSON:
 			number, count = line.FirstAccess, uint64(*line.AccessCount)
 		}
 		if number != nextAccess {
@@ -82,21 +83,21 @@ func TestOutputIsJoinedIntoLinesAndMerged(t *testing.T) {
 	a.WritePayload(1, "password=hun")
 	b.WritePayload(2, "one\ntwo\a\n").AddGap(event.GapLostTail, event.UnknownCount)
 	a.WritePayload(1, "ter2\n").ForkChild().WritePayload(1, "child")
-	analyzer := newTestAnalyzer(t, log)
+	analyzer := debuggertest.NewAnalyzer(t, log)
 	var lines []string
-	for _, line := range requireValue(analyzer.ListOutput(t.Context(), listAllProcesses(log))) {
+	for _, line := range debuggertest.RequireValue(analyzer.ListOutput(t.Context(), analyzer.ListProcessIndexes())) {
 		lines = append(lines, fmt.Sprintf("%s:%d %s %s", line.Process, line.Access, line.Stream, analyzer.FormatOutputLine(&line)))
 	}
-	requireLines(t, lines, "a:2 stdout password=***", "b:2 stderr one", `b:2 stderr two\x07`, "b:3 gap GAP lost_tail: nothing is recorded from access 3 on", "a/1:1 stdout child")
+	debuggertest.RequireLines(t, lines, "a:2 stdout password=***", "b:2 stderr one", `b:2 stderr two\x07`, "b:3 gap GAP lost_tail: nothing is recorded from access 3 on", "a/1:1 stdout child")
 }
 
 func TestSearchFindsPlaintextAndMasksExcerpts(t *testing.T) {
 	log := newDumpLog()
 	var lines []string
-	for _, match := range requireValue(newTestAnalyzer(t, log).SearchPayloads(t.Context(), SearchOptions{Pattern: requireValue(CompilePattern("hunter|GET|code")), Processes: []int{0}})) {
+	for _, match := range debuggertest.RequireValue(debuggertest.NewAnalyzer(t, log).SearchPayloads(t.Context(), debugger.SearchOptions{Pattern: debuggertest.RequireValue(debugger.CompilePattern("hunter|GET|code")), Processes: []int{0}})) {
 		lines = append(lines, match.FormatText())
 	}
-	requireLines(t, lines, `execve "push --token ***"`, `sendto <10.0.0.9:443> "login ***"`, `tls_write <10.0.0.9:443> "GET /"`)
+	debuggertest.RequireLines(t, lines, `execve "push --token ***"`, `sendto <10.0.0.9:443> "login ***"`, `tls_write <10.0.0.9:443> "GET /"`)
 }
 
 func TestSourceRebuildsFilesInsideTheDirectory(t *testing.T) {
@@ -107,51 +108,13 @@ func TestSourceRebuildsFilesInsideTheDirectory(t *testing.T) {
 		OpenFile(4, "/../../outside.py", unix.O_RDONLY).ReadPayload(4, "x").
 		OpenFile(5, "/opt/data.json", unix.O_RDONLY).ReadPayload(5, "{}")
 	log.AddScript("b", "10.0.0.2").OpenFile(3, "/opt/a.py", unix.O_RDONLY).ReadPayload(3, "print(2)")
-	analyzer, directory := newTestAnalyzer(t, log), filepath.Join(t.TempDir(), "code")
+	analyzer, directory := debuggertest.NewAnalyzer(t, log), filepath.Join(t.TempDir(), "code")
 	var lines []string
-	for _, file := range requireValue(analyzer.WriteCodeFiles(t.Context(), []int{0, 1}, false, directory)) {
-		lines = append(lines, file.Path+" "+string(requireValue(os.ReadFile(filepath.Join(directory, file.Path)))))
+	for _, file := range debuggertest.RequireValue(analyzer.WriteCodeFiles(t.Context(), []int{0, 1}, false, directory)) {
+		lines = append(lines, file.Path+" "+string(debuggertest.RequireValue(os.ReadFile(filepath.Join(directory, file.Path)))))
 	}
-	requireLines(t, lines, "opt/a.py print(1)", "outside.py x", "opt/a.py~2 print(2)")
+	debuggertest.RequireLines(t, lines, "opt/a.py print(1)", "outside.py x", "opt/a.py~2 print(2)")
 	if _, err := analyzer.WriteCodeFiles(t.Context(), []int{1}, false, directory); err == nil {
 		t.Error("a file with other content was replaced")
 	}
-}
-
-func TestWindowHasBoundedDetail(t *testing.T) {
-	const requestCount = 5000
-	log := eventtest.NewLog()
-	a, b := addClient(log, "a"), addClient(log, "b")
-	for index := range requestCount {
-		a.writeKey("k", fmt.Sprint("value-", index))
-	}
-	b.readKey("k", fmt.Sprint("value-", requestCount-1))
-	a.ReceivePayload(storeDescriptor, "").SetErrno(unix.ECONNRESET).AddGap(event.GapLostTail, event.UnknownCount)
-	analyzer := newTestAnalyzer(t, log)
-	start, end := analyzer.GetRunSpan()
-	options := WindowOptions{Processes: []int{0, 1}, Start: start, End: end, MaxMarkCount: 100, BinCount: 50}
-
-	summarized, total := requireValue(analyzer.ReadWindow(t.Context(), options)).Lanes[0], float32(0)
-	for _, count := range summarized.Bins {
-		total += count
-	}
-	if accessCount := float32(a.GetLastAccess()); summarized.Marks != nil || total < accessCount-1 || total > accessCount+1 || len(summarized.ErrorTimes) != 1 || len(summarized.Gaps) != 1 {
-		t.Errorf("the summary has %d marks, %v of %v accesses, errors %v and gaps %v", len(summarized.Marks), total, accessCount, summarized.ErrorTimes, summarized.Gaps)
-	}
-
-	options.Start = end.Add(-20 * time.Millisecond)
-	edges := requireValue(analyzer.ReadWindow(t.Context(), options)).Edges
-	if len(edges) != 1 || !edges[0].IsInferred() || edges[0].FromMark.Label != "SET k value-4999 -> OK" || edges[0].ToMark.Kind != MarkRead {
-		t.Errorf("edges are %+v, expected the last write before the read", edges)
-	}
-}
-
-func FuzzParseConditions(f *testing.F) {
-	f.Add("write vlan/* in a and b:12 && errno EPIPE")
-	f.Fuzz(func(t *testing.T, text string) {
-		conditions, err := parseConditions(text)
-		if (err == nil) == (len(conditions) == 0) {
-			t.Errorf("parseConditions(%q) = %v, %v", text, conditions, err)
-		}
-	})
 }

@@ -52,17 +52,17 @@ func (m *Match) FormatText() string {
 // SearchPayloads returns the matches in order of time. It skips the loading of code.
 func (e *Engine) SearchPayloads(ctx context.Context, options SearchOptions) ([]Match, error) {
 	var matchCount atomic.Int64
-	matchesByProcess, err := mapInParallel(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
-		err = e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) {
-			content, err := record.findMatch(ctx, options.Pattern)
+	matchesByProcess, err := MapInParallel(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
+		err = e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) {
+			content, err := record.FindMatch(ctx, options.Pattern)
 			if content == nil {
 				return true, err
 			}
 			if matchCount.Add(1) > maxMatchCount {
 				return false, fmt.Errorf("the pattern matches over %d accesses: narrow it, select scripts with -p, or pass --max-count", maxMatchCount)
 			}
-			matches = append(matches, Match{ProcessIndex: processIndex, Process: e.processes[processIndex].Name, Access: record.AccessNumber,
-				Time: record.GetTime().UTC(), Call: record.getCall().String(), Target: e.Formatter.FormatText(record.getTarget()),
+			matches = append(matches, Match{ProcessIndex: processIndex, Process: e.Processes[processIndex].Name, Access: record.AccessNumber,
+				Time: record.GetTime().UTC(), Call: record.GetCall().String(), Target: e.Formatter.FormatText(record.GetTarget()),
 				Excerpt: e.formatExcerpt(record, content, options.Pattern)})
 			return len(matches) != options.MaxCount, nil
 		})
@@ -71,26 +71,27 @@ func (e *Engine) SearchPayloads(ctx context.Context, options SearchOptions) ([]M
 	if err != nil {
 		return nil, err
 	}
-	return sortByTime(slices.Concat(matchesByProcess...), func(match *Match) time.Time { return match.Time }), nil
+	return SortByTime(slices.Concat(matchesByProcess...), func(match *Match) time.Time { return match.Time }), nil
 }
 
-func (r *Record) getCall() event.Call {
+// GetCall returns the call of an access or an input.
+func (r *Record) GetCall() event.Call {
 	if r.Access != nil {
 		return r.Access.Entry.Call
 	}
 	return r.Event.Call
 }
 
-// findMatch returns the searchable content of the record if pattern matches it, or nil.
-func (r *Record) findMatch(ctx context.Context, pattern *Pattern) (content []byte, err error) {
+// FindMatch returns the searchable content of the record if pattern matches it, or nil.
+func (r *Record) FindMatch(ctx context.Context, pattern *Pattern) (content []byte, err error) {
 	switch {
 	case r.Access == nil:
 		content = r.GetPlaintext()
-	case r.isCodeLoading():
+	case r.IsCodeLoading():
 	case r.Access.IsSend() || r.Access.IsReceive():
 		content, err = r.Access.ReadPayload(ctx)
 	case r.Access.Entry.Call == unix.SYS_CONNECT:
-		content = []byte(r.getTarget())
+		content = []byte(r.GetTarget())
 	default:
 		for role, buffer := range r.Access.Entry.Buffers.All() {
 			if role == event.RoleArgument || role == event.RolePath && r.Access.Entry.Call != unix.SYS_EXECVE {

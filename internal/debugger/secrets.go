@@ -29,7 +29,7 @@ func listStartSecrets(ctx context.Context, log event.Log, processIndexes []int) 
 	if transient, isTransient := log.(event.TransientLog); isTransient {
 		openEvents = transient.OpenTransientEvents
 	}
-	secretsByProcess, err := mapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]string, error) {
+	secretsByProcess, err := MapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]string, error) {
 		reader, err := openEvents(ctx, processIndex)
 		if err != nil {
 			return nil, err
@@ -107,7 +107,7 @@ func (t *exchangeTable) addRecord(record *Record) {
 }
 
 func (r *Record) isSend() bool {
-	return r.getCall() == event.CallTLSWrite || r.Access != nil && r.Access.IsSend()
+	return r.GetCall() == event.CallTLSWrite || r.Access != nil && r.Access.IsSend()
 }
 
 // isSecret reports whether the payload answers a password prompt, or a query for a secret.

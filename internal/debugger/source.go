@@ -49,7 +49,7 @@ type codeCollector struct {
 // own modules and, if includeRuntime is true, the interpreter, libraries and system modules.
 func (e *Engine) ListCodeFiles(ctx context.Context, processIndex int, includeRuntime bool) ([]*CodeFile, error) {
 	collector := &codeCollector{engine: e, includeRuntime: includeRuntime, opened: map[descriptor.ID]*openCodeFile{}, files: map[string]*CodeFile{}}
-	err := e.visitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.addRecord(ctx, record) })
+	err := e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.addRecord(ctx, record) })
 	files := slices.SortedFunc(maps.Values(collector.files), func(a, b *CodeFile) int { return strings.Compare(a.Path, b.Path) })
 	return files, err
 }
@@ -94,7 +94,7 @@ func findProgramNames(entry *event.Event) []string {
 func (c *codeCollector) newCodeFile(filePath string) *CodeFile {
 	filePath = path.Clean("/" + filePath)
 	isProgram := slices.Contains(c.programPaths, path.Base(filePath))
-	file := &CodeFile{Path: filePath, IsRuntime: !isProgram && (isLibraryPath(filePath) || !isSourcePath(filePath))}
+	file := &CodeFile{Path: filePath, IsRuntime: !isProgram && (IsLibraryPath(filePath) || !isSourcePath(filePath))}
 	if !isProgram && !isCodePath(filePath) || file.IsRuntime && !c.includeRuntime {
 		return nil
 	}
@@ -154,7 +154,7 @@ func (c *codeCollector) addInput(ctx context.Context, record *Record) error {
 	if kept := c.files[filePath]; kept != nil && kept.IsComplete {
 		return nil
 	}
-	content, err := c.engine.log.ReadBlob(ctx, event.Hash(hash))
+	content, err := c.engine.Log.ReadBlob(ctx, event.Hash(hash))
 	c.keepFile(&CodeFile{Path: filePath, Content: content, IsComplete: true, IsRuntime: true})
 	return err
 }
@@ -186,7 +186,7 @@ func (e *Engine) WriteCodeFiles(ctx context.Context, processIndexes []int, inclu
 	for position, processIndex := range processIndexes {
 		if len(filesByProcess) == 0 {
 			batch := processIndexes[position:min(position+runtime.GOMAXPROCS(0), len(processIndexes))]
-			if filesByProcess, err = mapInParallel(ctx, batch, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+			if filesByProcess, err = MapInParallel(ctx, batch, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
 				return e.ListCodeFiles(ctx, processIndex, includeRuntime)
 			}); err != nil {
 				return written, err
@@ -207,7 +207,7 @@ func (e *Engine) WriteCodeFiles(ctx context.Context, processIndexes []int, inclu
 			if err := createFile(root, name, file.Content); err != nil {
 				return written, fmt.Errorf("write %q under %s: %w", name, outputDirectory, err)
 			}
-			written = append(written, WrittenFile{file.Path, name, e.processes[processIndex].Name, len(file.Content), file.IsComplete})
+			written = append(written, WrittenFile{file.Path, name, e.Processes[processIndex].Name, len(file.Content), file.IsComplete})
 		}
 	}
 	return written, nil
@@ -227,4 +227,16 @@ func createFile(root *os.Root, name string, content []byte) error {
 	}
 	_, err = file.Write(content)
 	return errors.Join(err, file.Close())
+}
+
+// LoadScriptFiles returns the script and its own modules, as one process read them.
+func (e *Engine) LoadScriptFiles(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+	return LoadCachedForProcess(ctx, e, "code", processIndex, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+		return e.ListCodeFiles(ctx, processIndex, false)
+	})
+}
+
+// FormatSourceLine returns a line of code without its terminator.
+func (e *Engine) FormatSourceLine(line string) string {
+	return e.Formatter.FormatLines(strings.TrimRight(line, "\r\n"))
 }

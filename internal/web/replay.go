@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"reprise/internal/debugger"
+	"reprise/internal/debugger/player"
 )
 
 type replayResponse struct {
@@ -31,15 +31,15 @@ type positionResponse struct {
 // replayed yet, performs the action and returns the stop.
 func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error) {
 	processIndexes := parameters.getProcesses("processes")
-	var move func(*debugger.Player) error
+	var move func(*player.Player) error
 	switch action := parameters.getText("action"); action {
 	case "forward", "backward":
-		move = func(player *debugger.Player) error { return player.StepFleet(ctx, action == "backward") }
+		move = func(replayer *player.Player) error { return replayer.StepFleet(ctx, action == "backward") }
 	case "seek":
 		id := parameters.getAccessID()
-		move, processIndexes = func(player *debugger.Player) error { return player.SeekAccess(ctx, id) }, append(processIndexes, id.Process)
+		move, processIndexes = func(replayer *player.Player) error { return replayer.SeekAccess(ctx, id) }, append(processIndexes, id.Process)
 	case "end":
-		move = func(player *debugger.Player) error { return player.RunToEnd(ctx) }
+		move = func(replayer *player.Player) error { return replayer.RunToEnd(ctx) }
 	default:
 		return nil, fmt.Errorf("%w: action is %q, expected forward, backward, seek or end", errInvalidParameter, action)
 	}
@@ -51,7 +51,7 @@ func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error)
 	if err := s.preparePlayer(ctx, processIndexes); err != nil {
 		return nil, err
 	}
-	if err := move(s.player); err != nil && !errors.Is(err, debugger.ErrNoEarlierStop) {
+	if err := move(s.player); err != nil && !errors.Is(err, player.ErrNoEarlierStop) {
 		return nil, err
 	}
 	return s.describeStop(ctx)
@@ -67,7 +67,7 @@ func (s *Server) preparePlayer(ctx context.Context, processIndexes []int) (err e
 			return err
 		}
 	}
-	if s.player, err = s.analyzer.NewPlayer(ctx, processIndexes); err == nil {
+	if s.player, err = player.New(ctx, s.timeline, processIndexes); err == nil {
 		s.player.EnableCheckpoints()
 	}
 	return err
@@ -81,7 +81,7 @@ func (s *Server) describeStop(ctx context.Context) (*replayResponse, error) {
 	for _, processIndex := range s.player.ListSelected() {
 		position := s.player.GetPosition(processIndex)
 		converted := positionResponse{Process: processIndex, Access: position.Access, HasEnded: position.HasEnded,
-			Description: s.analyzer.GetProcessName(processIndex) + " " + position.Description}
+			Description: s.timeline.GetProcessName(processIndex) + " " + position.Description}
 		if position.Access != 0 {
 			converted.Time, response.HasEnded = new(s.getOffset(position.Time)), false
 		}
@@ -96,7 +96,7 @@ func (s *Server) describeStop(ctx context.Context) (*replayResponse, error) {
 	}
 	// Most processes have no Python stack, and the stop is of use without one.
 	if frames, err := s.player.ReadStack(ctx); err == nil {
-		for _, frame := range debugger.SelectScriptFrames(frames) {
+		for _, frame := range player.SelectScriptFrames(frames) {
 			response.Stack = append(response.Stack, frame.FormatLine())
 		}
 	}

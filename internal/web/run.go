@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"reprise/internal/debugger"
+	"reprise/internal/debugger/explain"
 	"reprise/internal/display"
 )
 
@@ -49,21 +50,21 @@ func formatChannelID(id uint64) string {
 }
 
 func (s *Server) getRun(context.Context, *query) (any, error) {
-	_, end := s.analyzer.GetRunSpan()
+	_, end := s.timeline.GetRunSpan()
 	hour, minute, second := s.origin.Local().Clock()
 	response := runResponse{Name: display.Escape(s.runName), Start: display.FormatTime(s.origin), Duration: s.getOffset(end),
 		TimeOfDay: float64((hour*60+minute)*60+second)*1e3 + float64(s.origin.Nanosecond())/1e6, Components: []componentResponse{}}
 	for _, index := range s.selected {
-		process := &s.analyzer.ListProcesses()[index]
-		start, end := s.analyzer.GetTimeSpan(index)
+		process := &s.timeline.Processes[index]
+		start, end := s.timeline.GetTimeSpan(index)
 		response.AccessCount += process.AccessCount
 		response.Processes = append(response.Processes, processResponse{
-			Index: index, Script: s.analyzer.GetScriptIndex(index), Name: s.analyzer.GetProcessName(index), Host: display.Escape(process.Script.Host),
+			Index: index, Script: s.timeline.GetScriptIndex(index), Name: s.timeline.GetProcessName(index), Host: display.Escape(process.Script.Host),
 			Start: s.getOffset(start), End: s.getOffset(end), Status: display.FormatWaitStatus(process.WaitStatus),
 			HasFailed: process.WaitStatus > 0, GapCount: len(process.Gaps),
 		})
 	}
-	for _, component := range s.analyzer.GetIndex().ListComponents() {
+	for _, component := range s.timeline.Index.ListComponents() {
 		response.Components = append(response.Components, componentResponse{formatChannelID(component.ChannelID), display.Escape(component.Name), component.Statistics.Protocol})
 	}
 	return response, nil
@@ -102,12 +103,12 @@ func (s *Server) getExplanation(ctx context.Context, parameters *query) (any, er
 	if parameters.err != nil {
 		return nil, parameters.err
 	}
-	return s.buildExplanation(ctx, func(ctx context.Context) (*debugger.Explanation, error) { return s.analyzer.ExplainAccess(ctx, id) })
+	return s.buildExplanation(ctx, func(ctx context.Context) (*explain.Explanation, error) { return s.explainer.ExplainAccess(ctx, id) })
 }
 
-func (s *Server) buildExplanation(ctx context.Context, explain func(context.Context) (*debugger.Explanation, error)) (*explanationResponse, error) {
-	explanation, err := explain(ctx)
-	if errors.Is(err, debugger.ErrNoFailure) {
+func (s *Server) buildExplanation(ctx context.Context, compute func(context.Context) (*explain.Explanation, error)) (*explanationResponse, error) {
+	explanation, err := compute(ctx)
+	if errors.Is(err, explain.ErrNoFailure) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -115,12 +116,12 @@ func (s *Server) buildExplanation(ctx context.Context, explain func(context.Cont
 	for _, step := range explanation.Steps {
 		s.preloadLanes(ctx, []int{step.ID.Process})
 	}
-	if err := s.analyzer.LocateCode(ctx, explanation, debugger.StacksIfQuick); err != nil {
+	if err := s.explainer.LocateCode(ctx, explanation, explain.StacksIfQuick); err != nil {
 		return nil, err
 	}
 	failure := explanation.Failure
 	response := &explanationResponse{
-		Failure: s.analyzer.FormatAccess(failure.ID.Process, failure.Access) + " " + failure.Description, Process: failure.ID.Process,
+		Failure: s.timeline.FormatAccess(failure.ID.Process, failure.Access) + " " + failure.Description, Process: failure.ID.Process,
 		Time: s.getOffset(failure.Time), Output: failure.Output, Steps: []stepResponse{}, Caveats: explanation.Caveats,
 		Command: explanation.FormatCommand("replay", s.runName),
 	}
@@ -144,7 +145,7 @@ func (s *Server) getAccess(ctx context.Context, parameters *query) (any, error) 
 	if parameters.err != nil {
 		return nil, parameters.err
 	}
-	return s.analyzer.DescribeAccess(ctx, id, payloadLimit)
+	return s.timeline.DescribeAccess(ctx, id, payloadLimit)
 }
 
 type matchResponse struct {
@@ -169,10 +170,10 @@ func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error)
 	} else if len(processIndexes) == 0 {
 		processIndexes = s.selected
 	}
-	matches, err := s.analyzer.SearchPayloads(ctx, debugger.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxCountPerProcess})
+	matches, err := s.timeline.SearchPayloads(ctx, debugger.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxCountPerProcess})
 	response := []matchResponse{}
 	for _, match := range matches[:min(len(matches), maxMatchCount)] {
-		response = append(response, matchResponse{match.ProcessIndex, match.Access, s.analyzer.FormatAccess(match.ProcessIndex, match.Access),
+		response = append(response, matchResponse{match.ProcessIndex, match.Access, s.timeline.FormatAccess(match.ProcessIndex, match.Access),
 			s.getOffset(match.Time), match.FormatText()})
 	}
 	return response, err

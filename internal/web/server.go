@@ -27,6 +27,9 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/debugger"
+	"reprise/internal/debugger/explain"
+	"reprise/internal/debugger/player"
+	"reprise/internal/debugger/timeline"
 	"reprise/internal/recording"
 )
 
@@ -35,11 +38,12 @@ var embeddedFiles embed.FS
 
 // Server is the http.Handler of one recording.
 type Server struct {
-	analyzer *debugger.Analyzer
-	runName  string
-	selected []int
-	token    string
-	routes   *http.ServeMux
+	timeline  *timeline.Timeline
+	explainer *explain.Explainer
+	runName   string
+	selected  []int
+	token     string
+	routes    *http.ServeMux
 	// origin is the start of the run. Times in the API are milliseconds since then.
 	origin time.Time
 
@@ -50,7 +54,7 @@ type Server struct {
 	background sync.WaitGroup
 
 	playerMutex sync.Mutex
-	player      *debugger.Player // nil until the first replay request
+	player      *player.Player // nil until the first replay request
 }
 
 // NewServer returns a server for the selected processes. The caller closes it.
@@ -59,7 +63,7 @@ func NewServer(ctx context.Context, analyzer *debugger.Analyzer, runName string,
 	if err != nil {
 		return nil, err
 	}
-	server := &Server{analyzer: analyzer, runName: runName, selected: selected, token: rand.Text(), routes: http.NewServeMux()}
+	server := &Server{timeline: timeline.New(analyzer), explainer: explain.New(analyzer), runName: runName, selected: selected, token: rand.Text(), routes: http.NewServeMux()}
 	server.origin, _ = analyzer.GetRunSpan()
 	server.routes.Handle("GET /", http.FileServerFS(staticFiles))
 	server.routes.HandleFunc("GET /api/perfetto", server.servePerfetto)
@@ -82,7 +86,9 @@ func NewServer(ctx context.Context, analyzer *debugger.Analyzer, runName string,
 		})
 	}
 	ctx, server.cancel = context.WithCancel(ctx)
-	server.explainFailure = sync.OnceValues(func() (*explanationResponse, error) { return server.buildExplanation(ctx, analyzer.ExplainFailure) })
+	server.explainFailure = sync.OnceValues(func() (*explanationResponse, error) {
+		return server.buildExplanation(ctx, server.explainer.ExplainFailure)
+	})
 	server.background.Go(func() { _, _ = server.explainFailure() }) // api/why reports the error
 	server.preloadLanes(ctx, server.listFirstLanes())
 	return server, nil
@@ -92,7 +98,7 @@ func NewServer(ctx context.Context, analyzer *debugger.Analyzer, runName string,
 func (s *Server) listFirstLanes() []int {
 	const firstLaneCount = 4
 	processIndexes := slices.Clone(s.selected[:min(len(s.selected), firstLaneCount)])
-	if failures := s.analyzer.ListFailures(); len(failures) > 0 {
+	if failures := s.explainer.ListFailures(); len(failures) > 0 {
 		processIndexes = append(processIndexes, failures[0].Process)
 	}
 	return processIndexes
@@ -100,7 +106,7 @@ func (s *Server) listFirstLanes() []int {
 
 // preloadLanes builds lanes in the background. api/window reports any error.
 func (s *Server) preloadLanes(ctx context.Context, processIndexes []int) {
-	s.background.Go(func() { _ = s.analyzer.LoadLanes(ctx, processIndexes) })
+	s.background.Go(func() { _ = s.timeline.LoadLanes(ctx, processIndexes) })
 }
 
 // GetPath returns the path of the page, which holds the token.
@@ -189,7 +195,7 @@ func (q *query) getList(name string) []string {
 }
 
 func (q *query) parseProcess(text string) int {
-	return int(q.parseNumber("process", text, 0, float64(len(q.server.analyzer.ListProcesses())-1)))
+	return int(q.parseNumber("process", text, 0, float64(len(q.server.timeline.Processes)-1)))
 }
 
 // getProcesses parses a list of process indexes.
@@ -203,7 +209,7 @@ func (q *query) getProcesses(name string) (processIndexes []int) {
 func (q *query) parseAccessID(processText, accessText string) causal.AccessID {
 	id := causal.AccessID{Process: q.parseProcess(processText)}
 	if q.err == nil {
-		id.Number = uint64(q.parseNumber("access", accessText, 1, float64(recording.GetLastAccess(&q.server.analyzer.ListProcesses()[id.Process]))))
+		id.Number = uint64(q.parseNumber("access", accessText, 1, float64(recording.GetLastAccess(&q.server.timeline.Processes[id.Process]))))
 	}
 	return id
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 	"net/http"
 
-	"reprise/internal/debugger"
+	"reprise/internal/debugger/timeline"
 	"reprise/internal/protocol"
 )
 
@@ -52,20 +52,20 @@ type edgeResponse struct {
 	Confidence string       `json:"confidence"`
 }
 
-func (s *Server) newMarkResponse(processIndex int, mark *debugger.Mark) markResponse {
+func (s *Server) newMarkResponse(processIndex int, mark *timeline.Mark) markResponse {
 	return markResponse{processIndex, mark.Access, s.getUnixOffset(mark.Start), s.getUnixOffset(mark.End), mark.Kind, mark.Call.String(), mark.Label,
 		formatChannelID(mark.ChannelID), s.getOptionalOffset(mark.ReplyTime), mark.Outcome == protocol.OutcomeFailed}
 }
 
 func (s *Server) getWindow(ctx context.Context, parameters *query) (any, error) {
 	const maxBinCount = 4096
-	options := debugger.WindowOptions{Processes: parameters.getProcesses("processes"), MaxMarkCount: maxMarkCount, BinCount: parameters.getInteger("bins", 1, maxBinCount)}
+	options := timeline.WindowOptions{Processes: parameters.getProcesses("processes"), MaxMarkCount: maxMarkCount, BinCount: parameters.getInteger("bins", 1, maxBinCount)}
 	options.Pinned = parameters.getAccessIDs("pinned")
 	nextProcesses := parameters.getProcesses("next")
 	if options.Start, options.End = parameters.getTimeRange(); parameters.err != nil {
 		return nil, parameters.err
 	}
-	window, err := s.analyzer.ReadWindow(ctx, options)
+	window, err := s.timeline.ReadWindow(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (s *Server) servePerfetto(writer http.ResponseWriter, request *http.Request
 	err := parameters.err
 	var trace bytes.Buffer
 	if err == nil {
-		err = s.analyzer.WritePerfettoTrace(request.Context(), &trace, processIndexes, start, end)
+		err = s.timeline.WritePerfettoTrace(request.Context(), &trace, processIndexes, start, end)
 	}
 	if err != nil {
 		writeError(writer, err)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"reprise/internal/debugger"
+	"reprise/internal/debugger/player"
 	"reprise/internal/display"
 )
 
@@ -132,7 +132,7 @@ func (i *Interpreter) ListCompletions(line string) []string {
 	}
 	if found, operands, err := findCommand(line[:start]); err == nil && found.operands != "" {
 		if found.names[0] == "break" && (operands == "" || strings.HasSuffix(operands, " and")) {
-			candidates = append(candidates, debugger.ConditionKinds...)
+			candidates = append(candidates, player.ConditionKinds...)
 		}
 		for _, processIndex := range i.player.ListSelected() {
 			candidates = append(candidates, i.player.GetProcessName(processIndex))

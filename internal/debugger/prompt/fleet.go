@@ -6,6 +6,8 @@ import (
 
 	"reprise/internal/causal"
 	"reprise/internal/debugger"
+	"reprise/internal/debugger/explain"
+	"reprise/internal/debugger/player"
 	"reprise/internal/display"
 	"reprise/internal/recording"
 )
@@ -64,7 +66,7 @@ func (i *Interpreter) printPosition(ctx context.Context) error {
 	return nil
 }
 
-func (i *Interpreter) printWait(position *debugger.Position) error {
+func (i *Interpreter) printWait(position *player.Position) error {
 	link, err := i.player.ExplainWait(position.Process)
 	if err == nil {
 		i.printLine("  %s waits for %s (%s)", i.player.FormatAccess(position.Process, position.Access), link.From, link.FormatReason())
@@ -108,7 +110,7 @@ func (i *Interpreter) printProcesses(context.Context, string) error {
 
 func (i *Interpreter) selectProcess(ctx context.Context, name string) error {
 	if name != "" {
-		matches, err := recording.SelectProcesses(i.player.ListProcesses(), []string{name})
+		matches, err := recording.SelectProcesses(i.player.Processes, []string{name})
 		if err != nil {
 			return err
 		}
@@ -125,7 +127,7 @@ func (i *Interpreter) printAccesses(ctx context.Context, _ string) error {
 	position := i.player.GetPosition(i.player.GetCurrent())
 	center := position.Access
 	if center == 0 {
-		center = recording.GetLastAccess(&i.player.ListProcesses()[position.Process])
+		center = recording.GetLastAccess(&i.player.Processes[position.Process])
 	}
 	options := debugger.DumpOptions{Processes: []int{position.Process}, ShowCodeLoading: true, FirstAccess: center - min(center, contextCount), LastAccess: center + contextCount}
 	return i.player.DumpRecords(ctx, options, func(line debugger.DumpLine) error {
@@ -140,7 +142,7 @@ func (i *Interpreter) printAccesses(ctx context.Context, _ string) error {
 
 func (i *Interpreter) printHistory(ctx context.Context, key string) error {
 	const maxEntryCount = 100
-	entries, err := i.player.ListHistory(ctx, debugger.HistoryOptions{Key: key, Processes: i.player.ListSelected(), Limit: maxEntryCount})
+	entries, err := i.explainer.ListHistory(ctx, explain.HistoryOptions{Key: key, Processes: i.player.ListSelected(), Limit: maxEntryCount})
 	if err != nil {
 		return err
 	}
@@ -148,23 +150,23 @@ func (i *Interpreter) printHistory(ctx context.Context, key string) error {
 		i.printLine("No request of a replayed process matches. KEY is a glob.")
 		return nil
 	}
-	return debugger.WriteHistoryTable(i.output, entries)
+	return explain.WriteHistoryTable(i.output, entries)
 }
 
 func (i *Interpreter) printExplanation(ctx context.Context, accessText string) error {
-	explain := i.player.ExplainFailure
+	getExplanation := i.explainer.ExplainFailure
 	if accessText != "" {
 		id, err := i.parseAccess(ctx, accessText)
 		if err != nil {
 			return err
 		}
-		explain = func(ctx context.Context) (*debugger.Explanation, error) { return i.player.ExplainAccess(ctx, id) }
+		getExplanation = func(ctx context.Context) (*explain.Explanation, error) { return i.explainer.ExplainAccess(ctx, id) }
 	}
-	explanation, err := explain(ctx)
+	explanation, err := getExplanation(ctx)
 	if err != nil {
 		return err
 	}
-	if err := i.player.LocateCode(ctx, explanation, debugger.StacksIfQuick); err != nil {
+	if err := i.explainer.LocateCode(ctx, explanation, explain.StacksIfQuick); err != nil {
 		return err
 	}
 	i.explanation = explanation

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"reprise/internal/causal"
-	"reprise/internal/debugger"
+	"reprise/internal/debugger/player"
 	"reprise/internal/recording"
 )
 
@@ -65,7 +65,7 @@ func (i *Interpreter) restartReplay(ctx context.Context, _ string) error {
 	return i.finishMove(ctx, i.player.RestartReplay(ctx))
 }
 
-func (i *Interpreter) runToBreakpoint(ctx context.Context, move func(context.Context) (*debugger.Breakpoint, error)) error {
+func (i *Interpreter) runToBreakpoint(ctx context.Context, move func(context.Context) (*player.Breakpoint, error)) error {
 	breakpoint, err := move(ctx)
 	if i.flushScriptOutput(); breakpoint != nil && err == nil {
 		i.printLine("Breakpoint %d: %s", breakpoint.Number, breakpoint.Text)
@@ -85,11 +85,11 @@ func (i *Interpreter) continueBackward(ctx context.Context, _ string) error {
 func (i *Interpreter) parseAccess(ctx context.Context, text string) (causal.AccessID, error) {
 	number, err := strconv.Atoi(text)
 	if err != nil {
-		processIndex, accessNumber, err := recording.ParseAccess(i.player.ListProcesses(), text)
+		processIndex, accessNumber, err := recording.ParseAccess(i.player.Processes, text)
 		return causal.AccessID{Process: processIndex, Number: accessNumber}, err
 	}
 	if i.explanation == nil {
-		if i.explanation, err = i.player.ExplainFailure(ctx); err != nil {
+		if i.explanation, err = i.explainer.ExplainFailure(ctx); err != nil {
 			return causal.AccessID{}, fmt.Errorf("%q is not of the form PROCESS:NUMBER, and is no step of why: %w", text, err)
 		}
 	}
@@ -121,7 +121,7 @@ func (i *Interpreter) addWatchpoint(ctx context.Context, key string) error {
 	return i.addBreakpoint(ctx, "write "+key)
 }
 
-func (i *Interpreter) printBreakpoint(breakpoint *debugger.Breakpoint) {
+func (i *Interpreter) printBreakpoint(breakpoint *player.Breakpoint) {
 	var counts []string
 	for _, count := range breakpoint.GetHitCounts() {
 		counts = append(counts, strconv.Itoa(count))

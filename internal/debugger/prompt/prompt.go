@@ -14,7 +14,8 @@ import (
 	"strings"
 	"sync"
 
-	"reprise/internal/debugger"
+	"reprise/internal/debugger/explain"
+	"reprise/internal/debugger/player"
 	"reprise/internal/descriptor"
 	"reprise/internal/display"
 )
@@ -30,25 +31,26 @@ type LineReader func(prompt string) (string, error)
 
 // Interpreter runs commands on a player.
 type Interpreter struct {
-	player *debugger.Player
-	output io.Writer
+	player    *player.Player
+	explainer *explain.Explainer
+	output    io.Writer
 	// readLine reads from where the running command came from, so that pdb continues there.
 	readLine  LineReader
 	fileDepth int
-	// frameIndex is the selected Python frame, or -1 for debugger.FindMainFrame.
+	// frameIndex is the selected Python frame, or -1 for player.FindMainFrame.
 	frameIndex int
 	// explanation is the last one, whose step numbers goto accepts.
-	explanation *debugger.Explanation
+	explanation *explain.Explanation
 
 	outputMutex  sync.Mutex
 	partialLines map[int]string // by script
 }
 
 // NewInterpreter returns an interpreter that writes to output, also the scripts' own output.
-func NewInterpreter(player *debugger.Player, output io.Writer) *Interpreter {
-	interpreter := &Interpreter{player: player, output: output, frameIndex: -1, partialLines: map[int]string{}}
+func NewInterpreter(replayer *player.Player, output io.Writer) *Interpreter {
+	interpreter := &Interpreter{player: replayer, explainer: explain.New(replayer.Analyzer), output: output, frameIndex: -1, partialLines: map[int]string{}}
 	interpreter.readLine = func(string) (string, error) { return "", io.EOF }
-	player.OnOutput = interpreter.writeScriptOutput
+	replayer.OnOutput = interpreter.writeScriptOutput
 	return interpreter
 }
 

@@ -8,11 +8,11 @@ import (
 	"strconv"
 	"strings"
 
-	"reprise/internal/debugger"
+	"reprise/internal/debugger/player"
 )
 
 // readFrames returns the stack of the current process and the index of the selected frame.
-func (i *Interpreter) readFrames(ctx context.Context) ([]debugger.Frame, int, error) {
+func (i *Interpreter) readFrames(ctx context.Context) ([]player.Frame, int, error) {
 	frames, err := i.player.ReadStack(ctx)
 	switch {
 	case err != nil:
@@ -22,7 +22,7 @@ func (i *Interpreter) readFrames(ctx context.Context) ([]debugger.Frame, int, er
 	case i.frameIndex >= 0:
 		return frames, min(i.frameIndex, len(frames)-1), nil
 	default:
-		return frames, debugger.FindMainFrame(frames), nil
+		return frames, player.FindMainFrame(frames), nil
 	}
 }
 
@@ -123,7 +123,7 @@ func (i *Interpreter) runPdb(ctx context.Context, _ string) error {
 		return err
 	}
 	prompt := "" // the output since the last line feed
-	return i.player.RunPdb(ctx, selected, debugger.Console{
+	return i.player.RunPdb(ctx, selected, player.Console{
 		WriteText: func(text string) {
 			text = prompt + text
 			end := strings.LastIndexByte(text, '\n') + 1

@@ -1,0 +1,96 @@
+package explain
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/debugger/debuggertest"
+	"reprise/internal/event"
+	"reprise/internal/event/eventtest"
+)
+
+func TestWhyNamesTheCause(t *testing.T) {
+	const noReply = "unknown_outcome: a got no reply to its change of k on 10.0.0.9:6379. "
+	const undecided = noReply + "It may have taken effect: no later read shows whether it did."
+	for name, test := range map[string]struct {
+		addEvents func(a, b debuggertest.Client)
+		expected  string
+	}{
+		"read of a hash before its field exists": {func(a, b debuggertest.Client) {
+			b.SendCommand("*0\r\n", "HGETALL", "k")
+			a.SendCommand(":1\r\n", "HSET", "k", "vlan", "from-a")
+			b.SendCommand(":0\r\n", "HSET", "k", "vlan", "from-b")
+			a.SendCommand("$6\r\nfrom-b\r\n", "HGET", "k", "vlan")
+			a.ExitProcess(1)
+		}, "lost_update: b overwrote a's k[vlan] on 10.0.0.9:6379 after a stale read."},
+		"expired lock": {func(a, b debuggertest.Client) {
+			a.SendCommand("+OK\r\n", "SET", "k", "from-a", "NX", "PX", "9")
+			b.SendCommand("+OK\r\n", "SET", "k", "from-b", "NX", "PX", "9")
+			a.ReadKey("k", "from-b")
+			a.ExitProcess(1)
+		}, "expired_lock: a's lock k on 10.0.0.9:6379 expired, and b took it before a released it."},
+		"released lock": {func(a, b debuggertest.Client) {
+			a.SendCommand("+OK\r\n", "SET", "k", "from-a", "NX", "PX", "9")
+			a.SendCommand(":1\r\n", "DEL", "k")
+			b.SendCommand("+OK\r\n", "SET", "k", "from-b", "NX", "PX", "9")
+			a.SendCommand(":1\r\n", "EXISTS", "k")
+			a.ExitProcess(1)
+		}, "no cause"},
+		"increment without a reply": {func(a, b debuggertest.Client) {
+			a.AbandonCommand("INCR", "k")
+			b.ReadKey("k", "7")
+		}, undecided},
+		"write without a reply that another replaces": {func(a, b debuggertest.Client) {
+			a.AbandonCommand("SET", "k", "from-a")
+			b.WriteKey("k", "from-b")
+			b.ReadKey("k", "from-b")
+		}, undecided},
+		"write without a reply that lands between two reads": {func(a, b debuggertest.Client) {
+			a.AbandonCommand("SET", "k", "from-a")
+			b.ReadKey("k", "")
+			b.ReadKey("k", "from-a")
+		}, noReply + "A later read shows that it took effect anyway."},
+		"traceback that reads many files": {func(a, _ debuggertest.Client) {
+			a.SendPayload(debuggertest.StoreDescriptor, debuggertest.EncodeCommand("SET", "k", "from-a")).PollDescriptor(debuggertest.StoreDescriptor, unix.POLLIN, 0)
+			for range historyAccessCount {
+				a.OpenFile(4, "/usr/lib/python3/redis/client.py", unix.O_RDONLY).CloseDescriptor(4)
+			}
+			a.ExitProcess(1)
+		}, undecided},
+		"refusal before a cleanup and a farewell": {func(a, _ debuggertest.Client) {
+			a.SendCommand("-READONLY\r\n", "SET", "k", "v")
+			a.SendCommand("+OK\r\n", "UNWATCH")
+			a.SendPayload(debuggertest.StoreDescriptor, debuggertest.EncodeCommand("QUIT")).ExitProcess(1)
+		}, "error: 10.0.0.9:6379 answered a with an error: SET k v -> READONLY"},
+		"child that timeout(1) kills with itself": {func(a, _ debuggertest.Client) {
+			child := a.ForkChild().ConnectSocket(4, "10.0.0.1:5000", debuggertest.StoreAddress).SendPayload(4, debuggertest.EncodeCommand("BLPOP", "k", "0"))
+			child.EnterAccess(unix.SYS_RECVFROM, nil, 4, 0, 100).EndProcess(event.UnknownStatus)
+			a.EnterAccess(unix.SYS_RT_SIGSUSPEND, nil).ExitAccess(-int(unix.EINTR), nil).EndProcess(int64(unix.SIGKILL))
+		}, "error: a/1 got no reply from 10.0.0.9:6379."},
+		"process that is killed inside a call": {func(a, _ debuggertest.Client) {
+			a.EnterAccess(unix.SYS_PAUSE, nil).EndProcess(int64(unix.SIGTERM))
+		}, "error: a ended inside pause() = ?"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := eventtest.NewLog()
+			test.addEvents(debuggertest.AddClient(log, "a"), debuggertest.AddClient(log, "b"))
+			debuggertest.RequireLines(t, summarizeExplanation(t, log)[:1], test.expected)
+		})
+	}
+}
+
+func TestWhyShowsTheFirstLinesOfAnException(t *testing.T) {
+	log := eventtest.NewLog()
+	debuggertest.AddClient(log, "a").WritePayload(2, "Traceback:\n  File \"a.py\", line 1\n    run()\nDeadlock\nDETAIL\nHINT\nCONTEXT\n\n").ExitProcess(1)
+	debuggertest.RequireLines(t, debuggertest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Failure.Output, "Deadlock", "DETAIL", "HINT")
+}
+
+func TestWhyDecodesTheRequestsOfAChain(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := debuggertest.AddClient(log, "a"), debuggertest.AddClient(log, "b")
+	b.WriteKey("k", "from-b")
+	a.ReadKey("k", "from-b")
+	a.ExitProcess(1)
+	debuggertest.RequireLines(t, []string{debuggertest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Steps[0].Text}, "SET k from-b -> OK")
+}
