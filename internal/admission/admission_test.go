@@ -3,6 +3,7 @@ package admission
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,7 +45,8 @@ func TestRefusalFileHasAbridgedScriptAndRealOwner(t *testing.T) {
 
 func TestRefusalIsNotReadThroughSymbolicLink(t *testing.T) {
 	target := filepath.Join(t.TempDir(), "target")
-	if err := errors.Join(os.WriteFile(target, []byte(`{"version":1}`), 0o600), os.Symlink(target, target+".json")); err != nil {
+	content, err := (&Refusal{Version: Version}).Encode()
+	if err := errors.Join(err, os.WriteFile(target, content, 0o600), os.Symlink(target, target+".json")); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := ReadRefusal(target + ".json"); err == nil {
@@ -64,6 +66,31 @@ func FuzzReadRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if request, err := ReadRequest(bytes.NewReader(encoded)); err == nil && (request.Version != Version || (request.Script == nil) == (request.FlushRun == "")) {
 			t.Fatalf("ReadRequest accepted %+v", request)
+		}
+	})
+}
+
+func TestDamagedOrIncompleteRefusalIsRejected(t *testing.T) {
+	content, err := (&Refusal{Version: Version, Script: event.Script{Run: "run"}, Reason: "two\nlines"}).Encode()
+	if _, decodeError := decodeRefusal(bytes.NewReader(content)); errors.Join(err, decodeError) != nil {
+		t.Fatal(err, decodeError)
+	}
+	for index := range content {
+		damaged := bytes.Clone(content)
+		damaged[index] ^= 0xff
+		for _, invalid := range [][]byte{damaged, content[:index]} {
+			if _, err := decodeRefusal(bytes.NewReader(invalid)); err == nil {
+				t.Errorf("decodeRefusal accepted %q", invalid)
+			}
+		}
+	}
+}
+
+func FuzzDecodeRefusal(f *testing.F) {
+	f.Add([]byte(`{"version":1,"time":1,"record_arguments":["true"]}`))
+	f.Fuzz(func(t *testing.T, document []byte) {
+		if refusal, err := decodeRefusal(bytes.NewReader(fmt.Appendf(document, "\n%d", computeChecksum(document)))); err == nil && refusal.Version != Version {
+			t.Fatalf("decodeRefusal accepted %+v", refusal)
 		}
 	})
 }

@@ -35,7 +35,7 @@ func (t *earlyText) addDecimal(value uint64) {
 
 // addQuoted adds a JSON string. It shortens text to leave room for the end of the document, and reports whether it did not have to.
 func (t *earlyText) addQuoted(text string) (isComplete bool) {
-	const reservedSize = 32
+	const reservedSize = 128
 	t.add(`"`)
 	for ; text != "" && t.size < len(t.bytes)-reservedSize; text = text[1:] {
 		if text[0] < ' ' || text[0] == '"' || text[0] == '\\' {
@@ -109,6 +109,9 @@ func RefuseWithoutRuntime(arguments, environment []*byte, lowLimit string) (isDu
 		}
 	}
 	content.add("]}")
+	checksum := computeChecksum(content.bytes[:content.size])
+	content.add("\n")
+	content.addDecimal(checksum)
 	var fileSizeLimit unix.Rlimit // SIGXFSZ would kill the caller
 	if callKernel(unix.SYS_GETRLIMIT, unix.RLIMIT_FSIZE, uintptr(unsafe.Pointer(&fileSizeLimit)), 0); fileSizeLimit.Cur < uint64(content.size) {
 		return false

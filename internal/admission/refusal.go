@@ -1,14 +1,17 @@
 package admission
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -26,7 +29,7 @@ const (
 	flushDelay, flushTimeout = 100 * time.Millisecond, 300 * time.Millisecond
 )
 
-// Refusal is the content of a refusal file.
+// Refusal is the content of a refusal file, which has its JSON, a line feed and the decimal checksum of that JSON.
 type Refusal struct {
 	Version int          `json:"version"`
 	Time    int64        `json:"time"` // Unix nanoseconds
@@ -35,6 +38,35 @@ type Refusal struct {
 	// RecordArguments and DefaultRun, the value of RunVariable, stand for Script in a file of RefuseWithoutRuntime.
 	RecordArguments []string `json:"record_arguments,omitempty"`
 	DefaultRun      string   `json:"default_run,omitempty"`
+}
+
+// computeChecksum is the 64-bit FNV-1a. Package hash/fnv would allocate, which RefuseWithoutRuntime cannot.
+func computeChecksum(content []byte) uint64 {
+	const offsetBasis, prime = 0xcbf29ce484222325, 0x100000001b3
+	checksum := uint64(offsetBasis)
+	for _, value := range content {
+		checksum = (checksum ^ uint64(value)) * prime
+	}
+	return checksum
+}
+
+// Encode returns the content of a refusal file.
+func (r *Refusal) Encode() ([]byte, error) {
+	content, err := json.Marshal(r)
+	return fmt.Appendf(content, "\n%d", computeChecksum(content)), err
+}
+
+func decodeRefusal(input io.Reader) (*Refusal, error) {
+	content, err := io.ReadAll(io.LimitReader(input, MaxMessageSize))
+	if err != nil {
+		return nil, err
+	}
+	content, checksum, _ := bytes.Cut(content, []byte("\n"))
+	if string(checksum) != strconv.FormatUint(computeChecksum(content), 10) {
+		return nil, errors.New("refusal does not match its checksum")
+	}
+	var refusal Refusal
+	return &refusal, readMessage(bytes.NewReader(content), &refusal, &refusal.Version)
 }
 
 // ListRefusalDirectories returns where clients leave refusal files: beside the spool, which is on a disk,
@@ -53,7 +85,7 @@ func ReadBootID() (string, error) {
 // saveRefusal returns nil once the refusal is on a disk or on the stores. ctx bounds the wait.
 func (c Client) saveRefusal(ctx context.Context, script event.Script, reason string) error {
 	script.BootID, _ = ReadBootID() // the agent, which may read the file after a reboot, has a default
-	content, err := json.Marshal(Refusal{Version: Version, Time: time.Now().UnixNano(), Script: script, Reason: reason})
+	content, err := (&Refusal{Version: Version, Time: time.Now().UnixNano(), Script: script, Reason: reason}).Encode()
 	if err != nil {
 		return err
 	}
@@ -66,9 +98,10 @@ func (c Client) saveRefusal(ctx context.Context, script event.Script, reason str
 		if primary.wait(diskContext) != nil {
 			flushContext, cancel := context.WithTimeoutCause(ctx, flushTimeout, errors.New("the stores did not save it in time"))
 			defer cancel()
-			if fallbackError = Flush(flushContext, c.SocketPath, script.Run); fallbackError == nil {
+			if err = Flush(flushContext, c.SocketPath, script.Run); err == nil {
 				return nil
 			}
+			fallbackError = fmt.Errorf("%w; %w", fallbackError, err)
 		}
 	}
 	if err := primary.wait(ctx); err != nil && fallbackError != nil {
@@ -91,14 +124,14 @@ func ReadRefusal(path string) (*Refusal, error) {
 	if !info.Mode().IsRegular() {
 		return nil, errors.New("refusal is not a regular file")
 	}
-	var refusal Refusal
-	if err := readMessage(file, &refusal, &refusal.Version); err != nil {
-		return nil, fmt.Errorf("refusal: %w", err)
+	refusal, err := decodeRefusal(file)
+	if err != nil {
+		return nil, err
 	}
 	if refusal.RecordArguments != nil {
 		digest := sha256.Sum256([]byte(info.Name()))
 		refusal.Script = event.Script{ID: event.ScriptID(digest[:len(event.ScriptID{})]), StartTime: time.Unix(0, refusal.Time).UTC()}
 	}
 	refusal.Script.UID = info.Sys().(*syscall.Stat_t).Uid
-	return &refusal, nil
+	return refusal, nil
 }

@@ -2,7 +2,6 @@ package agent_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -218,7 +217,7 @@ func TestFlushSavesMoreRefusalsThanFitInMemory(t *testing.T) {
 	h.KillNode("agent")
 	directory := admission.ListRefusalDirectories(h.settings.SpoolDirectory, h.settings.SocketPath)[0]
 	for index := range refusalCount {
-		content, err := json.Marshal(admission.Refusal{Version: admission.Version, Time: time.Now().UnixNano(), Script: event.Script{Run: "run", Name: fmt.Sprint("script", index)}})
+		content, err := (&admission.Refusal{Version: admission.Version, Time: time.Now().UnixNano(), Script: event.Script{Run: "run", Name: fmt.Sprint("script", index)}}).Encode()
 		h.requireNoError(errors.Join(err, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), content, 0o600)))
 	}
 	h.StartNodes()

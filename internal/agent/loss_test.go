@@ -202,12 +202,14 @@ func TestEitherCopyOfRefusalReachesTheRun(t *testing.T) {
 	for index, directory := range admission.ListRefusalDirectories(h.settings.SpoolDirectory, h.settings.SocketPath) {
 		run := fmt.Sprint("run", index)
 		h.KillNode("agent")
-		h.requireRefusal(run, "not running")
-		h.requireNoError(os.RemoveAll(directory))
+		refused := h.requireRefusal(run, "not running")
+		path := filepath.Join(directory, refused.ID.String()+".json")
+		content, err := os.ReadFile(path)
+		h.requireNoError(errors.Join(err, os.WriteFile(path, bytes.Replace(content, []byte(run), []byte("other"), 1), 0o600)))
 		h.StartNodes()
 		h.flushRun(run)
 		if saved := h.readRun(run).metadata; len(saved) != 1 || len(saved[0].Refusals) != 1 {
-			t.Errorf("without %s the run has %+v, expected one refusal", directory, saved)
+			t.Errorf("with a damaged copy in %s the run has %+v, expected one refusal", directory, saved)
 		}
 	}
 }
