@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -30,6 +31,8 @@ const (
 	kindThreaded
 	// kindOutput is no script: the rest of the connection is the standard output of the named script.
 	kindOutput
+	// kindSteal is no script either: the rest of the connection is the stealSamples of the named host.
+	kindSteal
 )
 
 // anyProcessID is the Result of a call that returns a process ID, which the script does not report.
@@ -45,6 +48,13 @@ type greeting struct {
 	IterationCount        int64
 }
 
+// writeHeader starts a connection that carries no account.
+func writeHeader(connection io.Writer, kind scriptKind, name string) error {
+	header := greeting{Kind: kind}
+	copy(header.Name[:], name)
+	return binary.Write(connection, binary.LittleEndian, header)
+}
+
 func (g greeting) getName() string { return trimPadding(g.Name[:]) }
 
 func (g greeting) getMessageSize() int { return messageHeaderSize + int(g.FillerSize) }
@@ -56,7 +66,8 @@ type message struct {
 	ReceiveResult int32
 	IsLast        int32
 	Reply         [8]byte
-	Schedstat     [56]byte
+	BlockCount    int32 // voluntary context switches
+	Schedstat     [52]byte
 }
 
 // getRunQueueTime returns how long the script has been runnable without a processor.
@@ -166,34 +177,11 @@ func (a *Account) measureTail(firstLost int) time.Duration {
 	return time.Duration(a.Accesses[last].Time - a.Accesses[min(firstLost, last)].Time)
 }
 
-// Delays are the longest times for which a script was blocked.
-type Delays struct {
-	Launch    time.Duration // from the launch of `reprise record` until main
-	Iteration time.Duration // in one iteration
-	Second    time.Duration // in total, within any one second
-}
-
-// measureDelays subtracts from wall time the script's CPU time, its own sleeps and its time
-// in the kernel's run queue, which a busy machine causes with or without recording.
-func (a *Account) measureDelays() Delays {
-	delays := Delays{Launch: time.Duration(a.greeting.StartTime - a.greeting.LaunchTime)}
-	if a.greeting.Kind != kindSingle { // it also waits for its children, or for its thread's turn
-		return delays
+// listNames returns the base names, without their extension, of the files that match pattern.
+func listNames(pattern string) ([]string, error) {
+	paths, err := filepath.Glob(pattern)
+	for index, path := range paths {
+		paths[index] = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
 	}
-	// The run queue time is read before the clock, so only a later reading covers the interval.
-	getBlockedTime := func(first, last int) time.Duration {
-		start, end := a.messages[first], a.messages[last]
-		sleepTime := time.Duration(last/batchSize-first/batchSize) * a.greeting.Pause
-		runQueueTime := a.messages[last+1].getRunQueueTime() - start.getRunQueueTime()
-		return time.Duration(end.Time-start.Time) - (end.CPUTime - start.CPUTime) - sleepTime - runQueueTime
-	}
-	first := 0
-	for last := 1; last+1 < len(a.messages); last++ {
-		for a.messages[last].Time-a.messages[first].Time > int64(time.Second) {
-			first++
-		}
-		delays.Iteration = max(delays.Iteration, getBlockedTime(last-1, last))
-		delays.Second = max(delays.Second, getBlockedTime(first, last))
-	}
-	return delays
+	return paths, err
 }

@@ -145,21 +145,3 @@ func (e Expectation) checkGaps(verdict *Verdict, account *Account, result compar
 		verdict.addViolation(Tail, "%s lost its last %v, expected at most %v", account.Name, result.tail, maxTail)
 	}
 }
-
-// The bounds of docs/recording.md and docs/agent.md, each with a tolerance for timer slack and process start-up.
-const (
-	eventsPerIteration = 12 // an entry and an exit for each of five accesses, and two clock reads
-	maxIterationDelay  = eventsPerIteration*time.Millisecond + 10*time.Millisecond
-	maxDelayPerSecond  = 50*time.Millisecond + 20*time.Millisecond
-	maxExtraLaunchTime = 300*time.Millisecond + 100*time.Millisecond
-)
-
-func (e Expectation) checkDelays(verdict *Verdict, name string, delays Delays) {
-	if e.AdmissionTimeout == 0 {
-		return
-	}
-	limits := Delays{Launch: e.AdmissionTimeout + maxExtraLaunchTime, Iteration: maxIterationDelay, Second: maxDelayPerSecond}
-	if delays.Launch > limits.Launch || delays.Iteration > limits.Iteration || delays.Second > limits.Second {
-		verdict.addViolation(Delay, "%s waited %+v, expected at most %+v", name, delays, limits)
-	}
-}

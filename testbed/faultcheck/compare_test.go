@@ -2,7 +2,6 @@ package faultcheck
 
 import (
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -12,12 +11,11 @@ import (
 )
 
 // newAccount returns a script of 100 iterations that are 10 ms apart.
-// getRunQueueTime gives its time in the run queue before each iteration.
-func newAccount(isComplete bool, getRunQueueTime func(iteration int) time.Duration) *Account {
+func newAccount(isComplete bool) *Account {
 	account := &Account{Name: "host.script", Accesses: []Access{{Call: "sendto", Result: greetingSize, Payload: make([]byte, greetingSize)}}}
 	for iteration := range 100 {
 		decoded := message{Time: int64(iteration) * int64(10*time.Millisecond), ReceiveResult: -11}
-		copy(decoded.Schedstat[:], fmt.Sprintf("1 %d 1\n", getRunQueueTime(iteration)))
+		copy(decoded.Schedstat[:], "1 0 1\n")
 		if isComplete && iteration == 99 {
 			decoded.IsLast = 1
 		}
@@ -26,8 +24,6 @@ func newAccount(isComplete bool, getRunQueueTime func(iteration int) time.Durati
 	}
 	return account
 }
-
-func getZeroTime(int) time.Duration { return 0 }
 
 func newFaithfulRows(account *Account) (rows []Row) {
 	for index, access := range account.Accesses {
@@ -76,7 +72,7 @@ func TestComparisonFindsEachDefect(t *testing.T) {
 		if !test.isComplete {
 			expectation.LostHosts = map[string]time.Duration{"host": 250 * time.Millisecond}
 		}
-		account, verdict := newAccount(test.isComplete, getZeroTime), newVerdict()
+		account, verdict := newAccount(test.isComplete), newVerdict()
 		expectation.checkGaps(verdict, account, compareRows(verdict, account, test.change(newFaithfulRows(account)), 1))
 		if actual := slices.Sorted(maps.Keys(verdict.Violations)); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: violations are %v, expected those of %v", test.name, verdict.Violations, test.expected)
@@ -84,21 +80,10 @@ func TestComparisonFindsEachDefect(t *testing.T) {
 	}
 }
 
-func TestDelayExcludesOnlyTheRunQueue(t *testing.T) {
-	getFullTime := func(iteration int) time.Duration { return time.Duration(iteration) * 10 * time.Millisecond }
-	for expectedCount, getRunQueueTime := range []func(int) time.Duration{getFullTime, getZeroTime} {
-		verdict := newVerdict()
-		Expectation{AdmissionTimeout: time.Second}.checkDelays(verdict, "script", newAccount(true, getRunQueueTime).measureDelays())
-		if len(verdict.Violations[Delay]) != expectedCount {
-			t.Errorf("violations are %v, expected %d", verdict.Violations, expectedCount)
-		}
-	}
-}
-
 // newTree returns the accounts of a script and of its two children or threads.
 func newTree(kind scriptKind) (accounts []*Account) {
 	for _, name := range []string{"host.tree", "host.tree+16", "host.tree+18"} {
-		account := newAccount(true, getZeroTime)
+		account := newAccount(true)
 		account.Name = name
 		copy(account.Accesses[0].Payload, name)
 		if kind == kindThreaded && len(accounts) > 0 {

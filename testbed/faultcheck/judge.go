@@ -26,6 +26,7 @@ type judge struct {
 	greetingAccess int                 // the same in every script, since they run the same program
 	confirmed      map[string]int      // the accesses of each script that a snapshot held without a gap
 	memberNames    map[string][]string // the accounts of each script's children or threads
+	stealLogs      map[string]stealLog // by host
 
 	mutex                    sync.Mutex
 	savedCount, droppedCount int
@@ -33,6 +34,7 @@ type judge struct {
 	completeOutputs          map[string]string // of the scripts that have no gap
 	longestTail              time.Duration
 	longestDelays            Delays
+	longestRawDelays         Delays // with steal time
 }
 
 // Judge checks every promise. All stores and the remaining agents must be running, and have
@@ -52,6 +54,9 @@ func (r Reader) Judge(ctx context.Context, expectation Expectation) (*Verdict, e
 	j := &judge{Reader: r, expectation: expectation, verdict: newVerdict(), recording: recording.ID,
 		confirmed: findConfirmedAccesses(snapshots), gapCounts: map[string]int{}, replayCounts: map[string]int{},
 		completeOutputs: map[string]string{}, memberNames: map[string][]string{}}
+	if j.stealLogs, err = readStealLogs(r.Directory); err != nil {
+		return nil, err
+	}
 	if err := j.checkScripts(ctx); err != nil {
 		return nil, err
 	}
@@ -69,7 +74,7 @@ func (r Reader) Judge(ctx context.Context, expectation Expectation) (*Verdict, e
 	j.verdict.setEvidence(Accounting, "%d processes, %d accesses saved, %d in gaps", recording.ProcessCount, j.savedCount, j.droppedCount)
 	j.verdict.setEvidence(NoLoss, "gaps %v", j.gapCounts)
 	j.verdict.setEvidence(Tail, "longest %v", j.longestTail)
-	j.verdict.setEvidence(Delay, "longest %+v", j.longestDelays)
+	j.verdict.setEvidence(Delay, "longest %v; with steal time %v", j.longestDelays, j.longestRawDelays)
 	j.verdict.setEvidence(Replay, "%v", j.replayCounts)
 	return j.verdict, nil
 }
@@ -96,13 +101,12 @@ func (j *judge) checkScripts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	paths, err := filepath.Glob(getAccountPath(j.Directory, "*"))
+	accountNames, err := listNames(getAccountPath(j.Directory, "*"))
 	if err != nil {
 		return err
 	}
 	hasAccount := map[string]bool{}
-	for _, path := range paths {
-		name := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	for _, name := range accountNames {
 		if script := getScriptName(name); script != name {
 			j.memberNames[script] = append(j.memberNames[script], name)
 		} else {
@@ -173,7 +177,8 @@ func (j *judge) checkScript(ctx context.Context, name string) error {
 
 // checkProcess checks the gaps, the delays and the confirmed accesses of process name, and adds it to the totals.
 func (j *judge) checkProcess(name string, account *Account, result comparison) {
-	delays := account.measureDelays()
+	delays := account.measureDelays(j.stealLogs[account.GetHost()])
+	rawDelays := account.measureDelays(nil)
 	j.expectation.checkGaps(j.verdict, account, result)
 	j.expectation.checkDelays(j.verdict, name, delays)
 	if confirmed := j.confirmed[name]; result.savedCount < confirmed || result.firstGap != 0 && result.firstGap <= confirmed {
@@ -190,8 +195,8 @@ func (j *judge) checkProcess(name string, account *Account, result comparison) {
 	if slices.Contains(result.gapKinds, gapLostTail) {
 		j.longestTail = max(j.longestTail, result.tail)
 	}
-	longest := j.longestDelays
-	j.longestDelays = Delays{max(longest.Launch, delays.Launch), max(longest.Iteration, delays.Iteration), max(longest.Second, delays.Second)}
+	j.longestDelays.raiseTo(delays)
+	j.longestRawDelays.raiseTo(rawDelays)
 }
 
 // expectOutput adds script name, which has no gap, to the replay of checkCompleteReplay.

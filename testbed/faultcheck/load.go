@@ -3,7 +3,6 @@ package faultcheck
 import (
 	"context"
 	_ "embed"
-	"encoding/binary"
 	"errors"
 	"flag"
 	"fmt"
@@ -67,6 +66,7 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, scriptPath, wi
 		return err
 	}
 	defer connection.Close()
+	go reportStealTime(connection, l.Host)
 	peer := connection.RemoteAddr().(*net.TCPAddr)
 	var scripts errgroup.Group
 	launchScript := func(name string, kind scriptKind, iterationCount int) {
@@ -74,7 +74,7 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, scriptPath, wi
 		scripts.Go(func() error {
 			result, err := client.NewCommand("record", "--run", run, "--name", name, "--", scriptPath, name,
 				peer.IP.String(), strconv.Itoa(peer.Port), strconv.Itoa(iterationCount), fmt.Sprint(l.Pause.Nanoseconds()),
-				strconv.Itoa(l.FillerSize), fmt.Sprint(time.Now().UnixNano()), fmt.Sprint(kind)).RunSuccessfully(ctx)
+				strconv.Itoa(l.FillerSize), fmt.Sprint(readMonotonicClock()), fmt.Sprint(kind)).RunSuccessfully(ctx)
 			if err != nil || kind == kindSingle {
 				return err
 			}
@@ -110,9 +110,7 @@ func sendOutput(witnessAddress, name, output string) error {
 		return err
 	}
 	defer connection.Close()
-	header := greeting{Kind: kindOutput}
-	copy(header.Name[:], name)
-	if err := binary.Write(connection, binary.LittleEndian, header); err != nil {
+	if err := writeHeader(connection, kindOutput, name); err != nil {
 		return err
 	}
 	_, err = io.WriteString(connection, output)

@@ -84,13 +84,14 @@ func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 	reader := bufio.NewReaderSize(connection, 1<<16)
 	var first greeting
 	if binary.Read(reader, binary.LittleEndian, &first) != nil {
-		return // a Load, which only waits for end of file
+		return
 	}
-	if first.Kind == kindOutput {
-		if output, err := io.ReadAll(reader); err == nil {
-			w.connections.Go(func() error {
-				return os.WriteFile(getOutputPath(w.directory, filepath.Base(first.getName())), output, 0o600)
-			})
+	if name := filepath.Base(first.getName()); first.Kind == kindOutput || first.Kind == kindSteal {
+		contents, err := io.ReadAll(reader)
+		if first.Kind == kindSteal { // the samples of a destroyed host end with an error
+			w.connections.Go(func() error { return os.WriteFile(getStealPath(w.directory, name), contents, 0o600) })
+		} else if err == nil {
+			w.connections.Go(func() error { return os.WriteFile(getOutputPath(w.directory, name), contents, 0o600) })
 		}
 		return
 	}

@@ -7,6 +7,7 @@
 // and each thread reports under its own name, over its own connection.
 //
 // account.go describes the same messages and the same sequence of calls.
+#define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -16,6 +17,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -36,7 +38,8 @@ struct message {
 	int32_t receive_result; // the byte count, or minus errno
 	int32_t is_last;
 	char reply[8];
-	char schedstat[56];
+	int32_t block_count; // voluntary context switches
+	char schedstat[52];
 	uint64_t filler[MAX_FILLER_SIZE / 8];
 };
 
@@ -71,7 +74,7 @@ static void report_accesses(struct greeting greeting);
 static void run_children(struct greeting greeting, int64_t iteration) {
 	pid_t pids[2];
 	for (int index = 0; index < 2; index++) {
-		greeting.launch_time = read_clock(CLOCK_REALTIME);
+		greeting.launch_time = read_clock(CLOCK_MONOTONIC);
 		require((pids[index] = fork()) >= 0, "fork");
 		if (pids[index] != 0)
 			continue;
@@ -84,7 +87,7 @@ static void run_children(struct greeting greeting, int64_t iteration) {
 		}
 		greeting.kind = KIND_SINGLE;
 		greeting.iteration_count = BATCH_SIZE;
-		greeting.start_time = read_clock(CLOCK_REALTIME);
+		greeting.start_time = read_clock(CLOCK_MONOTONIC);
 		report_accesses(greeting);
 		_exit(0);
 	}
@@ -104,7 +107,10 @@ static void report_accesses(struct greeting greeting) {
 	for (int64_t iteration = 1; !message.is_last; iteration++) {
 		memset(&message, 0, sizeof message - MAX_FILLER_SIZE);
 		require(pread(schedstat, message.schedstat, sizeof message.schedstat, 0) > 0, "pread");
-		message.time = read_clock(CLOCK_REALTIME);
+		struct rusage usage;
+		require(getrusage(RUSAGE_THREAD, &usage) == 0, "getrusage");
+		message.block_count = usage.ru_nvcsw;
+		message.time = read_clock(CLOCK_MONOTONIC);
 		message.cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
 		ssize_t result = recv(connection, message.reply, sizeof message.reply, MSG_DONTWAIT);
 		message.receive_result = result < 0 ? -errno : result;
@@ -134,7 +140,7 @@ int main(int argument_count, char **argument_values) {
 	struct greeting greeting = {
 		.kind = atoi(arguments[8]),
 		.launch_time = atoll(arguments[7]),
-		.start_time = read_clock(CLOCK_REALTIME),
+		.start_time = read_clock(CLOCK_MONOTONIC),
 		.iteration_count = atoll(arguments[4]),
 		.pause = atoll(arguments[5]),
 		.filler_size = atoll(arguments[6]),
