@@ -74,6 +74,8 @@ func TestCheckDetectsMutants(t *testing.T) {
 		{"StoreLostItsData", "export*store2", "exit 4", faultcheck.Durability},
 		{"StoreReturnsOtherBytes", "export*store2", `"$reprise" "$@" && echo >>"$4"`, faultcheck.Identical},
 		{"ReplayPassesTheGap", "replay*", `"$reprise" "$@"; exit 0`, faultcheck.Replay},
+		{"MislabelsInferredEdges", "edges*", `"$reprise" "$@" | sed 's/"inferred"/"recorded"/'`, faultcheck.Order},
+		{"ReplayIgnoresEdges", "replay*--trace*", `"$reprise" "$@"; status=$?; sort -s -t, -k1,1 -o "$7" "$7"; exit $status`, faultcheck.Order},
 	} {
 		t.Run(mutant.name, func(t *testing.T) {
 			t.Parallel()

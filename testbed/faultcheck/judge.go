@@ -40,7 +40,7 @@ type judge struct {
 // Judge checks every promise. All stores and the remaining agents must be running, and have
 // saved their backlog. An error means that the check could not be completed.
 func (r Reader) Judge(ctx context.Context, expectation Expectation) (*Verdict, error) {
-	snapshots, err := r.readSnapshots()
+	snapshots, err := readJSON[[]Snapshot](filepath.Join(r.Directory, snapshotsFile))
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +64,9 @@ func (r Reader) Judge(ctx context.Context, expectation Expectation) (*Verdict, e
 		return nil, err
 	}
 	if err := j.checkExports(ctx, append(snapshots, Snapshot{Recording: recording.ID})); err != nil {
+		return nil, err
+	}
+	if err := j.checkRace(ctx); err != nil {
 		return nil, err
 	}
 	confirmedCount := 0
@@ -206,15 +209,18 @@ func (j *judge) expectOutput(name, output string) {
 	j.completeOutputs[name] = output
 }
 
+func selectScripts(names []string) (flags []string) {
+	for _, name := range names {
+		flags = append(flags, "-p", name)
+	}
+	return flags
+}
+
 // replayScripts replays on workers, or locally if that is empty.
 func (j *judge) replayScripts(ctx context.Context, workers string, names ...string) (driver.Replay, error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
-	var flags []string
-	for _, name := range names {
-		flags = append(flags, "-p", name)
-	}
-	directory, location := "replay", ""
+	directory, location, flags := "replay", "", selectScripts(names)
 	if workers != "" {
 		directory, location, flags = "replay-on-workers", " on workers", append(flags, "--all-workers", "--workers", workers)
 	}

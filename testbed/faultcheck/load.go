@@ -2,7 +2,7 @@ package faultcheck
 
 import (
 	"context"
-	_ "embed"
+	"embed"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,8 +18,8 @@ import (
 	"reprise/testbed/driver"
 )
 
-//go:embed source/script.c
-var scriptSource []byte
+//go:embed source
+var sources embed.FS
 
 const shortIterationCount = 3 * batchSize
 
@@ -28,7 +28,9 @@ type Load struct {
 	Host        string
 	ScriptCount int
 	// TreeCount is the number of long forking scripts, and of long threaded ones. Unless it is 0, short ones start too.
-	TreeCount      int
+	TreeCount int
+	// RacerCount is the number of scripts that talk to each other and race on the witness's service.
+	RacerCount     int
 	Pause          time.Duration
 	FillerSize     int
 	LaunchInterval time.Duration
@@ -38,6 +40,7 @@ type Load struct {
 func (l *Load) RegisterFlags(flags *flag.FlagSet) {
 	flags.IntVar(&l.ScriptCount, "scripts", 8, "number of scripts that last for the whole run")
 	flags.IntVar(&l.TreeCount, "trees", 1, "number of forking scripts, and of threaded scripts, that last for the whole run")
+	flags.IntVar(&l.RacerCount, "racers", 3, "number of scripts that talk to each other and race on a hidden service")
 	flags.DurationVar(&l.Pause, "pause", 10*time.Millisecond, "sleep of a script after every 50 accesses")
 	flags.IntVar(&l.FillerSize, "filler", 40, "random bytes in each message")
 	flags.DurationVar(&l.LaunchInterval, "launch-interval", 400*time.Millisecond, "interval at which short scripts start")
@@ -48,19 +51,23 @@ func (l Load) estimateFillerBytes(duration time.Duration) int64 {
 	return int64(duration/max(l.Pause, time.Millisecond)) * int64(batchSize*(l.ScriptCount+(2+extraThreadCount)*l.TreeCount)*l.FillerSize)
 }
 
-// BuildScript compiles the script in directory and returns its path.
-func BuildScript(ctx context.Context, directory string) (string, error) {
-	path := filepath.Join(directory, "script")
-	if err := os.WriteFile(path+".c", scriptSource, 0o600); err != nil {
-		return "", err
+// BuildPrograms compiles the script and the racer in a new subdirectory of directory, and returns that.
+func BuildPrograms(ctx context.Context, directory string) (string, error) {
+	directory, err := os.MkdirTemp(directory, "programs")
+	if err == nil {
+		err = os.CopyFS(directory, sources)
 	}
-	_, err := driver.Command{Arguments: []string{"cc", "-O2", "-Wall", "-Werror", "-pthread", "-o", path, path + ".c"}}.RunSuccessfully(ctx)
-	return path, err
+	for _, name := range []string{"script", "racer"} {
+		if err == nil {
+			_, err = driver.Command{Directory: directory, Arguments: []string{"cc", "-O2", "-Wall", "-Werror", "-pthread", "-o", name, "source/" + name + ".c"}}.RunSuccessfully(ctx)
+		}
+	}
+	return directory, err
 }
 
 // Run records the scripts as run until the witness ends them. It returns an error if a script
 // failed, which no fault of an agent or a store may cause.
-func (l Load) Run(ctx context.Context, client driver.Client, run, scriptPath, witnessAddress string) error {
+func (l Load) Run(ctx context.Context, client driver.Client, run, programDirectory, witnessAddress string) error {
 	connection, err := net.Dial("tcp4", witnessAddress)
 	if err != nil {
 		return err
@@ -72,7 +79,7 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, scriptPath, wi
 	launchScript := func(name string, kind scriptKind, iterationCount int) {
 		name = l.Host + "." + name
 		scripts.Go(func() error {
-			result, err := client.NewCommand("record", "--run", run, "--name", name, "--", scriptPath, name,
+			result, err := client.NewCommand("record", "--run", run, "--name", name, "--", filepath.Join(programDirectory, "script"), name,
 				peer.IP.String(), strconv.Itoa(peer.Port), strconv.Itoa(iterationCount), fmt.Sprint(l.Pause.Nanoseconds()),
 				strconv.Itoa(l.FillerSize), fmt.Sprint(readMonotonicClock()), fmt.Sprint(kind)).RunSuccessfully(ctx)
 			if err != nil || kind == kindSingle {
@@ -88,6 +95,16 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, scriptPath, wi
 		launchScript(fmt.Sprintf("forking%d", index), kindForking, 0)
 		launchScript(fmt.Sprintf("threaded%d", index), kindThreaded, 0)
 	}
+	for _, name := range l.listRacerNames() {
+		scripts.Go(func() error {
+			result, err := client.NewCommand("record", "--run", getRacerRun(run, name), "--name", name, "--", filepath.Join(programDirectory, "racer"), name,
+				peer.IP.String(), strconv.Itoa(peer.Port), fmt.Sprint(l.Pause.Nanoseconds())).Run(ctx)
+			if err != nil || result.ExitStatus != racerExitStatus {
+				return errors.Join(err, fmt.Errorf("%s exited with %d, expected %d: %s", name, result.ExitStatus, racerExitStatus, result.Stderr))
+			}
+			return sendOutput(witnessAddress, name, result.Stdout)
+		})
+	}
 	for index := 0; ctx.Err() == nil; index++ {
 		if err := connection.SetReadDeadline(time.Now().Add(l.LaunchInterval)); err != nil {
 			return errors.Join(err, scripts.Wait())
@@ -101,6 +118,13 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, scriptPath, wi
 		}
 	}
 	return errors.Join(ctx.Err(), scripts.Wait())
+}
+
+func (l Load) listRacerNames() (names []string) {
+	for index := range l.RacerCount {
+		names = append(names, fmt.Sprintf("%s.racer%d", l.Host, index))
+	}
+	return names
 }
 
 // sendOutput gives the witness the standard output of script name, whose order no single account determines.

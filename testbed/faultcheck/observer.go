@@ -1,6 +1,7 @@
 package faultcheck
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -91,20 +92,29 @@ func (r Reader) takeSnapshot(ctx context.Context, store string) (Snapshot, bool)
 // waitUntilGreetingsSaved waits until each of scriptCount long scripts is refused or has saved accesses beyond its start-up.
 func (r Reader) waitUntilGreetingsSaved(ctx context.Context, scriptCount int) error {
 	const minAccessCount = 50 // the greeting is about the tenth
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	for {
+	return waitUntilSuccess(ctx, func(ctx context.Context) error {
 		processes, err := driver.Query[driver.Process](ctx, r.Client, "ps", r.Run)
 		processes = slices.DeleteFunc(processes, func(process driver.Process) bool {
 			return !strings.Contains(process.Name, ".long") || process.IsRecorded && process.AccessCount < minAccessCount
 		})
-		if len(processes) == scriptCount {
-			return nil
+		if len(processes) != scriptCount {
+			return errors.Join(fmt.Errorf("%d of %d scripts have %d saved accesses", len(processes), scriptCount, minAccessCount), err)
 		}
-		if !sleepUnlessDone(ctx, pollInterval) {
-			return fmt.Errorf("%d of %d scripts have %d saved accesses: %w", len(processes), scriptCount, minAccessCount, errors.Join(ctx.Err(), err))
+		return nil
+	})
+}
+
+// waitUntilMessagesSaved waits until each racer has a gap or a saved report of a message from a neighbor.
+func (r Reader) waitUntilMessagesSaved(ctx context.Context, names []string) error {
+	return waitUntilSuccess(ctx, func(ctx context.Context) error {
+		for ; len(names) > 0; names = names[1:] {
+			rows, err := driver.Query[Row](ctx, r.Client, "dump", getRacerRun(r.Run, names[0]))
+			if !slices.ContainsFunc(rows, func(row Row) bool { return isGap(row) || bytes.Contains(row.Payload, []byte(messagePrefix)) }) {
+				return errors.Join(fmt.Errorf("%s has no saved message", names[0]), err)
+			}
 		}
-	}
+		return nil
+	})
 }
 
 // Observe takes a snapshot, with an empty cache, after every interval until ctx ends, and then saves them.
@@ -118,20 +128,38 @@ func (r Reader) Observe(ctx context.Context, interval time.Duration) error {
 			snapshots = append(snapshots, snapshot)
 		}
 	}
-	encoded, err := json.Marshal(snapshots)
+	return writeJSON(filepath.Join(r.Directory, snapshotsFile), snapshots)
+}
+
+func writeJSON(path string, value any) error {
+	encoded, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(r.Directory, snapshotsFile), encoded, 0o600)
+	return os.WriteFile(path, encoded, 0o600)
 }
 
-func (r Reader) readSnapshots() (snapshots []Snapshot, err error) {
-	encoded, err := os.ReadFile(filepath.Join(r.Directory, snapshotsFile))
-	if err != nil {
-		return nil, err
+func readJSON[Value any](path string) (value Value, err error) {
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &value)
 	}
-	err = json.Unmarshal(encoded, &snapshots)
-	return snapshots, err
+	return value, err
+}
+
+// waitUntilSuccess repeats attempt until it returns nil, and returns its last error after recoveryTimeout.
+func waitUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for {
+		err := attempt(ctx)
+		if err == nil {
+			return nil
+		}
+		if !sleepUnlessDone(ctx, pollInterval) {
+			return fmt.Errorf("after %v: %w", recoveryTimeout, err)
+		}
+	}
 }
 
 // sleepUnlessDone reports whether ctx outlasted duration.

@@ -22,9 +22,9 @@ const (
 type fate string
 
 const (
-	fateKept    fate = "kept"    // it failed, or a pin or a mark was confirmed
+	fateKept    fate = "kept"    // it failed, or a pin, a mark or a combination with a failed run was confirmed
 	fateRemoved fate = "removed" // rm was confirmed
-	fateExpired fate = "expired" // it succeeded and no command touched it
+	fateExpired fate = "expired" // it succeeded, and no command touched it or unpin was confirmed
 	fateUnknown fate = "unknown" // a command failed, and may have taken effect
 )
 
@@ -37,23 +37,38 @@ type retentionLoad struct {
 	fates map[string]fate
 }
 
+// actionCycles are the actions of the small runs. Each cycle starts one run per smallRunInterval.
+var actionCycles = [][]string{
+	{"pin", "pin", "mark", "rm", "fail", "expire", "reuse"},
+	{"unpin", "repin", "combine", "pin-combination"},
+}
+
 // runUntilDone starts small runs until runContext ends, and waits for their commands.
 func (l *retentionLoad) runUntilDone(ctx, runContext context.Context) {
 	l.fates = map[string]fate{}
-	random := rand.New(rand.NewPCG(l.seed, 1))
 	var runs sync.WaitGroup
-	for index := 0; sleepUnlessDone(runContext, smallRunInterval); index++ {
-		action := []string{"pin", "pin", "mark", "rm", "fail", "expire", "reuse"}[index%7]
-		delay := time.Duration(random.Int64N(int64(maxCommandDelay)))
+	for cycleIndex, actions := range actionCycles {
 		runs.Go(func() {
-			run := fmt.Sprintf("%s%d", action, index)
-			result := l.exerciseRun(ctx, run, action, func() { sleepUnlessDone(runContext, delay) })
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			l.fates[run] = result
+			random := rand.New(rand.NewPCG(l.seed, uint64(1+cycleIndex)))
+			for index := 0; sleepUnlessDone(runContext, smallRunInterval); index++ {
+				action, delay := actions[index%len(actions)], time.Duration(random.Int64N(int64(maxCommandDelay)))
+				runs.Go(func() {
+					run := fmt.Sprintf("%s%d", action, index)
+					result := l.exerciseRun(ctx, run, action, func() { sleepUnlessDone(runContext, delay) })
+					l.mutex.Lock()
+					defer l.mutex.Unlock()
+					l.fates[run] = result
+				})
+			}
 		})
 	}
 	runs.Wait()
+}
+
+// combineRuns reports whether a combination of run and its partner was confirmed, and returns its name.
+func (l *retentionLoad) combineRuns(ctx context.Context, run string) (string, bool) {
+	recordings, err := driver.Query[driver.Recording](ctx, l.admin, "seal", "both-"+run, "--runs", "*"+run)
+	return "both-" + run, err == nil && recordings[0].ProcessCount == 2
 }
 
 // recordScript reports whether script name was admitted and exited with exitStatus.
@@ -90,11 +105,37 @@ func (l *retentionLoad) exerciseRun(ctx context.Context, run, action string, wai
 		return choose(isRecorded && err == nil && recordings[0].GapCount == 0 && runCommand("rm", run), fateRemoved)
 	}
 	isRecorded := l.recordScript(ctx, run, "script", 0)
+	switch action { // the steps before the delay
+	case "unpin":
+		isRecorded = isRecorded && runCommand("pin", run)
+	case "repin":
+		isRecorded = isRecorded && runCommand("pin", run) && runCommand("unpin", run)
+	case "combine":
+		isRecorded = isRecorded && l.recordScript(ctx, "partner-"+run, "partner", 1)
+	case "pin-combination":
+		isRecorded = isRecorded && l.recordScript(ctx, "partner-"+run, "partner", 0)
+	}
 	waitForDelay()
-	if action == "mark" {
+	switch action {
+	case "mark":
 		return choose(isRecorded && runCommand("mark", "--failed", run), fateKept)
+	case "unpin":
+		return choose(isRecorded && runCommand("unpin", run), fateExpired)
+	case "combine", "pin-combination":
+		combination, isCombined := l.combineRuns(ctx, run)
+		return choose(isRecorded && isCombined && (action == "combine" || runCommand("pin", combination)), fateKept)
 	}
 	return choose(isRecorded && runCommand("pin", run), fateKept)
+}
+
+// CheckRetention exercises small runs for duration, before the end of which every node must have recovered, and judges them.
+// The stores' retention must be 3 s. host records, and the reader must be an administrator.
+func (r Reader) CheckRetention(ctx context.Context, host driver.Client, duration time.Duration) (*Verdict, error) {
+	runContext, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	load, verdict := &retentionLoad{host: host, admin: r.Client, seed: 1}, newVerdict()
+	load.runUntilDone(ctx, runContext)
+	return verdict, load.checkRuns(ctx, verdict, r)
 }
 
 // checkRuns waits until the expirable runs are gone, and then requires every kept run from every store.

@@ -96,7 +96,7 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 }
 
 func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, reader Reader, retention *retentionLoad) error {
-	scriptPath, err := BuildScript(ctx, t.Directory)
+	programDirectory, err := BuildPrograms(ctx, t.Directory)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, rea
 	t.Load.Host = localHost
 	var tasks errgroup.Group
 	tasks.Go(func() error {
-		err := t.Load.Run(scriptContext, fleet.GetHost(), runName, scriptPath, witness.GetAddress())
+		err := t.Load.Run(scriptContext, fleet.GetHost(), runName, programDirectory, witness.GetAddress())
 		if scriptContext.Err() != nil {
 			return ctx.Err()
 		}
@@ -119,7 +119,7 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, rea
 	})
 	// Each fault needs running scripts and saved accesses to act on.
 	if err = witness.WaitUntilConnected(ctx, t.Load.ScriptCount); err == nil {
-		err = reader.waitUntilGreetingsSaved(ctx, t.Load.ScriptCount)
+		err = errors.Join(reader.waitUntilGreetingsSaved(ctx, t.Load.ScriptCount), reader.waitUntilMessagesSaved(ctx, t.Load.listRacerNames()))
 	}
 	if err == nil && retention != nil {
 		_, err = fleet.Admin.NewCommand("pin", runName).RunSuccessfully(ctx)

@@ -27,10 +27,11 @@ const (
 	Delay      Promise = "delay"      // no script waits beyond the bounds
 	Identical  Promise = "identical"  // every store returns the same bytes, and a recording never changes
 	Replay     Promise = "replay"     // a replay reproduces the script or halts at its gap
+	Order      Promise = "order"      // edges are true and labeled, and a replay honors them
 	Retention  Promise = "retention"  // a run that must be kept stays, and one that was removed or has expired does not return
 )
 
-var promises = []Promise{Durability, Accounting, NoLoss, Tail, Delay, Identical, Replay, Retention}
+var promises = []Promise{Durability, Accounting, NoLoss, Tail, Delay, Identical, Replay, Order, Retention}
 
 const maxPrintedViolations = 4
 
@@ -60,7 +61,7 @@ func (v *Verdict) setEvidence(promise Promise, format string, arguments ...any) 
 // Print writes a line for each promise, with its evidence and its first violations.
 func (v *Verdict) Print(output io.Writer) {
 	for _, promise := range promises {
-		if promise == Retention && v.evidence[promise] == "" { // only one scenario checks it
+		if v.evidence[promise] == "" && len(v.Violations[promise]) == 0 { // it was not checked
 			continue
 		}
 		violations, status := slices.Sorted(slices.Values(v.Violations[promise])), "ok"

@@ -23,12 +23,13 @@ const drainTimeout = 15 * time.Second
 // queuedMessageCount absorbs stalls of the witness's disk, which would otherwise block a script's send and count as its delay.
 const queuedMessageCount = 1 << 15
 
-// Witness is the scripts' only peer. It saves what each one sends as that script's account.
+// Witness is the scripts' only peer, and the racers' hidden service. It saves what each script sends as that script's account.
 type Witness struct {
 	listener        *net.TCPListener
 	directory       string
 	connections     errgroup.Group
 	longScriptCount atomic.Int64
+	service         service
 }
 
 // StartWitness listens on address and writes accounts to directory. When ctx ends, it
@@ -61,18 +62,19 @@ func (w *Witness) GetAddress() string { return w.listener.Addr().String() }
 
 // WaitUntilConnected waits for scriptCount scripts that last for the whole run.
 func (w *Witness) WaitUntilConnected(ctx context.Context, scriptCount int) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	for w.longScriptCount.Load() < int64(scriptCount) {
-		if !sleepUnlessDone(ctx, pollInterval) {
-			return fmt.Errorf("%d of %d scripts connected: %w", w.longScriptCount.Load(), scriptCount, ctx.Err())
+	return waitUntilSuccess(ctx, func(context.Context) error {
+		if count := w.longScriptCount.Load(); count < int64(scriptCount) {
+			return fmt.Errorf("%d of %d scripts connected", count, scriptCount)
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // Close stops listening and waits until every account is written. The context of StartWitness must have ended.
-func (w *Witness) Close() error { return errors.Join(w.listener.Close(), w.connections.Wait()) }
+func (w *Witness) Close() error {
+	err := errors.Join(w.listener.Close(), w.connections.Wait())
+	return errors.Join(err, writeJSON(filepath.Join(w.directory, requestsFile), w.service.requests))
+}
 
 // receiveAccount ignores errors of the connection: an account that ends early is incomplete.
 func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
@@ -82,6 +84,10 @@ func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 		_ = connection.SetReadDeadline(time.Now().Add(drainTimeout))
 	})()
 	reader := bufio.NewReaderSize(connection, 1<<16)
+	if prefix, _ := reader.Peek(1); isRequest(prefix) {
+		w.service.serveRacer(reader, connection)
+		return
+	}
 	var first greeting
 	if binary.Read(reader, binary.LittleEndian, &first) != nil {
 		return

@@ -14,11 +14,11 @@ import (
 // launchGracePeriod keeps the witness listening for scripts that were launched just before the end.
 const launchGracePeriod = 3 * time.Second
 
-// parseReaderFlags adds the flags that all three subcommands share, and parses the command line.
+// parseReaderFlags adds the flags that all these subcommands share, and parses the command line.
 func parseReaderFlags(flags *flag.FlagSet) (reader faultcheck.Reader, err error) {
 	flags.StringVar(&reader.Client.Binary, "reprise", "bin/reprise", "the binary to check")
 	flags.StringVar(&reader.Run, "run", "faultcheck", "the run name")
-	flags.StringVar(&reader.Directory, "directory", "faultcheck", "directory for the accounts, or for the compiled script")
+	flags.StringVar(&reader.Directory, "directory", "faultcheck", "directory for the accounts, or for the compiled programs")
 	storeNames := flags.String("stores", "store1,store2,store3", "the store names")
 	err = flags.Parse(os.Args[2:])
 	reader.Client.Home, reader.StoreNames = os.Getenv("REPRISE_HOME"), strings.Split(*storeNames, ",")
@@ -54,11 +54,11 @@ func runLoad(ctx context.Context, flags *flag.FlagSet) error {
 	if err != nil {
 		return err
 	}
-	scriptPath, err := faultcheck.BuildScript(ctx, reader.Directory)
+	programDirectory, err := faultcheck.BuildPrograms(ctx, reader.Directory)
 	if err != nil {
 		return err
 	}
-	return load.Run(ctx, reader.Client, reader.Run, scriptPath, *address)
+	return load.Run(ctx, reader.Client, reader.Run, programDirectory, *address)
 }
 
 func runJudge(ctx context.Context, flags *flag.FlagSet) error {
@@ -79,7 +79,22 @@ func runJudge(ctx context.Context, flags *flag.FlagSet) error {
 		return err
 	}
 	reader.Workers = *workers
-	verdict, err := reader.Judge(ctx, expectation)
+	return printVerdict(reader.Judge(ctx, expectation))
+}
+
+func runRetention(ctx context.Context, flags *flag.FlagSet) error {
+	duration := flags.Duration("duration", time.Minute, "duration of the load; the faults must end earlier")
+	adminHome := flags.String("admin", "", "absolute path of an administrator's home")
+	reader, err := parseReaderFlags(flags)
+	if err != nil {
+		return err
+	}
+	host := reader.Client
+	reader.Client.Home = *adminHome
+	return printVerdict(reader.CheckRetention(ctx, host, *duration))
+}
+
+func printVerdict(verdict *faultcheck.Verdict, err error) error {
 	if err != nil {
 		return err
 	}

@@ -4,8 +4,9 @@
 //	faultcheck witness   keeps the scripts' accounts and seals the run, on a machine that stays up
 //	faultcheck load      records scripts on one host
 //	faultcheck judge     checks the witness's record against each promise
+//	faultcheck retention pins, combines and removes small runs as they expire, and judges them, on a host that stays up
 //
-// The last three are for separate machines, where the caller injects the faults. They use REPRISE_HOME.
+// The last four are for separate machines, where the caller injects the faults. They use REPRISE_HOME.
 package main
 
 import (
@@ -22,10 +23,10 @@ var errViolation = errors.New("a promise was violated")
 
 func main() {
 	subcommands := map[string]func(context.Context, *flag.FlagSet) error{
-		"local": runLocal, "witness": runWitness, "load": runLoad, "judge": runJudge,
+		"local": runLocal, "witness": runWitness, "load": runLoad, "judge": runJudge, "retention": runRetention,
 	}
 	if len(os.Args) < 2 || subcommands[os.Args[1]] == nil {
-		fmt.Fprintln(os.Stderr, "usage: faultcheck local|witness|load|judge [flags]")
+		fmt.Fprintln(os.Stderr, "usage: faultcheck local|witness|load|judge|retention [flags]")
 		os.Exit(2)
 	}
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

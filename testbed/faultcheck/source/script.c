@@ -7,21 +7,13 @@
 // and each thread reports under its own name, over its own connection.
 //
 // account.go describes the same messages and the same sequence of calls.
-#define _GNU_SOURCE
-#include <arpa/inet.h>
-#include <errno.h>
+#include "common.h"
+
 #include <fcntl.h>
 #include <inttypes.h>
-#include <netinet/tcp.h>
 #include <pthread.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
 #include <sys/wait.h>
-#include <time.h>
-#include <unistd.h>
 
 enum { BATCH_SIZE = 16, MAX_FILLER_SIZE = 16384, FORK_PERIOD = 8 * BATCH_SIZE, EXTRA_THREAD_COUNT = 2 };
 enum { KIND_SINGLE, KIND_FORKING, KIND_THREADED };
@@ -43,27 +35,10 @@ struct message {
 	uint64_t filler[MAX_FILLER_SIZE / 8];
 };
 
-static void require(int is_successful, const char *call) {
-	if (!is_successful) {
-		perror(call);
-		_exit(1);
-	}
-}
-
 static int64_t read_clock(clockid_t clock) {
 	struct timespec now;
 	require(clock_gettime(clock, &now) == 0, "clock_gettime");
 	return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
-}
-
-static int connect_to_witness(const char *address, const char *port) {
-	struct sockaddr_in peer = {.sin_family = AF_INET, .sin_port = htons(atoi(port))};
-	require(inet_pton(AF_INET, address, &peer.sin_addr) == 1, "inet_pton");
-	int connection = socket(AF_INET, SOCK_STREAM, 0), is_enabled = 1;
-	require(connection >= 0, "socket");
-	require(setsockopt(connection, IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof is_enabled) == 0, "setsockopt");
-	require(connect(connection, (struct sockaddr *)&peer, sizeof peer) == 0, "connect");
-	return connection;
 }
 
 static char **arguments;
@@ -98,7 +73,7 @@ static void run_children(struct greeting greeting, int64_t iteration) {
 static void report_accesses(struct greeting greeting) {
 	int schedstat = open("/proc/thread-self/schedstat", O_RDONLY);
 	require(schedstat >= 0, "open /proc/thread-self/schedstat");
-	int connection = connect_to_witness(arguments[2], arguments[3]);
+	int connection = connect_to_peer(arguments[2], arguments[3]);
 	require(send(connection, &greeting, sizeof greeting, 0) == sizeof greeting, "send");
 
 	struct message message = {0};
