@@ -93,9 +93,13 @@ func (n *node) waitUntil(ctx context.Context, path string, isDone func(body stri
 	}
 }
 
-var verboseMetricLines = regexp.MustCompile(`(?m)^(#|go_|process_|\w+_bucket).*\n`)
+var (
+	verboseMetricLines = regexp.MustCompile(`(?m)^(#|go_|process_|\w+_bucket).*\n`)
+	panicLines         = regexp.MustCompile(`(?m)^(panic|fatal error): (.*\n){1,12}`)
+)
 
 // dumpGoroutines ends the node with SIGQUIT, which appends the stack of each goroutine to its log.
+// It returns the start of any panic in that log.
 func (n *node) dumpGoroutines() error {
 	if n.process == nil {
 		return nil
@@ -103,6 +107,9 @@ func (n *node) dumpGoroutines() error {
 	err := errors.Join(n.process.Process.Signal(syscall.SIGQUIT), n.resume())
 	_ = n.process.Wait() // its exit status is 2
 	n.process = nil
+	if log, _ := os.ReadFile(filepath.Join(n.Home, "node.log")); panicLines.Match(log) {
+		return fmt.Errorf("%s crashed: %s", n.name, panicLines.Find(log))
+	}
 	return err
 }
 
@@ -114,7 +121,11 @@ func (n *node) waitUntilReady(ctx context.Context) error {
 func eraseDirectory(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		removeError := error(syscall.ENOTEMPTY)
+		for errors.Is(removeError, syscall.ENOTEMPTY) { // a refused script has added a file
+			removeError = os.RemoveAll(filepath.Join(directory, entry.Name()))
+		}
+		err = errors.Join(err, removeError)
 	}
 	return err
 }
@@ -130,7 +141,7 @@ func corruptDirectory(directory string, random *rand.Rand) error {
 		if err == nil && entry.Type().IsRegular() && random.IntN(2) == 0 {
 			err = corruptFile(path, random)
 		}
-		if errors.Is(err, fs.ErrNotExist) { // the node deleted it meanwhile
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) { // the node deleted or truncated it meanwhile
 			return nil
 		}
 		return err
