@@ -7,7 +7,7 @@ package quorum
 //
 // Stores refuse the tombstone of an expiry that resumes late, but one that a single store accepted
 // in time, before it was cut off, may still spread during the copy. An intent therefore lists the
-// streams and records that it will remove, and is itself copied first. That copy is withdrawn only
+// streams, records and links that it will remove, and is itself copied first. That copy is withdrawn only
 // once they all are safe, so no pin is confirmed on a part of a run.
 
 import (
@@ -30,6 +30,9 @@ import (
 // intentCopySuffix ends the name of the copy of an expiry's intent.
 const intentCopySuffix = "-copy"
 
+// copiedKinds are the kinds that a run needs, in the order in which they are copied.
+var copiedKinds = []object.Kind{object.KindLink, object.KindRecord, object.KindStream}
+
 // getIntentEntry returns the entry for listed in the data of an intent. It is the same for every generation.
 func getIntentEntry(listed Object) object.Removal {
 	listed.Generation = 0
@@ -38,7 +41,7 @@ func getIntentEntry(listed Object) object.Removal {
 
 // encodeIntentData returns the data of the intent to expire run.
 func encodeIntentData(run *Run) (data []byte) {
-	for _, listed := range run.selectObjects(object.KindStream, object.KindRecord) {
+	for _, listed := range run.selectObjects(copiedKinds...) {
 		data = object.AppendRemoval(data, getIntentEntry(listed))
 	}
 	return data[:min(len(data), object.MaxDataSize)]
@@ -121,18 +124,15 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 		generation, _ := strconv.ParseUint(text, 10, 64)
 		lastGeneration, owner = max(lastGeneration, generation), owner+intent.Name
 	}
-	// Links go first, so that the code is safe if the streams are.
-	for _, kind := range []object.Kind{object.KindLink, object.KindRecord, object.KindStream} {
+	for _, kind := range copiedKinds {
 		if run, err = c.getVerifiedRun(ctx, name); err != nil {
 			return err
 		}
 		copies, ctx := errgroup.WithContext(ctx)
 		copies.SetLimit(uploadConcurrency)
 		for _, original := range run.selectObjects(kind) {
-			if kind == object.KindLink {
-				copies.Go(func() error { return c.copyLink(ctx, original, owner) })
-			} else if original.Generation <= lastGeneration {
-				copies.Go(func() error { return c.copyPastGeneration(ctx, original, lastGeneration) })
+			if original.Generation <= lastGeneration {
+				copies.Go(func() error { return c.copyPastGeneration(ctx, original, lastGeneration, owner) })
 			}
 		}
 		if err := copies.Wait(); err != nil {
@@ -145,6 +145,11 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 	if run.countPresent(required, lastGeneration+1) < len(required) {
 		return newPartialExpiryError(name)
 	}
+	// An interrupted call may have left a copy on one store only.
+	isOriginal := func(listed Object) bool { return listed.Generation <= lastGeneration }
+	if err := c.Repair(ctx, &Run{objects: slices.DeleteFunc(run.selectObjects(copiedKinds...), isOriginal)}); err != nil {
+		return err
+	}
 	for _, listed := range run.selectObjects(object.KindExpiry) {
 		if slices.ContainsFunc(intents, func(intent Object) bool { return intent.Name+intentCopySuffix == listed.Name }) {
 			intents = append(intents, listed)
@@ -155,10 +160,15 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 
 // copyPastGeneration fills the generations of an object up to one after lastGeneration. It skips
 // none, because a read takes the first that has no tombstone.
-func (c *Client) copyPastGeneration(ctx context.Context, original Object, lastGeneration uint64) error {
+func (c *Client) copyPastGeneration(ctx context.Context, original Object, lastGeneration uint64, owner string) error {
 	copyObject := c.copyRecord
-	if original.Kind == object.KindStream {
+	switch original.Kind {
+	case object.KindStream:
 		copyObject = c.copyStream
+	case object.KindLink: // its copy then shows that its blobs are safe
+		if err := c.saveLinkedBlobs(ctx, original, owner); err != nil {
+			return err
+		}
 	}
 	for target := original.Key; ; {
 		target.Generation++
@@ -178,8 +188,8 @@ func (c *Client) copyRecord(ctx context.Context, original Object, target object.
 	return c.writeToQuorum(ctx, original.group, target, c.newEntryWriter(data, object.Key{}))
 }
 
-// copyLink links the blobs of original again, for owner.
-func (c *Client) copyLink(ctx context.Context, original Object, owner string) error {
+// saveLinkedBlobs saves the blobs of the link original again, for owner.
+func (c *Client) saveLinkedBlobs(ctx context.Context, original Object, owner string) error {
 	data, err := c.readData(ctx, original.Key)
 	if err != nil {
 		return err
@@ -188,7 +198,7 @@ func (c *Client) copyLink(ctx context.Context, original Object, owner string) er
 	var blobs []Blob
 	for _, hash := range hashes {
 		_, err := c.fetchBatch(ctx, &storerpc.Request{Method: storerpc.MethodReadMetadata, Key: object.GetBlobKey(hash)})
-		if errors.Is(err, ErrNotFound) { // the link's writer died before the upload
+		if errors.Is(err, ErrNotFound) && c.isNeverUploaded(ctx, original, hash) {
 			continue
 		}
 		blobs = append(blobs, Blob{Hash: hash, Open: func() (io.ReadCloser, error) {
@@ -197,6 +207,23 @@ func (c *Client) copyLink(ctx context.Context, original Object, owner string) er
 		}})
 	}
 	return c.SaveBlobs(ctx, original.Run, owner, blobs)
+}
+
+// isNeverUploaded reports whether the writer of link died before it had saved a blob. A store
+// that lacks the blob shows that only if it has the link afterwards: a tombstone may have taken both.
+func (c *Client) isNeverUploaded(ctx context.Context, link Object, hash Hash) bool {
+	witnessCount := 0
+	for _, member := range link.group.members {
+		absent, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodReadMetadata, Key: object.GetBlobKey(hash)})
+		if !errors.Is(err, ErrNotFound) {
+			continue
+		}
+		present, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodReadMetadata, Key: link.Key})
+		if err == nil && present.Generation == link.Generation && present.View.Own == absent.View.Own {
+			witnessCount++
+		}
+	}
+	return witnessCount >= 2
 }
 
 func (c *Client) copyStream(ctx context.Context, original Object, target object.Key) error {

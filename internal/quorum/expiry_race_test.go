@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -157,6 +158,23 @@ func TestNoPinIsConfirmedOnAPartlyCopiedRun(t *testing.T) {
 	if pinner.Pin(t.Context(), "run") == nil {
 		t.Error("a pin was confirmed on a run whose stream has expired")
 	}
+}
+
+// A tombstone that only one store has can hide the links from one listing and the streams from none.
+func TestNoPinIsConfirmedWithoutTheCode(t *testing.T) {
+	f := newFaultFixture(t)
+	f.appendSegments(3, 100)
+	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{newBlob([]byte("code"))}))
+	f.WaitUntilReplicated()
+	finishExpiry := f.startPausedExpiry(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _ = f.client.Pin(ctx, "run") }()
+	f.WaitUntil("the pin is saved", func() bool { return getRun(t, f.client, "run").HasInterruptedExpiry() })
+	f.WaitUntilReplicated()
+	requireSuccess(t, f.client.RemoveObjects(t.Context(), getRun(t, f.client, "run").SelectObjects(object.KindLink)))
+	requireError(t, f.client.CancelExpiry(t.Context(), "run"), quorum.ErrExpiring)
+	requireSuccess(t, finishExpiry())
 }
 
 func TestMergedTombstonesStillKeepAnOldDiskFromRevivingRuns(t *testing.T) {

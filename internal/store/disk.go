@@ -147,5 +147,5 @@ func (d *osDisk) ListDirectory(path string) ([]string, error) {
 func (d *osDisk) GetFreeBytes() (uint64, error) {
 	var statistics unix.Statfs_t
 	err := unix.Fstatfs(int(d.lock.Fd()), &statistics)
-	return statistics.Bavail * uint64(statistics.Bsize), err
+	return statistics.Bavail * uint64(statistics.Frsize), err
 }
