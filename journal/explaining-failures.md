@@ -71,3 +71,22 @@ The reserve was not measured alone; `GOGC=800` alone, on the second row, took th
 it, since for a hot key both passes read the same 24 processes: 20.9 s of CPU became 13.6 s.
 
 `races` did not finish in 60 s (load average 180) while it read every edge. In a large run that failed it now reads the edges into the scripts near the failure, which rank first anyway: 5.7 to 8.1 s.
+
+## Failures that the patterns were not written for
+
+About twenty small failures were recorded against PostgreSQL, redis-server, nginx and snmpd, with psql, psycopg2, redis-py, curl and net-snmp's clients. `why` was right about
+the lost updates in PostgreSQL and HTTP, the overwritten SNMP write, a refused and an unanswered `SET`, a refused connection and a missing file. It was wrong or of no use for these:
+
+| Failure | What it said | Why | Now |
+|---|---|---|---|
+| A deadlock in PostgreSQL | "got no reply", with the hint and context of the error as the message | The last request was `Terminate`, and the message was the last three lines | A request counts as unanswered only if the process then waited. The message starts at the exception |
+| `INCR` timed out in redis-py | Only the `poll` | The traceback read source files in 700 accesses, and the window was 256 | The window does not count the loading of code |
+| A lost update of a hash field | No race | `HGETALL` of an absent hash reads the key, and `HSET` writes a field | An operation on a key covers its fields |
+| A lock expired under its holder | No race | No pattern | `expired_lock` |
+| `timeout -s KILL` ended a hung script | `EINTR` of `rt_sigsuspend` | `timeout` kills its whole group and waits for nobody | It descends into a child that died at the same time, and names the call that never returned |
+| `PUT` answered by 503 | "got no reply" | One text for every unknown outcome | "an inconclusive reply" |
+
+Reading the pattern for unknown outcomes then showed that any later read counted as "lacks the change" unless the values were equal: also after an increment, whose result is unknown, and after
+another write. `races` listed one pair of `PUT`s once for each member of the JSON body. A decoder cuts and quotes its summary before the debugger masks it, so the start of a secret, or one with a quote in it, was shown.
+
+A scan of a table does not cover its rows in the way that a key covers its fields. That would make `SELECT count(*)` a stale read before every later update.

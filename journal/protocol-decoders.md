@@ -79,3 +79,46 @@ A second reading, of the HTTP framing against the message-length rules of RFC 72
 complete even if the script had stopped reading, so a response that a timeout cut to `1` was matched with a write of `1` and not of `12`. The decoder now learns of the
 end of the stream. Accepting only self-delimiting bodies was simpler, but would lose every plain-text value of an HTTP/1.0 server. A connection that is shared across
 `fork` does not report its end, so such a body has no value there.
+
+## SNMP and gRPC against their specifications
+
+Sources, each opened: RFC 1157, 1901, 2579, 3412, 3416, 3417 and 3584 as shipped in net-snmp's `doc/rfc`, and net-snmp's source, both at f9374e9; gosnmp 1.47.0; RFC 9113 and the XML source of
+RFC 7541 in httpwg/http2-spec; gRPC's `PROTOCOL-HTTP2.md` and `statuscodes.md`; etcd's `v3rpc/watch.go` and `rpctypes/error.go`; `x/net/http2/hpack`. X.690 was not opened: RFC 3417 section 8 states the part
+of BER that SNMP allows. `snmp_traps.capture` is Debian's snmpd with net-snmp's clients, and the three `etcd_*` captures are etcd 3.4.23. The other cases are synthetic, in `snmp_test.go` and `grpc_test.go`.
+
+| SNMP assumption | Source | Result |
+|---|---|---|
+| One datagram is one message | RFC 3417 3.1 | Holds |
+| Lengths are definite and may be padded; simple types are primitive | RFC 3417 8; gosnmp's `parseLength` | Holds; padding now has a test |
+| The version is the first field in every version, so version 3 is recognized | RFC 3412 6, RFC 1901; capture | Holds |
+| A response has the request's ID; that to `GET` has its names, and that to `SET` also its values | RFC 3416 4.1, 4.2.1, 4.2.5; RFC 1157 4.1.5 | Holds |
+| A retransmission has the same bytes | RFC 3416 4.1 recommends a new ID; net-snmp's `snmp_resend_request` keeps it | Both work: with a new ID, the first is a request without a reply |
+| The variables of a `SET` change at once | RFC 3416 4.2.5 | Holds |
+| A `SET` installs the value that it sends | RFC 2579, `RowStatus` and `TestAndIncr`; capture: set 4 and read 1, set 0 and read 1 | **Wrong.** 4 to 6 and the framework's spin locks now write an unknown value |
+| A name occurs once in a `SET` | RFC 3416 4.2.5 leaves the result to the agent | **Wrong.** Unknown value |
+| `tooBig` and the validation errors apply nothing | RFC 3416 4.2.5, RFC 1157 4.1.5 | Holds |
+| `commitFailed` applies nothing | RFC 3416 4.2.5 agrees, but net-snmp's `handle_set` goes from a failed commit to the end with no undo | **Wrong in practice.** Unknown outcome |
+| `genErr` is inconclusive only in version 1 | RFC 3584 4.4; net-snmp's `agentx/master.c` reports a subagent's timeout so in any phase | **Wrong in practice.** Unknown outcome in both versions |
+| `noSuchObject` shows that the key is absent | RFC 3416 4.2.1: only that this request cannot access it | **Wrong.** No value |
+| A refused `GET` reads nothing | RFC 1157 4.1.2: `noSuchName` names the variable | **Incomplete.** It reads that one, without a value |
+| `endOfMibView` carries the requested name, not a variable | RFC 3416 4.2.2; capture | Holds |
+| Every value has a known type | gosnmp's `decodeValue` returns nil for others | **Wrong.** All had the value `<nil>`; now "exists" |
+| The error status of a request means nothing | RFC 3416 4.2 | The summary showed it; no longer |
+
+| gRPC assumption | Source | Result |
+|---|---|---|
+| The preface, the frame header, the reserved bit, padding, priority and `CONTINUATION` | RFC 9113 3.4, 4.1, 4.3, 6.1, 6.2 | Holds; now tested |
+| Stream IDs increase and are not reused | RFC 9113 5.1.1 | Holds |
+| Header blocks of closed streams must still be decoded | RFC 9113 4.3, 6.8 | Holds |
+| A received frame on a stream that is not open yet precedes its request | RFC 9113 4.1: unknown types are to be ignored; `PRIORITY` is allowed on an idle stream (6.3) | **Wrong.** Such a frame blocked every later reply |
+| A reset leaves the outcome unknown | RFC 9113 8.7; PROTOCOL-HTTP2, Errors | **Wrong** for `REFUSED_STREAM`, which left a write that never happened |
+| `GOAWAY` can be ignored | RFC 9113 6.8, 8.7 | **Wrong** likewise for the streams above its last ID |
+| The table starts at 4,096 bytes and changes only by a size update, so `SETTINGS` need not be read | RFC 9113 4.3.1, RFC 7541 4.2 | Holds |
+| Package hpack accepts every valid block | RFC 7541 4.2 allows two size updates; the package rejects the second unless the table is empty | **Wrong.** The decoder applies the first itself |
+| A message is a flag, a length and bytes, unrelated to frame boundaries | PROTOCOL-HTTP2 | Holds |
+| A call ends with trailers, or is trailers only | PROTOCOL-HTTP2, which also warns of responses that are not gRPC | **Incomplete.** A body with `END_STREAM` now ends it, and `grpc-message` is shown |
+| The last part of the path identifies the method | PROTOCOL-HTTP2, Path | **Wrong.** The health service's `Watch` subscribed to every key |
+| Eight status codes mean that nothing was applied | `statuscodes.md`; etcd's `error.go` has its timeouts, leader changes and quota under other codes | Holds |
+| The requests of a watch stream are answered in order | etcd's `watch.go`: a cancellation of an unknown watch gets no response, and compaction cancels unasked | **Wrong.** A response now answers only a request of its kind |
+
+Treating every integer `SET` as unknown would have covered each `TestAndIncr`, but VLAN numbers and MTUs are what most scripts set, and their edges would have rested on timing alone.
