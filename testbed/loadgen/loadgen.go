@@ -139,6 +139,13 @@ func (g *Generator) writeProgram(ctx context.Context) error {
 // GetScriptName returns the name of the script with the given index, from 0.
 func GetScriptName(index int) string { return fmt.Sprintf("load-%04d", index) }
 
+// ParseCallCount returns how many sends, receives and sleeps a script counted. The Python scripts count none.
+func ParseCallCount(script driver.Result) (callCount int, err error) {
+	var ignored string
+	_, err = fmt.Sscan(script.Stdout, &ignored, &ignored, &ignored, &callCount)
+	return callCount, err
+}
+
 // Result is one execution of the load.
 type Result struct {
 	Scripts []driver.Result // by index

@@ -30,6 +30,12 @@ static uint64_t random_state;
 static uint64_t reply_checksum;
 static uint64_t increment_count;
 
+/* These are the only accesses whose number depends on the workload or on timing. */
+static uint64_t call_count;
+#define send(...) (call_count++, send(__VA_ARGS__))
+#define recv(...) (call_count++, recv(__VA_ARGS__))
+#define usleep(...) (call_count++, usleep(__VA_ARGS__))
+
 static uint64_t mix_bits(uint64_t bits) { /* The SplitMix64 finalizer. */
     bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
     bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;
@@ -283,7 +289,7 @@ static void run_load(void) {
     }
     uint64_t end_ns = get_time_ns();
     if (options.peer_interval) leave_ring();
-    printf("%" PRIu64 " %" PRIu64 " %016" PRIx64 "\n", end_ns - start_ns, increment_count, reply_checksum);
+    printf("%" PRIu64 " %" PRIu64 " %016" PRIx64 " %" PRIu64 "\n", end_ns - start_ns, increment_count, reply_checksum, call_count);
     if (options.index == 0 && options.lease_request) errx(1, "script %" PRIu64 " took the lease", wait_until_at_least(coordinator, "lease", 1));
 }
 
