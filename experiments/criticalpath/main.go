@@ -27,6 +27,7 @@ import (
 var (
 	coreCount    = flag.Int("cores", 2, "cores of one worker")
 	accessTime   = flag.Duration("access", 7*time.Microsecond, "CPU time of one access on one worker")
+	pattern      = flag.String("p", "*", "the scripts to replay")
 	networkDelay = flag.Duration("delay", time.Millisecond, "one-way delay between two workers")
 )
 
@@ -59,7 +60,7 @@ func printBounds(ctx context.Context, arguments []string) error {
 
 func printTable(ctx context.Context, opened *recording.Recording, index *causal.Index, workerCounts []string) error {
 	processes := opened.ListProcesses()
-	selected, err := recording.SelectProcesses(processes, nil)
+	selected, err := recording.SelectProcesses(processes, []string{*pattern})
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,10 @@ func printTable(ctx context.Context, opened *recording.Recording, index *causal.
 	if err != nil {
 		return err
 	}
-	work := time.Duration(opened.GetSummary().AccessCount) * *accessTime
+	var work time.Duration
+	for _, process := range selected {
+		work += time.Duration(processes[process].AccessCount) * *accessTime
+	}
 	path := placement.MeasureCriticalPath(gates, [][]int{selected}, placement.PathCosts{Access: *accessTime})
 	getLeastTime := func(path time.Duration, workerCount int) float64 {
 		return max(path.Seconds(), work.Seconds()/float64(workerCount**coreCount))

@@ -69,8 +69,9 @@ func measureSpeed(coreCount int) float64 {
 	startTime, shuffled, threadCount := time.Now(), rand.Perm(speedTestLength), min(coreCount, maxSpeedTestThreadCount)
 	for range threadCount {
 		running.Go(func() {
-			for time.Since(startTime) < speedTestDuration {
-				slices.Sort(slices.Clone(shuffled))
+			for numbers := make([]int, len(shuffled)); time.Since(startTime) < speedTestDuration; {
+				copy(numbers, shuffled)
+				slices.Sort(numbers)
 				_ = unix.Nanosleep(&unix.Timespec{Nsec: 1}, nil) // an interrupt only shortens one round
 				roundCount.Add(1)
 			}
