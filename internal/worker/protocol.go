@@ -176,7 +176,7 @@ func checkRevocation(ctx context.Context, holder pki.Principal, isRevoked Revoca
 	defer cancel()
 	hasRevocation, err := isRevoked(ctx, holder.Serial)
 	if err != nil {
-		return fmt.Errorf("ask the stores whether certificate %s is revoked: %w", holder.Serial, cmp.Or(context.Cause(ctx), err))
+		return fmt.Errorf("ask the stores whether certificate %s is revoked: %w", holder.Serial, cmp.Or(stall.GetError(ctx), err))
 	}
 	if hasRevocation {
 		return fmt.Errorf("certificate %s of %q is revoked", holder.Serial, holder.Name)
