@@ -150,7 +150,7 @@
 #define THREAD_IS_IN_SCRIPT 160
 #define THREAD_STEP_COUNT 168
 #define THREAD_TIMESTAMP 176
-#define THREAD_FAULT_STACK_TOP 184
+#define THREAD_ALTERNATE_TOP 184
 #define PARAMETER_PREFIX "REPRISE_SHIM="
 #define HOOKED_LIBRARIES "libc.so.\0libpthread\0libssl.so.\0libcrypto.so.\0"
 #define COMMON_FUNCTIONS "mmap\0__open64_nocancel\0__close_nocancel\0fstatat64\0write"
@@ -273,7 +273,7 @@ struct thread {
   volatile uint8_t is_in_script;
   int64_t step_count;
   uint64_t timestamp;
-  uint64_t fault_stack_top;
+  uint64_t alternate_top;
 };
 _Static_assert(sizeof(struct thread) == 192, "layout differs from Go");
 
@@ -1075,10 +1075,10 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [511] = {.flags = FLAG_UNSUPPORTED}, \
   [512] = {0x1, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* signal */ \
   [513] = {0x0, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* image */ \
-  [514] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* unrecorded_exec */ \
+  [514] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* unrecorded_exec */ \
   [515] = {0x0, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* thread_create */ \
   [516] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* thread_start */ \
-  [517] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* preempt */ \
+  [517] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* preempt */ \
   [518] = {0x0, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* fault */ \
   [519] = {0x2, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* unsupported */ \
   [520] = {0x4, 4, 0, 1, 0, 0, 0, 0x0, {{2, 3, 1, 2, 3, 0, 1},}}, /* tls_read */ \
@@ -1108,11 +1108,13 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   X(SEMAPHORE, sem_clockwait, CALL_SEMAPHORE_WAIT, (int)b, c) \
   X(SEMAPHORE, sem_post, CALL_SEMAPHORE_POST, 0, 0) \
   X(CUSTOM, sem_getvalue, ) \
-  X(DEFAULT, getenv, "OPENBLAS_THREAD_TIMEOUT", "4") \
+  X(CUSTOM, getenv, ) \
   X(CUSTOM, memcpy, ) \
   X(STEP, malloc, ) \
   X(STEP, pthread_mutex_lock, ) \
   X(STEP, pthread_mutex_unlock, )
+
+#define DEFAULT_VARIABLES(X) X("OPENBLAS_NUM_THREADS", "1") X("GOMP_SPINCOUNT", "0")
 
 #define ETHTOOL_LAYOUTS { \
   [1] = {44, 0, 0, 0}, \

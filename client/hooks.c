@@ -66,10 +66,6 @@ static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; 
     return result ? *(int *)original___errno_location(0, 0, 0, 0) = -result, -1 : 0; \
   }
 
-// Gives a default to an environment variable that a library reads. The script's environment does not change.
-#define DEFINE_DEFAULT_HOOK(name, variable, value) \
-  static long hook_##name(long a) { return original_##name(a, 0, 0, 0) ?: is_equal((char *)a, variable) ? (long)value : 0; }
-
 // A call of a few frequent functions is a step, at which a thread can be preempted so that replay
 // finds the same point. Setting the sign bit of step_count requests that. The step then begins again.
 static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, function *hook) {
@@ -92,6 +88,10 @@ static int hook_sem_getvalue(long semaphore, int *value) {
   if (!is_shared_semaphore(semaphore)) return original_sem_getvalue(semaphore, (long)value, 0, 0);
   return *value = issue_pseudo_call(semaphore, 0, 0, 0, CALL_SEMAPHORE_VALUE), 0;
 }
+
+// Gives defaults to variables that libraries read. The script's environment does not change.
+#define MATCH_VARIABLE(variable, value) is_equal(name, variable) ? value:
+static const char *hook_getenv(const char *name) { return (char *)original_getenv((long)name, 0, 0, 0) ?: DEFAULT_VARIABLES(MATCH_VARIABLE) NULL; }
 
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
 DEFINE_HOOK(STEP, copy)

@@ -53,7 +53,7 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
     // These two must be the next event, so that replay knows that no call precedes them.
     uint32_t number = base->frame.accumulator;
     bool is_interruption = number == CALL_PREEMPT || number == CALL_FAULT;
-    if ((thread->process->is_handoff_requested && !is_interruption) || number == SYS_sched_yield) yield_turn(thread);
+    if (thread->process->is_handoff_requested && !is_interruption) yield_turn(thread);
     if (thread->pending_signal && !is_interruption)
       deliver_signal(thread, false);
     else

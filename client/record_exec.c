@@ -7,15 +7,19 @@
 // with eight hexadecimal digits per number. It does not depend on the script's
 // environment, so clearing that changes nothing. A program that the shim cannot enter
 // is executed natively, after a CALL_UNRECORDED_EXEC event. So is one for which the shim lacks
-// a descriptor, the ring or its own executable, but that is a gap.
+// a descriptor, the ring or its own executable, but that is a gap. A new user must not get the ring, which holds the script's secrets.
 #include "record.h"
 
 #define NOT_RECORDABLE (-ENOEXEC)
 
-static long report_gap(struct record_thread *thread, long error) {
-  write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_execve, -error), 0);
-  return NOT_RECORDABLE;
-}
+// What is found out about one exec.
+struct exec_plan {
+  char lines[MAX_INTERPRETER_DEPTH + 1][MAX_LINE_SIZE + 1];
+  const char *arguments[2 * MAX_INTERPRETER_DEPTH + 3]; // what "#!" lines put in place of argv[0], last first
+  int count, gap_errno;
+};
+
+static long report_gap(struct exec_plan *plan, long error) { return plan->gap_errno = -error, NOT_RECORDABLE; }
 
 static bool read_exactly(int descriptor, void *target, size_t size, size_t offset) {
   return INVOKE(SYS_pread64, descriptor, target, size, offset) == (long)size;
@@ -78,32 +82,25 @@ static bool parse_interpreter_line(char *line, const char **interpreter, const c
   return **interpreter;
 }
 
-// The arguments that "#!" lines put in place of argv[0], last first.
-struct prefix {
-  char lines[MAX_INTERPRETER_DEPTH + 1][MAX_LINE_SIZE + 1];
-  const char *arguments[2 * MAX_INTERPRETER_DEPTH + 3];
-  int count;
-};
-
 // Returns a descriptor of the program that path leads to, NOT_RECORDABLE, or the error of execve.
-static long open_program(struct record_thread *thread, const char *path, struct prefix *prefix) {
+static long open_program(const char *path, struct exec_plan *plan) {
   for (int depth = 0; depth <= MAX_INTERPRETER_DEPTH; depth++) {
     struct stat status;
-    char *line = prefix->lines[depth];
+    char *line = plan->lines[depth];
     long result = INVOKE(SYS_stat, path, &status);
     if (result) return result;
     if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS)) break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
-    if (descriptor < 0) return descriptor == -EACCES ? NOT_RECORDABLE : report_gap(thread, descriptor);
+    if (descriptor < 0) return descriptor == -EACCES ? NOT_RECORDABLE : report_gap(plan, descriptor);
     long size = INVOKE(SYS_pread64, descriptor, line, MAX_LINE_SIZE, 0);
     line[size < 0 ? 0 : size] = 0;
     if (!has_prefix(line, "#!") && is_recordable(descriptor, &status)) return descriptor;
     INVOKE(SYS_close, descriptor);
     const char *interpreter, *argument;
     if (!has_prefix(line, "#!") || !parse_interpreter_line(line, &interpreter, &argument)) break;
-    if (!depth) prefix->arguments[prefix->count++] = path;
-    if (argument) prefix->arguments[prefix->count++] = argument;
-    prefix->arguments[prefix->count++] = path = interpreter;
+    if (!depth) plan->arguments[plan->count++] = path;
+    if (argument) plan->arguments[plan->count++] = argument;
+    plan->arguments[plan->count++] = path = interpreter;
   }
   return NOT_RECORDABLE;
 }
@@ -128,19 +125,20 @@ static char *append_number(char *cursor, uint32_t value) {
   return cursor;
 }
 
-static long execute_shim(struct record_thread *thread, int program, const struct prefix *prefix, const char *path, const char **argv, const char **environment) {
-  size_t argument_count = count_strings(argv), variable_count = count_strings(environment), skipped_count = prefix->count && argument_count;
-  size_t path_size = measure_string(path) + 1, slot_count = prefix->count + argument_count + variable_count + 3;
+static long execute_shim(struct record_thread *thread, int program, struct exec_plan *plan, const char *path, const char **argv, const char **environment) {
+  size_t argument_count = count_strings(argv), variable_count = count_strings(environment), skipped_count = plan->count && argument_count;
+  size_t path_size = measure_string(path) + 1, slot_count = plan->count + argument_count + variable_count + 3;
   char parameters[sizeof PARAMETER_PREFIX + 4 * 8 + path_size];
   const char *stack_slots[slot_count <= MAX_STACK_SLOT_COUNT ? slot_count : 1];
-  if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *))) return report_gap(thread, -ENOMEM);
-  long ring_descriptor = INVOKE(SYS_open, ring->path, O_RDWR);
-  if (ring_descriptor < 0) return report_gap(thread, ring_descriptor);
+  if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *))) return report_gap(plan, -ENOMEM);
+  // access ignores the capabilities that a process keeps after a change of user, and loses at the exec.
+  long ring_descriptor = INVOKE(SYS_access, ring->path, W_OK) ?: INVOKE(SYS_open, ring->path, O_RDWR);
+  if (ring_descriptor < 0) return report_gap(plan, ring_descriptor);
   char *cursor = append_number(append_number((char *)memcpy(parameters, PARAMETER_PREFIX, sizeof PARAMETER_PREFIX) + sizeof PARAMETER_PREFIX - 1, ring_descriptor), program);
   memcpy(append_number(append_number(cursor, get_chunk_index(thread->process->chunk)), mapped_chunk_count), path, path_size);
 
   const char **new_argv = slot_count <= MAX_STACK_SLOT_COUNT ? stack_slots : (const char **)thread->scratch, **slot = new_argv;
-  for (int index = prefix->count; index--;) *slot++ = prefix->arguments[index];
+  for (int index = plan->count; index--;) *slot++ = plan->arguments[index];
   for (size_t index = skipped_count; index < argument_count; index++) *slot++ = argv[index];
   *slot++ = NULL;
   memcpy(slot, environment, variable_count * sizeof *slot);
@@ -148,7 +146,7 @@ static long execute_shim(struct record_thread *thread, int program, const struct
   slot[variable_count + 1] = NULL;
   long result = invoke_exec(thread, SYS_execve, ARGUMENTS(SELF_EXECUTABLE, new_argv, slot));
   INVOKE(SYS_close, ring_descriptor);
-  return result == -ERRNO_RESTART ? result : result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(thread, result);
+  return result == -ERRNO_RESTART ? result : result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(plan, result);
 }
 
 // Returns only if the exec fails.
@@ -157,24 +155,24 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   const uint64_t *arguments = call->arguments + is_relative;
   const char *path = (const char *)arguments[0];
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
-  struct prefix prefix;
-  prefix.count = 0;
+  struct exec_plan plan;
+  plan.count = plan.gap_errno = 0;
   if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH && read_descriptor_path(call->arguments[0], descriptor_path) > 0)
     path = descriptor_path; // fexecve
 
   long result = NOT_RECORDABLE;
   if (is_relative && path != descriptor_path && (arguments[3] || (int)call->arguments[0] != AT_FDCWD)) {
-    report_gap(thread, -ENOTSUP);
+    report_gap(&plan, -ENOTSUP);
   } else if (thread->process->chunk != &thread->process->private_chunk) {
-    int program = result = open_program(thread, path, &prefix);
+    int program = result = open_program(path, &plan);
     if (program >= 0) {
-      result = execute_shim(thread, program, &prefix, path, (const char **)arguments[1], (const char **)arguments[2]);
+      result = execute_shim(thread, program, &plan, path, (const char **)arguments[1], (const char **)arguments[2]);
       INVOKE(SYS_close, program);
     } else if (path == descriptor_path && result != NOT_RECORDABLE) {
-      result = report_gap(thread, result); // the file was deleted, or never had a name
+      result = report_gap(&plan, result); // the file was deleted, or never had a name
     }
   }
   if (result != NOT_RECORDABLE) return result;
-  write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 0, NULL, 0);
+  write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
   return invoke_exec(thread, call->number, call->arguments);
 }

@@ -3,7 +3,7 @@
 //
 // The turn is a barging futex lock. A thread that has waited for the ring's time_slice
 // asks for a handoff at the running thread's next call. If that thread makes none, it is preempted at
-// its next step (hooks.c) after another time_slice of CPU time, and anywhere after preempt_after. sched_yield hands off at once.
+// its next step (hooks.c) after another time_slice of CPU time, and anywhere after preempt_after.
 #include "record.h"
 
 enum { TURN_FREE, TURN_HELD, TURN_CONTENDED };

@@ -199,6 +199,7 @@ static void run_commands(struct replay_thread *thread) {
 
 __attribute__((used)) void handle_call(struct thread *base) {
   if (base->frame.state & FRAME_TRAPPED) count_trap(&base->frame);
+  if (base->frame.state & FRAME_PENDING) base->alternate_top = 0;
   while (base->frame.state & FRAME_PENDING) {
     report_call((struct replay_thread *)base);
     run_commands((struct replay_thread *)base);
@@ -214,10 +215,8 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   size_t rdtsc_size = info->si_code != SI_KERNEL || number != SIGSEGV ? 0 : has_prefix((char *)registers[REG_RIP], "\x0f\x31") ? 2 : 3 * has_prefix((char *)registers[REG_RIP], "\x0f\x01\xf9");
   if (rdtsc_size)
     registers[REG_RIP] += rdtsc_size, registers[REG_RAX] = (uint32_t)(get_thread()->timestamp += 1000), registers[REG_RDX] = get_thread()->timestamp >> 32;
-  else if (number != SIGPROF)
-    interrupt_script(context, EXCHANGE(get_thread()->fault_stack_top, 0), CALL_FAULT, number);
-  else if (is_in_script && !is_shim_address(registers[REG_RIP]))
-    interrupt_script(context, 0, CALL_PREEMPT, 0);
+  else if (number != SIGPROF || (is_in_script && !is_shim_address(registers[REG_RIP])))
+    interrupt_script(context, get_thread()->alternate_top, number == SIGPROF ? CALL_PREEMPT : CALL_FAULT, number == SIGPROF ? 0 : number);
 }
 
 __attribute__((used)) void start_shim(__attribute__((unused)) uint64_t *initial_stack) {

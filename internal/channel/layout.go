@@ -130,15 +130,15 @@ type Thread struct {
 	StepCount int64
 	// Timestamp is what rdtsc returns during replay while PR_SET_TSC makes it fault.
 	Timestamp uint64
-	// FaultStackTop is the top of the alternate stack that the next fault during replay switches to, or 0.
-	FaultStackTop uint64
+	// AlternateTop is the top of the stack that a fault or preemption during replay switches to, or 0. Each call clears it.
+	AlternateTop uint64
 }
 
 // Offsets in a Thread, and so from its Frame.
 const (
-	StepCountOffset     = uint64(unsafe.Offsetof(Thread{}.StepCount))
-	TimestampOffset     = uint64(unsafe.Offsetof(Thread{}.Timestamp))
-	FaultStackTopOffset = uint64(unsafe.Offsetof(Thread{}.FaultStackTop))
+	StepCountOffset    = uint64(unsafe.Offsetof(Thread{}.StepCount))
+	TimestampOffset    = uint64(unsafe.Offsetof(Thread{}.Timestamp))
+	AlternateTopOffset = uint64(unsafe.Offsetof(Thread{}.AlternateTop))
 )
 
 // Context is a thread that is not running.

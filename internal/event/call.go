@@ -19,14 +19,16 @@ const (
 	CallImage
 	// CallUnrecordedExec is an input between the Entry and Exit of an execve of a program
 	// that the shim cannot enter. If no Exit follows, the process became a hidden component.
+	// Argument: 0, or the errno that kept the shim from a program that it could otherwise enter.
 	CallUnrecordedExec
 	// CallThreadCreate is an input with the arguments of clone and the new thread ID as result.
 	CallThreadCreate
 	// CallThreadStart is the first input of a new thread.
 	CallThreadStart
 	// CallPreempt is an input: the thread was interrupted between calls. Its result is the
-	// number of steps (client/hooks.c) that the thread had begun since its last call. Argument:
-	// 1 if it stopped at the last of them, and 0 if at an unknown point after it. CallResume follows.
+	// number of steps (client/hooks.c) that the thread had begun since its last call. Arguments:
+	// 1 if it stopped at the last of them, and 0 if at an unknown point after it; top of the
+	// alternate stack that held its registers or 0. CallResume follows.
 	CallPreempt
 	// CallFault is an input: the thread raised a synchronous signal. Arguments: signal number,
 	// top of the alternate stack that its handler switched to or 0, address that was accessed.

@@ -110,8 +110,8 @@ func classifyInput(e *Event) (GapKind, string) {
 		return GapConcurrentThreads, fmt.Sprintf("thread %d was preempted between calls", e.Thread)
 	case e.GetErrno() != 0:
 		return 0, "" // a failed call has no effect to capture
-	case e.Call == CallUnsupported && e.Arguments[0] == unix.SYS_EXECVE:
-		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[1]))
+	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
+		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[0]))
 	case e.Call == CallUnsupported:
 		return GapUnsupportedCall, fmt.Sprintf("%s(%#x, %#x) is not supported", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
 	case isUnknownEthtoolCommand(e):
@@ -144,8 +144,10 @@ func lacksMappedContent(e *Event) bool {
 }
 
 // IsGapApproximated reports whether replay continues past the gap that e implies: a
-// preemption, or shared writable memory, which it makes private. If what is missing
-// affects any call, that call is a divergence.
+// preemption; shared writable memory, which it makes private; or an exec by a user who may not
+// open the ring, whose program is hidden as a setuid one is. If what is missing affects any
+// call, that call is a divergence.
 func IsGapApproximated(e *Event) bool {
-	return e.Kind == KindInput && (e.Call == CallPreempt || e.Call == unix.SYS_MMAP && !lacksMappedContent(e))
+	return e.Kind == KindInput && (e.Call == CallPreempt || e.Call == unix.SYS_MMAP && !lacksMappedContent(e) ||
+		e.Call == CallUnrecordedExec && e.Arguments[0] == uint64(unix.EACCES))
 }

@@ -34,7 +34,7 @@ func defineLifecycle() {
 
 	defineInput(CallImage, "image", "aaala")
 	defineInput(CallZeroMemory, "zero_memory", "al")
-	defineInput(CallUnrecordedExec, "unrecorded_exec", "")
+	defineInput(CallUnrecordedExec, "unrecorded_exec", "i")
 	specs[CallUnsupported] = newSpec("unsupported", "iaa", FlagBlocking)
 }
 
@@ -59,7 +59,7 @@ func defineThreads() {
 
 	defineInput(CallThreadCreate, "thread_create", "laaaa")
 	defineInput(CallThreadStart, "thread_start", "")
-	defineInput(CallPreempt, "preempt", "i")
+	defineInput(CallPreempt, "preempt", "ia")
 	specs[CallResume] = newSpec("resume", "", FlagBlocking)
 	defineInput(unix.SYS_EXIT, "exit", "i") // the shim adds the address of each AbandonedFutex as RoleStruct
 	defineInput(unix.SYS_SET_TID_ADDRESS, "set_tid_address", "a")

@@ -13,13 +13,18 @@ import (
 // prepareFault lets the current thread raise the signal that it is about to, even if that is
 // the overflow of its stack.
 func (p *process) prepareFault(fault *event.Event) {
-	const signalNumber, alternateTop, accessedAddress = 0, 1, 2
-	p.writeUint64(p.channel.GetFrameAddress()+channel.FaultStackTopOffset, p.getAlternateTop(fault.Arguments[alternateTop]))
+	const signalNumber, accessedAddress = 0, 2
+	p.setAlternateTop(fault)
 	// The replayed stack is larger than the recorded limit was.
 	address, start := fault.Arguments[accessedAddress], p.memory.stackStart
 	if unix.Signal(fault.Arguments[signalNumber]) == unix.SIGSEGV && p.editor == nil && address >= start && address < p.memory.stackEnd {
 		p.sendSystemCall(fault, 0, unix.SYS_MPROTECT, start, roundUpToPage(address+1)-start, unix.PROT_NONE)
 	}
+}
+
+// setAlternateTop puts the frame of a fault or preemption on the stack on which it was recorded.
+func (p *process) setAlternateTop(interruption *event.Event) {
+	p.writeUint64(p.channel.GetFrameAddress()+channel.AlternateTopOffset, p.getAlternateTop(interruption.Arguments[1]))
 }
 
 // getAlternateTop returns the top of the stack that a handler switches to. An edited

@@ -43,6 +43,7 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 		}
 	}
 	if p.needsResume && !isAtStep {
+		p.setAlternateTop(e)
 		p.setPreemptionTimer(e, preemptionDelay)
 		p.setStepLimit(min(stepCount, 1) + 1) // the last step begins again
 		p.resume()

@@ -87,6 +87,17 @@ func TestExecThatLosesTheShimIsGap(t *testing.T) {
 	}
 }
 
+func TestThreadPoolVariablesHaveDefaults(t *testing.T) {
+	_, outcome := shimtest.Record(t, "env", "-i", "GOMP_SPINCOUNT=7", python, "-c", `
+import ctypes, os
+getenv = ctypes.CDLL(None).getenv
+getenv.restype = ctypes.c_char_p
+print(getenv(b"OPENBLAS_NUM_THREADS"), getenv(b"GOMP_SPINCOUNT"), getenv(b"OTHER"), os.getenv("OPENBLAS_NUM_THREADS"))`)
+	if expected := "b'1' b'7' None None\n"; outcome.Stdout != expected {
+		t.Errorf("outcome is %+v, expected output %q", outcome, expected)
+	}
+}
+
 func hasCall(events []event.Event, call event.Call) bool {
 	return slices.ContainsFunc(events, func(e event.Event) bool { return e.Call == call })
 }

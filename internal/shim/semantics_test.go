@@ -1,6 +1,7 @@
 package shim_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,5 +29,16 @@ func TestShimKeepsNativeSemantics(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestReplayContinuesPastExecOfAnotherUser(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("setuid needs root")
+	}
+	cluster := testcluster.Start(t)
+	recorded := cluster.RequireSuccess("record", "--required", "--run", "user", "bash", "-c", `echo "$(setpriv --reuid=54321 date +%N) $?"`)
+	if replayed := cluster.RunCommand("replay", "user"); replayed.ExitStatus != 0 || replayed.Stdout != recorded || !strings.Contains(replayed.Stderr, "permission denied") {
+		t.Errorf("replayed %+v, expected output %q and a note of the gap", replayed, recorded)
 	}
 }

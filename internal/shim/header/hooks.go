@@ -28,9 +28,7 @@ var hookedFunctions = []struct{ kind, name, values string }{
 	{"SEMAPHORE", "sem_clockwait", "CALL_SEMAPHORE_WAIT, (int)b, c"},
 	{"SEMAPHORE", "sem_post", "CALL_SEMAPHORE_POST, 0, 0"},
 	{"CUSTOM", "sem_getvalue", ""},
-	// The variable and its default. An idle thread of OpenBLAS yields for 2 to this power of rdtsc
-	// cycles, which replay cannot repeat. With the minimum it yields once.
-	{"DEFAULT", "getenv", `"OPENBLAS_THREAD_TIMEOUT", "4"`},
+	{"CUSTOM", "getenv", ""},
 
 	{"CUSTOM", "memcpy", ""},
 	{"STEP", "malloc", ""},
@@ -38,10 +36,21 @@ var hookedFunctions = []struct{ kind, name, values string }{
 	{"STEP", "pthread_mutex_unlock", ""},
 }
 
+// defaultVariables are what getenv returns for variables that are not set. They keep thread
+// pools from spinning, which takes the turn from the thread that they wait for.
+var defaultVariables = []struct{ name, value string }{
+	{"OPENBLAS_NUM_THREADS", "1"},
+	{"GOMP_SPINCOUNT", "0"},
+}
+
 func writeHookTable(output *bytes.Buffer) {
 	output.WriteString("\n#define HOOKED_FUNCTIONS(X)")
 	for _, function := range hookedFunctions {
 		fmt.Fprintf(output, " \\\n  X(%s, %s, %s)", function.kind, function.name, function.values)
+	}
+	output.WriteString("\n\n#define DEFAULT_VARIABLES(X)")
+	for _, variable := range defaultVariables {
+		fmt.Fprintf(output, " X(%q, %q)", variable.name, variable.value)
 	}
 	output.WriteString("\n")
 }

@@ -213,3 +213,16 @@ CASE(ignored_reserved_signal) {
   timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 10000000}, 0);
   printf("%d\n", poll(0, 0, 50));
 }
+
+static void end_spin(int number) {
+  if (!handled_count) print_stack_state(number);
+  handled_count = 1;
+}
+
+// The thread makes no call, so the handler runs where it is preempted.
+CASE(alternate_stack_in_spin_loop) {
+  sigaltstack(&(stack_t){stack_memory, 0, STACK_SIZE}, 0);
+  set_handler(SIGALRM, end_spin, SA_ONSTACK);
+  start_timer(20000);
+  while (!handled_count) {}
+}
