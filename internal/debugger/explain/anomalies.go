@@ -64,7 +64,7 @@ func (s *keyStep) isRead() bool { return !s.operation.Kind.IsMutation() }
 
 // isBlindWrite reports whether the step replaces the value whatever it is.
 func (s *keyStep) isBlindWrite() bool {
-	return s.operation.Kind == protocol.KindWrite || s.operation.Kind == protocol.KindDelete
+	return (s.operation.Kind == protocol.KindWrite || s.operation.Kind == protocol.KindDelete) && !s.operation.IsUncertain
 }
 
 func (s *keyStep) hasSameTarget(other *keyStep) bool {
@@ -73,13 +73,15 @@ func (s *keyStep) hasSameTarget(other *keyStep) bool {
 
 // isIdempotent reports whether applying the step twice equals applying it once.
 func (s *keyStep) isIdempotent() bool {
-	return !slices.Contains([]protocol.Kind{protocol.KindCounter, protocol.KindAppend, protocol.KindPush, protocol.KindPop, protocol.KindPublish}, s.operation.Kind)
+	return !s.operation.IsUncertain &&
+		!slices.Contains([]protocol.Kind{protocol.KindCounter, protocol.KindAppend, protocol.KindPush, protocol.KindPop, protocol.KindPublish}, s.operation.Kind)
 }
 
 // hasMissed reports whether the step is a read that certainly did not return what write installed.
 func (s *keyStep) hasMissed(write *keyStep) bool {
 	read, written := s.operation.State, write.operation.State
-	if !s.isRead() || !write.isIdempotent() || read == protocol.StateUnknown || written == protocol.StateUnknown {
+	if !s.isRead() || !write.isIdempotent() || read == protocol.StateUnknown || written == protocol.StateUnknown ||
+		write.operation.IsGuessed && write.operation.Value == "" { // such as "delete KEY"
 		return false
 	}
 	return (read == protocol.StateAbsent) != (written == protocol.StateAbsent) || read == protocol.StateKnown && read == written && !s.hasObserved(write)
@@ -149,7 +151,7 @@ func (h *keyHistory) listAnomalies(ctx context.Context) ([]*anomaly, error) {
 // findLostUpdate matches: B reads, A writes, B writes. index is B's write.
 func (h *keyHistory) findLostUpdate(index int) *anomaly {
 	write := &h.steps[index]
-	if write.operation.Kind != protocol.KindWrite {
+	if write.operation.Kind != protocol.KindWrite || write.operation.IsUncertain { // a POST or a server-side script need not replace the value
 		return nil
 	}
 	findOwnStep := func(end int) int {

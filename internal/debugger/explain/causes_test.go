@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,16 @@ func TestWhyNamesTheCause(t *testing.T) {
 			a.SendCommand("$6\r\nfrom-b\r\n", "HGET", "k", "vlan")
 			a.ExitProcess(1)
 		}, "lost_update: b overwrote a's k[vlan] on 10.0.0.9:6379 after a stale read."},
+		"server-side script after a stale read": {func(a, b debuggertest.Client) {
+			b.ReadKey("k", "")
+			a.WriteKey("k", "from-a")
+			b.SendCommand(":0\r\n", "EVAL", "return 0", "1", "k")
+			b.ExitProcess(1)
+		}, "no cause"},
+		"command without a value or a reply": {func(a, b debuggertest.Client) {
+			a.ConnectSocket(4, "10.0.0.1:5000", "10.1.0.1:23").SendPayload(4, "delete k\n").PollDescriptor(4, unix.POLLIN, 0).ExitProcess(1)
+			b.ConnectSocket(4, "10.0.0.1:5001", "10.1.0.1:23").SendPayload(4, "show k\n").ReceivePayload(4, "unset\n")
+		}, strings.Replace(undecided, debuggertest.StoreAddress, "10.1.0.1:23", 1)},
 		"expired lock": {func(a, b debuggertest.Client) {
 			a.SendCommand("+OK\r\n", "SET", "k", "from-a", "NX", "PX", "9")
 			b.SendCommand("+OK\r\n", "SET", "k", "from-b", "NX", "PX", "9")

@@ -22,7 +22,8 @@ type Operation struct {
 	State      protocol.State
 	// IsGuessed marks an operation that was taken from the words of a request, not from a decoder.
 	IsGuessed bool
-	Expires   bool
+	// Expires and IsUncertain are those of protocol.Operation.
+	Expires, IsUncertain bool
 }
 
 // Request is one request to a hidden component, with its reply.
@@ -67,7 +68,7 @@ func (r *Request) findCoveringOperation(field string) *Operation {
 		return nil
 	}
 	whole := r.findOperation(r.Operations[index].Key)
-	covering := &Operation{Key: field, Kind: whole.Kind}
+	covering := &Operation{Key: field, Kind: whole.Kind, IsUncertain: whole.IsUncertain}
 	if whole.State == protocol.StateAbsent {
 		covering.State = protocol.StateAbsent
 	}
@@ -98,7 +99,7 @@ func (e *Explainer) keepRequest(decoded *debugger.DecodedRequest) *Request {
 	for index := range decoded.Operations {
 		operation := &decoded.Operations[index]
 		value := operation.Value.Bytes[:min(len(operation.Value.Bytes), debugger.MaxValueSize)]
-		request.Operations = append(request.Operations, Operation{operation.FormatTarget(), string(value), operation.Kind, operation.Value.State, len(decoded.Request.Operations) == 0, operation.Expires})
+		request.Operations = append(request.Operations, Operation{operation.FormatTarget(), string(value), operation.Kind, operation.Value.State, len(decoded.Request.Operations) == 0, operation.Expires, operation.IsUncertain})
 	}
 	request.Summary = e.SummarizeRequest(decoded)
 	return request
