@@ -65,7 +65,7 @@ struct record_thread {
 
 extern struct ring_header *ring;
 extern uint32_t mapped_chunk_count;
-extern char executable_path[MAX_PATH_SIZE];
+extern char executable_path[MAX_PATH_SIZE], *auxiliary_start, *auxiliary_end;
 
 // record.c
 long record_own_call(struct record_thread *thread, uint64_t number, const uint64_t *arguments);

@@ -151,6 +151,8 @@ long execute_call(struct record_thread *thread, struct call *call) {
     break;
 
   case SYS_seccomp: case SYS_prctl: {
+    if (call->number == SYS_prctl && (int)arguments[0] == GET_AUXILIARY_VECTOR)
+      return copy_checked((void *)arguments[1], auxiliary_start, MIN(arguments[2], (size_t)(auxiliary_end - auxiliary_start))) < 0 ? -EFAULT : auxiliary_end - auxiliary_start;
     uint64_t mode = call->number == SYS_seccomp ? (uint32_t)arguments[0] + 1ul : (int)arguments[0] == PR_SET_SECCOMP ? arguments[1] : 0;
     if (mode == SECCOMP_MODE_STRICT && (call->number == SYS_prctl || !((int)arguments[1] | arguments[2]))) return enter_strict_mode(thread);
     if (mode == SECCOMP_MODE_FILTER && arguments[2]) return install_filter(thread, call->number, arguments);

@@ -5,7 +5,7 @@
 // same address space.
 #include "record.h"
 
-char executable_path[MAX_PATH_SIZE];
+char executable_path[MAX_PATH_SIZE], *auxiliary_start, *auxiliary_end; // of the program; the kernel knows only the shim's
 #define first_thread (*(struct record_thread *)initial_stack_top)
 _Static_assert(sizeof first_thread <= INITIAL_THREAD_SIZE, "entry.S reserves the memory");
 
@@ -78,6 +78,7 @@ static _Noreturn void start_program(int descriptor, const char *path, uint64_t *
   find_auxiliary(auxiliary, AT_BASE)->a_un.a_val = interpreter_bias;
   find_auxiliary(auxiliary, AT_EXECFN)->a_un.a_val = (uint64_t)path;
   if (find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_type) find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_type = AT_IGNORE;
+  auxiliary_start = (char *)auxiliary, auxiliary_end = (char *)(find_auxiliary(auxiliary, AT_NULL) + 1);
   for (; *path; path++)
     if (*path == '/') name = path + 1;
   INVOKE(SYS_prctl, PR_SET_NAME, name);

@@ -218,6 +218,7 @@ func defineResources() {
 		unix.PR_GET_SPECULATION_CTRL, unix.PR_SET_SPECULATION_CTRL, unix.PR_GET_MDWE, unix.PR_MCE_KILL, unix.PR_MCE_KILL_GET, unix.PR_GET_TIMING,
 		unix.PR_GET_IO_FLUSHER, unix.PR_SET_IO_FLUSHER, unix.PR_GET_MEMORY_MERGE, unix.PR_SET_MEMORY_MERGE}, "i", 0)
 	disableVariants(unix.SYS_PRCTL, []uint32{unix.PR_SET_SYSCALL_USER_DISPATCH}, "i", unix.EINVAL) // the shim uses it
+	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_AUXV}, "ipl", 0, describeResult(RoleStruct, 1, 2))
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_NAME}, "ip", 0, describeOutput(1, sizeThreadName))
 	defineVariants(unix.SYS_PRCTL, []uint32{unix.PR_GET_PDEATHSIG, unix.PR_GET_CHILD_SUBREAPER, unix.PR_GET_TSC}, "ip", 0, describeOutput(1, sizeInt))
 }

@@ -47,3 +47,19 @@ func TestCallTableNamesAllThatTheKernelWrites(t *testing.T) {
 func hasOutput(spec *event.Spec) bool {
 	return slices.ContainsFunc(spec.Buffers, func(buffer event.BufferSpec) bool { return buffer.Direction != event.DirectionIn })
 }
+
+// The kernel's copy of the auxiliary vector is the shim's. Rust's rustix reads the images that it names.
+func TestAuxiliaryVectorIsTheProgramsOwn(t *testing.T) {
+	t.Parallel()
+	log, recorded := shimtest.Record(t, python, "-c", `
+import ctypes
+PR_GET_AUXV, AT_BASE, AT_SYSINFO_EHDR = 0x41555856, 7, 33
+vector = (ctypes.c_ulong * 128)()
+assert ctypes.CDLL(None).prctl(PR_GET_AUXV, vector, ctypes.sizeof(vector), 0, 0) > 0
+entries = dict(zip(vector[::2], vector[1::2]))
+print(ctypes.string_at(entries[AT_BASE] + 1, 3), AT_SYSINFO_EHDR in entries)`)
+	if expected := "b'ELF' False\n"; recorded.Stdout != expected {
+		t.Fatalf("recorded %+v, expected the output %q", recorded, expected)
+	}
+	requireReproduced(t, log, recorded)
+}
