@@ -94,6 +94,34 @@ An edited script that looped over clock reads or prints hung the replay: each wa
 runs from the last recorded call. A `--source` for a compiled program counted as used once the shell had looked at the file, and the recorded program
 ran; that is now an error.
 
+## Output of sendfile
+
+| Option | Verdict |
+|---|---|
+| Fail it, as for `splice` | Withdrawn before: `os.sendfile` has no fallback |
+| Emulate it with `pread` and `write` | Exact, but it changes counts and errors, and needs a buffer and a loop in the shim |
+| Make the call, then map the range of the file and record it | Chosen: the call is the kernel's. A file that is overwritten between the two gives other bytes, as it does for the reader of a pipe |
+
+Files of `/proc` cannot be mapped, so they stay a gap, which is right: a second read would differ.
+
+## An operations team's programs
+
+About 100 further scripts ran under `record` and were replayed with their output compared: scp, sftp, rsync and git over a real sshd, port forwarding, Ansible over ssh and with
+async tasks, expect around telnet and scp, lftp, nmap, fping, mtr, iproute2, nftables, iperf3, the SNMP tools, scapy, pysnmp, pyroute2, gevent, Twisted, Net::SNMP, GNU
+parallel, tmux, Subversion, nginx, Java, PHP, Deno, uv and nushell. 82 of them were recorded six times more, and 492 of 492 reproduced. 46 more modules of CPython's tests,
+among them `test_os`, `test_posix`, `test_fcntl`, `test_pty` and `test_mmap`, reproduced once each. These did not:
+
+| Program | Cause | Result |
+|---|---|---|
+| Ruby's `IO.copy_stream`, `os.sendfile` | See above | Fixed |
+| nushell; fakeroot | `PR_GET_AUXV`; System V messages ([the call table](call-table-assumptions.md)) | Fixed |
+| `nmap -sS`, `tcpdump` on an interface | libpcap's packet ring. Reading a file replays | The divergence now names shared memory. Halting at the mapping would also stop programs that do not depend on it |
+| ZeroMQ | It skips clock reads and polls while `rdtsc` has advanced little | Not fixed. It takes a counter of 0 as absent, so overwriting its three `rdtsc` sequences would do, in about eight lines that the shim does not have |
+| `std::random_device`, `gpg` | `rdrand` | Not fixed |
+| SQLite with `mmap_size` | It writes with `pwrite` and reads through the mapping | Not fixed |
+| PowerShell | .NET maps one memfd twice, to write and to execute | Halts at a gap |
+| `ipcs`, `fincore` | `shmctl`, `mincore` | Halt at a gap, which now names the call |
+
 ## Not fixed
 
 - Symmetric encryption with `gpg` diverges. So does making a key; decryption replays. With `intel-rdrand` in libgcrypt's `hwf.deny` encryption
@@ -107,4 +135,6 @@ The first long run of the larger corpus, with 20 jobs and about 55 new scripts p
 halted at `overflow` gaps. The agent kept each ended run open for a minute, and has since been fixed. With 8 jobs, 5,041 of 5,041 reproduced.
 
 With 79 scripts, 5,056 of 5,056 reproduced at `202c075`, with 16 jobs on 16 CPUs at a load average of 90. In the same minutes the recording of CPython's
-`test_asyncio` had a gap, which two other recordings of it did not have. The test had deleted that recording, so the kind of the gap is not known.
+`test_asyncio` had a gap, which two other recordings of it did not have. The test had deleted that recording.
+Four concurrent recordings at a load average of 240 all had gaps, and all were `overflow`: the module's bulk transfers, about 1 GB stored, outrun a starved agent's
+ring of 128 MiB. That is the documented bound, so the full run now has a larger ring, and any gap in that module fails it.
