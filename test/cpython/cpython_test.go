@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/xml"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,15 +41,13 @@ var namespacePrefix = []string{"/usr/bin/unshare", "--map-root-user", "--net", "
 	`/bin/ip link set lo up && { [ ! -e /dev/vsock ] || /bin/mount --no-mtab --bind /dev/null /dev/vsock; } && exec "$@"`, "sh"}
 
 func TestRecordedCasesPass(t *testing.T) {
-	client, err := driver.StartCluster(t.Context(), testcluster.GetBinary(t))
-	if err != nil {
-		t.Fatal(err)
+	var tables []string
+	if *isFull {
+		// test_asyncio sends bulk data faster than the agent of a busy machine saves it.
+		tables = append(tables, "[agent]\nring_quota = '4GiB'")
 	}
-	t.Cleanup(func() {
-		if err := client.DeleteCluster(t.Context()); err != nil {
-			t.Error(err)
-		}
-	})
+	cluster := testcluster.Start(t, tables...)
+	client := driver.Client{Binary: cluster.Binary, Home: cluster.Home}
 	for _, module := range slices.Sorted(maps.Keys(quickPatterns)) {
 		t.Run(module, func(t *testing.T) {
 			t.Parallel()
@@ -129,7 +129,7 @@ func runModule(t *testing.T, module string, client *driver.Client) map[string]te
 	return cases
 }
 
-// checkReplay accepts a gap, which the cases that change their user or leave a process running cause.
+// checkReplay accepts a gap in test_subprocess, some of whose cases leave a process running.
 func checkReplay(t *testing.T, client *driver.Client, module string, recorded driver.Result) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), *moduleTimeout)
@@ -138,11 +138,17 @@ func checkReplay(t *testing.T, client *driver.Client, module string, recorded dr
 	switch {
 	case err != nil:
 		t.Error(err)
-	case *isFull && replay.Report.Status == "gap":
-		t.Logf("the replay halted: %s", replay.Describe())
+	case *isFull && module == "test_subprocess" && replay.Report.Status == "gap":
+		t.Logf("the replay halted: %s", describeGaps(replay))
 	default:
 		if err := replay.CheckScript(module, recorded); err != nil {
-			t.Error(err)
+			t.Errorf("%v; %s", err, describeGaps(replay))
 		}
 	}
+}
+
+// describeGaps returns the end of the replay's summary, which lists the gaps.
+func describeGaps(replay driver.Replay) string {
+	_, gaps, _ := strings.Cut(replay.Stdout, `"gaps":`)
+	return fmt.Sprintf("gaps %.1000s", gaps)
 }
