@@ -11,6 +11,7 @@ static void record_call(struct record_thread *thread) {
   decode_call(&thread->base.frame, &call);
   const struct call_spec *spec = call.spec;
   bool is_access = spec->flags & FLAG_ACCESS;
+  thread->is_sending = spec->flags & FLAG_SEND;
   if (is_access) {
     begin_record(thread, KIND_ENTRY, call.number, spec->argument_count, call.arguments, 0, true);
     visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
@@ -19,7 +20,6 @@ static void record_call(struct record_thread *thread) {
 
   bool lets_others_run = spec->flags & FLAG_BLOCKING && thread->process->thread_count > 1;
   if (lets_others_run) release_turn(thread->process);
-  thread->is_sending = spec->flags & FLAG_SEND;
   call.result = execute_call(thread, &call);
   if (lets_others_run) acquire_turn(thread);
 
