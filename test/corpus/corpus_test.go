@@ -2,6 +2,7 @@ package corpus
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/admission"
 	"reprise/internal/testcluster"
 	"reprise/testbed/driver"
 	"reprise/testbed/services"
@@ -31,12 +33,14 @@ var (
 // TestReplay records each script, stops the servers, replays each recording and
 // compares standard output, standard error and exit status.
 func TestReplay(t *testing.T) {
-	client, err := driver.StartCluster(t.Context(), testcluster.GetBinary(t))
-	requireNoError(t, err)
-	trialDirectory := filepath.Join(client.Home, "corpus")
-	t.Cleanup(func() { requireNoError(t, client.StopCluster(t.Context())) })
-
-	trials := executeScripts(t, &client, *recordingCount, trialDirectory)
+	cluster := startCluster(t)
+	client := driver.Client{Binary: cluster.Binary, Home: cluster.Home}
+	socketPath, trialDirectory := cluster.LoadConfig().Agent.SocketPath, filepath.Join(client.Home, "corpus")
+	trials := executeScripts(t, *recordingCount, trialDirectory, func(ctx context.Context, trial *trial, command driver.Command) (driver.Result, error) {
+		result, err := client.NewRecordCommand(trial.run, scriptName, command).Run(ctx)
+		// replay itself waits only 10 s for a busy agent, and then halts at the unsaved tail.
+		return result, errors.Join(err, admission.Flush(ctx, socketPath, trial.run))
+	})
 	runTrials(t, trials, func(ctx context.Context, trial *trial) {
 		if trial.failure == nil {
 			trial.replay(ctx, client)
@@ -52,16 +56,31 @@ func TestReplay(t *testing.T) {
 		requireNoError(t, client.DeleteCluster(t.Context()))
 		return
 	}
+	requireNoError(t, client.StopCluster(t.Context()))
 	fmt.Printf("The output of each failure is in %s/RUN. To replay one:\n    export REPRISE_HOME=%s; reprise cluster up; reprise replay RUN\n", trialDirectory, client.Home)
 	if counts[reproduced]+min(counts[halted], len(trials)/haltBudget) < len(trials) {
 		t.Errorf("%d of %d recordings reproduced; at most 1 in %d may halt, and none may fail otherwise", counts[reproduced], len(trials), haltBudget)
 	}
 }
 
+// startCluster returns a cluster whose home outlives the test. Its quota gives every script a
+// whole ring at once, so that none overflows while the agent waits for a processor.
+func startCluster(t *testing.T) *testcluster.Cluster {
+	t.Helper()
+	home, err := os.MkdirTemp("", "reprise-corpus-") //nolint:usetesting // the home is kept after a failure
+	requireNoError(t, err)
+	cluster := testcluster.NewAt(t, home)
+	cluster.CreateConfig("[agent]\nhost_ring_quota = \"1024GiB\"")
+	cluster.StartNodes()
+	return cluster
+}
+
 // TestNative checks the corpus itself, without Reprise. A script whose output is
 // always the same would replay identically by accident.
 func TestNative(t *testing.T) {
-	trials := executeScripts(t, nil, max(2, *recordingCount), t.TempDir())
+	trials := executeScripts(t, max(2, *recordingCount), t.TempDir(), func(ctx context.Context, _ *trial, command driver.Command) (driver.Result, error) {
+		return command.Run(ctx)
+	})
 	if failures := formatFailures(trials); failures != "" {
 		t.Fatal(failures)
 	}
@@ -80,7 +99,7 @@ func TestNative(t *testing.T) {
 }
 
 // executeScripts runs each selected script repeatCount times, and stops the servers before it returns.
-func executeScripts(t *testing.T, client *driver.Client, repeatCount int, directory string) []*trial {
+func executeScripts(t *testing.T, repeatCount int, directory string, runCommand commandRunner) []*trial {
 	t.Helper()
 	scripts := loadScripts(t, *scriptPattern)
 	var serviceNames []string
@@ -99,7 +118,7 @@ func executeScripts(t *testing.T, client *driver.Client, repeatCount int, direct
 			trials = append(trials, newTrial(script, index, directory))
 		}
 	}
-	runTrials(t, trials, func(ctx context.Context, trial *trial) { trial.execute(ctx, client, environment) })
+	runTrials(t, trials, func(ctx context.Context, trial *trial) { trial.execute(ctx, runCommand, environment) })
 	return trials
 }
 

@@ -30,7 +30,7 @@ var outcomes = []outcome{reproduced, halted, mismatched, hung, replayFailed, rec
 type trial struct {
 	script    script
 	run       string
-	directory string // holds the script's working directory and both outputs
+	directory string // holds the recorded and the replayed output
 	recorded  driver.Result
 	outcome   outcome // empty until known
 	failure   error
@@ -41,21 +41,19 @@ func newTrial(script script, index int, parentDirectory string) *trial {
 	return &trial{script: script, run: run, directory: filepath.Join(parentDirectory, run)}
 }
 
-// execute runs the script, under `reprise record` unless client is nil, and then
-// deletes its working directory, so that a replay cannot read the data files.
-func (tr *trial) execute(ctx context.Context, client *driver.Client, environment []string) {
-	workingDirectory := filepath.Join(tr.directory, "work")
+// commandRunner runs the command of a trial, natively or recorded.
+type commandRunner func(context.Context, *trial, driver.Command) (driver.Result, error)
+
+// execute runs the script and then deletes its working directory, so that a replay cannot read the data files.
+func (tr *trial) execute(ctx context.Context, runCommand commandRunner, environment []string) {
+	workingDirectory, err := os.MkdirTemp("", "reprise-work-") // short enough for the paths of Unix sockets
 	command := driver.Command{
 		Arguments:   tr.script.arguments,
 		Directory:   workingDirectory,
 		Environment: append([]string{"HOME=" + workingDirectory, "TMPDIR=" + workingDirectory}, environment...),
 	}
-	if client != nil {
-		command = client.NewRecordCommand(tr.run, scriptName, command)
-	}
-	err := os.MkdirAll(workingDirectory, 0o755)
-	if err == nil {
-		tr.recorded, err = command.Run(ctx)
+	if err = errors.Join(err, os.MkdirAll(tr.directory, 0o755)); err == nil {
+		tr.recorded, err = runCommand(ctx, tr, command)
 	}
 	if err == nil && tr.recorded.ExitStatus != tr.script.expectedExitStatus {
 		err = fmt.Errorf("exit status %d, expected %d; standard error ends with %q",
