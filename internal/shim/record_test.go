@@ -106,14 +106,14 @@ func TestAddressesStayRandom(t *testing.T) {
 	if setting, _ := os.ReadFile("/proc/sys/kernel/randomize_va_space"); string(setting) != "2\n" {
 		t.Skip("the kernel does not randomize addresses")
 	}
-	var layouts [2][]string
+	var layouts [3][]string // older kernels choose the heap from only 8,192 addresses
 	for index := range layouts {
 		_, outcome := shimtest.Record(t, "grep", "-E", `grep|libc|ld-linux|heap|stack`, "/proc/self/maps")
 		layouts[index] = strings.Split(strings.TrimSpace(outcome.Stdout), "\n")
 	}
 	for _, mapping := range layouts[0] {
-		if slices.Contains(layouts[1], mapping) {
-			t.Errorf("two recordings have the same mapping %q", mapping)
+		if slices.Contains(layouts[1], mapping) && slices.Contains(layouts[2], mapping) {
+			t.Errorf("three recordings have the same mapping %q", mapping)
 		}
 	}
 }
