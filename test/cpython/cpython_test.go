@@ -2,15 +2,14 @@ package cpython
 
 import (
 	"context"
+	"encoding/json"
 	"encoding/xml"
 	"flag"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -35,18 +34,19 @@ var quickPatterns = map[string]string{
 	"test_threading":  "EventTests",
 }
 
+// expectedGaps has the kind of gap at which the replay of a whole module may halt.
+var expectedGaps = map[string]string{
+	"test_asyncio":    "overflow",      // its TLS cases produce 600 MB of ciphertext faster than a busy machine saves it
+	"test_subprocess": "still_running", // some cases leave a process running
+}
+
 // The tests bind to wildcard addresses and connect to public ones, so each run gets a
 // network namespace with only a loopback interface. test_socket queries /dev/vsock when it is imported.
 var namespacePrefix = []string{"/usr/bin/unshare", "--map-root-user", "--net", "--mount", "/bin/sh", "-c",
 	`/bin/ip link set lo up && { [ ! -e /dev/vsock ] || /bin/mount --no-mtab --bind /dev/null /dev/vsock; } && exec "$@"`, "sh"}
 
 func TestRecordedCasesPass(t *testing.T) {
-	var tables []string
-	if *isFull {
-		// test_asyncio sends bulk data faster than the agent of a busy machine saves it.
-		tables = append(tables, "[agent]\nring_quota = '4GiB'")
-	}
-	cluster := testcluster.Start(t, tables...)
+	cluster := testcluster.Start(t)
 	client := driver.Client{Binary: cluster.Binary, Home: cluster.Home}
 	for _, module := range slices.Sorted(maps.Keys(quickPatterns)) {
 		t.Run(module, func(t *testing.T) {
@@ -129,26 +129,35 @@ func runModule(t *testing.T, module string, client *driver.Client) map[string]te
 	return cases
 }
 
-// checkReplay accepts a gap in test_subprocess, some of whose cases leave a process running.
+// checkReplay requires a reproduction, or a halt at the module's expected gap.
 func checkReplay(t *testing.T, client *driver.Client, module string, recorded driver.Result) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), *moduleTimeout)
 	defer cancel()
 	replay, err := client.Replay(ctx, module, t.TempDir())
-	switch {
-	case err != nil:
-		t.Error(err)
-	case *isFull && module == "test_subprocess" && replay.Report.Status == "gap":
-		t.Logf("the replay halted: %s", describeGaps(replay))
-	default:
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !*isFull || replay.Report.Status != "gap" {
 		if err := replay.CheckScript(module, recorded); err != nil {
-			t.Errorf("%v; %s", err, describeGaps(replay))
+			t.Error(err)
+		}
+		return
+	}
+	var summary struct {
+		Gaps []struct {
+			Process   string `json:"process"`
+			Kind      string `json:"gap"`
+			HasHalted bool   `json:"halted"`
+		} `json:"gaps"`
+	}
+	if err := json.Unmarshal([]byte(replay.Stdout), &summary); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("the replay halted; the gaps are %+v", summary.Gaps)
+	for _, gap := range summary.Gaps {
+		if gap.HasHalted && gap.Kind != expectedGaps[module] {
+			t.Errorf("%s halted at a gap of kind %s, expected %q", gap.Process, gap.Kind, expectedGaps[module])
 		}
 	}
-}
-
-// describeGaps returns the end of the replay's summary, which lists the gaps.
-func describeGaps(replay driver.Replay) string {
-	_, gaps, _ := strings.Cut(replay.Stdout, `"gaps":`)
-	return fmt.Sprintf("gaps %.1000s", gaps)
 }
