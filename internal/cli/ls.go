@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -39,10 +41,11 @@ its scripts succeeded and it has no gap.
 		if err != nil {
 			return err
 		}
+		output, writeRuns := bufio.NewWriter(command.OutOrStdout()), writeRunTable // a table writes each cell by itself
 		if *isJSON {
-			return writeRunRecords(command.OutOrStdout(), statuses)
+			writeRuns = writeRunRecords
 		}
-		return writeRunTable(command.OutOrStdout(), statuses)
+		return cmp.Or(writeRuns(output, statuses), output.Flush())
 	})
 	return command
 }

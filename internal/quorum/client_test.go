@@ -81,6 +81,35 @@ func TestListRunsPagesAndFiltersData(t *testing.T) {
 	}
 }
 
+// The stores and groups hold different runs, so their pages end at different ones.
+func TestScanVisitsEachRunOnceAndWhole(t *testing.T) {
+	t.Parallel()
+	cluster := storetest.StartGroups(t, 2, nil)
+	client := cluster.NewClient(pki.RoleAdmin)
+	const runCount, recordCount = 12, 3
+	for index := range runCount {
+		cluster.StopStore(index % quorum.GroupSize)
+		for record := range recordCount {
+			requireSuccess(t, client.PutRecord(t.Context(), fmt.Sprintf("run%02d", index), fmt.Sprint(record), make([]byte, 300<<10)))
+		}
+		saveSegments(t, client, fmt.Sprintf("run%02d", index), "stream", quorum.Position{}, generateSegments(1, 10))
+		cluster.StartStore(index % quorum.GroupSize)
+	}
+	var visitedCount, batchCount int
+	requireSuccess(t, client.ScanRuns(t.Context(), []string{""}, func(runs []*quorum.Run, isVerified bool) {
+		batchCount++
+		for _, run := range runs {
+			if !isVerified || run.Name != fmt.Sprintf("run%02d", visitedCount) || len(run.Records) != recordCount || len(run.Streams) != 1 {
+				t.Errorf("run %d is %q with %d records and %d streams, verified %t", visitedCount, run.Name, len(run.Records), len(run.Streams), isVerified)
+			}
+			visitedCount++
+		}
+	}))
+	if visitedCount != runCount || batchCount < 2 {
+		t.Errorf("visited %d runs in %d batches, expected %d in several", visitedCount, batchCount, runCount)
+	}
+}
+
 func TestBlobsAreUploadedOnce(t *testing.T) {
 	t.Parallel()
 	cluster := storetest.Start(t)

@@ -19,11 +19,9 @@ type Object struct {
 	object.Info
 	// Data is the data of a record that the listing's prefixes selected, and nil otherwise.
 	Data []byte
-	// Stores names the stores that reported this copy. A listing may not have waited for the third.
-	Stores []string
 
 	hasData bool
-	isSaved bool // two of Stores have views that form a quorum
+	isSaved bool // two stores reported this copy, with views that form a quorum
 	group   *group
 }
 
@@ -61,21 +59,39 @@ func (c *Client) getRun(ctx context.Context, name string, recordPrefixes ...stri
 	if name == "" || len(name) > object.MaxNameSize {
 		return nil, fmt.Errorf("run name has %d bytes, expected 1 to %d", len(name), object.MaxNameSize)
 	}
-	runs, isVerified, err := c.listRuns(ctx, name, recordPrefixes)
+	batch, err := c.listRuns(ctx, listRequest{Request: storerpc.Request{Run: name, Prefixes: recordPrefixes}})
 	if err != nil {
 		return nil, err
 	}
-	if len(runs) == 0 {
-		return &Run{Name: name, IsVerified: isVerified}, nil
+	if len(batch.runs) == 0 {
+		return &Run{Name: name, IsVerified: batch.isVerified}, nil
 	}
-	return runs[0], nil
+	return batch.runs[0], nil
 }
 
-// ListRuns lists all runs that are not empty, sorted by name, with the data of
-// the records whose names start with one of recordPrefixes.
+// ScanRuns visits all runs that are not empty, in batches of a few thousand and sorted by name, with the data of
+// the records whose names start with one of recordPrefixes. isVerified also says that a batch lacks no run.
+func (c *Client) ScanRuns(ctx context.Context, recordPrefixes []string, visit func(runs []*Run, isVerified bool)) error {
+	for request := (listRequest{Request: storerpc.Request{Prefixes: recordPrefixes}, isPartial: true}); ; {
+		batch, err := c.listRuns(ctx, request)
+		if err != nil {
+			return err
+		}
+		if visit(slices.DeleteFunc(batch.runs, (*Run).IsEmpty), batch.isVerified); batch.nextRun == "" {
+			return nil
+		}
+		// A batch that is not verified may have waited for a frozen store, so the next is the last.
+		request.Key, request.isPartial = object.Key{Run: batch.nextRun}, batch.isVerified
+	}
+}
+
+// ListRuns returns all batches of ScanRuns, and whether all are verified.
 func (c *Client) ListRuns(ctx context.Context, recordPrefixes ...string) (runs []*Run, isVerified bool, err error) {
-	runs, isVerified, err = c.listRuns(ctx, "", recordPrefixes)
-	return slices.DeleteFunc(runs, (*Run).IsEmpty), isVerified, err
+	isVerified = true
+	err = c.ScanRuns(ctx, recordPrefixes, func(batch []*Run, isBatchVerified bool) {
+		runs, isVerified = append(runs, batch...), isVerified && isBatchVerified
+	})
+	return runs, isVerified && err == nil, err
 }
 
 // Repair returns once every object of the snapshot is saved. Stores that lack
@@ -96,39 +112,53 @@ func (c *Client) Repair(ctx context.Context, run *Run) error {
 	return repairs.Wait()
 }
 
-func (c *Client) listRuns(ctx context.Context, name string, recordPrefixes []string) ([]*Run, bool, error) {
+// listBatch is the answer to one listRequest.
+type listBatch struct {
+	runs       []*Run
+	isVerified bool
+	nextRun    string // the first name that it does not cover, or ""
+}
+
+// listRequest is a MethodList, which ends after about one page if isPartial is set.
+type listRequest struct {
+	storerpc.Request
+	isPartial bool
+}
+
+func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, error) {
+	request.Method = storerpc.MethodList
 	listings, areVerified := make([][]listing, len(c.groups)), make([]bool, len(c.groups))
 	var requests errgroup.Group
 	for index, group := range c.groups {
 		requests.Go(func() (err error) {
-			listings[index], areVerified[index], err = c.listGroup(ctx, group, storerpc.Request{Method: storerpc.MethodList, Run: name, Prefixes: recordPrefixes})
+			listings[index], areVerified[index], err = c.listGroup(ctx, group, request)
 			return err
 		})
 	}
 	if err := requests.Wait(); err != nil {
-		return nil, false, err
+		return listBatch{}, err
 	}
+	batch := listBatch{isVerified: !slices.Contains(areVerified, false), nextRun: alignListings(listings...)}
 	var objects []Object
-	areAllVerified := !slices.Contains(areVerified, false)
 	for index, group := range c.groups {
-		groupObjects := mergeListings(listings[index], c.isQuorum)
-		objects = slices.Grow(objects, len(groupObjects))
-		for _, merged := range groupObjects {
-			merged.group = group
-			if !merged.hasData && storerpc.NeedsData(merged.Key, recordPrefixes) { // damaged where it was listed
+		firstIndex := len(objects)
+		objects = mergeListings(objects, listings[index], c.isQuorum)
+		for index := firstIndex; index < len(objects); index++ {
+			merged := &objects[index]
+			if merged.group = group; !merged.hasData && storerpc.NeedsData(merged.Key, request.Prefixes) { // damaged where it was listed
 				var err error
 				if merged.Data, err = c.readData(ctx, merged.Key); err != nil {
-					return nil, false, err
+					return listBatch{}, err
 				}
 			}
-			objects = append(objects, merged)
 		}
 	}
-	return buildRuns(objects, areAllVerified), areAllVerified, nil
+	batch.runs = buildRuns(objects, batch.isVerified)
+	return batch, nil
 }
 
 // listGroup lists a second time if only that can verify the answers.
-func (c *Client) listGroup(ctx context.Context, group *group, request storerpc.Request) ([]listing, bool, error) {
+func (c *Client) listGroup(ctx context.Context, group *group, request listRequest) ([]listing, bool, error) {
 	listings, err := c.collectListings(ctx, group, request)
 	var earlier []uint64
 	if len(listings) == GroupSize && countCaughtUp(listings) < 2 {
@@ -139,7 +169,7 @@ func (c *Client) listGroup(ctx context.Context, group *group, request storerpc.R
 }
 
 // collectListings returns as soon as two caught-up stores have answered, or else when every store has answered or failed.
-func (c *Client) collectListings(ctx context.Context, group *group, request storerpc.Request) ([]listing, error) {
+func (c *Client) collectListings(ctx context.Context, group *group, request listRequest) ([]listing, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -163,6 +193,7 @@ func (c *Client) collectListings(ctx context.Context, group *group, request stor
 			break
 		}
 	}
+	alignListings(listings)
 	var completed []listing
 	for _, answer := range listings {
 		var err error
@@ -177,11 +208,10 @@ func (c *Client) collectListings(ctx context.Context, group *group, request stor
 	return completed, nil
 }
 
-func (c *Client) listMember(ctx context.Context, member *member, request storerpc.Request) (listing, error) {
+func (c *Client) listMember(ctx context.Context, member *member, request listRequest) (listing, error) {
 	result := listing{member: member}
-	var pages [][]storerpc.Listed
 	for {
-		page := request
+		page := request.Request
 		response, err := c.callMember(ctx, member, &page)
 		if err != nil {
 			return listing{}, err
@@ -194,11 +224,18 @@ func (c *Client) listMember(ctx context.Context, member *member, request storerp
 		if response.View != result.view { // the view confirms the objects only if it held throughout
 			result.view.Peers = [2]uint64{}
 		}
-		pages = append(pages, response.Objects)
+		if result.objects == nil {
+			result.objects = response.Objects
+		} else {
+			result.objects = append(result.objects, response.Objects...)
+		}
 		if !response.HasMore || len(response.Objects) == 0 {
-			result.objects = slices.Concat(pages...)
 			return result, nil
 		}
 		request.Key = response.Objects[len(response.Objects)-1].Key
+		if request.isPartial && request.Key.Run != result.objects[0].Run {
+			result.nextRun = request.Key.Run
+			return result, nil
+		}
 	}
 }

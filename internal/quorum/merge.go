@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"reprise/internal/object"
 	"reprise/internal/storerpc"
@@ -15,6 +16,7 @@ type listing struct {
 	view       storerpc.View
 	isCaughtUp bool
 	objects    []storerpc.Listed
+	nextRun    string           // unless it is "", the objects of this and later runs are incomplete
 	removals   []object.Removal // of objects in the other stores' listings
 }
 
@@ -44,21 +46,36 @@ func getIncarnations(listings []listing) (incarnations []uint64) {
 	return incarnations
 }
 
+// alignListings cuts all listings at the first run that is incomplete in any, and returns its name or "".
+func alignListings(groups ...[]listing) (nextRun string) {
+	for _, answer := range slices.Concat(groups...) {
+		nextRun = min(cmp.Or(nextRun, answer.nextRun), cmp.Or(answer.nextRun, nextRun))
+	}
+	for _, listings := range groups {
+		for index := 0; index < len(listings) && nextRun != ""; index++ {
+			answer := &listings[index]
+			count := sort.Search(len(answer.objects), func(index int) bool { return answer.objects[index].Run >= nextRun })
+			answer.objects, answer.nextRun = answer.objects[:count], nextRun
+		}
+	}
+	return nextRun
+}
+
 // reportedCopy is an object as one store listed it.
 type reportedCopy struct {
 	*storerpc.Listed
 	source *listing
 }
 
-// mergeListings returns the union of the listings of one group, sorted by key, without removed objects.
-func mergeListings(listings []listing, isQuorum func(first, second storerpc.View) bool) []Object {
+// mergeListings appends to merged the union of the listings of one group, sorted by key, without removed objects.
+func mergeListings(merged []Object, listings []listing, isQuorum func(first, second storerpc.View) bool) []Object {
 	removals := object.Removals{}
 	for _, source := range listings {
 		for _, removal := range source.removals {
 			removals.Add(removal)
 		}
 	}
-	merged := make([]Object, 0, len(listings[0].objects))
+	merged = slices.Grow(merged, len(listings[0].objects))
 	offsets := make([]int, len(listings))
 	var copies []reportedCopy
 	for {
@@ -105,7 +122,6 @@ func mergeCopies(copies []reportedCopy, isQuorum func(first, second storerpc.Vie
 	merged := Object{Info: selected.Info}
 	copies = slices.DeleteFunc(copies, func(c reportedCopy) bool { return c.Position != selected.Position })
 	for index, holder := range copies {
-		merged.Stores = append(merged.Stores, holder.source.member.name)
 		if !merged.hasData && holder.HasData && (Position{}).Advance(object.Entry{Data: holder.Data, IsFinal: true}) == merged.Position {
 			merged.Data, merged.hasData = holder.Data, true
 		}
@@ -113,7 +129,6 @@ func mergeCopies(copies []reportedCopy, isQuorum func(first, second storerpc.Vie
 			merged.isSaved = merged.isSaved || isQuorum(holder.source.view, other.source.view)
 		}
 	}
-	slices.Sort(merged.Stores)
 	return merged
 }
 
@@ -124,17 +139,19 @@ func buildRuns(objects []Object, isVerified bool) []*Run {
 		slices.SortStableFunc(objects, compare)
 	}
 	var runs []*Run
-	for _, listed := range objects {
-		if len(runs) == 0 || runs[len(runs)-1].Name != listed.Run {
-			runs = append(runs, &Run{Name: listed.Run, IsVerified: isVerified})
+	for len(objects) > 0 {
+		run, count := &Run{Name: objects[0].Run, IsVerified: isVerified}, 0
+		for ; count < len(objects) && objects[count].Run == run.Name; count++ {
+			run.addObject(objects[count])
 		}
-		runs[len(runs)-1].addObject(listed)
+		run.objects, objects = objects[:count:count], objects[count:]
+		runs = append(runs, run)
 	}
 	return runs
 }
 
-// addObject adds the next object in key order. Of objects with one name, in
-// several generations or groups, the exported slices show the last, or the longest stream.
+// addObject adds the next object in key order to the exported fields. Of objects with
+// one name, in several generations or groups, they show the last, or the longest stream.
 func (r *Run) addObject(listed Object) {
 	appendLatest := func(objects []Object) []Object {
 		if last := len(objects) - 1; last >= 0 && objects[last].Name == listed.Name {
@@ -155,5 +172,4 @@ func (r *Run) addObject(listed Object) {
 	case object.KindPin:
 		r.IsPinned = true
 	}
-	r.objects = append(r.objects, listed)
 }

@@ -39,7 +39,7 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 
 // selectRuns returns the sorted names of the runs to combine, and whether name is none of them.
 func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (runNames []string, isAlias bool, err error) {
-	statuses, err := c.listStoredRuns(ctx, filter.RunPattern)
+	statuses, err := c.listStoredRuns(ctx, &filter)
 	if err == nil {
 		statuses, err = c.filterRuns(ctx, statuses, filter)
 	}

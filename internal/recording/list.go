@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,7 +65,7 @@ func (c *Catalog) ListRuns(ctx context.Context, filter Filter) ([]RunStatus, err
 	if err != nil {
 		return nil, err
 	}
-	stored, err := c.listStoredRuns(ctx, filter.RunPattern)
+	stored, err := c.listStoredRuns(ctx, &filter)
 	if err != nil && (len(statuses) == 0 || ctx.Err() != nil) {
 		return nil, err
 	} else if err != nil && c.client != nil {
@@ -105,30 +106,33 @@ func (c *Catalog) listImports() (statuses []RunStatus, err error) {
 	return statuses, err
 }
 
-func (c *Catalog) listStoredRuns(ctx context.Context, runPattern string) ([]RunStatus, error) {
+func (c *Catalog) listStoredRuns(ctx context.Context, filter *Filter) ([]RunStatus, error) {
 	if c.client == nil {
 		return nil, c.options.ClientError
 	}
-	c.flushAgent(ctx, cmp.Or(runPattern, "*"))
-	runs, isVerified, err := c.client.ListRuns(ctx, listedPrefixes...)
-	if err != nil {
-		return nil, err
-	}
-	if !isVerified {
-		c.notify("too few stores are up and caught up: the listing may lack runs and events")
-	}
-	statuses := make([]RunStatus, len(runs))
+	c.flushAgent(ctx, cmp.Or(filter.RunPattern, "*"))
+	var statuses []RunStatus
 	var hasSaveFailed atomic.Bool
-	err = forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
-		if matchesGlob(runPattern, runs[index].Name) {
+	warnOnce := sync.OnceFunc(func() { c.notify("too few stores are up and caught up: the listing may lack runs and events") })
+	err := c.client.ScanRuns(ctx, listedPrefixes, func(runs []*quorum.Run, isVerified bool) {
+		if !isVerified {
+			warnOnce()
+		}
+		runs = slices.DeleteFunc(runs, func(run *quorum.Run) bool { return !matchesGlob(filter.RunPattern, run.Name) })
+		batch := make([]RunStatus, len(runs))
+		_ = forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
 			// One unreadable run must not hide the others.
-			if statuses[index], err = c.getRunStatus(ctx, runs[index], &hasSaveFailed); err != nil && ctx.Err() == nil {
+			if batch[index], err = c.getRunStatus(ctx, runs[index], &hasSaveFailed); err != nil && ctx.Err() == nil {
 				c.notify("run %q is not listed: %v", runs[index].Name, err)
 			}
-		}
-		return nil
+			return nil
+		})
+		statuses = append(statuses, slices.DeleteFunc(batch, func(status RunStatus) bool { return status.Name == "" || !filter.matchesSummary(&status) })...)
 	})
-	return slices.DeleteFunc(statuses, func(status RunStatus) bool { return status.Name == "" }), err
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	return statuses, nil
 }
 
 // getRunStatus returns the zero RunStatus for a run that has neither streams nor an alias.

@@ -82,32 +82,41 @@ func (m *Maintainer) RunPasses(ctx context.Context) {
 
 // runPass returns the recordings that should be published. It goes on after the failure of one
 // run, and returns the first such failure.
-func (m *Maintainer) runPass(ctx context.Context, now time.Time) ([]publication, error) {
-	startTime := time.Now()
-	runs, isVerified, err := m.catalog.client.ListRuns(ctx, listedPrefixes...)
-	if err != nil || !isVerified {
-		return nil, err
-	}
-	m.listingDuration = time.Since(startTime)
-	inputs, previousInputs := make(map[string]Hash, len(runs)), m.previousInputs
-	for _, run := range runs {
-		if len(run.Streams) > 0 {
-			inputs[run.Name] = hashSnapshot([]*quorum.Run{run})
-		}
-	}
-	m.previousInputs = inputs
+func (m *Maintainer) runPass(ctx context.Context, now time.Time) (publications []publication, firstErr error) {
 	storeNames := m.listAvailableStores(ctx)
-	runs = slices.DeleteFunc(runs, func(run *quorum.Run) bool { return selectStore(storeNames, run.Name) != m.storeName })
+	inputs, startTime := make(map[string]Hash, len(m.previousInputs)), time.Now()
+	var workDuration time.Duration
+	err := m.catalog.client.ScanRuns(ctx, listedPrefixes, func(runs []*quorum.Run, isVerified bool) {
+		if !isVerified {
+			return
+		}
+		for _, run := range runs {
+			if len(run.Streams) > 0 {
+				inputs[run.Name] = hashSnapshot([]*quorum.Run{run})
+			}
+		}
+		runs = slices.DeleteFunc(runs, func(run *quorum.Run) bool { return selectStore(storeNames, run.Name) != m.storeName })
+		workStartTime := time.Now()
+		added, err := m.maintainRuns(ctx, runs, inputs, now)
+		publications, firstErr = append(publications, added...), cmp.Or(firstErr, err)
+		workDuration += time.Since(workStartTime)
+	})
+	if m.previousInputs = inputs; err == nil {
+		m.listingDuration = time.Since(startTime) - workDuration
+	}
+	return publications, cmp.Or(firstErr, err)
+}
 
+func (m *Maintainer) maintainRuns(ctx context.Context, runs []*quorum.Run, inputs map[string]Hash, now time.Time) ([]publication, error) {
 	failures, publications := make([]error, len(runs)), make([][]publication, len(runs))
 	_ = forEach(ctx, len(runs), func(ctx context.Context, index int) error {
 		run := runs[index]
 		if run.HasInterruptedExpiry() {
 			failures[index] = m.catalog.client.CancelExpiry(ctx, run.Name)
 		} else if len(run.Streams) == 0 {
-			failures[index] = m.expireAlias(ctx, run, inputs)
+			failures[index] = m.expireAlias(ctx, run)
 		} else {
-			publications[index], failures[index] = m.maintainRun(ctx, run, inputs[run.Name] == previousInputs[run.Name], now)
+			publications[index], failures[index] = m.maintainRun(ctx, run, inputs[run.Name] == m.previousInputs[run.Name], now)
 		}
 		return nil
 	})
@@ -207,11 +216,11 @@ func (m *Maintainer) expireRun(ctx context.Context, run *quorum.Run) error {
 	return err
 }
 
-// expireAlias removes the name of a combination once one of its runs is gone. existing has
-// the runs of a listing that is not atomic, so each absence is confirmed by a later one.
-func (m *Maintainer) expireAlias(ctx context.Context, run *quorum.Run, existing map[string]Hash) error {
+// expireAlias removes the name of a combination once one of its runs is gone. The
+// previous pass is no proof of that, so each absence is confirmed by a new listing.
+func (m *Maintainer) expireAlias(ctx context.Context, run *quorum.Run) error {
 	alias, _ := findAlias(run)
-	if !slices.ContainsFunc(alias.Runs, func(name string) bool { return existing[name] == Hash{} }) {
+	if !slices.ContainsFunc(alias.Runs, func(name string) bool { return m.previousInputs[name] == Hash{} }) {
 		return nil
 	}
 	if _, err := m.catalog.getMemberRuns(ctx, run.Name, alias.Runs); !errors.Is(err, ErrNotFound) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,9 +46,18 @@ func (c *Catalog) newSealer(runCount int) *sealer {
 // forEach calls task for the indexes [0, count), at most runConcurrency at a time.
 func forEach(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(runConcurrency)
-	for index := 0; index < count && groupContext.Err() == nil; index++ {
-		group.Go(func() error { return task(groupContext, index) })
+	var takenCount atomic.Int64
+	for range min(count, runConcurrency) {
+		group.Go(func() (err error) {
+			for err == nil && groupContext.Err() == nil {
+				index := int(takenCount.Add(1)) - 1
+				if index >= count {
+					break
+				}
+				err = task(groupContext, index)
+			}
+			return err
+		})
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
 }

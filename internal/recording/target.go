@@ -168,12 +168,13 @@ func (c *Catalog) findRecording(ctx context.Context, prefix string) (*target, er
 }
 
 func (c *Catalog) listIDs(ctx context.Context, prefix string) (ids []Hash, err error) {
-	runs, _, err := c.client.ListRuns(ctx, summaryPrefix+prefix)
-	for _, run := range runs {
-		for _, summary := range listSummaries(run, summaryPrefix+prefix) {
-			ids = append(ids, summary.Recording)
+	err = c.client.ScanRuns(ctx, []string{summaryPrefix + prefix}, func(runs []*quorum.Run, _ bool) {
+		for _, run := range runs {
+			for _, summary := range listSummaries(run, summaryPrefix+prefix) {
+				ids = append(ids, summary.Recording)
+			}
 		}
-	}
+	})
 	slices.SortFunc(ids, compareHashes)
 	return slices.Compact(ids), err
 }

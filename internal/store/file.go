@@ -49,7 +49,8 @@ type objectFile struct {
 	changeSequence uint64
 	isDirty        bool // it is in engine.dirty
 	isDamaged      bool
-	isApplied      bool // the content of a link or tombstone has taken effect
+	listedData     []byte // of a small record, once a listing has read it
+	isApplied      bool   // the content of a link or tombstone has taken effect
 }
 
 func newObjectFile(key object.Key) *objectFile {

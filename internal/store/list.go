@@ -12,9 +12,11 @@ import (
 
 const (
 	// maxListPageSize is where a response is cut. One record may come on top.
-	maxListPageSize = 4 << 20
+	maxListPageSize = 2 << 20
 	// listedSize is about the encoded size of an object in a listing, besides its names and data.
 	listedSize = 80
+	// maxCachedDataSize bounds the records that stay in memory, so that a listing opens no file for a run.
+	maxCachedDataSize = 2 << 10
 )
 
 // runIndex has the names of the runs as of the latest listing of all of them.
@@ -23,14 +25,11 @@ type runIndex struct {
 	names []string   // sorted, and replaced instead of modified
 }
 
-// getRunNames returns the sorted names. If isUpdated is set they include every run that exists
-// now. It holds the engine's mutex only to take the names that have come or gone.
-func (e *engine) getRunNames(isUpdated bool) []string {
+// getRunNames returns the sorted names of the runs that exist now.
+// It holds the engine's mutex only to take the names that have come or gone.
+func (e *engine) getRunNames() []string {
 	e.runIndex.mutex.Lock()
 	defer e.runIndex.mutex.Unlock()
-	if !isUpdated {
-		return e.runIndex.names
-	}
 	e.mutex.Lock()
 	isPresent := e.changedRuns
 	e.changedRuns = map[string]bool{}
@@ -57,7 +56,7 @@ func (e *engine) getRunNames(isUpdated bool) []string {
 func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Response) {
 	runs := []string{request.Run}
 	if request.Run == "" {
-		runs = e.getRunNames(request.Key.Run == "")
+		runs = e.getRunNames()
 		first, _ := slices.BinarySearch(runs, request.Key.Run)
 		runs = runs[first:]
 		response.Objects = make([]storerpc.Listed, 0, min(4*len(runs), maxListPageSize/listedSize))
@@ -82,13 +81,14 @@ func (e *engine) listRun(objects []storerpc.Listed, run string, request *storerp
 	type snapshot struct {
 		file *objectFile
 		end  object.Position
+		data []byte
 	}
 	snapshots := make([]snapshot, 0, 16)
 	e.mutex.Lock()
 	for _, file := range e.runs[run] {
 		isListed := file.durable.Size > 0 && (run != request.Key.Run || file.key.Compare(request.Key) > 0)
 		if isListed && !e.isRemovedLocked(file.key.Kind, file.fingerprint, file.durable.Length) {
-			snapshots = append(snapshots, snapshot{file, file.durable})
+			snapshots = append(snapshots, snapshot{file, file.durable, file.listedData})
 		}
 	}
 	e.mutex.Unlock()
@@ -96,11 +96,14 @@ func (e *engine) listRun(objects []storerpc.Listed, run string, request *storerp
 	for _, next := range snapshots {
 		listed := storerpc.Listed{Info: object.Info{Key: next.file.key, Position: next.end}}
 		if storerpc.NeedsData(listed.Key, request.Prefixes) {
-			data, err := e.readData(next.file, next.end)
+			var err error
+			if listed.Data = next.data; listed.Data == nil {
+				listed.Data, err = e.readListedData(next.file, next.end)
+			}
 			if errors.Is(err, storerpc.CodeRemoved) {
 				return nil, 0, true
 			}
-			listed.Data, listed.HasData = data, err == nil
+			listed.HasData = err == nil
 		}
 		objects = append(objects, listed)
 		if size += listedSize + len(run) + len(listed.Name) + len(listed.Data); size >= sizeLimit {
@@ -108,4 +111,14 @@ func (e *engine) listRun(objects []storerpc.Listed, run string, request *storerp
 		}
 	}
 	return objects, size, false
+}
+
+func (e *engine) readListedData(file *objectFile, end object.Position) ([]byte, error) {
+	data, err := e.readData(file, end)
+	if err == nil && len(data) <= maxCachedDataSize {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		file.listedData = data
+	}
+	return data, err
 }
