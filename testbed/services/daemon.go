@@ -52,7 +52,6 @@ func (s *Set) launchDaemon(ctx context.Context, daemon daemon, port string) erro
 	if err != nil {
 		return err
 	}
-	defer log.Close()
 	serverArguments, probeArguments := daemon.getCommands(port)
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	server := daemon.newCommand(lifetime, serverArguments...)
@@ -61,7 +60,7 @@ func (s *Set) launchDaemon(ctx context.Context, daemon daemon, port string) erro
 	server.WaitDelay = stopTimeout
 	exited := make(chan struct{})
 	var exitError error
-	go func() { exitError = runOnOneThread(server.Run); close(exited) }()
+	go func() { exitError = errors.Join(runOnOneThread(server.Run), log.Close()); close(exited) }()
 	s.addStopFunction(func() error { cancel(); <-exited; return nil })
 
 	for {
