@@ -72,7 +72,7 @@ address space and `CONFIG_CHECKPOINT_RESTORE`.
 | `SCM_RIGHTS` installs as many descriptors as the message says, with `MSG_CMSG_CLOEXEC` | `net/core/scm.c`, `scm_detach_fds` | Holds, also when truncated. Only the script's own streams are tracked, and not through `recvmmsg` |
 | A repeated `connect` is no new connection | `net/ipv4/af_inet.c`, `__inet_stream_connect` | It returns 0, not `EISCONN`, the first time after the handshake. The index already used the first call. The model's own field for it was wrong and unused, and is gone |
 | A stream socket gets its peer from `connect` | `net/ipv4/tcp.c`, `MSG_FASTOPEN` | Wrong for a `sendto` that connects, and left: it has no peer and no edges |
-| An epoll registration belongs to a descriptor | epoll(7) | It belongs to the description. Left: readiness gives no edge once the number is closed, or names the wrong one if it is reused while a duplicate stays open |
+| An epoll registration belongs to a descriptor | epoll(7) | **Fixed**: it belongs to the description, so readiness could name another one that reused the number. It now gives no edge then. A deletion also scanned every registration |
 
 ## The sandbox
 

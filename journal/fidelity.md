@@ -136,6 +136,6 @@ halted at `overflow` gaps. The agent kept each ended run open for a minute, and 
 
 With 79 scripts, 5,056 of 5,056 reproduced at `202c075`, with 16 jobs on 16 CPUs at a load average of 90. In the same minutes the recording of CPython's
 `test_asyncio` had a gap, which two other recordings of it did not have. The test had deleted that recording.
-Four concurrent recordings at a load average of 240 all had gaps, and all were `overflow`, as in a fifth at a lower load. The module's `test_ssl` alone stores 600 MB
-of ciphertext, and its bursts outrun the ring of 128 MiB when the agent is short of CPU; recorded by itself it had no gap. That is the documented bound. Raising `ring_quota`
+Four concurrent recordings at a load average of 240 all had gaps, and all were `overflow`, as in two runs of the full test. The module's `test_ssl` alone stores 600 MB
+of ciphertext, and its bursts outrun the ring of 128 MiB when the agent is short of CPU; at a load average of 75 the whole module had no gap and reproduced, and so did each of its 27 parts. That is the documented bound. Raising `ring_quota`
 did nothing, since 128 MiB is also the maximum. The test now accepts that one kind of gap in that module, and prints the gaps.

@@ -2,7 +2,6 @@ package descriptor
 
 import (
 	"encoding/binary"
-	"maps"
 	"strconv"
 	"strings"
 
@@ -243,21 +242,4 @@ func (t *Table) parseDescriptorPath(name string) int {
 		}
 	}
 	return -1
-}
-
-func (t *Table) applyEpollControl(entry *event.Event) {
-	const userDataOffset = 4 // in the packed struct epoll_event
-	epoll, number := t.getHandle(int(entry.Arguments[0])), int(entry.Arguments[2])
-	if epoll == nil {
-		return
-	}
-	registration := entry.Buffers.Find(event.RoleStruct)
-	if entry.Arguments[1] == unix.EPOLL_CTL_DEL || len(registration) < userDataOffset+8 {
-		maps.DeleteFunc(epoll.registrations, func(_ uint64, registered int) bool { return registered == number })
-		return
-	}
-	if epoll.registrations == nil {
-		epoll.registrations = map[uint64]int{}
-	}
-	epoll.registrations[binary.LittleEndian.Uint64(registration[userDataOffset:])] = number
 }

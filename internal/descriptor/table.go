@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
-	"maps"
 	"os"
 	"path"
 	"slices"
@@ -22,8 +21,7 @@ const maxDescriptor = 1 << 20
 type handle struct {
 	description     *Description
 	descriptorCount int
-	// registrations maps the user data of an epoll registration to its descriptor.
-	registrations map[uint64]int
+	interests       *interestList // of an epoll instance
 }
 
 type slot struct {
@@ -89,7 +87,7 @@ func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 		}
 		if clones[parentSlot.handle] == nil {
 			clone := *parentSlot.handle
-			clone.registrations = maps.Clone(clone.registrations)
+			clone.interests = clone.interests.clone()
 			clones[parentSlot.handle] = &clone
 		}
 		child.slots[number] = slot{clones[parentSlot.handle], parentSlot.isCloseOnExec}
@@ -114,16 +112,6 @@ func (t *Table) All() iter.Seq2[int, *Description] {
 			}
 		}
 	}
-}
-
-// GetRegistered returns the description that an epoll instance reports as userData, or nil.
-func (t *Table) GetRegistered(epollNumber int, userData uint64) *Description {
-	if epoll := t.getHandle(epollNumber); epoll != nil {
-		if number, isRegistered := epoll.registrations[userData]; isRegistered {
-			return t.Get(number)
-		}
-	}
-	return nil
 }
 
 // GetWorkingDirectory returns the current directory.

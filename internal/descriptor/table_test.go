@@ -150,6 +150,11 @@ func TestEpollRegistration(t *testing.T) {
 	if table.GetRegistered(3, userData) != nil {
 		t.Error("the registration of descriptor 2 survived its deletion")
 	}
+	table.applyAccess(newEvent(unix.SYS_EPOLL_CTL, registration, 3, unix.EPOLL_CTL_ADD, 2), 0, nil)
+	table.applyAccess(newEvent(unix.SYS_DUP2, nil, 1, 2), 2, nil)
+	if actual := table.GetRegistered(3, userData); actual != nil {
+		t.Errorf("the registration names %+v, which only reuses its descriptor", actual)
+	}
 }
 
 func TestParseAddress(t *testing.T) {
