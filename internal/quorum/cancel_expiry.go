@@ -95,9 +95,7 @@ func newPartialExpiryError(run string) error {
 }
 
 // HasInterruptedExpiry reports whether the run has a pin that cannot be confirmed before CancelExpiry.
-func (r *Run) HasInterruptedExpiry() bool {
-	return r.IsPinned && slices.ContainsFunc(r.objects, func(listed Object) bool { return listed.Kind == object.KindExpiry })
-}
+func (r *Run) HasInterruptedExpiry() bool { return r.IsPinned && r.hasExpiryIntent() }
 
 // CancelExpiry makes a run with HasInterruptedExpiry safe from that expiry, and withdraws its
 // intent. The run's streams and records then exist twice. An interrupted call can be repeated.

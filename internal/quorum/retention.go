@@ -29,31 +29,49 @@ func (c *Client) Pin(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.putIntent(ctx, name, object.KindPin, "", nil); err != nil {
+	if err := c.savePin(ctx, name); err != nil {
 		return err
 	}
-	if err := c.waitUntilNotExpiring(ctx, name); err != nil {
+	return c.checkNotExpired(ctx, before)
+}
+
+// ConfirmKept returns nil if no expiry can remove the snapshot before. The caller must have saved a record
+// that makes later expiries keep the run, which is then its intent. It pins only a run that is being expired.
+func (c *Client) ConfirmKept(ctx context.Context, before *Run) error {
+	run, err := c.getVerifiedRun(ctx, before.Name)
+	if err == nil && run.hasExpiryIntent() {
+		err = c.savePin(ctx, before.Name)
+	}
+	if err != nil {
 		return err
 	}
+	return c.checkNotExpired(ctx, before)
+}
+
+// checkNotExpired follows a listing that shows no intent to expire.
+func (c *Client) checkNotExpired(ctx context.Context, before *Run) error {
 	// A listing is not atomic across stores: it can show that an expiry withdrew
 	// its intent and miss the removal that came before. A later one cannot.
 	// After Repair, an object that it lacks has been removed.
-	before.objects = before.selectObjects(object.KindStream, object.KindRecord)
-	if err := c.Repair(ctx, before); err != nil && !errors.Is(err, ErrRemoved) {
+	if err := c.Repair(ctx, &Run{objects: before.selectObjects(object.KindStream, object.KindRecord)}); err != nil && !errors.Is(err, ErrRemoved) {
 		return err
 	}
-	after, err := c.getVerifiedRun(ctx, name)
+	after, err := c.getVerifiedRun(ctx, before.Name)
 	if err == nil && (!includesNames(after.Streams, before.Streams) || !includesNames(after.Records, before.Records)) {
-		return fmt.Errorf("pin run %q: %w", name, ErrExpiring)
+		return fmt.Errorf("keep run %q: %w", before.Name, ErrExpiring)
 	}
 	return err
 }
 
-func (c *Client) waitUntilNotExpiring(ctx context.Context, name string) error {
+// savePin returns once a listing that follows the pin shows no intent to expire.
+func (c *Client) savePin(ctx context.Context, name string) error {
+	if _, err := c.putIntent(ctx, name, object.KindPin, "", nil); err != nil {
+		return err
+	}
 	waiting, cancel := stall.WithTimeout(context.Background(), 2*c.timeout)
 	defer cancel()
 	for ; waiting.Err() == nil; time.Sleep(pinPollInterval) {
-		if run, err := c.getVerifiedRun(ctx, name); err != nil || len(run.selectObjects(object.KindExpiry)) == 0 {
+		if run, err := c.getVerifiedRun(ctx, name); err != nil || !run.hasExpiryIntent() {
 			return err
 		}
 	}
@@ -160,6 +178,10 @@ func checkExpirable(decided, current *Run) error {
 
 func (r *Run) selectObjects(kinds ...object.Kind) []Object {
 	return slices.DeleteFunc(slices.Clone(r.objects), func(listed Object) bool { return !slices.Contains(kinds, listed.Kind) })
+}
+
+func (r *Run) hasExpiryIntent() bool {
+	return slices.ContainsFunc(r.objects, func(listed Object) bool { return listed.Kind == object.KindExpiry })
 }
 
 func (r *Run) selectData() []Object {

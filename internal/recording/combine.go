@@ -27,6 +27,11 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 		return Summary{}, err
 	}
 	summary := manifest.computeSummary()
+	if summary.HasFailed && len(runs) > 1 { // its summary keeps the runs, unless an expiry has already decided
+		if err := forEach(ctx, len(runs), func(ctx context.Context, index int) error { return c.client.ConfirmKept(ctx, runs[index]) }); err != nil {
+			return Summary{}, err
+		}
+	}
 	if !isAlias {
 		return summary, nil
 	}

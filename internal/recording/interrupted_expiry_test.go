@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -24,9 +25,9 @@ func (c tombstoneDropper) Send(request *storerpc.Request, onResponse func(*store
 	}
 }
 
-func TestMaintenanceLetsAPinSucceedAfterAnInterruptedExpiry(t *testing.T) {
-	f := startFixture(t)
-	f.saveRun("run", 0)
+// interruptExpiry leaves "run" as an expiry does that has decided to remove it, and returns what it decided on.
+func (f *fixture) interruptExpiry() *quorum.Run {
+	t := f.t
 	dialer := storerpc.NewDialer(f.IssueIdentity("expirer", pki.RoleAdmin), nil)
 	expirer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 		return tombstoneDropper{dialer(endpoint)}
@@ -34,16 +35,52 @@ func TestMaintenanceLetsAPinSucceedAfterAnInterruptedExpiry(t *testing.T) {
 	snapshot, err := expirer.GetRun(f.ctx, "run")
 	requireNoError(t, err)
 	requireEqual(t, "failure of the expiry", errors.Is(expirer.Expire(f.ctx, snapshot), quorum.ErrDenied), true)
-
-	pinned := make(chan error, 1)
-	go func() { pinned <- f.newCatalog().PinRun(f.ctx, "run") }()
-	f.WaitUntil("the pin is saved", func() bool {
-		run, err := f.client.GetRun(f.ctx, "run")
-		return err == nil && run.HasInterruptedExpiry()
-	})
-	f.runMaintenance(testEndTime.Add(testRetention+time.Second), nil)
-	requireNoError(t, <-pinned)
-	kept := f.openRecording(f.newCatalog(), "run")
-	_, err = kept.ReadBlob(f.ctx, event.Hash(kept.manifest.Blobs[0]))
+	snapshot, err = f.client.GetRun(f.ctx, "run") // objects belong to the client that listed them
 	requireNoError(t, err)
+	return snapshot
+}
+
+func TestRunThatIsKeptDuringAnInterruptedExpirySurvivesIt(t *testing.T) {
+	for name, keepRun := range map[string]func(context.Context, *Catalog) error{
+		"pin":  func(ctx context.Context, catalog *Catalog) error { return catalog.PinRun(ctx, "run") },
+		"mark": func(ctx context.Context, catalog *Catalog) error { return catalog.MarkFailed(ctx, "run") },
+		"combination": func(ctx context.Context, catalog *Catalog) error {
+			_, err := catalog.CombineRuns(ctx, "incident", Filter{RunPattern: "*"})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.saveRun("run", 0)
+			f.saveRun("failed", 1)
+			snapshot, catalog, result := f.interruptExpiry(), f.newCatalog(), make(chan error, 1)
+			go func() { result <- keepRun(f.ctx, catalog) }()
+			f.WaitUntil("the pin is saved", func() bool {
+				run, err := f.client.GetRun(f.ctx, "run")
+				return err == nil && run.HasInterruptedExpiry()
+			})
+			f.runMaintenance(testEndTime.Add(testRetention+time.Second), nil)
+			requireNoError(t, <-result)
+			requireNoError(t, f.client.RemoveObjects(f.ctx, snapshot.Streams)) // the expiry resumes
+			kept := f.openRecording(f.newCatalog(), "run")
+			_, err := kept.ReadBlob(f.ctx, event.Hash(kept.manifest.Blobs[0]))
+			requireNoError(t, err)
+		})
+	}
+}
+
+func TestRepeatedCombinationCompletesAnInterruptedOne(t *testing.T) {
+	f := startFixture(t)
+	f.saveRun("failed", 1)
+	f.saveRun("passed", 0)
+	combineRuns := func() {
+		_, err := f.newCatalog().CombineRuns(f.ctx, "", Filter{RunPattern: "*"})
+		requireNoError(t, err)
+	}
+	combineRuns()
+	passed, err := f.client.GetRun(f.ctx, "passed")
+	requireNoError(t, errors.Join(err, f.client.RemoveObjects(f.ctx, passed.Records)))
+	combineRuns()
+	f.runMaintenance(testEndTime.Add(testRetention+time.Second), nil)
+	requireEqual(t, "runs", f.listRunNames(f.newCatalog(), Filter{}), []string{"failed", "passed"})
 }

@@ -86,7 +86,9 @@ func areVerified(runs []*quorum.Run) bool {
 // writes one unless that recording exists. If the stores cannot save it, the error wraps
 // errNotSaved and the manifest is returned too.
 func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedManifest, error) {
-	if summary, exists := findFinalSummary(listSummaries(runs[0], summaryPrefix), hashSnapshot(runs)); exists && areVerified(runs) {
+	summary, exists := findFinalSummary(listSummaries(runs[0], summaryPrefix), hashSnapshot(runs))
+	lacksSummary := func(run *quorum.Run) bool { return !hasRecord(run, summaryPrefix+summary.Recording.String()) } // after an interrupted seal
+	if exists && areVerified(runs) && !slices.ContainsFunc(runs, lacksSummary) {
 		// If the manifest is unreadable, sealing again restores it.
 		if manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording)); err == nil && hashInput(manifest.Streams) == summary.Input {
 			return manifest, nil
