@@ -113,7 +113,7 @@ func newDefaultConfig(home string) *Config {
 		Store:                Store{Retention: Duration{72 * time.Hour}},
 		Agent: Agent{
 			SpoolQuota: 4 * GiB,
-			RingQuota:  128 * MiB,
+			RingQuota:  maxRingQuota,
 		},
 		Recording: Policy{Enabled: true, Percentage: 100},
 	}

@@ -78,6 +78,7 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{localText + "[store]\nretention = 72", `:4: store.retention: invalid duration "72"`},
 		{localText + "[agent]\nspool_quota = '4G'", `:4: agent.spool_quota: invalid size "4G"`},
 		{localText + "[agent]\nsocket_path = '/" + strings.Repeat("x", 107) + "'", "has 108 bytes"},
+		{localText + "[agent]\nring_quota = '4GiB'", ":4: agent.ring_quota: expected a size from 1MiB to 128MiB"},
 		{localText + "[recording]\npercentage = 101", ":4: recording.percentage: expected a number from 0 to 100"},
 		{localText + "[recording]\nenabled = 'no'", ":4: recording.enabled: expected true or false"},
 		{localText + "[recording]\ninclude = ['user=x']", `:4: recording.include: invalid selector "user=x"`},

@@ -17,6 +17,7 @@ import (
 const (
 	maxNameLength = 63
 	minRingQuota  = MiB
+	maxRingQuota  = 128 * MiB // the capacity of a ring
 )
 
 // ValidateName checks the name of a node or a group. Names become file names and the
@@ -99,7 +100,8 @@ func (c *Config) validate(document *tomlfile.Document) error {
 
 func (v *validator) checkAgent(agent *Agent) {
 	v.require(agent.SpoolQuota > 0, "agent.spool_quota", "expected a positive size, found %d", agent.SpoolQuota)
-	v.require(agent.RingQuota >= minRingQuota, "agent.ring_quota", "expected at least %d bytes, found %d", minRingQuota, agent.RingQuota)
+	v.require(agent.RingQuota >= minRingQuota && agent.RingQuota <= maxRingQuota, "agent.ring_quota",
+		"expected a size from %dMiB to %dMiB, found %d bytes", minRingQuota/MiB, maxRingQuota/MiB, agent.RingQuota)
 	v.require(agent.HostRingQuota >= 0, "agent.host_ring_quota", "expected a size of at least 0, found %d", agent.HostRingQuota)
 	v.require(agent.ScriptQuota >= 0, "agent.script_quota", "expected a size of at least 0, found %d", agent.ScriptQuota)
 	v.checkListenAddress("agent.metrics_address", agent.MetricsAddress)
