@@ -33,15 +33,15 @@ const (
 	confidenceShift = 5
 	basisShift      = 8
 
-	edgeNearGapFlag  edgeHeader = 1 << 12
 	edgeToEffectFlag edgeHeader = 1 << 13
+	edgeNearGapFlag  edgeHeader = 1 << 14
 )
 
 func (h edgeHeader) getRule() infer.Rule { return infer.Rule(h % (1 << confidenceShift)) }
 func (h edgeHeader) getConfidence() infer.Confidence {
 	return infer.Confidence(h % (1 << basisShift) >> confidenceShift)
 }
-func (h edgeHeader) getBasis() infer.Basis { return infer.Basis(h % edgeNearGapFlag >> basisShift) }
+func (h edgeHeader) getBasis() infer.Basis { return infer.Basis(h % edgeToEffectFlag >> basisShift) }
 
 // storedEdge is an infer.Edge in the form that package spill packs best. An effect is stored as
 // its difference from the request number, which rarely changes.

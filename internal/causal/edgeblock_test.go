@@ -3,7 +3,10 @@ package causal
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
+
+	"reprise/internal/infer"
 )
 
 func TestPutUvarintAtEveryLength(t *testing.T) {
@@ -12,6 +15,19 @@ func TestPutUvarintAtEveryLength(t *testing.T) {
 			output := make([]byte, 9)
 			if actual := output[1:putUvarint(output, 1, value)]; !slices.Equal(actual, binary.AppendUvarint(nil, uint64(value))) {
 				t.Errorf("%d is encoded as %x", value, actual)
+			}
+		}
+	}
+}
+
+// Every value that has a name must fit its field of the header.
+func TestHeaderKeepsEveryRuleAndBasis(t *testing.T) {
+	for basis := infer.BasisOffset; (infer.Evidence{Basis: basis}).String() != ""; basis++ {
+		for rule := infer.RuleSendReceive; !strings.HasPrefix(rule.String(), "rule_"); rule++ {
+			var stored storedEdge
+			stored.setEdge(&infer.Edge{Rule: rule, Confidence: infer.Recorded, Basis: basis}, 1)
+			if h := stored.header; h.getRule() != rule || h.getConfidence() != infer.Recorded || h.getBasis() != basis || h&(edgeNearGapFlag|edgeToEffectFlag) != 0 {
+				t.Errorf("rule %d and basis %d give the header %#x", rule, basis, h)
 			}
 		}
 	}

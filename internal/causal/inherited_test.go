@@ -12,6 +12,7 @@ import (
 
 	"reprise/internal/event"
 	"reprise/internal/event/eventtest"
+	"reprise/internal/infer"
 	"reprise/internal/testcluster"
 	"reprise/testbed/kvstore"
 	"reprise/testbed/stub"
@@ -46,6 +47,18 @@ func TestChildrenContinueTheSessionOfTheirParent(t *testing.T) {
 	s.nameAccess("fork", shell.Process)
 	subshell.addCommand("get", 30, 35, "GET k", encodeBulk("v"))
 	s.requireEdges(t, "fork -> get fork_start recorded", "set-in-1 -> get write_read proven")
+}
+
+// As in `printf 'GET /k HTTP/1.0\r\n\r\n' >&3; cat <&3`, where only the end of the stream ends the body.
+func TestChildReadsReplyToTheEndOfTheStream(t *testing.T) {
+	s := newScenario()
+	shell, other := s.addClient("shell", "10.0.0.1", storeAddress), s.addClient("other", "10.0.0.1", storeAddress)
+	other.addExchange("put", 0, 10, "PUT /k HTTP/1.1\r\nContent-Length: 1\r\n\r\nv", "HTTP/1.1 204 No Content\r\n\r\n")
+	shell.addExchange("get", 20, 0, "GET /k HTTP/1.0\r\n\r\n", "")
+	shell.ForkChild().ReadPayload(storeSocket, "HTTP/1.0 200 OK\r\n\r\nv").ReadPayload(storeSocket, "")
+	if edge := s.findEdge(t, "put", "get"); edge.Evidence.Basis != infer.BasisUniqueValue {
+		t.Errorf("edge is %+v, expected it to rest on the value", edge)
+	}
 }
 
 func TestLockIsReleasedByTheLastClose(t *testing.T) {

@@ -187,8 +187,8 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		return nil
 	}
 	isSend := made.IsSend()
-	if call := made.Entry.Call; !isSend && (call == unix.SYS_SENDFILE || call == unix.SYS_SPLICE) && made.Exit.Result > 0 {
-		d.markConnection(made.Description, (*decode.Connection).MarkGap) // their payload is not recorded
+	if hasUnrecordedPayload(made) {
+		d.markConnection(made.Description, (*decode.Connection).MarkGap)
 	}
 	if made.Description.IsAccepted || made.Description.IsPair || !isSend && (!made.IsReceive() || made.IsPeek()) {
 		return nil
@@ -196,7 +196,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if d.emitShared(made.Description, made.GetNumber()) {
 		return nil
 	}
-	if !isSend && made.Exit != nil && made.Exit.Result == 0 && !made.IsEmptyReceive() {
+	if isEndOfStream(made) {
 		d.markConnection(made.Description, (*decode.Connection).MarkEndOfStream)
 	}
 	var err error
@@ -217,6 +217,14 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		}
 	}
 	return nil
+}
+
+func hasUnrecordedPayload(made *access.Access) bool {
+	return (made.Entry.Call == unix.SYS_SENDFILE || made.Entry.Call == unix.SYS_SPLICE) && made.Exit != nil && made.Exit.Result > 0
+}
+
+func isEndOfStream(made *access.Access) bool {
+	return made.Exit != nil && made.Exit.Result == 0 && made.IsReceive() && !made.IsEmptyReceive()
 }
 
 // markConnection applies mark to the decoder of a connected socket, if it has one.

@@ -42,6 +42,9 @@ func decodeShared(users []*usage, channel *Channel) *sharedConnection {
 	for _, added := range chunks {
 		merged.addChunk(added)
 	}
+	if slices.ContainsFunc(users, func(used *usage) bool { return used.hasReadEnd }) {
+		merged.decoder.MarkEndOfStream()
+	}
 	shared.statistics = merged.decoder.Close()
 	for _, requests := range shared.requests {
 		slices.SortStableFunc(requests, func(first, second *protocol.Request) int {
@@ -54,6 +57,7 @@ func decodeShared(users []*usage, channel *Channel) *sharedConnection {
 // cloneRequest returns a copy that stays valid after the handler returns.
 func cloneRequest(request *protocol.Request) *protocol.Request {
 	clone, summary := *request, request.Summarize(request)
+	clone.Queued = bytes.Clone(request.Queued)
 	clone.Operations, clone.Summarize = slices.Clone(request.Operations), func(*protocol.Request) string { return summary }
 	for _, message := range []*protocol.Message{&clone.Send, &clone.Reply} {
 		message.Bytes, message.Chunks = bytes.Clone(message.Bytes), slices.Clone(message.Chunks)
