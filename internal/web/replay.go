@@ -33,15 +33,15 @@ func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error)
 	processIndexes := parameters.getProcesses("processes")
 	var move func(*player.Player) error
 	switch action := parameters.getText("action"); action {
-	case "forward", "backward":
-		move = func(replayer *player.Player) error { return replayer.StepFleet(ctx, action == "backward") }
+	case "forward":
+		move = func(replayer *player.Player) error { return replayer.StepFleet(ctx) }
+	case "backward":
+		move = func(replayer *player.Player) error { return replayer.StepFleetBack(ctx, 1) }
 	case "seek":
 		id := parameters.getAccessID()
 		move, processIndexes = func(replayer *player.Player) error { return replayer.SeekAccess(ctx, id) }, append(processIndexes, id.Process)
-	case "end":
-		move = func(replayer *player.Player) error { return replayer.RunToEnd(ctx) }
 	default:
-		return nil, fmt.Errorf("%w: action is %q, expected forward, backward, seek or end", errInvalidParameter, action)
+		return nil, fmt.Errorf("%w: action is %q, expected forward, backward or seek", errInvalidParameter, action)
 	}
 	if parameters.err != nil {
 		return nil, parameters.err

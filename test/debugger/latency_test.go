@@ -88,6 +88,8 @@ func TestStepLatency(t *testing.T) {
 		}
 		t.Logf("step back after a pause of %v: %v", pause, latencies)
 	}
+	time.Sleep(readingTime)
+	t.Logf("step back by 20: %v", measureCommand("reverse-next 20"))
 	if err := errors.Join(input.Close(), command.Wait()); err != nil {
 		t.Error(err)
 	}

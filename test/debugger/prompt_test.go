@@ -31,6 +31,12 @@ func testGoingBackRestoresTheCut(t *testing.T, cluster *testcluster.Cluster) {
 		t.Errorf("the cuts are:\n%s", strings.Join(outputs, "--\n"))
 	}
 	requireContains(t, outputs[7], "[rollout] audit failed", "The replay has ended", "exited with 1")
+
+	// One move back by three accesses equals three moves by one.
+	outputs = runPrompt(t, cluster, "vlans-tuesday", "continue", "rn", "rn", "rn", "ps", "continue", "rn 3", "ps")
+	if outputs[3] != outputs[6] || outputs[4] != outputs[7] {
+		t.Errorf("the stops are:\n%s", strings.Join(outputs, "--\n"))
+	}
 }
 
 func testBreakpoints(t *testing.T, cluster *testcluster.Cluster) {

@@ -1,6 +1,7 @@
 package player
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,54 +95,91 @@ func (p *Player) StepProcess(ctx context.Context) error {
 	})
 }
 
-// StepProcessBack returns the fleet to just before the current process's previous access.
-func (p *Player) StepProcessBack(ctx context.Context) error {
-	current := p.stop.current
-	mark, err := p.FindMark(ctx, causal.AccessID{Process: current, Number: p.statuses[current].EnteredCount}, true)
-	if err != nil {
-		return err
+// StepProcessBack returns the fleet to just before the current process's previous access, count times.
+// Like StepFleetBack it goes back once, since each time costs a checkpoint or a replay.
+func (p *Player) StepProcessBack(ctx context.Context, count int) error {
+	id := causal.AccessID{Process: p.stop.current, Number: p.statuses[p.stop.current].EnteredCount}
+	return p.stepBack(ctx, count, targetsWithGatesOpen, func() (*target, error) {
+		mark, err := p.FindMark(ctx, id, true)
+		if mark == nil {
+			return nil, err
+		}
+		id.Number = mark.Access - 1
+		return new(newTarget(id.Process, mark)), nil
+	})
+}
+
+// StepFleetBack returns to the previous access of any process in order of recorded time, count times.
+func (p *Player) StepFleetBack(ctx context.Context, count int) error {
+	instant := p.stop.time
+	return p.stepBack(ctx, count, targetsAtTheirTime, func() (*target, error) {
+		previous, err := p.findAdjacentTarget(ctx, instant, true)
+		if previous != nil {
+			instant = previous.time
+		}
+		return previous, err
+	})
+}
+
+// stepBack moves to the last of count results of findPrevious. If there are fewer, it also returns ErrNoEarlierStop.
+func (p *Player) stepBack(ctx context.Context, count int, mode targetMode, findPrevious func() (*target, error)) error {
+	var earliest *target
+	for ; count > 0; count-- {
+		previous, err := findPrevious()
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		} else if previous == nil {
+			break
+		}
+		earliest = previous
 	}
-	if mark == nil {
+	if earliest != nil {
+		if err := p.movePlayer(func() error { return p.runToTargets(ctx, []target{*earliest}, mode) }); err != nil {
+			return err
+		}
+	}
+	if count > 0 {
 		return ErrNoEarlierStop
 	}
-	return p.movePlayer(func() error { return p.runToTargets(ctx, []target{newTarget(current, mark)}, targetsWithGatesOpen) })
+	return nil
 }
 
 func newTarget(processIndex int, mark *timeline.Mark) target {
 	return target{causal.AccessID{Process: processIndex, Number: mark.Access}, time.Unix(0, mark.Start)}
 }
 
-// StepFleet moves to the next, or previous, access of any process in order of recorded time.
-func (p *Player) StepFleet(ctx context.Context, isBackward bool) error {
-	candidates, err := debugger.MapInParallel(ctx, p.selected, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
-		return p.findAdjacentMark(ctx, processIndex, isBackward)
-	})
+// StepFleet moves to the next access of any process in order of recorded time.
+func (p *Player) StepFleet(ctx context.Context) error {
+	next, err := p.findAdjacentTarget(ctx, p.stop.time, false)
 	if err != nil {
 		return err
-	}
-	best := -1
-	for position, mark := range candidates {
-		if mark != nil && (best < 0 || mark.Start < candidates[best].Start != isBackward) {
-			best = position
-		}
-	}
-	switch {
-	case best >= 0:
-		err := p.movePlayer(func() error {
-			return p.runToTargets(ctx, []target{newTarget(p.selected[best], candidates[best])}, targetsAtTheirTime)
-		})
-		if err != nil && ctx.Err() == nil && p.statuses[p.selected[best]].State == replay.StateAtGap {
-			return nil // the gap is the stop
-		}
-		return err
-	case isBackward:
-		return ErrNoEarlierStop
-	default:
+	} else if next == nil {
 		return p.RunToEnd(ctx)
 	}
+	err = p.movePlayer(func() error { return p.runToTargets(ctx, []target{*next}, targetsAtTheirTime) })
+	if err != nil && ctx.Err() == nil && p.statuses[next.Process].State == replay.StateAtGap {
+		return nil // the gap is the stop
+	}
+	return err
 }
 
-func (p *Player) findAdjacentMark(ctx context.Context, processIndex int, isBackward bool) (*timeline.Mark, error) {
+// findAdjacentTarget returns the first access of any process after instant, or the last before it, or nil.
+func (p *Player) findAdjacentTarget(ctx context.Context, instant time.Time, isBackward bool) (best *target, err error) {
+	marks, err := debugger.MapInParallel(ctx, p.selected, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
+		return p.findAdjacentMark(ctx, processIndex, instant, isBackward)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for position, mark := range marks {
+		if mark != nil && (best == nil || mark.Start < best.time.UnixNano() != isBackward) {
+			best = new(newTarget(p.selected[position], mark))
+		}
+	}
+	return best, nil
+}
+
+func (p *Player) findAdjacentMark(ctx context.Context, processIndex int, instant time.Time, isBackward bool) (*timeline.Mark, error) {
 	status := p.statuses[processIndex]
 	if !isBackward && (status.State == replay.StateEnded || status.State == replay.StateAtGap) || isBackward && status.State == replay.StateNotStarted {
 		return nil, nil
@@ -150,11 +188,11 @@ func (p *Player) findAdjacentMark(ctx context.Context, processIndex int, isBackw
 	if err != nil {
 		return nil, err
 	}
-	instant := int64(0)
-	if !p.stop.time.IsZero() {
-		instant = p.stop.time.UnixNano()
+	nanoseconds := int64(0)
+	if !instant.IsZero() {
+		nanoseconds = instant.UnixNano()
 	}
-	mark, err := loaded.FindMarkByTime(instant, isBackward)
+	mark, err := loaded.FindMarkByTime(nanoseconds, isBackward)
 	if mark != nil && isBackward && mark.Access > status.EnteredCount {
 		return loaded.FindMark(status.EnteredCount, true)
 	}

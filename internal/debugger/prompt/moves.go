@@ -1,6 +1,7 @@
 package prompt
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,27 +23,33 @@ func (i *Interpreter) finishMove(ctx context.Context, err error) error {
 	return errors.Join(err, i.printStop(context.WithoutCancel(ctx), ""))
 }
 
-func (i *Interpreter) repeatMove(ctx context.Context, countText string, move func(context.Context) error) (err error) {
-	count := uint64(1)
-	if countText != "" {
-		if count, err = strconv.ParseUint(countText, 10, 32); err != nil || count == 0 {
-			return fmt.Errorf("COUNT is %q, expected a positive number", countText)
-		}
+// moveByCount parses COUNT for move.
+func (i *Interpreter) moveByCount(ctx context.Context, countText string, move func(context.Context, int) error) error {
+	count, err := strconv.Atoi(cmp.Or(countText, "1"))
+	if err != nil || count < 1 {
+		return fmt.Errorf("COUNT is %q, expected a positive number", countText)
 	}
-	for ; count > 0 && err == nil; count-- {
-		if err = move(ctx); !i.player.HasLiveProcess() {
-			break
+	return i.finishMove(ctx, move(ctx, count))
+}
+
+// repeatMove ends early when the replay does.
+func (i *Interpreter) repeatMove(ctx context.Context, countText string, move func(context.Context) error) error {
+	return i.moveByCount(ctx, countText, func(ctx context.Context, count int) (err error) {
+		for ; count > 0 && err == nil; count-- {
+			if err = move(ctx); !i.player.HasLiveProcess() {
+				break
+			}
 		}
-	}
-	return i.finishMove(ctx, err)
+		return err
+	})
 }
 
 func (i *Interpreter) stepFleet(ctx context.Context, count string) error {
-	return i.repeatMove(ctx, count, func(ctx context.Context) error { return i.player.StepFleet(ctx, false) })
+	return i.repeatMove(ctx, count, i.player.StepFleet)
 }
 
 func (i *Interpreter) stepFleetBack(ctx context.Context, count string) error {
-	return i.repeatMove(ctx, count, func(ctx context.Context) error { return i.player.StepFleet(ctx, true) })
+	return i.moveByCount(ctx, count, i.player.StepFleetBack)
 }
 
 func (i *Interpreter) stepProcess(ctx context.Context, count string) error {
@@ -54,7 +61,7 @@ func (i *Interpreter) stepProcess(ctx context.Context, count string) error {
 }
 
 func (i *Interpreter) stepProcessBack(ctx context.Context, count string) error {
-	return i.repeatMove(ctx, count, i.player.StepProcessBack)
+	return i.moveByCount(ctx, count, i.player.StepProcessBack)
 }
 
 func (i *Interpreter) undoMove(ctx context.Context, _ string) error {
