@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -96,7 +97,8 @@ func NewServer(ctx context.Context, analyzer *debugger.Analyzer, runName string,
 
 // listFirstLanes returns the processes that the page probably shows first.
 func (s *Server) listFirstLanes() []int {
-	const firstLaneCount = 4
+	const minLaneCount, maxLaneCount = 4, 12
+	firstLaneCount := min(max(runtime.GOMAXPROCS(0)/2, minLaneCount), maxLaneCount) // a lane takes two cores, and the explanation comes first
 	processIndexes := slices.Clone(s.selected[:min(len(s.selected), firstLaneCount)])
 	if failures := s.explainer.ListFailures(); len(failures) > 0 {
 		processIndexes = append(processIndexes, failures[0].Process)
