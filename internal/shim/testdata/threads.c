@@ -1,10 +1,11 @@
 // Prints what the semantics of threads and of the loader decide. argv[1] selects the case.
 #include "cases.h"
 
+#include <poll.h>
 #include <pthread.h>
-#include <sched.h>
 #include <stdatomic.h>
 #include <stdint.h>
+#include <sys/mman.h>
 
 static pthread_mutex_t mutexes[2];
 static pthread_barrier_t barrier;
@@ -77,6 +78,52 @@ static void *join_first_thread(void *first) {
 CASE(exit_of_first_thread) {
   pthread_create(&(pthread_t){0}, 0, join_first_thread, (void *)pthread_self());
   pthread_exit(0);
+}
+
+enum { QUEUED_SIGNAL = 40, ROUND_COUNT = 500, SENT_COUNT = 500, ALTERNATE_STACK_SIZE = 256 << 10 };
+static const int storm_signals[] = {SIGUSR1, SIGBUS, SIGSTKFLT, SIGFPE, QUEUED_SIGNAL, 0};
+static atomic_int queued_count, violation_count;
+static __thread volatile int is_masked;
+
+static void handle_storm_signal(int number, siginfo_t *info, void *context) {
+  if (number == SIGSEGV) mprotect(info->si_addr, 1, PROT_READ | PROT_WRITE);
+  queued_count += number == QUEUED_SIGNAL;
+  violation_count += is_masked;
+}
+
+static void *change_masks_and_fault(void *unused) {
+  sigset_t all, previous;
+  char *page = mmap(0, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  sigfillset(&all);
+  sigaltstack(&(stack_t){malloc(ALTERNATE_STACK_SIZE), 0, ALTERNATE_STACK_SIZE}, 0);
+  for (int round = 0; round < ROUND_COUNT; round++) {
+    pthread_sigmask(SIG_BLOCK, &all, &previous);
+    ppoll(0, 0, &(struct timespec){0, 20000}, &previous);
+    is_masked = 1;
+    getppid();
+    is_masked = 0;
+    pthread_sigmask(SIG_SETMASK, &previous, 0);
+    *(volatile char *)page = 1;
+    mprotect(page, 1, PROT_NONE);
+  }
+  return 0;
+}
+
+// No handler runs while its signal is blocked, and no real-time signal is lost.
+CASE(signal_storm) {
+  struct sigaction action = {.sa_sigaction = handle_storm_signal, .sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART};
+  sigaction(SIGSEGV, &action, 0);
+  for (const int *number = storm_signals; *number; number++) sigaction(*number, &action, 0);
+  if (!fork()) {
+    for (int index = 0; index < SENT_COUNT; index++, usleep(50))
+      for (const int *number = storm_signals; *number; number++) kill(getppid(), *number);
+    _exit(0);
+  }
+  pthread_t threads[] = {start_thread(change_masks_and_fault), start_thread(change_masks_and_fault)};
+  change_masks_and_fault(0);
+  for (int index = 0; index < 2; index++) pthread_join(threads[index], 0);
+  wait(0);
+  printf("%d queued signals, %d violations\n", queued_count, violation_count);
 }
 
 enum { ALIGNMENT = 1 << 21 };
