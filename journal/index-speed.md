@@ -128,3 +128,9 @@ batch depends on later ones again. The sweep is then one window, and takes 10 s 
 no effect is open at it, only failed sooner, and was reverted. What would work is to cut at an instant and to let each window rebuild the effects that
 are open at its start; rejections and use counts would then have to be reconciled between windows. It was not built. In that recording 2% of the edges are
 rejected: the order of a connection links requests on different keys, which are searched separately.
+
+**Pipelining, again.** A new recording of 27 million events on 10 cores: scan 1.1 s, inference 1.8 s, compilation 0.4 s, sweep 9.3 s on one core, with 189,922 of 9.7 million edges rejected.
+The guess was that the estimate of the effect, an eighth into the round trip, causes those cycles on a server that queues. It does not: at 0, 1/8, 1/2, 7/8 and the whole round trip,
+172, 190, 189, 171 and 157 thousand edges are rejected, and the sweep takes 8 to 10 s each time. Its profile is flat (the maps of open effects are 15%, the slots 12%, the
+search for the weakest edge 7%), so no local change comes near a factor of ten. Cuts fail because of entry gates alone: each hop may lead one round trip into the future. Dropping
+the gates that cross a cut would close it, but leaves effects open there, which makes the windows sequential again. The target stays missed.

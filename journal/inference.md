@@ -95,3 +95,17 @@ returned. That is true on one clock whatever the initial value was, but the valu
 **Saturated servers, again.** After the search was made faster, one recording of each service on 10 busy cores gave 98.79% for Redis and for the testbed
 store, and 98.47% with skewed clocks. The rules had not changed, so the difference from 98.0% is that of the load. Learning the order within a batch of
 replies from the pairs that values do order was considered, and not built: it needs a second pass over every key.
+
+**Scoring HTTP and SNMP.** The first HTTP recording failed the scorer with a cycle between requests. A JSON document is a key and each member a field. Fields were ordered by their values,
+and the whole key, whose observations are erased once it has fields, by time alone. So a guess put a `GET` before a `PUT` while the member showed the opposite. The graph had no cycle,
+because each operation is its own effect. If every request has the whole content, the fields are now left out. SNMP needed no change. Neither had a wrong `proven` or `likely` edge.
+
+**Terminals.** Three designs were considered for matching the two ends of a pseudoterminal:
+
+1. Model the line discipline from the recorded `termios`. The settings are not all recorded, echo interleaves with output at times that no process sees, and a flush drops an unknown amount.
+2. Count only printable bytes, as offsets. One erased or flushed character shifts every later match, and echo shifts all of them on the master.
+3. Use time. Both ends share a clock, so "entered before the read returned" includes every true source and cannot close a cycle. Built.
+
+Alone, the third would make every edge inferred. Comparing the last four printable bytes narrows most reads to one write. It can be wrong when a partial read ends, by chance, like a
+later write that was already entered; that edge is still true in time. glibc's `openpty` opens the slave with `TIOCGPTPEER`, which the descriptor table had not known, and ssh
+reads passwords from `/dev/tty`, so the table now follows the controlling terminal. An `eventfd` is a stream whose bytes are its counter.

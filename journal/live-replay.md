@@ -50,3 +50,16 @@ claim that every wait is an edge of an acyclic graph was wrong for any request w
 
 With the finer requests, one `likely` edge was rejected: a request that took and released a row lock was ordered by the time of its reply, which can be late. Such a lock is
 no longer reported. asyncpg's `fetchval` diverged in 3 of 3 replays because its row limit suspends the portal, and the decoder dropped the value; it is now kept, as with `LIMIT 1`.
+
+## A subscriber from the previous replay
+
+One run of the test suite failed with `PUBLISH news done -> 2`, where the recording had 1. The test replays 20 times against one server. A subscription outlasts its last request, and
+its socket was closed by a context callback, in a goroutine that `Finish` did not wait for. The next replay could thus publish before the server had seen the close. 90 runs on four busy
+cores did not repeat it, so the cause comes from reading, and the regression test uses a server that notices a close late. `Finish` now shuts the socket down and reads until the server closes.
+
+Looking for other ways to get that reply found two real ordering faults:
+
+- An edge from a publish to its delivery held the subscriber only until the publish was *sent*. The subscriber could then unsubscribe before the scratch service had published,
+  and `PUBLISH` returned too few. The receive now waits for the effect, and `UNSUBSCRIBE` is an operation, so it is ordered against later publishes.
+- A subscriber that only closes its connection stays subscribed until the end, so later publishes count it. Ordering the close would need a request without bytes in every
+  consumer of requests. `PUBLISH` may instead reach more subscribers than recorded, never fewer.
