@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -161,6 +162,9 @@ func (p *poller) wakeOneShim() (isWoken bool) {
 // sleep waits for the doorbell. The poller that is last to become idle ends the run: a
 // doorbell that is still armed has not been rung since its poller found nothing to do.
 func (p *poller) sleep(idleTime time.Duration) (hasProgress bool) {
+	if p.session.options.IsPartial {
+		runtime.Gosched() // this thread sends the counters that Options.Advance has queued, before another could wake up
+	}
 	level, timeout := uint32(channel.WakeOnRecord), watchdogInterval
 	if p.session.options.RunsAhead && idleTime < roundInterval {
 		level, timeout = channel.WakeOnBlock, roundInterval

@@ -24,6 +24,8 @@ const (
 	// that is small beside the network's own lets the counters of busy scripts share one.
 	messagesPerRoundTrip = 4
 	maxMessageInterval   = 10 * time.Millisecond
+	// Below minPacedRoundTripTime, the timer costs more than the packets that it saves.
+	minPacedRoundTripTime = time.Millisecond
 )
 
 // chooseWorkers probes every address, and leaves in c.workers those that get a share of the scripts.
@@ -51,7 +53,9 @@ func (c *Coordinator) chooseWorkers(ctx context.Context) error {
 	slices.SortStableFunc(c.workers, func(first, second *remoteWorker) int { return cmp.Compare(second.probed.Speed, first.probed.Speed) })
 	var roundTripTime time.Duration
 	model.Workers, roundTripTime = c.summarizeProbes()
-	c.messageInterval = min(roundTripTime/messagesPerRoundTrip, maxMessageInterval)
+	if roundTripTime >= minPacedRoundTripTime {
+		c.messageInterval = min(roundTripTime/messagesPerRoundTrip, maxMessageInterval)
+	}
 	model.NetworkDelay = (roundTripTime + c.messageInterval) / 2
 	minWorkerCount := 1
 	if options.UsesAllWorkers {
