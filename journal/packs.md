@@ -59,6 +59,21 @@ at once, and uploads the pack while the index is built. These were not timed sep
 Every pass lists all runs. With 100,000 small runs that listing takes seconds, so the pause between passes is now at least ten times
 its duration. Each idle store then used 0.14 to 0.17 cores and 1.6 to 2.2 GB, and `ls` took 6.1, 7.1 and 8.0 s (16 cores, a busy machine).
 
+## Listing 100,000 runs
+
+I expected the stores' reads of 100,000 summaries to dominate. It was the client's page faults, for a gigabyte of listings from three stores, and a system call for each
+cell of the table. Stores on tmpfs and the command shared 10 cores of a busy machine. Each row adds to the one above.
+
+| Change | `ls`, s | Its system time, s | Its memory |
+|---|---|---|---|
+| Before (two sets, each just before another row) | 6.7, 5.3, 5.3; 5.7, 5.5, 5.7 | 3.1 to 7.3 | 1,022 MB |
+| Stores keep listed records in memory; fewer copies; a pool of goroutines | 5.0, 4.8, 5.0 | 5.2 to 6.9 | 1,055 MB |
+| Merge and filter each page before the next | 3.6, 3.4, 4.0 | 2.4 to 3.6 | 158 MB |
+| Buffer the table | 3.6, 2.4, 2.7 | 0.8 to 1.8 | 151 MB |
+
+The stores' pages end at different runs, so each batch is cut at the first run that any store left incomplete, and is verified by itself. A listing is still linear
+whatever the filter: the stores do not parse summaries.
+
 ## Compression level
 
 The guess was that a pack, written once, deserves the better zstd level. On blocks of 4,096 events it was slower and larger:

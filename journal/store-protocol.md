@@ -104,3 +104,49 @@ one). An unsaved tail on one store was corrupted, no peer could repair it, and a
 wrong checksum once both peers say that they lack it, and starts a new incarnation. It cannot wait for them to be caught up, since it is what blocks them.
 
 With the final code seeds 1 to 9,600 and 44,001 to 60,000 passed. About 92,000 others ran before the fix for seed 47437, which was their only failure.
+
+## Expiry against pins, again
+
+**An expiry that resumes during the copy** used to win, and left a part of the run.
+
+| Option | Result |
+|---|---|
+| Stores keep the files of a removed run while a copy is announced | Rejected on paper: it needs a hold in every group, a listing of removed objects to resume, and a second state for every append |
+| The expirer checks the time before it sends the tombstone | Rejected: it can be paused after the check, with the request in a socket |
+| Stores refuse the tombstone if they have a pin | Not enough. The expirer runs inside a store, which was paused with it and has not seen the pin |
+| **They refuse it if they have a pin or their copy of the intent is 5 s old** | Chosen. Each store uses its own clock, and a refusal only drops a message, so no promise depends on it |
+
+Only the first tombstone of an expiry can be refused; after it the other groups must follow. Two thirds of the simulation's seeds remove the check, to keep
+the copy under test. One case remains: a tombstone that one store accepted in time and spreads during the copy.
+
+The next long simulation lost the code of a **confirmed** pin (seed 12201, once in about 19,700 schedules). Only one store had the tombstone. The copy listed
+the run once for each kind: the listing for the links included that store and showed none, and those for records and streams came from the other two. I had
+assumed that what one listing shows as removed stays so. The fault was older than the refusal, which made a tombstone on one store common enough to find it.
+The intent now lists links too. Reading that code showed a second case: a blob that was "not found" counted as never uploaded, although the tombstone may have freed it.
+Seeds 1 to 21,000 then passed.
+
+**A failed combination** keeps its runs, but `seal --runs` did not look for an expiry that had already decided. The fault check lost such a run within 90 ms of the seal.
+Holding a pin, as `mark` does, would leave up to 4,096 pins that a reader cannot withdraw. The summary already stops every later expiry, so it serves as the intent,
+and the seal only reads the other side's. A repeated seal also returned early if the first run had the summary, whether or not the others did.
+
+## Two copies of a blob
+
+The tests' wait for replication compared counts and sizes. Comparing the objects themselves timed out once. A store looks for missing blobs when a peer reports a link or
+a blob, and missed those of a link that it was still applying; once caught up, it did not wait for that. The trace of that run was not kept, so this cause is
+inferred, but a test that holds back the read of the link fails without the fix. The expiry test that once timed out had a second possible cause, a late part
+of an abandoned upload that was kept for an hour. Since an upload always follows its link, the sweep now deletes such a part.
+
+## An agent's streams in another's run
+
+| Option | Result |
+|---|---|
+| Only the first agent may write a run | A run spans hosts by design, and its name travels in the environment |
+| Turn an undecodable stream into a gap at sealing | A damaged body shows only at repacking, after the manifest is saved. An old reader would also seal a new agent's data as lost, for everyone |
+| Separate scripts with one ID by certificate | Would split the scripts that run while a host's certificate is renamed. The ID is a 128-bit secret anyway |
+| **Record the certificate of each script, and let a reader seal without it** | Chosen. It removes nothing, and the gap says what was omitted |
+
+## Tombstones, still kept
+
+Forgetting them after a horizon, with a refusal of older disks, is what bounds them elsewhere. Here a read finds a rewritten object by skipping removed generations, so
+forgetting the tombstone of generation 0 would hide generation 1, and all three stores would have to forget together by their wall clocks. Sorted arrays would cut the
+heap by about a third (estimated, not built), and bound nothing.
