@@ -105,6 +105,7 @@ type Agent struct {
 	// pendingRuns have a batch, unless it was flushed early. pendingSize is what was added to them since flushDueRuns.
 	pendingRuns   []*run
 	pendingSize   int
+	openBatchSize int64 // of the events in the batches of all runs
 	hasBusyScript bool
 	isStopping    bool
 	isPaused      bool // the agent is stopping and reads no further events

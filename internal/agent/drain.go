@@ -87,8 +87,8 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 		return false
 	}
 	isDrained := p.source.HasEnded()
-	if !isDrained && !a.isPaused && a.hasMemoryFor(s.run) {
-		isDrained = a.readEvents(p)
+	if freeSize := a.getFreeMemory(s.run); !isDrained && !a.isPaused && freeSize > 0 {
+		isDrained = a.readEvents(p, min(freeSize, maxVisitSize))
 		hasBacklog = !isDrained && p.heldEvent == nil
 	}
 	switch {
@@ -111,13 +111,13 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 	return hasBacklog
 }
 
-// readEvents reports whether it read all the events that p has committed.
-func (a *Agent) readEvents(p *process) (isDrained bool) {
+// readEvents reports whether it read all the events that p has committed. It stops after maxSize bytes of records.
+func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 	s, initialSize, initialReadSize := p.script, 0, p.source.ReadSize
 	if p.encoder != nil {
 		initialSize = p.encoder.GetSize()
 	}
-	for p.source.ReadSize-initialReadSize < maxVisitSize {
+	for p.source.ReadSize-initialReadSize < maxSize {
 		e := p.heldEvent
 		if e == nil {
 			if e = p.source.ReadEvent(); e == nil {
@@ -144,6 +144,8 @@ func (a *Agent) readEvents(p *process) (isDrained bool) {
 		p.position = p.encoder.GetEnd()
 		s.run.batch.size += addedSize
 		a.pendingSize += addedSize
+		s.run.batch.eventSize += int64(addedSize)
+		a.openBatchSize += int64(addedSize)
 	}
 	if readSize := p.source.ReadSize - initialReadSize; readSize != 0 {
 		a.metrics.eventBytes.Add(float64(readSize))

@@ -56,8 +56,11 @@ func TestFIFOIsNotOpened(t *testing.T) {
 }
 
 func FuzzDecodeSpoolFile(f *testing.F) {
-	seed, _ := (&spoolContent{Run: "run", Scripts: []*event.Script{{}}, Blobs: []string{event.Hash{}.String()}, segments: [][]byte{{1}, {2, 3}}}).encode()
-	f.Add(seed)
+	encodeFile := func(content *spoolContent) []byte {
+		parts, _, _ := content.encode()
+		return bytes.Join(parts, nil)
+	}
+	f.Add(encodeFile(&spoolContent{Run: "run", Scripts: []*event.Script{{}}, Blobs: []string{event.Hash{}.String()}, segments: [][]byte{{1}, {2, 3}}}))
 	decodeFile := func(encoded []byte) (*spoolContent, error) {
 		input := bytes.NewReader(encoded)
 		content, err := decodeSpoolHeader(input)
@@ -71,8 +74,7 @@ func FuzzDecodeSpoolFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		encoded, _ = content.encode()
-		if again, err := decodeFile(encoded); err != nil || again.Run != content.Run || !reflect.DeepEqual(again.segments, content.segments) {
+		if again, err := decodeFile(encodeFile(content)); err != nil || again.Run != content.Run || !reflect.DeepEqual(again.segments, content.segments) {
 			t.Fatalf("%+v was decoded again as %+v with error %v", content, again, err)
 		}
 	})

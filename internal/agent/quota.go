@@ -13,17 +13,21 @@ const minChunkLimit = 16
 const maxRingBacklog = 1 << 30
 
 // Bounds on the batches that are in memory because they are not yet durable. A run that
-// has reached its bound is not drained, so its rings fill. Every run may use
-// minRunMemory, so that one whose stores are down does not stop the others.
+// has reached its bound is not drained, so its rings fill.
 const (
 	maxAgentMemory = 64 << 20
 	maxRunMemory   = 24 << 20
 	minRunMemory   = 32 << 10
 )
 
-func (a *Agent) hasMemoryFor(r *run) bool {
-	used := r.events.memorySize.Load() + int64(r.batch.size+r.batch.blobSize)
-	return used < minRunMemory || used < maxRunMemory && a.uploader.memorySize.Load() < maxAgentMemory
+// getFreeMemory returns how much more r may read. Runs take half of maxAgentMemory as they need
+// it, and have equal shares of the rest, so that one whose stores are down does not stop the others.
+func (a *Agent) getFreeMemory(r *run) int64 {
+	limit := int64(maxRunMemory)
+	if a.uploader.memorySize.Load()+a.openBatchSize >= maxAgentMemory/2 {
+		limit = min(limit, max(minRunMemory, maxAgentMemory/2/int64(len(a.runs))))
+	}
+	return limit - r.events.memorySize.Load() - int64(r.batch.size+r.batch.blobSize)
 }
 
 // distributeRingQuota sets the chunk limits so that their sum is within HostRingQuota, which
@@ -51,7 +55,7 @@ func (a *Agent) distributeRingQuota() {
 
 // updatePressure has runs spool early if the stores are down, or a quarter of a ring or of their memory is in use.
 func (a *Agent) updatePressure() {
-	isHostPressed := a.isPaused || !a.clocks.hasQuorum.Load() || a.uploader.memorySize.Load() > maxAgentMemory/2
+	isHostPressed := a.isPaused || !a.clocks.hasQuorum.Load() || a.uploader.memorySize.Load() > maxAgentMemory/4
 	for _, r := range a.runs {
 		isPressed := isHostPressed || r.events.memorySize.Load() > maxRunMemory/4
 		for s := range r.scripts {

@@ -52,8 +52,9 @@ type batch struct {
 	positions    []ring.Position // of the processes, at the flush
 	lostChildren []*script
 	blobs        []*blob
-	size         int // of the ranges
-	blobSize     int // of the blobs that are in memory because of this batch
+	size         int   // of the ranges
+	eventSize    int64 // the part of size that is in Agent.openBatchSize
+	blobSize     int   // of the blobs that are in memory because of this batch
 	startTime    time.Time
 	accessTimes  accessTimes
 	isUrgent     bool
@@ -195,6 +196,7 @@ func (a *Agent) removeIdleRuns(now time.Time) {
 func (a *Agent) flushRun(r *run) {
 	flushed, now := r.batch, time.Now()
 	r.batch, r.lastFlushTime = batch{}, now
+	a.openBatchSize -= flushed.eventSize
 	next := &upload{blobs: flushed.blobs, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, accessTimes: flushed.accessTimes}
 	if r.hasUnlistedScripts || now.Sub(r.lastSampleTime) >= clockSampleInterval {
 		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now

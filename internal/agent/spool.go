@@ -2,7 +2,6 @@ package agent
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -155,9 +154,9 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 		file.blobs, content.Blobs = append(file.blobs, spooled), append(content.Blobs, source.hash.String())
 		writers.Go(func() error { return s.writeBlob(spooled, source) })
 	}
-	encoded, err := content.encode()
+	parts, size, err := content.encode()
 	if err = errors.Join(err, writers.Wait()); err == nil {
-		err = s.writeWithinQuota(file.path, int64(len(encoded)), bytes.NewReader(encoded))
+		err = s.writeWithinQuota(file.path, size, &parts)
 	}
 	if wasFailing := s.isFailing.Swap(err != nil); err != nil {
 		if s.metrics.spoolErrors.Inc(); !wasFailing {
@@ -166,7 +165,7 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 		s.releaseBlobs(file)
 		return nil
 	}
-	file.size = roundToBlocks(int64(len(encoded)))
+	file.size = roundToBlocks(size)
 	return file
 }
 

@@ -1,12 +1,12 @@
 package agent
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 
 	"reprise/internal/event"
 	"reprise/internal/object"
@@ -33,18 +33,16 @@ type spoolContent struct {
 	segments     [][]byte
 }
 
-func (c *spoolContent) encode() ([]byte, error) {
+// encode returns the parts of the file, which alias the segments, and their size.
+func (c *spoolContent) encode() (parts net.Buffers, size int64, err error) {
 	c.SegmentCount = len(c.segments)
 	header, err := json.Marshal(c)
-	if err != nil {
-		return nil, err
-	}
-	encoded := []byte(spoolMagic)
+	parts, size = net.Buffers{[]byte(spoolMagic)}, int64(len(spoolMagic))
 	for _, frame := range append([][]byte{header}, c.segments...) {
-		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(frame)))
-		encoded = append(binary.LittleEndian.AppendUint32(encoded, object.Checksum(frame)), frame...)
+		frameHeader := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), object.Checksum(frame))
+		parts, size = append(parts, frameHeader, frame), size+int64(frameHeaderSize+len(frame))
 	}
-	return encoded, nil
+	return parts, size, err
 }
 
 // decodeSpoolHeader reads up to the first segment.
@@ -99,12 +97,12 @@ func readFrame(input io.Reader) ([]byte, error) {
 	if size > maxSpoolFrameSize {
 		return nil, fmt.Errorf("frame of %d bytes exceeds %d", size, maxSpoolFrameSize)
 	}
-	var frame bytes.Buffer
-	if _, err := io.CopyN(&frame, input, int64(size)); err != nil {
+	frame := make([]byte, size)
+	if _, err := io.ReadFull(input, frame); err != nil {
 		return nil, fmt.Errorf("frame of %d bytes: %w", size, err)
 	}
-	if object.Checksum(frame.Bytes()) != binary.LittleEndian.Uint32(header[4:]) {
+	if object.Checksum(frame) != binary.LittleEndian.Uint32(header[4:]) {
 		return nil, errors.New("frame does not match its checksum")
 	}
-	return frame.Bytes(), nil
+	return frame, nil
 }
