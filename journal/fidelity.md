@@ -78,6 +78,7 @@ called the recording damaged. Reading the descriptor table found that an inherit
 
 OpenBLAS starts a thread per core that spins, and each spins for 100 ms of its turn. On 16 cores, importing NumPy took 1.75 s instead of 0.18 s, and
 with one product of 800 by 800 matrices 29 s instead of 0.21 s. It replays. Reporting one processor would fix that, and change the size of every pool.
+[Threads](threads.md#spinning) has the fix.
 
 ## Edited threads
 

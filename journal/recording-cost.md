@@ -154,3 +154,21 @@ The manual has the final figures. A cheap access went from 196 to 100 ns against
   instructions. Prefetching 512 bytes ahead gave 255 ns against 212 without (41 rounds, ±40), so that is not it. The cause was not found.
 - **netmiko** measured 15, 19 and 17 ms against 38, 37 and 29 before this work, in runs of 11 rounds whose intervals were ±35 ms. With 41 rounds it is 25 to 28 ms, and `baseline` 17 to 29.
   The first result was noise as much as gain. `baseline` does not hook `malloc`, `memcpy` and the mutex functions; their share was not measured.
+
+## Third look
+
+After the [signal changes](shim-assumptions.md), one paired run of 11 rounds on ten reserved cores of a busy machine showed no cost from them:
+
+| Added | Before | After |
+|---|---|---|
+| Socket call | 224 ns (202 to 448) | 220 ns (24 to 433) |
+| Write to `/dev/null` | 182 ns (112 to 259) | 155 ns (110 to 194) |
+| That write with new ring pages | 307 ns (262 to 327) | 292 ns (239 to 360) |
+| Fork-heavy bash, share of the native rate | 68.7% (64 to 80) | 69.5% (65 to 79) |
+
+New profiles found nothing large. In the socket workload 6.5% of the samples are the shim's own instructions, and `do_syscall_64` grows from 5.7 to 7.6%:
+together about 110 of 1,300 ns, so half of the measured cost is still unexplained. In bash the shim's code is 4.6% of the samples, `mprotect` 2.7% against 1.1,
+signal delivery 1.6% and `readlink` 0.7%; page faults, `clone` and `execve` grow roughly in proportion. No change was tried.
+
+The figures in this file are for glibc 2.36. With 2.41 every `read`, `write`, `recv` and `poll` goes through one of two shared sites, which no pattern matched, so each
+trapped. With two more patterns a recorded write to `/dev/null` takes 445 to 471 ns instead of 2,862 to 3,093, against 272 to 313 natively (three alternating runs, busy machine).

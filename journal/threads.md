@@ -57,3 +57,20 @@ time or at its next call, and carries on, since every call is still checked. Tha
 
 A race that needs a switch between two calls, such as an unlocked `counter += 1`, becomes rare under recording. Races across I/O,
 which are the customer's, are unaffected.
+
+## Spinning
+
+A thread that spins on memory keeps the turn that the thread it waits for needs. Times are for a product of two 800 by 800 matrices and for 50 tiny
+OpenMP loops, on 22 cores of a busy machine.
+
+| Workload | Native | Recorded before | Recorded now |
+|---|---|---|---|
+| NumPy with conda-forge's OpenBLAS 0.3.34 | 0.17 to 0.22 s | 57 s and over 60 s | 0.18 to 0.28 s, no gap; 3 of 3 replayed |
+| libgomp, Debian's and conda-forge's | 0.04 to 0.43 s | over 20 s, three times | 0.15 to 0.19 s; 3 of 3 replayed |
+
+| Option | Result |
+|---|---|
+| `sched_yield` hands the turn over instead of only releasing it (in `c6411f1`, removed by `04b807e`) | No gain: four threads that pass a token 400 times took 21 to 33 ms against 23 to 40. The guess was that the barging lock lets the yielder keep the turn, but the call between release and acquire is long enough |
+| A default of 4 for `OPENBLAS_THREAD_TIMEOUT` (the same commits) | Debian's 0.3.21, which yields until `rdtsc` has advanced, went from diverging (2 of 2) to replaying (3 of 3). 0.3.34 spins inside the product without a call, and took 71 to 73 s with about 500 preemptions |
+| Defaults for `OPENBLAS_NUM_THREADS` and `GOMP_SPINCOUNT`, through a hook on `getenv` | Kept. Threads that take turns gain nothing from either. Setting the variables would have changed the environment of unrecorded children too |
+| Preempt a thread whose registers are equal at two samples | Not built. It would cut a wait from 100 ms to about 15, but signal running threads 20 times as often, and a signal that arrives late shortens a write |

@@ -17,10 +17,7 @@ import (
 // ResolveCommand finds the file and arguments to execute as execvp(3) does: it searches
 // PATH, and gives a text file without a "#!" line to the shell.
 func ResolveCommand(argv []string) (path string, resolvedArgv []string, err error) {
-	path, err = exec.LookPath(argv[0])
-	if errors.Is(err, exec.ErrDot) {
-		err = nil // PATH names the current directory
-	}
+	path, err = findExecutable(argv[0])
 	if err != nil {
 		return "", nil, err
 	}
@@ -29,6 +26,21 @@ func ResolveCommand(argv []string) (path string, resolvedArgv []string, err erro
 		return shell, append([]string{shell, path}, argv[1:]...), nil
 	}
 	return path, argv, nil
+}
+
+func findExecutable(name string) (string, error) {
+	if _, hasPath := os.LookupEnv("PATH"); !hasPath && !strings.Contains(name, "/") {
+		for _, directory := range []string{"/bin", "/usr/bin"} { // glibc's default
+			if path, err := exec.LookPath(filepath.Join(directory, name)); err == nil {
+				return path, nil
+			}
+		}
+	}
+	path, err := exec.LookPath(name)
+	if errors.Is(err, exec.ErrDot) {
+		err = nil // PATH names the current directory
+	}
+	return path, err
 }
 
 func isPlainText(path string) bool {
