@@ -109,7 +109,7 @@ Files of `/proc` cannot be mapped, so they stay a gap, which is right: a second 
 
 About 100 further scripts ran under `record` and were replayed with their output compared: scp, sftp, rsync and git over a real sshd, port forwarding, Ansible over ssh and with
 async tasks, expect around telnet and scp, lftp, nmap, fping, mtr, iproute2, nftables, iperf3, the SNMP tools, scapy, pysnmp, pyroute2, gevent, Twisted, Net::SNMP, GNU
-parallel, tmux, Subversion, nginx, Java, PHP, Deno, uv and nushell. 82 of them were recorded six times more, and 492 of 492 reproduced. 46 more modules of CPython's tests,
+parallel, tmux, Subversion, nginx, Java, PHP, Deno, uv and nushell. 82 of them were recorded six times more, and 492 of 492 reproduced; at `53f87b5`, 285 of 285 did (95 scripts). 46 more modules of CPython's tests,
 among them `test_os`, `test_posix`, `test_fcntl`, `test_pty` and `test_mmap`, reproduced once each. These did not:
 
 | Program | Cause | Result |
@@ -137,6 +137,6 @@ halted at `overflow` gaps. The agent kept each ended run open for a minute, and 
 
 With 79 scripts, 5,056 of 5,056 reproduced at `202c075`, with 16 jobs on 16 CPUs at a load average of 90. In the same minutes the recording of CPython's
 `test_asyncio` had a gap, which two other recordings of it did not have. The test had deleted that recording.
-Four concurrent recordings at a load average of 240 all had gaps, and all were `overflow`, as in two runs of the full test. The module's `test_ssl` alone stores 600 MB
+Four concurrent recordings at a load average of 240 all had gaps, and all were `overflow`, as in three runs of the full test. The module's `test_ssl` alone stores 600 MB
 of ciphertext, and its bursts outrun the ring of 128 MiB when the agent is short of CPU; at a load average of 75 the whole module had no gap and reproduced, and so did each of its 27 parts. That is the documented bound. Raising `ring_quota`
 did nothing, since 128 MiB is also the maximum. The test now accepts that one kind of gap in that module, and prints the gaps.
