@@ -39,8 +39,8 @@ static void die_of_signal(struct record_thread *thread, int number, struct signa
 static void postpone_signal(struct record_thread *thread, siginfo_t *info, struct signal_frame *context) {
   if (info->si_signo == SIGSYS) return STORE(thread->is_sigsys_postponed, true);
   context->mask |= SIGNAL_BIT(info->si_signo);
-  if (info->si_code == SI_TKILL) return queue_signal(thread->id, info);
-  INVOKE(SYS_rt_sigqueueinfo, thread->id, info->si_signo, info); // for any thread of the process
+  if (info->si_code == SI_TKILL || !(thread->mask & SIGNAL_BIT(info->si_signo))) return queue_signal(thread->id, info);
+  INVOKE(SYS_rt_sigqueueinfo, thread->id, info->si_signo, info); // another thread may not block it
 }
 
 // A signal that arrives as a call returns is delivered at once, and needs no timer.
