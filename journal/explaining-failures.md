@@ -90,3 +90,10 @@ Reading the pattern for unknown outcomes then showed that any later read counted
 another write. `races` listed one pair of `PUT`s once for each member of the JSON body. A decoder cuts and quotes its summary before the debugger masks it, so the start of a secret, or one with a quote in it, was shown.
 
 A scan of a table does not cover its rows in the way that a key covers its fields. That would make `SELECT count(*)` a stale read before every later update.
+
+A `POST` after a `GET` of the same collection, and `EVAL` after `GET`, matched the pattern of a lost update. A request that only may write is no longer taken for the overwrite.
+
+## Packages
+
+The debugger was one package of 7,000 lines. Listing which file used which declaration showed four layers with almost no reference against their order: records and decoded requests, the timeline's lanes,
+the player, which steps by lanes, and explanations, which replay for stacks. They are now `debugger`, `timeline`, `player` and `explain`, at the cost of exporting about forty names.

@@ -41,3 +41,9 @@ a load average of 50 to 67, and of two scripts 3.17 to 4.70 s at 70.
 The two versions were not run alternately. A waiting replay is the rerun above, done earlier, so it needs nothing new from replay and is sound for the same reason. It costs three
 times the CPU and memory of the replay, so it is off for short replays and above 32 live processes. Without pauses, every third step waits for a replacement.
 A script that computes for a minute still allows only three steps back a minute; that would need the fork.
+
+## Several steps at once
+
+`reverse-next 20` was twenty steps, so it used twenty checkpoints: 16.6 s at the end of a typical script. The lanes alone say where the twentieth step ends, and one move there takes 0.12 s (one run each, 10 cores).
+
+Single steps without a pause still miss 2 s at every third: 2.22 to 2.38 s. The script has 466,000 accesses with 5 µs of its own CPU time each, so no rerun can be quicker. More checkpoints would only move the wait to a later step.

@@ -84,7 +84,7 @@ end of the stream. Accepting only self-delimiting bodies was simpler, but would 
 
 Sources, each opened: RFC 1157, 1901, 2579, 3412, 3416, 3417 and 3584 as shipped in net-snmp's `doc/rfc`, and net-snmp's source, both at f9374e9; gosnmp 1.47.0; RFC 9113 and the XML source of
 RFC 7541 in httpwg/http2-spec; gRPC's `PROTOCOL-HTTP2.md` and `statuscodes.md`; etcd's `v3rpc/watch.go` and `rpctypes/error.go`; `x/net/http2/hpack`. X.690 was not opened: RFC 3417 section 8 states the part
-of BER that SNMP allows. `snmp_traps.capture` is Debian's snmpd with net-snmp's clients, and the three `etcd_*` captures are etcd 3.4.23. The other cases are synthetic, in `snmp_test.go` and `grpc_test.go`.
+of BER that SNMP allows. `snmp_special_values.capture` is Debian's snmpd with net-snmp's clients, and the three `etcd_*` captures are etcd 3.4.23. The other cases are synthetic, in `snmp_test.go` and `grpc_test.go`.
 
 | SNMP assumption | Source | Result |
 |---|---|---|

@@ -31,3 +31,15 @@ not measured separately. It also builds the four lanes below the visible ones, s
 
 The Perfetto export is Chrome JSON rather than protobuf, as it needs no schema and is limited to a million accesses. A test checks its structure; it has
 not been loaded in the Perfetto UI.
+
+## The first window
+
+On 24 scripts of the typical length (`load -processes 24 -requests 222000 -keys 100000 -cpu 5us -fail`), the explanation took 0.8 to 0.9 s and the eight lanes that were not built meanwhile another second.
+
+| Change | Before | After |
+|---|---|---|
+| Build one lane for every two cores in advance, up to 12 (idle 32-core machine, four alternating runs of `measure-commands.py --only view`, no cached lanes) | 1.57, 1.70, 1.59, 1.80 s | 1.14, 1.21, 1.24, 1.26 s |
+| S2 instead of Snappy for the chunks (10 cores, alternating); not adopted, for 5% less CPU and 17% more memory | 1.94, 1.92, 1.89 s | 1.94, 1.77, 1.88 s |
+
+The full run of 400 scripts was not measured again. A third of a lane's CPU time formats the summary of every request, of which a window shows a few hundred. Formatting on demand would need the
+decoder's state at each chunk.

@@ -70,6 +70,9 @@ const (
 	OriginUnordered = "unordered"
 )
 
+// ConfidenceIndirect is the Link.Confidence of a path that has an inferred edge.
+const ConfidenceIndirect = "indirect"
+
 // Link says why one access follows another.
 type Link struct {
 	From       string `json:"from"`

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"bufio"
 	"cmp"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ const maxBufferedRowCount = 4096
 // Table aligns columns. It escapes every cell.
 type Table struct {
 	writer   *tabwriter.Writer
+	buffer   *bufio.Writer // tabwriter writes each cell by itself
 	rowCount int
 	err      error
 }
@@ -21,7 +23,8 @@ type Table struct {
 // NewTable starts a table, with a header row if there are column names.
 func NewTable(output io.Writer, columnNames ...string) *Table {
 	const columnPadding = 2
-	table := &Table{writer: tabwriter.NewWriter(output, 0, 0, columnPadding, ' ', 0)}
+	buffer := bufio.NewWriter(output)
+	table := &Table{buffer: buffer, writer: tabwriter.NewWriter(buffer, 0, 0, columnPadding, ' ', 0)}
 	if len(columnNames) > 0 {
 		table.writeRow(columnNames)
 	}
@@ -40,10 +43,10 @@ func (t *Table) AddRow(cells ...any) {
 func (t *Table) writeRow(texts []string) {
 	_, err := io.WriteString(t.writer, strings.TrimRight(strings.Join(texts, "\t"), "\t")+"\n")
 	if t.rowCount++; err == nil && t.rowCount%maxBufferedRowCount == 0 {
-		err = t.writer.Flush()
+		err = t.Flush()
 	}
 	t.err = cmp.Or(t.err, err)
 }
 
 // Flush writes the rest of the table, and returns the first error of any write.
-func (t *Table) Flush() error { return cmp.Or(t.err, t.writer.Flush()) }
+func (t *Table) Flush() error { return cmp.Or(t.err, t.writer.Flush(), t.buffer.Flush()) }

@@ -69,7 +69,7 @@ func TestWhyNamesTheCause(t *testing.T) {
 			}
 			a.ExitProcess(1)
 		}, undecided},
-		"refusal before a cleanup and a farewell": {func(a, _ debuggertest.Client) {
+		"refusal before UNWATCH and an unanswered QUIT": {func(a, _ debuggertest.Client) {
 			a.SendCommand("-READONLY\r\n", "SET", "k", "v")
 			a.SendCommand("+OK\r\n", "UNWATCH")
 			a.SendPayload(debuggertest.StoreDescriptor, debuggertest.EncodeCommand("QUIT")).ExitProcess(1)
@@ -89,6 +89,17 @@ func TestWhyNamesTheCause(t *testing.T) {
 			debuggertest.RequireLines(t, summarizeExplanation(t, log)[:1], test.expected)
 		})
 	}
+}
+
+func TestWhyLinksStepsThatOtherRequestsOrder(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := debuggertest.AddClient(log, "a"), debuggertest.AddClient(log, "b")
+	a.SendCommand("+OK\r\n", "SET", "k", "from-a", "NX", "PX", "9")
+	b.SendCommand("+OK\r\n", "SET", "k", "from-b", "NX", "PX", "9")
+	b.SendCommand(":1\r\n", "DEL", "k")
+	a.ReadKey("k", "")
+	a.ExitProcess(1)
+	debuggertest.RequireLines(t, summarizeExplanation(t, log)[3:], "a:6 no longer holds it (inferred after b:4)")
 }
 
 func TestWhyShowsTheFirstLinesOfAnException(t *testing.T) {

@@ -18,13 +18,15 @@ type requestOrder struct {
 	requests []*Request
 	// edgesTo holds the enforced edges among the requests.
 	edgesTo map[traffic.RequestID][]causal.Edge
+	// predecessors holds the origins of those edges, and the previous request of the same process.
+	predecessors map[*Request][]*Request
 }
 
 // orderRequests sorts requests, which are by process and access, so that every edge among
 // them and the order within each process hold. The estimated times decide the rest.
 func (e *Explainer) orderRequests(ctx context.Context, requests []*Request) (*requestOrder, error) {
-	order := &requestOrder{edgesTo: map[traffic.RequestID][]causal.Edge{}}
 	byID, predecessors := map[traffic.RequestID]*Request{}, map[*Request][]*Request{}
+	order := &requestOrder{edgesTo: map[traffic.RequestID][]causal.Edge{}, predecessors: predecessors}
 	for _, request := range requests {
 		byID[request.ID] = request
 	}
@@ -86,6 +88,19 @@ func (o *requestOrder) findEdge(from, to *Request) *causal.Edge {
 	return nil
 }
 
+// hasPath reports whether predecessors lead back from one request to another.
+func (o *requestOrder) hasPath(from, to *Request) bool {
+	isVisited := map[*Request]bool{}
+	for queue := []*Request{to}; len(queue) > 0 && !isVisited[from]; queue = queue[1:] {
+		for _, predecessor := range o.predecessors[queue[0]] {
+			if !isVisited[predecessor] {
+				isVisited[predecessor], queue = true, append(queue, predecessor)
+			}
+		}
+	}
+	return isVisited[from]
+}
+
 // isRecordedBefore reports whether recorded edges alone put the reply of one request, and
 // so its effect, before the send of another.
 func isRecordedBefore(ctx context.Context, recorded *causal.RecordedOrder, before, after *Request) (bool, error) {
@@ -104,6 +119,8 @@ func (e *Explainer) linkRequests(ctx context.Context, order *requestOrder, from,
 	isRecorded, err := isRecordedBefore(ctx, e.Index.NewRecordedOrder(), from, to)
 	if isRecorded {
 		link.Origin, link.Evidence = debugger.OriginRecorded, "through the scripts' own messages"
+	} else if order.hasPath(from, to) {
+		link.Origin, link.Confidence, link.Evidence = debugger.OriginInferred, debugger.ConfidenceIndirect, "through other requests"
 	}
 	if err != nil {
 		return link, fmt.Errorf("order of %s and %s: %w", link.From, e.FormatAccess(to.ID.Process, to.Access), err)

@@ -72,7 +72,7 @@ func (p *Player) ExplainWait(processIndex int) (debugger.Link, error) {
 	}
 	link := debugger.Link{From: p.FormatAccess(awaited.Process, awaited.Number), Origin: debugger.OriginRecorded, Evidence: "through other processes"}
 	if gate.IsInferred {
-		link.Origin, link.Confidence = debugger.OriginInferred, "indirect"
+		link.Origin, link.Confidence = debugger.OriginInferred, debugger.ConfidenceIndirect
 	}
 	return link, nil
 }

@@ -405,7 +405,7 @@ def capture_snmp(directory):
                                        ("snmpset -v2c -c private", "1.3.6.1.2.1.1.5.0 s other"),
                                        ("snmpset -v2c -r1 -t0.1 -c wrong", location + " s rack8")):
                 run_client(f"{program} {HOST}:{port} {variables} 2>/dev/null")
-        with capture_traffic("snmp_traps", server_port, is_datagram=True) as port:
+        with capture_traffic("snmp_special_values", server_port, is_datagram=True) as port:
             row_status, spin_lock = "1.3.6.1.6.3.13.1.1.1.5.97", "1.3.6.1.6.3.12.1.1.0"
             get, put = (f"{program} -v2c -Oqv -c private {HOST}:{port}" for program in ("snmpget", "snmpset"))
             for command in (f"{get} {row_status}", f"{put} {row_status} i 4", f"{get} {row_status}",
