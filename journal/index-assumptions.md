@@ -42,6 +42,7 @@ Sources: the man pages of Debian's manpages 6.03, and the kernel source files na
 | A read of 0 is the end of a stream, unless it asked for 0 bytes; a pipe ends when every write end is closed | recv(2), pipe(7) | Right |
 | A failed write follows nothing | pipe(7) | **Wrong**: `EPIPE` follows the close of every read end. It now has edges, within a host |
 | Each receive advances the offset by its result | recv(2), tcp(7) | Right for `MSG_TRUNC` on TCP. **Wrong** for `MSG_OOB`, which could attribute a read to a later send |
+| A poll that reports a stream announces the next receive of its process | poll(2), and a call on Linux 7.3 | **Wrong** if another process or `splice` reads those bytes, and for the `POLLHUP` of a socket that is not yet connected. Each could make a cycle of recorded edges, which halts a replay |
 | A `SOCK_SEQPACKET` socket is a byte stream | unix(7), af_unix.c | **Wrong** when a receive truncates. Messages are now counted |
 | Writes of several processes to a pipe may interleave | pipe(7) | Right; those edges are inferred |
 | A FIFO is one pipe per inode; `accept` takes the first pending connection | fifo(7), accept(2) | Right |

@@ -109,6 +109,48 @@ func TestPipeWithSeveralWritersIsInferred(t *testing.T) {
 		"write-a -> read send_receive likely", "write-b -> read send_receive likely")
 }
 
+// The poll reported the first write, which the child read. An edge from the second would close a cycle.
+func TestPollOfDataThatAnotherProcessReads(t *testing.T) {
+	s := newScenario()
+	parent := s.AddScript("parent", "10.0.0.1").CreateSocketPair(3, 4)
+	writer := parent.ForkChild()
+	s.nameAccess("fork-writer", parent)
+	s.nameAccess("write", writer.WritePayload(4, "a"))
+	reader := parent.PollDescriptor(3, unix.POLLIN, unix.POLLIN).ForkChild()
+	s.nameAccess("fork-reader", parent)
+	s.nameAccess("read", reader.ReadPayload(3, "a"))
+	s.nameAccess("ask", parent.WritePayload(3, "?"))
+	s.nameAccess("read-question", writer.ReadPayload(4, "?"))
+	writer.WritePayload(4, "b")
+	parent.CloseDescriptor(4).CloseDescriptor(3)
+	s.requireEdges(t, "fork-writer -> write fork_start recorded", "fork-reader -> read fork_start recorded",
+		"write -> read send_receive recorded", "ask -> read-question send_receive recorded")
+}
+
+func TestPollOfDataThatIsSpliced(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	s.nameAccess("first-send", client.SendPayload(3, "a"))
+	s.nameAccess("poll", server.PollDescriptor(4, unix.POLLIN, unix.POLLIN))
+	s.nameAccess("splice", server.EnterAccess(unix.SYS_SPLICE, nil, 4, 0, 9, 0, 1).ExitAccess(1, nil))
+	s.nameAccess("second-send", client.SendPayload(3, "b"))
+	s.nameAccess("read", server.ReceivePayload(4, "b"))
+	s.requireEdges(t, connectEdge, "first-send -> poll send_ready recorded", "first-send -> splice send_receive recorded", "second-send -> read send_receive recorded")
+}
+
+// A TCP socket reports POLLHUP until it is connected.
+func TestPollBeforeConnectAnnouncesNoData(t *testing.T) {
+	s := newScenario()
+	server := s.AddScript("server", "10.0.0.2").ListenSocket(3, "0.0.0.0:7000")
+	client := s.AddScript("client", "10.0.0.1").OpenSocket(3, unix.AF_INET, unix.SOCK_STREAM).PollDescriptor(3, unix.POLLIN, unix.POLLHUP)
+	s.nameAccess("connect", client.EnterAccess(unix.SYS_CONNECT, eventtest.NewBuffers(event.RolePeerAddress, eventtest.EncodeAddress("10.0.0.2:7000")), 3).
+		ExitAccess(0, eventtest.NewBuffers(event.RoleLocalAddress, eventtest.EncodeAddress("10.0.0.1:40000"))))
+	s.nameAccess("accept", server.AcceptConnection(3, 4, "10.0.0.2:7000", "10.0.0.1:40000"))
+	s.nameAccess("send", server.SendPayload(4, "hello"))
+	s.nameAccess("read", client.ReceivePayload(3, "hello"))
+	s.requireEdges(t, connectEdge, "send -> read send_receive recorded")
+}
+
 func TestSocketPairAndSignal(t *testing.T) {
 	s := newScenario()
 	parent := s.AddScript("parent", "10.0.0.1").CreateSocketPair(3, 4)

@@ -81,10 +81,11 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(max(sent.processCount, received.processCount))
 	}
 	sends, sendOffset, offset := sent.transfers, uint64(0), uint64(0)
+	// With several readers, even one that only polled, a poll may have announced what another process then read.
+	hasSeveralReaders := slices.ContainsFunc(received.transfers, func(receive streamEvent) bool { return receive.process != received.transfers[0].process })
 	for _, receive := range received.transfers {
-		// With several readers, a poll may have announced what another process then read.
 		ready := accessTime{receive.time, receive.process, receive.readyAccess}
-		if received.processCount > 1 {
+		if hasSeveralReaders {
 			ready.access = 0
 		}
 		if receive.kind == transferEOF {

@@ -144,7 +144,10 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	case call == unix.SYS_SENDFILE && made.Exit.Result > 0:
 		s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
 	case call == unix.SYS_SPLICE && made.Exit.Result > 0:
-		s.addStreamTransfer(target, transfer{time: made.Exit.Time, access: number, size: uint32(made.Exit.Result), kind: transferReceive})
+		if target != nil {
+			ready := target.takeReady(made.Exit.Time)
+			s.addStreamTransfer(target, transfer{time: made.Exit.Time, access: number, readyAccess: ready, size: uint32(made.Exit.Result), kind: transferReceive})
+		}
 		output := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[2])))
 		s.addStreamTransfer(output, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
 	case target != nil:
@@ -189,7 +192,7 @@ func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 	description, number, errno := made.Description, uint32(made.GetNumber()), made.GetErrno()
 	switch call := made.Entry.Call; {
 	case call == unix.SYS_CONNECT && (errno == 0 || errno == unix.EINPROGRESS || errno == unix.EINTR) && target.opening.access == 0:
-		target.opening = accessTime{made.Entry.Time, s.process, number}
+		target.opening, target.ready = accessTime{made.Entry.Time, s.process, number}, 0 // an unconnected socket reports POLLHUP
 	case call == unix.SYS_ACCEPT || call == unix.SYS_ACCEPT4:
 		if listener := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[0]))); listener != nil {
 			target.listener, target.listenerReady = listener.description.ID, listener.takeReady(made.Exit.Time)
