@@ -98,3 +98,50 @@ the earlier figures, in which it ties on four workers: with 100 scripts each, a 
 - A revoked worker was still trusted by the command.
 - The old fault tests blocked the trace to hold the replay. Workers buffer 32 MB of it, so they had finished before the fault. The new ones
   strike after 300 messages between workers, and each script ends with a program that no worker has fetched yet.
+
+A second review found these:
+
+- `--until` stopped the other workers only if a process on the access's own worker was held. If its script ended there, the rest ran to the end.
+- A worker accepted every batch of gates at once, so the session's throttle bounded nothing. The reply to a batch now waits for the session.
+- The status line showed nothing while a recording was sealed, fetched and repacked, which is the longest step of a cold replay. The notice
+  about unused workers was appended to it.
+
+## The slow replay with 6,703 processes
+
+The fault check's run took 148 s on three workers and 21 s locally, and its forks were blamed. That was wrong. Three shell loops with 1,812
+processes took 1.4 s on 10 cores and 3.4 to 3.5 s on two, locally and on a worker alike.
+
+Every process of that load talks to one witness, in an unknown protocol, so the timing rules order all of them: it is a hot key. A shorter
+run (4.2 million accesses, 1,841 processes) has 508,636 inferred edges. On loopback, one run each:
+
+| Where | Time, s |
+|---|---|
+| Locally, on 8 and on 2 cores | 5.4 and 8.9 |
+| One worker of 2 cores | 8.2 |
+| Three workers, of which the command chooses one | 10.7 |
+| Three workers, `--all-workers` | 17.2 |
+| The same with `--no-inferred` | 3.1 |
+
+Its longest path crosses between three workers 36,232 times. For 16 million accesses that is 138,000 network delays of about 1 ms, which is the
+148 s. The check passes `--all-workers` on purpose.
+
+## Hand-offs on a fast network
+
+On loopback, four workers of two cores replayed 100 scripts on one store no faster than one. Half of their time was idle, and a hand-off
+between workers took about 370 µs: it wakes the sender's thread, the receiver's, its poller and the script. Seconds for 650,000 accesses:
+
+| Variant | Runs | Workers' CPU time |
+|---|---|---|
+| Before | 3.91, 3.78, 4.41 | 11 |
+| No pacing | 3.67, 3.43, 4.02 | 9.3 |
+| The poller yields to the sender's goroutine before it sleeps | 3.37, 3.46 | 9.8 |
+| **Both** | 2.94, 3.20 | 8.2 |
+| No pacing, and it yields after each exported counter | 2.84, 3.11 | 8.1 |
+| No pacing, and it polls and yields for 1 ms before it sleeps | 3.09, 3.30, 3.06 | 11 |
+
+The yield after each counter would be costly for a poller that is locked to a reserved core. Pacing stays from a round trip of 1 ms, where it was
+measured. Idle loops on all cores (15.0 s against 9.7 for the whole run) and dropping the batch policy (9.9) did not help. The next step would be
+a poller that writes and reads the sockets itself.
+
+With 16 stores, four workers of two cores took 5.1 to 5.2 s and one worker with the same eight cores 4.6 to 4.8 s, so distribution costs a tenth.
+Eight workers of one core took 5.5 s.
