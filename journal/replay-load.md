@@ -23,8 +23,9 @@ Each column is one run. Spinning was the suspect, but nothing spins without an i
   each, while all test binaries and workers share one. At the worst moment the session's threads waited 26 times as long as they ran, and the
   others 3.6 times. The sandbox keeps its own session, so that hundreds of scripts cannot outweigh the poller and the worker's connections.
 
-The failure itself was not reproduced. With the probe changed, and the handshake's timeout raised to that of any reply, two copies of the
-package with all cases at once passed on 8 cores of a machine with a load average of about 200.
+The timeout itself was not reproduced, so this cause is measured but not proven. Eight cases of the old build, with `GOMAXPROCS=32` beside 20 busy
+sessions on 10 cores, had neither failed nor ended after 70 s; with only the probe changed they passed in 67 s. With the handshake's timeout also
+raised to that of any reply, two copies of the package, with all cases at once, passed on 8 cores of a machine with a load average of 140 to 200.
 
 ## False reports
 

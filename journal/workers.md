@@ -134,14 +134,17 @@ between workers took about 370 µs: it wakes the sender's thread, the receiver's
 |---|---|---|
 | Before | 3.91, 3.78, 4.41 | 11 |
 | No pacing | 3.67, 3.43, 4.02 | 9.3 |
-| The poller yields to the sender's goroutine before it sleeps | 3.37, 3.46 | 9.8 |
-| **Both** | 2.94, 3.20 | 8.2 |
-| No pacing, and it yields after each exported counter | 2.84, 3.11 | 8.1 |
+| The poller yields to the sender's goroutine before it sleeps | 3.37, 3.46, 3.62 | 9.8 |
+| **Both** | 2.94, 3.20, 3.23 | 8.2 |
+| No pacing, and it yields after each exported counter | 2.84, 3.11, 2.90 | 8.1 |
 | No pacing, and it polls and yields for 1 ms before it sleeps | 3.09, 3.30, 3.06 | 11 |
 
 The yield after each counter would be costly for a poller that is locked to a reserved core. Pacing stays from a round trip of 1 ms, where it was
 measured. Idle loops on all cores (15.0 s against 9.7 for the whole run) and dropping the batch policy (9.9) did not help. The next step would be
 a poller that writes and reads the sockets itself.
+
+On an idle 32-core machine, with the loopback runs of [the manual](../docs/workers.md#on-one-machine) and the two builds alternating three times, both
+changes took `hot` on four workers from 6.90–7.04 s to 5.42–5.90, and `sites` from 6.00–6.08 s to 5.68–6.05.
 
 With 16 stores, four workers of two cores took 5.1 to 5.2 s and one worker with the same eight cores 4.6 to 4.8 s, so distribution costs a tenth.
 Eight workers of one core took 5.5 s.
