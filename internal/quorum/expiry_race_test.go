@@ -89,6 +89,7 @@ func TestPinSurvivesAnExpiryThatWasOnlyPaused(t *testing.T) {
 	reader := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: f.IssueIdentity("reader", pki.RoleReader), Timeout: time.Minute})
 	go func() { pinned <- reader.Pin(t.Context(), "run") }()
 	f.WaitUntil("the pin is saved", func() bool { return getRun(t, f.client, "run").HasInterruptedExpiry() })
+	f.WaitUntilReplicated() // the listing may have shown it on one store only
 	requireSuccess(t, f.NewClient(pki.RoleStore).CancelExpiry(t.Context(), "run"))
 	requireSuccess(t, <-pinned)
 	requireSuccess(t, finishExpiry())

@@ -59,6 +59,7 @@ func TestRunThatIsKeptDuringAnInterruptedExpirySurvivesIt(t *testing.T) {
 				run, err := f.client.GetRun(f.ctx, "run")
 				return err == nil && run.HasInterruptedExpiry()
 			})
+			f.WaitUntilReplicated() // the listing may have shown it on one store only
 			f.runMaintenance(testEndTime.Add(testRetention+time.Second), nil)
 			requireNoError(t, <-result)
 			requireNoError(t, f.client.RemoveObjects(f.ctx, snapshot.Streams)) // the expiry resumes
