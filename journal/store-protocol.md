@@ -123,7 +123,7 @@ The next long simulation lost the code of a **confirmed** pin (seed 12201, once 
 the run once for each kind: the listing for the links included that store and showed none, and those for records and streams came from the other two. I had
 assumed that what one listing shows as removed stays so. The fault was older than the refusal, which made a tombstone on one store common enough to find it.
 The intent now lists links too. Reading that code showed a second case: a blob that was "not found" counted as never uploaded, although the tombstone may have freed it.
-Seeds 1 to 21,000 then passed.
+Seeds 1 to 21,000 then passed, and 21,001 to 49,000 with the later changes.
 
 **A failed combination** keeps its runs, but `seal --runs` did not look for an expiry that had already decided. The fault check lost such a run within 90 ms of the seal.
 Holding a pin, as `mark` does, would leave up to 4,096 pins that a reader cannot withdraw. The summary already stops every later expiry, so it serves as the intent,
