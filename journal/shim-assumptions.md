@@ -85,6 +85,7 @@ and replayed. The shim of `80cb96d` differed from the kernel in 12 of the first 
 | Every filter runs, so each needs the shim's prefix | seccomp(2); `kernel/seccomp.c` | Holds. A filter within the prefix's length of 4,096 instructions is refused |
 | Strict mode allows four calls and kills only the thread | `__secure_computing_strict` | Holds |
 | An exec resets handlers and the alternate stack; the parent death signal belongs to one thread | execve(2), prctl(2); `kernel/fork.c` | Holds |
+| Signal actions matter only from the exec on | Go's `runtime/sigtab_linux_generic.go` | **Fixed**: during admission `SIGALRM` was lost, `SIGQUIT` printed goroutines and an ignored `SIGTERM` killed. `TestSignalDuringAdmissionHasItsInheritedAction`. **Limit**: while the runtime starts, for real-time signals, and for a blocked `SIGTERM`, which the runtime unblocks |
 | `exec.LookPath` searches as `execvp` does | exec(3); `posix/execvpe.c` | **Fixed**: not without `PATH`. `TestCommandIsFoundWithoutPath` |
 
 ## The design that followed

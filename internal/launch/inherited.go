@@ -53,6 +53,17 @@ type inheritedState struct {
 
 var inherited inheritedState
 
+// A signal that is meant for the command must not get the Go runtime's action while record waits for the agent.
+func init() {
+	if !inherited.isSaved {
+		return
+	}
+	for _, signal := range []unix.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGABRT, unix.SIGUSR1, unix.SIGUSR2,
+		unix.SIGALRM, unix.SIGTERM, unix.SIGXCPU, unix.SIGVTALRM, unix.SIGPWR} {
+		exchangeAction(int(signal), &inherited.actions[signal], nil)
+	}
+}
+
 func exchangeAction(number int, action, previous *SignalAction) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(action)), uintptr(unsafe.Pointer(previous)), signalMaskSize, 0, 0)
 }
