@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"strconv"
 	"syscall"
 	"testing"
 
@@ -9,16 +8,14 @@ import (
 	"reprise/testbed/faultcheck"
 )
 
-// The script itself freezes the agent, so its ring fills while the host stays up.
+// The agent is frozen, so the ring fills while the host stays up.
 func TestChildrenOfAFullRingAreOverflowGaps(t *testing.T) {
 	t.Parallel()
 	fleet, err := faultcheck.StartFleet(t.Context(), faultcheck.FleetOptions{Binary: binaryPath, Directory: t.TempDir(),
 		AgentSettings: "admission_timeout = \"1m\"\nring_quota = \"1MiB\""})
 	t.Cleanup(func() { requireNoError(t, fleet.Close()) })
 	requireNoError(t, err)
-	script := driver.Command{Arguments: []string{"sh", "-c", "kill -STOP $0; for i in $(seq 100); do /bin/true; done", strconv.Itoa(fleet.GetAgentPID())}}
-	_, err = fleet.GetHost().NewRecordCommand("forks", "parent", script).RunSuccessfully(t.Context())
-	requireNoError(t, err)
+	recordAfterSignal(t, fleet, "forks", "for i in $(seq 100); do /bin/true; done", syscall.SIGSTOP, fleet.GetAgentPID())
 	requireNoError(t, syscall.Kill(fleet.GetAgentPID(), syscall.SIGCONT))
 	requireNoError(t, fleet.WaitUntilSaved(t.Context()))
 

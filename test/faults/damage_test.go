@@ -94,12 +94,15 @@ sys.exit(status)`
 	}
 }
 
-// recordAfterSignal starts a script, stops or kills pids, and only then lets it write more than three chunks of events.
-func recordAfterSignal(t *testing.T, fleet *faultcheck.Fleet, run string, signal syscall.Signal, pids ...int) {
+// countingScript writes more than three chunks of events.
+const countingScript = `i=0; while [ $i -lt 2000 ]; do echo $((i += 1)); done`
+
+// recordAfterSignal starts a shell, stops or kills pids, and only then lets it run script.
+func recordAfterSignal(t *testing.T, fleet *faultcheck.Fleet, run, script string, signal syscall.Signal, pids ...int) {
 	t.Helper()
 	fifoPath := filepath.Join(t.TempDir(), "fifo")
 	requireNoError(t, syscall.Mkfifo(fifoPath, 0o600))
-	const script = `read -r line <"$0"; i=0; while [ $i -lt 2000 ]; do echo $((i += 1)); done`
+	script = `read -r line <"$0"; ` + script
 	results := make(chan error, 1)
 	go func() {
 		_, err := fleet.GetHost().NewRecordCommand(run, "script", driver.Command{Arguments: []string{"sh", "-c", script, fifoPath}}).RunSuccessfully(t.Context())
@@ -141,7 +144,7 @@ func TestDamagedRingIsReported(t *testing.T) {
 		"random-file":       func(file *os.File) error { _, err := file.Write(generateBytes(4 << 20)); return err },
 	} {
 		t.Run(name, func(t *testing.T) {
-			recordAfterSignal(t, fleet, name, syscall.SIGSTOP, fleet.GetAgentPID())
+			recordAfterSignal(t, fleet, name, countingScript, syscall.SIGSTOP, fleet.GetAgentPID())
 			paths, err := filepath.Glob(filepath.Join(fleet.GetRingDirectory(), "*.ring"))
 			requireNoError(t, err)
 			for _, path := range paths {
@@ -201,7 +204,7 @@ func TestDamagedSegmentIsReported(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			fleet, recording := recordSecret(t)
-			recordAfterSignal(t, fleet, name, syscall.SIGKILL, fleet.ListStorePIDs()...)
+			recordAfterSignal(t, fleet, name, countingScript, syscall.SIGKILL, fleet.ListStorePIDs()...)
 			requireNoError(t, fleet.WaitUntilSpooled(t.Context()))
 			requireNoError(t, fleet.RestartNodesAfter(t.Context(), func() {
 				paths, err := filepath.Glob(filepath.Join(fleet.GetHost().Home, "data", "*", "*.segments"))

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,9 +27,15 @@ func buildCheck(t *testing.T) string {
 	return path
 }
 
+// scenarioSlots bounds the scenarios that run at once. Each uses two to three processors, and its
+// scripts keep their rate when it is starved, so a saturated machine has more data to judge and takes longer in all.
+var scenarioSlots = make(chan struct{}, max(runtime.NumCPU()/6, 1))
+
 // runScenario leaves timing unjudged, and admits scripts however slow the machine is.
 func runScenario(t *testing.T, checkPath, binary, scenario string, faultCount int) driver.Result {
 	t.Helper()
+	scenarioSlots <- struct{}{}
+	defer func() { <-scenarioSlots }()
 	directory, err := os.MkdirTemp("", "") // t.TempDir is too long for the agent's socket
 	requireNoError(t, err)
 	t.Cleanup(func() {

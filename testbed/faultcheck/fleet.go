@@ -189,6 +189,17 @@ func (f *Fleet) GetStoreAddress() string { return f.stores[0].address }
 // GetRingDirectory returns the agent's ring_directory.
 func (f *Fleet) GetRingDirectory() string { return filepath.Join(f.ringDirectory, "rings") }
 
+// hasRingBacklog reports whether a ring holds over a quarter of the default ring_quota.
+// The rest of the quota has room for what a script can send while its peer does not read.
+func (f *Fleet) hasRingBacklog() bool {
+	const maxRingSize, blockSize = 32 << 20, 512
+	paths, _ := filepath.Glob(filepath.Join(f.GetRingDirectory(), "*.ring")) // the pattern is valid
+	return slices.ContainsFunc(paths, func(path string) bool {
+		var status syscall.Stat_t
+		return syscall.Stat(path, &status) == nil && status.Blocks*blockSize > maxRingSize
+	})
+}
+
 // WaitUntilSpooled waits until the agent has released every ring and its spool is not empty.
 func (f *Fleet) WaitUntilSpooled(ctx context.Context) error {
 	return f.agent.waitUntil(ctx, "/metrics", func(metrics string) bool {

@@ -43,6 +43,8 @@ func (n *node) start() error {
 	defer log.Close()
 	process := exec.Command(n.Binary, n.arguments...)
 	process.Env, process.Stderr = []string{"REPRISE_HOME=" + n.Home}, log
+	// The kernel shares processors equally among sessions, and each script has its own.
+	process.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := process.Start(); err != nil {
 		return err
 	}

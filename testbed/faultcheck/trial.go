@@ -29,7 +29,8 @@ type Trial struct {
 	// FaultDuration is the longest time for which a fault lasts; the shortest is half of it.
 	FaultDuration    time.Duration
 	AdmissionTimeout time.Duration
-	// IsTimingJudged turns on the checks of delays and of the length of a lost tail.
+	// IsTimingJudged turns on the checks of delays and of the length of a lost tail. Without them the scripts
+	// wait for an agent that has fallen far behind, so that no overflow depends on the machine's speed.
 	IsTimingJudged bool
 	Log            io.Writer
 }
@@ -102,15 +103,22 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, rea
 	}
 	runContext, endRun := context.WithCancel(ctx)
 	defer endRun()
-	witness, err := StartWitness(runContext, "127.0.0.1:0", reader.Directory)
+	options := WitnessOptions{Address: "127.0.0.1:0", Directory: reader.Directory, DrainTimeout: commandTimeout}
+	if !t.IsTimingJudged {
+		options.isThrottled = fleet.hasRingBacklog
+	}
+	witness, err := StartWitness(runContext, options)
 	if err != nil {
 		return err
 	}
-	scriptContext, killScripts := context.WithCancel(ctx)
-	defer killScripts()
+	scriptContext, cancelScripts := context.WithCancel(ctx)
+	defer cancelScripts()
+	scriptsEnded := make(chan struct{})
+	killScripts := func() { cancelScripts(); <-scriptsEnded }
 	t.Load.Host = localHost
 	var tasks errgroup.Group
 	tasks.Go(func() error {
+		defer close(scriptsEnded)
 		err := t.Load.Run(scriptContext, fleet.GetHost(), runName, programDirectory, witness.GetAddress())
 		if scriptContext.Err() != nil {
 			return ctx.Err()

@@ -17,32 +17,43 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// drainTimeout bounds the wait for a script's last message. A destroyed host never sends it.
-const drainTimeout = 15 * time.Second
-
 // queuedMessageCount absorbs stalls of the witness's disk, which would otherwise block a script's send and count as its delay.
 const queuedMessageCount = 1 << 15
 
+// While the scripts are throttled, these bound what they can send before they block.
+const (
+	throttleInterval   = 1024 // messages
+	throttleBufferSize = 128 << 10
+)
+
+// WitnessOptions configures a Witness.
+type WitnessOptions struct {
+	Address, Directory string
+	// DrainTimeout bounds the wait for a script's last message, which a destroyed host never sends.
+	DrainTimeout time.Duration
+	// isThrottled, unless nil, blocks the scripts while it returns true.
+	isThrottled func() bool
+}
+
 // Witness is the scripts' only peer, and the racers' hidden service. It saves what each script sends as that script's account.
 type Witness struct {
+	WitnessOptions
 	listener        *net.TCPListener
-	directory       string
 	connections     errgroup.Group
 	longScriptCount atomic.Int64
 	service         service
 }
 
-// StartWitness listens on address and writes accounts to directory. When ctx ends, it
-// tells every script and every Load to end.
-func StartWitness(ctx context.Context, address, directory string) (*Witness, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+// StartWitness listens and writes accounts. When ctx ends, it tells every script and every Load to end.
+func StartWitness(ctx context.Context, options WitnessOptions) (*Witness, error) {
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp4", address)
+	listener, err := net.Listen("tcp4", options.Address)
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{listener: listener.(*net.TCPListener), directory: directory}
+	w := &Witness{listener: listener.(*net.TCPListener), WitnessOptions: options}
 	w.connections.Go(func() error {
 		for {
 			connection, err := w.listener.AcceptTCP()
@@ -73,7 +84,7 @@ func (w *Witness) WaitUntilConnected(ctx context.Context, scriptCount int) error
 // Close stops listening and waits until every account is written. The context of StartWitness must have ended.
 func (w *Witness) Close() error {
 	err := errors.Join(w.listener.Close(), w.connections.Wait())
-	return errors.Join(err, writeJSON(filepath.Join(w.directory, requestsFile), w.service.requests))
+	return errors.Join(err, writeJSON(filepath.Join(w.Directory, requestsFile), w.service.requests))
 }
 
 // receiveAccount ignores errors of the connection: an account that ends early is incomplete.
@@ -81,7 +92,7 @@ func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() {
 		_ = connection.CloseWrite()
-		_ = connection.SetReadDeadline(time.Now().Add(drainTimeout))
+		_ = connection.SetReadDeadline(time.Now().Add(w.DrainTimeout))
 	})()
 	reader := bufio.NewReaderSize(connection, 1<<16)
 	if prefix, _ := reader.Peek(1); isRequest(prefix) {
@@ -95,20 +106,26 @@ func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 	if name := filepath.Base(first.getName()); first.Kind == kindOutput || first.Kind == kindSteal {
 		contents, err := io.ReadAll(reader)
 		if first.Kind == kindSteal { // the samples of a destroyed host end with an error
-			w.connections.Go(func() error { return os.WriteFile(getStealPath(w.directory, name), contents, 0o600) })
+			w.connections.Go(func() error { return os.WriteFile(getStealPath(w.Directory, name), contents, 0o600) })
 		} else if err == nil {
-			w.connections.Go(func() error { return os.WriteFile(getOutputPath(w.directory, name), contents, 0o600) })
+			w.connections.Go(func() error { return os.WriteFile(getOutputPath(w.Directory, name), contents, 0o600) })
 		}
 		return
 	}
 	if first.IterationCount == 0 && first.Kind == kindSingle {
 		w.longScriptCount.Add(1)
 	}
+	if w.isThrottled != nil {
+		_ = connection.SetReadBuffer(throttleBufferSize)
+	}
 	messages := make(chan []byte, queuedMessageCount)
 	w.connections.Go(func() error { return w.writeAccount(first, messages) })
 	defer close(messages)
 	reply := make([]byte, len(message{}.Reply))
 	for count := int64(1); ; count++ {
+		for w.isThrottled != nil && count%throttleInterval == 0 && ctx.Err() == nil && w.isThrottled() {
+			sleepUnlessDone(ctx, pollInterval)
+		}
 		encoded := make([]byte, first.getMessageSize())
 		if _, err := io.ReadFull(reader, encoded); err != nil {
 			return
@@ -125,7 +142,7 @@ func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 
 // writeAccount consumes all messages, also after an error.
 func (w *Witness) writeAccount(first greeting, messages <-chan []byte) error {
-	file, err := os.Create(getAccountPath(w.directory, filepath.Base(first.getName())))
+	file, err := os.Create(getAccountPath(w.Directory, filepath.Base(first.getName())))
 	writer := bufio.NewWriterSize(file, 1<<20) // Flush returns its first error
 	_ = binary.Write(writer, binary.LittleEndian, first)
 	for encoded := range messages {

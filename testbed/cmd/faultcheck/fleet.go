@@ -35,7 +35,7 @@ func runWitness(ctx context.Context, flags *flag.FlagSet) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, *duration)
 	defer cancel()
-	witness, err := faultcheck.StartWitness(ctx, *address, reader.Directory)
+	witness, err := faultcheck.StartWitness(ctx, faultcheck.WitnessOptions{Address: *address, Directory: reader.Directory, DrainTimeout: 15 * time.Second})
 	if err != nil {
 		return err
 	}
