@@ -131,6 +131,7 @@ func openScript(pathPrefix string) (*script, error) {
 	if err := s.openReader(); err != nil {
 		return nil, errors.Join(err, s.mapping.Unmap())
 	}
+	s.reader.RecoverFromTrim()
 	return s, nil
 }
 

@@ -192,3 +192,20 @@ func (m Mapping) freeChunk(chunk int) {
 	m.storeCheckpoint(chunk, Position{})
 	atomic.AndUint64(&m.GetHeader().Claimed[chunk/64], ^(uint64(1) << (chunk % 64)))
 }
+
+// heldChunks are the bits of Header.Claimed that Trim has set. They end the padding of the Header, and only the agent uses them.
+type heldChunks struct{ word, mask uint64 }
+
+const heldChunksOffset = HeaderSize - unsafe.Sizeof(heldChunks{})
+
+var _ [heldChunksOffset - unsafe.Sizeof(Header{})]byte // the two do not overlap
+
+func (m Mapping) getHeldChunks() *heldChunks {
+	return (*heldChunks)(unsafe.Pointer(&m[heldChunksOffset]))
+}
+
+// releaseHeldChunks forgets the chunks first, so that no later agent frees one that the shim has claimed since.
+func (m Mapping) releaseHeldChunks() {
+	held := m.getHeldChunks()
+	atomic.AndUint64(&m.GetHeader().Claimed[held.word%(ChunkCount/64)], ^atomic.SwapUint64(&held.mask, 0))
+}

@@ -187,6 +187,9 @@ func (r *Reader) trimChunks(start, end int) (isTrimmed bool) {
 		claimed := mask &^ atomic.OrUint64(word, mask)
 		isTrimmed = claimed == mask
 		atomic.AndUint64(&r.mapping.GetHeader().Allocated[start/64], ^claimed)
+		held := r.mapping.getHeldChunks()
+		held.word = uint64(start / 64)
+		atomic.StoreUint64(&held.mask, claimed)
 		for remaining := claimed; remaining != 0; {
 			offset := bits.TrailingZeros64(remaining)
 			count := bits.TrailingZeros64(^(remaining >> offset))
@@ -194,7 +197,10 @@ func (r *Reader) trimChunks(start, end int) (isTrimmed bool) {
 			isTrimmed = unix.Madvise(pages, unix.MADV_REMOVE) == nil && isTrimmed
 			remaining &= remaining + 1<<offset
 		}
-		atomic.AndUint64(word, ^claimed)
+		r.mapping.releaseHeldChunks()
 	})
 	return isTrimmed
 }
+
+// RecoverFromTrim frees the chunks that an agent held when it was killed in Trim. No other Reader may be in use.
+func (r *Reader) RecoverFromTrim() { r.mapping.catchFault(r.mapping.releaseHeldChunks) }

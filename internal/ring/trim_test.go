@@ -1,6 +1,7 @@
 package ring_test
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
@@ -51,5 +52,19 @@ func TestChunkClaimedAboveTrimmedOnesIsFound(t *testing.T) {
 	*f.mapping.GetChunkHeader(laterChunk) = ring.ChunkHeader{State: ring.ChunkOpen, Process: 3, FirstRecordOffset: ring.NoRecord}
 	if count := len(f.reader.ListProcesses()); count != 2 {
 		t.Errorf("the ring has %d processes, expected the root and that of chunk %d", count, laterChunk)
+	}
+}
+
+func TestChunksOfInterruptedTrimAreFreedOnce(t *testing.T) {
+	const word, mask = 1, 0xff00
+	f := startFixture(t, ring.ChunkCount)
+	claimed := &f.mapping.GetHeader().Claimed[word]
+	binary.LittleEndian.PutUint64(f.mapping[ring.HeaderSize-16:], word)
+	binary.LittleEndian.PutUint64(f.mapping[ring.HeaderSize-8:], mask)
+	for _, expected := range []uint64{1, mask | 1} { // the second time, the shim has claimed them
+		*claimed = mask | 1
+		if f.reader.RecoverFromTrim(); *claimed != expected {
+			t.Errorf("chunks %#x are claimed, expected %#x", *claimed, expected)
+		}
 	}
 }
