@@ -24,6 +24,9 @@ const (
 // RunVariable is the environment variable that names the default run.
 const RunVariable = "REPRISE_RUN"
 
+// VolatileWarning follows the reason of a refusal that did not become durable in time.
+const VolatileWarning = "; the run may not show this refusal"
+
 // ErrNoAgent says that nothing listens on the socket.
 var ErrNoAgent = errors.New("the agent is not running")
 
@@ -57,8 +60,24 @@ func (c Client) Refuse(script *event.Script, elapsed time.Duration, reason error
 	ctx, cancel := context.WithTimeout(context.Background(), c.AdmissionTimeout+refusalMargin-elapsed)
 	defer cancel()
 	if err := c.saveRefusal(ctx, abridgeScript(*script), reason.Error()); err != nil {
-		return fmt.Errorf("%w; the run may not show this refusal: %w", reason, err)
+		return fmt.Errorf("%w%s: %w", reason, VolatileWarning, err)
 	}
+	return reason
+}
+
+// RefuseWithoutConfiguration is RefuseWithoutRuntime for a record that has the runtime, and returns reason.
+func RefuseWithoutConfiguration(arguments []string, reason error) error {
+	convertStrings := func(texts []string) (pointers []*byte) {
+		for _, text := range texts {
+			pointers = append(pointers, newCString(text))
+		}
+		return pointers
+	}
+	runWithoutSignals(func() {
+		if !RefuseWithoutRuntime(convertStrings(arguments), convertStrings(os.Environ()), reason.Error()) {
+			reason = fmt.Errorf("%w%s", reason, VolatileWarning)
+		}
+	})
 	return reason
 }
 

@@ -33,16 +33,18 @@ func (t *earlyText) addDecimal(value uint64) {
 	t.add(digits[value%10:][:1])
 }
 
-// addQuoted adds a JSON string. It shortens text to leave room for the end of the document, and reports whether it did not have to.
-func (t *earlyText) addQuoted(text string) (isComplete bool) {
+// addQuoted adds a JSON string. It shortens the text to leave room for the end of the document, and reports whether it did not have to.
+func (t *earlyText) addQuoted(parts ...string) (isComplete bool) {
 	const reservedSize = 128
 	t.add(`"`)
-	for ; text != "" && t.size < len(t.bytes)-reservedSize; text = text[1:] {
-		if text[0] < ' ' || text[0] == '"' || text[0] == '\\' {
-			t.add(`\u00`)
-			t.addHexadecimal(text[0])
-		} else {
-			t.add(text[:1])
+	for _, text := range parts {
+		for ; text != "" && t.size < len(t.bytes)-reservedSize; text = text[1:] {
+			if text[0] < ' ' || text[0] == '"' || text[0] == '\\' {
+				t.add(`\u00`)
+				t.addHexadecimal(text[0])
+			} else {
+				t.add(text[:1])
+			}
 		}
 	}
 	t.add(`"`)
@@ -91,13 +93,15 @@ func (t *earlyText) addDefaultDirectory(environment []*byte, isFallback bool) {
 // RefuseWithoutRuntime is Client.Refuse for a `reprise record` whose resource limits keep the Go runtime from
 // starting. It cannot parse flags or the configuration, so it leaves the arguments of record for the agent to parse, and
 // only in a default directory that exists. It reports whether the refusal became durable within refusalMargin.
-func RefuseWithoutRuntime(arguments, environment []*byte, lowLimit string) (isDurable bool) {
+func RefuseWithoutRuntime(arguments, environment []*byte, reason ...string) (isDurable bool) {
 	var content earlyText
 	var now unix.Timespec
 	callKernel(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0)
 	content.add(`{"version":1,"time":`)
 	content.addDecimal(uint64(now.Nano()))
-	content.add(`,"reason":"`, lowLimit, ` is too low","default_run":`)
+	content.add(`,"reason":`)
+	content.addQuoted(reason...)
+	content.add(`,"default_run":`)
 	content.addQuoted(getVariable(environment, RunVariable))
 	content.add(`,"record_arguments":[`)
 	for index, argument := range arguments {

@@ -62,7 +62,9 @@ func startDurableWrite(path string, content []byte) *pendingWrite {
 		writer.ancestors = slices.Insert(writer.ancestors, 0, newCString(directory))
 	}
 	result := &pendingWrite{done: make(chan struct{})}
-	pid, errno := writer.startChild()
+	var pid int
+	var errno syscall.Errno
+	runWithoutSignals(func() { pid, errno = writer.forkAndWrite() })
 	if errno != 0 { // as at the limit of processes; the caller then waits for the disk
 		result.err = describeStatus(path, writer.writeFile())
 		close(result.done)
@@ -93,14 +95,14 @@ func describeStatus(path string, status int) error {
 	}
 }
 
-// startChild blocks all signals for the child, which must not run the Go runtime's handlers.
-func (w *fileWriter) startChild() (pid int, errno syscall.Errno) {
+// runWithoutSignals blocks all signals during a call that forks, since the child must not run the Go runtime's handlers.
+func runWithoutSignals(fork func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	allSignals, previousMask := unix.Sigset_t{Val: [16]uint64{^uint64(0)}}, unix.Sigset_t{}
 	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &allSignals, &previousMask) // fails only for an invalid argument
 	defer func() { _ = unix.PthreadSigmask(unix.SIG_SETMASK, &previousMask, nil) }()
-	return w.forkAndWrite()
+	fork()
 }
 
 // forkAndWrite returns only in the parent. The child has none of the runtime's threads, so this

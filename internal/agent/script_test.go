@@ -84,3 +84,15 @@ func TestScriptLostInRebootHasLostTailWhileItsRunContinues(t *testing.T) {
 		return gaps["lost"] == "lost_tail" && gaps["running"] == "still_running"
 	})
 }
+
+func TestInvalidConfigurationLeavesRefusal(t *testing.T) {
+	h := startHarness(t)
+	h.AppendConfig("[misspelled]")
+	if output := h.RequireSuccess("record", "--run", "run", "echo", "started"); output != "started\n" {
+		t.Errorf("the command printed %q", output)
+	}
+	testcluster.WaitUntil(t, "the refusal is saved", func() bool {
+		saved := h.readRun("run").metadata
+		return len(saved) == 1 && saved[0].Refusals[0].Script.Name == "echo" && strings.Contains(saved[0].Refusals[0].Reason, `"misspelled"`)
+	})
+}

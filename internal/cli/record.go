@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,7 +130,7 @@ func checkRecordingPolicy(configuration *config.Config, script *event.Script) er
 	return nil
 }
 
-// describeRefusedScript does in the agent what record could not do without the Go runtime.
+// describeRefusedScript does in the agent what record could not do without the Go runtime or the configuration.
 func describeRefusedScript(configuration *config.Config, refusal *admission.Refusal) error {
 	parsed, flags := &recordFlags{}, pflag.NewFlagSet("record", pflag.ContinueOnError)
 	flags.SetOutput(io.Discard)
@@ -147,7 +148,7 @@ func describeRefusedScript(configuration *config.Config, refusal *admission.Refu
 func execRecorded(command *cobra.Command, script *event.Script, path string, argv []string) error {
 	configuration, err := cluster.LoadOrStart(command.Context())
 	if err != nil {
-		return err
+		return admission.RefuseWithoutConfiguration(os.Args[slices.Index(os.Args, command.Name())+1:], err)
 	}
 	if err := checkRecordingPolicy(configuration, script); err != nil {
 		return err

@@ -91,8 +91,8 @@ func execWithoutRuntime(stack *initialStack, lowLimit string) {
 		return
 	}
 	warning := ""
-	if !admission.RefuseWithoutRuntime(stack[3:1+stack.getArgumentCount()], inherited.environment, lowLimit) {
-		warning = "; the run may not show this refusal"
+	if !admission.RefuseWithoutRuntime(stack[3:1+stack.getArgumentCount()], inherited.environment, lowLimit, " is too low") {
+		warning = admission.VolatileWarning
 	}
 	if isRequired {
 		writeMessage(standardError, messagePrefix, "cannot record ", stack.getArgument(index), ": ", lowLimit, " is too low")
