@@ -40,7 +40,7 @@ a spooled backlog, and the script would be refused. Registrations and refusals t
 agent's spool in the event stream. On review, that stream's heartbeats made a script that a reboot had ended look `still_running`, so the
 resend got its own too.
 
-**A refusal is always a file that the client writes.** The agent could record its own refusals, but not those made while it is down or
+**A refusal is always a file that the client writes** ([durably](agent-refusals.md)). The agent could record its own refusals, but not those made while it is down or
 frozen, nor the race in which it admits a script just as the client gives up. One mechanism covers all of them, and a refusal overrides a
 registration with the same ID.
 
@@ -53,3 +53,43 @@ registration with the same ID.
   spool hid the gap. The file now stays until the refusal is saved.
 - If all three stores lost a stream, its writer retried forever and the rest of the run was never saved. Three caught-up stores that lack the saved
   prefix now end the writer, and the agent starts a new stream.
+
+## Faults that a review and stress tests found
+
+| Fault | Found by | Fix |
+|---|---|---|
+| If one store confirmed an unsaved tail and then all three lost the stream, the writer never asked that store again, and waited for ever | Three copies of the tests on three cores; two failed | A report of a lost prefix makes the writer probe the stores that are ahead |
+| A refusal that was saved while it was being spooled left its spool file until the next start | The fault check: `spool_bytes` stayed at 4096 | A stream that stops waits for its write |
+| Three probes of a store shared one second. At a load average of 1,100 the agent never became ready, and a round trip of 334 ms would have done the same | CI | Each round trip has its own timeout, which follows `admission_timeout` and does not count the agent's own starvation |
+| A directory stayed locked after the agent had closed it | CI: a child of the test, between fork and exec, shared the lock | An explicit unlock, and 5 s of retries for an agent that is still dying |
+| A flush skipped the refusals beyond the first 1,024 | Reading | It scans until none is left |
+| While `Trim` held a word of chunks, the shim claimed one above it, where the shortened scan no longer looked | Reading | The scan never gets shorter |
+| An agent that was killed in `Trim` left up to 64 chunks claimed | Reading | The header page says which, and the next agent frees them |
+| 200 runs of random bytes held 313 MB of live heap | The overload below | Open batches count, a visit stops at the run's bound, and runs share half of the memory equally |
+
+One failure was not the agent's. Four scenarios of the fault check overflowed a script's ring at about access 520,000, which is exactly a full ring, and the first guess was a stuck drain.
+Beside 30 busy loops on two cores the agent kept reading, but got 1.1% of a core, since the check ran it without the priority of its systemd unit.
+
+**Overload with incompressible data.** Scripts read 1.3 GB of random bytes in about 3 s, each in its own run, and the three stores shared one core. All directories were on tmpfs. One run each:
+
+| Runs | Peak memory before, after | Live heap before, after | Agent's CPU seconds before, after |
+|---|---|---|---|
+| 20 | 231, 209 MB | 233, 149 MB | 32, 15 |
+| 200 | 337, 208 MB | 313, 179 MB | 43, 18 |
+
+Peak memory is sampled each second, and the live heap at each collection. Spool files are now also written without a copy; the changes were not measured apart. The CPU time fell presumably
+because the collector no longer ran continuously at its limit. What a stream has in flight, up to one spool file, is still outside the bound. A host-wide bound on that would let one group's outage block the others.
+
+## Sources
+
+| Assumption | Source | Result |
+|---|---|---|
+| Writes to an allocated range cannot fail for lack of space | fallocate(2), man-pages 6.03 | Holds |
+| `MADV_POPULATE_WRITE` returns an error where a store would raise `SIGBUS` | madvise(2) | Holds, from Linux 5.14, which is the documented minimum. It may leave some pages allocated |
+| `MADV_REMOVE` frees the pages of a shared tmpfs mapping, which then read as zeros | madvise(2) | Holds |
+| An access beyond the end of a truncated ring raises `SIGBUS` | mmap(2) | Holds |
+| `SO_PEERCRED` gives the credentials at the time of `connect` | unix(7) | Holds |
+| A pidfd becomes readable when its process ends, and `ESRCH` says that it is gone | pidfd_open(2) | Holds |
+| A synced file's directory entry needs its own sync | fsync(2) | The spool did that for its files, but not for its own directory. It does now |
+| Closing a descriptor releases its `flock` | flock(2) | **Wrong** while a forked child has a copy |
+| Frame and block headers, literal headers, length codes, accuracy limits, default distributions and the order of the bitstream in `zstdframe` | `doc/zstd_compression_format.md` of facebook/zstd, from the frame header to the default distributions | All agree, including the rule that a described table has two symbols. Repeat offsets and table descriptions were not compared; the test with the `zstd` command covers them |

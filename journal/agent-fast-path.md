@@ -99,3 +99,11 @@ The order was 150 agents on one machine, 21 machines, and then 513.
 - The check of each run makes the stores repack and index its sample, which competes with the tail of that run and the start of the next. The manual's window avoids the first only.
 - 15 million accesses/s had not been sustained with one group, at 200 to 250 MB/s per store. With four groups it needed no further change. One and two groups were not tried again at that rate.
 - Growing the fleet from 513 to 1,000 machines took 11 minutes instead of the 6 that were planned, which used up the budget for machines before that load ran.
+
+## The remaining delays
+
+- **The 740 ms during a catch-up** did not recur at half the rate on 10 cores. With all stores on tmpfs, the worst second of 60 had a p99 of 67 ms. With one on a shared disk, the worst of 120 had 194 ms.
+  That second, near the end of the catch-up, also had that store's slowest syncs since the start (6 ms on average, against 2). This points to the disk and not to the protocol, but does not prove it.
+- **One script on empty stores** waits for the first upload of the interpreter and its modules to three stores. That takes the agent 0.5 CPU seconds, a third of it SHA-256, since the content is hashed twice for each store.
+  The same script on stores that have its code has a p99 of 78 ms. Hashing once could save at most that third, so it was not built.
+- **400 runs** have a flat profile: compression is 18 to 34%, the drain loop 25 to 33% and system calls 10 to 15%.
