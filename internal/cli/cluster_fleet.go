@@ -70,7 +70,7 @@ home: install it as /etc/reprise, or point REPRISE_HOME at it. The roles are:
     store    the store NAME of the configuration
     agent    a host that records; may append and never read
     reader   a user; may read, seal, mark and pin
-    admin    a user who may also import, unpin, remove and revoke
+    admin    a user who may also unpin, remove and revoke
     worker   a replay worker`,
 		Example: "  reprise cluster issue agent edge-17 -o homes/edge-17",
 		Args:    cobra.ExactArgs(2),

@@ -1,6 +1,10 @@
 package quorum
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+
 	"reprise/internal/config"
 	"reprise/internal/pki"
 )
@@ -9,6 +13,9 @@ import (
 // config.AgentName, config.WorkerName or config.ClientName. It connects on first use.
 func DialCluster(configuration *config.Config, identityName string) (*Client, error) {
 	identity, err := pki.LoadIdentity(configuration.GetIdentityPath(identityName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: create one for this home with 'reprise cluster issue'", err)
+	}
 	if err != nil {
 		return nil, err
 	}
