@@ -134,3 +134,7 @@ The guess was that the estimate of the effect, an eighth into the round trip, ca
 172, 190, 189, 171 and 157 thousand edges are rejected, and the sweep takes 8 to 10 s each time. Its profile is flat (the maps of open effects are 15%, the slots 12%, the
 search for the weakest edge 7%), so no local change comes near a factor of ten. Cuts fail because of entry gates alone: each hop may lead one round trip into the future. Dropping
 the gates that cross a cut would close it, but leaves effects open there, which makes the windows sequential again. The target stays missed.
+
+**The cost of the new edges.** Five alternating runs on 32 idle cores, on real recordings of 30 million events: 18.7 million events per second (18.2 to 19.6) at 80cb96d, and 18.1 (17.7 to 18.5)
+at 7f0b9d3, which adds terminals, semaphores and the checks of the Redis decoder. The scan takes 0.59 s instead of 0.57 s, on 27 cores. Inference (0.44 s), compilation (0.28 s) and the sweep (0.29 s)
+each keep only about 15 cores busy. The 100- and 373-million-event figures were not measured again.
