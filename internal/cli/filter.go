@@ -32,7 +32,7 @@ func addRunFilterFlags(command *cobra.Command) *runFilterFlags {
 	flags.StringVar(&values.until, "until", "", "only runs that started at or before `TIME`")
 	flags.StringVar(&values.filter.HostPattern, "host", "", "only runs with a script on `HOST` (a name or glob)")
 	flags.StringVar(&values.peer, "peer", "", "only runs that connected or sent to `PEER` (HOST, HOST:PORT, :PORT, CIDR or socket path)")
-	flags.StringArrayVar(&values.filter.Labels, "label", nil, "only runs with a script that has the label `KEY=VALUE`; may be repeated")
+	flags.StringArrayVar(&values.filter.Labels, "label", nil, "only runs with a script that has the label `KEY[=VALUE]`; may be repeated")
 	return values
 }
 
@@ -116,7 +116,10 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 
 // resolvePeer returns the recording.Filter.Peers for the value of --peer.
 func resolvePeer(ctx context.Context, peer string) ([]string, error) {
-	if _, err := netip.ParsePrefix(peer); err == nil || strings.Contains(peer, "/") || strings.HasPrefix(peer, "@") {
+	if address, _, hasSlash := strings.Cut(peer, "/"); hasSlash && net.ParseIP(address) != nil {
+		_, err := netip.ParsePrefix(peer)
+		return []string{peer}, err
+	} else if hasSlash || strings.HasPrefix(peer, "@") {
 		return []string{peer}, nil
 	}
 	host, port, err := net.SplitHostPort(peer)

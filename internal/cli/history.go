@@ -36,11 +36,11 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 		if options.Key+*peer == "" || options.Limit < 0 {
 			return newUsageError("expected a nonempty --key or --peer, and a --limit of at least 0")
 		}
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) (err error) {
 			if options.Processes = run.selected; *peer == "" {
 				run.announceScan()
-			} else {
-				options.Peers = expandPeer(command.Context(), analyzer, *peer)
+			} else if options.Peers, err = expandPeer(command.Context(), analyzer, *peer); err != nil {
+				return newUsageError("--peer %q: %w", *peer, err)
 			}
 			entries, err := explain.New(analyzer).ListHistory(command.Context(), options)
 			switch {
@@ -66,11 +66,11 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 }
 
 // expandPeer returns peer and, unless it is a glob or the name of a component, the addresses to which it resolves.
-func expandPeer(ctx context.Context, analyzer *debugger.Analyzer, peer string) []string {
+func expandPeer(ctx context.Context, analyzer *debugger.Analyzer, peer string) ([]string, error) {
 	isComponent := slices.ContainsFunc(analyzer.Index.ListComponents(), func(component causal.Component) bool { return component.Name == peer })
 	if isComponent || strings.ContainsAny(peer, "*?") {
-		return []string{peer}
+		return []string{peer}, nil
 	}
-	addresses, _ := resolvePeer(ctx, peer) // a name that does not resolve matches nothing
-	return append(addresses, peer)
+	addresses, err := resolvePeer(ctx, peer)
+	return append(addresses, peer), err
 }

@@ -58,6 +58,8 @@ func testBadArguments(t *testing.T, cluster *testcluster.Cluster) {
 	requireFailure(t, cluster, "grep x vlans-tuesday -p absent", 2, `no process matches ["absent"] in 1 run`)
 	requireFailure(t, cluster, "grep x -p [", 2, `glob "["`)
 	requireFailure(t, cluster, "ls --peer 127.0.0.1:99999", 2, `the port "99999"`)
+	requireFailure(t, cluster, "ls --peer 127.0.0.0/99", 2, "prefix length out of range")
+	requireFailure(t, cluster, "history vlans-tuesday --peer 127.0.0.0/99", 2, "prefix length out of range")
 	requireFailure(t, cluster, "dump vlans-tuesday -s -1", 2, "--string-limit is -1")
 	requireFailure(t, cluster, "dump vlans-tuesday rollout:1 -p allocator-a", 2, "-p does not select")
 	requireFailure(t, cluster, "debug vlans-tuesday --until rollout:1 -p allocator-a", 2, "-p does not select")
