@@ -131,3 +131,10 @@ requests now have their own pool and take their share afterwards.
 
 Each page of a listing collected all run names under the engine's mutex and sorted them. With a sorted index that is merged once for a listing, and buffers of the right size, 100,000 runs
 took 2.0 s instead of 3.5 (single runs on a busy machine). Sizing a read's batch once removed a fifth of the decoding in a profile, but its gain in time was within the noise.
+
+## Catch-up on a slow disk
+
+In a fault check at a load average of 600, a rolled-back store had not caught up after 2 minutes. I suspected a livelock with expiry. Its journal showed steady progress
+in key order instead. A pull kept one of 16 slots until its sync, and the two peers' loops waited for the same objects, so a store copied about 16 objects for each sync.
+A small object now gives up its slot once it has arrived, and up to 512 wait together. With 2,000 records of 500 bytes, an empty in-memory disk and 100 ms added to each
+journal sync, alternately: 27.6, 27.6 and 27.1 s before, 0.86, 0.85 and 0.89 s after. Simulation seeds 49,001 to 61,000 passed with it.

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -41,11 +39,10 @@ its scripts succeeded and it has no gap.
 		if err != nil {
 			return err
 		}
-		output, writeRuns := bufio.NewWriter(command.OutOrStdout()), writeRunTable // a table writes each cell by itself
 		if *isJSON {
-			writeRuns = writeRunRecords
+			return writeRunRecords(command.OutOrStdout(), statuses)
 		}
-		return cmp.Or(writeRuns(output, statuses), output.Flush())
+		return writeRunTable(command.OutOrStdout(), statuses)
 	})
 	return command
 }

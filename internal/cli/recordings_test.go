@@ -86,7 +86,8 @@ func TestRecordingCommandsClassifyErrors(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
 	for commandLine, expectedStatus := range map[string]int{
-		"seal": exitUsage, "ls --since noon": exitUsage, "ls --runs [": exitUsage, "export unknown": exitUsage, "mark unknown": exitUsage,
+		"seal": exitUsage, "ls --since noon": exitUsage, "ls --runs [": exitUsage, "ls --peer 127.0.0.0/99": exitUsage,
+		"export unknown": exitUsage, "mark unknown": exitUsage,
 		"seal unknown": exitFailure, "seal --runs unknown": exitFailure, "verify unknown": exitFailure, "pin unknown": exitFailure,
 		"unpin unknown": exitFailure, "mark --failed unknown": exitFailure, "rm unknown": exitFailure, "import /dev/null": exitFailure,
 	} {

@@ -21,7 +21,11 @@ const (
 	// most are writes that are about to arrive directly.
 	antiEntropyInterval = 250 * time.Millisecond
 	minPeerRetryDelay   = 5 * time.Millisecond
-	pullConcurrency     = 16
+	// Of pullConcurrency pulls, transferConcurrency may hold more than maxSmallPullSize bytes. The
+	// others wait for a sync, which they share: small objects are copied at that many for each sync.
+	pullConcurrency     = 512
+	transferConcurrency = 16
+	maxSmallPullSize    = 64 << 10
 	// maxPullSize bounds one object's share of a pass, so that a long stream delays no other.
 	maxPullSize = 64 << 20
 	// maxPhaseDuration keeps a long catch-up from delaying objects for which a writer waits.
@@ -186,26 +190,31 @@ func (p *peer) pullItems(items []*backlogItem) (canContinue bool, err error) {
 	var pulls errgroup.Group
 	pulls.SetLimit(pullConcurrency)
 	var isBlocked atomic.Bool
-	deadline := time.Now().Add(maxPhaseDuration)
+	deadline, transfers := time.Now().Add(maxPhaseDuration), make(chan struct{}, transferConcurrency)
+	isOver := func() bool { return isBlocked.Load() || time.Now().After(deadline) }
 	for index, item := range items {
-		if isBlocked.Load() {
+		if isOver() {
 			items = items[:index]
-			break
-		}
-		if time.Now().After(deadline) {
-			items = items[:index]
-			p.pullWakeup.notify()
 			break
 		}
 		pulls.Go(func() error {
-			err := p.pullObject(item)
+			defer p.engine.lockPull(item.Key)()
+			transfers <- struct{}{}
+			endTransfer := sync.OnceFunc(func() { <-transfers })
+			defer endTransfer()
+			if isOver() {
+				return nil
+			}
+			err := p.pullObject(item, endTransfer)
 			if _, hasCode := errors.AsType[storerpc.Code](err); err != nil && !hasCode || errors.Is(err, storerpc.CodeFull) {
 				isBlocked.Store(true)
 			}
 			return err
 		})
 	}
-	err = pulls.Wait()
+	if err = pulls.Wait(); isOver() && !isBlocked.Load() {
+		p.pullWakeup.notify()
+	}
 	p.backlog.dropSatisfied(items, p.engine.isLacking)
 	return !isBlocked.Load(), err
 }
@@ -235,10 +244,9 @@ func isAbsence(err error) bool {
 	return errors.Is(err, storerpc.CodeAbsent) || errors.Is(err, storerpc.CodeUnknown)
 }
 
-// pullObject copies an object up to the peer's present end.
-func (p *peer) pullObject(item *backlogItem) error {
+// pullObject copies an object up to the peer's present end. It may call endTransfer before it waits for the last sync.
+func (p *peer) pullObject(item *backlogItem, endTransfer func()) error {
 	e := p.engine
-	defer e.lockPull(item.Key)()
 	if !e.isLacking(item.getTarget()) {
 		return nil
 	}
@@ -257,7 +265,9 @@ func (p *peer) pullObject(item *backlogItem) error {
 			operation, err = parseAppend(item.Key, from, response.Payload)
 		}
 		if err == nil {
-			operation.sourceLength = item.Length
+			if operation.sourceLength = item.Length; !response.HasMore && len(response.Payload) <= maxSmallPullSize {
+				endTransfer()
+			}
 			err = e.appendAndWait(operation)
 		}
 		if errors.Is(err, storerpc.CodeConflict) || errors.Is(err, storerpc.CodeInvalid) || errors.Is(err, storerpc.CodeRemoved) {
