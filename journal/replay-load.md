@@ -36,6 +36,7 @@ raised to that of any reply, two copies of the package, with all cases at once, 
 | The sandbox or a probe does not answer; a worker's lease; its revocation check | Expired while the waiting process itself was suspended | `internal/stall` |
 | An idle loop does not start | Failed the replay | That core is only slower |
 
+A Perl loop of half a second, replayed on one core beside 60 busy sessions, was reported as "made no call for 24s" before, and now reproduces in 38 s.
 A process that has not run its first instruction has no known PID, so its wait still counts as real time.
 
 ## CPU quotas

@@ -5,10 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"reprise/internal/causal"
 	"reprise/internal/event"
+	"reprise/internal/pki"
 	"reprise/internal/replay"
 )
 
@@ -61,6 +64,30 @@ func TestMergerHoldsRecordsUntilTheirCause(t *testing.T) {
 	if string(output) != "cause effect" {
 		t.Errorf("the merged output is %q", output)
 	}
+}
+
+func TestGatesWaitWhileTheSessionTakesNone(t *testing.T) {
+	body, err := encodeValue(&gateBatch{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		receiver := newJob(t.Context(), jobID{}, jobSpec{}, pki.Principal{}, nil)
+		var answeredCount atomic.Int32
+		for range queuedBatchCount + 1 {
+			go func() {
+				if receiver.receiveGates(body) == nil {
+					answeredCount.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		runningCount := answeredCount.Load()
+		receiver.stop(errFinished)
+		if synctest.Wait(); runningCount != queuedBatchCount || answeredCount.Load() != queuedBatchCount+1 {
+			t.Errorf("answered %d batches, and %d after the end; expected %d and one more", runningCount, answeredCount.Load(), queuedBatchCount)
+		}
+	})
 }
 
 func TestSplitBatchCoversNoGateEarly(t *testing.T) {
