@@ -96,10 +96,10 @@ static _Noreturn void start_program(int descriptor, const char *path, uint64_t *
 
 // The script's first access is the execve of its command.
 static _Noreturn void start_script(const char *path, uint64_t *argv, char **environment) {
-  static const char message[] = "reprise: cannot execute the command\n";
   write_event(&first_thread, KIND_START, 0, START_ARGUMENT_COUNT, ARGUMENTS(0, 0, first_thread.id, 0), 0);
   long result = record_own_call(&first_thread, SYS_execve, ARGUMENTS(path, argv, environment));
-  INVOKE(SYS_write, 2, message, sizeof message - 1);
+  const char *parts[] = {"reprise: cannot execute ", path, result == -ENOENT ? ": it or its interpreter does not exist\n" : "; 'reprise doctor -- COMMAND' checks it\n"};
+  for (int index = 0; index < 3; index++) INVOKE(SYS_write, 2, parts[index], measure_string(parts[index]));
   exit_process(&first_thread, result == -ENOENT ? 127 : 126);
 }
 

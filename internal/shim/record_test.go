@@ -3,6 +3,7 @@ package shim_test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -95,6 +96,16 @@ getenv.restype = ctypes.c_char_p
 print(getenv(b"OPENBLAS_NUM_THREADS"), getenv(b"GOMP_SPINCOUNT"), getenv(b"OTHER"), os.getenv("OPENBLAS_NUM_THREADS"))`)
 	if expected := "b'1' b'7' None None\n"; outcome.Stdout != expected {
 		t.Errorf("outcome is %+v, expected output %q", outcome, expected)
+	}
+}
+
+func TestMissingInterpreterIsReported(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "script")
+	if err := exec.CommandContext(t.Context(), "sh", "-c", `echo '#!/missing' > "$0"; chmod +x "$0"`, path).Run(); err != nil {
+		t.Fatal(err)
+	}
+	if _, outcome := shimtest.Record(t, path); outcome.WaitStatus != 127<<8 || !strings.Contains(outcome.Stderr, path+": it or its interpreter") {
+		t.Errorf("outcome is %+v, expected exit status 127 and the path", outcome)
 	}
 }
 
