@@ -63,3 +63,6 @@ Looking for other ways to get that reply found two real ordering faults:
   and `PUBLISH` returned too few. The receive now waits for the effect, and `UNSUBSCRIBE` is an operation, so it is ordered against later publishes.
 - A subscriber that only closes its connection stays subscribed until the end, so later publishes count it. Ordering the close would need a request without bytes in every
   consumer of requests. `PUBLISH` may instead reach more subscribers than recorded, never fewer.
+
+Rereading the loader found a third. Each process got its own scratch connection, also for a socket that it shared across fork, so a subshell lost its parent's `SELECT` or open
+transaction. The parts of such a connection are now joined by stream offset.

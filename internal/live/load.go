@@ -2,6 +2,7 @@ package live
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/descriptor"
 	"reprise/internal/event"
 	"reprise/internal/protocol"
 	"reprise/internal/protocol/decode"
@@ -34,6 +36,7 @@ type effect struct {
 	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess
 	// is 0 if the script did not wait for a reply.
 	sendAccess, replyAccess        uint64
+	streamOffset                   int64 // of its first byte
 	recordedDuration               time.Duration
 	hasReply, isOpaque, isBlocking bool
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
@@ -53,9 +56,10 @@ func (e *effect) addSuccessor(successor *effect) {
 	successor.prerequisiteCount++
 }
 
-// connectionLoader is the state of one recorded connection while its process is read.
+// connectionLoader is the state of one recorded connection while one process is read.
 type connectionLoader struct {
-	effects []*effect
+	recorded *traffic.Connection
+	effects  []*effect
 	// unsolicited is what an opaque peer sent by itself, such as a greeting. It is expected before the next reply.
 	unsolicited     []byte
 	isMultiplexed   bool
@@ -71,7 +75,8 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 	}
 	added := &effect{
 		id: request.ID, sent: bytes.Clone(request.Send.Bytes), reply: append(l.unsolicited, request.Reply.Bytes...), summary: request.GetSummary(),
-		queued: bytes.Clone(request.Queued), sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: request.IsOpaque, isBlocking: request.IsBlocking,
+		streamOffset: request.Send.Start, queued: bytes.Clone(request.Queued),
+		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: request.IsOpaque, isBlocking: request.IsBlocking,
 	}
 	// A server may refuse a request before all of it has been sent.
 	if duration := request.Reply.Last.Time - request.Send.Last.Time; added.hasReply && duration >= 0 {
@@ -84,8 +89,27 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 	})
 }
 
+// mergeSharedLoaders joins the parts of each connection that several processes used, so that they share its session.
+func mergeSharedLoaders(loaders []*connectionLoader) (merged []*connectionLoader) {
+	shared := map[descriptor.ID]*connectionLoader{}
+	for _, part := range loaders {
+		id := part.recorded.SharedID
+		if whole := shared[id]; whole != nil {
+			whole.effects = append(whole.effects, part.effects...)
+			whole.isMultiplexed, whole.hasSubscription = whole.isMultiplexed || part.isMultiplexed, whole.hasSubscription || part.hasSubscription
+		} else if merged = append(merged, part); id != (descriptor.ID{}) {
+			shared[id] = part
+		}
+	}
+	for _, whole := range shared {
+		slices.SortFunc(whole.effects, func(first, second *effect) int { return cmp.Compare(first.streamOffset, second.streamOffset) })
+	}
+	return merged
+}
+
 // linkEffects orders the requests of a stream. Each datagram gets a socket of its own.
-func (l *connectionLoader) linkEffects(recorded *traffic.Connection, target *route, owner *process) error {
+func (l *connectionLoader) linkEffects(target *route, processes []*process) error {
+	recorded := l.recorded
 	if l.isMultiplexed {
 		return newRefusal("the requests to %q use gRPC, whose frames cannot be forwarded one request at a time", target.component.Name)
 	}
@@ -103,7 +127,7 @@ func (l *connectionLoader) linkEffects(recorded *traffic.Connection, target *rou
 		// Publishers learn the number of subscribers, so a subscription outlasts its last request.
 		isLast := recorded.Endpoint.IsDatagram || index == len(l.effects)-1
 		current.closesConnection, current.leavesConnectionOpen = isLast && !l.hasSubscription, isLast && l.hasSubscription
-		owner.addEffect(current)
+		processes[current.id.Process].addEffect(current)
 	}
 	return nil
 }
@@ -113,7 +137,8 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 	var heldSize atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, owner := range s.clients {
+	byClient := make([][]*connectionLoader, len(s.clients))
+	for index, owner := range s.clients {
 		group.Go(func() error {
 			loaders := map[*traffic.Connection]*connectionLoader{}
 			err := s.options.Index.ReadRequests(ctx, owner.index, func(request *traffic.Request) {
@@ -124,22 +149,26 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 					owner.notifications[request.ID] = true
 				}
 				if loaders[request.Connection] == nil {
-					loaders[request.Connection] = &connectionLoader{}
+					loaders[request.Connection] = &connectionLoader{recorded: request.Connection}
+					byClient[index] = append(byClient[index], loaders[request.Connection])
 				}
 				loaders[request.Connection].addRequest(request)
 			})
 			if heldSize.Load() > maxHeldSize {
 				return newRefusal("the requests and replies exceed %d bytes", maxHeldSize)
 			}
-			for recorded, loader := range loaders {
-				if err == nil {
-					err = loader.linkEffects(recorded, routes[recorded.Channel.ID], owner)
-				}
-			}
 			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, loader := range mergeSharedLoaders(slices.Concat(byClient...)) {
+		if err := loader.linkEffects(routes[loader.recorded.Channel.ID], s.processes); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkGaps refuses a process that would stop before requests that others wait for.

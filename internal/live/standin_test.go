@@ -83,6 +83,18 @@ func TestSubscribersLeaveAfterTheirMessage(t *testing.T) {
 	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 1), 6)
 }
 
+func TestProcessesThatShareAConnectionShareItsSession(t *testing.T) {
+	log := eventtest.NewLog()
+	shell := addClient(log, "shell")
+	addCommand(shell, "SELECT 1", "+OK")
+	subshell := shell.ForkChild()
+	addCommand(subshell, "SET table acme", "+OK")
+	shell.WaitChild(subshell.ExitProcess(0))
+	addCommand(shell, "GET table", encodeBulk("acme"))
+	shell.ExitProcess(0)
+	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0), 3)
+}
+
 func TestResultsOfTransactionAreComparedByCommand(t *testing.T) {
 	log := newExchangeLog("", encodeCommand("MULTI"), "+OK\r\n", encodeCommand("SETEX key 1000 value"), "+QUEUED\r\n",
 		encodeCommand("PTTL key"), "+QUEUED\r\n", encodeCommand("EXEC"), "*2\r\n+OK\r\n:7\r\n")

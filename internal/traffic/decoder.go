@@ -73,6 +73,9 @@ type Connection struct {
 	Local    descriptor.Address
 	// IsTLS is true if the requests are the plaintext of a TLS session.
 	IsTLS bool
+	// SharedID is that of the socket if several processes transferred bytes on it, and otherwise zero.
+	// The offsets of their messages are then those of one stream.
+	SharedID descriptor.ID
 	// IsSecondary is true if processes share the socket, and another one reports it and its Statistics.
 	IsSecondary bool
 	// RequestCount and Statistics are final when Handler.OnClose is called.

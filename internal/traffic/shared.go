@@ -87,7 +87,7 @@ func (d *Decoder) emitShared(description *descriptor.Description, accessNumber u
 		shared := d.family.connections[description.ID]
 		cursor = &sharedCursor{d.newConnection(description, description.Remote), shared.requests[d.processIndex]}
 		cursor.connection.Statistics.Protocol, cursor.connection.IsSecondary = shared.statistics.Protocol, shared.firstProcess != d.processIndex
-		if !cursor.connection.IsSecondary {
+		if cursor.connection.SharedID = description.ID; !cursor.connection.IsSecondary {
 			cursor.connection.Statistics = shared.statistics
 		}
 		d.sharedCursors[description.ID] = cursor
