@@ -107,3 +107,5 @@ The order was 150 agents on one machine, 21 machines, and then 513.
 - **One script on empty stores** waits for the first upload of the interpreter and its modules to three stores. That takes the agent 0.5 CPU seconds, a third of it SHA-256, since the content is hashed twice for each store.
   The same script on stores that have its code has a p99 of 78 ms. Hashing once could save at most that third, so it was not built.
 - **400 runs** have a flat profile: compression is 18 to 34%, the drain loop 25 to 33% and system calls 10 to 15%.
+- **The tighter memory bound costs nothing measurable.** Three alternated runs against commit 80cb96d, on 32 vCPUs that waited 120 to 280 s per minute for their host: `burst` took 1.36 to 1.49 cores before and
+  1.40 to 1.46 after, at a p99 of 87 to 149 and 77 to 89 ms. `burst-runs` took 1.62 to 1.97 and 1.69 to 1.85 cores, at 88 to 123 and 78 to 121 ms.
