@@ -121,3 +121,96 @@ on the one that passed. This points to the hypervisor, but no run measured steal
 **Workers are slow on this load.** The first run's replay (16 million accesses, 6,703 processes) took about 21 s on 8 vCPUs and 148 s on three workers of 2 vCPUs with
 `--all-workers`, of which one had 4,885 processes. The outputs were identical. That judge was then cut off by the operator's timeout during its exports, and the same record was judged again without workers, after the
 faults of the other two runs.
+
+## The cause of the `delay` failures
+
+**Experiment.** On each of 14 virtual machines of 2 vCPUs, four recorded and four unrecorded copies of the script ran side by side for 40 to 45 s. Each
+iteration also reported its voluntary context switches, and `/proc/stat` was sampled every 10 ms. In half of the runs a `SCHED_FIFO` thread on each processor
+slept for 1 ms at a time and logged its own lateness.
+
+| Other load | Scripts | Iterations | Over 10 ms | Of those, in the script's sleep | Within the steal time | Machines over 70 ms in a second |
+|---|---|---|---|---|---|---|
+| None | Recorded | 7.4 million | 2 | 2 | 0 | 0 of 28 runs |
+| None | Unrecorded | 7.5 million | 5 | 5 | 0 | 0 |
+| Two loops of `dd conv=fsync`; on half of the machines also two busy loops | Recorded | 6.3 million | 1,163 | 1,142 | 1,151 | 6 of 28 runs |
+| The same | Unrecorded | 6.4 million | 1,162 | 1,145 | 1,157 | 6 |
+
+No iteration of a recorded script blocked outside its own sleep. The real-time threads were stalled during all 979 long iterations of their runs, often on both
+processors at once, for up to 101 ms. So the hypervisor stops the machine, mostly when it writes to its disk. The stalled time is in neither the
+thread's CPU time nor the run queue, so the check charged it to Reprise.
+
+The first guess, that the machines with the most steal time would fail, was wrong: one with 45 ms/s on each processor never waited over 23 ms in a second.
+The length of single stalls matters. Seven stalls of 10 to 14 ms showed no steal time at all; they are within the tolerance, and are still charged.
+
+| Option | Finding |
+|---|---|
+| Subtract the host's steal time | Too loose: 45 ms/s on any processor would excuse as much waiting in the shim |
+| Subtract the steal time of the script's processor | Some stalls appeared only on the other processor |
+| Subtract the stalls of a real-time thread on each processor | It explained every long iteration, but needs root, and 1,000 wake-ups per second on each processor change the load |
+| Charge only iterations that blocked | Blind to a recorder that lengthens the script's own sleep |
+| Excuse time only if the iteration did not block and steal time grew by as much | Chosen. Without steal time it equals the old check |
+
+The first version also excused timer slack, 9 ms per second on a machine of 32 processors, which would have raised the tolerance. Iterations below 1 ms are now
+never excused. getrusage(2) and proc(5) of man-pages 6.03 define the two counters.
+
+**Mutants of the shim**, in `overflow` on machines of 4 vCPUs with busy disks:
+
+| Mutant | Longest wait: in an iteration, in a second | `delay` |
+|---|---|---|
+| None (two machines) | 6.5, 13 ms. In `store`: 1.5, 9 ms, and with steal time 24, 60 ms | `ok` |
+| One sleep of 25 ms | 25.1, 32 ms, with and without steal time in the iteration | Failed |
+| A sleep of 4 ms per chunk | 15, 152 ms | Failed |
+| Bounds of 100 ms per event and 200 ms per second | 71, 77 ms | Failed |
+| Bounds of 30 ms per event and 62 ms per second | 16.9, 25 ms, with and without steal time in the iteration | `ok`: it stayed within the 22 ms that the old check also allowed |
+
+## Racers
+
+**Problem.** Nothing independent checked the two promises about order, a signal handler, `unpin` or a combination.
+
+**Choice.** The witness is also the hidden service, so its log is the true order and survives the hosts. Racers report each message and signal that they
+receive as a `SET` of a private key, which the decoder understands and which conflicts with nothing. The check requires only orderings that the traffic
+reveals: two overlapping writes that nobody reads have a true order that no recorder can know. Their edges are guesses, and 8 to 50% of those were wrong in runs without gaps.
+
+| Found | How it showed |
+|---|---|
+| A spool file that was still being written when its stream was saved stayed until the agent's next start | `overlapping`: `spool_bytes` stayed at 4096. The test had deleted its evidence; it now keeps logs, rings and goroutine stacks |
+| The first fix for lost refusals kept them only on the spool's disk | `lost-spool`: 4 scripts absent |
+| A store crashed on a nil response after a change to its timeouts | `retention`, on a saturated machine of 8 vCPUs |
+| A passing run expired after its combination with a failed run was confirmed | `retention`: the new `combine` action |
+| Catch-up copied about 16 objects per sync | `retention`: a store had not caught up after 2 minutes at a load average of 600 |
+
+**Refusals and power loss** (`8164e28`). Three hosts each launched 40 scripts per second and lost power six times, with the agent alive, frozen and dead in turn, and
+the stores unreachable in half of the cycles. All 4,710 refused scripts that reached the witness were gaps. On a fourth host, a build that skips the
+refusal's `fsync` lost 1,101 of its 1,729 scripts. The judge took 8 minutes, because it runs two commands per script and each reads the whole manifest.
+
+## The quick subset was an open loop
+
+**Problem.** In `make test` on a busy machine, `no-loss` failed in up to four scenarios at once, each time with an overflow after a full ring of 128 MiB. Scripts
+sleep most of the time and each has a session, so the scheduler gave them their full rate (sched(7), autogroups), while the agent, the stores and the witness shared one session.
+A slow scenario also recorded more, which slowed it further: ten copies on 8 processors wrote 51 GB in 8 minutes and filled the disk.
+
+| Option | Finding |
+|---|---|
+| Permit `overflow` | Weaker: it accepts a ring that drops events too early |
+| Raise the agent's priority, as its systemd unit does | Needs root, and only makes the failure rarer |
+| Block the scripts while a ring holds over 32 MiB | Chosen, for runs without timing checks. With a frozen agent and `-pause 300us`, it turned 3 overflow gaps into none |
+| A session for each node | Also chosen. It was not measured by itself |
+
+On 8 vCPUs, the scenarios and mutants took 139 s two at a time and 107 s three at a time. Eight at a time, the whole package took 138 and 166 s. All four runs passed. One now runs per six processors.
+
+Reading the check found four more races: it cut off a script 15 s after the end of the run, erased a destroyed host's disk before its scripts were dead, failed if a file
+was created during a wipe or truncated during a corruption, and one test did not wait for the agent to stop.
+
+### Review of the fault tests that changed since `80cb96d`, and of four earlier commits
+
+| Change | Finding |
+|---|---|
+| `9a204c1`: a test of expiry closes its uploader | Same assertions, but not free of races, and it avoided a real fault. `c911cb4` fixed the store and restored the test |
+| `362b5e5`, `3056fab`: six worker fault cases at once | No case or check changed, but the lower load hid a speed probe that saturated the machine. `a1d15cb` removed the limit |
+| `e59ddb4`: six packages at once | No test changed. It hid a handshake timeout of 5 s, which `7a901a6` replaced |
+| `2a72e5b`: a long admission timeout and a synchronous pause in every test cluster | As strict. Tests of admission keep their own timeout |
+| `7a901a6`: timeouts of the store tests count only running time | As strict. The wait for replication now compares objects instead of counts |
+| `c911cb4`: stores refuse a stalled expiry | As strict. Two thirds of the simulation's seeds turn the refusal off |
+| `d1887ff`, `c969e09`: tests await an empty spool, a flush or a replicated pin | As strict. The end states are the same |
+
+The two changes to this check, `968d296` and `25d9429`, were reviewed by someone who did not write them.
