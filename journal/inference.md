@@ -109,3 +109,11 @@ because each operation is its own effect. If every request has the whole content
 Alone, the third would make every edge inferred. Comparing the last four printable bytes narrows most reads to one write. It can be wrong when a partial read ends, by chance, like a
 later write that was already entered; that edge is still true in time. glibc's `openpty` opens the slave with `TIOCGPTPEER`, which the descriptor table had not known, and ssh
 reads passwords from `/dev/tty`, so the table now follows the controlling terminal. An `eventfd` is a stream whose bytes are its counter.
+
+A review recorded and replayed seven programs seven times each: bash with job control under pexpect, pexpect in three threads, expect, nested `script`, multiprocessing with asyncio,
+`eventfd` with `signalfd`, and Perl's `semop`. All 49 replays reproduced, and no edge was rejected. Reading the code found two faults that those runs did not:
+
+- The edge to a poll was checked against the time of the next receive, not of the poll. A script that saw `POLLHUP` on a FIFO and then started another writer got an edge from the
+  write to the earlier poll, which closed a cycle of recorded edges and halted the replay. So did data from an unrecorded writer. A poll now keeps its own time, in a record of
+  its own so that transfers without a poll stay at 24 bytes, and `addAccessEdge` drops every edge that runs backward on one host.
+- A slave whose master was not recorded was paired with an earlier, closed master of the same number, and got recorded edges from it.

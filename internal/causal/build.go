@@ -234,9 +234,10 @@ func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 	source.process, source.node = edge.From.Process, getNodeKey(edge.From.Access, edge.From.Effect)
 }
 
-// addAccessEdge adds an edge between accesses of different processes.
+// addAccessEdge adds an edge between accesses of different processes, unless it runs backward on the
+// clock of one host. So a wrong match within a host cannot close a cycle.
 func (b *builder) addAccessEdge(w *worker, from, to accessTime, edge infer.Edge) {
-	if from.process != to.process && from.access != 0 && to.access != 0 {
+	if from.process != to.process && from.access != 0 && to.access != 0 && !b.isImpossible(from, to) {
 		edge.From, edge.To = infer.Node{Process: from.process, Access: from.access}, infer.Node{Process: to.process, Access: to.access}
 		b.addEdge(w, &edge)
 	}

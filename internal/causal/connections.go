@@ -24,6 +24,11 @@ func (s side) getOpener() *endpoint {
 	return nil
 }
 
+// isReleasedBefore reports whether every process closed the side before instant.
+func (s side) isReleasedBefore(instant int64) bool {
+	return !slices.ContainsFunc(s, func(user *endpoint) bool { return user.release.access == 0 || user.release.time >= instant })
+}
+
 // connection joins two sides. A pipe flows from client to server only. The client of a terminal is its master.
 type connection struct {
 	client, server     side
@@ -215,7 +220,7 @@ func (b *builder) matchConnection(w *worker, paired *connection, isSharedListene
 		b.addAccessEdge(w, client.opening, server.opening, edge)
 		if !isSharedListener[server.listener] {
 			edge.Rule = infer.RuleSendReady
-			b.addAccessEdge(w, client.opening, accessTime{process: server.process, access: server.listenerReady}, edge)
+			b.addAccessEdge(w, client.opening, server.listenerReady, edge)
 		}
 	}
 	matchDirection := b.matchStream

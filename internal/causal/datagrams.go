@@ -18,13 +18,15 @@ type datagram struct {
 	// key hashes the destination and the content, and source the sender's port or path (0 if unknown).
 	key, source, label uint64
 	accessTime
+	// readyTime and readyAccess are those of the poll or peek that announced a receive.
+	readyTime   int64
 	readyAccess uint32
 	// amount is what was added to a semaphore, or taken from it; see matchSemaphore.
 	amount              uint16
 	isSend, isSemaphore bool
 }
 
-func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added transfer) error {
+func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added transfer, ready accessTime) error {
 	var err error
 	if s.transfers.messages, err = made.AppendMessages(ctx, s.transfers.messages[:0]); err != nil {
 		return err
@@ -39,7 +41,7 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		if isSend {
 			source, destination, host = description.Local, peer, s.hosts.findHost(s.script, traffic.NewEndpoint(s.script, peer, true))
 		}
-		record := datagram{source: hashPort(source), accessTime: accessTime{added.time, s.process, added.access}, readyAccess: added.readyAccess, isSend: isSend}
+		record := datagram{source: hashPort(source), accessTime: accessTime{added.time, s.process, added.access}, readyTime: ready.time, readyAccess: ready.access, isSend: isSend}
 		switch id := description.ID; {
 		case description.IsPair:
 			if isSend {
@@ -56,7 +58,7 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		}
 		record.key = infer.CombineHashes(record.key, xxhash.Sum64(message.Payload))
 		s.datagrams.Append(s.worker.index, uint32(record.key), &record)
-		added.readyAccess = 0
+		ready = accessTime{}
 	}
 	return nil
 }
@@ -126,7 +128,7 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram) {
 			edge.Rule = infer.RuleSendReceive
 			b.addAccessEdge(w, sends[position].accessTime, receive.accessTime, edge)
 			edge.Rule = infer.RuleSendReady
-			b.addAccessEdge(w, sends[position].accessTime, accessTime{process: receive.process, access: receive.readyAccess}, edge)
+			b.addAccessEdge(w, sends[position].accessTime, accessTime{receive.readyTime, receive.process, receive.readyAccess}, edge)
 		}
 	}
 }

@@ -73,6 +73,34 @@ func TestEchoAndReusedTerminalNumber(t *testing.T) {
 	s.requireEdges(t, forkEdge, "fork-first -> start-first fork_start recorded", "send -> receive send_receive recorded", "repeat -> echo-or-repeat send_receive likely")
 }
 
+// The second terminal has the number of the first, and its master is not recorded.
+func TestSlaveThatIsOpenedAfterTheMasterWasClosed(t *testing.T) {
+	s := newScenario()
+	parent := s.AddScript("parent", "10.0.0.1")
+	spawnOnTerminal(s, parent, "").ExitProcess(0)
+	parent.WritePayload(masterDescriptor, "yes\r").CloseDescriptor(masterDescriptor)
+	openDevice(s.AddScript("other", "10.0.0.1"), slaveDescriptor, "/dev/pts/7").PollDescriptor(slaveDescriptor, unix.POLLIN, unix.POLLIN).ReadPayload(slaveDescriptor, "yes\n")
+	s.requireEdges(t, forkEdge)
+}
+
+// An unrecorded program made the counter readable. An edge from the write to the poll would close a cycle.
+func TestPollDoesNotFollowALaterWrite(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		s, one := newScenario(), string(encodeFields(uint64(1)))
+		parent := s.AddScript("parent", "10.0.0.1").EnterAccess(unix.SYS_EVENTFD2, nil, 0, unix.EFD_SEMAPHORE).ExitAccess(3, nil)
+		child := parent.PollDescriptor(3, unix.POLLIN, unix.POLLIN).ForkChild()
+		s.nameAccess("fork", parent)
+		s.nameAccess("start", child.WritePayload(3, one))
+		expected := []string{forkEdge}
+		if isRead {
+			s.nameAccess("read", parent.ReadPayload(3, one))
+			expected = append(expected, "start -> read send_receive recorded")
+		}
+		parent.WritePayload(1, "done").CloseDescriptor(3)
+		s.requireEdges(t, expected...)
+	}
+}
+
 func TestEventCounterIsMatchedByValue(t *testing.T) {
 	s := newScenario()
 	parent := s.AddScript("parent", "10.0.0.1").EnterAccess(unix.SYS_EVENTFD2, nil, 0, unix.EFD_SEMAPHORE).ExitAccess(3, nil)

@@ -10,9 +10,10 @@ import (
 // streamEvent is a transfer together with its process.
 type streamEvent struct {
 	accessTime
-	readyAccess uint32
-	size        uint32
-	kind        transferKind
+	// ready is the poll or peek that first reported what a receive returned.
+	ready accessTime
+	size  uint32
+	kind  transferKind
 }
 
 // streamSide is what the processes of one side did to one direction of a stream.
@@ -30,10 +31,17 @@ type streamSide struct {
 // loadEvents returns the selected transfers of one side by time.
 func (b *builder) loadEvents(users side, isSelected func(transferKind) bool) (events []streamEvent) {
 	for _, user := range users {
+		var ready accessTime
 		for made := range user.transfers.All(b.scanStore) {
-			if isSelected(made.kind) {
-				events = append(events, streamEvent{accessTime{made.time, user.process, made.access}, made.readyAccess, made.size, made.kind})
+			current := accessTime{made.time, user.process, made.access}
+			if made.kind == transferReady && !isTerminal(user.description) {
+				ready = current
+				continue
 			}
+			if isSelected(made.kind) {
+				events = append(events, streamEvent{current, ready, made.size, made.kind})
+			}
+			ready = accessTime{}
 		}
 	}
 	if len(users) > 1 || isTerminal(users[0].description) { // they share a host, and therefore a clock
@@ -84,12 +92,15 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 	// With several readers, even one that only polled, a poll may have announced what another process then read.
 	hasSeveralReaders := slices.ContainsFunc(received.transfers, func(receive streamEvent) bool { return receive.process != received.transfers[0].process })
 	for _, receive := range received.transfers {
-		ready := accessTime{receive.time, receive.process, receive.readyAccess}
+		ready := receive.ready
 		if hasSeveralReaders {
 			ready.access = 0
 		}
 		if receive.kind == transferEOF {
-			b.addClosingEdges(w, sent.closings, receive.accessTime, ready, closing)
+			for _, origin := range sent.closings {
+				b.addAccessEdge(w, origin, receive.accessTime, closing)
+				b.addAccessEdge(w, origin, ready, closing)
+			}
 			continue
 		}
 		end := offset + uint64(max(receive.size, 1)) // a final poll has no size
@@ -113,15 +124,6 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 			sends, sendOffset = sends[1:], sendEnd
 		}
 		offset += uint64(receive.size)
-	}
-}
-
-func (b *builder) addClosingEdges(w *worker, closings []accessTime, receive, ready accessTime, edge infer.Edge) {
-	for _, closing := range closings {
-		if !b.isImpossible(closing, receive) {
-			b.addAccessEdge(w, closing, receive, edge)
-			b.addAccessEdge(w, closing, ready, edge)
-		}
 	}
 }
 

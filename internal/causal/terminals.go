@@ -67,12 +67,12 @@ func (b *builder) pairTerminals(sides map[descriptor.ID]side) (connections []con
 		return terminalName{traffic.GetHostScope(b.processes[user.process].Script), user.description.Terminal}
 	}
 	masters := map[terminalName][]connection{}
-	var slaves side
+	var slaves []side
 	for _, users := range sides {
 		if description := users[0].description; description.IsTerminalMaster && description.Terminal != "" {
 			masters[getName(users[0])] = append(masters[getName(users[0])], connection{client: users, name: description.Terminal, isTerminal: true})
 		} else if description.Terminal != "" {
-			slaves = append(slaves, users...)
+			slaves = append(slaves, users)
 		}
 	}
 	for _, candidates := range masters { // the first user of a master is the process that opened it
@@ -80,10 +80,14 @@ func (b *builder) pairTerminals(sides map[descriptor.ID]side) (connections []con
 			return cmp.Compare(first.client[0].firstUseTime, second.client[0].firstUseTime)
 		})
 	}
-	for _, slave := range slaves {
-		candidates := masters[getName(slave)]
-		if next := sort.Search(len(candidates), func(index int) bool { return candidates[index].client[0].firstUseTime > slave.firstUseTime }); next > 0 {
-			candidates[next-1].server = append(candidates[next-1].server, slave)
+	for _, users := range slaves {
+		opener := users[0]
+		candidates := masters[getName(opener)]
+		next := sort.Search(len(candidates), func(index int) bool { return candidates[index].client[0].firstUseTime > opener.firstUseTime })
+		// A path cannot be opened once its master is closed, so a later open has a master that was not recorded.
+		// TIOCGPTPEER is no access, and the first use of its result may come at any time.
+		if next > 0 && (opener.description.ID.Ordinal < 0 || !candidates[next-1].client.isReleasedBefore(opener.firstUseTime)) {
+			candidates[next-1].server = append(candidates[next-1].server, users...)
 		}
 	}
 	for _, candidates := range masters {

@@ -23,7 +23,7 @@ const (
 	transferShutdown // the end of sending, for every process that has the description
 	transferRelease  // this process closed its last descriptor
 	transferGap      // later offsets are unknown
-	transferReady    // a poll that reported a terminal as readable
+	transferReady    // a poll or peek that reported data; except on a terminal, the receive of that data comes next
 	transferSignal   // the handler of a signal that a character on the terminal raised
 )
 
@@ -31,8 +31,6 @@ const (
 type transfer struct {
 	time   int64
 	access uint32
-	// readyAccess is the poll or peek that first reported what this receive returned, or 0.
-	readyAccess uint32
 	// size is in bytes, in messages of a SOCK_SEQPACKET socket, or the value of an eventfd. For a terminal it is a textSuffix.
 	size uint32
 	kind transferKind
@@ -51,9 +49,10 @@ type endpoint struct {
 	release, failure accessTime
 	// listener and listenerReady are the socket that accepted it and the poll that announced it.
 	listener      descriptor.ID
-	listenerReady uint32
+	listenerReady accessTime
 
-	ready           uint32
+	// ready is the first poll or peek that has reported data since the last receive.
+	ready           accessTime
 	lastReceiveTime int64
 	isReadShutdown  bool
 }
@@ -101,8 +100,9 @@ func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry
 		return
 	}
 	if !description.IsDatagram() {
-		if released.ready != 0 {
-			released.transfers.Append(s.scanStore, transfer{time: s.span.LastTime, readyAccess: released.ready, kind: transferReceive})
+		if released.ready.access != 0 {
+			s.addReadyTransfer(released, released.ready)
+			released.transfers.Append(s.scanStore, transfer{time: s.span.LastTime, kind: transferReceive})
 		}
 		released.release = accessTime{lastEntry.Time, s.process, uint32(lastEntry.Access)}
 		released.transfers.Append(s.scanStore, transfer{time: lastEntry.Time, access: released.release.access, kind: transferRelease})
@@ -116,7 +116,7 @@ func (s *scanner) markTransferGap() {
 	for _, description := range s.reader.GetTable().All() {
 		if interrupted := s.getEndpoint(description); interrupted != nil {
 			interrupted.transfers.Append(s.scanStore, transfer{time: s.span.LastTime, kind: transferGap})
-			interrupted.ready = 0
+			interrupted.ready = accessTime{}
 		}
 	}
 }
@@ -145,8 +145,8 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
 	case call == unix.SYS_SPLICE && made.Exit.Result > 0:
 		if target != nil {
-			ready := target.takeReady(made.Exit.Time)
-			s.addStreamTransfer(target, transfer{time: made.Exit.Time, access: number, readyAccess: ready, size: uint32(made.Exit.Result), kind: transferReceive})
+			s.addReadyTransfer(target, target.takeReady(made.Exit.Time))
+			s.addStreamTransfer(target, transfer{time: made.Exit.Time, access: number, size: uint32(made.Exit.Result), kind: transferReceive})
 		}
 		output := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[2])))
 		s.addStreamTransfer(output, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
@@ -156,7 +156,7 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		s.transfers.descriptions = made.AppendReadable(s.transfers.descriptions[:0], s.reader.GetTable())
 		for _, description := range s.transfers.descriptions {
 			if polled := s.getEndpoint(description); isTerminal(description) {
-				polled.transfers.Append(s.scanStore, transfer{time: made.Exit.Time, access: number, kind: transferReady})
+				s.addReadyTransfer(polled, accessTime{made.Exit.Time, s.process, number})
 			} else {
 				polled.noteReady(made)
 			}
@@ -167,16 +167,22 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 
 // noteReady attributes a poll to the next receive, unless another thread received meanwhile.
 func (e *endpoint) noteReady(made *access.Access) {
-	if e != nil && e.ready == 0 && e.lastReceiveTime <= made.Entry.Time {
-		e.ready = uint32(made.GetNumber())
+	if e != nil && e.ready.access == 0 && e.lastReceiveTime <= made.Entry.Time {
+		e.ready = accessTime{made.Exit.Time, e.process, uint32(made.GetNumber())}
 	}
 }
 
 // takeReady returns the poll that announced a receive that ends at exitTime.
-func (e *endpoint) takeReady(exitTime int64) uint32 {
+func (e *endpoint) takeReady(exitTime int64) accessTime {
 	ready := e.ready
-	e.ready, e.lastReceiveTime = 0, exitTime
+	e.ready, e.lastReceiveTime = accessTime{}, exitTime
 	return ready
+}
+
+func (s *scanner) addReadyTransfer(target *endpoint, ready accessTime) {
+	if ready.access != 0 {
+		s.addStreamTransfer(target, transfer{time: ready.time, access: ready.access, kind: transferReady})
+	}
 }
 
 func (s *scanner) addStreamTransfer(target *endpoint, added transfer) {
@@ -192,7 +198,7 @@ func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 	description, number, errno := made.Description, uint32(made.GetNumber()), made.GetErrno()
 	switch call := made.Entry.Call; {
 	case call == unix.SYS_CONNECT && (errno == 0 || errno == unix.EINPROGRESS || errno == unix.EINTR) && target.opening.access == 0:
-		target.opening, target.ready = accessTime{made.Entry.Time, s.process, number}, 0 // an unconnected socket reports POLLHUP
+		target.opening, target.ready = accessTime{made.Entry.Time, s.process, number}, accessTime{} // an unconnected socket reports POLLHUP
 	case call == unix.SYS_ACCEPT || call == unix.SYS_ACCEPT4:
 		if listener := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[0]))); listener != nil {
 			target.listener, target.listenerReady = listener.description.ID, listener.takeReady(made.Exit.Time)
@@ -229,6 +235,7 @@ func (e *endpoint) noteFailure(made *access.Access) {
 
 func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access.Access) (err error) {
 	added, errno := transfer{time: made.Entry.Time, access: uint32(made.GetNumber()), kind: transferSend}, made.GetErrno()
+	var ready accessTime
 	if !made.IsSend() {
 		switch flags := made.GetReceiveFlags(); {
 		case made.Exit == nil || flags&(unix.MSG_OOB|unix.MSG_ERRQUEUE) != 0: // these read beside the stream
@@ -237,7 +244,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 			target.noteReady(made)
 			return nil
 		}
-		added.time, added.kind, added.readyAccess = made.Exit.Time, transferReceive, target.takeReady(made.Exit.Time)
+		added.time, added.kind, ready = made.Exit.Time, transferReceive, target.takeReady(made.Exit.Time)
 	}
 	switch description := made.Description; {
 	case errno == unix.EPIPE || errno == unix.ECONNRESET || errno == unix.EIO:
@@ -246,7 +253,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 	case errno != 0:
 		return nil
 	case description.IsDatagram():
-		return s.addDatagrams(ctx, made, added)
+		return s.addDatagrams(ctx, made, added, ready)
 	case made.Exit != nil && made.Exit.Result == 0:
 		if added.kind == transferSend || target.isReadShutdown || made.IsEmptyReceive() {
 			return nil
@@ -257,6 +264,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 			return err
 		}
 	}
+	s.addReadyTransfer(target, ready)
 	target.transfers.Append(s.scanStore, added)
 	return nil
 }

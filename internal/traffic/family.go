@@ -66,9 +66,9 @@ type usage struct {
 	chunks      []chunk
 	size        int
 	// lockTime and lockMode are the time and the operation of the last flock.
-	lockTime, closeTime          int64
-	lockMode                     int
-	isClosed, hasReadEnd, hasGap bool
+	lockTime, closeTime             int64
+	lockMode                        int
+	isClosed, hasReachedEOF, hasGap bool
 }
 
 // isShareable reports whether a description is a client's stream socket, or a file that a script opened.
@@ -202,7 +202,7 @@ func addUsage(ctx context.Context, open map[descriptor.ID]*usage, made *access.A
 	if !made.Description.IsSocket() || made.IsPeek() || used.size > maxSharedSize {
 		return nil
 	}
-	used.hasReadEnd, used.hasGap = used.hasReadEnd || isEndOfStream(made), used.hasGap || hasUnrecordedPayload(made)
+	used.hasReachedEOF, used.hasGap = used.hasReachedEOF || isEndOfStream(made), used.hasGap || hasUnrecordedPayload(made)
 	payload, err := made.ReadPayload(ctx)
 	if len(payload) > 0 {
 		used.chunks = append(used.chunks, chunk{bytes.Clone(payload), newTag(made), made.IsSend()})

@@ -42,7 +42,7 @@ func decodeShared(users []*usage, channel *Channel) *sharedConnection {
 	for _, added := range chunks {
 		merged.addChunk(added)
 	}
-	if slices.ContainsFunc(users, func(used *usage) bool { return used.hasReadEnd }) {
+	if slices.ContainsFunc(users, func(used *usage) bool { return used.hasReachedEOF }) {
 		merged.decoder.MarkEndOfStream()
 	}
 	shared.statistics = merged.decoder.Close()
