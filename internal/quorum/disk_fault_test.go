@@ -3,6 +3,7 @@ package quorum_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -117,6 +118,25 @@ func TestDamagedTailThatWasNeverSavedBlocksNoCatchUp(t *testing.T) {
 	f.startStores()
 	f.WaitUntilReplicated()
 	f.requireThreeCopies()
+}
+
+// More records than a store pulls at once precede the pin in key order.
+func TestFullStoreStillCopiesAPin(t *testing.T) {
+	t.Parallel()
+	cluster := storetest.StartGroups(t, 1, func(index int, options *store.Options) {
+		if options.Disk = storetest.NewMemoryDisk(); index == 2 {
+			options.MinFreeBytes = math.MaxUint64
+		}
+	})
+	cluster.StopStore(2)
+	client := cluster.NewClient(pki.RoleAdmin)
+	for index := range 600 {
+		requireSuccess(t, client.PutRecord(t.Context(), "run", fmt.Sprint(index), nil))
+	}
+	requireSuccess(t, client.Pin(t.Context(), "run"))
+	client.Close() // its request to the third store may still be queued
+	cluster.StartStore(2)
+	cluster.WaitUntil("the full store has the pin", func() bool { return cluster.GetStatus(2).ObjectCount == 1 })
 }
 
 // slowDisk holds back its first read until resumed is closed.

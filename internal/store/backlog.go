@@ -11,6 +11,7 @@ import (
 // The phases of an anti-entropy pass.
 const (
 	phaseRemovals = iota
+	phaseIntents
 	phaseData
 	phaseBlobs
 	phaseCount
@@ -20,6 +21,8 @@ func getPhase(kind object.Kind) int {
 	switch kind {
 	case object.KindTombstone, object.KindRevocation:
 		return phaseRemovals
+	case object.KindPin, object.KindExpiry:
+		return phaseIntents
 	case object.KindBlob:
 		return phaseBlobs
 	default:

@@ -162,8 +162,8 @@ func (e *engine) isLacking(info object.Info) bool {
 	return !end.IsFinal && end.Size < info.Size
 }
 
-// pullBacklog pulls what is due. Tombstones go first, so that nothing removed is
-// copied, and blobs last, because links decide which are needed.
+// pullBacklog pulls what is due. Tombstones go first, so that nothing removed is copied. Intents
+// precede the data at which a full store stops, and blobs go last, because links decide which are needed.
 func (p *peer) pullBacklog() error {
 	e := p.engine
 	p.mutex.Lock()
