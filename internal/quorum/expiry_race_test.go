@@ -119,6 +119,41 @@ func (c hookedConnection) Send(request *storerpc.Request, onResponse func(*store
 	}()
 }
 
+// A record that only one store has stops no expiry, so one may still decide while the record is being copied.
+func TestConfirmKeptSeesAnExpiryThatPrecedesTheRepair(t *testing.T) {
+	f := newFaultFixture(t)
+	f.appendSegments(3, 100)
+	requireSuccess(t, f.client.PutRecord(t.Context(), "run", "record", nil))
+	f.WaitUntilReplicated()
+	repairStarted, expiryStarted := make(chan struct{}), make(chan struct{})
+	dialer, markRepairStarted := storerpc.NewDialer(f.IssueIdentity("sealer", pki.RoleAdmin), nil), sync.OnceFunc(func() { close(repairStarted) })
+	sealer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: time.Hour, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+		return hookedConnection{dialer(endpoint), func(request *storerpc.Request) {
+			if request.Method == storerpc.MethodAppend {
+				markRepairStarted()
+				<-expiryStarted
+			}
+		}}
+	}})
+	f.StopStore(1)
+	f.StopStore(2)
+	before, result := getRun(t, sealer, "run"), make(chan error, 1)
+	f.startStores()
+	f.WaitUntilCaughtUp()
+	go func() { result <- sealer.ConfirmKept(t.Context(), before) }()
+	<-repairStarted
+	finishExpiry := f.startPausedExpiry(true)
+	close(expiryStarted)
+	f.WaitUntil("the pin is saved", func() bool {
+		if len(result) != 0 {
+			t.Fatalf("ConfirmKept returned %v while the expiry could still remove the run", <-result)
+		}
+		return getRun(t, f.client, "run").HasInterruptedExpiry()
+	})
+	requireSuccess(t, finishExpiry())
+	requireError(t, <-result, quorum.ErrExpiring)
+}
+
 // startInterruptedCopy returns a maintainer that resumes a paused expiry of a pinned run in the middle of its copy.
 func (f *faultFixture) startInterruptedCopy(isAccepted bool) (maintainer, pinner *quorum.Client, finishExpiry func() error) {
 	t := f.t

@@ -32,12 +32,18 @@ func (c *Client) Pin(ctx context.Context, name string) error {
 	if err := c.savePin(ctx, name); err != nil {
 		return err
 	}
+	if err := c.repairData(ctx, before); err != nil {
+		return err
+	}
 	return c.checkNotExpired(ctx, before)
 }
 
-// ConfirmKept returns nil if no expiry can remove the snapshot before. The caller must have saved a record
-// that makes later expiries keep the run, which is then its intent. It pins only a run that is being expired.
+// ConfirmKept returns nil if no expiry can remove the snapshot before. A record that makes later expiries keep the
+// run must be saved or in before, and is then the caller's intent. It pins only a run that is being expired.
 func (c *Client) ConfirmKept(ctx context.Context, before *Run) error {
+	if err := c.repairData(ctx, before); err != nil { // an expiry can miss a record that only one store has
+		return err
+	}
 	run, err := c.getVerifiedRun(ctx, before.Name)
 	if err == nil && run.hasExpiryIntent() {
 		err = c.savePin(ctx, before.Name)
@@ -48,14 +54,19 @@ func (c *Client) ConfirmKept(ctx context.Context, before *Run) error {
 	return c.checkNotExpired(ctx, before)
 }
 
-// checkNotExpired follows a listing that shows no intent to expire.
+// repairData saves the streams and records of run, unless one has been removed.
+func (c *Client) repairData(ctx context.Context, run *Run) error {
+	if err := c.Repair(ctx, &Run{objects: run.selectObjects(object.KindStream, object.KindRecord)}); !errors.Is(err, ErrRemoved) {
+		return err
+	}
+	return nil
+}
+
+// checkNotExpired follows repairData and a listing that shows no intent to expire.
 func (c *Client) checkNotExpired(ctx context.Context, before *Run) error {
 	// A listing is not atomic across stores: it can show that an expiry withdrew
 	// its intent and miss the removal that came before. A later one cannot.
-	// After Repair, an object that it lacks has been removed.
-	if err := c.Repair(ctx, &Run{objects: before.selectObjects(object.KindStream, object.KindRecord)}); err != nil && !errors.Is(err, ErrRemoved) {
-		return err
-	}
+	// After repairData, an object that it lacks has been removed.
 	after, err := c.getVerifiedRun(ctx, before.Name)
 	if err == nil && (!includesNames(after.Streams, before.Streams) || !includesNames(after.Records, before.Records)) {
 		return fmt.Errorf("keep run %q: %w", before.Name, ErrExpiring)
