@@ -163,7 +163,11 @@ func (c *Catalog) resolveTarget(ctx context.Context, found *target) (*resolved, 
 // recording if name is a run with newer data. A recording that the stores cannot save is
 // an error, unless its unverified gap says so: that one is in this host's cache only.
 func (c *Catalog) SealRun(ctx context.Context, name string) (Summary, error) {
-	found, err := c.resolveName(ctx, name)
+	named, err := c.findTarget(ctx, name)
+	if err != nil {
+		return Summary{}, err
+	}
+	found, err := c.resolveTarget(ctx, named)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -171,5 +175,9 @@ func (c *Catalog) SealRun(ctx context.Context, name string) (Summary, error) {
 	if found.saveErr != nil && found.manifest.countGaps(event.GapUnverified) == 0 {
 		return Summary{}, fmt.Errorf("seal %q: %w", name, errNotSaved)
 	}
-	return found.manifest.computeSummary(), nil
+	summary := found.manifest.computeSummary()
+	if named.alias != "" && found.saveErr == nil {
+		err = c.confirmCombinationKept(ctx, &summary, found.runs)
+	}
+	return summary, err
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"reprise/internal/quorum"
 )
 
 // maxCombinedRunCount bounds a combination, whose summary is saved in each of its runs.
@@ -27,10 +29,8 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 		return Summary{}, err
 	}
 	summary := manifest.computeSummary()
-	if summary.HasFailed && len(runs) > 1 { // its summary keeps the runs, unless an expiry has already decided
-		if err := forEach(ctx, len(runs), func(ctx context.Context, index int) error { return c.client.ConfirmKept(ctx, runs[index]) }); err != nil {
-			return Summary{}, err
-		}
+	if err := c.confirmCombinationKept(ctx, &summary, runs); err != nil {
+		return Summary{}, err
 	}
 	if !isAlias {
 		return summary, nil
@@ -41,6 +41,16 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 	}
 	return summary, c.client.PutRecord(ctx, name, fmt.Sprintf("%s%020d", aliasPrefix, time.Now().UnixNano()), encoded)
 }
+
+// confirmCombinationKept follows a seal of runs. The summary of a failed combination keeps them, unless an expiry has already decided.
+func (c *Catalog) confirmCombinationKept(ctx context.Context, summary *Summary, runs []*quorum.Run) error {
+	if !summary.isFailedCombination() {
+		return nil
+	}
+	return forEach(ctx, len(runs), func(ctx context.Context, index int) error { return c.client.ConfirmKept(ctx, runs[index]) })
+}
+
+func (s Summary) isFailedCombination() bool { return len(s.Runs) > 1 && s.HasFailed }
 
 // selectRuns returns the sorted names of the runs to combine, and whether name is none of them.
 func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (runNames []string, isAlias bool, err error) {

@@ -34,7 +34,8 @@ func (c *Catalog) SealWithoutAgents(ctx context.Context, name string, agents []s
 	if err != nil {
 		return Summary{}, err
 	}
-	return sealed.computeSummary(), nil
+	summary := sealed.computeSummary()
+	return summary, c.confirmCombinationKept(ctx, &summary, found.runs)
 }
 
 func isOwnedBy(agents ...string) func(quorum.Object) bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise/internal/event"
+	"reprise/internal/event/eventtest"
 	"reprise/internal/object"
 	"reprise/internal/pki"
 	"reprise/internal/quorum"
@@ -48,14 +49,28 @@ func TestRunThatIsKeptDuringAnInterruptedExpirySurvivesIt(t *testing.T) {
 			_, err := catalog.CombineRuns(ctx, "incident", Filter{RunPattern: "*"})
 			return err
 		},
+		"name of a combination": func(ctx context.Context, catalog *Catalog) error {
+			_, err := catalog.SealRun(ctx, "earlier")
+			return err
+		},
+		"excluded agent": func(ctx context.Context, catalog *Catalog) error {
+			_, err := catalog.SealWithoutAgents(ctx, "earlier", []string{"host"})
+			return err
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			f.saveRun("run", 0)
+			f.saveAsAgent("host", "failed", newStream("passed", newScript(eventtest.NewLog(), "passed", 1, 0)))
+			_, err := f.newCatalog().CombineRuns(f.ctx, "earlier", Filter{RunPattern: "*"}) // before the failure
+			requireNoError(t, err)
 			f.saveRun("failed", 1)
 			snapshot, catalog, result := f.interruptExpiry(), f.newCatalog(), make(chan error, 1)
 			go func() { result <- keepRun(f.ctx, catalog) }()
 			f.WaitUntil("the pin is saved", func() bool {
+				if len(result) != 0 {
+					t.Fatalf("the call returned %v while the expiry could still remove the run", <-result)
+				}
 				run, err := f.client.GetRun(f.ctx, "run")
 				return err == nil && run.HasInterruptedExpiry()
 			})
@@ -64,7 +79,7 @@ func TestRunThatIsKeptDuringAnInterruptedExpirySurvivesIt(t *testing.T) {
 			requireNoError(t, <-result)
 			requireNoError(t, f.client.RemoveObjects(f.ctx, snapshot.Streams)) // the expiry resumes
 			kept := f.openRecording(f.newCatalog(), "run")
-			_, err := kept.ReadBlob(f.ctx, event.Hash(kept.manifest.Blobs[0]))
+			_, err = kept.ReadBlob(f.ctx, event.Hash(kept.manifest.Blobs[0]))
 			requireNoError(t, err)
 		})
 	}

@@ -163,7 +163,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, run *quorum.Run, isUnchang
 	var publications []publication
 	for _, summary := range summaries {
 		id, candidate := event.Hash(summary.Recording), publication{summary, run}
-		isNeeded := id == event.Hash(status.Recording) && isKept || len(summary.Runs) > 1 && summary.HasFailed || hasRecord(run, repackPrefix+id.String())
+		isNeeded := id == event.Hash(status.Recording) && isKept || summary.isFailedCombination() || hasRecord(run, repackPrefix+id.String())
 		if isNeeded && summary.Runs[0] == run.Name && (m.catalog.needsPublishedPack(&summary, run) || m.needsDerivedFile(&candidate)) {
 			publications = append(publications, candidate)
 		}

@@ -20,7 +20,7 @@ import (
 // of a combined recording that failed, since the race that made it fail needs both sides.
 // summaries are those of all recordings that include the run.
 func getExpiryTime(status *RunStatus, summaries []Summary, retention time.Duration) time.Time {
-	isInFailedCombination := slices.ContainsFunc(summaries, func(summary Summary) bool { return len(summary.Runs) > 1 && summary.HasFailed })
+	isInFailedCombination := slices.ContainsFunc(summaries, Summary.isFailedCombination)
 	if retention == 0 || !status.HasSucceeded || status.GapCount > 0 || status.IsPinned || status.IsMarked || isInFailedCombination {
 		return time.Time{}
 	}
