@@ -150,3 +150,11 @@ of an abandoned upload that was kept for an hour. Since an upload always follows
 Forgetting them after a horizon, with a refusal of older disks, is what bounds them elsewhere. Here a read finds a rewritten object by skipping removed generations, so
 forgetting the tombstone of generation 0 would hide generation 1, and all three stores would have to forget together by their wall clocks. Sorted arrays would cut the
 heap by about a third (estimated, not built), and bound nothing.
+
+## Faults found by a second reading
+
+Each had a failing test before its fix.
+
+- Only `seal` with filter flags confirmed a failed combination against an expiry. Sealing it again by name, or with `--exclude-agent`, did not.
+- `ConfirmKept` copied a summary that only one store had after it had looked for an expiry's intent. The summary is the intent of the seal, so it has to be saved first.
+- Ending a pass of anti-entropy at the first object that does not fit kept a full store from copying the pins behind it. Intents now have a phase before the data.
