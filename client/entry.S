@@ -57,8 +57,7 @@ LABEL(return_from_signal)
   syscall
   ud2
 
-// A fault between checked_start and checked_failure continues at the latter.
-LABEL(checked_start)
+// A fault between copy_checked and checked_failure continues at the latter.
 LABEL(copy_checked)
   xor %eax, %eax
   mov %rdx, %rcx

@@ -110,6 +110,7 @@
 #define MAX_LINE_SIZE 0x100
 #define SIGNAL_COUNT 0x41
 #define MIN_ALTERNATE_STACK_SIZE 0x800
+#define MIN_PREEMPT_STACK_SIZE 0x1000
 #define KNOWN_ACTION_FLAGS 0xdc000807
 #define MAX_STRUCT_SIZE 0x1000000
 #define NEW_FILE_AGE_SECONDS 0xa
@@ -127,6 +128,8 @@
 #define FAULT_SIGNALS 0x4d8
 #define UNCATCHABLE_SIGNALS 0x40100
 #define NONFATAL_SIGNALS 0x87b0000
+#define DEFAULT_ACTION 0x0
+#define IGNORE_ACTION 0x1
 #define SYSCALL_SIZE 0x2
 #define RED_ZONE_SIZE 0x80
 #define DEFAULT_MXCSR 0x1f80
@@ -1073,7 +1076,7 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [509] = {.flags = FLAG_UNSUPPORTED}, \
   [510] = {.flags = FLAG_UNSUPPORTED}, \
   [511] = {.flags = FLAG_UNSUPPORTED}, \
-  [512] = {0x1, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* signal */ \
+  [512] = {0x1, 6, 0, 0, 0, 0, 0, 0x0, {}}, /* signal */ \
   [513] = {0x0, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* image */ \
   [514] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* unrecorded_exec */ \
   [515] = {0x0, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* thread_create */ \

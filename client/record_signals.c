@@ -7,8 +7,6 @@
 // The shim needs the RESERVED_SIGNALS itself, so the kernel does not know that the script blocks or ignores them.
 #include "record.h"
 
-enum { DEFAULT_ACTION, IGNORE_ACTION };
-
 static bool is_cancel_marker(uint64_t address) { return is_shim_address(address) && has_prefix((char *)address, CANCEL_MARKER); }
 
 static void queue_signal(int thread_id, const siginfo_t *info) { INVOKE(SYS_rt_tgsigqueueinfo, INVOKE(SYS_getpid, 0), thread_id, info->si_signo, info); }
@@ -65,7 +63,7 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   thread->has_caught_signal = true;
 
   if (number == PREEMPT_SIGNAL && info->si_code < 0 && info->si_int == PREEMPT_VALUE) {
-    uint64_t flags = thread->pending_signal ? actions[thread->pending_signal].flags : SA_ONSTACK;
+    uint64_t flags = thread->pending_signal ? actions[thread->pending_signal].flags : thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE ? SA_ONSTACK : 0;
     if (info->si_code == SI_TIMER && thread->base.step_count >= 0)
       REQUEST_STEP_PREEMPTION(thread);
     else if (thread->base.is_in_script && !is_shim_address(context->registers[REG_RIP]))
@@ -87,10 +85,9 @@ static void apply_action(struct process *process, int number) {
   const struct action *action = &process->actions[number];
   uint64_t bit = SIGNAL_BIT(number), kernel_flags = action->flags & (SA_RESTART | SA_NOCLDSTOP | SA_NOCLDWAIT);
   process->handled_signals = action->handler > IGNORE_ACTION ? process->handled_signals | bit : process->handled_signals & ~bit;
-  if (bit & RESERVED_SIGNALS || action->handler > IGNORE_ACTION || (action->handler == DEFAULT_ACTION && !(bit & NONFATAL_SIGNALS)))
-    install_handler(number, kernel_flags, number == SIGSYS ? 0 : ~0ul, NULL);
-  else
-    INVOKE(SYS_rt_sigaction, number, action, 0, 8);
+  bool is_caught = action->handler > IGNORE_ACTION || (action->handler == DEFAULT_ACTION && !(bit & NONFATAL_SIGNALS));
+  if (!is_caught) INVOKE(SYS_rt_sigaction, number, action, 0, 8); // ignoring a signal discards it if it is pending
+  if (is_caught || bit & RESERVED_SIGNALS) install_handler(number, kernel_flags, number == SIGSYS ? 0 : ~0ul, NULL);
 }
 
 // After an exec each action is the default or to ignore. The call that reads one installs the handler for the former.
@@ -172,12 +169,14 @@ OUT_OF_LINE long execute_masked_wait(struct record_thread *thread, long number, 
 OUT_OF_LINE void deliver_signal(struct record_thread *thread, bool is_after_call) {
   int number = thread->pending_signal;
   struct action action = thread->process->actions[number];
-  uint64_t mask = thread->mask, alternate_top = find_alternate_top(thread, action.flags, thread->base.frame.stack_pointer);
+  uint64_t mask = thread->mask, stack_pointer = thread->base.frame.stack_pointer;
+  if (thread->base.frame.state & FRAME_INTERRUPTED) stack_pointer = ((struct signal_frame *)stack_pointer)->registers[REG_RSP];
   if (thread->preempt_timer) INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
   if (action.handler <= IGNORE_ACTION) {
     queue_signal(thread->id, &thread->pending_info); // it is fatal, or the handler was removed meanwhile
   } else {
-    begin_record(thread, KIND_ENTRY, CALL_SIGNAL, 5, ARGUMENTS(number, action.handler, is_after_call, action.restorer, alternate_top), 0, true);
+    uint64_t alternate_top = find_alternate_top(thread, action.flags, stack_pointer);
+    begin_record(thread, KIND_ENTRY, CALL_SIGNAL, 6, ARGUMENTS(number, action.handler, is_after_call, action.restorer, alternate_top, mask), 0, true);
     write_buffer(&thread->base, ROLE_STRUCT, &thread->pending_info, sizeof thread->pending_info);
     end_record(thread);
     write_event(thread, KIND_EXIT, CALL_SIGNAL, 0, NULL, 0);

@@ -177,7 +177,7 @@ static void run_commands(struct replay_thread *thread) {
       break;
     case COMMAND_SIGNAL:
       read_payload(thread, &info, sizeof info);
-      push_signal_frame(&thread->base.frame, arguments[0], arguments[1], arguments[2], &info, 0);
+      push_signal_frame(&thread->base.frame, arguments[0], arguments[1], arguments[2], &info, arguments[3]);
       break;
     case COMMAND_SWITCH:
       switch_thread(&thread->base.frame, (struct context *)arguments[0], (struct context *)arguments[1]);

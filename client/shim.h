@@ -60,13 +60,13 @@ struct call {
   long result;
 };
 
-// The kernel's struct rt_sigframe, after the address of the restorer. The kernel ignores state and call.
+// The kernel's struct rt_sigframe, after the address of the restorer. The kernel ignores the fields from state to reserved.
 struct signal_frame {
   uint64_t flags, link;
   stack_t stack;
   uint64_t registers[NGREG];
   struct _libc_fpstate *floating_point;
-  uint64_t state, call, reserved[6], mask;
+  uint64_t state, call, resume_address, size, alternate_top, reserved[3], mask;
   siginfo_t info;
 };
 
@@ -120,8 +120,7 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context); /
 bool extend_output(struct thread *thread); // returns false to discard the rest of the record
 
 // entry.S
-extern char __ehdr_start[], __etext[], initial_stack_top[];
-extern char checked_start[], checked_failure[];
+extern char __ehdr_start[], __etext[], initial_stack_top[], checked_failure[];
 void enter_shim(void), return_from_signal(void);
 _Noreturn void handle_frame(void);
 #define RESUME_SCRIPT() ({ __asm__ volatile("jmp resume_script" : : : "memory"); __builtin_unreachable(); })

@@ -20,16 +20,26 @@ static uint64_t get_frame_end(uint64_t alternate_top, uint64_t stack_pointer) { 
 static struct signal_frame *save_registers(struct frame *frame, uint64_t alternate_top) {
   struct _libc_fpstate *floating_point = (struct _libc_fpstate *)get_frame_end(alternate_top, frame->stack_pointer) - 1;
   struct signal_frame *saved = (struct signal_frame *)floating_point - 1;
-  *saved = (struct signal_frame){.floating_point = floating_point};
   return_to_site(frame);
   if (frame->state & FRAME_PENDING) frame->return_address -= SYSCALL_SIZE;
+  *saved = (struct signal_frame){.floating_point = floating_point, .resume_address = frame->return_address};
   for (size_t index = 0; index < sizeof frame_registers; index++) saved->registers[frame_registers[index]] = ((uint64_t *)frame)[index];
   __asm__ volatile("fxsave64 %0; fninit; ldmxcsr %1" : "=m"(*floating_point) : "m"((uint32_t){DEFAULT_MXCSR}));
   return saved;
 }
 
+// Copies a frame that the kernel wrote to where a signal that switches to alternate_top has it.
+static struct signal_frame *move_frame(const struct signal_frame *context, size_t size, uint64_t alternate_top) {
+  struct signal_frame *saved = memcpy((char *)get_frame_end(alternate_top, context->registers[REG_RSP]) - size, context, size);
+  saved->floating_point = (void *)saved + ((char *)context->floating_point - (char *)context);
+  saved->size = size;
+  saved->alternate_top = alternate_top;
+  return saved;
+}
+
 void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer, uint64_t alternate_top, const siginfo_t *info, uint64_t mask) {
   struct signal_frame *saved = frame->state & FRAME_INTERRUPTED ? (void *)frame->stack_pointer : save_registers(frame, alternate_top);
+  if (frame->state & FRAME_INTERRUPTED && saved->alternate_top != alternate_top) saved = move_frame(saved, saved->size, alternate_top);
   saved->state = frame->state;
   saved->call = frame->accumulator;
   saved->mask = mask;
@@ -47,6 +57,7 @@ OUT_OF_LINE void pop_signal_frame(struct frame *frame) {
   if (frame->state & FRAME_INTERRUPTED) return;
   __asm__ volatile("fxrstor64 %0" : : "m"(*saved->floating_point));
   load_frame(frame, saved);
+  if (frame->return_address != saved->resume_address) frame->state = 0; // the handler has abandoned the call
   if (frame->state & FRAME_PENDING) frame->return_address += SYSCALL_SIZE;
 }
 
@@ -54,10 +65,8 @@ OUT_OF_LINE void pop_signal_frame(struct frame *frame) {
 // meanwhile. It moves to the script's memory, where it is also the frame of a handler that runs at this boundary.
 void interrupt_script(const struct signal_frame *context, uint64_t alternate_top, int call, int signal_number) {
   struct thread *thread = get_thread();
-  size_t size = thread->stack_top - (char *)context;
   thread->is_in_script = false;
-  struct signal_frame *saved = memcpy((char *)get_frame_end(alternate_top, context->registers[REG_RSP]) - size, context, size);
-  saved->floating_point = (void *)saved + ((char *)context->floating_point - (char *)context);
+  struct signal_frame *saved = move_frame(context, thread->stack_top - (char *)context, alternate_top);
   thread->frame = (struct frame){{signal_number, alternate_top, saved->registers[REG_CR2]}, PSEUDO_CALL(call), .stack_pointer = (uint64_t)saved, .state = FRAME_PENDING | FRAME_INTERRUPTED};
   set_kernel_mask(saved->mask, NULL);
   handle_frame();
@@ -91,7 +100,7 @@ static _Noreturn void leave_trap_handler(struct thread *thread, const struct sig
 static void dispatch_signal(int number, siginfo_t *info, struct signal_frame *context) {
   char *instruction = (char *)context->registers[REG_RIP];
   if (number == SIGSYS && info->si_code == DISPATCH_SIGNAL_CODE) leave_trap_handler(get_thread(), context);
-  if ((number == SIGSEGV || number == SIGBUS) && info->si_code > 0 && instruction >= checked_start && instruction < checked_failure)
+  if ((number == SIGSEGV || number == SIGBUS) && info->si_code > 0 && instruction >= (char *)copy_checked && instruction < checked_failure)
     context->registers[REG_RIP] = (uint64_t)checked_failure;
   else
     handle_signal(number, info, context);

@@ -46,6 +46,16 @@ and replayed. The shim of `80cb96d` differed from the kernel in 12 of the first 
 | A default action that is fatal kills | `sig_task_ignored`; pid_namespaces(7) | **Limit**: not in process 1, for which the shim notes an exit status too early. Not tested |
 | A timer ends at an exec, is not inherited, and can be created | timer_create(2) | **Limit**: with `RLIMIT_SIGPENDING` used up, a handler waits for the thread's next call |
 
+A second reading found five more faults. Each was reproduced by comparing a small program with its native run.
+
+| Fault | Fix | Case |
+|---|---|---|
+| A handler that ran at a fault or preemption stayed on the stack that held that frame, whatever its `SA_ONSTACK` said | The frame moves if the handler needs the other stack | `stack_of_signal_after_fault`, `stack_of_signal_after_preemption` |
+| A preemption overwrote the memory below an alternate stack of 2,048 bytes | It uses an alternate stack only from 4,096 bytes on | `preemption_with_small_alternate_stack`, which needs AVX-512 to fail |
+| An interrupted call was restarted although the handler had changed the instruction pointer, and the script hung | Such a return abandons the call | `changed_resume_address` |
+| `uc_sigmask` was empty at replay, so a handler that read it diverged | The signal's event has the mask | `saved_mask` |
+| `SIG_IGN` did not discard a pending `SIGSEGV`, `SIGBUS` or `SIGSTKFLT`, which later killed the script | The kernel ignores the signal before the shim catches it again | `discarded_reserved_signal` |
+
 ## Threads and processes
 
 | Assumption | Source | Result |

@@ -76,7 +76,7 @@ const (
 	// CommandWrite copies its payload to memory. Arguments: address.
 	CommandWrite = 3
 	// CommandSignal enters a signal handler. Arguments: handler, restorer, top of the
-	// alternate stack to switch to or 0. Payload: siginfo.
+	// alternate stack to switch to or 0, saved signal mask. Payload: siginfo.
 	CommandSignal = 4
 	// CommandSwitch saves the running thread to one Context and loads another. Arguments: their addresses.
 	CommandSwitch = 5

@@ -10,8 +10,8 @@ type Call uint16
 const (
 	// CallSignal is an access: a signal handler runs. Arguments: signal number, handler
 	// address, 1 if it ran after the previous call and 0 if before the next, restorer
-	// address, top of the alternate stack that it switched to or 0. The Entry
-	// has the siginfo as RoleStruct, and the Exit follows at once.
+	// address, top of the alternate stack that it switched to or 0, signal mask that
+	// its return restores. The Entry has the siginfo as RoleStruct, and the Exit follows at once.
 	CallSignal Call = 512 + iota
 	// CallImage is an input: a program starts. Arguments: entry point, stack pointer,
 	// program break, stack size, address of the patch stubs. RoleStruct is the initial stack, with argv, the

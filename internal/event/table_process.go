@@ -81,7 +81,7 @@ func defineThreads() {
 
 func defineSignals() {
 	const sizeAction, sizeStack = 32, 24
-	defineImmediateAccess(CallSignal, "signal", "iaiaa", 0)
+	defineImmediateAccess(CallSignal, "signal", "iaiaaa", 0)
 	defineImmediateAccess(unix.SYS_KILL, "kill", "ii", 0)
 	defineImmediateAccess(unix.SYS_TKILL, "tkill", "ii", 0)
 	defineImmediateAccess(unix.SYS_TGKILL, "tgkill", "iii", 0)

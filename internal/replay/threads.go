@@ -61,8 +61,9 @@ func (p *process) releaseFutexes(owner *thread, exit *event.Event) {
 // enterHandler delivers the signal of entry. A call that the thread has made and that is
 // not finished stays pending, and the thread makes it again when the handler returns.
 func (p *process) enterHandler(owner *thread, entry *event.Event) {
-	const handler, restorer, alternateTop = 1, 3, 4
+	const handler, restorer, alternateTop, savedMask = 1, 3, 4, 5
 	p.switchTo(owner)
-	p.channel.Send(channel.CommandSignal, entry.Buffers.Find(event.RoleStruct), entry.Arguments[handler], entry.Arguments[restorer], p.getAlternateTop(entry.Arguments[alternateTop]))
+	p.channel.Send(channel.CommandSignal, entry.Buffers.Find(event.RoleStruct), entry.Arguments[handler], entry.Arguments[restorer],
+		p.getAlternateTop(entry.Arguments[alternateTop]), entry.Arguments[savedMask])
 	p.needsResume = true
 }

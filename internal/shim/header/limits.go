@@ -25,6 +25,7 @@ var limits = []constant{
 	{"MAX_LINE_SIZE", 256},
 	{"SIGNAL_COUNT", 65},
 	{"MIN_ALTERNATE_STACK_SIZE", 2048},
+	{"MIN_PREEMPT_STACK_SIZE", 4096},   // holds the kernel's frame, which has no AMX state
 	{"KNOWN_ACTION_FLAGS", 0xdc000807}, // UAPI_SA_FLAGS
 
 	{"MAX_STRUCT_SIZE", 16 << 20},
@@ -49,6 +50,8 @@ var limits = []constant{
 	{"NONFATAL_SIGNALS", newSignalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)},
 
 	// The x86-64 ABI.
+	{"DEFAULT_ACTION", 0}, // SIG_DFL
+	{"IGNORE_ACTION", 1},  // SIG_IGN
 	{"SYSCALL_SIZE", 2},
 	{"RED_ZONE_SIZE", 128},
 	{"DEFAULT_MXCSR", 0x1f80},

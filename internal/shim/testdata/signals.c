@@ -4,6 +4,7 @@
 #include <execinfo.h>
 #include <fenv.h>
 #include <poll.h>
+#include <pthread.h>
 #include <setjmp.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
@@ -225,4 +226,84 @@ CASE(alternate_stack_in_spin_loop) {
   set_handler(SIGALRM, end_spin, SA_ONSTACK);
   start_timer(20000);
   while (!handled_count) {}
+}
+
+static void raise_and_repair_fault(int number, siginfo_t *info, void *context) {
+  change_mask(SIG_BLOCK, SIGUSR1);
+  raise(SIGUSR1);
+  mprotect(info->si_addr, 1, PROT_READ | PROT_WRITE);
+}
+
+// SIGUSR1 is delivered at the faulting instruction, on the stack that its own flags select.
+CASE(stack_of_signal_after_fault) {
+  sigaltstack(&(stack_t){stack_memory, 0, STACK_SIZE}, 0);
+  for (int combination = 0; combination < 4; combination++) {
+    set_handler(SIGSEGV, raise_and_repair_fault, combination & 1 ? SA_ONSTACK : 0);
+    set_handler(SIGUSR1, print_stack_state, combination & 2 ? SA_ONSTACK : 0);
+    *(volatile char *)mmap(0, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) = 1;
+  }
+}
+
+static volatile int is_spinning;
+
+static void *signal_spinning_thread(void *thread) {
+  while (!is_spinning) usleep(1000);
+  pthread_kill((pthread_t)thread, SIGUSR1);
+  return 0;
+}
+
+// The thread that sends the signal runs only once this one has been preempted.
+static void spin_until_signal(void) {
+  set_handler(SIGUSR1, end_spin, 0);
+  pthread_create(&(pthread_t){0}, 0, signal_spinning_thread, (void *)pthread_self());
+  is_spinning = 1;
+  while (!handled_count) {}
+}
+
+CASE(stack_of_signal_after_preemption) {
+  sigaltstack(&(stack_t){stack_memory, 0, STACK_SIZE}, 0);
+  spin_until_signal();
+}
+
+// The kernel's frame with AVX-512 state is larger than the smallest alternate stack.
+CASE(preemption_with_small_alternate_stack) {
+  enum { USED_SIZE = 2048 };
+  memset(stack_memory, FILL_BYTE, STACK_SIZE);
+  sigaltstack(&(stack_t){stack_memory + STACK_SIZE - USED_SIZE, 0, USED_SIZE}, 0);
+  spin_until_signal();
+  printf("%d\n", !memcmp(stack_memory, stack_memory + 1, STACK_SIZE - USED_SIZE - 1));
+}
+
+static void print_saved_mask(int number, siginfo_t *info, ucontext_t *context) { printf("%d\n", sigismember(&context->uc_sigmask, SIGHUP)); }
+
+CASE(saved_mask) {
+  set_handler(SIGUSR1, print_saved_mask, 0);
+  change_mask(SIG_BLOCK, SIGHUP);
+  raise(SIGUSR1);
+}
+
+CASE(discarded_reserved_signal) {
+  change_mask(SIG_BLOCK, SIGBUS);
+  raise(SIGBUS);
+  signal(SIGBUS, SIG_IGN);
+  signal(SIGBUS, SIG_DFL);
+  change_mask(SIG_UNBLOCK, SIGBUS);
+}
+
+extern char abandoned_instruction[], recovery_instruction[];
+
+static void abandon_read(int number, siginfo_t *info, ucontext_t *context) {
+  greg_t *instruction = &context->uc_mcontext.gregs[REG_RIP];
+  if (*instruction == (greg_t)abandoned_instruction) *instruction = (greg_t)recovery_instruction;
+  if (++handled_count == 10000) _exit(1);
+}
+
+// A call that was to be restarted is not made if the handler returns to another instruction.
+CASE(changed_resume_address) {
+  long result = SYS_read;
+  pipe(ends);
+  set_handler(SIGALRM, abandon_read, SA_RESTART);
+  start_timer(1000);
+  __asm__ volatile("abandoned_instruction: syscall; ud2; recovery_instruction:" : "+a"(result) : "D"(ends[0]), "S"(stack_memory), "d"(1) : "rcx", "r11", "memory");
+  start_timer(0);
 }
