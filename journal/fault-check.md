@@ -128,7 +128,7 @@ faults of the other two runs.
 iteration also reported its voluntary context switches, and `/proc/stat` was sampled every 10 ms. In half of the runs a `SCHED_FIFO` thread on each processor
 slept for 1 ms at a time and logged its own lateness.
 
-| Other load | Scripts | Iterations | Over 10 ms | Of those, in the script's sleep | Within the steal time | Machines over 70 ms in a second |
+| Other load | Scripts | Iterations | Over 10 ms | Of those, in the script's sleep | Within the steal time, to one tick | Machines over 70 ms in a second |
 |---|---|---|---|---|---|---|
 | None | Recorded | 7.4 million | 2 | 2 | 0 | 0 of 28 runs |
 | None | Unrecorded | 7.5 million | 5 | 5 | 0 | 0 |
@@ -169,7 +169,7 @@ never excused. getrusage(2) and proc(5) of man-pages 6.03 define the two counter
 
 **Choice.** The witness is also the hidden service, so its log is the true order and survives the hosts. Racers report each message and signal that they
 receive as a `SET` of a private key, which the decoder understands and which conflicts with nothing. The check requires only orderings that the traffic
-reveals: two overlapping writes that nobody reads have a true order that no recorder can know. Their edges are guesses, and 8 to 50% of those were wrong in runs without gaps.
+reveals: two overlapping writes that nobody reads have a true order that no recorder can know. Their edges are guesses. Up to 70% of a run's guesses were wrong (14 of 20), and no other edge was.
 
 | Found | How it showed |
 |---|---|
