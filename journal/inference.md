@@ -117,3 +117,7 @@ A review recorded and replayed seven programs seven times each: bash with job co
   write to the earlier poll, which closed a cycle of recorded edges and halted the replay. So did data from an unrecorded writer. A poll now keeps its own time, in a record of
   its own so that transfers without a poll stay at 24 bytes, and `addAccessEdge` drops every edge that runs backward on one host.
 - A slave whose master was not recorded was paired with an earlier, closed master of the same number, and got recorded edges from it.
+
+`TestSubscribersLeaveAfterTheirMessage` failed on two overloaded cores. Its publisher reads the reply late, so the search guessed subscribe, unsubscribe, publish. The guess closed a
+cycle and was rejected, and with it went the only path from the subscribe to the publish; a 50 ms `BLPOP` usually hid that. A delivery now ends the interval of the one publish that
+has its content. With repeated content the path can still be lost.

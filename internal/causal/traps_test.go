@@ -315,6 +315,17 @@ func TestPublishedMessage(t *testing.T) {
 	s.requireEdges(t, "subscribe -> publish write_write likely", "publish -> deliver message proven")
 }
 
+// The publisher reads its reply late. The delivery shows that its request had taken effect before the subscriber left.
+func TestDeliveryBoundsTheEffectOfItsPublish(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	q.addCommand("subscribe", 0, 5, "SUBSCRIBE news", "*3\r\n"+encodeBulk("subscribe")+encodeBulk("news")+":1\r\n")
+	p.addCommand("publish", 10, 9000, "PUBLISH news hello", ":1\r\n")
+	s.nameAccess("deliver", q.SetTime(1020*time.Millisecond).ReceivePayload(storeSocket, encodeCommands("message news hello")))
+	q.addCommand("unsubscribe", 30, 35, "UNSUBSCRIBE news", "*3\r\n"+encodeBulk("unsubscribe")+encodeBulk("news")+":0\r\n")
+	s.requireEdges(t, "subscribe -> publish write_write likely", "publish -> deliver message proven", "publish -> unsubscribe write_write likely")
+}
+
 func TestTLSPlaintext(t *testing.T) {
 	for name, descriptor := range map[string]int{"socket BIO": storeSocket, "memory BIO": -1} {
 		t.Run(name, func(t *testing.T) {

@@ -53,11 +53,25 @@ func (o *Orderer) matchMessages() {
 		o.addEdge(producer, operation, graded)
 		if len(candidates) == 1 {
 			o.history.entries[index].producer = candidates[0]
+			limitPublishEnd(producer, operation)
 		}
 	}
 	for index := range o.operations {
 		o.replaceMessageByLength(int32(index))
 	}
+}
+
+// limitPublishEnd ends a publish at its delivery, which can long precede the receive of its reply.
+// Otherwise an unsubscribe that followed the delivery could be ordered before the publish.
+func limitPublishEnd(publish, delivery *Operation) {
+	if publish.Kind != protocol.KindPublish || publish.End == NoEnd || !isMeasured(publish, delivery) {
+		return
+	}
+	end := delivery.End
+	if publish.Host != delivery.Host {
+		end += int64(publish.ClockError) + int64(delivery.ClockError)
+	}
+	publish.End = min(publish.End, max(end, publish.Start))
 }
 
 // listConsumers returns the pops and deliveries in order of their End.

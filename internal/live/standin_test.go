@@ -67,20 +67,27 @@ func TestBlockingPopAndSubscriptionWaitForTheirCounterparts(t *testing.T) {
 // The subscriber leaves once it has the message, so the scratch service must have published it by then.
 // The second subscriber only closes its connection, which the scratch service sees at the end of the replay.
 func TestSubscribersLeaveAfterTheirMessage(t *testing.T) {
-	log := eventtest.NewLog()
-	first, second, producer := addClient(log, "first"), addClient(log, "second"), addClient(log, "producer")
-	for _, subscriber := range []*eventtest.Process{first, second} {
-		addCommand(subscriber, "SUBSCRIBE news", "*3\r\n$9\r\nsubscribe\r\n$4\r\nnews\r\n:1")
+	for repeatCount := range 2 { // if the message is repeated, no edge leads from its publish to the unsubscribe
+		log := eventtest.NewLog()
+		first, second, producer := addClient(log, "first"), addClient(log, "second"), addClient(log, "producer")
+		for _, subscriber := range []*eventtest.Process{first, second} {
+			addCommand(subscriber, "SUBSCRIBE news", "*3\r\n$9\r\nsubscribe\r\n$4\r\nnews\r\n:1")
+		}
+		for range repeatCount {
+			addCommand(producer, "PUBLISH news early", ":2")
+			first.ReceivePayload(socketDescriptor, encodeCommand("message news early"))
+			second.ReceivePayload(socketDescriptor, encodeCommand("message news early"))
+		}
+		producer.SendPayload(socketDescriptor, encodeCommand("BLPOP empty 0.05")+encodeCommand("PUBLISH news early"))
+		second.ReceivePayload(socketDescriptor, encodeCommand("message news early")).ExitProcess(0)
+		first.ReceivePayload(socketDescriptor, encodeCommand("message news early"))
+		addCommand(first, "UNSUBSCRIBE", "*3\r\n$11\r\nunsubscribe\r\n$4\r\nnews\r\n:0")
+		first.ExitProcess(0)
+		producer.SetTime(time.Hour).ReceivePayload(socketDescriptor, "*-1\r\n:2\r\n") // the times suggest that it published last
+		addCommand(producer, "PUBLISH news late", ":0")
+		producer.ExitProcess(0)
+		requireReproduced(t, newOptions(t, log, string(startRedis(t)), 1), 6+repeatCount)
 	}
-	producer.SendPayload(socketDescriptor, encodeCommand("BLPOP empty 0.05")+encodeCommand("PUBLISH news early"))
-	second.ReceivePayload(socketDescriptor, encodeCommand("message news early")).ExitProcess(0)
-	first.ReceivePayload(socketDescriptor, encodeCommand("message news early"))
-	addCommand(first, "UNSUBSCRIBE", "*3\r\n$11\r\nunsubscribe\r\n$4\r\nnews\r\n:0")
-	first.ExitProcess(0)
-	producer.SetTime(time.Hour).ReceivePayload(socketDescriptor, "*-1\r\n:2\r\n") // the times suggest that it published last
-	addCommand(producer, "PUBLISH news late", ":0")
-	producer.ExitProcess(0)
-	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 1), 6)
 }
 
 func TestProcessesThatShareAConnectionShareItsSession(t *testing.T) {
