@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/admission"
 	"reprise/internal/segment"
 )
@@ -42,7 +44,7 @@ func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 	defer source.scanMutex.Unlock()
 	directory, err := os.Open(source.path)
 	if err != nil {
-		return false
+		return isResourceShortage(err)
 	}
 	defer directory.Close()
 	names, _ := directory.Readdirnames(maxRefusalFileCount)
@@ -55,6 +57,9 @@ func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 		}
 		path := filepath.Join(source.path, name)
 		refusal, err := admission.ReadRefusal(path)
+		if isResourceShortage(err) {
+			return true
+		}
 		if err != nil {
 			if info, err := os.Lstat(path); err != nil || time.Since(info.ModTime()).Abs() < incompleteRefusalTimeout {
 				continue
@@ -72,15 +77,23 @@ func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 	return false
 }
 
+// isResourceShortage reports whether err is transient and says nothing about the file.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM)
+}
+
 // removeRefusalFiles deletes the copies of a saved refusal. If one remains, it stays pending, so that it is not saved repeatedly.
 func (a *Agent) removeRefusalFiles(name string) {
+	isRemoved := true
 	for index := range a.refusalDirectories {
 		if err := os.Remove(filepath.Join(a.refusalDirectories[index].path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			a.logger.Warn("cannot remove a refusal file", "error", err)
-			return
+			isRemoved = false
 		}
 	}
-	a.pendingRefusals.Delete(name)
+	if isRemoved {
+		a.pendingRefusals.Delete(name)
+	}
 }
 
 func (a *Agent) addRefusal(name string, refusal *admission.Refusal) error {
