@@ -45,3 +45,11 @@ These are of the first version, which wrote one copy. The client now gives up on
 Under a low hard `ulimit -v`, `-d`, `-n` or `-u`, and with a mistake in the configuration, the command ran with no gap. Such a `record` now writes its raw arguments to the default directories.
 The agent parses them with the same flags and applies the recording policy, so the command line of an excluded script does not reach the stores. A parser of TOML that needs no heap
 would find directories that are not the default; it was not written.
+
+## Faults found by a second reading
+
+Each had a failing test before its fix.
+
+- A valid file older than a minute was deleted as damaged if its open failed with `EMFILE`, and a flush succeeded without it. A shortage of descriptors or memory now leaves it for the next scan.
+- If the disk's copy of a saved refusal could not be removed, the copy on tmpfs stayed too.
+- The two directories are scanned concurrently. A flush could skip a refusal that the other scan had marked as pending but not yet submitted, and return before it was saved.

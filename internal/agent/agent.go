@@ -81,6 +81,7 @@ type Agent struct {
 	goroutines  sync.WaitGroup
 
 	refusalDirectories   [2]refusalDirectory
+	refusalSubmitMutex   sync.Mutex   // makes an addition to pendingRefusals and the submission of its task atomic
 	pendingRefusals      sync.Map     // the file names of the refusals that are not yet saved
 	volatileRefusalCount atomic.Int64 // those of them that are not spooled either
 

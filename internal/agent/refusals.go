@@ -49,7 +49,7 @@ func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 	defer directory.Close()
 	names, _ := directory.Readdirnames(maxRefusalFileCount)
 	for _, name := range names {
-		if _, isPending := a.pendingRefusals.Load(name); isPending {
+		if a.isRefusalPending(name) {
 			continue
 		}
 		if a.volatileRefusalCount.Load() >= maxVolatileRefusalCount {
@@ -113,16 +113,27 @@ func (a *Agent) addRefusal(name string, refusal *admission.Refusal) error {
 			a.pendingRefusals.Delete(name)
 		}
 	}}
-	if _, isPending := a.pendingRefusals.LoadOrStore(name, true); isPending {
-		return nil // the other directory has it too
+	a.refusalSubmitMutex.Lock()
+	_, isPending := a.pendingRefusals.LoadOrStore(name, true) // the other directory may have it too
+	if !isPending {
+		a.metrics.refusals.Inc()
+		a.volatileRefusalCount.Add(1)
+		a.submitTask(func() {
+			a.saveRefusal(script.Run, fmt.Sprintf("%s%x", refusalStreamPrefix, sha256.Sum256(encoded)), next)
+		})
 	}
-	a.metrics.refusals.Inc()
-	a.logger.Warn("a script ran unrecorded", "run", script.Run, "script", script.Name, "uid", script.UID, "reason", refusal.Reason)
-	a.volatileRefusalCount.Add(1)
-	a.submitTask(func() {
-		a.saveRefusal(script.Run, fmt.Sprintf("%s%x", refusalStreamPrefix, sha256.Sum256(encoded)), next)
-	})
+	if a.refusalSubmitMutex.Unlock(); !isPending {
+		a.logger.Warn("a script ran unrecorded", "run", script.Run, "script", script.Name, "uid", script.UID, "reason", refusal.Reason)
+	}
 	return nil
+}
+
+// isRefusalPending returns true only once the refusal's task is submitted, so that the task of a flush follows it.
+func (a *Agent) isRefusalPending(name string) bool {
+	a.refusalSubmitMutex.Lock()
+	defer a.refusalSubmitMutex.Unlock()
+	_, isPending := a.pendingRefusals.Load(name)
+	return isPending
 }
 
 func isRefusalStream(name string) bool { return strings.HasPrefix(name, refusalStreamPrefix) }

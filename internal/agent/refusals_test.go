@@ -57,3 +57,25 @@ func TestSavedRefusalIsRemovedFromTmpfsAfterTheDiskHasFailed(t *testing.T) {
 		t.Errorf("stat of the second copy returned %v, expected ErrNotExist", err)
 	}
 }
+
+// hookedWriter calls itself with each write.
+type hookedWriter func()
+
+func (w hookedWriter) Write(data []byte) (int, error) {
+	w()
+	return len(data), nil
+}
+
+// A flush follows its scan with a task, which has to come after that of each refusal that the scan skipped.
+func TestRefusalIsSubmittedBeforeAScanSkipsItsCopy(t *testing.T) {
+	a, path := writeOldRefusal(t)
+	if err := os.Link(path, filepath.Join(a.refusalDirectories[0].path, filepath.Base(path))); err != nil {
+		t.Fatal(err)
+	}
+	a.logger = slog.New(slog.NewTextHandler(hookedWriter(func() { // in the middle of the first scan
+		if a.collectRefusals(&a.refusalDirectories[1]); len(a.tasks) != 1 {
+			t.Errorf("%d refusals are submitted after the second scan, expected 1", len(a.tasks))
+		}
+	}), nil))
+	a.collectRefusals(&a.refusalDirectories[0])
+}
