@@ -158,3 +158,21 @@ Each had a failing test before its fix.
 - Only `seal` with filter flags confirmed a failed combination against an expiry. Sealing it again by name, or with `--exclude-agent`, did not.
 - `ConfirmKept` copied a summary that only one store had after it had looked for an expiry's intent. The summary is the intent of the seal, so it has to be saved first.
 - Ending a pass of anti-entropy at the first object that does not fit kept a full store from copying the pins behind it. Intents now have a phase before the data.
+
+## A tombstone on one store
+
+`TestSimulation` failed once in the test suite, with seed 15: a confirmed pin lost to expiry. That seed had passed in every earlier run. A seed does not fix the order
+of goroutines that one event wakes, and the race detector shuffles it: of eight processes that repeated the seed for a minute with `-race`, three failed, and neither of two without it.
+
+Store B accepted the expiry's tombstone, and A and C refused it because the pin had arrived. The maintainer's listing included B, so the run looked empty, the expiry looked finished,
+and its intent was withdrawn. The pin's last listing came from A and C, which showed the whole run and no intent. Then B's tombstone spread. The wrong assumption was that a verified
+listing which lacks an object proves a *saved* removal. A second attempt to expire made the same mistake when it withdrew the first one's intent.
+
+| Option | Result |
+|---|---|
+| Let a listing report the removals that only one store has | Not enough: the other store of the listing may never have had the object |
+| Write the intent's whole tombstone before withdrawing it | Unsafe: a paused maintainer could remove a run whose expiry had given up, if the listing had only missed unsaved objects |
+| Ask the stores which entries they have removed, save those on a quorum, and withdraw only if that covers the intent | Chosen. It only spreads tombstones that exist, as anti-entropy would |
+
+The intent therefore lists exact keys, with their generations. `TestIntentOutlastsATombstoneThatOnlyOneStoreHas` fails on both paths without the change.
+The cost: while the only store with the tombstone is down, the pin waits and then fails.

@@ -12,12 +12,12 @@ package quorum
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -33,36 +33,6 @@ const intentCopySuffix = "-copy"
 // copiedKinds are the kinds that a run needs, in the order in which they are copied.
 var copiedKinds = []object.Kind{object.KindLink, object.KindRecord, object.KindStream}
 
-// getIntentEntry returns the entry for listed in the data of an intent. It is the same for every generation.
-func getIntentEntry(listed Object) object.Removal {
-	listed.Generation = 0
-	return object.NewRemoval(listed.Info)
-}
-
-// encodeIntentData returns the data of the intent to expire run.
-func encodeIntentData(run *Run) (data []byte) {
-	for _, listed := range run.selectObjects(copiedKinds...) {
-		data = object.AppendRemoval(data, getIntentEntry(listed))
-	}
-	return data[:min(len(data), object.MaxDataSize)]
-}
-
-// countPresent returns how many entries of an intent the run has in full, in minGeneration or later.
-func (r *Run) countPresent(entries []object.Removal, minGeneration uint64) (count int) {
-	present := object.Removals{}
-	for _, listed := range r.objects {
-		if listed.Generation >= minGeneration {
-			present.Add(getIntentEntry(listed))
-		}
-	}
-	for _, entry := range entries {
-		if present.Covers(entry.Fingerprint, uint64(entry.Length)) {
-			count++
-		}
-	}
-	return count
-}
-
 // copyIntents returns the entries of the run's intents, except those of an expiry that has removed them all.
 func (c *Client) copyIntents(ctx context.Context, run *Run) (required []object.Removal, err error) {
 	for _, intent := range run.selectObjects(object.KindExpiry) {
@@ -75,8 +45,11 @@ func (c *Client) copyIntents(ctx context.Context, run *Run) (required []object.R
 			return nil, err
 		}
 		originalName, isCopy := strings.CutSuffix(intent.Name, intentCopySuffix)
-		switch count := run.countPresent(entries, 0); {
+		switch count := run.countPresent(entries, getLastGeneration(intent), 0); {
 		case count == 0 && !isCopy:
+			if isSaved, err := c.confirmRemoval(ctx, data); !isSaved {
+				return nil, cmp.Or(err, fmt.Errorf("run %q: %w, and no store that answers has its tombstone", run.Name, ErrExpiring))
+			}
 			continue
 		case count < len(entries):
 			return nil, newPartialExpiryError(run.Name)
@@ -115,12 +88,10 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 	if len(required) == 0 {
 		return c.RemoveObjects(ctx, intents)
 	}
-	var lastGeneration uint64
+	lastGeneration := getLastGeneration(intents...)
 	var owner string // of the new links, which none of these intents can have seen
 	for _, intent := range intents {
-		text, _, _ := strings.Cut(intent.Name, "-")
-		generation, _ := strconv.ParseUint(text, 10, 64)
-		lastGeneration, owner = max(lastGeneration, generation), owner+intent.Name
+		owner += intent.Name
 	}
 	for _, kind := range copiedKinds {
 		if run, err = c.getVerifiedRun(ctx, name); err != nil {
@@ -140,7 +111,7 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 	if run, err = c.getVerifiedRun(ctx, name); err != nil {
 		return err
 	}
-	if run.countPresent(required, lastGeneration+1) < len(required) {
+	if run.countPresent(required, lastGeneration, lastGeneration+1) < len(required) {
 		return newPartialExpiryError(name)
 	}
 	// An interrupted call may have left a copy on one store only.

@@ -1,10 +1,12 @@
 package quorum_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -211,6 +213,54 @@ func TestNoPinIsConfirmedWithoutTheCode(t *testing.T) {
 	requireSuccess(t, f.client.RemoveObjects(t.Context(), getRun(t, f.client, "run").SelectObjects(object.KindLink)))
 	requireError(t, f.client.CancelExpiry(t.Context(), "run"), quorum.ErrExpiring)
 	requireSuccess(t, finishExpiry())
+}
+
+// hidingConnection answers as a store that has a tombstone for every stream.
+type hidingConnection struct{ storerpc.Connection }
+
+func (c hidingConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	c.Connection.Send(request, func(response *storerpc.Response, err error) {
+		if err == nil && request.Method == storerpc.MethodList {
+			response.Objects = slices.DeleteFunc(response.Objects, func(listed storerpc.Listed) bool { return listed.Kind == object.KindStream })
+		} else if err == nil && request.Method == storerpc.MethodFindRemoved {
+			response.Payload = bytes.Join(request.Payload, nil)
+		}
+		onResponse(response, err)
+	})
+}
+
+// If the intent went while the other stores still had the run, they would confirm a pin, and then receive the tombstone.
+func TestIntentOutlastsATombstoneThatOnlyOneStoreHas(t *testing.T) {
+	for name, withdrawIntent := range map[string]func(f *faultFixture, maintainer *quorum.Client) error{
+		"later expiry": func(f *faultFixture, maintainer *quorum.Client) error {
+			return maintainer.Expire(f.t.Context(), getRun(f.t, maintainer, "run"))
+		},
+		"cancellation": func(f *faultFixture, maintainer *quorum.Client) error {
+			requireSuccess(f.t, f.client.PutPin(f.t.Context(), "run"))
+			return maintainer.CancelExpiry(f.t.Context(), "run")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFaultFixture(t)
+			f.appendSegments(3, 100)
+			f.WaitUntilReplicated()
+			finishExpiry := f.startPausedExpiry(true)
+			f.WaitUntilReplicated()
+			f.StopStore(2) // so that every listing includes store 0
+			dialer := storerpc.NewDialer(f.IssueIdentity("maintainer", pki.RoleAdmin), nil)
+			maintainer := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+				if endpoint == f.Groups[0].Stores[0] {
+					return hidingConnection{dialer(endpoint)}
+				}
+				return dialer(endpoint)
+			}})
+			requireSuccess(t, withdrawIntent(f, maintainer))
+			if run := getRun(t, f.client, "run"); !run.IsEmpty() || len(run.SelectObjects(object.KindExpiry)) != 0 {
+				t.Errorf("run is %+v, expected no stream and no intent", run)
+			}
+			requireSuccess(t, finishExpiry())
+		})
+	}
 }
 
 func TestMergedTombstonesStillKeepAnOldDiskFromRevivingRuns(t *testing.T) {

@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"context"
+
 	"reprise/internal/object"
 	"reprise/internal/storerpc"
 )
@@ -13,6 +15,12 @@ func (c *Client) GetRetainedBytes() int64 { return c.retainedBytes.Load() }
 
 // SelectObjects returns the objects of a kind, in every generation.
 func (r *Run) SelectObjects(kind object.Kind) []Object { return r.selectObjects(kind) }
+
+// PutPin saves a pin without waiting for its confirmation.
+func (c *Client) PutPin(ctx context.Context, run string) error {
+	_, err := c.putIntent(ctx, run, object.KindPin, "", nil)
+	return err
+}
 
 // MaxClientRetainedBytes is the limit on GetRetainedBytes.
 const MaxClientRetainedBytes = maxClientRetainedBytes

@@ -34,7 +34,7 @@ func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, e
 
 // findRemovals asks the store of target about the objects that only other stores
 // listed. Those may have missed a removal, or have an old disk.
-func (c *Client) findRemovals(ctx context.Context, target *listing, listings []listing) (found []object.Removal, err error) {
+func (c *Client) findRemovals(ctx context.Context, target *listing, listings []listing) ([]object.Removal, error) {
 	var candidates []byte
 	for _, other := range listings {
 		if other.member == target.member {
@@ -50,12 +50,17 @@ func (c *Client) findRemovals(ctx context.Context, target *listing, listings []l
 			}
 		}
 	}
+	return c.findRemoved(ctx, target.member, candidates, target.view.Own)
+}
+
+// findRemoved returns the encoded candidates for which a store has a tombstone. The store must have the given incarnation, unless that is 0.
+func (c *Client) findRemoved(ctx context.Context, member *member, candidates []byte, incarnation uint64) (found []object.Removal, err error) {
 	for batch := range slices.Chunk(candidates, maxRemovalCount*object.RemovalSize) {
-		response, err := c.callMember(ctx, target.member, &storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{batch}})
+		response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{batch}})
 		if err != nil {
 			return nil, err
 		}
-		if response.View.Own != target.view.Own {
+		if incarnation != 0 && response.View.Own != incarnation {
 			return nil, errRestarted
 		}
 		removals, err := object.DecodeRemovals(response.Payload)
@@ -82,13 +87,21 @@ func (c *Client) saveTombstones(ctx context.Context, objects []Object, intent Ob
 				removals = object.AppendRemoval(removals, object.NewRemoval(listed.Info))
 			}
 		}
-		for data := range slices.Chunk(removals, maxRemovalCount*object.RemovalSize) {
-			if err := c.writeToQuorum(ctx, group, object.GetTombstoneKey(data), c.newEntryWriter(data, intent.Key)); err != nil {
-				return err
-			}
-			intent.Key = object.Key{}
+		if err := c.saveRemovals(ctx, group, removals, intent.Key); err != nil {
+			return err
 		}
 		intent.Key = object.Key{}
+	}
+	return nil
+}
+
+// saveRemovals saves encoded removals as tombstones, the first of them under intentKey.
+func (c *Client) saveRemovals(ctx context.Context, group *group, removals []byte, intentKey object.Key) error {
+	for data := range slices.Chunk(removals, maxRemovalCount*object.RemovalSize) {
+		if err := c.writeToQuorum(ctx, group, object.GetTombstoneKey(data), c.newEntryWriter(data, intentKey)); err != nil {
+			return err
+		}
+		intentKey = object.Key{}
 	}
 	return nil
 }

@@ -129,12 +129,12 @@ func (c *Client) Expire(ctx context.Context, run *Run) error {
 		return errors.Join(err, c.RemoveObjects(context.WithoutCancel(ctx), []Object{intent}))
 	}
 	// The intent goes last: while it exists no pin is confirmed. Intents of
-	// other attempts go too, since those can remove nothing that is left.
+	// other attempts go too, if those can remove nothing that is left.
 	// It stays after a refusal, which does not prove that no store has the tombstone.
-	if err := c.saveTombstones(ctx, current.selectData(), intent); err != nil {
+	if err := c.saveTombstones(ctx, run.selectData(), intent); err != nil {
 		return err
 	}
-	return c.RemoveObjects(ctx, append(run.selectObjects(object.KindExpiry), intent))
+	return c.RemoveObjects(ctx, append(c.selectFinishedIntents(ctx, run), intent))
 }
 
 // Remove removes a run, even if it is pinned. Blobs that no other run uses go with it.
