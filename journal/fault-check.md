@@ -214,3 +214,26 @@ was created during a wipe or truncated during a corruption, and one test did not
 | `d1887ff`, `c969e09`: tests await an empty spool, a flush or a replicated pin | As strict. The end states are the same |
 
 The two changes to this check, `968d296` and `25d9429`, were reviewed by someone who did not write them.
+
+## Results at `9299ed6` and `268b27b`, including the failures
+
+| Run | Result |
+|---|---|
+| Separate machines at `8164e28`: outages with retention, and lost hosts | All `ok` |
+| The same: one store of each group, with skewed clocks | No verdict: the operator's timeout ended the judge during its exports. The recording had no gap |
+| Twelve local scenarios at `cf089db`, with seed 1 and with `-seed 2 -racers 10 -scripts 3 -pause 3ms -fault-duration 1s -launch-interval 150ms` | All `ok` |
+| Twelve local scenarios at `9299ed6` | All `ok` |
+| Separate machines at `9299ed6`: one store of each group; outages with retention; refusals | All `ok`. The old check would have failed the first, with 105 ms in a second |
+| The same: lost hosts | `delay` failed for 1 of 2,665 processes. It was not run again |
+| Twelve local scenarios, and outages with retention on separate machines, at `268b27b` | All `ok` |
+
+**The late start.** While that host's agent was frozen, the 19 earlier starts took 334 to 400 ms. The next took 714 ms and spanned the moment at which the agent resumed
+and drained its rings. Its refusal names the timeout of 300 ms. Steal time grew by 660 ms on two processors, and the script's first `schedstat` showed 22 ms of CPU time
+and 149 ms in the run queue. Subtracting the run queue at a start, as for an iteration, would give 565 ms and pass. That was not done, because the only reason for the
+change would have been this failure. A later change needs its own mutant and review.
+
+**The check missed a bug.** `268b27b` fixes a confirmed pin that lost to an expiry whose tombstone was on one store only. The simulation found it. `retention`
+passed at `9299ed6`, locally and with power loss, so its random timing does not reach windows that narrow.
+
+**Workers with `--all-workers` are still slow on this load.** The outage run's replay (16 million accesses, 9,761 processes) took 257 s on three workers of 4 vCPUs, close to
+the check's timeout of 5 minutes. The workers were over 80% idle in one sample, and the output kept growing. Another replay used the same workers for part of that time.
