@@ -227,7 +227,7 @@ The two changes to this check, `968d296` and `25d9429`, were reviewed by someone
 | The same: lost hosts | `delay` failed for 1 of 2,665 processes. It was not run again |
 | Twelve local scenarios, and outages with retention on separate machines, at `268b27b` | All `ok` |
 
-**The late start.** While that host's agent was frozen, the 19 earlier starts took 334 to 400 ms. The next took 714 ms and spanned the moment at which the agent resumed
+**The late start.** While that host's agent was frozen, the 21 earlier starts took 334 to 400 ms. The next took 714 ms and spanned the moment at which the agent resumed
 and drained its rings. Its refusal names the timeout of 300 ms. Steal time grew by 660 ms on two processors, and the script's first `schedstat` showed 22 ms of CPU time
 and 149 ms in the run queue. Subtracting the run queue at a start, as for an iteration, would give 565 ms and pass. That was not done, because the only reason for the
 change would have been this failure. A later change needs its own mutant and review.
