@@ -31,14 +31,15 @@ The key that explains a failure comes first; otherwise the first that differs.`,
 						scripts = append(scripts, run.Processes[run.GetScriptIndex(processIndex)].Name)
 					}
 				}
-				comparison, err := explain.CompareRuns(command.Context(), explain.New(first), explain.New(second), scripts)
+				explainer := explain.New(first)
+				comparison, err := explain.CompareRuns(command.Context(), explainer, explain.New(second), scripts)
 				if err != nil {
 					return err
 				}
 				if flags.isJSON {
 					return display.WriteJSONLines(run.output, comparison)
 				}
-				return explain.New(first).WriteComparison(run.output, comparison, [2]string(arguments), int(*limit))
+				return explainer.WriteComparison(run.output, comparison, [2]string(arguments), int(*limit))
 			})
 		})
 	}

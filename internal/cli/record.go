@@ -123,10 +123,7 @@ func (f *recordFlags) describeScript(script *event.Script, argv []string, defaul
 var errSkipped = errors.New("the recording policy skips it")
 
 func checkRecordingPolicy(configuration *config.Config, script *event.Script) error {
-	host := configuration.Agent.Host
-	if host == "" {
-		host, _ = os.Hostname() // an unknown name matches no selector
-	}
+	host := configuration.GetHostName() // an unknown name matches no selector
 	if reason := configuration.Recording.FindSkipReason(config.Script{Run: script.Run, Name: script.Name, Host: host, Command: script.Argv}); reason != "" {
 		return fmt.Errorf("%w: %s", errSkipped, reason)
 	}

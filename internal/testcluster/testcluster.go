@@ -139,12 +139,12 @@ func (c *Cluster) PauseNode(name string) (resume func()) {
 		c.t.Fatalf("node %q is not running", name)
 	}
 	c.requireNoError(unix.Kill(pid, unix.SIGSTOP))
-	WaitUntil(c.t, name+" has stopped", func() bool { return IsStopped(pid) })
+	WaitUntil(c.t, name+" has stopped", func() bool { return isStopped(pid) })
 	return func() { c.requireNoError(unix.Kill(pid, unix.SIGCONT)) }
 }
 
-// IsStopped reports whether a signal has stopped every thread of a process. kill(2) returns before that.
-func IsStopped(pid int) bool {
+// isStopped reports whether a signal has stopped every thread of a process. kill(2) returns before that.
+func isStopped(pid int) bool {
 	threads, err := procfs.AllThreads(pid)
 	return err == nil && !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
 		status, err := thread.Stat()

@@ -52,9 +52,8 @@ func requireNoError(t *testing.T, err error) {
 func startFixture(t *testing.T) *fixture {
 	t.Helper()
 	t.Parallel()
-	f := &fixture{Cluster: testcluster.New(t)}
+	f := &fixture{Cluster: testcluster.Start(t)}
 	f.client = driver.Client{Binary: f.Binary, Home: f.Home}
-	requireNoError(t, f.client.CreateCluster(t.Context()))
 	return f
 }
 
