@@ -12,7 +12,7 @@ LINT_PACKAGES := flake8 mypy shellcheck
 SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts test/formats) -name '*.sh')
 PYTHON_SCRIPTS = $(shell find examples -name '*.py')
 
-VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/version/version.go)
+VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/base/version/version.go)
 INSTALL_DIRECTORY = $(DESTDIR)$(PREFIX)
 # DIST_DIRECTORY receives the packages. Their timestamps are those of the last commit.
 DIST_DIRECTORY ?= dist
@@ -23,7 +23,7 @@ export CGO_ENABLED := 0
 
 # The entry point saves the process state that the Go runtime changes, so that record can restore it.
 build: shim ## Build bin/reprise
-	go build -trimpath -ldflags=-E=reprise/internal/launch.startProcess -o bin/ ./cmd/reprise
+	go build -trimpath -ldflags=-E=reprise/internal/capture/launch.startProcess -o bin/ ./cmd/reprise
 
 shim: ## Compile the C shim, which the binary embeds
 	@command -v go >/dev/null || { echo "Go 1.21 or later is required; it downloads the version in go.mod." >&2; exit 1; }

@@ -1,6 +1,6 @@
-# Builds the two shim executables that internal/shim embeds.
+# Builds the two shim executables that internal/capture/shim embeds.
 
-OUTPUT := ../internal/shim/image
+OUTPUT := ../internal/capture/shim/image
 HEADERS := $(wildcard *.h)
 COMMON := entry.S runtime.c calls.c patch.c hooks.c signal_frame.c
 
@@ -16,7 +16,7 @@ all: $(OUTPUT)/record $(OUTPUT)/replay
 $(OUTPUT)/record: $(COMMON) $(wildcard record*.c) $(HEADERS) Makefile
 	$(CC) $(SHIM_FLAGS) -static-pie -o $@ $(filter %.c %.S,$^)
 
-# The address is channel.ShimAddress.
+# The address is shm.ShimAddress.
 $(OUTPUT)/replay: $(COMMON) replay.c $(HEADERS) Makefile
 	$(CC) $(SHIM_FLAGS) -static -no-pie -Wl,-Ttext-segment=0x600000000000 -o $@ $(filter %.c %.S,$^)
 

@@ -1,4 +1,4 @@
-// Appends records to the ring. internal/ring/layout.go describes the protocol.
+// Appends records to the ring. internal/capture/ring/layout.go describes the protocol.
 #include "record.h"
 
 struct ring_header *ring;

@@ -1,5 +1,5 @@
 // The replay shim: reports the script's calls to the worker and executes the worker's
-// commands. internal/channel/layout.go describes both.
+// commands. internal/replay/shm/layout.go describes both.
 #include "shim.h"
 
 struct replay_thread {

@@ -5,7 +5,7 @@
 ## Redis
 
 Sources: `protocol/RESP3.md` of redis/redis-specifications at 1252427; `src/` and `src/commands/*.json` of redis/redis at 4f8cdc2a1; and a running redis-server 7.0.15.
-`internal/protocol/redis/server_test.go` repeats the comparison with the installed server: the keys, access and blocking flag of every command, 3,000 random commands against `DUMP`,
+`internal/analysis/protocol/redis/server_test.go` repeats the comparison with the installed server: the keys, access and blocking flag of every command, 3,000 random commands against `DUMP`,
 and 1,000 pipelines of subscriptions.
 
 | Assumption | Source | Result |

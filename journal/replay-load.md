@@ -33,7 +33,7 @@ raised to that of any reply, two copies of the package, with all cases at once, 
 |---|---|---|
 | A script makes no call | Real time. A computation that got a twentieth of a core became a divergence | CPU time while the process is runnable, and real time while it sleeps |
 | An edited script makes only added calls | The same; one of six copies of the tests on 4 cores failed on it | CPU time, plus 50 µs for each call |
-| The sandbox or a probe does not answer; a worker's lease; its revocation check | Expired while the waiting process itself was suspended | `internal/stall` |
+| The sandbox or a probe does not answer; a worker's lease; its revocation check | Expired while the waiting process itself was suspended | `internal/base/stall` |
 | An idle loop does not start | Failed the replay | That core is only slower |
 
 A Perl loop of half a second, replayed on one core beside 60 busy sessions, was reported as "made no call for 24s" before, and now reproduces in 38 s.
@@ -79,4 +79,4 @@ The manual pages are those of Debian's `manpages` 6.03, and the kernel's documen
 | A batch task does not preempt, and `sched_yield` runs another task | sched(7), sched_yield(2) | Promised only as a "penalty", and unspecified for the normal policy. Both affect only speed |
 | A zero `it_value` disarms a timerfd | timerfd_create(2) | The pacer never sets one |
 
-Workers do not use gRPC. Their streams are calls of `internal/transport`.
+Workers do not use gRPC. Their streams are calls of `internal/fleet/transport`.

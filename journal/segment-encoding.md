@@ -16,7 +16,7 @@ decompress tens of gigabytes to learn which processes ended.
 
 ## Measurements
 
-`go test ./internal/segment -bench Codec -cpu 1,8`, one run on a shared 32-vCPU AMD EPYC virtual machine. The events are a synthetic Redis client with
+`go test ./internal/capture/segment -bench Codec -cpu 1,8`, one run on a shared 32-vCPU AMD EPYC virtual machine. The events are a synthetic Redis client with
 Zipf keys and jittered times, 67 bytes each as ring records.
 
 | Segment | Bytes per event | Ratio | Encode, ns per event | Decode, 1 core | Decode, 8 cores |

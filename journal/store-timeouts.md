@@ -2,7 +2,7 @@
 
 ## Problem
 
-At a load average over 130, TLS handshakes on loopback outlasted their 5 s and failed commands and replays. Four copies of the `internal/quorum` tests, with the
+At a load average over 130, TLS handshakes on loopback outlasted their 5 s and failed commands and replays. Four copies of the `internal/storage/quorum` tests, with the
 race detector on four busy cores, all failed: on handshakes, on the 10 s for a response, and on the revocation check. That one accepted a revoked store after 1 s
 without an answer, and needs two handshakes. `ls` gave the local agent 0.5 s, so `record; ls` could miss the end of the run.
 
@@ -15,7 +15,7 @@ From outside, a starved peer and a frozen one are the same, so some bound must f
 | Longer timeouts | Every frozen store costs that much on an idle host, and some load still exceeds them |
 | Retry the handshake | Discards the work done, and adds load |
 | Scale by the load average or `/proc/pressure` | Says nothing of this process's share, or of a pause |
-| **Run each timeout as 40 timers in sequence** (`internal/stall`) | Chosen. It is exact on an idle host, and an exchange that needs fewer than 40 turns on a core finishes first if both sides wait alike |
+| **Run each timeout as 40 timers in sequence** (`internal/base/stall`) | Chosen. It is exact on an idle host, and an exchange that needs fewer than 40 turns on a core finishes first if both sides wait alike |
 
 It does not help a process that runs promptly against a starved peer. For that the handshake now has the 15 s of any other silence, and the server waits a minute, so that
 the client decides. Connecting keeps 5 s, because the peer's kernel answers it and SYN backs off. Two short waits existed only so that a hopeless case would end soon. They

@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"reprise/experiments/home"
-	"reprise/internal/causal"
+	"reprise/internal/analysis/causal"
 	"reprise/internal/recording"
-	"reprise/internal/worker/placement"
+	"reprise/internal/replay/worker/placement"
 )
 
 var (

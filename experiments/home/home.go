@@ -4,9 +4,9 @@ package home
 import (
 	"context"
 
-	"reprise/internal/config"
-	"reprise/internal/quorum"
+	"reprise/internal/fleet/config"
 	"reprise/internal/recording"
+	"reprise/internal/storage/quorum"
 )
 
 // OpenRecording returns a recording, and the client of the stores that it reads from.

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"reprise/internal/pki"
-	"reprise/internal/quorum"
-	"reprise/internal/store"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
 )
 
 var repriseSystem = system{name: "reprise", prepare: issueIdentities, serve: serveStore, openStreams: openRepriseStreams}

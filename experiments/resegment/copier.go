@@ -8,10 +8,10 @@ import (
 	"io"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/object"
-	"reprise/internal/quorum"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
 )
 
 // maxUnsavedSize bounds the bytes of one stream that wait for confirmations.

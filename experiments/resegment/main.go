@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise/experiments/home"
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 func main() {

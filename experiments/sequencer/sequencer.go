@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/causal"
+	"reprise/internal/analysis/causal"
 	"reprise/internal/recording"
 	"reprise/internal/replay"
-	"reprise/internal/worker/placement"
+	"reprise/internal/replay/worker/placement"
 )
 
 // noBarrier is the barrier of a process whose gates are all open. That of 0 holds every event.

@@ -7,8 +7,8 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"reprise/internal/causal"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/pki"
-	"reprise/internal/quorum"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/quorum"
 )
 
 const codeBlobCount = 8

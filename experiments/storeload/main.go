@@ -16,7 +16,7 @@ import (
 	"slices"
 	"time"
 
-	"reprise/internal/pki"
+	"reprise/internal/fleet/pki"
 )
 
 var (

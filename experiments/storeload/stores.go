@@ -19,9 +19,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/pki"
-	"reprise/internal/quorum"
-	"reprise/internal/store"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
 )
 
 // group is the three store processes.

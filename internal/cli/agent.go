@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/admission"
-	"reprise/internal/agent"
-	"reprise/internal/config"
-	"reprise/internal/node"
+	"reprise/internal/capture/admission"
+	"reprise/internal/capture/agent"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/node"
 )
 
 func init() { registerCommand(newAgentCommand) }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/cluster"
-	"reprise/internal/config"
-	"reprise/internal/display"
+	"reprise/internal/fleet/cluster"
+	"reprise/internal/fleet/config"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newClusterCommand) }

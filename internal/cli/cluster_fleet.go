@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/cluster"
-	"reprise/internal/config"
-	"reprise/internal/pki"
-	"reprise/internal/tomlfile"
+	"reprise/internal/base/tomlfile"
+	"reprise/internal/fleet/cluster"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/pki"
 )
 
 func newClusterInitCommand() *cobra.Command {

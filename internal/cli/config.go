@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 
-	"reprise/internal/config"
-	"reprise/internal/pki"
-	"reprise/internal/quorum"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/quorum"
 )
 
 // loadConfig reads the configuration of the current home.

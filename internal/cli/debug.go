@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"reprise/internal/config"
-	"reprise/internal/debugger"
-	"reprise/internal/debugger/player"
-	"reprise/internal/debugger/prompt"
-	"reprise/internal/debugger/timeline"
-	"reprise/internal/display"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/player"
+	"reprise/internal/debug/prompt"
+	"reprise/internal/debug/timeline"
+	"reprise/internal/fleet/config"
+	"reprise/internal/model/display"
 	"reprise/internal/replay"
 )
 
@@ -49,7 +49,7 @@ Unless that is a terminal, the first command that fails ends the debugger with s
 	command.Flags().StringArrayVarP(&flags.commands, "eval", "e", nil, "run `COMMAND` (repeatable)")
 	command.Flags().BoolVar(&flags.isBatch, "batch", false, "exit instead of reading commands from standard input")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			if flags.until != "" {
 				if processIndex, _, err := parseAccess(run.opened, flags.until); err != nil {
 					return err

@@ -3,9 +3,9 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"reprise/internal/debugger"
-	"reprise/internal/debugger/explain"
-	"reprise/internal/display"
+	"reprise/internal/debug/explain"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newDiffCommand) }
@@ -23,8 +23,8 @@ The key that explains a failure comes first; otherwise the first that differs.`,
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
 	limit := command.Flags().Uint16P("limit", "n", 1, "show at most `N` keys (0: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, first *debugger.Analyzer) error {
-			return flags.analyzeRun(command, arguments[1], func(_ *inspectedRun, second *debugger.Analyzer) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, first *inspect.Analyzer) error {
+			return flags.analyzeRun(command, arguments[1], func(_ *inspectedRun, second *inspect.Analyzer) error {
 				var scripts []string
 				if len(flags.processPatterns) > 0 {
 					for _, processIndex := range run.selected {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/config"
-	"reprise/internal/display"
-	"reprise/internal/doctor"
-	"reprise/internal/launch"
+	"reprise/internal/capture/launch"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/doctor"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newDoctorCommand) }

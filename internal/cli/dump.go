@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/debugger"
-	"reprise/internal/display"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newDumpCommand) }
@@ -27,7 +27,7 @@ With --json, every access and gap is listed, process by process, and payloads ar
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
-	var options debugger.DumpOptions
+	var options inspect.DumpOptions
 	command.Flags().BoolVarP(&options.ShowCodeLoading, "all", "a", false, "also list interpreter start-up and the loading of code")
 	command.Flags().BoolVar(&options.ShowInputs, "inputs", false, "also list inputs: clock reads, stat, mmap and other unnumbered calls")
 	command.Flags().BoolVarP(&options.ErrorsOnly, "errors", "Z", false, "list only failed accesses, timeouts and gaps")
@@ -48,7 +48,7 @@ With --json, every access and gap is listed, process by process, and payloads ar
 				return run.writeJSONLines(func(write func(any) error) error { return run.DumpJSON(command.Context(), options, write) })
 			}
 			width := run.GetLocationWidth(options.Processes)
-			return run.DumpRecords(command.Context(), options, func(line debugger.DumpLine) error {
+			return run.DumpRecords(command.Context(), options, func(line inspect.DumpLine) error {
 				_, err := fmt.Fprintf(run.output, "%s %-*s %s\n", display.FormatTimeOfDay(line.Time), width, line.Location, line.Text)
 				return err
 			})
@@ -58,7 +58,7 @@ With --json, every access and gap is listed, process by process, and payloads ar
 }
 
 // applyAccessRange parses [PROCESS:]FIRST[-[LAST]] into options.
-func applyAccessRange(run *inspectedRun, text string, options *debugger.DumpOptions) error {
+func applyAccessRange(run *inspectedRun, text string, options *inspect.DumpOptions) error {
 	separator := strings.LastIndexByte(text, ':')
 	firstText, lastText, isRange := strings.Cut(text[separator+1:], "-")
 	first, err := strconv.ParseUint(firstText, 10, 64)

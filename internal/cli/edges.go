@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/causal"
-	"reprise/internal/debugger"
-	"reprise/internal/display"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 func init() { registerCommand(newEdgesCommand) }
@@ -45,13 +45,13 @@ effect first. A rejected edge would have closed a cycle, and replay does not enf
 		GroupID: groupInspect,
 		Args:    cobra.ExactArgs(1),
 	}
-	var options debugger.EdgeOptions
+	var options inspect.EdgeOptions
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
 	command.Flags().BoolVar(&options.IsInferredOnly, "inferred", false, "list only inferred edges")
 	command.Flags().BoolVar(&options.IsRejectedOnly, "rejected", false, "list only rejected edges")
 	command.Flags().StringVar(&options.Key, "key", "", "list only the edges of `KEY` (a glob)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			options.Processes = run.selected
 			visitLines := func(visit func(edgeLine) error) error {
 				return analyzer.VisitEdges(command.Context(), options, func(edge causal.Edge) error {

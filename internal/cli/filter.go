@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/config"
+	"reprise/internal/fleet/config"
 	"reprise/internal/recording"
 )
 

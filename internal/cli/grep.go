@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/debugger"
-	"reprise/internal/display"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 	"reprise/internal/recording"
 )
 
@@ -54,14 +54,14 @@ The exit status is 1 if nothing matches.
 	return command
 }
 
-func (f *grepFlags) compilePattern(text string) (*debugger.Pattern, error) {
+func (f *grepFlags) compilePattern(text string) (*inspect.Pattern, error) {
 	if f.isLiteral {
 		text = regexp.QuoteMeta(text)
 	}
 	if f.ignoresCase {
 		text = "(?i)" + text
 	}
-	pattern, err := debugger.CompilePattern(text)
+	pattern, err := inspect.CompilePattern(text)
 	if err != nil {
 		return nil, newUsageError("PATTERN: %w", err)
 	}
@@ -93,7 +93,7 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 	} else if !f.runs.isEmpty() || filter.OnlyFailed {
 		return newUsageError("give either RUN or the flags that select runs")
 	}
-	options := debugger.SearchOptions{Pattern: pattern, MaxCount: int(f.maxCount)}
+	options := inspect.SearchOptions{Pattern: pattern, MaxCount: int(f.maxCount)}
 	if f.listsRunsOnly {
 		options.MaxCount = 1
 	}
@@ -117,7 +117,7 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 	return &exitError{status: exitNoMatch, cause: fmt.Errorf("no match in %s", display.FormatCount(len(runs), "run", "runs"))}
 }
 
-func (f *grepFlags) searchRun(ctx context.Context, catalog *recording.Catalog, run string, options debugger.SearchOptions) (_ []debugger.Match, err error) {
+func (f *grepFlags) searchRun(ctx context.Context, catalog *recording.Catalog, run string, options inspect.SearchOptions) (_ []inspect.Match, err error) {
 	opened, err := catalog.OpenRecording(ctx, run)
 	if err != nil {
 		return nil, err
@@ -136,7 +136,7 @@ func (f *grepFlags) searchRun(ctx context.Context, catalog *recording.Catalog, r
 		return nil, nil
 	}
 	f.hasSelectedProcess = true
-	engine, err := debugger.NewEngine(ctx, opened, f.formatter)
+	engine, err := inspect.NewEngine(ctx, opened, f.formatter)
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +147,7 @@ func (f *grepFlags) searchRun(ctx context.Context, catalog *recording.Catalog, r
 	return matches, err
 }
 
-func (f *grepFlags) writeMatches(output io.Writer, run string, matches []debugger.Match) error {
+func (f *grepFlags) writeMatches(output io.Writer, run string, matches []inspect.Match) error {
 	if f.isJSON {
 		for index := range matches {
 			matches[index].Run = run

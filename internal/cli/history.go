@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/causal"
-	"reprise/internal/debugger"
-	"reprise/internal/debugger/explain"
-	"reprise/internal/display"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/explain"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newHistoryCommand) }
@@ -36,7 +36,7 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 		if options.Key+*peer == "" || options.Limit < 0 {
 			return newUsageError("expected a nonempty --key or --peer, and a --limit of at least 0")
 		}
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) (err error) {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) (err error) {
 			if options.Processes = run.selected; *peer == "" {
 				run.announceScan()
 			} else if options.Peers, err = expandPeer(command.Context(), analyzer, *peer); err != nil {
@@ -66,7 +66,7 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 }
 
 // expandPeer returns peer and, unless it is a glob or the name of a component, the addresses to which it resolves.
-func expandPeer(ctx context.Context, analyzer *debugger.Analyzer, peer string) ([]string, error) {
+func expandPeer(ctx context.Context, analyzer *inspect.Analyzer, peer string) ([]string, error) {
 	isComponent := slices.ContainsFunc(analyzer.Index.ListComponents(), func(component causal.Component) bool { return component.Name == peer })
 	if isComponent || strings.ContainsAny(peer, "*?") {
 		return []string{peer}, nil

@@ -4,9 +4,9 @@ import (
 	"context"
 	"path/filepath"
 
-	"reprise/internal/causal"
-	"reprise/internal/config"
-	"reprise/internal/infer"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/fleet/config"
 	"reprise/internal/recording"
 )
 

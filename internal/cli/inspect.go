@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/debugger"
-	"reprise/internal/display"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 	"reprise/internal/recording"
 )
 
@@ -43,14 +43,14 @@ func (i *inspection) addProcessFlag(command *cobra.Command) *inspection {
 
 // inspectedRun is an open recording with its engine and the processes that -p selected.
 type inspectedRun struct {
-	*debugger.Engine
+	*inspect.Engine
 	opened   *recording.Recording
 	selected []int
 	output   io.Writer
 }
 
-// inspectRun opens RUN and calls inspect with a buffered standard output.
-func (i *inspection) inspectRun(command *cobra.Command, run string, inspect func(*inspectedRun) error) (err error) {
+// inspectRun opens RUN and calls visit with a buffered standard output.
+func (i *inspection) inspectRun(command *cobra.Command, run string, visit func(*inspectedRun) error) (err error) {
 	defer reserveHeap()()
 	opened, err := openRecording(command.Context(), run)
 	if err != nil {
@@ -61,12 +61,12 @@ func (i *inspection) inspectRun(command *cobra.Command, run string, inspect func
 	if err != nil {
 		return err
 	}
-	engine, err := debugger.NewEngine(command.Context(), opened, i.formatter)
+	engine, err := inspect.NewEngine(command.Context(), opened, i.formatter)
 	if err != nil {
 		return err
 	}
 	output := bufio.NewWriter(command.OutOrStdout())
-	return errors.Join(inspect(&inspectedRun{engine, opened, selected, output}), output.Flush())
+	return errors.Join(visit(&inspectedRun{engine, opened, selected, output}), output.Flush())
 }
 
 // reserveHeap makes the collector wait for at least reservedSize of garbage until release is
@@ -79,13 +79,13 @@ func reserveHeap() (release func()) {
 }
 
 // analyzeRun is inspectRun for the commands that need the causal index.
-func (i *inspection) analyzeRun(command *cobra.Command, run string, analyze func(*inspectedRun, *debugger.Analyzer) error) error {
+func (i *inspection) analyzeRun(command *cobra.Command, run string, analyze func(*inspectedRun, *inspect.Analyzer) error) error {
 	return i.inspectRun(command, run, func(run *inspectedRun) error {
 		index, err := openIndex(command.Context(), run.opened)
 		if err != nil {
 			return err
 		}
-		return errors.Join(analyze(run, debugger.NewAnalyzer(run.Engine, index)), index.Close())
+		return errors.Join(analyze(run, inspect.NewAnalyzer(run.Engine, index)), index.Close())
 	})
 }
 

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/causal"
-	"reprise/internal/config"
-	"reprise/internal/event"
-	"reprise/internal/quorum"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/fleet/config"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
+	"reprise/internal/storage/quorum"
 )
 
 // buildIndexFlag makes `reprise store` the child process that builds one index.

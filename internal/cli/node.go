@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/config"
-	"reprise/internal/node"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/node"
 )
 
 // runNode runs serve in the foreground until SIGINT or SIGTERM cancels its context.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/admission"
-	"reprise/internal/config"
-	"reprise/internal/display"
-	"reprise/internal/event"
+	"reprise/internal/capture/admission"
+	"reprise/internal/fleet/config"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/replay/report"
 )

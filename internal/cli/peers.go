@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/causal"
-	"reprise/internal/debugger"
-	"reprise/internal/display"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newPeersCommand) }
@@ -44,7 +44,7 @@ has no keys, so it is ordered only by content and timing, and races in it can be
 	}
 	flags := newInspection(command).addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			rows := listPeerRows(analyzer.Index.ListComponents(), &run.Formatter)
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, rows...)

@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"reprise/internal/debugger"
-	"reprise/internal/display"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newPsCommand) }
@@ -24,7 +24,7 @@ func newPsCommand() *cobra.Command {
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, summaries...)
 			}
-			return debugger.WriteProcessTable(run.output, summaries)
+			return inspect.WriteProcessTable(run.output, summaries)
 		})
 	}
 	return command

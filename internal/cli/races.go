@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/debugger"
-	"reprise/internal/debugger/explain"
-	"reprise/internal/display"
+	"reprise/internal/debug/explain"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newRacesCommand) }
@@ -25,7 +25,7 @@ func newRacesCommand() *cobra.Command {
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
 	limit := command.Flags().Uint16P("limit", "n", defaultLimit, "list at most `N` keys (0: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			var selected []int
 			if len(flags.processPatterns) > 0 {
 				selected = run.selected

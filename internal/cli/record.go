@@ -16,12 +16,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"reprise/internal/admission"
-	"reprise/internal/cluster"
-	"reprise/internal/config"
-	"reprise/internal/event"
-	"reprise/internal/launch"
-	"reprise/internal/shim"
+	"reprise/internal/capture/admission"
+	"reprise/internal/capture/launch"
+	"reprise/internal/capture/shim"
+	"reprise/internal/fleet/cluster"
+	"reprise/internal/fleet/config"
+	"reprise/internal/model/event"
 )
 
 // Exit statuses of record's own failures, as in env(1).

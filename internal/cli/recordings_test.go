@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 func listRunRecords(t *testing.T, cluster *testcluster.Cluster, flags ...string) []runRecord {

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/causal"
-	"reprise/internal/debugger"
-	"reprise/internal/descriptor"
-	"reprise/internal/display"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
@@ -123,7 +123,7 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Recording, index *causal.Index, selected []int) (_ *replay.Options, err error) {
 	processes := opened.ListProcesses()
 	options := &replay.Options{Log: opened, Selected: replay.ExpandSelection(processes, selected), RunsAhead: f.runsAhead && len(f.live.routes) == 0}
-	if err := debugger.AddRecordedSecrets(ctx, &f.formatter, opened, options.Selected); err != nil {
+	if err := inspect.AddRecordedSecrets(ctx, &f.formatter, opened, options.Selected); err != nil {
 		return nil, err
 	}
 	if len(f.sources) > 0 {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 
-	"reprise/internal/causal"
-	"reprise/internal/config"
-	"reprise/internal/display"
-	"reprise/internal/event"
-	"reprise/internal/live"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/fleet/config"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
+	"reprise/internal/replay/live"
 )
 
 // liveReplay is the part of the replay command behind --live.

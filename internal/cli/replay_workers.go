@@ -4,11 +4,11 @@ import (
 	"net"
 	"slices"
 
-	"reprise/internal/causal"
-	"reprise/internal/config"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/fleet/config"
 	"reprise/internal/recording"
 	"reprise/internal/replay"
-	"reprise/internal/worker"
+	"reprise/internal/replay/worker"
 )
 
 func validateWorkerAddresses(addresses []string) error {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/display"
-	"reprise/internal/version"
+	"reprise/internal/base/version"
+	"reprise/internal/model/display"
 )
 
 // Exit statuses of every command except record, which exits as env(1) does.

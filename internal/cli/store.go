@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/node"
-	"reprise/internal/pki"
-	"reprise/internal/quorum"
-	"reprise/internal/store"
+	"reprise/internal/fleet/node"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
 )
 
 func init() { registerCommand(newStoreCommand) }

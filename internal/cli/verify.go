@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/display"
+	"reprise/internal/model/display"
 	"reprise/internal/recording"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/version"
+	"reprise/internal/base/version"
 )
 
 func init() { registerCommand(newVersionCommand) }

@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/debugger"
-	"reprise/internal/debugger/timeline"
-	"reprise/internal/display"
-	"reprise/internal/web"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/timeline"
+	"reprise/internal/debug/web"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newViewCommand) }
@@ -49,7 +49,7 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 		if flags.from < 0 || flags.to != 0 && flags.to <= flags.from || flags.perfettoPath == "" && (flags.from != 0 || flags.to != 0) {
 			return newUsageError("--from %s and --to %s must be increasing offsets, and need --perfetto", flags.from, flags.to)
 		}
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			if flags.perfettoPath != "" {
 				return flags.writeTrace(command.Context(), analyzer, run.selected)
 			}
@@ -63,7 +63,7 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 	return command
 }
 
-func (f *viewFlags) writeTrace(ctx context.Context, analyzer *debugger.Analyzer, selected []int) error {
+func (f *viewFlags) writeTrace(ctx context.Context, analyzer *inspect.Analyzer, selected []int) error {
 	start, end := analyzer.GetRunSpan()
 	if duration := end.Sub(start); f.from > duration {
 		return newUsageError("--from is %s, and the run lasts %s", f.from, display.FormatDuration(duration))

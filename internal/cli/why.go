@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/causal"
-	"reprise/internal/debugger"
-	"reprise/internal/debugger/explain"
-	"reprise/internal/display"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/explain"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
 func init() { registerCommand(newWhyCommand) }
@@ -30,7 +30,7 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 	flags := newInspection(command).addJSONFlag(command)
 	readsStacks := command.Flags().Bool("stacks", false, "replay the Python scripts to read their stacks (default: if the scripts are short)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *debugger.Analyzer) error {
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			explainer := explain.New(analyzer)
 			explanation, err := explainRun(command.Context(), run, explainer, arguments[1:])
 			if errors.Is(err, explain.ErrNoFailure) {

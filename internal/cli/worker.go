@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/affinity"
-	"reprise/internal/config"
-	"reprise/internal/event"
-	"reprise/internal/node"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/node"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
-	"reprise/internal/worker"
+	"reprise/internal/replay/cpu"
+	"reprise/internal/replay/worker"
 )
 
 func init() { registerCommand(newWorkerCommand) }
@@ -87,7 +87,7 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 	// its calls. As a batch task it takes the calls together. See journal/workers.md.
 	const maxSharingCoreCount = 3
 	if server.CoreCount <= maxSharingCoreCount {
-		affinity.SetProcessBatchPolicy()
+		cpu.SetProcessBatchPolicy()
 	}
 	running.SetHealthCheck(func() error { return nil })
 	running.Logger.Info("listening", "address", listener.Addr().String())

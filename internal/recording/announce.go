@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/event"
-	"reprise/internal/quorum"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // Derived data is published as chunk blobs, a blob that lists them, and last a record whose

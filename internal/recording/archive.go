@@ -9,9 +9,9 @@ import (
 	"io"
 	"os"
 
-	"reprise/internal/event"
-	"reprise/internal/object"
-	"reprise/internal/quorum"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
 )
 
 // An export file, or archive, is

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"unicode"
 
-	"reprise/internal/descriptor"
-	"reprise/internal/event"
-	"reprise/internal/storerpc"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/storerpc"
 )
 
 // scanSet is everything that a manifest is a function of.

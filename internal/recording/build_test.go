@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
 )
 
 func TestRecordingHasTheProcessesAndEventsThatWereSaved(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/atomicfile"
-	"reprise/internal/event"
+	"reprise/internal/base/atomicfile"
+	"reprise/internal/model/event"
 )
 
 const (

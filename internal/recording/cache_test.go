@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
 )
 
 func TestCacheReturnsOnlyBytesThatHaveTheirHash(t *testing.T) {

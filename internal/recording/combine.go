@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"reprise/internal/quorum"
+	"reprise/internal/storage/quorum"
 )
 
 // maxCombinedRunCount bounds a combination, whose summary is saved in each of its runs.

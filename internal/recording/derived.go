@@ -7,7 +7,7 @@ import (
 	"os"
 	"sync/atomic"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 // A derived file is one that another package computes from a recording, such as the causal

@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
 )
 
 func TestDerivedFileIsPublishedOnceAndFetchedByChunk(t *testing.T) {

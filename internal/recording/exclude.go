@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"reprise/internal/quorum"
-	"reprise/internal/storerpc"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 // SealWithoutAgents writes a recording of the runs that name stands for, with a data_loss gap in

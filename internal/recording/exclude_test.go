@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
-	"reprise/internal/pki"
-	"reprise/internal/quorum"
-	"reprise/internal/store/storetest"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store/storetest"
 )
 
 // saveAsAgent saves a stream with the certificate of the named agent.

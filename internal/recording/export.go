@@ -8,9 +8,9 @@ import (
 	"os"
 	"sync"
 
-	"reprise/internal/atomicfile"
-	"reprise/internal/event"
-	"reprise/internal/quorum"
+	"reprise/internal/base/atomicfile"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // ExportRecording writes the recording that name stands for to output as one self-contained

@@ -13,10 +13,10 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
-	"reprise/internal/quorum"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/storage/quorum"
 )
 
 func TestEveryStoreExportsTheSameBytesOnItsOwn(t *testing.T) {

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
-	"reprise/internal/object"
-	"reprise/internal/pki"
-	"reprise/internal/quorum"
-	"reprise/internal/segment"
-	"reprise/internal/store/storetest"
+	"reprise/internal/capture/segment"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store/storetest"
 )
 
 const testRetention = 72 * time.Hour

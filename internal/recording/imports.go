@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"reprise/internal/atomicfile"
+	"reprise/internal/base/atomicfile"
 )
 
 // The files of an imported recording are named by its ID and these extensions.

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
-	"reprise/internal/object"
-	"reprise/internal/pki"
-	"reprise/internal/quorum"
-	"reprise/internal/store/storetest"
-	"reprise/internal/storerpc"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store/storetest"
+	"reprise/internal/storage/storerpc"
 )
 
 // tombstoneDropper fails every append of a tombstone.

@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/quorum"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // listedPrefixes select the records whose data a listing needs.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
 )
 
 func TestListingDescribesRunsThatNobodySealed(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/quorum"
-	"reprise/internal/stall"
+	"reprise/internal/base/stall"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/event"
-	"reprise/internal/quorum"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // deriveRetryInterval keeps a build that always fails from occupying the store's cores.

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"reprise/internal/event"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
 )
 
 // addScan adds what another stream says about the same process. It does not modify other.

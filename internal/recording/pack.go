@@ -12,8 +12,8 @@ import (
 	"os"
 	"slices"
 
-	"reprise/internal/event"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
 )
 
 // packVersion is part of the names of packs, so that programs that disagree on the format

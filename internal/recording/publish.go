@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"reprise/internal/event"
-	"reprise/internal/quorum"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // chunkSize is the least size of a chunk, the unit in which a published pack is fetched,

@@ -7,7 +7,7 @@ import (
 	"sort"
 	"sync"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 // OpenEvents implements event.Log.

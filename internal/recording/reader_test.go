@@ -9,9 +9,9 @@ import (
 	"sync"
 	"testing"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
 )
 
 // newLongScript returns a script of several blocks with an overflow gap in the middle.

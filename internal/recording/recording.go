@@ -30,7 +30,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 // Recording is an open recording. It is safe for concurrent use.

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"reprise/internal/event"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
 )
 
 const (

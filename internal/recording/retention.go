@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"reprise/internal/atomicfile"
-	"reprise/internal/event"
-	"reprise/internal/quorum"
+	"reprise/internal/base/atomicfile"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // getExpiryTime is the retention policy. It returns the zero time for a run that is kept.

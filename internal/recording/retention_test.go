@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
-	"reprise/internal/quorum"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/storage/quorum"
 )
 
 func TestOnlySuccessfulRunsWithoutGapsExpire(t *testing.T) {

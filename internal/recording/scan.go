@@ -3,9 +3,9 @@ package recording
 import (
 	"fmt"
 
-	"reprise/internal/event"
-	"reprise/internal/quorum"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // maxImpliedGapCount bounds the implied gaps that a manifest lists for one process. A

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/quorum"
+	"reprise/internal/storage/quorum"
 )
 
 const (

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
-	"reprise/internal/pki"
-	"reprise/internal/quorum"
-	"reprise/internal/segment"
-	"reprise/internal/store"
-	"reprise/internal/store/storetest"
+	"reprise/internal/capture/segment"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
+	"reprise/internal/storage/store/storetest"
 )
 
 func requireError(t testing.TB, err error, expectedText string) {

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 // maxListedNameCount bounds the script names that an error message lists.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"reprise/internal/event"
-	"reprise/internal/event/eventtest"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
 )
 
 func newSelectionProcesses() []event.Process {

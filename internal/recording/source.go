@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/quorum"
-	"reprise/internal/segment"
-	"reprise/internal/stall"
-	"reprise/internal/storerpc"
+	"reprise/internal/base/stall"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
 )
 
 // maxBlobSize bounds one code file. Blobs are held in memory.

@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"sync"
 
-	"reprise/internal/event"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
 )
 
 // A block ends at either limit. Decoded, it takes under 1 MB, so hundreds of readers fit in memory.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/quorum"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // The records that this package saves in a run. Each name determines its data.

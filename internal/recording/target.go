@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"reprise/internal/event"
-	"reprise/internal/quorum"
-	"reprise/internal/stall"
+	"reprise/internal/base/stall"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 // target is what a RUN argument names. Exactly one of runs and archivePath is set.

@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
-	"reprise/internal/event"
-	"reprise/internal/segment"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
 )
 
 // maxProcessNameLength bounds hierarchical names, which grow with every generation of a

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/event"
-	"reprise/internal/shim/shimtest"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 )
 
 // The kernel is the oracle: see testdata/call_probe.c.

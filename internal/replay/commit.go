@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"reprise/internal/causal"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/event"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 // splitPaths separates the buffers that the call of an input read, which are all paths, from the others.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/event"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/shim/shimtest"
 )
 
 var damageCount = flag.Int("damages", 60, "number of damaged recordings to replay")

@@ -3,10 +3,10 @@ package replay
 import (
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/access"
-	"reprise/internal/channel"
-	"reprise/internal/event"
+	"reprise/internal/model/access"
+	"reprise/internal/model/event"
 	"reprise/internal/replay/edit"
+	"reprise/internal/replay/shm"
 )
 
 // feedEdited aligns an edited script with its recording. It works in lockstep, since it
@@ -116,8 +116,8 @@ func (p *process) chooseAddress(call *event.Event) int64 {
 	case call.Call != unix.SYS_MMAP:
 		return 0
 	}
-	address = channel.ScratchAddress + p.memory.scratchSize
-	if size > channel.ReservedEnd-address {
+	address = shm.ScratchAddress + p.memory.scratchSize
+	if size > shm.ReservedEnd-address {
 		return -int64(unix.ENOMEM)
 	}
 	p.memory.scratchSize += roundUpToPage(size)

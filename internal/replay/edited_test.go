@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/event"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
-	"reprise/internal/shim/shimtest"
 )
 
 // recordAndEdit records files[0] with the interpreter, and replays it with "#EDIT" in each file replaced.

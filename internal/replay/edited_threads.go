@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 	"reprise/internal/replay/edit"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/channel"
-	"reprise/internal/event"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/shm"
 )
 
 // prepareFault lets the current thread raise the signal that it is about to, even if that is
@@ -24,7 +24,7 @@ func (p *process) prepareFault(fault *event.Event) {
 
 // setAlternateTop puts the frame of a fault or preemption on the stack on which it was recorded.
 func (p *process) setAlternateTop(interruption *event.Event) {
-	p.writeUint64(p.channel.GetFrameAddress()+channel.AlternateTopOffset, p.getAlternateTop(interruption.Arguments[1]))
+	p.writeUint64(p.channel.GetFrameAddress()+shm.AlternateTopOffset, p.getAlternateTop(interruption.Arguments[1]))
 }
 
 // getAlternateTop returns the top of the stack that a handler switches to. An edited
@@ -47,7 +47,7 @@ func isRawClockRead(e *event.Event) bool {
 // against this clock and repeats that until two results agree, which in virtual time they never would.
 func (p *process) resumeAfterRawClock(clockRead *event.Event) {
 	content, order := clockRead.Buffers.Find(event.RoleStruct), binary.LittleEndian
-	p.writeUint64(p.channel.GetFrameAddress()+channel.TimestampOffset, order.Uint64(content)*uint64(time.Second)+order.Uint64(content[8:]))
+	p.writeUint64(p.channel.GetFrameAddress()+shm.TimestampOffset, order.Uint64(content)*uint64(time.Second)+order.Uint64(content[8:]))
 	p.sendSystemCall(clockRead, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
 	p.resume()
 	p.sendSystemCall(clockRead, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_ENABLE)

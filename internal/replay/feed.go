@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/channel"
-	"reprise/internal/event"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/shm"
 )
 
 // Bounds on how far the feeder runs ahead of the script, and on one step.
@@ -23,7 +23,7 @@ func (p *process) feedAvailable() (hasProgress bool, err error) {
 		return false, nil
 	}
 	for range maxEventsPerStep {
-		if p.isQueueFull = p.checks.getLength() >= maxQueuedChecks; p.isQueueFull || p.channel != nil && p.channel.GetUnsentSize() > channel.RingSize {
+		if p.isQueueFull = p.checks.getLength() >= maxQueuedChecks; p.isQueueFull || p.channel != nil && p.channel.GetUnsentSize() > shm.RingSize {
 			break
 		}
 		next, err := p.peekEvent()
@@ -147,7 +147,7 @@ func (p *process) resume() {
 // finishCall answers the owner's call.
 func (p *process) finishCall(owner *thread, result int64, buffers event.Buffers) {
 	p.switchTo(owner)
-	p.channel.Send(channel.CommandFinish, buffers, uint64(result))
+	p.channel.Send(shm.CommandFinish, buffers, uint64(result))
 	p.needsResume = true
 }
 

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/causal"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/event"
 )
 
 const cacheLineSize = 64

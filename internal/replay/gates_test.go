@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/causal"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/shim/shimtest"
 )
 
 const writeCount = 3000 // more than a script may run ahead

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/causal"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/shim/shimtest"
 )
 
 func findEvent(t *testing.T, events []event.Event, kind event.Kind, call event.Call) int {

@@ -6,10 +6,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/causal"
-	"reprise/internal/channel"
-	"reprise/internal/event"
-	"reprise/internal/sandbox"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/sandbox"
+	"reprise/internal/replay/shm"
 )
 
 // Indexes into the arguments of clone.
@@ -22,11 +22,11 @@ const (
 )
 
 func (p *process) writeUint32(address uint64, value uint32) {
-	p.channel.Send(channel.CommandWrite, binary.LittleEndian.AppendUint32(nil, value), address)
+	p.channel.Send(shm.CommandWrite, binary.LittleEndian.AppendUint32(nil, value), address)
 }
 
 func (p *process) writeUint64(address, value uint64) {
-	p.channel.Send(channel.CommandWrite, binary.LittleEndian.AppendUint64(nil, value), address)
+	p.channel.Send(shm.CommandWrite, binary.LittleEndian.AppendUint64(nil, value), address)
 }
 
 // openChannel prepares the commands that every new process of the sandbox runs first.
@@ -78,7 +78,7 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 		child.editor = p.editor.Fork(child.summary.PID)
 	}
 	if stack := arguments[cloneStack]; stack != 0 {
-		child.writeUint64(child.channel.GetFrameAddress()+uint64(unsafe.Offsetof(channel.Frame{}.StackPointer)), stack)
+		child.writeUint64(child.channel.GetFrameAddress()+uint64(unsafe.Offsetof(shm.Frame{}.StackPointer)), stack)
 	}
 	if arguments[cloneFlags]&unix.CLONE_CHILD_SETTID != 0 {
 		child.writeUint32(arguments[cloneChildID], child.summary.PID)
@@ -90,7 +90,7 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 		flags, p.vforkChild = sandbox.VforkFlags, child
 	}
 	p.switchTo(owner)
-	p.channel.Send(channel.CommandClone, nil, flags, child.channel.GetAddress())
+	p.channel.Send(shm.CommandClone, nil, flags, child.channel.GetAddress())
 	if p.vforkChild == nil {
 		p.checks.push(check{kind: checkSuccess, event: entry})
 	}

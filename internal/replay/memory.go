@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/channel"
-	"reprise/internal/event"
-	"reprise/internal/sandbox"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/sandbox"
+	"reprise/internal/replay/shm"
 )
 
 const (
@@ -65,7 +65,7 @@ func (p *process) applyMemoryCall(call, e *event.Event) error {
 	case unix.SYS_BRK:
 		p.moveBreak(e, result)
 	case event.CallZeroMemory:
-		p.channel.Send(channel.CommandWrite, make([]byte, min(length, pageSize)), address)
+		p.channel.Send(shm.CommandWrite, make([]byte, min(length, pageSize)), address)
 	default:
 	}
 	return nil
@@ -99,14 +99,14 @@ func (p *process) mapMemory(call, e *event.Event) error {
 		}
 	} else if content := e.Buffers.Find(event.RoleFileContent); len(content) > 0 {
 		p.mapAnonymous(e, address, length, readWrite, placement)
-		p.channel.Send(channel.CommandWrite, content, address)
+		p.channel.Send(shm.CommandWrite, content, address)
 		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, address, length, protection)
 	} else {
 		p.mapAnonymous(e, address, length, protection, placement)
 	}
 	// Only the dynamic loader passes MAP_DENYWRITE.
 	if offset == 0 && flags&unix.MAP_DENYWRITE != 0 && isHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) {
-		p.channel.Send(channel.CommandHook, nil, address, length)
+		p.channel.Send(shm.CommandHook, nil, address, length)
 	}
 	return nil
 }
@@ -135,8 +135,8 @@ func (p *process) startImage(image *event.Event) error {
 	stackEnd, stackSize := roundUpToPage(stackPointer+uint64(len(content))), roundUpToPage(min(max(stackLimit, minStackSize), maxStackSize))
 	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite, unix.MAP_FIXED_NOREPLACE)
 	p.memory.stackStart, p.memory.stackEnd = stackEnd-stackSize, stackEnd
-	p.channel.Send(channel.CommandWrite, content, stackPointer)
-	p.channel.Send(channel.CommandStart, nil, entry, stackPointer, stubArea)
+	p.channel.Send(shm.CommandWrite, content, stackPointer)
+	p.channel.Send(shm.CommandStart, nil, entry, stackPointer, stubArea)
 	p.memory.programBreak, p.isLoading, p.needsResume = programBreak, false, true
 	return nil
 }

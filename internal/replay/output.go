@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"reprise/internal/descriptor"
+	"reprise/internal/model/descriptor"
 )
 
 // scriptOutput merges what the processes of one script write to its standard streams.

@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/event"
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/ring"
-	"reprise/internal/shim/shimtest"
 )
 
 func TestOutputOfUnrecordedProgramIsReportedAsAbsent(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/affinity"
-	"reprise/internal/channel"
-	"reprise/internal/event"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/cpu"
+	"reprise/internal/replay/shm"
 )
 
 // Waking a script on an idle core takes an interrupt, which in a virtual machine costs the poller
@@ -64,7 +64,7 @@ func (p *process) moveToIdlestCore() {
 	}
 	if idlest != current.core {
 		current.core = idlest
-		affinity.MoveTask(p.hostID, idlest.number)
+		cpu.MoveTask(p.hostID, idlest.number)
 	}
 }
 
@@ -74,7 +74,7 @@ func (s *Session) placeProcesses(live []*process) {
 	cores, isReserved := s.layout.scriptCores, s.layout.isReserved()
 	_, spinCount := s.getSpinLimits()
 	if !isReserved {
-		cores = affinity.ListAllowedCores()
+		cores = cpu.ListAllowedCores()
 	}
 	loopCount := 0
 	if isReserved && spinCount == 0 {
@@ -83,12 +83,12 @@ func (s *Session) placeProcesses(live []*process) {
 	s.setIdleLoopCount(loopCount)
 	hostIDs := s.sandbox.MapProcessIDs()
 	for _, hostID := range hostIDs {
-		affinity.MoveTask(hostID, cores...)
-		affinity.SetBatchPolicy(hostID, isReserved)
+		cpu.MoveTask(hostID, cores...)
+		cpu.SetBatchPolicy(hostID, isReserved)
 	}
 	for index, loop := range s.idleLoops[:s.idleLoopCount] {
 		if hostID, isKnown := hostIDs[loop.GetProcessID()]; isKnown {
-			affinity.MoveTask(hostID, cores[index])
+			cpu.MoveTask(hostID, cores[index])
 			_ = unix.Setpriority(unix.PRIO_PROCESS, hostID, idleLoopNiceValue) // only affects speed
 		}
 	}
@@ -108,7 +108,7 @@ func (s *Session) placeProcesses(live []*process) {
 			index := ordinal % len(scriptCores)
 			process.setPoller(s.pollers[index%s.layout.pollerCount])
 			process.hostID, process.placement.core = hostID, scriptCores[index]
-			affinity.MoveTask(hostID, scriptCores[index].number)
+			cpu.MoveTask(hostID, scriptCores[index].number)
 		}
 	}
 }
@@ -140,7 +140,7 @@ func (s *Session) setIdleLoopCount(count int) {
 func (s *Session) restartIdleLoops() {
 	for _, loop := range s.idleLoops[:s.idleLoopCount] {
 		loop.SetSpinCount(idleLoopSpinCount)
-		loop.Send(channel.CommandNone, nil)
+		loop.Send(shm.CommandNone, nil)
 		loop.Flush()
 	}
 }

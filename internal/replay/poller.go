@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/channel"
+	"reprise/internal/replay/shm"
 )
 
 // The measurements behind these values are in journal/gating.md and journal/replay-scale.md.
@@ -25,14 +25,14 @@ type watch struct {
 	process      *process
 	counter      *counter // nil if the process must be stepped in every pass
 	awaitedCount uint64
-	records      channel.RecordWatch
+	records      shm.RecordWatch
 }
 
 // poller steps a share of the processes.
 type poller struct {
 	session     *Session
 	index       int
-	doorbell    *channel.Doorbell
+	doorbell    *shm.Doorbell
 	watches     []watch
 	wakeUps     []*process
 	scriptCores []*scriptCore
@@ -165,9 +165,9 @@ func (p *poller) sleep(idleTime time.Duration) (hasProgress bool) {
 	if p.session.options.IsPartial {
 		runtime.Gosched() // this thread sends the counters that Options.Advance has queued, before another could wake up
 	}
-	level, timeout := uint32(channel.WakeOnRecord), watchdogInterval
+	level, timeout := uint32(shm.WakeOnRecord), watchdogInterval
 	if p.session.options.RunsAhead && idleTime < roundInterval {
-		level, timeout = channel.WakeOnBlock, roundInterval
+		level, timeout = shm.WakeOnBlock, roundInterval
 	} else {
 		p.round++ // the last look at the channels must not be skipped
 	}

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/channel"
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 	"reprise/internal/replay/edit"
+	"reprise/internal/replay/shm"
 )
 
 // A preemption after a step has no position, so replay can only approximate it: from that
@@ -59,7 +59,7 @@ const noStepLimit = 1 << 63
 
 // setStepLimit preempts the current thread at the start of its step number stepCount.
 func (p *process) setStepLimit(stepCount uint64) {
-	p.writeUint64(p.channel.GetFrameAddress()+channel.StepCountOffset, noStepLimit-stepCount)
+	p.writeUint64(p.channel.GetFrameAddress()+shm.StepCountOffset, noStepLimit-stepCount)
 }
 
 func (p *process) setPreemptionTimer(e *event.Event, period time.Duration) {

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/event"
-	"reprise/internal/sandbox"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/sandbox"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/channel"
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 	"reprise/internal/replay/edit"
-	"reprise/internal/sandbox"
+	"reprise/internal/replay/sandbox"
+	"reprise/internal/replay/shm"
 )
 
 const (
@@ -33,7 +33,7 @@ var returnCode = []byte{0x48, 0x89, 0xc7, 0xb8, returnCall & 0xff, returnCall >>
 // debugger calls functions. Nothing that happens in it affects the replay.
 type Probe struct {
 	process      *process
-	doorbell     *channel.Doorbell
+	doorbell     *shm.Doorbell
 	stackPointer uint64
 }
 
@@ -55,7 +55,7 @@ func (s *Session) OpenProbe(processIndex int) (*Probe, error) {
 	if len(original.batch) > 0 && int(original.batch[0].Thread) < len(original.threads) {
 		original.switchTo(original.threads[original.batch[0].Thread])
 	}
-	original.channel.Send(channel.CommandClone, nil, sandbox.ForkFlags, probe.process.channel.GetAddress())
+	original.channel.Send(shm.CommandClone, nil, sandbox.ForkFlags, probe.process.channel.GetAddress())
 	original.switchTo(running)
 	var reply event.Event
 	if err := original.channel.Await(original.poller.doorbell, &reply, probeTimeout); err != nil {
@@ -67,7 +67,7 @@ func (s *Session) OpenProbe(processIndex int) (*Probe, error) {
 	stackTop := probe.allocate(probeStackSize, readWrite) + probeStackSize
 	probe.stackPointer = stackTop - 8 // as after a call instruction
 	returnAddress := probe.allocate(pageSize, readWrite|unix.PROT_EXEC)
-	probe.process.channel.Send(channel.CommandWrite, returnCode, returnAddress)
+	probe.process.channel.Send(shm.CommandWrite, returnCode, returnAddress)
 	probe.process.writeUint64(probe.stackPointer, returnAddress)
 	return probe, nil
 }
@@ -82,7 +82,7 @@ func (p *Probe) allocate(size, protection uint64) uint64 {
 // AddString places text, with a terminator, in the copy and returns its address.
 func (p *Probe) AddString(text string) uint64 {
 	address := p.allocate(uint64(len(text)+1), readWrite)
-	p.process.channel.Send(channel.CommandWrite, []byte(text), address)
+	p.process.channel.Send(shm.CommandWrite, []byte(text), address)
 	return address
 }
 
@@ -115,10 +115,10 @@ func (p *Probe) FindSymbol(ctx context.Context, name string) (uint64, error) {
 // returns its result. serve answers the calls that it makes, other than those that manage
 // private memory, and may block. After an error the probe can only be closed.
 func (p *Probe) CallFunction(serve func(call *event.Event) (edit.Answer, error), address uint64, arguments ...uint64) (uint64, error) {
-	frame := channel.Frame{ReturnAddress: address, StackPointer: p.stackPointer}
+	frame := shm.Frame{ReturnAddress: address, StackPointer: p.stackPointer}
 	copy(frame.Arguments[:3], arguments)
 	encoded, _ := binary.Append(make([]byte, 0, unsafe.Sizeof(frame)), binary.LittleEndian, &frame) // the type has a fixed size
-	p.process.channel.Send(channel.CommandWrite, encoded, p.process.channel.GetFrameAddress())
+	p.process.channel.Send(shm.CommandWrite, encoded, p.process.channel.GetFrameAddress())
 	for owner := p.process.thread; ; {
 		p.process.resume()
 		if err := p.awaitChecks(); err != nil {

@@ -6,10 +6,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/event"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
-	"reprise/internal/shim/shimtest"
 )
 
 func TestProbeRunsPythonWithoutDisturbingReplay(t *testing.T) {

@@ -3,10 +3,10 @@ package replay
 import (
 	"sync/atomic"
 
-	"reprise/internal/channel"
-	"reprise/internal/descriptor"
-	"reprise/internal/event"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 	"reprise/internal/replay/edit"
+	"reprise/internal/replay/shm"
 )
 
 // process is one replayed process. Only its poller touches it once it is active,
@@ -19,15 +19,15 @@ type process struct {
 	children map[uint64]*process // by the access that creates them
 	output   *scriptOutput
 
-	doorbell     atomic.Pointer[channel.Doorbell] // that of poller
+	doorbell     atomic.Pointer[shm.Doorbell] // that of poller
 	counter      *counter
 	hasLeftImage atomic.Bool  // it has ended or executed a program, which releases a vfork parent
 	outputTime   atomic.Int64 // no later output of this process is older
 
 	state   State
 	gap     event.Gap
-	channel *channel.Channel // nil before the first program starts and after the end
-	hostID  int              // the PID of channel's process outside the sandbox, or 0 if it has not been looked up
+	channel *shm.Channel // nil before the first program starts and after the end
+	hostID  int          // the PID of channel's process outside the sandbox, or 0 if it has not been looked up
 
 	commits commitQueue // used only if the script runs ahead
 	gates   gateList    // then the committer's, and otherwise the feeder's

@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"testing"
 
-	"reprise/internal/shim/shimtest"
+	"reprise/internal/capture/shim/shimtest"
 )
 
 // Each case exercises one mechanism of the shim. Its output must match the pattern when

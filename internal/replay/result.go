@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"reprise/internal/causal"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/event"
 )
 
 // Status is the outcome of Run.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/affinity"
+	"reprise/internal/replay/cpu"
 )
 
 const (
@@ -22,7 +22,7 @@ type scheduler struct {
 	session         *Session
 	interval        time.Duration
 	chooseCoreCount func(loadSample) int
-	reservation     affinity.Reservation
+	reservation     cpu.Reservation
 
 	stallCount atomic.Uint64
 	// isContended says that spinning on shared cores would keep other threads from them.
@@ -39,7 +39,7 @@ type scheduler struct {
 func newScheduler(session *Session) *scheduler {
 	return &scheduler{
 		session: session, interval: sampleInterval, chooseCoreCount: (&reservationPolicy{}).chooseCoreCount,
-		reservation: affinity.Reservation{ClaimPath: affinity.SharedClaimPath, CoreCount: session.options.CoreCount},
+		reservation: cpu.Reservation{ClaimPath: cpu.SharedClaimPath, CoreCount: session.options.CoreCount},
 	}
 }
 
@@ -89,7 +89,7 @@ func (s *scheduler) startPollers(ctx context.Context) <-chan struct{} {
 	var running sync.WaitGroup
 	for index, poller := range session.pollers[:session.layout.pollerCount] {
 		if cores := session.layout.pollerCores; len(cores) > 0 {
-			running.Go(func() { affinity.RunOnCore(cores[index], func() { poller.run(ctx) }) })
+			running.Go(func() { cpu.RunOnCore(cores[index], func() { poller.run(ctx) }) })
 		} else {
 			running.Go(func() { poller.run(ctx) })
 		}

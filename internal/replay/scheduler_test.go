@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/affinity"
-	"reprise/internal/causal"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/shim/shimtest"
+	"reprise/internal/replay/cpu"
 )
 
 func cycleReservations(t *testing.T, session *replayer) {
@@ -56,8 +56,8 @@ func TestGatesHoldWhileReservationsChange(t *testing.T) {
 		t.Errorf("the %d writes are not in the order of the gates", len(writers))
 	}
 	var cores unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &cores); err != nil || cores.Count() != len(affinity.ListAllowedCores()) {
-		t.Errorf("after the replay a thread has %d cores, expected %d; error: %v", cores.Count(), len(affinity.ListAllowedCores()), err)
+	if err := unix.SchedGetaffinity(0, &cores); err != nil || cores.Count() != len(cpu.ListAllowedCores()) {
+		t.Errorf("after the replay a thread has %d cores, expected %d; error: %v", cores.Count(), len(cpu.ListAllowedCores()), err)
 	}
 }
 

@@ -27,13 +27,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/affinity"
-	"reprise/internal/causal"
-	"reprise/internal/channel"
-	"reprise/internal/descriptor"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/edit"
-	"reprise/internal/sandbox"
+	"reprise/internal/replay/sandbox"
+	"reprise/internal/replay/shm"
 )
 
 // DefaultStallTimeout is the default of Options.StallTimeout.
@@ -99,7 +99,7 @@ type Session struct {
 	layout    layout     // changes only while no poller runs
 	scheduler *scheduler
 	// idleLoops has a process for each core that scripts sleep on. The first idleLoopCount are in use.
-	idleLoops     []*channel.Channel
+	idleLoops     []*shm.Channel
 	idleLoopCount int
 	committer     committer
 	// isGateListComplete is set once Options.StreamGates has delivered every gate.
@@ -148,7 +148,7 @@ func Start(options Options) (*Session, error) {
 		return nil, err
 	}
 	for _, hostID := range started.MapProcessIDs() { // the reservation of another session may have confined this thread
-		affinity.MoveTask(hostID, affinity.ListAllowedCores()...)
+		cpu.MoveTask(hostID, cpu.ListAllowedCores()...)
 	}
 	session := &Session{options: options, sandbox: started, processes: make([]*process, len(options.Log.ListProcesses()))}
 	session.lifetime, session.cancel = context.WithCancel(context.Background())

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/descriptor"
-	"reprise/internal/event"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 )
 
 // OutputLimits says how the replayed output may differ from what the script's caller received.

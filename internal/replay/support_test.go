@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/causal"
-	"reprise/internal/descriptor"
-	"reprise/internal/display"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/display"
 	"reprise/internal/replay"
-	"reprise/internal/shim/shimtest"
 )
 
 const python = "/usr/bin/python3"

@@ -6,18 +6,18 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/channel"
-	"reprise/internal/event"
-	"reprise/internal/sandbox"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/sandbox"
+	"reprise/internal/replay/shm"
 )
 
 func getContextAddress(owner *thread) uint64 {
-	return channel.ContextAddress + uint64(owner.number)*uint64(unsafe.Sizeof(channel.Context{}))
+	return shm.ContextAddress + uint64(owner.number)*uint64(unsafe.Sizeof(shm.Context{}))
 }
 
 func (p *process) switchTo(next *thread) {
 	if p.thread != next {
-		p.channel.Send(channel.CommandSwitch, nil, getContextAddress(p.thread), getContextAddress(next))
+		p.channel.Send(shm.CommandSwitch, nil, getContextAddress(p.thread), getContextAddress(next))
 		p.thread = next
 	}
 }
@@ -31,10 +31,10 @@ func (p *process) createThread(creator *thread, call *event.Event, threadID uint
 	p.threads = append(p.threads, created)
 	context := getContextAddress(created)
 	p.switchTo(creator)
-	p.channel.Send(channel.CommandSwitch, nil, context, context)
-	p.writeUint64(context+uint64(unsafe.Offsetof(channel.Context{}.Frame)+unsafe.Offsetof(channel.Frame{}.StackPointer)), call.Arguments[cloneStack])
+	p.channel.Send(shm.CommandSwitch, nil, context, context)
+	p.writeUint64(context+uint64(unsafe.Offsetof(shm.Context{}.Frame)+unsafe.Offsetof(shm.Frame{}.StackPointer)), call.Arguments[cloneStack])
 	if flags&unix.CLONE_SETTLS != 0 {
-		p.writeUint64(context+uint64(unsafe.Offsetof(channel.Context{}.ThreadPointer)), call.Arguments[cloneThreadPointer])
+		p.writeUint64(context+uint64(unsafe.Offsetof(shm.Context{}.ThreadPointer)), call.Arguments[cloneThreadPointer])
 	}
 	if flags&unix.CLONE_PARENT_SETTID != 0 {
 		p.writeUint32(call.Arguments[cloneParentID], threadID)
@@ -63,7 +63,7 @@ func (p *process) releaseFutexes(owner *thread, exit *event.Event) {
 func (p *process) enterHandler(owner *thread, entry *event.Event) {
 	const handler, restorer, alternateTop, savedMask = 1, 3, 4, 5
 	p.switchTo(owner)
-	p.channel.Send(channel.CommandSignal, entry.Buffers.Find(event.RoleStruct), entry.Arguments[handler], entry.Arguments[restorer],
+	p.channel.Send(shm.CommandSignal, entry.Buffers.Find(event.RoleStruct), entry.Arguments[handler], entry.Arguments[restorer],
 		p.getAlternateTop(entry.Arguments[alternateTop]), entry.Arguments[savedMask])
 	p.needsResume = true
 }

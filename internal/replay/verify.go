@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 type checkKind uint8

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"reprise/internal/affinity"
-	"reprise/internal/event"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/cpu"
 )
 
 const (
@@ -27,7 +27,7 @@ type stallTimer struct {
 }
 
 // advance adds the time since the last call of the watchdog.
-func (t *stallTimer) advance(interval time.Duration, readUsage func() affinity.Usage) {
+func (t *stallTimer) advance(interval time.Duration, readUsage func() cpu.Usage) {
 	if t.unsampledTime += interval; t.unsampledTime < usageInterval {
 		return
 	}
@@ -95,7 +95,7 @@ func (p *process) checkAlignment(e *event.Event) error {
 	if current.event != e {
 		*current = alignment{event: e, checkTime: now}
 	}
-	current.stall.advance(now.Sub(current.checkTime), func() affinity.Usage { return affinity.Usage{IsRunnable: true, CPUTime: p.readUsage().CPUTime} })
+	current.stall.advance(now.Sub(current.checkTime), func() cpu.Usage { return cpu.Usage{IsRunnable: true, CPUTime: p.readUsage().CPUTime} })
 	current.stall.stallTime, current.checkTime = current.stall.stallTime+addedCallTime, now
 	if timeout := p.getStallTimeout(); current.stall.stallTime > timeout {
 		return p.newDivergence(e, nil, fmt.Sprintf("the process made only calls that are not recorded for %v", timeout.Round(time.Second)))
@@ -104,11 +104,11 @@ func (p *process) checkAlignment(e *event.Event) error {
 }
 
 // readUsage returns the zero value for a process that cannot be found, whose stall is thus measured in real time.
-func (p *process) readUsage() affinity.Usage {
+func (p *process) readUsage() cpu.Usage {
 	if p.hostID == 0 {
 		p.hostID = p.session.sandbox.MapProcessIDs()[p.channel.GetProcessID()]
 	}
-	return affinity.ReadUsage(p.hostID)
+	return cpu.ReadUsage(p.hostID)
 }
 
 // getStallTimeout returns how long the process may take to make its next recorded call.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/affinity"
+	"reprise/internal/replay/cpu"
 )
 
 func TestStallTimerLeavesOutTheWaitForACore(t *testing.T) {
@@ -23,8 +23,8 @@ func TestStallTimerLeavesOutTheWaitForACore(t *testing.T) {
 	} {
 		var timer stallTimer
 		for now := test.interval; now <= duration; now += test.interval {
-			timer.advance(test.interval, func() affinity.Usage {
-				return affinity.Usage{IsRunnable: test.isRunnable, CPUTime: time.Hour + time.Duration(test.coreShare*float64(now))}
+			timer.advance(test.interval, func() cpu.Usage {
+				return cpu.Usage{IsRunnable: test.isRunnable, CPUTime: time.Hour + time.Duration(test.coreShare*float64(now))}
 			})
 		}
 		if timer.stallTime > test.expectedTime || timer.stallTime < test.expectedTime-usageInterval {

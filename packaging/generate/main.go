@@ -15,8 +15,8 @@ import (
 	"github.com/cpuguy83/go-md2man/v2/md2man"
 	"github.com/spf13/cobra/doc"
 
+	"reprise/internal/base/version"
 	"reprise/internal/cli"
-	"reprise/internal/version"
 )
 
 func main() {

@@ -3,37 +3,42 @@ package architecture
 
 import (
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
-// layers orders the directories of internal/ along the data flow. A package may import
-// its own layer and earlier ones. Test files may import anything.
+// layers orders the directories of internal/ along the data flow. A package belongs to the layer
+// of its longest listed prefix, and may import that layer and earlier ones. Test files may import anything.
 var layers = [][]string{
-	{"affinity", "atomicfile", "spill", "stall", "tomlfile", "version"},
-	{"config", "node", "pki"},
-	{"event", "descriptor", "display"},
-	{"ring", "channel", "shim", "launch", "admission", "segment"},
-	{"object", "transport", "storerpc", "store", "quorum"},
-	{"agent"},
+	{"base"},
+	{"fleet/config", "fleet/node", "fleet/pki"},
+	{"model"},
+	{"capture", "replay/shm", "replay/cpu"},
+	{"fleet/transport", "storage"},
+	{"capture/agent"},
 	{"recording"},
-	{"access", "protocol", "traffic"},
-	{"causal", "infer"},
-	{"sandbox", "replay", "live", "worker"},
-	{"debugger"},
-	{"web"},
-	{"cluster", "doctor", "testcluster"},
+	{"model/access", "analysis/protocol", "analysis/traffic"},
+	{"analysis"},
+	{"replay"},
+	{"debug"},
+	{"debug/web"},
+	{"fleet"},
 	{"cli"},
 }
 
 const internalPrefix = "reprise/internal/"
 
 func findLayer(importPath string) int {
-	directory, _, _ := strings.Cut(strings.TrimPrefix(importPath, internalPrefix), "/")
-	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, directory) })
+	for directory := strings.TrimPrefix(importPath, internalPrefix); directory != "."; directory = path.Dir(directory) {
+		if index := slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, directory) }); index >= 0 {
+			return index
+		}
+	}
+	return -1
 }
 
 func runGoList(t *testing.T, arguments ...string) string {

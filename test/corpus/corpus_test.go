@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/admission"
-	"reprise/internal/testcluster"
+	"reprise/internal/capture/admission"
+	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 	"reprise/testbed/services"
 )

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 )
 

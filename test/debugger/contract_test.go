@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 // Scripts depend on these field names. A field that has no value is null, not absent.

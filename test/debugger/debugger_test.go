@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "save screenshots of the page in this `directory`")

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 // runPrompt gives the commands to `reprise debug` on standard input, and returns the output of each.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 const untrustedScript = `import os, subprocess, sys

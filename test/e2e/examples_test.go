@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 	"reprise/testbed/services"
 )

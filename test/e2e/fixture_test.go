@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 	"reprise/testbed/services"
 )

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 )
 

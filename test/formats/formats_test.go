@@ -8,7 +8,7 @@ import (
 	"reflect"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 func readFixture(t *testing.T, directory, name string) string {

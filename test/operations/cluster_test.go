@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/cluster"
-	"reprise/internal/node"
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/cluster"
+	"reprise/internal/fleet/node"
+	"reprise/internal/fleet/testcluster"
 )
 
 func requireNoError(t *testing.T, err error) {

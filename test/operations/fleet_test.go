@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/admission"
-	"reprise/internal/config"
-	"reprise/internal/doctor"
-	"reprise/internal/testcluster"
+	"reprise/internal/capture/admission"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/doctor"
+	"reprise/internal/fleet/testcluster"
 )
 
 // issueHome returns a new home with one identity, as a separate machine would have.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 // mainJobScript records and replays with no configuration, and with only reprise in PATH.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/cluster"
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/cluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 func fetchPage(t *testing.T, address, path string) (status int, body string) {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/infer"
-	"reprise/internal/testcluster"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/fleet/testcluster"
 )
 
 func TestFailedRunIsIndexedBesideTheStores(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 // counterScript writes consecutive numbers until the file in its argument exists.

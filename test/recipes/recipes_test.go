@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/testcluster"
 )
 
 // setUpScript installs reprise and the example script. $RECIPE is the code block's file.

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/config"
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 	"reprise/testbed/loadgen"
 	"reprise/testbed/tracecheck"

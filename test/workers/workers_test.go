@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/config"
-	"reprise/internal/pki"
-	"reprise/internal/testcluster"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/descriptor"
-	"reprise/internal/event"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 )
 
 // isWritable reports whether a call opens its target for writing, or uses it so opened. Such a file is data, not source.

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/descriptor"
-	"reprise/internal/event"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 )
 
 // Tolerance says how a call may differ between the recording and the edited script.

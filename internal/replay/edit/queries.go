@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 // Instant is the recorded time that a process has reached.

@@ -3,8 +3,8 @@ package edit
 import (
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/descriptor"
-	"reprise/internal/event"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 )
 
 // classifyStreamCall covers what printing needs, including the redirections of a shell's `echo >&2` and `echo >/dev/stderr`.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"reprise/internal/display"
+	"reprise/internal/model/display"
 	"reprise/internal/replay"
 )
 

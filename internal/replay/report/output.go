@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/term"
 
-	"reprise/internal/descriptor"
-	"reprise/internal/display"
-	"reprise/internal/event"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 type streamKey struct {

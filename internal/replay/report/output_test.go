@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/descriptor"
-	"reprise/internal/display"
-	"reprise/internal/event"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/replay/report"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/term"
 
-	"reprise/internal/display"
+	"reprise/internal/model/display"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"reprise/internal/causal"
-	"reprise/internal/display"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
 

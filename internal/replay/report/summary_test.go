@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/causal"
-	"reprise/internal/display"
-	"reprise/internal/event"
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/report"

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"sync"
 
-	"reprise/internal/event"
+	"reprise/internal/model/event"
 )
 
 // Trace writes one JSON line for each entry and exit. It is safe for concurrent use.

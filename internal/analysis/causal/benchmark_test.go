@@ -1,0 +1,251 @@
+package causal_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/fleet/config"
+	"reprise/internal/model/access"
+	"reprise/internal/model/event"
+	"reprise/internal/recording"
+	"reprise/internal/storage/quorum"
+)
+
+var (
+	benchmarkEventCount = flag.Int("events", 3_000_000, "number of generated events in BenchmarkBuild")
+	benchmarkRecording  = flag.String("recording", "", "export file, or run in REPRISE_HOME, that BenchmarkBuild indexes instead of generated events")
+	shouldPlan          = flag.Bool("plan", false, "also time the plans for 10 and for all processes")
+	shouldDigest        = flag.Bool("digest", false, "also print a hash of all edges")
+)
+
+// BenchmarkBuild indexes a recording, or a generated run of 400 processes on 400 hosts.
+func BenchmarkBuild(b *testing.B) {
+	var log event.Log
+	var parentDirectory string
+	if *benchmarkRecording != "" {
+		log, parentDirectory = openBenchmarkRecording(b)
+	} else {
+		log = generateLog(400, *benchmarkEventCount, 100_000, 10)
+	}
+	for b.Loop() {
+		index := measureIndex(b, log, parentDirectory)
+		if *shouldPlan {
+			measurePlans(b, index, len(log.ListProcesses()))
+		}
+		if *shouldDigest {
+			printDigest(b, index, len(log.ListProcesses()))
+		}
+		_ = index.Close()
+	}
+}
+
+// openBenchmarkRecording returns the recording and its cache directory, once every event is in that cache.
+func openBenchmarkRecording(b *testing.B) (event.Log, string) {
+	b.Helper()
+	configuration, err := config.Load()
+	if errors.Is(err, config.ErrNotConfigured) {
+		configuration, err = config.LoadDefaults()
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	options := recording.Options{CacheDirectory: configuration.CacheDirectory, CacheSize: int64(configuration.CacheSize)}
+	if options.Client, options.ClientError = quorum.DialCluster(configuration, config.ClientName); options.ClientError == nil {
+		b.Cleanup(func() { options.Client.Close() })
+	}
+	opened, err := recording.NewCatalog(options).OpenRecording(b.Context(), *benchmarkRecording)
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = opened.Close() })
+	var timer stageTimer
+	timer.startStage("read")
+	source := access.NewSource(opened)
+	runForEachProcess(b, len(opened.ListProcesses()), func(process int) error {
+		reader, err := source.OpenTransient(b.Context(), process)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		for err == nil {
+			_, _, err = reader.ReadEvent()
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	timer.startStage("")
+	return opened, configuration.CacheDirectory
+}
+
+func runForEachProcess(b *testing.B, processCount int, run func(process int) error) {
+	b.Helper()
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for process := range processCount {
+		group.Go(func() error { return run(process) })
+	}
+	if err := group.Wait(); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func getCPUTimes() (user, system time.Duration) {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())
+}
+
+// stageTimer prints the duration, CPU time and peak memory of each stage.
+type stageTimer struct {
+	name         string
+	start        time.Time
+	user, system time.Duration
+	// peakSize is the largest resident set of any stage, in bytes.
+	peakSize float64
+}
+
+// resetPeakSize returns the largest resident set since its last call, in bytes.
+func resetPeakSize() float64 {
+	status, _ := os.ReadFile("/proc/self/status") // a failure reports a peak of 0
+	_, line, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibyteCount float64
+	_, _ = fmt.Sscan(line, &kibibyteCount)
+	_ = os.WriteFile("/proc/self/clear_refs", []byte("5"), 0) // otherwise later peaks include this one
+	return kibibyteCount * 1024
+}
+
+// startStage ends the current stage. An empty name starts none.
+func (t *stageTimer) startStage(name string) {
+	user, system := getCPUTimes()
+	peakSize := resetPeakSize()
+	if elapsed := time.Since(t.start).Seconds(); t.name != "" {
+		userSeconds, systemSeconds := (user - t.user).Seconds(), (system - t.system).Seconds()
+		fmt.Printf("%-8s %6.2f s, user %5.1f s, system %5.1f s, %4.1f cores, %4.0f MB\n",
+			t.name, elapsed, userSeconds, systemSeconds, (userSeconds+systemSeconds)/elapsed, peakSize/1e6)
+		t.peakSize = max(t.peakSize, peakSize)
+	}
+	*t = stageTimer{name, time.Now(), user, system, t.peakSize}
+}
+
+func measureIndex(b *testing.B, log event.Log, parentDirectory string) (index *causal.Index) {
+	b.Helper()
+	directory, err := os.MkdirTemp(parentDirectory, "benchmark-") //nolint:usetesting // it must be on the disk of the cache
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
+	var eventCount uint64
+	for _, process := range log.ListProcesses() {
+		eventCount += process.EventCount
+	}
+	var timer stageTimer
+	options := causal.Options{CacheDirectory: directory, OnStage: func(name string) {
+		timer.startStage(name)
+		pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("stage", name)))
+	}}
+	debug.FreeOSMemory()
+	start := time.Now()
+	if index, err = causal.Open(b.Context(), log, options); err != nil {
+		b.Fatal(err)
+	}
+	elapsed := time.Since(start)
+	timer.startStage("")
+	status, err := os.Stat(filepath.Join(options.CacheDirectory, options.GetFileName()))
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.ReportMetric(float64(eventCount)/1e6, "Mevents")
+	b.ReportMetric(elapsed.Seconds(), "build-s")
+	b.ReportMetric(float64(eventCount)/elapsed.Seconds()/1e6, "Mevents/s")
+	b.ReportMetric(timer.peakSize/1e6, "peak-MB")
+	b.ReportMetric(float64(status.Size())/1e6, "index-MB")
+	return index
+}
+
+func measurePlans(b *testing.B, index *causal.Index, processCount int) {
+	b.Helper()
+	var timer stageTimer
+	for _, selectedCount := range []int{min(10, processCount), processCount} {
+		timer.startStage(fmt.Sprint("plan-", selectedCount))
+		plan, err := index.BuildPlan(b.Context(), rand.New(rand.NewPCG(1, 0)).Perm(processCount)[:selectedCount], true)
+		if err != nil {
+			b.Fatal(err)
+		}
+		timer.startStage("")
+		gateCount := 0
+		for _, gates := range plan.Gates {
+			gateCount += len(gates)
+		}
+		fmt.Printf("%d gates, %d recorded and %d inferred edges\n", gateCount, plan.RecordedEdgeCount, plan.InferredEdgeCount)
+	}
+}
+
+// printDigest hashes the gates apart from the rest, since they also depend on the order of the sweep.
+func printDigest(b *testing.B, index *causal.Index, processCount int) {
+	b.Helper()
+	var edgeCount, rejectedCount, movedCount, edgeSum, gateSum atomic.Uint64
+	runForEachProcess(b, processCount, func(process int) error {
+		var counts [3]uint64
+		var edgeHash, gateHash uint64
+		for edge, err := range index.ReadEdgesTo(process, 0, math.MaxUint64) {
+			if err != nil {
+				return err
+			}
+			for _, value := range [...]uint64{
+				uint64(edge.From.Process), edge.From.Number, edge.To.Number, uint64(edge.FromRequest.Number), uint64(edge.ToRequest.Number),
+				uint64(edge.Rule), uint64(edge.Confidence), uint64(edge.Evidence.Basis), edge.Evidence.Detail, xxhash.Sum64String(edge.Key),
+			} {
+				edgeHash = infer.CombineHashes(edgeHash, value)
+			}
+			gateHash = infer.CombineHashes(gateHash, edge.GateAccess<<1|uint64(edge.GatePhase))
+			if counts[0]++; edge.IsRejected {
+				counts[1]++
+			} else if edge.IsInferred() && edge.GatePhase != causal.PhaseEntry {
+				counts[2]++
+			}
+		}
+		edgeCount.Add(counts[0])
+		rejectedCount.Add(counts[1])
+		movedCount.Add(counts[2])
+		edgeSum.Add(edgeHash)
+		gateSum.Add(gateHash)
+		return nil
+	})
+	fmt.Printf("%d edges (%d rejected, %d gate an exit), hash of edges %016x, of gates %016x\n",
+		edgeCount.Load(), rejectedCount.Load(), movedCount.Load(), edgeSum.Load(), gateSum.Load())
+}
+
+func BenchmarkTwoScripts(b *testing.B) {
+	log := generateLog(2, 4000, 10, 10)
+	for b.Loop() {
+		index, err := causal.Open(b.Context(), log, causal.Options{})
+		if err != nil {
+			b.Fatal(err)
+		}
+		if _, err := index.BuildPlan(b.Context(), []int{0, 1}, true); err != nil {
+			b.Fatal(err)
+		}
+		_ = index.Close()
+	}
+}

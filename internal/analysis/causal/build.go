@@ -1,0 +1,264 @@
+package causal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/cpu"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/spill"
+	"reprise/internal/model/access"
+	"reprise/internal/model/event"
+)
+
+const (
+	// maxAccessNumber leaves two bits of a 32-bit counter for flags.
+	maxAccessNumber = 1<<30 - 1
+	// defaultMemoryBudget is what each stage may keep in memory before it spills.
+	defaultMemoryBudget = 128 << 20
+	// Above spilledEventCount nearly everything is spilled anyway, so the memory is left to inference.
+	spilledEventCount = 100_000_000
+	// eventsPerPartition and maxPartitionCount size the partitions of keys and of edges.
+	eventsPerPartition = 50_000
+	maxPartitionCount  = 256
+	maxWorkerCount     = 32
+	// prefetchDistance is the number of iterations by which a prefetch precedes its use.
+	prefetchDistance = 16
+)
+
+// builder holds the state that the stages of one build share. The package comment describes them.
+type builder struct {
+	log       event.Log
+	processes []event.Process
+	options   *Options
+	file      *blockFile
+	metadata  metadata
+	// isLarge is true if the recording is large enough for the garbage collector to need tuning.
+	isLarge    bool
+	eventCount uint64
+	// sampleInterval is a power of two: the number of accesses between two timeSamples of a process.
+	sampleInterval uint32
+
+	source   *access.Source
+	resolver *traffic.Resolver
+	clocks   map[string]*infer.HostClock
+	hosts    hostTable
+	labels   *labelTable
+	// knownLabels has most of the labels that the scan has added.
+	knownLabels hashCache
+	scopes      scopeTable
+	workers     []worker
+
+	// scanStore is freed after inference, edgeStore after compilation and stepStore after the sweep.
+	scanStore, edgeStore, stepStore *spill.Store
+
+	scans          []processScan
+	keys, tokens   operationPartitions
+	opaqueRequests *spill.Partitions[infer.Operation]
+	datagrams      *spill.Partitions[datagram]
+	edges          *spill.Partitions[storedEdge] // by the process of To
+	sources        *spill.Partitions[sourceMark] // by the process of From
+	programs       []spill.List[step]            // by process
+	cuts           []cut
+}
+
+// worker is the state of one goroutine of a stage.
+type worker struct {
+	index   int
+	orderer *infer.Orderer
+	// lastLabel and lastLabelNumber are those of the last edge, which the next one mostly shares.
+	lastLabel       uint64
+	lastLabelNumber uint32
+	pendingLabels   labelBatch
+	// scopes has the scopes that the worker has seen, by hash.
+	scopes map[uint64]*scope
+	// operations holds the partition that the worker orders.
+	operations spill.Buffer[infer.Operation]
+	_          cpu.CacheLinePad
+}
+
+// buildIndex writes the index of log to file and returns its metadata.
+func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) (_ *metadata, err error) {
+	if processCount := len(log.ListProcesses()); processCount > maxProcessCount {
+		return nil, fmt.Errorf("the recording has %d processes, and the causal index holds at most %d", processCount, maxProcessCount)
+	}
+	b := newBuilder(log, options, resolver, file)
+	defer func() { err = errors.Join(err, b.freeStores()) }()
+	if b.isLarge {
+		defer tightenCollector()()
+	}
+	for _, stage := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"scan", b.scanProcesses},
+		{"match", b.matchRecordedEdges},
+		{"infer", b.inferEdges},
+		{"compile", b.compilePrograms},
+		{"sweep", b.sweepGraph},
+	} {
+		if options.OnStage != nil {
+			options.OnStage(stage.name)
+		}
+		if err := cmp.Or(stage.run(ctx), b.scanStore.GetError(), b.edgeStore.GetError(), b.stepStore.GetError()); err != nil {
+			return nil, fmt.Errorf("build the causal index: %w", err)
+		}
+	}
+	return &b.metadata, nil
+}
+
+func (b *builder) freeStores() error {
+	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.datagrams, b.edges, b.sources)
+	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
+}
+
+// tightenCollector makes collections frequent. That costs little, since the heap is
+// mostly large arrays without pointers.
+func tightenCollector() (restore func()) {
+	const gcPercent = 50
+	previous := debug.SetGCPercent(gcPercent)
+	return func() { debug.SetGCPercent(previous) }
+}
+
+func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) *builder {
+	processes := log.ListProcesses()
+	var eventCount uint64
+	for _, process := range processes {
+		eventCount += process.EventCount
+	}
+	partitionCount := int(min(eventCount/eventsPerPartition+1, maxPartitionCount))
+	workerCount := min(runtime.GOMAXPROCS(0), maxWorkerCount, max(partitionCount, len(processes)))
+	options.MemoryBudget = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
+	budget := options.MemoryBudget
+	if eventCount > spilledEventCount {
+		budget /= 8
+	}
+	b := &builder{
+		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
+		metadata: metadata{Processes: make([]processMetadata, len(processes))},
+		source:   access.NewSource(log), clocks: infer.NewHostClocks(log), hosts: newHostTable(processes), labels: &labelTable{},
+		knownLabels: newHashCache(eventCount),
+		workers:     make([]worker, workerCount),
+		scanStore:   spill.NewStore(options.CacheDirectory, budget), edgeStore: spill.NewStore(options.CacheDirectory, budget),
+		stepStore: spill.NewStore(options.CacheDirectory, budget),
+		scans:     make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
+	}
+	b.eventCount, b.sampleInterval = eventCount, 1<<bits.Len(uint(b.getWindowEventCount()/samplesPerWindow/2))
+	for index := range b.workers {
+		b.workers[index].index, b.workers[index].scopes = index, map[uint64]*scope{}
+	}
+	newOperations := func() *spill.Partitions[infer.Operation] {
+		return spill.NewPartitions[infer.Operation](b.scanStore, workerCount, partitionCount)
+	}
+	b.keys, b.tokens = operationPartitions{newOperations(), newOperations()}, operationPartitions{newOperations(), newOperations()}
+	b.opaqueRequests = newOperations()
+	b.datagrams = spill.NewPartitions[datagram](b.scanStore, workerCount, partitionCount)
+	edgePartitionCount := max(min(2*partitionCount, len(processes)), 1)
+	b.edges = spill.NewPartitions[storedEdge](b.edgeStore, workerCount, edgePartitionCount)
+	b.sources = spill.NewPartitions[sourceMark](b.edgeStore, workerCount, edgePartitionCount)
+	return b
+}
+
+// runParallel calls run for each task from 0 to taskCount, in that order, on all workers.
+func (b *builder) runParallel(ctx context.Context, taskCount int, run func(w *worker, task int) error) error {
+	return runTasks(ctx, b.workers, taskCount, run)
+}
+
+func runTasks(ctx context.Context, workers []worker, taskCount int, run func(w *worker, task int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var nextTask atomic.Int64
+	for index := range min(len(workers), taskCount) {
+		group.Go(func() error {
+			for task := int(nextTask.Add(1)) - 1; task < taskCount; task = int(nextTask.Add(1)) - 1 {
+				if err := cmp.Or(ctx.Err(), run(&workers[index], task)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// listLargestFirst returns the numbers below count by descending size, so that the
+// longest task of a stage does not start last.
+func listLargestFirst(count int, getSize func(int) int) []int {
+	tasks, sizes := make([]int, count), make([]int, count)
+	for task := range tasks {
+		tasks[task], sizes[task] = task, getSize(task)
+	}
+	slices.SortStableFunc(tasks, func(first, second int) int { return cmp.Compare(sizes[second], sizes[first]) })
+	return tasks
+}
+
+// sourceMark says that one edge starts at a node.
+type sourceMark struct {
+	process uint32
+	node    nodeKey
+}
+
+// nodeKey identifies, within its process, an Entry by access number or an effect by its number.
+type nodeKey uint32
+
+func getEntryKey(accessNumber uint32) nodeKey { return nodeKey(accessNumber << 1) }
+func getEffectKey(effect uint32) nodeKey      { return nodeKey(effect<<1 | 1) }
+
+// getNodeKey returns the key of an effect, or of the Entry if effect is 0.
+func getNodeKey(accessNumber, effect uint32) nodeKey {
+	if effect != 0 {
+		return getEffectKey(effect)
+	}
+	return getEntryKey(accessNumber)
+}
+
+// addEdge adds an edge to the graph, unless the configuration vetoes it.
+func (b *builder) addEdge(w *worker, edge *infer.Edge) {
+	if len(b.options.Config.Vetoes) > 0 && b.isVetoed(edge) {
+		return
+	}
+	if edge.Label != w.lastLabel || w.lastLabelNumber == 0 {
+		w.lastLabel, w.lastLabelNumber = edge.Label, b.labels.numberLabel(edge.Label)
+	}
+	b.edges.AddRecord(w.index, edge.To.Process).setEdge(edge, w.lastLabelNumber)
+	source := b.sources.AddRecord(w.index, edge.From.Process)
+	source.process, source.node = edge.From.Process, getNodeKey(edge.From.Access, edge.From.Effect)
+}
+
+// addAccessEdge adds an edge between accesses of different processes, unless it runs backward on the
+// clock of one host. So a wrong match within a host cannot close a cycle.
+func (b *builder) addAccessEdge(w *worker, from, to accessTime, edge infer.Edge) {
+	if from.process != to.process && from.access != 0 && to.access != 0 && !b.isImpossible(from, to) {
+		edge.From, edge.To = infer.Node{Process: from.process, Access: from.access}, infer.Node{Process: to.process, Access: to.access}
+		b.addEdge(w, &edge)
+	}
+}
+
+// accessTime is an access with the CLOCK_MONOTONIC of its Entry, if it is the start of an
+// edge, or of its Exit, if it is the end.
+type accessTime struct {
+	time            int64
+	process, access uint32
+}
+
+// isImpossible reports whether an edge would run backward on the clock of one host.
+func (b *builder) isImpossible(from, to accessTime) bool {
+	return from.time > to.time && b.isSameHost(from, to)
+}
+
+func (b *builder) isSameHost(first, second accessTime) bool {
+	return b.processes[first.process].Script.BootID == b.processes[second.process].Script.BootID
+}
+
+func (b *builder) getClock(process uint32) *infer.HostClock {
+	return b.clocks[b.processes[process].Script.BootID]
+}

@@ -1,0 +1,235 @@
+package causal
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/descriptor"
+)
+
+// side is one end of a pipe or connection, with every process that had it open.
+type side []*endpoint
+
+// getOpener returns the endpoint that connected or accepted, or nil.
+func (s side) getOpener() *endpoint {
+	if index := slices.IndexFunc(s, func(candidate *endpoint) bool { return candidate.opening.access != 0 }); index >= 0 {
+		return s[index]
+	}
+	return nil
+}
+
+// isReleasedBefore reports whether every process closed the side before instant.
+func (s side) isReleasedBefore(instant int64) bool {
+	return !slices.ContainsFunc(s, func(user *endpoint) bool { return user.release.access == 0 || user.release.time >= instant })
+}
+
+// connection joins two sides. A pipe flows from client to server only. The client of a terminal is its master.
+type connection struct {
+	client, server     side
+	name               string
+	isPipe, isTerminal bool
+	// candidateCount is nonzero if the sides were paired by time among that many.
+	candidateCount int
+}
+
+// connectionKey is equal for the two sides of a connection.
+type connectionKey struct {
+	client, server descriptor.Address
+	host           string // for addresses that are local to one
+	clientPID      uint32 // for a Unix socket
+}
+
+type connectionCandidates struct {
+	clients, servers []side
+}
+
+func (b *builder) matchRecordedEdges(ctx context.Context) error {
+	b.matchLifecycles(&b.workers[0])
+	sides := map[descriptor.ID]side{}
+	for processIndex := range b.scans {
+		for _, used := range b.scans[processIndex].endpoints {
+			sides[used.description.ID] = append(sides[used.description.ID], used)
+		}
+		b.scans[processIndex].endpoints = nil
+	}
+	connections := slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides), b.pairTerminals(sides))
+	// Several processes that accept from one socket can each see it ready for another's connection.
+	acceptors := map[descriptor.ID]uint32{}
+	isShared := map[descriptor.ID]bool{}
+	for _, paired := range connections {
+		if server := paired.server.getOpener(); server != nil {
+			if first, isKnown := acceptors[server.listener]; isKnown && first != server.process {
+				isShared[server.listener] = true
+			}
+			acceptors[server.listener] = server.process
+		}
+	}
+	err := b.runParallel(ctx, len(connections), func(w *worker, index int) error {
+		b.matchConnection(w, &connections[index], isShared)
+		return nil
+	})
+	return cmp.Or(err, b.runParallel(ctx, b.datagrams.GetPartitionCount(), func(w *worker, partition int) error {
+		b.matchDatagrams(w, partition)
+		return nil
+	}))
+}
+
+// pairLocalSides returns the pipes, socket pairs, FIFOs and eventfds.
+func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
+	type inode struct {
+		bootID         string
+		device, number uint64
+	}
+	var connections []connection
+	byInode := map[inode]side{}
+	for id, first := range sides {
+		description := first[0].description
+		switch second := sides[descriptor.ID{Access: id.Access, Process: id.Process, Ordinal: 1}]; {
+		case description.IsPair && id.Ordinal == 0 && description.Kind == descriptor.KindPipe:
+			connections = append(connections, connection{client: second, server: first, name: "pipe", isPipe: true})
+		case description.IsPair && id.Ordinal == 0:
+			connections = append(connections, connection{client: second, server: first, name: "socketpair"})
+		case isEventCounter(description) && len(first) > 1: // a stream of as many bytes as its value
+			connections = append(connections, connection{client: first, server: first, name: "eventfd", isPipe: true})
+		case description.Kind == descriptor.KindPipe && description.Inode != 0:
+			key := inode{b.processes[first[0].process].Script.BootID, description.Device, description.Inode}
+			byInode[key] = append(byInode[key], first...)
+		}
+	}
+	for _, users := range byInode {
+		// An inherited pipe has no access mode, so its writers are those that wrote.
+		pipe := connection{name: users[0].description.Path, isPipe: true}
+		for _, user := range users {
+			isWriter := user.description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY || user.description.Stream >= descriptor.Stdout
+			isReader := false
+			for made := range user.transfers.All(b.scanStore) {
+				if isWriter, isReader = isWriter || made.kind == transferSend, isReader || made.kind == transferReceive || made.kind == transferEOF; isReader {
+					break
+				}
+			}
+			if isWriter {
+				pipe.client = append(pipe.client, user)
+			}
+			if isReader {
+				pipe.server = append(pipe.server, user)
+			}
+		}
+		connections = append(connections, pipe)
+	}
+	return connections
+}
+
+// pairSockets joins each connect to its accept.
+func (b *builder) pairSockets(sides map[descriptor.ID]side) []connection {
+	groups := map[connectionKey]*connectionCandidates{}
+	add := func(key connectionKey, isServer bool, added ...side) {
+		if groups[key] == nil {
+			groups[key] = &connectionCandidates{}
+		}
+		if isServer {
+			groups[key].servers = append(groups[key].servers, added...)
+		} else {
+			groups[key].clients = append(groups[key].clients, added...)
+		}
+	}
+	for _, candidate := range sides {
+		if opener := candidate.getOpener(); opener != nil {
+			add(b.getConnectionKey(opener), opener.description.IsAccepted, candidate)
+		}
+	}
+	// Without credentials, or across PID namespaces, a Unix socket is known only by its path.
+	for _, key := range slices.Collect(maps.Keys(groups)) {
+		if group := groups[key]; key.clientPID != 0 && len(group.servers) == 0 {
+			key.clientPID = 0
+			add(key, false, group.clients...)
+		}
+	}
+	var connections []connection
+	for key, group := range groups {
+		connections = b.appendPairs(connections, key, group)
+	}
+	return connections
+}
+
+func (b *builder) getConnectionKey(opener *endpoint) connectionKey {
+	description, process := opener.description, &b.processes[opener.process]
+	key := connectionKey{client: description.Local, server: description.Remote, clientPID: process.PID}
+	if description.IsAccepted {
+		key = connectionKey{client: description.Remote, server: description.Local, clientPID: description.PeerPID}
+	}
+	if key.host = traffic.NewEndpoint(process.Script, key.server, false).Scope; key.server.Path != "" {
+		key.client = descriptor.Address{}
+		return key
+	}
+	key.clientPID = 0
+	if key.host != "" { // a connect to the unspecified address reaches the loopback address
+		key.server = newWildcard(traffic.Endpoint{Address: key.server}, "").Address
+	}
+	return key
+}
+
+// appendPairs pairs the sides that share a key in order of time. That is exact if both
+// sides made equally many connections.
+func (b *builder) appendPairs(connections []connection, key connectionKey, group *connectionCandidates) []connection {
+	getTime := func(candidate side) int64 {
+		opening := candidate.getOpener().opening
+		common, _ := b.getClock(opening.process).ConvertTime(opening.time)
+		return common
+	}
+	clients, servers, candidateCount := group.clients, group.servers, 0
+	for _, candidates := range [][]side{clients, servers} {
+		slices.SortFunc(candidates, func(first, second side) int { return cmp.Compare(getTime(first), getTime(second)) })
+	}
+	if len(clients) != len(servers) || key.server.Path != "" && key.clientPID == 0 && len(clients) > 1 {
+		candidateCount = max(len(clients), len(servers))
+	}
+	for len(clients) > 0 && len(servers) > 0 {
+		switch {
+		case len(clients) > len(servers) && key.server.Path == "" && getTime(clients[1]) < getTime(servers[0]):
+			clients = clients[1:] // it was refused, since its port was used again before the accept
+		case len(servers) > len(clients) && getTime(servers[0]) < getTime(clients[0]):
+			servers = servers[1:] // its client was not recorded
+		default:
+			name := nameSocketChannel(clients[0].getOpener().description.Remote)
+			connections = append(connections, connection{client: clients[0], server: servers[0], name: name, candidateCount: candidateCount})
+			clients, servers = clients[1:], servers[1:]
+		}
+	}
+	return connections
+}
+
+func (b *builder) matchConnection(w *worker, paired *connection, isSharedListener map[descriptor.ID]bool) {
+	if len(paired.client) == 0 || len(paired.server) == 0 {
+		return
+	}
+	edge := infer.Edge{Label: b.labels.addChannel(paired.name), Confidence: infer.Recorded}
+	if paired.candidateCount > 0 {
+		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(paired.candidateCount)
+	}
+	if client, server := paired.client.getOpener(), paired.server.getOpener(); client != nil && server != nil {
+		if b.isImpossible(client.opening, server.opening) {
+			return
+		}
+		edge.Rule = infer.RuleConnectAccept
+		b.addAccessEdge(w, client.opening, server.opening, edge)
+		if !isSharedListener[server.listener] {
+			edge.Rule = infer.RuleSendReady
+			b.addAccessEdge(w, client.opening, server.listenerReady, edge)
+		}
+	}
+	matchDirection := b.matchStream
+	if paired.isTerminal {
+		matchDirection = b.matchTerminalStream
+	}
+	if matchDirection(w, paired.client, paired.server, edge); !paired.isPipe {
+		matchDirection(w, paired.server, paired.client, edge)
+	}
+	b.matchFailures(w, paired.client, paired.server, edge)
+	b.matchFailures(w, paired.server, paired.client, edge)
+}

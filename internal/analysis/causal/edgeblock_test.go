@@ -1,0 +1,34 @@
+package causal
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise/internal/analysis/infer"
+)
+
+func TestPutUvarintAtEveryLength(t *testing.T) {
+	for shift := range 33 {
+		for _, value := range []uint32{1<<shift - 1, 1 << shift} {
+			output := make([]byte, 9)
+			if actual := output[1:putUvarint(output, 1, value)]; !slices.Equal(actual, binary.AppendUvarint(nil, uint64(value))) {
+				t.Errorf("%d is encoded as %x", value, actual)
+			}
+		}
+	}
+}
+
+// Every value that has a name must fit its field of the header.
+func TestHeaderKeepsEveryRuleAndBasis(t *testing.T) {
+	for basis := infer.BasisOffset; (infer.Evidence{Basis: basis}).String() != ""; basis++ {
+		for rule := infer.RuleSendReceive; !strings.HasPrefix(rule.String(), "rule_"); rule++ {
+			var stored storedEdge
+			stored.setEdge(&infer.Edge{Rule: rule, Confidence: infer.Recorded, Basis: basis}, 1)
+			if h := stored.header; h.getRule() != rule || h.getConfidence() != infer.Recorded || h.getBasis() != basis || h&(edgeNearGapFlag|edgeToEffectFlag) != 0 {
+				t.Errorf("rule %d and basis %d give the header %#x", rule, basis, h)
+			}
+		}
+	}
+}

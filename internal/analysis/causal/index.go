@@ -1,0 +1,254 @@
+// Package causal builds, caches and queries the graph that orders the accesses of a recording.
+//
+// The nodes are the Entry and Exit of each access, and the effect of each operation on a hidden
+// component, which lies between the Entry of its send and the Exit of its reply. A build has
+// five stages. They pass fixed-size records through package spill, so memory stays bounded:
+//
+//  1. scan reads each process once, in parallel, and decodes its traffic.
+//  2. match pairs the two recorded ends of pipes, sockets, forks and signals.
+//  3. infer applies package infer to each key, in parallel.
+//  4. compile stores the edges of each process and lists its nodes in event order, in parallel.
+//  5. sweep sorts the nodes topologically, in parallel over windows of time, rejects the weakest edge
+//     of each cycle, and writes the order log, from which BuildPlan derives the gates of any subset of processes.
+package causal
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// Options configure Open.
+type Options struct {
+	// CacheDirectory holds the index of this recording. If it is empty, nothing is cached.
+	CacheDirectory string
+	Config         infer.Config
+	// Runs are the names of the recording's runs, which select entries of Config.
+	Runs []string
+	// MemoryBudget is the number of bytes that a stage keeps before it spills, unless the
+	// recording is very large. 0 selects a default.
+	MemoryBudget int64
+	// WindowEventCount is the number of events that one worker sorts at a time. 0 selects a default.
+	WindowEventCount int
+	// OnStage, if set, is called with the name of each stage of a build as it starts.
+	OnStage func(name string)
+	// OpenPublished, if set, opens the index of that GetFileName which another host has built.
+	OpenPublished func(ctx context.Context, name string) (*io.SectionReader, error)
+}
+
+// Index is the causal graph of one recording. It is safe for concurrent use.
+type Index struct {
+	processes []event.Process
+	source    *access.Source
+	resolver  *traffic.Resolver
+	file      *blockFile
+	path      string // empty if the index is not cached
+	metadata  *metadata
+
+	cycles      map[edgeID][]edgeID
+	hasOutgoing []bool
+	readLabels  func() ([]label, error)
+}
+
+const fileNamePrefix = "causal-"
+
+// GetFileName returns the name of the index in the cache directory. It depends on Version, Config and Runs.
+func (o *Options) GetFileName() string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", Version, o.Config, o.Runs))
+	return fmt.Sprintf("%s%x.index", fileNamePrefix, hash[:8])
+}
+
+// Open loads the index of log from the cache, or else the published one. It builds the index
+// if both are missing or damaged, or were built with another configuration.
+func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
+	services, err := options.Config.ListServices()
+	if err != nil {
+		return nil, err
+	}
+	processes := log.ListProcesses()
+	source := access.NewSource(log)
+	index := &Index{processes: processes, source: source, resolver: traffic.NewResolver(source, services)}
+	if options.CacheDirectory != "" {
+		index.path = filepath.Join(options.CacheDirectory, options.GetFileName())
+	}
+	if !index.loadFile() && !index.loadPublished(ctx, &options) {
+		if err := index.buildFile(ctx, log, &options); err != nil {
+			return nil, err
+		}
+	}
+	index.cycles, index.hasOutgoing = map[edgeID][]edgeID{}, make([]bool, len(processes))
+	for _, rejected := range index.metadata.Rejections {
+		index.cycles[rejected.Cycle[0]] = rejected.Cycle
+	}
+	for _, process := range index.metadata.Processes {
+		for _, count := range process.EdgeCounts {
+			index.hasOutgoing[count.From] = true
+		}
+	}
+	index.readLabels = sync.OnceValues(func() (labels []label, err error) {
+		content, err := index.readBlock(index.metadata.Labels, nil)
+		if err != nil {
+			return nil, err
+		}
+		return labels, gob.NewDecoder(bytes.NewReader(content)).Decode(&labels)
+	})
+	return index, nil
+}
+
+// loadFile reports whether the cache has a valid index.
+func (i *Index) loadFile() bool {
+	file, err := os.Open(i.path)
+	if err != nil {
+		return false
+	}
+	i.file = &blockFile{file: file}
+	if status, err := file.Stat(); err == nil && i.loadMetadata(status.Size()) {
+		return true
+	}
+	_ = file.Close() // it was only read
+	return false
+}
+
+// loadPublished reports whether a valid index is published. It ignores that one if the cache
+// has a damaged file, which is how readBlock makes the next command build the index.
+func (i *Index) loadPublished(ctx context.Context, options *Options) bool {
+	if _, err := os.Stat(i.path); err == nil || options.OpenPublished == nil {
+		return false
+	}
+	published, err := options.OpenPublished(ctx, options.GetFileName())
+	if err != nil {
+		return false
+	}
+	i.file = &blockFile{published: published}
+	return i.loadMetadata(published.Size())
+}
+
+func (i *Index) loadMetadata(fileSize int64) bool {
+	var err error
+	i.metadata, err = i.file.readMetadata(fileSize)
+	return err == nil && len(i.metadata.Processes) == len(i.processes) && i.verifySmallFile()
+}
+
+// verifySmallFile checks every block of a file for which that costs little.
+func (i *Index) verifySmallFile() bool {
+	const maxVerifiedSize = 16 << 20
+	if i.file.size.Load() > maxVerifiedSize {
+		return true
+	}
+	locations := append([]blockLocation{i.metadata.Labels}, i.metadata.Order...)
+	for _, process := range i.metadata.Processes {
+		for _, block := range process.EdgeBlocks {
+			locations = append(locations, block.Location)
+		}
+	}
+	var content []byte
+	return !slices.ContainsFunc(locations, func(location blockLocation) bool {
+		var err error
+		content, err = i.file.readBlock(location, content)
+		return err != nil
+	})
+}
+
+// buildFile builds under a temporary name, so that concurrent builds do not conflict.
+// The file is not synchronized: its checksums detect a crash.
+func (i *Index) buildFile(ctx context.Context, log event.Log, options *Options) error {
+	file, err := os.CreateTemp(options.CacheDirectory, fileNamePrefix+"*.partial")
+	if err != nil {
+		return fmt.Errorf("create the causal index: %w", err)
+	}
+	defer os.Remove(file.Name()) // fails once the file is renamed
+	i.file = &blockFile{file: file}
+	if i.metadata, err = buildIndex(ctx, log, options, i.resolver, i.file); err == nil && i.path != "" {
+		removeSuperseded(options.CacheDirectory)
+		if err = i.file.writeFooter(i.metadata); err == nil {
+			err = os.Rename(file.Name(), i.path)
+		}
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return nil
+}
+
+// removeSuperseded removes the indexes of other configurations, and the files of killed builds.
+func removeSuperseded(directory string) {
+	entries, _ := os.ReadDir(directory) // a leftover only takes space, so errors are ignored
+	for _, entry := range entries {
+		status, err := entry.Info()
+		if err == nil && strings.HasPrefix(entry.Name(), fileNamePrefix) && (strings.HasSuffix(entry.Name(), ".index") || time.Since(status.ModTime()) > time.Hour) {
+			_ = os.Remove(filepath.Join(directory, entry.Name()))
+		}
+	}
+}
+
+// readBlock replaces a damaged index with an empty file, so that the next Open rebuilds it.
+func (i *Index) readBlock(location blockLocation, buffer []byte) ([]byte, error) {
+	content, err := i.file.readBlock(location, buffer)
+	if errors.Is(err, errCorruptIndex) && i.path != "" && os.WriteFile(i.path, nil, 0o600) == nil {
+		err = fmt.Errorf("%w; it has been removed, so run the command again", err)
+	}
+	return content, err
+}
+
+// Close releases the index.
+func (i *Index) Close() error {
+	if i.file.published != nil {
+		return nil
+	}
+	return i.file.file.Close()
+}
+
+// ListComponents returns the hidden components, by name.
+func (i *Index) ListComponents() []Component { return i.metadata.Components }
+
+// GetSpan returns the times of a process.
+func (i *Index) GetSpan(processIndex int) Span { return i.metadata.Processes[processIndex].Span }
+
+// ReadRequests decodes the requests of one process to hidden components and files again,
+// with the IDs that edges have. Different processes may be read concurrently.
+func (i *Index) ReadRequests(ctx context.Context, processIndex int, handle func(*traffic.Request)) error {
+	isHidden := map[uint64]bool{}
+	for _, component := range i.metadata.Components {
+		isHidden[component.ChannelID] = true
+	}
+	reader, err := i.source.OpenTransient(ctx, processIndex)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	decoder := traffic.NewDecoder(processIndex, i.processes[processIndex].Script, i.resolver, traffic.Handler{OnRequest: func(request *traffic.Request) {
+		if channel := request.Connection.Channel; channel.IsFile || isHidden[channel.ID] {
+			handle(request)
+		}
+	}})
+	table := reader.GetTable()
+	table.OnRelease = func(description *descriptor.Description) { decoder.Release(description, reader.GetLastEntry()) }
+	for {
+		current, made, err := reader.ReadEvent()
+		if errors.Is(err, io.EOF) {
+			return decoder.Close(ctx, reader.ListPending(), table)
+		}
+		if err == nil {
+			err = decoder.AddEvent(ctx, current, made, table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package causal
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/cpu"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/spill"
+)
+
+// label is the channel and key of an edge, which stores only their number.
+type label struct {
+	Channel, Key string
+}
+
+// labelTable maps hashes to labels, and numbers those that edges use from 1. It is safe for concurrent use.
+type labelTable struct {
+	shards [64]struct {
+		mutex  sync.Mutex
+		labels map[uint64]*numberedLabel
+		_      cpu.CacheLinePad
+	}
+	usedCount atomic.Uint32
+}
+
+type numberedLabel struct {
+	label
+	number uint32
+}
+
+// hashCache remembers most of the hashes that were added to it. It is safe for concurrent use.
+type hashCache []atomic.Uint64
+
+// newHashCache returns a cache whose size is a power of two that suits operationCount.
+func newHashCache(operationCount uint64) hashCache {
+	const minShift, maxShift = 8, 20
+	return make(hashCache, 1<<min(max(bits.Len64(operationCount/8), minShift), maxShift))
+}
+
+func (c hashCache) getIndex(hash uint64) uint64 { return hash >> 8 & uint64(len(c)-1) }
+
+// addHash reports whether hash is new to the cache. A hash has two slots, so that two
+// frequent ones do not evict each other.
+func (c hashCache) addHash(hash uint64) bool {
+	index := c.getIndex(hash)
+	first := c[index].Load()
+	if first == hash || c[index^1].Load() == hash {
+		return false
+	}
+	if first != 0 {
+		index ^= 1
+	}
+	c[index].Store(hash)
+	return true
+}
+
+// lockLabel returns the entry of hash, which it creates with newLabel, and the locked mutex that guards it.
+func (t *labelTable) lockLabel(hash uint64, newLabel func() label) (*numberedLabel, *sync.Mutex) {
+	shard := &t.shards[hash%uint64(len(t.shards))]
+	shard.mutex.Lock()
+	entry := shard.labels[hash]
+	if entry == nil {
+		if shard.labels == nil {
+			shard.labels = map[uint64]*numberedLabel{}
+		}
+		entry = &numberedLabel{label: newLabel()}
+		shard.labels[hash] = entry
+	}
+	return entry, &shard.mutex
+}
+
+// addLabel calls newLabel only if hash is not yet in the table.
+func (t *labelTable) addLabel(hash uint64, newLabel func() label) {
+	_, mutex := t.lockLabel(hash, newLabel)
+	mutex.Unlock()
+}
+
+// addChannel returns the hash of a label that has no key.
+func (t *labelTable) addChannel(name string) uint64 {
+	hash := xxhash.Sum64String(name)
+	t.addLabel(hash, func() label { return label{Channel: name} })
+	return hash
+}
+
+func newEmptyLabel() label { return label{} }
+
+func (t *labelTable) getLabel(hash uint64) label {
+	entry, mutex := t.lockLabel(hash, newEmptyLabel)
+	defer mutex.Unlock()
+	return entry.label
+}
+
+func (t *labelTable) numberLabel(hash uint64) uint32 {
+	entry, mutex := t.lockLabel(hash, newEmptyLabel)
+	defer mutex.Unlock()
+	if entry.number == 0 {
+		entry.number = t.usedCount.Add(1)
+	}
+	return entry.number
+}
+
+// listUsedLabels returns the labels and their hashes by number. No other call may be running.
+func (t *labelTable) listUsedLabels() (labels []label, hashes []uint64) {
+	labels, hashes = make([]label, t.usedCount.Load()+1), make([]uint64, t.usedCount.Load()+1)
+	for index := range t.shards {
+		for hash, entry := range t.shards[index].labels {
+			if entry.number != 0 {
+				labels[entry.number], hashes[entry.number] = entry.label, hash
+			}
+		}
+	}
+	return labels, hashes
+}
+
+// labelBatch holds the targets of recent operations. They are looked up in builder.knownLabels
+// later, when their slots have been prefetched.
+type labelBatch struct {
+	targets []labelTarget
+	text    []byte
+}
+
+// labelTarget has the ends of its three parts in labelBatch.text.
+type labelTarget struct {
+	hash                           uint64
+	channel                        *traffic.Channel
+	namespaceEnd, keyEnd, fieldEnd int
+}
+
+func (b *builder) addOperationLabel(w *worker, hash uint64, channel *traffic.Channel, source *protocol.Operation) {
+	batch := &w.pendingLabels
+	spill.Prefetch(&b.knownLabels[b.knownLabels.getIndex(hash)])
+	namespaceEnd := len(batch.text) + len(source.Namespace)
+	batch.text = append(append(append(batch.text, source.Namespace...), source.Key...), source.Field...)
+	batch.targets = append(batch.targets, labelTarget{hash, channel, namespaceEnd, namespaceEnd + len(source.Key), len(batch.text)})
+	if len(batch.targets) == prefetchCount || len(batch.text) > maxPendingLabelSize {
+		b.flushLabels(w)
+	}
+}
+
+const maxPendingLabelSize = 64 << 10
+
+func (b *builder) flushLabels(w *worker) {
+	batch, start := &w.pendingLabels, 0
+	for index := range batch.targets {
+		target := &batch.targets[index]
+		if b.knownLabels.addHash(target.hash) {
+			b.labels.addLabel(target.hash, func() label {
+				source := protocol.Operation{
+					Namespace: batch.text[start:target.namespaceEnd], Key: batch.text[target.namespaceEnd:target.keyEnd], Field: batch.text[target.keyEnd:target.fieldEnd],
+				}
+				return label{target.channel.Name, source.FormatTarget()}
+			})
+		}
+		start = target.fieldEnd
+	}
+	batch.targets, batch.text = batch.targets[:0], batch.text[:0]
+}

@@ -1,0 +1,208 @@
+package causal
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// The layouts of siginfo_t and struct signalfd_siginfo differ only in the offset of the PID.
+const (
+	signalInfoSize, signalCodeOffset       = 128, 8
+	signalPIDOffset, queuedSignalPIDOffset = 16, 12
+)
+
+type signalInfo struct {
+	signal, code, pid int32
+}
+
+func parseSignalInfo(content []byte, pidOffset int) (info signalInfo, isValid bool) {
+	if len(content) < pidOffset+4 {
+		return info, false
+	}
+	readField := func(offset int) int32 { return int32(binary.LittleEndian.Uint32(content[offset:])) }
+	return signalInfo{readField(0), readField(signalCodeOffset), readField(pidOffset)}, true
+}
+
+// processMessage is an access that refers to another process by its PID.
+type processMessage struct {
+	accessTime
+	pid    int32
+	signal int32
+}
+
+// lifecycle holds the accesses of one process that involve signals and children.
+type lifecycle struct {
+	kills, signals []processMessage
+	// waits are the accesses that learned of the end of a child.
+	waits []processMessage
+	// descriptorPIDs has the argument of each pidfd_open, by access number.
+	descriptorPIDs map[uint64]uint64
+}
+
+// addKill ignores signal 0, which is not delivered. A pid that is not positive matches any process.
+func (l *lifecycle) addKill(message processMessage, pid, signal uint64) {
+	if message.pid, message.signal = int32(pid), int32(signal); signal != 0 {
+		l.kills = append(l.kills, message)
+	}
+}
+
+func (l *lifecycle) addAccess(process uint32, made *access.Access) {
+	entry, exit := made.Entry, made.Exit
+	message := processMessage{accessTime: accessTime{entry.Time, process, uint32(entry.Access)}}
+	switch call := entry.Call; {
+	case made.GetErrno() != 0:
+	case call == unix.SYS_KILL || call == unix.SYS_TKILL || call == unix.SYS_RT_SIGQUEUEINFO:
+		l.addKill(message, entry.Arguments[0], entry.Arguments[1])
+	case call == unix.SYS_TGKILL || call == unix.SYS_RT_TGSIGQUEUEINFO:
+		l.addKill(message, entry.Arguments[0], entry.Arguments[2])
+	case call == unix.SYS_PIDFD_SEND_SIGNAL && made.Description != nil:
+		l.addKill(message, l.descriptorPIDs[made.Description.ID.Access], entry.Arguments[1])
+	case exit == nil:
+	case call == unix.SYS_PIDFD_OPEN:
+		if l.descriptorPIDs == nil {
+			l.descriptorPIDs = map[uint64]uint64{}
+		}
+		l.descriptorPIDs[entry.Access] = entry.Arguments[0]
+	case call == unix.SYS_WAIT4 && exit.Result > 0:
+		if status := exit.Buffers.Find(event.RoleStruct); entry.Arguments[1] != 0 && len(status) >= 4 {
+			if decoded := syscall.WaitStatus(binary.LittleEndian.Uint32(status)); !decoded.Exited() && !decoded.Signaled() {
+				return
+			}
+		}
+		message.time, message.pid = exit.Time, int32(exit.Result)
+		l.waits = append(l.waits, message)
+	case call == unix.SYS_WAITID || call == unix.SYS_RT_SIGTIMEDWAIT:
+		l.addSignalInfo(message, exit.Buffers.Find(event.RoleStruct), signalPIDOffset, exit.Time)
+	case call == event.CallSignal:
+		l.addSignalInfo(message, entry.Buffers.Find(event.RoleStruct), signalPIDOffset, exit.Time)
+	case made.Description != nil && made.Description.Path == descriptor.SignalQueuePath:
+		for content := range slices.Chunk(exit.Buffers.Find(event.RolePayload), signalInfoSize) {
+			l.addSignalInfo(message, content, queuedSignalPIDOffset, exit.Time)
+		}
+	}
+}
+
+func (l *lifecycle) addSignalInfo(message processMessage, content []byte, pidOffset int, exitTime int64) {
+	const childExited, childDumped = 1, 3 // CLD_EXITED, CLD_DUMPED; CLD_KILLED lies between
+	info, isValid := parseSignalInfo(content, pidOffset)
+	message.time, message.signal, message.pid = exitTime, info.signal, info.pid
+	switch {
+	case !isValid:
+	case info.code <= 0: // a process sent it
+		l.signals = append(l.signals, message)
+	case info.signal == int32(unix.SIGCHLD) && info.code >= childExited && info.code <= childDumped:
+		l.waits = append(l.waits, message)
+	}
+}
+
+type hostPID struct {
+	bootID string
+	pid    int32
+}
+
+// lifecycleMatcher adds the edges from fork to start, exit to wait and kill to signal.
+type lifecycleMatcher struct {
+	*builder
+	worker *worker
+	label  uint64
+	byPID  map[hostPID][]uint32
+	// kills holds, by target process, the kills that name its PID.
+	kills map[uint32][]processMessage
+}
+
+func (b *builder) matchLifecycles(w *worker) {
+	m := lifecycleMatcher{b, w, b.labels.addChannel("process"), map[hostPID][]uint32{}, map[uint32][]processMessage{}}
+	for index, process := range b.processes {
+		key := hostPID{process.Script.BootID, int32(process.PID)}
+		m.byPID[key] = append(m.byPID[key], uint32(index))
+		if process.Parent >= 0 && b.scans[index].lastEntry.access > 0 && process.ForkAccess <= uint64(b.scans[process.Parent].lastEntry.access) {
+			fork, start := accessTime{process: uint32(process.Parent), access: uint32(process.ForkAccess)}, accessTime{process: uint32(index), access: 1}
+			m.addMatch(infer.RuleForkStart, fork, start, 1)
+		}
+	}
+	for index := range b.scans {
+		for _, kill := range b.scans[index].lifecycle.kills {
+			if target, isFound := m.findProcess(kill); isFound {
+				m.kills[target] = append(m.kills[target], kill)
+			}
+		}
+	}
+	for index := range b.scans {
+		m.matchWaits(index)
+		m.matchSignals(index)
+	}
+}
+
+// addMatch adds an edge, which is inferred if from is one of several candidates.
+func (m *lifecycleMatcher) addMatch(rule infer.Rule, from, to accessTime, candidateCount int) {
+	edge := infer.Edge{Label: m.label, Rule: rule, Confidence: infer.Recorded}
+	if candidateCount > 1 {
+		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(candidateCount)
+	}
+	m.addAccessEdge(m.worker, from, to, edge)
+}
+
+// findProcess returns the process that had the PID of a message last before it.
+func (m *lifecycleMatcher) findProcess(message processMessage) (found uint32, isFound bool) {
+	for _, candidate := range m.byPID[hostPID{m.processes[message.process].Script.BootID, message.pid}] {
+		if start := m.metadata.Processes[candidate].Span.FirstTime; start <= message.time && (!isFound || start > m.metadata.Processes[found].Span.FirstTime) {
+			found, isFound = candidate, true
+		}
+	}
+	return found, isFound
+}
+
+func (m *lifecycleMatcher) matchWaits(parent int) {
+	for _, wait := range m.scans[parent].lifecycle.waits {
+		child, isFound := m.findProcess(wait)
+		if !isFound || m.processes[child].Parent != parent || m.isImpossible(m.scans[child].lastEntry, wait.accessTime) {
+			continue
+		}
+		m.addMatch(infer.RuleExitWait, m.scans[child].lastEntry, wait.accessTime, 1)
+		// A signal that ends a process runs no handler, so only the wait shows it.
+		status := syscall.WaitStatus(m.processes[child].WaitStatus)
+		fatal := slices.DeleteFunc(slices.Clone(m.kills[child]), func(kill processMessage) bool {
+			return !status.Signaled() || syscall.Signal(kill.signal) != status.Signal() || kill.time > wait.time
+		})
+		for _, kill := range fatal {
+			m.addMatch(infer.RuleKillSignal, kill.accessTime, wait.accessTime, len(fatal))
+		}
+	}
+}
+
+func (m *lifecycleMatcher) matchSignals(receiver int) {
+	const firstQueuedSignal = 32                  // SIGRTMIN of the kernel
+	unmatched := map[[2]uint32][]processMessage{} // kills by sender and signal
+	for _, signal := range m.scans[receiver].lifecycle.signals {
+		sender, isFound := m.findProcess(signal)
+		if !isFound {
+			continue
+		}
+		key := [2]uint32{sender, uint32(signal.signal)}
+		kills, isKnown := unmatched[key]
+		if !isKnown {
+			kills = slices.DeleteFunc(slices.Clone(m.scans[sender].lifecycle.kills), func(kill processMessage) bool {
+				return kill.signal != signal.signal || kill.pid > 0 && kill.pid != int32(m.processes[receiver].PID)
+			})
+		}
+		// The n-th delivery follows at least the n-th kill. It may be of a later one, if pending
+		// signals have merged or an earlier kill went to another process group.
+		if enteredCount := sort.Search(len(kills), func(index int) bool { return kills[index].time > signal.time }); enteredCount > 0 {
+			m.addMatch(infer.RuleKillSignal, kills[0].accessTime, signal.accessTime, 1)
+			if enteredCount > 1 && (signal.signal < firstQueuedSignal || kills[0].pid <= 0) {
+				m.addMatch(infer.RuleKillSignal, kills[enteredCount-1].accessTime, signal.accessTime, enteredCount)
+			}
+			kills = kills[1:]
+		}
+		unmatched[key] = kills
+	}
+}

@@ -1,0 +1,202 @@
+package causal
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"reprise/internal/base/spill"
+)
+
+// The order log lists the graph in topological order, as instructions for a machine that
+// keeps a vector clock for each process and for each slot. A slot holds the clock of a node
+// while edges from it remain. An instruction is three little-endian 32-bit words:
+//
+//	opcodeSave | process<<8   access        slot   slot = the process's clock at that Entry
+//	opcodeJoin                target slot   slot   an inferred edge into an open effect
+//	opcodeWait | process<<8   access        slot   an edge into an Entry or Exit
+//	opcodeEntered             count         slot   the next wait follows that many entries, not its own access
+//
+// Fixed-width words take more space than varints, but let the reader load slots ahead.
+const (
+	opcodeSave = iota + 1
+	opcodeJoin
+	opcodeWait
+	opcodeEntered
+	opcodeMask = 7
+
+	opcodeExitFlag     = 8
+	opcodeInferredFlag = 16
+	processShift       = 8
+	maxProcessCount    = 1 << (32 - processShift)
+
+	instructionSize = 12
+	// prefetchCount is the number of instructions whose operands are loaded together, so
+	// that their cache misses overlap.
+	prefetchCount  = 64
+	orderBlockSize = 16 << 10 * instructionSize
+	// maxBufferedInstructionCount bounds the part of the log that one window holds in memory.
+	maxBufferedInstructionCount = 2 << 20
+)
+
+// nodeID identifies a node within a recording.
+type nodeID struct {
+	process uint32
+	key     nodeKey
+}
+
+// orderLog is what the writers of all windows share.
+type orderLog struct {
+	file      *blockFile
+	allocator *slotAllocator
+	progress  progressTable
+	// locations has every placed block. Its checksum is set later, by its writer.
+	locations []*blockLocation
+}
+
+// orderWriter writes the part of the order log of one window. It buffers instructions without
+// their slots until the previous window has assigned its own.
+type orderWriter struct {
+	*orderLog
+	window *window
+	// cursors is the buffer of sweep.cursors.
+	cursors []processCursor
+
+	encoded  []byte
+	requests [slotShardCount][]slotRequest
+	// marks has the last access that each block names of each process. lastMarks indexes it by process.
+	marks     []progressMark
+	lastMarks []int32
+	// blocks are the elements of locations that encoded fills.
+	blocks []*blockLocation
+	// isCommitted means that the previous window has been swept, so that a full buffer can be written.
+	isCommitted bool
+	// ownedShardCount is the number of shards that the previous window has passed on.
+	ownedShardCount int
+	err             error
+}
+
+type progressMark struct {
+	block           int32
+	process, access uint32
+}
+
+func (w *orderWriter) startWindow(current *window, isCommitted bool) {
+	w.window, w.isCommitted, w.ownedShardCount = current, isCommitted, 0
+	if w.lastMarks == nil {
+		w.lastMarks = make([]int32, len(current.start))
+	}
+	w.clearBuffers()
+	// A step makes about one instruction. Growing by append would touch five times the memory.
+	if count := min(current.countSteps(), maxBufferedInstructionCount); count*instructionSize > cap(w.encoded) {
+		count += count / 4
+		w.encoded = spill.MakeHugeSlice[byte](count * instructionSize)[:0]
+		requests, shardSize := spill.MakeHugeSlice[slotRequest](count), count/slotShardCount
+		for shard := range w.requests {
+			w.requests[shard] = requests[shard*shardSize:][:0:shardSize]
+		}
+	}
+}
+
+func (w *orderWriter) clearBuffers() {
+	w.encoded, w.marks = w.encoded[:0], w.marks[:0]
+	for shard := range w.requests {
+		w.requests[shard] = w.requests[shard][:0]
+	}
+}
+
+// addInstruction returns the offset of the instruction's slot, which is 0 until it is assigned.
+func (w *orderWriter) addInstruction(header, operand uint32) (slotOffset int32) {
+	if w.isCommitted && len(w.encoded) >= maxBufferedInstructionCount*instructionSize {
+		w.placeBlocks()
+		w.writeBlocks(func() {})
+	}
+	w.encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(w.encoded, uint64(header)|uint64(operand)<<32), 0)
+	return int32(len(w.encoded) - 4)
+}
+
+// addAccessInstruction adds an instruction whose operand is an access of process.
+func (w *orderWriter) addAccessInstruction(opcode, process, accessNumber uint32, node nodeID, useChange int32) {
+	offset := w.addInstruction(process<<processShift|opcode, accessNumber)
+	w.requestSlot(node, useChange, offset)
+	if last := int(w.lastMarks[process]); last < len(w.marks) && w.marks[last].process == process && w.marks[last].block == offset/orderBlockSize {
+		w.marks[last].access = max(w.marks[last].access, accessNumber)
+	} else {
+		w.lastMarks[process], w.marks = int32(len(w.marks)), append(w.marks, progressMark{offset / orderBlockSize, process, accessNumber})
+	}
+}
+
+func (w *orderWriter) requestSlot(node nodeID, useChange, offset int32) {
+	requests := &w.requests[node.process%slotShardCount]
+	*requests = append(*requests, slotRequest{node, useChange, offset})
+}
+
+// writeSave creates a node with the clock of an Entry.
+func (w *orderWriter) writeSave(node nodeID, accessNumber, useCount uint32) {
+	w.addAccessInstruction(opcodeSave, node.process, accessNumber, node, int32(useCount))
+}
+
+func (w *orderWriter) retainNode(node nodeID)  { w.requestSlot(node, 1, noOffset) }
+func (w *orderWriter) releaseNode(node nodeID) { w.requestSlot(node, -1, noOffset) }
+
+func (w *orderWriter) writeJoin(target, node nodeID) {
+	offset := w.addInstruction(target.process<<processShift|opcodeJoin, 0)
+	w.requestSlot(target, 0, offset-4)
+	w.requestSlot(node, 0, offset)
+}
+
+// writeWait makes the event of a step follow node. isUse counts one use of node.
+func (w *orderWriter) writeWait(process uint32, waiting *step, node nodeID, isInferred, isUse bool) {
+	opcode, useChange := uint32(opcodeWait), int32(0)
+	if waiting.kind != stepWaitEntry {
+		if opcode |= opcodeExitFlag; waiting.operand != waiting.access {
+			w.addInstruction(opcodeEntered, waiting.operand)
+		}
+	}
+	if isInferred {
+		opcode |= opcodeInferredFlag
+	}
+	if isUse {
+		useChange = -1
+	}
+	w.addAccessInstruction(opcode, process, waiting.access, node, useChange)
+}
+
+// placeBlocks appends the buffered blocks to the log and reserves their space in the file, so
+// that a replay reads it sequentially. The previous window must have done so.
+func (w *orderWriter) placeBlocks() {
+	for _, mark := range w.marks {
+		w.progress.addAccess(len(w.locations)+int(mark.block), mark.process, mark.access)
+	}
+	w.blocks = w.blocks[:0]
+	offset := w.file.reserveBlock(len(w.encoded)).Offset
+	for content := range slices.Chunk(w.encoded, orderBlockSize) {
+		w.blocks, offset = append(w.blocks, &blockLocation{Offset: offset, Size: int64(len(content))}), offset+orderBlockSize
+	}
+	w.locations = append(w.locations, w.blocks...)
+}
+
+// writeBlocks assigns the slots of the placed blocks, and calls releaseShard after each shard.
+func (w *orderWriter) writeBlocks(releaseShard func()) {
+	for shard, requests := range w.requests {
+		if shard == w.ownedShardCount {
+			<-w.window.previous.shards
+			w.ownedShardCount++
+		}
+		w.allocator.assignSlots(shard, requests, w.encoded)
+		releaseShard()
+	}
+	for index, location := range w.blocks {
+		location.Checksum = crc32.ChecksumIEEE(w.encoded[index*orderBlockSize:][:location.Size])
+	}
+	if len(w.blocks) > 0 {
+		w.err = cmp.Or(w.err, w.file.writeAt(w.encoded, w.blocks[0].Offset))
+	}
+	w.clearBuffers()
+}
+
+func (w *orderWriter) finishWindow() error {
+	w.writeBlocks(func() { w.window.next.shards <- struct{}{} })
+	return w.err
+}

@@ -1,0 +1,335 @@
+package causal
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"reprise/internal/base/spill"
+)
+
+// Gate holds one event of a process until another process has entered an access.
+type Gate struct {
+	// Access and Phase are the event that waits.
+	Access uint32
+	// EnteredAccess is the access that Process must have entered.
+	EnteredAccess uint32
+	Process       int32
+	Phase         Phase
+	// IsInferred is true if every path that the gate stands for has an inferred edge.
+	IsInferred bool
+}
+
+// Plan holds the gates of one replay. Together with the event order of each process they
+// have no cycle, and they imply every path of the graph between selected processes.
+type Plan struct {
+	// Gates is indexed by process, and each list is in that process's event order.
+	Gates [][]Gate
+	// RecordedEdgeCount and InferredEdgeCount count the enforced edges between selected processes.
+	RecordedEdgeCount, InferredEdgeCount int
+}
+
+// columnCount is the number of processes that one pass over the order log follows.
+// The components of a vector clock are independent, so passes run in parallel.
+const columnCount = 16
+
+// clock holds, for each followed process, the latest access that precedes a node, shifted
+// left by two and combined with flags. Joining two clocks is then an element-wise maximum.
+type clock [columnCount]uint32
+
+const (
+	// clockRecorded says that a path of recorded edges leads from the access.
+	clockRecorded = 1
+	// clockImplied says that a path leads through an Entry of another selected process,
+	// so that a gate on that process implies a gate on this one.
+	clockImplied = 2
+	clockShift   = 2
+)
+
+// projection is one pass over the order log.
+type projection struct {
+	isSelected  []bool
+	columns     []int // the followed processes
+	useInferred bool
+	// addGate receives each gate of a selected process, with the number of waits of that
+	// process so far and the number of accesses that it has entered.
+	addGate func(process uint32, gate Gate, waitCount, enteredCount uint32)
+	// impliedFlag is clockImplied, or 0 to report implied gates too.
+	impliedFlag uint32
+
+	processClocks, slots []clock
+	ownColumns           []int8
+	waitCounts           []uint32
+	coveredCounts        []uint32 // as GateUpdate.CoveredCount
+	enteredCount         uint32   // the operand of a pending opcodeEntered, or 0
+	prefetchSum          uint32
+}
+
+func (i *Index) allocateClocks(p *projection) {
+	p.coveredCounts = make([]uint32, len(i.processes))
+	// Slots are read at random, and with small pages most of a pass is spent in TLB misses.
+	p.processClocks, p.slots = make([]clock, len(i.processes)), spill.MakeHugeSlice[clock](i.metadata.SlotCount+1)
+	p.ownColumns, p.waitCounts = slices.Repeat([]int8{-1}, len(i.processes)), make([]uint32, len(i.processes))
+	for column, process := range p.columns {
+		p.ownColumns[process] = int8(column)
+	}
+}
+
+func (i *Index) runProjection(ctx context.Context, p *projection) error {
+	i.allocateClocks(p)
+	var content []byte
+	for _, location := range i.metadata.Order {
+		var err error
+		if content, err = i.readBlock(location, content); cmp.Or(err, ctx.Err()) != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+		p.executeBlock(content)
+	}
+	return nil
+}
+
+// projectionBatchSize is the number of instructions whose slots, 64 KiB, are loaded together.
+const projectionBatchSize = 1024
+
+// instruction is an instruction of the order log, in the byte order of x86-64.
+type instruction struct{ header, operand, slot uint32 }
+
+func listInstructions(block []byte) []instruction {
+	return unsafe.Slice((*instruction)(unsafe.Pointer(unsafe.SliceData(block))), len(block)/instructionSize)
+}
+
+func (p *projection) executeBlock(content []byte) {
+	for batch := range slices.Chunk(listInstructions(content), projectionBatchSize) {
+		p.prefetchSum += loadSlots(p.slots, batch)
+		p.executeBatch(batch)
+	}
+}
+
+// loadSlots overlaps the cache misses of a batch. The shorter the loop, the more of them are in flight.
+//
+//go:noinline
+func loadSlots(slots []clock, batch []instruction) (sum uint32) {
+	for index := range batch {
+		sum += slots[batch[index].slot][0]
+	}
+	return sum
+}
+
+func (p *projection) executeBatch(batch []instruction) {
+	for _, next := range batch {
+		header, operand, slot := next.header, next.operand, &p.slots[next.slot]
+		switch process := header >> processShift; header & opcodeMask {
+		case opcodeSave:
+			if *slot = p.processClocks[process]; p.isSelected[process] {
+				p.markEntry(slot, process, operand)
+			}
+		case opcodeJoin:
+			if p.useInferred {
+				p.joinClock(&p.slots[operand], slot, ^uint32(clockRecorded))
+			}
+		case opcodeEntered:
+			p.enteredCount = operand
+		default:
+			if isInferred := header&opcodeInferredFlag != 0; p.useInferred || !isInferred {
+				mask := ^(header / opcodeInferredFlag & clockRecorded)
+				if p.isSelected[process] {
+					p.addGates(process, Gate{Access: operand, Phase: Phase(header / opcodeExitFlag & 1)}, slot, mask)
+				}
+				p.joinClock(&p.processClocks[process], slot, mask)
+			}
+			p.enteredCount = 0
+		}
+	}
+}
+
+// markEntry turns the clock of a selected process into that of its Entry.
+func (p *projection) markEntry(saved *clock, process, accessNumber uint32) {
+	p.coveredCounts[process] = accessNumber
+	for column := range saved {
+		saved[column] |= p.impliedFlag
+	}
+	if column := p.ownColumns[process]; column >= 0 {
+		saved[column] = accessNumber<<clockShift | clockRecorded
+	}
+}
+
+// addGates reports the components of awaited that a process does not yet follow and that no other implies.
+func (p *projection) addGates(process uint32, gate Gate, awaited *clock, mask uint32) {
+	p.waitCounts[process]++
+	p.coveredCounts[process] = max(p.coveredCounts[process]+1, gate.Access) - 1
+	known := &p.processClocks[process]
+	for column, followed := range p.columns {
+		if value := awaited[column] & mask; value&clockImplied == 0 && value>>clockShift > known[column]>>clockShift && followed != int(process) {
+			gate.EnteredAccess, gate.Process, gate.IsInferred = value>>clockShift, int32(followed), value&clockRecorded == 0
+			p.addGate(process, gate, p.waitCounts[process], max(p.enteredCount, gate.Access))
+		}
+	}
+}
+
+// joinClock is unrolled, and leaves out most of the unused columns, which no gate reads.
+func (p *projection) joinClock(target, joined *clock, mask uint32) {
+	joinColumns((*[4]uint32)(target[0:]), (*[4]uint32)(joined[0:]), mask)
+	if len(p.columns) > 4 {
+		joinColumns((*[4]uint32)(target[4:]), (*[4]uint32)(joined[4:]), mask)
+	}
+	if len(p.columns) > 8 {
+		joinColumns((*[4]uint32)(target[8:]), (*[4]uint32)(joined[8:]), mask)
+	}
+	if len(p.columns) > 12 {
+		joinColumns((*[4]uint32)(target[12:]), (*[4]uint32)(joined[12:]), mask)
+	}
+}
+
+func joinColumns(target, joined *[4]uint32, mask uint32) {
+	target[0], target[1] = max(target[0], joined[0]&mask), max(target[1], joined[1]&mask)
+	target[2], target[3] = max(target[2], joined[2]&mask), max(target[3], joined[3]&mask)
+}
+
+// rankedGate is a gate with its position among the waits of its process.
+type rankedGate struct {
+	Gate
+	waitCount uint32
+}
+
+// planPass is a projection that collects its gates.
+type planPass struct {
+	projection
+	gates [][]rankedGate // by process
+}
+
+func (i *Index) markProcesses(selected []int) []bool {
+	isSelected := make([]bool, len(i.processes))
+	for _, process := range selected {
+		isSelected[process] = true
+	}
+	return isSelected
+}
+
+// newPlanPasses divides the selected processes among passes, in ascending order.
+func (i *Index) newPlanPasses(selected []int, useInferred bool) (passes []*planPass) {
+	if len(selected) < 2 {
+		return nil
+	}
+	isSelected := i.markProcesses(selected)
+	// A process that no edge starts from needs no column.
+	followed := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(selected))), func(process int) bool { return !i.hasOutgoing[process] })
+	for columns := range slices.Chunk(followed, columnCount) {
+		pass := &planPass{projection: projection{isSelected: isSelected, columns: columns, useInferred: useInferred, impliedFlag: clockImplied}}
+		pass.addGate = func(process uint32, gate Gate, waitCount, _ uint32) {
+			if pass.gates == nil {
+				pass.gates = make([][]rankedGate, len(isSelected))
+			}
+			pass.gates[process] = append(pass.gates[process], rankedGate{gate, waitCount})
+		}
+		passes = append(passes, pass)
+	}
+	return passes
+}
+
+// takeGates returns the gates by process that were found since the last call, or nil.
+func (p *planPass) takeGates() (gates [][]rankedGate) {
+	gates, p.gates = p.gates, nil
+	return gates
+}
+
+func forEachIndex(count int, run func(index int)) {
+	var next atomic.Int64
+	var running sync.WaitGroup
+	for range min(count, runtime.GOMAXPROCS(0)) {
+		running.Go(func() {
+			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+				run(index)
+			}
+		})
+	}
+	running.Wait()
+}
+
+// mergeGates orders the gates of each process by their wait, and then by pass. It is a
+// counting sort, since the waits of a process are numbered densely.
+func mergeGates(byPass [][][]rankedGate, processCount int) [][]Gate {
+	merged := make([][]Gate, processCount)
+	forEachIndex(processCount, func(process int) {
+		var lists [][]rankedGate
+		firstWait, lastWait := uint32(math.MaxUint32), uint32(0)
+		for _, gates := range byPass {
+			if gates != nil && len(gates[process]) > 0 {
+				list := gates[process]
+				lists, firstWait, lastWait = append(lists, list), min(firstWait, list[0].waitCount), max(lastWait, list[len(list)-1].waitCount)
+			}
+		}
+		if lists == nil {
+			return
+		}
+		offsets := make([]uint32, lastWait-firstWait+2)
+		for _, list := range lists {
+			for index := range list {
+				offsets[list[index].waitCount-firstWait+1]++
+			}
+		}
+		for index := range len(offsets) - 1 {
+			offsets[index+1] += offsets[index]
+		}
+		merged[process] = make([]Gate, offsets[len(offsets)-1])
+		for _, list := range lists {
+			for index := range list {
+				offset := &offsets[list[index].waitCount-firstWait]
+				merged[process][*offset] = list[index].Gate
+				*offset++
+			}
+		}
+	})
+	return merged
+}
+
+// BuildPlan projects the graph onto the selected processes. Order that passes through other
+// processes or through effects becomes a direct gate, and gates that others imply are dropped.
+func (i *Index) BuildPlan(ctx context.Context, selected []int, useInferred bool) (*Plan, error) {
+	plan, err := i.CountEdges(selected, useInferred)
+	if err != nil {
+		return nil, err
+	}
+	passes := i.newPlanPasses(selected, useInferred)
+	gates, failures := make([][][]rankedGate, len(passes)), make([]error, len(passes))
+	forEachIndex(len(passes), func(index int) {
+		failures[index] = i.runProjection(ctx, &passes[index].projection)
+		gates[index], passes[index] = passes[index].gates, nil
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
+	}
+	plan.Gates = mergeGates(gates, len(i.processes))
+	return plan, nil
+}
+
+func (i *Index) countEdges(plan *Plan, isSelected []bool, useInferred bool) error {
+	for process := range i.metadata.Processes {
+		for _, count := range i.metadata.Processes[process].EdgeCounts {
+			if isSelected[process] && isSelected[count.From] && int(count.From) != process {
+				plan.RecordedEdgeCount += int(count.Recorded)
+				plan.InferredEdgeCount += int(count.Inferred)
+			}
+		}
+	}
+	for _, rejected := range i.metadata.Rejections {
+		to := rejected.Cycle[0].Process
+		if !isSelected[to] || !isSelected[rejected.From] || to == rejected.From {
+			continue
+		}
+		if rejected.IsRecorded {
+			return fmt.Errorf("recorded edges from %s to %s form a cycle, which is a bug in reprise; `reprise edges --rejected` lists it",
+				i.processes[rejected.From].Name, i.processes[to].Name)
+		}
+		plan.InferredEdgeCount--
+	}
+	if !useInferred {
+		plan.InferredEdgeCount = 0
+	}
+	return nil
+}

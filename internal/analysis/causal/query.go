@@ -1,0 +1,202 @@
+package causal
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"sync"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
+)
+
+// ReadEdges iterates over all edges, by process and access of To. An error ends the iteration.
+func (i *Index) ReadEdges() iter.Seq2[Edge, error] {
+	return func(yield func(Edge, error) bool) {
+		for processIndex := range i.processes {
+			for edge, err := range i.ReadEdgesTo(processIndex, 0, math.MaxUint64) {
+				if !yield(edge, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// EdgeFilter selects edges before they are expanded, which is most of the cost of reading them.
+// The zero value selects all.
+type EdgeFilter struct {
+	// isSelectedLabel and isSelectedProcess are nil if they select all.
+	isSelectedLabel, isSelectedProcess []bool
+}
+
+// NewEdgeFilter selects the edges whose key isSelectedKey accepts and that have an end in one of
+// the processes. Either may be nil, which selects all.
+func (i *Index) NewEdgeFilter(isSelectedKey func(key string) bool, processIndexes []int) (filter EdgeFilter, _ error) {
+	if processIndexes != nil {
+		filter.isSelectedProcess = make([]bool, len(i.processes))
+		for _, processIndex := range processIndexes {
+			filter.isSelectedProcess[processIndex] = true
+		}
+	}
+	if isSelectedKey == nil {
+		return filter, nil
+	}
+	labels, err := i.readLabels()
+	filter.isSelectedLabel = make([]bool, len(labels))
+	for number := range labels {
+		filter.isSelectedLabel[number] = isSelectedKey(labels[number].Key)
+	}
+	return filter, err
+}
+
+func isSelectedIndex(isSelected []bool, index uint32) bool {
+	return isSelected == nil || int(index) < len(isSelected) && isSelected[index]
+}
+
+// ReadEdgesTo iterates over the edges that end at accesses firstAccess to lastAccess of a process.
+func (i *Index) ReadEdgesTo(processIndex int, firstAccess, lastAccess uint64) iter.Seq2[Edge, error] {
+	return func(yield func(Edge, error) bool) {
+		err := i.VisitEdgesTo(processIndex, firstAccess, lastAccess, EdgeFilter{}, func(edge *Edge, _ uint32) (bool, error) { return yield(*edge, nil), nil })
+		if err != nil {
+			yield(Edge{}, err)
+		}
+	}
+}
+
+// EdgeVisitor receives an edge that is valid during the call, and returns false to stop. labelNumber is
+// equal for the edges of one Channel and Key, and differs between two builds of an index.
+type EdgeVisitor func(edge *Edge, labelNumber uint32) (bool, error)
+
+// VisitEdgesTo is a faster ReadEdgesTo for the edges that filter selects.
+func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, filter EdgeFilter, visit EdgeVisitor) (err error) {
+	process, cycleBlocks, sources := uint32(processIndex), blockCache{}, filter.isSelectedProcess
+	if isSelectedIndex(sources, process) {
+		sources = nil
+	}
+	block := idleEdgeBlocks.Get().(*decodedEdgeBlock)
+	defer idleEdgeBlocks.Put(block)
+	var edge Edge
+	for blockIndex, stored := range i.metadata.Processes[process].EdgeBlocks {
+		if uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
+			continue
+		}
+		if err := i.readEdgeBlock(process, blockIndex, block); err != nil {
+			return err
+		}
+		for offset := range block.edges {
+			source := &block.edges[offset]
+			if uint64(source.toAccess) < firstAccess || uint64(source.toAccess) > lastAccess ||
+				!isSelectedIndex(filter.isSelectedLabel, source.label) || !isSelectedIndex(sources, source.fromProcess) {
+				continue
+			}
+			if cycle := i.expandEdge(block, offset, &edge); cycle != nil {
+				if edge.Cycle, err = i.readCycle(cycleBlocks, cycle); err != nil {
+					return err
+				}
+			}
+			if isContinued, err := visit(&edge, source.label); err != nil || !isContinued {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ListRejected returns the rejected edges.
+func (i *Index) ListRejected() ([]Edge, error) {
+	var edges []Edge
+	cycleBlocks := blockCache{}
+	for _, rejected := range i.metadata.Rejections {
+		cycle, err := i.readCycle(cycleBlocks, rejected.Cycle)
+		if err != nil {
+			return nil, err
+		}
+		edges = append(edges, cycle[0])
+		edges[len(edges)-1].Cycle = cycle
+	}
+	return edges, nil
+}
+
+// ListRejectingProcesses returns, in increasing order, the processes in which a rejected edge ends.
+func (i *Index) ListRejectingProcesses() (processIndexes []int) {
+	for _, rejected := range i.metadata.Rejections {
+		processIndexes = append(processIndexes, int(rejected.Cycle[0].Process))
+	}
+	slices.Sort(processIndexes)
+	return slices.Compact(processIndexes)
+}
+
+// decodedEdgeBlock is reusable memory for one block.
+type decodedEdgeBlock struct {
+	first   edgeID
+	edges   []storedEdge
+	labels  []label
+	content []byte
+}
+
+var idleEdgeBlocks = sync.Pool{New: func() any { return new(decodedEdgeBlock) }}
+
+// blockCache holds decoded blocks by the ID of their first edge. Consecutive cycles tend to share them.
+type blockCache map[edgeID]*decodedEdgeBlock
+
+// maxCachedBlockCount covers one block of each of several hundred processes, in 100 MB.
+const maxCachedBlockCount = 512
+
+// takeBlock evicts a random block if the cache is full.
+func (c blockCache) takeBlock() *decodedEdgeBlock {
+	if len(c) == maxCachedBlockCount {
+		for first, block := range c {
+			delete(c, first)
+			return block
+		}
+	}
+	return &decodedEdgeBlock{edges: make([]storedEdge, 0, edgesPerBlock)}
+}
+
+func (i *Index) readCycle(blocks blockCache, ids []edgeID) ([]Edge, error) {
+	cycle := make([]Edge, len(ids))
+	for position, id := range ids {
+		first := edgeID{id.Process, id.Ordinal - id.Ordinal%edgesPerBlock}
+		if blocks[first] == nil {
+			block := blocks.takeBlock()
+			if err := i.readEdgeBlock(id.Process, int(id.Ordinal/edgesPerBlock), block); err != nil {
+				return nil, err
+			}
+			blocks[first] = block
+		}
+		i.expandEdge(blocks[first], int(id.Ordinal%edgesPerBlock), &cycle[position])
+	}
+	return cycle, nil
+}
+
+func (i *Index) readEdgeBlock(process uint32, blockIndex int, block *decodedEdgeBlock) (err error) {
+	if block.labels, err = i.readLabels(); err != nil {
+		return err
+	}
+	block.content, err = i.readBlock(i.metadata.Processes[process].EdgeBlocks[blockIndex].Location, block.content)
+	block.first, block.edges = edgeID{process, uint32(blockIndex * edgesPerBlock)}, decodeEdges(block.edges[:0], block.content)
+	return err
+}
+
+// expandEdge sets all of edge but its Cycle. It returns the members of that, or nil.
+func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cycle []edgeID) {
+	source, id := &block.edges[offset], edgeID{block.first.Process, block.first.Ordinal + uint32(offset)}
+	name, cycle := block.labels[min(int(source.label), len(block.labels)-1)], i.cycles[id]
+	*edge = Edge{
+		From: AccessID{int(source.fromProcess), uint64(source.fromAccess)}, To: AccessID{int(id.Process), uint64(source.toAccess)},
+		FromRequest: traffic.RequestID{Process: int(source.fromProcess), Number: source.fromRequest},
+		ToRequest:   traffic.RequestID{Process: int(id.Process), Number: source.toRequest},
+		Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key,
+		Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
+		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
+	}
+	if moved, isMoved := i.metadata.Processes[id.Process].findMovedGate(id.Ordinal); edge.IsRejected {
+		edge.GateAccess = 0
+	} else if isMoved {
+		edge.GateAccess = uint64(moved)
+	} else if source.header&edgeToEffectFlag != 0 || edge.Rule == infer.RuleForkStart || edge.Rule == infer.RuleConfigured {
+		edge.GatePhase = PhaseEntry
+	}
+	return cycle
+}

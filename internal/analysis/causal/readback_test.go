@@ -1,0 +1,70 @@
+package causal_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"reprise/internal/analysis/infer"
+)
+
+func TestOverlappingOpaqueWritesAreOrderedByTheValueRead(t *testing.T) {
+	const deviceAddress = "10.0.0.200:23"
+	for name, addRead := range map[string]func(s *scenario){
+		"from the device": func(s *scenario) {
+			s.addClient("r", "10.0.0.1", deviceAddress).addExchange("read", 50, 60, "show link\n", "link is active\n")
+		},
+		"from a store that mirrors it": func(s *scenario) {
+			s.addClient("r", "10.0.0.1", storeAddress).addCommand("read", 50, 60, "GET device:link", encodeBulk("active"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario()
+			s.addClient("p", "10.0.0.1", deviceAddress).addExchange("restore", 0, 30, "set link active\n", "ok\n")
+			s.addClient("q", "10.0.0.1", deviceAddress).addExchange("drain", 10, 40, "set link drained\n", "ok\n")
+			s.findEdge(t, "restore", "drain") // the estimate, while nothing is read
+			addRead(s)
+			if edge := s.findEdge(t, "drain", "restore"); edge.Evidence.Basis != infer.BasisReadBack || edge.Confidence != infer.Guess || edge.IsRejected {
+				t.Errorf("edge is %+v, expected a guess from the value that was read", edge)
+			}
+		})
+	}
+}
+
+func encodeMessages(t *testing.T, messages ...pgproto3.Message) string {
+	t.Helper()
+	var encoded []byte
+	for _, message := range messages {
+		var err error
+		if encoded, err = message.Encode(encoded); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return string(encoded)
+}
+
+// The read may have seen either write, since id 1 and name 'eth0' can be one row.
+func TestRowSelectedByDifferentColumns(t *testing.T) {
+	for condition, expected := range map[string]string{"id = 2": "proven", "name = 'eth0'": "guess"} {
+		s, ready := newScenario(), &pgproto3.ReadyForQuery{TxStatus: 'I'}
+		connect := func(name string) client {
+			added := s.addClient(name, "10.0.0.1", "10.0.0.100:5432")
+			added.SendPayload(storeSocket, encodeMessages(t, &pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersionNumber, Parameters: map[string]string{"user": "net"}}))
+			added.ReceivePayload(storeSocket, encodeMessages(t, &pgproto3.AuthenticationOk{}, ready))
+			return added
+		}
+		p, q, r := connect("p"), connect("q"), connect("r")
+		updated := encodeMessages(t, &pgproto3.CommandComplete{CommandTag: []byte("UPDATE 1")}, ready)
+		addSelect := func(name string, start, end int, value string) {
+			r.addExchange(name, start, end, encodeMessages(t, &pgproto3.Query{String: "SELECT state FROM ports WHERE id = 1"}), encodeMessages(t,
+				&pgproto3.RowDescription{Fields: []pgproto3.FieldDescription{{Name: []byte("state"), DataTypeOID: 25}}},
+				&pgproto3.DataRow{Values: [][]byte{[]byte(value)}}, &pgproto3.CommandComplete{CommandTag: []byte("SELECT 1")}, ready))
+		}
+		addSelect("initial", 0, 5, "down")
+		q.addExchange("other", 10, 15, encodeMessages(t, &pgproto3.Query{String: fmt.Sprintf("UPDATE ports SET state = 'up' WHERE %s", condition)}), updated)
+		addSelect("read", 20, 40, "up")
+		p.addExchange("update", 30, 50, encodeMessages(t, &pgproto3.Query{String: "UPDATE ports SET state = 'up' WHERE id = 1"}), updated)
+		s.requireEdges(t, "initial -> update read_write likely", "update -> read write_read "+expected)
+	}
+}

@@ -1,0 +1,317 @@
+package causal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/spill"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// processScan is what the scan keeps of one process, apart from its partitioned records.
+type processScan struct {
+	// effects is indexed by effect number minus 1.
+	effects spill.List[effectRecord]
+	// lateExits lists the accesses whose Exit does not directly follow their Entry.
+	lateExits   spill.List[lateExit]
+	lastEntry   accessTime
+	timeSamples []timeSample
+	gaps        []infer.Interval
+	endpoints   []*endpoint
+	listeners   []traffic.Endpoint
+	lifecycle   lifecycle
+	usages      map[*traffic.Channel]*channelUsage
+}
+
+// effectRecord places an effect between two events of its process.
+type effectRecord struct {
+	sendAccess, replyAccess uint32 // replyAccess is 0 if there is no reply
+	// previous is the effect that precedes it in its request or connection, or 0.
+	previous uint32
+}
+
+// position orders the entries and exits of a process: the number of entered accesses,
+// and below it 0 for the Entry or a rank among the exits that follow it.
+type position uint64
+
+const noPosition position = math.MaxUint64
+
+func newPosition(enteredCount, rank uint32) position {
+	return position(enteredCount)<<32 | position(rank)
+}
+
+func (p position) getEnteredCount() uint32 { return uint32(p >> 32) }
+
+type lateExit struct {
+	position position
+	access   uint32
+}
+
+// scanner reads one process.
+type scanner struct {
+	*builder
+	*processScan
+	worker  *worker
+	process uint32
+	script  *event.Script
+	clock   infer.ClockCursor
+	reader  *access.Reader
+	decoder *traffic.Decoder
+
+	span     Span
+	exitRank uint32
+	// isInGap is true until the first timed event after a gap.
+	isInGap bool
+	// lastEffects holds the latest effect of each ordered connection.
+	lastEffects map[*traffic.Connection]uint32
+	lastScope   *scope
+	operation   infer.Operation
+
+	transfers transferScanner
+	// semaphoreAdjustments has, by datagram.key, what the end of the process adds to a System V semaphore.
+	semaphoreAdjustments map[uint64]int
+}
+
+func (b *builder) scanProcesses(ctx context.Context) error {
+	// Parents precede their children, so a child's descriptor table is usually known by its turn.
+	err := b.runParallel(ctx, len(b.processes), func(w *worker, processIndex int) error {
+		if err := b.scanProcess(ctx, w, processIndex); err != nil {
+			return fmt.Errorf("process %s: %w", b.processes[processIndex].Name, err)
+		}
+		return nil
+	})
+	return cmp.Or(err, b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
+		b.flushLabels(&b.workers[writer])
+		for _, partitions := range []interface{ Flush(int) }{b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.datagrams} {
+			partitions.Flush(writer)
+		}
+		return nil
+	}))
+}
+
+func (b *builder) scanProcess(ctx context.Context, w *worker, processIndex int) error {
+	reader, err := b.source.OpenTransient(ctx, processIndex)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	s := &scanner{
+		builder: b, processScan: &b.scans[processIndex], worker: w, process: uint32(processIndex), script: b.processes[processIndex].Script,
+		clock: infer.ClockCursor{HostClock: b.getClock(uint32(processIndex))}, reader: reader, lastEffects: map[*traffic.Connection]uint32{},
+	}
+	s.decoder = traffic.NewDecoder(processIndex, s.script, b.resolver, traffic.Handler{OnRequest: s.addRequest, OnClose: s.addConnection})
+	table := reader.GetTable()
+	table.OnRelease = func(description *descriptor.Description) {
+		s.decoder.Release(description, reader.GetLastEntry())
+		s.releaseEndpoint(description, reader.GetLastEntry())
+	}
+	for {
+		current, made, err := reader.ReadEvent()
+		if errors.Is(err, io.EOF) {
+			return s.finishProcess(ctx)
+		} else if err != nil {
+			return err
+		}
+		if current.Kind != event.KindInput {
+			err = s.addEvent(ctx, current, made)
+		}
+		if err == nil {
+			err = s.decoder.AddEvent(ctx, current, made, table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *access.Access) error {
+	if current.Time != 0 {
+		if s.span.LastTime = current.Time; s.span.FirstTime == 0 {
+			s.span.FirstTime = current.Time
+		}
+		if s.isInGap {
+			s.gaps[len(s.gaps)-1].End, _ = s.clock.ConvertTime(current.Time)
+			s.isInGap = false
+		}
+	}
+	switch {
+	case current.Kind == event.KindGap:
+		s.addGap(current)
+	case made == nil:
+	case current.Kind == event.KindEntry:
+		if current.Access > maxAccessNumber || current.Access <= uint64(s.lastEntry.access) || s.effects.GetCount() > maxAccessNumber {
+			return fmt.Errorf("access number %d follows %d: expected ascending numbers up to %d", current.Access, s.lastEntry.access, maxAccessNumber)
+		}
+		s.lastEntry, s.exitRank = accessTime{current.Time, s.process, uint32(current.Access)}, 0
+		if s.lastEntry.access&(s.sampleInterval-1) == 0 {
+			s.addTimeSample(s.lastEntry.access - 1)
+		}
+		if current.Access%(1<<16) == 0 {
+			return ctx.Err()
+		}
+	default:
+		if s.exitRank++; s.exitRank > 1 || current.Access != uint64(s.lastEntry.access) {
+			s.lateExits.Append(s.edgeStore, lateExit{newPosition(s.lastEntry.access, s.exitRank), uint32(current.Access)})
+		}
+		if !made.Description.IsSocket() {
+			s.lifecycle.addAccess(s.process, made)
+		}
+		return s.addTransfers(ctx, made)
+	}
+	return nil
+}
+
+func (s *scanner) addTimeSample(enteredCount uint32) {
+	common, _ := s.clock.ConvertTime(s.span.LastTime)
+	s.timeSamples = append(s.timeSamples, timeSample{common, enteredCount})
+}
+
+func (s *scanner) addGap(current *event.Event) {
+	if gap, _ := event.FindGap(current, 0); gap.Kind == event.GapUnverified {
+		return
+	}
+	lost := infer.Interval{Start: -infer.NoEnd, End: infer.NoEnd}
+	if s.span.LastTime != 0 {
+		lost.Start, _ = s.clock.ConvertTime(s.span.LastTime)
+	}
+	s.gaps, s.isInGap = append(s.gaps, lost), true
+	for _, interrupted := range s.reader.ListPending() {
+		s.markUnfinished(interrupted)
+	}
+	s.markTransferGap()
+}
+
+// markUnfinished says that an access has no Exit. A later record for it takes precedence.
+func (s *scanner) markUnfinished(unfinished *access.Access) {
+	s.lateExits.Append(s.edgeStore, lateExit{noPosition, uint32(unfinished.GetNumber())})
+}
+
+func (s *scanner) finishProcess(ctx context.Context) error {
+	for _, unfinished := range s.reader.ListPending() {
+		s.markUnfinished(unfinished)
+		s.lifecycle.addAccess(s.process, unfinished)
+		if err := s.addTransfers(ctx, unfinished); err != nil {
+			return err
+		}
+	}
+	s.undoSemaphoreChanges()
+	err := s.decoder.Close(ctx, s.reader.ListPending(), s.reader.GetTable())
+	s.addTimeSample(s.lastEntry.access)
+	s.effects.Flush(s.edgeStore)
+	s.lateExits.Flush(s.edgeStore)
+	s.metadata.Processes[s.process].Span = s.span
+	return err
+}
+
+// addRequest turns a request into operations, one effect each.
+func (s *scanner) addRequest(request *traffic.Request) {
+	if request.GetAccess() == 0 || len(request.Operations) == 0 && !request.IsOpaque {
+		return
+	}
+	operation, channel := &s.operation, request.Connection.Channel
+	s.setInterval(request)
+	previous := uint32(0)
+	if request.IsOrdered() {
+		previous = s.lastEffects[request.Connection]
+	}
+	if request.IsOpaque || request.HasUnknownEffects {
+		s.getUsage(channel).hasOpaque = true
+	}
+	if request.IsOpaque {
+		s.getScope(channel, nil)
+		previous = s.addEffect(request, previous)
+		s.addOpaqueRequest(request)
+	}
+	for index := range request.Operations {
+		source := &request.Operations[index]
+		operationScope := s.getScope(channel, source.Namespace)
+		previous = s.addEffect(request, previous)
+		operation.SetContent(operationScope.hash, request.Request, source)
+		s.addOperationLabel(s.worker, operation.GetLabel(), channel, source)
+		if source.KeyColumns != "" && operation.IsMutation() {
+			operationScope.addKeyColumns(source.KeyColumns)
+		}
+		if len(source.Key) == 0 {
+			operationScope.addOperation(operation)
+		} else {
+			s.keys.addOperation(s.worker, operation)
+		}
+	}
+	if request.IsOrdered() {
+		s.lastEffects[request.Connection] = previous
+	}
+	// On a shared connection, another process may receive the reply.
+	if reply := &request.Reply.Last; uint32(reply.Process) != s.process && request.Outcome != protocol.OutcomeUnknown && !request.IsNotification {
+		s.addEdge(s.worker, &infer.Edge{
+			From: operation.Node, To: infer.Node{Process: uint32(reply.Process), Access: uint32(reply.Access)},
+			Label: s.labels.addChannel(channel.Name), Rule: infer.RuleRequestReply, Confidence: infer.Likely,
+		})
+	}
+}
+
+// setInterval fills in the fields that all operations of a request share.
+func (s *scanner) setInterval(request *traffic.Request) {
+	operation, sent := &s.operation, request.Send.Last
+	if request.IsNotification {
+		sent = request.Reply.First
+	} else if request.IsOpaque {
+		sent = request.Send.First
+	}
+	operation.Node = infer.Node{Process: s.process, Access: uint32(request.GetAccess()), Request: request.ID.Number}
+	operation.Host, operation.Connection, operation.End = s.clock.Host, 0, infer.NoEnd
+	operation.Start, operation.ClockError = s.clock.ConvertTime(sent.Time)
+	if request.Outcome != protocol.OutcomeUnknown || request.IsNotification {
+		end, clockError := s.clock.ConvertTime(request.Reply.Last.Time)
+		operation.End, operation.ClockError = max(end, operation.Start), max(clockError, operation.ClockError)
+	}
+	if request.IsOrdered() {
+		operation.Connection = request.Connection.Number
+	}
+}
+
+// addEffect numbers the effect of the current operation. A notification has none.
+func (s *scanner) addEffect(request *traffic.Request, previous uint32) uint32 {
+	if request.IsNotification {
+		return 0
+	}
+	record := effectRecord{sendAccess: s.operation.Access, previous: previous}
+	if request.Outcome != protocol.OutcomeUnknown {
+		record.replyAccess = uint32(request.GetReplyAccess())
+	}
+	s.effects.Append(s.edgeStore, record)
+	s.operation.Effect = uint32(s.effects.GetCount())
+	return s.operation.Effect
+}
+
+func (s *scanner) addOpaqueRequest(request *traffic.Request) {
+	operation, channel := &s.operation, request.Connection.Channel
+	operation.SetOpaque(^channel.ID, request.Request)
+	if s.knownLabels.addHash(operation.Key) {
+		s.labels.addLabel(operation.Key, func() label { return label{Channel: channel.Name} })
+	}
+	if !request.IsNotification {
+		s.opaqueRequests.Append(s.worker.index, uint32(operation.Key), operation)
+	}
+	operation.EmitTokens(request.Request, func(token infer.Operation) { s.tokens.addOperation(s.worker, &token) })
+}
+
+// getScope also sets the scope of the current operation.
+func (s *scanner) getScope(channel *traffic.Channel, namespace []byte) *scope {
+	if hash := hashScope(channel, namespace); s.lastScope == nil || s.lastScope.hash != hash {
+		if s.lastScope = s.worker.scopes[hash]; s.lastScope == nil { // internScope takes a global lock
+			s.lastScope = s.scopes.internScope(channel, hash)
+			s.worker.scopes[hash] = s.lastScope
+		}
+	}
+	s.operation.Scope = s.lastScope.index
+	return s.lastScope
+}

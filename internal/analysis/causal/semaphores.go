@@ -1,0 +1,100 @@
+package causal
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/access"
+	"reprise/internal/model/event"
+)
+
+// addSemaphoreChange notes a successful call that adds change to the semaphore with the given key, or waits for zero if change is 0.
+func (s *scanner) addSemaphoreChange(key uint64, made *access.Access, change int) {
+	if change != 0 {
+		s.addSemaphorePost(key, accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, max(change, 0))
+	}
+	if change <= 0 && made.Exit != nil {
+		record := datagram{key: key, accessTime: accessTime{made.Exit.Time, s.process, uint32(made.GetNumber())}, amount: uint16(-change), isSemaphore: true}
+		s.datagrams.Append(s.worker.index, uint32(key>>32), &record)
+	}
+}
+
+func (s *scanner) addSemaphorePost(key uint64, entry accessTime, amount int) {
+	record := datagram{key: key, accessTime: entry, amount: uint16(min(amount, math.MaxUint16)), isSend: true, isSemaphore: true}
+	s.datagrams.Append(s.worker.index, uint32(key>>32), &record)
+}
+
+// addPOSIXSemaphoreCall identifies a semaphore by its address, which only the descendants of one script share.
+func (s *scanner) addPOSIXSemaphoreCall(made *access.Access) {
+	key := infer.CombineHashes(xxhash.Sum64(s.script.ID[:]), made.Entry.Arguments[0])
+	if made.Entry.Call == event.CallSemaphorePost {
+		s.addSemaphoreChange(key, made, 1)
+	} else if made.Exit != nil {
+		s.addSemaphoreChange(key, made, -1)
+	}
+}
+
+func (s *scanner) addSystemVSemaphoreCall(made *access.Access) {
+	const operationSize, undoFlag = 6, 0x1000 // struct sembuf, SEM_UNDO
+	for operation := range slices.Chunk(made.Entry.Buffers.Find(event.RoleStruct), operationSize) {
+		if len(operation) < operationSize {
+			break
+		}
+		number, change := binary.LittleEndian.Uint16(operation), int(int16(binary.LittleEndian.Uint16(operation[2:])))
+		key := infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), made.Entry.Arguments[0]<<16|uint64(number))
+		s.addSemaphoreChange(key, made, change)
+		if binary.LittleEndian.Uint16(operation[4:])&undoFlag != 0 && made.Exit != nil {
+			if s.semaphoreAdjustments == nil {
+				s.semaphoreAdjustments = map[uint64]int{}
+			}
+			s.semaphoreAdjustments[key] -= change
+		}
+	}
+}
+
+// undoSemaphoreChanges notes what the kernel does for SEM_UNDO when the process ends.
+func (s *scanner) undoSemaphoreChanges() {
+	for key, adjustment := range s.semaphoreAdjustments {
+		if adjustment != 0 {
+			s.addSemaphorePost(key, s.lastEntry, max(adjustment, 0))
+		}
+	}
+}
+
+// matchSemaphore takes the changes of one semaphore by time. A send adds its amount, and a receive follows the
+// earliest sends that no other receive has used up. A send of 0 is the entry of a decrement, and a receive of 0
+// a wait for zero, which follows the latest decrements. The initial value is unknown, so the edges are inferred.
+func (b *builder) matchSemaphore(w *worker, changes []datagram) {
+	edge := infer.Edge{Label: b.labels.addChannel("semaphore"), Rule: infer.RuleReleaseAcquire, Confidence: infer.Likely, Basis: infer.BasisAmbiguous}
+	var posts []datagram
+	decrements, hasReachedZero := map[uint32]accessTime{}, false // by process
+	for _, change := range changes {
+		switch {
+		case change.isSend && change.amount > 0:
+			posts = append(posts, change)
+		case change.isSend:
+			if hasReachedZero {
+				clear(decrements)
+			}
+			decrements[change.process], hasReachedZero = change.accessTime, false
+		case change.amount == 0:
+			edge.Detail, hasReachedZero = uint64(len(decrements)), true
+			for _, process := range slices.Sorted(maps.Keys(decrements)) {
+				b.addAccessEdge(w, decrements[process], change.accessTime, edge)
+			}
+		}
+		for edge.Detail = uint64(len(posts)); !change.isSend && change.amount > 0 && len(posts) > 0; {
+			b.addAccessEdge(w, posts[0].accessTime, change.accessTime, edge)
+			taken := min(change.amount, posts[0].amount)
+			if change.amount, posts[0].amount = change.amount-taken, posts[0].amount-taken; posts[0].amount == 0 {
+				posts = posts[1:]
+			}
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package causal
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise/internal/analysis/infer"
+)
+
+// streamEvent is a transfer together with its process.
+type streamEvent struct {
+	accessTime
+	// ready is the poll or peek that first reported what a receive returned.
+	ready accessTime
+	size  uint32
+	kind  transferKind
+}
+
+// streamSide is what the processes of one side did to one direction of a stream.
+type streamSide struct {
+	// transfers are the sends or the receives up to the first gap, by time.
+	transfers []streamEvent
+	// closings end the stream: the first shutdown, or else every release.
+	closings []accessTime
+	size     uint64
+	// processCount is the number of processes that transferred bytes.
+	processCount int
+	hasGap       bool
+}
+
+// loadEvents returns the selected transfers of one side by time.
+func (b *builder) loadEvents(users side, isSelected func(transferKind) bool) (events []streamEvent) {
+	for _, user := range users {
+		var ready accessTime
+		for made := range user.transfers.All(b.scanStore) {
+			current := accessTime{made.time, user.process, made.access}
+			if made.kind == transferReady && !isTerminal(user.description) {
+				ready = current
+				continue
+			}
+			if isSelected(made.kind) {
+				events = append(events, streamEvent{current, ready, made.size, made.kind})
+			}
+			ready = accessTime{}
+		}
+	}
+	if len(users) > 1 || isTerminal(users[0].description) { // they share a host, and therefore a clock
+		slices.SortStableFunc(events, func(first, second streamEvent) int {
+			return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process))
+		})
+	}
+	return events
+}
+
+func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
+	events := b.loadEvents(users, func(kind transferKind) bool {
+		return (kind == transferReceive || kind == transferEOF) != isSender || kind == transferGap
+	})
+	loaded, isShutDown, processes := streamSide{transfers: events[:0]}, false, []uint32(nil)
+	for _, current := range events {
+		switch {
+		case current.kind == transferGap:
+			loaded.hasGap = true
+		case current.kind == transferShutdown && !isShutDown:
+			loaded.closings, isShutDown = []accessTime{current.accessTime}, true
+		case current.kind == transferRelease && !isShutDown:
+			loaded.closings = append(loaded.closings, current.accessTime)
+		case current.kind == transferEOF || current.kind <= transferReceive && !loaded.hasGap:
+			loaded.transfers = append(loaded.transfers, current)
+			if loaded.size += uint64(current.size); current.size > 0 && !slices.Contains(processes, current.process) {
+				processes = append(processes, current.process)
+			}
+		}
+	}
+	loaded.processCount = len(processes)
+	return loaded
+}
+
+// matchStream adds the edges of one direction of a stream, by byte offset.
+// template has their label and their best confidence.
+func (b *builder) matchStream(w *worker, senders, receivers side, template infer.Edge) {
+	sent, received := b.loadStreamSide(senders, true), b.loadStreamSide(receivers, false)
+	closing, edge := template, template
+	closing.Rule = infer.RuleCloseEOF
+	switch {
+	case received.size > sent.size && !sent.hasGap: // an unrecorded program also wrote
+		edge.Confidence, edge.Basis, edge.Detail = infer.Guess, infer.BasisAmbiguous, uint64(sent.processCount+1)
+	case sent.processCount > 1 || received.processCount > 1:
+		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(max(sent.processCount, received.processCount))
+	}
+	sends, sendOffset, offset := sent.transfers, uint64(0), uint64(0)
+	// With several readers, even one that only polled, a poll may have announced what another process then read.
+	hasSeveralReaders := slices.ContainsFunc(received.transfers, func(receive streamEvent) bool { return receive.process != received.transfers[0].process })
+	for _, receive := range received.transfers {
+		ready := receive.ready
+		if hasSeveralReaders {
+			ready.access = 0
+		}
+		if receive.kind == transferEOF {
+			for _, origin := range sent.closings {
+				b.addAccessEdge(w, origin, receive.accessTime, closing)
+				b.addAccessEdge(w, origin, ready, closing)
+			}
+			continue
+		}
+		end := offset + uint64(max(receive.size, 1)) // a final poll has no size
+		for len(sends) > 0 && sendOffset < end && !b.isImpossible(sends[0].accessTime, receive.accessTime) {
+			send, sendEnd := &sends[0], sendOffset+uint64(sends[0].size)
+			if edge.Confidence == infer.Recorded {
+				edge.Basis, edge.Detail = infer.BasisOffset, max(sendOffset, offset)
+			}
+			if sendOffset <= offset && sendEnd > offset {
+				edge.Rule = infer.RuleSendReady
+				b.addAccessEdge(w, send.accessTime, ready, edge)
+			}
+			// The edge from a later send of the same process implies this one.
+			if sendEnd > offset && (sendEnd >= end || len(sends) == 1 || sends[1].process != send.process) {
+				edge.Rule = infer.RuleSendReceive
+				b.addAccessEdge(w, send.accessTime, receive.accessTime, edge)
+			}
+			if sendEnd > offset+uint64(receive.size) {
+				break
+			}
+			sends, sendOffset = sends[1:], sendEnd
+		}
+		offset += uint64(receive.size)
+	}
+}
+
+// listReleases returns the closes of a side, the latest last.
+func (s side) listReleases() (releases []accessTime) {
+	for _, user := range s {
+		releases = append(releases, user.release)
+	}
+	slices.SortFunc(releases, func(first, second accessTime) int {
+		return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process))
+	})
+	return releases
+}
+
+// addReleaseEdges links the closes of one side to an access that they may explain. They do only if
+// all of them precede it on one host: between hosts, the network can also reset a connection.
+func (b *builder) addReleaseEdges(w *worker, releases []accessTime, target accessTime, edge infer.Edge) {
+	if latest := releases[len(releases)-1]; latest.time <= target.time && b.isSameHost(latest, target) {
+		edge.Rule = infer.RuleCloseEOF
+		for _, release := range releases {
+			b.addAccessEdge(w, release, target, edge)
+		}
+	}
+}
+
+// matchFailures adds the edges from the closes of peers to the accesses of users that failed because of them.
+func (b *builder) matchFailures(w *worker, peers, users side, edge infer.Edge) {
+	releases := peers.listReleases()
+	for _, user := range users {
+		if user.failure.access != 0 {
+			b.addReleaseEdges(w, releases, user.failure, edge)
+		}
+	}
+}

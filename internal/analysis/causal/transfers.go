@@ -1,0 +1,293 @@
+package causal
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/spill"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+type transferKind uint8
+
+const (
+	transferSend transferKind = iota
+	transferReceive
+	transferEOF      // a receive that found the end of the stream
+	transferShutdown // the end of sending, for every process that has the description
+	transferRelease  // this process closed its last descriptor
+	transferGap      // later offsets are unknown
+	transferReady    // a poll or peek that reported data; except on a terminal, the receive of that data comes next
+	transferSignal   // the handler of a signal that a character on the terminal raised
+)
+
+// transfer is one access to a byte stream.
+type transfer struct {
+	time   int64
+	access uint32
+	// size is in bytes, in messages of a SOCK_SEQPACKET socket, or the value of an eventfd. For a terminal it is a textSuffix.
+	size uint32
+	kind transferKind
+}
+
+// endpoint is one process's use of a pipe, socket, eventfd or pseudoterminal.
+type endpoint struct {
+	process     uint32
+	description *descriptor.Description
+	transfers   spill.List[transfer]
+	// opening is the connect or accept of this process that made the connection.
+	opening accessTime
+	// firstUseTime is that of the first event that used it. release closed it, and failure is the
+	// first access that an error or a signal told that the peer had closed.
+	firstUseTime     int64
+	release, failure accessTime
+	// listener and listenerReady are the socket that accepted it and the poll that announced it.
+	listener      descriptor.ID
+	listenerReady accessTime
+
+	// ready is the first poll or peek that has reported data since the last receive.
+	ready           accessTime
+	lastReceiveTime int64
+	isReadShutdown  bool
+}
+
+// transferScanner is the part of a scanner that follows pipes and sockets.
+type transferScanner struct {
+	open         map[descriptor.ID]*endpoint
+	last         *endpoint
+	descriptions []*descriptor.Description
+	messages     []access.Message
+}
+
+func isEventCounter(description *descriptor.Description) bool {
+	return description.Path == descriptor.EventCounterPath
+}
+
+// getEndpoint returns nil for a description that has no peer.
+func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
+	t := &s.transfers
+	if description == nil || description.Kind != descriptor.KindPipe && description.Kind != descriptor.KindSocket && !isTerminal(description) && !isEventCounter(description) {
+		return nil
+	}
+	if t.last == nil || t.last.description.ID != description.ID {
+		if t.last = t.open[description.ID]; t.last == nil {
+			if t.open == nil {
+				t.open = map[descriptor.ID]*endpoint{}
+			}
+			t.last = &endpoint{process: s.process, firstUseTime: s.span.LastTime}
+			t.open[description.ID] = t.last
+			if !description.IsDatagram() {
+				s.endpoints = append(s.endpoints, t.last)
+			}
+			if len(s.gaps) > 0 && description.ID.Process != int32(s.process) {
+				t.last.transfers.Append(s.scanStore, transfer{kind: transferGap})
+			}
+		}
+	}
+	t.last.description = description
+	return t.last
+}
+
+func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry *event.Event) {
+	released := s.getEndpoint(description)
+	if released == nil {
+		return
+	}
+	if !description.IsDatagram() {
+		if released.ready.access != 0 {
+			s.addReadyTransfer(released, released.ready)
+			released.transfers.Append(s.scanStore, transfer{time: s.span.LastTime, kind: transferReceive})
+		}
+		released.release = accessTime{lastEntry.Time, s.process, uint32(lastEntry.Access)}
+		released.transfers.Append(s.scanStore, transfer{time: lastEntry.Time, access: released.release.access, kind: transferRelease})
+		released.transfers.Flush(s.scanStore)
+	}
+	delete(s.transfers.open, description.ID)
+	s.transfers.last = nil
+}
+
+func (s *scanner) markTransferGap() {
+	for _, description := range s.reader.GetTable().All() {
+		if interrupted := s.getEndpoint(description); interrupted != nil {
+			interrupted.transfers.Append(s.scanStore, transfer{time: s.span.LastTime, kind: transferGap})
+			interrupted.ready = accessTime{}
+		}
+	}
+}
+
+// addTransfers notes what an access did to endpoints and semaphores. Its Exit may be missing.
+func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
+	if made.Entry.Call == unix.SYS_CLOSE { // its Entry released the endpoint
+		return nil
+	}
+	target, number := s.getEndpoint(made.Description), uint32(made.GetNumber())
+	switch call := made.Entry.Call; {
+	case target != nil && (made.IsSend() || made.IsReceive()):
+		return s.addPayload(ctx, target, made)
+	case target == nil && made.GetErrno() != 0:
+	case call == event.CallSemaphorePost || call == event.CallSemaphoreWait:
+		s.addPOSIXSemaphoreCall(made)
+	case call == unix.SYS_SEMOP || call == unix.SYS_SEMTIMEDOP:
+		s.addSystemVSemaphoreCall(made)
+	case made.Exit == nil:
+	case call == event.CallSignal:
+		s.addTerminalSignal(made)
+	case (call == unix.SYS_EVENTFD || call == unix.SYS_EVENTFD2) && made.Entry.Arguments[0] != 0:
+		created := s.getEndpoint(s.reader.GetTable().Get(int(made.Exit.Result)))
+		s.addStreamTransfer(created, transfer{time: made.Entry.Time, access: number, size: uint32(made.Entry.Arguments[0]), kind: transferSend})
+	case call == unix.SYS_SENDFILE && made.Exit.Result > 0:
+		s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
+	case call == unix.SYS_SPLICE && made.Exit.Result > 0:
+		if target != nil {
+			s.addReadyTransfer(target, target.takeReady(made.Exit.Time))
+			s.addStreamTransfer(target, transfer{time: made.Exit.Time, access: number, size: uint32(made.Exit.Result), kind: transferReceive})
+		}
+		output := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[2])))
+		s.addStreamTransfer(output, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
+	case target != nil:
+		s.addSocketCall(target, made)
+	default:
+		s.transfers.descriptions = made.AppendReadable(s.transfers.descriptions[:0], s.reader.GetTable())
+		for _, description := range s.transfers.descriptions {
+			if polled := s.getEndpoint(description); isTerminal(description) {
+				s.addReadyTransfer(polled, accessTime{made.Exit.Time, s.process, number})
+			} else {
+				polled.noteReady(made)
+			}
+		}
+	}
+	return nil
+}
+
+// noteReady attributes a poll to the next receive, unless another thread received meanwhile.
+func (e *endpoint) noteReady(made *access.Access) {
+	if e != nil && e.ready.access == 0 && e.lastReceiveTime <= made.Entry.Time {
+		e.ready = accessTime{made.Exit.Time, e.process, uint32(made.GetNumber())}
+	}
+}
+
+// takeReady returns the poll that announced a receive that ends at exitTime.
+func (e *endpoint) takeReady(exitTime int64) accessTime {
+	ready := e.ready
+	e.ready, e.lastReceiveTime = accessTime{}, exitTime
+	return ready
+}
+
+func (s *scanner) addReadyTransfer(target *endpoint, ready accessTime) {
+	if ready.access != 0 {
+		s.addStreamTransfer(target, transfer{time: ready.time, access: ready.access, kind: transferReady})
+	}
+}
+
+func (s *scanner) addStreamTransfer(target *endpoint, added transfer) {
+	if target != nil && !target.description.IsDatagram() {
+		if isTerminal(target.description) {
+			added.size = 0 // the content is not recorded
+		}
+		target.transfers.Append(s.scanStore, added)
+	}
+}
+
+func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
+	description, number, errno := made.Description, uint32(made.GetNumber()), made.GetErrno()
+	switch call := made.Entry.Call; {
+	case call == unix.SYS_CONNECT && (errno == 0 || errno == unix.EINPROGRESS || errno == unix.EINTR) && target.opening.access == 0:
+		target.opening, target.ready = accessTime{made.Entry.Time, s.process, number}, accessTime{} // an unconnected socket reports POLLHUP
+	case call == unix.SYS_ACCEPT || call == unix.SYS_ACCEPT4:
+		if listener := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[0]))); listener != nil {
+			target.listener, target.listenerReady = listener.description.ID, listener.takeReady(made.Exit.Time)
+		}
+		if errno == 0 {
+			target.opening = accessTime{made.Exit.Time, s.process, number}
+			s.addListener(description)
+		}
+	case errno != 0:
+	case call == unix.SYS_LISTEN || call == unix.SYS_BIND && description.IsDatagram():
+		s.addListener(description)
+	case call == unix.SYS_SHUTDOWN:
+		how := made.Entry.Arguments[1]
+		target.isReadShutdown = target.isReadShutdown || how != unix.SHUT_WR
+		if how != unix.SHUT_RD {
+			s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, kind: transferShutdown})
+		}
+	}
+}
+
+func (s *scanner) addListener(description *descriptor.Description) {
+	listener := traffic.NewEndpoint(s.script, description.Local, description.IsDatagram())
+	if count := len(s.listeners); count == 0 || s.listeners[count-1] != listener {
+		s.listeners = append(s.listeners, listener)
+	}
+}
+
+// noteFailure keeps the first access that learned that the peer had closed.
+func (e *endpoint) noteFailure(made *access.Access) {
+	if e.failure.access == 0 {
+		e.failure = accessTime{made.Exit.Time, e.process, uint32(made.GetNumber())}
+	}
+}
+
+func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access.Access) (err error) {
+	added, errno := transfer{time: made.Entry.Time, access: uint32(made.GetNumber()), kind: transferSend}, made.GetErrno()
+	var ready accessTime
+	if !made.IsSend() {
+		switch flags := made.GetReceiveFlags(); {
+		case made.Exit == nil || flags&(unix.MSG_OOB|unix.MSG_ERRQUEUE) != 0: // these read beside the stream
+			return nil
+		case flags&unix.MSG_PEEK != 0 && errno == 0:
+			target.noteReady(made)
+			return nil
+		}
+		added.time, added.kind, ready = made.Exit.Time, transferReceive, target.takeReady(made.Exit.Time)
+	}
+	switch description := made.Description; {
+	case errno == unix.EPIPE || errno == unix.ECONNRESET || errno == unix.EIO:
+		target.noteFailure(made)
+		return nil
+	case errno != 0:
+		return nil
+	case description.IsDatagram():
+		return s.addDatagrams(ctx, made, added, ready)
+	case made.Exit != nil && made.Exit.Result == 0:
+		if added.kind == transferSend || target.isReadShutdown || made.IsEmptyReceive() {
+			return nil
+		}
+		added.kind = transferEOF
+	default:
+		if added.size, err = measureTransfer(ctx, made); err != nil || added.size == 0 && !isTerminal(description) {
+			return err
+		}
+	}
+	s.addReadyTransfer(target, ready)
+	target.transfers.Append(s.scanStore, added)
+	return nil
+}
+
+// measureTransfer returns the transfer.size of a send or receive.
+func measureTransfer(ctx context.Context, made *access.Access) (uint32, error) {
+	description, isBatch := made.Description, made.Entry.Call == unix.SYS_SENDMMSG || made.Entry.Call == unix.SYS_RECVMMSG
+	switch {
+	case description.SocketType == unix.SOCK_SEQPACKET: // a receive discards the part of its message that does not fit
+		if isBatch && made.Exit != nil {
+			return uint32(made.Exit.Result), nil
+		}
+		return 1, nil
+	case made.Exit != nil && !isBatch && (description.Kind == descriptor.KindSocket || description.Kind == descriptor.KindPipe):
+		return uint32(made.Exit.Result), nil
+	}
+	payload, err := made.ReadPayload(ctx)
+	switch {
+	case isTerminal(description):
+		return uint32(newTextSuffix(payload)), err
+	case isEventCounter(description) && len(payload) >= 8:
+		return uint32(min(binary.LittleEndian.Uint64(payload), math.MaxUint32)), err
+	default:
+		return uint32(len(payload)), err
+	}
+}

@@ -1,0 +1,148 @@
+package infer
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/match"
+
+	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/tomlfile"
+	"reprise/internal/model/descriptor"
+)
+
+// ConfigFileName is the name of the inference configuration in the Reprise home directory.
+const ConfigFileName = "inference.toml"
+
+// Config holds what only the user knows. The zero Config is valid.
+type Config struct {
+	Services []ServiceConfig `toml:"service"`
+	Edges    []EdgeConfig    `toml:"edge"`
+	Vetoes   []VetoConfig    `toml:"veto"`
+}
+
+// ServiceConfig joins the aliases of a service, or sets the protocol of an address.
+type ServiceConfig struct {
+	Name string `toml:"name"`
+	// Addresses are IP:PORT, :PORT for every IP address, or the path of a Unix socket.
+	Addresses []string `toml:"addresses"`
+	Hosts     []string `toml:"hosts"`
+	Protocol  string   `toml:"protocol"`
+}
+
+// EdgeConfig adds an inferred edge between two accesses, each PROCESS:NUMBER, of one run.
+type EdgeConfig struct {
+	Run  string `toml:"run"`
+	From string `toml:"from"`
+	To   string `toml:"to"`
+}
+
+// VetoConfig removes the inferred edges that match all of its nonempty fields.
+// Every field but Rule is a glob. From and To match PROCESS:NUMBER.
+type VetoConfig struct {
+	Run     string `toml:"run"`
+	From    string `toml:"from"`
+	To      string `toml:"to"`
+	Channel string `toml:"channel"`
+	Key     string `toml:"key"`
+	Rule    string `toml:"rule"`
+}
+
+// LoadConfig reads and validates a configuration file. A missing file is the zero Config.
+func LoadConfig(path string) (Config, error) {
+	var config Config
+	document, err := tomlfile.Load(path, &config)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Config{}, nil
+	} else if err != nil {
+		return Config{}, err
+	}
+	return config, config.validateEntries(document)
+}
+
+func (c *Config) validateEntries(document *tomlfile.Document) error {
+	for index, service := range c.Services {
+		if _, err := service.parseService(); err != nil {
+			return document.NewError(fmt.Sprint("service.", index), "%v", err)
+		}
+	}
+	for index, edge := range c.Edges {
+		if edge.Run == "" || edge.From == "" || edge.To == "" {
+			return document.NewError(fmt.Sprint("edge.", index), "run, from and to are required")
+		}
+	}
+	for index, veto := range c.Vetoes {
+		if veto == (VetoConfig{}) {
+			return document.NewError(fmt.Sprint("veto.", index), "an empty veto would remove every inferred edge")
+		}
+		if veto.Rule != "" && !slices.Contains(ruleNames, strings.ToLower(veto.Rule)) {
+			return document.NewError(fmt.Sprint("veto.", index, ".rule"), "unknown rule %q: expected one of %s", veto.Rule, strings.Join(ruleNames[1:], ", "))
+		}
+	}
+	return nil
+}
+
+// ListServices returns the service entries in the form that package traffic uses.
+func (c *Config) ListServices() ([]traffic.Service, error) {
+	var services []traffic.Service
+	for index, entry := range c.Services {
+		service, err := entry.parseService()
+		if err != nil {
+			return nil, fmt.Errorf("service %d: %w", index+1, err)
+		}
+		services = append(services, service)
+	}
+	return services, nil
+}
+
+func (s *ServiceConfig) parseService() (traffic.Service, error) {
+	service := traffic.Service{Name: s.Name, Hosts: s.Hosts}
+	if len(s.Addresses) == 0 || s.Name == "" && s.Protocol == "" {
+		return service, errors.New("addresses and at least one of name and protocol are required")
+	}
+	for _, text := range s.Addresses {
+		if strings.HasPrefix(text, "/") || strings.HasPrefix(text, "@") {
+			service.Addresses = append(service.Addresses, descriptor.Address{Path: text})
+			continue
+		}
+		qualified := text
+		if strings.HasPrefix(text, ":") {
+			qualified = "0.0.0.0" + text
+		}
+		address, err := netip.ParseAddrPort(qualified)
+		if err != nil || address.Port() == 0 {
+			return service, fmt.Errorf("invalid address %q: expected IP:PORT, :PORT or the absolute path of a socket", text)
+		}
+		service.Addresses = append(service.Addresses, descriptor.Address{IP: netip.AddrPortFrom(address.Addr().Unmap(), address.Port())})
+	}
+	var err error
+	if s.Protocol != "" {
+		service.Protocol, err = decode.FindProtocol(s.Protocol)
+	}
+	return service, err
+}
+
+// EdgeLabels are the texts of an edge that a veto matches.
+type EdgeLabels struct {
+	Runs                   []string
+	From, To, Channel, Key string
+	Rule                   Rule
+}
+
+// MatchEdge reports whether the veto removes an edge.
+func (v *VetoConfig) MatchEdge(labels *EdgeLabels) bool {
+	if v.Run != "" && !slices.ContainsFunc(labels.Runs, func(run string) bool { return match.Match(run, v.Run) }) {
+		return false
+	}
+	for _, pair := range [...][2]string{{v.From, labels.From}, {v.To, labels.To}, {v.Channel, labels.Channel}, {v.Key, labels.Key}} {
+		if pair[0] != "" && !match.Match(pair[1], pair[0]) {
+			return false
+		}
+	}
+	return v.Rule == "" || strings.EqualFold(v.Rule, labels.Rule.String())
+}

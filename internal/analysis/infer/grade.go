@@ -1,0 +1,104 @@
+package infer
+
+import (
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// emitLinearization emits the edges between each mutation, the reads that follow it and the
+// next mutation. A grade depends only on the evidence, never on the choices of the search.
+func (o *Orderer) emitLinearization(order []int32) {
+	previous, lastLock, firstRead := int32(-1), int32(-1), 0
+	o.startPass()
+	for position, index := range order {
+		operation := &o.operations[index]
+		if !operation.IsMutation() {
+			if previous >= 0 && !o.isProvenSource(previous, index) {
+				o.addEdgeTo(previous, index, o.gradeObservation(previous, index))
+			}
+			continue
+		}
+		replacement := grade{}
+		if previous >= 0 {
+			replacement = o.gradeReplacement(previous, index, lastLock)
+			if !o.isProvenSource(previous, index) && o.history.entries[index].producer != previous {
+				o.addEdge(&o.operations[previous], operation, replacement)
+			}
+		}
+		for _, read := range slices.Backward(order[firstRead:position]) {
+			o.addEdgeFrom(read, index, o.gradeOverwrite(read, index, previous, replacement.confidence))
+		}
+		o.startPass()
+		previous, firstRead = index, position+1
+		if operation.Kind == protocol.KindLock {
+			lastLock = index
+		}
+	}
+}
+
+func (o *Orderer) isProvenSource(write, observer int32) bool {
+	current := &o.history.entries[observer]
+	return current.isProven && o.operations[write].Installed == o.operations[observer].Observed
+}
+
+// gradeObservation grades the edge from a write to the operation that found its result.
+func (o *Orderer) gradeObservation(write, observer int32) grade {
+	from, to, current := &o.operations[write], &o.operations[observer], &o.history.entries[observer]
+	rule := selectRule(from, to)
+	graded := gradeByTime(rule, from, to)
+	switch {
+	case current.source == write && current.isUnique:
+		return grade{rule, Likely, BasisUniqueValue, 0}
+	case current.source == write:
+		return grade{rule, Likely, BasisOnlyCandidate, 0}
+	case to.Observed.isDefinite() && o.mayObserveEarlierWrite(observer):
+		return grade{rule, Guess, BasisRepeatedValue, 0}
+	case current.source == sourceUnknown:
+		graded.basis, graded.detail = BasisUnknownSource, 0
+	case graded.confidence < Likely && to.Observed.isDefinite() && to.Observed == from.Installed:
+		return grade{rule, Guess, BasisRepeatedValue, 0}
+	}
+	return graded
+}
+
+// gradeReplacement grades the edge between consecutive mutations.
+func (o *Orderer) gradeReplacement(previous, next, lastLock int32) grade {
+	from, to, entries := &o.operations[previous], &o.operations[next], o.history.entries
+	graded := o.gradeObservation(previous, next)
+	switch rule := selectRule(from, to); {
+	case graded.confidence >= Likely:
+		return graded
+	case rule == RuleReleaseAcquire && lastLock >= 0 && o.isHeldUntil(&o.operations[lastLock], from, to):
+		return grade{rule, Likely, BasisExclusion, 0}
+	case !o.history.hasStaleRead && isBefore(&o.operations[entries[previous].earliestEnd], &o.operations[entries[next].latestStart]):
+		// A write and its observers are contiguous in any linearization.
+		return grade{rule, Likely, BasisObservedOrder, 0}
+	default:
+		return grade{rule, Guess, BasisEstimate, getDistance(from.estimateEffect(), to.estimateEffect())}
+	}
+}
+
+// isHeldUntil reports whether next was granted after lock, which release ended.
+func (o *Orderer) isHeldUntil(lock, release, next *Operation) bool {
+	return lock.Process == release.Process && !lock.hasFlag(flagExpires) && isEarlier(lock, lock.End, next, next.End)
+}
+
+// gradeOverwrite grades the edge from a read to the next mutation. previous is the mutation
+// before the read, or -1, and replacement the confidence that it precedes next.
+func (o *Orderer) gradeOverwrite(read, next, previous int32, replacement Confidence) grade {
+	from, to, source := &o.operations[read], &o.operations[next], o.history.entries[read].source
+	graded := gradeByTime(RuleReadWrite, from, to)
+	if graded.confidence == Likely {
+		return graded
+	}
+	isForced := source == sourceInitial || source == previous && previous >= 0 && replacement >= Likely
+	switch {
+	case isForced && !o.history.hasStaleRead && !from.hasFlag(flagMayBeStale):
+		return grade{RuleReadWrite, Likely, BasisReplacedValue, 0}
+	case !matchDigests(from.Observed, to.Installed):
+		return grade{RuleReadWrite, Guess, BasisReplacedValue, 0}
+	default:
+		return graded
+	}
+}

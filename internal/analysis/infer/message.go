@@ -1,0 +1,127 @@
+package infer
+
+import (
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// matchMessages links each pop or delivery to the push, publish or write of its content.
+// It then rewrites the operations of a queue so that the state of the key is its length.
+func (o *Orderer) matchMessages() {
+	producers := map[Digest][]int32{}
+	// An undecoded request, or a mutation of unknown content, may have produced any element.
+	hasUnknownProducer := o.context.HasOpaque[o.operations[0].Scope]
+	for index := range o.operations {
+		switch operation := &o.operations[index]; {
+		case !operation.IsMutation() || operation.Kind == protocol.KindPop || operation.isSubscription():
+		case operation.Installed.isContent():
+			producers[operation.Installed] = append(producers[operation.Installed], int32(index))
+		case operation.Installed != digestAbsent:
+			hasUnknownProducer = true
+		}
+	}
+	// The n-th pop of an element, or its n-th delivery to one process, follows at least n producers.
+	type consumer struct {
+		content Digest
+		process int64
+	}
+	consumedCounts := map[consumer]int{}
+	for _, index := range o.listConsumers() {
+		operation := &o.operations[index]
+		key, candidates := consumer{operation.Observed, -1}, producers[operation.Observed]
+		if operation.Kind == protocol.KindDeliver {
+			key.process = int64(operation.Process)
+		}
+		position := consumedCounts[key]
+		if position >= len(candidates) || isBefore(operation, &o.operations[candidates[position]]) {
+			o.emitValueToken(operation, operation.Observed, false)
+			continue
+		}
+		consumedCounts[key]++
+		producer, graded := &o.operations[candidates[position]], grade{RuleMessage, Proven, BasisUniqueValue, 0}
+		switch {
+		case len(candidates) > 1 && isBefore(producer, operation):
+			graded = gradeByTime(RuleMessage, producer, operation)
+		case len(candidates) > 1 && operation.Kind == protocol.KindPop:
+			continue // the linearization decides
+		case len(candidates) > 1:
+			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
+		case hasUnknownProducer:
+			graded.confidence = Likely
+		}
+		o.addEdge(producer, operation, graded)
+		if len(candidates) == 1 {
+			o.history.entries[index].producer = candidates[0]
+			limitPublishEnd(producer, operation)
+		}
+	}
+	for index := range o.operations {
+		o.replaceMessageByLength(int32(index))
+	}
+}
+
+// limitPublishEnd ends a publish at its delivery, which can long precede the receive of its reply.
+// Otherwise an unsubscribe that followed the delivery could be ordered before the publish.
+func limitPublishEnd(publish, delivery *Operation) {
+	if publish.Kind != protocol.KindPublish || publish.End == NoEnd || !isMeasured(publish, delivery) {
+		return
+	}
+	end := delivery.End
+	if publish.Host != delivery.Host {
+		end += int64(publish.ClockError) + int64(delivery.ClockError)
+	}
+	publish.End = min(publish.End, max(end, publish.Start))
+}
+
+// listConsumers returns the pops and deliveries in order of their End.
+func (o *Orderer) listConsumers() []int32 {
+	keys := o.sortKeys[:0]
+	for index := range o.operations {
+		if operation := &o.operations[index]; operation.Kind == protocol.KindPop || operation.Kind == protocol.KindDeliver {
+			keys = append(keys, sortKey{operation.End, int32(index)})
+		}
+	}
+	sortByTime(keys, o.operations)
+	indexes := slices.Grow([]int32(nil), len(keys))
+	for _, key := range keys {
+		indexes = append(indexes, key.index)
+	}
+	return indexes
+}
+
+func (o *Orderer) replaceMessageByLength(index int32) {
+	operation := &o.operations[index]
+	o.history.elements = append(o.history.elements, operation.Installed)
+	switch operation.Kind {
+	case protocol.KindPush:
+		o.history.isQueue = true
+		operation.Observed, operation.Installed = digestUnknown, digestExists
+		if operation.Revision > 0 {
+			operation.Observed, operation.Installed = digestLength(operation.Revision-1), digestLength(operation.Revision)
+		}
+	case protocol.KindPop:
+		o.history.isQueue = true
+		operation.Observed, operation.Installed = digestExists, digestUnknown
+	case protocol.KindPublish:
+		operation.Installed = digestUnknown
+	case protocol.KindDeliver:
+		o.history.entries[index].isExcluded = true // it can lag without bound
+	default:
+	}
+}
+
+func digestLength(length int64) Digest {
+	if length <= 0 {
+		return digestAbsent
+	}
+	return (digestLengthBase + Digest(length)) &^ contentBit
+}
+
+// getStateAfterPop returns the state of a queue that lost one element.
+func getStateAfterPop(state Digest) Digest {
+	if state <= digestLengthBase || state.isContent() {
+		return digestUnknown
+	}
+	return digestLength(int64(state-digestLengthBase) - 1)
+}

@@ -1,0 +1,236 @@
+// Package infer orders the requests that scripts made to hidden components.
+//
+// The rules see only Operations, compact records that say what a request observed and
+// installed on one key and when it was in flight. They never see a wire format.
+//
+//   - Orderer.OrderKey handles a decoded key. Revisions order it if it has them. Otherwise
+//     it finds the writes that could have produced each observed value, searches for a
+//     linearization that respects values and times, and grades each edge of that
+//     linearization by whether any other order was possible.
+//   - Orderer.OrderToken links requests that share a token.
+//   - Orderer.OrderOpaque orders the undecoded requests of one component by time.
+//
+// docs/inference.md states the rules and their assumptions.
+package infer
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// Node identifies the effect of one operation.
+type Node struct {
+	Process uint32
+	// Access is traffic.Request.GetAccess, and Request is the number of its RequestID.
+	Access, Request uint32
+	// Effect counts the effects of the process from 1. It is 0 for a notification, which
+	// takes effect at the Exit of Access, and for the ends of an edge between accesses.
+	Effect uint32
+}
+
+// Edge says that From took effect before To.
+type Edge struct {
+	From, To Node
+	// Label is the hash of the edge's channel and key; see Operation.GetLabel.
+	Label      uint64
+	Detail     uint64
+	Basis      Basis
+	IsNearGap  bool
+	Rule       Rule
+	Confidence Confidence
+}
+
+// Digest stands for the content of a key.
+type Digest uint64
+
+// Digests with the top bit set are hashes of content.
+const (
+	digestUnknown Digest = iota
+	digestAbsent
+	digestExists
+	digestLengthBase // plus n: a queue of n > 0 elements
+
+	contentBit Digest = 1 << 63
+)
+
+func digestContent(content []byte) Digest { return Digest(xxhash.Sum64(content)) | contentBit }
+
+func digestValue(value *protocol.Value) Digest {
+	if value.State == protocol.StateKnown {
+		return digestContent(value.Bytes)
+	}
+	return [...]Digest{digestUnknown, digestAbsent, digestExists}[value.State]
+}
+
+func (d Digest) isContent() bool { return d&contentBit != 0 }
+
+// isDefinite reports whether d equals every digest that it matches and that is definite.
+func (d Digest) isDefinite() bool { return d != digestUnknown && d != digestExists }
+
+// matchDigests reports whether two digests can describe the same state.
+func matchDigests(first, second Digest) bool {
+	switch {
+	case first == second || first == digestUnknown || second == digestUnknown:
+		return true
+	case first == digestExists || second == digestExists:
+		return first != digestAbsent && second != digestAbsent
+	default:
+		return false
+	}
+}
+
+type flags uint16
+
+const (
+	flagBlocking      flags = 1 << iota
+	flagUncertain           // the mutation may not have applied
+	flagExpires             // the component may delete the key by itself
+	flagMayBeStale          // the read may come from a replica
+	flagLength              // Revision is a length
+	flagStoreRevision       // Revision is the component's latest when the read took effect
+	flagDecrement           // a counter with a negative delta
+	flagToken               // the value is long enough to be followed to another component
+	flagOpaque
+	flagAssumed // the mutation has no reply, and is only the most plausible source of a value
+)
+
+// NoEnd is the End of a request that has no reply: it may take effect at any later time.
+const NoEnd = math.MaxInt64 / 2
+
+// Operation is one step of a request. It has no pointers, so that it can be spilled.
+type Operation struct {
+	// Key hashes the channel, namespace and key. Field hashes the field, or is 0 for the whole key.
+	Key, Field uint64
+	// Observed is the state that the operation found, and Installed the one that a mutation left.
+	// For the kinds that carry an element or message, both hold that.
+	Observed, Installed Digest
+	// Start and End bound the effect, on the common clock.
+	Start, End int64
+	Revision   int64
+	Node
+	// Scope identifies the channel and namespace. See Context.Scopes.
+	Scope uint32
+	// Connection is nonzero if the component applies the requests of the connection in order.
+	Connection uint32
+	ClockError uint32
+	Host       uint16
+	flags      flags
+	Kind       protocol.Kind
+}
+
+const goldenRatio = 0x9e3779b97f4a7c15
+
+// CombineHashes returns the hash of a pair.
+func CombineHashes(first, second uint64) uint64 {
+	return bits.RotateLeft64(first*goldenRatio, 29) ^ second
+}
+
+// GetLabel returns the hash that names the operation's channel, key and field.
+func (o *Operation) GetLabel() uint64 { return o.Key + o.Field }
+
+// SetContent fills in what the decoder found. scopeHash hashes the channel and namespace,
+// and is the Key of an operation on the whole namespace.
+func (o *Operation) SetContent(scopeHash uint64, request *protocol.Request, source *protocol.Operation) {
+	o.Key, o.Field, o.Kind, o.Revision, o.flags = scopeHash, 0, source.Kind, source.Revision, 0
+	if len(source.Key) > 0 {
+		o.Key = CombineHashes(scopeHash, xxhash.Sum64(source.Key))
+	}
+	if len(source.Field) > 0 {
+		o.Field = xxhash.Sum64(source.Field) | 1
+	}
+	o.Observed, o.Installed = digestValue(&source.Previous), digestValue(&source.Value)
+	switch source.Kind {
+	case protocol.KindRead, protocol.KindDeliver, protocol.KindPop:
+		o.Observed = o.Installed
+		if source.StoreRevision != 0 && source.Kind == protocol.KindRead {
+			o.Revision = source.StoreRevision
+			o.flags |= flagStoreRevision
+		} else if o.Revision == 0 && (o.Observed.isContent() || o.Observed == digestAbsent) {
+			o.Revision = int64(len(source.Value.Bytes))
+			o.flags |= flagLength
+		}
+	case protocol.KindExpire:
+		o.Kind, o.Observed = protocol.KindRead, digestExists
+		o.flags |= flagExpires
+	case protocol.KindDelete, protocol.KindUnlock:
+		o.Installed = digestAbsent
+	case protocol.KindLock:
+		o.Observed, o.Installed = digestAbsent, max(o.Installed, digestExists)
+	case protocol.KindAppend:
+		o.Installed, o.Revision = digestExists, source.Length
+		o.flags |= flagLength
+	case protocol.KindPush:
+		o.Revision = source.Length
+		o.flags |= flagLength
+	default:
+	}
+	o.setFlag(flagBlocking, request.IsBlocking)
+	o.setFlag(flagUncertain, source.IsUncertain || request.Outcome == protocol.OutcomeUnknown)
+	o.setFlag(flagExpires, source.Expires)
+	o.setFlag(flagMayBeStale, source.MayBeStale)
+	o.setFlag(flagDecrement, source.Delta < 0)
+	o.setFlag(flagToken, len(source.Value.Bytes) >= minTokenSize)
+}
+
+// SetOpaque makes o an undecoded request to the channel whose label is channelLabel.
+func (o *Operation) SetOpaque(channelLabel uint64, request *protocol.Request) {
+	o.Key, o.Field, o.Observed, o.Installed, o.Revision = channelLabel, 0, 0, 0, 0
+	o.Kind, o.flags = protocol.KindWrite, flagOpaque
+	o.setCommand(request)
+}
+
+func (o *Operation) setFlag(flag flags, isSet bool) {
+	if isSet {
+		o.flags |= flag
+	}
+}
+
+func (o *Operation) hasFlag(flag flags) bool { return o.flags&flag != 0 }
+
+// IsMutation reports whether the operation changes its key.
+func (o *Operation) IsMutation() bool { return o.Kind.IsMutation() }
+
+func (o *Operation) isSubscription() bool {
+	return o.Kind == protocol.KindSubscribe || o.Kind == protocol.KindUnsubscribe
+}
+
+// effectDivisor puts the estimated effect early in the round trip, because a reply also waits
+// for its client to be scheduled. journal/inference.md has the alternatives.
+const effectDivisor = 8
+
+// estimateEffect returns the most plausible time of the effect.
+func (o *Operation) estimateEffect() int64 {
+	switch {
+	case o.End == NoEnd:
+		return o.Start
+	case o.hasFlag(flagBlocking):
+		return o.End
+	default:
+		return o.Start + (o.End-o.Start)/effectDivisor
+	}
+}
+
+// isBefore reports whether first certainly took effect before second, from the order of
+// their connection or from times that differ by more than the clock error.
+func isBefore(first, second *Operation) bool {
+	if first.Process == second.Process && (first.Request == second.Request || first.Connection != 0 && first.Connection == second.Connection) {
+		return first.Effect < second.Effect
+	}
+	return isEarlier(first, first.End, second, second.Start)
+}
+
+// isEarlier compares a time of first with a time of second.
+func isEarlier(first *Operation, firstTime int64, second *Operation, secondTime int64) bool {
+	if firstTime >= secondTime {
+		return false
+	}
+	return first.Host == second.Host || isMeasured(first, second) && secondTime-firstTime > int64(first.ClockError)+int64(second.ClockError)
+}
+
+func isMeasured(first, second *Operation) bool {
+	return first.Host == second.Host || first.ClockError != UnknownError && second.ClockError != UnknownError
+}

@@ -1,0 +1,114 @@
+package infer
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/opaque"
+)
+
+// This file orders overlapping opaque commands by the values that were read back. It changes
+// only the estimated effects, so every edge that follows from it is a guess.
+
+// Hints is what OrderToken found out for OrderOpaque. It is safe for concurrent use.
+type Hints struct {
+	mutex sync.Mutex
+	// minEffects holds lower bounds on the estimated effects of requests that overlap the sender of their token.
+	minEffects map[Node]int64
+	// mirroredReads holds, by scope, the reads at other components that returned the value of a command.
+	mirroredReads map[uint32][]Operation
+}
+
+// NewHints returns empty Hints.
+func NewHints() *Hints {
+	return &Hints{minEffects: map[Node]int64{}, mirroredReads: map[uint32][]Operation{}}
+}
+
+func (h *Hints) addOverlap(sender, receiver *Operation) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if known, isKnown := h.minEffects[receiver.Node]; !isKnown || sender.estimateEffect() > known {
+		h.minEffects[receiver.Node] = sender.estimateEffect()
+	}
+}
+
+func (h *Hints) addMirroredRead(command, receiver *Operation) {
+	read := *receiver
+	read.Revision, read.Observed, read.Installed, read.Scope, read.flags = command.Revision, command.Installed, command.Installed, command.Scope, 0
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.mirroredReads[read.Scope] = append(h.mirroredReads[read.Scope], read)
+}
+
+// setCommand guesses the key and value of an opaque request. Revision holds the hash of the key.
+// Replies decorate a value, as in "mtu is 9000", so only the last word is compared.
+func (o *Operation) setCommand(request *protocol.Request) {
+	var command protocol.Operation
+	if !opaque.GuessOperation(request, &command) {
+		return
+	}
+	o.Revision, o.Kind = int64(xxhash.Sum64(command.Key)|1), command.Kind
+	if value := command.Value.Bytes; len(value) > 0 {
+		o.Installed = digestContent(value[bytes.LastIndexAny(value, " \t\n=:")+1:])
+	}
+	if !o.IsMutation() {
+		o.Observed = o.Installed
+	}
+}
+
+// alignEstimates moves estimated effects, within their requests, into an order that explains the
+// values that the commands read. estimates is indexed like the current group.
+func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
+	getOperation := func(index int) *Operation {
+		if index < len(o.operations) {
+			return &o.operations[index]
+		}
+		return &mirroredReads[index-len(o.operations)]
+	}
+	byKey := map[int64][]int{}
+	for index := range len(o.operations) + len(mirroredReads) {
+		if command := getOperation(index); command.Revision != 0 && command.End != NoEnd {
+			byKey[command.Revision] = append(byKey[command.Revision], index)
+		}
+	}
+	searcher := NewOrderer(o.context, func(edges []Edge) []Edge { return edges })
+	defer searcher.Flush()
+	var commands []Operation
+	for _, indexes := range byKey {
+		commands = commands[:0]
+		for _, index := range indexes {
+			commands = append(commands, *getOperation(index))
+			commands[len(commands)-1].Revision = int64(index) // the search sorts its operations
+		}
+		searcher.setGroup(commands)
+		searcher.resetHistory()
+		searcher.findSources()
+		var order []int64
+		for _, position := range searcher.findLinearization() {
+			if index := commands[position].Revision; index < int64(len(o.operations)) {
+				order = append(order, index)
+			}
+		}
+		for position := 1; position < len(order); position++ {
+			estimates[order[position]] = max(estimates[order[position]], estimates[order[position-1]]+1)
+		}
+		limit := int64(NoEnd)
+		for _, index := range slices.Backward(order) {
+			limit = min(limit-1, estimates[index], o.operations[index].End)
+			estimates[index] = max(limit, o.operations[index].Start)
+		}
+	}
+}
+
+// isOneSetting reports whether the senders of a token are commands that wrote it to one key of one component.
+func isOneSetting(operations []Operation, senders []int32) bool {
+	return len(senders) > 0 && !slices.ContainsFunc(senders, func(index int32) bool {
+		sender, first := &operations[index], &operations[senders[0]]
+		return !sender.hasFlag(flagOpaque) || sender.Observed != digestUnknown || uint64(sender.Installed) != sender.Key ||
+			sender.Revision != first.Revision || sender.Scope != first.Scope
+	})
+}

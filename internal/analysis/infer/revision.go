@@ -1,0 +1,141 @@
+package infer
+
+import (
+	"slices"
+	"sort"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// orderByRevision orders a key whose acknowledged mutations all carry distinct revisions,
+// or that only grows and whose mutations carry lengths. It reports whether it applied.
+func (o *Orderer) orderByRevision() bool {
+	mutations, isLength, hasRevisions := o.listRevisions()
+	if !hasRevisions {
+		return false
+	}
+	rule, basis, confidence := RuleRevision, BasisRevision, Proven
+	if isLength {
+		// An undecoded request may have shortened the key.
+		if rule, basis = RuleChain, BasisLength; o.context.HasOpaque[o.operations[0].Scope] {
+			confidence = Likely
+		}
+	}
+	for index := 1; index < len(mutations); index++ {
+		o.addEdge(&o.operations[mutations[index-1].index], &o.operations[mutations[index].index], grade{rule, confidence, basis, mutations[index].time})
+	}
+	// nextMutations holds, by read, the position in mutations of the first that follows it.
+	nextMutations := make([]int32, len(o.operations))
+	o.startPass()
+	for index := range o.operations {
+		operation := &o.operations[index]
+		nextMutations[index] = -1
+		switch hasRevision := operation.hasFlag(flagLength) == isLength && (operation.Revision != 0 || isLength); {
+		case operation.IsMutation() && operation.Revision != 0:
+		case operation.IsMutation() || !hasRevision:
+			o.orderWithoutRevision(operation, mutations)
+		default:
+			next := sort.Search(len(mutations), func(position int) bool { return mutations[position].time > operation.Revision })
+			if next > 0 {
+				o.addEdgeTo(mutations[next-1].index, int32(index), grade{rule, confidence, basis, mutations[next-1].time})
+			}
+			if next < len(mutations) && operation.Kind == protocol.KindRead {
+				nextMutations[index] = int32(next)
+			}
+		}
+	}
+	o.startPass()
+	for index, next := range slices.Backward(nextMutations) {
+		if next < 0 {
+			continue
+		}
+		read, graded := &o.operations[index], grade{RuleReadWrite, Likely, basis, mutations[next].time}
+		if read.hasFlag(flagMayBeStale) {
+			graded.confidence = Guess
+		} else if read.hasFlag(flagStoreRevision) {
+			graded.rule, graded.confidence = RuleRevision, Proven
+		}
+		o.addEdgeFrom(int32(index), mutations[next].index, graded)
+	}
+	return true
+}
+
+// listRevisions returns the mutations in order of revision, which is in sortKey.time.
+func (o *Orderer) listRevisions() (mutations []sortKey, isLength, hasRevisions bool) {
+	mutations, hasUnanswered, expires := o.sortKeys[:0], false, false
+	for index := range o.operations {
+		operation := &o.operations[index]
+		expires = expires || operation.hasFlag(flagExpires)
+		switch {
+		case !operation.IsMutation() || operation.isSubscription():
+		case operation.Revision == 0 && operation.hasFlag(flagUncertain):
+			hasUnanswered = true
+		case operation.Revision == 0 || operation.Kind == protocol.KindPop || len(mutations) > 0 && operation.hasFlag(flagLength) != isLength:
+			return nil, false, false
+		default:
+			mutations, isLength = append(mutations, sortKey{operation.Revision, int32(index)}), operation.hasFlag(flagLength)
+		}
+	}
+	if len(mutations) == 0 || isLength && expires {
+		return nil, false, false
+	}
+	if hasUnanswered && !isLength {
+		mutations = o.recoverRevisions(mutations)
+	}
+	sortByTime(mutations, o.operations)
+	for index := 1; index < len(mutations); index++ {
+		previous, current := &o.operations[mutations[index-1].index], &o.operations[mutations[index].index]
+		isSameRequest := previous.Process == current.Process && previous.Request == current.Request
+		if !isSameRequest && (previous.Revision == current.Revision || isBefore(current, previous)) {
+			return nil, false, false // the component was reset, or the key has several sequences
+		}
+	}
+	return mutations, isLength, true
+}
+
+// recoverRevisions gives an unanswered write the revision at which a read first saw its
+// value, if no other write has that value and no answered one has that revision.
+func (o *Orderer) recoverRevisions(mutations []sortKey) []sortKey {
+	writeCounts, firstRevisions, isTaken := map[Digest]int{}, map[Digest]int64{}, map[int64]bool{}
+	for index := range o.operations {
+		operation := &o.operations[index]
+		if operation.IsMutation() {
+			writeCounts[operation.Installed]++
+			isTaken[operation.Revision] = true
+		} else if first := firstRevisions[operation.Observed]; !operation.hasFlag(flagLength) && (first == 0 || operation.Revision < first) {
+			firstRevisions[operation.Observed] = operation.Revision
+		}
+	}
+	oldest := slices.MinFunc(mutations, func(first, second sortKey) int { return int(first.time - second.time) }).time
+	for index := range o.operations {
+		operation := &o.operations[index]
+		revision := firstRevisions[operation.Installed]
+		// A value that was read before the oldest known revision may be the initial one.
+		if operation.IsMutation() && operation.Revision == 0 && operation.Installed.isContent() && writeCounts[operation.Installed] == 1 &&
+			revision > oldest && !isTaken[revision] {
+			operation.Revision, isTaken[revision] = revision, true
+			mutations = append(mutations, sortKey{revision, int32(index)})
+		}
+	}
+	return mutations
+}
+
+// orderWithoutRevision links an operation to the nearest mutations that it does not overlap.
+func (o *Orderer) orderWithoutRevision(operation *Operation, mutations []sortKey) {
+	if operation.IsMutation() && operation.hasFlag(flagUncertain) {
+		return
+	}
+	middle := sort.Search(len(mutations), func(position int) bool { return o.operations[mutations[position].index].Start > operation.Start })
+	for _, earlier := range slices.Backward(mutations[max(middle-maxScanCount, 0):middle]) {
+		if mutation := &o.operations[earlier.index]; isBefore(mutation, operation) {
+			o.addEdge(mutation, operation, gradeByTime(RuleTiming, mutation, operation))
+			break
+		}
+	}
+	for _, later := range mutations[middle:min(middle+maxScanCount, len(mutations))] {
+		if mutation := &o.operations[later.index]; isBefore(operation, mutation) {
+			o.addEdge(operation, mutation, gradeByTime(RuleTiming, operation, mutation))
+			break
+		}
+	}
+}

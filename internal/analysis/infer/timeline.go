@@ -1,0 +1,190 @@
+package infer
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sort"
+
+	"reprise/internal/model/event"
+)
+
+const (
+	// UnknownError is the error bound of a host whose clock was not measured against the others.
+	UnknownError = math.MaxUint32
+	// driftDivisor gives the assumed bound on the relative drift of two clocks: 200 µs per second.
+	driftDivisor = 5000
+)
+
+// clockPoint says that the common clock read monotonic + offset, within errorBound.
+type clockPoint struct {
+	monotonic, offset, errorBound int64
+}
+
+// HostClock converts one host's CLOCK_MONOTONIC to the common clock of a recording.
+// The conversion is monotonic, and ignores the wall clock, which can be stepped.
+type HostClock struct {
+	// Host is equal for processes that share CLOCK_MONOTONIC.
+	Host   uint16
+	points []clockPoint
+}
+
+// ConvertTime returns the common time and its error bound in nanoseconds.
+func (c *HostClock) ConvertTime(monotonic int64) (int64, uint32) {
+	return c.convertBefore(c.findNextPoint(monotonic), monotonic)
+}
+
+func (c *HostClock) findNextPoint(monotonic int64) int {
+	return sort.Search(len(c.points), func(index int) bool { return c.points[index].monotonic > monotonic })
+}
+
+// ClockCursor is a HostClock for one goroutine. It is faster if consecutive times are close.
+type ClockCursor struct {
+	*HostClock
+	nextPoint int
+}
+
+// ConvertTime is HostClock.ConvertTime.
+func (c *ClockCursor) ConvertTime(monotonic int64) (int64, uint32) {
+	if next := c.nextPoint; next > 0 && c.points[next-1].monotonic > monotonic || next < len(c.points) && c.points[next].monotonic <= monotonic {
+		c.nextPoint = c.findNextPoint(monotonic)
+	}
+	return c.convertBefore(c.nextPoint, monotonic)
+}
+
+func (c *HostClock) convertBefore(next int, monotonic int64) (int64, uint32) {
+	left, right := &c.points[max(next-1, 0)], &c.points[min(next, len(c.points)-1)]
+	offset := left.offset
+	if left != right {
+		offset += int64(float64(right.offset-left.offset) * float64(monotonic-left.monotonic) / float64(right.monotonic-left.monotonic))
+	}
+	errorBound := min(left.boundError(monotonic, offset), right.boundError(monotonic, offset), UnknownError)
+	return monotonic + offset, uint32(errorBound)
+}
+
+// boundError bounds the error of using offset at another instant.
+func (p *clockPoint) boundError(monotonic, offset int64) int64 {
+	return p.errorBound + getDistance(monotonic, p.monotonic)/driftDivisor + getDistance(offset, p.offset)
+}
+
+func getDistance(first, second int64) int64 { return max(first-second, second-first) }
+
+// NewHostClocks returns the clock of each Script.BootID. The common clock is the reference
+// that most hosts measured. Other references are related to it through hosts that measured both.
+func NewHostClocks(log event.Log) map[string]*HostClock {
+	samples := map[string][]event.ClockSample{}
+	for _, process := range log.ListProcesses() {
+		if _, isKnown := samples[process.Script.BootID]; !isKnown {
+			samples[process.Script.BootID] = log.ListClockSamples(process.Script.BootID)
+		}
+	}
+	bootIDs := slices.Sorted(maps.Keys(samples))
+	clocks := map[string]*HostClock{}
+	for index, bootID := range bootIDs {
+		clocks[bootID] = &HostClock{Host: uint16(index)}
+	}
+	references := map[string]*HostClock{selectReference(samples): {points: []clockPoint{{}}}}
+	for hasGrown := len(bootIDs) > 1; hasGrown; {
+		hasGrown = false
+		for _, bootID := range bootIDs {
+			clocks[bootID].points = relateHost(samples[bootID], references)
+			hasGrown = relateReferences(samples[bootID], clocks[bootID], references) || hasGrown
+		}
+	}
+	// An unmeasured host is placed by its wall clock, which gives estimates but no bound.
+	var wallToCommon int64
+	for _, bootID := range bootIDs {
+		if clock := clocks[bootID]; len(clock.points) > 0 {
+			common, _ := clock.ConvertTime(samples[bootID][0].Monotonic)
+			wallToCommon = common - samples[bootID][0].Realtime
+		}
+	}
+	for bootID, clock := range clocks {
+		if len(clock.points) == 0 {
+			clock.points = []clockPoint{{errorBound: UnknownError}}
+			if hostSamples := samples[bootID]; len(hostSamples) > 0 {
+				clock.points[0].offset = hostSamples[0].Realtime - hostSamples[0].Monotonic + wallToCommon
+			}
+		}
+	}
+	return clocks
+}
+
+// commonReference is the Host of the reference that defines the common clock; see NewHostClocks.
+const commonReference = 0
+
+func selectReference(samples map[string][]event.ClockSample) string {
+	hostCounts := map[string]int{}
+	for _, hostSamples := range samples {
+		measured := map[string]bool{"": true}
+		for _, sample := range hostSamples {
+			if !measured[sample.Reference] {
+				measured[sample.Reference] = true
+				hostCounts[sample.Reference]++
+			}
+		}
+	}
+	selected := ""
+	for _, reference := range slices.Sorted(maps.Keys(hostCounts)) {
+		if hostCounts[reference] > hostCounts[selected] {
+			selected = reference
+		}
+	}
+	return selected
+}
+
+// relateHost converts the samples of known references to points of the common clock.
+func relateHost(samples []event.ClockSample, references map[string]*HostClock) []clockPoint {
+	var points []clockPoint
+	for _, sample := range samples {
+		reference := references[sample.Reference]
+		if reference == nil || sample.Reference == "" {
+			continue
+		}
+		point := clockPoint{sample.Monotonic, sample.Offset, sample.ErrorBound}
+		if reference.Host != commonReference {
+			common, errorBound := reference.ConvertTime(sample.Monotonic + sample.Offset)
+			point.offset, point.errorBound = common-sample.Monotonic, sample.ErrorBound+int64(errorBound)
+		}
+		points = appendPoint(points, point)
+	}
+	return points
+}
+
+// relateReferences adds the unknown references that a related host measured, and reports whether there were any.
+func relateReferences(samples []event.ClockSample, host *HostClock, references map[string]*HostClock) bool {
+	if len(host.points) == 0 {
+		return false
+	}
+	added := map[string]*HostClock{}
+	for _, sample := range samples {
+		if references[sample.Reference] != nil || sample.Reference == "" {
+			continue
+		}
+		if added[sample.Reference] == nil {
+			added[sample.Reference] = &HostClock{Host: commonReference + 1}
+		}
+		common, errorBound := host.ConvertTime(sample.Monotonic)
+		reading, reference := sample.Monotonic+sample.Offset, added[sample.Reference]
+		reference.points = appendPoint(reference.points, clockPoint{reading, common - reading, sample.ErrorBound + int64(errorBound)})
+	}
+	maps.Copy(references, added)
+	return len(added) > 0
+}
+
+// appendPoint keeps only the points that tighten the bound and keep the conversion monotonic.
+func appendPoint(points []clockPoint, point clockPoint) []clockPoint {
+	for len(points) > 0 {
+		last := &points[len(points)-1]
+		elapsed := point.monotonic - last.monotonic
+		isMonotonic := elapsed > 0 && elapsed > last.offset-point.offset
+		if isMonotonic && getDistance(point.errorBound, last.errorBound) <= elapsed/driftDivisor {
+			break
+		}
+		if last.errorBound < point.errorBound {
+			return points
+		}
+		points = points[:len(points)-1]
+	}
+	return append(points, point)
+}

@@ -1,0 +1,123 @@
+package infer
+
+import (
+	"slices"
+	"sort"
+	"unicode/utf8"
+
+	"reprise/internal/analysis/protocol"
+)
+
+const (
+	// minTokenSize excludes short words and numbers, which match by coincidence.
+	minTokenSize = 4
+	// minBinaryTokenSize does the same for the printable runs of binary data.
+	minBinaryTokenSize = 8
+	maxTokenCount      = 32
+	maxTokenizedSize   = 4096
+)
+
+func isTokenByte(character byte) bool {
+	isAlphanumeric := character >= '0' && character <= '9' || character|0x20 >= 'a' && character|0x20 <= 'z'
+	return isAlphanumeric || character == '-' || character == '_' || character == '.' || character == '/'
+}
+
+// appendTokens appends the digests of the words in content that tokens does not yet hold.
+func appendTokens(tokens []Digest, content []byte) []Digest {
+	content = content[:min(len(content), maxTokenizedSize)]
+	minSize, limit := minTokenSize, len(tokens)+maxTokenCount
+	if !utf8.Valid(content) {
+		minSize = minBinaryTokenSize
+	}
+	for start, end := 0, 0; end < len(content) && len(tokens) < limit; start, end = end+1, end+1 {
+		for end < len(content) && isTokenByte(content[end]) {
+			end++
+		}
+		if end-start >= minSize {
+			if token := digestContent(content[start:end]); !slices.Contains(tokens, token) {
+				tokens = append(tokens, token)
+			}
+		}
+	}
+	return tokens
+}
+
+// EmitTokens passes to emit one operation for each token that the opaque request o sent,
+// and one for each other token in its reply.
+func (o *Operation) EmitTokens(request *protocol.Request, emit func(Operation)) {
+	var storage [2 * maxTokenCount]Digest
+	tokens := appendTokens(storage[:0], request.Send.Bytes)
+	sentCount := len(tokens)
+	for index, token := range appendTokens(tokens, request.Reply.Bytes) {
+		emit(o.convertToToken(token, index < sentCount))
+	}
+}
+
+// convertToToken returns a write or read whose Key is the token and whose Field is the label of o.
+func (o *Operation) convertToToken(token Digest, isSent bool) Operation {
+	converted := *o
+	converted.Key, converted.Field, converted.Kind = uint64(token), o.GetLabel(), protocol.KindRead
+	if isSent {
+		converted.Kind = protocol.KindWrite
+	}
+	return converted
+}
+
+// GetObservedToken returns the operation for OrderToken of a read that no write explains.
+func (o *Operation) GetObservedToken() (Operation, bool) {
+	return o.convertToToken(o.Observed, false), o.hasFlag(flagToken) && o.Observed.isContent()
+}
+
+func (o *Orderer) emitValueToken(operation *Operation, value Digest, isSent bool) {
+	if o.EmitToken != nil && operation.hasFlag(flagToken) && value.isContent() && (isSent || value == operation.Installed) {
+		o.EmitToken(operation.convertToToken(value, isSent))
+	}
+}
+
+// OrderToken links the requests that received one token to those that sent it. Within one
+// opaque component that needs a single sender. From another component or key it is a guess.
+func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
+	o.setGroup(operations)
+	var senders []int32
+	opaqueSenders := map[uint32][]int32{} // by scope
+	for index := range int32(len(operations)) {
+		if operation := &operations[index]; operation.IsMutation() {
+			senders = append(senders, index)
+			if operation.hasFlag(flagOpaque) {
+				opaqueSenders[operation.Scope] = append(opaqueSenders[operation.Scope], index)
+			}
+		}
+	}
+	// A token that was received before anyone sent it is part of that component's vocabulary.
+	isNative := map[uint32]bool{}
+	isSetting := isOneSetting(operations, senders)
+	o.startPass()
+	for index := range int32(len(operations)) {
+		receiver := &operations[index]
+		if receiver.IsMutation() || isNative[receiver.Scope] {
+			continue
+		}
+		candidates := opaqueSenders[receiver.Scope]
+		isDirect := receiver.hasFlag(flagOpaque) && len(candidates) > 0 && !isBefore(receiver, &operations[candidates[0]])
+		if !isDirect {
+			candidates = senders
+		}
+		end := sort.Search(len(candidates), func(position int) bool { return operations[candidates[position]].Start > receiver.End })
+		switch {
+		case isDirect && len(candidates) == 1:
+			sender := &operations[candidates[0]]
+			o.addEdgeTo(candidates[0], index, grade{RuleContent, Likely, BasisToken, 0})
+			if !isBefore(sender, receiver) {
+				hints.addOverlap(sender, receiver)
+			}
+		case isDirect: // the timing rule covers repeated tokens
+		case end == 0:
+			isNative[receiver.Scope] = receiver.hasFlag(flagOpaque)
+		case operations[candidates[end-1]].Field != receiver.Field:
+			o.addEdgeTo(candidates[end-1], index, grade{RuleTwoHops, Guess, BasisToken, 0})
+			if isSetting {
+				hints.addMirroredRead(&operations[candidates[end-1]], receiver)
+			}
+		}
+	}
+}

@@ -1,0 +1,130 @@
+// Package decode turns the bytes of one client connection into protocol.Requests. It
+// detects the protocol, bounds memory, and falls back to the opaque decoder when the bytes
+// cannot be decoded, so it has no errors: Statistics reports what happened.
+package decode
+
+import (
+	"errors"
+	"fmt"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/opaque"
+)
+
+// Options configure a Connection.
+type Options struct {
+	// Protocol is a result of FindProtocol, or nil to detect it from the first bytes.
+	Protocol *protocol.Protocol
+	// IsDatagram says that each chunk is one message.
+	IsDatagram bool
+}
+
+// Statistics say how much of a connection was understood.
+type Statistics struct {
+	// Protocol is the name of the decoder that was selected, even if it later fell back.
+	Protocol string
+	// DecodedSize and UndecodedSize count the bytes of both directions.
+	DecodedSize, UndecodedSize int64
+	// FallbackReason says why the decoder stopped. It is printable, and empty if it did not stop.
+	FallbackReason string
+	IsEncrypted    bool
+}
+
+// Connection decodes one connection from the client's side. It is not safe for concurrent use.
+type Connection struct {
+	conversation protocol.Conversation
+	decoder      protocol.Decoder // nil until the protocol is known
+	statistics   Statistics
+	sequence     uint64
+	firstSent    []byte // for matchEncryption
+}
+
+// NewConnection returns a Connection that passes each request to handler.
+func NewConnection(options Options, handler protocol.Handler) *Connection {
+	connection := &Connection{conversation: protocol.Conversation{Emit: handler, IsDatagram: options.IsDatagram}}
+	if options.Protocol != nil {
+		connection.selectProtocol(options.Protocol)
+	}
+	return connection
+}
+
+// AddSent decodes bytes that the client sent. It does not retain content.
+func (c *Connection) AddSent(content []byte, tag protocol.Tag) {
+	const signatureSize = 4
+	if missingSize := signatureSize - len(c.firstSent); missingSize > 0 {
+		c.firstSent = append(c.firstSent, content[:min(missingSize, len(content))]...)
+	}
+	c.addChunk(&c.conversation.Sent, content, tag)
+}
+
+// AddReceived decodes bytes that the client received. It does not retain content.
+func (c *Connection) AddReceived(content []byte, tag protocol.Tag) {
+	c.addChunk(&c.conversation.Received, content, tag)
+}
+
+// MarkEndOfStream says that the client has received everything that the server sent.
+func (c *Connection) MarkEndOfStream() { c.conversation.HasServerClosed = true }
+
+// MarkGap says that bytes may be missing here. Open requests end with an unknown outcome,
+// and the rest of a byte stream is opaque, since its message boundaries are lost.
+func (c *Connection) MarkGap() {
+	if !c.conversation.IsDatagram {
+		c.fallBack(errors.New("the recording has a gap"))
+		c.decoder.Finish()
+	}
+}
+
+// Close emits the requests that have no reply. It is the last call.
+func (c *Connection) Close() Statistics {
+	c.fallBack(nil)
+	c.decoder.Finish()
+	c.statistics.UndecodedSize = c.conversation.UndecodedSize
+	c.statistics.DecodedSize = c.conversation.Sent.GetOffset() + c.conversation.Received.GetOffset() - c.conversation.UndecodedSize
+	c.statistics.IsEncrypted = c.statistics.IsEncrypted || matchEncryption(c.firstSent) == protocol.MatchYes
+	return c.statistics
+}
+
+func (c *Connection) selectProtocol(selected *protocol.Protocol) {
+	c.statistics.Protocol = selected.Name
+	c.decoder = selected.NewDecoder(&c.conversation)
+}
+
+func (c *Connection) addChunk(stream *protocol.Stream, content []byte, tag protocol.Tag) {
+	if len(content) == 0 {
+		return
+	}
+	c.sequence++
+	stream.Append(content, tag, c.sequence)
+	if c.decoder == nil {
+		detected := detectProtocol(&c.conversation, false)
+		if detected == nil {
+			return
+		}
+		c.selectProtocol(detected)
+	}
+	err := c.decoder.Decode()
+	if err == nil && (stream.GetSize() > protocol.MaxBufferedSize || len(stream.GetChunks()) > protocol.MaxBufferedChunkCount) {
+		err = fmt.Errorf("open requests exceed %d bytes or %d chunks", protocol.MaxBufferedSize, protocol.MaxBufferedChunkCount)
+	}
+	if err != nil {
+		c.fallBack(err)
+	}
+}
+
+// fallBack finishes the decoder and passes what it leaves to an opaque one. cause is nil
+// at the end of the connection.
+func (c *Connection) fallBack(cause error) {
+	if c.decoder == nil {
+		c.selectProtocol(detectProtocol(&c.conversation, true))
+		if err := c.decoder.Decode(); err != nil {
+			cause = err
+		}
+	}
+	c.decoder.Finish()
+	if cause != nil && c.statistics.FallbackReason == "" && c.statistics.Protocol != opaque.Name {
+		c.statistics.FallbackReason = cause.Error()
+		c.statistics.IsEncrypted = errors.Is(cause, protocol.ErrEncrypted)
+	}
+	c.decoder = opaque.Protocol.NewDecoder(&c.conversation)
+	_ = c.decoder.Decode() // the opaque decoder has no errors
+}

@@ -1,0 +1,58 @@
+package decode
+
+import (
+	"fmt"
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/etcd"
+	"reprise/internal/analysis/protocol/opaque"
+	"reprise/internal/analysis/protocol/postgres"
+	"reprise/internal/analysis/protocol/redis"
+	"reprise/internal/analysis/protocol/snmp"
+)
+
+// protocols is in order of detection: the more specific protocol comes first.
+var protocols = []*protocol.Protocol{&snmp.Protocol, &postgres.Protocol, &etcd.Protocol, &etcd.HTTPProtocol, &redis.Protocol, &opaque.Protocol}
+
+// ListProtocolNames returns the names that FindProtocol accepts.
+func ListProtocolNames() []string {
+	var names []string
+	for _, candidate := range protocols {
+		names = append(names, candidate.Name)
+	}
+	return names
+}
+
+// FindProtocol returns the protocol with the name, in any letter case.
+func FindProtocol(name string) (*protocol.Protocol, error) {
+	for _, candidate := range protocols {
+		if strings.EqualFold(candidate.Name, name) {
+			return candidate, nil
+		}
+	}
+	return nil, fmt.Errorf("unknown protocol %q: expected one of %s", name, strings.Join(ListProtocolNames(), ", "))
+}
+
+// maxDetectionSize is the number of bytes after which an undecided protocol is ruled out.
+const maxDetectionSize = 64 << 10
+
+// detectProtocol returns nil if it needs more bytes and isFinal is false.
+func detectProtocol(conversation *protocol.Conversation, isFinal bool) *protocol.Protocol {
+	isFinal = isFinal || conversation.Sent.GetSize()+conversation.Received.GetSize() > maxDetectionSize
+	for _, candidate := range protocols {
+		switch match := candidate.Detect(conversation); {
+		case match == protocol.MatchYes:
+			return candidate
+		case match == protocol.MatchUndecided && !isFinal:
+			return nil
+		}
+	}
+	return &opaque.Protocol
+}
+
+// matchEncryption recognizes the first bytes of either side of TLS and SSH.
+func matchEncryption(content []byte) protocol.Match {
+	const tlsHandshake, sshBanner = "\x16\x03", "SSH-"
+	return max(protocol.MatchPrefix(content, tlsHandshake), protocol.MatchPrefix(content, sshBanner))
+}

@@ -1,0 +1,212 @@
+package etcd
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// Namespaces beside the default one, which holds the keys.
+const (
+	leaseNamespace = "lease"
+	lockNamespace  = "lock"
+)
+
+// maxTransactionDepth bounds the nesting of transactions. Deeper ones are opaque.
+const maxTransactionDepth = 16
+
+// interpreter collects the operations of one call. A nil response message means that there is none.
+type interpreter struct {
+	operations []protocol.Operation
+	revision   int64 // of the response header; every write of the call has it
+	depth      int
+	isOpaque   bool
+}
+
+// interpretCall takes several responses only for the lines of a watch.
+func interpretCall(method string, sent message, responses []message, errorText string, request *protocol.Request) {
+	var call interpreter
+	switch {
+	case method == methodWatch:
+		call.interpretWatch(sent, responses, request.IsNotification)
+	case len(responses) > 0:
+		call.revision = getRevision(responses[0])
+		call.interpretMethod(method, sent, responses[0])
+	default:
+		call.interpretMethod(method, sent, nil)
+	}
+	request.Operations, request.IsOpaque, request.IsBlocking = call.operations, call.isOpaque, method == methodLock
+	if request.Outcome == protocol.OutcomeFailed {
+		if request.Operations, request.IsOpaque = nil, false; len(call.operations) > 0 {
+			method += " " + call.operations[0].FormatTarget()
+		}
+	}
+	request.Summarize = func(request *protocol.Request) string {
+		return summarizeCall(method, call.revision, errorText, request)
+	}
+}
+
+func summarizeCall(method string, revision int64, errorText string, request *protocol.Request) string {
+	var steps []string
+	for index := range min(len(request.Operations), protocol.MaxSummaryPartSize) {
+		operation := &request.Operations[index]
+		step := operation.Kind.String() + " " + operation.FormatTarget()
+		if operation.Value.State != protocol.StateUnknown {
+			step += " " + operation.Value.String()
+		}
+		steps = append(steps, step)
+	}
+	sent, received := strings.TrimSuffix(method+": "+strings.Join(steps, ", "), ": "), cmp.Or(errorText, request.Outcome.String())
+	if request.IsNotification {
+		received = sent
+	} else if revision > 0 {
+		received = fmt.Sprint("revision ", revision)
+	}
+	return protocol.FormatSummary(request, sent, received)
+}
+
+func (c *interpreter) addOperation(operation protocol.Operation) {
+	c.operations = append(c.operations, operation)
+}
+
+func (c *interpreter) addLeaseOperation(kind protocol.Kind, leaseID int64, exists bool) {
+	c.addOperation(protocol.Operation{Kind: kind, Namespace: []byte(leaseNamespace), Key: fmt.Appendf(nil, "%x", leaseID),
+		Value: protocol.NewExistence(exists), Expires: kind == protocol.KindWrite})
+}
+
+func (c *interpreter) interpretMethod(method string, sent, response message) {
+	switch method {
+	case methodRange:
+		c.interpretRange(sent, response)
+	case methodPut:
+		c.interpretPut(sent, response)
+	case methodDeleteRange:
+		c.interpretDelete(sent, response)
+	case methodTransaction:
+		c.interpretTransaction(sent, response)
+	case methodLeaseGrant:
+		if response != nil {
+			c.addLeaseOperation(protocol.KindWrite, response.getInteger(leaseGrantedID), true)
+		}
+	case methodLeaseRevoke: // the keys that it deletes were written with Expires
+		c.addLeaseOperation(protocol.KindDelete, sent.getInteger(leaseRequestID), false)
+	case methodLock:
+		c.addOperation(protocol.Operation{Kind: protocol.KindLock, Namespace: []byte(lockNamespace), Key: sent.getBytes(lockName), Expires: true})
+	case methodUnlock: // the key is the lock's name, a slash and the lease
+		key := sent.getBytes(commonKey)
+		c.addOperation(protocol.Operation{Kind: protocol.KindUnlock, Namespace: []byte(lockNamespace), Key: key[:max(bytes.LastIndexByte(key, '/'), 0)]})
+	case methodLeaseKeepAlive, methodAuthenticate:
+	default:
+		c.isOpaque = true
+	}
+}
+
+// getTarget returns the key of a request, or nil, which covers every key, for a range.
+func getTarget(sent message, key, rangeEnd field) []byte {
+	if len(sent.getBytes(rangeEnd)) > 0 {
+		return nil
+	}
+	return sent.getBytes(key)
+}
+
+func (c *interpreter) interpretRange(sent, response message) {
+	read := protocol.Operation{Kind: protocol.KindRead, Key: getTarget(sent, commonKey, commonRangeEnd), StoreRevision: c.revision,
+		MayBeStale: sent.getInteger(rangeSerializable) != 0}
+	if sent.getInteger(rangeRevision) > 0 {
+		read.MayBeStale, read.StoreRevision = true, 0
+	}
+	if response == nil {
+		c.addOperation(read)
+		return
+	}
+	keyValues := response.listMessages(rangeKeyValues)
+	if read.Key == nil {
+		c.addOperation(read) // stands for the keys that were absent
+	} else if len(keyValues) == 0 {
+		read.Value = protocol.NewExistence(response.getInteger(rangeCount) > 0)
+		c.addOperation(read)
+	}
+	hasValues := sent.getInteger(rangeKeysOnly) == 0
+	for _, keyValue := range keyValues {
+		read.Key, read.Revision = keyValue.getBytes(commonKey), keyValue.getInteger(keyValueRevision)
+		read.Value, read.Expires = protocol.NewExistence(true), keyValue.getInteger(keyValueLease) != 0
+		if hasValues {
+			read.Value = protocol.NewValue(keyValue.getBytes(keyValueValue))
+		}
+		c.addOperation(read)
+	}
+}
+
+func setPrevious(operation *protocol.Operation, keyValue message) {
+	operation.Previous, operation.PreviousRevision = protocol.NewValue(keyValue.getBytes(keyValueValue)), keyValue.getInteger(keyValueRevision)
+}
+
+func (c *interpreter) interpretPut(sent, response message) {
+	leaseID := sent.getInteger(putLease)
+	write := protocol.Operation{Kind: protocol.KindWrite, Key: sent.getBytes(commonKey), Value: protocol.NewValue(sent.getBytes(putValue)),
+		Revision: c.revision, StoreRevision: c.revision, Expires: leaseID != 0 || sent.getInteger(putIgnoreLease) != 0}
+	if sent.getInteger(putIgnoreValue) != 0 {
+		write.Value = protocol.NewExistence(true)
+	}
+	if response != nil {
+		if replaced, isFound := findMessage(response, putReplaced); isFound {
+			setPrevious(&write, replaced)
+		} else if sent.getInteger(putPrevious) != 0 {
+			write.Previous = protocol.NewExistence(false)
+		}
+		if leaseID != 0 {
+			c.addLeaseOperation(protocol.KindRead, leaseID, true)
+		}
+	}
+	c.addOperation(write)
+}
+
+func (c *interpreter) interpretDelete(sent, response message) {
+	key, absent := getTarget(sent, commonKey, commonRangeEnd), protocol.NewExistence(false)
+	// A range does not delete every key that its target covers.
+	deletion := protocol.Operation{Kind: protocol.KindDelete, Key: key, Value: absent, Revision: c.revision, StoreRevision: c.revision, IsUncertain: key == nil}
+	if response == nil {
+		c.addOperation(deletion)
+		return
+	}
+	if response.getInteger(deleteCount) == 0 {
+		read := protocol.Operation{Kind: protocol.KindRead, Key: key, StoreRevision: c.revision}
+		if key != nil {
+			read.Value = absent
+		}
+		c.addOperation(read)
+		return
+	}
+	removed := response.listMessages(deleteRemoved)
+	if len(removed) == 0 {
+		if key != nil {
+			deletion.Previous = protocol.NewExistence(true)
+		}
+		c.addOperation(deletion)
+	}
+	for _, keyValue := range removed {
+		deletion.Key, deletion.IsUncertain = keyValue.getBytes(commonKey), false
+		setPrevious(&deletion, keyValue)
+		c.addOperation(deletion)
+	}
+}
+
+func (c *interpreter) interpretWatch(sent message, responses []message, isNotification bool) {
+	if creation, isFound := findMessage(sent, watchCreateRequest); isFound && !isNotification {
+		c.addOperation(protocol.Operation{Kind: protocol.KindSubscribe, Key: getTarget(creation, commonKey, commonRangeEnd)})
+	}
+	for _, response := range responses {
+		for _, watchEvent := range response.listMessages(watchEvents) {
+			keyValue, _ := findMessage(watchEvent, eventKeyValue)
+			delivery := protocol.Operation{Kind: protocol.KindDeliver, Key: keyValue.getBytes(commonKey),
+				Value: protocol.NewValue(keyValue.getBytes(keyValueValue)), Revision: keyValue.getInteger(keyValueRevision)}
+			if watchEvent.getInteger(eventType, "PUT", "DELETE") == eventDelete {
+				delivery.Value = protocol.NewExistence(false)
+			}
+			c.addOperation(delivery)
+		}
+	}
+}

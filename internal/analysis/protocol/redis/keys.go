@@ -1,0 +1,233 @@
+package redis
+
+import (
+	"bytes"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// This file interprets the commands on strings and on whole keys.
+
+func interpretGet(s *session, arguments [][]byte, reply value) {
+	s.addOperation(protocol.KindRead, arguments[1]).Value = reply.getKeyValue()
+}
+
+func interpretMultipleGet(s *session, arguments [][]byte, reply value) {
+	for _, key := range arguments[1:] {
+		element := reply.takeChild()
+		s.addOperation(protocol.KindRead, key).Value = element.getKeyValue()
+	}
+}
+
+func (s *session) addWrite(key, content []byte) *protocol.Operation {
+	operation := s.addOperation(protocol.KindWrite, key)
+	operation.Value = protocol.NewValue(content)
+	return operation
+}
+
+// applyIfAbsent completes a write that applies only to an absent target, given the state
+// that the target had, which is unknown if there is no reply.
+func applyIfAbsent(operation *protocol.Operation, previous protocol.Value) {
+	operation.Kind, operation.Previous = protocol.KindLock, protocol.NewExistence(false)
+	if previous.State == protocol.StateExists || previous.State == protocol.StateKnown {
+		convertToRead(operation, previous)
+	}
+}
+
+// getStateBeforeInsertion interprets a reply that counts how many of totalCount targets were new.
+func getStateBeforeInsertion(reply *value, totalCount int) protocol.Value {
+	insertedCount := reply.getInteger()
+	if insertedCount < 0 {
+		return protocol.Value{}
+	}
+	return getCommonState(int64(totalCount)-insertedCount, totalCount)
+}
+
+func interpretSet(s *session, arguments [][]byte, reply value) {
+	operation := s.addWrite(arguments[1], arguments[2])
+	var ifAbsent, ifPresent, returnsPrevious bool
+	for index := 3; index < len(arguments); index++ {
+		var option nameBuffer
+		switch string(option.convert(arguments[index])) {
+		case "NX":
+			ifAbsent = true
+		case "XX":
+			ifPresent = true
+		case "GET":
+			returnsPrevious = true
+		case "EX", "PX", "EXAT", "PXAT":
+			operation.Expires = true
+			index++
+		case "KEEPTTL":
+			operation.Expires = true
+		default:
+			operation.IsUncertain = true
+		}
+	}
+	switch {
+	case returnsPrevious:
+		operation.Previous = reply.getKeyValue()
+	case (ifAbsent || ifPresent) && reply.marker != markerMissing:
+		isApplied := reply.marker != markerNull
+		operation.Previous = protocol.NewExistence(isApplied == ifPresent)
+	}
+	if ifAbsent {
+		applyIfAbsent(operation, operation.Previous)
+	} else if ifPresent && operation.Previous.State == protocol.StateAbsent {
+		convertToRead(operation, operation.Previous)
+	}
+}
+
+func interpretMultipleSet(s *session, arguments [][]byte, reply value) {
+	isRefused := reply.getInteger() == 0 // MSETNX found one of the keys
+	for index := 1; index+1 < len(arguments); index += 2 {
+		if operation := s.addWrite(arguments[index], arguments[index+1]); isRefused {
+			convertToRead(operation, protocol.Value{})
+		} else if reply.marker == ':' {
+			operation.Previous = protocol.NewExistence(false)
+		}
+	}
+}
+
+func interpretSetIfAbsent(s *session, arguments [][]byte, reply value) {
+	applyIfAbsent(s.addWrite(arguments[1], arguments[2]), getStateBeforeInsertion(&reply, 1))
+}
+
+func interpretSetWithExpiry(s *session, arguments [][]byte, _ value) {
+	s.addWrite(arguments[1], arguments[3]).Expires = true
+}
+
+func interpretGetSet(s *session, arguments [][]byte, reply value) {
+	s.addWrite(arguments[1], arguments[2]).Previous = reply.getKeyValue()
+}
+
+func interpretGetDelete(s *session, arguments [][]byte, reply value) {
+	applyDeletion(s.addOperation(protocol.KindDelete, arguments[1]), reply.getKeyValue())
+}
+
+func interpretGetWithExpiry(s *session, arguments [][]byte, reply value) {
+	interpretGet(s, arguments, reply)
+	if hasTimeArgument := len(arguments) > 3; hasTimeArgument && reply.marker != markerNull {
+		s.addOperation(protocol.KindExpire, arguments[1]).Expires = true
+	}
+}
+
+func interpretAppend(s *session, arguments [][]byte, reply value) {
+	operation := s.addWrite(arguments[1], arguments[2])
+	operation.Kind, operation.Length = protocol.KindAppend, max(reply.getInteger(), 0)
+	if len(arguments[2]) == 0 {
+		applyIdentity(operation, protocol.NewExistence(true), operation.Length > 0)
+	}
+}
+
+// applyIdentity completes a command that adds 0 or appends nothing. It changes only an absent
+// key, so it is not the source of its result, which an existing key already had.
+func applyIdentity(operation *protocol.Operation, result protocol.Value, hadExisted bool) {
+	if convertToRead(operation, result); !hadExisted {
+		operation.Kind, operation.IsUncertain = protocol.KindWrite, true
+	}
+}
+
+// applyCounter completes a KindCounter. Numbers past 18 digits make it a write of the result.
+func (s *session) applyCounter(operation *protocol.Operation, amount []byte, sign int64, reply *value) {
+	delta, isDeltaValid := parseInteger(amount)
+	result, isResultValid := parseInteger(reply.content)
+	if reply.marker == ':' {
+		operation.Value = protocol.NewValue(reply.content)
+	}
+	if !isDeltaValid || reply.marker != markerMissing && !isResultValid {
+		operation.Kind = protocol.KindWrite
+		return
+	}
+	if delta == 0 {
+		applyIdentity(operation, operation.Value, result != 0)
+		return
+	}
+	operation.Delta = sign * delta
+	if isResultValid {
+		operation.Previous = s.formatNumber(result - operation.Delta)
+	}
+}
+
+var defaultAmount = []byte("1")
+
+func interpretCounter(s *session, arguments [][]byte, reply value) {
+	amount, sign := defaultAmount, int64(1)
+	if len(arguments) > 2 {
+		amount = arguments[2]
+	}
+	if initial := arguments[0][0]; initial == 'D' || initial == 'd' {
+		sign = -1
+	}
+	s.applyCounter(s.addOperation(protocol.KindCounter, arguments[1]), amount, sign, &reply)
+}
+
+func interpretFloatCounter(s *session, arguments [][]byte, reply value) {
+	s.addOperation(protocol.KindWrite, arguments[1]).Value = reply.getKeyValue()
+}
+
+func interpretDelete(s *session, arguments [][]byte, reply value) {
+	previous := getCommonState(reply.getInteger(), len(arguments)-1)
+	for _, key := range arguments[1:] {
+		applyDeletion(s.addOperation(protocol.KindDelete, key), previous)
+	}
+}
+
+func interpretExists(s *session, arguments [][]byte, reply value) {
+	for _, key := range arguments[1:] {
+		s.addOperation(protocol.KindRead, key).Value = getCommonState(reply.getInteger(), len(arguments)-1)
+	}
+}
+
+func interpretExpire(s *session, arguments [][]byte, reply value) {
+	operation := s.addOperation(protocol.KindExpire, arguments[1])
+	expiry, isValid := parseInteger(arguments[2])
+	switch hasCondition := len(arguments) > 3; {
+	case reply.getInteger() == 0 && hasCondition:
+		convertToRead(operation, protocol.Value{})
+	case reply.getInteger() == 0:
+		convertToRead(operation, protocol.NewExistence(false))
+	case isValid && expiry <= 0: // a time in the past deletes the key at once
+		operation.Kind = protocol.KindDelete
+		applyDeletion(operation, getCommonState(reply.getInteger(), 1))
+	default:
+		operation.Expires = true
+	}
+}
+
+func interpretPersist(s *session, arguments [][]byte, reply value) {
+	if operation := s.addOperation(protocol.KindExpire, arguments[1]); reply.getInteger() == 0 { // no key, or no time to live
+		convertToRead(operation, protocol.Value{})
+	}
+}
+
+func interpretRename(s *session, arguments [][]byte, reply value) {
+	if reply.getInteger() == 0 || string(arguments[1]) == string(arguments[2]) { // RENAMENX found the destination
+		s.addOperation(protocol.KindRead, arguments[2]).Value = protocol.NewExistence(true)
+		return
+	}
+	applyDeletion(s.addOperation(protocol.KindDelete, arguments[1]), protocol.NewExistence(true))
+	s.addOperation(protocol.KindWrite, arguments[2]).Value = protocol.NewExistence(true)
+}
+
+func interpretDatabaseRead(s *session, _ [][]byte, _ value) {
+	s.addOperation(protocol.KindRead, nil).Key = nil
+}
+
+func interpretFlush(s *session, _ [][]byte, _ value) {
+	operation := s.addOperation(protocol.KindDelete, nil)
+	operation.Key, operation.Value = nil, protocol.NewExistence(false)
+}
+
+// interpretFlushAll covers the selected database and those of a server with the default configuration.
+func interpretFlushAll(s *session, arguments [][]byte, reply value) {
+	const defaultDatabaseCount = 16
+	selected := s.namespace
+	interpretFlush(s, arguments, reply)
+	for index := range int64(defaultDatabaseCount) {
+		if s.namespace = getNamespace(index); !bytes.Equal(s.namespace, selected) {
+			interpretFlush(s, arguments, reply)
+		}
+	}
+	s.namespace = selected
+}

@@ -1,0 +1,126 @@
+package redis
+
+import (
+	"bytes"
+	"strconv"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// session is the server-side state of a connection, and the operations of the current request.
+type session struct {
+	namespace         []byte // empty for database 0
+	isReplica         bool   // the client sent READONLY
+	transaction       transaction
+	subscription      subscription
+	operations        []protocol.Operation
+	queued            []byte // the commands that the request executed, if it is an EXEC
+	numbers           []byte // storage for computed values
+	hasUnknownCommand bool
+}
+
+func (s *session) resetOperations() {
+	s.operations, s.queued, s.numbers, s.hasUnknownCommand = s.operations[:0], nil, s.numbers[:0], false
+}
+
+// interpretCommand adds the operations of a command that the server executed or refused.
+func (s *session) interpretCommand(command command, arguments [][]byte, reply value) {
+	isFailed := getOutcome(command, &reply) == protocol.OutcomeFailed
+	switch {
+	case isFailed && !isKeyError(reply.content):
+	case command.interpret == nil || len(arguments) < command.minArgumentCount:
+		s.hasUnknownCommand = s.hasUnknownCommand || !isFailed
+	case isFailed:
+		start := len(s.operations)
+		command.interpret(s, arguments, value{})
+		for index := start; index < len(s.operations); index++ {
+			s.operations[index].Field = nil
+			convertToRead(&s.operations[index], protocol.Value{})
+		}
+	default:
+		command.interpret(s, arguments, reply)
+	}
+}
+
+// isKeyError reports whether an error depends on the state of a key, which the command therefore read.
+func isKeyError(message []byte) bool {
+	return bytes.HasPrefix(message, []byte("WRONGTYPE")) || bytes.HasPrefix(message, []byte("ERR no such key"))
+}
+
+// emptyName stands for the empty key or field, since an empty target covers all of them.
+var emptyName = []byte(`""`)
+
+func replaceEmptyName(name []byte) []byte {
+	if len(name) == 0 {
+		return emptyName
+	}
+	return name
+}
+
+// addOperation returns a pointer that is valid until the next call.
+func (s *session) addOperation(kind protocol.Kind, key []byte) *protocol.Operation {
+	s.operations = append(s.operations, protocol.Operation{})
+	operation := &s.operations[len(s.operations)-1]
+	operation.Kind, operation.Namespace, operation.Key = kind, s.namespace, replaceEmptyName(key)
+	operation.MayBeStale = s.isReplica && kind == protocol.KindRead
+	return operation
+}
+
+func (s *session) addFieldOperation(kind protocol.Kind, key, field []byte) *protocol.Operation {
+	operation := s.addOperation(kind, key)
+	operation.Field = replaceEmptyName(field)
+	return operation
+}
+
+func (s *session) formatNumber(number int64) protocol.Value {
+	start := len(s.numbers)
+	s.numbers = strconv.AppendInt(s.numbers, number, 10)
+	return protocol.NewValue(s.numbers[start:])
+}
+
+// convertToRead turns a conditional mutation that did not apply into what it observed.
+func convertToRead(operation *protocol.Operation, observed protocol.Value) {
+	*operation = protocol.Operation{Kind: protocol.KindRead, Namespace: operation.Namespace,
+		Key: operation.Key, Field: operation.Field, Value: observed}
+}
+
+// getCommonState returns the state that each of totalCount targets had, given that existingCount
+// of them existed. existingCount is negative if it is unknown.
+func getCommonState(existingCount int64, totalCount int) protocol.Value {
+	if existingCount == 0 || existingCount == int64(totalCount) {
+		return protocol.NewExistence(existingCount > 0)
+	}
+	return protocol.Value{}
+}
+
+// applyDeletion completes a KindDelete, given the state that its target had.
+func applyDeletion(operation *protocol.Operation, previous protocol.Value) {
+	operation.Value, operation.Previous = protocol.NewExistence(false), previous
+	if previous.State == protocol.StateAbsent {
+		convertToRead(operation, previous)
+	}
+}
+
+func interpretNothing(*session, [][]byte, value) {}
+
+func getNamespace(databaseIndex int64) []byte {
+	if databaseIndex == 0 {
+		return nil
+	}
+	return strconv.AppendInt([]byte("db"), databaseIndex, 10)
+}
+
+func interpretSelect(s *session, arguments [][]byte, _ value) {
+	index, _ := parseInteger(arguments[1])
+	s.namespace = getNamespace(index)
+}
+
+func interpretReadOnly(s *session, _ [][]byte, _ value)  { s.isReplica = true }
+func interpretReadWrite(s *session, _ [][]byte, _ value) { s.isReplica = false }
+
+func interpretReset(s *session, _ [][]byte, reply value) {
+	if !reply.isError() {
+		s.namespace, s.isReplica, s.subscription = nil, false, subscription{}
+		s.transaction.reset()
+	}
+}

@@ -1,0 +1,88 @@
+package redis
+
+import (
+	"bytes"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// This file interprets the commands of which only the keys are modeled: each is read, or may be written.
+
+func (s *session) addKeyOperations(kind protocol.Kind, keys [][]byte) {
+	for _, key := range keys {
+		s.addOperation(kind, key).IsUncertain = kind == protocol.KindWrite
+	}
+}
+
+// selectCountedKeys takes arguments that start with the number of keys. A command without keys may use any.
+func (s *session) selectCountedKeys(arguments [][]byte) [][]byte {
+	keyCount, _ := parseInteger(arguments[0])
+	if keyCount <= 0 || keyCount >= int64(len(arguments)) {
+		s.hasUnknownCommand = true
+		return nil
+	}
+	return arguments[1 : 1+keyCount]
+}
+
+func interpretKeyRead(s *session, arguments [][]byte, _ value) {
+	s.addKeyOperations(protocol.KindRead, arguments[1:2])
+}
+
+func interpretKeyReads(s *session, arguments [][]byte, _ value) {
+	s.addKeyOperations(protocol.KindRead, arguments[1:])
+}
+
+func interpretCountedReads(s *session, arguments [][]byte, _ value) {
+	s.addKeyOperations(protocol.KindRead, s.selectCountedKeys(arguments[1:]))
+}
+
+func interpretKeyMutation(s *session, arguments [][]byte, _ value) {
+	s.addKeyOperations(protocol.KindWrite, arguments[1:2])
+}
+
+func interpretCountedMutations(s *session, arguments [][]byte, _ value) {
+	s.addKeyOperations(protocol.KindWrite, s.selectCountedKeys(arguments[1:]))
+}
+
+func interpretBlockingMutations(s *session, arguments [][]byte, _ value) {
+	s.addKeyOperations(protocol.KindWrite, arguments[1:len(arguments)-1]) // the last argument is the timeout
+}
+
+func interpretSetMove(s *session, arguments [][]byte, _ value) {
+	s.addKeyOperations(protocol.KindWrite, arguments[1:3])
+}
+
+// interpretStore is for a command whose first key receives a result that is computed from the others.
+func interpretStore(s *session, arguments [][]byte, reply value) {
+	interpretKeyReads(s, arguments[1:], reply)
+	interpretKeyMutation(s, arguments, reply)
+}
+
+func interpretCountedStore(s *session, arguments [][]byte, reply value) {
+	interpretCountedReads(s, arguments[1:], reply)
+	interpretKeyMutation(s, arguments, reply)
+}
+
+// interpretScript assumes that a script may write every key that it declares, and uses no other.
+func interpretScript(s *session, arguments [][]byte, reply value) {
+	interpretCountedMutations(s, arguments[1:], reply)
+}
+
+func interpretReadOnlyScript(s *session, arguments [][]byte, reply value) {
+	interpretCountedReads(s, arguments[1:], reply)
+}
+
+func interpretGroupMutation(s *session, arguments [][]byte, _ value) {
+	s.addKeyOperations(protocol.KindWrite, arguments[2:min(len(arguments), 3)]) // XGROUP HELP has no key
+}
+
+// interpretStreamRead counts XREADGROUP as a write, because it advances its consumer group.
+func interpretStreamRead(s *session, arguments [][]byte, _ value) {
+	kind, options := protocol.KindRead, arguments[1:]
+	if len(arguments[0]) > len("XREAD") {
+		kind, options = protocol.KindWrite, arguments[4:] // after GROUP and two names
+	}
+	keysAndIDs := options[1+slices.IndexFunc(options, func(option []byte) bool { return bytes.EqualFold(option, []byte("STREAMS")) }):]
+	s.addKeyOperations(kind, keysAndIDs[:len(keysAndIDs)/2])
+}

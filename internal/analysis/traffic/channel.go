@@ -1,0 +1,126 @@
+package traffic
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// FileChannelName is the name of the channel that stands for a host's file system.
+const FileChannelName = "files"
+
+// Service is what the user knows about one hidden component.
+type Service struct {
+	// Name replaces the addresses as the name of the channel. It may be empty.
+	Name string
+	// Addresses are aliases of one another. An unspecified IP address matches any, and
+	// each address that it matches stays a separate channel unless Name is set.
+	Addresses []descriptor.Address
+	// Hosts restricts the entry to scripts on these hosts. Empty means all.
+	Hosts []string
+	// Protocol is nil to detect the protocol.
+	Protocol *protocol.Protocol
+}
+
+// Channel is a peer to which scripts send requests, or the file system of one host.
+type Channel struct {
+	// ID is a hash of the channel's identity, equal in every reading of a recording.
+	ID uint64
+	// Name is the unescaped address or the configured name. In a recording of several
+	// hosts, a name that is local to one ends in @HOST.
+	Name   string
+	IsFile bool
+
+	protocol *protocol.Protocol
+}
+
+// Endpoint is an address together with the scope in which it is unique.
+type Endpoint struct {
+	Address descriptor.Address
+	// Scope identifies the host of a loopback address or Unix socket, and is otherwise empty.
+	Scope      string
+	IsDatagram bool
+}
+
+// NewEndpoint qualifies an address that script used.
+func NewEndpoint(script *event.Script, address descriptor.Address, isDatagram bool) Endpoint {
+	endpoint := Endpoint{Address: address, IsDatagram: isDatagram}
+	if ip := address.IP.Addr(); !ip.IsValid() || ip.IsLoopback() || ip.IsUnspecified() {
+		endpoint.Scope = GetHostScope(script)
+	}
+	return endpoint
+}
+
+// GetHostScope returns the Endpoint.Scope of the script's host.
+func GetHostScope(script *event.Script) string { return script.Host + "/" + script.BootID }
+
+// Resolver maps addresses to channels, and holds what the processes of a script share. It is safe for concurrent use.
+type Resolver struct {
+	source          *access.Source
+	families        []*family // by process
+	services        []Service
+	hasSeveralHosts bool
+	channels        sync.Map // identity string to *Channel
+}
+
+// NewResolver returns the Resolver for one recording.
+func NewResolver(source *access.Source, services []Service) *Resolver {
+	processes := source.ListProcesses()
+	hasSeveralHosts := slices.ContainsFunc(processes, func(process event.Process) bool { return process.Script.Host != processes[0].Script.Host })
+	return &Resolver{source: source, families: listFamilies(processes), services: services, hasSeveralHosts: hasSeveralHosts}
+}
+
+// ResolveEndpoint returns the channel that script reaches at endpoint.
+func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint) *Channel {
+	channel := Channel{Name: endpoint.Address.String()}
+	identity := endpoint.Scope + " " + channel.Name
+	if endpoint.IsDatagram {
+		identity += " datagram"
+	}
+	if endpoint.Scope != "" && r.hasSeveralHosts {
+		channel.Name += "@" + script.Host
+	}
+	if index := slices.IndexFunc(r.services, func(service Service) bool { return service.matchAddress(script, endpoint.Address) }); index >= 0 {
+		service := &r.services[index]
+		channel.protocol = service.Protocol
+		if service.Name != "" {
+			channel.Name, identity = service.Name, "service "+service.Name
+		}
+	}
+	return r.internChannel(identity, channel)
+}
+
+// ResolveFileSystem returns the channel of the files of the script's host.
+func (r *Resolver) ResolveFileSystem(script *event.Script) *Channel {
+	channel := Channel{Name: FileChannelName, IsFile: true}
+	if r.hasSeveralHosts {
+		channel.Name += "@" + script.Host
+	}
+	return r.internChannel("files "+GetHostScope(script), channel)
+}
+
+func (r *Resolver) internChannel(identity string, channel Channel) *Channel {
+	interned, isKnown := r.channels.Load(identity)
+	if !isKnown {
+		hash := sha256.Sum256([]byte(identity))
+		channel.ID = binary.LittleEndian.Uint64(hash[:])
+		interned, _ = r.channels.LoadOrStore(identity, &channel)
+	}
+	result, _ := interned.(*Channel)
+	return result
+}
+
+func (s *Service) matchAddress(script *event.Script, address descriptor.Address) bool {
+	if len(s.Hosts) > 0 && !slices.Contains(s.Hosts, script.Host) {
+		return false
+	}
+	return slices.ContainsFunc(s.Addresses, func(candidate descriptor.Address) bool {
+		return candidate == address || candidate.IP.Addr().IsUnspecified() && candidate.IP.Port() == address.IP.Port()
+	})
+}

@@ -1,0 +1,339 @@
+// Package traffic turns the accesses of one process into requests to its peers. It feeds
+// each outgoing connection, or its TLS plaintext, to a protocol decoder, and presents
+// operations on files and file locks as requests to the host's file system. A connection
+// or lock that processes share across fork is first read from all of them; see family.
+package traffic
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// RequestID identifies a request within a recording.
+type RequestID struct {
+	Process int
+	// Number counts the requests of the process from 1, in the order in which they were decoded.
+	Number uint32
+}
+
+// Request is a decoded request. Like protocol.Request it is valid only during the call
+// of the handler. The times in its Tags are the host's CLOCK_MONOTONIC.
+type Request struct {
+	*protocol.Request
+	ID         RequestID
+	Connection *Connection
+}
+
+// GetAccess returns the access by which edges name the request: the send that completed
+// it, the first send of an opaque request, or the receive of a notification.
+func (r *Request) GetAccess() uint64 { return getNamingTag(r.Request).Access }
+
+func getNamingTag(request *protocol.Request) *protocol.Tag {
+	switch {
+	case request.IsNotification:
+		return &request.Reply.Last
+	case request.IsOpaque:
+		return &request.Send.First
+	default:
+		return &request.Send.Last
+	}
+}
+
+// GetReplyAccess returns the access that completed the reply, or 0 if there is none or another process made it.
+func (r *Request) GetReplyAccess() uint64 {
+	if int(r.Reply.Last.Process) != r.ID.Process {
+		return 0
+	}
+	return r.Reply.Last.Access
+}
+
+// IsOrdered reports whether the peer applies the request after the earlier ones of its connection, and
+// before the later ones. A reply that leaves the outcome open, such as HTTP's 202, can precede the effect.
+func (r *Request) IsOrdered() bool {
+	isDeferred := r.Outcome == protocol.OutcomeUnknown && r.Reply.IsPresent()
+	return !r.IsNotification && !r.Connection.Endpoint.IsDatagram && r.Send.Bytes != nil && !isDeferred
+}
+
+// Connection is one process's conversation with one peer over one socket.
+type Connection struct {
+	// Number counts the connections of the process from 1. It is 0 for the file system.
+	Number   uint32
+	Channel  *Channel
+	Endpoint Endpoint
+	Local    descriptor.Address
+	// IsTLS is true if the requests are the plaintext of a TLS session.
+	IsTLS bool
+	// SharedID is that of the socket if several processes transferred bytes on it, and otherwise zero.
+	// The offsets of their messages are then those of one stream.
+	SharedID descriptor.ID
+	// IsSecondary is true if processes share the socket, and another one reports it and its Statistics.
+	IsSecondary bool
+	// RequestCount and Statistics are final when Handler.OnClose is called.
+	RequestCount int64
+	Statistics   decode.Statistics
+
+	decoder *decode.Connection
+	tls     *tlsState // set if the connection began with a TLS handshake
+}
+
+// Handler receives the output of a Decoder. OnClose may be nil.
+type Handler struct {
+	OnRequest func(*Request)
+	OnClose   func(*Connection)
+}
+
+// socket holds the connections of one description: one, or one per peer of a datagram socket.
+type socket struct {
+	connections map[descriptor.Address]*Connection
+}
+
+// Decoder decodes the traffic of one process.
+type Decoder struct {
+	processIndex int
+	script       *event.Script
+	resolver     *Resolver
+	handler      Handler
+
+	sockets         map[descriptor.ID]*socket
+	connectionCount uint32
+	request         Request
+	messages        []access.Message
+	// lastDescription and lastConnection cache the look-up of a stream socket.
+	lastDescription *descriptor.Description
+	lastConnection  *Connection
+
+	// family is nil for a script without children. It is loaded at the first event.
+	family        *family
+	isStarted     bool
+	sharedCursors map[descriptor.ID]*sharedCursor
+	// lastTime is the time of the last event that has one.
+	lastTime int64
+
+	sessions tlsSessions
+	files    fileState
+}
+
+// NewDecoder returns a Decoder at the start of a process.
+func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, handler Handler) *Decoder {
+	return &Decoder{
+		processIndex: processIndex, script: script, resolver: resolver, handler: handler,
+		sockets: map[descriptor.ID]*socket{}, request: Request{ID: RequestID{Process: processIndex}},
+		family: resolver.families[processIndex], sharedCursors: map[descriptor.ID]*sharedCursor{},
+	}
+}
+
+// AddEvent decodes one result of access.Reader.ReadEvent. table is the reader's table.
+func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
+	if d.family != nil && !d.isStarted {
+		if err := d.family.loadShared(ctx, d.resolver); err != nil {
+			return err
+		}
+		d.isStarted = true
+	}
+	if current.Kind == event.KindEntry && len(d.files.statusChecks) > 0 {
+		d.emitStatusChecks(current)
+	}
+	d.lastTime = max(d.lastTime, current.Time)
+	switch {
+	case made != nil && current.Kind == event.KindExit:
+		return d.addAccess(ctx, made, table)
+	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):
+		d.addPlaintext(current, table)
+	case current.Kind == event.KindInput:
+		d.files.addStatusCheck(current, table)
+	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
+		for _, connection := range d.listConnections() {
+			connection.decoder.MarkGap()
+		}
+	}
+	return nil
+}
+
+// Release ends the connections and locks of a description. Call it from Table.OnRelease,
+// with the reader's last Entry.
+func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.Event) {
+	d.releaseLocks(description, lastEntry)
+	d.closeShared(description.ID)
+	if released := d.sockets[description.ID]; released != nil {
+		delete(d.sockets, description.ID)
+		d.closeConnections(slices.Collect(maps.Values(released.connections)))
+	}
+}
+
+// Close ends the process. pending are the accesses that have no Exit.
+func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *descriptor.Table) error {
+	for _, unfinished := range pending {
+		if unfinished.IsSend() {
+			if err := d.addAccess(ctx, unfinished, table); err != nil {
+				return err
+			}
+		}
+	}
+	table.CloseAll()
+	d.closeConnections(d.listConnections())
+	return nil
+}
+
+func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *descriptor.Table) error {
+	if !made.Description.IsSocket() {
+		d.addFileAccess(made, table)
+		return nil
+	}
+	isSend := made.IsSend()
+	if hasUnrecordedPayload(made) {
+		d.markConnection(made.Description, (*decode.Connection).MarkGap)
+	}
+	if made.Description.IsAccepted || made.Description.IsPair || !isSend && (!made.IsReceive() || made.IsPeek()) {
+		return nil
+	}
+	if d.emitShared(made.Description, made.GetNumber()) {
+		return nil
+	}
+	if isEndOfStream(made) {
+		d.markConnection(made.Description, (*decode.Connection).MarkEndOfStream)
+	}
+	var err error
+	if d.messages, err = made.AppendMessages(ctx, d.messages[:0]); err != nil {
+		return err
+	}
+	tag := newTag(made)
+	for _, message := range d.messages {
+		if len(message.Payload) == 0 {
+			continue
+		}
+		switch connection := d.getConnection(made.Description, message, isSend, table); {
+		case connection == nil:
+		case connection.tls != nil:
+			d.addCiphertext(connection, chunk{message.Payload, tag, isSend}, made.Entry.Thread)
+		default:
+			connection.addChunk(chunk{message.Payload, tag, isSend})
+		}
+	}
+	return nil
+}
+
+func hasUnrecordedPayload(made *access.Access) bool {
+	return (made.Entry.Call == unix.SYS_SENDFILE || made.Entry.Call == unix.SYS_SPLICE) && made.Exit != nil && made.Exit.Result > 0
+}
+
+func isEndOfStream(made *access.Access) bool {
+	return made.Exit != nil && made.Exit.Result == 0 && made.IsReceive() && !made.IsEmptyReceive()
+}
+
+// markConnection applies mark to the decoder of a connected socket, if it has one.
+func (d *Decoder) markConnection(description *descriptor.Description, mark func(*decode.Connection)) {
+	if owner := d.sockets[description.ID]; owner != nil && owner.connections[description.Remote] != nil {
+		mark(owner.connections[description.Remote].decoder)
+	}
+}
+
+// chunk is what one access transferred on one connection.
+type chunk struct {
+	content []byte
+	tag     protocol.Tag
+	isSent  bool
+}
+
+func (c *Connection) addChunk(added chunk) {
+	if added.isSent {
+		c.decoder.AddSent(added.content, added.tag)
+	} else {
+		c.decoder.AddReceived(added.content, added.tag)
+	}
+}
+
+// getConnection returns nil if the process is not the client: the socket has no named
+// peer, or a datagram came from an address to which the socket has sent nothing.
+func (d *Decoder) getConnection(description *descriptor.Description, message access.Message, isSend bool, table *descriptor.Table) *Connection {
+	if description == d.lastDescription {
+		return d.lastConnection
+	}
+	peer, isDatagram := description.Remote, description.IsDatagram()
+	if isDatagram && len(message.Address) > 0 {
+		peer = table.ResolveAddress(message.Address)
+	}
+	if peer.IsZero() {
+		return nil
+	}
+	owner := d.sockets[description.ID]
+	if owner == nil {
+		owner = &socket{connections: map[descriptor.Address]*Connection{}}
+		d.sockets[description.ID] = owner
+	}
+	connection, isKnown := owner.connections[peer]
+	switch {
+	case isKnown:
+	case isDatagram && !isSend:
+		owner.connections[peer] = nil
+	default:
+		connection = d.newConnection(description, peer)
+		d.startDecoder(connection, connection.Channel.protocol)
+		if isSend && !isDatagram && isTLSHandshake(message.Payload) {
+			connection.tls = &tlsState{}
+		}
+		owner.connections[peer] = connection
+	}
+	if !isDatagram {
+		d.lastDescription, d.lastConnection = description, connection
+	}
+	return connection
+}
+
+func (d *Decoder) newConnection(description *descriptor.Description, peer descriptor.Address) *Connection {
+	d.connectionCount++
+	endpoint := NewEndpoint(d.script, peer, description.IsDatagram())
+	return &Connection{
+		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint), Endpoint: endpoint, Local: description.Local,
+	}
+}
+
+func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protocol) {
+	options := decode.Options{Protocol: selected, IsDatagram: connection.Endpoint.IsDatagram}
+	connection.decoder = decode.NewConnection(options, func(request *protocol.Request) { d.emitRequest(connection, request) })
+}
+
+func (d *Decoder) emitRequest(connection *Connection, request *protocol.Request) {
+	connection.RequestCount++
+	d.request.ID.Number++
+	d.request.Request, d.request.Connection = request, connection
+	d.handler.OnRequest(&d.request)
+}
+
+func (d *Decoder) listConnections() []*Connection {
+	var connections []*Connection
+	for _, owner := range d.sockets {
+		connections = slices.AppendSeq(connections, maps.Values(owner.connections))
+	}
+	return sortConnections(connections)
+}
+
+// sortConnections fixes the order of map values, on which request numbers depend.
+func sortConnections(connections []*Connection) []*Connection {
+	connections = slices.DeleteFunc(connections, func(connection *Connection) bool { return connection == nil })
+	slices.SortFunc(connections, func(first, second *Connection) int { return cmp.Compare(first.Number, second.Number) })
+	return connections
+}
+
+func (d *Decoder) closeConnections(connections []*Connection) {
+	d.lastDescription, d.lastConnection = nil, nil
+	for _, connection := range sortConnections(connections) {
+		if connection.tls != nil {
+			d.closeSession(connection)
+		}
+		connection.Statistics = connection.decoder.Close()
+		connection.Statistics.IsEncrypted = connection.Statistics.IsEncrypted || connection.IsTLS
+		if d.handler.OnClose != nil {
+			d.handler.OnClose(connection)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package traffic
+
+import (
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// fileState turns file accesses into requests. The key is the path, and content is not compared.
+type fileState struct {
+	connection *Connection
+	request    protocol.Request
+	// locks has LOCK_SH or LOCK_EX for each lock that this process alone can release.
+	locks        map[lockOwner]int
+	statusChecks []statusCheck
+	call         event.Call
+}
+
+func (f *fileState) addOperation(kind protocol.Kind, namespace, path string, state protocol.State) {
+	if path == "" || strings.HasPrefix(path, "/proc/") || strings.HasPrefix(path, "/sys/") {
+		return
+	}
+	operation := protocol.Operation{Kind: kind, Namespace: []byte(namespace), Key: []byte(path), Value: protocol.Value{State: state}}
+	f.request.Operations = append(f.request.Operations, operation)
+}
+
+func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
+	files, description := &d.files, made.Description
+	if made.Exit == nil {
+		return
+	}
+	// The script's own output is excluded: it would order every script that shares a log file.
+	isFile := description != nil && description.Kind == descriptor.KindFile && description.Stream <= descriptor.Stdin
+	switch call := made.Entry.Call; {
+	case call == unix.SYS_FLOCK || call == unix.SYS_FCNTL:
+		if description != nil && description.Path != "" {
+			d.addLockOperation(made)
+		}
+	case call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT:
+		if isFile || made.GetErrno() != 0 {
+			files.addOpenOperation(made, table)
+		}
+	case made.GetErrno() == unix.EEXIST && (call == unix.SYS_MKDIR || call == unix.SYS_MKDIRAT):
+		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
+	case made.GetErrno() != 0:
+	case isFile && made.IsReceive():
+		files.addOperation(protocol.KindRead, "", description.Path, protocol.StateUnknown)
+	case isFile && (made.IsSend() || call == unix.SYS_SENDFILE || call == unix.SYS_FTRUNCATE || call == unix.SYS_FALLOCATE):
+		files.addOperation(protocol.KindWrite, "", description.Path, protocol.StateExists)
+	default:
+		files.addNameOperations(made.Entry, table)
+	}
+	d.emitFileRequest(made.Entry.Call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+}
+
+// listPaths returns the absolute paths of a call, followed by two empty ones.
+func listPaths(entry *event.Event, table *descriptor.Table) []string {
+	spec := entry.GetSpec()
+	var paths []string
+	for role, content := range entry.Buffers.All() {
+		if role != event.RolePath || len(paths) >= len(spec.Buffers) {
+			continue
+		}
+		directory := unix.AT_FDCWD
+		if argument := int(spec.Buffers[len(paths)].Argument); argument > 0 && event.ArgumentType(spec.Arguments[argument-1]) == event.ArgumentDescriptor {
+			directory = int(entry.Arguments[argument-1])
+		}
+		paths = append(paths, table.ResolvePath(directory, string(content)))
+	}
+	return append(paths, "", "")
+}
+
+func (f *fileState) addOpenOperation(made *access.Access, table *descriptor.Table) {
+	switch errno := made.GetErrno(); {
+	case errno == unix.ENOENT:
+		f.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateAbsent)
+	case errno == unix.EEXIST:
+		f.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
+	case errno != 0:
+	case made.Description.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0:
+		f.addOperation(protocol.KindWrite, "", made.Description.Path, protocol.StateExists)
+	default:
+		f.addOperation(protocol.KindRead, "", made.Description.Path, protocol.StateExists)
+	}
+}
+
+func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Table) {
+	switch entry.Call {
+	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		paths := listPaths(entry, table)
+		if entry.Call == unix.SYS_RENAMEAT2 && entry.Arguments[4]&unix.RENAME_EXCHANGE != 0 {
+			f.addOperation(protocol.KindWrite, "", paths[0], protocol.StateExists)
+		} else {
+			f.addOperation(protocol.KindDelete, "", paths[0], protocol.StateAbsent)
+		}
+		f.addOperation(protocol.KindWrite, "", paths[1], protocol.StateExists)
+	case unix.SYS_LINK, unix.SYS_LINKAT, unix.SYS_SYMLINK, unix.SYS_SYMLINKAT:
+		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[1], protocol.StateExists)
+	case unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR:
+		f.addOperation(protocol.KindDelete, "", listPaths(entry, table)[0], protocol.StateAbsent)
+	case unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_TRUNCATE:
+		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[0], protocol.StateExists)
+	default:
+	}
+}
+
+func (d *Decoder) emitFileRequest(call event.Call, accessNumber uint64, entryTime, exitTime int64) {
+	files, request := &d.files, &d.files.request
+	if len(request.Operations) == 0 {
+		request.IsBlocking = false
+		return
+	}
+	if files.connection == nil {
+		files.connection = &Connection{Channel: d.resolver.ResolveFileSystem(d.script)}
+		request.Summarize = func(request *protocol.Request) string {
+			return files.call.String() + " " + string(request.Operations[len(request.Operations)-1].Key)
+		}
+	}
+	sent := protocol.Tag{Access: accessNumber, Time: entryTime, Process: int32(d.processIndex)}
+	replied := protocol.Tag{Access: accessNumber, Time: exitTime, Process: int32(d.processIndex)}
+	request.Send, request.Reply = protocol.Message{End: 1, First: sent, Last: sent}, protocol.Message{End: 1, First: replied, Last: replied}
+	request.Outcome, files.call = protocol.OutcomeAcknowledged, call
+	d.emitRequest(files.connection, request)
+	request.Operations, request.IsBlocking = request.Operations[:0], false
+}

@@ -1,0 +1,96 @@
+package admission
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise/internal/model/event"
+)
+
+// readRefusals omits a file that is incomplete.
+func readRefusals(t *testing.T, client Client) (refusals []*Refusal) {
+	t.Helper()
+	for _, directory := range ListRefusalDirectories(client.SpoolDirectory, client.SocketPath) {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*"))
+		for _, path := range paths {
+			if refusal, err := ReadRefusal(path); err == nil {
+				refusals = append(refusals, refusal)
+			}
+		}
+	}
+	return refusals
+}
+
+func TestRefusalFileHasAbridgedScriptAndRealOwner(t *testing.T) {
+	client := newTestClient(t, time.Minute)
+	script := event.Script{Run: "run", UID: uint32(os.Getuid()) + 1, Argv: []string{"command", strings.Repeat("<", 1<<20), "last"}}
+	if _, err := client.Admit(&script); !errors.Is(err, ErrNoAgent) {
+		t.Fatalf("Admit returned %v, expected ErrNoAgent", err)
+	}
+	refusals := readRefusals(t, client)
+	if len(refusals) == 0 {
+		t.Fatal("there is no refusal file")
+	}
+	refusal := refusals[0]
+	if saved := refusal.Script; saved.Run != "run" || int(saved.UID) != os.Getuid() || len(saved.Argv) != 2 || len(script.Argv) != 3 {
+		t.Errorf("the refusal has run %q, user %d and %d arguments, expected run, %d and 2", saved.Run, saved.UID, len(saved.Argv), os.Getuid())
+	}
+}
+
+func TestRefusalIsNotReadThroughSymbolicLink(t *testing.T) {
+	target := filepath.Join(t.TempDir(), "target")
+	content, err := (&Refusal{Version: Version}).Encode()
+	if err := errors.Join(err, os.WriteFile(target, content, 0o600), os.Symlink(target, target+".json")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ReadRefusal(target + ".json"); err == nil {
+		t.Error("ReadRefusal followed a symbolic link")
+	}
+}
+
+func TestOversizedRequestIsRejected(t *testing.T) {
+	if _, err := ReadRequest(strings.NewReader(`{"version":1,"flush_run":"` + strings.Repeat("x", MaxMessageSize) + `"}`)); err == nil {
+		t.Errorf("ReadRequest accepted more than %d bytes", MaxMessageSize)
+	}
+}
+
+func FuzzReadRequest(f *testing.F) {
+	f.Add([]byte(`{"version":1,"script":{"run":"run","argv":["a"]}}`))
+	f.Add([]byte(`{"version":1,"flush_run":"*"}`))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if request, err := ReadRequest(bytes.NewReader(encoded)); err == nil && (request.Version != Version || (request.Script == nil) == (request.FlushRun == "")) {
+			t.Fatalf("ReadRequest accepted %+v", request)
+		}
+	})
+}
+
+func TestDamagedOrIncompleteRefusalIsRejected(t *testing.T) {
+	content, err := (&Refusal{Version: Version, Script: event.Script{Run: "run"}, Reason: "two\nlines"}).Encode()
+	if _, decodeError := decodeRefusal(bytes.NewReader(content)); errors.Join(err, decodeError) != nil {
+		t.Fatal(err, decodeError)
+	}
+	for index := range content {
+		damaged := bytes.Clone(content)
+		damaged[index] ^= 0xff
+		for _, invalid := range [][]byte{damaged, content[:index]} {
+			if _, err := decodeRefusal(bytes.NewReader(invalid)); err == nil {
+				t.Errorf("decodeRefusal accepted %q", invalid)
+			}
+		}
+	}
+}
+
+func FuzzDecodeRefusal(f *testing.F) {
+	f.Add([]byte(`{"version":1,"time":1,"record_arguments":["true"]}`))
+	f.Fuzz(func(t *testing.T, document []byte) {
+		if refusal, err := decodeRefusal(bytes.NewReader(fmt.Appendf(document, "\n%d", computeChecksum(document)))); err == nil && refusal.Version != Version {
+			t.Fatalf("decodeRefusal accepted %+v", refusal)
+		}
+	})
+}

@@ -1,0 +1,140 @@
+package admission
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"reprise/internal/model/event"
+)
+
+const (
+	// responseMargin is how much longer than the admission timeout a client waits for the agent.
+	responseMargin = 100 * time.Millisecond
+	// refusalMargin is how much longer than the admission timeout it waits for a refusal to be durable.
+	refusalMargin = 300 * time.Millisecond
+	maxArgvSize   = 16 << 10
+)
+
+// RunVariable is the environment variable that names the default run.
+const RunVariable = "REPRISE_RUN"
+
+// VolatileWarning follows the reason of a refusal that did not become durable in time.
+const VolatileWarning = "; the run may not show this refusal"
+
+// ErrNoAgent says that nothing listens on the socket.
+var ErrNoAgent = errors.New("the agent is not running")
+
+// Client asks for admission. Its fields are those of the agent's configuration.
+type Client struct {
+	SocketPath       string
+	SpoolDirectory   string
+	AdmissionTimeout time.Duration
+}
+
+// Admit registers the calling process as script and returns the path of its ring. It
+// gives script a random ID if it has none, and returns within the admission timeout plus
+// refusalMargin whatever the agent and the disk do. Any error is a refusal, as of Refuse.
+func (c Client) Admit(script *event.Script) (ringPath string, err error) {
+	IdentifyScript(script)
+	startTime, timeout := time.Now(), c.AdmissionTimeout+responseMargin
+	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("the agent did not respond within %v", timeout))
+	defer cancel()
+	abridged := abridgeScript(*script)
+	ringPath, err = sendRequest(ctx, c.SocketPath, Request{Version: Version, Script: &abridged})
+	if err == nil {
+		return ringPath, nil
+	}
+	return "", c.Refuse(script, min(time.Since(startTime), timeout), err)
+}
+
+// Refuse makes a refusal of script durable, for the agent to add to the run, and returns reason. It gives up, and
+// says so, at the admission timeout plus refusalMargin, of which the script has already waited for elapsed.
+func (c Client) Refuse(script *event.Script, elapsed time.Duration, reason error) error {
+	IdentifyScript(script)
+	ctx, cancel := context.WithTimeout(context.Background(), c.AdmissionTimeout+refusalMargin-elapsed)
+	defer cancel()
+	if err := c.saveRefusal(ctx, abridgeScript(*script), reason.Error()); err != nil {
+		return fmt.Errorf("%w%s: %w", reason, VolatileWarning, err)
+	}
+	return reason
+}
+
+// RefuseWithoutConfiguration is RefuseWithoutRuntime for a record that has the runtime, and returns reason.
+func RefuseWithoutConfiguration(arguments []string, reason error) error {
+	convertStrings := func(texts []string) (pointers []*byte) {
+		for _, text := range texts {
+			pointers = append(pointers, newCString(text))
+		}
+		return pointers
+	}
+	runWithoutSignals(func() {
+		if !RefuseWithoutRuntime(convertStrings(arguments), convertStrings(os.Environ()), reason.Error()) {
+			reason = fmt.Errorf("%w%s", reason, VolatileWarning)
+		}
+	})
+	return reason
+}
+
+// IdentifyScript gives script a random ID and the PID of the caller, unless it has them.
+func IdentifyScript(script *event.Script) {
+	if script.ID == (event.ScriptID{}) {
+		rand.Read(script.ID[:]) // never fails
+	}
+	if script.PID == 0 {
+		script.PID = uint32(os.Getpid()) // the agent compares it with the PID in its own namespace
+	}
+}
+
+// abridgeScript keeps a long command line within MaxMessageSize. The script's first access holds all of it.
+func abridgeScript(script event.Script) event.Script {
+	const quotingSize = 3
+	size := 0
+	for index, argument := range script.Argv {
+		if size+len(argument) > maxArgvSize {
+			script.Argv = append(script.Argv[:index:index], argument[:max(0, maxArgvSize-size)]+"...")
+			break
+		}
+		size += len(argument) + quotingSize
+	}
+	return script
+}
+
+// Flush returns once the host's agent has saved the refusals of the matching runs and all
+// that their scripts did before the call, the end of each ended process included. run is
+// a name or a path.Match pattern. ctx bounds the wait.
+func Flush(ctx context.Context, socketPath, run string) error {
+	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: run})
+	return err
+}
+
+func sendRequest(ctx context.Context, socketPath string, request Request) (ringPath string, err error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	if os.IsTimeout(err) { // which includes the EAGAIN of a full accept queue
+		return "", fmt.Errorf("the agent did not accept the connection: %w", err)
+	}
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", ErrNoAgent, err)
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })()
+
+	var response Response
+	if err = json.NewEncoder(connection).Encode(request); err == nil {
+		err = readMessage(connection, &response, &response.Version)
+	}
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return "", context.Cause(ctx)
+	case err != nil:
+		return "", fmt.Errorf("request to the agent at %s: %w", socketPath, err)
+	case response.Error != "":
+		return "", errors.New(response.Error)
+	}
+	return response.RingPath, nil
+}

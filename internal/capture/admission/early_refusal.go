@@ -1,0 +1,153 @@
+package admission
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/fleet/config"
+)
+
+// The code in this file runs before the Go runtime has started, under the rules of internal/capture/launch/entry.go.
+
+// earlyText is a buffer that needs no heap. It drops what does not fit, and always ends with a zero byte.
+type earlyText struct {
+	bytes [maxArgvSize]byte
+	size  int
+}
+
+func (t *earlyText) add(parts ...string) {
+	for _, part := range parts {
+		t.size += copy(t.bytes[t.size:len(t.bytes)-1], part)
+	}
+}
+
+const digits = "0123456789abcdef"
+
+func (t *earlyText) addHexadecimal(value byte) { t.add(digits[value>>4:][:1], digits[value&15:][:1]) }
+
+func (t *earlyText) addDecimal(value uint64) {
+	if value >= 10 {
+		t.addDecimal(value / 10)
+	}
+	t.add(digits[value%10:][:1])
+}
+
+// addQuoted adds a JSON string. It shortens the text to leave room for the end of the document, and reports whether it did not have to.
+func (t *earlyText) addQuoted(parts ...string) (isComplete bool) {
+	const reservedSize = 128
+	t.add(`"`)
+	for _, text := range parts {
+		for ; text != "" && t.size < len(t.bytes)-reservedSize; text = text[1:] {
+			if text[0] < ' ' || text[0] == '"' || text[0] == '\\' {
+				t.add(`\u00`)
+				t.addHexadecimal(text[0])
+			} else {
+				t.add(text[:1])
+			}
+		}
+	}
+	t.add(`"`)
+	return t.size < len(t.bytes)-reservedSize
+}
+
+// getVariable returns the value of the first variable with the given name, as os.Getenv does.
+func getVariable(environment []*byte, name string) string {
+	for _, variable := range environment {
+		if text := GetCString(variable); len(text) > len(name) && text[:len(name)] == name && text[len(name)] == '=' {
+			return text[len(name)+1:]
+		}
+	}
+	return ""
+}
+
+// GetCString returns the text before the first zero byte, without a copy. It needs no Go runtime.
+func GetCString(start *byte) string {
+	length := 0
+	for start != nil && *(*byte)(unsafe.Add(unsafe.Pointer(start), length)) != 0 {
+		length++
+	}
+	return unsafe.String(start, length)
+}
+
+// addDefaultDirectory adds the refusal directory that config.FindHome and the default settings give.
+func (t *earlyText) addDefaultDirectory(environment []*byte, isFallback bool) {
+	fleetPath, relativePath := "/var/lib/reprise/agent.refusals", "/data/agent.refusals"
+	if isFallback {
+		fleetPath, relativePath = "/run/reprise/agent.sock.refusals", "/run/agent.sock.refusals"
+	}
+	home, dataHome := getVariable(environment, config.HomeVariable), getVariable(environment, "XDG_DATA_HOME")
+	switch {
+	case home == config.FleetHome,
+		home == "" && callKernel(unix.SYS_ACCESS, uintptr(unsafe.Pointer(unsafe.StringData(config.FleetHome+"\x00"))), unix.F_OK, 0) == 0:
+		t.add(fleetPath)
+	case home != "":
+		t.add(home, relativePath)
+	case dataHome != "" && dataHome[0] == '/':
+		t.add(dataHome, "/reprise", relativePath)
+	default:
+		t.add(getVariable(environment, "HOME"), "/.local/share/reprise", relativePath)
+	}
+}
+
+// RefuseWithoutRuntime is Client.Refuse for a `reprise record` whose resource limits keep the Go runtime from
+// starting. It cannot parse flags or the configuration, so it leaves the arguments of record for the agent to parse, and
+// only in a default directory that exists. It reports whether the refusal became durable within refusalMargin.
+func RefuseWithoutRuntime(arguments, environment []*byte, reason ...string) (isDurable bool) {
+	var content earlyText
+	var now unix.Timespec
+	callKernel(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0)
+	content.add(`{"version":1,"time":`)
+	content.addDecimal(uint64(now.Nano()))
+	content.add(`,"reason":`)
+	content.addQuoted(reason...)
+	content.add(`,"default_run":`)
+	content.addQuoted(getVariable(environment, RunVariable))
+	content.add(`,"record_arguments":[`)
+	for index, argument := range arguments {
+		if index != 0 {
+			content.add(",")
+		}
+		if !content.addQuoted(GetCString(argument)) {
+			break
+		}
+	}
+	content.add("]}")
+	checksum := computeChecksum(content.bytes[:content.size])
+	content.add("\n")
+	content.addDecimal(checksum)
+	var fileSizeLimit unix.Rlimit // SIGXFSZ would kill the caller
+	if callKernel(unix.SYS_GETRLIMIT, unix.RLIMIT_FSIZE, uintptr(unsafe.Pointer(&fileSizeLimit)), 0); fileSizeLimit.Cur < uint64(content.size) {
+		return false
+	}
+	var name [16]byte
+	callKernel(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&name)), uintptr(len(name)), unix.GRND_INSECURE)
+	isDurable = writeEarlyRefusal(&content, name, environment, false) == 0
+	return writeEarlyRefusal(&content, name, environment, true) == 0 || isDurable
+}
+
+// writeEarlyRefusal returns the exit status of the writer, or ETIMEDOUT.
+func writeEarlyRefusal(content *earlyText, name [16]byte, environment []*byte, isFallback bool) (status int) {
+	var directory, path earlyText
+	directory.addDefaultDirectory(environment, isFallback)
+	path.add(GetCString(&directory.bytes[0]), "/")
+	for _, value := range name {
+		path.addHexadecimal(value)
+	}
+	path.add(refusalSuffix)
+	writer := fileWriter{path: &path.bytes[0], directory: &directory.bytes[0], content: content.bytes[:content.size]}
+	pid, errno := writer.forkAndWrite()
+	if errno != 0 {
+		return writer.writeFile()
+	}
+	const pollCount = 100
+	for range pollCount {
+		var waitStatus unix.WaitStatus
+		delay := unix.Timespec{Nsec: int64(refusalMargin / 2 / pollCount)}
+		callKernel(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
+		if callKernel(unix.SYS_WAIT4, uintptr(pid), uintptr(unsafe.Pointer(&waitStatus)), unix.WALL|unix.WNOHANG) == pid {
+			return waitStatus.ExitStatus()
+		}
+	}
+	return int(unix.ETIMEDOUT)
+}

@@ -1,0 +1,70 @@
+// Package admission is the protocol between the commands on a host and its agent.
+//
+// A client connects to the agent's Unix socket, sends one JSON Request and receives one
+// JSON Response. A refused script leaves a durable refusal file, so its gap reaches the
+// run even if the agent is down or frozen at the time, or the host then loses power.
+package admission
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"reprise/internal/model/event"
+)
+
+// Version is the version of Request, Response and refusal files.
+const Version = 1
+
+// MaxMessageSize bounds a Request, a Response and a refusal file.
+const MaxMessageSize = 256 << 10
+
+// Request has exactly one of Script and FlushRun.
+type Request struct {
+	Version int `json:"version"`
+	// Script asks for a ring. The agent sets its UID, PID, Host and BootID, and its
+	// HostAddresses if there are none.
+	Script *event.Script `json:"script,omitempty"`
+	// FlushRun is a path.Match pattern, or the name, of the runs to flush.
+	FlushRun string `json:"flush_run,omitempty"`
+}
+
+// Response reports success unless Error is set.
+type Response struct {
+	Version  int    `json:"version"`
+	RingPath string `json:"ring_path,omitempty"`
+	Error    string `json:"error,omitempty"`
+}
+
+// ReadRequest reads and validates one Request.
+func ReadRequest(input io.Reader) (*Request, error) {
+	var request Request
+	if err := readMessage(input, &request, &request.Version); err != nil {
+		return nil, err
+	}
+	if (request.Script == nil) == (request.FlushRun == "") {
+		return nil, errors.New("request must have exactly one of script and flush_run")
+	}
+	return &request, nil
+}
+
+// WriteResponse reports err, or else ringPath.
+func WriteResponse(output io.Writer, ringPath string, err error) error {
+	response := Response{Version: Version, RingPath: ringPath}
+	if err != nil {
+		response = Response{Version: Version, Error: err.Error()}
+	}
+	return json.NewEncoder(output).Encode(response)
+}
+
+// readMessage decodes message, of which version is a field.
+func readMessage(input io.Reader, message any, version *int) error {
+	if err := json.NewDecoder(io.LimitReader(input, MaxMessageSize)).Decode(message); err != nil {
+		return fmt.Errorf("read a message of at most %d bytes: %w", MaxMessageSize, err)
+	}
+	if *version != Version {
+		return fmt.Errorf("message has version %d, expected %d", *version, Version)
+	}
+	return nil
+}

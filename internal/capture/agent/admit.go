@@ -1,0 +1,111 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"time"
+
+	"reprise/internal/capture/admission"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
+)
+
+func validateRun(name string) error {
+	return object.Key{Run: name, Kind: object.KindStream, Name: "stream"}.Validate()
+}
+
+// validateScript keeps the registration or refusal of script within segment.MaxMetadataSize.
+func validateScript(script *event.Script) error {
+	encoded, err := json.Marshal(script)
+	if len(encoded) > admission.MaxMessageSize {
+		return fmt.Errorf("the script's description has %d bytes, and the limit is %d", len(encoded), admission.MaxMessageSize)
+	}
+	return cmp.Or(err, admission.ValidateScript(script), validateRun(script.Run))
+}
+
+// admitScript calls respond once the script has a ring and its registration is saved.
+func (a *Agent) admitScript(ctx context.Context, description *event.Script, client peer, respond func(ringPath string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, a.options.AdmissionTimeout)
+	defer cancel()
+	// The agent could not tell when the children of such a script have ended.
+	if client.pid == 0 || description.PID != 0 && description.PID != client.pid {
+		return fmt.Errorf("the script has PID %d, but %d in the agent's PID namespace", description.PID, client.pid)
+	}
+	// Its times would be converted with the agent's clock samples, and give wrong timing edges.
+	if offset, own := readMonotonicOffset(fmt.Sprint(client.pid)), readMonotonicOffset("self"); offset != "" && offset != own {
+		return fmt.Errorf("the script's time namespace has the offset %q, but the agent's has %q", offset, own)
+	}
+	description.UID, description.PID, description.Host, description.BootID = client.UID, client.pid, a.options.Host, a.bootID
+	if description.HostAddresses == nil {
+		description.HostAddresses = listHostAddresses()
+	}
+	if err := validateScript(description); err != nil {
+		return err
+	}
+	s, err := createScript(a.options.RingDirectory, description, client.credentials)
+	if err != nil {
+		return err
+	}
+	var saved <-chan struct{}
+	if !a.runTask(func() { saved, err = a.registerScript(s) }) {
+		err = errStopping
+	}
+	if err != nil {
+		a.logIfFailed("cannot remove a ring", s.remove())
+		return err
+	}
+	if err = a.waitForRegistration(ctx, saved); err == nil {
+		err = s.saveOrigin(*s.run.admissions.origin.Load())
+	}
+	if err == nil {
+		err = respond(s.pathPrefix + ringSuffix)
+	}
+	if err != nil {
+		a.submitTask(func() { a.removeScript(s) })
+		return err
+	}
+	a.metrics.admissions.Inc()
+	return nil
+}
+
+// waitForRegistration waits until ctx ends while the stores answer, since a busy host should still
+// be recorded. While they do not, it gives up after a fraction of the timeout.
+func (a *Agent) waitForRegistration(ctx context.Context, saved <-chan struct{}) error {
+	const checkCount = 10
+	for checks := time.Tick(max(a.options.AdmissionTimeout/checkCount, time.Millisecond)); ; {
+		select {
+		case <-saved:
+			return nil
+		case <-checks:
+			if err := a.clocks.checkQuorum(a.options.Stores.GetStoreNames()); err != nil && !isClosed(saved) {
+				return err
+			}
+		case <-ctx.Done():
+			return cmp.Or(a.CheckHealth(), fmt.Errorf("no quorum of stores confirmed the registration within %v", a.options.AdmissionTimeout))
+		}
+	}
+}
+
+// registerScript returns a channel that is closed once the registration is saved.
+func (a *Agent) registerScript(s *script) (saved <-chan struct{}, err error) {
+	if err := a.checkCapacity(); err != nil {
+		return nil, err
+	}
+	a.addScript(s)
+	a.drainScript(s) // opens a pidfd, which has the exit status however soon the script ends
+	s.run.admissions.addUpload(&upload{isRegistrationOnly: true, scripts: []*event.Script{&s.Script}})
+	return s.run.admissions.notifyWhenSaved(), nil
+}
+
+func listHostAddresses() (texts []string) {
+	addresses, _ := net.InterfaceAddrs() // without them, fewer connections are matched across hosts
+	for _, address := range addresses {
+		if network, isNetwork := address.(*net.IPNet); isNetwork {
+			texts = append(texts, network.IP.String())
+		}
+	}
+	return texts
+}

@@ -1,0 +1,223 @@
+// Package agent moves the events of a host's scripts from their rings to the log stores.
+//
+//	rings --drain--> a batch per run --encode--> stream --2 of 3--> stores
+//	  ^                                            |  \--late--> spool
+//	  '------------- release, once durable --------'
+//
+// One goroutine, the drain loop, owns all scripts, runs and ring readers; other goroutines
+// reach them by submitting tasks. It never waits for a store, a disk or a script. Each
+// stream has a goroutine that compresses, sends and spools.
+//
+// An event leaves its ring only when it is saved or in the spool, so the agent has no
+// state whose loss loses an event: a new agent resends the spool and resumes the rings.
+// Backpressure ends at the rings too, where the shim turns it into bounded stalls and exact gaps.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"reprise/internal/capture/admission"
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	// refusalInterval is the time between scans for refusal files.
+	refusalInterval = 250 * time.Millisecond
+	// shutdownTimeout bounds the wait for drained events to be saved or spooled. The rings keep the rest.
+	shutdownTimeout = 3 * time.Second
+)
+
+var errStopping = errors.New("the agent is stopping")
+
+// Options configures an Agent. Sizes are in bytes.
+type Options struct {
+	Stores *quorum.Client
+	// Host is the name in recordings. Empty means the kernel's host name.
+	Host           string
+	SocketPath     string
+	RingDirectory  string // on tmpfs
+	SpoolDirectory string
+	SpoolQuota     int64
+	RingQuota      int64 // for one script
+	HostRingQuota  int64 // for all scripts; 0 means one eighth of the host's memory
+	// ScriptQuota bounds the uncompressed events of one script. 0 means no bound.
+	ScriptQuota      int64
+	AdmissionTimeout time.Duration
+	// DescribeScript completes the Script of a refusal from its RecordArguments, or says why that script is not to be recorded.
+	DescribeScript func(*admission.Refusal) error
+	// OwnsProcess lets the agent set GOMAXPROCS.
+	OwnsProcess bool
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer // may be nil
+}
+
+// Agent serves one host.
+type Agent struct {
+	options     Options
+	logger      *slog.Logger
+	metrics     *metrics
+	bootID      string
+	locks       []*os.File
+	listener    *net.UnixListener
+	uploader    *uploader
+	stopUploads context.CancelFunc
+	clocks      clockProber
+	files       fileCache
+	goroutines  sync.WaitGroup
+
+	refusalDirectories   [2]refusalDirectory
+	refusalSubmitMutex   sync.Mutex   // makes an addition to pendingRefusals and the submission of its task atomic
+	pendingRefusals      sync.Map     // the file names of the refusals that are not yet saved
+	volatileRefusalCount atomic.Int64 // those of them that are not spooled either
+
+	// durableBatches await the next pass, which needs no wakeup of the drain loop for each.
+	durableMutex   sync.Mutex
+	durableBatches []*batch
+
+	tasks   chan func()
+	stopped chan struct{} // closed when the drain loop has ended
+
+	// The drain loop owns the remaining fields.
+	scripts        []*script
+	runs           map[string]*run
+	exits          *exitWatcher
+	contents       *contentCache
+	mappedFiles    map[mappedFileKey]*mappedFile
+	transcoder     segment.Transcoder
+	flushRequests  []*flushRequest
+	pass           uint64
+	usedChunkCount int
+	processors     processorGovernor
+	// pendingRuns have a batch, unless it was flushed early. pendingSize is what was added to them since flushDueRuns.
+	pendingRuns   []*run
+	pendingSize   int
+	openBatchSize int64 // of the events in the batches of all runs
+	hasBusyScript bool
+	isStopping    bool
+	isPaused      bool // the agent is stopping and reads no further events
+}
+
+// Open takes over the directories and the socket, with whatever an earlier agent left in
+// them. The caller must then call Run.
+func Open(options Options) (*Agent, error) {
+	if options.RingQuota < minChunkLimit*ring.ChunkSize {
+		return nil, fmt.Errorf("ring_quota is %d bytes, expected at least %d", options.RingQuota, minChunkLimit*ring.ChunkSize)
+	}
+	host, hostError := os.Hostname()
+	bootID, bootError := admission.ReadBootID()
+	memorySize, memoryError := getMemorySize()
+	exits, watcherError := newExitWatcher()
+	if err := errors.Join(hostError, bootError, memoryError, watcherError); err != nil {
+		return nil, err
+	}
+	options.Host, options.HostRingQuota = cmp.Or(options.Host, host), cmp.Or(options.HostRingQuota, memorySize/8)
+	const taskCapacity = 4096
+	a := &Agent{options: options, logger: options.Logger, metrics: newMetrics(options.Registerer, options.SpoolQuota), bootID: bootID,
+		tasks: make(chan func(), taskCapacity), stopped: make(chan struct{}),
+		runs: map[string]*run{}, exits: exits, contents: newContentCache(), mappedFiles: map[mappedFileKey]*mappedFile{}}
+	a.uploader = &uploader{stores: options.Stores, logger: a.logger, metrics: a.metrics, encoderSlots: make(chan struct{}, maxEncoderCount),
+		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
+	// A store that is slow, but within the admission timeout, must not count as down.
+	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}}
+	a.processors = newProcessorGovernor(options.OwnsProcess)
+	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())
+	if err := a.takeOver(); err != nil {
+		a.close()
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *Agent) takeOver() error {
+	modes := map[string]fs.FileMode{
+		a.options.RingDirectory:  0o711, // a script can open its own ring, and list none
+		a.options.SpoolDirectory: 0o700,
+	}
+	for index, path := range admission.ListRefusalDirectories(a.options.SpoolDirectory, a.options.SocketPath) {
+		a.refusalDirectories[index].path, modes[path] = path, admission.RefusalDirectoryMode
+	}
+	for path, mode := range modes {
+		lock, err := lockDirectory(path, mode)
+		if err != nil {
+			return err
+		}
+		a.locks = append(a.locks, lock)
+	}
+	files, err := a.uploader.spool.recoverFiles()
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		a.resendSpoolFile(file)
+	}
+	if err := a.resumeScripts(); err != nil {
+		return err
+	}
+	a.listener, err = listen(a.options.SocketPath)
+	return err
+}
+
+// CheckHealth returns the reason why a new script would be refused now, as far as it is known.
+func (a *Agent) CheckHealth() error {
+	return cmp.Or(a.clocks.checkQuorum(a.options.Stores.GetStoreNames()), a.uploader.spool.checkHighWaterMark())
+}
+
+// Run serves until ctx is done. Scripts that still run keep their rings, for the next agent.
+func (a *Agent) Run(ctx context.Context) {
+	defer a.close()
+	for _, name := range a.options.Stores.GetStoreNames() {
+		a.goroutines.Go(func() { a.clocks.probeStore(ctx, a.options.Stores, name) })
+	}
+	a.goroutines.Go(func() { a.acceptConnections(ctx) })
+	for index := range a.refusalDirectories { // a disk that hangs must not delay the scans of the other directory
+		directory := &a.refusalDirectories[index]
+		a.goroutines.Go(func() {
+			for a.collectRefusals(directory); sleep(ctx, refusalInterval); {
+				a.collectRefusals(directory)
+			}
+		})
+	}
+	a.runDrainLoop(ctx, func() bool { return false })
+
+	a.logIfFailed("cannot close the socket", a.listener.Close())
+	shutdown, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	a.runDrainLoop(shutdown, a.newShutdownCheck())
+}
+
+func (a *Agent) close() {
+	close(a.stopped)
+	a.stopUploads()
+	a.goroutines.Wait()
+	a.uploader.goroutines.Wait()
+	a.exits.close()
+	for _, s := range a.scripts {
+		if s.processes != nil {
+			a.logIfFailed("cannot unmap a ring", s.mapping.Unmap())
+		}
+	}
+	for _, lock := range a.locks {
+		a.logIfFailed("cannot unlock a directory", unlockDirectory(lock))
+	}
+}
+
+func (a *Agent) logIfFailed(message string, err error) {
+	if err != nil {
+		a.logger.Warn(message, "error", err)
+	}
+}

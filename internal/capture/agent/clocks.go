@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/base/stall"
+	"reprise/internal/capture/ring"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	probeInterval = time.Second
+	// probeCount is the number of round trips of which the shortest gives a sample.
+	probeCount = 3
+)
+
+// clockProber measures the host's clock against each store's, and so also knows which stores answer.
+type clockProber struct {
+	timeout   time.Duration // of one round trip
+	mutex     sync.Mutex
+	results   map[string]probeResult // by store name
+	hasQuorum atomic.Bool            // checkQuorum succeeded after the latest probe
+}
+
+type probeResult struct {
+	sample event.ClockSample // has no Reference if the store did not answer
+	err    error             // why the store cannot confirm a write
+}
+
+func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
+	for delay := time.Duration(0); sleep(ctx, delay); {
+		result := c.measureClock(ctx, stores, name)
+		c.mutex.Lock()
+		c.results[name] = result
+		c.mutex.Unlock()
+		c.hasQuorum.Store(c.checkQuorum(stores.GetStoreNames()) == nil)
+		if result.err == nil {
+			delay = probeInterval
+		} else { // a starting cluster is noticed quickly, and a dead store costs little
+			delay = min(delay+delay/4+5*time.Millisecond, probeInterval)
+		}
+	}
+}
+
+func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, name string) (result probeResult) {
+	for range probeCount {
+		ctx, cancel := stall.WithTimeout(ctx, c.timeout)
+		before := ring.GetMonotonicTime()
+		status, err := stores.GetStatus(ctx, name)
+		sample := readClocks()
+		if cause := context.Cause(ctx); err != nil && cause != nil {
+			err = fmt.Errorf("store %s: %w", name, cause)
+		}
+		if cancel(); err != nil {
+			return probeResult{err: err}
+		}
+		sample.Reference = fmt.Sprintf("%s/%x", name, status.Incarnation)
+		sample.ErrorBound = (sample.Monotonic - before + 1) / 2
+		sample.Offset = status.MonotonicTime - (before + sample.ErrorBound)
+		if result.sample.Reference == "" || sample.ErrorBound < result.sample.ErrorBound {
+			result.sample = sample
+		}
+		if result.err = nil; !status.IsWritable {
+			result.err = fmt.Errorf("store %s does not accept writes", name)
+		}
+	}
+	return result
+}
+
+func readClocks() event.ClockSample {
+	return event.ClockSample{Monotonic: ring.GetMonotonicTime(), Realtime: time.Now().UnixNano()}
+}
+
+// getSamples returns the latest sample of each store that answers, or else one without a reference.
+func (c *clockProber) getSamples() (samples []event.ClockSample) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, result := range c.results {
+		if result.sample.Reference != "" {
+			samples = append(samples, result.sample)
+		}
+	}
+	if samples == nil {
+		return []event.ClockSample{readClocks()}
+	}
+	return samples
+}
+
+// checkQuorum fails unless two stores of each group accepted writes when they were last probed.
+func (c *clockProber) checkQuorum(storeNames []string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for group := range slices.Chunk(storeNames, quorum.GroupSize) {
+		var failures []error
+		for _, name := range group {
+			if result, exists := c.results[name]; !exists {
+				failures = append(failures, fmt.Errorf("store %s has not answered yet", name))
+			} else if result.err != nil {
+				failures = append(failures, result.err)
+			}
+		}
+		if len(failures) > 1 {
+			return fmt.Errorf("%w: %w; %w", quorum.ErrNoQuorum, failures[0], failures[1])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+package agent
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/ring"
+	"reprise/internal/model/event"
+)
+
+// maxVisitSize bounds the records that one visit reads of a process, so that a busy one delays no other.
+const maxVisitSize = 256 << 10
+
+// orphanTimeout is how long a child whose parent has ended may take to store its PID.
+const orphanTimeout = 5 * time.Second
+
+// minPIDReuseTime is less than the kernel needs to assign all PIDs. Younger children are not checked for reuse.
+const minPIDReuseTime = 50 * time.Millisecond
+
+// busyChunkCount is the ring usage from which a script is visited between full passes, so that
+// it reuses its chunks instead of allocating more.
+const busyChunkCount = 32
+
+// drainRings is one pass over all scripts, or over the busy ones. It reports whether it left
+// events that it could have read.
+func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
+	a.pass++
+	a.hasBusyScript = false
+	a.releaseDurableBatches()
+	a.exits.markExitedProcesses()
+	for _, s := range a.scripts { // tasks only append
+		if s.processes == nil || !isFullPass && !s.isBusy {
+			continue
+		}
+		hasEvents := a.drainScript(s)
+		s.isBusy = hasEvents || s.reader.GetUsedChunkCount()-len(s.processes) >= min(busyChunkCount, s.chunkLimit/4)
+		hasBacklog, a.hasBusyScript = hasBacklog || hasEvents, a.hasBusyScript || s.isBusy
+		if a.pendingSize >= maxBatchSize { // a long pass does not delay what it has read
+			a.flushDueRuns()
+			runtime.Gosched() // with one processor, the batch is compressed now, while it is in the cache
+		}
+		a.runSubmittedTasks()
+	}
+	a.scripts = slices.DeleteFunc(a.scripts, func(s *script) bool { return s.processes == nil })
+	return hasBacklog
+}
+
+func (a *Agent) drainScript(s *script) (hasBacklog bool) {
+	sources := s.reader.ListProcesses()
+	s.visitedPass = a.pass
+	a.reportCounters(s)
+	for _, source := range sources {
+		p := s.processes[source]
+		if p == nil {
+			p = &process{script: s, source: source, position: source.GetPosition()}
+			s.processes[source] = p
+		}
+		hasBacklog = a.drainProcess(p) || hasBacklog
+	}
+	if len(sources) == 0 && !s.hasUnsavedCounters {
+		a.removeScript(s)
+	}
+	return hasBacklog
+}
+
+// reportCounters passes on what the shim counted in the control page.
+func (a *Agent) reportCounters(s *script) {
+	counters := s.reader.GetCounters()
+	if counters.StallTime > s.counters.StallTime {
+		a.metrics.stallSeconds.Add((counters.StallTime - s.counters.StallTime).Seconds())
+		s.counters.StallTime = counters.StallTime
+	}
+	if counters.LostProcessCount > s.counters.LostProcessCount && !s.hasUnsavedCounters {
+		s.counters.LostProcessCount = counters.LostProcessCount
+		s.run.addLostChildren(s)
+		a.markPending(s.run)
+	}
+}
+
+// drainProcess moves events of p from the ring to its run's batch.
+func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
+	s := p.script
+	if s.processes[p.source] == nil {
+		return false
+	}
+	isDrained := p.source.HasEnded()
+	if freeSize := a.getFreeMemory(s.run); !isDrained && !a.isPaused && freeSize > 0 {
+		isDrained = a.readEvents(p, min(freeSize, maxVisitSize))
+		hasBacklog = !isDrained && p.heldEvent == nil
+	}
+	switch {
+	case p.source.HasEnded():
+		a.exits.forgetProcess(p)
+		if p.source.IsReleased() {
+			delete(s.processes, p.source)
+		}
+	case p.watchedPID == 0 && !p.hasExited && (isDrained || p.source.StartTime != 0 || p.source.Number == event.RootProcess):
+		a.watchProcess(p)
+		hasBacklog = hasBacklog || p.hasExited
+		isDrained = isDrained && p.watchedPID == 0 && !p.hasExited // only the next pass sees whether it is a zombie
+	}
+	if isDrained {
+		p.drainedPass = a.pass
+	}
+	if s.run.batch.isFull() {
+		a.flushRun(s.run)
+	}
+	return hasBacklog
+}
+
+// readEvents reports whether it read all the events that p has committed. It stops after maxSize bytes of records.
+func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
+	s, initialSize, initialReadSize := p.script, 0, p.source.ReadSize
+	if p.encoder != nil {
+		initialSize = p.encoder.GetSize()
+	}
+	for p.source.ReadSize-initialReadSize < maxSize {
+		e := p.heldEvent
+		if e == nil {
+			if e = p.source.ReadEvent(); e == nil {
+				isDrained = true
+				break
+			}
+		}
+		if !a.addReferences(p, e) {
+			p.heldEvent = e
+			break
+		}
+		if p.heldEvent = nil; p.encoder == nil {
+			s.run.addRange(p)
+			a.markPending(s.run)
+		}
+		p.encoder.Append(e)
+		s.run.batch.addEvent(e)
+		if !p.code.hasDescriptors() {
+			a.transcodeRecords(p)
+		}
+	}
+	if p.encoder != nil {
+		addedSize := p.encoder.GetSize() - initialSize
+		p.position = p.encoder.GetEnd()
+		s.run.batch.size += addedSize
+		a.pendingSize += addedSize
+		s.run.batch.eventSize += int64(addedSize)
+		a.openBatchSize += int64(addedSize)
+	}
+	if readSize := p.source.ReadSize - initialReadSize; readSize != 0 {
+		a.metrics.eventBytes.Add(float64(readSize))
+		a.chargeScriptQuota(s, readSize)
+	}
+	return isDrained
+}
+
+// transcodeRecords is the fast path of readEvents. Plain records need no reference and are not urgent.
+func (a *Agent) transcodeRecords(p *process) {
+	if size := a.transcoder.AppendPlainRecords(p.encoder, p.source.PeekRecords()); size != 0 {
+		p.source.SkipRecords(size, p.encoder.GetEnd())
+		for _, entryTime := range a.transcoder.EntryTimes {
+			p.script.run.batch.accessTimes.addAccess(entryTime)
+		}
+	}
+}
+
+// isUrgent reports whether e may be the start of a failure, after which the host may not last.
+func isUrgent(e *event.Event) bool {
+	if e.Kind == event.KindExit && e.Result < 0 {
+		switch e.GetErrno() {
+		case unix.ECONNREFUSED, unix.ECONNRESET, unix.ECONNABORTED, unix.EPIPE, unix.ETIMEDOUT, unix.EHOSTUNREACH, unix.ENETUNREACH:
+			return true
+		}
+	}
+	return e.Kind == event.KindEnd || e.Call == event.CallSignal || e.Call == event.CallFault
+}
+
+// watchProcess runs after the first visit, so a short-lived process needs no pidfd.
+func (a *Agent) watchProcess(p *process) {
+	pid, latestStart := p.source.PID, int64(0)
+	if p.source.Number == event.RootProcess {
+		pid, latestStart = p.script.Script.PID, p.script.AdmissionTime
+	} else if age := ring.GetMonotonicTime() - p.source.StartTime; p.source.StartTime != 0 && age > int64(minPIDReuseTime) {
+		latestStart = getBootTime() - age // a suspend in between only makes it later
+	}
+	if pid == 0 {
+		p.checkOrphan()
+	} else if err := a.exits.watchProcess(p, int(pid), latestStart); err != nil {
+		a.logger.Debug("cannot watch a process; the next pass tries again", "pid", pid, "error", err)
+	}
+}
+
+// checkOrphan ends a child whose parent was killed between claiming its chunk and the fork.
+func (p *process) checkOrphan() {
+	for source := range p.script.processes {
+		if source.Number == p.source.Parent && !source.HasEnded() {
+			return
+		}
+	}
+	if p.orphanedTime.IsZero() {
+		p.orphanedTime = time.Now()
+	} else if time.Since(p.orphanedTime) > orphanTimeout {
+		p.markExited(event.UnknownStatus)
+	}
+}

@@ -1,0 +1,186 @@
+package agent
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+// credentials are those of a script when it was admitted.
+type credentials struct {
+	UID    uint32   `json:"uid"`
+	GID    uint32   `json:"gid"`
+	Groups []uint32 `json:"groups,omitempty"`
+}
+
+// fileVersion identifies the content of a file.
+type fileVersion struct {
+	device, inode uint64
+	size          int64
+	modified      unix.Timespec
+	changed       unix.Timespec
+}
+
+func getFileVersion(status *unix.Stat_t) fileVersion {
+	return fileVersion{device: status.Dev, inode: status.Ino, size: status.Size, modified: status.Mtim, changed: status.Ctim}
+}
+
+// findMappedFile returns the file of an mmap input whose content the shim left to the agent.
+func findMappedFile(e *event.Event) (path []byte, version fileVersion, exists bool) {
+	var status unix.Stat_t
+	encoded, path := e.Buffers.Find(event.RoleFileStatus), e.Buffers.Find(event.RoleFilePath)
+	if len(encoded) != int(unsafe.Sizeof(status)) || path == nil || e.Buffers.Find(event.RoleFileContent) != nil ||
+		e.Buffers.Find(event.RoleFileContent|event.RoleReference) != nil {
+		return nil, fileVersion{}, false
+	}
+	copy(unsafe.Slice((*byte)(unsafe.Pointer(&status)), len(encoded)), encoded)
+	return path, getFileVersion(&status), true
+}
+
+// fileCache hashes each version of a mapped file once. Its blobs keep their files open, so
+// a package upgrade cannot remove content that a segment refers to; the garbage collector
+// closes a file once neither the cache nor an unsaved segment has it. It is safe for concurrent use.
+type fileCache struct {
+	mutex   sync.Mutex
+	entries map[fileVersion]*fileCacheEntry
+}
+
+type fileCacheEntry struct {
+	getBlob  func() (*blob, error)
+	lastUsed time.Time
+}
+
+const (
+	maxCachedFileCount = 1024
+	fileCacheLifetime  = 5 * time.Minute
+)
+
+// getBlob returns the blob of the file at path, if it is still the expected version and reader may read it.
+func (c *fileCache) getBlob(path string, expected fileVersion, reader credentials) (*blob, error) {
+	if expected.size < 0 || expected.size > maxBlobSize {
+		return nil, fmt.Errorf("its size of %d bytes exceeds the limit of %d", expected.size, maxBlobSize)
+	}
+	file, err := openAs(reader, path)
+	if err != nil {
+		return nil, err
+	}
+	version, err := checkVersion(file, expected)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	c.mutex.Lock()
+	entry := c.entries[version]
+	if entry == nil {
+		if c.entries == nil || len(c.entries) >= maxCachedFileCount {
+			c.entries = map[fileVersion]*fileCacheEntry{}
+		}
+		entry = &fileCacheEntry{getBlob: sync.OnceValues(func() (*blob, error) { return hashFile(file, version) })}
+		c.entries[version] = entry
+	} else {
+		defer file.Close()
+	}
+	entry.lastUsed = time.Now()
+	c.mutex.Unlock()
+	return entry.getBlob()
+}
+
+func (c *fileCache) removeUnused(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for version, entry := range c.entries {
+		if now.Sub(entry.lastUsed) > fileCacheLifetime {
+			delete(c.entries, version)
+		}
+	}
+}
+
+// checkVersion returns the current version of file. Its change time may differ from the
+// expected one, since a new link or mode leaves the content as it was.
+func checkVersion(file *os.File, expected fileVersion) (fileVersion, error) {
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return fileVersion{}, err
+	}
+	expected.changed = status.Ctim
+	if getFileVersion(&status) != expected {
+		return fileVersion{}, errors.New("it was modified or replaced after it was mapped")
+	}
+	return expected, nil
+}
+
+func hashFile(file *os.File, version fileVersion) (*blob, error) {
+	digest := sha256.New()
+	if _, err := io.CopyN(digest, io.NewSectionReader(file, 0, version.size), version.size); err != nil {
+		return nil, err
+	}
+	if _, err := checkVersion(file, version); err != nil {
+		return nil, err
+	}
+	return &blob{hash: event.Hash(digest.Sum(nil)), size: int(version.size), file: file}, nil
+}
+
+// openAs opens a regular file with the permissions of reader, since a script can write any
+// path into its ring. The kernel does the check, so directories and ACLs count.
+func openAs(reader credentials, path string) (file *os.File, err error) {
+	if int(reader.UID) == os.Geteuid() {
+		return openRegularFile(path)
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread() // never unlocked, so the thread and its credentials end with the goroutine
+		if err = setThreadCredentials(reader); err == nil {
+			file, err = openRegularFile(path)
+		}
+	}()
+	<-done
+	return file, err
+}
+
+// setThreadCredentials changes the file system credentials of the calling thread alone.
+func setThreadCredentials(reader credentials) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_SETGROUPS, uintptr(len(reader.Groups)), uintptr(unsafe.Pointer(unsafe.SliceData(reader.Groups))), 0); errno != 0 {
+		return fmt.Errorf("setgroups: %w", errno)
+	}
+	// These calls report no error, only the previous value.
+	_, _ = unix.Setfsgid(int(reader.GID)), unix.Setfsuid(int(reader.UID))
+	gid, _ := unix.SetfsgidRetGid(-1)
+	uid, _ := unix.SetfsuidRetUid(-1)
+	if uid != int(reader.UID) || gid != int(reader.GID) {
+		return fmt.Errorf("cannot assume user %d and group %d", reader.UID, reader.GID)
+	}
+	// Capabilities that a service manager grants to an agent that is not root survive setfsuid.
+	var none [2]unix.CapUserData
+	return unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0])
+}
+
+// openRegularFile never opens a device or FIFO, which can block or have an effect.
+func openRegularFile(path string) (*os.File, error) {
+	handle, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS})
+	if err != nil {
+		return nil, fmt.Errorf("openat2: %w", err)
+	}
+	defer unix.Close(handle)
+	var status unix.Stat_t
+	if err := unix.Fstat(handle, &status); err != nil {
+		return nil, err
+	}
+	if status.Mode&unix.S_IFMT != unix.S_IFREG {
+		return nil, errors.New("it is not a regular file")
+	}
+	descriptor, err := unix.Open(fmt.Sprintf("/proc/self/fd/%d", handle), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open: %w", err)
+	}
+	return os.NewFile(uintptr(descriptor), path), nil
+}

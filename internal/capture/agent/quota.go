@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"fmt"
+
+	"reprise/internal/capture/ring"
+)
+
+// minChunkLimit is the least ring with which a script is admitted.
+const minChunkLimit = 16
+
+// maxRingBacklog is the amount of undrained ring data that says that the agent is overloaded.
+const maxRingBacklog = 1 << 30
+
+// Bounds on the batches that are in memory because they are not yet durable. A run that
+// has reached its bound is not drained, so its rings fill.
+const (
+	maxAgentMemory = 64 << 20
+	maxRunMemory   = 24 << 20
+	minRunMemory   = 32 << 10
+)
+
+// getFreeMemory returns how much more r may read. Runs take half of maxAgentMemory as they need
+// it, and have equal shares of the rest, so that one whose stores are down does not stop the others.
+func (a *Agent) getFreeMemory(r *run) int64 {
+	limit := int64(maxRunMemory)
+	if a.uploader.memorySize.Load()+a.openBatchSize >= maxAgentMemory/2 {
+		limit = min(limit, max(minRunMemory, maxAgentMemory/2/int64(len(a.runs))))
+	}
+	return limit - r.events.memorySize.Load() - int64(r.batch.size+r.batch.blobSize)
+}
+
+// distributeRingQuota sets the chunk limits so that their sum is within HostRingQuota, which
+// therefore holds even while the agent is frozen. Half of the quota is divided equally.
+// The other half goes to the scripts that exceed their share, and what is left of it to all.
+func (a *Agent) distributeRingQuota() {
+	scriptCount, half := max(len(a.scripts), 1), int(a.options.HostRingQuota/ring.ChunkSize/2)
+	share, unassigned := half/scriptCount, half
+	a.usedChunkCount = 0
+	for _, s := range a.scripts {
+		a.usedChunkCount += s.reader.GetUsedChunkCount()
+		unassigned -= max(0, s.reader.GetUsedChunkCount()-share)
+	}
+	for _, s := range a.scripts {
+		limit := max(share, s.reader.GetUsedChunkCount()) + unassigned/scriptCount
+		limit = min(max(limit, minChunkLimit), int(a.options.RingQuota/ring.ChunkSize))
+		if s.processes != nil && limit != s.chunkLimit {
+			s.chunkLimit = limit
+			s.reader.SetChunkLimit(limit)
+		}
+	}
+	a.metrics.scripts.Set(float64(len(a.scripts)))
+	a.metrics.ringBytes.Set(float64(a.usedChunkCount * ring.ChunkSize))
+}
+
+// updatePressure has runs spool early if the stores are down, or a quarter of a ring or of their memory is in use.
+func (a *Agent) updatePressure() {
+	isHostPressed := a.isPaused || !a.clocks.hasQuorum.Load() || a.uploader.memorySize.Load() > maxAgentMemory/4
+	for _, r := range a.runs {
+		isPressed := isHostPressed || r.events.memorySize.Load() > maxRunMemory/4
+		for s := range r.scripts {
+			isPressed = isPressed || s.reader.GetUsedChunkCount() > s.chunkLimit/4
+		}
+		r.events.setPressure(isPressed)
+		r.admissions.setPressure(isHostPressed)
+	}
+}
+
+// checkCapacity returns the reason to refuse a new script, if any.
+func (a *Agent) checkCapacity() error {
+	quota := a.options.HostRingQuota
+	if int64(len(a.scripts)+1)*minChunkLimit*ring.ChunkSize > quota {
+		return fmt.Errorf("the host's ring quota of %d bytes has no room for more than %d scripts", quota, len(a.scripts))
+	}
+	if used, limit := int64(a.usedChunkCount)*ring.ChunkSize, min(quota/2, maxRingBacklog); used > limit {
+		return fmt.Errorf("the agent is overloaded: rings hold %d bytes, and the limit for new scripts is %d", used, limit)
+	}
+	if used := a.uploader.memorySize.Load(); used > 2*maxAgentMemory {
+		return fmt.Errorf("%d bytes of segments are neither saved nor spooled", used)
+	}
+	return a.uploader.spool.checkHighWaterMark()
+}
+
+func (a *Agent) chargeScriptQuota(s *script, size int64) {
+	quota, previous := a.options.ScriptQuota, s.recordedSize
+	if s.recordedSize += size; quota != 0 && previous <= quota && s.recordedSize > quota {
+		s.reader.StopRecording()
+		a.logger.Warn("a script exceeded its quota; its further events become an overflow gap",
+			"run", s.Script.Run, "script", s.Script.Name, "script_quota", quota)
+	}
+}

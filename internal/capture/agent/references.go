@@ -1,0 +1,145 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/base/stall"
+	"reprise/internal/model/event"
+)
+
+// maxEventSize bounds the buffers of an event, so that its segment is within the stores' limit.
+const maxEventSize = 6 << 20
+
+// mappedFileTimeout bounds how long a hung file system holds up the events of a process.
+const mappedFileTimeout = 10 * time.Second
+
+// The result of a lookup serves all runs for mappedFileLifetime. Each lookup holds up the events of
+// a process, usually beyond the pass, and a program maps dozens of files as it starts.
+const (
+	mappedFileLifetime = 10 * time.Second
+	maxMappedFileCount = 4096
+)
+
+// mappedFileKey includes the credentials, because the result depends on permissions.
+type mappedFileKey struct {
+	version           fileVersion
+	path, credentials string
+}
+
+// mappedFile is the result of looking up a mapped file.
+type mappedFile struct {
+	endTime time.Time // zero while the lookup runs, even after its timeout
+	waiters []*process
+	isDone  bool
+	blob    *blob // nil if the lookup failed
+}
+
+// addReferences rewrites e to name code by hash. It returns false, and leaves e as it
+// is, while the file that e maps is being looked up.
+func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
+	if isCodeRead := p.code.applyEvent(e); isCodeRead || len(e.Buffers) > maxEventSize {
+		a.referenceBuffers(p.script.run, e)
+	}
+	if len(e.Buffers) > maxEventSize {
+		detail := fmt.Sprintf("%s has %d bytes of buffers, and the limit is %d", e.Call, len(e.Buffers), maxEventSize)
+		*e = replaceByGap(e, p.source.GetPosition().AccessCount, event.GapUnsupportedCall, detail)
+	}
+	return e.Call != unix.SYS_MMAP || a.referenceMappedFile(p, e)
+}
+
+// referenceBuffers moves the large payloads and mapped ranges of e into blobs.
+func (a *Agent) referenceBuffers(r *run, e *event.Event) {
+	const mappingOffsetArgument = 5
+	var rewritten event.Buffers
+	for role, content := range e.Buffers.All() {
+		offset := e.Arguments[mappingOffsetArgument]
+		switch {
+		case len(content) < minReferencedSize:
+		case role == event.RoleFileContent && offset <= uint64(maxBlobSize-len(content)):
+			content = append(make([]byte, offset, int(offset)+len(content)), content...) // a reference names a whole file
+			fallthrough
+		case role == event.RolePayload, role == event.RolePayloadRest:
+			found, isNew := a.contents.getBlob(content)
+			if r.addBlob(found); isNew {
+				r.batch.blobSize += found.size
+			}
+			role, content = role|event.RoleReference, found.hash[:]
+		}
+		rewritten = rewritten.Append(role, content)
+	}
+	e.Buffers = rewritten
+}
+
+// replaceByGap returns the gap that stands for e, which follows accessCount entries.
+func replaceByGap(e *event.Event, accessCount uint64, kind event.GapKind, detail string) event.Event {
+	gap := event.Gap{Kind: kind, EventIndex: e.Index, FirstAccess: accessCount + 1, Detail: detail}
+	if e.Kind == event.KindEntry {
+		gap.FirstAccess, gap.AccessCount = e.Access, 1
+	}
+	return event.NewGapEvent(gap, 1)
+}
+
+func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
+	path, version, exists := findMappedFile(e)
+	if !exists {
+		return true
+	}
+	key := mappedFileKey{version: version, path: string(path), credentials: fmt.Sprint(p.script.Credentials)}
+	file := a.mappedFiles[key]
+	if file == nil {
+		if len(a.mappedFiles) >= maxMappedFileCount {
+			clear(a.mappedFiles)
+		}
+		file = &mappedFile{}
+		a.mappedFiles[key] = file
+		go a.lookUpMappedFile(file, key, p.script.Credentials)
+	}
+	if !file.isDone {
+		if p.heldEvent == nil {
+			file.waiters = append(file.waiters, p)
+		}
+		return false
+	}
+	if file.blob != nil { // without it, event.FindGap reports the mapping as a gap
+		p.script.run.addBlob(file.blob)
+		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleFileContent|event.RoleReference, file.blob.hash[:])
+	}
+	return true
+}
+
+func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader credentials) {
+	finishLookup := func(found *blob, err error) {
+		if err != nil {
+			a.logger.Warn("cannot save a mapped file", "path", key.path, "uid", reader.UID, "error", err)
+		}
+		a.submitTask(func() {
+			file.isDone, file.blob = true, cmp.Or(found, file.blob)
+			if !errors.Is(err, context.DeadlineExceeded) {
+				file.endTime = time.Now()
+			}
+			for _, p := range file.waiters { // the next pass would add its interval for each file
+				a.drainProcess(p)
+			}
+			file.waiters = nil
+		})
+	}
+	timer := stall.NewTimer(mappedFileTimeout, func() { finishLookup(nil, stall.TimeoutError(mappedFileTimeout)) })
+	timer.Reset()
+	found, err := a.files.getBlob(key.path, key.version, reader)
+	timer.Stop()
+	finishLookup(found, err)
+}
+
+func (a *Agent) removeOldMappedFiles(now time.Time) {
+	maps.DeleteFunc(a.mappedFiles, func(_ mappedFileKey, file *mappedFile) bool {
+		return !file.endTime.IsZero() && now.Sub(file.endTime) > mappedFileLifetime
+	})
+}

@@ -1,0 +1,158 @@
+package agent
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/admission"
+	"reprise/internal/capture/segment"
+)
+
+const (
+	// maxVolatileRefusalCount bounds the refusals that are in memory. Further files wait until those are durable.
+	maxVolatileRefusalCount = 1024
+	// maxRefusalFileCount is how many files one scan lists. Further ones wait until those are saved.
+	maxRefusalFileCount = 1 << 16
+	// incompleteRefusalTimeout is how long an invalid file may be one that a client is still writing.
+	incompleteRefusalTimeout = time.Minute
+	// refusalStreamPrefix, and then the hash of its only segment, name the stream of a refusal. A tombstone
+	// thus tells a refusal that was removed with its run from one that belongs to a later run of that name.
+	refusalStreamPrefix = "refusal-"
+)
+
+type refusalDirectory struct {
+	path      string
+	scanMutex sync.Mutex
+}
+
+// collectRefusals hands the refusal files to their runs. Each is deleted only once it is
+// saved: nothing else would show that a lost spool had held it. It reports whether it left files for a later scan.
+func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
+	source.scanMutex.Lock()
+	defer source.scanMutex.Unlock()
+	directory, err := os.Open(source.path)
+	if err != nil {
+		return isResourceShortage(err)
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(maxRefusalFileCount)
+	for _, name := range names {
+		if a.isRefusalPending(name) {
+			continue
+		}
+		if a.volatileRefusalCount.Load() >= maxVolatileRefusalCount {
+			return true
+		}
+		path := filepath.Join(source.path, name)
+		refusal, err := admission.ReadRefusal(path)
+		if isResourceShortage(err) {
+			return true
+		}
+		if err != nil {
+			if info, err := os.Lstat(path); err != nil || time.Since(info.ModTime()).Abs() < incompleteRefusalTimeout {
+				continue
+			}
+		} else if refusal.RecordArguments != nil {
+			err = a.options.DescribeScript(refusal)
+		}
+		if err == nil {
+			err = a.addRefusal(name, refusal)
+		}
+		if err != nil {
+			a.logger.Warn("discarding a refusal file", "path", path, "error", errors.Join(err, os.Remove(path)))
+		}
+	}
+	return false
+}
+
+// isResourceShortage reports whether err is transient and says nothing about the file.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM)
+}
+
+// removeRefusalFiles deletes the copies of a saved refusal. If one remains, it stays pending, so that it is not saved repeatedly.
+func (a *Agent) removeRefusalFiles(name string) {
+	isRemoved := true
+	for index := range a.refusalDirectories {
+		if err := os.Remove(filepath.Join(a.refusalDirectories[index].path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			a.logger.Warn("cannot remove a refusal file", "error", err)
+			isRemoved = false
+		}
+	}
+	if isRemoved {
+		a.pendingRefusals.Delete(name)
+	}
+}
+
+func (a *Agent) addRefusal(name string, refusal *admission.Refusal) error {
+	script := refusal.Script
+	script.Host, script.BootID = a.options.Host, cmp.Or(script.BootID, a.bootID)
+	metadata := segment.Metadata{Time: refusal.Time, Refusals: []segment.Refusal{{Script: script, Reason: refusal.Reason}}}
+	encoded, err := segment.Encode(&metadata, nil)
+	if err := cmp.Or(validateScript(&script), err); err != nil {
+		return err
+	}
+	next := &upload{segments: [][]byte{encoded}}
+	next.onDurable = func() { a.volatileRefusalCount.Add(-1) }
+	next.onFinished = []func(bool){func(isSaved bool) {
+		if isSaved {
+			a.removeRefusalFiles(name)
+		} else {
+			a.pendingRefusals.Delete(name)
+		}
+	}}
+	a.refusalSubmitMutex.Lock()
+	_, isPending := a.pendingRefusals.LoadOrStore(name, true) // the other directory may have it too
+	if !isPending {
+		a.metrics.refusals.Inc()
+		a.volatileRefusalCount.Add(1)
+		a.submitTask(func() {
+			a.saveRefusal(script.Run, fmt.Sprintf("%s%x", refusalStreamPrefix, sha256.Sum256(encoded)), next)
+		})
+	}
+	if a.refusalSubmitMutex.Unlock(); !isPending {
+		a.logger.Warn("a script ran unrecorded", "run", script.Run, "script", script.Name, "uid", script.UID, "reason", refusal.Reason)
+	}
+	return nil
+}
+
+// isRefusalPending returns true only once the refusal's task is submitted, so that the task of a flush follows it.
+func (a *Agent) isRefusalPending(name string) bool {
+	a.refusalSubmitMutex.Lock()
+	defer a.refusalSubmitMutex.Unlock()
+	_, isPending := a.pendingRefusals.Load(name)
+	return isPending
+}
+
+func isRefusalStream(name string) bool { return strings.HasPrefix(name, refusalStreamPrefix) }
+
+// saveRefusal starts the stream whose only segment is refusal.
+func (a *Agent) saveRefusal(runName, streamName string, refusal *upload) {
+	r, origin := a.getRun(runName), new(atomic.Pointer[string])
+	origin.Store(&streamName)
+	added := a.uploader.serveStream(&stream{run: runName, name: streamName, origin: origin, onReset: func() {}})
+	added.addUpload(refusal)
+	r.refusals = append(r.refusals, added)
+}
+
+func (r *run) closeSavedRefusals() {
+	r.refusals = slices.DeleteFunc(r.refusals, func(s *stream) bool {
+		isSaved := s.isIdle()
+		if isSaved {
+			s.stop()
+		}
+		return isSaved
+	})
+}

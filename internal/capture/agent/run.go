@@ -1,0 +1,251 @@
+package agent
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+)
+
+const (
+	// slowFlushInterval applies while a segment has awaited confirmation for longer than
+	// maxConfirmationDelay, so that stores that fall behind get fewer and larger segments.
+	slowFlushInterval    = 200 * time.Millisecond
+	maxConfirmationDelay = 3 * flushInterval / 2
+	// maxBatchSize is the uncompressed size at which a batch is flushed early.
+	maxBatchSize = 1 << 20
+	// maxBatchBlobCount keeps the hashes of a batch within the header that stores index.
+	maxBatchBlobCount = 1024
+	// clockSampleInterval is the time between two sets of samples in a stream. A new script also gets one.
+	clockSampleInterval = 2 * time.Second
+	// runLinger is how long the streams of a run without scripts stay open for the next one. By
+	// default each script is a run, and every open run costs memory and a share of each pass.
+	runLinger = 3 * time.Second
+)
+
+// run is the part of a run that executes on this host.
+type run struct {
+	name string
+	// events holds the run's events. admissions holds registrations, which
+	// must not wait behind a large blob or a spooled backlog.
+	events, admissions *stream
+	// recovered, unless it is nil, resends the spool of an earlier agent. In events, the
+	// heartbeats would also vouch for scripts that a reboot has ended.
+	recovered          *stream
+	refusals           []*stream // one for each refusal that is not saved
+	scripts            map[*script]bool
+	hasUnlistedScripts bool // some script was in no upload of the current event stream
+	batch              batch
+	isPending          bool                // it is in Agent.pendingRuns
+	blobs              map[event.Hash]bool // what earlier batches have linked to the run
+
+	lastFlushTime, lastSampleTime, lastUseTime time.Time
+}
+
+// batch is the content of a run's next segment.
+type batch struct {
+	processes    []*process      // those that have an encoder
+	positions    []ring.Position // of the processes, at the flush
+	lostChildren []*script
+	blobs        []*blob
+	size         int   // of the ranges
+	eventSize    int64 // the part of size that is in Agent.openBatchSize
+	blobSize     int   // of the blobs that are in memory because of this batch
+	startTime    time.Time
+	accessTimes  accessTimes
+	isUrgent     bool
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(segment.RangeEncoder) }}
+
+func (a *Agent) getRun(name string) *run {
+	r := a.runs[name]
+	if r == nil {
+		r = &run{name: name, scripts: map[*script]bool{}, lastFlushTime: time.Now()}
+		r.forgetBlobs()
+		// A stream is reopened when its run was removed, and the run's blobs went with it.
+		origin, onReset := new(atomic.Pointer[string]), func() {
+			a.submitTask(func() {
+				r.forgetBlobs()
+				r.hasUnlistedScripts = true
+			})
+		}
+		r.events, r.admissions = a.uploader.startStream(name, origin, onReset), a.uploader.startStream(name, origin, onReset)
+		r.admissions.isAdmissions, a.runs[name] = true, r
+	}
+	r.lastUseTime = time.Now()
+	return r
+}
+
+func (r *run) listStreams() []*stream {
+	streams := append([]*stream{r.events, r.admissions}, r.refusals...)
+	if r.recovered != nil {
+		streams = append(streams, r.recovered)
+	}
+	return streams
+}
+
+// resendSpoolFile queues a file that an earlier agent wrote.
+func (a *Agent) resendSpoolFile(file *spoolFile) {
+	if isRefusalStream(file.origin) {
+		a.saveRefusal(file.run, file.origin, &upload{file: file})
+		return
+	}
+	r := a.getRun(file.run)
+	if r.recovered == nil {
+		r.recovered = a.uploader.startStream(r.name, new(atomic.Pointer[string]), func() {})
+	}
+	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
+}
+
+func (r *run) forgetBlobs() { r.blobs = map[event.Hash]bool{} }
+
+func (r *run) removeScript(s *script) {
+	if delete(r.scripts, s); len(r.scripts) == 0 {
+		r.forgetBlobs()
+	}
+	r.lastUseTime = time.Now()
+}
+
+func (r *run) addBlob(added *blob) {
+	const maxKnownCount = 1 << 16
+	if len(r.blobs) >= maxKnownCount {
+		r.forgetBlobs()
+	}
+	if !r.blobs[added.hash] {
+		r.blobs[added.hash] = true
+		r.batch.blobs = append(r.batch.blobs, added)
+	}
+}
+
+func (r *run) addRange(p *process) {
+	const rangeHeaderSize = 64
+	p.encoder = encoderPool.Get().(*segment.RangeEncoder)
+	p.encoder.Reset(event.ProcessKey{Script: p.script.Script.ID, Number: p.source.Number}, p.position.AccessCount)
+	if len(r.batch.processes) == 0 {
+		r.batch.startTime = time.Now()
+	}
+	r.batch.processes = append(r.batch.processes, p)
+	r.batch.size += rangeHeaderSize
+}
+
+func (r *run) addLostChildren(s *script) {
+	s.hasUnsavedCounters, r.batch.isUrgent = true, true
+	r.batch.lostChildren = append(r.batch.lostChildren, s)
+}
+
+func (b *batch) addEvent(e *event.Event) {
+	if e.Kind == event.KindEntry {
+		b.accessTimes.addAccess(e.Time)
+	}
+	b.isUrgent = b.isUrgent || isUrgent(e)
+}
+
+func (b *batch) isFull() bool { return b.size >= maxBatchSize || len(b.blobs) >= maxBatchBlobCount }
+
+func (a *Agent) markPending(r *run) {
+	if !r.isPending {
+		r.isPending, a.pendingRuns = true, append(a.pendingRuns, r)
+	}
+}
+
+// flushDueRuns flushes every batch, except those that may wait while their stores are slow.
+func (a *Agent) flushDueRuns() {
+	now := time.Now()
+	a.pendingSize = 0
+	a.pendingRuns = slices.DeleteFunc(a.pendingRuns, func(r *run) bool {
+		switch {
+		case len(r.batch.processes) == 0 && !r.batch.isUrgent:
+		case r.batch.isUrgent, !r.events.isLagging(now), now.Sub(r.batch.startTime) >= slowFlushInterval-flushInterval:
+			a.flushRun(r)
+		default:
+			return false
+		}
+		r.isPending = false
+		return true
+	})
+}
+
+func (a *Agent) writeHeartbeats(now time.Time) {
+	for _, r := range a.runs {
+		if len(r.scripts) != 0 && now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-flushInterval && r.events.isIdle() {
+			a.flushRun(r)
+		}
+	}
+}
+
+// removeIdleRuns closes the streams of the runs that have ended on this host.
+func (a *Agent) removeIdleRuns(now time.Time) {
+	isBusy := func(s *stream) bool { return !s.isIdle() }
+	for name, r := range a.runs {
+		r.closeSavedRefusals()
+		if len(r.scripts) == 0 && now.Sub(r.lastUseTime) > runLinger && !slices.ContainsFunc(r.listStreams(), isBusy) {
+			for _, s := range r.listStreams() {
+				s.stop()
+			}
+			delete(a.runs, name)
+		}
+	}
+}
+
+// flushRun hands the run's batch, which is a heartbeat if it is empty, to its event stream.
+func (a *Agent) flushRun(r *run) {
+	flushed, now := r.batch, time.Now()
+	r.batch, r.lastFlushTime = batch{}, now
+	a.openBatchSize -= flushed.eventSize
+	next := &upload{blobs: flushed.blobs, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, accessTimes: flushed.accessTimes}
+	if r.hasUnlistedScripts || now.Sub(r.lastSampleTime) >= clockSampleInterval {
+		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now
+	}
+	if r.hasUnlistedScripts { // a heartbeat covers only the scripts that its stream has registered
+		for s := range r.scripts {
+			next.scripts = append(next.scripts, &s.Script)
+		}
+		r.hasUnlistedScripts = false
+	}
+	for _, s := range flushed.lostChildren {
+		next.scripts = append(next.scripts, &s.Script)
+		next.metadata.LostChildren = append(next.metadata.LostChildren, segment.LostChildren{Script: s.Script.ID, Count: s.counters.LostProcessCount})
+	}
+	flushed.positions = make([]ring.Position, len(flushed.processes))
+	for index, p := range flushed.processes {
+		a.metrics.countRange(p.encoder.GetSummary())
+		next.ranges, flushed.positions[index] = append(next.ranges, p.encoder), p.position
+		next.scripts, p.encoder = append(next.scripts, &p.script.Script), nil
+	}
+	next.onDurable = func() {
+		a.durableMutex.Lock()
+		defer a.durableMutex.Unlock()
+		a.durableBatches = append(a.durableBatches, &flushed)
+	}
+	r.events.addUpload(next)
+}
+
+func (a *Agent) releaseDurableBatches() {
+	a.durableMutex.Lock()
+	batches := a.durableBatches
+	a.durableBatches = nil
+	a.durableMutex.Unlock()
+	for _, durable := range batches {
+		releaseBatch(durable)
+	}
+}
+
+// releaseBatch frees the ring chunks of a batch that is durable.
+func releaseBatch(durable *batch) {
+	for index, p := range durable.processes {
+		if p.script.processes[p.source] == nil {
+			continue // the script was refused, and its ring is gone
+		}
+		if p.source.Release(durable.positions[index]); p.source.IsReleased() {
+			delete(p.script.processes, p.source)
+		}
+	}
+	for _, s := range durable.lostChildren {
+		s.hasUnsavedCounters = false
+	}
+}

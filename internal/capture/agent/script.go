@@ -1,0 +1,210 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+)
+
+// Each script has two files in the ring directory, named by its ID.
+const (
+	ringSuffix         = ".ring"
+	registrationSuffix = ".json"
+)
+
+const registrationVersion = 1
+
+// registration is what a restarted agent needs to know about a ring. Only the agent can
+// read or write its file.
+type registration struct {
+	Version     int          `json:"version"`
+	Script      event.Script `json:"script"`
+	Credentials credentials  `json:"credentials"`
+	// AdmissionTime, on CLOCK_BOOTTIME, tells the script from a later process with its PID.
+	AdmissionTime int64 `json:"admission_time"`
+}
+
+// script is an admitted script.
+type script struct {
+	registration
+	pathPrefix string // of its two files
+	origin     string // of a resumed script: the spoolContent.Origin at its admission
+	mapping    ring.Mapping
+	reader     *ring.Reader
+
+	run       *run
+	processes map[*ring.Process]*process
+	counters  ring.Counters // as last reported
+	// hasUnsavedCounters says that a batch that is not yet durable reports the counters.
+	hasUnsavedCounters bool
+	visitedPass        uint64
+	isBusy             bool // it is visited between full passes too
+	trimTime           time.Time
+	chunkLimit         int
+	recordedSize       int64
+}
+
+// process is the agent's state for a process of a script.
+type process struct {
+	script   *script
+	source   *ring.Process
+	position ring.Position         // after the last event that entered a batch
+	encoder  *segment.RangeEncoder // nil unless the run's open batch has a range of this process
+	code     codeTracker
+	// heldEvent was read and waits for the hash of the file that it maps.
+	heldEvent *event.Event
+	// drainedPass is the latest pass that left none of the process's events in the ring.
+	drainedPass uint64
+
+	pidfd, watchedPID int // watchedPID is 0 unless pidfd is open
+	hasExited         bool
+	orphanedTime      time.Time // since when the process has had neither a PID nor a parent
+}
+
+func (p *process) markExited(waitStatus int64) {
+	p.hasExited = true
+	p.source.MarkExited(waitStatus)
+}
+
+func getBootTime() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // cannot fail for this clock
+	return now.Nano()
+}
+
+// createScript makes the files of a new script.
+func createScript(directory string, description *event.Script, owner credentials) (*script, error) {
+	s := &script{pathPrefix: filepath.Join(directory, description.ID.String()),
+		registration: registration{Version: registrationVersion, Script: *description, Credentials: owner, AdmissionTime: getBootTime()}}
+	content, err := json.Marshal(&s.registration)
+	if err != nil {
+		return nil, err
+	}
+	// The ring comes first because its creation fails if the ID is in use.
+	parameters := ring.DefaultParameters
+	parameters.ChunkLimit = minChunkLimit
+	if s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, UID: owner.UID}, parameters); err != nil {
+		return nil, err
+	}
+	if err = os.WriteFile(s.pathPrefix+registrationSuffix, content, 0o600); err == nil {
+		err = s.openReader()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.remove())
+	}
+	return s, nil
+}
+
+// openScript resumes a script that an earlier agent admitted.
+func openScript(pathPrefix string) (*script, error) {
+	s := &script{pathPrefix: pathPrefix}
+	content, err := os.ReadFile(pathPrefix + registrationSuffix)
+	if err != nil {
+		return nil, err
+	}
+	content, origin, _ := bytes.Cut(content, []byte("\n"))
+	if s.origin = string(origin); s.origin == "" {
+		return nil, fmt.Errorf("the registration was not saved: %w", os.ErrNotExist)
+	}
+	if err := json.Unmarshal(content, &s.registration); err != nil {
+		return nil, fmt.Errorf("registration: %w", err)
+	}
+	if s.Version != registrationVersion {
+		return nil, fmt.Errorf("registration has version %d, expected %d", s.Version, registrationVersion)
+	}
+	if s.mapping, err = ring.Map(pathPrefix + ringSuffix); err != nil {
+		return nil, err
+	}
+	if err := s.openReader(); err != nil {
+		return nil, errors.Join(err, s.mapping.Unmap())
+	}
+	s.reader.RecoverFromTrim()
+	return s, nil
+}
+
+// saveOrigin adds a second line to the registration file, for the spool files that a later agent writes.
+func (s *script) saveOrigin(origin string) error {
+	file, err := os.OpenFile(s.pathPrefix+registrationSuffix, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("\n" + origin)
+	return errors.Join(err, file.Close())
+}
+
+func (s *script) openReader() (err error) {
+	s.processes = map[*ring.Process]*process{}
+	s.reader, err = ring.NewReader(s.mapping)
+	return err
+}
+
+func (s *script) remove() error {
+	return errors.Join(s.mapping.Unmap(), removeScriptFiles(s.pathPrefix))
+}
+
+func removeScriptFiles(pathPrefix string) error {
+	return errors.Join(os.RemoveAll(pathPrefix+registrationSuffix), os.RemoveAll(pathPrefix+ringSuffix))
+}
+
+// resumeScripts takes over the rings in the ring directory.
+func (a *Agent) resumeScripts() error {
+	entries, err := os.ReadDir(a.options.RingDirectory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		pathPrefix, isRing := strings.CutSuffix(filepath.Join(a.options.RingDirectory, entry.Name()), ringSuffix)
+		if !isRing {
+			continue
+		}
+		s, err := openScript(pathPrefix)
+		switch {
+		case err == nil:
+			a.addScript(s)
+			a.logger.Info("resumed a script", "run", s.Script.Run, "script", s.Script.Name)
+		case errors.Is(err, os.ErrNotExist): // it was never admitted, or all of it was saved
+			a.logIfFailed("cannot remove a ring", removeScriptFiles(pathPrefix))
+		default: // the ring may be the only copy of its events, so it stays
+			a.logger.Error("cannot resume a script; its run will show a lost tail", "ring", pathPrefix+ringSuffix, "error", err)
+		}
+	}
+	byAdmission := func(a, b *script) int { return cmp.Compare(a.AdmissionTime, b.AdmissionTime) }
+	for _, s := range slices.SortedFunc(slices.Values(a.scripts), byAdmission) {
+		s.run.events.origin.Store(&s.origin)
+	}
+	return nil
+}
+
+// addScript starts to drain s.
+func (a *Agent) addScript(s *script) {
+	s.run = a.getRun(s.Script.Run)
+	s.run.scripts[s], s.run.hasUnlistedScripts = true, true
+	a.scripts = append(a.scripts, s)
+	a.distributeRingQuota()
+}
+
+// removeScript deletes the ring of a script that was refused or whose events are all durable.
+func (a *Agent) removeScript(s *script) {
+	if s.processes == nil {
+		return
+	}
+	for _, p := range s.processes {
+		a.exits.forgetProcess(p)
+	}
+	s.run.removeScript(s)
+	s.processes = nil
+	a.goroutines.Go(func() { a.logIfFailed("cannot remove a ring", s.remove()) }) // freeing its pages takes milliseconds
+}

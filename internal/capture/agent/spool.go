@@ -1,0 +1,263 @@
+package agent
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/base/atomicfile"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
+)
+
+const (
+	segmentsSuffix = ".segments"
+	blobSuffix     = ".blob"
+	damagedSuffix  = ".damaged"
+	diskBlockSize  = 4096
+	// highWaterPercent of the quota is the size above which new scripts are refused.
+	highWaterPercent = 75
+)
+
+// spool is the directory of immutable files that hold what the stores have not confirmed.
+// Runs share a blob's file, which exists while some segments file names it. It is safe
+// for concurrent use.
+type spool struct {
+	directory string
+	quota     int64
+	logger    *slog.Logger
+	metrics   *metrics
+	usedSize  atomic.Int64
+	lastName  atomic.Int64
+	isFailing atomic.Bool
+
+	mutex sync.Mutex
+	blobs map[event.Hash]*spooledBlob
+}
+
+// spoolFile is one segments file.
+type spoolFile struct {
+	run, path    string
+	origin       string // of a recovered file
+	segmentCount int    // likewise
+	size         int64
+	blobs        []*spooledBlob
+}
+
+type spooledBlob struct {
+	blob           *blob // has spoolPath
+	referenceCount int
+	// mutex is held while the file is written.
+	mutex     sync.Mutex
+	isWritten bool
+}
+
+func roundToBlocks(size int64) int64 {
+	return (size + diskBlockSize - 1) / diskBlockSize * diskBlockSize
+}
+
+// recoverFiles returns the segments files of earlier agents, oldest first, and removes what none needs.
+func (s *spool) recoverFiles() ([]*spoolFile, error) {
+	entries, err := os.ReadDir(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	s.lastName.Store(time.Now().UnixNano())
+	var files []*spoolFile
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), segmentsSuffix) {
+			file := &spoolFile{path: filepath.Join(s.directory, entry.Name())}
+			if err := s.recoverFile(file); err != nil {
+				s.setAside(file, err)
+			} else if file.segmentCount == 0 || file.origin == "" {
+				// It has only registrations, or no script of its run had been admitted. A registration
+				// was either saved or ended in a refusal, which repeats it.
+				s.removeFile(file)
+			} else {
+				files = append(files, file)
+			}
+		}
+	}
+	for _, entry := range entries {
+		name, isBlob := strings.CutSuffix(entry.Name(), blobSuffix)
+		hash, _ := object.ParseHash(name)
+		info, err := entry.Info()
+		if spooled := s.blobs[event.Hash(hash)]; isBlob && spooled != nil && err == nil {
+			spooled.blob.size, spooled.isWritten = int(info.Size()), true
+			s.addUsedSize(roundToBlocks(info.Size()))
+		} else if isBlob || strings.HasPrefix(name, ".") { // or a temporary file
+			s.removePath(filepath.Join(s.directory, entry.Name()))
+		}
+	}
+	return files, nil
+}
+
+func (s *spool) recoverFile(file *spoolFile) error {
+	input, err := os.Open(file.path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	content, err := decodeSpoolHeader(input)
+	if err != nil {
+		return err
+	}
+	size, err := input.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	file.run, file.origin, file.segmentCount, file.size = content.Run, content.Origin, content.SegmentCount, roundToBlocks(size)
+	s.addUsedSize(file.size)
+	for _, name := range content.Blobs {
+		hash, _ := object.ParseHash(name) // decodeSpoolHeader has checked it
+		file.blobs = append(file.blobs, s.referenceBlob(event.Hash(hash), 0))
+	}
+	return nil
+}
+
+func (s *spool) referenceBlob(hash event.Hash, size int) *spooledBlob {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.blobs[hash] == nil {
+		s.blobs[hash] = &spooledBlob{blob: &blob{hash: hash, size: size, spoolPath: filepath.Join(s.directory, hash.String()+blobSuffix)}}
+	}
+	s.blobs[hash].referenceCount++
+	return s.blobs[hash]
+}
+
+func (s *spool) listBlobs(file *spoolFile) []*blob {
+	blobs := make([]*blob, len(file.blobs))
+	for index, spooled := range file.blobs {
+		blobs[index] = spooled.blob
+	}
+	return blobs
+}
+
+// writeFile makes content and blobs durable, or returns nil if the disk or the quota is full.
+func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
+	const blobConcurrency = 8
+	file := &spoolFile{run: content.Run, path: filepath.Join(s.directory, fmt.Sprintf("%020d%s", s.lastName.Add(1), segmentsSuffix))}
+	var writers errgroup.Group
+	writers.SetLimit(blobConcurrency)
+	for _, source := range blobs {
+		spooled := s.referenceBlob(source.hash, source.size)
+		file.blobs, content.Blobs = append(file.blobs, spooled), append(content.Blobs, source.hash.String())
+		writers.Go(func() error { return s.writeBlob(spooled, source) })
+	}
+	parts, size, err := content.encode()
+	if err = errors.Join(err, writers.Wait()); err == nil {
+		err = s.writeWithinQuota(file.path, size, &parts)
+	}
+	if wasFailing := s.isFailing.Swap(err != nil); err != nil {
+		if s.metrics.spoolErrors.Inc(); !wasFailing {
+			s.logger.Error("cannot write to the spool; unsaved events stay in the rings, which may overflow", "error", err)
+		}
+		s.releaseBlobs(file)
+		return nil
+	}
+	file.size = roundToBlocks(size)
+	return file
+}
+
+func (s *spool) writeBlob(spooled *spooledBlob, source *blob) error {
+	spooled.mutex.Lock()
+	defer spooled.mutex.Unlock()
+	if spooled.isWritten {
+		return nil
+	}
+	content, err := source.open()
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	err = s.writeWithinQuota(spooled.blob.spoolPath, int64(source.size), content)
+	spooled.blob.size, spooled.isWritten = source.size, err == nil
+	return err
+}
+
+func (s *spool) writeWithinQuota(path string, size int64, content io.Reader) (err error) {
+	if s.addUsedSize(roundToBlocks(size)) > s.quota {
+		err = fmt.Errorf("%d more bytes exceed the spool quota of %d", size, s.quota)
+	} else {
+		err = atomicfile.WriteFrom(path, content, 0o600)
+	}
+	if err != nil {
+		s.addUsedSize(-roundToBlocks(size))
+	}
+	return err
+}
+
+// readFile returns what is intact of file, or nil.
+func (s *spool) readFile(file *spoolFile) *spoolContent {
+	input, err := os.Open(file.path)
+	if err != nil {
+		s.setAside(file, err)
+		return nil
+	}
+	defer input.Close()
+	buffered := bufio.NewReader(input)
+	content, err := decodeSpoolHeader(buffered)
+	if err != nil {
+		s.setAside(file, err)
+		return nil
+	}
+	if err := content.readSegments(buffered); err != nil {
+		s.setAside(file, err)
+	}
+	return content
+}
+
+// setAside keeps a file that cannot be read, for an operator to examine and delete.
+func (s *spool) setAside(file *spoolFile, cause error) {
+	s.metrics.spoolErrors.Inc()
+	s.logger.Error("a spool file is damaged or lost; its run will show a gap", "path", file.path,
+		"error", errors.Join(cause, os.Rename(file.path, file.path+damagedSuffix)))
+}
+
+func (s *spool) removeFile(file *spoolFile) {
+	s.removePath(file.path)
+	s.addUsedSize(-file.size)
+	s.releaseBlobs(file)
+}
+
+func (s *spool) releaseBlobs(file *spoolFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, spooled := range file.blobs {
+		if spooled.referenceCount--; spooled.referenceCount > 0 {
+			continue
+		}
+		if delete(s.blobs, spooled.blob.hash); spooled.isWritten {
+			s.removePath(spooled.blob.spoolPath)
+			s.addUsedSize(-roundToBlocks(int64(spooled.blob.size)))
+		}
+	}
+}
+
+func (s *spool) removePath(path string) {
+	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		s.logger.Warn("cannot remove a spool file", "error", err)
+	}
+}
+
+func (s *spool) addUsedSize(size int64) (usedSize int64) {
+	s.metrics.spoolBytes.Add(float64(size))
+	return s.usedSize.Add(size)
+}
+
+func (s *spool) checkHighWaterMark() error {
+	if used := s.usedSize.Load(); used > s.quota/100*highWaterPercent {
+		return fmt.Errorf("the spool holds %d bytes, more than %d%% of its quota of %d", used, highWaterPercent, s.quota)
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/model/event"
+)
+
+const (
+	// spoolDelay is how long an upload may stay unsaved before it is spooled, which frees
+	// its ring chunks. Stores that are briefly slow thus cost the host no disk writes.
+	// shortSpoolDelay applies while waiting is futile or would cause an overflow.
+	spoolDelay      = 2 * time.Second
+	shortSpoolDelay = 250 * time.Millisecond
+	// maxSpoolFileSize is the size of segments at which a spool file is full.
+	maxSpoolFileSize = 4 << 20
+)
+
+// spooler is the part of a stream that moves late uploads from memory to the spool.
+type spooler struct {
+	spooling      []*upload // being written, until spoolResults has the file or nil
+	spoolResults  chan *spoolFile
+	nextSpoolTime time.Time // after a failure
+	isPressed     atomic.Bool
+	// checkedOrigin is the latest origin that isObsolete asked the stores about.
+	checkedOrigin   string
+	isOriginRemoved bool
+}
+
+// setPressure selects shortSpoolDelay or spoolDelay. Any goroutine may call it.
+func (s *stream) setPressure(isPressed bool) {
+	if s.isPressed.Swap(isPressed) != isPressed {
+		s.wake()
+	}
+}
+
+func (s *stream) getSpoolDelay() time.Duration {
+	switch {
+	case isRefusalStream(s.name):
+		return 0 // after a power loss, nothing else would show that the script ran
+	case s.isPressed.Load():
+		return shortSpoolDelay
+	default:
+		return spoolDelay
+	}
+}
+
+// startSpoolingIfDue returns, if it is too early, when to call it again.
+func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
+	first := len(s.queue)
+	for first > 0 && s.queue[first-1].file == nil {
+		first--
+	}
+	if s.spooling != nil || first == len(s.queue) {
+		return time.Time{}, false
+	}
+	if dueTime = s.queue[first].creationTime.Add(s.getSpoolDelay()); dueTime.Before(s.nextSpoolTime) {
+		dueTime = s.nextSpoolTime
+	}
+	if time.Until(dueTime) > 0 {
+		return dueTime, true
+	}
+	content, isListed, size := spoolContent{Run: s.run}, map[*event.Script]bool{}, 0
+	var blobs []*blob
+	for _, next := range s.queue[first:] {
+		s.spooling, blobs = append(s.spooling, next), append(blobs, next.blobs...)
+		content.Time, content.segments = next.metadata.Time, append(content.segments, next.segments...)
+		for _, script := range next.scripts {
+			if !isListed[script] {
+				isListed[script], content.Scripts = true, append(content.Scripts, script)
+			}
+		}
+		if size += next.getSegmentSize(); size >= maxSpoolFileSize {
+			break
+		}
+	}
+	if origin := s.origin.Load(); origin != nil {
+		content.Origin = *origin
+	}
+	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })
+	return time.Time{}, false
+}
+
+// finishSpooling replaces the uploads that file holds, and that are still unsaved, by one.
+func (s *stream) finishSpooling(file *spoolFile) {
+	written := s.spooling
+	s.spooling = nil
+	if file == nil {
+		s.nextSpoolTime = time.Now().Add(shortSpoolDelay)
+		return
+	}
+	end := slices.Index(s.queue, written[len(written)-1]) + 1
+	if end == 0 {
+		s.spool.removeFile(file)
+		return
+	}
+	start, last := max(0, end-len(written)), s.queue[end-1]
+	merged := &upload{file: file, isAppended: last.isAppended, endLength: last.endLength}
+	for _, spooled := range written {
+		if spooled.isAppended {
+			merged.appendedCount += len(spooled.segments)
+		} else if len(spooled.blobs) != 0 {
+			merged.blobs = s.spool.listBlobs(file)
+		}
+	}
+	for _, spooled := range s.queue[start:end] {
+		merged.batchCount += spooled.batchCount
+		merged.accessTimes = append(merged.accessTimes, spooled.accessTimes.mergeIntoOldest()...).mergeIntoOldest()
+		merged.onFinished = append(merged.onFinished, spooled.onFinished...)
+		s.markDurable(spooled)
+	}
+	s.queue = slices.Replace(s.queue, start, end, merged)
+}
+
+// loadUpload reads the segments of a spooled upload. It leaves it empty if the file is damaged or gone.
+func (s *stream) loadUpload(spooled *upload) {
+	content := s.spool.readFile(spooled.file)
+	if spooled.isDamaged = content == nil || len(content.segments) != content.SegmentCount; content != nil {
+		spooled.metadata.Time, spooled.scripts, spooled.segments = content.Time, content.Scripts, content.segments
+	}
+}
+
+// isObsolete reports whether a recovered file belongs to a run that has been removed, which
+// resending it would revive. It waits for a quorum, as the file's segments would.
+func (s *stream) isObsolete(ctx context.Context, file *spoolFile) bool {
+	for s.checkedOrigin != file.origin {
+		if isRemoved, err := s.stores.IsStreamRemoved(ctx, s.run, file.origin); err == nil {
+			s.checkedOrigin, s.isOriginRemoved = file.origin, isRemoved
+		} else if !sleep(ctx, retryDelay) {
+			return false
+		}
+	}
+	if s.isOriginRemoved {
+		s.logger.Info("discarding a spool file of a removed run", "run", s.run, "path", file.path)
+	}
+	return s.isOriginRemoved
+}

@@ -1,0 +1,365 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	// maxUnsavedSize bounds what a stream has in flight to the stores.
+	maxUnsavedSize = 4 << 20
+	// uploadOverhead is about the memory of an upload besides its segment and blobs.
+	uploadOverhead = 1 << 10
+)
+
+// stream saves uploads, in order, to one stream of a run. Its goroutine owns everything
+// from queue on, and never waits for a store or, except to read it, for the spool.
+//
+// Streams have random names, except those of refusals, and are never resumed. A new stream repeats the registrations
+// and whatever was not known to be saved, and sealing removes the overlap. No state of a
+// lost or old spool can therefore conflict with what the stores hold.
+type stream struct {
+	*uploader
+	run string
+	// onReset is called when blobs and registrations that the stream was given may be missing from the run.
+	onReset func()
+	// origin, which the streams of a run share, is the spoolContent.Origin of their next file.
+	origin       *atomic.Pointer[string]
+	isAdmissions bool // set before the first upload
+	stop         context.CancelFunc
+	memorySize   atomic.Int64 // of the uploads that are not spooled
+	wakeup       chan struct{}
+
+	mutex                  sync.Mutex
+	incoming               []*upload
+	addedCount, savedCount int
+	waiters                []savedWaiter
+	waitStartTime          time.Time // the creationTime of the oldest upload that is not saved, or zero if that is spooled
+
+	queue               []*upload // not yet saved
+	writer              *quorum.StreamWriter
+	name                string // of the writer's stream
+	length, savedLength uint64 // of the writer's stream
+	registered          map[event.ScriptID]bool
+	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
+	savingBlobs []*upload
+	blobsSaved  chan []*blob // receives those that are lost
+	isBlobLost  map[event.Hash]bool
+	spooler
+}
+
+type savedWaiter struct {
+	count int
+	saved chan struct{}
+}
+
+func (u *uploader) startStream(run string, origin *atomic.Pointer[string], onReset func()) *stream {
+	return u.serveStream(&stream{run: run, origin: origin, onReset: onReset})
+}
+
+// serveStream completes s and starts its goroutine.
+func (u *uploader) serveStream(s *stream) *stream {
+	ctx, cancel := context.WithCancel(u.ctx)
+	s.uploader, s.stop, s.wakeup = u, cancel, make(chan struct{}, 1)
+	s.blobsSaved, s.spoolResults = make(chan []*blob, 1), make(chan *spoolFile, 1)
+	s.openWriter()
+	u.goroutines.Go(func() { s.serve(ctx) })
+	return s
+}
+
+// addUpload never blocks. The caller bounds memorySize.
+func (s *stream) addUpload(added *upload) {
+	added.creationTime, added.batchCount = time.Now(), 1
+	added.metadata.Time = added.creationTime.UnixNano()
+	if added.file == nil {
+		s.volatileCount.Add(1)
+		s.addMemory(added.memorySize)
+	}
+	s.mutex.Lock()
+	s.incoming = append(s.incoming, added)
+	if s.addedCount++; s.addedCount == s.savedCount+1 {
+		s.waitStartTime = added.creationTime
+	}
+	s.mutex.Unlock()
+	s.wake()
+}
+
+func (s *stream) wake() {
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (s *stream) addMemory(size int) {
+	s.memorySize.Add(int64(size))
+	s.uploader.memorySize.Add(int64(size))
+}
+
+func (s *stream) isIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.addedCount == s.savedCount
+}
+
+func (s *stream) isLagging(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.addedCount != s.savedCount && now.Sub(s.waitStartTime) > maxConfirmationDelay
+}
+
+// notifyWhenSaved returns a channel that is closed once all uploads so far are saved.
+func (s *stream) notifyWhenSaved() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	saved := make(chan struct{})
+	if s.savedCount == s.addedCount {
+		close(saved)
+	} else {
+		s.waiters = append(s.waiters, savedWaiter{s.addedCount, saved})
+	}
+	return saved
+}
+
+func (s *stream) serve(ctx context.Context) {
+	defer func() { s.writer.Close() }()
+	spoolTimer, spoolTime := time.NewTimer(0), time.Time{}
+	for {
+		select {
+		case <-ctx.Done():
+			if s.spooling != nil { // the file is removed if its uploads have been saved meanwhile
+				s.finishSpooling(<-s.spoolResults)
+			}
+			return
+		case <-s.wakeup:
+			s.encodeIncoming(ctx)
+		case <-s.writer.GetNotifications():
+		case lost := <-s.blobsSaved:
+			s.finishBlobs(lost)
+		case file := <-s.spoolResults:
+			s.finishSpooling(file)
+		case <-spoolTimer.C:
+			spoolTime = time.Time{}
+		}
+		s.removeSaved(ctx)
+		if s.appendUploads(ctx); len(s.queue) != 0 && s.queue[0].isAppended && s.queue[0].endLength <= s.savedLength {
+			s.wake() // it has no segment, so no confirmation follows
+		}
+		// The timer stays set while uploads are saved in time, and then fires once for nothing.
+		if dueTime, isPending := s.startSpoolingIfDue(); isPending && (spoolTime.IsZero() || dueTime.Before(spoolTime)) {
+			spoolTime = dueTime
+			spoolTimer.Reset(time.Until(dueTime))
+		}
+	}
+}
+
+// encodeIncoming takes one upload, so that confirmations are handled between two.
+func (s *stream) encodeIncoming(ctx context.Context) {
+	s.mutex.Lock()
+	if len(s.incoming) == 0 {
+		s.mutex.Unlock()
+		return
+	}
+	next := s.incoming[0]
+	s.incoming[0], s.incoming = nil, s.incoming[1:]
+	hasMore := len(s.incoming) != 0
+	s.mutex.Unlock()
+	if s.encodeUpload(s.run, next); next.file == nil {
+		encodedSize := uploadOverhead + next.blobSize + next.getSegmentSize()
+		s.addMemory(encodedSize - next.memorySize)
+		next.memorySize = encodedSize
+	} else if s.isObsolete(ctx, next.file) {
+		next.blobs, next.isAppended = nil, true
+	}
+	s.queue = append(s.queue, next)
+	if hasMore {
+		s.wake()
+	}
+}
+
+func (s *stream) openWriter() {
+	if !isRefusalStream(s.name) {
+		s.name = rand.Text()
+	}
+	writer, err := s.stores.OpenUniqueStream(s.run, s.name)
+	if err != nil {
+		panic(err) // validateRun has accepted the run's name
+	}
+	s.writer, s.registered = writer, map[event.ScriptID]bool{}
+}
+
+// appendUploads sends the queue up to the first upload whose blobs are not saved.
+func (s *stream) appendUploads(ctx context.Context) {
+	for index, next := range s.queue {
+		if next.isAppended && next.file != nil {
+			return // the writer's copy is not in memorySize, so only one spool file is in flight
+		}
+		if next.isAppended {
+			continue
+		}
+		if s.writer.GetUnsavedBytes() >= maxUnsavedSize {
+			return
+		}
+		if len(next.blobs) != 0 {
+			s.startSavingBlobs(ctx, s.queue[index:])
+			return
+		}
+		if next.file != nil {
+			s.loadUpload(next)
+		}
+		if s.appendUpload(next) != nil {
+			s.wake() // removeSaved replaces the writer
+			return
+		}
+		if next.file != nil {
+			return
+		}
+	}
+}
+
+func (s *stream) appendUpload(next *upload) error {
+	const maxRegisteredCount = 1 << 14
+	if len(s.registered) > maxRegisteredCount+len(next.scripts) {
+		clear(s.registered)
+	}
+	var segments [][]byte
+	for _, script := range next.scripts {
+		if !s.registered[script.ID] {
+			s.registered[script.ID] = true
+			encoded, err := segment.Encode(&segment.Metadata{Time: next.metadata.Time, Scripts: []event.Script{*script}}, nil)
+			if err != nil {
+				s.logger.Error("cannot encode a registration", "run", s.run, "error", err)
+				continue
+			}
+			segments = append(segments, encoded)
+		}
+	}
+	for _, encoded := range append(segments, next.segments[min(next.appendedCount, len(next.segments)):]...) {
+		if len(s.isBlobLost) != 0 {
+			var err error
+			if encoded, err = markLostBlobs(encoded, s.isBlobLost); err != nil {
+				s.logger.Error("cannot rewrite a segment; its run will show a gap", "run", s.run, "error", err)
+				continue
+			}
+		}
+		header, body := segment.Split(encoded, object.MaxMetadataSize)
+		end, err := s.writer.Append(quorum.Segment{Metadata: header, Data: body})
+		if err != nil {
+			return err
+		}
+		s.length = end.Length
+		s.metrics.segmentBytes.Add(float64(len(encoded)))
+	}
+	if next.isAppended, next.endLength = true, s.length; next.file != nil {
+		next.segments, next.scripts = nil, nil
+	}
+	return nil
+}
+
+func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
+	const maxUploadCount = 64
+	if s.savingBlobs != nil {
+		return
+	}
+	s.savingBlobs = slices.Clone(candidates[:min(len(candidates), maxUploadCount)])
+	var blobs []*blob
+	for _, candidate := range s.savingBlobs {
+		blobs = append(blobs, candidate.blobs...)
+	}
+	s.goroutines.Go(func() {
+		if lost := s.saveBlobs(ctx, s.run, blobs); ctx.Err() == nil {
+			s.blobsSaved <- lost
+		}
+	})
+}
+
+func (s *stream) finishBlobs(lost []*blob) {
+	for _, saved := range s.savingBlobs {
+		for _, b := range saved.blobs {
+			delete(s.isBlobLost, b.hash)
+		}
+		saved.blobs = nil
+	}
+	if len(lost) != 0 {
+		s.onReset() // a later copy of the same content can be saved
+		if s.isBlobLost == nil {
+			s.isBlobLost = map[event.Hash]bool{}
+		}
+		for _, b := range lost {
+			s.isBlobLost[b.hash] = true
+		}
+	}
+	s.savingBlobs = nil
+}
+
+// removeSaved drops the saved prefix of the queue, and replaces a writer that has failed.
+func (s *stream) removeSaved(ctx context.Context) {
+	saved, err := s.writer.GetSaved()
+	if isRefusalStream(s.name) && errors.Is(err, quorum.ErrRemoved) { // its one segment was saved earlier
+		saved.Length, err = 1, nil
+	}
+	s.savedLength = saved.Length
+	for len(s.queue) != 0 && s.queue[0].isAppended && s.queue[0].endLength <= saved.Length {
+		s.finishUpload(s.queue[0])
+		s.queue[0], s.queue = nil, s.queue[1:]
+	}
+	if err == nil {
+		return
+	}
+	s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
+	s.onReset()
+	if saved.Length == 0 {
+		sleep(ctx, time.Second) // the new one will probably be rejected too
+	}
+	s.openWriter()
+	s.length, s.savedLength = 0, 0
+	for _, unsaved := range s.queue {
+		unsaved.isAppended, unsaved.appendedCount = false, 0
+	}
+	s.wake()
+}
+
+func (s *stream) finishUpload(saved *upload) {
+	if saved.file != nil {
+		s.spool.removeFile(saved.file)
+	} else {
+		s.markDurable(saved)
+	}
+	for _, onFinished := range saved.onFinished {
+		onFinished(!saved.isDamaged)
+	}
+	if s.origin.Load() == nil || s.isAdmissions {
+		s.origin.Store(new(s.name))
+	}
+	s.metrics.saveDelay.observeAccesses(saved.accessTimes, ring.GetMonotonicTime())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.savedCount += saved.batchCount; len(s.queue) > 1 {
+		s.waitStartTime = s.queue[1].creationTime
+	} else if len(s.incoming) != 0 {
+		s.waitStartTime = s.incoming[0].creationTime
+	}
+	for len(s.waiters) != 0 && s.waiters[0].count <= s.savedCount {
+		close(s.waiters[0].saved)
+		s.waiters = s.waiters[1:]
+	}
+}
+
+func (s *stream) markDurable(durable *upload) {
+	s.addMemory(-durable.memorySize)
+	if durable.onDurable != nil {
+		durable.onDurable()
+	}
+	s.volatileCount.Add(-1)
+}

@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
+)
+
+// maxEncoderCount bounds the concurrent compressions, each of which holds several megabytes.
+const maxEncoderCount = 4
+
+// uploader is what the streams of an agent share.
+type uploader struct {
+	ctx     context.Context
+	stores  *quorum.Client
+	spool   *spool
+	logger  *slog.Logger
+	metrics *metrics
+
+	goroutines   sync.WaitGroup
+	encoderSlots chan struct{}
+	memorySize   atomic.Int64 // the sum over all streams
+	// volatileCount is the number of uploads that are neither saved nor spooled.
+	volatileCount atomic.Int64
+}
+
+// upload is one element of a stream's queue: a batch, or a spool file of several.
+type upload struct {
+	// The creator of a batch sets these. An upload without ranges and metadata is a
+	// heartbeat, unless isRegistrationOnly is set.
+	metadata           segment.Metadata
+	ranges             []*segment.RangeEncoder
+	isRegistrationOnly bool
+	scripts            []*event.Script // registered, if the stream has not done so, before the segments
+	blobs              []*blob         // saved before the segments
+	memorySize         int
+	blobSize           int         // the part of memorySize that remains after encoding
+	accessTimes        accessTimes // empty in a recovered file
+	// onDurable is called once the upload is saved or spooled, in the order of the queue.
+	onDurable func()
+	// onFinished are called once the upload is saved, or was lost with its spool file.
+	onFinished []func(isSaved bool)
+
+	creationTime time.Time
+	segments     [][]byte   // nil while they are only in file
+	file         *spoolFile // nil unless the upload was spooled
+	// appendedCount is how many of the segments of file were appended before they were spooled.
+	appendedCount int
+	isAppended    bool
+	isDamaged     bool   // file has lost segments
+	endLength     uint64 // the stream's length after the last appended segment
+	batchCount    int    // how many calls of addUpload the upload stands for
+}
+
+// encodeUpload turns the ranges of a batch into its segment.
+func (u *uploader) encodeUpload(run string, batch *upload) {
+	if batch.isRegistrationOnly || batch.file != nil || batch.segments != nil {
+		return
+	}
+	u.encoderSlots <- struct{}{}
+	encoded, err := segment.Encode(&batch.metadata, batch.ranges)
+	<-u.encoderSlots
+	if err == nil { // a segment that no store accepts would block its stream
+		err = quorum.Segment{Data: encoded}.Validate()
+	}
+	if err != nil {
+		u.logger.Error("cannot encode a segment; its run will show a gap", "run", run, "error", err)
+	} else {
+		batch.segments = [][]byte{encoded}
+	}
+	for _, encoder := range batch.ranges {
+		const maxPooledSize = 512 << 10
+		if encoder.GetSize() <= maxPooledSize {
+			encoderPool.Put(encoder)
+		}
+	}
+	batch.ranges = nil
+}
+
+func (batch *upload) getSegmentSize() (size int) {
+	for _, encoded := range batch.segments {
+		size += len(encoded)
+	}
+	return size
+}

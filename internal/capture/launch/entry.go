@@ -1,0 +1,126 @@
+package launch
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/admission"
+)
+
+// The code in this file, and all that it calls, runs before the Go runtime has started. It
+// must not allocate, panic, or read a variable that a package initializer sets.
+
+// startProcess is the entry point of the binary: the Makefile names it in the linker's -E flag.
+func startProcess() //nolint:unused // see above
+
+func handleRuntimeCall() //nolint:unused // startProcess passes its address
+
+var _ = prepareProcess // startProcess calls it
+
+// Compiled code reads the stack bound of the current goroutine, which is 0 here.
+//
+//nolint:unused // startProcess uses them
+var (
+	placeholderGoroutine [64]uintptr
+	threadStorage        [2]uintptr
+)
+
+// initialStack is the argument count, followed by the pointers of argv and of the environment.
+type initialStack [1 << 28]*byte
+
+func (s *initialStack) getArgument(index int) string { return admission.GetCString(s[1+index]) }
+
+func (s *initialStack) getArgumentCount() int { return *(*int)(unsafe.Pointer(s)) }
+
+// getEnvironment omits the terminating nil, which follows in memory.
+func (s *initialStack) getEnvironment() []*byte {
+	environment, count := s[s.getArgumentCount()+2:], 0
+	for environment[count] != nil {
+		count++
+	}
+	return environment[:count]
+}
+
+// prepareProcess lets `reprise record` start under any resource limits and later restore the state that it inherited.
+func prepareProcess(stack *initialStack, runtimeCallHandler uintptr) {
+	if stack.getArgument(1) != "record" {
+		return
+	}
+	inherited.save(stack.getEnvironment())
+	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
+		execWithoutRuntime(stack, lowLimit)
+	}
+	if inherited.limits[addressSpaceIndex].Max < reservedAddressSpace && !simulateReservations(runtimeCallHandler) {
+		execWithoutRuntime(stack, runtimeLimits[addressSpaceIndex].name)
+	}
+}
+
+// reservedAddressSpace exceeds what the runtime maps with its reservations.
+const reservedAddressSpace = 2 << 30
+
+var (
+	// Neither the kernel nor the runtime's heap chooses an address near this one.
+	nextReservation uintptr = 0x6000_0000_0000 //nolint:unused // handleRuntimeCall uses it
+	isIntercepting  bool                       // the selector of Syscall User Dispatch
+)
+
+// simulateReservations lets the runtime start under an RLIMIT_AS of a few hundred MB. Its page
+// allocator reserves 1.1 GB with PROT_NONE, which the kernel counts, and later maps a few pages
+// of that with MAP_FIXED. So the handler answers each reservation with an unused range and
+// maps nothing. It stops at the first rt_sigprocmask, which follows the reservations and
+// precedes the first thread.
+func simulateReservations(handler uintptr) (isActive bool) {
+	const handlerSize, restorerFlag, siginfoFlag = 256, 0x04000000, 4
+	action, mask := SignalAction{handler: handler, flags: restorerFlag | siginfoFlag}, uint64(1)<<(unix.SIGSYS-1)
+	if _, _, errno := unix.RawSyscall6(unix.SYS_PRCTL, unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SYS_DISPATCH_ON,
+		handler, handlerSize, uintptr(unsafe.Pointer(&isIntercepting)), 0); errno != 0 {
+		return false
+	}
+	exchangeAction(int(unix.SIGSYS), &action, nil)
+	exchangeMask(unix.SIG_UNBLOCK, &mask, nil)
+	isIntercepting = true
+	return true
+}
+
+// execWithoutRuntime runs the command of `reprise record` unrecorded. It returns only if there is none.
+func execWithoutRuntime(stack *initialStack, lowLimit string) {
+	const nice = "/usr/bin/nice\x00" // with an adjustment of 0 it is execvp(3) and the exit statuses of env(1)
+	index, isRequired := findCommand(stack)
+	if index >= stack.getArgumentCount() {
+		return
+	}
+	warning := ""
+	if !admission.RefuseWithoutRuntime(stack[3:1+stack.getArgumentCount()], inherited.environment, lowLimit, " is too low") {
+		warning = admission.VolatileWarning
+	}
+	if isRequired {
+		writeMessage(standardError, messagePrefix, "cannot record ", stack.getArgument(index), ": ", lowLimit, " is too low")
+		unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
+	}
+	ReportRefusal(stack.getArgument(index), " runs unrecorded: ", lowLimit, " is too low", warning)
+	argv := stack[index-2:]
+	argv[0], argv[1], argv[2] = unsafe.StringData(nice), unsafe.StringData("-n0\x00"), unsafe.StringData("--\x00")
+	_ = inherited.exec(argv[0], &argv[0], unsafe.SliceData(inherited.environment))
+	writeMessage(standardError, messagePrefix, "cannot execute ", nice[:len(nice)-1])
+	unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
+}
+
+// findCommand returns the index of the argument that follows the flags of record.
+func findCommand(stack *initialStack) (index int, isRequired bool) {
+	for index = 2; index < stack.getArgumentCount(); index++ {
+		switch argument := stack.getArgument(index); argument {
+		case "--":
+			return index + 1, isRequired
+		case "--run", "--name", "--label":
+			index++
+		case "--required", "--required=true", "--required=1":
+			isRequired = true
+		default:
+			if len(argument) < len("-x") || argument[0] != '-' {
+				return index, isRequired
+			}
+		}
+	}
+	return index, isRequired
+}

@@ -1,0 +1,43 @@
+package launch_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// hasNewSocket reports whether the child has a socket that it did not inherit.
+func hasNewSocket(pid int) bool {
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	return slices.ContainsFunc(links, func(link string) bool {
+		target, _ := os.Readlink(link)
+		ownTarget, _ := os.Readlink("/proc/self/fd/" + filepath.Base(link))
+		return strings.HasPrefix(target, "socket:") && target != ownTarget
+	})
+}
+
+// The Go runtime would discard SIGALRM, print its goroutines at SIGQUIT and exit at an ignored SIGTERM.
+func TestSignalDuringAdmissionHasItsInheritedAction(t *testing.T) {
+	cluster := testcluster.Start(t)
+	for signal, expected := range map[syscall.Signal]string{syscall.SIGALRM: "signal: alarm clock", syscall.SIGQUIT: "signal: quit", syscall.SIGTERM: "exit status 7"} {
+		resumeAgent := cluster.PauseNode("agent")
+		command := cluster.NewProgramCommand("env", "--default-signal", "--ignore-signal=TERM", "prlimit", "--core=0", cluster.Binary, "record", "--required", "sh", "-c", "exit 7")
+		if err := command.Start(); err != nil {
+			t.Fatal(err)
+		}
+		testcluster.WaitUntil(t, "record connects to the agent", func() bool { return hasNewSocket(command.Process.Pid) })
+		if err := command.Process.Signal(signal); err != nil {
+			t.Fatal(err)
+		}
+		resumeAgent()
+		if err := command.Wait(); !strings.HasPrefix(fmt.Sprint(err), expected) {
+			t.Errorf("after %v record ended with %v, expected %s", signal, err, expected)
+		}
+	}
+}

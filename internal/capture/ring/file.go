@@ -1,0 +1,211 @@
+package ring
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+// Parameters are the fields of Header that set the shim's policy.
+type Parameters struct {
+	ChunkLimit        int
+	MaxStall          time.Duration
+	MaxStallPerSecond time.Duration
+	TimeSlice         time.Duration
+	PreemptAfter      time.Duration
+	OutputTimeout     time.Duration
+}
+
+// DefaultParameters are the bounds that the documentation promises.
+var DefaultParameters = Parameters{
+	ChunkLimit:        ChunkCount,
+	MaxStall:          time.Millisecond,
+	MaxStallPerSecond: 50 * time.Millisecond,
+	TimeSlice:         5 * time.Millisecond,
+	PreemptAfter:      100 * time.Millisecond,
+	OutputTimeout:     100 * time.Millisecond,
+}
+
+// Owner is the process that a ring is created for.
+type Owner struct {
+	PID, UID uint32
+}
+
+// Mapping is the shared memory of a ring file. Its owner can truncate the file, so any
+// access can fault.
+type Mapping []byte
+
+// GetHeader returns the control page.
+func (m Mapping) GetHeader() *Header { return (*Header)(unsafe.Pointer(&m[0])) }
+
+// GetChunkHeader returns the header of a chunk.
+func (m Mapping) GetChunkHeader(chunk int) *ChunkHeader {
+	return (*ChunkHeader)(unsafe.Pointer(&m[HeaderSize+chunk*ChunkSize]))
+}
+
+// GetChunkData returns the ChunkCapacity bytes that follow the header of a chunk.
+func (m Mapping) GetChunkData(chunk int) []byte {
+	return m[HeaderSize+chunk*ChunkSize+ChunkHeaderSize:][:ChunkCapacity]
+}
+
+// Unmap releases the address space.
+func (m Mapping) Unmap() error { return unix.Munmap(m) }
+
+// Create makes a ring file whose first chunk awaits the events of owner.PID. Only the caller and owner.UID can open it.
+func Create(path string, owner Owner, parameters Parameters) (Mapping, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	mapping, err := initializeFile(file, owner, parameters)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("create ring %s: %w", path, err), os.Remove(path))
+	}
+	return mapping, nil
+}
+
+func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping, error) {
+	if maxSize := len(Header{}.Path) - 1; len(file.Name()) > maxSize {
+		return nil, fmt.Errorf("the path is longer than %d bytes", maxSize)
+	}
+	if err := file.Truncate(FileSize); err != nil {
+		return nil, err
+	}
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, HeaderSize+ChunkSize); err != nil {
+		return nil, fmt.Errorf("allocate the first chunk: %w", err)
+	}
+	mapping, err := mapFile(file)
+	if err != nil {
+		return nil, err
+	}
+	*mapping.GetHeader() = Header{
+		Magic: Magic, Version: Version, ChunkLimit: uint32(min(parameters.ChunkLimit, ChunkCount)),
+		MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
+		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
+		TickScale: getTickScale(), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
+	}
+	copy(mapping.GetHeader().Path[:], file.Name())
+	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID,
+		FirstRecordOffset: NoRecord, ExitStatus: event.UnknownStatus}
+	// The owner gets access last, so nothing above can fault.
+	if err := grantAccess(file, owner.UID); err != nil {
+		return nil, errors.Join(err, mapping.Unmap())
+	}
+	return mapping, nil
+}
+
+// Map maps an existing ring file. It does not check the contents.
+func Map(path string) (Mapping, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return mapFile(file)
+}
+
+// CheckFile returns an error unless the open ring file has this layout. An agent of another release may have created it.
+func CheckFile(ringDescriptor int) error {
+	var header Header
+	if _, err := unix.Pread(ringDescriptor, unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), 0); err != nil {
+		return fmt.Errorf("read the ring's header: %w", err)
+	}
+	return checkVersion(header.Magic, header.Version)
+}
+
+func checkVersion(magic uint64, version uint32) error {
+	if magic != Magic || version != Version {
+		return fmt.Errorf("ring has magic %#x and version %d, expected %#x and %d", magic, version, uint64(Magic), Version)
+	}
+	return nil
+}
+
+func mapFile(file *os.File) (Mapping, error) {
+	memory, err := unix.Mmap(int(file.Fd()), 0, FileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map ring %s: %w", file.Name(), err)
+	}
+	return memory, nil
+}
+
+// catchFault runs access and reports whether it raised SIGBUS inside the mapping, as it
+// does beyond the end of a truncated file or in a hole on a full tmpfs.
+func (m Mapping) catchFault(access func()) (hasFaulted bool) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		recovered := recover()
+		fault, isFault := recovered.(interface{ Addr() uintptr })
+		hasFaulted = isFault && fault.Addr()-uintptr(unsafe.Pointer(&m[0])) < uintptr(len(m))
+		if recovered != nil && !hasFaulted {
+			panic(recovered)
+		}
+	}()
+	access()
+	return false
+}
+
+// Position is a point in the events of one process.
+type Position struct {
+	EventCount  uint64 // the Index of the next event
+	AccessCount uint64 // the entries before it
+}
+
+// The padding of a ChunkHeader ends with a checkpoint: the Position up to which the
+// process's events are durable. Only the agent uses it, to resume after a restart.
+// Process.StartTime precedes it.
+const (
+	checkpointOffset = ChunkHeaderSize - unsafe.Sizeof(Position{})
+	startTimeOffset  = checkpointOffset - unsafe.Sizeof(int64(0))
+)
+
+var _ [startTimeOffset - unsafe.Sizeof(ChunkHeader{})]byte // the two do not overlap
+
+func (m Mapping) getStartTime(chunk int) *int64 {
+	return (*int64)(unsafe.Add(unsafe.Pointer(m.GetChunkHeader(chunk)), startTimeOffset))
+}
+
+func (m Mapping) getCheckpoint(chunk int) *Position {
+	return (*Position)(unsafe.Add(unsafe.Pointer(m.GetChunkHeader(chunk)), checkpointOffset))
+}
+
+// storeCheckpoint leaves either position or, if the agent is killed meanwhile, an
+// EventCount of 0, which stands for no checkpoint.
+func (m Mapping) storeCheckpoint(chunk int, position Position) {
+	checkpoint := m.getCheckpoint(chunk)
+	atomic.StoreUint64(&checkpoint.EventCount, 0)
+	atomic.StoreUint64(&checkpoint.AccessCount, position.AccessCount)
+	atomic.StoreUint64(&checkpoint.EventCount, position.EventCount)
+}
+
+func (m Mapping) freeChunk(chunk int) {
+	atomic.StoreUint32(&m.GetChunkHeader(chunk).State, ChunkFree)
+	*m.getStartTime(chunk) = 0
+	m.storeCheckpoint(chunk, Position{})
+	atomic.AndUint64(&m.GetHeader().Claimed[chunk/64], ^(uint64(1) << (chunk % 64)))
+}
+
+// heldChunks are the bits of Header.Claimed that Trim has set. They end the padding of the Header, and only the agent uses them.
+type heldChunks struct{ word, mask uint64 }
+
+const heldChunksOffset = HeaderSize - unsafe.Sizeof(heldChunks{})
+
+var _ [heldChunksOffset - unsafe.Sizeof(Header{})]byte // the two do not overlap
+
+func (m Mapping) getHeldChunks() *heldChunks {
+	return (*heldChunks)(unsafe.Pointer(&m[heldChunksOffset]))
+}
+
+// releaseHeldChunks forgets the chunks first, so that no later agent frees one that the shim has claimed since.
+func (m Mapping) releaseHeldChunks() {
+	held := m.getHeldChunks()
+	atomic.AndUint64(&m.GetHeader().Claimed[held.word%(ChunkCount/64)], ^atomic.SwapUint64(&held.mask, 0))
+}

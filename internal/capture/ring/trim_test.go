@@ -1,0 +1,70 @@
+package ring_test
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"reprise/internal/capture/ring"
+)
+
+// The shim stores to a chunk that is marked as allocated without checking that it has pages.
+func TestTrimUnmarksAllocatedChunks(t *testing.T) {
+	const chunk = 10
+	mapping, err := ring.Create(filepath.Join(t.TempDir(), "ring"), ring.Owner{PID: 1, UID: uint32(os.Getuid())}, ring.DefaultParameters)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = mapping.Unmap() })
+	header := mapping.GetHeader()
+	header.Claimed[0] |= 1 << chunk
+	header.Allocated[0] |= 1 << chunk
+	*mapping.GetChunkHeader(chunk) = ring.ChunkHeader{State: ring.ChunkClosed, Process: 2, FirstRecordOffset: ring.NoRecord} // of a failed fork
+	reader, err := ring.NewReader(mapping)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if reader.Trim(); header.Allocated[0] == 0 {
+		t.Error("a chunk in use was unmarked")
+	}
+	for _, process := range reader.ListProcesses() {
+		process.ReadEvent()
+	}
+	if reader.Trim(); header.Allocated[0] != 0 {
+		t.Errorf("Allocated is %#x after the chunk was freed and trimmed, expected 0", header.Allocated[0])
+	}
+}
+
+func TestChunkClaimedAboveTrimmedOnesIsFound(t *testing.T) {
+	const trimmedChunk, laterChunk = 127, 128
+	f := startFixture(t, ring.ChunkCount)
+	header := f.mapping.GetHeader()
+	header.Claimed[trimmedChunk/64] |= 1 << (trimmedChunk % 64)
+	*f.mapping.GetChunkHeader(trimmedChunk) = ring.ChunkHeader{State: ring.ChunkClosed, Process: 2, FirstRecordOffset: ring.NoRecord} // of a failed fork
+	for _, process := range f.reader.ListProcesses() {
+		process.ReadEvent()
+	}
+	f.reader.Trim()
+	f.reader.Trim()
+	// The shim found no free chunk below this one, since Trim had claimed them.
+	header.Claimed[laterChunk/64] |= 1 << (laterChunk % 64)
+	*f.mapping.GetChunkHeader(laterChunk) = ring.ChunkHeader{State: ring.ChunkOpen, Process: 3, FirstRecordOffset: ring.NoRecord}
+	if count := len(f.reader.ListProcesses()); count != 2 {
+		t.Errorf("the ring has %d processes, expected the root and that of chunk %d", count, laterChunk)
+	}
+}
+
+func TestChunksOfInterruptedTrimAreFreedOnce(t *testing.T) {
+	const word, mask = 1, 0xff00
+	f := startFixture(t, ring.ChunkCount)
+	claimed := &f.mapping.GetHeader().Claimed[word]
+	binary.LittleEndian.PutUint64(f.mapping[ring.HeaderSize-16:], word)
+	binary.LittleEndian.PutUint64(f.mapping[ring.HeaderSize-8:], mask)
+	for _, expected := range []uint64{1, mask | 1} { // the second time, the shim has claimed them
+		*claimed = mask | 1
+		if f.reader.RecoverFromTrim(); *claimed != expected {
+			t.Errorf("chunks %#x are claimed, expected %#x", *claimed, expected)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package segment
+
+import (
+	"encoding/binary"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+// MaxSummaryTextSize bounds an Exec's Argv and a Gap's Detail. The events hold the rest.
+const MaxSummaryTextSize = 64 << 10
+
+// elementSize bounds the fixed fields of an encoded Exec, Gap, Fork or Wait.
+const elementSize = 48
+
+// summarizer derives a Range from its events.
+type summarizer struct {
+	summary     Range
+	summarySize int // an upper bound on the encoded lists of summary
+	blobs       map[event.Hash]bool
+	peers       map[string]bool
+}
+
+func (s *summarizer) addEvent(e *event.Event) {
+	summary := &s.summary
+	summary.EventCount++
+	switch e.Kind {
+	case event.KindEntry:
+		summary.NextAccessCount = e.Access
+		s.addEntry(e)
+	case event.KindExit:
+		s.addExit(e)
+	case event.KindInput, event.KindGap:
+		if e.Call == event.CallUnrecordedExec {
+			s.addExec(Exec{EventIndex: e.Index, Phase: ExecUnrecorded})
+		}
+		if gap, isGap := event.FindGap(e, summary.NextAccessCount); isGap {
+			s.addGap(e, gap)
+		}
+	case event.KindStart:
+		summary.Start = &Start{
+			Parent: uint32(e.Arguments[event.StartParent]), Ordinal: uint32(e.Arguments[event.StartOrdinal]),
+			PID: uint32(e.Arguments[event.StartPID]), ForkAccess: e.Arguments[event.StartForkAccess], Time: e.Time,
+		}
+	case event.KindEnd:
+		summary.End = &End{WaitStatus: e.Result, Time: e.Time}
+	}
+}
+
+func (s *summarizer) addEntry(e *event.Event) {
+	switch e.Call {
+	case unix.SYS_EXECVE, unix.SYS_EXECVEAT:
+		s.addExecEntry(e)
+	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG:
+		for role, address := range e.Buffers.All() {
+			if role == event.RolePeerAddress && len(address) != 0 && len(address) <= unix.SizeofSockaddrAny && !s.peers[string(address)] {
+				s.addPeer(string(address))
+			}
+		}
+	}
+}
+
+func (s *summarizer) addExit(e *event.Event) {
+	switch e.Call {
+	case unix.SYS_EXECVE, unix.SYS_EXECVEAT:
+		s.addExecExit(e)
+	case unix.SYS_CLONE, unix.SYS_FORK, unix.SYS_VFORK:
+		if e.Result > 0 {
+			fork := Fork{EventIndex: e.Index, Access: e.Access, PID: uint32(e.Result)}
+			if number := e.Buffers.Find(event.RoleChild); len(number) == 4 {
+				fork.Number = binary.LittleEndian.Uint32(number)
+			}
+			s.summary.Forks = append(s.summary.Forks, fork)
+			s.summarySize += elementSize
+		}
+	case unix.SYS_WAIT4, unix.SYS_WAITID:
+		if wait, isEnd := parseWait(e); isEnd {
+			s.summary.Waits = append(s.summary.Waits, wait)
+			s.summarySize += elementSize
+		}
+	}
+}
+
+// parseWait returns the child whose end the Exit of wait4 or waitid reports.
+func parseWait(e *event.Event) (wait Wait, isEnd bool) {
+	const (
+		statusSize, signalInfoSize          = 4, 128
+		codeOffset, pidOffset, statusOffset = 8, 16, 24 // in siginfo_t
+		codeExited, codeKilled, codeDumped  = 1, 2, 3
+		coreDumpFlag                        = 0x80
+	)
+	output := e.Buffers.Find(event.RoleStruct)
+	if e.Call == unix.SYS_WAIT4 && e.Result > 0 && len(output) == statusSize {
+		status := unix.WaitStatus(binary.LittleEndian.Uint32(output))
+		return Wait{EventIndex: e.Index, PID: uint32(e.Result), WaitStatus: int64(status)}, status.Exited() || status.Signaled()
+	}
+	if e.Call != unix.SYS_WAITID || e.Result != 0 || len(output) != signalInfoSize {
+		return Wait{}, false
+	}
+	wait = Wait{EventIndex: e.Index, PID: binary.LittleEndian.Uint32(output[pidOffset:]), WaitStatus: int64(output[statusOffset])}
+	switch binary.LittleEndian.Uint32(output[codeOffset:]) {
+	case codeExited:
+		wait.WaitStatus <<= 8
+	case codeKilled:
+	case codeDumped:
+		wait.WaitStatus |= coreDumpFlag
+	default:
+		return Wait{}, false
+	}
+	return wait, true
+}
+
+func (s *summarizer) addPeer(address string) {
+	if s.peers == nil {
+		s.peers = map[string]bool{}
+	}
+	s.peers[address] = true
+	s.summary.Peers = append(s.summary.Peers, address)
+	s.summarySize += 1 + len(address)
+}
+
+func (s *summarizer) addBlob(hash event.Hash) {
+	if s.blobs == nil {
+		s.blobs = map[event.Hash]bool{}
+	}
+	if !s.blobs[hash] {
+		s.blobs[hash] = true
+		s.summary.Blobs = append(s.summary.Blobs, hash)
+		s.summarySize += len(hash)
+	}
+}
+
+func (s *summarizer) addExec(exec Exec) {
+	s.summary.Execs = append(s.summary.Execs, exec)
+	s.summarySize += elementSize
+}
+
+func (s *summarizer) addExecEntry(e *event.Event) {
+	exec, size := Exec{EventIndex: e.Index, Phase: ExecEntered}, 0
+	for role, content := range e.Buffers.All() {
+		if role == event.RoleArgument && size < MaxSummaryTextSize {
+			content = content[:min(len(content), MaxSummaryTextSize-size)]
+			exec.Argv = append(exec.Argv, string(content))
+			size += binary.MaxVarintLen16 + len(content)
+		}
+	}
+	s.summarySize += size
+	s.addExec(exec)
+}
+
+func (s *summarizer) addExecExit(e *event.Event) {
+	execs := s.summary.Execs
+	switch last := len(execs) - 1; {
+	case e.GetErrno() == 0:
+		s.addExec(Exec{EventIndex: e.Index, Phase: ExecSucceeded})
+	case last >= 0 && execs[last].Phase == ExecEntered:
+		s.summary.Execs = execs[:last] // a PATH search fails once per directory
+	default:
+		s.addExec(Exec{EventIndex: e.Index, Phase: ExecFailed})
+	}
+}
+
+func (s *summarizer) addGap(e *event.Event, found event.Gap) {
+	gap := Gap{Gap: found}
+	gap.Detail = gap.Detail[:min(len(gap.Detail), MaxSummaryTextSize)]
+	if e.Kind == event.KindGap {
+		gap.EventCount = e.GetNextIndex() - e.Index
+		if gap.AccessCount > 0 {
+			s.summary.NextAccessCount = gap.FirstAccess + uint64(gap.AccessCount) - 1
+		}
+	}
+	s.summary.Gaps = append(s.summary.Gaps, gap)
+	s.summarySize += elementSize + len(gap.Detail)
+}

@@ -1,0 +1,67 @@
+package shim
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/launch"
+	"reprise/internal/capture/ring"
+)
+
+// NoProgram is the descriptor that tells the shim to execute its own arguments, as the script's first access.
+const NoProgram = 0xffffffff
+
+// ParameterPrefix starts the last environment variable of the shim, which client/record_exec.c describes.
+const ParameterPrefix = "REPRISE_SHIM="
+
+// ExecRecorded replaces the calling process by the program at path, which records
+// into the ring file at ringPath. image is the open RecordImage. It returns only on failure.
+func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
+	ringDescriptor, err := unix.Open(ringPath, unix.O_RDWR, 0)
+	if err != nil {
+		return fmt.Errorf("open the ring %s: %w", ringPath, err)
+	}
+	if err = ring.CheckFile(ringDescriptor); err == nil {
+		err = ring.SetOutputStreams(ringDescriptor)
+	}
+	if err != nil {
+		return errors.Join(err, unix.Close(ringDescriptor))
+	}
+	const firstChunk = 0
+	parameters := fmt.Sprintf("%s%08x%08x%08x%08x%s", ParameterPrefix, ringDescriptor, NoProgram, firstChunk, getMappedChunkCount(), path)
+	err = launch.Exec(GetDescriptorPath(image), argv, parameters)
+	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
+}
+
+// getMappedChunkCount returns how many chunks of the ring the script's processes map. The shim
+// raises RLIMIT_AS by that size, which a hard limit prevents. The script then loses at most 1/64 of it.
+func getMappedChunkCount() uint64 {
+	const limitDivisor = 64
+	limit := unix.Rlimit{Max: unix.RLIM_INFINITY}
+	_ = unix.Getrlimit(unix.RLIMIT_AS, &limit) // cannot fail for this resource
+	return min(ring.ChunkCount, limit.Max/limitDivisor/ring.ChunkSize)
+}
+
+// CheckKernel returns an error if the shim could not run on this kernel.
+func CheckKernel() error {
+	image, err := OpenRecordImage()
+	if err != nil {
+		return err
+	}
+	return image.Close()
+}
+
+// OpenRecordImage opens RecordImage if the kernel can run it.
+func OpenRecordImage() (*os.File, error) {
+	if err := unix.Prctl(unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SYS_DISPATCH_OFF, 0, 0, 0); err != nil {
+		return nil, fmt.Errorf("the kernel lacks Syscall User Dispatch: %w", err)
+	}
+	// With a length of 0 the kernel only validates the advice.
+	if _, _, errno := unix.RawSyscall(unix.SYS_MADVISE, 0, 0, unix.MADV_POPULATE_WRITE); errno != 0 {
+		return nil, fmt.Errorf("the kernel lacks MADV_POPULATE_WRITE (Linux 5.14): %w", errno)
+	}
+	return RecordImage.Open()
+}

@@ -1,0 +1,124 @@
+// Package shimtest records real commands into memory, without an agent or stores.
+package shimtest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/launch"
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/shim"
+)
+
+const ringVariable = "SHIMTEST_RING"
+
+// RunMain is the TestMain of a package that calls Record, which starts the test binary as the launcher.
+func RunMain(m *testing.M) {
+	if ringPath := os.Getenv(ringVariable); ringPath != "" {
+		fmt.Fprintln(os.Stderr, execRecorded(ringPath, os.Args[1:]))
+		os.Exit(1)
+	}
+	os.Exit(m.Run())
+}
+
+func execRecorded(ringPath string, argv []string) error {
+	path, argv, err := launch.ResolveCommand(argv)
+	if err != nil {
+		return err
+	}
+	image, err := shim.RecordImage.Open()
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.Unsetenv(ringVariable), shim.ExecRecorded(image, ringPath, path, argv))
+}
+
+// Outcome is what a command wrote and how it ended.
+type Outcome struct {
+	Stdout, Stderr string
+	WaitStatus     int64
+}
+
+// Options change how RecordWith records.
+type Options struct {
+	Ring ring.Parameters
+	// IsDrainDelayed reads the ring only after the command has ended.
+	IsDrainDelayed bool
+}
+
+// Record runs a command, and all that it starts, to the end.
+func Record(t testing.TB, argv ...string) (*Log, Outcome) {
+	t.Helper()
+	return RecordWith(t, Options{Ring: ring.DefaultParameters}, argv...)
+}
+
+// RecordWith is Record with options.
+func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
+	t.Helper()
+	directory, err := os.MkdirTemp("/dev/shm", "shimtest")
+	requireSuccess(t, err)
+	defer os.RemoveAll(directory)
+	ringPath := filepath.Join(directory, "ring")
+	mapping, err := ring.Create(ringPath, ring.Owner{UID: uint32(os.Getuid())}, options.Ring)
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, mapping.Unmap()) }()
+
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", argv...)
+	command.Env = append(os.Environ(), ringVariable+"="+ringPath)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	requireSuccess(t, command.Start())
+	mapping.GetChunkHeader(0).PID = uint32(command.Process.Pid)
+	exited := make(chan struct{})
+	go func() {
+		_ = command.Wait() // the status is in ProcessState
+		close(exited)
+	}()
+	if options.IsDrainDelayed {
+		<-exited
+	}
+	log := newLog(argv)
+	reader, err := ring.NewReader(mapping)
+	requireSuccess(t, err)
+	drainRing(reader, log)
+	<-exited
+	status, _ := command.ProcessState.Sys().(syscall.WaitStatus)
+	log.finish(int64(status))
+	return log, Outcome{stdout.String(), stderr.String(), int64(status)}
+}
+
+func drainRing(reader *ring.Reader, log *Log) {
+	for processes := reader.ListProcesses(); len(processes) > 0; processes = reader.ListProcesses() {
+		for _, process := range processes {
+			if process.PID != 0 && hasExited(int(process.PID)) {
+				process.MarkExited(int64(unix.SIGKILL))
+			}
+			for e := process.ReadEvent(); e != nil; e = process.ReadEvent() {
+				log.addEvent(process.Number, e.Clone())
+			}
+			process.Release(process.GetPosition())
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func hasExited(pid int) bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return err != nil || bytes.Contains(status, []byte("(zombie)")) && bytes.Contains(status, []byte("Threads:\t1\n"))
+}
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

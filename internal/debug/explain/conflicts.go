@@ -1,0 +1,252 @@
+package explain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/debug/inspect"
+)
+
+// conflict is an edge between requests of two scripts. A run can have a hundred million, so it is small.
+type conflict struct {
+	fromProcess, fromAccess, toProcess, toAccess uint32
+	fromRequest, toRequest                       uint32
+	rank                                         uint8 // an index into relevanceOrder
+	rule                                         infer.Rule
+}
+
+func (c *conflict) getFrom() causal.AccessID {
+	return causal.AccessID{Process: int(c.fromProcess), Number: uint64(c.fromAccess)}
+}
+
+func (c *conflict) getTo() causal.AccessID {
+	return causal.AccessID{Process: int(c.toProcess), Number: uint64(c.toAccess)}
+}
+
+func (c *conflict) getRequestIDs() [2]traffic.RequestID {
+	return [2]traffic.RequestID{{Process: int(c.fromProcess), Number: c.fromRequest}, {Process: int(c.toProcess), Number: c.toRequest}}
+}
+
+// getScore is greater for a conflict that is more relevant to the failure.
+func (c *conflict) getScore() int {
+	score := 2 * (len(relevanceOrder) - int(c.rank))
+	if c.rule == infer.RuleWriteWrite {
+		score++
+	}
+	return score
+}
+
+// isBetter prefers a higher score, and then a later access, whatever the order of arrival.
+func (c *conflict) isBetter(other *conflict) bool {
+	if score, otherScore := c.getScore(), other.getScore(); score != otherScore {
+		return score > otherScore
+	}
+	if c.toAccess != other.toAccess {
+		return c.toAccess > other.toAccess
+	}
+	return cmp.Or(cmp.Compare(c.toProcess, other.toProcess), cmp.Compare(c.fromProcess, other.fromProcess), cmp.Compare(other.fromAccess, c.fromAccess)) < 0
+}
+
+const maxCandidateCount = 4
+
+// keyConflicts holds the best few conflicts on one key, best first.
+type keyConflicts struct {
+	// channel and key are raw.
+	channel, key string
+	labelNumber  uint32
+	count        int
+	candidates   []conflict
+}
+
+func (k *keyConflicts) addCandidate(added conflict) {
+	index := len(k.candidates)
+	for index > 0 && added.isBetter(&k.candidates[index-1]) {
+		index--
+	}
+	if index < maxCandidateCount {
+		k.candidates = slices.Insert(k.candidates[:min(len(k.candidates), maxCandidateCount-1)], index, added)
+	}
+}
+
+// conflictRanker scores edges by their relevance to the failure.
+type conflictRanker struct {
+	*Explainer
+	// scripts and ranks are indexed by process. A rank is that of the process's script.
+	scripts []int
+	ranks   []uint8
+	// explanation is nil if the run passed. causeSteps are its steps if it names a race.
+	explanation *Explanation
+	causeSteps  []causal.AccessID
+}
+
+func getRank(relevance string) uint8 { return uint8(slices.Index(relevanceOrder, relevance)) }
+
+func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, error) {
+	ranker, relevanceByScript := &conflictRanker{Explainer: e}, map[int]string{}
+	explanation, err := e.ExplainFailure(ctx)
+	if err == nil {
+		var ancestors []*ancestor
+		ancestors, err = e.listAncestors(explanation.Failure.ID)
+		for _, found := range ancestors {
+			relevanceByScript[e.GetScriptIndex(found.id.Process)] = RelevanceUpstream
+		}
+		for _, failure := range e.ListFailures() {
+			relevanceByScript[failure.Process] = RelevanceFailedScript
+		}
+		for _, step := range explanation.Steps {
+			if explanation.Cause != nil && explanation.Cause.Kind != KindError {
+				ranker.causeSteps = append(ranker.causeSteps, step.ID)
+			}
+		}
+		ranker.explanation = explanation
+	}
+	if err != nil && !errors.Is(err, ErrNoFailure) {
+		return nil, err
+	}
+	for processIndex := range e.Processes {
+		script := e.GetScriptIndex(processIndex)
+		ranker.scripts, ranker.ranks = append(ranker.scripts, script), append(ranker.ranks, getRank(cmp.Or(relevanceByScript[script], RelevanceNone)))
+	}
+	return ranker, nil
+}
+
+// selectProcesses returns every process or, in a large run that failed, those of the scripts
+// that are relevant to the failure.
+func (r *conflictRanker) selectProcesses() []int {
+	processIndexes := r.ListProcessIndexes()
+	if r.listAllIfSmall() != nil || r.explanation == nil {
+		return processIndexes
+	}
+	return slices.DeleteFunc(processIndexes, func(index int) bool {
+		return r.ranks[index] == getRank(RelevanceNone) && !slices.Contains(r.explanation.Scripts, r.Processes[r.scripts[index]].Name)
+	})
+}
+
+// isConflict excludes the edges of queues, locks and atomic updates, whose order is meant to vary.
+func (r *conflictRanker) isConflict(edge *causal.Edge) bool {
+	return edge.FromRequest.Number != 0 && edge.ToRequest.Number != 0 && !edge.IsRejected && r.scripts[edge.From.Process] != r.scripts[edge.To.Process] &&
+		edge.Rule != infer.RuleChain && edge.Rule != infer.RuleReleaseAcquire && edge.Rule != infer.RuleMessage && edge.Rule != infer.RuleConfigured
+}
+
+func (r *conflictRanker) newConflict(edge *causal.Edge) conflict {
+	rank := min(r.ranks[edge.From.Process], r.ranks[edge.To.Process])
+	if slices.Contains(r.causeSteps, edge.From) && slices.Contains(r.causeSteps, edge.To) {
+		rank = getRank(RelevanceCause)
+	}
+	return conflict{
+		uint32(edge.From.Process), uint32(edge.From.Number), uint32(edge.To.Process), uint32(edge.To.Number),
+		edge.FromRequest.Number, edge.ToRequest.Number, rank, edge.Rule,
+	}
+}
+
+// conflictTable is indexed by the labelNumber of a causal.EdgeVisitor.
+type conflictTable map[uint32]*keyConflicts
+
+func (t conflictTable) addConflicts(other *keyConflicts) {
+	known := t[other.labelNumber]
+	if known == nil {
+		t[other.labelNumber] = other
+		return
+	}
+	known.count += other.count
+	for _, candidate := range other.candidates {
+		known.addCandidate(candidate)
+	}
+}
+
+// rankKeys returns the keys of the conflicts that end in the processes, most relevant first.
+func (r *conflictRanker) rankKeys(ctx context.Context, processIndexes []int) ([]*keyConflicts, error) {
+	// A table is used by one goroutine at a time, and there are no more than run at once.
+	idleTables := make(chan conflictTable, runtime.GOMAXPROCS(0))
+	_, err := inspect.MapInParallel(ctx, processIndexes, func(_ context.Context, processIndex int) (struct{}, error) {
+		table := conflictTable{}
+		select {
+		case table = <-idleTables:
+		default:
+		}
+		defer func() { idleTables <- table }()
+		return struct{}{}, r.collectConflicts(processIndex, table)
+	})
+	close(idleTables)
+	merged := <-idleTables
+	for table := range idleTables {
+		for _, conflicts := range table {
+			merged.addConflicts(conflicts)
+		}
+	}
+	return slices.SortedFunc(maps.Values(merged), func(first, second *keyConflicts) int {
+		a, b := &first.candidates[0], &second.candidates[0]
+		if order := cmp.Or(cmp.Compare(b.getScore(), a.getScore()), cmp.Compare(second.count, first.count), cmp.Compare(a.rule, b.rule)); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(first.channel, second.channel), cmp.Compare(first.key, second.key))
+	}), err
+}
+
+func (r *conflictRanker) collectConflicts(processIndex int, table conflictTable) error {
+	return r.visitConflicts(processIndex, func(edge *causal.Edge, labelNumber uint32) (bool, error) {
+		conflicts := table[labelNumber]
+		if conflicts == nil {
+			conflicts = &keyConflicts{channel: edge.Channel, key: edge.Key, labelNumber: labelNumber, candidates: make([]conflict, 0, maxCandidateCount)}
+			table[labelNumber] = conflicts
+		}
+		conflicts.count++
+		conflicts.addCandidate(r.newConflict(edge))
+		return true, nil
+	})
+}
+
+func (r *conflictRanker) visitConflicts(processIndex int, visit causal.EdgeVisitor) error {
+	return r.Index.VisitEdgesTo(processIndex, 0, math.MaxUint64, causal.EdgeFilter{}, func(edge *causal.Edge, labelNumber uint32) (bool, error) {
+		if !r.isConflict(edge) {
+			return true, nil
+		}
+		return visit(edge, labelNumber)
+	})
+}
+
+// addUnorderedConflicts searches all conflicts of each key whose best ones are ordered by
+// recorded edges, and adds the first that is not. One such pair makes the key a race.
+func (r *conflictRanker) addUnorderedConflicts(ctx context.Context, recorded *causal.RecordedOrder, processIndexes []int, batch []*keyConflicts) error {
+	undecided := conflictTable{}
+	for _, conflicts := range batch {
+		isOrdered, err := recorded.IsOrdered(ctx, conflicts.candidates[0].getFrom(), conflicts.candidates[0].getTo())
+		if err != nil {
+			return err
+		}
+		if !isOrdered {
+			conflicts.candidates = conflicts.candidates[:1] // the others would only cost the reading of their processes
+		} else if conflicts.count > len(conflicts.candidates) {
+			undecided[conflicts.labelNumber] = conflicts
+		}
+	}
+	for _, processIndex := range processIndexes {
+		if len(undecided) == 0 {
+			break
+		}
+		err := r.visitConflicts(processIndex, func(edge *causal.Edge, labelNumber uint32) (bool, error) {
+			conflicts := undecided[labelNumber]
+			if conflicts == nil {
+				return true, nil
+			}
+			isOrdered, err := recorded.IsOrdered(ctx, edge.From, edge.To)
+			if !isOrdered {
+				conflicts.candidates = append(conflicts.candidates, r.newConflict(edge))
+				delete(undecided, labelNumber)
+			}
+			return len(undecided) > 0, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

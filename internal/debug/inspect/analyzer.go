@@ -1,0 +1,49 @@
+package inspect
+
+import (
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/access"
+)
+
+// Analyzer is an Engine with the causal index of its recording.
+type Analyzer struct {
+	*Engine
+	Index *causal.Index
+	// IsHidden holds the channels of the hidden components. Other peers are recorded scripts.
+	IsHidden map[uint64]bool
+}
+
+// NewAnalyzer returns an analyzer. The caller closes index after the last use.
+func NewAnalyzer(engine *Engine, index *causal.Index) *Analyzer {
+	analyzer := &Analyzer{Engine: engine, Index: index, IsHidden: map[uint64]bool{}}
+	for _, component := range index.ListComponents() {
+		analyzer.IsHidden[component.ChannelID] = true
+	}
+	return analyzer
+}
+
+// GetTimeSpan returns the wall-clock times of the first and last event of a process.
+func (a *Analyzer) GetTimeSpan(processIndex int) (start, end time.Time) {
+	script, span := a.Processes[processIndex].Script, a.Index.GetSpan(processIndex)
+	if span.LastTime == 0 {
+		return script.StartTime, script.StartTime
+	}
+	clock := access.NewClock(a.Log, script)
+	return clock.GetWallTime(span.FirstTime), clock.GetWallTime(span.LastTime)
+}
+
+// GetRunSpan returns the wall-clock times of the first and last event of the recording.
+func (a *Analyzer) GetRunSpan() (start, end time.Time) {
+	for index := range a.Processes {
+		processStart, processEnd := a.GetTimeSpan(index)
+		if index == 0 || processStart.Before(start) {
+			start = processStart
+		}
+		if processEnd.After(end) {
+			end = processEnd
+		}
+	}
+	return start, end
+}

@@ -1,0 +1,98 @@
+package inspect
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"reprise/internal/model/display"
+)
+
+// StreamGap is the OutputLine.Stream of a line that marks a gap.
+const StreamGap = "gap"
+
+// OutputLine is one line that a process wrote to a standard stream of its script.
+type OutputLine struct {
+	ProcessIndex int    `json:"-"`
+	Process      string `json:"process"`
+	// Access wrote the first byte of the line.
+	Access uint64    `json:"access"`
+	Time   time.Time `json:"time"`
+	// Stream is "stdout", "stderr" or StreamGap.
+	Stream string `json:"stream"`
+	// Payload is the raw line with its terminator, or the description of a gap.
+	Payload []byte `json:"payload"`
+}
+
+// ListOutput returns the output of the processes, merged by time, with their gaps marked.
+func (e *Engine) ListOutput(ctx context.Context, processIndexes []int) ([]OutputLine, error) {
+	linesByProcess, err := MapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]OutputLine, error) {
+		return LoadCachedForProcess(ctx, e, "output", processIndex, e.readOutput)
+	})
+	lines := slices.Concat(linesByProcess...)
+	return SortByTime(lines, func(line *OutputLine) time.Time { return line.Time }), err
+}
+
+// FormatOutputLine returns the text of a line, without its terminator.
+func (e *Engine) FormatOutputLine(line *OutputLine) string {
+	return e.Formatter.FormatText(string(bytes.ReplaceAll(bytes.TrimRight(line.Payload, "\r\n"), []byte("\t"), []byte("    "))))
+}
+
+func (e *Engine) readOutput(ctx context.Context, processIndex int) ([]OutputLine, error) {
+	collector := OutputCollector{processName: e.Processes[processIndex].Name}
+	err := e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.AddRecord(ctx, record) })
+	return collector.Lines, err
+}
+
+// OutputCollector joins the writes of one process into lines.
+type OutputCollector struct {
+	processName string
+	Lines       []OutputLine
+	// unterminated maps a stream to the index of its last line, if that has no terminator yet.
+	unterminated map[string]int
+}
+
+// DropLinesBefore may drop all but the last keptCount lines.
+func (c *OutputCollector) DropLinesBefore(keptCount int) {
+	droppedCount := len(c.Lines) - keptCount
+	if droppedCount < keptCount {
+		return
+	}
+	c.Lines = slices.Delete(c.Lines, 0, droppedCount)
+	for stream := range c.unterminated {
+		if c.unterminated[stream] -= droppedCount; c.unterminated[stream] < 0 {
+			delete(c.unterminated, stream)
+		}
+	}
+}
+
+// AddRecord adds the output or the gap of a record, if it has any.
+func (c *OutputCollector) AddRecord(ctx context.Context, record *Record) error {
+	stream := record.GetStreamName()
+	if stream == "" && record.Gap == nil {
+		return nil
+	}
+	line := OutputLine{ProcessIndex: record.Process, Process: c.processName, Access: record.AccessNumber, Time: record.GetTime().UTC(), Stream: stream}
+	if record.Gap != nil {
+		line.Access, line.Stream, line.Payload = record.Gap.FirstAccess, StreamGap, []byte(display.FormatGap(*record.Gap))
+		c.Lines, c.unterminated = append(c.Lines, line), nil
+		return nil
+	}
+	if c.unterminated == nil {
+		c.unterminated = map[string]int{}
+	}
+	payload, err := record.Access.ReadPayload(ctx)
+	for text := range bytes.Lines(payload) {
+		index, isContinuation := c.unterminated[stream]
+		if !isContinuation {
+			index, c.Lines = len(c.Lines), append(c.Lines, line)
+		}
+		c.Lines[index].Payload = append(c.Lines[index].Payload, text...)
+		c.unterminated[stream] = index
+		if text[len(text)-1] == '\n' {
+			delete(c.unterminated, stream)
+		}
+	}
+	return err
+}

@@ -1,0 +1,217 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// Record is one step of a process as it is displayed: an access, an input, a gap or its end.
+type Record struct {
+	Process int
+	// AccessNumber is the number of the access, or else of the last access that was entered.
+	AccessNumber uint64
+	// Access is nil unless the record is an access.
+	Access *access.Access
+	// Event is the input, gap or end if the record is not an access.
+	Event *event.Event
+	// Gap is the gap that Event stands for or implies, or nil.
+	Gap *event.Gap
+	// Description is what the access or input operated on, or nil.
+	Description *descriptor.Description
+
+	// answered is the end of the last payload in the opposite direction of the description.
+	answered  []byte
+	monotonic int64
+	reader    *recordReader
+}
+
+// GetTime returns when the record could first affect others or was affected by them: the
+// entry of a send and the exit of any other access.
+func (r *Record) GetTime() time.Time {
+	if r.monotonic == 0 { // a gap before any event
+		return r.reader.script.StartTime
+	}
+	return r.reader.clock.GetWallTime(r.monotonic)
+}
+
+// CloneRecord returns a copy that stays valid after the visit.
+func (r *Record) CloneRecord() *Record {
+	cloned := *r
+	cloned.answered = slices.Clone(r.answered)
+	if r.Event != nil {
+		cloned.Event = new(r.Event.Clone())
+	}
+	if r.Access != nil {
+		cloned.Access = new(*r.Access)
+		if cloned.Access.Entry = new(r.Access.Entry.Clone()); r.Access.Exit != nil {
+			cloned.Access.Exit = new(r.Access.Exit.Clone())
+		}
+	}
+	return &cloned
+}
+
+// GetPlaintext returns the payload of a TLS read or write, and nil for other records.
+func (r *Record) GetPlaintext() []byte {
+	if r.Event != nil && r.Event.Kind == event.KindInput && (r.Event.Call == event.CallTLSRead || r.Event.Call == event.CallTLSWrite) {
+		return r.Event.Buffers.Find(event.RolePayload)
+	}
+	return nil
+}
+
+// recordReader yields each access when it exits, so it never buffers behind a blocked thread.
+type recordReader struct {
+	reader       *access.Reader
+	processIndex int
+	script       *event.Script
+	clock        *access.Clock
+	monotonic    int64
+	pending      []*access.Access
+	queue        []Record
+	queueOffset  int
+	exchanges    exchangeTable
+	// classified is the last description for which isCodeFile was computed.
+	classified         *descriptor.Description
+	isCodeFile         bool
+	socketsWithTimeout map[descriptor.ID]bool
+}
+
+func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordReader, error) {
+	reader, err := e.source.OpenTransient(ctx, processIndex)
+	if err != nil {
+		return nil, err
+	}
+	script := e.Processes[processIndex].Script
+	return &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}, nil
+}
+
+// readRecord returns the next record, which is valid until the next call, or io.EOF.
+func (r *recordReader) readRecord() (*Record, error) {
+	for r.queueOffset == len(r.queue) {
+		r.queue, r.queueOffset = r.queue[:0], 0
+		current, currentAccess, err := r.reader.ReadEvent()
+		switch {
+		case err == nil:
+			r.applyEvent(current, currentAccess)
+		case errors.Is(err, io.EOF) && len(r.pending) > 0:
+			r.enqueuePending(func(*access.Access) bool { return true })
+		default:
+			return nil, err
+		}
+	}
+	r.queueOffset++
+	record := &r.queue[r.queueOffset-1]
+	r.exchanges.addRecord(record)
+	return record, nil
+}
+
+func (r *recordReader) applyEvent(current *event.Event, currentAccess *access.Access) {
+	switch current.Kind {
+	case event.KindEntry:
+		if len(r.pending) > 0 {
+			r.enqueuePending(func(pending *access.Access) bool { return pending.Entry.Thread == current.Thread })
+		}
+		r.pending = append(r.pending, currentAccess)
+	case event.KindExit:
+		if len(r.pending) == 1 && r.pending[0] == currentAccess {
+			r.pending = r.pending[:0]
+			r.enqueueAccess(currentAccess)
+		} else {
+			r.enqueuePending(func(pending *access.Access) bool { return pending == currentAccess })
+		}
+	case event.KindGap, event.KindEnd:
+		r.enqueuePending(func(pending *access.Access) bool {
+			return current.Kind == event.KindEnd || current.GetNextIndex() == current.Index
+		})
+		r.enqueueEvent(current)
+	case event.KindInput:
+		r.enqueueEvent(current)
+	case event.KindStart:
+		r.monotonic = current.Time
+	}
+}
+
+func (r *recordReader) enqueuePending(isComplete func(*access.Access) bool) {
+	r.pending = slices.DeleteFunc(r.pending, func(pending *access.Access) bool {
+		if !isComplete(pending) {
+			return false
+		}
+		r.enqueueAccess(pending)
+		return true
+	})
+}
+
+func (r *recordReader) enqueueAccess(made *access.Access) {
+	r.monotonic = made.Entry.Time
+	if made.Exit != nil && !made.IsSend() {
+		r.monotonic = made.Exit.Time
+	}
+	r.queue = append(r.queue, Record{Process: r.processIndex, AccessNumber: made.GetNumber(), Access: made,
+		Description: made.Description, monotonic: r.monotonic, reader: r})
+}
+
+func (r *recordReader) enqueueEvent(current *event.Event) {
+	r.monotonic = max(r.monotonic, current.Time)
+	record := Record{Process: r.processIndex, AccessNumber: r.reader.GetEnteredCount(), Event: current, monotonic: r.monotonic, reader: r}
+	if gap, isGap := event.FindGap(current, record.AccessNumber); isGap {
+		record.Gap = new(gap)
+	}
+	if current.Kind == event.KindInput {
+		if index := strings.IndexByte(current.GetSpec().Arguments, byte(event.ArgumentDescriptor)); index >= 0 {
+			record.Description = r.reader.GetTable().Get(int(current.Arguments[index]))
+			r.noteSocketOption(current, record.Description)
+		}
+	}
+	r.queue = append(r.queue, record)
+}
+
+// recordVisitor receives a record that is valid during the call, and returns false to stop.
+type recordVisitor func(*Record) (bool, error)
+
+// VisitRecords visits the records of one process.
+func (e *Engine) VisitRecords(ctx context.Context, processIndex int, visit recordVisitor) error {
+	records, err := e.openRecords(ctx, processIndex)
+	if err != nil {
+		return err
+	}
+	defer records.reader.Close()
+	for {
+		record, err := records.readRecord()
+		if err != nil {
+			if errors.Is(err, io.EOF) {
+				return ctx.Err()
+			}
+			return fmt.Errorf("read process %s: %w", e.GetProcessName(processIndex), err)
+		}
+		if isContinued, err := visit(record); err != nil || !isContinued {
+			return err
+		}
+	}
+}
+
+// ReadAccess returns one access, or nil if it lies in a gap.
+func (e *Engine) ReadAccess(ctx context.Context, id causal.AccessID) (found *Record, err error) {
+	err = e.VisitRecords(ctx, id.Process, func(record *Record) (bool, error) {
+		if record.Access != nil && record.AccessNumber == id.Number {
+			found = record.CloneRecord()
+		}
+		return found == nil, nil
+	})
+	return found, err
+}
+
+func ignoreEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,141 @@
+package inspect
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"time"
+	"unsafe"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/opaque"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/access"
+	"reprise/internal/model/display"
+)
+
+// MaxValueSize bounds the bytes that are kept of a value or a line of output.
+const MaxValueSize = 4096
+
+// DecodedRequest is a request during its visit. Keeping it costs more than inspecting it.
+type DecodedRequest struct {
+	*traffic.Request
+	clock *access.Clock
+	// Operations are those of Request, or the one that was guessed if it has none.
+	Operations []protocol.Operation
+	// followsPrompt marks an opaque request that answers a password prompt.
+	followsPrompt bool
+	target        []byte // storage for FindOperation
+}
+
+// GetSendTime returns the time of the first send, or of the arrival of a notification.
+func (d *DecodedRequest) GetSendTime() time.Time {
+	if d.IsNotification {
+		return d.clock.GetWallTime(d.Reply.Last.Time)
+	}
+	return d.clock.GetWallTime(d.Send.First.Time)
+}
+
+// GetReplyTime returns the zero time if there is no reply.
+func (d *DecodedRequest) GetReplyTime() time.Time {
+	if !d.Reply.IsPresent() {
+		return time.Time{}
+	}
+	return d.clock.GetWallTime(d.Reply.Last.Time)
+}
+
+// FindOperation returns the first operation whose raw key isMatch accepts, or nil. The key is valid only during that call.
+func (d *DecodedRequest) FindOperation(isMatch func(key string) bool) *protocol.Operation {
+	for index := range d.Operations {
+		if d.target = d.Operations[index].AppendTarget(d.target[:0]); isMatch(unsafe.String(&d.target[0], len(d.target))) {
+			return &d.Operations[index]
+		}
+	}
+	return nil
+}
+
+// VisitRequests decodes the requests of a process to hidden components and data files.
+func (a *Analyzer) VisitRequests(ctx context.Context, processIndex int, visit func(*DecodedRequest)) error {
+	decoded := &DecodedRequest{clock: access.NewClock(a.Log, a.Processes[processIndex].Script)}
+	var guessed [1]protocol.Operation
+	isAtPrompt := map[uint32]bool{} // by connection
+	return a.Index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
+		decoded.Request, decoded.Operations = request, request.Operations
+		if channel := request.Connection.Channel; channel.IsFile && isCodePath(string(request.Operations[0].Key)) || !channel.IsFile && !a.IsHidden[channel.ID] {
+			return
+		}
+		if request.IsOpaque && opaque.GuessOperation(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
+			decoded.Operations = guessed[:]
+		}
+		if decoded.followsPrompt = request.IsOpaque && isAtPrompt[request.Connection.Number]; request.IsOpaque {
+			isAtPrompt[request.Connection.Number] = display.IsSecretPrompt(request.Reply.Bytes)
+		}
+		visit(decoded)
+	})
+}
+
+// guessRefusedKey takes the first operand of a refused request as its key. Decoders give such
+// a request no operation, since it had no effect, but it belongs in the history of the key.
+func (a *Analyzer) guessRefusedKey(request *protocol.Request, operation *protocol.Operation) bool {
+	if request.Outcome != protocol.OutcomeFailed || len(request.Operations) > 0 {
+		return false
+	}
+	sent, _, _ := strings.Cut(request.Summarize(request), " -> ")
+	words := bytes.Fields(a.Formatter.MaskBytes([]byte(sent)))
+	if len(words) > 1 {
+		key, _, _ := bytes.Cut(words[1], []byte(`="`)) // the value of an SNMP variable
+		*operation = protocol.Operation{Kind: protocol.KindRead, Key: key}
+	}
+	return len(words) > 1
+}
+
+func isSecretKey(key string) bool { return display.IsSecretName(strings.TrimSuffix(key, "]")) }
+
+// SummarizeRequest returns one line, such as `GET vlan/12 -> "7"`.
+func (a *Analyzer) SummarizeRequest(decoded *DecodedRequest) string {
+	if secret := decoded.FindOperation(isSecretKey); secret != nil && !a.Formatter.Reveal {
+		return secret.Kind.String() + " " + a.Formatter.FormatText(secret.FormatTarget()) + " " + display.Mask
+	}
+	if decoded.IsOpaque {
+		formatMessage := func(content []byte) string { return string(bytes.TrimSpace(a.Formatter.MaskBytes(content))) }
+		sent, received := formatMessage(decoded.Send.Bytes), formatMessage(decoded.Reply.Bytes)
+		if !a.Formatter.Reveal && decoded.followsPrompt {
+			sent = display.Mask
+		}
+		if !a.Formatter.Reveal && display.IsSecretQuery(decoded.Send.Bytes) {
+			received = display.Mask
+		}
+		return display.Escape(protocol.FormatSummary(decoded.Request.Request, sent, received))
+	}
+	sent, received, hasReply := strings.Cut(decoded.Summarize(decoded.Request.Request), " -> ")
+	if !strings.Contains(sent, " ") { // such as COMMIT, which does not say what it writes
+		sent += describeWrites(decoded.Operations)
+	}
+	if !hasReply {
+		return a.Formatter.FormatSummary(sent)
+	}
+	return a.Formatter.FormatSummary(sent) + " -> " + a.Formatter.FormatSummary(received)
+}
+
+// describeWrites returns a raw text such as ` (write vlan 7, ...)`, or "".
+func describeWrites(operations []protocol.Operation) string {
+	const maxWriteCount = 2
+	var writes []string
+	for index := 0; index < len(operations) && len(writes) <= maxWriteCount; index++ {
+		operation := &operations[index]
+		if !operation.Kind.IsMutation() || operation.Kind == protocol.KindUnlock {
+			continue
+		}
+		text := operation.Kind.String() + " " + operation.FormatTarget()
+		if len(writes) == maxWriteCount {
+			text = "..."
+		} else if value := operation.Value; value.State == protocol.StateKnown && len(value.Bytes) <= protocol.MaxSummaryPartSize {
+			text += " " + string(value.Bytes)
+		}
+		writes = append(writes, text)
+	}
+	if len(writes) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(writes, ", ") + ")"
+}

@@ -1,0 +1,242 @@
+package inspect
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// CodeFile is a file of code as one process read or mapped it.
+type CodeFile struct {
+	// Path is absolute, clean and raw.
+	Path    string
+	Content []byte
+	// IsComplete is false if the process read only the beginning, which Content holds.
+	IsComplete bool
+	// IsRuntime marks a file of the interpreter or system rather than of the script.
+	IsRuntime bool
+}
+
+// openCodeFile is the state of one open of a code file.
+type openCodeFile struct {
+	file         *CodeFile
+	offset, size int64
+}
+
+// codeCollector rebuilds code files from the opens, seeks, reads and mappings of one process.
+type codeCollector struct {
+	engine         *Engine
+	includeRuntime bool
+	programPaths   []string
+	opened         map[descriptor.ID]*openCodeFile
+	files          map[string]*CodeFile
+}
+
+// ListCodeFiles returns the code that a process read, sorted by path: the script and its
+// own modules and, if includeRuntime is true, the interpreter, libraries and system modules.
+func (e *Engine) ListCodeFiles(ctx context.Context, processIndex int, includeRuntime bool) ([]*CodeFile, error) {
+	collector := &codeCollector{engine: e, includeRuntime: includeRuntime, opened: map[descriptor.ID]*openCodeFile{}, files: map[string]*CodeFile{}}
+	err := e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.addRecord(ctx, record) })
+	files := slices.SortedFunc(maps.Values(collector.files), func(a, b *CodeFile) int { return strings.Compare(a.Path, b.Path) })
+	return files, err
+}
+
+func (c *codeCollector) addRecord(ctx context.Context, record *Record) error {
+	if record.Access == nil {
+		return c.addInput(ctx, record)
+	}
+	entry, exit := record.Access.Entry, record.Access.Exit
+	switch {
+	case exit == nil || exit.Result < 0:
+	case entry.Call == unix.SYS_EXECVE:
+		c.programPaths = findProgramNames(entry)
+	case record.Description == nil || record.Description.Kind != descriptor.KindFile:
+	case isOpenCall(entry.Call):
+		c.addOpen(record.Description, exit.Buffers.Find(event.RoleFileStatus))
+	case record.Access.IsReceive() && c.opened[record.Description.ID] != nil:
+		payload, err := record.Access.ReadPayload(ctx)
+		c.addRead(c.opened[record.Description.ID], entry, payload)
+		return err
+	}
+	return nil
+}
+
+// findProgramNames returns the base names of an execve's program and first operand, either
+// of which may be a script whose name has no extension.
+func findProgramNames(entry *event.Event) []string {
+	names := []string{path.Base(string(entry.Buffers.Find(event.RolePath)))}
+	isFirst := true
+	for role, argument := range entry.Buffers.All() {
+		if role != event.RoleArgument {
+			continue
+		}
+		if !isFirst && len(argument) > 0 && argument[0] != '-' && path.Ext(string(argument)) == "" {
+			return append(names, path.Base(string(argument)))
+		}
+		isFirst = false
+	}
+	return names
+}
+
+func (c *codeCollector) newCodeFile(filePath string) *CodeFile {
+	filePath = path.Clean("/" + filePath)
+	isProgram := slices.Contains(c.programPaths, path.Base(filePath))
+	file := &CodeFile{Path: filePath, IsRuntime: !isProgram && (IsLibraryPath(filePath) || !isSourcePath(filePath))}
+	if !isProgram && !isCodePath(filePath) || file.IsRuntime && !c.includeRuntime {
+		return nil
+	}
+	return file
+}
+
+func (c *codeCollector) addOpen(description *descriptor.Description, status []byte) {
+	const sizeOffset = 48 // of st_size in struct stat
+	file := c.newCodeFile(description.Path)
+	if file == nil || description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY {
+		return
+	}
+	opened := &openCodeFile{file: file}
+	if len(status) >= sizeOffset+8 {
+		opened.size = int64(binary.LittleEndian.Uint64(status[sizeOffset:]))
+	}
+	c.opened[description.ID] = opened
+}
+
+// addRead keeps the bytes that extend the known beginning of the file. Interpreters also
+// probe the end of a script, but then read it from its start.
+func (c *codeCollector) addRead(opened *openCodeFile, entry *event.Event, payload []byte) {
+	file, offset := opened.file, opened.offset
+	if entry.Call == unix.SYS_PREAD64 || entry.Call == unix.SYS_PREADV {
+		offset = int64(entry.Arguments[3])
+	} else {
+		opened.offset += int64(len(payload))
+	}
+	knownSize := int64(len(file.Content))
+	if offset >= 0 && offset <= knownSize && offset+int64(len(payload)) > knownSize {
+		file.Content = append(file.Content, payload[knownSize-offset:]...)
+	}
+	file.IsComplete = int64(len(file.Content)) >= opened.size
+	c.keepFile(file)
+}
+
+// keepFile prefers the first complete version of a file, and otherwise the longest.
+func (c *codeCollector) keepFile(file *CodeFile) {
+	if kept := c.files[file.Path]; kept == nil || !kept.IsComplete && len(file.Content) >= len(kept.Content) {
+		c.files[file.Path] = file
+	}
+}
+
+func (c *codeCollector) addInput(ctx context.Context, record *Record) error {
+	input := record.Event
+	if input.Kind != event.KindInput || input.GetErrno() != 0 {
+		return nil
+	}
+	if input.Call == unix.SYS_LSEEK && record.Description != nil && c.opened[record.Description.ID] != nil {
+		c.opened[record.Description.ID].offset = input.Result
+	}
+	hash := input.Buffers.Find(event.RoleFileContent | event.RoleReference)
+	if !c.includeRuntime || len(hash) != sha256.Size {
+		return nil
+	}
+	filePath := path.Clean("/" + string(input.Buffers.Find(event.RoleFilePath)))
+	if kept := c.files[filePath]; kept != nil && kept.IsComplete {
+		return nil
+	}
+	content, err := c.engine.Log.ReadBlob(ctx, event.Hash(hash))
+	c.keepFile(&CodeFile{Path: filePath, Content: content, IsComplete: true, IsRuntime: true})
+	return err
+}
+
+// WrittenFile is a file that WriteCodeFiles created.
+type WrittenFile struct {
+	RecordedPath string `json:"recorded_path"`
+	// Path is relative to the output directory.
+	Path       string `json:"path"`
+	Process    string `json:"process"`
+	Size       int    `json:"size"`
+	IsComplete bool   `json:"complete"`
+}
+
+// WriteCodeFiles writes the code of the processes under outputDirectory, each file at its
+// recorded path. A second version of a path gets the suffix ~2. Nothing is written outside
+// the directory, whatever the recording holds, and no existing file is replaced.
+func (e *Engine) WriteCodeFiles(ctx context.Context, processIndexes []int, includeRuntime bool, outputDirectory string) (written []WrittenFile, err error) {
+	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(outputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, root.Close()) }()
+	versionsByPath := map[string][]event.Hash{}
+	var filesByProcess [][]*CodeFile // of the processes from position on, which are read in parallel
+	for position, processIndex := range processIndexes {
+		if len(filesByProcess) == 0 {
+			batch := processIndexes[position:min(position+runtime.GOMAXPROCS(0), len(processIndexes))]
+			if filesByProcess, err = MapInParallel(ctx, batch, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+				return e.ListCodeFiles(ctx, processIndex, includeRuntime)
+			}); err != nil {
+				return written, err
+			}
+		}
+		files := filesByProcess[0]
+		filesByProcess = filesByProcess[1:]
+		for _, file := range files {
+			hash, versions := event.Hash(sha256.Sum256(file.Content)), versionsByPath[file.Path]
+			if slices.Contains(versions, hash) || !file.IsComplete && len(versions) > 0 {
+				continue
+			}
+			versionsByPath[file.Path] = append(versions, hash)
+			name := strings.TrimPrefix(file.Path, "/")
+			if len(versions) > 0 {
+				name += fmt.Sprintf("~%d", len(versions)+1)
+			}
+			if err := createFile(root, name, file.Content); err != nil {
+				return written, fmt.Errorf("write %q under %s: %w", name, outputDirectory, err)
+			}
+			written = append(written, WrittenFile{file.Path, name, e.Processes[processIndex].Name, len(file.Content), file.IsComplete})
+		}
+	}
+	return written, nil
+}
+
+// createFile refuses to replace a file with other content, which may be the user's edit.
+func createFile(root *os.Root, name string, content []byte) error {
+	if existing, err := root.ReadFile(name); err == nil && slices.Equal(existing, content) {
+		return nil
+	}
+	if err := root.MkdirAll(path.Dir(name), 0o700); err != nil {
+		return err
+	}
+	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}
+
+// LoadScriptFiles returns the script and its own modules, as one process read them.
+func (e *Engine) LoadScriptFiles(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+	return LoadCachedForProcess(ctx, e, "code", processIndex, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+		return e.ListCodeFiles(ctx, processIndex, false)
+	})
+}
+
+// FormatSourceLine returns a line of code without its terminator.
+func (e *Engine) FormatSourceLine(line string) string {
+	return e.Formatter.FormatLines(strings.TrimRight(line, "\r\n"))
+}

@@ -1,0 +1,262 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
+	"reprise/internal/recording"
+)
+
+// maxConditionLength bounds the text of a breakpoint.
+const maxConditionLength = 4096
+
+// ConditionKinds are the words that start a condition. A condition may also be PROCESS:NUMBER.
+var ConditionKinds = []string{"key", "write", "peer", "payload", "errno", "call", "error"}
+
+// Breakpoint stops the replay where all of its conditions hold at once, each in another process.
+//
+// A replay repeats its recording, so the accesses that match are found in the recording
+// beforehand. That makes a breakpoint free while the replay runs, and lets it work backward.
+type Breakpoint struct {
+	Number int
+	// Text is escaped.
+	Text string
+	// hits holds, for each condition, the matching accesses in order of time.
+	hits [][]target
+}
+
+// GetHitCounts returns the number of matching accesses of each condition.
+func (b *Breakpoint) GetHitCounts() []int {
+	counts := make([]int, len(b.hits))
+	for index, hits := range b.hits {
+		counts[index] = len(hits)
+	}
+	return counts
+}
+
+// condition is KIND [OPERAND] [in PROCESS], or an access if kind is empty.
+type condition struct{ kind, operand, processPattern string }
+
+// parseConditions parses CONDITION [and CONDITION]...
+func parseConditions(text string) ([]condition, error) {
+	if len(text) > maxConditionLength {
+		return nil, fmt.Errorf("the breakpoint has %d bytes and the limit is %d", len(text), maxConditionLength)
+	}
+	var conditions []condition
+	for _, part := range regexp.MustCompile(`\s+(?:and|&&)\s+`).Split(strings.TrimSpace(text), -1) {
+		var parsed condition
+		if index := strings.LastIndex(part, " in "); index >= 0 {
+			part, parsed.processPattern = part[:index], strings.TrimSpace(part[index+len(" in "):])
+		}
+		kind, operand, _ := strings.Cut(strings.TrimSpace(part), " ")
+		parsed.kind, parsed.operand = kind, strings.TrimSpace(operand)
+		switch isKind := slices.Contains(ConditionKinds, kind); {
+		case !isKind && strings.Contains(part, ":") && parsed.processPattern == "":
+			parsed.kind, parsed.operand = "", strings.TrimSpace(part)
+		case !isKind:
+			return nil, fmt.Errorf("condition %q is neither PROCESS:NUMBER nor starts with one of %s", part, strings.Join(ConditionKinds, ", "))
+		case kind == "error" && parsed.operand != "":
+			return nil, fmt.Errorf("condition %q: error takes no operand; use errno NAME", part)
+		case kind != "error" && parsed.operand == "":
+			return nil, fmt.Errorf("condition %q needs an operand", part)
+		}
+		conditions = append(conditions, parsed)
+	}
+	return conditions, nil
+}
+
+// AddBreakpoint parses text and searches the replayed processes for the accesses that match.
+func (p *Player) AddBreakpoint(ctx context.Context, text string) (*Breakpoint, error) {
+	conditions, err := parseConditions(text)
+	if err != nil {
+		return nil, err
+	}
+	breakpoint := &Breakpoint{Number: p.lastBreakpoint + 1, Text: display.Escape(strings.TrimSpace(text))}
+	for _, parsed := range conditions {
+		hits, err := p.findHits(ctx, parsed)
+		if err != nil {
+			return nil, err
+		}
+		if len(hits) == 0 {
+			return nil, fmt.Errorf("no access of a replayed process matches %q", strings.TrimSpace(parsed.kind+" "+parsed.operand))
+		}
+		slices.SortStableFunc(hits, compareTargetTimes)
+		breakpoint.hits = append(breakpoint.hits, slices.Compact(hits))
+	}
+	p.lastBreakpoint, p.breakpoints = breakpoint.Number, append(p.breakpoints, breakpoint)
+	return breakpoint, nil
+}
+
+// ListBreakpoints returns the breakpoints in order of number.
+func (p *Player) ListBreakpoints() []*Breakpoint { return p.breakpoints }
+
+// DeleteBreakpoint deletes one breakpoint, or all if number is 0.
+func (p *Player) DeleteBreakpoint(number int) error {
+	remaining := slices.DeleteFunc(slices.Clone(p.breakpoints), func(breakpoint *Breakpoint) bool { return number == 0 || breakpoint.Number == number })
+	if number != 0 && len(remaining) == len(p.breakpoints) {
+		return fmt.Errorf("there is no breakpoint %d", number)
+	}
+	p.breakpoints = remaining
+	return nil
+}
+
+func (p *Player) findHits(ctx context.Context, parsed condition) ([]target, error) {
+	if parsed.kind == "" {
+		processIndex, number, err := recording.ParseAccess(p.Processes, parsed.operand)
+		if err != nil || !slices.Contains(p.selected, processIndex) {
+			return nil, err
+		}
+		id := causal.AccessID{Process: processIndex, Number: number}
+		instant, err := p.readEntryTime(ctx, id)
+		return []target{{id, instant}}, err
+	}
+	processIndexes := p.selected
+	if parsed.processPattern != "" {
+		matches, err := recording.SelectProcesses(p.Processes, []string{parsed.processPattern})
+		if err != nil {
+			return nil, err
+		}
+		processIndexes = slices.DeleteFunc(matches, func(index int) bool { return !slices.Contains(p.selected, index) })
+	}
+	isMatch, err := newRecordMatcher(ctx, parsed)
+	if err != nil {
+		return nil, err
+	}
+	hitsByProcess, err := inspect.MapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]target, error) {
+		if isMatch == nil {
+			return p.findKeyHits(ctx, processIndex, parsed)
+		}
+		return p.findRecordHits(ctx, processIndex, isMatch)
+	})
+	return slices.Concat(hitsByProcess...), err
+}
+
+// newRecordMatcher returns nil for a condition on decoded requests.
+func newRecordMatcher(ctx context.Context, parsed condition) (func(*inspect.Record) (bool, error), error) {
+	var isMatch func(*inspect.Record) bool
+	switch parsed.kind {
+	case "payload":
+		pattern, err := inspect.CompilePattern(parsed.operand)
+		return func(record *inspect.Record) (bool, error) {
+			content, err := record.FindMatch(ctx, pattern)
+			return content != nil, err
+		}, err
+	case "peer":
+		isMatch = func(record *inspect.Record) bool {
+			return record.Description.IsSocket() && inspect.MatchPeer(parsed.operand, record.GetTarget())
+		}
+	case "errno":
+		isMatch = func(record *inspect.Record) bool {
+			return strings.EqualFold(display.GetErrnoName(record.GetErrno()), parsed.operand) && !record.IsCodeLoading()
+		}
+	case "call":
+		isMatch = func(record *inspect.Record) bool {
+			return record.GetCall().String() == parsed.operand && !record.IsCodeLoading()
+		}
+	case "error":
+		isMatch = (*inspect.Record).IsError
+	default:
+		return nil, nil
+	}
+	return func(record *inspect.Record) (bool, error) {
+		return (record.Access != nil || record.GetErrno() != 0) && isMatch(record), nil
+	}, nil
+}
+
+// findRecordHits attributes TLS plaintext and the error of a socket to the access before them.
+func (p *Player) findRecordHits(ctx context.Context, processIndex int, isMatch func(*inspect.Record) (bool, error)) (hits []target, err error) {
+	last := target{AccessID: causal.AccessID{Process: processIndex}}
+	err = p.VisitRecords(ctx, processIndex, func(record *inspect.Record) (bool, error) {
+		if record.Access != nil {
+			last.Number, last.time = record.AccessNumber, record.Access.GetEntryTime()
+		}
+		isHit, err := isMatch(record)
+		if isHit && last.Number != 0 {
+			hits = append(hits, last)
+		}
+		return true, err
+	})
+	return hits, err
+}
+
+func (p *Player) findKeyHits(ctx context.Context, processIndex int, parsed condition) (hits []target, err error) {
+	err = p.VisitRequests(ctx, processIndex, func(request *inspect.DecodedRequest) {
+		if slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
+			return (parsed.kind == "key" || operation.Kind.IsMutation()) && inspect.MatchKey(parsed.operand, operation.FormatTarget())
+		}) {
+			hits = append(hits, target{causal.AccessID{Process: processIndex, Number: request.GetAccess()}, request.GetSendTime()})
+		}
+	})
+	return hits, err
+}
+
+// findNextTargets returns the first hit of each condition that lies ahead and has
+// not been reported, or nil if a condition has none.
+func (p *Player) findNextTargets(breakpoint *Breakpoint) []target {
+	var targets []target
+	for _, hits := range breakpoint.hits {
+		index := slices.IndexFunc(hits, func(hit target) bool {
+			return !p.isPassed(hit.AccessID) && !p.isReported[hit.AccessID] &&
+				!slices.ContainsFunc(targets, func(other target) bool { return other.Process == hit.Process })
+		})
+		if index < 0 {
+			return nil
+		}
+		targets = append(targets, hits[index])
+	}
+	return targets
+}
+
+func compareTargetTimes(first, second target) int { return first.time.Compare(second.time) }
+
+// ContinueForward runs to the next breakpoint and returns it, or runs to the end and returns nil.
+func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
+	for {
+		var best *Breakpoint
+		var bestTargets []target
+		for _, breakpoint := range p.breakpoints {
+			targets := p.findNextTargets(breakpoint)
+			if targets != nil && (best == nil || slices.MaxFunc(targets, compareTargetTimes).time.Before(slices.MaxFunc(bestTargets, compareTargetTimes).time)) {
+				best, bestTargets = breakpoint, targets
+			}
+		}
+		if best == nil {
+			return nil, p.RunToEnd(ctx)
+		}
+		err := p.movePlayer(func() error { return p.runToTargets(ctx, bestTargets, targetsAhead) })
+		conflict, isConflict := errors.AsType[*pinConflictError](err)
+		if !isConflict {
+			return best, err
+		}
+		// A hit that must be passed before another can be reached is part of no later stop either.
+		p.isReported[conflict.passed] = true
+	}
+}
+
+// ContinueBack returns to the previous hit of a breakpoint that has one condition, or to the start.
+func (p *Player) ContinueBack(ctx context.Context) (*Breakpoint, error) {
+	var best *Breakpoint
+	var bestHit target
+	for _, breakpoint := range p.breakpoints {
+		for _, hit := range breakpoint.hits[0] {
+			if len(breakpoint.hits) == 1 && p.isPassed(hit.AccessID) && hit.time.After(bestHit.time) {
+				best, bestHit = breakpoint, hit
+			}
+		}
+	}
+	if best == nil {
+		return nil, p.RestartReplay(ctx)
+	}
+	return best, p.movePlayer(func() error { return p.runToTargets(ctx, []target{bestHit}, targetsAtTheirTime) })
+}
+
+// ListTargets returns the accesses that the last move was to stop before.
+func (p *Player) ListTargets() []causal.AccessID { return p.stop.targets }

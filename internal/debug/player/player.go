@@ -1,0 +1,284 @@
+// Package player drives a replay from stop to stop, forward and backward, and inspects Python at a stop.
+package player
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/timeline"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+	"reprise/internal/replay"
+)
+
+// Player drives a real replay from one stop to another. Every stop is a causally consistent
+// cut, because the replay's gates stay in force and the player only holds processes back.
+//
+// A process stops before the Entry of an access, where its stack shows the line that makes
+// the call, or inside an access that had not returned at that time. Going back continues
+// from a checkpoint, or starts a new replay, and runs to the earlier cut. Methods must not be called concurrently.
+type Player struct {
+	*timeline.Timeline
+	// OnOutput, if set, receives what the scripts write while the player moves forward.
+	// It is called concurrently for different scripts.
+	OnOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
+
+	selected []int
+	// plan has no gates.
+	plan  *causal.Plan
+	gates *gateLog
+	// background ends after cancel.
+	background sync.WaitGroup
+	cancel     context.CancelFunc
+	*execution
+	checkpoints checkpointSet
+
+	stop    stop
+	history []stop
+
+	breakpoints    []*Breakpoint
+	lastBreakpoint int
+	// isReported holds the accesses before which this replay has already stopped.
+	isReported     map[causal.AccessID]bool
+	filesByProcess map[int][]*inspect.CodeFile
+}
+
+// stop is a state to which the player can return.
+type stop struct {
+	// cut holds the next event of each process.
+	cut []uint64
+	// enteredCounts holds, by process, the last access that was entered.
+	enteredCounts []uint64
+	// time is the recorded time of the cut. A process that was stepped alone may be ahead of it.
+	time    time.Time
+	targets []causal.AccessID
+	current int
+}
+
+// target is an access before which a process is to stop, with its recorded time.
+type target struct {
+	causal.AccessID
+	time time.Time
+}
+
+// targetMode refines runToTargets.
+type targetMode uint8
+
+const (
+	// targetsAhead never goes back, also for a target that a gate has held past its recorded time.
+	targetsAhead targetMode = iota
+	// targetsWithGatesOpen also runs whatever must precede the targets' accesses.
+	targetsWithGatesOpen
+	// targetsAtTheirTime returns to the recorded time of the targets, which a gate may then hold.
+	targetsAtTheirTime
+)
+
+// pinConflictError says that one target can be reached only after another is passed.
+type pinConflictError struct{ passed causal.AccessID }
+
+func (e *pinConflictError) Error() string { return "the accesses are not concurrent" }
+
+// New returns a player at the start of the scripts to which the processes belong.
+// The caller closes it.
+func New(ctx context.Context, lanes *timeline.Timeline, processIndexes []int) (*Player, error) {
+	if len(processIndexes) == 0 {
+		return nil, errors.New("the recording has no process to replay")
+	}
+	created := &Player{Timeline: lanes, selected: replay.ExpandSelection(lanes.Processes, processIndexes), execution: &execution{}}
+	created.stop.enteredCounts = make([]uint64, len(lanes.Processes))
+	created.stop.current, created.filesByProcess = created.selected[0], map[int][]*inspect.CodeFile{}
+	var err error
+	if created.plan, err = lanes.Index.CountEdges(created.selected, true); err != nil {
+		return nil, err
+	}
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	created.gates, created.cancel = newGateLog(len(lanes.Processes), created.selected), cancel
+	created.background.Go(func() { created.gates.collectGates(lifetime, lanes.Index) })
+	if err = created.restartSession(ctx, nil); err != nil {
+		return nil, errors.Join(err, created.Close())
+	}
+	return created, nil
+}
+
+// Close ends the replay and its checkpoints.
+func (p *Player) Close() error {
+	defer p.background.Wait()
+	defer p.cancel()
+	return errors.Join(p.closeSession(), p.discardCheckpoints(func(*checkpoint) bool { return true }))
+}
+
+// ListSelected returns the indexes of the replayed processes.
+func (p *Player) ListSelected() []int { return p.selected }
+
+// GetCurrent returns the process that Step and the Python commands act on.
+func (p *Player) GetCurrent() int { return p.stop.current }
+
+// GetTime returns the recorded time of the stop, which is zero at the start.
+func (p *Player) GetTime() time.Time { return p.stop.time }
+
+// SetCurrent selects the process that Step and the Python commands act on.
+func (p *Player) SetCurrent(processIndex int) error {
+	err := p.checkSelected(processIndex)
+	if err == nil {
+		p.stop.current = processIndex
+	}
+	return err
+}
+
+func (p *Player) checkSelected(processIndex int) error {
+	if _, isSelected := slices.BinarySearch(p.selected, processIndex); !isSelected {
+		return fmt.Errorf("%s is not being replayed; select it with -p", p.GetProcessName(processIndex))
+	}
+	return nil
+}
+
+// restartSession starts a new replay and runs each process until it has entered the access
+// in enteredCounts, which is nil for the start.
+func (p *Player) restartSession(ctx context.Context, enteredCounts []uint64) error {
+	if err := p.closeSession(); err != nil {
+		return err
+	}
+	p.execution, p.isReported = p.newExecution(), map[causal.AccessID]bool{}
+	if err := p.startExecution(p.execution, enteredCounts); err != nil {
+		return err
+	}
+	return p.runSession(ctx)
+}
+
+// runSession runs until every process is held by its limit or a gate. If ctx is canceled, the
+// processes stop wherever they are, which is also a consistent cut.
+func (p *Player) runSession(ctx context.Context) error {
+	if p.session == nil {
+		return errors.New("the replay has ended after an error; restart it")
+	}
+	result, err := p.session.Run(ctx)
+	if err != nil && ctx.Err() != nil {
+		p.clearLimits()
+		result, err = p.session.Run(context.WithoutCancel(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	p.statuses = make(map[int]replay.ProcessStatus, len(result.Processes))
+	for _, status := range result.Processes {
+		p.statuses[status.Process] = status
+	}
+	if divergence := result.Divergence; divergence != nil {
+		return p.describeDivergence(divergence)
+	}
+	return ctx.Err()
+}
+
+func (p *Player) describeDivergence(divergence *replay.Divergence) error {
+	detail := p.Formatter.FormatText(divergence.Reason)
+	if divergence.Expected != nil && divergence.Actual != nil {
+		expected, actual := p.Formatter.FormatMismatch(divergence.Expected, divergence.Actual)
+		detail = fmt.Sprintf("expected %s, but the script called %s", expected, actual)
+	}
+	return fmt.Errorf("the replay diverged at %s: %s", p.FormatAccess(divergence.Process, divergence.Access), detail)
+}
+
+// clearLimits holds every process where it is.
+func (p *Player) clearLimits() {
+	p.timeLimit = time.Time{}
+	for _, processIndex := range p.selected {
+		limit := &p.limits[processIndex]
+		limit.eventIndex, limit.requiredAccess, limit.pin = 0, 0, 0
+	}
+}
+
+// movePlayer records the present stop for UndoMove and calls move, which sets limits and runs.
+func (p *Player) movePlayer(move func() error) error {
+	previous := p.stop
+	p.isOutputSuppressed = false
+	err := move()
+	p.clearLimits()
+	p.stop.cut, p.stop.enteredCounts = make([]uint64, len(p.selected)), p.listEnteredCounts()
+	for position, processIndex := range p.selected {
+		switch status := p.statuses[processIndex]; {
+		case status.Next != nil:
+			p.stop.cut[position] = status.Next.Index
+		case status.State != replay.StateNotStarted:
+			p.stop.cut[position] = math.MaxUint64
+		}
+	}
+	if !slices.Equal(previous.cut, p.stop.cut) {
+		p.history = append(p.history, previous)
+	}
+	return errors.Join(err, p.updateCheckpoints())
+}
+
+// isPassed reports whether a process has entered an access.
+func (p *Player) isPassed(id causal.AccessID) bool {
+	return p.statuses[id.Process].EnteredCount >= id.Number
+}
+
+func (p *Player) isReached(id causal.AccessID) bool {
+	next := p.statuses[id.Process].Next
+	return next != nil && next.Kind == event.KindEntry && next.Access >= id.Number
+}
+
+// runToTargets stops each target's process before its access, and every other process at
+// the recorded time of the earliest target, or later if a target depends on it.
+func (p *Player) runToTargets(ctx context.Context, targets []target, mode targetMode) error {
+	earliest := slices.MinFunc(targets, compareTargetTimes)
+	if mode != targetsAhead && earliest.time.Before(p.stop.time) || slices.ContainsFunc(targets, func(t target) bool { return p.isPassed(t.AccessID) }) {
+		if err := p.rewindBefore(ctx, earliest, targets); err != nil {
+			return err
+		}
+	}
+	if mode != targetsAhead || earliest.time.After(p.stop.time) {
+		p.stop.time = earliest.time
+	}
+	p.timeLimit, p.stop.current, p.stop.targets = p.stop.time, earliest.Process, nil
+	for _, current := range targets {
+		p.limits[current.Process].pin, p.stop.targets = current.Number, append(p.stop.targets, current.AccessID)
+	}
+	for {
+		if err := p.runSession(ctx); err != nil {
+			return err
+		}
+		index := slices.IndexFunc(p.stop.targets, func(id causal.AccessID) bool {
+			return !p.isReached(id) || mode == targetsWithGatesOpen && p.statuses[id.Process].State == replay.StateWaiting
+		})
+		if index < 0 {
+			p.isReported[earliest.AccessID] = true
+			return nil
+		}
+		if err := p.releaseBlocker(p.stop.targets[index]); err != nil {
+			return err
+		}
+	}
+}
+
+// releaseBlocker follows the gates from a process that has not reached its target to the
+// process that the player holds, and lets that one run as far as is needed.
+func (p *Player) releaseBlocker(unreached causal.AccessID) error {
+	awaited := unreached
+	for range len(p.selected) + 1 {
+		switch status := p.statuses[awaited.Process]; status.State {
+		case replay.StateWaiting:
+			awaited = causal.AccessID{Process: int(status.Gate.Process), Number: max(uint64(status.Gate.EnteredAccess), p.statuses[int(status.Gate.Process)].EnteredCount+1)}
+		case replay.StateNotStarted:
+			awaited = causal.AccessID{Process: p.Processes[awaited.Process].Parent, Number: p.Processes[awaited.Process].ForkAccess}
+		case replay.StateHeld:
+			limit := &p.limits[awaited.Process]
+			if limit.pin != 0 {
+				return &pinConflictError{causal.AccessID{Process: awaited.Process, Number: limit.pin}}
+			}
+			limit.requiredAccess = max(awaited.Number, limit.enteredAccess+1)
+			return nil
+		default:
+			position := p.GetPosition(awaited.Process)
+			return fmt.Errorf("%s cannot be reached: %s %s", p.FormatAccess(unreached.Process, unreached.Number), p.GetProcessName(awaited.Process), position.Description)
+		}
+	}
+	return fmt.Errorf("%s cannot be reached: its gates form a cycle", p.FormatAccess(unreached.Process, unreached.Number))
+}

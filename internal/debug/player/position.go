@@ -1,0 +1,78 @@
+package player
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
+	"reprise/internal/replay"
+)
+
+// Position is where one process stands at a stop.
+type Position struct {
+	Process int
+	// Access is the access that the process is about to enter or is inside of, or else 0.
+	Access uint64
+	// Time is the recorded time of the next event. It is zero unless the process is live.
+	Time time.Time
+	// Description completes a sentence that starts with the name of the process.
+	Description string
+	// Awaited is the access that holds the process at a gate, or nil.
+	Awaited                     *causal.AccessID
+	IsInside, IsAtGap, HasEnded bool
+}
+
+// HasLiveProcess reports whether any process can still run.
+func (p *Player) HasLiveProcess() bool {
+	return slices.ContainsFunc(p.selected, func(processIndex int) bool { return p.statuses[processIndex].Next != nil })
+}
+
+// GetPosition returns where a replayed process stands.
+func (p *Player) GetPosition(processIndex int) Position {
+	status := p.statuses[processIndex]
+	position := Position{Process: processIndex}
+	switch {
+	case status.State == replay.StateNotStarted:
+		position.Description = "has not started"
+	case status.State == replay.StateAtGap:
+		position.Description, position.IsAtGap = "stopped at a "+display.FormatGap(status.Gap), true
+	case status.State == replay.StateEnded:
+		position.Description, position.HasEnded = inspect.FormatEnd(status.WaitStatus), true
+	case status.Next == nil:
+		position.Description = "was interrupted"
+	default:
+		position.Access, position.Time = status.Next.Access, p.limits[processIndex].clock.GetWallTime(status.Next.Time)
+		position.Description = fmt.Sprintf("is before access %d (%s)", position.Access, status.Next.Call)
+		if position.IsInside = status.Next.Kind != event.KindEntry; position.IsInside {
+			position.Description = fmt.Sprintf("is inside access %d (%s)", position.Access, status.Next.Call)
+		}
+	}
+	if status.State == replay.StateWaiting {
+		position.Awaited = &causal.AccessID{Process: int(status.Gate.Process), Number: uint64(status.Gate.EnteredAccess)}
+	}
+	return position
+}
+
+// ExplainWait returns the edge that holds a process whose Position has Awaited.
+func (p *Player) ExplainWait(processIndex int) (inspect.Link, error) {
+	const maxEdgeDistance = 256 // from the gate back to the send of its request
+	gate := p.statuses[processIndex].Gate
+	awaited := causal.AccessID{Process: int(gate.Process), Number: uint64(gate.EnteredAccess)}
+	for edge, err := range p.Index.ReadEdgesTo(processIndex, uint64(gate.Access-min(gate.Access, maxEdgeDistance)), uint64(gate.Access)) {
+		if err != nil {
+			return inspect.Link{}, err
+		}
+		if edge.From == awaited && !edge.IsRejected && edge.GateAccess == uint64(gate.Access) {
+			return p.NewLink(&edge), nil
+		}
+	}
+	link := inspect.Link{From: p.FormatAccess(awaited.Process, awaited.Number), Origin: inspect.OriginRecorded, Evidence: "through other processes"}
+	if gate.IsInferred {
+		link.Origin, link.Confidence = inspect.OriginInferred, inspect.ConfidenceIndirect
+	}
+	return link, nil
+}

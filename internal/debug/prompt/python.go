@@ -1,0 +1,141 @@
+package prompt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"reprise/internal/debug/player"
+)
+
+// readFrames returns the stack of the current process and the index of the selected frame.
+func (i *Interpreter) readFrames(ctx context.Context) ([]player.Frame, int, error) {
+	frames, err := i.player.ReadStack(ctx)
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case len(frames) == 0:
+		return nil, 0, errors.New("no Python code is running")
+	case i.frameIndex >= 0:
+		return frames, min(i.frameIndex, len(frames)-1), nil
+	default:
+		return frames, player.FindMainFrame(frames), nil
+	}
+}
+
+func (i *Interpreter) printStack(ctx context.Context, _ string) error {
+	frames, selected, err := i.readFrames(ctx)
+	for index, frame := range frames {
+		marker := " "
+		if index == selected {
+			marker = "*"
+		}
+		i.printLine("%s#%d %s at %s:%d", marker, index, frame.Function, frame.Path, frame.Line)
+		if frame.Text != "" {
+			i.printLine("      %s", frame.Text)
+		}
+	}
+	return err
+}
+
+func (i *Interpreter) changeFrame(ctx context.Context, getIndex func(selected int) int) error {
+	frames, selected, err := i.readFrames(ctx)
+	if err != nil {
+		return err
+	}
+	index := getIndex(selected)
+	if index < 0 || index >= len(frames) {
+		return fmt.Errorf("the stack has frames 0 to %d, not %d", len(frames)-1, index)
+	}
+	i.frameIndex = index
+	i.printLine("#%d %s", index, frames[index].FormatLine())
+	return nil
+}
+
+func (i *Interpreter) selectFrame(ctx context.Context, numberText string) error {
+	number, err := strconv.Atoi(numberText)
+	if err != nil {
+		return fmt.Errorf("NUMBER is %q, expected the number of a frame", numberText)
+	}
+	return i.changeFrame(ctx, func(int) int { return number })
+}
+
+func (i *Interpreter) selectCaller(ctx context.Context, _ string) error {
+	return i.changeFrame(ctx, func(selected int) int { return selected + 1 })
+}
+
+func (i *Interpreter) selectCallee(ctx context.Context, _ string) error {
+	return i.changeFrame(ctx, func(selected int) int { return selected - 1 })
+}
+
+func (i *Interpreter) printSource(ctx context.Context, _ string) error {
+	const contextCount = 5
+	frames, selected, err := i.readFrames(ctx)
+	if err != nil {
+		return err
+	}
+	frame := &frames[selected]
+	lines, err := i.player.ReadSourceLines(ctx, frame)
+	if err == nil && len(lines) == 0 {
+		return fmt.Errorf("the recording lacks %s: Python loaded its bytecode, or it is a library", frame.Path)
+	}
+	for index, line := range lines {
+		if number, marker := index+1, "  "; number >= frame.Line-contextCount && number <= frame.Line+contextCount {
+			if number == frame.Line {
+				marker = "=>"
+			}
+			i.printLine("%s %4d  %s", marker, number, line)
+		}
+	}
+	return err
+}
+
+func (i *Interpreter) printVariables(ctx context.Context, _ string) error {
+	_, selected, err := i.readFrames(ctx)
+	if err != nil {
+		return err
+	}
+	variables, err := i.player.ListVariables(ctx, selected)
+	for _, variable := range variables {
+		i.printLine("%s = %s", variable.Name, variable.Value)
+	}
+	return err
+}
+
+func (i *Interpreter) printValue(ctx context.Context, expression string) error {
+	_, selected, err := i.readFrames(ctx)
+	if err != nil {
+		return err
+	}
+	variables, err := i.player.EvaluateExpression(ctx, selected, expression)
+	for _, variable := range variables {
+		i.printLine("%s", variable.Value)
+	}
+	return err
+}
+
+func (i *Interpreter) runPdb(ctx context.Context, _ string) error {
+	_, selected, err := i.readFrames(ctx)
+	if err != nil {
+		return err
+	}
+	prompt := "" // the output since the last line feed
+	return i.player.RunPdb(ctx, selected, player.Console{
+		WriteText: func(text string) {
+			text = prompt + text
+			end := strings.LastIndexByte(text, '\n') + 1
+			_, _ = io.WriteString(i.output, text[:end])
+			prompt = text[end:]
+		},
+		ReadLine: func() string {
+			line, err := i.readLine(prompt)
+			if prompt = ""; err != nil {
+				return ""
+			}
+			return line + "\n"
+		},
+	})
+}

@@ -1,0 +1,180 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"reprise/internal/debug/explain"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
+)
+
+type runResponse struct {
+	Name  string `json:"name"`
+	Start string `json:"start"`
+	// TimeOfDay is the start of the run in milliseconds since the server's midnight.
+	TimeOfDay   float64             `json:"timeOfDay"`
+	Duration    float64             `json:"duration"`
+	AccessCount uint64              `json:"accessCount"`
+	Processes   []processResponse   `json:"processes"`
+	Components  []componentResponse `json:"components"`
+}
+
+type processResponse struct {
+	Index     int     `json:"index"`
+	Script    int     `json:"script"`
+	Name      string  `json:"name"`
+	Host      string  `json:"host"`
+	Start     float64 `json:"start"`
+	End       float64 `json:"end"`
+	Status    string  `json:"status"`
+	HasFailed bool    `json:"hasFailed"`
+	GapCount  int     `json:"gapCount"`
+}
+
+type componentResponse struct {
+	ID       string `json:"id"`
+	Name     string `json:"name"`
+	Protocol string `json:"protocol"`
+}
+
+// formatChannelID returns text, because a JavaScript number cannot hold 64 bits.
+func formatChannelID(id uint64) string {
+	if id == 0 {
+		return ""
+	}
+	return strconv.FormatUint(id, 36)
+}
+
+func (s *Server) getRun(context.Context, *query) (any, error) {
+	_, end := s.timeline.GetRunSpan()
+	hour, minute, second := s.origin.Local().Clock()
+	response := runResponse{Name: display.Escape(s.runName), Start: display.FormatTime(s.origin), Duration: s.getOffset(end),
+		TimeOfDay: float64((hour*60+minute)*60+second)*1e3 + float64(s.origin.Nanosecond())/1e6, Components: []componentResponse{}}
+	for _, index := range s.selected {
+		process := &s.timeline.Processes[index]
+		start, end := s.timeline.GetTimeSpan(index)
+		response.AccessCount += process.AccessCount
+		response.Processes = append(response.Processes, processResponse{
+			Index: index, Script: s.timeline.GetScriptIndex(index), Name: s.timeline.GetProcessName(index), Host: display.Escape(process.Script.Host),
+			Start: s.getOffset(start), End: s.getOffset(end), Status: display.FormatWaitStatus(process.WaitStatus),
+			HasFailed: process.WaitStatus > 0, GapCount: len(process.Gaps),
+		})
+	}
+	for _, component := range s.timeline.Index.ListComponents() {
+		response.Components = append(response.Components, componentResponse{formatChannelID(component.ChannelID), display.Escape(component.Name), component.Statistics.Protocol})
+	}
+	return response, nil
+}
+
+type explanationResponse struct {
+	Failure     string         `json:"failure"`
+	Process     int            `json:"process"`
+	Time        float64        `json:"time"`
+	Output      []string       `json:"output"`
+	Title       string         `json:"title"`
+	Description string         `json:"description"`
+	Steps       []stepResponse `json:"steps"`
+	Caveats     []string       `json:"caveats"`
+	Command     string         `json:"command"`
+}
+
+type stepResponse struct {
+	Process  int            `json:"process"`
+	Access   uint64         `json:"access"`
+	Location string         `json:"location"`
+	Time     float64        `json:"time"`
+	Channel  string         `json:"channel"`
+	Text     string         `json:"text"`
+	Note     string         `json:"note"`
+	After    []inspect.Link `json:"after"`
+	Code     string         `json:"code"`
+}
+
+// getExplanation explains the given access, or else the failure. It returns null if nothing failed.
+func (s *Server) getExplanation(ctx context.Context, parameters *query) (any, error) {
+	if parameters.getText("process") == "" {
+		return s.explainFailure()
+	}
+	id := parameters.getAccessID()
+	if parameters.err != nil {
+		return nil, parameters.err
+	}
+	return s.buildExplanation(ctx, func(ctx context.Context) (*explain.Explanation, error) { return s.explainer.ExplainAccess(ctx, id) })
+}
+
+func (s *Server) buildExplanation(ctx context.Context, compute func(context.Context) (*explain.Explanation, error)) (*explanationResponse, error) {
+	explanation, err := compute(ctx)
+	if errors.Is(err, explain.ErrNoFailure) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for _, step := range explanation.Steps {
+		s.preloadLanes(ctx, []int{step.ID.Process})
+	}
+	if err := s.explainer.LocateCode(ctx, explanation, explain.StacksIfQuick); err != nil {
+		return nil, err
+	}
+	failure := explanation.Failure
+	response := &explanationResponse{
+		Failure: s.timeline.FormatAccess(failure.ID.Process, failure.Access) + " " + failure.Description, Process: failure.ID.Process,
+		Time: s.getOffset(failure.Time), Output: failure.Output, Steps: []stepResponse{}, Caveats: explanation.Caveats,
+		Command: explanation.FormatCommand("replay", s.runName),
+	}
+	if cause := explanation.Cause; cause != nil {
+		response.Title, response.Description = cause.Kind.FormatTitle(), cause.Description
+	}
+	for _, step := range explanation.Steps {
+		code := ""
+		if step.Code != nil {
+			code = step.Code.FormatLine()
+		}
+		response.Steps = append(response.Steps, stepResponse{step.ID.Process, step.Access, step.FormatLocation(), s.getOffset(step.Time),
+			display.Escape(step.Channel), step.Text, step.Note, step.After, code})
+	}
+	return response, nil
+}
+
+func (s *Server) getAccess(ctx context.Context, parameters *query) (any, error) {
+	const payloadLimit = 4096
+	id := parameters.getAccessID()
+	if parameters.err != nil {
+		return nil, parameters.err
+	}
+	return s.timeline.DescribeAccess(ctx, id, payloadLimit)
+}
+
+type matchResponse struct {
+	Process  int     `json:"process"`
+	Access   uint64  `json:"access"`
+	Location string  `json:"location"`
+	Time     float64 `json:"time"`
+	Text     string  `json:"text"`
+}
+
+// getMatches searches the given processes, or else all, for literal text, ignoring case.
+func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error) {
+	const maxMatchCount, maxCountPerProcess, maxTextLength = 200, 50, 1024
+	text := parameters.getText("text")
+	pattern, err := inspect.CompilePattern("(?i)" + regexp.QuoteMeta(text))
+	if err != nil || text == "" || len(text) > maxTextLength {
+		return nil, fmt.Errorf("%w: text has %d bytes, expected 1 to %d bytes of UTF-8", errInvalidParameter, len(text), maxTextLength)
+	}
+	processIndexes := parameters.getProcesses("processes")
+	if parameters.err != nil {
+		return nil, parameters.err
+	} else if len(processIndexes) == 0 {
+		processIndexes = s.selected
+	}
+	matches, err := s.timeline.SearchPayloads(ctx, inspect.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxCountPerProcess})
+	response := []matchResponse{}
+	for _, match := range matches[:min(len(matches), maxMatchCount)] {
+		response = append(response, matchResponse{match.ProcessIndex, match.Access, s.timeline.FormatAccess(match.ProcessIndex, match.Access),
+			s.getOffset(match.Time), match.FormatText()})
+	}
+	return response, err
+}

@@ -1,0 +1,125 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"reprise/internal/base/atomicfile"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/pki"
+)
+
+// InitializeFleet writes a fleet's configuration, its certificate authority and an
+// admin identity to home. Every three consecutive stores form a group.
+func InitializeFleet(home string, stores []config.Member) (*config.Config, error) {
+	path := filepath.Join(home, config.FileName)
+	if _, err := os.Stat(path); err == nil {
+		return nil, fmt.Errorf("%s already exists: set %s to a new directory", path, config.HomeVariable)
+	}
+	content := formatFleetFile(stores)
+	configuration, err := config.Decode(home, content)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(home, 0o755); err != nil {
+		return nil, err
+	}
+	authority, err := pki.CreateAuthority(configuration.GetAuthorityDirectory())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := issueIdentity(authority, "admin", pki.RoleAdmin, configuration.GetIdentityPath(config.ClientName)); err != nil {
+		return nil, err
+	}
+	return configuration, atomicfile.WriteFile(path, content, 0o644)
+}
+
+func formatFleetFile(stores []config.Member) []byte {
+	var text strings.Builder
+	fmt.Fprintf(&text, "# Every host of the fleet has a copy of this file. See reprise.toml(5) for all settings.\nversion = %d\n", config.Version)
+	for index, members := range slices.Collect(slices.Chunk(stores, config.GroupSize)) {
+		fmt.Fprintf(&text, "\n[[groups]]\nname = \"group%d\"\nstores = [\n", index+1)
+		for _, member := range members {
+			fmt.Fprintf(&text, "  {name = %q, address = %q},\n", member.Name, member.Address)
+		}
+		text.WriteString("]\n")
+	}
+	return []byte(text.String())
+}
+
+// IssueHome makes outputDirectory the home of a node or a user: it writes a new identity
+// there, and a copy of the configuration unless there is one. One home may hold an
+// identity of each kind. IssueHome returns the identity and its path.
+func IssueHome(configuration *config.Config, name string, role pki.Role, outputDirectory string) (*pki.Identity, string, error) {
+	if configuration.Local != nil {
+		return nil, "", fmt.Errorf("%s describes a local cluster, which other homes cannot reach: create a fleet with 'reprise cluster init'", configuration.GetFilePath())
+	}
+	fileName := config.ClientName
+	switch role {
+	case pki.RoleStore:
+		if _, _, err := configuration.FindStore(name); err != nil {
+			return nil, "", err
+		}
+		fileName = name
+	case pki.RoleAgent:
+		fileName = config.AgentName
+	case pki.RoleWorker:
+		fileName = config.WorkerName
+	}
+	authority, err := LoadAuthority(configuration)
+	if err != nil {
+		return nil, "", err
+	}
+	output, err := loadOrCopyConfig(configuration, outputDirectory)
+	if err != nil {
+		return nil, "", err
+	}
+	path := output.GetIdentityPath(fileName)
+	if path == configuration.GetIdentityPath(config.ClientName) && role != pki.RoleAdmin {
+		return nil, "", fmt.Errorf("a %s identity would replace the admin identity %s: choose another output directory", role, path)
+	}
+	identity, err := issueIdentity(authority, name, role, path)
+	return identity, path, err
+}
+
+// LoadAuthority opens the certificate authority of the home.
+func LoadAuthority(configuration *config.Config) (*pki.Authority, error) {
+	authority, err := pki.LoadAuthority(configuration.GetAuthorityDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no certificate authority: use the home in which 'reprise cluster init' ran", configuration.Home)
+	}
+	return authority, err
+}
+
+func loadOrCopyConfig(source *config.Config, directory string) (*config.Config, error) {
+	home, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	if existing, err := config.LoadHome(home); !errors.Is(err, config.ErrNotConfigured) {
+		return existing, err
+	}
+	content, err := os.ReadFile(source.GetFilePath())
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(home, 0o755); err != nil {
+		return nil, err
+	}
+	if err := atomicfile.WriteFile(filepath.Join(home, config.FileName), content, 0o644); err != nil {
+		return nil, err
+	}
+	return config.LoadHome(home)
+}
+
+func issueIdentity(authority *pki.Authority, name string, role pki.Role, path string) (*pki.Identity, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	return authority.Issue(name, role, path)
+}

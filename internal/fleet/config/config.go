@@ -1,0 +1,216 @@
+// Package config finds the home directory and loads reprise.toml from it.
+//
+// The file describes either a fleet, by listing its groups of stores, or a local
+// cluster, whose addresses are derived from the home (see Local). In a loaded Config
+// every default is filled in and every path is absolute.
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"reprise/internal/base/tomlfile"
+)
+
+const (
+	// Version is the format version of the configuration file.
+	Version = 1
+	// GroupSize is the number of stores in a group.
+	GroupSize = 3
+)
+
+// ErrNotConfigured reports that the home has no configuration file.
+var ErrNotConfigured = errors.New("no configuration")
+
+// Config is the content of reprise.toml.
+type Config struct {
+	// Home is the directory that holds the file. Relative paths in the file start there.
+	Home    string `toml:"-"`
+	Version int    `toml:"version"`
+	// CertificateDirectory holds this host's identity files; see GetIdentityPath.
+	CertificateDirectory string `toml:"certificate_directory"`
+	// DataDirectory holds one directory for each node on this host; see GetNodeDirectory.
+	DataDirectory string `toml:"data_directory"`
+	// CacheDirectory holds derived data, which may be deleted at any time.
+	CacheDirectory string `toml:"cache_directory"`
+	// CacheSize bounds the cache, apart from the recordings that are open.
+	CacheSize Size `toml:"cache_size"`
+	// LogLevel is debug, info, warn or error.
+	LogLevel string `toml:"log_level"`
+
+	Local     *Local  `toml:"local"` // nil in a fleet
+	Groups    []Group `toml:"groups"`
+	Store     Store   `toml:"store"`
+	Agent     Agent   `toml:"agent"`
+	Recording Policy  `toml:"recording"`
+	Replay    Replay  `toml:"replay"`
+}
+
+// Group is three stores that replicate the same streams.
+type Group struct {
+	Name   string   `toml:"name"`
+	Stores []Member `toml:"stores"`
+}
+
+// Member is one store of a group. Its certificate is issued to Name.
+type Member struct {
+	Name    string `toml:"name"`
+	Address string `toml:"address"`
+	// ListenAddress defaults to Address, and MetricsAddress to Store.MetricsAddress.
+	ListenAddress  string `toml:"listen_address"`
+	MetricsAddress string `toml:"metrics_address"`
+}
+
+// Store holds the settings that all stores share.
+type Store struct {
+	// Retention is how long a successful run without gaps is kept.
+	Retention Duration `toml:"retention"`
+	// DiskQuota bounds the data of one store. 0 means no bound.
+	DiskQuota      Size   `toml:"disk_quota"`
+	MetricsAddress string `toml:"metrics_address"`
+}
+
+// Agent holds the settings of each host's agent.
+type Agent struct {
+	// Host is the name in recordings. Empty means the kernel's host name.
+	Host           string `toml:"host"`
+	SocketPath     string `toml:"socket_path"`
+	RingDirectory  string `toml:"ring_directory"` // on tmpfs
+	SpoolDirectory string `toml:"spool_directory"`
+	// SpoolQuota bounds the unsaved data on disk.
+	SpoolQuota Size `toml:"spool_quota"`
+	// RingQuota bounds the memory of one script's ring.
+	RingQuota Size `toml:"ring_quota"`
+	// HostRingQuota bounds the memory of all rings. 0 means one eighth of the host's memory.
+	HostRingQuota Size `toml:"host_ring_quota"`
+	// ScriptQuota bounds the bytes that one script may record. 0 means no bound.
+	ScriptQuota Size `toml:"script_quota"`
+	// AdmissionTimeout is how long a new script waits for a quorum before it is refused.
+	// 0 means the default.
+	AdmissionTimeout Duration `toml:"admission_timeout"`
+	MetricsAddress   string   `toml:"metrics_address"`
+}
+
+// Replay holds the settings of the replay command.
+type Replay struct {
+	// LiveAllowlist holds the hosts, HOST:PORT addresses and CIDR prefixes that live
+	// replay may connect to besides loopback.
+	LiveAllowlist []string `toml:"live_allowlist"`
+}
+
+func newDefaultConfig(home string) *Config {
+	return &Config{
+		Home:                 home,
+		Version:              Version,
+		CertificateDirectory: "certificates",
+		CacheSize:            32 * GiB,
+		LogLevel:             "info",
+		Store:                Store{Retention: Duration{72 * time.Hour}},
+		Agent: Agent{
+			SpoolQuota: 4 * GiB,
+			RingQuota:  maxRingQuota,
+		},
+		Recording: Policy{Enabled: true, Percentage: 100},
+	}
+}
+
+// Load reads the configuration of the home that FindHome returns.
+func Load() (*Config, error) {
+	home, err := FindHome()
+	if err != nil {
+		return nil, err
+	}
+	return LoadHome(home)
+}
+
+// LoadDefaults returns the settings of a home that has no configuration file, and so no stores.
+func LoadDefaults() (*Config, error) {
+	home, err := FindHome()
+	if err != nil {
+		return nil, err
+	}
+	config := newDefaultConfig(home)
+	return config, config.applyDefaults()
+}
+
+// LoadHome reads the configuration in home, an absolute path. If there is none, the
+// error wraps ErrNotConfigured.
+func LoadHome(home string) (*Config, error) {
+	config := newDefaultConfig(home)
+	document, err := tomlfile.Load(config.GetFilePath(), config)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s: run 'reprise cluster up', or set %s", ErrNotConfigured, home, HomeVariable)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return config.complete(document)
+}
+
+// Decode is LoadHome for a file that has not been written yet.
+func Decode(home string, content []byte) (*Config, error) {
+	config := newDefaultConfig(home)
+	document, err := tomlfile.Decode(config.GetFilePath(), content, config)
+	if err != nil {
+		return nil, err
+	}
+	return config.complete(document)
+}
+
+func (c *Config) complete(document *tomlfile.Document) (*Config, error) {
+	if err := c.validate(document); err != nil {
+		return nil, err
+	}
+	if err := c.applyDefaults(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// GetFilePath returns the path of the configuration file.
+func (c *Config) GetFilePath() string { return filepath.Join(c.Home, FileName) }
+
+// GetImportDirectory returns the directory of imported recordings. Each user of
+// /etc/reprise, which is read-only, has one in the home that they would otherwise use.
+func (c *Config) GetImportDirectory() string {
+	home := c.Home
+	if userHome, err := findDataHome(); err == nil && home == FleetHome {
+		home = userHome
+	}
+	return filepath.Join(home, "imports")
+}
+
+// GetNodeDirectory returns the data directory of the node with the given name.
+func (c *Config) GetNodeDirectory(name string) string { return filepath.Join(c.DataDirectory, name) }
+
+// GetIdentityPath returns the certificate and key of a store, AgentName, WorkerName or ClientName.
+func (c *Config) GetIdentityPath(name string) string {
+	return filepath.Join(c.CertificateDirectory, name+".pem")
+}
+
+// GetAuthorityDirectory returns the directory of the certificate authority, which
+// exists only in the home that created the cluster.
+func (c *Config) GetAuthorityDirectory() string { return filepath.Join(c.Home, "authority") }
+
+// GetHostName returns this host's name in recordings, or "" if the kernel's is unavailable.
+func (c *Config) GetHostName() string {
+	kernelName, _ := os.Hostname()
+	return cmp.Or(c.Agent.Host, kernelName)
+}
+
+// FindStore returns the store with the given name and its group.
+func (c *Config) FindStore(name string) (Group, Member, error) {
+	for _, group := range c.Groups {
+		for _, member := range group.Stores {
+			if member.Name == name {
+				return group, member, nil
+			}
+		}
+	}
+	return Group{}, Member{}, fmt.Errorf("%s lists no store named %q", c.GetFilePath(), name)
+}

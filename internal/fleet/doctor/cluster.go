@@ -1,0 +1,134 @@
+package doctor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"reprise/internal/capture/admission"
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/model/display"
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	probeTimeout        = 3 * time.Second
+	expiryWarningPeriod = 30 * 24 * time.Hour
+)
+
+// CheckIdentities checks each identity file that the user can read, and returns the name
+// of a valid one, or "". The user's own identity is preferred.
+func CheckIdentities(configuration *config.Config, now time.Time) (findings []Finding, validName string) {
+	const check = "certificate"
+	entries, _ := os.ReadDir(configuration.CertificateDirectory)
+	var validNames []string
+	for _, entry := range entries {
+		name := strings.TrimSuffix(entry.Name(), filepath.Ext(entry.Name()))
+		path := configuration.GetIdentityPath(name)
+		certificate, err := tls.LoadX509KeyPair(path, path)
+		if filepath.Base(path) != entry.Name() || errors.Is(err, fs.ErrPermission) {
+			continue
+		}
+		information, statError := os.Stat(path)
+		switch leaf := certificate.Leaf; {
+		case err != nil || statError != nil:
+			findings = append(findings, NewFinding(check, StatusFailed, "%s: %v", path, errors.Join(err, statError)))
+			continue
+		case now.Before(leaf.NotBefore) || now.After(leaf.NotAfter):
+			findings = append(findings, NewFinding(check, StatusFailed, "%s is valid only from %s to %s: check the clock, or issue a new identity",
+				path, leaf.NotBefore.Format(time.DateOnly), leaf.NotAfter.Format(time.DateOnly)))
+			continue
+		case leaf.NotAfter.Sub(now) < expiryWarningPeriod:
+			findings = append(findings, NewFinding(check, StatusWarning, "%s expires on %s: issue a new identity", path, leaf.NotAfter.Format(time.DateOnly)))
+		case information.Mode()&0o004 != 0:
+			findings = append(findings, NewFinding(check, StatusWarning, "%s holds a private key that every user can read: run chmod o-r", path))
+		default:
+			principal := pki.GetPrincipal(leaf)
+			validNames = append(validNames, principal.Name+" ("+string(principal.Role)+")")
+		}
+		if validName != config.ClientName {
+			validName = name
+		}
+	}
+	if len(validNames) > 0 {
+		findings = append(findings, NewFinding(check, StatusOK, "valid: %s", strings.Join(validNames, ", ")))
+	}
+	if len(findings) == 0 {
+		findings = append(findings, NewFinding(check, StatusWarning, "this user can read no identity in %s, so the stores were not checked", configuration.CertificateDirectory))
+	}
+	return findings, validName
+}
+
+// CheckAgent checks that the host's agent answers.
+func CheckAgent(ctx context.Context, configuration *config.Config) Finding {
+	const check = "agent"
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	// Flushing a run that does not exist is a round trip without an effect.
+	err := admission.Flush(ctx, configuration.Agent.SocketPath, "reprise-doctor-probe")
+	if err == nil {
+		return NewFinding(check, StatusOK, "answers on %s", configuration.Agent.SocketPath)
+	}
+	if configuration.Local != nil {
+		return NewFinding(check, StatusFailed, "%v: run 'reprise cluster up'", err)
+	}
+	if _, statError := os.Stat(configuration.GetIdentityPath(config.AgentName)); errors.Is(statError, fs.ErrNotExist) {
+		return NewFinding(check, StatusWarning, "this home has no agent identity, so it cannot record")
+	}
+	return NewFinding(check, StatusFailed, "%v: start reprise-agent.service", err)
+}
+
+// CheckStores reports on each store, and on whether each group can save.
+func CheckStores(ctx context.Context, groups []config.Group, client *quorum.Client) []Finding {
+	var findings []Finding
+	for _, group := range groups {
+		var stores [config.GroupSize]Finding
+		var isWritable [config.GroupSize]bool
+		var probes sync.WaitGroup
+		for index, member := range group.Stores {
+			probes.Go(func() { stores[index], isWritable[index] = checkStore(ctx, member, client) })
+		}
+		probes.Wait()
+		writableCount := 0
+		for _, value := range isWritable {
+			if value {
+				writableCount++
+			}
+		}
+		status, consequence := StatusOK, ""
+		switch {
+		case writableCount == config.GroupSize-1:
+			status, consequence = StatusWarning, "; one more failure stops recording"
+		case writableCount < config.GroupSize-1:
+			status, consequence = StatusFailed, "; new scripts run unrecorded"
+		}
+		findings = append(findings, stores[:]...)
+		findings = append(findings, NewFinding("quorum", status, "%d of %d stores of group %s can save%s", writableCount, config.GroupSize, group.Name, consequence))
+	}
+	return findings
+}
+
+func checkStore(ctx context.Context, member config.Member, client *quorum.Client) (finding Finding, isWritable bool) {
+	const check = "store"
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	status, err := client.GetStatus(ctx, member.Name)
+	switch {
+	case err != nil:
+		return NewFinding(check, StatusWarning, "%v", err), false
+	case !status.IsWritable:
+		return NewFinding(check, StatusWarning, "%s does not accept writes: see its log", member.Name), false
+	case !status.IsCaughtUp:
+		return NewFinding(check, StatusWarning, "%s has not caught up from both of its peers", member.Name), true
+	case status.DamagedCount > 0:
+		return NewFinding(check, StatusWarning, "%s has %d damaged objects that await repair", member.Name, status.DamagedCount), true
+	}
+	return NewFinding(check, StatusOK, "%s at %s holds %s", member.Name, member.Address, display.FormatByteCount(int64(status.StoredBytes))), true
+}

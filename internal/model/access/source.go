@@ -1,0 +1,131 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// Source opens readers for the processes of one recording. A child starts with a copy of
+// its parent's descriptor table, which the Source obtains by reading the parent once.
+// It is safe for concurrent use.
+type Source struct {
+	log       event.Log
+	processes []event.Process
+	children  []map[uint64]int // by parent: fork access to child index
+
+	mutex       sync.Mutex
+	startTables []*descriptor.Table // never modified once set
+}
+
+// NewSource returns a Source for log.
+func NewSource(log event.Log) *Source {
+	processes := log.ListProcesses()
+	source := &Source{
+		log: log, processes: processes,
+		children: make([]map[uint64]int, len(processes)), startTables: make([]*descriptor.Table, len(processes)),
+	}
+	for index, process := range processes {
+		if process.Parent >= 0 && process.Parent < index {
+			if source.children[process.Parent] == nil {
+				source.children[process.Parent] = map[uint64]int{}
+			}
+			source.children[process.Parent][process.ForkAccess] = index
+		}
+	}
+	return source
+}
+
+// ListProcesses returns the processes of the log.
+func (s *Source) ListProcesses() []event.Process { return s.processes }
+
+// Open returns a reader at the start of a process.
+func (s *Source) Open(ctx context.Context, processIndex int) (*Reader, error) {
+	return s.openReader(ctx, processIndex, s.log.OpenEvents)
+}
+
+// OpenTransient returns a faster reader, for ReadEvent only. An event, an access and their buffers
+// are valid until the next call, except for pending accesses and the last Entry.
+func (s *Source) OpenTransient(ctx context.Context, processIndex int) (*Reader, error) {
+	openEvents := s.log.OpenEvents
+	if log, isTransient := s.log.(event.TransientLog); isTransient {
+		openEvents = log.OpenTransientEvents
+	}
+	reader, err := s.openReader(ctx, processIndex, openEvents)
+	if err == nil {
+		reader.isTransient = true
+	}
+	return reader, err
+}
+
+func (s *Source) openReader(ctx context.Context, processIndex int, openEvents func(context.Context, int) (event.Reader, error)) (*Reader, error) {
+	table, err := s.NewStartTable(ctx, processIndex)
+	if err != nil {
+		return nil, err
+	}
+	process := &s.processes[processIndex]
+	events, err := openEvents(ctx, processIndex)
+	if err != nil {
+		return nil, fmt.Errorf("open events of process %s: %w", process.Name, err)
+	}
+	state := &processState{index: processIndex, log: s.log, clock: NewClock(s.log, process.Script)}
+	return &Reader{source: s, process: state, events: events, table: table, lastEntry: &event.Event{}}, nil
+}
+
+// NewStartTable returns the descriptor table with which a process starts. It is empty if
+// the fork that created the process lies in a gap.
+func (s *Source) NewStartTable(ctx context.Context, processIndex int) (*descriptor.Table, error) {
+	if processIndex < 0 || processIndex >= len(s.processes) {
+		return nil, fmt.Errorf("process index %d is outside 0..%d", processIndex, len(s.processes)-1)
+	}
+	process := &s.processes[processIndex]
+	if process.Parent < 0 || process.Parent >= processIndex {
+		return descriptor.NewTable(processIndex, process.Script), nil
+	}
+	if s.getStartTable(processIndex) == nil {
+		if err := s.readForks(ctx, process.Parent); err != nil {
+			return nil, err
+		}
+	}
+	if table := s.getStartTable(processIndex); table != nil {
+		return table.Fork(processIndex, process.PID), nil
+	}
+	return descriptor.NewTable(processIndex, &event.Script{PID: process.PID}), nil
+}
+
+// readForks reads a process up to its last fork, which saves the table of every child.
+func (s *Source) readForks(ctx context.Context, parentIndex int) error {
+	var lastFork uint64
+	for forkAccess := range s.children[parentIndex] {
+		lastFork = max(lastFork, forkAccess)
+	}
+	reader, err := s.OpenTransient(ctx, parentIndex)
+	if err != nil {
+		return err
+	}
+	for err == nil && reader.GetEnteredCount() < lastFork {
+		_, _, err = reader.ReadEvent()
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return errors.Join(err, reader.Close())
+}
+
+func (s *Source) getStartTable(processIndex int) *descriptor.Table {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.startTables[processIndex]
+}
+
+func (s *Source) saveStartTable(childIndex int, parentTable *descriptor.Table) {
+	table := parentTable.Fork(childIndex, s.processes[childIndex].PID)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startTables[childIndex] = table
+}

@@ -1,0 +1,245 @@
+package descriptor
+
+import (
+	"encoding/binary"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+// ApplyEntry updates the table for an Entry. The kernel frees a descriptor when close
+// starts, so another thread may receive the same number before the Exit of the close.
+func (t *Table) ApplyEntry(entry *event.Event) {
+	switch entry.Call {
+	case unix.SYS_CLOSE:
+		t.closeDescriptor(int(entry.Arguments[0]))
+	case unix.SYS_CLOSE_RANGE:
+		if entry.Arguments[2]&^(unix.CLOSE_RANGE_CLOEXEC|unix.CLOSE_RANGE_UNSHARE) != 0 {
+			return // EINVAL
+		}
+		first, last := int(uint32(entry.Arguments[0])), min(int(uint32(entry.Arguments[1])), len(t.slots)-1)
+		for number := first; number <= last; number++ {
+			if entry.Arguments[2]&unix.CLOSE_RANGE_CLOEXEC != 0 {
+				t.setCloseOnExec(number, true)
+			} else {
+				t.closeDescriptor(number)
+			}
+		}
+	default:
+	}
+}
+
+// ApplyInput updates the table for an input.
+func (t *Table) ApplyInput(input *event.Event) {
+	number := int(input.Arguments[0])
+	switch request := uint32(input.Arguments[1]); {
+	case input.Call == event.CallImage:
+		t.closeOnExec()
+	case input.GetErrno() != 0:
+	case input.Call == unix.SYS_FCNTL && request == unix.F_SETFD:
+		t.setCloseOnExec(number, input.Arguments[2]&unix.FD_CLOEXEC != 0)
+	case input.Call == unix.SYS_IOCTL && (request == event.IoctlSetCloseOnExec || request == event.IoctlClearCloseOnExec):
+		t.setCloseOnExec(number, request == event.IoctlSetCloseOnExec)
+	case input.Call == unix.SYS_IOCTL:
+		t.applyTerminalControl(input)
+	case input.Call == unix.SYS_SETSID:
+		t.isSessionLeader, t.controllingTerminal = true, nil
+	}
+}
+
+// ApplyExit updates the table for a completed access.
+func (t *Table) ApplyExit(entry, exit *event.Event) {
+	if entry.Call == unix.SYS_CONNECT {
+		t.applyConnect(entry, exit)
+	}
+	if exit.Result < 0 {
+		return
+	}
+	arguments, result := &entry.Arguments, int(exit.Result)
+	number := int(arguments[0])
+	switch entry.Call {
+	case unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG:
+		if description := t.Get(number); description.IsDatagram() && description.Local.IsZero() {
+			t.updateLocalAddress(number, exit)
+		}
+	case unix.SYS_RECVMSG:
+		t.receiveStreams(entry, exit)
+	case unix.SYS_BIND, unix.SYS_LISTEN:
+		t.updateLocalAddress(number, exit)
+	case unix.SYS_SOCKET:
+		t.create(entry, result, describeSocket(entry), arguments[1]&unix.SOCK_CLOEXEC != 0)
+	case unix.SYS_SOCKETPAIR:
+		t.createPair(entry, exit, describeSocket(entry), arguments[1]&unix.SOCK_CLOEXEC != 0)
+	case unix.SYS_PIPE, unix.SYS_PIPE2:
+		t.createPair(entry, exit, Description{Kind: KindPipe}, arguments[1]&unix.O_CLOEXEC != 0)
+	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
+		t.applyAccept(entry, exit)
+	case unix.SYS_OPEN:
+		t.applyOpen(entry, exit, unix.AT_FDCWD, int(arguments[1]))
+	case unix.SYS_OPENAT:
+		t.applyOpen(entry, exit, number, int(arguments[2]))
+	case unix.SYS_CREAT:
+		t.applyOpen(entry, exit, unix.AT_FDCWD, unix.O_CREAT|unix.O_WRONLY|unix.O_TRUNC)
+	case unix.SYS_DUP, unix.SYS_DUP2, unix.SYS_DUP3:
+		if result != number {
+			t.install(result, t.getHandle(number), arguments[2]&unix.O_CLOEXEC != 0)
+		}
+	case unix.SYS_FCNTL:
+		if command := arguments[1]; command == unix.F_DUPFD || command == unix.F_DUPFD_CLOEXEC {
+			t.install(result, t.getHandle(number), command == unix.F_DUPFD_CLOEXEC)
+		}
+	case unix.SYS_EPOLL_CREATE:
+		t.create(entry, result, Description{Kind: KindEpoll}, false)
+	case unix.SYS_EPOLL_CREATE1:
+		t.create(entry, result, Description{Kind: KindEpoll}, arguments[0]&unix.EPOLL_CLOEXEC != 0)
+	case unix.SYS_EPOLL_CTL:
+		t.applyEpollControl(entry)
+	case unix.SYS_CHDIR:
+		t.workingDirectory = t.ResolvePath(unix.AT_FDCWD, string(entry.Buffers.Find(event.RolePath)))
+	case unix.SYS_FCHDIR:
+		t.workingDirectory = t.ResolvePath(number, ".")
+	case unix.SYS_EXECVE, unix.SYS_EXECVEAT:
+		t.closeOnExec()
+	default:
+		t.applyOther(entry, result)
+	}
+}
+
+// applyOther handles the calls that create a description of KindOther.
+func (t *Table) applyOther(entry *event.Event, result int) {
+	arguments := &entry.Arguments
+	switch entry.Call {
+	case unix.SYS_EVENTFD, unix.SYS_EVENTFD2:
+		t.create(entry, result, Description{Path: EventCounterPath}, arguments[1]&unix.EFD_CLOEXEC != 0)
+	case unix.SYS_TIMERFD_CREATE, unix.SYS_INOTIFY_INIT:
+		t.create(entry, result, Description{}, arguments[1]&unix.O_CLOEXEC != 0)
+	case unix.SYS_INOTIFY_INIT1:
+		t.create(entry, result, Description{}, arguments[0]&unix.O_CLOEXEC != 0)
+	case unix.SYS_SIGNALFD4:
+		if int(arguments[0]) != result {
+			t.create(entry, result, Description{Path: SignalQueuePath}, arguments[3]&unix.O_CLOEXEC != 0)
+		}
+	case unix.SYS_MEMFD_CREATE:
+		t.create(entry, result, Description{}, arguments[1]&unix.MFD_CLOEXEC != 0)
+	case unix.SYS_PIDFD_OPEN:
+		t.create(entry, result, Description{}, true)
+	default:
+	}
+}
+
+func (t *Table) closeOnExec() {
+	for number, current := range t.slots {
+		if current.isCloseOnExec {
+			t.closeDescriptor(number)
+		}
+	}
+}
+
+func (t *Table) create(entry *event.Event, number int, description Description, isCloseOnExec bool) {
+	description.ID.Process, description.ID.Access = t.processIndex, entry.Access
+	t.install(number, &handle{description: &description}, isCloseOnExec)
+}
+
+func (t *Table) createPair(entry, exit *event.Event, description Description, isCloseOnExec bool) {
+	numbers := exit.Buffers.Find(event.RoleStruct)
+	if len(numbers) < 8 {
+		return
+	}
+	description.IsPair = true
+	for ordinal, accessMode := range []int{unix.O_RDONLY, unix.O_WRONLY} {
+		description.ID.Ordinal = int32(ordinal)
+		if description.Kind == KindPipe {
+			description.OpenFlags = accessMode
+		}
+		t.create(entry, int(int32(binary.LittleEndian.Uint32(numbers[4*ordinal:]))), description, isCloseOnExec)
+	}
+}
+
+func describeSocket(entry *event.Event) Description {
+	socketType := int(entry.Arguments[1]) &^ (unix.SOCK_CLOEXEC | unix.SOCK_NONBLOCK)
+	return Description{Kind: KindSocket, Family: int(entry.Arguments[0]), SocketType: socketType}
+}
+
+func (t *Table) updateLocalAddress(number int, exit *event.Event) {
+	if local := t.ResolveAddress(exit.Buffers.Find(event.RoleLocalAddress)); !local.IsZero() {
+		t.update(number, func(d *Description) { d.Local = local })
+	}
+}
+
+// applyConnect also records the address of a connect that failed, so that the failure has a peer.
+func (t *Table) applyConnect(entry, exit *event.Event) {
+	number, remote := int(entry.Arguments[0]), t.ResolveAddress(entry.Buffers.Find(event.RolePeerAddress))
+	if errno := exit.GetErrno(); errno == unix.EISCONN || errno == unix.EALREADY {
+		return
+	}
+	t.updateLocalAddress(number, exit)
+	t.update(number, func(d *Description) { d.Remote = remote })
+}
+
+func (t *Table) applyAccept(entry, exit *event.Event) {
+	accepted := Description{
+		Kind: KindSocket, SocketType: unix.SOCK_STREAM, IsAccepted: true,
+		Local:  t.ResolveAddress(exit.Buffers.Find(event.RoleLocalAddress)),
+		Remote: t.ResolveAddress(exit.Buffers.Find(event.RoleRemoteAddress)),
+	}
+	if accepted.Remote.IsZero() { // getpeername fails once the connection is reset
+		accepted.Remote = t.ResolveAddress(exit.Buffers.Find(event.RolePeerAddress))
+	}
+	if listener := t.Get(int(entry.Arguments[0])); listener != nil {
+		accepted.Family, accepted.SocketType = listener.Family, listener.SocketType
+		if listener.Local.Path != "" {
+			accepted.Local = listener.Local
+		}
+	}
+	if credentials := exit.Buffers.Find(event.RoleCredentials); len(credentials) >= 4 {
+		accepted.PeerPID = binary.LittleEndian.Uint32(credentials)
+	}
+	t.create(entry, int(exit.Result), accepted, entry.Arguments[3]&unix.SOCK_CLOEXEC != 0)
+}
+
+func (t *Table) applyOpen(entry, exit *event.Event, directoryNumber, flags int) {
+	opened := Description{Kind: KindFile, OpenFlags: flags, Path: t.ResolvePath(directoryNumber, string(entry.Buffers.Find(event.RolePath)))}
+	if reopened := t.getHandle(t.parseDescriptorPath(opened.Path)); reopened != nil {
+		if original := reopened.description; original.Kind != KindFile || original.Stream != NoStream {
+			t.install(int(exit.Result), reopened, flags&unix.O_CLOEXEC != 0)
+			return
+		}
+		opened.Path = reopened.description.Path // with its own flags and locks
+	}
+	if resolved := exit.Buffers.Find(event.RoleFilePath); len(resolved) > 0 && resolved[0] == '/' {
+		opened.Path = string(resolved)
+	}
+	if status := exit.Buffers.Find(event.RoleFileStatus); len(status) >= modeOffset+4 {
+		opened.Device, opened.Inode = parseIdentity(status)
+		opened.Kind = getKindOfMode(binary.LittleEndian.Uint32(status[modeOffset:]))
+		if output := t.findOutput(opened.Device, opened.Inode); output != nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
+			opened.Stream = output.Stream // another name of the stream, such as a symbolic link to /dev/stdout
+		}
+	}
+	t.identifyTerminal(&opened)
+	t.create(entry, int(exit.Result), opened, flags&unix.O_CLOEXEC != 0)
+	t.acquireTerminal(t.Get(int(exit.Result)))
+}
+
+// parseDescriptorPath returns the descriptor that a path such as /dev/fd/3 names, or -1.
+func (t *Table) parseDescriptorPath(name string) int {
+	if !strings.HasPrefix(name, "/dev/") && !strings.HasPrefix(name, "/proc/") {
+		return -1
+	}
+	for number, streamPath := range []string{"/dev/stdin", "/dev/stdout", "/dev/stderr"} {
+		if name == streamPath {
+			return number
+		}
+	}
+	for _, prefix := range []string{"/dev/fd/", "/proc/self/fd/", "/proc/thread-self/fd/", "/proc/" + strconv.Itoa(int(t.pid)) + "/fd/"} {
+		if suffix, hasPrefix := strings.CutPrefix(name, prefix); hasPrefix {
+			if number, err := strconv.Atoi(suffix); err == nil {
+				return number
+			}
+		}
+	}
+	return -1
+}

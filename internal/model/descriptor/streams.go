@@ -1,0 +1,62 @@
+package descriptor
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+// Offsets in struct stat.
+const deviceOffset, inodeOffset, modeOffset = 0, 8, 24
+
+// findOutput returns the script's standard output or error if it is that file.
+func (t *Table) findOutput(device, inode uint64) *Description {
+	for _, output := range t.outputs {
+		if output.Device == device && output.Inode == inode {
+			return output
+		}
+	}
+	return nil
+}
+
+// parseIdentity returns the device and the inode of a struct stat of at least modeOffset bytes.
+func parseIdentity(status []byte) (device, inode uint64) {
+	return binary.LittleEndian.Uint64(status[deviceOffset:]), binary.LittleEndian.Uint64(status[inodeOffset:])
+}
+
+// IsStreamInherited reports whether a program that the process executes has a descriptor of stream.
+func (t *Table) IsStreamInherited(stream Stream) bool {
+	return slices.ContainsFunc(t.slots, func(current slot) bool {
+		return current.handle != nil && !current.isCloseOnExec && current.handle.description.Stream == stream
+	})
+}
+
+// ListPassed returns the descriptors in the SCM_RIGHTS messages of the Entry of a sendmsg or the Exit of a recvmsg.
+func ListPassed(e *event.Event) (numbers []int) {
+	messages, _ := unix.ParseSocketControlMessage(e.Buffers.Find(event.RoleControl)) // malformed data passes nothing
+	for index := range messages {
+		if message := &messages[index]; len(message.Data)%4 == 0 {
+			rights, _ := unix.ParseUnixRights(message) // it fails for the other types
+			numbers = append(numbers, rights...)
+		}
+	}
+	return numbers
+}
+
+// receiveStreams installs the received descriptors that are the script's own standard
+// output or error, such as those that ssh passes to its ControlMaster.
+func (t *Table) receiveStreams(entry, exit *event.Event) {
+	numbers := ListPassed(exit)
+	for role, status := range exit.Buffers.All() {
+		if role != event.RoleFileStatus || len(numbers) == 0 || len(status) < modeOffset {
+			continue
+		}
+		if output := t.findOutput(parseIdentity(status)); output != nil {
+			t.create(entry, numbers[0], *output, entry.Arguments[2]&unix.MSG_CMSG_CLOEXEC != 0)
+		}
+		numbers = numbers[1:]
+	}
+}

@@ -1,0 +1,194 @@
+package descriptor
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+// maxDescriptor is the kernel's default fs.nr_open. Larger numbers are not tracked.
+const maxDescriptor = 1 << 20
+
+// handle is the state that duplicated descriptors of one process share.
+type handle struct {
+	description     *Description
+	descriptorCount int
+	interests       *interestList // of an epoll instance
+}
+
+type slot struct {
+	handle        *handle
+	isCloseOnExec bool
+}
+
+// Table is the descriptor table and working directory of one process.
+type Table struct {
+	// OnRelease, if set, is called when the process's last descriptor for a description
+	// is closed. Fork does not copy it.
+	OnRelease func(*Description)
+
+	processIndex     int32
+	pid              uint32
+	workingDirectory string
+	slots            []slot
+	outputs          []*Description // the standard output and error that the script inherited
+
+	controllingTerminal *Description
+	isSessionLeader     bool
+}
+
+// NewTable returns the table with which a script's first process starts.
+func NewTable(processIndex int, script *event.Script) *Table {
+	table := &Table{processIndex: int32(processIndex), pid: script.PID, workingDirectory: script.WorkingDirectory}
+	byNumber := func(left, right event.Inherited) int { return cmp.Compare(left.Descriptor, right.Descriptor) }
+	for _, inherited := range slices.SortedFunc(slices.Values(script.Descriptors), byNumber) {
+		description := &Description{
+			ID:   ID{Process: int32(processIndex), Ordinal: int32(inherited.Descriptor)},
+			Kind: getKindOfMode(inherited.Mode), Path: inherited.Path,
+			Device: inherited.Device, Inode: inherited.Inode, SocketType: inherited.SocketType,
+			Local: ParseAddress(inherited.LocalAddress), Remote: ParseAddress(inherited.RemoteAddress),
+		}
+		if len(inherited.LocalAddress) >= 2 {
+			description.Family = int(binary.LittleEndian.Uint16(inherited.LocalAddress))
+		}
+		if inherited.Descriptor >= unix.Stdin && inherited.Descriptor <= unix.Stderr {
+			description.Stream = Stdin + Stream(inherited.Descriptor)
+		}
+		if description.Stream > Stdin && description.Path != os.DevNull {
+			table.outputs = append(table.outputs, description)
+		}
+		if output := table.findOutput(inherited.Device, inherited.Inode); output != nil && inherited.Descriptor > unix.Stderr {
+			description.Stream = output.Stream // the launcher duplicated it, as 3>&1 does
+		}
+		table.install(inherited.Descriptor, &handle{description: description}, false)
+	}
+	if stdin := table.Get(unix.Stdin); stdin != nil && (stdin.Kind == KindDevice || stdin.Kind == KindSocket) {
+		stdin.outputOfStdin = table.findOutput(stdin.Device, stdin.Inode).GetOutput()
+	}
+	return table
+}
+
+// Fork returns the table of a child. Call it at the Entry of the fork.
+func (t *Table) Fork(childIndex int, childPID uint32) *Table {
+	child := &Table{processIndex: int32(childIndex), pid: childPID, workingDirectory: t.workingDirectory, slots: make([]slot, len(t.slots)), outputs: t.outputs}
+	child.controllingTerminal = t.controllingTerminal
+	clones := map[*handle]*handle{}
+	for number, parentSlot := range t.slots {
+		if parentSlot.handle == nil {
+			continue
+		}
+		if clones[parentSlot.handle] == nil {
+			clone := *parentSlot.handle
+			clone.interests = clone.interests.clone()
+			clones[parentSlot.handle] = &clone
+		}
+		child.slots[number] = slot{clones[parentSlot.handle], parentSlot.isCloseOnExec}
+	}
+	return child
+}
+
+// Get returns the description of a descriptor, or nil if it is not known to be open.
+func (t *Table) Get(number int) *Description {
+	if found := t.getHandle(number); found != nil {
+		return found.description
+	}
+	return nil
+}
+
+// All iterates over the open descriptors in ascending order.
+func (t *Table) All() iter.Seq2[int, *Description] {
+	return func(yield func(int, *Description) bool) {
+		for number, current := range t.slots {
+			if current.handle != nil && !yield(number, current.handle.description) {
+				return
+			}
+		}
+	}
+}
+
+// GetWorkingDirectory returns the current directory.
+func (t *Table) GetWorkingDirectory() string { return t.workingDirectory }
+
+// ResolvePath makes name absolute relative to a directory descriptor or unix.AT_FDCWD.
+// It does not follow symbolic links.
+func (t *Table) ResolvePath(directoryNumber int, name string) string {
+	if strings.HasPrefix(name, "/") {
+		return path.Clean(name)
+	}
+	if directory := t.Get(directoryNumber); directory != nil {
+		return path.Join(directory.Path, name)
+	}
+	return path.Join(t.workingDirectory, name)
+}
+
+// ResolveAddress decodes a sockaddr and makes the path of a Unix socket absolute.
+func (t *Table) ResolveAddress(sockaddr []byte) Address {
+	address := ParseAddress(sockaddr)
+	if address.Path != "" && address.Path[0] != '@' {
+		address.Path = t.ResolvePath(unix.AT_FDCWD, address.Path)
+	}
+	return address
+}
+
+// CloseAll closes every descriptor, as the end of the process does.
+func (t *Table) CloseAll() {
+	for number := range t.slots {
+		t.closeDescriptor(number)
+	}
+}
+
+func (t *Table) getHandle(number int) *handle {
+	if number < 0 || number >= len(t.slots) {
+		return nil
+	}
+	return t.slots[number].handle
+}
+
+// install makes number refer to opened, which may be nil for an unknown description.
+func (t *Table) install(number int, opened *handle, isCloseOnExec bool) {
+	if number < 0 || number >= maxDescriptor {
+		return
+	}
+	if opened != nil {
+		opened.descriptorCount++
+	}
+	t.closeDescriptor(number)
+	if missingCount := number + 1 - len(t.slots); missingCount > 0 {
+		t.slots = append(t.slots, make([]slot, missingCount)...)
+	}
+	t.slots[number] = slot{opened, isCloseOnExec}
+}
+
+func (t *Table) closeDescriptor(number int) {
+	closed := t.getHandle(number)
+	if closed == nil {
+		return
+	}
+	t.slots[number] = slot{}
+	if closed.descriptorCount--; closed.descriptorCount == 0 && t.OnRelease != nil {
+		t.OnRelease(closed.description)
+	}
+}
+
+func (t *Table) setCloseOnExec(number int, isCloseOnExec bool) {
+	if t.getHandle(number) != nil {
+		t.slots[number].isCloseOnExec = isCloseOnExec
+	}
+}
+
+// update replaces the description of a descriptor with a modified copy.
+func (t *Table) update(number int, modify func(*Description)) {
+	if found := t.getHandle(number); found != nil {
+		modified := *found.description
+		modify(&modified)
+		found.description = &modified
+	}
+}

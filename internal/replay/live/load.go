@@ -1,0 +1,182 @@
+package live
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+const (
+	// maxHeldSize bounds the memory for the requests and replies of all routes.
+	maxHeldSize = 4 << 30
+	// effectOverhead is charged for each request besides its bytes.
+	effectOverhead = 512
+)
+
+// effect is one recorded request, to be forwarded once.
+type effect struct {
+	id          traffic.RequestID
+	connection  *scratchConnection
+	sent, reply []byte
+	// queued is protocol.Request.Queued.
+	queued  []byte
+	summary string
+	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess
+	// is 0 if the script did not wait for a reply.
+	sendAccess, replyAccess        uint64
+	streamOffset                   int64 // of its first byte
+	recordedDuration               time.Duration
+	hasReply, isOpaque, isBlocking bool
+	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
+	closesConnection, leavesConnectionOpen bool
+
+	// receivers are the processes that wait for the effect.
+	receivers []*process
+
+	// These are guarded by StandIn.mutex.
+	prerequisiteCount int
+	successors        []*effect
+	isComplete        bool
+}
+
+func (e *effect) addSuccessor(successor *effect) {
+	e.successors = append(e.successors, successor)
+	successor.prerequisiteCount++
+}
+
+// connectionLoader is the state of one recorded connection while one process is read.
+type connectionLoader struct {
+	recorded *traffic.Connection
+	effects  []*effect
+	// unsolicited is what an opaque peer sent by itself, such as a greeting. It is expected before the next reply.
+	unsolicited     []byte
+	isMultiplexed   bool
+	hasSubscription bool
+}
+
+func (l *connectionLoader) addRequest(request *traffic.Request) {
+	if request.IsNotification || request.AnswersChallenge {
+		if request.IsOpaque && !request.Connection.Endpoint.IsDatagram {
+			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)
+		}
+		return
+	}
+	added := &effect{
+		id: request.ID, sent: bytes.Clone(request.Send.Bytes), reply: append(l.unsolicited, request.Reply.Bytes...), summary: request.GetSummary(),
+		streamOffset: request.Send.Start, queued: bytes.Clone(request.Queued),
+		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: request.IsOpaque, isBlocking: request.IsBlocking,
+	}
+	// A server may refuse a request before all of it has been sent.
+	if duration := request.Reply.Last.Time - request.Send.Last.Time; added.hasReply && duration >= 0 {
+		added.replyAccess, added.recordedDuration = request.GetReplyAccess(), time.Duration(duration)
+	}
+	l.effects, l.unsolicited = append(l.effects, added), nil
+	l.isMultiplexed = l.isMultiplexed || request.Send.Bytes == nil
+	l.hasSubscription = l.hasSubscription || slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
+		return operation.Kind == protocol.KindSubscribe
+	})
+}
+
+// mergeSharedLoaders joins the parts of each connection that several processes used, so that they share its session.
+func mergeSharedLoaders(loaders []*connectionLoader) (merged []*connectionLoader) {
+	shared := map[descriptor.ID]*connectionLoader{}
+	for _, part := range loaders {
+		id := part.recorded.SharedID
+		if whole := shared[id]; whole != nil {
+			whole.effects = append(whole.effects, part.effects...)
+			whole.isMultiplexed, whole.hasSubscription = whole.isMultiplexed || part.isMultiplexed, whole.hasSubscription || part.hasSubscription
+		} else if merged = append(merged, part); id != (descriptor.ID{}) {
+			shared[id] = part
+		}
+	}
+	for _, whole := range shared {
+		slices.SortFunc(whole.effects, func(first, second *effect) int { return cmp.Compare(first.streamOffset, second.streamOffset) })
+	}
+	return merged
+}
+
+// linkEffects orders the requests of a stream. Each datagram gets a socket of its own.
+func (l *connectionLoader) linkEffects(target *route, processes []*process) error {
+	recorded := l.recorded
+	if l.isMultiplexed {
+		return newRefusal("the requests to %q use gRPC, whose frames cannot be forwarded one request at a time", target.component.Name)
+	}
+	selected, err := decode.FindProtocol(recorded.Statistics.Protocol)
+	if err != nil {
+		return err
+	}
+	for index, current := range l.effects {
+		if index == 0 || recorded.Endpoint.IsDatagram {
+			current.connection = &scratchConnection{route: target, protocol: selected, isDatagram: recorded.Endpoint.IsDatagram}
+		} else {
+			current.connection = l.effects[index-1].connection
+			l.effects[index-1].addSuccessor(current)
+		}
+		// Publishers learn the number of subscribers, so a subscription outlasts its last request.
+		isLast := recorded.Endpoint.IsDatagram || index == len(l.effects)-1
+		current.closesConnection, current.leavesConnectionOpen = isLast && !l.hasSubscription, isLast && l.hasSubscription
+		processes[current.id.Process].addEffect(current)
+	}
+	return nil
+}
+
+// loadEffects reads the requests of every process that used a routed component.
+func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) error {
+	var heldSize atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	byClient := make([][]*connectionLoader, len(s.clients))
+	for index, owner := range s.clients {
+		group.Go(func() error {
+			loaders := map[*traffic.Connection]*connectionLoader{}
+			err := s.options.Index.ReadRequests(ctx, owner.index, func(request *traffic.Request) {
+				if routes[request.Connection.Channel.ID] == nil || heldSize.Add(int64(effectOverhead+len(request.Queued)+len(request.Send.Bytes)+len(request.Reply.Bytes))) > maxHeldSize {
+					return
+				}
+				if request.IsNotification {
+					owner.notifications[request.ID] = true
+				}
+				if loaders[request.Connection] == nil {
+					loaders[request.Connection] = &connectionLoader{recorded: request.Connection}
+					byClient[index] = append(byClient[index], loaders[request.Connection])
+				}
+				loaders[request.Connection].addRequest(request)
+			})
+			if heldSize.Load() > maxHeldSize {
+				return newRefusal("the requests and replies exceed %d bytes", maxHeldSize)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, loader := range mergeSharedLoaders(slices.Concat(byClient...)) {
+		if err := loader.linkEffects(routes[loader.recorded.Channel.ID], s.processes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkGaps refuses a process that would stop before requests that others wait for.
+func checkGaps(summary *event.Process) error {
+	for _, gap := range summary.Gaps {
+		if gap.Kind != event.GapConcurrentThreads {
+			return newRefusal("%q has a gap (%s) at access %d, so requests may be missing", summary.Name, gap.Kind, gap.FirstAccess)
+		}
+	}
+	return nil
+}

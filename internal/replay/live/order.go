@@ -1,0 +1,101 @@
+package live
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
+)
+
+// dependency says that one request is forwarded before another. The confidence is
+// infer.Recorded if the order of a connection or a process implies it.
+type dependency struct {
+	from, to   *effect
+	confidence infer.Confidence
+	isDropped  bool
+}
+
+// loadEdges orders the effects by the inferred edges that were not rejected.
+func (s *StandIn) loadEdges() error {
+	effects := map[traffic.RequestID]*effect{}
+	var implied, inferred []*dependency
+	for _, owner := range s.clients {
+		implied = append(implied, listImpliedDependencies(owner.effects)...)
+		for _, current := range owner.effects {
+			effects[current.id] = current
+		}
+	}
+	for _, owner := range s.clients {
+		for edge, err := range s.options.Index.ReadEdgesTo(owner.index, 1, s.summaries[owner.index].AccessCount) {
+			if err != nil {
+				return err
+			}
+			switch from, to := effects[edge.FromRequest], effects[edge.ToRequest]; {
+			case from == nil || from == to || edge.IsRejected:
+			case owner.notifications[edge.ToRequest]:
+				owner.awaitEffect(edge.To.Number, from)
+			case to != nil:
+				inferred = append(inferred, &dependency{from: from, to: to, confidence: edge.Confidence})
+			}
+		}
+	}
+	breakCycles(slices.Concat(implied, inferred))
+	for _, kept := range inferred {
+		if !kept.isDropped {
+			kept.from.addSuccessor(kept.to)
+		}
+	}
+	return nil
+}
+
+// listImpliedDependencies takes the effects of one process. Each follows the previous one of
+// its connection, and the last one that was answered before it was sent.
+func listImpliedDependencies(effects []*effect) (dependencies []*dependency) {
+	answered := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.replyAccess < current.sendAccess })
+	slices.SortStableFunc(answered, func(first, second *effect) int { return cmp.Compare(first.replyAccess, second.replyAccess) })
+	for _, current := range effects {
+		for _, successor := range current.successors {
+			dependencies = append(dependencies, &dependency{from: current, to: successor, confidence: infer.Recorded})
+		}
+		if index := sort.Search(len(answered), func(index int) bool { return answered[index].replyAccess >= current.sendAccess }); index > 0 {
+			dependencies = append(dependencies, &dependency{from: answered[index-1], to: current, confidence: infer.Recorded})
+		}
+	}
+	return dependencies
+}
+
+// breakCycles drops the weakest dependency of each cycle. The causal graph has none, but it
+// orders each operation by itself, and a request with several is forwarded as a whole.
+func breakCycles(dependencies []*dependency) {
+	// pending holds, by effect, the dependencies on effects that may lie on a cycle.
+	pending, depths := map[*effect][]*dependency{}, map[*effect]int{}
+	for _, current := range dependencies {
+		pending[current.to] = append(pending[current.to], current)
+	}
+	for _, start := range dependencies {
+		// Each step of path ends at the start of the previous one. depths holds 1 plus the index of the step that starts at an effect.
+		path := []*dependency{{from: start.to}}
+		for depths[start.to] = 1; len(path) > 0; {
+			current := path[len(path)-1].from
+			remaining := pending[current]
+			switch {
+			case len(remaining) == 0:
+				delete(depths, current)
+				path = path[:len(path)-1]
+			case remaining[0].isDropped || len(pending[remaining[0].from]) == 0:
+				pending[current] = remaining[1:]
+			case depths[remaining[0].from] == 0:
+				path = append(path, remaining[0])
+				depths[remaining[0].from] = len(path)
+			default:
+				cycle := append(slices.Clone(path[depths[remaining[0].from]:]), remaining[0])
+				weakest := slices.MinFunc(cycle, func(first, second *dependency) int { return cmp.Compare(first.confidence, second.confidence) })
+				for weakest.isDropped = true; len(path) > depths[weakest.to]; path = path[:len(path)-1] {
+					delete(depths, path[len(path)-1].from)
+				}
+			}
+		}
+	}
+}

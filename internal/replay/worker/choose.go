@@ -1,0 +1,145 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/model/event"
+	"reprise/internal/replay/worker/placement"
+)
+
+const (
+	// sampleBlockCount blocks of the order log cover about half a million accesses.
+	sampleBlockCount = 64
+	// sampleProcessCount processes give one block of events each to measure the scripts' own time.
+	sampleProcessCount = 8
+	// messagesPerRoundTrip paces counters. A packet costs CPU time on both ends, and a delay
+	// that is small beside the network's own lets the counters of busy scripts share one.
+	messagesPerRoundTrip = 4
+	maxMessageInterval   = 10 * time.Millisecond
+	// Below minPacedRoundTripTime, the timer costs more than the packets that it saves.
+	minPacedRoundTripTime = time.Millisecond
+)
+
+// chooseWorkers probes every address, and leaves in c.workers those that get a share of the scripts.
+func (c *Coordinator) chooseWorkers(ctx context.Context) error {
+	options := &c.options
+	model := placement.Model{Processes: options.Recording.ListProcesses()}
+	if len(c.workers) == 1 {
+		c.assignShares(placement.Division{options.Replay.Selected})
+		return c.forEachWorker(ctx, c.probeWorker)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.forEachWorker(groupContext, c.probeWorker) })
+	group.Go(func() (err error) {
+		model.SampleGates, model.SampleFraction, err = options.Index.SampleGates(groupContext, options.Replay.Selected, options.UsesInferred, sampleBlockCount)
+		return err
+	})
+	group.Go(func() (err error) {
+		model.ScriptTime, err = c.sampleScriptTime(groupContext)
+		return err
+	})
+	sequence := placement.NewSequence(model.Processes, options.Replay.Selected, options.Index.CountEdgesTo)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	slices.SortStableFunc(c.workers, func(first, second *remoteWorker) int { return cmp.Compare(second.probed.Speed, first.probed.Speed) })
+	var roundTripTime time.Duration
+	model.Workers, roundTripTime = c.summarizeProbes()
+	if roundTripTime >= minPacedRoundTripTime {
+		c.messageInterval = min(roundTripTime/messagesPerRoundTrip, maxMessageInterval)
+	}
+	model.NetworkDelay = (roundTripTime + c.messageInterval) / 2
+	minWorkerCount := 1
+	if options.UsesAllWorkers {
+		minWorkerCount = len(c.workers)
+	}
+	shares := model.ChooseDivision(sequence, minWorkerCount)
+	if len(shares) < len(c.workers) && !options.UsesAllWorkers {
+		options.Notify(fmt.Sprintf("using %d of %d workers: with a round trip of %v between them, more would not be faster",
+			len(shares), len(c.workers), roundTripTime.Round(10*time.Microsecond)))
+	}
+	c.assignShares(shares)
+	return nil
+}
+
+func (c *Coordinator) summarizeProbes() (workers []placement.Worker, medianRoundTripTime time.Duration) {
+	roundTripTimes, coreSpeeds := make([]time.Duration, len(c.workers)), make([]float64, len(c.workers))
+	for index, remote := range c.workers {
+		workers = append(workers, placement.Worker{CoreCount: max(1, remote.probed.CoreCount), Speed: max(1, remote.probed.Speed)})
+		roundTripTimes[index], coreSpeeds[index] = remote.probed.RoundTripTime, workers[index].Speed/float64(workers[index].CoreCount)
+	}
+	typicalSpeed := findMedian(coreSpeeds)
+	for index := range workers {
+		workers[index].Speed /= typicalSpeed
+	}
+	return workers, findMedian(roundTripTimes)
+}
+
+// assignShares drops the workers that get none.
+func (c *Coordinator) assignShares(shares placement.Division) {
+	for _, unused := range c.workers[len(shares):] {
+		unused.client.Close()
+	}
+	c.workers = c.workers[:len(shares)]
+	for ordinal, share := range shares {
+		c.workers[ordinal].share = share
+		for _, process := range share {
+			c.ordinals[process] = ordinal
+		}
+	}
+}
+
+// findMedian sorts values, which must not be empty.
+func findMedian[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func (c *Coordinator) probeWorker(ctx context.Context, ordinal int) error {
+	remote, request := c.workers[ordinal], probeRequest{}
+	if len(c.workers) > 1 {
+		request.PeerAddress = c.workers[(ordinal+1)%len(c.workers)].address
+	}
+	if err := callWorker(ctx, remote.client, methodProbe, c.id, &request, &remote.probed); err != nil {
+		return err
+	}
+	return checkRevocation(ctx, *remote.principal.Load(), c.options.IsRevoked)
+}
+
+// sampleScriptTime reads the middle of some processes, chosen in proportion to their accesses.
+func (c *Coordinator) sampleScriptTime(ctx context.Context) (time.Duration, error) {
+	processes, selected := c.options.Recording.ListProcesses(), c.options.Replay.Selected
+	var totalCount uint64
+	for _, process := range selected {
+		totalCount += processes[process].AccessCount
+	}
+	var group errgroup.Group
+	batches := make([][]event.Event, sampleProcessCount)
+	for index := range batches {
+		position, remaining := totalCount*uint64(2*index+1)/(2*sampleProcessCount), selected
+		for ; len(remaining) > 1 && position >= processes[remaining[0]].AccessCount; remaining = remaining[1:] {
+			position -= processes[remaining[0]].AccessCount
+		}
+		group.Go(func() error {
+			reader, err := c.options.Recording.OpenEventsAt(ctx, remaining[0], processes[remaining[0]].AccessCount/2)
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			if batches[index], err = reader.ReadBatch(); errors.Is(err, io.EOF) {
+				return nil
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return placement.MeasureScriptTime(batches), err
+}

@@ -1,0 +1,31 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/pki"
+)
+
+// DialCluster returns a client of all stores of a configuration, with the identity of a store,
+// config.AgentName, config.WorkerName or config.ClientName. It connects on first use.
+func DialCluster(configuration *config.Config, identityName string) (*Client, error) {
+	identity, err := pki.LoadIdentity(configuration.GetIdentityPath(identityName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: create one for this home with 'reprise cluster issue'", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	options := Config{Identity: identity}
+	for _, group := range configuration.Groups {
+		converted := Group{Name: group.Name}
+		for _, member := range group.Stores {
+			converted.Stores = append(converted.Stores, Endpoint{Name: member.Name, Address: member.Address})
+		}
+		options.Groups = append(options.Groups, converted)
+	}
+	return NewClient(options)
+}

@@ -1,0 +1,26 @@
+package quorum
+
+import (
+	"context"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// SetQuorumRule replaces isQuorum, so that a test can show that a weaker rule loses data.
+func (c *Client) SetQuorumRule(rule func(first, second storerpc.View) bool) { c.isQuorum = rule }
+
+// GetRetainedBytes returns the size of the saved segments that are kept for lagging stores.
+func (c *Client) GetRetainedBytes() int64 { return c.retainedBytes.Load() }
+
+// SelectObjects returns the objects of a kind, in every generation.
+func (r *Run) SelectObjects(kind object.Kind) []Object { return r.selectObjects(kind) }
+
+// PutPin saves a pin without waiting for its confirmation.
+func (c *Client) PutPin(ctx context.Context, run string) error {
+	_, err := c.putIntent(ctx, run, object.KindPin, "", nil)
+	return err
+}
+
+// MaxClientRetainedBytes is the limit on GetRetainedBytes.
+const MaxClientRetainedBytes = maxClientRetainedBytes

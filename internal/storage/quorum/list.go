@@ -1,0 +1,241 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+var errRestarted = errors.New("store restarted during the listing")
+
+// Object is a listed object: the longest copy that any store reported.
+type Object struct {
+	object.Info
+	// Data is the data of a record that the listing's prefixes selected, and nil otherwise.
+	Data []byte
+
+	hasData bool
+	isSaved bool // two stores reported this copy, with views that form a quorum
+	group   *group
+}
+
+// GetContentSize returns the size of the content of a record or derived object.
+func (o Object) GetContentSize() int64 { return int64(o.Size - o.Length*object.EntryOverhead) }
+
+// GetRange returns the range of a whole stream.
+func (o Object) GetRange() StreamRange {
+	return StreamRange{Run: o.Run, Name: o.Name, Length: o.Length, Head: o.Head}
+}
+
+// Run is a snapshot of one run. Each slice is sorted by name.
+type Run struct {
+	Name     string
+	Streams  []Object
+	Records  []Object
+	Derived  []Object
+	IsPinned bool
+	// IsVerified is set if the snapshot provably includes everything that was
+	// saved before it was requested.
+	IsVerified bool
+
+	objects []Object // of every kind, in every generation
+}
+
+// IsEmpty reports whether the run has no stream, record or derived object.
+func (r *Run) IsEmpty() bool { return len(r.Streams)+len(r.Records)+len(r.Derived) == 0 }
+
+// GetRun lists one run, with the data of all its records. An unknown run is empty, not an error.
+func (c *Client) GetRun(ctx context.Context, name string) (*Run, error) {
+	return c.getRun(ctx, name, "")
+}
+
+func (c *Client) getRun(ctx context.Context, name string, recordPrefixes ...string) (*Run, error) {
+	if name == "" || len(name) > object.MaxNameSize {
+		return nil, fmt.Errorf("run name has %d bytes, expected 1 to %d", len(name), object.MaxNameSize)
+	}
+	batch, err := c.listRuns(ctx, listRequest{Request: storerpc.Request{Run: name, Prefixes: recordPrefixes}})
+	if err != nil {
+		return nil, err
+	}
+	if len(batch.runs) == 0 {
+		return &Run{Name: name, IsVerified: batch.isVerified}, nil
+	}
+	return batch.runs[0], nil
+}
+
+// ScanRuns visits all runs that are not empty, in batches of a few thousand and sorted by name, with the data of
+// the records whose names start with one of recordPrefixes. isVerified also says that a batch lacks no run.
+func (c *Client) ScanRuns(ctx context.Context, recordPrefixes []string, visit func(runs []*Run, isVerified bool)) error {
+	for request := (listRequest{Request: storerpc.Request{Prefixes: recordPrefixes}, isPartial: true}); ; {
+		batch, err := c.listRuns(ctx, request)
+		if err != nil {
+			return err
+		}
+		if visit(slices.DeleteFunc(batch.runs, (*Run).IsEmpty), batch.isVerified); batch.nextRun == "" {
+			return nil
+		}
+		// A batch that is not verified may have waited for a frozen store, so the next is the last.
+		request.Key, request.isPartial = object.Key{Run: batch.nextRun}, batch.isVerified
+	}
+}
+
+// ListRuns returns all batches of ScanRuns, and whether all are verified.
+func (c *Client) ListRuns(ctx context.Context, recordPrefixes ...string) (runs []*Run, isVerified bool, err error) {
+	isVerified = true
+	err = c.ScanRuns(ctx, recordPrefixes, func(batch []*Run, isBatchVerified bool) {
+		runs, isVerified = append(runs, batch...), isVerified && isBatchVerified
+	})
+	return runs, isVerified && err == nil, err
+}
+
+// Repair returns once every object of the snapshot is saved. Stores that lack
+// one fetch it from their peers. Sealing calls it before it saves a manifest.
+func (c *Client) Repair(ctx context.Context, run *Run) error {
+	repairs, ctx := errgroup.WithContext(ctx)
+	repairs.SetLimit(uploadConcurrency)
+	for _, listed := range run.objects {
+		if listed.isSaved {
+			continue
+		}
+		repairs.Go(func() error {
+			return c.writeToQuorum(ctx, listed.group, listed.Key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+				return c.callMember(ctx, member, newAppendRequest(key, listed.Position))
+			})
+		})
+	}
+	return repairs.Wait()
+}
+
+// listBatch is the answer to one listRequest.
+type listBatch struct {
+	runs       []*Run
+	isVerified bool
+	nextRun    string // the first name that it does not cover, or ""
+}
+
+// listRequest is a MethodList, which ends after about one page if isPartial is set.
+type listRequest struct {
+	storerpc.Request
+	isPartial bool
+}
+
+func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, error) {
+	request.Method = storerpc.MethodList
+	listings, areVerified := make([][]listing, len(c.groups)), make([]bool, len(c.groups))
+	var requests errgroup.Group
+	for index, group := range c.groups {
+		requests.Go(func() (err error) {
+			listings[index], areVerified[index], err = c.listGroup(ctx, group, request)
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return listBatch{}, err
+	}
+	batch := listBatch{isVerified: !slices.Contains(areVerified, false), nextRun: alignListings(listings...)}
+	var objects []Object
+	for index, group := range c.groups {
+		firstIndex := len(objects)
+		objects = mergeListings(objects, listings[index], c.isQuorum)
+		for index := firstIndex; index < len(objects); index++ {
+			merged := &objects[index]
+			if merged.group = group; !merged.hasData && storerpc.NeedsData(merged.Key, request.Prefixes) { // damaged where it was listed
+				var err error
+				if merged.Data, err = c.readData(ctx, merged.Key); err != nil {
+					return listBatch{}, err
+				}
+			}
+		}
+	}
+	batch.runs = buildRuns(objects, batch.isVerified)
+	return batch, nil
+}
+
+// listGroup lists a second time if only that can verify the answers.
+func (c *Client) listGroup(ctx context.Context, group *group, request listRequest) ([]listing, bool, error) {
+	listings, err := c.collectListings(ctx, group, request)
+	var earlier []uint64
+	if len(listings) == GroupSize && countCaughtUp(listings) < 2 {
+		earlier = getIncarnations(listings)
+		listings, err = c.collectListings(ctx, group, request)
+	}
+	return listings, isVerified(countCaughtUp(listings), getIncarnations(listings), earlier), err
+}
+
+// collectListings returns as soon as two caught-up stores have answered, or else when every store has answered or failed.
+func (c *Client) collectListings(ctx context.Context, group *group, request listRequest) ([]listing, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		listing listing
+		err     error
+	}
+	members := c.getReadMembers(group, request.Key)
+	outcomes := make(chan outcome, len(members))
+	for _, member := range members {
+		go func() {
+			result, err := c.listMember(ctx, member, request)
+			outcomes <- outcome{result, member.wrapError(err)}
+		}()
+	}
+	var listings []listing
+	var failures []error
+	for range members {
+		if next := <-outcomes; next.err != nil {
+			failures = append(failures, next.err)
+		} else if listings = append(listings, next.listing); countCaughtUp(listings) >= 2 {
+			break
+		}
+	}
+	alignListings(listings)
+	var completed []listing
+	for _, answer := range listings {
+		var err error
+		answer.removals, err = c.findRemovals(ctx, &answer, listings)
+		if failures = append(failures, answer.member.wrapError(err)); err == nil {
+			completed = append(completed, answer)
+		}
+	}
+	if len(completed) == 0 {
+		return nil, fmt.Errorf("list runs: %w", joinErrors(failures))
+	}
+	return completed, nil
+}
+
+func (c *Client) listMember(ctx context.Context, member *member, request listRequest) (listing, error) {
+	result := listing{member: member}
+	for {
+		page := request.Request
+		response, err := c.callMember(ctx, member, &page)
+		if err != nil {
+			return listing{}, err
+		}
+		if result.view.Own == 0 {
+			result.view, result.isCaughtUp = response.View, response.IsCaughtUp
+		} else if result.view.Own != response.View.Own {
+			return listing{}, errRestarted
+		}
+		if response.View != result.view { // the view confirms the objects only if it held throughout
+			result.view.Peers = [2]uint64{}
+		}
+		if result.objects == nil {
+			result.objects = response.Objects
+		} else {
+			result.objects = append(result.objects, response.Objects...)
+		}
+		if !response.HasMore || len(response.Objects) == 0 {
+			return result, nil
+		}
+		request.Key = response.Objects[len(response.Objects)-1].Key
+		if request.isPartial && request.Key.Run != result.objects[0].Run {
+			result.nextRun = request.Key.Run
+			return result, nil
+		}
+	}
+}

@@ -1,0 +1,281 @@
+package quorum
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	readBatchSize = 2 << 20
+	// hedgeDelay is how long a read waits for one store before it also asks the next.
+	hedgeDelay = 200 * time.Millisecond
+)
+
+// StreamRange selects the segments of a stream between two positions.
+type StreamRange struct {
+	Run  string
+	Name string
+	// From is the zero Position or one that a visit of ReadStream received.
+	From Position
+	// Length and Head identify the end, as in a listing or a manifest.
+	Length uint64
+	Head   Hash
+}
+
+// ReadStream calls visit with each segment in order and the position after it;
+// visit may keep the segment. Each segment is checked against the hash chain,
+// but only a nil result proves that the chain is the one that ends in Head.
+func (c *Client) ReadStream(ctx context.Context, selected StreamRange, visit func(Segment, Position) error) error {
+	return c.readRange(ctx, storerpc.MethodRead, selected, visit)
+}
+
+// ReadStreamMetadata is ReadStream without transferring the segments' Data.
+func (c *Client) ReadStreamMetadata(ctx context.Context, selected StreamRange, visit func(Segment, Position) error) error {
+	return c.readRange(ctx, storerpc.MethodReadMetadata, selected, visit)
+}
+
+func (c *Client) readRange(ctx context.Context, method storerpc.Method, selected StreamRange, visit func(Segment, Position) error) error {
+	key := object.Key{Run: selected.Run, Kind: object.KindStream, Name: selected.Name}
+	end, err := c.readEntries(ctx, method, key, selected.From, func(at Position) bool { return at.Length >= selected.Length }, visit)
+	if err == nil && (end.Length != selected.Length || end.Head != selected.Head) {
+		return fmt.Errorf("%w: %s has head %s at length %d, expected %s", object.ErrCorrupt, key, end.Head, end.Length, selected.Head)
+	}
+	return err
+}
+
+// ReadBlob writes a blob to writer. Only a nil result proves that the content has the hash.
+func (c *Client) ReadBlob(ctx context.Context, hash Hash, writer io.Writer) error {
+	digest := sha256.New()
+	err := c.copyObject(ctx, object.GetBlobKey(hash), io.MultiWriter(writer, digest))
+	if err == nil && Hash(digest.Sum(nil)) != hash {
+		return fmt.Errorf("%w: content of blob %s has the hash %x", object.ErrCorrupt, hash, digest.Sum(nil))
+	}
+	return err
+}
+
+// GetRecord returns the data of one record. The error matches ErrNotFound only
+// if enough caught-up stores lack it to prove that it is not saved.
+func (c *Client) GetRecord(ctx context.Context, run, name string) ([]byte, error) {
+	return c.readData(ctx, object.Key{Run: run, Kind: object.KindRecord, Name: name})
+}
+
+// IsRevoked reports whether Revoke has succeeded for the serial.
+func (c *Client) IsRevoked(ctx context.Context, serial string) (bool, error) {
+	_, err := c.readData(ctx, object.Key{Kind: object.KindRevocation, Name: serial})
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// ReadDerived fills buffer from offset in a derived object, as io.ReaderAt does.
+// The bytes are checked against their chunks' checksums.
+func (c *Client) ReadDerived(ctx context.Context, run, name string, buffer []byte, offset int64) (int, error) {
+	const stride = object.ChunkSize + object.EntryOverhead
+	key := object.Key{Run: run, Kind: object.KindDerived, Name: name}
+	if offset < 0 {
+		return 0, fmt.Errorf("read %s: offset %d is negative", key, offset)
+	}
+	for count := 0; count < len(buffer); {
+		start := uint64(offset) + uint64(count)
+		skipCount := int(start % object.ChunkSize)
+		chunkCount := (skipCount + len(buffer) - count + object.ChunkSize - 1) / object.ChunkSize
+		batch, err := c.fetchBatch(ctx, &storerpc.Request{
+			Method: storerpc.MethodRead, Key: key, Position: Position{Size: start / object.ChunkSize * stride},
+			Limit: uint64(min(chunkCount*stride, readBatchSize)),
+		})
+		if err != nil {
+			return count, err
+		}
+		for _, chunk := range batch {
+			count += copy(buffer[count:], chunk.Data[min(skipCount, len(chunk.Data)):])
+			skipCount = 0
+		}
+		if count < len(buffer) && (len(batch) == 0 || batch[len(batch)-1].IsFinal) {
+			return count, io.EOF
+		}
+	}
+	return len(buffer), nil
+}
+
+func (c *Client) readData(ctx context.Context, key object.Key) (data []byte, err error) {
+	_, err = c.readEntries(ctx, storerpc.MethodRead, key, Position{}, isFinal, func(entry object.Entry, _ Position) error {
+		data = entry.Data
+		return nil
+	})
+	return data, err
+}
+
+func (c *Client) copyObject(ctx context.Context, key object.Key, writer io.Writer) error {
+	_, err := c.readEntries(ctx, storerpc.MethodRead, key, Position{}, isFinal, func(entry object.Entry, _ Position) error {
+		_, err := writer.Write(entry.Data)
+		return err
+	})
+	return err
+}
+
+func isFinal(position Position) bool { return position.IsFinal }
+
+// fetchedEntry is an entry and the position after it.
+type fetchedEntry struct {
+	object.Entry
+	end Position
+}
+
+// readEntries visits entries from position until isEnd. It fetches the next batch while it visits one.
+func (c *Client) readEntries(ctx context.Context, method storerpc.Method, key object.Key, position Position,
+	isEnd func(Position) bool, visit func(object.Entry, Position) error) (Position, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	batches := make(chan []fetchedEntry, 1)
+	var fetchErr error
+	go func(from Position) {
+		defer close(batches)
+		for !isEnd(from) {
+			var batch []fetchedEntry
+			batch, fetchErr = c.fetchBatch(ctx, &storerpc.Request{Method: method, Key: key, Position: from, Limit: readBatchSize})
+			if fetchErr == nil && len(batch) == 0 {
+				fetchErr = fmt.Errorf("read %s: no entry follows entry %d", key, from.Length)
+			}
+			if fetchErr != nil {
+				return
+			}
+			from = batch[len(batch)-1].end
+			select {
+			case batches <- batch:
+			case <-ctx.Done():
+				fetchErr = ctx.Err()
+				return
+			}
+		}
+	}(position)
+	for batch := range batches {
+		for _, entry := range batch {
+			if err := visit(entry.Entry, entry.end); err != nil {
+				return position, err
+			}
+			if position = entry.end; isEnd(position) {
+				return position, nil
+			}
+		}
+	}
+	return position, fetchErr
+}
+
+// fetchBatch returns the first valid answer of any store. It asks the next
+// store when one fails or is slow, starting in the group that key selects.
+func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) ([]fetchedEntry, error) {
+	first := absence{}
+	batch, err := c.askStores(ctx, request, first, nil)
+	if err != nil && !errors.Is(err, ErrNotFound) && c.isAbsent(first, first) { // see isVerified
+		return c.askStores(ctx, request, absence{}, first)
+	}
+	return batch, err
+}
+
+// absence holds, as empty listings, the answers of stores that lack an object.
+type absence map[*group][]listing
+
+func (c *Client) isAbsent(answers, earlier absence) bool {
+	return !slices.ContainsFunc(c.groups, func(group *group) bool {
+		caughtUpCount := countCaughtUp(answers[group])
+		return caughtUpCount < len(c.getReadMembers(group, object.Key{})) && !isVerified(caughtUpCount, getIncarnations(answers[group]), getIncarnations(earlier[group]))
+	})
+}
+
+// askStores is one attempt of fetchBatch. It fills answers.
+func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answers, earlier absence) ([]fetchedEntry, error) {
+	type outcome struct {
+		response *storerpc.Response
+		group    *group
+		member   *member
+		batch    []fetchedEntry
+		err      error
+	}
+	var candidates []outcome
+	for _, group := range c.listGroupsFrom(c.selectGroup(request.Key)) {
+		for _, member := range c.getReadMembers(group, request.Key) {
+			candidates = append(candidates, outcome{group: group, member: member})
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome, len(candidates))
+	var failures []error
+	for startedCount := 0; len(failures) < len(candidates); {
+		if startedCount < len(candidates) {
+			go func(candidate outcome) {
+				if candidate.response, candidate.err = c.callMember(ctx, candidate.member, request); candidate.err == nil {
+					candidate.batch, candidate.err = decodeBatch(request, candidate.response.Payload)
+				}
+				outcomes <- candidate
+			}(candidates[startedCount])
+			startedCount++
+		}
+		select {
+		case <-time.After(hedgeDelay):
+			// The remaining stores, which could hold an unsaved copy, had their chance.
+			if startedCount == len(candidates) && c.isAbsent(answers, earlier) {
+				return nil, fmt.Errorf("read %s: %w", request.Key, ErrNotFound)
+			}
+		case next := <-outcomes:
+			if next.err == nil {
+				next.group.getPreference(request.Key).Store(int32(slices.Index(next.group.members[:], next.member)))
+				return next.batch, nil
+			}
+			isNotFound := errors.Is(next.err, ErrNotFound)
+			if isNotFound || errors.Is(next.err, storerpc.CodeUnknown) {
+				answers[next.group] = append(answers[next.group], listing{view: next.response.View, isCaughtUp: isNotFound})
+			}
+			if isNotFound {
+				next.err = errors.New("not found") // one store's answer must not match ErrNotFound
+			}
+			failures = append(failures, next.member.wrapError(next.err))
+		}
+	}
+	if c.isAbsent(answers, earlier) {
+		return nil, fmt.Errorf("read %s: %w", request.Key, ErrNotFound)
+	}
+	return nil, fmt.Errorf("read %s: %w", request.Key, joinErrors(failures))
+}
+
+// decodeBatch checks the entries of a response. A ranged read of a derived
+// object has no previous head, so only its checksums are checked.
+func decodeBatch(request *storerpc.Request, payload []byte) ([]fetchedEntry, error) {
+	batch := make([]fetchedEntry, 0, object.CountEntries(payload))
+	position := request.Position
+	for len(payload) > 0 {
+		entry, head, rest, err := object.DecodeEntry(payload)
+		if err != nil {
+			return nil, err
+		}
+		switch {
+		case request.Key.Kind == object.KindDerived:
+			position = position.AdvanceTo(entry, head)
+		case request.Method == storerpc.MethodReadMetadata:
+			decoder := object.Decoder{Buffer: entry.Data}
+			dataSize := decoder.GetUint()
+			if len(decoder.Buffer) != sha256.Size {
+				return nil, fmt.Errorf("%w: data hash has %d bytes", object.ErrCorrupt, len(decoder.Buffer))
+			}
+			entry.Data = nil
+			position = position.AdvanceTo(entry, object.ComputeHead(position.Head, entry, Hash(decoder.Buffer)))
+			position.Size += dataSize
+		default:
+			position = position.Advance(entry)
+		}
+		if position.Head != head {
+			return nil, fmt.Errorf("%w: entry %d does not continue the hash chain", object.ErrCorrupt, position.Length-1)
+		}
+		batch, payload = append(batch, fetchedEntry{entry, position}), rest
+	}
+	return batch, nil
+}

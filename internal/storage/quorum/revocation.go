@@ -1,0 +1,132 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise/internal/base/stall"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	// revocationCheckInterval is how long the certificate of a store is accepted without asking again.
+	revocationCheckInterval = time.Minute
+	// A check waits firstAnswerTimeout for either peer, which delays only a client that can reach
+	// no quorum. A slow handshake must not let a revoked store pass.
+	firstAnswerTimeout  = 5 * time.Second
+	secondAnswerTimeout = time.Second
+)
+
+// Revoke saves, on a quorum of each group, that the certificate with the given serial is refused.
+func (c *Client) Revoke(ctx context.Context, serial string) error {
+	for _, group := range c.groups {
+		if err := c.putEntry(ctx, group, object.Key{Kind: object.KindRevocation, Name: serial}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DistributeRevocation follows Revoke and waits for every store. Its error names those that did not confirm.
+func (c *Client) DistributeRevocation(ctx context.Context, serial string) error {
+	key := object.Key{Kind: object.KindRevocation, Name: serial}
+	var members []*member
+	for _, group := range c.groups {
+		members = append(members, group.members[:]...)
+	}
+	encoded, _ := object.EncodeEntry(Position{}, object.Entry{IsFinal: true})
+	failures := make([]error, len(members))
+	var requests sync.WaitGroup
+	for index, member := range members {
+		requests.Go(func() {
+			// The revoked certificate may be this store's own, and a revocation is no secret.
+			connection := member.dialUnchecked()
+			defer connection.Close()
+			// ErrDenied means that the caller has revoked its own certificate.
+			if _, err := c.callConnection(ctx, connection, newAppendRequest(key, Position{}, encoded)); !errors.Is(err, ErrDenied) {
+				failures[index] = member.wrapError(err)
+			}
+		})
+	}
+	requests.Wait()
+	return joinErrors(failures)
+}
+
+// storeChecker asks the other two stores of a group whether a store's certificate is revoked.
+type storeChecker struct {
+	dialer storerpc.Dialer // does not check, since two checks would wait for each other
+	peers  []Endpoint
+
+	mutex          sync.Mutex
+	acceptedSerial string
+	acceptedTime   time.Time
+	revokedSerials []string
+}
+
+// newCheckingDialer returns a Dialer whose connections send nothing to a store with a revoked certificate.
+func newCheckingDialer(identity *pki.Identity, groups []Group) storerpc.Dialer {
+	checkers := map[string]*storeChecker{}
+	for _, group := range groups {
+		for index, endpoint := range group.Stores {
+			peers := slices.Delete(slices.Clone(group.Stores), index, index+1)
+			checkers[endpoint.Name] = &storeChecker{dialer: storerpc.NewDialer(identity, nil), peers: peers}
+		}
+	}
+	return storerpc.NewDialer(identity, func(ctx context.Context, store pki.Principal) bool {
+		return checkers[store.Name].isRevoked(ctx, store.Serial)
+	})
+}
+
+func (s *storeChecker) isRevoked(ctx context.Context, serial string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case slices.Contains(s.revokedSerials, serial):
+		return true
+	case serial == s.acceptedSerial && time.Since(s.acceptedTime) < revocationCheckInterval:
+		return false
+	}
+	count := s.countRevocations(ctx, serial)
+	if count == len(s.peers) {
+		s.revokedSerials = append(s.revokedSerials, serial)
+	} else if count == 0 && ctx.Err() == nil {
+		s.acceptedSerial, s.acceptedTime = serial, time.Now()
+	}
+	return count > 0
+}
+
+// countRevocations returns how many peers report the serial as revoked, or 0 if a
+// caught-up one denies it: one compromised store must not exclude the other two.
+func (s *storeChecker) countRevocations(ctx context.Context, serial string) (count int) {
+	ctx, cancel := stall.WithTimeout(ctx, firstAnswerTimeout)
+	defer cancel()
+	secondAnswerTimer := stall.NewTimer(secondAnswerTimeout, cancel)
+	defer secondAnswerTimer.Stop()
+	request := &storerpc.Request{Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: serial}}
+	results := make(chan error, len(s.peers))
+	for _, peer := range s.peers {
+		go func() {
+			connection := s.dialer(peer)
+			defer connection.Close()
+			_, err := storerpc.Call(ctx, connection, request)
+			results <- err
+		}()
+	}
+	for range s.peers {
+		switch err := <-results; {
+		case errors.Is(err, ErrNotFound):
+			return 0
+		case err == nil:
+			count++
+			fallthrough
+		case errors.Is(err, storerpc.CodeUnknown):
+			secondAnswerTimer.Reset()
+		}
+	}
+	return count
+}

@@ -1,0 +1,210 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"reprise/internal/base/stall"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// Saved segments are retained for a lagging store within these limits. A store
+// that falls further behind fetches them from its peers.
+const (
+	maxClientRetainedBytes = 32 << 20
+	minStreamRetainedBytes = 64 << 10
+)
+
+var errWriterClosed = errors.New("stream writer is closed")
+
+// StreamWriter appends segments to one stream, of which it must be the only
+// writer. It retries without limit and is safe for concurrent use.
+type StreamWriter struct {
+	client *Client
+	group  *group
+	saved  chan struct{}
+
+	appendMutex sync.Mutex // lets Append hash a segment without holding mutex
+	end         Position
+
+	mutex         sync.Mutex
+	window        window
+	retryDelays   [GroupSize]time.Duration
+	isScheduled   bool // with the group's sender
+	retainedBytes int64
+	changed       chan struct{} // if not nil, closed when the saved position or err changes
+	err           error
+}
+
+// OpenStream returns a writer that continues a stream at start: the zero
+// Position for a new stream, or any position that was saved earlier. Appending
+// segments that the stores already hold is harmless. OpenStream does no I/O.
+// The name of an agent's stream gets its storerpc.GetOwnerPrefix.
+func (c *Client) OpenStream(run, name string, start Position) (*StreamWriter, error) {
+	key := object.Key{Run: run, Kind: object.KindStream, Name: c.ownerPrefix + name}
+	if err := key.Validate(); err != nil {
+		return nil, err
+	}
+	return c.newStreamWriter(c.selectGroup(key), key, start), nil
+}
+
+func (c *Client) newStreamWriter(group *group, key object.Key, start Position) *StreamWriter {
+	return &StreamWriter{
+		client: c, group: group, end: start,
+		saved:  make(chan struct{}, 1),
+		window: window{key: key, isQuorum: c.isQuorum, base: start, saved: start},
+	}
+}
+
+// OpenUniqueStream is OpenStream at the zero Position, for a name that determines the
+// stream's content. If that stream has been removed the writer fails with ErrRemoved,
+// where one from OpenStream would write it again.
+func (c *Client) OpenUniqueStream(run, name string) (*StreamWriter, error) {
+	writer, err := c.OpenStream(run, name, Position{})
+	if err == nil {
+		writer.window.isRemovalFinal = true
+	}
+	return writer, err
+}
+
+// Append copies a segment, starts to send it and returns the position after
+// it. It never blocks, and holds the copy until it is saved, so the caller must
+// bound GetUnsavedBytes. After ErrRemoved, ErrConflict, ErrDenied or ErrStreamLost
+// the writer is unusable, and the unsaved segments need a new stream.
+func (w *StreamWriter) Append(segment Segment) (Position, error) {
+	if err := segment.Validate(); err != nil {
+		return Position{}, err
+	}
+	segment.IsFinal = false
+	w.appendMutex.Lock()
+	defer w.appendMutex.Unlock()
+	encoded, end := object.EncodeEntry(w.end, segment)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err != nil {
+		return Position{}, w.err
+	}
+	w.end = end
+	w.window.entries = append(w.window.entries, windowEntry{encoded: encoded, end: end})
+	w.scheduleRequests()
+	return end, nil
+}
+
+// GetSaved returns the end of the saved prefix, and the error that ended the writer, if any.
+func (w *StreamWriter) GetSaved() (Position, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.window.saved, w.err
+}
+
+// GetNotifications returns a channel that is ready whenever the result of
+// GetSaved has changed since the last receive.
+func (w *StreamWriter) GetNotifications() <-chan struct{} { return w.saved }
+
+// GetUnsavedBytes returns the encoded size of the segments that are not saved yet.
+func (w *StreamWriter) GetUnsavedBytes() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.window.getEnd().Size - w.window.saved.Size
+}
+
+// WaitUntilSaved waits until the first length segments are saved.
+func (w *StreamWriter) WaitUntilSaved(ctx context.Context, length uint64) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.window.saved.Length < length {
+		if w.err != nil {
+			return w.err
+		}
+		if ctx.Err() != nil {
+			failures := []error{stall.GetError(ctx)}
+			for index, replica := range w.window.replicas {
+				failures = append(failures, w.group.members[index].wrapError(replica.failure))
+			}
+			return newQuorumError(w.window.key, failures)
+		}
+		if w.changed == nil {
+			w.changed = make(chan struct{})
+		}
+		changed := w.changed
+		w.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		w.mutex.Lock()
+	}
+	return nil
+}
+
+// Close stops sending. Segments that are not saved yet may or may not become so.
+func (w *StreamWriter) Close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.stopWithError(errWriterClosed)
+}
+
+func (w *StreamWriter) stopWithError(err error) {
+	if w.err == nil {
+		w.err = err
+		w.client.retainedBytes.Add(-w.retainedBytes)
+		w.notifyWaiters()
+	}
+}
+
+func (w *StreamWriter) notifyWaiters() {
+	if w.changed != nil {
+		close(w.changed)
+		w.changed = nil
+	}
+	select {
+	case w.saved <- struct{}{}:
+	default:
+	}
+}
+
+func (w *StreamWriter) scheduleRequests() {
+	if w.window.hasRequest(0) || w.window.hasRequest(1) || w.window.hasRequest(2) {
+		w.group.sender.scheduleWriter(w)
+	}
+}
+
+func (w *StreamWriter) handleOutcome(sent attempt, response *storerpc.Response, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err != nil {
+		return
+	}
+	savedLength := w.window.saved.Length
+	paused, fatal := w.window.handleOutcome(sent, response, err)
+	if fatal != nil {
+		w.stopWithError(fmt.Errorf("append to %s: %w", w.window.key, fatal))
+		return
+	}
+	if err == nil && len(paused) == 0 {
+		w.retryDelays[sent.index] = 0
+	}
+	for _, index := range paused {
+		w.retryDelays[index] = getNextRetryDelay(w.retryDelays[index])
+		time.AfterFunc(w.retryDelays[index], func() { w.resumeReplica(index) })
+	}
+	available := maxClientRetainedBytes - (w.client.retainedBytes.Load() - w.retainedBytes)
+	retained := int64(w.window.trimEntries(uint64(max(available, minStreamRetainedBytes))))
+	w.client.retainedBytes.Add(retained - w.retainedBytes)
+	w.retainedBytes = retained
+	if w.window.saved.Length > savedLength {
+		w.notifyWaiters()
+	}
+	w.scheduleRequests()
+}
+
+func (w *StreamWriter) resumeReplica(index int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.window.resumeReplica(index)
+	w.scheduleRequests()
+}

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// writableKinds lists what each role may append.
+var writableKinds = map[pki.Role][]object.Kind{
+	pki.RoleAgent:  {object.KindStream, object.KindBlob, object.KindLink},
+	pki.RoleReader: {object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin},
+	pki.RoleStore: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin,
+		object.KindExpiry, object.KindTombstone},
+	pki.RoleAdmin: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink,
+		object.KindPin, object.KindExpiry, object.KindRevocation, object.KindTombstone},
+	pki.RoleWorker: {},
+}
+
+func mayRead(role pki.Role) bool {
+	_, isKnown := writableKinds[role]
+	return isKnown && role != pki.RoleAgent
+}
+
+func mayAppend(caller pki.Principal, key object.Key, hasEntries bool) bool {
+	if caller.Role == pki.RoleAgent && key.Kind != object.KindBlob && !strings.HasPrefix(key.Name, storerpc.GetOwnerPrefix(caller.Name)) {
+		return false
+	}
+	// An append without entries only asks for a confirmation, as a repair does.
+	return slices.Contains(writableKinds[caller.Role], key.Kind) || (mayRead(caller.Role) && !hasEntries)
+}
+
+func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bool) bool {
+	switch request.Method {
+	case storerpc.MethodGetStatus, storerpc.MethodFindRevocation, storerpc.MethodAppendBatch: // a batch is checked by element
+		_, isKnown := writableKinds[caller.Role]
+		return isKnown
+	case storerpc.MethodAppend:
+		return mayAppend(caller, request.Key, hasEntries)
+	case storerpc.MethodListChanges:
+		return caller.Role == pki.RoleStore
+	default:
+		return mayRead(caller.Role)
+	}
+}
+
+func newDenial(caller pki.Principal) error {
+	return storerpc.CodeDenied.Errorf("role %q of %q does not allow this operation", caller.Role, caller.Name)
+}
+
+func (e *engine) isRevoked(serial string) bool {
+	return (*e.revocations.Load())[serial] || slices.Contains(*e.revokedSerials.Load(), serial)
+}

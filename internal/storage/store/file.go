@@ -1,0 +1,153 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"sync"
+	"time"
+
+	"reprise/internal/storage/object"
+)
+
+const (
+	// fileMagic starts an object file. Its last byte is the format version.
+	fileMagic      = "RPOBJEC\x01"
+	slotOffset     = len(fileMagic)
+	slotSize       = 49 + 4
+	maxHeaderSize  = slotOffset + slotSize + 2*object.MaxNameSize + 32
+	directoryCount = 16
+	scanBatchSize  = 1 << 20
+)
+
+// objectFile is one object and its file.
+type objectFile struct {
+	bufferedFile
+	key         object.Key
+	fingerprint object.Fingerprint
+	dataOffset  int64
+
+	// mutex serializes writes and protects the next fields. It is taken before
+	// engine.mutex, and is never held during a sync.
+	mutex             sync.Mutex
+	written           object.Position // end of the file's valid entries
+	journaledSize     uint64          // prefix that is durable or queued in the journal
+	writeTime         time.Time
+	contentHash       hash.Hash     // of a blob that is being uploaded
+	syncWaiters       []func(error) // for the next sync of the file
+	isSyncing         bool
+	hasDirectoryEntry bool // durably
+	isRemoved         bool // set with engine.mutex held as well
+
+	// engine.mutex protects the remaining fields.
+	durable        object.Position // what listings show; zero until a final entry, except for streams
+	changeSequence uint64
+	isDirty        bool // it is in engine.dirty
+	isDamaged      bool
+	listedData     []byte // of a small record, once a listing has read it
+	isApplied      bool   // the content of a link or tombstone has taken effect
+}
+
+func newObjectFile(key object.Key) *objectFile {
+	encodedKey := encodeKey(key)
+	digest := sha256.Sum256(encodedKey)
+	name := hex.EncodeToString(digest[:20])
+	file := &objectFile{key: key, fingerprint: key.GetFingerprint(), dataOffset: int64(slotOffset + slotSize + len(encodedKey))}
+	file.path = "objects-" + name[:1] + "/" + name
+	return file
+}
+
+func getDirectoryName(index int) string { return fmt.Sprintf("objects-%x", index) }
+
+func appendChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(data, object.Checksum(data))
+}
+
+func encodeKey(key object.Key) []byte {
+	var encoder object.Encoder
+	encoder.PutKey(key)
+	return appendChecksum(encoder.Buffer)
+}
+
+func encodeSlot(synced object.Position) []byte {
+	var encoder object.Encoder
+	encoder.PutPosition(synced)
+	return appendChecksum(encoder.Buffer)
+}
+
+func encodeHeader(key object.Key, synced object.Position) []byte {
+	return append(append([]byte(fileMagic), encodeSlot(synced)...), encodeKey(key)...)
+}
+
+// decodeHeader parses the start of an object file. A damaged slot gives the zero
+// position, from which the whole file is scanned.
+func decodeHeader(header []byte) (key object.Key, synced object.Position, err error) {
+	if len(header) < slotOffset+slotSize {
+		return key, synced, fmt.Errorf("header has only %d bytes", len(header))
+	}
+	if !bytes.HasPrefix(header, []byte(fileMagic)) {
+		return key, synced, fmt.Errorf("header starts with %q, expected %q", header[:slotOffset], fileMagic)
+	}
+	slot, rest := header[slotOffset:slotOffset+slotSize], header[slotOffset+slotSize:]
+	key = (&object.Decoder{Buffer: rest}).GetKey()
+	if !bytes.HasPrefix(rest, encodeKey(key)) {
+		return key, synced, errors.New("key does not match its checksum")
+	}
+	if synced = (&object.Decoder{Buffer: slot}).GetPosition(); !bytes.Equal(slot, encodeSlot(synced)) {
+		synced = object.Position{}
+	}
+	return key, synced, key.Validate()
+}
+
+// readEntries returns the whole entries, with valid checksums, that follow offset
+// and precede end: up to limit bytes, but at least one. It returns an error only
+// if the first is unreadable.
+func (f *objectFile) readEntries(disk Disk, offset, end, limit uint64) ([]byte, error) {
+	buffer, err := f.readBytes(disk, offset, min(end-offset, max(limit, object.EntryHeaderSize)))
+	if err != nil {
+		return nil, err
+	}
+	if size, err := object.GetEntrySize(buffer); err == nil && size > len(buffer) && uint64(size) <= end-offset {
+		if buffer, err = f.readBytes(disk, offset, uint64(size)); err != nil {
+			return nil, err
+		}
+	}
+	for rest := buffer; ; {
+		_, _, next, err := object.DecodeEntry(rest)
+		if err != nil && len(rest) == len(buffer) {
+			return nil, err
+		}
+		if err != nil {
+			return buffer[:len(buffer)-len(rest)], nil
+		}
+		rest = next
+	}
+}
+
+// readBytes reads up to size bytes of entries. A truncated file gives fewer.
+func (f *objectFile) readBytes(disk Disk, offset, size uint64) ([]byte, error) {
+	buffer := make([]byte, size)
+	count, err := f.readAt(disk, buffer, f.dataOffset+int64(offset))
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return buffer[:count], err
+}
+
+// readData returns the data of a single-entry object that ends at end.
+func (f *objectFile) readData(disk Disk, end object.Position) ([]byte, error) {
+	encoded, err := f.readEntries(disk, 0, end.Size, end.Size)
+	if err != nil {
+		return nil, err
+	}
+	entry, head, _, err := object.DecodeEntry(encoded)
+	if err == nil && head != end.Head {
+		err = fmt.Errorf("%w: head is %s, expected %s", object.ErrCorrupt, head, end.Head)
+	}
+	return entry.Data, err
+}

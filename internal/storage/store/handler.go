@@ -1,0 +1,176 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// HandleRequest serves one request and calls respond exactly once, possibly
+// later. Appends take effect in the order of the calls.
+func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, respond func(*storerpc.Response)) {
+	finish := func(response *storerpc.Response, err error) {
+		response.SetError(err)
+		s.metrics.responses[response.Code].Inc()
+		respond(response)
+	}
+	e := s.engine.Load()
+	if !e.tasks.begin() {
+		finish(&storerpc.Response{}, errors.New("store is recovering or stopping"))
+		return
+	}
+	defer e.tasks.running.Done()
+	entries := joinParts(request.Payload)
+	switch {
+	case e.isRevoked(caller.Serial):
+		finish(&storerpc.Response{}, storerpc.CodeDenied.Errorf("certificate %s of %q is revoked", caller.Serial, caller.Name))
+	case !isAuthorized(caller, request, len(entries) > 0):
+		finish(&storerpc.Response{}, newDenial(caller))
+	case request.Method == storerpc.MethodAppend:
+		e.handleAppend(request, entries, finish)
+	case request.Method == storerpc.MethodAppendBatch:
+		e.handleAppendBatch(caller, entries, finish)
+	case request.Method == storerpc.MethodGetStatus:
+		response := e.newResponse()
+		var err error
+		response.Payload, err = json.Marshal(e.getStatus())
+		finish(response, err)
+	default:
+		e.tasks.running.Go(func() {
+			response := e.newResponse()
+			finish(response, e.handleQuery(request, response))
+		})
+	}
+}
+
+func joinParts(parts [][]byte) []byte {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	return bytes.Join(parts, nil)
+}
+
+func (e *engine) handleAppend(request *storerpc.Request, entries []byte, finish func(*storerpc.Response, error)) {
+	operation, err := parseAppend(request.Key, request.Position, entries)
+	if err == nil && request.Intent != (object.Key{}) {
+		err = e.checkFence(request.Intent, request.Key)
+	}
+	if err != nil {
+		finish(&storerpc.Response{}, err)
+		return
+	}
+	isCaughtUp := e.isCaughtUp()
+	e.appendEntries(operation, func(size uint64, err error) {
+		if errors.Is(err, storerpc.CodeRemoved) && operation.key.Kind == object.KindTombstone {
+			err = nil // it is part of a larger one
+		}
+		e.requestIfBehind(operation.key, err)
+		var missing []object.Hash
+		var assignedCount uint64
+		if err == nil && operation.key.Kind == object.KindLink {
+			link, _, _, _ := object.DecodeEntry(entries) // empty in a request for a confirmation
+			missing, assignedCount = e.assignUploads(link.Data, request.Limit)
+		}
+		response := e.newConfirmation(isCaughtUp)
+		response.Size, response.Payload, response.Cursor = size, object.EncodeHashes(missing), assignedCount
+		finish(response, err)
+	})
+}
+
+// newConfirmation must be called after the data is durable: a peer that its view does not
+// name yet will find the data when it catches up. wasCaughtUp is the state before the append.
+func (e *engine) newConfirmation(wasCaughtUp bool) *storerpc.Response {
+	return &storerpc.Response{View: *e.view.Load(), IsCaughtUp: wasCaughtUp}
+}
+
+// requestIfBehind has an object fetched from the peers if a writer waits for it.
+func (e *engine) requestIfBehind(key object.Key, appendErr error) {
+	if errors.Is(appendErr, storerpc.CodeBehind) {
+		for _, peer := range e.peers {
+			peer.requestObject(key)
+		}
+	}
+}
+
+func (e *engine) handleAppendBatch(caller pki.Principal, payload []byte, finish func(*storerpc.Response, error)) {
+	appends, err := storerpc.DecodeAppends(payload)
+	if err != nil || len(appends) == 0 {
+		finish(&storerpc.Response{}, storerpc.CodeInvalid.Errorf("%v", cmp.Or(err, errors.New("batch is empty"))))
+		return
+	}
+	outcomes, isCaughtUp := make([]storerpc.Outcome, len(appends)), e.isCaughtUp()
+	var finishedCount atomic.Int64
+	for index, next := range appends {
+		onDurable := func(size uint64, err error) {
+			if outcomes[index] = storerpc.NewOutcome(size, err); err != nil {
+				e.requestIfBehind(appends[index].Key, err)
+				e.metrics.responses[outcomes[index].Code].Inc()
+			}
+			if finishedCount.Add(1) == int64(len(outcomes)) {
+				response := e.newConfirmation(isCaughtUp)
+				response.Payload = storerpc.EncodeOutcomes(outcomes)
+				finish(response, nil)
+			}
+		}
+		if next.Key.Kind != object.KindStream || !mayAppend(caller, next.Key, len(next.Entries) > 0) {
+			onDurable(0, newDenial(caller))
+		} else if operation, err := parseAppend(next.Key, next.From, next.Entries); err != nil {
+			onDurable(0, err)
+		} else {
+			e.appendEntries(operation, onDurable)
+		}
+	}
+}
+
+func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Response) error {
+	switch request.Method {
+	case storerpc.MethodRead, storerpc.MethodReadMetadata:
+		return e.readObject(request, response)
+	case storerpc.MethodFindRevocation:
+		if e.isRevoked(request.Key.Name) {
+			return nil
+		}
+		return newAbsenceError(request.Key, response)
+	case storerpc.MethodList, storerpc.MethodFindRemoved:
+		if err := cmp.Or(e.recoveryErr, e.applyPending(e.unappliedTombstones)); err != nil {
+			return err
+		}
+		if request.Method == storerpc.MethodFindRemoved {
+			return e.findRemoved(request, response)
+		}
+		e.listObjects(request, response)
+		return nil
+	case storerpc.MethodListChanges:
+		if !slices.Contains(response.View.Peers[:], request.Incarnation) {
+			for _, peer := range e.peers {
+				peer.identifyWakeup.notify()
+			}
+			return nil
+		}
+		e.listChanges(request.Cursor, response)
+		return e.recoveryErr
+	default:
+		return storerpc.CodeInvalid.Errorf("unknown method %d", request.Method)
+	}
+}
+
+func (e *engine) getStatus() storerpc.Status {
+	isWritable := e.ctx.Err() == nil && e.checkFreeSpace(object.KindStream) == nil
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // cannot fail for this clock
+	return storerpc.Status{
+		Name: e.options.Name, Incarnation: e.view.Load().Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
+		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
+	}
+}

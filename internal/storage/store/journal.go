@@ -1,0 +1,273 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"reprise/internal/storage/object"
+)
+
+const (
+	journalDirectory     = "journal"
+	journalVersion       = 1
+	journalHeaderSize    = 8
+	maxJournalRecordSize = 1 << 20
+	// A checkpoint costs a sync for each file, and delays other syncs by what it writes. One
+	// starts at checkpointSizePerFile of journal for each file, within the two limits.
+	checkpointSizePerFile = 128 << 10
+	minCheckpointSize     = 64 << 20
+	maxCheckpointSize     = 512 << 20
+	// minBusyFileCount is the number of files in the journal from which every small append is buffered.
+	minBusyFileCount = 64
+	maxSpareSize     = 32 << 20 // of a buffer that is kept for the next flush
+)
+
+// journal makes small appends to any number of files durable with one sync.
+type journal struct {
+	engine           *engine
+	checkpointWakeup signal
+	// isBusy is set while the journal covers at least minBusyFileCount files.
+	isBusy atomic.Bool
+
+	mutex      sync.Mutex
+	buffer     []byte
+	waiters    []journalWaiter
+	isFlushing bool
+	soleFile   *objectFile // the file of all records since isFlushing was set, or nil
+	current    *journalFile
+
+	// Only the running flush uses these, which are the buffers of the previous one.
+	spareBuffer  []byte
+	spareWaiters []journalWaiter
+
+	checkpointed []*objectFile // the files of the previous checkpoint, which have kept their buffers
+}
+
+// journalFile is used by one flush at a time.
+type journalFile struct {
+	number                uint64
+	size                  int64
+	isCheckpointRequested bool
+	err                   error // of the first failed flush; later records would follow a hole
+}
+
+type journalWaiter struct {
+	file      *objectFile
+	startSize uint64
+	end       object.Position
+	onDurable func(error)
+	isDurable bool
+}
+
+func getJournalPath(number uint64) string { return fmt.Sprintf("%s/%020d", journalDirectory, number) }
+
+func appendJournalRecord(buffer []byte, key object.Key, from object.Position, entries []byte) []byte {
+	start := len(buffer)
+	encoder := object.Encoder{Buffer: binary.LittleEndian.AppendUint64(buffer, 0)}
+	encoder.PutUint(journalVersion)
+	encoder.PutInfo(object.Info{Key: key, Position: from})
+	buffer = append(encoder.Buffer, entries...)
+	binary.LittleEndian.PutUint32(buffer[start+4:], uint32(len(buffer)-start-journalHeaderSize))
+	binary.LittleEndian.PutUint32(buffer[start:], object.Checksum(buffer[start+4:]))
+	return buffer
+}
+
+// decodeJournalRecord returns the first record of contents and what follows it. The record is nil if it is torn or damaged.
+func decodeJournalRecord(contents []byte) (record, rest []byte) {
+	if len(contents) <= journalHeaderSize {
+		return nil, nil
+	}
+	end := journalHeaderSize + int(binary.LittleEndian.Uint32(contents[4:]))
+	if contents[journalHeaderSize] != journalVersion || end <= journalHeaderSize || end > min(len(contents), maxJournalRecordSize) ||
+		object.Checksum(contents[4:end]) != binary.LittleEndian.Uint32(contents) {
+		return nil, nil
+	}
+	return contents[journalHeaderSize+1 : end], contents[end:]
+}
+
+// addRecord queues entries that were just written to file at from. The caller holds file.mutex.
+func (j *journal) addRecord(file *objectFile, from object.Position, entries []byte, onDurable func(error)) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.buffer = appendJournalRecord(j.buffer, file.key, from, entries)
+	j.waiters = append(j.waiters, journalWaiter{file: file, startSize: from.Size, end: file.written, onDurable: onDurable})
+	if !j.isFlushing {
+		j.isFlushing, j.soleFile = true, file
+		j.engine.tasks.running.Go(j.flushRecords)
+	} else if j.soleFile != file {
+		j.soleFile = nil
+	}
+}
+
+// isSharedWithOtherFile reports whether the journal is busy, or a record of file would join a group commit of other files.
+func (j *journal) isSharedWithOtherFile(file *objectFile) bool {
+	if j.isBusy.Load() {
+		return true
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.isFlushing && j.soleFile != file
+}
+
+func (e *engine) markDirty(file *objectFile) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.markDirtyLocked(file)
+}
+
+func (e *engine) markDirtyLocked(file *objectFile) {
+	if !file.isDirty {
+		file.isDirty, e.dirty = true, append(e.dirty, file)
+	}
+}
+
+// flushRecords is the group commit: what arrives during one sync shares the next.
+func (j *journal) flushRecords() {
+	for {
+		j.mutex.Lock()
+		if j.isFlushing = len(j.waiters) > 0; !j.isFlushing {
+			j.mutex.Unlock()
+			return
+		}
+		buffer, waiters, target := j.buffer, j.waiters, j.current
+		j.buffer, j.waiters = j.spareBuffer, j.spareWaiters
+		j.engine.mutex.Lock()
+		for _, waiter := range waiters {
+			j.engine.markDirtyLocked(waiter.file)
+		}
+		fileCount := int64(len(j.engine.dirty))
+		j.engine.mutex.Unlock()
+		j.isBusy.Store(fileCount >= minBusyFileCount)
+		j.mutex.Unlock()
+		if target.err == nil {
+			target.err = cmp.Or(context.Cause(j.engine.ctx), j.writeRecords(target, buffer))
+		}
+		isFull := target.size >= min(max(fileCount*checkpointSizePerFile, minCheckpointSize), maxCheckpointSize)
+		if (isFull || target.err != nil) && !target.isCheckpointRequested {
+			target.isCheckpointRequested = true
+			j.checkpointWakeup.notify()
+		}
+		j.engine.finishRecords(waiters, target.err == nil)
+		clear(waiters)
+		if j.spareBuffer, j.spareWaiters = buffer[:0], waiters[:0]; cap(buffer) > maxSpareSize {
+			j.spareBuffer = nil
+		}
+	}
+}
+
+// finishRecords confirms the records that a flush has made durable, and syncs the object files of the others.
+func (e *engine) finishRecords(waiters []journalWaiter, isSynced bool) {
+	e.mutex.Lock()
+	for index := range waiters {
+		// A record whose predecessor was lost with a failed journal file makes nothing durable.
+		if waiter := &waiters[index]; isSynced && waiter.file.durable.Size >= waiter.startSize && !waiter.file.isRemoved {
+			e.publishPositionLocked(waiter.file, waiter.end)
+			waiter.isDurable = true
+		}
+	}
+	e.mutex.Unlock()
+	for _, waiter := range waiters {
+		if waiter.isDurable {
+			waiter.onDurable(nil)
+		} else {
+			waiter.file.mutex.Lock()
+			e.requestSync(waiter.file, waiter.onDurable)
+			waiter.file.mutex.Unlock()
+		}
+	}
+}
+
+func (j *journal) writeRecords(target *journalFile, records []byte) error {
+	e, path := j.engine, getJournalPath(target.number)
+	err := e.disk.WriteAt(path, records, target.size)
+	if err == nil {
+		err = e.syncPath(path)
+	}
+	if err == nil && target.size == 0 {
+		err = e.syncPath(journalDirectory)
+	}
+	if err != nil {
+		e.logger.Warn("journal write failed; syncing object files instead", "error", err)
+	}
+	target.size += int64(len(records))
+	return err
+}
+
+// writeCheckpoint starts a new journal file, syncs the object files that
+// earlier ones cover, and deletes those. After an error it can be repeated.
+func (j *journal) writeCheckpoint() error {
+	e := j.engine
+	j.mutex.Lock()
+	e.mutex.Lock()
+	files, idle := e.dirty, slices.DeleteFunc(j.checkpointed, func(file *objectFile) bool { return file.isDirty })
+	for _, file := range files {
+		file.isDirty = false
+	}
+	e.dirty = nil
+	e.mutex.Unlock()
+	j.current = &journalFile{number: j.current.number + 1}
+	currentPath := getJournalPath(j.current.number)
+	j.mutex.Unlock()
+
+	for _, file := range idle {
+		file.freeBuffer()
+	}
+	j.checkpointed = files
+	if err := e.syncFiles(files); err != nil {
+		for _, file := range files {
+			e.markDirty(file)
+		}
+		return err
+	}
+	names, err := e.disk.ListDirectory(journalDirectory)
+	for _, name := range names {
+		if path := journalDirectory + "/" + name; err == nil && path < currentPath {
+			err = e.disk.Remove(path)
+		}
+	}
+	return err
+}
+
+// replayRecords writes the records of all journal files to their objects again.
+// It returns the contents of those files by path.
+func (j *journal) replayRecords() (map[string][]byte, error) {
+	e := j.engine
+	j.current = &journalFile{}
+	names, err := e.disk.ListDirectory(journalDirectory)
+	if err != nil {
+		return nil, err
+	}
+	replayed := map[string][]byte{}
+	for _, name := range names {
+		number, err := strconv.ParseUint(name, 10, 64)
+		if err != nil {
+			continue
+		}
+		j.current.number = number
+		size, err := e.disk.GetSize(getJournalPath(number))
+		contents := make([]byte, size)
+		if err == nil {
+			_, err = e.disk.ReadAt(getJournalPath(number), contents, 0)
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			e.logger.Error("journal file is unreadable; peers must supply its records", "error", err)
+		} else if size > 0 {
+			replayed[getJournalPath(number)] = contents
+		}
+		// Recorded bytes could imitate a record, so nothing after damage is trusted.
+		for record, rest := decodeJournalRecord(contents); record != nil; record, rest = decodeJournalRecord(rest) {
+			if err := e.replayRecord(record); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return replayed, nil
+}

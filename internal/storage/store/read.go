@@ -1,0 +1,71 @@
+package store
+
+import (
+	"crypto/sha256"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// maxReadSize is where a response is cut. One entry may come on top.
+const maxReadSize = 4 << 20
+
+// readObject serves MethodRead and MethodReadMetadata.
+func (e *engine) readObject(request *storerpc.Request, response *storerpc.Response) error {
+	file, end := e.resolveGeneration(request.Key)
+	offset := request.Position.Size
+	switch {
+	case file == nil && e.recoveryErr != nil:
+		return e.recoveryErr
+	case file == nil:
+		return newAbsenceError(request.Key, response)
+	case offset >= end.Size && end.IsFinal:
+		return nil
+	case offset >= end.Size:
+		return storerpc.CodeBehind.Errorf("%s has %d entries here", request.Key, end.Length)
+	}
+	entries, err := file.readEntries(e.disk, offset, end.Size, min(request.Limit, maxReadSize))
+	if err != nil {
+		return e.classifyReadError(file, err)
+	}
+	e.metrics.readBytes.Add(float64(len(entries)))
+	response.Size, response.Generation = end.Size, file.key.Generation
+	response.HasMore = offset+uint64(len(entries)) < end.Size
+	if request.Method == storerpc.MethodRead {
+		response.Payload = entries
+		return nil
+	}
+	var summary object.Encoder
+	for len(entries) > 0 {
+		entry, head, rest, err := object.DecodeEntry(entries)
+		if err != nil {
+			return err
+		}
+		summary.Buffer = summary.Buffer[:0]
+		summary.PutUint(uint64(len(entry.Data)))
+		dataHash := sha256.Sum256(entry.Data)
+		summary.Buffer = append(summary.Buffer, dataHash[:]...)
+		entry.Data = summary.Buffer
+		response.Payload, entries = object.AppendEntry(response.Payload, entry, head), rest
+	}
+	return nil
+}
+
+func newAbsenceError(key object.Key, response *storerpc.Response) error {
+	if response.IsCaughtUp {
+		return storerpc.CodeAbsent.Errorf("%s", key)
+	}
+	return storerpc.CodeUnknown.Errorf("%s", key)
+}
+
+// resolveGeneration returns the first generation, from that of key, that is not removed.
+func (e *engine) resolveGeneration(key object.Key) (*objectFile, object.Position) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for ; ; key.Generation++ {
+		file, end := e.findFileLocked(key)
+		if file != nil || key.Run == "" || !e.isRemovedLocked(key.Kind, key.GetFingerprint(), 0) {
+			return file, end
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	repairInterval = 2 * time.Second
+	// scrubFileCost is what opening a file counts against the scrub rate, in bytes.
+	scrubFileCost = 16 << 10
+)
+
+// markSuspect schedules a scrub of one object ahead of all others.
+func (e *engine) markSuspect(file *objectFile) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if _, isSuspect := e.suspects[file]; !isSuspect {
+		e.suspects[file] = struct{}{}
+		e.scrubWakeup.notify()
+	}
+}
+
+func (e *engine) setDamagedLocked(file *objectFile, isDamaged bool) {
+	if file.isDamaged && !isDamaged {
+		e.damagedCount--
+	} else if !file.isDamaged && isDamaged {
+		e.damagedCount++
+	}
+	file.isDamaged = isDamaged
+}
+
+// runRepair scrubs suspect objects until each is intact.
+func (e *engine) runRepair() {
+	e.repeatStep(repairInterval, e.scrubWakeup, func() bool {
+		e.mutex.Lock()
+		suspects := slices.SortedFunc(maps.Keys(e.suspects), func(a, b *objectFile) int { return a.key.Compare(b.key) })
+		e.mutex.Unlock()
+		isDone := true
+		for _, file := range suspects {
+			err := e.scrubFile(file, e.repairEntries, func(int) {})
+			if err != nil && !errors.Is(err, storerpc.CodeRemoved) {
+				isDone = false
+				continue
+			}
+			e.mutex.Lock()
+			e.setDamagedLocked(file, false)
+			delete(e.suspects, file)
+			e.mutex.Unlock()
+			_ = e.applyContent(file) // a failure makes it a suspect again
+			if file.key.Kind == object.KindLink {
+				for _, peer := range e.peers {
+					peer.hasRepairedLink.Store(true)
+				}
+			}
+		}
+		return isDone
+	})
+}
+
+// runScrubber reads every object at a limited rate, in random order so that
+// frequent restarts starve none, and hands damaged ones to runRepair.
+func (e *engine) runScrubber() {
+	sleep := func(duration time.Duration) {
+		select {
+		case <-e.ctx.Done():
+		case <-time.After(duration):
+		}
+	}
+	throttle := func(size int) {
+		sleep(time.Duration(size+scrubFileCost) * time.Second / time.Duration(e.options.ScrubBytesPerSecond))
+	}
+	report := func(file *objectFile, _ object.Position, _ []byte, cause error) error {
+		return e.classifyReadError(file, cause)
+	}
+	for delay := min(e.options.ScrubInterval, time.Minute); ; delay = e.options.ScrubInterval {
+		sleep(delay)
+		files := e.listAllFiles()
+		rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+		for _, file := range files {
+			_ = e.scrubFile(file, report, throttle)
+		}
+		if e.ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// damageHandler is called with the position of a damaged entry, or with a
+// replacement for a damaged header. If it returns nil, the scrub reads again.
+type damageHandler func(file *objectFile, at object.Position, header []byte, cause error) error
+
+// scrubFile verifies the header and the whole hash chain of an object.
+func (e *engine) scrubFile(file *objectFile, handleDamage damageHandler, throttle func(size int)) error {
+	e.mutex.Lock()
+	end := file.durable
+	e.mutex.Unlock()
+	if end.Size == 0 || e.ctx.Err() != nil {
+		return e.ctx.Err()
+	}
+	header := make([]byte, file.dataOffset)
+	_, err := file.readAt(e.disk, header, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = e.classifyReadError(file, err); !errors.Is(err, storerpc.CodeRemoved) {
+			e.fail(err) // the directory was changed underneath the store; more may be lost
+		}
+		return err
+	}
+	if key, _, headerErr := decodeHeader(header); headerErr != nil || key != file.key {
+		if err := handleDamage(file, object.Position{}, encodeHeader(file.key, object.Position{}), errors.Join(err, headerErr, object.ErrCorrupt)); err != nil {
+			return err
+		}
+	}
+	repairedSize := ^uint64(0)
+	for position := (object.Position{}); position.Size < end.Size && e.ctx.Err() == nil; {
+		entries, err := file.readEntries(e.disk, position.Size, end.Size, scanBatchSize)
+		if err == nil {
+			position, err = object.VerifyEntries(position, entries, nil)
+		}
+		if err != nil && position.Size == repairedSize {
+			return fmt.Errorf("%s is still damaged after its repair: %w", file.key, err)
+		}
+		if err != nil {
+			if err := handleDamage(file, position, nil, err); err != nil {
+				return err
+			}
+			repairedSize = position.Size
+		}
+		throttle(len(entries))
+	}
+	return e.ctx.Err()
+}
+
+// repairEntries overwrites damage in place with a peer's bytes at the same offset.
+func (e *engine) repairEntries(file *objectFile, at object.Position, header []byte, cause error) error {
+	e.mutex.Lock()
+	end, wasDamaged := file.durable, file.isDamaged
+	e.setDamagedLocked(file, end.Size > 0)
+	e.mutex.Unlock()
+	if !wasDamaged {
+		e.logger.Error("object is damaged; repairing it from a peer", "object", file.key.String(), "offset", at.Size, "error", cause)
+	}
+	replacement, offset := header, int64(0)
+	var isOnlyCopy bool
+	if header == nil {
+		replacement, isOnlyCopy = e.fetchReplacement(file.key, at, end)
+		offset = file.dataOffset + int64(at.Size)
+	}
+	file.mutex.Lock()
+	var err error
+	switch {
+	case file.isRemoved:
+		err = storerpc.CodeRemoved.Errorf("%s was removed", file.key)
+	case isOnlyCopy && errors.Is(cause, object.ErrCorrupt): // an I/O error may pass
+		err = e.discardDamage(file, at)
+	case replacement == nil:
+		err = fmt.Errorf("no peer supplied %s at offset %d", file.key, at.Size)
+	default:
+		if err = file.flushBuffer(e.disk); err == nil {
+			err = e.disk.WriteAt(file.path, replacement, offset)
+		}
+	}
+	file.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	e.metrics.repairs.Inc()
+	return e.syncAndWait(file)
+}
+
+// discardDamage gives up an object from a damaged entry that neither peer has, which would otherwise block
+// their catch-up for ever. Unless another disk has failed too, that entry was never saved. The store has lost
+// data, so its incarnation ends; recovery then cuts the file at the first damage after the slot's position.
+func (e *engine) discardDamage(file *objectFile, at object.Position) error {
+	err := fmt.Errorf("%s is damaged at offset %d, and no peer has that part", file.key, at.Size)
+	if file.key.Kind != object.KindStream {
+		at = object.Position{}
+	}
+	if writeErr := e.disk.WriteAt(file.path, encodeSlot(at), int64(slotOffset)); writeErr != nil {
+		return writeErr
+	}
+	e.fail(err)
+	return err
+}
+
+// fetchReplacement returns a peer's entries from at, up to end at most, or nil.
+// isOnlyCopy is set if both peers have answered that they lack them.
+func (e *engine) fetchReplacement(key object.Key, at, end object.Position) (replacement []byte, isOnlyCopy bool) {
+	type result struct {
+		entries []byte
+		err     error
+	}
+	results := make(chan result, len(e.peers))
+	for _, peer := range e.peers {
+		go func() {
+			var entries []byte
+			response, err := peer.callPeer(&storerpc.Request{Method: storerpc.MethodRead, Key: key, Position: at, Limit: scanBatchSize})
+			if err == nil && end.Size > at.Size {
+				entries = response.Payload[:min(uint64(len(response.Payload)), end.Size-at.Size)]
+			}
+			if reached, err := object.VerifyEntries(at, entries, nil); err != nil || ((reached.IsFinal || reached.Size == end.Size) && reached != end) {
+				entries = nil
+			}
+			results <- result{entries, err}
+		}()
+	}
+	isOnlyCopy = true
+	for range e.peers {
+		next := <-results
+		if len(next.entries) > 0 {
+			return next.entries, false
+		}
+		isOnlyCopy = isOnlyCopy && (isAbsence(next.err) || errors.Is(next.err, storerpc.CodeBehind))
+	}
+	return nil, isOnlyCopy
+}

@@ -1,0 +1,292 @@
+// Package store is one log store: a replica of the objects of package object.
+//
+// # On disk
+//
+// Each object is one append-only file, objects-X/HASH, named by the hash of its key:
+//
+//	 0  "RPOBJEC", format version 1
+//	 8  slot: a position up to which the file is known to be synced, and a CRC-32C
+//	61  key and a CRC-32C
+//	    entries
+//
+// A stream of millions of segments is therefore one file and one map entry, is
+// read sequentially, and is freed by one unlink. Files describe themselves;
+// there is no index to damage.
+//
+// A large append is written to its file and made durable by a sync of that file.
+// A small one is copied to journal/NUMBER, so that one sync confirms appends to
+// any number of files, and under load it reaches its own file later (buffer.go):
+//
+//	0  u32  CRC-32C of the rest of the record
+//	4  u32  length of what follows
+//	8       version 1, key, starting position, entries
+//
+// A checkpoint writes and syncs those files and deletes the journal. Recovery reads each
+// header, verifies the entries past its slot and replays the journal.
+//
+// # Replication
+//
+// A starting store cannot tell whether its disk is old, so it draws a new
+// incarnation and reports absent objects as unknown until it has caught up from
+// both peers (backlog.go). It confirms writes meanwhile: package quorum counts
+// two confirmations only if each names the other's incarnation. Anti-entropy
+// keeps following each peer's changes (peer.go), and a scrubber repairs damage
+// in place from a peer (scrub.go).
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"reprise/internal/fleet/pki"
+	"reprise/internal/fleet/transport"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	checkpointInterval   = 30 * time.Second
+	checkpointRetryDelay = time.Second
+	sweepInterval        = time.Second
+	minRecoveryDelay     = 100 * time.Millisecond
+	maxRecoveryDelay     = 10 * time.Second
+)
+
+var errStopped = errors.New("store is stopping")
+
+// Options configures a Store. Zero values select the defaults.
+type Options struct {
+	Name      string
+	Directory string
+	Identity  *pki.Identity
+	// Peers are the other two stores of the group.
+	Peers []storerpc.Endpoint
+	// RevocationPath names a revocation file of package pki, which is read again every second.
+	RevocationPath string
+	// MinFreeBytes is the free space below which new data is refused. The default is 256 MiB.
+	MinFreeBytes uint64
+	// MaxStoredBytes is the size of all objects from which new data is refused. The default is no limit.
+	MaxStoredBytes uint64
+	// ScrubInterval is the pause between scrubs of all objects. The default is 24 hours.
+	ScrubInterval time.Duration
+	// ScrubBytesPerSecond limits a scrub. The default is 32 MiB.
+	ScrubBytesPerSecond int
+	// DirectSyncSize is the size from which an append bypasses the journal. The default is 128 KiB.
+	DirectSyncSize int
+	// TombstoneMergeCount is the number of small tombstones that are merged into one. The default is 256.
+	TombstoneMergeCount int
+	// ExpiryLease is how long after its intent an expiry may still remove a run. The default is 5 s.
+	ExpiryLease time.Duration
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+
+	// Disk and Dialer replace Directory and TLS connections, for tests.
+	Disk   Disk
+	Dialer storerpc.Dialer
+}
+
+// Store serves one incarnation after another from one disk.
+type Store struct {
+	options        Options
+	disk           Disk
+	logger         *slog.Logger
+	metrics        *metrics
+	connections    [2]storerpc.Connection
+	revokedSerials atomic.Pointer[[]string]
+	engine         atomic.Pointer[engine]
+}
+
+// Open locks the data directory and recovers its contents. The caller must then call Run or Serve.
+func Open(options Options) (*Store, error) {
+	s := &Store{disk: options.Disk, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler))}
+	if len(options.Peers) != len(s.connections) {
+		return nil, fmt.Errorf("store %q has %d peers, expected %d", options.Name, len(options.Peers), len(s.connections))
+	}
+	if identity := options.Identity; identity != nil && (identity.Role != pki.RoleStore || identity.Name != options.Name) {
+		return nil, fmt.Errorf("certificate is for %s %q, expected store %q", identity.Role, identity.Name, options.Name)
+	}
+	options.MinFreeBytes = cmp.Or(options.MinFreeBytes, 256<<20)
+	options.ScrubInterval = cmp.Or(options.ScrubInterval, 24*time.Hour)
+	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 32<<20)
+	options.DirectSyncSize = min(cmp.Or(options.DirectSyncSize, 128<<10), maxJournalRecordSize/2)
+	options.TombstoneMergeCount = max(cmp.Or(options.TombstoneMergeCount, 256), 2)
+	options.ExpiryLease = cmp.Or(options.ExpiryLease, 5*time.Second)
+	if options.Dialer == nil {
+		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) bool {
+			return s.engine.Load().isRevoked(peer.Serial)
+		})
+	}
+	s.options = options
+	if err := s.loadRevocations(); err != nil {
+		return nil, err
+	}
+	if s.disk == nil {
+		var err error
+		if s.disk, err = openDisk(options.Directory); err != nil {
+			return nil, err
+		}
+	}
+	for index, endpoint := range options.Peers {
+		s.connections[index] = options.Dialer(endpoint)
+	}
+	s.engine.Store(newEngine(s)) // for a scrape of the metrics during recovery
+	s.metrics = newMetrics(options.Registerer, s.GetStatus)
+	s.recoverEngine()
+	return s, nil
+}
+
+// recoverEngine starts a new incarnation. If the disk refuses writes, the
+// incarnation has failed from the start and serves only reads of what it has.
+func (s *Store) recoverEngine() {
+	start := time.Now()
+	e := newEngine(s)
+	if e.recoveryErr = e.recoverState(); e.recoveryErr != nil {
+		e.fail(e.recoveryErr)
+	}
+	s.engine.Store(e)
+	status := e.getStatus()
+	s.logger.Info("recovered", "incarnation", status.Incarnation, "objects", status.ObjectCount, "bytes", status.StoredBytes, "duration", time.Since(start))
+}
+
+// Serve is Run with a TLS server on listener.
+func (s *Store) Serve(ctx context.Context, listener net.Listener) {
+	server := transport.Server{
+		Identity: s.options.Identity, Protocol: storerpc.Protocol, Logger: s.logger,
+		Handler: s.handleMessage, HasSmallReply: storerpc.IsAppend,
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(ctx, listener) })
+	s.Run(ctx)
+	serving.Wait()
+}
+
+func (s *Store) handleMessage(caller pki.Principal, message []byte, reply func(parts ...[]byte)) {
+	respond := func(response *storerpc.Response) { reply(response.Encode()...) }
+	if request, err := storerpc.DecodeRequest(message); err != nil {
+		respond(&storerpc.Response{Code: storerpc.CodeInvalid, Message: err.Error()})
+	} else {
+		s.HandleRequest(caller, request, respond)
+	}
+}
+
+// Run replicates, scrubs and checkpoints until ctx ends, and then closes the
+// store. After a disk error it recovers a new incarnation.
+func (s *Store) Run(ctx context.Context) {
+	defer s.closeResources()
+	for delay := minRecoveryDelay; ; delay = min(2*delay, maxRecoveryDelay) {
+		e, start := s.engine.Load(), time.Now()
+		e.runTasks(ctx)
+		if ctx.Err() == nil {
+			s.metrics.failures.Inc()
+			s.logger.Error("disk failed; refusing writes until recovery", "error", context.Cause(e.ctx))
+		}
+		if time.Since(start) > maxRecoveryDelay {
+			delay = minRecoveryDelay
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+		e.tasks.closeAndWait()
+		if ctx.Err() != nil {
+			return
+		}
+		s.recoverEngine()
+	}
+}
+
+// runTasks runs the background work until ctx or the incarnation ends.
+func (e *engine) runTasks(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for _, peer := range e.peers {
+		tasks.Go(peer.runIdentification)
+		tasks.Go(peer.runAntiEntropy)
+	}
+	tasks.Go(e.runFlusher)
+	tasks.Go(e.runRepair)
+	tasks.Go(e.runScrubber)
+	tasks.Go(func() {
+		e.repeatStep(sweepInterval, nil, func() bool {
+			if err := e.loadRevocations(); err != nil {
+				e.logger.Error("keeping the previous revocations", "error", err)
+			}
+			if e.checkFreeSpace(object.KindStream) != nil {
+				e.journal.checkpointWakeup.notify() // frees the journal's space
+			}
+			e.sweepUploads()
+			e.sweepBlobs()
+			if err := e.mergeTombstones(); err != nil && e.ctx.Err() == nil {
+				e.logger.Warn("cannot merge tombstones", "error", err)
+			}
+			return true
+		})
+	})
+	for e.ctx.Err() == nil {
+		select {
+		case <-e.ctx.Done():
+			continue
+		case <-ctx.Done():
+		case <-e.journal.checkpointWakeup:
+		case <-time.After(checkpointInterval):
+		}
+		if err := e.journal.writeCheckpoint(); err != nil {
+			e.logger.Error("checkpoint failed; keeping the journal", "error", err)
+			select {
+			case <-e.ctx.Done():
+			case <-ctx.Done():
+			case <-time.After(checkpointRetryDelay):
+			}
+		}
+		if ctx.Err() != nil {
+			e.fail(errStopped)
+		}
+	}
+	tasks.Wait()
+}
+
+func (s *Store) closeResources() {
+	for _, connection := range s.connections {
+		connection.Close()
+	}
+	if disk, isOwned := s.disk.(*osDisk); isOwned {
+		disk.releaseLock()
+	}
+}
+
+func (s *Store) loadRevocations() (err error) {
+	var serials []string
+	if s.options.RevocationPath != "" {
+		serials, err = pki.LoadRevocations(s.options.RevocationPath)
+	}
+	if err == nil {
+		s.revokedSerials.Store(&serials)
+	}
+	return err
+}
+
+// GetStatus describes the current incarnation.
+func (s *Store) GetStatus() storerpc.Status { return s.engine.Load().getStatus() }
+
+// CheckHealth returns nil if the store accepts writes and has caught up from
+// both peers. From then on the group survives the loss of another disk.
+func (s *Store) CheckHealth() error {
+	e := s.engine.Load()
+	if err := context.Cause(e.ctx); err != nil {
+		return err
+	}
+	for index, peer := range e.peers {
+		if !peer.isCaughtUp.Load() {
+			return fmt.Errorf("catching up from %s", s.options.Peers[index].Name)
+		}
+	}
+	return e.checkFreeSpace(object.KindStream)
+}

@@ -1,0 +1,137 @@
+package store
+
+// A removal is never forgotten, because a disk or a spool of any age may come back. To keep
+// that cheap, a store merges small tombstones into one that also names them as removed. This
+// changes no removal, so it needs no agreement: the result replicates like any tombstone.
+
+import (
+	"slices"
+	"time"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	// A tombstone below maxSmallTombstoneSize is merged into one of about maxMergedSize at most.
+	maxSmallTombstoneSize = 64 << 10
+	maxMergedSize         = 1 << 20
+	// mergeDelay, times a store's rank in its group, keeps all three from merging the same tombstones.
+	mergeDelay = 10 * time.Second
+	// removalBatchSize is the number of removals that are applied with the engine's mutex held.
+	removalBatchSize = 4096
+)
+
+// isRemovedLocked reports whether a tombstone covers an object that has length entries.
+func (e *engine) isRemovedLocked(kind object.Kind, fingerprint object.Fingerprint, length uint64) bool {
+	return kind != object.KindBlob && kind != object.KindRevocation && e.removals.Covers(fingerprint, length)
+}
+
+// checkFence refuses the tombstone of an expiry that has stalled, since its run may be being copied for
+// a pin by now. A store that was paused with the expiry lacks that pin, so it goes by the age of the
+// intent. The copy is safe without this check, which only keeps it from being interrupted.
+func (e *engine) checkFence(intentKey, tombstoneKey object.Key) error {
+	var isPinned bool
+	e.mutex.Lock()
+	intent := e.runs[intentKey.Run][intentKey]
+	isAccepted := e.runs[tombstoneKey.Run][tombstoneKey] != nil || e.isRemovedLocked(tombstoneKey.Kind, tombstoneKey.GetFingerprint(), 0)
+	for key := range e.runs[intentKey.Run] {
+		isPinned = isPinned || key.Kind == object.KindPin
+	}
+	e.mutex.Unlock()
+	switch {
+	case isAccepted:
+		return nil
+	case isPinned:
+		return storerpc.CodeFenced.Errorf("run %q has a pin", intentKey.Run)
+	case intent == nil:
+		return storerpc.CodeFenced.Errorf("%s is not here", intentKey)
+	}
+	intent.mutex.Lock()
+	defer intent.mutex.Unlock()
+	if time.Since(intent.writeTime) > e.options.ExpiryLease {
+		return storerpc.CodeFenced.Errorf("%s is older than %v", intentKey, e.options.ExpiryLease)
+	}
+	return nil
+}
+
+// applyTombstone deletes the objects that the data of a durable tombstone names.
+func (e *engine) applyTombstone(tombstone *objectFile, data []byte) error {
+	removals, err := object.DecodeRemovals(data)
+	if err != nil {
+		return err
+	}
+	var named []*objectFile
+	for batch := range slices.Chunk(removals, removalBatchSize) {
+		e.mutex.Lock()
+		for _, removal := range batch {
+			e.removals.Add(removal)
+			if target := e.filesByFingerprint[removal.Fingerprint]; target != nil {
+				named = append(named, target)
+			}
+		}
+		e.mutex.Unlock()
+	}
+	e.mutex.Lock()
+	tombstone.isApplied = true
+	delete(e.unappliedTombstones, tombstone)
+	e.mutex.Unlock()
+	for _, target := range named {
+		e.removeFile(target, func() bool { return e.isRemovedLocked(target.key.Kind, target.fingerprint, target.written.Length) })
+	}
+	return nil
+}
+
+// findRemoved serves MethodFindRemoved.
+func (e *engine) findRemoved(request *storerpc.Request, response *storerpc.Response) error {
+	candidates, err := object.DecodeRemovals(joinParts(request.Payload))
+	if err != nil {
+		return storerpc.CodeInvalid.Errorf("%v", err)
+	}
+	for batch := range slices.Chunk(candidates, removalBatchSize) {
+		e.mutex.Lock()
+		for _, candidate := range batch {
+			if e.removals.Covers(candidate.Fingerprint, uint64(candidate.Length)) {
+				response.Payload = object.AppendRemoval(response.Payload, candidate)
+			}
+		}
+		e.mutex.Unlock()
+	}
+	return nil
+}
+
+// mergeTombstones replaces small tombstones by one, if there are enough of them.
+func (e *engine) mergeTombstones() error {
+	var minAge time.Duration
+	for _, peer := range e.options.Peers {
+		if peer.Name < e.options.Name {
+			minAge += mergeDelay
+		}
+	}
+	var due []*objectFile
+	e.mutex.Lock()
+	for tombstone, durableTime := range e.smallTombstones {
+		if time.Since(durableTime) >= minAge {
+			due = append(due, tombstone)
+		}
+	}
+	e.mutex.Unlock()
+	slices.SortFunc(due, func(a, b *objectFile) int { return a.key.Compare(b.key) })
+	for len(due) >= e.options.TombstoneMergeCount {
+		var merged []byte
+		for ; len(due) > 0 && len(merged) < maxMergedSize; due = due[1:] {
+			_, end := e.findFile(due[0].key)
+			if data, err := e.readData(due[0], end); err == nil {
+				merged = object.AppendRemoval(append(merged, data...), object.NewRemoval(object.Info{Key: due[0].key}))
+			}
+		}
+		if len(merged) == 0 {
+			return nil
+		}
+		entries, end := object.EncodeEntry(object.Position{}, object.Entry{Data: merged, IsFinal: true})
+		if err := e.appendAndWait(appendOperation{key: object.GetTombstoneKey(merged), end: end, entries: entries}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,226 @@
+// Package storerpc defines the messages between log stores and their clients.
+//
+// There is one request type and one response type. Each is encoded as its
+// fields in declaration order with object.Encoder, followed by the payload.
+package storerpc
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"reprise/internal/storage/object"
+)
+
+// Protocol is the ALPN name of this version of the messages.
+const Protocol = "reprise-store/1"
+
+// Method selects an operation.
+type Method uint8
+
+// The methods, with the request fields that they use.
+const (
+	// MethodAppend makes Payload, entries that follow Position, durable in Key.
+	// An empty Payload asks for a confirmation of Position. For a link, the
+	// response's Payload lists the blobs that the store lacks. The caller is to
+	// upload the first Cursor of them, at most Limit; others are uploading the rest.
+	// A new tombstone with an Intent is refused once that intent is old or its run has a pin.
+	MethodAppend Method = iota + 1
+	// MethodRead returns whole entries of Key from offset Position.Size: at
+	// least one, if there is one, and otherwise at most Limit bytes.
+	MethodRead
+	// MethodReadMetadata is MethodRead with the data of each entry replaced by its size and hash.
+	MethodReadMetadata
+	// MethodList returns the objects of Run, or of all runs, that follow Key. It
+	// includes the data of records that match Prefixes.
+	MethodList
+	// MethodListChanges returns the objects that changed after Cursor, but
+	// only if the response's View names the caller's Incarnation.
+	MethodListChanges
+	// MethodGetStatus returns a JSON Status as the Payload.
+	MethodGetStatus
+	// MethodFindRevocation succeeds if the certificate with the serial Key.Name is revoked.
+	MethodFindRevocation
+	// MethodFindRemoved returns those of the removals in Payload that the store's tombstones cover.
+	MethodFindRemoved
+	// MethodAppendBatch is MethodAppend for each Append in Payload, all of which are for streams.
+	// The response's Payload has their outcomes.
+	MethodAppendBatch
+)
+
+const maxPrefixCount = 64
+
+// GetOwnerPrefix returns how the names of an agent's streams and links must start, so that it
+// cannot append to those of another. Names of certificates have no spaces.
+func GetOwnerPrefix(agentName string) string { return agentName + " " }
+
+// GetOwner returns the agent whose GetOwnerPrefix starts name, or "".
+func GetOwner(name string) string { return name[:max(strings.IndexByte(name, ' '), 0)] }
+
+// Request is a message to a store.
+type Request struct {
+	Method      Method
+	Key         object.Key
+	Position    object.Position
+	Limit       uint64
+	Cursor      uint64
+	Incarnation uint64
+	Run         string
+	Intent      object.Key
+	Prefixes    []string
+	Payload     [][]byte // concatenated on the wire; a decoded request has one part
+}
+
+// View is the incarnation of a store and the latest that it knows of each
+// peer, or 0. A store draws a random incarnation at each start and whenever it
+// finds that it has lost data.
+type View struct {
+	Own   uint64
+	Peers [2]uint64
+}
+
+// Recognizes reports whether v names the incarnation of other as a peer's.
+func (v View) Recognizes(other View) bool {
+	return other.Own != 0 && other.Own != v.Own && slices.Contains(v.Peers[:], other.Own)
+}
+
+// Listed is an object in a listing.
+type Listed struct {
+	object.Info
+	HasData bool
+	Data    []byte
+}
+
+// Response is a message from a store.
+type Response struct {
+	Code    Code
+	Message string
+	// View is taken after an append is durable, and before anything is read.
+	View View
+	// IsCaughtUp is set if the incarnation holds everything saved before it began.
+	IsCaughtUp bool
+	Size       uint64 // of the object on this store
+	Cursor     uint64 // where the next MethodListChanges resumes
+	Generation uint64 // of the object that was read
+	HasMore    bool   // the listing or object continues
+	Objects    []Listed
+	Payload    []byte
+}
+
+// Status describes one store.
+type Status struct {
+	Name         string `json:"name"`
+	Incarnation  uint64 `json:"incarnation"`
+	IsCaughtUp   bool   `json:"caught_up"`
+	IsWritable   bool   `json:"writable"`
+	ObjectCount  int    `json:"object_count"`
+	DamagedCount int    `json:"damaged_count"`
+	StoredBytes  uint64 `json:"stored_bytes"`
+	// MonotonicTime is the store's CLOCK_MONOTONIC in nanoseconds. Values are
+	// comparable only within one incarnation.
+	MonotonicTime int64 `json:"monotonic_time"`
+}
+
+// Encode returns the parts of the request's wire form.
+func (r *Request) Encode() [][]byte {
+	encoder := object.Encoder{Buffer: make([]byte, 0, 192)}
+	encoder.PutUint(uint64(r.Method))
+	encoder.PutKey(r.Key)
+	encoder.PutPosition(r.Position)
+	encoder.PutUint(r.Limit)
+	encoder.PutUint(r.Cursor)
+	encoder.PutUint(r.Incarnation)
+	encoder.PutString(r.Run)
+	encoder.PutKey(r.Intent)
+	encoder.PutUint(uint64(len(r.Prefixes)))
+	for _, prefix := range r.Prefixes {
+		encoder.PutString(prefix)
+	}
+	return append([][]byte{encoder.Buffer}, r.Payload...)
+}
+
+// IsAppend reports whether encoded is a MethodAppend or MethodAppendBatch request.
+func IsAppend(encoded []byte) bool {
+	method := Method((&object.Decoder{Buffer: encoded}).GetUint())
+	return method == MethodAppend || method == MethodAppendBatch
+}
+
+// DecodeRequest parses a request. Its payload aliases encoded.
+func DecodeRequest(encoded []byte) (*Request, error) {
+	decoder := object.Decoder{Buffer: encoded}
+	request := &Request{
+		Method: Method(decoder.GetUint()), Key: decoder.GetKey(), Position: decoder.GetPosition(),
+		Limit: decoder.GetUint(), Cursor: decoder.GetUint(), Incarnation: decoder.GetUint(), Run: decoder.GetString(),
+		Intent: decoder.GetKey(),
+	}
+	prefixCount := decoder.GetUint()
+	if prefixCount > maxPrefixCount {
+		return nil, fmt.Errorf("request has %d prefixes, the limit is %d", prefixCount, maxPrefixCount)
+	}
+	for range prefixCount {
+		request.Prefixes = append(request.Prefixes, decoder.GetString())
+	}
+	if decoder.Err != nil {
+		return nil, fmt.Errorf("malformed request: %w", decoder.Err)
+	}
+	request.Payload = [][]byte{decoder.Buffer}
+	return request, nil
+}
+
+// Encode returns the parts of the response's wire form.
+func (r *Response) Encode() [][]byte {
+	size := 64
+	for index := range r.Objects {
+		size += 64 + len(r.Objects[index].Run) + len(r.Objects[index].Name) + len(r.Objects[index].Data)
+	}
+	encoder := object.Encoder{Buffer: make([]byte, 0, size)}
+	encoder.PutUint(uint64(r.Code))
+	encoder.PutString(r.Message)
+	encoder.PutUint(r.View.Own)
+	encoder.PutUint(r.View.Peers[0])
+	encoder.PutUint(r.View.Peers[1])
+	encoder.PutBool(r.IsCaughtUp)
+	encoder.PutUint(r.Size)
+	encoder.PutUint(r.Cursor)
+	encoder.PutUint(r.Generation)
+	encoder.PutBool(r.HasMore)
+	encoder.PutUint(uint64(len(r.Objects)))
+	for _, listed := range r.Objects {
+		encoder.PutInfo(listed.Info)
+		encoder.PutBool(listed.HasData)
+		encoder.PutBytes(listed.Data)
+	}
+	return [][]byte{encoder.Buffer, r.Payload}
+}
+
+// DecodeResponse parses a response. Its byte slices alias encoded.
+func DecodeResponse(encoded []byte) (*Response, error) {
+	decoder := object.Decoder{Buffer: encoded}
+	response := &Response{
+		Code: Code(decoder.GetUint()), Message: decoder.GetString(),
+		View:       View{Own: decoder.GetUint(), Peers: [2]uint64{decoder.GetUint(), decoder.GetUint()}},
+		IsCaughtUp: decoder.GetBool(), Size: decoder.GetUint(), Cursor: decoder.GetUint(),
+		Generation: decoder.GetUint(), HasMore: decoder.GetBool(),
+	}
+	const minListedSize = 50
+	count := decoder.GetUint()
+	response.Objects = slices.Grow(response.Objects, int(min(count, uint64(len(decoder.Buffer)/minListedSize))))
+	for ; count > 0 && decoder.Err == nil; count-- {
+		response.Objects = append(response.Objects, Listed{Info: decoder.GetInfo(), HasData: decoder.GetBool(), Data: decoder.GetBytes()})
+	}
+	if decoder.Err != nil {
+		return nil, fmt.Errorf("malformed response: %w", decoder.Err)
+	}
+	if int(response.Code) >= CodeCount {
+		return nil, errors.New("malformed response: unknown code")
+	}
+	response.Payload = decoder.Buffer
+	return response, nil
+}
+
+// NeedsData reports whether a listing with the given Prefixes includes the data of key.
+func NeedsData(key object.Key, prefixes []string) bool {
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(key.Name, prefix) }
+	return key.Kind == object.KindRecord && slices.ContainsFunc(prefixes, hasPrefix)
+}
