@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording/cache"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -230,7 +231,7 @@ func (a *archive) readStream(ctx context.Context, streamIndex int, visit segment
 		}
 	}
 	if ctx.Err() == nil && position != stream.getEnd() {
-		return a.wrapError(fmt.Errorf("stream %q: %w", stream.Name, errHashMismatch))
+		return a.wrapError(fmt.Errorf("stream %q: %w", stream.Name, cache.ErrHashMismatch))
 	}
 	return ctx.Err()
 }

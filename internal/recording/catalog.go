@@ -13,6 +13,7 @@ import (
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/recording/cache"
 	"reprise/internal/storage/quorum"
 )
 
@@ -64,7 +65,7 @@ type timeouts struct {
 type Catalog struct {
 	options       Options
 	client        *quorum.Client
-	cache         *cache
+	cache         *cache.Cache
 	imports       importDirectory
 	blobFetches   singleflight.Group
 	downloadSlots chan struct{} // a semaphore
@@ -81,7 +82,7 @@ type Catalog struct {
 func NewCatalog(options Options) *Catalog {
 	return &Catalog{
 		options: options, client: options.Client, imports: importDirectory(options.ImportDirectory),
-		cache: &cache{directory: options.CacheDirectory, sizeLimit: options.CacheSize},
+		cache: cache.New(options.CacheDirectory, options.CacheSize),
 		timeouts: timeouts{
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
 			probe: time.Second,

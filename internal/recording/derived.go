@@ -120,7 +120,7 @@ func (f *publishedFile) fetchChunk(index int) ([]byte, error) {
 // readChunk hashes a chunk once, and afterwards reads only the requested part from the cache.
 func (f *publishedFile) readChunk(index int, part []byte, offset int64) error {
 	if f.states[index].isVerified.Load() {
-		if file, err := os.Open(f.catalog.cache.getBlobPath(f.Chunks[index])); err == nil {
+		if file, err := os.Open(f.catalog.cache.GetBlobPath(f.Chunks[index])); err == nil {
 			defer file.Close()
 			if _, err := file.ReadAt(part, offset); err == nil {
 				return nil

@@ -28,7 +28,7 @@ func TestDerivedFileIsPublishedOnceAndFetchedByChunk(t *testing.T) {
 		GetName: func([]string) string { return "index" },
 		BuildFile: func(_ context.Context, id event.Hash) error {
 			buildCount++
-			return errors.Join(buildErr, os.WriteFile(filepath.Join(catalog.cache.getRecordingDirectory(id), "derived", "index"), content, 0o600))
+			return errors.Join(buildErr, os.WriteFile(filepath.Join(catalog.cache.GetRecordingDirectory(id), "derived", "index"), content, 0o600))
 		},
 	}
 	f.runMaintenance(eventtest.StartTime, nil) // seals the runs
@@ -56,9 +56,9 @@ func TestDerivedFileIsPublishedOnceAndFetchedByChunk(t *testing.T) {
 	requireNoError(t, err)
 	file, _, _ := published.Outer()
 	for index, hash := range file.(*publishedFile).Chunks {
-		_, err := os.Stat(catalog.cache.getBlobPath(hash))
+		_, err := os.Stat(catalog.cache.GetBlobPath(hash))
 		requireEqual(t, "whether a chunk was fetched", err == nil, index < 2)
-		requireNoError(t, os.WriteFile(catalog.cache.getBlobPath(hash), make([]byte, derivedChunkSize), 0o600))
+		requireNoError(t, os.WriteFile(catalog.cache.GetBlobPath(hash), make([]byte, derivedChunkSize), 0o600))
 	}
 	published, err = opened.OpenPublishedFile(f.ctx, "index")
 	requireNoError(t, err)

@@ -85,7 +85,7 @@ func TestImportNeedsNoStores(t *testing.T) {
 	}
 	requireScript(path)
 	summary, err := catalog.ImportFile(t.Context(), path)
-	requireNoError(t, errors.Join(err, os.Remove(path), os.RemoveAll(catalog.cache.directory)))
+	requireNoError(t, errors.Join(err, os.Remove(path), os.RemoveAll(catalog.cache.GetDirectory())))
 	requireScript("test")
 	requireScript(FormatID(summary.Recording))
 

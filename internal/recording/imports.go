@@ -15,6 +15,12 @@ import (
 	"reprise/internal/base/atomicfile"
 )
 
+// Recordings hold secrets, so only their owner may read their files.
+const (
+	privateDirectoryMode = 0o700
+	privateFileMode      = 0o600
+)
+
 // The files of an imported recording are named by its ID and these extensions.
 const (
 	archiveExtension = ".reprise"

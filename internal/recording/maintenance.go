@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
@@ -66,7 +67,7 @@ func (m *Maintainer) RunPasses(ctx context.Context) {
 	var publisher sync.WaitGroup
 	defer publisher.Wait()
 	var isPublishing atomic.Bool
-	for sleepFor(ctx, max(maintenanceInterval, idleFactor*m.listingDuration)) == nil {
+	for retry.SleepFor(ctx, max(maintenanceInterval, idleFactor*m.listingDuration)) == nil {
 		// A listing that starts while something is being published may lack its record.
 		wasPublishing := isPublishing.Load()
 		publications, err := m.runPass(ctx, time.Now())
@@ -185,7 +186,7 @@ func (m *Maintainer) scanRun(ctx context.Context, run *quorum.Run, isUnchanged b
 	}
 	sealed, err := sealer.saveManifest(ctx, sealer.buildManifest(isNeverLive))
 	if err == nil {
-		m.catalog.cache.removeRecording(sealed.id)
+		m.catalog.cache.RemoveRecording(sealed.id)
 	}
 	return err
 }

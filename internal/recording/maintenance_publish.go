@@ -43,7 +43,7 @@ func (m *Maintainer) publishRecording(ctx context.Context, target *publication, 
 		return nil
 	}
 	startTime, id := time.Now(), event.Hash(target.summary.Recording)
-	defer m.catalog.cache.removeRecording(id)
+	defer m.catalog.cache.RemoveRecording(id)
 	manifest, err := m.catalog.fetchManifest(ctx, id)
 	if err != nil {
 		return err

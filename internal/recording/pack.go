@@ -14,6 +14,7 @@ import (
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/recording/cache"
 )
 
 // packVersion is part of the names of packs, so that programs that disagree on the format
@@ -96,7 +97,7 @@ func (p *pack) readIndex() error {
 	}
 	size := binary.LittleEndian.Uint64(trailer[:])
 	if size > uint64(trailerOffset) {
-		return errHashMismatch
+		return cache.ErrHashMismatch
 	}
 	encoded, err := readVerified(p.file, trailerOffset-int64(size), int(size), event.Hash(trailer[8:]))
 	if err != nil {
@@ -115,7 +116,7 @@ func fillVerified(content []byte, file io.ReaderAt, offset int64, hash event.Has
 		return err
 	}
 	if sha256.Sum256(content) != hash {
-		return errHashMismatch
+		return cache.ErrHashMismatch
 	}
 	return nil
 }
@@ -148,7 +149,7 @@ func (r *Recording) readEncodedBlock(ctx context.Context, source *pack, block *p
 		return fillVerified(encoded, source.file, block.Offset, block.Hash)
 	}
 	chunkHash := source.Chunks[block.Chunk]
-	if file, err := os.Open(r.catalog.cache.getBlobPath(chunkHash)); err == nil {
+	if file, err := os.Open(r.catalog.cache.GetBlobPath(chunkHash)); err == nil {
 		defer file.Close()
 		if fillVerified(encoded, file, block.Offset, block.Hash) == nil {
 			return nil

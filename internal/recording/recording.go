@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording/cache"
 )
 
 // Recording is an open recording. It is safe for concurrent use.
@@ -73,7 +74,7 @@ func (c *Catalog) OpenRecording(ctx context.Context, name string) (*Recording, e
 func (c *Catalog) openResolved(ctx context.Context, found *resolved) (_ *Recording, err error) {
 	opened := &Recording{ID: found.manifest.id, Runs: found.manifest.Runs, resolved: found, catalog: c, processes: found.manifest.listProcesses()}
 	opened.AddCleanup(found.close)
-	if opened.directory, err = c.cache.lockRecording(opened.ID); err == nil {
+	if opened.directory, err = c.cache.LockRecording(opened.ID); err == nil {
 		err = opened.loadPack(ctx)
 	}
 	if err != nil {
@@ -124,12 +125,12 @@ func (r *Recording) replacePack(ctx context.Context, damaged *pack) (*pack, erro
 // damaged, if not nil, does not count as such a pack.
 func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, error) {
 	path := r.getPackPath()
-	lock, err := lockPath(path+".lock", os.O_RDONLY|os.O_CREATE, unix.LOCK_EX)
+	lock, err := cache.LockPath(path+".lock", os.O_RDONLY|os.O_CREATE, unix.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
-	if !isFileAt(damaged, path) {
+	if !cache.IsFileAt(damaged, path) {
 		if existing, err := openLocalPack(path); err == nil {
 			return existing, nil
 		}
@@ -151,14 +152,8 @@ func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, err
 	if err != nil {
 		return nil, err
 	}
-	r.catalog.cache.addedByteCount.Add(size)
+	r.catalog.cache.CountAddedBytes(size)
 	return openLocalPack(path)
-}
-
-func isFileAt(file *os.File, path string) bool {
-	opened, openedErr := file.Stat()
-	named, namedErr := os.Stat(path)
-	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
 
 // ListProcesses implements event.Log.
@@ -205,6 +200,6 @@ func (r *Recording) Close() error {
 	if r.directory == nil {
 		return nil
 	}
-	r.catalog.cache.evictIfDue()
+	r.catalog.cache.EvictIfDue()
 	return r.directory.Close()
 }

@@ -111,7 +111,7 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 	if found.isImported {
 		var id Hash
 		if id.UnmarshalText([]byte(filepath.Base(getSibling(found.archivePath, "")))) == nil {
-			c.cache.removeRecording(event.Hash(id))
+			c.cache.RemoveRecording(event.Hash(id))
 		}
 		return removeImport(found.archivePath)
 	}
@@ -123,7 +123,7 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 			return fmt.Errorf("run %q is pinned; unpin it, or pass --force", run.Name)
 		}
 		for _, summary := range listSummaries(run, summaryPrefix) {
-			c.cache.removeRecording(event.Hash(summary.Recording))
+			c.cache.RemoveRecording(event.Hash(summary.Recording))
 		}
 	}
 	return found.changeRuns(ctx, c.client.Remove)

@@ -7,11 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"reprise/internal/base/parallel"
+	"reprise/internal/base/retry"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
@@ -45,21 +44,7 @@ func (c *Catalog) newSealer(runCount int) *sealer {
 
 // forEach calls task for the indexes [0, count), at most runConcurrency at a time.
 func forEach(ctx context.Context, count int, task func(ctx context.Context, index int) error) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	var takenCount atomic.Int64
-	for range min(count, runConcurrency) {
-		group.Go(func() (err error) {
-			for err == nil && groupContext.Err() == nil {
-				index := int(takenCount.Add(1)) - 1
-				if index >= count {
-					break
-				}
-				err = task(groupContext, index)
-			}
-			return err
-		})
-	}
-	return cmp.Or(group.Wait(), ctx.Err())
+	return parallel.RunWithLimit(ctx, count, runConcurrency, task)
 }
 
 // getRuns takes a snapshot of each named run.
@@ -135,7 +120,7 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 		if isSettled || elapsed >= timeouts.silence || !areVerified(runs) {
 			return manifest, nil
 		}
-		err := sleepFor(ctx, pollInterval)
+		err := retry.SleepFor(ctx, pollInterval)
 		if elapsed = time.Since(startTime); err == nil {
 			runs, err = s.catalog.getRuns(ctx, getRunNames(runs))
 		}
@@ -221,7 +206,7 @@ func (s *sealer) saveManifest(ctx context.Context, manifest *Manifest) (*sealedM
 	if err != nil {
 		return nil, err
 	}
-	_ = s.catalog.cache.writeFile(s.catalog.cache.getBlobPath(sealed.id), sealed.encoded) // saves the next command a fetch
+	s.catalog.cache.AddBlob(sealed.id, sealed.encoded) // saves the next command a fetch
 	if err = s.repairErr; manifest.countGaps(event.GapUnverified) > 0 {
 		err = errors.New("too few of them are up and caught up, so it has an unverified gap")
 	}

@@ -214,7 +214,7 @@ func TestReaderOfAPublishedPackFetchesOnlyItsOwnScript(t *testing.T) {
 	requireSameEvents(t, readEvents(t, opened, 1), scripts[1].Events)
 	var isCached []bool
 	for _, hash := range opened.pack.Load().Chunks {
-		_, err := os.Stat(catalog.cache.getBlobPath(hash))
+		_, err := os.Stat(catalog.cache.GetBlobPath(hash))
 		isCached = append(isCached, err == nil)
 	}
 	requireEqual(t, "whether each chunk was fetched", isCached, []bool{false, false, true, true, false})

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
@@ -74,7 +75,7 @@ func (s quorumSource) readBlob(ctx context.Context, hash event.Hash) ([]byte, er
 func (c *Catalog) fetchBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
 	results := c.blobFetches.DoChan(string(hash[:]), func() (any, error) {
 		// The transfer outlives a canceled caller, since others may be waiting for it.
-		return c.cache.readBlob(hash, func() ([]byte, error) {
+		return c.cache.ReadBlob(hash, func() ([]byte, error) {
 			c.downloadSlots <- struct{}{}
 			defer func() { <-c.downloadSlots }()
 			return downloadBlob(context.WithoutCancel(ctx), c.client, hash)
@@ -152,18 +153,9 @@ func (s *storeSource) retryRead(ctx context.Context, read func() error) error {
 		if _, statusErr := s.client.GetStatus(ctx, s.storeName); statusErr != nil {
 			return statusErr
 		}
-		if err := sleepFor(ctx, lagRetryInterval); err != nil {
+		if err := retry.SleepFor(ctx, lagRetryInterval); err != nil {
 			return err
 		}
 	}
 	return err
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -1,15 +1,12 @@
 package inspect
 
 import (
-	"bufio"
 	"context"
-	"encoding/gob"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"reprise/internal/base/version"
+	"reprise/internal/recording/cache"
 )
 
 // cacheOwner is a log, such as a recording.Recording, that has a directory for derived data.
@@ -38,32 +35,5 @@ func loadCached[T any](engine *Engine, name string, compute func() (T, error)) (
 	if err != nil {
 		return compute()
 	}
-	filePath := filepath.Join(directory, fmt.Sprintf("debugger-%s-%s", version.GetBuildID(), name))
-	var value T
-	if readCacheFile(filePath, &value) == nil {
-		return value, nil
-	}
-	if value, err = compute(); err == nil {
-		_ = writeCacheFile(filePath, &value)
-	}
-	return value, err
-}
-
-func readCacheFile(filePath string, value any) error {
-	file, err := os.Open(filePath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(gob.NewDecoder(bufio.NewReader(file)).Decode(value), file.Close())
-}
-
-func writeCacheFile(filePath string, value any) error {
-	file, err := os.CreateTemp(filepath.Dir(filePath), ".debugger-*")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(gob.NewEncoder(file).Encode(value), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), filePath)
+	return cache.LoadValue(filepath.Join(directory, fmt.Sprintf("debugger-%s-%s", version.GetBuildID(), name)), compute)
 }
