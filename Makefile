@@ -19,7 +19,7 @@ DIST_DIRECTORY ?= dist
 export SOURCE_DATE_EPOCH := $(shell git log -1 --format=%ct 2>/dev/null || date +%s)
 export CGO_ENABLED := 0
 
-.PHONY: build shim demo bench test lint lint-go lint-scripts docs install dist clean help
+.PHONY: build shim demo bench test lint lint-go lint-c lint-scripts docs install dist clean help
 
 # The entry point saves the process state that the Go runtime changes, so that record can restore it.
 build: shim ## Build bin/reprise
@@ -44,11 +44,15 @@ test: build lint ## Run the linters, then every test with the race detector
 	@scripts/install-packages.sh
 	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" CGO_ENABLED=1 go test -race -count=1 -p=6 -timeout=30m $(TEST_FLAGS) ./...
 
-lint: lint-go lint-scripts ## Check the Go, Python and shell code
+lint: lint-go lint-c lint-scripts ## Check the Go, C, Python and shell code
 
 lint-go: shim
 	go vet ./...
 	go tool -modfile=tools/golangci-lint/go.mod golangci-lint run ./...
+
+lint-c:
+	@scripts/install-packages.sh clang-format
+	@$(MAKE) --no-print-directory -C client check-format
 
 lint-scripts: shim
 	@scripts/install-packages.sh $(LINT_PACKAGES)

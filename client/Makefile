@@ -2,6 +2,7 @@
 
 OUTPUT := ../internal/capture/shim/image
 HEADERS := $(wildcard *.h)
+FORMATTED := $(filter-out generated.h,$(wildcard *.c *.h))
 COMMON := entry.S runtime.c calls.c patch.c hooks.c signal_frame.c
 
 # The shim runs between two instructions of the script, so it leaves the vector
@@ -20,7 +21,13 @@ $(OUTPUT)/record: $(COMMON) $(wildcard record*.c) $(HEADERS) Makefile
 $(OUTPUT)/replay: $(COMMON) replay.c $(HEADERS) Makefile
 	$(CC) $(SHIM_FLAGS) -static -no-pie -Wl,-Ttext-segment=0x600000000000 -o $@ $(filter %.c %.S,$^)
 
+format:
+	clang-format -i $(FORMATTED)
+
+check-format:
+	clang-format --dry-run --Werror $(FORMATTED)
+
 clean:
 	rm -f $(OUTPUT)/record $(OUTPUT)/replay
 
-.PHONY: all clean
+.PHONY: all format check-format clean

@@ -3,14 +3,16 @@
 
 static const struct call_spec call_specs[] = CALL_SPECS;
 static const struct ethtool_layout ethtool_layouts[] = ETHTOOL_LAYOUTS;
-// The last small mappings that other processes can write. Each call that may have waited for them outputs their content.
+// The last small mappings that other processes can write. Each call that may have waited for them
+// outputs their content.
 static struct iovec shared_mappings[SHARED_MAPPING_COUNT];
 static size_t shared_count;
 
 // Returns the bytes at address as a little-endian integer, or 0 if they are unreadable.
 OUT_OF_LINE uint64_t read_integer(uint64_t address, size_t size) {
   uint64_t value = 0;
-  if (address) copy_checked(&value, (void *)address, size);
+  if (address)
+    copy_checked(&value, (void *)address, size);
   return value;
 }
 
@@ -18,7 +20,8 @@ static const struct call_spec *find_spec(uint64_t number, const uint64_t *argume
   const struct call_spec *spec = &call_specs[number];
   uint32_t selector = arguments[spec->selector_argument] & spec->selector;
   for (int index = spec->first_variant; index < spec->first_variant + spec->variant_count; index++)
-    if (call_specs[index].selector == selector) return &call_specs[index];
+    if (call_specs[index].selector == selector)
+      return &call_specs[index];
   return spec;
 }
 
@@ -26,13 +29,20 @@ void decode_call(const struct frame *frame, struct call *call) {
   const uint64_t *arguments = frame->arguments;
   bool is_known = frame->accumulator < CALL_SIGNAL || frame->accumulator >> PSEUDO_CALL_BIT;
   call->number = (uint32_t)frame->accumulator;
-  if (call->number == SYS_clone && arguments[0] & CLONE_THREAD) call->number = CALL_THREAD_CREATE;
-  if (is_known) call->spec = find_spec(call->number, arguments);
+  if (call->number == SYS_clone && arguments[0] & CLONE_THREAD)
+    call->number = CALL_THREAD_CREATE;
+  if (is_known)
+    call->spec = find_spec(call->number, arguments);
   if (!is_known || call->spec->flags & FLAG_UNSUPPORTED) {
-    *call = (struct call){&call_specs[CALL_UNSUPPORTED], CALL_UNSUPPORTED, {call->number, arguments[0], arguments[1]}, 0, 0};
+    *call = (struct call){&call_specs[CALL_UNSUPPORTED],
+                          CALL_UNSUPPORTED,
+                          {call->number, arguments[0], arguments[1]},
+                          0,
+                          0};
     return;
   }
-  for (int index = 0; index < 6; index++) call->arguments[index] = arguments[index];
+  for (int index = 0; index < 6; index++)
+    call->arguments[index] = arguments[index];
   for (int index = 0; index < call->spec->buffer_count; index++) {
     const struct buffer_spec *buffer = &call->spec->buffers[index];
     if (buffer->shape == SHAPE_LENGTH_POINTER)
@@ -44,25 +54,34 @@ void decode_call(const struct frame *frame, struct call *call) {
 
 // Leaves the result in the frame. An interrupted call stays pending, to be issued again.
 void finish_call(struct thread *thread, const struct call *call) {
-  if (call->result == -ERRNO_RESTART) return;
-  if (call->number == SYS_rt_sigreturn) return pop_signal_frame(&thread->frame);
-  if (call->number == SYS_mmap && !is_error(call->result) && call->arguments[2] & PROT_WRITE && call->arguments[3] & MAP_SHARED &&
-      call->arguments[1] != SEMAPHORE_SIZE && call->arguments[1] <= MAX_SHARED_MAPPING_SIZE)
-    shared_mappings[shared_count++ % SHARED_MAPPING_COUNT] = (struct iovec){(void *)call->result, call->arguments[1]};
+  if (call->result == -ERRNO_RESTART)
+    return;
+  if (call->number == SYS_rt_sigreturn)
+    return pop_signal_frame(&thread->frame);
+  if (call->number == SYS_mmap && !is_error(call->result) && call->arguments[2] & PROT_WRITE &&
+      call->arguments[3] & MAP_SHARED && call->arguments[1] != SEMAPHORE_SIZE &&
+      call->arguments[1] <= MAX_SHARED_MAPPING_SIZE)
+    shared_mappings[shared_count++ % SHARED_MAPPING_COUNT] =
+        (struct iovec){(void *)call->result, call->arguments[1]};
   for (int index = 0; call->number == SYS_munmap && index < SHARED_MAPPING_COUNT; index++)
-    if ((uint64_t)shared_mappings[index].iov_base - call->arguments[0] < call->arguments[1]) shared_mappings[index].iov_len = 0;
+    if ((uint64_t)shared_mappings[index].iov_base - call->arguments[0] < call->arguments[1])
+      shared_mappings[index].iov_len = 0;
   thread->frame.accumulator = call->result;
   thread->frame.state &= ~FRAME_PENDING;
 }
 
-int get_output_directions(const struct call *call) { return is_error(call->result) ? DIRECTION_OUT_ALWAYS : DIRECTION_OUT | DIRECTION_OUT_ALWAYS; }
+int get_output_directions(const struct call *call) {
+  return is_error(call->result) ? DIRECTION_OUT_ALWAYS : DIRECTION_OUT | DIRECTION_OUT_ALWAYS;
+}
 
 // Visits bytes [offset, limit) of the concatenated iovecs as one buffer.
-static OUT_OF_LINE void visit_vector(struct thread *thread, visitor *visit, int role, uint64_t vector, size_t count, size_t offset, size_t limit) {
+static OUT_OF_LINE void visit_vector(struct thread *thread, visitor *visit, int role,
+                                     uint64_t vector, size_t count, size_t offset, size_t limit) {
   size_t total = 0, position = 0;
   count = MIN(count, MAX_VECTOR_COUNT);
   for (size_t index = 0; index < count && total < limit; index++)
-    total += MIN(READ_FIELD(struct iovec, vector + index * sizeof(struct iovec), iov_len), limit - total);
+    total += MIN(READ_FIELD(struct iovec, vector + index * sizeof(struct iovec), iov_len),
+                 limit - total);
   visit(thread, role, total > offset ? total - offset : 0, 0, 0);
   for (; position < total; vector += sizeof(struct iovec)) {
     size_t size = MIN(READ_FIELD(struct iovec, vector, iov_len), total - position);
@@ -72,61 +91,89 @@ static OUT_OF_LINE void visit_vector(struct thread *thread, visitor *visit, int 
   }
 }
 
-static void visit_range(struct thread *thread, visitor *visit, int role, uint64_t address, size_t size) {
-  if (address) visit(thread, role, size, address, size);
+static void visit_range(struct thread *thread, visitor *visit, int role, uint64_t address,
+                        size_t size) {
+  if (address)
+    visit(thread, role, size, address, size);
 }
 
 // The length comes first, so that the replay shim has restored it when it is read here.
-static OUT_OF_LINE void visit_returned(struct thread *thread, visitor *visit, int role, uint64_t address, uint64_t length_address, size_t capacity) {
-  if (!address) return;
+static OUT_OF_LINE void visit_returned(struct thread *thread, visitor *visit, int role,
+                                       uint64_t address, uint64_t length_address, size_t capacity) {
+  if (!address)
+    return;
   visit_range(thread, visit, ROLE_LENGTH, length_address, sizeof(socklen_t));
-  visit_range(thread, visit, role, address, MIN(read_integer(length_address, sizeof(socklen_t)), capacity));
+  visit_range(thread, visit, role, address,
+              MIN(read_integer(length_address, sizeof(socklen_t)), capacity));
 }
 
-static void visit_message_payload(struct thread *thread, visitor *visit, int role, uint64_t message, size_t offset, size_t limit) {
-  visit_vector(thread, visit, role, READ_FIELD(struct msghdr, message, msg_iov), READ_FIELD(struct msghdr, message, msg_iovlen), offset, limit);
+static void visit_message_payload(struct thread *thread, visitor *visit, int role, uint64_t message,
+                                  size_t offset, size_t limit) {
+  visit_vector(thread, visit, role, READ_FIELD(struct msghdr, message, msg_iov),
+               READ_FIELD(struct msghdr, message, msg_iovlen), offset, limit);
 }
 
-static OUT_OF_LINE void visit_message(struct thread *thread, visitor *visit, const struct call *call, uint64_t message, size_t payload_size, bool is_received) {
-  uint64_t name = READ_FIELD(struct msghdr, message, msg_name), control = READ_FIELD(struct msghdr, message, msg_control);
+static OUT_OF_LINE void visit_message(struct thread *thread, visitor *visit,
+                                      const struct call *call, uint64_t message,
+                                      size_t payload_size, bool is_received) {
+  uint64_t name = READ_FIELD(struct msghdr, message, msg_name),
+           control = READ_FIELD(struct msghdr, message, msg_control);
   visit_message_payload(thread, visit, ROLE_PAYLOAD, message, 0, payload_size);
   if (is_received) {
-    visit_returned(thread, visit, ROLE_PEER_ADDRESS, name, message + offsetof(struct msghdr, msg_namelen), call->capacity);
-    visit_returned(thread, visit, ROLE_CONTROL, control, message + offsetof(struct msghdr, msg_controllen), MAX_STRUCT_SIZE);
-    visit_range(thread, visit, ROLE_LENGTH, message + offsetof(struct msghdr, msg_flags), sizeof(int));
+    visit_returned(thread, visit, ROLE_PEER_ADDRESS, name,
+                   message + offsetof(struct msghdr, msg_namelen), call->capacity);
+    visit_returned(thread, visit, ROLE_CONTROL, control,
+                   message + offsetof(struct msghdr, msg_controllen), MAX_STRUCT_SIZE);
+    visit_range(thread, visit, ROLE_LENGTH, message + offsetof(struct msghdr, msg_flags),
+                sizeof(int));
   } else {
-    visit_range(thread, visit, ROLE_PEER_ADDRESS, name, MIN(READ_FIELD(struct msghdr, message, msg_namelen), sizeof(struct sockaddr_storage)));
-    visit_range(thread, visit, ROLE_CONTROL, control, MIN(READ_FIELD(struct msghdr, message, msg_controllen), MAX_ENTRY_PAYLOAD));
+    visit_range(
+        thread, visit, ROLE_PEER_ADDRESS, name,
+        MIN(READ_FIELD(struct msghdr, message, msg_namelen), sizeof(struct sockaddr_storage)));
+    visit_range(thread, visit, ROLE_CONTROL, control,
+                MIN(READ_FIELD(struct msghdr, message, msg_controllen), MAX_ENTRY_PAYLOAD));
   }
 }
 
-static OUT_OF_LINE void visit_messages(struct thread *thread, visitor *visit, const struct call *call, uint64_t message, size_t count, bool is_output) {
+static OUT_OF_LINE void visit_messages(struct thread *thread, visitor *visit,
+                                       const struct call *call, uint64_t message, size_t count,
+                                       bool is_output) {
   for (count = MIN(count, MAX_VECTOR_COUNT); count; count--, message += sizeof(struct mmsghdr)) {
     if (!is_output) {
       visit_message(thread, visit, call, message, MAX_ENTRY_PAYLOAD, false);
       continue;
     }
-    visit_range(thread, visit, ROLE_LENGTH, message + offsetof(struct mmsghdr, msg_len), sizeof(int));
-    if (!(call->spec->flags & FLAG_SEND)) visit_message(thread, visit, call, message, READ_FIELD(struct mmsghdr, message, msg_len), true);
+    visit_range(thread, visit, ROLE_LENGTH, message + offsetof(struct mmsghdr, msg_len),
+                sizeof(int));
+    if (!(call->spec->flags & FLAG_SEND))
+      visit_message(thread, visit, call, message, READ_FIELD(struct mmsghdr, message, msg_len),
+                    true);
   }
 }
 
-static OUT_OF_LINE void visit_string(struct thread *thread, visitor *visit, int role, uint64_t string) {
+static OUT_OF_LINE void visit_string(struct thread *thread, visitor *visit, int role,
+                                     uint64_t string) {
   long size = measure_checked(string, MAX_STRING_SIZE);
-  if (size >= 0) visit(thread, role, size, string, size);
+  if (size >= 0)
+    visit(thread, role, size, string, size);
 }
 
-static void visit_buffer(struct thread *thread, visitor *visit, const struct call *call, const struct buffer_spec *buffer, bool is_output) {
-  uint64_t address = call->arguments[buffer->argument] + buffer->offset, count = call->arguments[buffer->count_argument];
+static void visit_buffer(struct thread *thread, visitor *visit, const struct call *call,
+                         const struct buffer_spec *buffer, bool is_output) {
+  uint64_t address = call->arguments[buffer->argument] + buffer->offset,
+           count = call->arguments[buffer->count_argument];
   size_t payload_size = is_output ? call->result : MAX_ENTRY_PAYLOAD;
   switch (buffer->shape) {
   case SHAPE_FIXED:
     return visit_range(thread, visit, buffer->role, address, buffer->size);
   case SHAPE_COUNTED:
     return visit_range(thread, visit, buffer->role, address,
-                       buffer->role == ROLE_PAYLOAD ? MIN(count, payload_size) : MIN((size_t)(uint32_t)count * buffer->size, MAX_STRUCT_SIZE));
+                       buffer->role == ROLE_PAYLOAD
+                           ? MIN(count, payload_size)
+                           : MIN((size_t)(uint32_t)count * buffer->size, MAX_STRUCT_SIZE));
   case SHAPE_RESULT:
-    return visit_range(thread, visit, buffer->role, address, MIN(count, payload_size) * buffer->size);
+    return visit_range(thread, visit, buffer->role, address,
+                       MIN(count, payload_size) * buffer->size);
   case SHAPE_STRING:
     return visit_string(thread, visit, buffer->role, address);
   case SHAPE_STRING_ARRAY:
@@ -136,53 +183,75 @@ static void visit_buffer(struct thread *thread, visitor *visit, const struct cal
   case SHAPE_LENGTH_POINTER:
     return visit_returned(thread, visit, buffer->role, address, count, call->capacity);
   case SHAPE_DESCRIPTOR_SET:
-    return visit_range(thread, visit, buffer->role, address, MIN(ROUND_UP((size_t)(uint32_t)count, 64ul) / 8, MAX_STRUCT_SIZE));
+    return visit_range(thread, visit, buffer->role, address,
+                       MIN(ROUND_UP((size_t)(uint32_t)count, 64ul) / 8, MAX_STRUCT_SIZE));
   case SHAPE_INTERFACE_LIST:
-    return visit_range(thread, visit, buffer->role, READ_FIELD(struct ifconf, address, ifc_buf), MIN(READ_FIELD(struct ifconf, address, ifc_len), MAX_STRUCT_SIZE));
+    return visit_range(thread, visit, buffer->role, READ_FIELD(struct ifconf, address, ifc_buf),
+                       MIN(READ_FIELD(struct ifconf, address, ifc_len), MAX_STRUCT_SIZE));
   case SHAPE_ETHTOOL_REQUEST:
     address = READ_FIELD(struct ifreq, address, ifr_data);
-    const struct ethtool_layout *layout = &ethtool_layouts[MIN(read_integer(address, sizeof(int)), ETHTOOL_LAYOUT_COUNT - 1)];
+    const struct ethtool_layout *layout =
+        &ethtool_layouts[MIN(read_integer(address, sizeof(int)), ETHTOOL_LAYOUT_COUNT - 1)];
     visit_range(thread, visit, buffer->role, address, layout->header_size);
-    long length = (int)read_integer(address + layout->count_offset, sizeof(int)) >> layout->count_shift;
-    return visit_range(thread, visit, buffer->role, address + layout->header_size, length < 0 ? 0 : MIN((size_t)length * layout->element_size, MAX_STRUCT_SIZE));
+    long length =
+        (int)read_integer(address + layout->count_offset, sizeof(int)) >> layout->count_shift;
+    return visit_range(thread, visit, buffer->role, address + layout->header_size,
+                       length < 0 ? 0
+                                  : MIN((size_t)length * layout->element_size, MAX_STRUCT_SIZE));
   case SHAPE_VECTOR:
     return visit_vector(thread, visit, buffer->role, address, (uint32_t)count, 0, payload_size);
   case SHAPE_MESSAGE:
     return visit_message(thread, visit, call, address, payload_size, is_output);
   case SHAPE_MESSAGE_ARRAY:
-    return visit_messages(thread, visit, call, address, is_output ? payload_size : (uint32_t)count, is_output);
+    return visit_messages(thread, visit, call, address, is_output ? payload_size : (uint32_t)count,
+                          is_output);
   }
 }
 
 void visit_buffers(struct thread *thread, const struct call *call, int directions, visitor *visit) {
-  for (const struct buffer_spec *buffer = call->spec->buffers; buffer < call->spec->buffers + call->spec->buffer_count; buffer++)
-    if (buffer->direction & directions && call->arguments[buffer->argument]) visit_buffer(thread, visit, call, buffer, directions != DIRECTION_IN);
-  if (shared_count && directions != DIRECTION_IN && (call->spec->flags & (FLAG_ACCESS | FLAG_BLOCKING | FLAG_SEND)) == (FLAG_ACCESS | FLAG_BLOCKING))
-    visit_vector(thread, visit, ROLE_SHARED_MEMORY, (uint64_t)shared_mappings, SHARED_MAPPING_COUNT, 0, SIZE_MAX);
+  for (const struct buffer_spec *buffer = call->spec->buffers;
+       buffer < call->spec->buffers + call->spec->buffer_count; buffer++)
+    if (buffer->direction & directions && call->arguments[buffer->argument])
+      visit_buffer(thread, visit, call, buffer, directions != DIRECTION_IN);
+  if (shared_count && directions != DIRECTION_IN &&
+      (call->spec->flags & (FLAG_ACCESS | FLAG_BLOCKING | FLAG_SEND)) ==
+          (FLAG_ACCESS | FLAG_BLOCKING))
+    visit_vector(thread, visit, ROLE_SHARED_MEMORY, (uint64_t)shared_mappings, SHARED_MAPPING_COUNT,
+                 0, SIZE_MAX);
 }
 
-bool has_payload_rest(const struct call *call) { return call->spec->flags & FLAG_SEND && call->result > MAX_ENTRY_PAYLOAD; }
+bool has_payload_rest(const struct call *call) {
+  return call->spec->flags & FLAG_SEND && call->result > MAX_ENTRY_PAYLOAD;
+}
 
 OUT_OF_LINE void write_payload_rest(struct thread *thread, const struct call *call) {
   uint64_t address = call->arguments[1], shape = call->spec->buffers[0].shape;
-  if (shape == SHAPE_MESSAGE) return visit_message_payload(thread, write_piece, ROLE_PAYLOAD_REST, address, MAX_ENTRY_PAYLOAD, call->result);
-  if (shape == SHAPE_VECTOR) return visit_vector(thread, write_piece, ROLE_PAYLOAD_REST, address, (uint32_t)call->arguments[2], MAX_ENTRY_PAYLOAD, call->result);
-  visit_range(thread, write_piece, ROLE_PAYLOAD_REST, address + MAX_ENTRY_PAYLOAD, call->result - MAX_ENTRY_PAYLOAD);
+  if (shape == SHAPE_MESSAGE)
+    return visit_message_payload(thread, write_piece, ROLE_PAYLOAD_REST, address, MAX_ENTRY_PAYLOAD,
+                                 call->result);
+  if (shape == SHAPE_VECTOR)
+    return visit_vector(thread, write_piece, ROLE_PAYLOAD_REST, address,
+                        (uint32_t)call->arguments[2], MAX_ENTRY_PAYLOAD, call->result);
+  visit_range(thread, write_piece, ROLE_PAYLOAD_REST, address + MAX_ENTRY_PAYLOAD,
+              call->result - MAX_ENTRY_PAYLOAD);
 }
 
-// Unreadable memory is written as zeros: the call fails with EFAULT, or uses only the readable start of the buffer.
+// Unreadable memory is written as zeros: the call fails with EFAULT, or uses only the readable
+// start of the buffer.
 void write_bytes(struct thread *thread, const void *source, size_t size) {
   struct output *output = thread->output;
   while (size && (output->cursor < output->limit || extend_output(thread))) {
     size_t part = MIN(size, (size_t)(output->limit - output->cursor));
-    if (copy_checked(output->cursor, source, part) < 0) copy_checked(memset(output->cursor, 0, part), source, part);
+    if (copy_checked(output->cursor, source, part) < 0)
+      copy_checked(memset(output->cursor, 0, part), source, part);
     output->cursor += part;
     source += part;
     size -= part;
   }
 }
 
-void write_piece(struct thread *thread, int role, size_t buffer_size, uint64_t address, size_t size) {
+void write_piece(struct thread *thread, int role, size_t buffer_size, uint64_t address,
+                 size_t size) {
   struct output *output = thread->output;
   uint64_t header = role | buffer_size << 8;
   if (role && output->limit - output->cursor >= (long)sizeof header) {
@@ -194,17 +263,22 @@ void write_piece(struct thread *thread, int role, size_t buffer_size, uint64_t a
   write_bytes(thread, (void *)address, size);
 }
 
-OUT_OF_LINE void write_buffer(struct thread *thread, int role, const void *source, size_t size) { write_piece(thread, role, size, (uint64_t)source, size); }
+OUT_OF_LINE void write_buffer(struct thread *thread, int role, const void *source, size_t size) {
+  write_piece(thread, role, size, (uint64_t)source, size);
+}
 
-void write_header(struct thread *thread, const struct record_header *header, const uint64_t *arguments) {
+void write_header(struct thread *thread, const struct record_header *header,
+                  const uint64_t *arguments) {
   struct output *output = thread->output;
   size_t argument_size = header->argument_count * sizeof *arguments;
   if (output->limit - output->cursor < (long)(sizeof *header + argument_size)) {
-    write_bytes(thread, (struct record_header[]){*header}, sizeof *header); // a copy, so that header can stay in registers
+    write_bytes(thread, (struct record_header[]){*header},
+                sizeof *header); // a copy, so that header can stay in registers
     return write_bytes(thread, arguments, argument_size);
   }
   uint64_t *target = (uint64_t *)(output->cursor + sizeof *header);
   *(struct record_header *)output->cursor = *header;
-  for (int index = 0; index < header->argument_count; index++) target[index] = arguments[index];
+  for (int index = 0; index < header->argument_count; index++)
+    target[index] = arguments[index];
   output->cursor += sizeof *header + argument_size;
 }

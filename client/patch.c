@@ -24,100 +24,144 @@ static void write_jump(uint8_t *address, const uint8_t *target) {
   *(int32_t *)(address + 1) = target - (address + JUMP_SIZE);
 }
 
-static uint64_t get_jump_target(const uint8_t *jump) { return (uint64_t)jump + JUMP_SIZE + *(int32_t *)(jump + 1); }
+static uint64_t get_jump_target(const uint8_t *jump) {
+  return (uint64_t)jump + JUMP_SIZE + *(int32_t *)(jump + 1);
+}
 
-static size_t measure_compare(const uint8_t *code) { return code[0] == 0x3d ? 5 : code[0] == 0x48 && code[1] == 0x3d ? 6 : 0; }
+static size_t measure_compare(const uint8_t *code) {
+  if (code[0] == 0x3d)
+    return 5;
+  return code[0] == 0x48 && code[1] == 0x3d ? 6 : 0;
+}
 
 // Conservatively reports whether a nearby branch leads into (site, site + size).
 static bool has_branch_into(const uint8_t *site, size_t size) {
   enum { RADIUS = 1024 };
   uint8_t code[2 * RADIUS + 8];
-  if (copy_checked(code, site - RADIUS, sizeof code) < 0) return true;
+  if (copy_checked(code, site - RADIUS, sizeof code) < 0)
+    return true;
   for (long index = 1; index < 2 * RADIUS; index++) {
     long target = 0;
     if (code[index] == 0xeb || (code[index] & 0xf0) == 0x70)
       target = index + 2 + (int8_t)code[index + 1];
-    else if (code[index] == JUMP_OPCODE || (code[index - 1] == 0x0f && (code[index] & 0xf0) == 0x80))
+    else if (code[index] == JUMP_OPCODE ||
+             (code[index - 1] == 0x0f && (code[index] & 0xf0) == 0x80))
       target = index + 5 + *(int32_t *)&code[index + 1];
-    if (target > RADIUS && target < RADIUS + (long)size) return true;
+    if (target > RADIUS && target < RADIUS + (long)size)
+      return true;
   }
   return false;
 }
 
 // Replaces the code at site, which becomes the stub's prologue or its epilogue.
 static void install_stub(uint8_t *site, uint8_t *return_address, size_t epilogue_size) {
-  static const uint8_t code[] = {0x0f, 0x1f, 0x44, 0x00, 0x00,                   // nop, or the mov
-                                 0x48, 0x8d, 0x0d, 0x08, 0x00, 0x00, 0x00,       // lea STUB_RETURN_OFFSET(%rip), %rcx
-                                 0x65, 0xff, 0x24, 0x25, THREAD_ENTRY, 0, 0, 0}; // jmp *%gs:THREAD_ENTRY
-  if (stub_count == MAX_STUB_COUNT) return;
+  static const uint8_t code[] = {
+      0x0f, 0x1f, 0x44, 0x00, 0x00,                         // nop, or the mov
+      0x48, 0x8d, 0x0d, 0x08, 0x00,         0x00, 0x00,     // lea STUB_RETURN_OFFSET(%rip), %rcx
+      0x65, 0xff, 0x24, 0x25, THREAD_ENTRY, 0,    0,    0}; // jmp *%gs:THREAD_ENTRY
+  if (stub_count == MAX_STUB_COUNT)
+    return;
   uint8_t *stub = memcpy(stub_area + stub_count++ * STUB_SIZE, code, sizeof code);
-  if (!epilogue_size) memcpy(stub, site, JUMP_SIZE);
+  if (!epilogue_size)
+    memcpy(stub, site, JUMP_SIZE);
   memcpy(stub + STUB_RETURN_OFFSET, return_address, epilogue_size);
   write_jump(stub + STUB_RETURN_OFFSET + epilogue_size, return_address + epilogue_size);
   write_jump(site, stub);
 }
 
-// The sequences are exact enough not to occur inside other instructions: mov $N, %eax, which the prefix 0x41 would make
-// a mov to r8, and those of the calls that can be cancelled since glibc 2.41, mov N(%rsp), %rax and mov %r11, N(%rsp).
+// The sequences are exact enough not to occur inside other instructions: mov $N, %eax, which the
+// prefix 0x41 would make a mov to r8, and those of the calls that can be cancelled since
+// glibc 2.41, mov N(%rsp), %rax and mov %r11, N(%rsp).
 static bool follows_move(const uint8_t *syscall) {
   const char *move = (const char *)syscall - JUMP_SIZE;
-  return (*move == '\xb8' && *(uint32_t *)(move + 1) < CALL_SIGNAL && move[-1] != 0x41) || !memcmp(move, "\x48\x8b\x44\x24", 4) || !memcmp(move, "\x4c\x89\x5c\x24", 4);
+  return (*move == '\xb8' && *(uint32_t *)(move + 1) < CALL_SIGNAL && move[-1] != 0x41) ||
+         !memcmp(move, "\x48\x8b\x44\x24", 4) || !memcmp(move, "\x4c\x89\x5c\x24", 4);
 }
 
 static void patch_page(uint8_t *page) {
   const uint64_t ones = UINT64_MAX / 0xff;
   for (uint8_t *word = page + 8; page && word < page + PAGE_SIZE - 8; word += 8) {
-    uint64_t difference = (*(uint64_t *)word ^ ones * 0x0f) | (*(uint64_t *)(word + 1) ^ ones * 0x05); // has a zero byte at each syscall
-    for (uint8_t *code = word; (difference - ones) & ~difference & ones << 7 && code < word + 8; code++)
-      if (*(uint16_t *)code == SYSCALL_OPCODE && follows_move(code)) install_stub(code - JUMP_SIZE, code + SYSCALL_SIZE, 0);
+    uint64_t difference =
+        (*(uint64_t *)word ^ ones * 0x0f) |
+        (*(uint64_t *)(word + 1) ^ ones * 0x05); // has a zero byte at each syscall
+    for (uint8_t *code = word; (difference - ones) & ~difference & ones << 7 && code < word + 8;
+         code++)
+      if (*(uint16_t *)code == SYSCALL_OPCODE && follows_move(code))
+        install_stub(code - JUMP_SIZE, code + SYSCALL_SIZE, 0);
   }
 }
 
 static bool set_protection(uint8_t *start, uint8_t *end, int protection) {
-  return !INVOKE(SYS_mprotect, stub_area, STUB_AREA_SIZE, protection) && !INVOKE(SYS_mprotect, start, end - start, protection);
+  return !INVOKE(SYS_mprotect, stub_area, STUB_AREA_SIZE, protection) &&
+         !INVOKE(SYS_mprotect, start, end - start, protection);
 }
 
 void find_common_pages(char *image, size_t size) {
   const char *name = COMMON_FUNCTIONS;
   for (int index = 0; index < COMMON_FUNCTION_COUNT; index++, name += measure_string(name) + 1) {
     uint8_t *page = GET_PAGE(find_address(image, size, name));
-    if (!page && !index) return; // the library is not libc
+    if (!page && !index)
+      return; // the library is not libc
     common_pages[index] = page;
   }
 }
 
 OUT_OF_LINE void count_trap(struct frame *frame) {
-  uint8_t *next = (uint8_t *)frame->return_address, *syscall = next - SYSCALL_SIZE, *start = GET_PAGE(syscall - JUMP_SIZE), *end = next + 6, code[14];
+  uint8_t *next = (uint8_t *)frame->return_address, *syscall = next - SYSCALL_SIZE,
+          *start = GET_PAGE(syscall - JUMP_SIZE), *end = next + 6, code[14];
   bool is_common = false;
-  for (int index = 0; index < COMMON_FUNCTION_COUNT; index++) is_common |= common_pages[index] == GET_PAGE(syscall);
-  if (++trap_counts[frame->return_address % sizeof trap_counts] % TRAPS_BEFORE_PATCH && !is_common) return;
-  if (stub_count == MAX_STUB_COUNT || (uint64_t)((char *)syscall - stub_area + INT32_MAX / 2) > INT32_MAX || copy_checked(code, end - sizeof code, sizeof code) < 0) return;
+  for (int index = 0; index < COMMON_FUNCTION_COUNT; index++)
+    is_common |= common_pages[index] == GET_PAGE(syscall);
+  if (++trap_counts[frame->return_address % sizeof trap_counts] % TRAPS_BEFORE_PATCH && !is_common)
+    return;
+  if (stub_count == MAX_STUB_COUNT ||
+      (uint64_t)((char *)syscall - stub_area + INT32_MAX / 2) > INT32_MAX ||
+      copy_checked(code, end - sizeof code, sizeof code) < 0)
+    return;
   size_t compare_size = follows_move(syscall) ? 0 : measure_compare(next);
-  // The cmp must stay for the stub of a patched mov, and for the child of a clone, which does not know that it trapped.
+  // The cmp must stay for the stub of a patched mov, and for the child of a clone, which does not
+  // know that it trapped.
   bool needs_compare = syscall[-JUMP_SIZE] == JUMP_OPCODE || frame->accumulator == SYS_clone;
-  if (!follows_move(syscall) && (!compare_size || needs_compare || has_branch_into(syscall, SYSCALL_SIZE + compare_size))) return;
-  for (int index = 0; is_common && index < COMMON_FUNCTION_COUNT; index++)
-    if (common_pages[index]) start = MIN(start, common_pages[index]), end = MAX(end, common_pages[index] + PAGE_SIZE);
+  if (!follows_move(syscall) &&
+      (!compare_size || needs_compare || has_branch_into(syscall, SYSCALL_SIZE + compare_size)))
+    return;
+  for (int index = 0; is_common && index < COMMON_FUNCTION_COUNT; index++) {
+    if (!common_pages[index])
+      continue;
+    start = MIN(start, common_pages[index]);
+    end = MAX(end, common_pages[index] + PAGE_SIZE);
+  }
   // The advice succeeds only in a writable page, which must stay so.
-  if (!INVOKE(SYS_madvise, start, PAGE_SIZE, ADVICE_POPULATE_WRITE) || !set_protection(start, end, PROT_READ | PROT_WRITE | PROT_EXEC)) return;
+  if (!INVOKE(SYS_madvise, start, PAGE_SIZE, ADVICE_POPULATE_WRITE) ||
+      !set_protection(start, end, PROT_READ | PROT_WRITE | PROT_EXEC))
+    return;
   install_stub(compare_size ? syscall : syscall - JUMP_SIZE, next, compare_size);
-  for (int index = 0; is_common && index < COMMON_FUNCTION_COUNT; index++) patch_page(common_pages[index]), common_pages[index] = NULL;
-  if (!is_common) patch_page(GET_PAGE(syscall));
+  for (int index = 0; is_common && index < COMMON_FUNCTION_COUNT; index++) {
+    patch_page(common_pages[index]);
+    common_pages[index] = NULL;
+  }
+  if (!is_common)
+    patch_page(GET_PAGE(syscall));
   set_protection(start, end, PROT_READ | PROT_EXEC);
 }
 
-// Unwinders know the site of a call and not its stub, so this makes frame look as if the call had trapped.
+// Unwinders know the site of a call and not its stub, so this makes frame look as if the call had
+// trapped.
 void return_to_site(struct frame *frame) {
   const uint8_t *epilogue = (uint8_t *)frame->return_address;
-  if (frame->return_address - (uint64_t)stub_area >= STUB_AREA_SIZE) return;
-  frame->return_address = get_jump_target(epilogue + measure_compare(epilogue)) - measure_compare(epilogue);
+  if (frame->return_address - (uint64_t)stub_area >= STUB_AREA_SIZE)
+    return;
+  frame->return_address =
+      get_jump_target(epilogue + measure_compare(epilogue)) - measure_compare(epilogue);
   frame->state |= FRAME_TRAPPED;
 }
 
 // A thread that trapped at a site whose cmp has since been overwritten returns into the stub.
 void leave_shim(struct thread *thread) {
   const uint8_t *site = (uint8_t *)thread->frame.return_address - SYSCALL_SIZE;
-  if (thread->frame.state & FRAME_INTERRUPTED) resume_interrupted(thread);
-  if (thread->frame.state & FRAME_TRAPPED && *site == JUMP_OPCODE) thread->frame.return_address = get_jump_target(site) + STUB_RETURN_OFFSET;
+  if (thread->frame.state & FRAME_INTERRUPTED)
+    resume_interrupted(thread);
+  if (thread->frame.state & FRAME_TRAPPED && *site == JUMP_OPCODE)
+    thread->frame.return_address = get_jump_target(site) + STUB_RETURN_OFFSET;
   RESUME_SCRIPT();
 }

@@ -1,7 +1,8 @@
 // Records one call: its entry, the call itself, and its exit.
 #include "record.h"
 
-void write_event(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result) {
+void write_event(struct record_thread *thread, int kind, int call, int argument_count,
+                 const uint64_t *arguments, long result) {
   begin_record(thread, kind, call, argument_count, arguments, result, kind != KIND_INPUT);
   end_record(thread);
 }
@@ -19,18 +20,22 @@ static void record_call(struct record_thread *thread) {
   }
 
   bool lets_others_run = spec->flags & FLAG_BLOCKING && thread->process->thread_count > 1;
-  if (lets_others_run) release_turn(thread->process);
+  if (lets_others_run)
+    release_run_lock(thread->process);
   call.result = execute_call(thread, &call);
-  if (lets_others_run) acquire_turn(thread);
+  if (lets_others_run)
+    acquire_run_lock(thread);
 
   if (is_access) {
     begin_record(thread, KIND_EXIT, call.number, 0, NULL, call.result, true);
   } else {
-    begin_record(thread, KIND_INPUT, call.number, spec->argument_count, call.arguments, call.result, spec->flags & FLAG_TIMED);
+    begin_record(thread, KIND_INPUT, call.number, spec->argument_count, call.arguments, call.result,
+                 spec->flags & FLAG_TIMED);
     visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
   }
   visit_buffers(&thread->base, &call, get_output_directions(&call), write_piece);
-  if (has_payload_rest(&call)) write_payload_rest(&thread->base, &call);
+  if (has_payload_rest(&call))
+    write_payload_rest(&thread->base, &call);
   annotate_call(thread, &call);
   end_record(thread);
   thread->is_sending = false;
@@ -48,26 +53,33 @@ long record_own_call(struct record_thread *thread, uint64_t number, const uint64
 
 __attribute__((used, flatten)) void handle_call(struct thread *base) {
   struct record_thread *thread = (struct record_thread *)base;
-  if (base->frame.state & FRAME_TRAPPED) count_trap(&base->frame);
+  if (base->frame.state & FRAME_TRAPPED)
+    count_trap(&base->frame);
   do {
     // These two must be the next event, so that replay knows that no call precedes them.
     uint32_t number = base->frame.accumulator;
     bool is_interruption = number == CALL_PREEMPT || number == CALL_FAULT;
-    if (thread->process->is_handoff_requested && !is_interruption) yield_turn(thread);
+    if (thread->process->is_handoff_requested && !is_interruption)
+      yield_run_lock(thread);
     if (thread->pending_signal && !is_interruption)
       deliver_signal(thread, false);
     else
       record_call(thread);
     // Other threads run between the two events.
-    if (number == CALL_PREEMPT) base->frame.accumulator = PSEUDO_CALL(CALL_RESUME), base->frame.state |= FRAME_PENDING;
+    if (number == CALL_PREEMPT) {
+      base->frame.accumulator = PSEUDO_CALL(CALL_RESUME);
+      base->frame.state |= FRAME_PENDING;
+    }
     base->step_count = 0;
-    while (thread->pending_signal) deliver_signal(thread, true);
+    while (thread->pending_signal)
+      deliver_signal(thread, true);
   } while (base->frame.state & FRAME_PENDING);
   leave_shim(base);
 }
 
 // Starts running a new program, process or thread.
 void run_script(struct record_thread *thread) {
-  while (thread->pending_signal) deliver_signal(thread, true);
+  while (thread->pending_signal)
+    deliver_signal(thread, true);
   RESUME_SCRIPT();
 }

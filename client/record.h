@@ -5,7 +5,8 @@
 
 #define SIGNAL_BIT(number) (1ul << ((number)-1))
 #define NANOSECONDS 1000000000l
-#define TIMESPEC(nanoseconds) ((struct timespec){(nanoseconds) / NANOSECONDS, (nanoseconds) % NANOSECONDS})
+#define TIMESPEC(nanoseconds)                                                                      \
+  ((struct timespec){(nanoseconds) / NANOSECONDS, (nanoseconds) % NANOSECONDS})
 #define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
 #define SELF_EXECUTABLE "/proc/self/exe"
 
@@ -18,15 +19,16 @@ struct process {
   int64_t event_stall, window_stall, window_start;
   uint64_t base_ticks, base_time; // the last reading of the clock for an event
 
-  uint32_t turn; // a futex; see record_turn.c
-  uint32_t turn_count, waiter_count, is_handoff_requested;
+  uint32_t run_lock; // a futex; see record_run_lock.c
+  uint32_t acquire_count, waiter_count, is_handoff_requested;
   struct record_thread *running_thread;
   uint32_t thread_count, last_thread_number;
 
   uint64_t known_descriptors; // the valid elements of stream_indexes; see record_output.c
   uint8_t stream_indexes[64];
 
-  uint64_t handled_signals; // a child inherits the fields from here on
+  // A child inherits the remaining fields.
+  uint64_t handled_signals;
   struct action actions[SIGNAL_COUNT]; // as the script set them
 };
 
@@ -35,23 +37,24 @@ struct record_thread {
   struct process *process;
   uint32_t number;
   int id;
-  uint32_t *exit_futex;      // cleared when the thread exits
-  uint32_t *start_id;        // receives the thread ID when the thread starts
-  volatile uint64_t mask;    // as the script set it
-  stack_t alternate_stack;   // as the script set it
+  uint32_t *exit_futex;                           // cleared when the thread exits
+  uint32_t *start_id;                             // receives the thread ID when the thread starts
+  volatile uint64_t mask;                         // as the script set it
+  stack_t alternate_stack;                        // as the script set it
   uint64_t start_arguments[START_ARGUMENT_COUNT]; // of the process that is being created
   siginfo_t pending_info;
 
-  uint64_t access;            // the number of the access in progress; a child clears the fields from here to next
-  uint32_t child_number;      // of the process that the access in progress created
-  int64_t output_interval[2]; // of the write in progress, if it is to a standard stream
-  uint64_t robust_list;       // the address of its head
-  uint64_t mask_change;       // what the temporary mask of the interrupted call inverted
+  // A child clears the fields from access to next.
+  uint64_t access;             // the number of the access in progress
+  uint32_t child_number;       // of the process that the access in progress created
+  int64_t output_interval[2];  // of the write in progress, if it is to a standard stream
+  uint64_t robust_list;        // the address of its head
+  uint64_t mask_change;        // what the temporary mask of the interrupted call inverted
   volatile int pending_signal; // deferred until the next call boundary
   volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
   volatile bool has_caught_signal, is_sigsys_postponed;
-  bool is_strict;             // in seccomp's strict mode
-  int preempt_timer;          // its ID plus 1 while a signal is deferred, and otherwise 0
+  bool is_strict;    // in seccomp's strict mode
+  int preempt_timer; // its ID plus 1 while a signal is deferred, and otherwise 0
 
   struct record_thread *next;
   volatile uint32_t is_in_use; // the kernel clears it when the thread no longer runs in this memory
@@ -60,7 +63,8 @@ struct record_thread {
   struct process own_process; // used by the first thread of a process
 };
 
-// Sets the sign bit with a store that cannot change the count. The thread's own increment may undo it.
+// Sets the sign bit with a store that cannot change the count. The thread's own increment may undo
+// it.
 #define REQUEST_STEP_PREEMPTION(thread) STORE(((uint8_t *)&(thread)->base.step_count)[7], 0x80)
 
 extern struct ring_header *ring;
@@ -69,7 +73,8 @@ extern char executable_path[MAX_PATH_SIZE], *auxiliary_start, *auxiliary_end;
 
 // record.c
 long record_own_call(struct record_thread *thread, uint64_t number, const uint64_t *arguments);
-void write_event(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result);
+void write_event(struct record_thread *thread, int kind, int call, int argument_count,
+                 const uint64_t *arguments, long result);
 _Noreturn void run_script(struct record_thread *thread);
 
 // record_execute.c
@@ -93,7 +98,8 @@ struct chunk_header *map_pages(struct chunk_header *chunk);
 uint32_t get_chunk_index(const struct chunk_header *chunk);
 struct chunk_header *wait_for_chunk(struct process *process);
 void attach_chunk(struct process *process, struct chunk_header *chunk);
-void begin_record(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result, bool is_timed);
+void begin_record(struct record_thread *thread, int kind, int call, int argument_count,
+                  const uint64_t *arguments, long result, bool is_timed);
 void end_record(struct record_thread *thread);
 
 // record_signals.c
@@ -107,13 +113,14 @@ long execute_masked_wait(struct record_thread *thread, long number, uint64_t mas
 void deliver_signal(struct record_thread *thread, bool is_after_call);
 void request_preemption(int thread_id);
 
-// record_turn.c
-void acquire_turn(struct record_thread *thread);
-void release_turn(struct process *process);
-void yield_turn(struct record_thread *thread);
+// record_run_lock.c
+void acquire_run_lock(struct record_thread *thread);
+void release_run_lock(struct process *process);
+void yield_run_lock(struct record_thread *thread);
 
 // record_clone.c
-void initialize_process(struct record_thread *thread, struct process *process, struct chunk_header *chunk);
+void initialize_process(struct record_thread *thread, struct process *process,
+                        struct chunk_header *chunk);
 long execute_clone(struct record_thread *thread, const uint64_t *arguments);
 _Noreturn void exit_thread(struct record_thread *thread, int status);
 _Noreturn void exit_process(struct record_thread *thread, int status);

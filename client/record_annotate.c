@@ -4,17 +4,21 @@
 // Returns the length of the path, which is also terminated, or an error.
 long read_descriptor_path(int descriptor, char *path) {
   char link[32] = "/proc/self/fd/", *end = link + measure_string(link);
-  for (int rest = descriptor; rest >= 10; rest /= 10) end++;
-  for (char *digit = end; digit == end || descriptor; descriptor /= 10) *digit-- = '0' + descriptor % 10;
+  for (int rest = descriptor; rest >= 10; rest /= 10)
+    end++;
+  for (char *digit = end; digit == end || descriptor; descriptor /= 10)
+    *digit-- = '0' + descriptor % 10;
   long size = INVOKE(SYS_readlink, link, path, MAX_PATH_SIZE - 1);
   path[size < 0 ? 0 : size] = 0;
   return size;
 }
 
-static OUT_OF_LINE void add_socket_address(struct thread *thread, int role, long number, int descriptor) {
+static OUT_OF_LINE void add_socket_address(struct thread *thread, int role, long number,
+                                           int descriptor) {
   struct sockaddr_storage address;
   socklen_t size = sizeof address;
-  if (!INVOKE(number, descriptor, &address, &size)) write_buffer(thread, role, &address, MIN(size, sizeof address));
+  if (!INVOKE(number, descriptor, &address, &size))
+    write_buffer(thread, role, &address, MIN(size, sizeof address));
 }
 
 static OUT_OF_LINE void add_connection(struct thread *thread, int descriptor) {
@@ -22,21 +26,25 @@ static OUT_OF_LINE void add_connection(struct thread *thread, int descriptor) {
   socklen_t size = sizeof credentials;
   add_socket_address(thread, ROLE_LOCAL_ADDRESS, SYS_getsockname, descriptor);
   add_socket_address(thread, ROLE_REMOTE_ADDRESS, SYS_getpeername, descriptor);
-  if (!INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size)) write_buffer(thread, ROLE_CREDENTIALS, &credentials, size);
+  if (!INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size))
+    write_buffer(thread, ROLE_CREDENTIALS, &credentials, size);
 }
 
 static bool add_file_status(struct thread *thread, int descriptor, struct stat *status) {
-  if (INVOKE(SYS_fstat, descriptor, status)) return false;
+  if (INVOKE(SYS_fstat, descriptor, status))
+    return false;
   write_buffer(thread, ROLE_FILE_STATUS, status, sizeof *status);
   return true;
 }
 
-// The file that was last opened or mapped. A mapping usually follows its open, and then needs no lookup in /proc.
+// The file that was last opened or mapped. A mapping usually follows its open, and then needs no
+// lookup in /proc.
 static struct stat last_status;
 static char last_path[MAX_PATH_SIZE];
 
 void remember_file(int descriptor, const char *path) {
-  if (INVOKE(SYS_fstat, descriptor, &last_status)) last_status = (struct stat){0};
+  if (INVOKE(SYS_fstat, descriptor, &last_status))
+    last_status = (struct stat){0};
   if (*path == '/' && !has_prefix(path, "/proc/") && !has_prefix(path, "/dev/"))
     memcpy(last_path, path, measure_string(path) + 1);
   else
@@ -46,8 +54,10 @@ void remember_file(int descriptor, const char *path) {
 static OUT_OF_LINE void add_opened_file(struct thread *thread, const struct call *call) {
   const char *path = (char *)call->arguments[call->spec->buffers[0].argument];
   remember_file(call->result, path);
-  if (last_status.st_mode) write_buffer(thread, ROLE_FILE_STATUS, &last_status, sizeof last_status);
-  if (*path != '/' && *last_path) write_buffer(thread, ROLE_FILE_PATH, last_path, measure_string(last_path));
+  if (last_status.st_mode)
+    write_buffer(thread, ROLE_FILE_STATUS, &last_status, sizeof last_status);
+  if (*path != '/' && *last_path)
+    write_buffer(thread, ROLE_FILE_PATH, last_path, measure_string(last_path));
 }
 
 // Identifies the descriptors of SCM_RIGHTS, which may be the script's own standard streams.
@@ -56,7 +66,8 @@ static OUT_OF_LINE void add_received_files(struct thread *thread, const struct m
   for (size_t offset = 0; offset + sizeof(struct cmsghdr) <= message->msg_controllen;) {
     const struct cmsghdr *control = message->msg_control + offset;
     if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_RIGHTS)
-      for (size_t index = 0; CMSG_LEN(index * sizeof(int)) < control->cmsg_len; index++) add_file_status(thread, ((int *)CMSG_DATA(control))[index], &status);
+      for (size_t index = 0; CMSG_LEN(index * sizeof(int)) < control->cmsg_len; index++)
+        add_file_status(thread, ((int *)CMSG_DATA(control))[index], &status);
     offset += CMSG_ALIGN(control->cmsg_len | !control->cmsg_len);
   }
 }
@@ -64,34 +75,50 @@ static OUT_OF_LINE void add_received_files(struct thread *thread, const struct m
 static bool is_hooked_library(const char *path) {
   const char *name = path;
   for (; *path; path++)
-    if (*path == '/') name = path + 1;
+    if (*path == '/')
+      name = path + 1;
   for (const char *prefix = HOOKED_LIBRARIES; *prefix; prefix += measure_string(prefix) + 1)
-    if (has_prefix(name, prefix)) return true;
+    if (has_prefix(name, prefix))
+      return true;
   return false;
 }
 
 static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call *call) {
-  uint64_t length = call->arguments[1], protection = call->arguments[2], flags = call->arguments[3], offset = call->arguments[5];
+  uint64_t length = call->arguments[1], protection = call->arguments[2];
+  uint64_t flags = call->arguments[3], offset = call->arguments[5];
   struct stat status;
-  if (!add_file_status(thread, call->arguments[4], &status)) return;
-  if (status.st_ino != last_status.st_ino || status.st_dev != last_status.st_dev || status.st_ctim.tv_nsec != last_status.st_ctim.tv_nsec)
+  if (!add_file_status(thread, call->arguments[4], &status))
+    return;
+  if (status.st_ino != last_status.st_ino || status.st_dev != last_status.st_dev ||
+      status.st_ctim.tv_nsec != last_status.st_ctim.tv_nsec)
     read_descriptor_path(call->arguments[4], last_path);
   last_status = status;
   write_buffer(thread, ROLE_FILE_PATH, last_path, measure_string(last_path));
 
-  size_t size = (uint64_t)status.st_size > offset ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset) : 0;
-  bool is_new = status.st_ctime + NEW_FILE_AGE_SECONDS > read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS && size <= NEW_FILE_MAX_SIZE;
-  if ((is_new || !status.st_nlink || !S_ISREG(status.st_mode)) && protection & PROT_READ && size <= MAX_INLINE_SIZE)
+  size_t size = (uint64_t)status.st_size > offset
+                    ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset)
+                    : 0;
+  bool is_new =
+      status.st_ctime + NEW_FILE_AGE_SECONDS > read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS &&
+      size <= NEW_FILE_MAX_SIZE;
+  if ((is_new || !status.st_nlink || !S_ISREG(status.st_mode)) && protection & PROT_READ &&
+      size <= MAX_INLINE_SIZE)
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
-  if (!offset && flags & MAP_DENYWRITE && is_hooked_library(last_path)) hook_library((char *)call->result, length);
+  if (!offset && flags & MAP_DENYWRITE && is_hooked_library(last_path))
+    hook_library((char *)call->result, length);
 }
 
 // The bytes that sendfile moved to a standard stream are read from their file, if it can be mapped.
 static OUT_OF_LINE void add_sent_range(struct thread *thread, const struct call *call) {
-  uint64_t end = call->arguments[2] ? *(uint64_t *)call->arguments[2] : (uint64_t)INVOKE(SYS_lseek, call->arguments[1], 0, SEEK_CUR);
-  uint64_t offset = ROUND_DOWN(end - call->result, PAGE_SIZE), address = INVOKE(SYS_mmap, 0, end - offset, PROT_READ, MAP_PRIVATE, call->arguments[1], offset);
-  if (is_error(address)) return;
-  write_buffer(thread, ROLE_PAYLOAD_REST, (char *)address + (end - call->result - offset), call->result);
+  uint64_t end = call->arguments[2] ? *(uint64_t *)call->arguments[2]
+                                    : (uint64_t)INVOKE(SYS_lseek, call->arguments[1], 0, SEEK_CUR);
+  uint64_t offset = ROUND_DOWN(end - call->result, PAGE_SIZE);
+  uint64_t address =
+      INVOKE(SYS_mmap, 0, end - offset, PROT_READ, MAP_PRIVATE, call->arguments[1], offset);
+  if (is_error(address))
+    return;
+  write_buffer(thread, ROLE_PAYLOAD_REST, (char *)address + (end - call->result - offset),
+               call->result);
   INVOKE(SYS_munmap, address, end - offset);
 }
 
@@ -100,14 +127,22 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   // A send without a destination uses a socket that already has its address.
   if (flags & FLAG_ADD_LOCAL_ADDRESS && (call->number != SYS_sendto || call->arguments[4]))
     add_socket_address(&thread->base, ROLE_LOCAL_ADDRESS, SYS_getsockname, call->arguments[0]);
-  if (thread->output_interval[0]) write_buffer(&thread->base, ROLE_OUTPUT_INTERVAL, thread->output_interval, sizeof thread->output_interval);
-  if (thread->output_interval[0] && call->number == SYS_sendfile && call->result > 0) add_sent_range(&thread->base, call);
+  if (thread->output_interval[0])
+    write_buffer(&thread->base, ROLE_OUTPUT_INTERVAL, thread->output_interval,
+                 sizeof thread->output_interval);
+  if (thread->output_interval[0] && call->number == SYS_sendfile && call->result > 0)
+    add_sent_range(&thread->base, call);
   thread->output_interval[0] = 0;
-  if (is_error(call->result)) return;
-  if (flags & FLAG_ADD_CONNECTION) add_connection(&thread->base, call->result);
-  if (flags & FLAG_ADD_FILE_STATUS) add_opened_file(&thread->base, call);
-  if (call->number == SYS_recvmsg) add_received_files(&thread->base, (const struct msghdr *)call->arguments[1]);
-  if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS)) add_mapped_file(&thread->base, call);
+  if (is_error(call->result))
+    return;
+  if (flags & FLAG_ADD_CONNECTION)
+    add_connection(&thread->base, call->result);
+  if (flags & FLAG_ADD_FILE_STATUS)
+    add_opened_file(&thread->base, call);
+  if (call->number == SYS_recvmsg)
+    add_received_files(&thread->base, (const struct msghdr *)call->arguments[1]);
+  if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS))
+    add_mapped_file(&thread->base, call);
   if (thread->child_number) {
     write_buffer(&thread->base, ROLE_CHILD, &thread->child_number, sizeof thread->child_number);
     thread->child_number = 0;

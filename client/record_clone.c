@@ -5,10 +5,13 @@ static struct record_thread *allocated_threads;
 
 static struct record_thread *allocate_thread(void) {
   struct record_thread *thread = allocated_threads;
-  while (thread && thread->is_in_use) thread = thread->next;
+  while (thread && thread->is_in_use)
+    thread = thread->next;
   if (!thread) {
-    char *memory = (char *)INVOKE(SYS_mmap, 0, STACK_SIZE + sizeof *thread, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (is_error((long)memory)) return NULL;
+    char *memory = (char *)INVOKE(SYS_mmap, 0, STACK_SIZE + sizeof *thread, PROT_READ | PROT_WRITE,
+                                  MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (is_error((long)memory))
+      return NULL;
     thread = (struct record_thread *)(memory + STACK_SIZE);
     thread->base.stack_top = (char *)thread;
     thread->next = allocated_threads;
@@ -18,10 +21,12 @@ static struct record_thread *allocate_thread(void) {
   return thread;
 }
 
-// Makes thread the only one of process, which keeps its signal actions. Without a chunk it is not recorded.
-void initialize_process(struct record_thread *thread, struct process *process, struct chunk_header *chunk) {
+// Makes thread the only one of process, which keeps its signal actions. Without a chunk it is not
+// recorded.
+void initialize_process(struct record_thread *thread, struct process *process,
+                        struct chunk_header *chunk) {
   memset(process, 0, offsetof(struct process, handled_signals));
-  process->turn = process->thread_count = 1;
+  process->run_lock = process->thread_count = 1;
   process->running_thread = thread;
   attach_chunk(process, chunk ? chunk : &process->private_chunk);
 }
@@ -35,39 +40,58 @@ static void start_child(struct thread *base) {
     process->chunk->pid = thread->start_arguments[2] = thread->id;
     write_event(thread, KIND_START, 0, START_ARGUMENT_COUNT, thread->start_arguments, 0);
   } else {
-    acquire_turn(thread);
+    acquire_run_lock(thread);
     write_event(thread, KIND_INPUT, CALL_THREAD_START, 0, NULL, 0);
   }
-  if (thread->start_id) *thread->start_id = thread->id;
+  if (thread->start_id)
+    *thread->start_id = thread->id;
   set_signal_mask(thread, thread->mask);
   run_script(thread);
 }
 
-// The parent claims the child's first chunk, so that the agent knows of every child that exists. Returns NULL if it gets none.
+// The parent claims the child's first chunk, so that the agent knows of every child that exists.
+// Returns NULL if it gets none.
 static struct chunk_header *claim_child_chunk(struct record_thread *parent) {
-  struct chunk_header *parent_chunk = parent->process->chunk, *chunk = parent_chunk == &parent->process->private_chunk ? NULL : wait_for_chunk(parent->process);
-  memcpy(parent->start_arguments, ARGUMENTS(parent_chunk->process, parent_chunk->child_count + 1, 0, parent->access), sizeof parent->start_arguments);
+  struct chunk_header *parent_chunk = parent->process->chunk;
+  struct chunk_header *chunk =
+      parent_chunk == &parent->process->private_chunk ? NULL : wait_for_chunk(parent->process);
+  memcpy(parent->start_arguments,
+         ARGUMENTS(parent_chunk->process, parent_chunk->child_count + 1, 0, parent->access),
+         sizeof parent->start_arguments);
   uint32_t number = ADD(ring->process_count, 1);
-  if (!chunk) return ADD(ring->lost_process_count, 1), NULL; // a fork without a child_number marks an unrecorded child
-  *chunk = (struct chunk_header){.process = parent->child_number = number, .parent_process = parent_chunk->process, .first_record_offset = NO_RECORD, .exit_status = -1};
+  if (!chunk) { // a fork without a child_number marks an unrecorded child
+    ADD(ring->lost_process_count, 1);
+    return NULL;
+  }
+  parent->child_number = number;
+  *chunk = (struct chunk_header){.process = number,
+                                 .parent_process = parent_chunk->process,
+                                 .first_record_offset = NO_RECORD,
+                                 .exit_status = -1};
   STORE(chunk->state, CHUNK_OPEN);
   return chunk;
 }
 
-// The child of a fork is parent itself: it goes on in its copy of that memory, and so writes few pages.
-static void prepare_child(struct record_thread *parent, struct record_thread *child, const uint64_t *arguments, struct chunk_header *chunk) {
+// The child of a fork is parent itself: it goes on in its copy of that memory, and so writes few
+// pages.
+static void prepare_child(struct record_thread *parent, struct record_thread *child,
+                          const uint64_t *arguments, struct chunk_header *chunk) {
   struct process *process = parent->process;
   child->base.frame = parent->base.frame;
   child->base.frame.accumulator = child->base.frame.state = child->base.step_count = 0;
-  if (arguments[1]) child->base.frame.stack_pointer = arguments[1];
+  if (arguments[1])
+    child->base.frame.stack_pointer = arguments[1];
   child->start_id = arguments[0] & CLONE_CHILD_SETTID ? (uint32_t *)arguments[3] : NULL;
   child->exit_futex = arguments[0] & CLONE_CHILD_CLEARTID ? (uint32_t *)arguments[3] : NULL;
   memset(&child->access, 0, (char *)&child->next - (char *)&child->access);
   child->mask = parent->mask;
-  child->alternate_stack = (arguments[0] & (CLONE_VM | CLONE_VFORK)) == CLONE_VM ? (stack_t){0} : parent->alternate_stack;
+  child->alternate_stack = (arguments[0] & (CLONE_VM | CLONE_VFORK)) == CLONE_VM
+                               ? (stack_t){0}
+                               : parent->alternate_stack;
   child->number = arguments[0] & CLONE_THREAD ? process->last_thread_number + 1 : 0;
   if (!child->number) {
-    if (child != parent) process = memcpy(&child->own_process, process, sizeof *process);
+    if (child != parent)
+      process = memcpy(&child->own_process, process, sizeof *process);
     memcpy(child->start_arguments, parent->start_arguments, sizeof child->start_arguments);
     initialize_process(child, process, chunk);
   }
@@ -76,21 +100,34 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
 }
 
 // Signals are blocked until the child has its own gs register. The kernel clears is_in_use
-// instead of the script's thread ID, which exit_thread clears while it still holds the turn.
+// instead of the script's thread ID, which exit_thread clears while it still holds the run lock.
 OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arguments) {
-  uint64_t flags = (arguments[0] & ~(CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) | (arguments[0] & CLONE_VM ? CLONE_CHILD_CLEARTID : 0), parent_id = arguments[2];
-  long result = invoke_for_script(thread, SYS_rt_sigprocmask, ARGUMENTS(SIG_SETMASK, &(uint64_t){~0ul}, 0, 8));
-  if (result) return result;
+  uint64_t flags = (arguments[0] & ~(CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) |
+                   (arguments[0] & CLONE_VM ? CLONE_CHILD_CLEARTID : 0);
+  uint64_t parent_id = arguments[2];
+  long result = invoke_for_script(thread, SYS_rt_sigprocmask,
+                                  ARGUMENTS(SIG_SETMASK, &(uint64_t){~0ul}, 0, 8));
+  if (result)
+    return result;
   struct record_thread *child = flags & CLONE_VM ? allocate_thread() : thread;
-  if (!child) return set_signal_mask(thread, thread->mask), -ENOMEM;
-  if (flags & CLONE_NEWPID) write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, flags), 0);
+  if (!child) {
+    set_signal_mask(thread, thread->mask);
+    return -ENOMEM;
+  }
+  if (flags & CLONE_NEWPID)
+    write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, flags), 0);
   struct chunk_header *chunk = flags & CLONE_THREAD ? NULL : claim_child_chunk(thread);
-  if (chunk && !(flags & (CLONE_PARENT_SETTID | CLONE_PIDFD))) flags |= CLONE_PARENT_SETTID, parent_id = (uint64_t)&chunk->pid;
+  if (chunk && !(flags & (CLONE_PARENT_SETTID | CLONE_PIDFD))) {
+    flags |= CLONE_PARENT_SETTID;
+    parent_id = (uint64_t)&chunk->pid;
+  }
 
   if (child != thread) {
     prepare_child(thread, child, arguments, chunk);
-    result = invoke_clone(flags, &child->base, parent_id, (long)&child->is_in_use, arguments[4], start_child);
-    if (is_error(result)) child->is_in_use = false;
+    result = invoke_clone(flags, &child->base, parent_id, (long)&child->is_in_use, arguments[4],
+                          start_child);
+    if (is_error(result))
+      child->is_in_use = false;
   } else if (!(result = INVOKE(SYS_clone, flags, 0, parent_id, 0, arguments[4]))) {
     prepare_child(thread, child, arguments, chunk);
     start_child(&child->base);
@@ -111,8 +148,10 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arg
 OUT_OF_LINE void exit_process(struct record_thread *thread, int status) {
   set_kernel_mask(~0ul, NULL);
   STORE(thread->process->chunk->exit_status, (status & 0xff) << 8);
-  write_event(thread, KIND_END, 0, 0, NULL, (status & 0xff) << 8); // the agent may now free the chunk
-  for (;;) INVOKE(SYS_exit_group, status);
+  write_event(thread, KIND_END, 0, 0, NULL,
+              (status & 0xff) << 8); // the agent may now free the chunk
+  for (;;)
+    INVOKE(SYS_exit_group, status);
 }
 
 static void release_futex(uint32_t *futex, uint32_t value) {
@@ -120,14 +159,16 @@ static void release_futex(uint32_t *futex, uint32_t value) {
   INVOKE(SYS_futex, futex, FUTEX_WAKE, 1);
 }
 
-// Marks each robust mutex that the thread holds, as the kernel would too late, and records its address. Any may have waiters.
+// Marks each robust mutex that the thread holds, as the kernel would too late, and records its
+// address. Any may have waiters.
 static void abandon_mutexes(struct record_thread *thread) {
   const uint64_t head = thread->robust_list, inheritance_bit = 1;
   uint64_t entry = read_integer(head, sizeof entry) & ~inheritance_bit;
   for (int count = 0; entry && entry != head && count < ROBUST_LIST_LIMIT; count++) {
     uint64_t futex = entry + READ_FIELD(struct robust_list_head, head, futex_offset);
     entry = read_integer(entry, sizeof entry) & ~inheritance_bit;
-    if ((read_integer(futex, sizeof(uint32_t)) & FUTEX_TID_MASK) != (uint32_t)thread->id) continue;
+    if ((read_integer(futex, sizeof(uint32_t)) & FUTEX_TID_MASK) != (uint32_t)thread->id)
+      continue;
     write_buffer(&thread->base, ROLE_STRUCT, &futex, sizeof futex);
     release_futex((uint32_t *)futex, ABANDONED_FUTEX);
   }
@@ -138,12 +179,18 @@ OUT_OF_LINE void exit_thread(struct record_thread *thread, int status) {
   begin_record(thread, KIND_INPUT, SYS_exit, 1, ARGUMENTS(status), 0, false);
   abandon_mutexes(thread);
   end_record(thread);
-  if (!--thread->process->thread_count) exit_process(thread, status);
-  if (thread->preempt_timer) INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
-  if (thread->pending_signal) INVOKE(SYS_kill, INVOKE(SYS_getpid, 0), thread->pending_signal);
-  if (thread->exit_futex) release_futex(thread->exit_futex, 0);
-  // The list is in the script's stack, which another thread may unmap once the turn is released.
+  if (!--thread->process->thread_count)
+    exit_process(thread, status);
+  if (thread->preempt_timer)
+    INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
+  if (thread->pending_signal)
+    INVOKE(SYS_kill, INVOKE(SYS_getpid, 0), thread->pending_signal);
+  if (thread->exit_futex)
+    release_futex(thread->exit_futex, 0);
+  // The list is in the script's stack, which another thread may unmap once the run lock is
+  // released.
   INVOKE(SYS_set_robust_list, 0, sizeof(struct robust_list_head));
-  release_turn(thread->process);
-  for (;;) INVOKE(SYS_exit, status);
+  release_run_lock(thread->process);
+  for (;;)
+    INVOKE(SYS_exit, status);
 }

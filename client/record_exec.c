@@ -7,7 +7,8 @@
 // with eight hexadecimal digits per number. It does not depend on the script's
 // environment, so clearing that changes nothing. A program that the shim cannot enter
 // is executed natively, after a CALL_UNRECORDED_EXEC event. So is one for which the shim lacks
-// a descriptor, the ring or its own executable, but that is a gap. A new user must not get the ring, which holds the script's secrets.
+// a descriptor, the ring or its own executable, but that is a gap. A new user must not get the
+// ring, which holds the script's secrets.
 #include "record.h"
 
 #define NOT_RECORDABLE (-ENOEXEC)
@@ -15,11 +16,15 @@
 // What is found out about one exec.
 struct exec_plan {
   char lines[MAX_INTERPRETER_DEPTH + 1][MAX_LINE_SIZE + 1];
-  const char *arguments[2 * MAX_INTERPRETER_DEPTH + 3]; // what "#!" lines put in place of argv[0], last first
+  const char *arguments[2 * MAX_INTERPRETER_DEPTH +
+                        3]; // what "#!" lines put in place of argv[0], last first
   int count, gap_errno;
 };
 
-static long report_gap(struct exec_plan *plan, long error) { return plan->gap_errno = -error, NOT_RECORDABLE; }
+static long report_gap(struct exec_plan *plan, long error) {
+  plan->gap_errno = -error;
+  return NOT_RECORDABLE;
+}
 
 static bool read_exactly(int descriptor, void *target, size_t size, size_t offset) {
   return INVOKE(SYS_pread64, descriptor, target, size, offset) == (long)size;
@@ -28,41 +33,55 @@ static bool read_exactly(int descriptor, void *target, size_t size, size_t offse
 bool read_program(int descriptor, struct program *program) {
   const Elf64_Ehdr *header = &program->header;
   program->interpreter[0] = 0;
-  if (!read_exactly(descriptor, &program->header, sizeof *header, 0) || memcmp(header->e_ident, ELFMAG, SELFMAG) ||
-      header->e_ident[EI_CLASS] != ELFCLASS64 || header->e_machine != EM_X86_64 || (header->e_type != ET_EXEC && header->e_type != ET_DYN) ||
+  if (!read_exactly(descriptor, &program->header, sizeof *header, 0) ||
+      memcmp(header->e_ident, ELFMAG, SELFMAG) || header->e_ident[EI_CLASS] != ELFCLASS64 ||
+      header->e_machine != EM_X86_64 || (header->e_type != ET_EXEC && header->e_type != ET_DYN) ||
       header->e_phnum * sizeof(Elf64_Phdr) > sizeof program->segments ||
-      !read_exactly(descriptor, program->segments, header->e_phnum * sizeof(Elf64_Phdr), header->e_phoff))
+      !read_exactly(descriptor, program->segments, header->e_phnum * sizeof(Elf64_Phdr),
+                    header->e_phoff))
     return false;
-  for (const Elf64_Phdr *segment = program->segments; segment < program->segments + header->e_phnum; segment++)
+  for (const Elf64_Phdr *segment = program->segments; segment < program->segments + header->e_phnum;
+       segment++)
     if (segment->p_type == PT_INTERP)
       return segment->p_filesz && segment->p_filesz <= sizeof program->interpreter &&
-             read_exactly(descriptor, program->interpreter, segment->p_filesz, segment->p_offset) && !program->interpreter[segment->p_filesz - 1];
+             read_exactly(descriptor, program->interpreter, segment->p_filesz, segment->p_offset) &&
+             !program->interpreter[segment->p_filesz - 1];
   return true;
 }
 
 static bool has_go_note(int descriptor, const Elf64_Phdr *segment) {
   static const char go_build_id[] = {4, 0, 0, 0, 'G', 'o', 0, 0};
   char notes[512];
-  long size = INVOKE(SYS_pread64, descriptor, notes, MIN(segment->p_filesz, sizeof notes), segment->p_offset);
+  long size = INVOKE(SYS_pread64, descriptor, notes, MIN(segment->p_filesz, sizeof notes),
+                     segment->p_offset);
   for (long offset = 0; offset + (long)sizeof go_build_id <= size; offset += 4)
-    if (!memcmp(notes + offset, go_build_id, sizeof go_build_id)) return true;
+    if (!memcmp(notes + offset, go_build_id, sizeof go_build_id))
+      return true;
   return false;
 }
 
 // Root gains nothing from file capabilities, such as those of ping.
 static bool gains_privileges(int descriptor, const struct stat *status) {
-  if (status->st_mode & (S_ISUID | S_ISGID)) return true;
-  if (INVOKE(SYS_fgetxattr, descriptor, "security.capability", 0, 0) <= 0) return false;
+  if (status->st_mode & (S_ISUID | S_ISGID))
+    return true;
+  if (INVOKE(SYS_fgetxattr, descriptor, "security.capability", 0, 0) <= 0)
+    return false;
   return INVOKE(SYS_getuid, 0) || INVOKE(SYS_geteuid, 0) || INVOKE(SYS_prctl, PR_GET_SECUREBITS);
 }
 
 // Static programs, Go programs and programs that gain privileges are hidden components.
 static bool is_recordable(int descriptor, const struct stat *status) {
   struct program program;
-  if (gains_privileges(descriptor, status)) return false;
-  if (!read_program(descriptor, &program) || !program.interpreter[0] || INVOKE(SYS_access, program.interpreter, R_OK | X_OK)) return false;
-  for (const Elf64_Phdr *segment = program.segments; segment < program.segments + program.header.e_phnum; segment++)
-    if ((segment->p_type == PT_NOTE && has_go_note(descriptor, segment)) || (segment->p_type == PT_GNU_STACK && segment->p_flags & PF_X)) return false;
+  if (gains_privileges(descriptor, status))
+    return false;
+  if (!read_program(descriptor, &program) || !program.interpreter[0] ||
+      INVOKE(SYS_access, program.interpreter, R_OK | X_OK))
+    return false;
+  for (const Elf64_Phdr *segment = program.segments;
+       segment < program.segments + program.header.e_phnum; segment++)
+    if ((segment->p_type == PT_NOTE && has_go_note(descriptor, segment)) ||
+        (segment->p_type == PT_GNU_STACK && segment->p_flags & PF_X))
+      return false;
   return true;
 }
 
@@ -71,13 +90,19 @@ static bool is_blank(char character) { return character == ' ' || character == '
 // Splits a "#!" line as the kernel does, into the interpreter and at most one argument.
 static bool parse_interpreter_line(char *line, const char **interpreter, const char **argument) {
   char *end = line;
-  while (*end && *end != '\n') end++;
-  if (end - line == MAX_LINE_SIZE) return false;
-  while (*end && is_blank(end[-1])) end--;
+  while (*end && *end != '\n')
+    end++;
+  if (end - line == MAX_LINE_SIZE)
+    return false;
+  while (*end && is_blank(end[-1]))
+    end--;
   *end = 0;
-  for (line += 2; is_blank(*line);) line++;
-  for (*interpreter = line; *line && !is_blank(*line);) line++;
-  while (is_blank(*line)) *line++ = 0;
+  for (line += 2; is_blank(*line);)
+    line++;
+  for (*interpreter = line; *line && !is_blank(*line);)
+    line++;
+  while (is_blank(*line))
+    *line++ = 0;
   *argument = *line ? line : NULL;
   return **interpreter;
 }
@@ -88,65 +113,95 @@ static long open_program(const char *path, struct exec_plan *plan) {
     struct stat status;
     char *line = plan->lines[depth];
     long result = INVOKE(SYS_stat, path, &status);
-    if (result) return result;
-    if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS)) break;
+    if (result)
+      return result;
+    if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS))
+      break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
-    if (descriptor < 0) return descriptor == -EACCES ? NOT_RECORDABLE : report_gap(plan, descriptor);
+    if (descriptor < 0)
+      return descriptor == -EACCES ? NOT_RECORDABLE : report_gap(plan, descriptor);
     long size = INVOKE(SYS_pread64, descriptor, line, MAX_LINE_SIZE, 0);
     line[size < 0 ? 0 : size] = 0;
-    if (!has_prefix(line, "#!") && is_recordable(descriptor, &status)) return descriptor;
+    if (!has_prefix(line, "#!") && is_recordable(descriptor, &status))
+      return descriptor;
     INVOKE(SYS_close, descriptor);
     const char *interpreter, *argument;
-    if (!has_prefix(line, "#!") || !parse_interpreter_line(line, &interpreter, &argument)) break;
-    if (!depth) plan->arguments[plan->count++] = path;
-    if (argument) plan->arguments[plan->count++] = argument;
-    plan->arguments[plan->count++] = path = interpreter;
+    if (!has_prefix(line, "#!") || !parse_interpreter_line(line, &interpreter, &argument))
+      break;
+    if (!depth)
+      plan->arguments[plan->count++] = path;
+    if (argument)
+      plan->arguments[plan->count++] = argument;
+    path = interpreter;
+    plan->arguments[plan->count++] = path;
   }
   return NOT_RECORDABLE;
 }
 
 static size_t count_strings(const char **strings) {
   size_t count = 0;
-  while (strings && read_integer((uint64_t)&strings[count], sizeof *strings)) count++;
+  while (strings && read_integer((uint64_t)&strings[count], sizeof *strings))
+    count++;
   return count;
 }
 
 // The memory belongs to the thread, because a vfork child cannot unmap it after the exec.
 bool reserve_scratch(struct record_thread *thread, size_t size) {
-  if (size <= thread->scratch_size) return true;
-  if (thread->scratch_size) INVOKE(SYS_munmap, thread->scratch, thread->scratch_size);
-  thread->scratch = (char *)INVOKE(SYS_mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (size <= thread->scratch_size)
+    return true;
+  if (thread->scratch_size)
+    INVOKE(SYS_munmap, thread->scratch, thread->scratch_size);
+  thread->scratch =
+      (char *)INVOKE(SYS_mmap, 0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   thread->scratch_size = is_error((long)thread->scratch) ? 0 : ROUND_UP(size, PAGE_SIZE);
   return thread->scratch_size;
 }
 
 static char *append_number(char *cursor, uint32_t value) {
-  for (int shift = 28; shift >= 0; shift -= 4) *cursor++ = "0123456789abcdef"[value >> shift & 15];
+  for (int shift = 28; shift >= 0; shift -= 4)
+    *cursor++ = "0123456789abcdef"[value >> shift & 15];
   return cursor;
 }
 
-static long execute_shim(struct record_thread *thread, int program, struct exec_plan *plan, const char *path, const char **argv, const char **environment) {
-  size_t argument_count = count_strings(argv), variable_count = count_strings(environment), skipped_count = plan->count && argument_count;
-  size_t path_size = measure_string(path) + 1, slot_count = plan->count + argument_count + variable_count + 3;
+static long execute_shim(struct record_thread *thread, int program, struct exec_plan *plan,
+                         const char *path, const char **argv, const char **environment) {
+  size_t argument_count = count_strings(argv), variable_count = count_strings(environment);
+  size_t skipped_count = plan->count && argument_count;
+  size_t path_size = measure_string(path) + 1;
+  size_t slot_count = plan->count + argument_count + variable_count + 3;
   char parameters[sizeof PARAMETER_PREFIX + 4 * 8 + path_size];
   const char *stack_slots[slot_count <= MAX_STACK_SLOT_COUNT ? slot_count : 1];
-  if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *))) return report_gap(plan, -ENOMEM);
-  // access ignores the capabilities that a process keeps after a change of user, and loses at the exec.
-  long ring_descriptor = INVOKE(SYS_access, ring->path, W_OK) ?: INVOKE(SYS_open, ring->path, O_RDWR);
-  if (ring_descriptor < 0) return report_gap(plan, ring_descriptor);
-  char *cursor = append_number(append_number((char *)memcpy(parameters, PARAMETER_PREFIX, sizeof PARAMETER_PREFIX) + sizeof PARAMETER_PREFIX - 1, ring_descriptor), program);
-  memcpy(append_number(append_number(cursor, get_chunk_index(thread->process->chunk)), mapped_chunk_count), path, path_size);
+  if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *)))
+    return report_gap(plan, -ENOMEM);
+  // access ignores the capabilities that a process keeps after a change of user, and loses at the
+  // exec.
+  long ring_descriptor =
+      INVOKE(SYS_access, ring->path, W_OK) ?: INVOKE(SYS_open, ring->path, O_RDWR);
+  if (ring_descriptor < 0)
+    return report_gap(plan, ring_descriptor);
+  memcpy(parameters, PARAMETER_PREFIX, sizeof PARAMETER_PREFIX);
+  char *cursor = append_number(parameters + sizeof PARAMETER_PREFIX - 1, ring_descriptor);
+  cursor = append_number(cursor, program);
+  cursor = append_number(cursor, get_chunk_index(thread->process->chunk));
+  cursor = append_number(cursor, mapped_chunk_count);
+  memcpy(cursor, path, path_size);
 
-  const char **new_argv = slot_count <= MAX_STACK_SLOT_COUNT ? stack_slots : (const char **)thread->scratch, **slot = new_argv;
-  for (int index = plan->count; index--;) *slot++ = plan->arguments[index];
-  for (size_t index = skipped_count; index < argument_count; index++) *slot++ = argv[index];
+  const char **new_argv =
+      slot_count <= MAX_STACK_SLOT_COUNT ? stack_slots : (const char **)thread->scratch;
+  const char **slot = new_argv;
+  for (int index = plan->count; index--;)
+    *slot++ = plan->arguments[index];
+  for (size_t index = skipped_count; index < argument_count; index++)
+    *slot++ = argv[index];
   *slot++ = NULL;
   memcpy(slot, environment, variable_count * sizeof *slot);
   slot[variable_count] = parameters;
   slot[variable_count + 1] = NULL;
   long result = invoke_exec(thread, SYS_execve, ARGUMENTS(SELF_EXECUTABLE, new_argv, slot));
   INVOKE(SYS_close, ring_descriptor);
-  return result == -ERRNO_RESTART ? result : result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(plan, result);
+  if (result == -ERRNO_RESTART)
+    return result;
+  return result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(plan, result);
 }
 
 // Returns only if the exec fails.
@@ -157,22 +212,26 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
   plan.count = plan.gap_errno = 0;
-  if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH && read_descriptor_path(call->arguments[0], descriptor_path) > 0)
+  if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH &&
+      read_descriptor_path(call->arguments[0], descriptor_path) > 0)
     path = descriptor_path; // fexecve
 
   long result = NOT_RECORDABLE;
-  if (is_relative && path != descriptor_path && (arguments[3] || (int)call->arguments[0] != AT_FDCWD)) {
+  if (is_relative && path != descriptor_path &&
+      (arguments[3] || (int)call->arguments[0] != AT_FDCWD)) {
     report_gap(&plan, -ENOTSUP);
   } else if (thread->process->chunk != &thread->process->private_chunk) {
     int program = result = open_program(path, &plan);
     if (program >= 0) {
-      result = execute_shim(thread, program, &plan, path, (const char **)arguments[1], (const char **)arguments[2]);
+      result = execute_shim(thread, program, &plan, path, (const char **)arguments[1],
+                            (const char **)arguments[2]);
       INVOKE(SYS_close, program);
     } else if (path == descriptor_path && result != NOT_RECORDABLE) {
       result = report_gap(&plan, result); // the file was deleted, or never had a name
     }
   }
-  if (result != NOT_RECORDABLE) return result;
+  if (result != NOT_RECORDABLE)
+    return result;
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
   return invoke_exec(thread, call->number, call->arguments);
 }

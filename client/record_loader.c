@@ -5,127 +5,177 @@
 // same address space.
 #include "record.h"
 
-char executable_path[MAX_PATH_SIZE], *auxiliary_start, *auxiliary_end; // of the program; the kernel knows only the shim's
+// These describe the program. The kernel knows only those of the shim.
+char executable_path[MAX_PATH_SIZE], *auxiliary_start, *auxiliary_end;
 #define first_thread (*(struct record_thread *)initial_stack_top)
 _Static_assert(sizeof first_thread <= INITIAL_THREAD_SIZE, "entry.S reserves the memory");
 
 // As in the kernel, an exec that fails after the old program is gone kills the process.
-static long require(long result) {
-  if (is_error(result)) INVOKE(SYS_kill, INVOKE(SYS_getpid, 0), SIGSEGV), INVOKE(SYS_exit_group, 126);
+static long exit_on_error(long result) {
+  if (is_error(result)) {
+    INVOKE(SYS_kill, INVOKE(SYS_getpid, 0), SIGSEGV);
+    INVOKE(SYS_exit_group, 126);
+  }
   return result;
 }
 
-static uint64_t map_memory(uint64_t address, size_t size, int protection, int flags, int descriptor, size_t offset) {
-  return require(record_own_call(&first_thread, SYS_mmap, ARGUMENTS(address, size, protection, flags | MAP_PRIVATE, descriptor, offset)));
+static uint64_t map_memory(uint64_t address, size_t size, int protection, int flags, int descriptor,
+                           size_t offset) {
+  return exit_on_error(record_own_call(
+      &first_thread, SYS_mmap,
+      ARGUMENTS(address, size, protection, flags | MAP_PRIVATE, descriptor, offset)));
 }
 
 static void map_segment(int descriptor, const Elf64_Phdr *segment, uint64_t bias) {
-  int protection = (segment->p_flags & PF_R ? PROT_READ : 0) | (segment->p_flags & PF_W ? PROT_WRITE : 0) | (segment->p_flags & PF_X ? PROT_EXEC : 0);
-  uint64_t start = ROUND_DOWN(bias + segment->p_vaddr, PAGE_SIZE), file_end = bias + segment->p_vaddr + segment->p_filesz;
-  uint64_t mapped_end = segment->p_filesz ? ROUND_UP(file_end, PAGE_SIZE) : start, end = bias + segment->p_vaddr + segment->p_memsz;
-  if (segment->p_filesz) map_memory(start, file_end - start, protection, MAP_FIXED, descriptor, ROUND_DOWN(segment->p_offset, PAGE_SIZE));
+  int protection = (segment->p_flags & PF_R ? PROT_READ : 0) |
+                   (segment->p_flags & PF_W ? PROT_WRITE : 0) |
+                   (segment->p_flags & PF_X ? PROT_EXEC : 0);
+  uint64_t start = ROUND_DOWN(bias + segment->p_vaddr, PAGE_SIZE);
+  uint64_t file_end = bias + segment->p_vaddr + segment->p_filesz;
+  uint64_t mapped_end = segment->p_filesz ? ROUND_UP(file_end, PAGE_SIZE) : start;
+  uint64_t end = bias + segment->p_vaddr + segment->p_memsz;
+  if (segment->p_filesz)
+    map_memory(start, file_end - start, protection, MAP_FIXED, descriptor,
+               ROUND_DOWN(segment->p_offset, PAGE_SIZE));
   if (end > file_end && mapped_end > file_end && protection & PROT_WRITE) {
     memset((void *)file_end, 0, mapped_end - file_end);
-    write_event(&first_thread, KIND_INPUT, CALL_ZERO_MEMORY, 2, ARGUMENTS(file_end, mapped_end - file_end), 0);
+    write_event(&first_thread, KIND_INPUT, CALL_ZERO_MEMORY, 2,
+                ARGUMENTS(file_end, mapped_end - file_end), 0);
   }
-  if (end > mapped_end) map_memory(mapped_end, end - mapped_end, protection, MAP_FIXED | MAP_ANONYMOUS, -1, 0);
+  if (end > mapped_end)
+    map_memory(mapped_end, end - mapped_end, protection, MAP_FIXED | MAP_ANONYMOUS, -1, 0);
 }
 
 // Maps the program, with extra_size bytes reserved below it, and returns its load bias.
-static uint64_t map_program(int descriptor, const char *path, struct program *program, size_t extra_size, uint64_t *segments_address) {
+static uint64_t map_program(int descriptor, const char *path, struct program *program,
+                            size_t extra_size, uint64_t *segments_address) {
   uint64_t start = UINT64_MAX, end = 0, alignment = PAGE_SIZE;
-  require(read_program(descriptor, program) ? 0 : -ENOEXEC);
+  exit_on_error(read_program(descriptor, program) ? 0 : -ENOEXEC);
   remember_file(descriptor, path);
   bool is_fixed = program->header.e_type == ET_EXEC;
-  const Elf64_Phdr *segments = program->segments, *segments_end = segments + program->header.e_phnum;
+  const Elf64_Phdr *segments = program->segments,
+                   *segments_end = segments + program->header.e_phnum;
   for (const Elf64_Phdr *segment = segments; segment < segments_end; segment++) {
-    if (segment->p_type != PT_LOAD) continue;
+    if (segment->p_type != PT_LOAD)
+      continue;
     start = MIN(start, ROUND_DOWN(segment->p_vaddr, PAGE_SIZE));
     end = segment->p_vaddr + segment->p_memsz;
-    if (!is_fixed && !(segment->p_align & (segment->p_align - 1))) alignment = MAX(alignment, segment->p_align);
+    if (!is_fixed && !(segment->p_align & (segment->p_align - 1)))
+      alignment = MAX(alignment, segment->p_align);
   }
   start -= extra_size;
-  uint64_t area = map_memory(is_fixed ? start : 0, end - start + alignment - PAGE_SIZE, PROT_NONE, MAP_ANONYMOUS | (is_fixed ? MAP_FIXED_NOREPLACE : 0), -1, 0);
+  uint64_t area = map_memory(is_fixed ? start : 0, end - start + alignment - PAGE_SIZE, PROT_NONE,
+                             MAP_ANONYMOUS | (is_fixed ? MAP_FIXED_NOREPLACE : 0), -1, 0);
   uint64_t bias = ROUND_UP(area - start, alignment);
   for (const Elf64_Phdr *segment = segments; segment < segments_end; segment++) {
-    if (segment->p_type != PT_LOAD) continue;
+    if (segment->p_type != PT_LOAD)
+      continue;
     map_segment(descriptor, segment, bias);
-    if (program->header.e_phoff - segment->p_offset < segment->p_filesz) *segments_address = bias + segment->p_vaddr + program->header.e_phoff - segment->p_offset;
+    if (program->header.e_phoff - segment->p_offset < segment->p_filesz)
+      *segments_address = bias + segment->p_vaddr + program->header.e_phoff - segment->p_offset;
   }
-  if (extra_size) stub_area = (char *)(bias + start);
+  if (extra_size)
+    stub_area = (char *)(bias + start);
   INVOKE(SYS_close, descriptor);
   return bias;
 }
 
 static Elf64_auxv_t *find_auxiliary(Elf64_auxv_t *entry, uint64_t type) {
-  while (entry->a_type && entry->a_type != type) entry++;
+  while (entry->a_type && entry->a_type != type)
+    entry++;
   return entry;
 }
 
-static _Noreturn void start_program(int descriptor, const char *path, uint64_t *stack, Elf64_auxv_t *auxiliary) {
+static _Noreturn void start_program(int descriptor, const char *path, uint64_t *stack,
+                                    Elf64_auxv_t *auxiliary) {
   struct program program, interpreter;
   uint64_t segments_address = 0, unused;
   read_descriptor_path(descriptor, executable_path);
   uint64_t bias = map_program(descriptor, executable_path, &program, 0, &segments_address);
-  // Libraries are mapped next to the dynamic loader, so the patch stubs are within reach of their jumps.
-  uint64_t interpreter_bias = map_program(require(INVOKE(SYS_open, program.interpreter, O_RDONLY)), program.interpreter, &interpreter, STUB_AREA_SIZE, &unused);
+  // Libraries are mapped next to the dynamic loader, so the patch stubs are within reach of their
+  // jumps.
+  uint64_t interpreter_bias =
+      map_program(exit_on_error(INVOKE(SYS_open, program.interpreter, O_RDONLY)),
+                  program.interpreter, &interpreter, STUB_AREA_SIZE, &unused);
 
-  const char *last_string = (char *)find_auxiliary(auxiliary, AT_EXECFN)->a_un.a_val, *name = path;
+  const char *last_string = (char *)find_auxiliary(auxiliary, AT_EXECFN)->a_un.a_val;
+  const char *name = path;
   uint64_t stack_end = (uint64_t)last_string + measure_string(last_string) + 1;
   find_auxiliary(auxiliary, AT_PHDR)->a_un.a_val = segments_address;
   find_auxiliary(auxiliary, AT_PHNUM)->a_un.a_val = program.header.e_phnum;
   find_auxiliary(auxiliary, AT_ENTRY)->a_un.a_val = bias + program.header.e_entry;
   find_auxiliary(auxiliary, AT_BASE)->a_un.a_val = interpreter_bias;
   find_auxiliary(auxiliary, AT_EXECFN)->a_un.a_val = (uint64_t)path;
-  if (find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_type) find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_type = AT_IGNORE;
-  auxiliary_start = (char *)auxiliary, auxiliary_end = (char *)(find_auxiliary(auxiliary, AT_NULL) + 1);
+  if (find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_type)
+    find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_type = AT_IGNORE;
+  auxiliary_start = (char *)auxiliary;
+  auxiliary_end = (char *)(find_auxiliary(auxiliary, AT_NULL) + 1);
   for (; *path; path++)
-    if (*path == '/') name = path + 1;
+    if (*path == '/')
+      name = path + 1;
   INVOKE(SYS_prctl, PR_SET_NAME, name);
 
   struct rlimit stack_limit;
   INVOKE(SYS_getrlimit, RLIMIT_STACK, &stack_limit);
   uint64_t entry = interpreter_bias + interpreter.header.e_entry;
-  begin_record(&first_thread, KIND_INPUT, CALL_IMAGE, 5, ARGUMENTS(entry, stack, INVOKE(SYS_brk, 0), stack_limit.rlim_cur, stub_area), 0, true);
+  begin_record(&first_thread, KIND_INPUT, CALL_IMAGE, 5,
+               ARGUMENTS(entry, stack, INVOKE(SYS_brk, 0), stack_limit.rlim_cur, stub_area), 0,
+               true);
   write_buffer(&first_thread.base, ROLE_STRUCT, stack, stack_end - (uint64_t)stack);
   write_buffer(&first_thread.base, ROLE_PATH, executable_path, measure_string(executable_path));
   end_record(&first_thread);
-  first_thread.base.frame = (struct frame){.return_address = entry, .stack_pointer = (uint64_t)stack};
+  first_thread.base.frame =
+      (struct frame){.return_address = entry, .stack_pointer = (uint64_t)stack};
   run_script(&first_thread);
 }
 
 // The script's first access is the execve of its command.
 static _Noreturn void start_script(const char *path, uint64_t *argv, char **environment) {
-  write_event(&first_thread, KIND_START, 0, START_ARGUMENT_COUNT, ARGUMENTS(0, 0, first_thread.id, 0), 0);
+  write_event(&first_thread, KIND_START, 0, START_ARGUMENT_COUNT,
+              ARGUMENTS(0, 0, first_thread.id, 0), 0);
   long result = record_own_call(&first_thread, SYS_execve, ARGUMENTS(path, argv, environment));
-  const char *parts[] = {"reprise: cannot execute ", path, result == -ENOENT ? ": it or its interpreter does not exist\n" : "; 'reprise doctor -- COMMAND' checks it\n"};
-  for (int index = 0; index < 3; index++) INVOKE(SYS_write, 2, parts[index], measure_string(parts[index]));
+  const char *parts[] = {"reprise: cannot execute ", path,
+                         result == -ENOENT ? ": it or its interpreter does not exist\n"
+                                           : "; 'reprise doctor -- COMMAND' checks it\n"};
+  for (int index = 0; index < 3; index++)
+    INVOKE(SYS_write, 2, parts[index], measure_string(parts[index]));
   exit_process(&first_thread, result == -ENOENT ? 127 : 126);
 }
 
 static uint32_t parse_number(const char **cursor) {
   uint32_t value = 0;
-  for (int index = 0; index < 8; index++, ++*cursor) value = value << 4 | (**cursor <= '9' ? **cursor - '0' : **cursor - 'a' + 10);
+  for (int index = 0; index < 8; index++, ++*cursor)
+    value = value << 4 | (**cursor <= '9' ? **cursor - '0' : **cursor - 'a' + 10);
   return value;
 }
 
 __attribute__((used)) void start_shim(uint64_t *stack) {
   char **environment = (char **)stack + stack[0] + 2, **slot = environment;
-  while (*slot) slot++;
-  if (slot == environment || !has_prefix(*--slot, PARAMETER_PREFIX)) INVOKE(SYS_exit_group, 126);
+  while (*slot)
+    slot++;
+  if (slot == environment || !has_prefix(*--slot, PARAMETER_PREFIX))
+    INVOKE(SYS_exit_group, 126);
   const char *parameters = *slot + sizeof PARAMETER_PREFIX - 1;
-  uint32_t ring_descriptor = parse_number(&parameters), program = parse_number(&parameters), chunk_index = parse_number(&parameters);
+  uint32_t ring_descriptor = parse_number(&parameters);
+  uint32_t program = parse_number(&parameters);
+  uint32_t chunk_index = parse_number(&parameters);
   mapped_chunk_count = parse_number(&parameters);
   struct rlimit limit;
-  if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit)) execute_address_space_limit(ARGUMENTS(0, RLIMIT_AS, &limit));
+  if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit))
+    execute_address_space_limit(ARGUMENTS(0, RLIMIT_AS, &limit));
 
-  // Remove the parameters from the environment by moving its terminator and the auxiliary vector down.
+  // Remove the parameters from the environment by moving its terminator and the auxiliary vector
+  // down.
   Elf64_auxv_t *auxiliary = (Elf64_auxv_t *)(slot + 1);
-  for (char **end = (char **)(find_auxiliary((Elf64_auxv_t *)(slot + 2), AT_NULL) + 1); slot + 1 < end; slot++) slot[0] = slot[1];
+  for (char **end = (char **)(find_auxiliary((Elf64_auxv_t *)(slot + 2), AT_NULL) + 1);
+       slot + 1 < end; slot++)
+    slot[0] = slot[1];
   find_clocks((char *)find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_un.a_val);
 
-  ring = (void *)require(INVOKE(SYS_mmap, 0, RING_MAPPING_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED, ring_descriptor, 0));
-  INVOKE(SYS_madvise, ring, RING_MAPPING_SIZE, MADV_DONTDUMP); // a core dump would allocate every page
+  ring = (void *)exit_on_error(INVOKE(SYS_mmap, 0, RING_MAPPING_SIZE, PROT_READ | PROT_WRITE,
+                                      MAP_SHARED, ring_descriptor, 0));
+  INVOKE(SYS_madvise, ring, RING_MAPPING_SIZE,
+         MADV_DONTDUMP); // a core dump would allocate every page
   INVOKE(SYS_close, ring_descriptor);
 
   struct record_thread *thread = &first_thread;
@@ -136,7 +186,8 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   initialize_process(thread, process, map_pages(get_chunk(chunk_index)));
   activate_thread(&thread->base);
   initialize_signals(thread);
-  if (program == NO_PROGRAM) start_script(parameters, stack + 1, environment);
+  if (program == NO_PROGRAM)
+    start_script(parameters, stack + 1, environment);
 
   thread->access = process->chunk->access_count;
   write_event(thread, KIND_EXIT, SYS_execve, 0, NULL, 0);

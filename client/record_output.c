@@ -11,29 +11,42 @@ enum { OUTPUT_FREE, OUTPUT_HELD, OUTPUT_CONTENDED };
 // Returns the standard stream that descriptor refers to, or NULL.
 static struct output_stream *find_output_stream(struct process *process, uint32_t descriptor) {
   struct stat status;
-  if (descriptor >= 64) return NULL;
+  if (descriptor >= 64)
+    return NULL;
   if (!(process->known_descriptors >> descriptor & 1)) {
     uint8_t index = INVOKE(SYS_fstat, descriptor, &status) ? STREAM_COUNT : 0;
-    while (index < STREAM_COUNT && (ring->output_streams[index].inode != status.st_ino || ring->output_streams[index].device != status.st_dev)) index++;
+    while (index < STREAM_COUNT && (ring->output_streams[index].inode != status.st_ino ||
+                                    ring->output_streams[index].device != status.st_dev))
+      index++;
     process->stream_indexes[descriptor] = index;
     process->known_descriptors |= 1ul << descriptor;
   }
-  return process->stream_indexes[descriptor] < STREAM_COUNT ? &ring->output_streams[process->stream_indexes[descriptor]] : NULL;
+  return process->stream_indexes[descriptor] < STREAM_COUNT
+             ? &ring->output_streams[process->stream_indexes[descriptor]]
+             : NULL;
 }
 
 long execute_write(struct record_thread *thread, const struct call *call) {
   bool is_only_writer = ring->process_count == 1 && thread->process->thread_count == 1;
-  struct output_stream *stream = is_only_writer && call->number != SYS_sendfile ? NULL : find_output_stream(thread->process, call->arguments[0]);
-  if (!stream) return invoke_for_script(thread, call->number, call->arguments);
+  struct output_stream *stream = is_only_writer && call->number != SYS_sendfile
+                                     ? NULL
+                                     : find_output_stream(thread->process, call->arguments[0]);
+  if (!stream)
+    return invoke_for_script(thread, call->number, call->arguments);
   if (!__sync_bool_compare_and_swap(&stream->lock, OUTPUT_FREE, OUTPUT_HELD))
     while (EXCHANGE(stream->lock, OUTPUT_CONTENDED) != OUTPUT_FREE) {
-      long result = invoke_for_script(thread, SYS_futex, ARGUMENTS(&stream->lock, FUTEX_WAIT, OUTPUT_CONTENDED, &TIMESPEC(ring->output_timeout)));
-      if (result == -EINTR || result == -ERRNO_RESTART) return -ERRNO_RESTART;
-      if (result && result != -EAGAIN) break;
+      long result = invoke_for_script(
+          thread, SYS_futex,
+          ARGUMENTS(&stream->lock, FUTEX_WAIT, OUTPUT_CONTENDED, &TIMESPEC(ring->output_timeout)));
+      if (result == -EINTR || result == -ERRNO_RESTART)
+        return -ERRNO_RESTART;
+      if (result && result != -EAGAIN)
+        break;
     }
   thread->output_interval[0] = read_clock(CLOCK_MONOTONIC);
   long result = invoke_for_script(thread, call->number, call->arguments);
   thread->output_interval[1] = read_clock(CLOCK_MONOTONIC);
-  if (EXCHANGE(stream->lock, OUTPUT_FREE) == OUTPUT_CONTENDED) INVOKE(SYS_futex, &stream->lock, FUTEX_WAKE, 1);
+  if (EXCHANGE(stream->lock, OUTPUT_FREE) == OUTPUT_CONTENDED)
+    INVOKE(SYS_futex, &stream->lock, FUTEX_WAKE, 1);
   return result;
 }

@@ -4,14 +4,24 @@
 struct ring_header *ring;
 uint32_t mapped_chunk_count;
 
-struct chunk_header *get_chunk(uint32_t index) { return (void *)ring + RING_HEADER_SIZE + (size_t)index * CHUNK_SIZE; }
+struct chunk_header *get_chunk(uint32_t index) {
+  return (void *)ring + RING_HEADER_SIZE + (size_t)index * CHUNK_SIZE;
+}
 
-uint32_t get_chunk_index(const struct chunk_header *chunk) { return ((char *)chunk - (char *)get_chunk(0)) / CHUNK_SIZE; }
+uint32_t get_chunk_index(const struct chunk_header *chunk) {
+  return ((char *)chunk - (char *)get_chunk(0)) / CHUNK_SIZE;
+}
 
-static char *get_data(const struct chunk_header *chunk) { return (char *)chunk + CHUNK_HEADER_SIZE; }
+static char *get_data(const struct chunk_header *chunk) {
+  return (char *)chunk + CHUNK_HEADER_SIZE;
+}
 
 // A read fault also maps the pages around it, and a write fault does not.
-struct chunk_header *map_pages(struct chunk_header *chunk) { return (void)LOAD(chunk->state), (void)LOAD(((char *)chunk)[CHUNK_SIZE - 1]), chunk; }
+struct chunk_header *map_pages(struct chunk_header *chunk) {
+  (void)LOAD(chunk->state);
+  (void)LOAD(((char *)chunk)[CHUNK_SIZE - 1]);
+  return chunk;
+}
 
 static struct chunk_header *claim_chunk(void) {
   uint32_t limit = MIN(LOAD(ring->chunk_limit), mapped_chunk_count);
@@ -19,10 +29,16 @@ static struct chunk_header *claim_chunk(void) {
     for (uint64_t free; (free = ~LOAD(ring->claimed[word]));) {
       uint32_t index = word * 64 + __builtin_ctzl(free);
       uint64_t bit = free & -free;
-      if (index >= limit) return NULL;
-      if (__atomic_fetch_or(&ring->claimed[word], bit, __ATOMIC_SEQ_CST) & bit) continue;
-      if (LOAD(ring->allocated[word]) & bit) return map_pages(get_chunk(index));
-      if (!INVOKE(SYS_madvise, get_chunk(index), CHUNK_SIZE, ADVICE_POPULATE_WRITE)) return __atomic_fetch_or(&ring->allocated[word], bit, __ATOMIC_SEQ_CST), get_chunk(index);
+      if (index >= limit)
+        return NULL;
+      if (__atomic_fetch_or(&ring->claimed[word], bit, __ATOMIC_SEQ_CST) & bit)
+        continue;
+      if (LOAD(ring->allocated[word]) & bit)
+        return map_pages(get_chunk(index));
+      if (!INVOKE(SYS_madvise, get_chunk(index), CHUNK_SIZE, ADVICE_POPULATE_WRITE)) {
+        __atomic_fetch_or(&ring->allocated[word], bit, __ATOMIC_SEQ_CST);
+        return get_chunk(index);
+      }
       __atomic_fetch_and(&ring->claimed[word], ~bit, __ATOMIC_SEQ_CST);
       return NULL;
     }
@@ -35,9 +51,14 @@ struct chunk_header *wait_for_chunk(struct process *process) {
   struct chunk_header *chunk;
   while (!(chunk = claim_chunk())) {
     int64_t start = read_clock(CLOCK_MONOTONIC);
-    if (start - process->window_start > NANOSECONDS) process->window_start = start, process->window_stall = 0;
+    if (start - process->window_start > NANOSECONDS) {
+      process->window_start = start;
+      process->window_stall = 0;
+    }
     // Any second overlaps two windows, so each gets half of the budget.
-    if (process->event_stall + 4 * STALL_SLEEP > ring->max_stall || process->window_stall + 4 * STALL_SLEEP > ring->max_stall_per_second / 2) break;
+    if (process->event_stall + 4 * STALL_SLEEP > ring->max_stall ||
+        process->window_stall + 4 * STALL_SLEEP > ring->max_stall_per_second / 2)
+      break;
     INVOKE(SYS_nanosleep, &(struct timespec){.tv_nsec = STALL_SLEEP});
     int64_t stall = read_clock(CLOCK_MONOTONIC) - start;
     process->event_stall += stall;
@@ -50,8 +71,10 @@ struct chunk_header *wait_for_chunk(struct process *process) {
 // A process that is dropping events, or has no chunk in the ring, has no output memory.
 void attach_chunk(struct process *process, struct chunk_header *chunk) {
   process->chunk = chunk;
-  process->output = (struct output){get_data(chunk) + chunk->committed, get_data(chunk) + CHUNK_CAPACITY};
-  if (chunk->dropped_count || chunk == &process->private_chunk) process->output = (struct output){0};
+  process->output =
+      (struct output){get_data(chunk) + chunk->committed, get_data(chunk) + CHUNK_CAPACITY};
+  if (chunk->dropped_count || chunk == &process->private_chunk)
+    process->output = (struct output){0};
 }
 
 static void continue_in_chunk(struct process *process, struct chunk_header *next) {
@@ -69,7 +92,8 @@ static void continue_in_chunk(struct process *process, struct chunk_header *next
 // Called when the chunk is full.
 OUT_OF_LINE bool extend_output(struct thread *thread) {
   struct process *process = ((struct record_thread *)thread)->process;
-  if (!process->output.cursor) return false;
+  if (!process->output.cursor)
+    return false;
   STORE(process->chunk->committed, CHUNK_CAPACITY);
   struct chunk_header *next = wait_for_chunk(process);
   if (next)
@@ -82,12 +106,15 @@ OUT_OF_LINE bool extend_output(struct thread *thread) {
 // Precedes the first record of a chunk, and every record while there is no chunk to write to.
 static OUT_OF_LINE void prepare_chunk(struct record_thread *thread) {
   struct process *process = thread->process;
-  if (process->output.cursor == process->output.limit && !extend_output(&thread->base) && process->chunk != &process->private_chunk) {
+  if (process->output.cursor == process->output.limit && !extend_output(&thread->base) &&
+      process->chunk != &process->private_chunk) {
     struct chunk_header *next = claim_chunk();
-    if (next) continue_in_chunk(process, next);
+    if (next)
+      continue_in_chunk(process, next);
   }
   struct chunk_header *chunk = process->chunk;
-  if (chunk->first_record_offset != NO_RECORD || !process->output.cursor) return;
+  if (chunk->first_record_offset != NO_RECORD || !process->output.cursor)
+    return;
   chunk->first_event_index = chunk->event_count;
   chunk->first_access_count = chunk->access_count;
   STORE(chunk->first_record_offset, process->output.cursor - get_data(chunk));
@@ -95,21 +122,31 @@ static OUT_OF_LINE void prepare_chunk(struct record_thread *thread) {
 
 static int64_t read_event_time(struct process *process) {
   uint64_t ticks = __builtin_ia32_rdtsc(), age = ticks - process->base_ticks;
-  if (age < ring->tick_scale.max_age) return process->base_time + (age * ring->tick_scale.duration >> 32);
+  if (age < ring->tick_scale.max_age)
+    return process->base_time + (age * ring->tick_scale.duration >> 32);
   process->base_time = read_clock(CLOCK_MONOTONIC);
-  if ((process->base_ticks = __builtin_ia32_rdtsc()) - ticks > ring->tick_scale.max_read_duration) process->base_ticks = 0;
+  process->base_ticks = __builtin_ia32_rdtsc();
+  if (process->base_ticks - ticks > ring->tick_scale.max_read_duration)
+    process->base_ticks = 0;
   return process->base_time;
 }
 
-void begin_record(struct record_thread *thread, int kind, int call, int argument_count, const uint64_t *arguments, long result, bool is_timed) {
+void begin_record(struct record_thread *thread, int kind, int call, int argument_count,
+                  const uint64_t *arguments, long result, bool is_timed) {
   struct process *process = thread->process;
   int64_t time = is_timed ? read_event_time(process) : 0;
   process->event_stall = 0;
-  if (process->output.cursor == process->output.limit || process->chunk->first_record_offset == NO_RECORD) prepare_chunk(thread);
+  if (process->output.cursor == process->output.limit ||
+      process->chunk->first_record_offset == NO_RECORD)
+    prepare_chunk(thread);
   struct chunk_header *chunk = process->chunk;
   chunk->event_count++;
-  if (kind == KIND_ENTRY) thread->access = ++chunk->access_count;
-  struct record_header header = {kind, argument_count, call, thread->number, time, kind == KIND_ENTRY || kind == KIND_EXIT ? thread->access : 0, result};
+  if (kind == KIND_ENTRY)
+    thread->access = ++chunk->access_count;
+  struct record_header header = {
+      kind,           argument_count, call,
+      thread->number, time,           kind == KIND_ENTRY || kind == KIND_EXIT ? thread->access : 0,
+      result};
   write_header(&thread->base, &header, arguments);
 }
 

@@ -4,93 +4,141 @@
 // signal per thread and blocks the others, which stay pending in the kernel. A thread
 // that then makes no call is preempted, as one that keeps another thread waiting is.
 // Signals that kill the process are caught too, only to note the exit status.
-// The shim needs the RESERVED_SIGNALS itself, so the kernel does not know that the script blocks or ignores them.
+// The shim needs the RESERVED_SIGNALS itself, so the kernel does not know that the script blocks or
+// ignores them.
 #include "record.h"
 
-static bool is_cancel_marker(uint64_t address) { return is_shim_address(address) && has_prefix((char *)address, CANCEL_MARKER); }
-
-static void queue_signal(int thread_id, const siginfo_t *info) { INVOKE(SYS_rt_tgsigqueueinfo, INVOKE(SYS_getpid, 0), thread_id, info->si_signo, info); }
-
-void request_preemption(int thread_id) { queue_signal(thread_id, &(siginfo_t){.si_signo = PREEMPT_SIGNAL, .si_code = SI_QUEUE, .si_int = PREEMPT_VALUE}); }
-
-static void start_preempt_timer(struct record_thread *thread) {
-  struct sigevent event = {.sigev_value.sival_int = PREEMPT_VALUE, .sigev_signo = PREEMPT_SIGNAL, .sigev_notify = SIGEV_THREAD_ID, ._sigev_un._tid = thread->id};
-  if (!INVOKE(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &event, &thread->preempt_timer))
-    INVOKE(SYS_timer_settime, thread->preempt_timer++, 0, (&(struct itimerspec){TIMESPEC(ring->preempt_after), TIMESPEC(ring->time_slice)}));
+static bool is_cancel_marker(uint64_t address) {
+  return is_shim_address(address) && has_prefix((char *)address, CANCEL_MARKER);
 }
 
-// Returns the top of the script's alternate stack if an action with flags would switch to it, and otherwise 0.
-static uint64_t find_alternate_top(const struct record_thread *thread, uint64_t flags, uint64_t stack_pointer) {
+static void queue_signal(int thread_id, const siginfo_t *info) {
+  INVOKE(SYS_rt_tgsigqueueinfo, INVOKE(SYS_getpid, 0), thread_id, info->si_signo, info);
+}
+
+void request_preemption(int thread_id) {
+  queue_signal(
+      thread_id,
+      &(siginfo_t){.si_signo = PREEMPT_SIGNAL, .si_code = SI_QUEUE, .si_int = PREEMPT_VALUE});
+}
+
+static void start_preempt_timer(struct record_thread *thread) {
+  struct sigevent event = {.sigev_value.sival_int = PREEMPT_VALUE,
+                           .sigev_signo = PREEMPT_SIGNAL,
+                           .sigev_notify = SIGEV_THREAD_ID,
+                           ._sigev_un._tid = thread->id};
+  struct itimerspec timeouts = {TIMESPEC(ring->preempt_after), TIMESPEC(ring->time_slice)};
+  if (!INVOKE(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &event, &thread->preempt_timer))
+    INVOKE(SYS_timer_settime, thread->preempt_timer++, 0, &timeouts);
+}
+
+// Returns the top of the script's alternate stack if an action with flags would switch to it, and
+// otherwise 0.
+static uint64_t find_alternate_top(const struct record_thread *thread, uint64_t flags,
+                                   uint64_t stack_pointer) {
   uint64_t top = (uint64_t)thread->alternate_stack.ss_sp + thread->alternate_stack.ss_size;
   return flags & SA_ONSTACK && top - stack_pointer >= thread->alternate_stack.ss_size ? top : 0;
 }
 
 // The signal kills the process as soon as the handler returns.
-static void die_of_signal(struct record_thread *thread, int number, struct signal_frame *context) {
+static void terminate_by_signal(struct record_thread *thread, int number,
+                                struct signal_frame *context) {
   STORE(thread->process->chunk->exit_status, number);
   INVOKE(SYS_rt_sigaction, number, &(struct action){.handler = DEFAULT_ACTION}, 0, 8);
   context->mask &= ~SIGNAL_BIT(number);
   INVOKE(SYS_tkill, thread->id, number);
 }
 
-// Makes the signal pending in the kernel again, until the mask is next set. A trap would kill a thread that blocks SIGSYS.
-static void postpone_signal(struct record_thread *thread, siginfo_t *info, struct signal_frame *context) {
-  if (info->si_signo == SIGSYS) return STORE(thread->is_sigsys_postponed, true);
+// Makes the signal pending in the kernel again, until the mask is next set. A trap would kill a
+// thread that blocks SIGSYS.
+static void postpone_signal(struct record_thread *thread, siginfo_t *info,
+                            struct signal_frame *context) {
+  if (info->si_signo == SIGSYS)
+    return STORE(thread->is_sigsys_postponed, true);
   context->mask |= SIGNAL_BIT(info->si_signo);
-  if (info->si_code == SI_TKILL || !(thread->mask & SIGNAL_BIT(info->si_signo))) return queue_signal(thread->id, info);
+  if (info->si_code == SI_TKILL || !(thread->mask & SIGNAL_BIT(info->si_signo)))
+    return queue_signal(thread->id, info);
   INVOKE(SYS_rt_sigqueueinfo, thread->id, info->si_signo, info); // another thread may not block it
 }
 
 // A signal that arrives as a call returns is delivered at once, and needs no timer.
-static void defer_signal(struct record_thread *thread, siginfo_t *info, struct signal_frame *context) {
+static void defer_signal(struct record_thread *thread, siginfo_t *info,
+                         struct signal_frame *context) {
   uint64_t *registers = context->registers;
-  context->mask |= (thread->process->handled_signals | SIGNAL_BIT(info->si_signo)) & ~(FAULT_SIGNALS | RESERVED_SIGNALS);
+  context->mask |= (thread->process->handled_signals | SIGNAL_BIT(info->si_signo)) &
+                   ~(FAULT_SIGNALS | RESERVED_SIGNALS);
   thread->pending_info = *info;
   thread->pending_signal = info->si_signo;
-  for (int distance = 2; distance <= 4; distance += 2)
-    if (is_cancel_marker(registers[REG_RIP] + distance)) registers[REG_RIP] += distance, registers[REG_RCX] = 0;
-  if (!is_cancel_marker(registers[REG_RIP]) && !thread->preempt_timer) start_preempt_timer(thread);
+  for (int distance = 2; distance <= 4; distance += 2) {
+    if (!is_cancel_marker(registers[REG_RIP] + distance))
+      continue;
+    registers[REG_RIP] += distance;
+    registers[REG_RCX] = 0;
+  }
+  if (!is_cancel_marker(registers[REG_RIP]) && !thread->preempt_timer)
+    start_preempt_timer(thread);
 }
 
 void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
-  if (number == SIGSYS) set_kernel_mask(~0ul, NULL);
+  if (number == SIGSYS)
+    set_kernel_mask(~0ul, NULL);
   struct record_thread *thread = (struct record_thread *)get_thread();
   const struct action *actions = thread->process->actions;
-  uint64_t bit = SIGNAL_BIT(number), handler = actions[number].handler, stack_pointer = context->registers[REG_RSP];
-  // A signal that the kernel's mask already blocks has passed the temporary mask of a call such as sigsuspend.
+  uint64_t bit = SIGNAL_BIT(number), handler = actions[number].handler;
+  uint64_t stack_pointer = context->registers[REG_RSP];
+  // A signal that the kernel's mask already blocks has passed the temporary mask of a call such as
+  // sigsuspend.
   bool is_blocked = bit & RESERVED_SIGNALS & thread->mask & ~context->mask;
-  bool is_fault = bit & FAULT_SIGNALS && info->si_code > 0, is_forced = is_fault || (number == SIGSYS && info->si_code > 0);
+  bool is_fault = bit & FAULT_SIGNALS && info->si_code > 0;
+  bool is_forced = is_fault || (number == SIGSYS && info->si_code > 0);
   thread->has_caught_signal = true;
 
   if (number == PREEMPT_SIGNAL && info->si_code < 0 && info->si_int == PREEMPT_VALUE) {
-    uint64_t flags = thread->pending_signal ? actions[thread->pending_signal].flags : thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE ? SA_ONSTACK : 0;
+    uint64_t flags = thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE ? SA_ONSTACK : 0;
+    if (thread->pending_signal)
+      flags = actions[thread->pending_signal].flags;
     if (info->si_code == SI_TIMER && thread->base.step_count >= 0)
       REQUEST_STEP_PREEMPTION(thread);
     else if (thread->base.is_in_script && !is_shim_address(context->registers[REG_RIP]))
       interrupt_script(context, find_alternate_top(thread, flags, stack_pointer), CALL_PREEMPT, 0);
-  } else if ((is_forced && (is_blocked || handler <= IGNORE_ACTION)) || (is_fault && !thread->base.is_in_script)) {
-    die_of_signal(thread, number, context);
+  } else if ((is_forced && (is_blocked || handler <= IGNORE_ACTION)) ||
+             (is_fault && !thread->base.is_in_script)) {
+    terminate_by_signal(thread, number, context);
   } else if (is_fault) {
-    if (thread->pending_signal) postpone_signal(thread, &thread->pending_info, context);
+    if (thread->pending_signal)
+      postpone_signal(thread, &thread->pending_info, context);
     defer_signal(thread, info, context);
-    interrupt_script(context, find_alternate_top(thread, actions[number].flags, stack_pointer), CALL_FAULT, number);
-  } else if (!is_blocked && handler == DEFAULT_ACTION && (!thread->is_sending || bit & NONFATAL_SIGNALS)) {
-    if (!(bit & NONFATAL_SIGNALS)) die_of_signal(thread, number, context);
+    interrupt_script(context, find_alternate_top(thread, actions[number].flags, stack_pointer),
+                     CALL_FAULT, number);
+  } else if (!is_blocked && handler == DEFAULT_ACTION &&
+             (!thread->is_sending || bit & NONFATAL_SIGNALS)) {
+    if (!(bit & NONFATAL_SIGNALS))
+      terminate_by_signal(thread, number, context);
   } else if (is_blocked || handler != IGNORE_ACTION) {
-    (is_blocked || thread->pending_signal ? postpone_signal : defer_signal)(thread, info, context);
+    if (is_blocked || thread->pending_signal)
+      postpone_signal(thread, info, context);
+    else
+      defer_signal(thread, info, context);
   }
 }
 
 static void apply_action(struct process *process, int number) {
   const struct action *action = &process->actions[number];
-  uint64_t bit = SIGNAL_BIT(number), kernel_flags = action->flags & (SA_RESTART | SA_NOCLDSTOP | SA_NOCLDWAIT);
-  process->handled_signals = action->handler > IGNORE_ACTION ? process->handled_signals | bit : process->handled_signals & ~bit;
-  bool is_caught = action->handler > IGNORE_ACTION || (action->handler == DEFAULT_ACTION && !(bit & NONFATAL_SIGNALS));
-  if (!is_caught) INVOKE(SYS_rt_sigaction, number, action, 0, 8); // ignoring a signal discards it if it is pending
-  if (is_caught || bit & RESERVED_SIGNALS) install_handler(number, kernel_flags, number == SIGSYS ? 0 : ~0ul, NULL);
+  uint64_t bit = SIGNAL_BIT(number),
+           kernel_flags = action->flags & (SA_RESTART | SA_NOCLDSTOP | SA_NOCLDWAIT);
+  process->handled_signals = action->handler > IGNORE_ACTION ? process->handled_signals | bit
+                                                             : process->handled_signals & ~bit;
+  bool is_caught = action->handler > IGNORE_ACTION ||
+                   (action->handler == DEFAULT_ACTION && !(bit & NONFATAL_SIGNALS));
+  if (!is_caught)
+    INVOKE(SYS_rt_sigaction, number, action, 0,
+           8); // ignoring a signal discards it if it is pending
+  if (is_caught || bit & RESERVED_SIGNALS)
+    install_handler(number, kernel_flags, number == SIGSYS ? 0 : ~0ul, NULL);
 }
 
-// After an exec each action is the default or to ignore. The call that reads one installs the handler for the former.
+// After an exec each action is the default or to ignore. The call that reads one installs the
+// handler for the former.
 void initialize_signals(struct record_thread *thread) {
   for (int number = 1; number < SIGNAL_COUNT; number++) {
     struct action *action = &thread->process->actions[number];
@@ -98,38 +146,52 @@ void initialize_signals(struct record_thread *thread) {
       INVOKE(SYS_rt_sigaction, number, 0, action, 8);
     else
       install_handler(number, 0, ~0ul, action);
-    if (action->handler == IGNORE_ACTION || number == SIGSYS) apply_action(thread->process, number);
+    if (action->handler == IGNORE_ACTION || number == SIGSYS)
+      apply_action(thread->process, number);
   }
   INVOKE(SYS_rt_sigprocmask, SIG_UNBLOCK, &(uint64_t){RESERVED_SIGNALS}, &thread->mask, 8);
 }
 
-// If a signal is deferred, this returns -ERRNO_RESTART, and the mask takes effect when that signal is delivered.
+// If a signal is deferred, this returns -ERRNO_RESTART, and the mask takes effect when that signal
+// is delivered.
 OUT_OF_LINE long set_signal_mask(struct record_thread *thread, uint64_t mask) {
   thread->mask = mask & ~UNCATCHABLE_SIGNALS;
-  long result = invoke_cancellable(SYS_rt_sigprocmask, ARGUMENTS(SIG_SETMASK, &(uint64_t){mask & ~RESERVED_SIGNALS}, 0, 8), &thread->pending_signal);
-  if (EXCHANGE(thread->is_sigsys_postponed, false)) INVOKE(SYS_tkill, thread->id, SIGSYS);
+  long result = invoke_cancellable(
+      SYS_rt_sigprocmask, ARGUMENTS(SIG_SETMASK, &(uint64_t){mask & ~RESERVED_SIGNALS}, 0, 8),
+      &thread->pending_signal);
+  if (EXCHANGE(thread->is_sigsys_postponed, false))
+    INVOKE(SYS_tkill, thread->id, SIGSYS);
   return result;
 }
 
-// An exec preserves whether the script ignores or blocks the RESERVED_SIGNALS, so the kernel has to know.
+// An exec preserves whether the script ignores or blocks the RESERVED_SIGNALS, so the kernel has to
+// know.
 long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments) {
   for (int index = 1; index < SIGNAL_COUNT; index++)
-    if (SIGNAL_BIT(index) & RESERVED_SIGNALS && thread->process->actions[index].handler == IGNORE_ACTION) INVOKE(SYS_rt_sigaction, index, &thread->process->actions[index], 0, 8);
-  if (thread->mask & RESERVED_SIGNALS) INVOKE(SYS_rt_sigprocmask, SIG_BLOCK, &thread->mask, 0, 8);
+    if (SIGNAL_BIT(index) & RESERVED_SIGNALS &&
+        thread->process->actions[index].handler == IGNORE_ACTION)
+      INVOKE(SYS_rt_sigaction, index, &thread->process->actions[index], 0, 8);
+  if (thread->mask & RESERVED_SIGNALS)
+    INVOKE(SYS_rt_sigprocmask, SIG_BLOCK, &thread->mask, 0, 8);
   long result = invoke_for_script(thread, number, arguments);
   for (int index = 1; index < SIGNAL_COUNT; index++)
-    if (SIGNAL_BIT(index) & RESERVED_SIGNALS) apply_action(thread->process, index);
+    if (SIGNAL_BIT(index) & RESERVED_SIGNALS)
+      apply_action(thread->process, index);
   set_signal_mask(thread, thread->mask);
   return result;
 }
 
 OUT_OF_LINE long execute_sigaction(struct record_thread *thread, const uint64_t *arguments) {
   int number = arguments[0];
-  if (number < 1 || number >= SIGNAL_COUNT || arguments[3] != 8 || (arguments[1] && SIGNAL_BIT(number) & UNCATCHABLE_SIGNALS)) return -EINVAL;
+  if (number < 1 || number >= SIGNAL_COUNT || arguments[3] != 8 ||
+      (arguments[1] && SIGNAL_BIT(number) & UNCATCHABLE_SIGNALS))
+    return -EINVAL;
   struct action *current = &thread->process->actions[number], previous = *current, action;
   if (arguments[1]) {
-    if (copy_checked(&action, (void *)arguments[1], sizeof action) < 0) return -EFAULT;
-    *current = (struct action){action.handler, action.flags & KNOWN_ACTION_FLAGS, action.restorer, action.mask & ~UNCATCHABLE_SIGNALS};
+    if (copy_checked(&action, (void *)arguments[1], sizeof action) < 0)
+      return -EFAULT;
+    *current = (struct action){action.handler, action.flags & KNOWN_ACTION_FLAGS, action.restorer,
+                               action.mask & ~UNCATCHABLE_SIGNALS};
     apply_action(thread->process, number);
   }
   return copy_result(arguments[2], &previous, sizeof previous);
@@ -138,30 +200,47 @@ OUT_OF_LINE long execute_sigaction(struct record_thread *thread, const uint64_t 
 long execute_sigprocmask(struct record_thread *thread, const uint64_t *arguments) {
   uint32_t operation = arguments[0];
   uint64_t mask, previous = thread->mask;
-  if (arguments[3] != 8 || (arguments[1] && operation > SIG_SETMASK)) return -EINVAL;
-  if (arguments[1] && copy_checked(&mask, (void *)arguments[1], sizeof mask) < 0) return -EFAULT;
-  if (arguments[1] && set_signal_mask(thread, operation == SIG_BLOCK ? previous | mask : operation == SIG_UNBLOCK ? previous & ~mask : mask))
-    return thread->mask = previous, -ERRNO_RESTART;
+  if (arguments[3] != 8 || (arguments[1] && operation > SIG_SETMASK))
+    return -EINVAL;
+  if (arguments[1]) {
+    if (copy_checked(&mask, (void *)arguments[1], sizeof mask) < 0)
+      return -EFAULT;
+    if (operation != SIG_SETMASK)
+      mask = operation == SIG_BLOCK ? previous | mask : previous & ~mask;
+    if (set_signal_mask(thread, mask)) {
+      thread->mask = previous;
+      return -ERRNO_RESTART;
+    }
+  }
   return copy_result(arguments[2], &previous, sizeof previous);
 }
 
 OUT_OF_LINE long execute_sigaltstack(struct record_thread *thread, const uint64_t *arguments) {
   stack_t stack, previous = thread->alternate_stack;
-  previous.ss_flags = !previous.ss_size ? SS_DISABLE : find_alternate_top(thread, SA_ONSTACK, thread->base.frame.stack_pointer) ? 0 : SS_ONSTACK;
+  bool is_on_stack = !find_alternate_top(thread, SA_ONSTACK, thread->base.frame.stack_pointer);
+  previous.ss_flags = is_on_stack ? SS_ONSTACK : 0;
+  if (!previous.ss_size)
+    previous.ss_flags = SS_DISABLE;
   if (arguments[0]) {
-    if (copy_checked(&stack, (void *)arguments[0], sizeof stack) < 0) return -EFAULT;
-    if (previous.ss_flags == SS_ONSTACK) return -EPERM;
-    if ((uint32_t)stack.ss_flags > SS_DISABLE) return -EINVAL; // for SS_AUTODISARM too, as before Linux 4.7
-    if (stack.ss_flags != SS_DISABLE && stack.ss_size < MIN_ALTERNATE_STACK_SIZE) return -ENOMEM;
+    if (copy_checked(&stack, (void *)arguments[0], sizeof stack) < 0)
+      return -EFAULT;
+    if (previous.ss_flags == SS_ONSTACK)
+      return -EPERM;
+    if ((uint32_t)stack.ss_flags > SS_DISABLE)
+      return -EINVAL; // for SS_AUTODISARM too, as before Linux 4.7
+    if (stack.ss_flags != SS_DISABLE && stack.ss_size < MIN_ALTERNATE_STACK_SIZE)
+      return -ENOMEM;
     thread->alternate_stack = stack.ss_flags == SS_DISABLE ? (stack_t){0} : stack;
   }
   return copy_result(arguments[1], &previous, sizeof previous);
 }
 
 // The temporary mask of a call such as sigsuspend also applies to the handler that interrupts it.
-OUT_OF_LINE long execute_masked_wait(struct record_thread *thread, long number, uint64_t mask_address) {
+OUT_OF_LINE long execute_masked_wait(struct record_thread *thread, long number,
+                                     uint64_t mask_address) {
   long result = invoke_for_script(thread, number, thread->base.frame.arguments);
-  if (result == -EINTR && thread->pending_signal && mask_address) thread->mask_change = thread->mask ^ read_integer(mask_address, sizeof thread->mask);
+  if (result == -EINTR && thread->pending_signal && mask_address)
+    thread->mask_change = thread->mask ^ read_integer(mask_address, sizeof thread->mask);
   return result;
 }
 
@@ -170,19 +249,30 @@ OUT_OF_LINE void deliver_signal(struct record_thread *thread, bool is_after_call
   int number = thread->pending_signal;
   struct action action = thread->process->actions[number];
   uint64_t mask = thread->mask, stack_pointer = thread->base.frame.stack_pointer;
-  if (thread->base.frame.state & FRAME_INTERRUPTED) stack_pointer = ((struct signal_frame *)stack_pointer)->registers[REG_RSP];
-  if (thread->preempt_timer) INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
+  if (thread->base.frame.state & FRAME_INTERRUPTED)
+    stack_pointer = ((struct signal_frame *)stack_pointer)->registers[REG_RSP];
+  if (thread->preempt_timer)
+    INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
   if (action.handler <= IGNORE_ACTION) {
-    queue_signal(thread->id, &thread->pending_info); // it is fatal, or the handler was removed meanwhile
+    queue_signal(thread->id,
+                 &thread->pending_info); // it is fatal, or the handler was removed meanwhile
   } else {
     uint64_t alternate_top = find_alternate_top(thread, action.flags, stack_pointer);
-    begin_record(thread, KIND_ENTRY, CALL_SIGNAL, 6, ARGUMENTS(number, action.handler, is_after_call, action.restorer, alternate_top, mask), 0, true);
+    begin_record(
+        thread, KIND_ENTRY, CALL_SIGNAL, 6,
+        ARGUMENTS(number, action.handler, is_after_call, action.restorer, alternate_top, mask), 0,
+        true);
     write_buffer(&thread->base, ROLE_STRUCT, &thread->pending_info, sizeof thread->pending_info);
     end_record(thread);
     write_event(thread, KIND_EXIT, CALL_SIGNAL, 0, NULL, 0);
-    push_signal_frame(&thread->base.frame, action.handler, action.restorer, alternate_top, &thread->pending_info, mask);
-    mask = (mask ^ thread->mask_change) | action.mask | (action.flags & SA_NODEFER ? 0 : SIGNAL_BIT(number));
-    if (action.flags & SA_RESETHAND) thread->process->actions[number].handler = DEFAULT_ACTION, apply_action(thread->process, number);
+    push_signal_frame(&thread->base.frame, action.handler, action.restorer, alternate_top,
+                      &thread->pending_info, mask);
+    mask = (mask ^ thread->mask_change) | action.mask |
+           (action.flags & SA_NODEFER ? 0 : SIGNAL_BIT(number));
+    if (action.flags & SA_RESETHAND) {
+      thread->process->actions[number].handler = DEFAULT_ACTION;
+      apply_action(thread->process, number);
+    }
   }
   thread->mask_change = thread->preempt_timer = 0;
   STORE(thread->pending_signal, 0);

@@ -9,44 +9,51 @@ struct replay_thread {
   uint32_t call_head, command_tail; // ahead of the published ones
   uint32_t known_command_head;
   char *output_start;
-  size_t payload_size, buffer_size; // what is unread of the command's payload and of its current buffer
-  uint64_t next_buffer;             // a buffer header that was read but not matched, or 0
+  size_t payload_size,
+      buffer_size;      // what is unread of the command's payload and of its current buffer
+  uint64_t next_buffer; // a buffer header that was read but not matched, or 0
   struct robust_list_head robust_head;
   struct robust_list robust_entry;
 };
 
-static char *get_ring(struct replay_thread *thread, size_t offset) { return (char *)thread->control + offset; }
+static char *get_ring(struct replay_thread *thread, size_t offset) {
+  return (char *)thread->control + offset;
+}
 
 // Rings a doorbell that is armed with at least the level.
-static void publish(struct replay_thread *thread, uint32_t level) {
+static void publish_calls(struct replay_thread *thread, uint32_t level) {
   uint32_t *doorbell = (uint32_t *)(ARENA_ADDRESS + thread->control->doorbell_offset);
   thread->call_head += thread->output.cursor - thread->output_start;
   thread->output_start = thread->output.cursor;
   STORE(thread->control->command_tail, thread->command_tail);
   EXCHANGE(thread->control->call_head, thread->call_head);
-  if (LOAD(*doorbell) >= level && EXCHANGE(*doorbell, 0)) INVOKE(SYS_futex, doorbell, FUTEX_WAKE, 1);
+  if (LOAD(*doorbell) >= level && EXCHANGE(*doorbell, 0))
+    INVOKE(SYS_futex, doorbell, FUTEX_WAKE, 1);
 }
 
 static void wait_while_equal(struct replay_thread *thread, uint32_t *variable, uint32_t value) {
   struct control *control = thread->control;
-  if (LOAD(*variable) != value) return;
-  publish(thread, WAKE_ON_BLOCK);
+  if (LOAD(*variable) != value)
+    return;
+  publish_calls(thread, WAKE_ON_BLOCK);
   for (uint32_t count = 0; LOAD(*variable) == value; count++) {
     if (count < LOAD(control->spin_count)) {
       INVOKE(SYS_sched_yield, 0);
       continue;
     }
     EXCHANGE(control->is_waiting, 1);
-    if (LOAD(*variable) == value) INVOKE(SYS_futex, &control->is_waiting, FUTEX_WAIT, 1, 0);
+    if (LOAD(*variable) == value)
+      INVOKE(SYS_futex, &control->is_waiting, FUTEX_WAIT, 1, 0);
     STORE(control->is_waiting, 0);
   }
 }
 
 bool extend_output(struct thread *base) {
   struct replay_thread *thread = (struct replay_thread *)base;
-  publish(thread, WAKE_ON_RECORD);
+  publish_calls(thread, WAKE_ON_RECORD);
   wait_while_equal(thread, &thread->control->call_tail, thread->call_head - CHANNEL_RING_SIZE);
-  size_t offset = thread->call_head % CHANNEL_RING_SIZE, free_size = CHANNEL_RING_SIZE - (thread->call_head - LOAD(thread->control->call_tail));
+  size_t offset = thread->call_head % CHANNEL_RING_SIZE;
+  size_t free_size = CHANNEL_RING_SIZE - (thread->call_head - LOAD(thread->control->call_tail));
   thread->output.cursor = thread->output_start = get_ring(thread, CHANNEL_CALL_OFFSET) + offset;
   thread->output.limit = thread->output.cursor + MIN(free_size, CHANNEL_RING_SIZE - offset);
   return true;
@@ -60,8 +67,12 @@ static void read_bytes(struct replay_thread *thread, void *target, size_t size) 
       thread->known_command_head = LOAD(thread->control->command_head);
     }
     size_t offset = thread->command_tail % CHANNEL_RING_SIZE;
-    size_t part = MIN(MIN(size, thread->known_command_head - thread->command_tail), CHANNEL_RING_SIZE - offset);
-    if (target) copy_checked(target, get_ring(thread, CHANNEL_COMMAND_OFFSET) + offset, part), target += part;
+    size_t part = MIN(MIN(size, thread->known_command_head - thread->command_tail),
+                      CHANNEL_RING_SIZE - offset);
+    if (target) {
+      copy_checked(target, get_ring(thread, CHANNEL_COMMAND_OFFSET) + offset, part);
+      target += part;
+    }
     thread->command_tail += part;
     size -= part;
   }
@@ -74,13 +85,18 @@ static void read_payload(struct replay_thread *thread, void *target, size_t size
 }
 
 // Copies the next buffer of the payload into the script's memory if it has the role.
-static void load_piece(struct thread *base, int role, __attribute__((unused)) size_t buffer_size, uint64_t address, size_t size) {
+static void load_piece(struct thread *base, int role, __attribute__((unused)) size_t buffer_size,
+                       uint64_t address, size_t size) {
   struct replay_thread *thread = (struct replay_thread *)base;
   if (role) {
     read_payload(thread, NULL, thread->buffer_size);
     thread->buffer_size = 0;
-    if (!thread->next_buffer) read_payload(thread, &thread->next_buffer, BUFFER_HEADER_SIZE);
-    if ((uint8_t)thread->next_buffer == role) thread->buffer_size = thread->next_buffer >> 8, thread->next_buffer = 0;
+    if (!thread->next_buffer)
+      read_payload(thread, &thread->next_buffer, BUFFER_HEADER_SIZE);
+    if ((uint8_t)thread->next_buffer == role) {
+      thread->buffer_size = thread->next_buffer >> 8;
+      thread->next_buffer = 0;
+    }
   }
   size = MIN(size, thread->buffer_size);
   thread->buffer_size -= size;
@@ -93,7 +109,7 @@ static void begin_reply(struct replay_thread *thread, long result) {
 
 static void end_record(struct replay_thread *thread) {
   write_bytes(&thread->base, "", 1);
-  publish(thread, WAKE_ON_RECORD);
+  publish_calls(thread, WAKE_ON_RECORD);
 }
 
 static void send_reply(struct replay_thread *thread, long result) {
@@ -104,7 +120,11 @@ static void send_reply(struct replay_thread *thread, long result) {
 static void report_call(struct replay_thread *thread) {
   struct call call;
   decode_call(&thread->base.frame, &call);
-  write_header(&thread->base, &(struct record_header){.kind = KIND_ENTRY, .argument_count = call.spec->argument_count, .call = call.number}, call.arguments);
+  write_header(&thread->base,
+               &(struct record_header){.kind = KIND_ENTRY,
+                                       .argument_count = call.spec->argument_count,
+                                       .call = call.number},
+               call.arguments);
   visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
   end_record(thread);
 }
@@ -123,7 +143,8 @@ static void answer_call(struct replay_thread *thread, long result) {
   finish_call(&thread->base, &call);
 }
 
-static void switch_thread(struct frame *frame, struct context *saved, const struct context *loaded) {
+static void switch_thread(struct frame *frame, struct context *saved,
+                          const struct context *loaded) {
   __asm__ volatile("fxsave64 %0" : "=m"(saved->floating_point));
   INVOKE(SYS_arch_prctl, ARCH_GET_FS, &saved->thread_pointer);
   saved->frame = *frame;
@@ -134,7 +155,9 @@ static void switch_thread(struct frame *frame, struct context *saved, const stru
 
 static struct replay_thread *prepare_thread(uint64_t channel) {
   struct replay_thread *thread = (struct replay_thread *)(channel + CHANNEL_THREAD_OFFSET);
-  *thread = (struct replay_thread){.base = {.stack_top = (char *)channel + CHANNEL_COMMAND_OFFSET, .output = &thread->output}, .control = (struct control *)channel};
+  *thread = (struct replay_thread){
+      .base = {.stack_top = (char *)channel + CHANNEL_COMMAND_OFFSET, .output = &thread->output},
+      .control = (struct control *)channel};
   return thread;
 }
 
@@ -144,7 +167,10 @@ static _Noreturn void start_process(struct thread *base) {
   struct replay_thread *thread = (struct replay_thread *)base;
   activate_thread(base);
   thread->robust_entry.next = &thread->robust_head.list;
-  thread->robust_head = (struct robust_list_head){{&thread->robust_entry}, (char *)&thread->control->owner - (char *)&thread->robust_entry, NULL};
+  thread->robust_head =
+      (struct robust_list_head){{&thread->robust_entry},
+                                (char *)&thread->control->owner - (char *)&thread->robust_entry,
+                                NULL};
   STORE(thread->control->owner, INVOKE(SYS_gettid, 0));
   INVOKE(SYS_set_robust_list, &thread->robust_head, sizeof thread->robust_head);
   run_commands(thread);
@@ -177,16 +203,19 @@ static void run_commands(struct replay_thread *thread) {
       break;
     case COMMAND_SIGNAL:
       read_payload(thread, &info, sizeof info);
-      push_signal_frame(&thread->base.frame, arguments[0], arguments[1], arguments[2], &info, arguments[3]);
+      push_signal_frame(&thread->base.frame, arguments[0], arguments[1], arguments[2], &info,
+                        arguments[3]);
       break;
     case COMMAND_SWITCH:
-      switch_thread(&thread->base.frame, (struct context *)arguments[0], (struct context *)arguments[1]);
+      switch_thread(&thread->base.frame, (struct context *)arguments[0],
+                    (struct context *)arguments[1]);
       break;
     case COMMAND_CLONE:
       send_reply(thread, clone_process(thread, arguments[0], arguments[1]));
       break;
     case COMMAND_START:
-      thread->base.frame = (struct frame){.return_address = arguments[0], .stack_pointer = arguments[1]};
+      thread->base.frame =
+          (struct frame){.return_address = arguments[0], .stack_pointer = arguments[1]};
       stub_area = (char *)arguments[2];
       break;
     case COMMAND_HOOK:
@@ -198,8 +227,10 @@ static void run_commands(struct replay_thread *thread) {
 }
 
 __attribute__((used)) void handle_call(struct thread *base) {
-  if (base->frame.state & FRAME_TRAPPED) count_trap(&base->frame);
-  if (base->frame.state & FRAME_PENDING) base->alternate_top = 0;
+  if (base->frame.state & FRAME_TRAPPED)
+    count_trap(&base->frame);
+  if (base->frame.state & FRAME_PENDING)
+    base->alternate_top = 0;
   while (base->frame.state & FRAME_PENDING) {
     report_call((struct replay_thread *)base);
     run_commands((struct replay_thread *)base);
@@ -207,22 +238,39 @@ __attribute__((used)) void handle_call(struct thread *base) {
   leave_shim(base);
 }
 
+static bool emulate_timestamp(uint64_t *registers) {
+  const char *instruction = (char *)registers[REG_RIP];
+  if (has_prefix(instruction, "\x0f\x31"))
+    registers[REG_RIP] += 2;
+  else if (has_prefix(instruction, "\x0f\x01\xf9"))
+    registers[REG_RIP] += 3;
+  else
+    return false;
+  get_thread()->timestamp += 1000;
+  registers[REG_RAX] = (uint32_t)get_thread()->timestamp;
+  registers[REG_RDX] = get_thread()->timestamp >> 32;
+  return true;
+}
+
 // Faults and the worker's preemption timer become calls, as they were when recorded.
 void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   bool is_in_script = get_thread()->is_in_script;
-  if (number != SIGPROF && !is_in_script) INVOKE(SYS_exit_group, 126);
+  if (number != SIGPROF && !is_in_script)
+    INVOKE(SYS_exit_group, 126);
   uint64_t *registers = context->registers;
-  size_t rdtsc_size = info->si_code != SI_KERNEL || number != SIGSEGV ? 0 : has_prefix((char *)registers[REG_RIP], "\x0f\x31") ? 2 : 3 * has_prefix((char *)registers[REG_RIP], "\x0f\x01\xf9");
-  if (rdtsc_size)
-    registers[REG_RIP] += rdtsc_size, registers[REG_RAX] = (uint32_t)(get_thread()->timestamp += 1000), registers[REG_RDX] = get_thread()->timestamp >> 32;
-  else if (number != SIGPROF || (is_in_script && !is_shim_address(registers[REG_RIP])))
-    interrupt_script(context, get_thread()->alternate_top, number == SIGPROF ? CALL_PREEMPT : CALL_FAULT, number == SIGPROF ? 0 : number);
+  if (number == SIGSEGV && info->si_code == SI_KERNEL && emulate_timestamp(registers))
+    return;
+  if (number != SIGPROF || (is_in_script && !is_shim_address(registers[REG_RIP])))
+    interrupt_script(context, get_thread()->alternate_top,
+                     number == SIGPROF ? CALL_PREEMPT : CALL_FAULT, number == SIGPROF ? 0 : number);
 }
 
 __attribute__((used)) void start_shim(__attribute__((unused)) uint64_t *initial_stack) {
   static const uint8_t signals[] = {SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGPROF};
-  if (is_error(INVOKE(SYS_mmap, ARENA_ADDRESS, ARENA_SIZE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE, ARENA_DESCRIPTOR, 0)))
+  if (is_error(INVOKE(SYS_mmap, ARENA_ADDRESS, ARENA_SIZE, PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_FIXED_NOREPLACE, ARENA_DESCRIPTOR, 0)))
     INVOKE(SYS_exit_group, 126);
-  for (size_t index = 0; index < sizeof signals; index++) install_handler(signals[index], SA_RESTART, 0, NULL);
+  for (size_t index = 0; index < sizeof signals; index++)
+    install_handler(signals[index], SA_RESTART, 0, NULL);
   start_process(&prepare_thread(ARENA_ADDRESS + ARENA_HEADER_SIZE)->base);
 }

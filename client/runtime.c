@@ -14,27 +14,39 @@ __attribute__((used)) void *memset(void *target, int value, size_t size) {
 
 int memcmp(const void *left, const void *right, size_t size) {
   for (const uint8_t *a = left, *b = right; size--; a++, b++)
-    if (*a != *b) return *a - *b;
+    if (*a != *b)
+      return *a - *b;
   return 0;
 }
 
 size_t measure_string(const char *string) { return measure_checked((uint64_t)string, SIZE_MAX); }
 
-bool has_prefix(const char *string, const char *prefix) { return !memcmp(string, prefix, measure_string(prefix)); }
+bool has_prefix(const char *string, const char *prefix) {
+  return !memcmp(string, prefix, measure_string(prefix));
+}
 
-bool is_equal(const char *left, const char *right) { return !memcmp(left, right, measure_string(right) + 1); }
+bool is_equal(const char *left, const char *right) {
+  return !memcmp(left, right, measure_string(right) + 1);
+}
 
 // Writes an optional result of a call that the shim emulates.
-long copy_result(uint64_t address, const void *source, size_t size) { return address && copy_checked((void *)address, source, size) < 0 ? -EFAULT : 0; }
+long copy_result(uint64_t address, const void *source, size_t size) {
+  return address && copy_checked((void *)address, source, size) < 0 ? -EFAULT : 0;
+}
 
-bool is_shim_address(uint64_t address) { return address >= (uint64_t)__ehdr_start && address < (uint64_t)__etext; }
+bool is_shim_address(uint64_t address) {
+  return address >= (uint64_t)__ehdr_start && address < (uint64_t)__etext;
+}
 
-// Makes the calling kernel thread run as thread. The kernel clears Syscall User Dispatch on clone and exec.
+// Makes the calling kernel thread run as thread. The kernel clears Syscall User Dispatch on clone
+// and exec.
 void activate_thread(struct thread *thread) {
   thread->entry = enter_shim;
   thread->self = thread;
   thread->is_in_script = false;
   INVOKE(SYS_arch_prctl, ARCH_SET_GS, thread);
   INVOKE(SYS_sigaltstack, (stack_t[]){get_shim_stack(thread)});
-  if (INVOKE(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, __ehdr_start, __etext - __ehdr_start, &thread->is_in_script)) INVOKE(SYS_exit_group, 125);
+  if (INVOKE(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, __ehdr_start,
+             __etext - __ehdr_start, &thread->is_in_script))
+    INVOKE(SYS_exit_group, 125);
 }

@@ -33,7 +33,8 @@
 
 #pragma GCC visibility push(hidden)
 
-// handle_call inlines all that it calls, except these functions. A return that spans a system call is mispredicted.
+// handle_call inlines all that it calls, except these functions. A return that spans a system call
+// is mispredicted.
 #define OUT_OF_LINE __attribute__((noinline))
 #define PAGE_SIZE 4096ul
 #define PSEUDO_CALL(number) ((number) | 1ul << PSEUDO_CALL_BIT)
@@ -60,7 +61,8 @@ struct call {
   long result;
 };
 
-// The kernel's struct rt_sigframe, after the address of the restorer. The kernel ignores the fields from state to reserved.
+// The kernel's struct rt_sigframe, after the address of the restorer. The kernel ignores the fields
+// from state to reserved.
 struct signal_frame {
   uint64_t flags, link;
   stack_t stack;
@@ -72,7 +74,8 @@ struct signal_frame {
 
 // Receives one contiguous piece of a call's buffer. role is 0 if the piece continues
 // the previous buffer; otherwise buffer_size is the sum of the new buffer's pieces.
-typedef void visitor(struct thread *thread, int role, size_t buffer_size, uint64_t address, size_t size);
+typedef void visitor(struct thread *thread, int role, size_t buffer_size, uint64_t address,
+                     size_t size);
 
 static inline struct thread *get_thread(void) {
   struct thread *thread;
@@ -82,48 +85,73 @@ static inline struct thread *get_thread(void) {
 
 static inline long invoke6(long number, long a, long b, long c, long d, long e, long f) {
   register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = f;
-  __asm__ volatile("syscall" : "+a"(number) : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9) : "rcx", "r11", "memory");
+  __asm__ volatile("syscall"
+                   : "+a"(number)
+                   : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
+                   : "rcx", "r11", "memory");
   return number;
 }
-#define PAD_ARGUMENTS(a, b, c, d, e, f, ...) (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f)
+#define PAD_ARGUMENTS(a, b, c, d, e, f, ...)                                                       \
+  (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f)
 // Makes a system call that is not recorded.
 #define INVOKE(number, ...) invoke6(number, PAD_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0))
 #define ARGUMENTS(...) ((const uint64_t[6]){PAD_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0)})
 
-// Returns -ERRNO_RESTART without making the call if *is_cancelled is set before it starts. A signal handler
-// that interrupts the jne or the syscall, where the kernel restarts a call, clears rcx and skips to the marker.
+// Returns -ERRNO_RESTART without making the call if *is_cancelled is set before it starts. A signal
+// handler that interrupts the jne or the syscall, where the kernel restarts a call, clears rcx and
+// skips to the marker.
 #define CANCEL_MARKER "\x0f\x1f\x80RPRS" // a nop
-static inline long invoke_cancellable(long number, const uint64_t *arguments, const volatile int *is_cancelled) {
-  register long r10 __asm__("r10") = arguments[3], r8 __asm__("r8") = arguments[4], r9 __asm__("r9") = arguments[5], was_made __asm__("rcx") = 0;
-  __asm__ volatile("cmpl $0, %2; jne 1f; syscall; 1: .ascii \"" CANCEL_MARKER "\"" : "+a"(number), "+r"(was_made)
-                   : "m"(*is_cancelled), "D"(arguments[0]), "S"(arguments[1]), "d"(arguments[2]), "r"(r10), "r"(r8), "r"(r9) : "r11", "memory");
+static inline long invoke_cancellable(long number, const uint64_t *arguments,
+                                      const volatile int *is_cancelled) {
+  register long r10 __asm__("r10") = arguments[3], r8 __asm__("r8") = arguments[4],
+                    r9 __asm__("r9") = arguments[5], was_made __asm__("rcx") = 0;
+  __asm__ volatile("cmpl $0, %2; jne 1f; syscall; 1: .ascii \"" CANCEL_MARKER "\""
+                   : "+a"(number), "+r"(was_made)
+                   : "m"(*is_cancelled), "D"(arguments[0]), "S"(arguments[1]), "d"(arguments[2]),
+                     "r"(r10), "r"(r8), "r"(r9)
+                   : "r11", "memory");
   return was_made ? number : -ERRNO_RESTART;
 }
 
 // The child runs start(child) on the child's stack.
-static inline long invoke_clone(long flags, struct thread *child, long parent_id, long child_id, long thread_pointer, void (*start)(struct thread *)) {
-  register long r10 __asm__("r10") = child_id, r8 __asm__("r8") = thread_pointer, r9 __asm__("r9") = (long)start, result __asm__("rax") = SYS_clone;
-  __asm__ volatile("syscall; test %%rax, %%rax; jnz 1f; mov %%rbx, %%rdi; call *%%r9; 1:" : "+r"(result)
-                   : "D"(flags), "S"(child->stack_top), "d"(parent_id), "r"(r10), "r"(r8), "r"(r9), "b"(child) : "rcx", "r11", "memory");
+static inline long invoke_clone(long flags, struct thread *child, long parent_id, long child_id,
+                                long thread_pointer, void (*start)(struct thread *)) {
+  register long r10 __asm__("r10") = child_id, r8 __asm__("r8") = thread_pointer,
+                    r9 __asm__("r9") = (long)start, result __asm__("rax") = SYS_clone;
+  __asm__ volatile("syscall; test %%rax, %%rax; jnz 1f; mov %%rbx, %%rdi; call *%%r9; 1:"
+                   : "+r"(result)
+                   : "D"(flags), "S"(child->stack_top), "d"(parent_id), "r"(r10), "r"(r8), "r"(r9),
+                     "b"(child)
+                   : "rcx", "r11", "memory");
   return result;
 }
 
 static inline bool is_error(long result) { return (unsigned long)result > -4096ul; }
-static inline void set_kernel_mask(uint64_t mask, uint64_t *previous) { INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &mask, previous, sizeof mask); }
-static inline stack_t get_shim_stack(const struct thread *thread) { return (stack_t){thread->stack_top - STACK_SIZE, 0, STACK_SIZE}; }
+static inline void set_kernel_mask(uint64_t mask, uint64_t *previous) {
+  INVOKE(SYS_rt_sigprocmask, SIG_SETMASK, &mask, previous, sizeof mask);
+}
+static inline stack_t get_shim_stack(const struct thread *thread) {
+  return (stack_t){thread->stack_top - STACK_SIZE, 0, STACK_SIZE};
+}
 
 // Defined by each of the two shims.
 _Noreturn void start_shim(uint64_t *initial_stack);
-// Completes the pending call in thread->frame. It ends in leave_shim, as a return would be mispredicted.
+// Completes the pending call in thread->frame. It ends in leave_shim, as a return would be
+// mispredicted.
 _Noreturn void handle_call(struct thread *thread);
-void handle_signal(int number, siginfo_t *info, struct signal_frame *context); // unless it is a trap or ends a checked copy
-bool extend_output(struct thread *thread); // returns false to discard the rest of the record
+void handle_signal(int number, siginfo_t *info,
+                   struct signal_frame *context); // unless it is a trap or ends a checked copy
+bool extend_output(struct thread *thread);        // returns false to discard the rest of the record
 
 // entry.S
 extern char __ehdr_start[], __etext[], initial_stack_top[], checked_failure[];
 void enter_shim(void), return_from_signal(void);
 _Noreturn void handle_frame(void);
-#define RESUME_SCRIPT() ({ __asm__ volatile("jmp resume_script" : : : "memory"); __builtin_unreachable(); })
+#define RESUME_SCRIPT()                                                                            \
+  ({                                                                                               \
+    __asm__ volatile("jmp resume_script" : : : "memory");                                          \
+    __builtin_unreachable();                                                                       \
+  })
 long issue_pseudo_call(long a, long b, long c, long d, long number);
 // These two return -1 if the script's pointer is invalid.
 long copy_checked(void *target, const void *source, size_t size);
@@ -142,14 +170,16 @@ bool is_shim_address(uint64_t address);
 
 // calls.c
 uint64_t read_integer(uint64_t address, size_t size);
-#define READ_FIELD(type, address, field) read_integer((address) + offsetof(type, field), sizeof((type *)0)->field)
+#define READ_FIELD(type, address, field)                                                           \
+  read_integer((address) + offsetof(type, field), sizeof((type *)0)->field)
 void decode_call(const struct frame *frame, struct call *call);
 void finish_call(struct thread *thread, const struct call *call);
 void visit_buffers(struct thread *thread, const struct call *call, int directions, visitor *visit);
 int get_output_directions(const struct call *call);
 bool has_payload_rest(const struct call *call);
 void write_payload_rest(struct thread *thread, const struct call *call);
-void write_header(struct thread *thread, const struct record_header *header, const uint64_t *arguments);
+void write_header(struct thread *thread, const struct record_header *header,
+                  const uint64_t *arguments);
 void write_bytes(struct thread *thread, const void *source, size_t size);
 void write_buffer(struct thread *thread, int role, const void *source, size_t size);
 visitor write_piece;
@@ -167,9 +197,11 @@ void *find_address(char *image, size_t size, const char *name);
 void hook_library(char *image, size_t size);
 
 // signal_frame.c
-void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer, uint64_t alternate_top, const siginfo_t *info, uint64_t mask);
+void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer,
+                       uint64_t alternate_top, const siginfo_t *info, uint64_t mask);
 void pop_signal_frame(struct frame *frame);
-_Noreturn void interrupt_script(const struct signal_frame *context, uint64_t alternate_top, int call, int signal_number);
+_Noreturn void interrupt_script(const struct signal_frame *context, uint64_t alternate_top,
+                                int call, int signal_number);
 _Noreturn void resume_interrupted(struct thread *thread);
 long install_handler(int number, uint64_t flags, uint64_t mask, struct action *previous);
 #endif

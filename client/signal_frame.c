@@ -1,45 +1,64 @@
 // Enters and leaves the script's signal handlers at call boundaries.
 //
-// The kernel's alternate signal stack is the shim's stack, so a trap writes nothing to the script's. The
-// frame of a handler has the kernel's layout, and the script's restorer ends it with an ordinary rt_sigreturn call.
+// The kernel's alternate signal stack is the shim's stack, so a trap writes nothing to the
+// script's. The frame of a handler has the kernel's layout, and the script's restorer ends it with
+// an ordinary rt_sigreturn call.
 #include "shim.h"
 
 // The ucontext register that holds each field of struct frame.
-static const uint8_t frame_registers[] = {REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9, REG_RAX, REG_RIP,
-                                          REG_RSP, REG_RBX, REG_RBP, REG_R12, REG_R13, REG_R14, REG_R15};
+static const uint8_t frame_registers[] = {REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8,
+                                          REG_R9,  REG_RAX, REG_RIP, REG_RSP, REG_RBX,
+                                          REG_RBP, REG_R12, REG_R13, REG_R14, REG_R15};
 _Static_assert(sizeof frame_registers * 8 == FRAME_STATE, "one register per field");
 
 static void load_frame(struct frame *frame, const struct signal_frame *saved) {
-  for (size_t index = 0; index < sizeof frame_registers; index++) ((uint64_t *)frame)[index] = saved->registers[frame_registers[index]];
+  for (size_t index = 0; index < sizeof frame_registers; index++)
+    ((uint64_t *)frame)[index] = saved->registers[frame_registers[index]];
 }
 
-// Returns where a frame may end: at the top of an alternate stack, or if that is 0 on the interrupted stack.
-static uint64_t get_frame_end(uint64_t alternate_top, uint64_t stack_pointer) { return ROUND_DOWN(alternate_top ?: stack_pointer - RED_ZONE_SIZE, 64ul); }
+// Returns where a frame may end: at the top of an alternate stack, or if that is 0 on the
+// interrupted stack.
+static uint64_t get_frame_end(uint64_t alternate_top, uint64_t stack_pointer) {
+  return ROUND_DOWN(alternate_top ?: stack_pointer - RED_ZONE_SIZE, 64ul);
+}
 
-// As in the kernel, a call that will be restarted has not passed its syscall instruction. glibc's cancellation checks that.
+// As in the kernel, a call that will be restarted has not passed its syscall instruction. glibc's
+// cancellation checks that.
 static struct signal_frame *save_registers(struct frame *frame, uint64_t alternate_top) {
-  struct _libc_fpstate *floating_point = (struct _libc_fpstate *)get_frame_end(alternate_top, frame->stack_pointer) - 1;
+  struct _libc_fpstate *floating_point =
+      (struct _libc_fpstate *)get_frame_end(alternate_top, frame->stack_pointer) - 1;
   struct signal_frame *saved = (struct signal_frame *)floating_point - 1;
   return_to_site(frame);
-  if (frame->state & FRAME_PENDING) frame->return_address -= SYSCALL_SIZE;
-  *saved = (struct signal_frame){.floating_point = floating_point, .resume_address = frame->return_address};
-  for (size_t index = 0; index < sizeof frame_registers; index++) saved->registers[frame_registers[index]] = ((uint64_t *)frame)[index];
-  __asm__ volatile("fxsave64 %0; fninit; ldmxcsr %1" : "=m"(*floating_point) : "m"((uint32_t){DEFAULT_MXCSR}));
+  if (frame->state & FRAME_PENDING)
+    frame->return_address -= SYSCALL_SIZE;
+  *saved = (struct signal_frame){.floating_point = floating_point,
+                                 .resume_address = frame->return_address};
+  for (size_t index = 0; index < sizeof frame_registers; index++)
+    saved->registers[frame_registers[index]] = ((uint64_t *)frame)[index];
+  __asm__ volatile("fxsave64 %0; fninit; ldmxcsr %1"
+                   : "=m"(*floating_point)
+                   : "m"((uint32_t){DEFAULT_MXCSR}));
   return saved;
 }
 
 // Copies a frame that the kernel wrote to where a signal that switches to alternate_top has it.
-static struct signal_frame *move_frame(const struct signal_frame *context, size_t size, uint64_t alternate_top) {
-  struct signal_frame *saved = memcpy((char *)get_frame_end(alternate_top, context->registers[REG_RSP]) - size, context, size);
+static struct signal_frame *move_frame(const struct signal_frame *context, size_t size,
+                                       uint64_t alternate_top) {
+  struct signal_frame *saved = memcpy(
+      (char *)get_frame_end(alternate_top, context->registers[REG_RSP]) - size, context, size);
   saved->floating_point = (void *)saved + ((char *)context->floating_point - (char *)context);
   saved->size = size;
   saved->alternate_top = alternate_top;
   return saved;
 }
 
-void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer, uint64_t alternate_top, const siginfo_t *info, uint64_t mask) {
-  struct signal_frame *saved = frame->state & FRAME_INTERRUPTED ? (void *)frame->stack_pointer : save_registers(frame, alternate_top);
-  if (frame->state & FRAME_INTERRUPTED && saved->alternate_top != alternate_top) saved = move_frame(saved, saved->size, alternate_top);
+void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer,
+                       uint64_t alternate_top, const siginfo_t *info, uint64_t mask) {
+  struct signal_frame *saved = frame->state & FRAME_INTERRUPTED
+                                   ? (void *)frame->stack_pointer
+                                   : save_registers(frame, alternate_top);
+  if (frame->state & FRAME_INTERRUPTED && saved->alternate_top != alternate_top)
+    saved = move_frame(saved, saved->size, alternate_top);
   saved->state = frame->state;
   saved->call = frame->accumulator;
   saved->mask = mask;
@@ -53,21 +72,31 @@ void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer,
 
 OUT_OF_LINE void pop_signal_frame(struct frame *frame) {
   const struct signal_frame *saved = (void *)frame->stack_pointer;
-  *frame = (struct frame){.accumulator = saved->call, .stack_pointer = (uint64_t)saved, .state = saved->state};
-  if (frame->state & FRAME_INTERRUPTED) return;
+  *frame = (struct frame){
+      .accumulator = saved->call, .stack_pointer = (uint64_t)saved, .state = saved->state};
+  if (frame->state & FRAME_INTERRUPTED)
+    return;
   __asm__ volatile("fxrstor64 %0" : : "m"(*saved->floating_point));
   load_frame(frame, saved);
-  if (frame->return_address != saved->resume_address) frame->state = 0; // the handler has abandoned the call
-  if (frame->state & FRAME_PENDING) frame->return_address += SYSCALL_SIZE;
+  if (frame->return_address != saved->resume_address)
+    frame->state = 0; // the handler has abandoned the call
+  if (frame->state & FRAME_PENDING)
+    frame->return_address += SYSCALL_SIZE;
 }
 
-// Makes a call boundary of the interrupted instruction. The kernel's frame holds the script's registers
-// meanwhile. It moves to the script's memory, where it is also the frame of a handler that runs at this boundary.
-void interrupt_script(const struct signal_frame *context, uint64_t alternate_top, int call, int signal_number) {
+// Makes a call boundary of the interrupted instruction. The kernel's frame holds the script's
+// registers meanwhile. It moves to the script's memory, where it is also the frame of a handler
+// that runs at this boundary.
+void interrupt_script(const struct signal_frame *context, uint64_t alternate_top, int call,
+                      int signal_number) {
   struct thread *thread = get_thread();
   thread->is_in_script = false;
-  struct signal_frame *saved = move_frame(context, thread->stack_top - (char *)context, alternate_top);
-  thread->frame = (struct frame){{signal_number, alternate_top, saved->registers[REG_CR2]}, PSEUDO_CALL(call), .stack_pointer = (uint64_t)saved, .state = FRAME_PENDING | FRAME_INTERRUPTED};
+  struct signal_frame *saved =
+      move_frame(context, thread->stack_top - (char *)context, alternate_top);
+  thread->frame = (struct frame){{signal_number, alternate_top, saved->registers[REG_CR2]},
+                                 PSEUDO_CALL(call),
+                                 .stack_pointer = (uint64_t)saved,
+                                 .state = FRAME_PENDING | FRAME_INTERRUPTED};
   set_kernel_mask(saved->mask, NULL);
   handle_frame();
 }
@@ -82,31 +111,43 @@ void resume_interrupted(struct thread *thread) {
   __builtin_unreachable();
 }
 
-// Handles a trapped call without an rt_sigreturn. The handler of SIGSYS blocks nothing, so only the extended state needs restoring.
-static _Noreturn void leave_trap_handler(struct thread *thread, const struct signal_frame *context) {
+// Handles a trapped call without an rt_sigreturn. The handler of SIGSYS blocks nothing, so only the
+// extended state needs restoring.
+static _Noreturn void leave_trap_handler(struct thread *thread,
+                                         const struct signal_frame *context) {
   const struct _fpx_sw_bytes *layout = (void *)(context->floating_point + 1) - sizeof *layout;
   thread->is_in_script = false;
   if (layout->magic1 == FP_XSTATE_MAGIC1)
-    __asm__ volatile("xrstor64 (%0)" : : "r"(context->floating_point), "a"(layout->xstate_bv), "d"(layout->xstate_bv >> 32) : "memory");
+    __asm__ volatile("xrstor64 (%0)"
+                     :
+                     : "r"(context->floating_point), "a"(layout->xstate_bv),
+                       "d"(layout->xstate_bv >> 32)
+                     : "memory");
   else
     __asm__ volatile("fxrstor64 %0" : : "m"(*context->floating_point));
   load_frame(&thread->frame, context);
   // The numbers of int $0x80 are those of i386, so that call fails with ENOSYS.
-  thread->frame.accumulator = context->info.si_arch == SYSTEM_ARCHITECTURE ? (uint32_t)thread->frame.accumulator : UINT32_MAX;
+  thread->frame.accumulator = context->info.si_arch == SYSTEM_ARCHITECTURE
+                                  ? (uint32_t)thread->frame.accumulator
+                                  : UINT32_MAX;
   thread->frame.state = FRAME_PENDING | FRAME_TRAPPED;
   handle_frame();
 }
 
 static void dispatch_signal(int number, siginfo_t *info, struct signal_frame *context) {
   char *instruction = (char *)context->registers[REG_RIP];
-  if (number == SIGSYS && info->si_code == DISPATCH_SIGNAL_CODE) leave_trap_handler(get_thread(), context);
-  if ((number == SIGSEGV || number == SIGBUS) && info->si_code > 0 && instruction >= (char *)copy_checked && instruction < checked_failure)
+  if (number == SIGSYS && info->si_code == DISPATCH_SIGNAL_CODE)
+    leave_trap_handler(get_thread(), context);
+  if ((number == SIGSEGV || number == SIGBUS) && info->si_code > 0 &&
+      instruction >= (char *)copy_checked && instruction < checked_failure)
     context->registers[REG_RIP] = (uint64_t)checked_failure;
   else
     handle_signal(number, info, context);
 }
 
 long install_handler(int number, uint64_t flags, uint64_t mask, struct action *previous) {
-  struct action action = {(uint64_t)dispatch_signal, flags | SA_SIGINFO | SA_ONSTACK | SA_NODEFER | RESTORER_FLAG, (uint64_t)return_from_signal, mask};
+  struct action action = {(uint64_t)dispatch_signal,
+                          flags | SA_SIGINFO | SA_ONSTACK | SA_NODEFER | RESTORER_FLAG,
+                          (uint64_t)return_from_signal, mask};
   return INVOKE(SYS_rt_sigaction, number, &action, previous, sizeof mask);
 }

@@ -37,7 +37,7 @@ var hookedFunctions = []struct{ kind, name, values string }{
 }
 
 // defaultVariables are what getenv returns for variables that are not set. They keep thread
-// pools from spinning, which takes the turn from the thread that they wait for.
+// pools from spinning, which takes the run lock from the thread that they wait for.
 var defaultVariables = []struct{ name, value string }{
 	{"OPENBLAS_NUM_THREADS", "1"},
 	{"GOMP_SPINCOUNT", "0"},

@@ -1,0 +1,63 @@
+// Runs one thread of a process at a time. A thread holds the run lock whenever it executes
+// the script or writes records, and releases it for the length of each blocking call.
+//
+// The run lock is a barging futex lock. A thread that has waited for the ring's time_slice
+// asks for a handoff at the running thread's next call. If that thread makes none, it is preempted
+// at its next step (hooks.c) after another time_slice of CPU time, and anywhere after
+// preempt_after.
+#include "record.h"
+
+enum { LOCK_FREE, LOCK_HELD, LOCK_CONTENDED };
+
+// The kernel's encoding of another thread's CPU clock.
+static int64_t read_thread_clock(int thread_id) {
+  return read_clock(~(unsigned)thread_id << 3 | 6);
+}
+
+static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
+  uint32_t observed_acquire_count = LOAD(process->acquire_count) - 1;
+  int64_t observed_cpu_time = 0;
+  ADD(process->waiter_count, 1);
+  while (EXCHANGE(process->run_lock, LOCK_CONTENDED) != LOCK_FREE) {
+    if (INVOKE(SYS_futex, &process->run_lock, FUTEX_WAIT_PRIVATE, LOCK_CONTENDED,
+               &TIMESPEC(ring->time_slice)) != -ETIMEDOUT)
+      continue;
+    STORE(process->is_handoff_requested, true);
+    uint32_t acquire_count = LOAD(process->acquire_count);
+    struct record_thread *running = LOAD(process->running_thread);
+    int64_t cpu_time = read_thread_clock(running->id);
+    if (acquire_count == observed_acquire_count && cpu_time - observed_cpu_time >= ring->time_slice)
+      REQUEST_STEP_PREEMPTION(running);
+    if (acquire_count == observed_acquire_count &&
+        cpu_time - observed_cpu_time < ring->preempt_after)
+      continue;
+    if (acquire_count == observed_acquire_count)
+      request_preemption(running->id);
+    observed_acquire_count = acquire_count;
+    observed_cpu_time = cpu_time;
+  }
+  ADD(process->waiter_count, -1);
+}
+
+void acquire_run_lock(struct record_thread *thread) {
+  struct process *process = thread->process;
+  if (!__sync_bool_compare_and_swap(&process->run_lock, LOCK_FREE, LOCK_HELD))
+    wait_for_run_lock(process);
+  STORE(process->running_thread, thread);
+  STORE(process->acquire_count, process->acquire_count + 1);
+}
+
+void release_run_lock(struct process *process) {
+  if (EXCHANGE(process->run_lock, LOCK_FREE) == LOCK_CONTENDED)
+    INVOKE(SYS_futex, &process->run_lock, FUTEX_WAKE_PRIVATE, 1);
+}
+
+OUT_OF_LINE void yield_run_lock(struct record_thread *thread) {
+  struct process *process = thread->process;
+  uint32_t acquire_count = process->acquire_count;
+  STORE(process->is_handoff_requested, false);
+  release_run_lock(process);
+  while (LOAD(process->acquire_count) == acquire_count && LOAD(process->waiter_count))
+    INVOKE(SYS_sched_yield, 0);
+  acquire_run_lock(thread);
+}
