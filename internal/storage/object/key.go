@@ -59,13 +59,14 @@ const (
 	KindExpiry                     // intent to expire a run
 	KindRevocation                 // named by a revoked certificate's serial number; has no run
 	KindTombstone                  // removals, named by their hash; has no run
+	KindGroupList                  // groups of stores, named by the hash of the list; has no run
 )
 
-var kindNames = [...]string{"", "stream", "record", "derived", "blob", "link", "pin", "expiry", "revocation", "tombstone"}
+var kindNames = [...]string{"", "stream", "record", "derived", "blob", "link", "pin", "expiry", "revocation", "tombstone", "group list"}
 
 // String returns the name of the kind.
 func (k Kind) String() string {
-	if k < KindStream || k > KindTombstone {
+	if k < KindStream || int(k) >= len(kindNames) {
 		return fmt.Sprintf("kind %d", k)
 	}
 	return kindNames[k]
@@ -104,9 +105,9 @@ func (k Key) Compare(other Key) int {
 
 // Validate returns an error if no store would accept the key.
 func (k Key) Validate() error {
-	isGlobal := k.Kind == KindBlob || k.Kind == KindRevocation || k.Kind == KindTombstone
+	isGlobal := k.Kind == KindBlob || k.Kind == KindRevocation || k.Kind == KindTombstone || k.Kind == KindGroupList
 	switch {
-	case k.Kind < KindStream || k.Kind > KindTombstone:
+	case k.Kind < KindStream || int(k.Kind) >= len(kindNames):
 		return fmt.Errorf("unknown object %s", k.Kind)
 	case k.Name == "" || len(k.Name) > MaxNameSize:
 		return fmt.Errorf("%s name has %d bytes, expected 1 to %d", k.Kind, len(k.Name), MaxNameSize)

@@ -261,6 +261,9 @@ func (c *Client) getReadMembers(group *group, key object.Key) []*member {
 	return slices.Concat(group.members[first:], group.members[:first])
 }
 
+// getGroups returns every group that may hold data. A later result includes each group of an earlier one.
+func (c *Client) getGroups() []*group { return c.groups }
+
 // listGroupsFrom returns all groups, starting with first.
 func (c *Client) listGroupsFrom(first *group) []*group {
 	index := slices.Index(c.groups, first)

@@ -63,7 +63,7 @@ func (c *Client) confirmRemoval(ctx context.Context, data []byte) (isSaved bool,
 		return false, err
 	}
 	saved := object.Removals{}
-	for _, group := range c.groups {
+	for _, group := range c.getGroups() {
 		for _, member := range group.members {
 			if countCovered(saved, entries) == len(entries) {
 				return true, nil

@@ -2,7 +2,6 @@ package quorum
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"reprise/internal/storage/object"
@@ -11,26 +10,6 @@ import (
 
 // maxRemovalCount is the number of objects in one tombstone or one MethodFindRemoved.
 const maxRemovalCount = 1 << 16
-
-// IsStreamRemoved reports whether a stream of OpenUniqueStream has a tombstone.
-// It only asks for confirmations, so a role that cannot read may call it.
-func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, error) {
-	key := object.Key{Run: run, Kind: object.KindStream, Name: c.ownerPrefix + name}
-	if err := key.Validate(); err != nil {
-		return false, err
-	}
-	err := c.writeToQuorum(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
-		response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}))
-		if errors.Is(err, storerpc.CodeBehind) { // the store has neither the stream nor a tombstone
-			return response, nil
-		}
-		return response, err
-	})
-	if errors.Is(err, ErrRemoved) {
-		return true, nil
-	}
-	return false, err
-}
 
 // findRemovals asks the store of target about the objects that only other stores
 // listed. Those may have missed a removal, or have an old disk.
@@ -74,7 +53,7 @@ func (c *Client) findRemoved(ctx context.Context, member *member, candidates []b
 
 // RemoveObjects saves tombstones for listed objects. Each store frees their space when it receives the tombstone.
 func (c *Client) RemoveObjects(ctx context.Context, objects []Object) error {
-	return c.saveTombstones(ctx, objects, Object{group: c.groups[0]})
+	return c.saveTombstones(ctx, objects, Object{group: c.getGroups()[0]})
 }
 
 // saveTombstones starts in the group of intent, where the stores may refuse the first tombstone
