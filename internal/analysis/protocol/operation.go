@@ -90,13 +90,16 @@ func (v Value) String() string {
 
 // Operation is one protocol-neutral step of a request.
 //
-// Its target is Namespace, Key and Field. An empty Field covers every field of the key,
-// and an empty Key covers every key of the namespace: deleting a hash conflicts with
-// reading one of its fields, and scanning a table conflicts with updating one of its rows.
+// Its footprint is Namespace, Key and Field, with Extent, KeyEnd and Constraints; see footprint.go.
+// An empty Field covers every field of the key, and an empty Key covers every key of the namespace: deleting
+// a hash conflicts with reading one of its fields, and scanning a table conflicts with updating one of its rows.
 type Operation struct {
 	Namespace []byte // a database, a table, an HTTP host, or ChannelNamespace; empty for the default
 	Key       []byte // a key, a URL, a row or an OID
 	Field     []byte // a hash field, a set member, a JSON member or a column
+	KeyEnd    []byte // of an ExtentRange
+	// Constraints all hold for each row of the footprint. A row with a Key has at least one for each of its KeyColumns.
+	Constraints []Constraint
 	// KeyColumns names the schema and the columns by which Key selects a row. If it differs
 	// within a namespace, two keys may be one row, or one key two rows.
 	KeyColumns string
@@ -113,9 +116,14 @@ type Operation struct {
 	Delta         int64 // of a KindCounter
 	Length        int64 // see Kind; 0 if unknown
 	Kind          Kind
+	Extent        Extent
+	// Rejection is set for a KindRead that stands for a refused write.
+	Rejection Rejection
 	// Expires is true if the component may later delete the key by itself.
 	Expires bool
-	// MayBeStale is true for a read that is served from a snapshot, a replica or a cache.
+	// IsSnapshotRead is true for a read of the state at the connection's latest request with TakesSnapshot.
+	IsSnapshotRead bool
+	// MayBeStale is true for a read of the state at an unknown earlier time, as from a replica or a cache.
 	MayBeStale bool
 	// IsUncertain is true for a mutation that may not have applied although the request
 	// was acknowledged, such as a key that a server-side script declared.
@@ -124,26 +132,6 @@ type Operation struct {
 
 // ChannelNamespace is the Namespace of publish, deliver and subscribe operations on channels.
 const ChannelNamespace = "channel"
-
-// FormatTarget returns the unescaped target, as namespace:key[field].
-func (o *Operation) FormatTarget() string {
-	const typicalSize = 64
-	return string(o.AppendTarget(make([]byte, 0, typicalSize)))
-}
-
-// AppendTarget appends the result of FormatTarget.
-func (o *Operation) AppendTarget(target []byte) []byte {
-	if len(o.Namespace) > 0 {
-		target = append(append(target, o.Namespace...), ':')
-	}
-	if target = append(target, o.Key...); len(o.Key) == 0 {
-		target = append(target, '*')
-	}
-	if len(o.Field) > 0 {
-		target = append(append(append(target, '['), o.Field...), ']')
-	}
-	return target
-}
 
 // String describes every field that is set.
 func (o *Operation) String() string {
@@ -161,6 +149,8 @@ func (o *Operation) String() string {
 		{o.Delta != 0, fmt.Sprint("delta=", o.Delta)},
 		{o.Length != 0, fmt.Sprint("length=", o.Length)},
 		{o.Expires, "expires"},
+		{o.Rejection != RejectionNone, "rejected=" + o.Rejection.String()},
+		{o.IsSnapshotRead, "snapshot"},
 		{o.MayBeStale, "may_be_stale"},
 		{o.IsUncertain, "uncertain"},
 	} {

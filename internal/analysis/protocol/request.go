@@ -12,9 +12,19 @@ import "strconv"
 // The zero Tag means "no access".
 type Tag struct {
 	Access  uint64
-	Time    int64 // of the entry for a send, of the exit for a receive
-	Process int32 // a connection can be shared across fork
+	Time    int64  // of the entry for a send, of the exit for a receive
+	Process int32  // a connection can be shared across fork
+	Thread  uint32 // event.Event.Thread
 }
+
+// Actor is a thread of a recorded process. Requests of different actors can race.
+type Actor struct {
+	Process int32
+	Thread  uint32
+}
+
+// GetActor returns the thread that made the access.
+func (t *Tag) GetActor() Actor { return Actor{t.Process, t.Thread} }
 
 // Chunk is the part of a stream that one access transferred.
 type Chunk struct {
@@ -66,7 +76,10 @@ type Request struct {
 	Operations []Operation
 	// Queued holds the earlier requests that the component executes only at this one, and whose results
 	// are in its reply. They precede Send.Bytes in the request argument of Protocol.CompareReplies.
-	Queued  []byte
+	Queued      []byte
+	Transaction Transaction
+	// Server is nil unless this request or an earlier one of the connection has shown the server's identity or role.
+	Server  *Server
 	Outcome Outcome
 	// IsNotification marks a further reply: a published message, a watch event or
 	// unsolicited bytes. Send has only the Tags of the subscribing request, if it is known.
@@ -80,7 +93,7 @@ type Request struct {
 	// boundaries are a guess, and it may take effect as early as the entry of Send.First.
 	IsOpaque bool
 	// HasUnknownEffects marks a request that may have written more than its Operations say, such
-	// as a transaction with one unknown command.
+	// as a transaction with one unknown command. Like an opaque request, it may conflict with every other.
 	HasUnknownEffects bool
 	// Summarize returns the unescaped text for GetSummary.
 	Summarize func(*Request) string
