@@ -18,25 +18,20 @@ import (
 
 // Engine inspects one recording. It is safe for concurrent use.
 type Engine struct {
-	// Formatter masks the secrets that the recorded commands and environments hold.
+	// Formatter masks the secrets that the recording holds; see secrets.go.
 	Formatter display.Formatter
 
 	Log       event.Log
 	Processes []event.Process
 	source    *access.Source
+	// scriptSecrets is indexed like Processes. It is nil if no further secrets are to be learned.
+	scriptSecrets []*scriptSecrets
 }
 
 // NewEngine returns an engine that formats recorded data as formatter does.
 func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) (*Engine, error) {
 	engine := &Engine{Formatter: formatter, Log: log, Processes: log.ListProcesses(), source: access.NewSource(log)}
-	if formatter.Reveal {
-		return engine, nil
-	}
-	secrets, err := loadCached(engine, "secrets", func() ([]string, error) {
-		return listStartSecrets(ctx, log, engine.ListProcessIndexes())
-	})
-	engine.Formatter.AddSecrets(secrets)
-	return engine, err
+	return engine, engine.learnEarlySecrets(ctx)
 }
 
 // ListProcessIndexes returns the index of every process.

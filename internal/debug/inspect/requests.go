@@ -56,6 +56,9 @@ func (d *DecodedRequest) FindOperation(isMatch func(key string) bool) *protocol.
 
 // VisitRequests decodes the requests of a process to hidden components and data files.
 func (a *Analyzer) VisitRequests(ctx context.Context, processIndex int, visit func(*DecodedRequest)) error {
+	if err := a.LearnSecrets(ctx, processIndex); err != nil {
+		return err
+	}
 	decoded := &DecodedRequest{clock: access.NewClock(a.Log, a.Processes[processIndex].Script)}
 	var guessed [1]protocol.Operation
 	isAtPrompt := map[uint32]bool{} // by connection

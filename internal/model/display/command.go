@@ -3,16 +3,11 @@ package display
 import (
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 )
 
-const (
-	// minSecretLength keeps short values, such as TOKEN_TTL=60, from masking unrelated text.
-	minSecretLength = 4
-	// minKeyLength tells a credential in a variable such as STRIPE_KEY from the name of a database key.
-	minKeyLength = 16
-)
+// minKeyLength tells a credential in a variable such as STRIPE_KEY from the name of a database key.
+const minKeyLength = 16
 
 // passwordOptions lists, for each program, the short options that take a password.
 var passwordOptions = map[string][]string{
@@ -21,17 +16,6 @@ var passwordOptions = map[string][]string{
 }
 
 var snmpOptions = []string{"-c", "-A", "-X"}
-
-// AddSecrets masks the values wherever they appear. It must not run concurrently with formatting.
-func (f *Formatter) AddSecrets(values []string) {
-	secrets := slices.DeleteFunc(slices.Concat(f.secrets, values), func(value string) bool { return len(value) < minSecretLength })
-	for _, value := range secrets[len(f.secrets):] { // decoders and scripts also show a value in quotes
-		quoted := strconv.Quote(value)
-		secrets = append(secrets, quoted[1:len(quoted)-1])
-	}
-	slices.Sort(secrets)
-	f.secrets = slices.Compact(secrets)
-}
 
 // ListVariableSecrets returns the value of NAME=VALUE if the name denotes a secret, and
 // otherwise the secrets within the value, such as the password of a URL.

@@ -1,7 +1,6 @@
 package display
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -18,7 +17,7 @@ type Formatter struct {
 	// PayloadLimit, if positive, is the number of bytes shown of each payload.
 	PayloadLimit int
 
-	secrets []string
+	known *knownSecrets
 }
 
 // MaskBytes returns content with each secret replaced by Mask. It does not modify content.
@@ -26,7 +25,7 @@ func (f *Formatter) MaskBytes(content []byte) []byte {
 	if f.Reveal {
 		return content
 	}
-	spans := f.findSecrets(content)
+	spans := append(f.getSecretSet().findSpans(content), matchSecretPatterns(content)...)
 	if len(spans) == 0 {
 		return content
 	}
@@ -42,20 +41,6 @@ func (f *Formatter) MaskBytes(content []byte) []byte {
 	return append(masked, content[offset:]...)
 }
 
-func (f *Formatter) findSecrets(content []byte) (spans [][2]int) {
-	for _, secret := range f.secrets {
-		for offset := 0; ; {
-			index := bytes.Index(content[offset:], viewBytes(secret))
-			if index < 0 {
-				break
-			}
-			offset += index + len(secret)
-			spans = append(spans, [2]int{offset - len(secret), offset})
-		}
-	}
-	return append(spans, matchSecretPatterns(content)...)
-}
-
 // FormatText masks and escapes text.
 func (f *Formatter) FormatText(text string) string { return Escape(f.maskText(text)) }
 
@@ -63,8 +48,9 @@ func (f *Formatter) FormatText(text string) string { return Escape(f.maskText(te
 func (f *Formatter) FormatSummary(text string) string {
 	const ellipsis = "..."
 	if kept, isCut := strings.CutSuffix(text, ellipsis); isCut && !f.Reveal {
+		secrets := f.listKnownSecrets()
 		for start := range len(kept) - minSecretLength + 1 {
-			if index, _ := slices.BinarySearch(f.secrets, kept[start:]); index < len(f.secrets) && strings.HasPrefix(f.secrets[index], kept[start:]) {
+			if index, _ := slices.BinarySearch(secrets, kept[start:]); index < len(secrets) && strings.HasPrefix(secrets[index], kept[start:]) {
 				return f.FormatText(kept[:start]) + Mask + ellipsis
 			}
 		}
@@ -83,6 +69,9 @@ func (f *Formatter) maskText(text string) string {
 
 // viewBytes returns the bytes of text, which must not be modified.
 func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
+
+// viewString returns content as a string, which must not outlive a change of content.
+func viewString(content []byte) string { return unsafe.String(unsafe.SliceData(content), len(content)) }
 
 // FormatLines is FormatText, except that it keeps line feeds and turns tabs into spaces.
 func (f *Formatter) FormatLines(text string) string {

@@ -26,14 +26,15 @@ type secretPattern struct {
 func listSecretPatterns() []secretPattern {
 	const bulk = `\$\d+\r\n`
 	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
-	return []secretPattern{
+	return append(listDevicePatterns(), []secretPattern{
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
 		{"auth\r", `\*2\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)`},
 		{"auth\r|auth2\r", `\$4\r\nAUTH2?\r\n` + bulk + `[^\r]*\r\n` + bulk + `([^\r]*)`},
 		{secretNameHints + "|requirepass|masterauth", `(?:` + secretName + `|requirepass|masterauth)\r\n` + bulk + `([^\r]*)`},
 		// Line protocols, and decoded commands.
 		{"auth |auth\t|pass |pass\t|login |login\t", `(?m)^(?:AUTH|PASS|LOGIN)[ \t]+([^\r\n]+)`},
-		{secretNameHints + "|auth |pass ", `(?m)^(?:HELLO \d AUTH \S+|CONFIG SET (?:requirepass|masterauth)|H?SET (?:\S+ )?\S*` + secretName + `) ([^\r\n]+)`},
+		{secretNameHints + "|auth |pass ", `(?m)^(?:HELLO \d AUTH \S+|CONFIG SET (?:requirepass|masterauth)|` +
+			`(?:(?-i:H?SET) (?:\S+ )?\S*|h?set \S+)` + secretName + `) ([^\r\n]+)`},
 		// HTTP headers.
 		{"authorization|cookie", `(?:authorization|cookie)["']?[ \t]*:[ \t]*["']?([^\r\n"']+)`},
 		{"bearer", `\bbearer[ \t]+([\w.~+/=-]{8,})`},
@@ -42,19 +43,18 @@ func listSecretPatterns() []secretPattern {
 		// Assignments in JSON, YAML, query strings, headers and environments, and options.
 		{secretNameHints, secretName + `\\?["']?[ \t]*(?:=>|[:=])[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
 		{secretNameHints, `--[\w-]*` + secretName + `[ \t]+` + value},
-		// SQL, device configuration and XML.
+		// SQL and XML.
 		{"password|identified by", `\b(?:password|identified by)[ \t]+'([^']*)'`},
-		{"password|secret|community|key-string", `\b(?:(?:username \S+(?: privilege \d+)?|enable|neighbor \S+) (?:password|secret)|snmp-server community|key-string)(?: \d)? (\S+)`},
-		{secretNameHints, `<[\w:-]*` + secretName + `>([^<]+)`},
+		{secretNameHints + "|ascii-text", `<[\w:-]*(?:` + secretName + `|(?:authentication|shared|privacy)-key|ascii-text)(?: [^<>]*)?>([^<]+)`},
 		{"private key-", `BEGIN [A-Z ]*PRIVATE KEY-----\s*((?s:.*?))\s*(?:-----END|\z)`},
 		// The PostgreSQL PasswordMessage and the community of an SNMP v1 or v2c message.
 		{"p\x00\x00", `\Ap\x00\x00(?s:..?)([ -~]+)\x00\z`},
 		{"\x02\x01\x00\x04|\x02\x01\x01\x04", `\A0(?s:.{1,3})\x02\x01[\x00\x01]\x04(?s:.)([ -~]+)`},
-	}
+	}...)
 }
 
 // patternSet has one bit for each element of listSecretPatterns.
-type patternSet uint32
+type patternSet uint64
 
 // secretMatcher finds the patterns near their hints.
 type secretMatcher struct {

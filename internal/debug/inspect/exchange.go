@@ -1,0 +1,78 @@
+package inspect
+
+import (
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
+)
+
+// exchange is the end of the last payload in each direction of one description.
+type exchange struct{ sent, received []byte }
+
+// exchangeKey separates the TLS plaintext of a description from its ciphertext.
+type exchangeKey struct {
+	id    descriptor.ID
+	isTLS bool
+}
+
+// exchangeTable links each payload of a process to the one that it answers.
+type exchangeTable struct {
+	byKey map[exchangeKey]*exchange
+	// last is the element of lastKey, or nil.
+	lastKey exchangeKey
+	last    *exchange
+}
+
+func (t *exchangeTable) getExchange(key exchangeKey) *exchange {
+	if t.last != nil && t.lastKey == key {
+		return t.last
+	}
+	if t.lastKey, t.last = key, t.byKey[key]; t.last == nil {
+		if t.last = (&exchange{}); t.byKey == nil {
+			t.byKey = map[exchangeKey]*exchange{}
+		}
+		t.byKey[key] = t.last
+	}
+	return t.last
+}
+
+// addRecord sets record.answered.
+func (t *exchangeTable) addRecord(record *Record) {
+	if record.Description == nil || record.Description.Kind == descriptor.KindFile {
+		return
+	}
+	key, payload := exchangeKey{record.Description.ID, record.Access == nil}, record.GetPlaintext()
+	switch recorded := record.Access; {
+	case recorded == nil:
+	case recorded.Entry.Call == unix.SYS_CLOSE:
+		delete(t.byKey, key)
+		delete(t.byKey, exchangeKey{key.id, true})
+		t.last = nil
+	case recorded.IsSend():
+		payload = recorded.Entry.Buffers.Find(event.RolePayload)
+	case recorded.IsReceive() && recorded.Exit != nil:
+		payload = recorded.Exit.Buffers.Find(event.RolePayload)
+	}
+	if len(payload) == 0 {
+		return
+	}
+	if last, tail := t.getExchange(key), display.GetTail(payload); record.isSend() {
+		record.answered, last.sent = last.received, append(last.sent[:0], tail...)
+	} else {
+		record.answered, last.received = last.sent, append(last.received[:0], tail...)
+	}
+}
+
+func (r *Record) isSend() bool {
+	return r.GetCall() == event.CallTLSWrite || r.Access != nil && r.Access.IsSend()
+}
+
+// isSecret reports whether the payload answers a password prompt, or a query for a secret.
+func (r *Record) isSecret() bool {
+	if r.isSend() {
+		return display.IsSecretPrompt(r.answered)
+	}
+	return display.IsSecretQuery(r.answered)
+}

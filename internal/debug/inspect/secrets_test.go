@@ -1,0 +1,81 @@
+package inspect_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+)
+
+// addLogins makes the script learn each of five secrets in another way. The server echoes them all.
+func addLogins(script *eventtest.Process) {
+	script.OpenFile(4, "/etc/push.yaml", unix.O_RDONLY).ReadPayload(4, "user: ops\npassword: SECRET-file\n").
+		OpenFile(5, "/opt/push/settings.py", unix.O_RDONLY).ReadPayload(5, "PASSWORD = 'SECRET-code'\nlogin(password=value)\n").
+		ConnectSocket(3, "10.0.0.1:5000", "10.0.0.9:23").
+		ReceivePayload(3, "Password: ").SendPayload(3, "SECRET-prompt\r\n").
+		SendPayload(3, "GET sw1/password\r\n").ReceivePayload(3, "$12\r\nSECRET-query\r\n").
+		SendPayload(3, "tacacs-server key 0 SECRET-device\n").
+		ReceivePayload(3, "% rejected value SECRET-file SECRET-code SECRET-prompt SECRET-query SECRET-device\n")
+}
+
+func requireMaskedEcho(t *testing.T, log event.Log, processIndex int, expected string) {
+	t.Helper()
+	engine := inspecttest.RequireValue(inspect.NewEngine(t.Context(), log, display.Formatter{}))
+	var dump strings.Builder
+	if err := engine.DumpRecords(t.Context(), inspect.DumpOptions{Processes: []int{processIndex}}, func(line inspect.DumpLine) error {
+		dump.WriteString(line.Text + "\n")
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if strings.Contains(dump.String(), "SECRET") || !strings.Contains(dump.String(), expected) {
+		t.Errorf("expected %q and no secret in:\n%s", expected, dump.String())
+	}
+}
+
+func TestSecretIsMaskedWhereverItRecurs(t *testing.T) {
+	log := eventtest.NewLog()
+	addLogins(log.AddScript("push", "10.0.0.1", "push"))
+	log.AddScript("audit", "10.0.0.2", "audit").WritePayload(1, "ops tried SECRET-prompt\n")
+	requireMaskedEcho(t, log, 0, "% rejected value *** *** *** *** ***")
+	requireMaskedEcho(t, log, 1, "ops tried ***")
+}
+
+// largeLog claims more events than the engine reads when it starts.
+type largeLog struct{ *eventtest.Log }
+
+func (l largeLog) ListProcesses() []event.Process {
+	processes := slices.Clone(l.Log.ListProcesses())
+	processes[0].EventCount = 1 << 30
+	return processes
+}
+
+func TestLateSecretOfALargeRecordingIsMaskedInItsScript(t *testing.T) {
+	log := eventtest.NewLog()
+	script := log.AddScript("push", "10.0.0.1", "push")
+	script.ForkChild().WritePayload(1, "child uses SECRET-file\n")
+	for range 3000 {
+		script.AddInput(unix.SYS_GETPID, 7, nil)
+		log.AddScript("other", "10.0.0.2", "other")
+	}
+	addLogins(script)
+	requireMaskedEcho(t, largeLog{log}, slices.IndexFunc(log.ListProcesses(), func(process event.Process) bool { return process.Parent == 0 }), "child uses ***")
+}
+
+func TestListSecretsNamesTheirSources(t *testing.T) {
+	log := eventtest.NewLog()
+	addLogins(log.AddScript("push", "10.0.0.1", "push", "--token", "SECRET-option"))
+	var lines []string
+	for _, secret := range inspecttest.RequireValue(inspect.ListSecrets(t.Context(), log, []int{0})) {
+		lines = append(lines, secret.Value+" "+secret.Source)
+	}
+	inspecttest.RequireLines(t, lines, "SECRET-option command line", "SECRET-file read from /etc/push.yaml", "SECRET-code read from /opt/push/settings.py",
+		"SECRET-prompt sent to 10.0.0.9:23", "SECRET-query read from 10.0.0.9:23", "SECRET-device sent to 10.0.0.9:23")
+}

@@ -1,0 +1,40 @@
+package display
+
+// listDevicePatterns returns the secrets of device configurations. Vendors differ in their keywords
+// but share one form: a keyword, any number of words that say how the secret is encoded, and the
+// secret. A keyword that is also an ordinary word, such as "key", counts only within its statement.
+func listDevicePatterns() []secretPattern {
+	const (
+		word     = `[^\s"\\]+`
+		words    = `(?:` + word + `[ \t]+){0,8}?`
+		encoding = `(?:(?:\d{1,3}|0x|(?:hmac-|cmac-|aes-)?(?:md5|sha|aes)[\w-]*|3?des\d*|ascii(?:-text)?|hex(?:adecimal)?|(?:irreversible-)?cipher(?:text)?|` +
+			`simple|plain(?:text)?|clear|encrypted|hashed|ENC|local|remote|level|key|key-string|password|read|write|text|type|value)[ \t]+)*`
+		secret = `(?:\\"([^\r\n]*?)\\"|"([^"\r\n]*)"|((?:[^\s"\\]|\\[^nr"])+))`
+		value  = `[ \t]+` + encoding + secret
+		// statementStart also matches in JSON and after a prompt.
+		statementStart = `(?:^|\\n|["'#])[ \t]*`
+		statementEnd   = `;?[ \t]*(?:$|\r|\\[nr]|["']|##|!)`
+	)
+	return []secretPattern{
+		// Keywords that mean nothing else.
+		{"-key|key-string|-password|-secret|-psk|psksecret|auth-pass|priv-pass",
+			`\b(?:(?:authentication|message-digest|server|privacy|shared|preshared|auth|priv)-key|key-string|wpa-psk|psksecret|(?:chap|shared|client)-secret|` +
+				`(?:encrypted|simple|authentication|privacy|plain-text|area|domain|hello|local|auth|priv)-password(?:-value)?|(?:auth|priv)-pass)` +
+				`(?:[ \t]+(?:address|hostname)[ \t]+` + words + `key)?` + value},
+		// Statements that have a key or a password after their operands.
+		{" key |\tkey ", `\b(?:(?:tacacs|radius|tacplus|hwtacacs|ldap)(?:-server)?|server-private|isakmp|pac|ospfv?3?|key-chain|client)[ \t]+` + words + `key` + value},
+		{"password|passwd|secret", `\b(?:username|local-user|enable|neighbor|peer|ppp|isis|vtp|ftp|wlan|(?:tacacs|radius|tacplus)(?:-server)?)[ \t]+` +
+			words + `(?:password|secret)` + value},
+		{"password|passwd|secret|passphrase", `(?m)` + statementStart + `set[ \t]+` + words + `(?:password|passwd|secret|passphrase)` + value},
+		{"password|secret| key |\tkey ", `(?m)` + statementStart + `(?:password|secret|key)` + value + statementEnd},
+		{"authentication ", `\b(?:(?:standby|vrrp|glbp|hsrp)(?:[ \t]+\d+)?|nhrp)[ \t]+authentication` + value},
+		{"authentication md5 |authentication sha|authentication ipsec ", `\bauthentication[ \t]+(?:ipsec spi \d+[ \t]+)?(?:md5|sha\d*)` + value},
+		// SNMP users, trap receivers and communities.
+		{"snmp-server user |snmp-agent usm-user ", `\bsnmp-(?:server |agent usm-)user[ \t]+` + words + `auth(?:entication-mode)?` + value + `(?:[ \t]+priv(?:acy-mode)?` + value + `)?`},
+		{"snmp-server host ", `\bsnmp-server host[ \t]+` + word + `(?:[ \t]+(?:vrf ` + word + `|traps?|informs?|version|v?[12]c?|community))*[ \t]+` + secret},
+		{"community ", `\bsnmp(?:-server|-agent)?[ \t]+community` + value},
+		{"community ", `(?m)^[ \t]*community[ \t]+` + secret + `[ \t]*\{`},
+		// Password hashes in the format of crypt(3), and Junos's reversible $9$.
+		{"$1$|$2a$|$2b$|$2y$|$5$|$6$|$8$|$9$|$y$|$14$|$sha1$", `(\$(?:[15689y]|2[aby]|14|sha1)\$[\w./$=+-]{8,})`},
+	}
+}

@@ -1,0 +1,125 @@
+package display
+
+import (
+	"encoding/binary"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// minSecretLength keeps short values, such as TOKEN_TTL=60, from masking unrelated text.
+	minSecretLength = 4
+	// A secret that is shorter than minEmbeddedLength is masked only as a whole word, so that
+	// the password "root" leaves "chroot" readable.
+	minEmbeddedLength = 8
+	prefixFilterBits  = 16
+)
+
+// knownSecrets are values that are masked wherever they appear. Readers take no lock.
+type knownSecrets struct {
+	mutex   sync.Mutex
+	current atomic.Pointer[secretSet]
+}
+
+// secretSet is immutable. A search costs one filter probe per byte, however many values there are.
+type secretSet struct {
+	values []string // sorted
+	// hasPrefix is indexed by hashSecretPrefix.
+	hasPrefix [1 << prefixFilterBits]bool
+}
+
+func hashSecretPrefix(content []byte) uint32 {
+	const multiplier = 0x9e3779b1
+	return binary.LittleEndian.Uint32(content) * multiplier >> (32 - prefixFilterBits)
+}
+
+// AddSecrets masks the values wherever they appear, also quoted or in a URL. After its first call
+// it may run concurrently with formatting, and copies of f share the secrets.
+func (f *Formatter) AddSecrets(values []string) {
+	if f.known == nil {
+		f.known = &knownSecrets{}
+	}
+	f.known.mutex.Lock()
+	defer f.known.mutex.Unlock()
+	previous := f.listKnownSecrets()
+	var added []string
+	for _, value := range values {
+		if _, isKnown := slices.BinarySearch(previous, value); !isKnown && len(value) >= minSecretLength {
+			quoted := strconv.Quote(value)
+			added = append(added, value, quoted[1:len(quoted)-1], url.QueryEscape(value))
+		}
+	}
+	if len(added) == 0 {
+		return
+	}
+	next := &secretSet{values: slices.Compact(slices.Sorted(slices.Values(append(added, previous...))))}
+	for _, value := range next.values {
+		next.hasPrefix[hashSecretPrefix(viewBytes(value))] = true
+	}
+	f.known.current.Store(next)
+}
+
+func (f *Formatter) getSecretSet() *secretSet {
+	if f.known == nil {
+		return nil
+	}
+	return f.known.current.Load()
+}
+
+func (f *Formatter) listKnownSecrets() []string {
+	if set := f.getSecretSet(); set != nil {
+		return set.values
+	}
+	return nil
+}
+
+// findSpans returns the longest value at each offset of content. s may be nil.
+func (s *secretSet) findSpans(content []byte) (spans [][2]int) {
+	if s == nil {
+		return nil
+	}
+	text := viewString(content)
+	for offset := 0; offset+minSecretLength <= len(text); offset++ {
+		if !s.hasPrefix[hashSecretPrefix(content[offset:])] {
+			continue
+		}
+		length := s.findLongestPrefix(text[offset:])
+		if length >= minEmbeddedLength || length > 0 && isWholeWord(text, offset, offset+length) {
+			spans = append(spans, [2]int{offset, offset + length})
+		}
+	}
+	return spans
+}
+
+// findLongestPrefix returns the length of the longest value that text starts with, or 0.
+func (s *secretSet) findLongestPrefix(text string) int {
+	for len(text) >= minSecretLength {
+		index, isPresent := slices.BinarySearch(s.values, text)
+		if isPresent {
+			return len(text)
+		}
+		if index == 0 {
+			break
+		}
+		// Every value that text starts with is also a prefix of the value that precedes text.
+		commonLength := 0
+		for preceding := s.values[index-1]; commonLength < len(preceding) && preceding[commonLength] == text[commonLength]; {
+			commonLength++
+		}
+		text = text[:commonLength]
+	}
+	return 0
+}
+
+// isWholeWord also accepts a word that follows an escape, as in `\nroot`, or a length byte.
+func isWholeWord(text string, start, end int) bool {
+	const letters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	isLetter := func(index int) bool {
+		return index >= 0 && index < len(text) && strings.IndexByte(letters, text[index]) >= 0
+	}
+	return !isLetter(end) && (!isLetter(start-1) || strings.ContainsAny(text[max(start-4, 0):start], "\\%\x00"))
+}

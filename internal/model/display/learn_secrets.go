@@ -1,0 +1,62 @@
+package display
+
+import (
+	"bytes"
+	"encoding/base64"
+	"net/url"
+	"strings"
+)
+
+// ListPayloadSecrets returns the values in content that their context identifies as secrets, for
+// Formatter.AddSecrets. If isCode is true, content may be source code or a traceback, where the
+// right side of password=name is a variable, and so only quoted strings count.
+func ListPayloadSecrets(content []byte, isCode bool) (secrets []string) {
+	for _, span := range matchSecretPatterns(content) {
+		value := string(content[span[0]:span[1]])
+		if isQuoted := span[0] > 0 && bytes.ContainsAny(content[span[0]-1:span[0]], `"'`); !isQuoted {
+			if value = strings.TrimRight(value, `',;)]`); isCode && isExpression(value) {
+				continue
+			}
+		}
+		if IsPlausibleSecret(value) {
+			secrets = appendDecodedForms(append(secrets, value), value)
+		}
+	}
+	return secrets
+}
+
+// isExpression reports whether an unquoted value looks like a variable, a call or a subscript.
+func isExpression(value string) bool {
+	return strings.ContainsAny(value, "([{") || !strings.ContainsAny(value, "0123456789-!@#%^*/+")
+}
+
+// IsPlausibleSecret rejects what would mask ordinary text if it were masked everywhere: a short
+// number, a template, a constant and the name of a secret. They are still masked in their context.
+func IsPlausibleSecret(value string) bool {
+	const minDigitCount = 6
+	lowercase := strings.ToLower(value)
+	return len(value) >= minSecretLength && (len(value) >= minDigitCount || strings.Trim(value, "0123456789") != "") &&
+		!strings.HasPrefix(value, "{") && !strings.HasPrefix(value, "${") && !strings.HasPrefix(value, "%(") && strings.Trim(value, "*") != "" &&
+		lowercase != "true" && lowercase != "false" && !isStatusText([]byte(value)) && !isBareSecretName(lowercase)
+}
+
+func isBareSecretName(value string) bool {
+	span := getSecretNamePattern().FindStringIndex(value)
+	return span != nil && span[0] == 0
+}
+
+// appendDecodedForms adds what a server would see of value: the password of HTTP's basic
+// authentication, and a value without the escapes of a URL.
+func appendDecodedForms(secrets []string, value string) []string {
+	if scheme, encoded, _ := strings.Cut(value, " "); strings.EqualFold(scheme, "basic") {
+		credentials, _ := base64.StdEncoding.DecodeString(encoded) // a truncated header still has a part of the password
+		if _, password, _ := strings.Cut(string(credentials), ":"); IsPlausibleSecret(password) {
+			secrets = append(secrets, password)
+		}
+		return append(secrets, encoded)
+	}
+	if unescaped, err := url.QueryUnescape(value); err == nil && unescaped != value {
+		return append(secrets, unescaped)
+	}
+	return secrets
+}
