@@ -128,6 +128,10 @@ type Operation struct {
 	// IsUncertain is true for a mutation that may not have applied although the request
 	// was acknowledged, such as a key that a server-side script declared.
 	IsUncertain bool
+	// IsIndirect is true for a mutation that the request does not spell out, and that the component may
+	// have made by a trigger, a cascade or a generated column. If it has a Value, the key had that value
+	// after the request, and may have had it before.
+	IsIndirect bool
 }
 
 // ChannelNamespace is the Namespace of publish, deliver and subscribe operations on channels.
@@ -153,6 +157,7 @@ func (o *Operation) String() string {
 		{o.IsSnapshotRead, "snapshot"},
 		{o.MayBeStale, "may_be_stale"},
 		{o.IsUncertain, "uncertain"},
+		{o.IsIndirect, "indirect"},
 	} {
 		if part.isSet {
 			text.WriteString(" " + part.text)
