@@ -47,6 +47,8 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
+#define ALL_FEATURES 0x1
+#define FEATURE_INSTRUCTIONS 0x1
 #define FLAG_ACCESS 0x1
 #define FLAG_BLOCKING 0x2
 #define FLAG_TIMED 0x4
@@ -154,7 +156,6 @@
 #define THREAD_TIMESTAMP 176
 #define THREAD_ALTERNATE_TOP 184
 #define PARAMETER_PREFIX "REPRISE_SHIM="
-#define HOOKED_LIBRARIES "libc.so.\0libpthread\0libssl.so.\0libcrypto.so.\0"
 #define COMMON_FUNCTIONS "mmap\0__open64_nocancel\0__close_nocancel\0fstatat64\0write"
 #define COMMON_FUNCTION_COUNT 5
 
@@ -201,8 +202,9 @@ struct ring_header {
   uint64_t allocated[64];
   uint8_t path[1024];
   struct tick_scale tick_scale;
+  uint64_t features;
 };
-_Static_assert(sizeof(struct ring_header) == 2184, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 2192, "layout differs from Go");
 
 struct chunk_header {
   uint32_t state;
@@ -1077,7 +1079,7 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
   [510] = {.flags = FLAG_UNSUPPORTED}, \
   [511] = {.flags = FLAG_UNSUPPORTED}, \
   [512] = {0x1, 6, 0, 0, 0, 0, 0, 0x0, {}}, /* signal */ \
-  [513] = {0x0, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* image */ \
+  [513] = {0x0, 6, 0, 0, 0, 0, 0, 0x0, {}}, /* image */ \
   [514] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* unrecorded_exec */ \
   [515] = {0x0, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* thread_create */ \
   [516] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* thread_start */ \
@@ -1095,27 +1097,29 @@ _Static_assert(sizeof(struct ethtool_layout) == 4, "layout differs from Go");
 }
 
 #define HOOKED_FUNCTIONS(X) \
-  X(LOOKUP, SSL_get_fd, ) \
-  X(LOOKUP, __errno_location, ) \
-  X(TLS, SSL_read, result, CALL_TLS_READ) \
-  X(TLS, SSL_read_ex, *(size_t *)d, CALL_TLS_READ) \
-  X(TLS, SSL_write, result, CALL_TLS_WRITE) \
-  X(TLS, SSL_write_ex, *(size_t *)d, CALL_TLS_WRITE) \
-  X(RANDOM, RAND_bytes, a, (int)b) \
-  X(RANDOM, RAND_priv_bytes, a, (int)b) \
-  X(RANDOM, RAND_bytes_ex, b, c) \
-  X(RANDOM, RAND_priv_bytes_ex, b, c) \
-  X(SEMAPHORE, sem_wait, CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0) \
-  X(SEMAPHORE, sem_timedwait, CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b) \
-  X(SEMAPHORE, sem_trywait, CALL_SEMAPHORE_WAIT, -1, 0) \
-  X(SEMAPHORE, sem_clockwait, CALL_SEMAPHORE_WAIT, (int)b, c) \
-  X(SEMAPHORE, sem_post, CALL_SEMAPHORE_POST, 0, 0) \
-  X(CUSTOM, sem_getvalue, ) \
-  X(CUSTOM, getenv, ) \
-  X(CUSTOM, memcpy, ) \
-  X(STEP, malloc, ) \
-  X(STEP, pthread_mutex_lock, ) \
-  X(STEP, pthread_mutex_unlock, )
+  X(LOOKUP, SSL_get_fd, 0x0, ) \
+  X(LOOKUP, __errno_location, 0x0, ) \
+  X(TLS, SSL_read, 0x0, result, CALL_TLS_READ) \
+  X(TLS, SSL_read_ex, 0x0, *(size_t *)d, CALL_TLS_READ) \
+  X(TLS, SSL_write, 0x0, result, CALL_TLS_WRITE) \
+  X(TLS, SSL_write_ex, 0x0, *(size_t *)d, CALL_TLS_WRITE) \
+  X(RANDOM, RAND_bytes, 0x0, a, (int)b) \
+  X(RANDOM, RAND_priv_bytes, 0x0, a, (int)b) \
+  X(RANDOM, RAND_bytes_ex, 0x0, b, c) \
+  X(RANDOM, RAND_priv_bytes_ex, 0x0, b, c) \
+  X(SEMAPHORE, sem_wait, 0x0, CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0) \
+  X(SEMAPHORE, sem_timedwait, 0x0, CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b) \
+  X(SEMAPHORE, sem_trywait, 0x0, CALL_SEMAPHORE_WAIT, -1, 0) \
+  X(SEMAPHORE, sem_clockwait, 0x0, CALL_SEMAPHORE_WAIT, (int)b, c) \
+  X(SEMAPHORE, sem_post, 0x0, CALL_SEMAPHORE_POST, 0, 0) \
+  X(CUSTOM, sem_getvalue, 0x0, ) \
+  X(CUSTOM, getenv, 0x0, ) \
+  X(CUSTOM, memcpy, 0x0, ) \
+  X(STEP, malloc, 0x0, ) \
+  X(STEP, pthread_mutex_lock, 0x0, ) \
+  X(STEP, pthread_mutex_unlock, 0x0, )
+
+#define HOOKED_LIBRARIES(X) X("libc.so.", 0x0) X("libpthread", 0x0) X("libssl.so.", 0x0) X("libcrypto.so.", 0x0)
 
 #define DEFAULT_VARIABLES(X) X("OPENBLAS_NUM_THREADS", "1") X("GOMP_SPINCOUNT", "0")
 

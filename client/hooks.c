@@ -101,7 +101,7 @@ static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, fu
 
 #define DEFINE_LOOKUP_HOOK(name, ...) static void *const hook_##name = NULL;
 #define DEFINE_CUSTOM_HOOK(...)
-#define DEFINE_HOOK(kind, name, ...)                                                               \
+#define DEFINE_HOOK(kind, name, feature, ...)                                                      \
   static function *original_##name;                                                                \
   DEFINE_##kind##_HOOK(name, __VA_ARGS__)
 HOOKED_FUNCTIONS(DEFINE_HOOK)
@@ -120,7 +120,7 @@ static const char *hook_getenv(const char *name) {
 }
 
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
-DEFINE_HOOK(STEP, copy)
+DEFINE_HOOK(STEP, copy, 0)
 static function *hook_memcpy(void) {
   original_copy = (function *)original_memcpy(0, 0, 0, 0);
   return hook_copy;
@@ -140,8 +140,9 @@ static void hook_function(char *image, size_t size, function **original, const c
       symbol->st_value = (char *)hook - image;
   }
 }
-#define INSTALL_HOOK(kind, name, ...)                                                              \
-  hook_function(image, size, &original_##name, #name, hook_##name);
+#define INSTALL_HOOK(kind, name, feature, ...)                                                     \
+  if (HAS_FEATURE(feature))                                                                        \
+    hook_function(image, size, &original_##name, #name, hook_##name);
 
 void hook_library(char *image, size_t size) {
   const Elf64_Phdr *first_segment =

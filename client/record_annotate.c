@@ -72,15 +72,13 @@ static OUT_OF_LINE void add_received_files(struct thread *thread, const struct m
   }
 }
 
+#define MATCH_LIBRARY(prefix, feature) (HAS_FEATURE(feature) && has_prefix(name, prefix)) ||
 static bool is_hooked_library(const char *path) {
   const char *name = path;
   for (; *path; path++)
     if (*path == '/')
       name = path + 1;
-  for (const char *prefix = HOOKED_LIBRARIES; *prefix; prefix += measure_string(prefix) + 1)
-    if (has_prefix(name, prefix))
-      return true;
-  return false;
+  return HOOKED_LIBRARIES(MATCH_LIBRARY) false;
 }
 
 static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call *call) {

@@ -118,9 +118,10 @@ static _Noreturn void start_program(int descriptor, const char *path, uint64_t *
   struct rlimit stack_limit;
   INVOKE(SYS_getrlimit, RLIMIT_STACK, &stack_limit);
   uint64_t entry = interpreter_bias + interpreter.header.e_entry;
-  begin_record(&first_thread, KIND_INPUT, CALL_IMAGE, 5,
-               ARGUMENTS(entry, stack, INVOKE(SYS_brk, 0), stack_limit.rlim_cur, stub_area), 0,
-               true);
+  begin_record(
+      &first_thread, KIND_INPUT, CALL_IMAGE, 6,
+      ARGUMENTS(entry, stack, INVOKE(SYS_brk, 0), stack_limit.rlim_cur, stub_area, features), 0,
+      true);
   write_buffer(&first_thread.base, ROLE_STRUCT, stack, stack_end - (uint64_t)stack);
   write_buffer(&first_thread.base, ROLE_PATH, executable_path, measure_string(executable_path));
   end_record(&first_thread);
@@ -177,6 +178,7 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   INVOKE(SYS_madvise, ring, RING_MAPPING_SIZE,
          MADV_DONTDUMP); // a core dump would allocate every page
   INVOKE(SYS_close, ring_descriptor);
+  features = ring->features & ALL_FEATURES;
 
   struct record_thread *thread = &first_thread;
   struct process *process = thread->process = &thread->own_process;

@@ -217,6 +217,7 @@ static void run_commands(struct replay_thread *thread) {
       thread->base.frame =
           (struct frame){.return_address = arguments[0], .stack_pointer = arguments[1]};
       stub_area = (char *)arguments[2];
+      features = arguments[3];
       break;
     case COMMAND_HOOK:
       hook_library((char *)arguments[0], arguments[1]);

@@ -1,6 +1,8 @@
 // What both shims need in place of libc, and the set-up of a thread.
 #include "shim.h"
 
+uint64_t features;
+
 // The compiler emits calls to memcpy and memset after link-time optimization.
 __attribute__((used)) void *memcpy(void *target, const void *source, size_t size) {
   __asm__ volatile("rep movsb" : "+D"((void *){target}), "+S"(source), "+c"(size) : : "memory");

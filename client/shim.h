@@ -158,6 +158,8 @@ long copy_checked(void *target, const void *source, size_t size);
 long measure_checked(uint64_t string, size_t limit);
 
 // runtime.c
+extern uint64_t features; // event.Features
+#define HAS_FEATURE(feature) ((features & (feature)) == (feature))
 void *memcpy(void *target, const void *source, size_t size);
 void *memset(void *target, int value, size_t size);
 int memcmp(const void *left, const void *right, size_t size);

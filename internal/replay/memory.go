@@ -1,9 +1,8 @@
 package replay
 
 import (
-	"path"
+	"fmt"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +26,7 @@ func roundUpToPage(size uint64) uint64 { return (size + pageSize - 1) &^ (pageSi
 
 // addressSpace is what replay must remember of a process's memory layout.
 type addressSpace struct {
+	features             event.Features // of the shim that recorded the program
 	programBreak         uint64
 	stackStart, stackEnd uint64 // of the first thread
 	scratchSize          uint64 // the used part of the area at channel.ScratchAddress
@@ -105,14 +105,10 @@ func (p *process) mapMemory(call, e *event.Event) error {
 		p.mapAnonymous(e, address, length, protection, placement)
 	}
 	// Only the dynamic loader passes MAP_DENYWRITE.
-	if offset == 0 && flags&unix.MAP_DENYWRITE != 0 && isHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) {
+	if offset == 0 && flags&unix.MAP_DENYWRITE != 0 && p.memory.features.IsHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) {
 		p.channel.Send(shm.CommandHook, nil, address, length)
 	}
 	return nil
-}
-
-func isHookedLibrary(libraryPath string) bool {
-	return slices.ContainsFunc(event.HookedLibraries, func(prefix string) bool { return strings.HasPrefix(path.Base(libraryPath), prefix) })
 }
 
 func (p *process) moveBreak(e *event.Event, programBreak uint64) {
@@ -130,13 +126,17 @@ func (p *process) startImage(image *event.Event) error {
 	if !p.isLoading {
 		return p.describeDamage(image, "no exec precedes it")
 	}
+	p.memory.features = event.Features(image.Arguments[event.ImageFeatures])
+	if unknown := p.memory.features &^ event.AllFeatures; unknown != 0 {
+		return fmt.Errorf("%s was recorded by a later release of Reprise, with the shim features %#x; upgrade Reprise to replay it", p.summary.Name, unknown)
+	}
 	entry, stackPointer, programBreak, stackLimit, stubArea := image.Arguments[0], image.Arguments[1], image.Arguments[2], image.Arguments[3], image.Arguments[4]
 	content := image.Buffers.Find(event.RoleStruct)
 	stackEnd, stackSize := roundUpToPage(stackPointer+uint64(len(content))), roundUpToPage(min(max(stackLimit, minStackSize), maxStackSize))
 	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite, unix.MAP_FIXED_NOREPLACE)
 	p.memory.stackStart, p.memory.stackEnd = stackEnd-stackSize, stackEnd
 	p.channel.Send(shm.CommandWrite, content, stackPointer)
-	p.channel.Send(shm.CommandStart, nil, entry, stackPointer, stubArea)
+	p.channel.Send(shm.CommandStart, nil, entry, stackPointer, stubArea, uint64(p.memory.features))
 	p.memory.programBreak, p.isLoading, p.needsResume = programBreak, false, true
 	return nil
 }

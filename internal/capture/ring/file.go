@@ -22,6 +22,7 @@ type Parameters struct {
 	TimeSlice         time.Duration
 	PreemptAfter      time.Duration
 	OutputTimeout     time.Duration
+	Features          event.Features
 }
 
 // DefaultParameters are the bounds that the documentation promises.
@@ -32,6 +33,7 @@ var DefaultParameters = Parameters{
 	TimeSlice:         5 * time.Millisecond,
 	PreemptAfter:      100 * time.Millisecond,
 	OutputTimeout:     100 * time.Millisecond,
+	Features:          event.AllFeatures,
 }
 
 // Owner is the process that a ring is created for.
@@ -91,7 +93,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 		Magic: Magic, Version: Version, ChunkLimit: uint32(min(parameters.ChunkLimit, ChunkCount)),
 		MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
 		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
-		TickScale: getTickScale(), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
+		Features: uint64(parameters.Features), TickScale: getTickScale(), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
 	}
 	copy(mapping.GetHeader().Path[:], file.Name())
 	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID,

@@ -70,6 +70,9 @@ type Header struct {
 	// Path is the ring's own, terminated by a zero byte. The shim opens it before an exec.
 	Path      [1024]byte
 	TickScale TickScale
+	// Features are the event.Features that the agent supports. The shim uses those that it also has,
+	// so the two may be of different releases.
+	Features uint64
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

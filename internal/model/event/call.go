@@ -14,7 +14,7 @@ const (
 	// its return restores. The Entry has the siginfo as RoleStruct, and the Exit follows at once.
 	CallSignal Call = 512 + iota
 	// CallImage is an input: a program starts. Arguments: entry point, stack pointer,
-	// program break, stack size, address of the patch stubs. RoleStruct is the initial stack, with argv, the
+	// program break, stack size, address of the patch stubs, Features. RoleStruct is the initial stack, with argv, the
 	// environment and the auxiliary vector; RolePath is the executable.
 	CallImage
 	// CallUnrecordedExec is an input between the Entry and Exit of an execve of a program

@@ -32,7 +32,7 @@ func defineLifecycle() {
 	defineAccess(unix.SYS_WAIT4, "wait4", "ipip", 0, describeOutput(1, sizeInt), describeOutput(3, sizeUsage))
 	defineAccess(unix.SYS_WAITID, "waitid", "iipip", 0, describeFailureOutput(2, sizeSignalInfo), describeOutput(4, sizeUsage))
 
-	defineInput(CallImage, "image", "aaala")
+	defineInput(CallImage, "image", "aaalal")
 	defineInput(CallZeroMemory, "zero_memory", "al")
 	defineInput(CallUnrecordedExec, "unrecorded_exec", "i")
 	specs[CallUnsupported] = newSpec("unsupported", "iaa", FlagBlocking)
@@ -252,7 +252,3 @@ func defineLibraryCalls() {
 	defineImmediateAccess(CallSemaphorePost, "sem_post", "a", 0)
 	defineInput(CallSemaphoreValue, "sem_getvalue", "a")
 }
-
-// HookedLibraries are the file name prefixes of the libraries whose functions the shim
-// interposes to produce the TLS, random and semaphore pseudo-calls.
-var HookedLibraries = []string{"libc.so.", "libpthread", "libssl.so.", "libcrypto.so."}

@@ -83,7 +83,7 @@ const (
 	// CommandClone creates a process and replies with the result of clone. The child
 	// has a copy of the Frame. Arguments: clone flags, address of the child's channel.
 	CommandClone = 6
-	// CommandStart prepares the start of a program. Arguments: entry point, stack pointer, address of the patch stubs.
+	// CommandStart prepares the start of a program. Arguments: entry point, stack pointer, address of the patch stubs, event.Features.
 	CommandStart = 7
 	// CommandHook interposes functions of a library. Arguments: address and length of its first mapping.
 	CommandHook = 8

@@ -60,6 +60,8 @@ var constants = []constant{
 	{"CALL_SEMAPHORE_POST", uint64(event.CallSemaphorePost)},
 	{"CALL_SEMAPHORE_VALUE", uint64(event.CallSemaphoreValue)},
 	{"CALL_ZERO_MEMORY", uint64(event.CallZeroMemory)},
+	{"ALL_FEATURES", uint64(event.AllFeatures)},
+	{"FEATURE_INSTRUCTIONS", uint64(event.FeatureInstructions)},
 	{"FLAG_ACCESS", uint64(event.FlagAccess)},
 	{"FLAG_BLOCKING", uint64(event.FlagBlocking)},
 	{"FLAG_TIMED", uint64(event.FlagTimed)},

@@ -30,7 +30,6 @@ func Generate() []byte {
 	writeOffsets[shm.Frame](output, "FRAME")
 	writeOffsets[shm.Thread](output, "THREAD")
 	fmt.Fprintf(output, "#define PARAMETER_PREFIX %q\n", shim.ParameterPrefix)
-	fmt.Fprintf(output, "#define HOOKED_LIBRARIES \"%s\\0\"\n", strings.Join(event.HookedLibraries, `\0`))
 	fmt.Fprintf(output, "#define COMMON_FUNCTIONS \"%s\"\n#define COMMON_FUNCTION_COUNT %d\n", strings.Join(commonFunctions, `\0`), len(commonFunctions))
 
 	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <stdint.h>\n")

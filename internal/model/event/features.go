@@ -1,0 +1,43 @@
+package event
+
+import (
+	"path"
+	"slices"
+	"strings"
+)
+
+// Features is a set of behaviors of the shim that change which events a program produces. Each
+// CallImage has those with which its program was recorded, and replay enables exactly those.
+// The bits are stored in recordings. Release 0.1.0 had none.
+type Features uint64
+
+// The features. A new one takes the next bit, and none is ever removed.
+const (
+	// FeatureInstructions says that the shim patches the instructions whose results differ between executions.
+	FeatureInstructions Features = 1 << iota
+
+	// AllFeatures are those of this release.
+	AllFeatures Features = 1<<iota - 1
+)
+
+// ImageFeatures is the index of the Features in the Arguments of CallImage.
+const ImageFeatures = 5
+
+// Has reports whether f includes all of required.
+func (f Features) Has(required Features) bool { return f&required == required }
+
+// HookedLibrary selects libraries whose functions the shim interposes to produce pseudo-calls.
+type HookedLibrary struct {
+	Prefix  string // of the file name
+	Feature Features
+}
+
+// HookedLibraries are the libraries that the shim hooks.
+var HookedLibraries = []HookedLibrary{{"libc.so.", 0}, {"libpthread", 0}, {"libssl.so.", 0}, {"libcrypto.so.", 0}}
+
+// IsHookedLibrary reports whether a shim with features f hooks the library at libraryPath.
+func (f Features) IsHookedLibrary(libraryPath string) bool {
+	return slices.ContainsFunc(HookedLibraries, func(library HookedLibrary) bool {
+		return f.Has(library.Feature) && strings.HasPrefix(path.Base(libraryPath), library.Prefix)
+	})
+}
