@@ -2,11 +2,16 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 	"reprise/internal/recording"
 )
 
@@ -19,15 +24,32 @@ func newExportCommand() *cobra.Command {
 		Long: `Export writes a file that 'reprise import' accepts, and that any command accepts as RUN
 without a cluster. Its bytes depend only on the recording, whichever store supplies them.
 
-Nothing in the file is masked: it holds every password and key that the scripts handled.`,
-		Example: "  reprise export nightly -o nightly.reprise\n  reprise export nightly -o - | zstd > nightly.reprise.zst",
+Nothing in the file is masked: it holds every password and key that its scripts handled.
+Export lists those that it recognizes. With -p the file has only the selected scripts, and
+nothing that the others sent, received or were started with.`,
+		Example: "  reprise export nightly -o nightly.reprise\n  reprise export nightly -p push_vlans -o for-vendor.reprise\n" +
+			"  reprise export nightly -o - | zstd > nightly.reprise.zst",
 		GroupID: groupRecord,
 		Args:    cobra.ExactArgs(1),
 	}
+	var options recording.ExportOptions
 	path := command.Flags().StringP("output", "o", "", "write to `FILE`, or to standard output if it is -")
-	storeName := command.Flags().String("store", "", "read segments and code only from the store `NAME`")
+	command.Flags().StringVar(&options.StoreName, "store", "", "read segments and code only from the store `NAME`")
+	command.Flags().StringArrayVarP(&options.Patterns, "process", "p", nil, "export only the script `NAME` and its descendants (a glob; repeatable)")
 	isJSON := addJSONFlag(command)
-	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) error {
+	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) (err error) {
+		var record exportRecord
+		options.Inspect = func(opened *recording.Recording, err error) {
+			if err == nil {
+				record.Secrets, err = listSecretSources(ctx, opened)
+			}
+			if err != nil {
+				printNotice(fmt.Sprintf("the file holds secrets that could not be listed: %v", err))
+			} else {
+				printSecretSources(record.Secrets)
+			}
+		}
+		var result recording.ExportResult
 		switch *path {
 		case "":
 			return newUsageError("expected -o FILE")
@@ -35,14 +57,80 @@ Nothing in the file is masked: it holds every password and key that the scripts 
 			if *isJSON || term.IsTerminal(int(os.Stdout.Fd())) {
 				return newUsageError("-o %s needs a standard output that is not a terminal, and excludes --json", *path)
 			}
-			_, err := catalog.ExportRecording(ctx, arguments[0], *storeName, command.OutOrStdout())
+			_, err := catalog.ExportRecording(ctx, arguments[0], options, command.OutOrStdout())
 			return err
 		}
-		summary, err := catalog.ExportToFile(ctx, arguments[0], *storeName, *path)
-		if err != nil {
+		if result, err = catalog.ExportToFile(ctx, arguments[0], options, *path); err != nil {
 			return err
 		}
-		return writeRecordingSummary(command.OutOrStdout(), "Exported", &summary, *isJSON)
+		if record.recordingRecord, record.FileBytes = newRecordingRecord(&result.Summary), result.FileSize; *isJSON {
+			return display.WriteJSONLines(command.OutOrStdout(), record)
+		}
+		return writeExportSummary(command.OutOrStdout(), result)
 	})
 	return command
+}
+
+// exportRecord is the JSON output of export.
+type exportRecord struct {
+	recordingRecord
+	FileBytes int64 `json:"file_bytes"`
+	// Secrets is null if they could not be listed.
+	Secrets []secretSource `json:"secrets"`
+}
+
+// secretSource says where a script got or used secrets, without their values.
+type secretSource struct {
+	Script string `json:"script"`
+	Source string `json:"source"`
+	// FirstAccess is PROCESS:NUMBER.
+	FirstAccess string `json:"first_access"`
+}
+
+func listSecretSources(ctx context.Context, opened *recording.Recording) ([]secretSource, error) {
+	engine, err := inspect.NewEngine(ctx, opened, display.Formatter{})
+	if err != nil {
+		return nil, err
+	}
+	secrets, err := inspect.ListSecrets(ctx, opened, engine.ListProcessIndexes())
+	if err != nil {
+		return nil, err
+	}
+	sources, isListed := []secretSource{}, map[secretSource]bool{}
+	for _, secret := range secrets {
+		source := secretSource{Script: engine.GetProcessName(engine.GetScriptIndex(secret.ProcessIndex)), Source: engine.Formatter.FormatText(secret.Source)}
+		if !isListed[source] {
+			isListed[source], source.FirstAccess = true, engine.FormatAccess(secret.ProcessIndex, max(secret.Access, 1))
+			sources = append(sources, source)
+		}
+	}
+	return sources, nil
+}
+
+func printSecretSources(sources []secretSource) {
+	const maxLineCount = 20
+	const caveat = "environment variables, the files that the scripts read, and their TLS and SSH traffic in clear"
+	if len(sources) == 0 {
+		printNotice("no secret was recognized, but nothing in the file is masked: it holds " + caveat)
+		return
+	}
+	printNotice("nothing in the file is masked: it holds " + caveat + ". These secrets are in it:")
+	var scripts []string
+	for index, source := range sources {
+		if scripts = append(scripts, source.Script); index < maxLineCount {
+			fmt.Fprintf(os.Stderr, "  %s  %s\n", source.FirstAccess, source.Source)
+		}
+	}
+	if len(sources) > maxLineCount {
+		fmt.Fprintf(os.Stderr, "  and %d more, which --json lists\n", len(sources)-maxLineCount)
+	}
+	if scripts = slices.Compact(scripts); len(scripts) > 1 {
+		printNotice(fmt.Sprintf("%s have secrets; -p NAME exports only the scripts that you name", display.FormatCount(len(scripts), "script", "scripts")))
+	}
+}
+
+// writeExportSummary gives the size of the file, which unlike that of a recording includes the code.
+func writeExportSummary(output io.Writer, result recording.ExportResult) error {
+	result.StoredBytes = uint64(result.FileSize)
+	return writeRecordingSummary(output, "Exported", &result.Summary, false)
 }

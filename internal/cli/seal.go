@@ -72,12 +72,16 @@ type recordingRecord struct {
 	StoredBytes  uint64         `json:"stored_bytes"`
 }
 
+func newRecordingRecord(summary *recording.Summary) recordingRecord {
+	return recordingRecord{
+		Recording: summary.Recording, Run: summary.Runs[0], Runs: summary.Runs, ProcessCount: summary.ProcessCount,
+		AccessCount: summary.AccessCount, GapCount: summary.GapCount, StoredBytes: summary.StoredBytes,
+	}
+}
+
 func writeRecordingSummary(output io.Writer, verb string, summary *recording.Summary, isJSON bool) error {
 	if isJSON {
-		return display.WriteJSONLines(output, recordingRecord{
-			Recording: summary.Recording, Run: summary.Runs[0], Runs: summary.Runs, ProcessCount: summary.ProcessCount,
-			AccessCount: summary.AccessCount, GapCount: summary.GapCount, StoredBytes: summary.StoredBytes,
-		})
+		return display.WriteJSONLines(output, newRecordingRecord(summary))
 	}
 	subject := "run " + display.Escape(summary.Runs[0])
 	if len(summary.Runs) > 1 {

@@ -40,34 +40,39 @@ const (
 // emptyFile is an output that may be written at any offset.
 type emptyFile struct{ *os.File }
 
-// writeArchive writes the export file of a recording. To an emptyFile it writes many streams at once.
-func writeArchive(ctx context.Context, output io.Writer, manifest *sealedManifest, from source) (err error) {
+// writeArchive writes the export file of a recording and returns its size. To an emptyFile it writes many streams at once.
+func writeArchive(ctx context.Context, output io.Writer, manifest *sealedManifest, from source) (size int64, err error) {
 	// A bufio.Writer reports its first error again from every later call.
 	writer := bufio.NewWriterSize(output, archiveBufferSize)
 	header := archiveHeader{Magic: [8]byte([]byte(archiveMagic)), Version: archiveVersion, ManifestSize: uint32(len(manifest.encoded)), ID: manifest.id}
 	_ = binary.Write(writer, binary.LittleEndian, header)
 	_, _ = writer.Write(manifest.encoded)
+	size = int64(binary.Size(header) + len(manifest.encoded))
 	if file, isFile := output.(emptyFile); isFile {
-		err = errors.Join(writer.Flush(), writeStreamsAt(ctx, file.File, int64(binary.Size(header)+len(manifest.encoded)), manifest.Streams, from))
+		err = errors.Join(writer.Flush(), writeStreamsAt(ctx, file.File, size, manifest.Streams, from))
 	} else {
 		for index := 0; index < len(manifest.Streams) && err == nil; index++ {
 			err = writeStream(ctx, writer, from, index)
 		}
 	}
 	if err != nil {
-		return err
+		return 0, err
+	}
+	for _, stream := range manifest.Streams {
+		size += int64(stream.ByteCount)
 	}
 	for _, hash := range manifest.Blobs {
 		content, err := from.readBlob(ctx, event.Hash(hash))
 		if err != nil {
-			return err
+			return 0, err
 		}
+		size += blobHeaderSize + int64(len(content))
 		_ = binary.Write(writer, binary.LittleEndian, uint64(len(content)))
 		if _, err := writer.Write(content); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return writer.Flush()
+	return size, writer.Flush()
 }
 
 // writeStreamsAt writes the streams from offset on, and leaves the position of file after them.

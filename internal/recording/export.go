@@ -13,29 +13,60 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-// ExportRecording writes the recording that name stands for to output as one self-contained
-// file. If storeName is not empty, all segments and blobs come from that store.
-func (c *Catalog) ExportRecording(ctx context.Context, name, storeName string, output io.Writer) (Summary, error) {
+// ExportOptions say what ExportRecording writes.
+type ExportOptions struct {
+	// StoreName, if it is not empty, is the store that supplies all segments and blobs.
+	StoreName string
+	// Patterns, if there are any, select the scripts. The result is then another recording.
+	Patterns []string
+	// Inspect, if it is not nil, receives the exported recording, or the error of opening it, before anything is written.
+	Inspect func(*Recording, error)
+}
+
+// ExportResult describes an export file.
+type ExportResult struct {
+	Summary
+	// FileSize includes the code, which Summary.StoredBytes does not.
+	FileSize int64
+}
+
+// ExportRecording writes the recording that name stands for to output as one self-contained file.
+func (c *Catalog) ExportRecording(ctx context.Context, name string, options ExportOptions, output io.Writer) (result ExportResult, err error) {
 	found, err := c.findTarget(ctx, name)
-	if err != nil {
-		return Summary{}, err
+	if err == nil && options.StoreName != "" {
+		err = c.prepareStoreExport(ctx, found, name)
 	}
-	if storeName != "" {
-		if err := c.prepareStoreExport(ctx, found, name); err != nil {
-			return Summary{}, err
-		}
+	if err != nil {
+		return result, err
 	}
 	exported, err := c.resolveTarget(ctx, found)
 	if err != nil {
-		return Summary{}, err
+		return result, err
 	}
 	defer exported.close()
-	if storeName != "" {
-		if exported.source, err = c.newStoreSource(exported.manifest.Manifest, storeName); err != nil {
-			return Summary{}, err
+	if options.StoreName != "" {
+		if exported.source, err = c.newStoreSource(exported.manifest.Manifest, options.StoreName); err != nil {
+			return result, err
 		}
 	}
-	return exported.manifest.computeSummary(), writeArchive(ctx, output, exported.manifest, exported.source)
+	if len(options.Patterns) > 0 {
+		if exported, err = c.selectScripts(ctx, exported, options.Patterns); err != nil {
+			return result, err
+		}
+		defer exported.close()
+		defer c.cache.RemoveRecording(exported.manifest.id)
+	}
+	if options.Inspect != nil {
+		borrowed := *exported
+		borrowed.archive = nil // so that closing it leaves the source open
+		opened, err := c.openResolved(ctx, &borrowed)
+		if options.Inspect(opened, err); err == nil {
+			_ = opened.Close()
+		}
+	}
+	result.Summary = exported.manifest.computeSummary()
+	result.FileSize, err = writeArchive(ctx, output, exported.manifest, exported.source)
+	return result, err
 }
 
 // prepareStoreExport lets the only store that is up serve the recording that it has of a
@@ -54,21 +85,21 @@ func (c *Catalog) prepareStoreExport(ctx context.Context, found *target, name st
 
 // ExportToFile is ExportRecording to path, which only its owner can read. The file appears
 // once it is complete and durable.
-func (c *Catalog) ExportToFile(ctx context.Context, name, storeName, path string) (summary Summary, err error) {
+func (c *Catalog) ExportToFile(ctx context.Context, name string, options ExportOptions, path string) (result ExportResult, err error) {
 	if status, err := os.Stat(path); err == nil && !status.Mode().IsRegular() {
 		// A rename would replace a device or FIFO, such as /dev/null.
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
-			return summary, err
+			return result, err
 		}
-		summary, err = c.ExportRecording(ctx, name, storeName, file)
-		return summary, errors.Join(err, file.Close())
+		result, err = c.ExportRecording(ctx, name, options, file)
+		return result, errors.Join(err, file.Close())
 	}
 	err = atomicfile.WriteWith(path, privateFileMode, func(file *os.File) error {
-		summary, err = c.ExportRecording(ctx, name, storeName, emptyFile{file})
+		result, err = c.ExportRecording(ctx, name, options, emptyFile{file})
 		return err
 	})
-	return summary, err
+	return result, err
 }
 
 // CopyReport is the result of verifying one copy of a recording.

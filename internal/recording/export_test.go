@@ -24,14 +24,14 @@ func TestEveryStoreExportsTheSameBytesOnItsOwn(t *testing.T) {
 	f.StopStore(2)
 	f.saveRun("run", 1)
 	var expected bytes.Buffer
-	_, err := f.newCatalog().ExportRecording(f.ctx, "run", "", &expected)
+	_, err := f.newCatalog().ExportRecording(f.ctx, "run", ExportOptions{}, &expected)
 	requireNoError(t, err)
 	_, reports, err := f.newCatalog().VerifyRecording(f.ctx, "run")
 	requireNoError(t, err)
 	requireEqual(t, "whether each copy is intact", []bool{reports[0].Err == nil, reports[1].Err == nil, reports[2].Err == nil}, []bool{true, true, false})
 
 	directory, storeNames := t.TempDir(), f.client.GetStoreNames()
-	_, err = f.newCatalog().ExportToFile(f.ctx, "run", storeNames[2], filepath.Join(directory, "export"))
+	_, err = f.newCatalog().ExportToFile(f.ctx, "run", ExportOptions{StoreName: storeNames[2]}, filepath.Join(directory, "export"))
 	requireError(t, err, storeNames[2])
 	files, _ := os.ReadDir(directory)
 	requireEqual(t, "file count after a failed export", len(files), 0)
@@ -42,7 +42,7 @@ func TestEveryStoreExportsTheSameBytesOnItsOwn(t *testing.T) {
 		f.StopStore((index + 1) % 3)
 		f.StopStore((index + 2) % 3)
 		var actual bytes.Buffer
-		_, err := f.newCatalog().ExportRecording(f.ctx, "run", storeName, &actual)
+		_, err := f.newCatalog().ExportRecording(f.ctx, "run", ExportOptions{StoreName: storeName}, &actual)
 		requireNoError(t, err)
 		requireEqual(t, "export from "+storeName, actual.Bytes(), expected.Bytes())
 		f.StartStore((index + 1) % 3)
@@ -59,7 +59,9 @@ func newTestSource() (*eventtest.Process, *memorySource) {
 
 func encodeArchive(t testing.TB, manifest *sealedManifest, source source) []byte {
 	var output bytes.Buffer
-	requireNoError(t, writeArchive(context.Background(), &output, manifest, source))
+	size, err := writeArchive(context.Background(), &output, manifest, source)
+	requireNoError(t, err)
+	requireEqual(t, "size", size, int64(output.Len()))
 	return output.Bytes()
 }
 
@@ -90,7 +92,7 @@ func TestImportNeedsNoStores(t *testing.T) {
 	requireScript(FormatID(summary.Recording))
 
 	var exported bytes.Buffer
-	_, err = catalog.ExportRecording(t.Context(), "test", "", &exported)
+	_, err = catalog.ExportRecording(t.Context(), "test", ExportOptions{}, &exported)
 	requireNoError(t, errors.Join(err, catalog.PinRun(t.Context(), "test"), catalog.MarkFailed(t.Context(), "test")))
 	requireEqual(t, "export of the import", exported.Bytes(), content)
 	statuses, err := catalog.ListRuns(t.Context(), Filter{})
@@ -218,10 +220,10 @@ func TestExportToAFileEqualsExportToAStream(t *testing.T) {
 		f.saveStream("run", newStream(fmt.Sprint("host-", index), newScript(log, "script", index, 0)))
 	}
 	var expected bytes.Buffer
-	_, err := f.newCatalog().ExportRecording(f.ctx, "run", "", &expected)
+	_, err := f.newCatalog().ExportRecording(f.ctx, "run", ExportOptions{}, &expected)
 	requireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "export")
-	_, err = f.newCatalog().ExportToFile(f.ctx, "run", "", path)
+	_, err = f.newCatalog().ExportToFile(f.ctx, "run", ExportOptions{}, path)
 	requireNoError(t, err)
 	actual, err := os.ReadFile(path)
 	requireNoError(t, err)

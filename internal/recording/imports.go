@@ -120,7 +120,8 @@ func (c *Catalog) ImportFile(ctx context.Context, path string) (Summary, error) 
 	}
 	err = atomicfile.WriteWith(c.imports.getPath(summary.Recording, archiveExtension), privateFileMode, func(file *os.File) error {
 		// Copying verifies again, so a file that changes meanwhile is not imported.
-		return writeArchive(ctx, emptyFile{file}, opened.manifest, opened.source)
+		_, err := writeArchive(ctx, emptyFile{file}, opened.manifest, opened.source)
+		return err
 	})
 	if err != nil {
 		return Summary{}, err

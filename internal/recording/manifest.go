@@ -50,6 +50,8 @@ type Manifest struct {
 	Peers     []string       `json:"peers"`
 	Scripts   []event.Script `json:"scripts"`
 	Processes []ProcessEntry `json:"processes"`
+	// OmittedScriptCount is the number of scripts that an export of selected scripts left out.
+	OmittedScriptCount int `json:"omitted_script_count,omitempty"`
 }
 
 // StreamKey names a stream.

@@ -66,6 +66,10 @@ func (c *Catalog) OpenRecording(ctx context.Context, name string) (*Recording, e
 	if err != nil {
 		return nil, err
 	}
+	if omittedCount := opened.manifest.OmittedScriptCount; omittedCount > 0 {
+		c.notify("recording %s is an export of %d of %d scripts; the others are hidden components in it",
+			FormatID(opened.ID), len(opened.manifest.Scripts), len(opened.manifest.Scripts)+omittedCount)
+	}
 	opened.requestPublishedPack(ctx)
 	return opened, nil
 }

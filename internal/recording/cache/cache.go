@@ -84,6 +84,18 @@ func (c *Cache) AddBlob(hash event.Hash, content []byte) {
 // CountAddedBytes accounts for a file that the caller wrote to the directory of a recording.
 func (c *Cache) CountAddedBytes(size int64) { c.addedByteCount.Add(size) }
 
+// CreateScratchFile returns a file that has no name, so that nothing remains after it is closed.
+func (c *Cache) CreateScratchFile() (*os.File, error) {
+	if err := os.MkdirAll(c.directory, privateDirectoryMode); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(c.directory, "scratch-")
+	if err == nil {
+		_ = os.Remove(file.Name())
+	}
+	return file, err
+}
+
 // ErrHashMismatch reports bytes that are not the ones that were saved.
 var ErrHashMismatch = errors.New("content does not match its hash")
 
