@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
+	"reprise/internal/recording/retention"
 )
 
 func init() { registerCommand(newLsCommand) }
@@ -35,7 +36,7 @@ its scripts succeeded and it has no gap.
 		if err != nil {
 			return err
 		}
-		statuses, err := catalog.ListRuns(ctx, filter)
+		statuses, err := retention.ListRuns(ctx, catalog, filter)
 		if err != nil {
 			return err
 		}
@@ -69,7 +70,7 @@ type runRecord struct {
 	StoredBytes  uint64     `json:"stored_bytes"`
 }
 
-func writeRunRecords(output io.Writer, statuses []recording.RunStatus) error {
+func writeRunRecords(output io.Writer, statuses []retention.Status) error {
 	records := make([]runRecord, len(statuses))
 	for index := range statuses {
 		status, record := &statuses[index], &records[index]
@@ -92,7 +93,7 @@ func writeRunRecords(output io.Writer, statuses []recording.RunStatus) error {
 	return display.WriteJSONLines(output, records...)
 }
 
-func getRunState(status *recording.RunStatus) string {
+func getRunState(status *retention.Status) string {
 	switch {
 	case status.IsFailed():
 		return "failed"
@@ -105,7 +106,7 @@ func getRunState(status *recording.RunStatus) string {
 	}
 }
 
-func writeRunTable(output io.Writer, statuses []recording.RunStatus) error {
+func writeRunTable(output io.Writer, statuses []retention.Status) error {
 	table := display.NewTable(output, "RUN", "RECORDING", "STARTED", "DURATION", "STATE", "PROCESSES", "GAPS", "SIZE", "EXPIRES", "HOSTS")
 	for index := range statuses {
 		status, id := &statuses[index], "-"
@@ -119,7 +120,7 @@ func writeRunTable(output io.Writer, statuses []recording.RunStatus) error {
 	return table.Flush()
 }
 
-func formatExpiry(status *recording.RunStatus) string {
+func formatExpiry(status *retention.Status) string {
 	switch {
 	case status.IsImported:
 		return "never (imported)"

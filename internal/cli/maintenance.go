@@ -16,6 +16,7 @@ import (
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
+	"reprise/internal/recording/retention"
 	"reprise/internal/storage/quorum"
 )
 
@@ -32,15 +33,14 @@ func newStoreCatalog(configuration *config.Config, storeName string, client *quo
 
 // runStoreMaintenance seals, repacks, indexes and expires runs beside one store until ctx ends.
 func runStoreMaintenance(ctx context.Context, configuration *config.Config, storeName string, client *quorum.Client, logger *slog.Logger) {
-	maintainer := recording.NewMaintainer(newStoreCatalog(configuration, storeName, client), storeName, logger)
-	maintainer.Deriver = &recording.Deriver{
+	deriver := &recording.Deriver{
 		GetName: func(runs []string) string {
 			inference, _ := loadInferenceConfig() // the child process reports an invalid file
 			return (&causal.Options{Config: inference, Runs: runs}).GetFileName()
 		},
 		BuildFile: func(ctx context.Context, id event.Hash) error { return runIndexProcess(ctx, storeName, id) },
 	}
-	maintainer.RunPasses(ctx)
+	retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), deriver, storeName, logger).RunPasses(ctx)
 }
 
 // runIndexProcess builds an index in a child process of low priority. A build decodes what

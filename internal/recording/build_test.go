@@ -12,6 +12,7 @@ import (
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/recordingtest"
 )
 
 func TestRecordingHasTheProcessesAndEventsThatWereSaved(t *testing.T) {
@@ -23,7 +24,7 @@ func TestRecordingHasTheProcessesAndEventsThatWereSaved(t *testing.T) {
 	second := shell.WaitChild(first).ExecProgram("bash").ForkChild().ExitProcess(0)
 	shell.ExitProcess(1)
 
-	opened := openStreams(t, newLocalCatalog(t), newStream("a", shell, second, grandchild, first))
+	opened := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", shell, second, grandchild, first))
 	requireEqual(t, "names", listNames(opened), []string{"deploy", "deploy/1", "deploy/1/1", "deploy/2"})
 	requireEqual(t, "processes", opened.ListProcesses(), log.ListProcesses())
 	for index := range log.ListProcesses() {
@@ -49,13 +50,13 @@ func TestSpansAndGapsCoverEveryEventOnce(t *testing.T) {
 		}
 		script.ExitProcess(0)
 		isSaved := make([]bool, len(script.Events))
-		streams := []*streamBuilder{{name: "a"}, {name: "b"}, {name: "c"}}
+		streams := []*recordingtest.StreamBuilder{{Name: "a"}, {Name: "b"}, {Name: "c"}}
 		for _, stream := range streams {
-			stream.addScript(script)
+			stream.AddScript(script)
 			for range rapid.IntRange(0, 3).Draw(generator, "range count") {
 				first := rapid.IntRange(0, len(isSaved)).Draw(generator, "first")
 				next := min(len(isSaved), first+rapid.IntRange(0, 60).Draw(generator, "length"))
-				stream.addEvents(script, first, next, rapid.IntRange(1, 9).Draw(generator, "segment length"))
+				stream.AddEvents(script, first, next, rapid.IntRange(1, 9).Draw(generator, "segment length"))
 				for index := first; index < next; index++ {
 					isSaved[index] = true
 				}
@@ -105,9 +106,9 @@ func checkCoverage(t *rapid.T, opened *Recording, script *eventtest.Process, isS
 func TestSavedEventsReplaceAnotherStreamsGap(t *testing.T) {
 	complete := eventtest.NewLog().AddScript("script", "10.0.0.1").WritePayload(1, "a").WritePayload(1, "b").WritePayload(1, "c").ExitProcess(0)
 	incomplete := eventtest.NewLog().AddScript("script", "10.0.0.1").AddGap(event.GapOverflow, 3).ExitProcess(0)
-	partial := (&streamBuilder{name: "b"}).addEvents(complete, 5, 7, 1)
+	partial := (&recordingtest.StreamBuilder{Name: "b"}).AddEvents(complete, 5, 7, 1)
 
-	opened := openStreams(t, newLocalCatalog(t), newStream("a", incomplete), partial)
+	opened := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", incomplete), partial)
 	requireEqual(t, "gaps", opened.ListProcesses()[0].Gaps, []event.Gap{
 		{Kind: event.GapOverflow, EventIndex: 3, FirstAccess: 2, AccessCount: 1},
 		{Kind: event.GapOverflow, EventIndex: 7, FirstAccess: 4, AccessCount: 1},
@@ -132,7 +133,7 @@ func TestEveryMissingProcessIsAGap(t *testing.T) {
 	parent.EnterAccess(unix.SYS_FORK, nil).ExitAccess(4242, nil).ExitProcess(0)
 	silent, refused := log.AddScript("silent", "10.0.0.1"), log.AddScript("refused", "10.0.0.1")
 	unregistered := log.AddScript("other", "10.0.0.1").ExitProcess(0)
-	stream := newStream("a", parent).addScript(silent).addScript(refused).addEvents(unregistered, 1, len(unregistered.Events), 9).addSegment(segment.Metadata{
+	stream := recordingtest.NewStream("a", parent).AddScript(silent).AddScript(refused).AddEvents(unregistered, 1, len(unregistered.Events), 9).AddSegment(segment.Metadata{
 		Refusals:     []segment.Refusal{{Script: *refused.Script, Reason: "no quorum"}},
 		LostChildren: []segment.LostChildren{{Script: parent.Key.Script, Count: 3}},
 	})
@@ -160,7 +161,7 @@ func TestWaitBelongsToTheLatestChildWithItsPID(t *testing.T) {
 		parent.EnterAccess(unix.SYS_FORK, nil).ExitAccess(77, eventtest.NewBuffers(event.RoleChild, []byte{2 + number, 0, 0, 0}))
 		parent.EnterAccess(unix.SYS_WAIT4, nil, -1, 1).ExitAccess(77, eventtest.NewBuffers(event.RoleStruct, []byte{0, 1 + number, 0, 0}))
 	}
-	processes := openStreams(t, newLocalCatalog(t), newStream("a", parent)).ListProcesses()
+	processes := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", parent)).ListProcesses()
 	requireEqual(t, "wait statuses", []int64{processes[1].WaitStatus, processes[2].WaitStatus}, []int64{1 << 8, 2 << 8})
 }
 
@@ -181,7 +182,7 @@ func TestOnlyScriptsThatAreKnownToHaveFailedCount(t *testing.T) {
 		script := eventtest.NewLog().AddScript("script", "10.0.0.1")
 		child := script.ForkChild().ExitProcess(9)
 		testCase.endScript(script)
-		summary := (&memorySource{streams: []*streamBuilder{newStream("a", script, child)}}).sealSource(t).computeSummary()
+		summary := (&memorySource{streams: []*recordingtest.StreamBuilder{recordingtest.NewStream("a", script, child)}}).sealSource(t).computeSummary()
 		requireEqual(t, name+": failed and succeeded", []bool{summary.HasFailed, summary.HasSucceeded}, []bool{testCase.hasFailed, testCase.hasSucceeded})
 	}
 }
@@ -192,7 +193,7 @@ func TestScriptNamesAreUniqueAndSafeInPaths(t *testing.T) {
 	for _, name := range []string{"sync", "sync", "sync-2", "sync", "../etc/x", "..", "a\x1b[0m"} {
 		scripts = append(scripts, log.AddScript(name, "10.0.0.1").ExitProcess(0))
 	}
-	requireEqual(t, "names", listNames(openStreams(t, newLocalCatalog(t), newStream("a", scripts...))),
+	requireEqual(t, "names", listNames(openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", scripts...))),
 		[]string{"sync", "sync-3", "sync-2", "sync-4", ".._etc_x", "script", "a_[0m"})
 }
 
@@ -201,7 +202,7 @@ func TestNamesOfLongForkChainsAreBounded(t *testing.T) {
 	for range maxProcessNameLength {
 		processes = append(processes, processes[len(processes)-1].ForkChild())
 	}
-	manifest := (&memorySource{streams: []*streamBuilder{newStream("a", processes...)}}).sealSource(t)
+	manifest := (&memorySource{streams: []*recordingtest.StreamBuilder{recordingtest.NewStream("a", processes...)}}).sealSource(t)
 	requireEqual(t, "process count", len(manifest.Processes), len(processes))
 	for _, process := range manifest.Processes {
 		if len(process.Name) > maxProcessNameLength || !strings.HasPrefix(process.Name, "daemon") {
@@ -215,7 +216,7 @@ func TestManifestListsABoundedNumberOfImpliedGaps(t *testing.T) {
 	for range 3 * maxImpliedGapCount {
 		script.AddInput(event.CallPreempt, 0, nil)
 	}
-	opened := openStreams(t, newLocalCatalog(t), newStream("a", script.ExitProcess(0)))
+	opened := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", script.ExitProcess(0)))
 	requireEqual(t, "gap count", len(opened.ListProcesses()[0].Gaps), maxImpliedGapCount+1)
 	requireSameEvents(t, readEvents(t, opened, 0), script.Events)
 }
@@ -224,11 +225,11 @@ func TestManifestIsDeterministic(t *testing.T) {
 	log := eventtest.NewLog()
 	var processes []*eventtest.Process
 	for range 20 {
-		script := newScript(log, "same", 1, 0)
+		script := recordingtest.NewScript(log, "same", 1, 0)
 		script.Script.StartTime = eventtest.StartTime
 		processes = append(processes, script, script.ForkChild(), script.ForkChild())
 	}
-	source := &memorySource{streams: []*streamBuilder{newStream("a", processes...), newStream("b", processes[:30]...)}}
+	source := &memorySource{streams: []*recordingtest.StreamBuilder{recordingtest.NewStream("a", processes...), recordingtest.NewStream("b", processes[:30]...)}}
 	expected := source.sealSource(t).id
 	for range 10 {
 		requireEqual(t, "ID", source.sealSource(t).id, expected)
@@ -241,7 +242,7 @@ func TestChildInsideLostEventsIsAGap(t *testing.T) {
 	script.WaitChild(script.ForkChild().ExitProcess(0))
 	nextSavedIndex := len(script.Events)
 	script.ExitProcess(0)
-	stream := (&streamBuilder{name: "a"}).addScript(script).addEvents(script, 0, firstLostIndex, 10).addEvents(script, nextSavedIndex, len(script.Events), 10)
+	stream := (&recordingtest.StreamBuilder{Name: "a"}).AddScript(script).AddEvents(script, 0, firstLostIndex, 10).AddEvents(script, nextSavedIndex, len(script.Events), 10)
 	opened := openStreams(t, newLocalCatalog(t), stream)
 	requireEqual(t, "names", listNames(opened), []string{"script", "script/lost"})
 	gaps := opened.ListProcesses()[1].Gaps

@@ -7,11 +7,12 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/recordingtest"
 )
 
 func TestCacheIsPrivate(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "cache")
-	opened := openStreams(t, NewCatalog(Options{CacheDirectory: root}), newStream("a", newScript(eventtest.NewLog(), "script", 1, 0)))
+	opened := openStreams(t, NewCatalog(Options{CacheDirectory: root}), recordingtest.NewStream("a", recordingtest.NewScript(eventtest.NewLog(), "script", 1, 0)))
 	_, err := opened.GetCacheDirectory()
 	requireNoError(t, err)
 	opened.catalog.cache.AddBlob(event.Hash{}, nil)

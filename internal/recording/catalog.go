@@ -58,7 +58,6 @@ type timeouts struct {
 	// silence is how long a stream must not grow before its host counts as lost.
 	silence time.Duration
 	lag     time.Duration // for one store to catch up with the other two
-	probe   time.Duration // for the status of a store, after which the others maintain its runs
 }
 
 // Catalog finds, seals and manages recordings. It is safe for concurrent use.
@@ -85,12 +84,14 @@ func NewCatalog(options Options) *Catalog {
 		cache: cache.New(options.CacheDirectory, options.CacheSize),
 		timeouts: timeouts{
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
-			probe: time.Second,
 		},
 		downloadSlots:      make(chan struct{}, maxDownloadCount),
 		checkpointInterval: checkpointInterval, largeRunSize: defaultLargeRunSize, repackCoreCount: runtime.GOMAXPROCS(0),
 	}
 }
+
+// GetOptions returns the options of NewCatalog.
+func (c *Catalog) GetOptions() Options { return c.options }
 
 // FormatID returns the prefix of a recording ID that is shown to people.
 func FormatID[T Hash | event.Hash](id T) string { return event.Hash(id).String()[:shortIDLength] }

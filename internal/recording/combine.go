@@ -20,7 +20,7 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 	if err != nil {
 		return Summary{}, err
 	}
-	runs, err := c.getMemberRuns(ctx, name, runNames)
+	runs, err := c.GetMemberRuns(ctx, name, runNames)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -44,13 +44,14 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 
 // confirmCombinationKept follows a seal of runs. The summary of a failed combination keeps them, unless an expiry has already decided.
 func (c *Catalog) confirmCombinationKept(ctx context.Context, summary *Summary, runs []*quorum.Run) error {
-	if !summary.isFailedCombination() {
+	if !summary.IsFailedCombination() {
 		return nil
 	}
 	return forEach(ctx, len(runs), func(ctx context.Context, index int) error { return c.client.ConfirmKept(ctx, runs[index]) })
 }
 
-func (s Summary) isFailedCombination() bool { return len(s.Runs) > 1 && s.HasFailed }
+// IsFailedCombination reports whether the recording combines runs, in one of which a script failed.
+func (s Summary) IsFailedCombination() bool { return len(s.Runs) > 1 && s.HasFailed }
 
 // selectRuns returns the sorted names of the runs to combine, and whether name is none of them.
 func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (runNames []string, isAlias bool, err error) {

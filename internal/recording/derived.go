@@ -19,7 +19,7 @@ const (
 	readAheadCount = 16
 )
 
-// Deriver tells a Maintainer how to compute the derived file of a recording.
+// Deriver tells a Publisher how to compute the derived file of a recording.
 type Deriver struct {
 	// GetName returns the name of the file, which must change with anything but the
 	// recording that its content depends on.

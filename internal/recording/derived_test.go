@@ -17,29 +17,29 @@ import (
 
 func TestDerivedFileIsPublishedOnceAndFetchedByChunk(t *testing.T) {
 	f := startFixture(t)
-	f.saveRun("failed", 1)
-	f.saveRun("passed", 0)
+	f.SaveRun("failed", 1)
+	f.SaveRun("passed", 0)
 	content := make([]byte, 3*derivedChunkSize+100)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	catalog, buildCount, buildErr := f.newCatalog(), 0, errors.New("out of memory")
 	catalog.largeRunSize = 0
-	maintainer := NewMaintainer(catalog, selectStore(f.client.GetStoreNames(), "failed"), slog.New(slog.DiscardHandler))
-	maintainer.Deriver = &Deriver{
+	deriver := &Deriver{
 		GetName: func([]string) string { return "index" },
 		BuildFile: func(_ context.Context, id event.Hash) error {
 			buildCount++
 			return errors.Join(buildErr, os.WriteFile(filepath.Join(catalog.cache.GetRecordingDirectory(id), "derived", "index"), content, 0o600))
 		},
 	}
-	f.runMaintenance(eventtest.StartTime, nil) // seals the runs
-	if err := runPassAndPublish(f.ctx, maintainer, eventtest.StartTime); !errors.Is(err, buildErr) {
+	publisher := NewPublisher(catalog, deriver, slog.New(slog.DiscardHandler))
+	requireNoError(t, f.sealAndPublish(publisher, "passed", eventtest.StartTime))
+	if err := f.sealAndPublish(publisher, "failed", eventtest.StartTime); !errors.Is(err, buildErr) {
 		t.Fatalf("error is %v, expected %v", err, buildErr)
 	}
-	requireNoError(t, runPassAndPublish(f.ctx, maintainer, eventtest.StartTime))
+	requireNoError(t, f.sealAndPublish(publisher, "failed", eventtest.StartTime))
 	requireEqual(t, "builds before the retry interval", buildCount, 1)
 	buildErr = nil
 	for range 2 {
-		requireNoError(t, runPassAndPublish(f.ctx, maintainer, eventtest.StartTime.Add(deriveRetryInterval)))
+		requireNoError(t, f.sealAndPublish(publisher, "failed", eventtest.StartTime.Add(deriveRetryInterval)))
 	}
 	requireEqual(t, "builds", buildCount, 2)
 

@@ -2,30 +2,20 @@ package recording
 
 import (
 	"testing"
-	"time"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
-	"reprise/internal/storage/store/storetest"
 )
 
-// saveAsAgent saves a stream with the certificate of the named agent.
-func (f *fixture) saveAsAgent(agent, run string, stream *streamBuilder) {
-	asAgent := *f
-	asAgent.client = f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: f.IssueIdentity(agent, pki.RoleAgent), Timeout: storetest.Timeout})
-	asAgent.saveStream(run, stream)
-}
-
-func TestStreamOfAnotherAgentShowsItsOriginAndExpiresNothing(t *testing.T) {
+func TestStreamOfAnotherAgentShowsItsOrigin(t *testing.T) {
 	f, log := startFixture(t), eventtest.NewLog()
-	original, added := newScript(log, "original", 1, 0), newScript(log, "added", 1, 0)
+	original, added := recordingtest.NewScript(log, "original", 1, 0), recordingtest.NewScript(log, "added", 1, 0)
 	added.Script.Agent = "host-1"
-	backdated := &streamBuilder{name: "stream", time: testEndTime.Add(-2 * testRetention)}
-	f.saveAsAgent("host-1", "run", newStream("stream", original))
-	f.saveAsAgent("host-2", "run", backdated.addScript(added).addEvents(added, 0, len(added.Events), 10))
-	f.runMaintenance(testEndTime.Add(testRetention-time.Second), nil)
+	f.SaveAsAgent("host-1", "run", recordingtest.NewStream("stream", original))
+	f.SaveAsAgent("host-2", "run", recordingtest.NewStream("stream", added))
 	opened := f.openRecording(f.newCatalog(), "run")
 	processes := opened.ListProcesses()
 	requireEqual(t, "agents", []string{processes[0].Script.Agent, processes[1].Script.Agent}, []string{"host-1", "host-2"})
@@ -39,10 +29,10 @@ func TestUndecodableStreamOfAnotherAgentCanBeExcluded(t *testing.T) {
 		"body":   func(stored *quorum.Segment) { stored.Data = nil },
 	} {
 		log := eventtest.NewLog()
-		original, added := newScript(log, "original", 1, 1), newStream("stream", newScript(log, "added", 1, 0))
-		damage(&added.segments[1])
-		f.saveAsAgent("host-1", run, newStream("stream", original))
-		f.saveAsAgent("host-2", run, added)
+		original, added := recordingtest.NewScript(log, "original", 1, 1), recordingtest.NewStream("stream", recordingtest.NewScript(log, "added", 1, 0))
+		damage(&added.Segments[1])
+		f.SaveAsAgent("host-1", run, recordingtest.NewStream("stream", original))
+		f.SaveAsAgent("host-2", run, added)
 		catalog := f.newCatalog()
 		catalog.client = f.NewClient(pki.RoleReader)
 		_, err := catalog.OpenRecording(f.ctx, run)

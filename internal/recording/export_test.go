@@ -16,13 +16,14 @@ import (
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
 )
 
 func TestEveryStoreExportsTheSameBytesOnItsOwn(t *testing.T) {
 	f := startFixture(t)
 	f.StopStore(2)
-	f.saveRun("run", 1)
+	f.SaveRun("run", 1)
 	var expected bytes.Buffer
 	_, err := f.newCatalog().ExportRecording(f.ctx, "run", ExportOptions{}, &expected)
 	requireNoError(t, err)
@@ -52,9 +53,9 @@ func TestEveryStoreExportsTheSameBytesOnItsOwn(t *testing.T) {
 
 func newTestSource() (*eventtest.Process, *memorySource) {
 	log := eventtest.NewLog()
-	script := newScript(log, "script", 1, 1)
+	script := recordingtest.NewScript(log, "script", 1, 1)
 	other := log.AddScript("other", "10.0.0.2").AddGap(event.GapOverflow, 2)
-	return script, &memorySource{streams: []*streamBuilder{newStream("a", script), newStream("b", other, other.ForkChild())}, blobs: log}
+	return script, &memorySource{streams: []*recordingtest.StreamBuilder{recordingtest.NewStream("a", script), recordingtest.NewStream("b", other, other.ForkChild())}, blobs: log}
 }
 
 func encodeArchive(t testing.TB, manifest *sealedManifest, source source) []byte {
@@ -81,9 +82,9 @@ func TestImportNeedsNoStores(t *testing.T) {
 		requireNoError(t, err)
 		defer opened.Close()
 		requireSameEvents(t, readEvents(t, opened, 0), script.Events)
-		code, err := opened.ReadBlob(t.Context(), sha256.Sum256([]byte(testCode)))
+		code, err := opened.ReadBlob(t.Context(), sha256.Sum256([]byte(recordingtest.Code)))
 		requireNoError(t, err)
-		requireEqual(t, "code", string(code), testCode)
+		requireEqual(t, "code", string(code), recordingtest.Code)
 	}
 	requireScript(path)
 	summary, err := catalog.ImportFile(t.Context(), path)
@@ -201,14 +202,14 @@ func FuzzManifest(f *testing.F) {
 func FuzzSealSegment(f *testing.F) {
 	_, original := newTestSource()
 	for _, stream := range original.streams {
-		for _, stored := range stream.segments {
+		for _, stored := range stream.Segments {
 			f.Add(slices.Concat(stored.Metadata, stored.Data))
 		}
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		stored := quorum.Segment{Data: encoded}
 		if _, err := segment.DecodeHeader(encoded); err == nil {
-			source := &memorySource{streams: append(slices.Clone(original.streams), &streamBuilder{name: "c", segments: []quorum.Segment{stored}})}
+			source := &memorySource{streams: append(slices.Clone(original.streams), &recordingtest.StreamBuilder{Name: "c", Segments: []quorum.Segment{stored}})}
 			readEverything(t, &resolved{manifest: source.sealSource(t), source: source})
 		}
 	})
@@ -217,7 +218,7 @@ func FuzzSealSegment(f *testing.F) {
 func TestExportToAFileEqualsExportToAStream(t *testing.T) {
 	f, log := startFixture(t), eventtest.NewLog()
 	for index := range 2 * runConcurrency {
-		f.saveStream("run", newStream(fmt.Sprint("host-", index), newScript(log, "script", index, 0)))
+		f.SaveStream("run", recordingtest.NewStream(fmt.Sprint("host-", index), recordingtest.NewScript(log, "script", index, 0)))
 	}
 	var expected bytes.Buffer
 	_, err := f.newCatalog().ExportRecording(f.ctx, "run", ExportOptions{}, &expected)

@@ -17,8 +17,8 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-// listedPrefixes select the records whose data a listing needs.
-var listedPrefixes = []string{summaryPrefix, aliasPrefix}
+// ListedPrefixes select the records whose data a listing needs.
+var ListedPrefixes = []string{summaryPrefix, aliasPrefix}
 
 // silentRunAge is how old the last segment of a run with an unfinished process is before a
 // listing, which does not wait for heartbeats, stops calling the run running.
@@ -36,8 +36,8 @@ type RunStatus struct {
 	IsImported bool
 	// IsAlias says that the name stands for a combination of the runs in Summary.Runs.
 	IsAlias bool
-	// ExpiryTime is zero if the run is kept.
-	ExpiryTime time.Time
+	// Combinations are the recordings that include this run and others.
+	Combinations []Summary
 }
 
 // IsFailed reports whether a script failed or someone marked the run.
@@ -114,7 +114,7 @@ func (c *Catalog) listStoredRuns(ctx context.Context, filter *Filter) ([]RunStat
 	var statuses []RunStatus
 	var hasSaveFailed atomic.Bool
 	warnOnce := sync.OnceFunc(func() { c.notify("too few stores are up and caught up: the listing may lack runs and events") })
-	err := c.client.ScanRuns(ctx, listedPrefixes, func(runs []*quorum.Run, isVerified bool) {
+	err := c.client.ScanRuns(ctx, ListedPrefixes, func(runs []*quorum.Run, isVerified bool) {
 		if !isVerified {
 			warnOnce()
 		}
@@ -137,26 +137,32 @@ func (c *Catalog) listStoredRuns(ctx context.Context, filter *Filter) ([]RunStat
 
 // getRunStatus returns the zero RunStatus for a run that has neither streams nor an alias.
 func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFailed *atomic.Bool) (RunStatus, error) {
-	status := newRunStatus(run)
-	if status.Summary, status.IsAlias = findAlias(run); status.IsAlias {
-		status.IsSealed = true
+	status := DescribeRun(run)
+	if alias, isAlias := FindAlias(run); isAlias {
+		status.Summary, status.IsAlias, status.IsSealed = alias, true, true
 		return status, nil
 	}
 	if len(run.Streams) == 0 {
 		return RunStatus{}, nil
 	}
-	summaries := listSummaries(run, summaryPrefix)
-	if status.Summary, status.IsSealed = findFinalSummary(summaries, hashSnapshot([]*quorum.Run{run})); !status.IsSealed {
+	if !status.IsSealed {
 		if err := c.summarizeUnsealed(ctx, run, &status, hasSaveFailed); err != nil {
 			return RunStatus{}, err
 		}
 	}
-	status.ExpiryTime = getExpiryTime(&status, summaries, c.options.Retention)
 	return status, nil
 }
 
-func newRunStatus(run *quorum.Run) RunStatus {
-	return RunStatus{Name: run.Name, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned}
+// DescribeRun returns what the records of a run say. The Summary is zero unless the run is sealed.
+func DescribeRun(run *quorum.Run) RunStatus {
+	status, summaries := RunStatus{Name: run.Name, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned}, listSummaries(run, summaryPrefix)
+	status.Summary, status.IsSealed = findFinalSummary(summaries, HashRun(run))
+	for _, summary := range summaries {
+		if len(summary.Runs) > 1 {
+			status.Combinations = append(status.Combinations, summary)
+		}
+	}
+	return status
 }
 
 // summarizeUnsealed scans a run without waiting, and seals it if all its processes have ended.

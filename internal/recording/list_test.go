@@ -7,14 +7,15 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/recordingtest"
 )
 
 func TestListingDescribesRunsThatNobodySealed(t *testing.T) {
 	f := startFixture(t)
 	log := eventtest.NewLog()
-	f.saveStream("passed", newStream("first", newScript(log, "passed", 1, 0)))
-	f.saveStream("failed", newStream("first", newScript(log, "failed", 1, 3)))
-	f.saveStream("unfinished", newStream("first", log.AddScript("unfinished", "10.0.0.1").AddGap(event.GapOverflow, 1)))
+	f.SaveStream("passed", recordingtest.NewStream("first", recordingtest.NewScript(log, "passed", 1, 0)))
+	f.SaveStream("failed", recordingtest.NewStream("first", recordingtest.NewScript(log, "failed", 1, 3)))
+	f.SaveStream("unfinished", recordingtest.NewStream("first", log.AddScript("unfinished", "10.0.0.1").AddGap(event.GapOverflow, 1)))
 	statuses, err := f.newCatalog().ListRuns(f.ctx, Filter{})
 	requireNoError(t, err)
 	var rows []string
@@ -35,8 +36,8 @@ func TestFilters(t *testing.T) {
 	for index := range 2 * maxSummaryPeerCount {
 		scanner.ConnectSocket(3, "10.0.0.1:40000", fmt.Sprintf("10.1.0.%d:22", index))
 	}
-	f.saveStream("cron/scan", newStream("first", scanner.SetTime(30*time.Second).ExitProcess(0)))
-	f.saveStream("deploy", newStream("first", newScript(log, "deploy", 1, 1)))
+	f.SaveStream("cron/scan", recordingtest.NewStream("first", scanner.SetTime(30*time.Second).ExitProcess(0)))
+	f.SaveStream("deploy", recordingtest.NewStream("first", recordingtest.NewScript(log, "deploy", 1, 1)))
 
 	catalog, scan, deploy := f.newCatalog(), []string{"cron/scan"}, []string{"deploy"}
 	for _, testCase := range []struct {
@@ -55,8 +56,8 @@ func TestFilters(t *testing.T) {
 		{Filter{Peers: []string{":6379"}}, deploy},
 		{Filter{Peers: []string{"10.0.0.0/24"}}, deploy},
 		{Filter{Until: eventtest.StartTime.Add(time.Second)}, scan},
-		{Filter{Since: testEndTime}, []string{"cron/scan", "deploy"}},
-		{Filter{Since: testEndTime.Add(time.Second)}, nil},
+		{Filter{Since: recordingtest.EndTime}, []string{"cron/scan", "deploy"}},
+		{Filter{Since: recordingtest.EndTime.Add(time.Second)}, nil},
 	} {
 		requireEqual(t, fmt.Sprintf("result of %+v", testCase.filter), f.listRunNames(catalog, testCase.filter), testCase.expected)
 	}
@@ -66,7 +67,7 @@ func TestCombinedRuns(t *testing.T) {
 	f := startFixture(t)
 	log, catalog := eventtest.NewLog(), f.newCatalog()
 	for _, run := range []string{"cron-1", "cron-2", "manual"} {
-		f.saveStream(run, newStream("first", newScript(log, "sync", 1, 0)))
+		f.SaveStream(run, recordingtest.NewStream("first", recordingtest.NewScript(log, "sync", 1, 0)))
 	}
 	combined, err := catalog.CombineRuns(f.ctx, "incident", Filter{RunPattern: "cron-*"})
 	requireNoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/recordingtest"
 )
 
 // newLongScript returns a script of several blocks with an overflow gap in the middle.
@@ -27,7 +28,7 @@ func newLongScript(log *eventtest.Log, name string) *eventtest.Process {
 
 func TestSeekStartsWithinOneBlockBeforeItsTarget(t *testing.T) {
 	script := newLongScript(eventtest.NewLog(), "script")
-	opened := openStreams(t, newLocalCatalog(t), newStream("a", script))
+	opened := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", script))
 	for target := 0; target < len(script.Events); target += 1021 {
 		e := script.Events[target]
 		if e.Kind == event.KindExit {
@@ -47,7 +48,7 @@ func TestSeekStartsWithinOneBlockBeforeItsTarget(t *testing.T) {
 
 func TestSeekIntoAGapReturnsTheGap(t *testing.T) {
 	script := newLongScript(eventtest.NewLog(), "script")
-	opened := openStreams(t, newLocalCatalog(t), newStream("a", script))
+	opened := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", script))
 	reader, err := opened.OpenEventsAt(t.Context(), 0, script.Gaps[0].FirstAccess+50)
 	requireNoError(t, err)
 	events, err := drainReader(reader)
@@ -60,7 +61,7 @@ func TestSeekIntoAGapReturnsTheGap(t *testing.T) {
 func TestPackHasBlocksOfBoundedSizeAndSortedClockSamples(t *testing.T) {
 	script := eventtest.NewLog().AddScript("script", "10.0.0.1").ReadPayload(0, strings.Repeat("x", blockByteCount))
 	script.ReadPayload(0, "").ReadPayload(0, "").ExitProcess(0)
-	stream := newStream("a", script).addSegment(segment.Metadata{ClockSamples: []event.ClockSample{{Monotonic: 9}, {Monotonic: 4}}})
+	stream := recordingtest.NewStream("a", script).AddSegment(segment.Metadata{ClockSamples: []event.ClockSample{{Monotonic: 9}, {Monotonic: 4}}})
 	opened := openStreams(t, newLocalCatalog(t), stream)
 	blocks := opened.pack.Load().Blocks[0]
 	requireEqual(t, "block count", len(blocks), 2)
@@ -70,7 +71,7 @@ func TestPackHasBlocksOfBoundedSizeAndSortedClockSamples(t *testing.T) {
 }
 
 func TestRepackProgressReachesTheStoredSize(t *testing.T) {
-	opened := openStreams(t, newLocalCatalog(t), newStream("a", newLongScript(eventtest.NewLog(), "script")))
+	opened := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("a", newLongScript(eventtest.NewLog(), "script")))
 	size, totalSize := opened.catalog.GetRepackProgress()
 	requireEqual(t, "progress", []uint64{size, totalSize}, slices.Repeat([]uint64{opened.GetSummary().StoredBytes}, 2))
 }
@@ -93,8 +94,8 @@ func TestDamagedPackIsRebuilt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			catalog := newLocalCatalog(t)
-			flipByte(t, openStreams(t, catalog, newStream("a", script)).getPackPath(), getOffset)
-			requireSameEvents(t, readEvents(t, openStreams(t, catalog, newStream("a", script)), 0), script.Events)
+			flipByte(t, openStreams(t, catalog, recordingtest.NewStream("a", script)).getPackPath(), getOffset)
+			requireSameEvents(t, readEvents(t, openStreams(t, catalog, recordingtest.NewStream("a", script)), 0), script.Events)
 		})
 	}
 }
@@ -102,7 +103,7 @@ func TestDamagedPackIsRebuilt(t *testing.T) {
 // Each catalog stands for one command. All of them evict whatever is not open.
 func TestConcurrentCommandsShareACache(t *testing.T) {
 	script, cacheDirectory := newLongScript(eventtest.NewLog(), "script"), t.TempDir()
-	source := &memorySource{streams: []*streamBuilder{newStream("a", script)}}
+	source := &memorySource{streams: []*recordingtest.StreamBuilder{recordingtest.NewStream("a", script)}}
 	manifest := source.sealSource(t)
 	readAll := func() error {
 		opened, err := NewCatalog(Options{CacheDirectory: cacheDirectory}).openResolved(t.Context(), &resolved{manifest: manifest, source: source})
@@ -130,8 +131,8 @@ func TestConcurrentCommandsShareACache(t *testing.T) {
 }
 
 func TestTransientEventsEqualPersistentEvents(t *testing.T) {
-	script := newScript(eventtest.NewLog(), "script", 3*blockEventCount, 0)
-	opened := openStreams(t, newLocalCatalog(t), newStream("first", script))
+	script := recordingtest.NewScript(eventtest.NewLog(), "script", 3*blockEventCount, 0)
+	opened := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("first", script))
 	for range 2 { // the second reader gets the memory of the first
 		reader, err := opened.OpenTransientEvents(t.Context(), 0)
 		requireNoError(t, err)

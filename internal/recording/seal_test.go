@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
@@ -27,7 +29,7 @@ func requireError(t testing.TB, err error, expectedText string) {
 
 func TestRunOpensByNameIDAndPrefixOnAnyHost(t *testing.T) {
 	f := startFixture(t)
-	script := f.saveRun("nightly", 1)
+	script := f.SaveRun("nightly", 1)
 	reader := f.newCatalog()
 	reader.client = f.NewClient(pki.RoleReader)
 	id := f.openRecording(reader, "nightly").ID
@@ -37,7 +39,7 @@ func TestRunOpensByNameIDAndPrefixOnAnyHost(t *testing.T) {
 		requireSameEvents(t, readEvents(t, opened, 0), script.Events)
 		code, err := opened.ReadBlob(f.ctx, event.Hash(opened.manifest.Blobs[0]))
 		requireNoError(t, err)
-		requireEqual(t, "code", string(code), testCode)
+		requireEqual(t, "code", string(code), recordingtest.Code)
 		_, err = opened.ReadBlob(f.ctx, id)
 		requireError(t, err, "is not part of recording")
 	}
@@ -50,12 +52,12 @@ func TestRunOpensByNameIDAndPrefixOnAnyHost(t *testing.T) {
 
 func TestLateTailGivesANewRecordingAndAltersNoOldOne(t *testing.T) {
 	f := startFixture(t)
-	script := newScript(eventtest.NewLog(), "script", 10, 1)
-	f.saveStream("run", (&streamBuilder{name: "first"}).addScript(script).addEvents(script, 0, 20, 3))
+	script := recordingtest.NewScript(eventtest.NewLog(), "script", 10, 1)
+	f.SaveStream("run", (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script).AddEvents(script, 0, 20, 3))
 	early := f.openRecording(f.newCatalog(), "run")
 	requireEqual(t, "gaps", listGapKinds(early), map[string][]event.GapKind{"script": {event.GapLostTail}})
 
-	f.saveStream("run", (&streamBuilder{name: "restarted"}).addScript(script).addEvents(script, 15, len(script.Events), 4))
+	f.SaveStream("run", (&recordingtest.StreamBuilder{Name: "restarted"}).AddScript(script).AddEvents(script, 15, len(script.Events), 4))
 	late := f.openRecording(f.newCatalog(), "run")
 	requireSameEvents(t, readEvents(t, late, 0), script.Events)
 	reopened := f.openRecording(f.newCatalog(), early.ID.String())
@@ -65,23 +67,23 @@ func TestLateTailGivesANewRecordingAndAltersNoOldOne(t *testing.T) {
 
 func TestSealWaitsForWhatHappensAfterItsSnapshot(t *testing.T) {
 	f := startFixture(t)
-	script := newScript(eventtest.NewLog(), "script", 3, 0)
+	script := recordingtest.NewScript(eventtest.NewLog(), "script", 3, 0)
 	for name, testCase := range map[string]struct {
-		extendStream func(*streamBuilder)
+		extendStream func(*recordingtest.StreamBuilder)
 		settle       time.Duration
 		expectedGaps map[string][]event.GapKind
 	}{
-		"end":       {func(b *streamBuilder) { b.addEvents(script, 5, len(script.Events), 4) }, time.Hour, map[string][]event.GapKind{}},
-		"heartbeat": {func(b *streamBuilder) { b.addSegment(segment.Metadata{}) }, 0, map[string][]event.GapKind{"script": {event.GapStillRunning}}},
+		"end":       {func(b *recordingtest.StreamBuilder) { b.AddEvents(script, 5, len(script.Events), 4) }, time.Hour, map[string][]event.GapKind{}},
+		"heartbeat": {func(b *recordingtest.StreamBuilder) { b.AddSegment(segment.Metadata{}) }, 0, map[string][]event.GapKind{"script": {event.GapStillRunning}}},
 	} {
-		stream := (&streamBuilder{name: "first"}).addScript(script).addEvents(script, 0, 5, 5)
-		f.saveStream(name, stream)
+		stream := (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script).AddEvents(script, 0, 5, 5)
+		f.SaveStream(name, stream)
 		catalog := f.newCatalog()
 		catalog.timeouts = timeouts{settle: testCase.settle, silence: time.Hour}
 		snapshot, err := catalog.findTarget(f.ctx, name)
 		requireNoError(t, err)
 		testCase.extendStream(stream)
-		f.saveStream(name, stream)
+		f.SaveStream(name, stream)
 		found, err := catalog.resolveTarget(f.ctx, snapshot)
 		requireNoError(t, err)
 		requireEqual(t, name+": gaps", listGapKinds(f.openRecording(catalog, found.manifest.id.String())), testCase.expectedGaps)
@@ -95,7 +97,7 @@ func TestSealFlushesTheLocalAgentFirst(t *testing.T) {
 	catalog := f.newCatalog()
 	catalog.options.Flush = func(_ context.Context, runPattern string) error {
 		requireEqual(t, "pattern", runPattern, `a\[1]`)
-		f.saveRun("a[1]", 0)
+		f.SaveRun("a[1]", 0)
 		return nil
 	}
 	requireEqual(t, "names", listNames(f.openRecording(catalog, "a[1]")), []string{"a[1]"})
@@ -106,7 +108,7 @@ func TestListingWaitsForASlowAgentOnlyWhileItCanSave(t *testing.T) {
 	catalog, notices := f.newCatalog(), ""
 	catalog.timeouts.flush, catalog.options.Notify = time.Hour, func(message string) { notices += message }
 	catalog.options.Flush = func(ctx context.Context, _ string) error {
-		f.saveRun("run", 0)
+		f.SaveRun("run", 0)
 		return ctx.Err()
 	}
 	requireEqual(t, "runs", f.listRunNames(catalog, Filter{}), []string{"run"})
@@ -125,7 +127,7 @@ func TestListingWaitsForASlowAgentOnlyWhileItCanSave(t *testing.T) {
 func TestSealSurvivesTheLossOfAnyStore(t *testing.T) {
 	f := startFixture(t)
 	for index, run := range []string{"a", "b", "c"} {
-		script := f.saveRun(run, 0)
+		script := f.SaveRun(run, 0)
 		f.StopStore(index)
 		opened := f.openRecording(f.newCatalog(), run)
 		requireEqual(t, "gaps", listGapKinds(opened), map[string][]event.GapKind{})
@@ -137,7 +139,7 @@ func TestSealSurvivesTheLossOfAnyStore(t *testing.T) {
 
 func TestOneStoreGivesAnUnverifiedRecording(t *testing.T) {
 	f := startFixture(t)
-	script := f.saveRun("run", 0)
+	script := f.SaveRun("run", 0)
 	sealed := f.openRecording(f.newCatalog(), "run")
 	f.WaitUntilReplicated()
 	f.StopStore(0)
@@ -154,8 +156,8 @@ func TestOneStoreGivesAnUnverifiedRecording(t *testing.T) {
 func TestSegmentsThatEveryStoreLostAreAGap(t *testing.T) {
 	f := startFixture(t)
 	log := eventtest.NewLog()
-	f.saveStream("run", newStream("kept", newScript(log, "kept", 1, 0)))
-	f.saveStream("run", newStream("lost", newScript(log, "lost", 1, 0)))
+	f.SaveStream("run", recordingtest.NewStream("kept", recordingtest.NewScript(log, "kept", 1, 0)))
+	f.SaveStream("run", recordingtest.NewStream("lost", recordingtest.NewScript(log, "lost", 1, 0)))
 	sealed := f.openRecording(f.newCatalog(), "run")
 	run, err := f.client.GetRun(f.ctx, "run")
 	requireNoError(t, err)
@@ -173,11 +175,11 @@ func TestCheckpointsAndHeaderPlacementDoNotChangeTheProcesses(t *testing.T) {
 	script := log.AddScript("script", "10.0.0.1")
 	child := script.ForkChild().AddGap(event.GapOverflow, 2).ExitProcess(0)
 	script.WaitChild(child).ExitProcess(0)
-	stream := newStream("first", script, child)
-	inData := &stream.segments[3]
+	stream := recordingtest.NewStream("first", script, child)
+	inData := &stream.Segments[3]
 	*inData = quorum.Segment{Data: slices.Concat(inData.Metadata, inData.Data)}
-	for length := range stream.segments {
-		f.saveStream("test", &streamBuilder{name: stream.name, segments: stream.segments[:length+1]})
+	for length := range stream.Segments {
+		f.SaveStream("test", &recordingtest.StreamBuilder{Name: stream.Name, Segments: stream.Segments[:length+1]})
 		catalog := f.newCatalog()
 		catalog.checkpointInterval = 1
 		_, err := catalog.SealRun(f.ctx, "test")
@@ -187,25 +189,26 @@ func TestCheckpointsAndHeaderPlacementDoNotChangeTheProcesses(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, "checkpoint count", len(listCheckpoints(run)), 1)
 	checkpoint := (&runScanner{client: f.client}).loadCheckpoint(f.ctx, run)
-	requireEqual(t, "segments in the checkpoint", checkpoint["first"].Stream.SegmentCount, uint64(len(stream.segments)))
+	requireEqual(t, "segments in the checkpoint", checkpoint["first"].Stream.SegmentCount, uint64(len(stream.Segments)))
 	opened := f.openRecording(f.newCatalog(), "test")
-	requireEqual(t, "ID", opened.ID, (&memorySource{streams: []*streamBuilder{stream}}).sealSource(t).id)
+	requireEqual(t, "ID", opened.ID, (&memorySource{streams: []*recordingtest.StreamBuilder{stream}}).sealSource(t).id)
 	requireEqual(t, "processes", opened.ListProcesses(), log.ListProcesses())
 }
 
 func TestReaderOfAPublishedPackFetchesOnlyItsOwnScript(t *testing.T) {
 	f := startFixture(t)
 	log := eventtest.NewLog()
-	scripts := []*eventtest.Process{newScript(log, "a", 3000, 1), newScript(log, "b", 3000, 0), newScript(log, "c", 1, 0)}
-	f.saveStream("failed", newStream("first", scripts...))
-	f.saveRun("passed", 0)
-	f.saveRun("opened", 0)
-	makeEveryRunLarge := func(catalog *Catalog) { catalog.largeRunSize = 0 }
+	scripts := []*eventtest.Process{recordingtest.NewScript(log, "a", 3000, 1), recordingtest.NewScript(log, "b", 3000, 0), recordingtest.NewScript(log, "c", 1, 0)}
+	f.SaveStream("failed", recordingtest.NewStream("first", scripts...))
+	f.SaveRun("passed", 0)
+	f.SaveRun("opened", 0)
 	catalog := f.newCatalog()
-	makeEveryRunLarge(catalog)
+	catalog.largeRunSize = 0
 	f.openRecording(catalog, "opened")
-	f.runMaintenance(eventtest.StartTime, makeEveryRunLarge)
 	for run, expected := range map[string]bool{"failed": true, "opened": true, "passed": false} {
+		publisher := NewPublisher(f.newCatalog(), nil, slog.New(slog.DiscardHandler))
+		publisher.catalog.largeRunSize = 0
+		requireNoError(t, f.sealAndPublish(publisher, run, eventtest.StartTime))
 		requireEqual(t, "whether the pack of "+run+" is published", f.openRecording(f.newCatalog(), run).pack.Load().file == nil, expected)
 	}
 
@@ -226,8 +229,8 @@ func TestReaderOfAPublishedPackFetchesOnlyItsOwnScript(t *testing.T) {
 func TestRunIsReadableWhenTheStoresAreFull(t *testing.T) {
 	var maxStoredBytes uint64
 	cluster := storetest.StartGroups(t, 1, func(_ int, options *store.Options) { options.MaxStoredBytes = maxStoredBytes })
-	f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), client: cluster.NewClient(pki.RoleAdmin)}
-	script := f.saveRun("run", 1)
+	f := newFixture(t, cluster)
+	script := f.SaveRun("run", 1)
 	f.WaitUntilReplicated()
 	maxStoredBytes = 1
 	for index := range quorum.GroupSize {
@@ -244,10 +247,10 @@ func TestRunIsReadableWhenTheStoresAreFull(t *testing.T) {
 
 func TestSummaryOfARemovedRunIsNoEvidenceOfLoss(t *testing.T) {
 	f := startFixture(t)
-	f.saveStream("run", newStream("removed", newScript(eventtest.NewLog(), "removed", 20, 0), newScript(eventtest.NewLog(), "other", 20, 0)))
+	f.SaveStream("run", recordingtest.NewStream("removed", recordingtest.NewScript(eventtest.NewLog(), "removed", 20, 0), recordingtest.NewScript(eventtest.NewLog(), "other", 20, 0)))
 	catalog := f.newCatalog()
 	removed := f.openRecording(catalog, "run")
 	requireNoError(t, errors.Join(catalog.RemoveRun(f.ctx, "run", false), catalog.announceManifest(f.ctx, removed.manifest)))
-	f.saveRun("run", 0)
+	f.SaveRun("run", 0)
 	requireEqual(t, "gaps", listGapKinds(f.openRecording(f.newCatalog(), "run")), map[string][]event.GapKind{})
 }

@@ -113,6 +113,9 @@ func hashSnapshot(runs []*quorum.Run) Hash {
 	return hashInput(streams)
 }
 
+// HashRun returns a hash that changes with the segments of run.
+func HashRun(run *quorum.Run) Hash { return hashSnapshot([]*quorum.Run{run}) }
+
 // listSummaries decodes the run's records that have the prefix, in order of name. It skips
 // malformed ones: without its summary a run is sealed again, and never expires.
 func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
@@ -135,8 +138,8 @@ func findFinalSummary(summaries []Summary, input Hash) (Summary, bool) {
 	return summaries[index], true
 }
 
-// findAlias returns the latest combination that a run without streams names.
-func findAlias(run *quorum.Run) (Summary, bool) {
+// FindAlias returns the latest combination that a run without streams names.
+func FindAlias(run *quorum.Run) (Summary, bool) {
 	aliases := listSummaries(run, aliasPrefix)
 	if len(run.Streams) > 0 || len(aliases) == 0 {
 		return Summary{}, false

@@ -74,9 +74,9 @@ func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error
 	if len(run.Streams) > 0 {
 		return &target{runs: []*quorum.Run{run}}, nil
 	}
-	if alias, isAlias := findAlias(run); isAlias {
+	if alias, isAlias := FindAlias(run); isAlias {
 		c.flushAgent(ctx, "*")
-		runs, err := c.getMemberRuns(ctx, name, alias.Runs)
+		runs, err := c.GetMemberRuns(ctx, name, alias.Runs)
 		return &target{runs: runs, alias: name}, err
 	}
 	if isIDPrefix(name) {
@@ -118,8 +118,8 @@ func (c *Catalog) flushAgent(ctx context.Context, runPattern string) {
 	}
 }
 
-// getMemberRuns takes snapshots of the runs of a recording, all of which must still exist.
-func (c *Catalog) getMemberRuns(ctx context.Context, name string, runNames []string) ([]*quorum.Run, error) {
+// GetMemberRuns takes snapshots of the runs of a recording, all of which must still exist.
+func (c *Catalog) GetMemberRuns(ctx context.Context, name string, runNames []string) ([]*quorum.Run, error) {
 	runs, err := c.getRuns(ctx, runNames)
 	if err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func (c *Catalog) findRecording(ctx context.Context, prefix string) (*target, er
 	if err != nil {
 		return nil, fmt.Errorf("recording %s: %w", FormatID(id), err)
 	}
-	runs, err := c.getMemberRuns(ctx, prefix, manifest.Runs)
+	runs, err := c.GetMemberRuns(ctx, prefix, manifest.Runs)
 	if err != nil {
 		return nil, err
 	}

@@ -5,27 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
-	"time"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
-
-// getExpiryTime is the retention policy. It returns the zero time for a run that is kept.
-//
-// A run expires only if there is proof that nobody needs it: all its scripts exited with
-// status 0, it has no gap, and nobody pinned or marked it. A run is also kept if it is part
-// of a combined recording that failed, since the race that made it fail needs both sides.
-// summaries are those of all recordings that include the run.
-func getExpiryTime(status *RunStatus, summaries []Summary, retention time.Duration) time.Time {
-	isInFailedCombination := slices.ContainsFunc(summaries, Summary.isFailedCombination)
-	if retention == 0 || !status.HasSucceeded || status.GapCount > 0 || status.IsPinned || status.IsMarked || isInFailedCombination {
-		return time.Time{}
-	}
-	return status.EndTime.Add(retention)
-}
 
 // findChangeable resolves a name whose retention is to change. An export file has none.
 func (c *Catalog) findChangeable(ctx context.Context, name string) (*target, error) {

@@ -1,14 +1,16 @@
-package recording
+package retention
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"testing"
 	"time"
 
 	"reprise/internal/fleet/pki"
-	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
@@ -42,29 +44,29 @@ func (f *fixture) interruptExpiry() *quorum.Run {
 }
 
 func TestRunThatIsKeptDuringAnInterruptedExpirySurvivesIt(t *testing.T) {
-	for name, keepRun := range map[string]func(context.Context, *Catalog) error{
-		"pin":  func(ctx context.Context, catalog *Catalog) error { return catalog.PinRun(ctx, "run") },
-		"mark": func(ctx context.Context, catalog *Catalog) error { return catalog.MarkFailed(ctx, "run") },
-		"combination": func(ctx context.Context, catalog *Catalog) error {
-			_, err := catalog.CombineRuns(ctx, "incident", Filter{RunPattern: "*"})
+	for name, keepRun := range map[string]func(context.Context, *recording.Catalog) error{
+		"pin":  func(ctx context.Context, catalog *recording.Catalog) error { return catalog.PinRun(ctx, "run") },
+		"mark": func(ctx context.Context, catalog *recording.Catalog) error { return catalog.MarkFailed(ctx, "run") },
+		"combination": func(ctx context.Context, catalog *recording.Catalog) error {
+			_, err := catalog.CombineRuns(ctx, "incident", recording.Filter{RunPattern: "*"})
 			return err
 		},
-		"name of a combination": func(ctx context.Context, catalog *Catalog) error {
+		"name of a combination": func(ctx context.Context, catalog *recording.Catalog) error {
 			_, err := catalog.SealRun(ctx, "earlier")
 			return err
 		},
-		"excluded agent": func(ctx context.Context, catalog *Catalog) error {
+		"excluded agent": func(ctx context.Context, catalog *recording.Catalog) error {
 			_, err := catalog.SealWithoutAgents(ctx, "earlier", []string{"host"})
 			return err
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
-			f.saveRun("run", 0)
-			f.saveAsAgent("host", "failed", newStream("passed", newScript(eventtest.NewLog(), "passed", 1, 0)))
-			_, err := f.newCatalog().CombineRuns(f.ctx, "earlier", Filter{RunPattern: "*"}) // before the failure
+			f.SaveRun("run", 0)
+			f.SaveAsAgent("host", "failed", recordingtest.NewStream("passed", recordingtest.NewScript(eventtest.NewLog(), "passed", 1, 0)))
+			_, err := f.newCatalog().CombineRuns(f.ctx, "earlier", recording.Filter{RunPattern: "*"}) // before the failure
 			requireNoError(t, err)
-			f.saveRun("failed", 1)
+			f.SaveRun("failed", 1)
 			snapshot, catalog, result := f.interruptExpiry(), f.newCatalog(), make(chan error, 1)
 			go func() { result <- keepRun(f.ctx, catalog) }()
 			f.WaitUntil("the pin is saved", func() bool {
@@ -75,11 +77,11 @@ func TestRunThatIsKeptDuringAnInterruptedExpirySurvivesIt(t *testing.T) {
 				return err == nil && run.HasInterruptedExpiry()
 			})
 			f.WaitUntilReplicated() // the listing may have shown it on one store only
-			f.runMaintenance(testEndTime.Add(testRetention+time.Second), nil)
+			f.runMaintenance(recordingtest.EndTime.Add(testRetention + time.Second))
 			requireNoError(t, <-result)
 			requireNoError(t, f.client.RemoveObjects(f.ctx, snapshot.Streams)) // the expiry resumes
 			kept := f.openRecording(f.newCatalog(), "run")
-			_, err = kept.ReadBlob(f.ctx, event.Hash(kept.manifest.Blobs[0]))
+			_, err = kept.ReadBlob(f.ctx, sha256.Sum256([]byte(recordingtest.Code)))
 			requireNoError(t, err)
 		})
 	}
@@ -87,16 +89,16 @@ func TestRunThatIsKeptDuringAnInterruptedExpirySurvivesIt(t *testing.T) {
 
 func TestRepeatedCombinationCompletesAnInterruptedOne(t *testing.T) {
 	f := startFixture(t)
-	f.saveRun("failed", 1)
-	f.saveRun("passed", 0)
+	f.SaveRun("failed", 1)
+	f.SaveRun("passed", 0)
 	combineRuns := func() {
-		_, err := f.newCatalog().CombineRuns(f.ctx, "", Filter{RunPattern: "*"})
+		_, err := f.newCatalog().CombineRuns(f.ctx, "", recording.Filter{RunPattern: "*"})
 		requireNoError(t, err)
 	}
 	combineRuns()
 	passed, err := f.client.GetRun(f.ctx, "passed")
 	requireNoError(t, errors.Join(err, f.client.RemoveObjects(f.ctx, passed.Records)))
 	combineRuns()
-	f.runMaintenance(testEndTime.Add(testRetention+time.Second), nil)
-	requireEqual(t, "runs", f.listRunNames(f.newCatalog(), Filter{}), []string{"failed", "passed"})
+	f.runMaintenance(recordingtest.EndTime.Add(testRetention + time.Second))
+	requireEqual(t, "runs", f.listRunNames(f.newCatalog(), recording.Filter{}), []string{"failed", "passed"})
 }
