@@ -1,0 +1,208 @@
+package ordercheck
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"hash"
+	"maps"
+	"slices"
+	"strings"
+
+	"reprise/testbed/driver"
+)
+
+const (
+	logPrefix = "done "
+	// threadedPrefix starts the name of a script whose threads are separate actors.
+	threadedPrefix = "threads"
+	keyTable       = "keys"
+)
+
+var sendCalls = []string{"write", "writev", "sendto", "sendmsg"}
+
+// dumpRow is a line of `dump --json`.
+type dumpRow struct {
+	driver.DumpRow
+	Thread int `json:"thread"`
+	Result int `json:"result"`
+}
+
+// logEntry is a line that a script prints after an operation. It describes the requests since the last one.
+type logEntry struct {
+	Kind     string
+	Reads    []Selector
+	Assigns  []string
+	Commands []struct{ Reads, Writes []string } // the keys of each of the last requests to a key-value store
+}
+
+// stream is the sending half of a recorded connection.
+type stream struct {
+	digest hash.Hash
+	size   int64
+}
+
+// step is a send, or else an access that follows the replies to all earlier sends.
+type step struct {
+	access      Access
+	stream      *stream
+	first, last int64 // byte offsets
+	entry       *logEntry
+}
+
+type actorName struct {
+	script string
+	thread int
+}
+
+type streamName struct {
+	process string
+	thread  int
+	peer    string
+}
+
+// dumpReader collects the steps of each actor.
+type dumpReader struct {
+	addresses []string
+	streams   map[streamName]*stream
+	steps     map[actorName][]step
+}
+
+func (d *dumpReader) addRow(row dumpRow) error {
+	if row.Gap != "" {
+		return nil // Sends that a gap hides make the connection's hash differ.
+	}
+	script, _, isChild := strings.Cut(row.Process, "/")
+	if !strings.HasPrefix(script, threadedPrefix) {
+		row.Thread = 0
+	}
+	actor, access := actorName{script, row.Thread}, Access{row.Process, row.Access}
+	if isChild {
+		actor.script = row.Process
+	}
+	name := streamName{row.Process, row.Thread, row.Peer}
+	isService := slices.Contains(d.addresses, row.Peer)
+	switch {
+	case isService && row.Call == "connect":
+		d.streams[name] = &stream{digest: sha256.New()}
+	case isService && slices.Contains(sendCalls, row.Call) && row.Result > 0:
+		current := d.streams[name]
+		if current == nil || len(row.Payload) < row.Result {
+			return fmt.Errorf("send %s has no connect or a partial payload", row.GetAccessName())
+		}
+		current.digest.Write(row.Payload[:row.Result])
+		d.steps[actor] = append(d.steps[actor], step{access: access, stream: current, first: current.size, last: current.size + int64(row.Result)})
+		current.size += int64(row.Result)
+	case row.Call == "write" && !isService && bytes.HasPrefix(row.Payload, []byte(logPrefix)):
+		entry := &logEntry{}
+		d.steps[actor] = append(d.steps[actor], step{access: access, entry: entry})
+		return json.Unmarshal(row.Payload[len(logPrefix):], entry)
+	case isChild && isService && row.Call == "close":
+		d.steps[actor] = append(d.steps[actor], step{access: access, entry: &logEntry{}})
+	}
+	return nil
+}
+
+// buildRequests joins the recorded sends with the exchanges that the proxies saw.
+func (d *dumpReader) buildRequests(connections []*connection) (requests []Request, actorCount int, err error) {
+	remaining := map[string][]*exchange{}
+	for _, client := range connections {
+		remaining[string(client.digest.Sum(nil))] = client.exchanges
+	}
+	streams := map[*stream][]*exchange{}
+	actors := map[actorName][]*exchange{}
+	for actor, steps := range d.steps {
+		var pending []*exchange
+		for _, step := range steps {
+			if step.entry != nil {
+				if len(pending) < len(step.entry.Commands) {
+					return nil, 0, fmt.Errorf("%v logs %d commands after %d requests", step.access, len(step.entry.Commands), len(pending))
+				}
+				step.entry.applyTo(pending, step.access)
+				actor.script, _, _ = strings.Cut(actor.script, "/")
+				actors[actor], pending = append(actors[actor], pending...), nil
+				continue
+			}
+			exchanges, isKnown := streams[step.stream]
+			if !isKnown {
+				if exchanges, isKnown = remaining[string(step.stream.digest.Sum(nil))]; !isKnown {
+					return nil, 0, fmt.Errorf("no proxy received the %d bytes of the connection of %v", step.stream.size, step.access)
+				}
+			}
+			for offset := step.first; len(exchanges) > 0 && offset < step.last; {
+				next := exchanges[0]
+				next.Sends, offset = append(next.Sends, step.access), next.endOffset
+				if offset <= step.last {
+					pending, exchanges = append(pending, next), exchanges[1:]
+				}
+			}
+			streams[step.stream] = exchanges
+		}
+	}
+	names := slices.SortedFunc(maps.Keys(actors), func(a, b actorName) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	for actor, name := range names {
+		slices.SortFunc(actors[name], func(a, b *exchange) int { return int(a.Last - b.Last) })
+		for _, entry := range actors[name] {
+			entry.Actor = actor
+			requests = append(requests, entry.Request)
+		}
+	}
+	return requests, len(names), nil
+}
+
+// applyTo completes exchanges with what the script knows about them.
+func (l *logEntry) applyTo(exchanges []*exchange, completion Access) {
+	for index, entry := range exchanges {
+		entry.Completion = completion
+		if entry.Kind == "" {
+			entry.Kind = l.Kind
+		}
+		selectors := l.Reads
+		if index -= len(exchanges) - len(l.Commands); index >= 0 {
+			if keys := l.Commands[index].Reads; len(keys) > 0 {
+				selectors = []Selector{{Table: keyTable, Where: map[string][]string{idColumn: keys}, Columns: []string{allColumns}}}
+			}
+			for _, key := range l.Commands[index].Writes {
+				row := Row{idColumn: key}
+				entry.Writes = append(entry.Writes, Write{Table: keyTable, ID: key, Before: row, After: row, Tick: entry.Last, Kind: entry.Kind})
+			}
+		}
+		if !entry.isControl {
+			entry.addReads(selectors)
+		}
+		for index := range entry.changes {
+			change := &entry.changes[index]
+			change.Columns, change.Kind = append(change.Columns, l.Assigns...), entry.Kind
+		}
+		for index := range entry.Reads {
+			if entry.Reads[index].Kind == "" {
+				entry.Reads[index].Kind = entry.Kind
+			}
+		}
+		for _, statement := range entry.committed {
+			for _, change := range statement.changes {
+				change.Tick = entry.Last
+				entry.Writes = append(entry.Writes, change)
+				if statement != entry && len(entry.Text) < 2*textLimit {
+					entry.Text += fmt.Sprintf(" [%s %s id=%s]", change.Kind, change.Table, change.ID)
+				}
+			}
+		}
+	}
+}
+
+func (e *exchange) addReads(selectors []Selector) {
+	for _, selector := range selectors {
+		read := Read{Selector: selector, Interval: e.view, Kind: e.Kind}
+		if e.snapshot != nil {
+			read.Kind += " in snapshot"
+			e.snapshot.Reads = append(e.snapshot.Reads, read)
+			if len(e.snapshot.Text) < 3*textLimit {
+				e.snapshot.Text += " [snapshot of " + e.Text + "]"
+			}
+			read.IsFromSnapshot = true
+		}
+		e.Reads = append(e.Reads, read)
+	}
+}

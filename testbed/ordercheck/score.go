@@ -1,0 +1,216 @@
+package ordercheck
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"reprise/testbed/driver"
+)
+
+var grades = []string{"proven", "likely", "guess"}
+
+// edge is a line of `edges --json`.
+type edge struct {
+	driver.Edge
+	Evidence string `json:"evidence"`
+}
+
+// EdgeCounts counts the inferred edges of one grade.
+type EdgeCounts struct {
+	Total, Wrong, Unknown int
+	WrongConflicting      int // the wrong edges whose requests do not commute
+}
+
+// OrderingCounts counts the true orderings of one type.
+type OrderingCounts struct{ Total, Found, FoundWithoutGuesses int }
+
+// Counts are the figures of all requests or of one kind.
+type Counts struct {
+	Edges     [3]EdgeCounts // in the order of grades
+	Orderings [orderingTypeCount]OrderingCounts
+}
+
+// Score accumulates the results of recordings of one workload and load.
+type Score struct {
+	Counts
+	Workload, Load                  string
+	RecordingCount, RequestCount    int
+	RejectedCount, UnknownPairCount int
+	Kinds                           map[string]*Counts
+	LiveResults                     map[string]int
+	Examples                        map[string][]string // by category
+	exampleLimit                    int
+}
+
+// NewScore returns an empty score that keeps exampleLimit examples of each category.
+func NewScore(workload, load string, exampleLimit int) *Score {
+	return &Score{
+		Workload: workload, Load: load, exampleLimit: exampleLimit,
+		Kinds: map[string]*Counts{}, LiveResults: map[string]int{}, Examples: map[string][]string{},
+	}
+}
+
+// listCounts returns the totals and the counts of each distinct kind.
+func (s *Score) listCounts(kinds ...string) []*Counts {
+	counts := []*Counts{&s.Counts}
+	for _, kind := range slices.Compact(kinds) {
+		if s.Kinds[kind] == nil {
+			s.Kinds[kind] = &Counts{}
+		}
+		counts = append(counts, s.Kinds[kind])
+	}
+	return counts
+}
+
+func (s *Score) addExample(category, detail string, truth *Truth, requests ...int) {
+	if len(s.Examples[category]) >= s.exampleLimit {
+		return
+	}
+	text := fmt.Sprintf("seed %d: %s", truth.Seed, detail)
+	for _, index := range requests {
+		request := truth.Requests[index]
+		text += fmt.Sprintf("\n      %s:%d, ticks %d-%d, %s: %s",
+			request.Sends[0].Process, request.Sends[0].Number, request.First, request.Last, request.Kind, request.Text)
+	}
+	s.Examples[category] = append(s.Examples[category], text)
+}
+
+func parseAccess(name string) (Access, error) {
+	separator := strings.LastIndexByte(name, ':')
+	number, err := strconv.Atoi(name[separator+1:])
+	if err != nil || separator < 0 {
+		return Access{}, fmt.Errorf("access %q is not PROCESS:NUMBER", name)
+	}
+	return Access{name[:separator], number}, nil
+}
+
+// addRecording scores the edges of one recording.
+func (s *Score) addRecording(truth *Truth, edges []edge) error {
+	s.RecordingCount++
+	s.RequestCount += len(truth.Requests)
+	sent := map[Access][]int{}
+	for index, request := range truth.Requests {
+		for _, send := range request.Sends {
+			sent[send] = append(sent[send], index)
+		}
+	}
+	order := newGraph(truth)
+	for _, edge := range edges {
+		from, fromError := parseAccess(edge.From)
+		to, toError := parseAccess(edge.To)
+		if err := cmp.Or(fromError, toError); err != nil {
+			return err
+		}
+		sources, targets := sent[from], sent[to]
+		if edge.Origin == "recorded" {
+			order.addArc(order.getNode(from), order.getNode(to), false)
+			continue
+		}
+		if len(sources)+len(targets) == 0 { // of another channel, such as a file
+			continue
+		}
+		if err := s.addEdge(truth, edge, sources, targets); err != nil {
+			return err
+		}
+		if edge.IsRejected {
+			s.RejectedCount++
+			continue
+		}
+		source, target := order.getNode(from), order.getNode(to)
+		if len(sources) > 0 {
+			source = int32(sources[len(sources)-1])
+		}
+		if len(targets) > 0 {
+			target = int32(targets[0])
+		}
+		order.addArc(source, target, edge.Confidence == "guess")
+	}
+	order.addProcessOrder()
+	s.addOrderings(truth, order)
+	return nil
+}
+
+// filterByKey returns those requests of one send that use key, or all if none does.
+func filterByKey(truth *Truth, requests []int, key string) []int {
+	matches := slices.DeleteFunc(slices.Clone(requests), func(index int) bool {
+		request := &truth.Requests[index]
+		return !slices.ContainsFunc(request.Writes, func(write Write) bool { return write.ID == key }) &&
+			!slices.ContainsFunc(request.Reads, func(read Read) bool { return slices.Contains(read.Where[idColumn], key) })
+	})
+	if len(matches) == 0 {
+		return requests
+	}
+	return matches
+}
+
+// addEdge judges an edge by the conflicts between its requests or, if they commute, by their ticks.
+func (s *Score) addEdge(truth *Truth, edge edge, sources, targets []int) error {
+	grade := slices.Index(grades, edge.Confidence)
+	if grade < 0 {
+		return fmt.Errorf("edge %s -> %s has confidence %q, expected one of %v", edge.From, edge.To, edge.Confidence, grades)
+	}
+	sources, targets = filterByKey(truth, sources, edge.Key), filterByKey(truth, targets, edge.Key)
+	byConflict, byTicks := noConflict, noConflict
+	var kinds []string
+	for _, source := range sources {
+		for _, target := range targets {
+			from, to := &truth.Requests[source], &truth.Requests[target]
+			byConflict, byTicks = max(byConflict, compareConflicts(from, to)), max(byTicks, compareIntervals(from.Interval, to.Interval))
+			kinds = []string{from.Kind, to.Kind}
+		}
+	}
+	result := cmp.Or(byConflict, byTicks, unknown)
+	for _, counts := range s.listCounts(kinds...) {
+		count := &counts.Edges[grade]
+		count.Total++
+		count.Wrong += countIf(result == wrong)
+		count.WrongConflicting += countIf(byConflict == wrong)
+		count.Unknown += countIf(result == unknown)
+	}
+	if result == wrong {
+		category := "wrong " + edge.Confidence
+		if byConflict == noConflict {
+			category += " between requests that commute"
+		}
+		s.addExample(category, fmt.Sprintf("%s on %q: %s", edge.Rule, edge.Key, edge.Evidence), truth, slices.Concat(sources, targets)...)
+	}
+	return nil
+}
+
+func (s *Score) addOrderings(truth *Truth, order *graph) {
+	set := findOrderings(truth)
+	s.UnknownPairCount += len(set.unknownPairs)
+	byActor := make([][]ordering, truth.ActorCount)
+	for _, pair := range slices.SortedFunc(maps.Keys(set.kinds), func(a, b ordering) int {
+		return cmp.Or(a.from-b.from, a.to-b.to, int(a.class-b.class))
+	}) {
+		actor := truth.Requests[pair.from].Actor
+		byActor[actor] = append(byActor[actor], pair)
+	}
+	for actor, orderings := range byActor {
+		withGuesses, withoutGuesses := order.findLatestAncestors(actor, true), order.findLatestAncestors(actor, false)
+		for _, pair := range orderings {
+			isFound := int(withGuesses[pair.to]) >= pair.from
+			for _, counts := range s.listCounts(set.kinds[pair]) {
+				count := &counts.Orderings[pair.class]
+				count.Total++
+				count.Found += countIf(isFound)
+				count.FoundWithoutGuesses += countIf(int(withoutGuesses[pair.to]) >= pair.from)
+			}
+			if !isFound {
+				s.addExample("missed "+set.kinds[pair], orderingNames[pair.class], truth, pair.from, pair.to)
+			}
+		}
+	}
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
