@@ -23,7 +23,9 @@ export CGO_ENABLED := 0
 
 # The entry point saves the process state that the Go runtime changes, so that record can restore it.
 build: shim ## Build bin/reprise
-	go build -trimpath -ldflags=-E=reprise/internal/capture/launch.startProcess -o bin/ ./cmd/reprise
+	go build -trimpath -ldflags=-E=reprise/internal/capture/launch.startProcess -o build/linked/ ./cmd/reprise
+	@mkdir -p bin
+	go run ./packaging/shrinkbss build/linked/reprise $(BINARY)
 
 shim: ## Compile the C shim, which the binary embeds
 	@command -v go >/dev/null || { echo "Go 1.21 or later is required; it downloads the version in go.mod." >&2; exit 1; }

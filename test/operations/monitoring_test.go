@@ -68,3 +68,13 @@ func TestLogsAreJSONLines(t *testing.T) {
 		}
 	}
 }
+
+// rate() is 0 for a series that first appears with the value 1.
+func TestGapCountersStartAtZero(t *testing.T) {
+	_, metrics := fetchPage(t, testcluster.Start(t).GetNode("agent").MetricsAddress, "/metrics")
+	for _, kind := range []string{"overflow", "lost_tail", "refused", "unsupported_call", "concurrent_threads"} {
+		if series := `reprise_agent_gaps_total{kind="` + kind + `"} 0`; !strings.Contains(metrics, series) {
+			t.Errorf("a new agent lacks %s", series)
+		}
+	}
+}

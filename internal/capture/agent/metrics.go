@@ -48,7 +48,9 @@ func newMetrics(registerer prometheus.Registerer, spoolQuota int64) *metrics {
 	if registerer != nil {
 		registerer.MustRegister(m.saveDelay)
 	}
-	m.gaps.WithLabelValues(event.GapOverflow.String()) // an alert on its rate needs the initial 0
+	for _, kind := range event.ListGapKinds() {
+		m.gaps.WithLabelValues(kind.String()) // an alert on its rate needs the initial 0
+	}
 	return m
 }
 

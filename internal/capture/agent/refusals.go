@@ -18,6 +18,7 @@ import (
 
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
 )
 
 const (
@@ -117,6 +118,7 @@ func (a *Agent) addRefusal(name string, refusal *admission.Refusal) error {
 	_, isPending := a.pendingRefusals.LoadOrStore(name, true) // the other directory may have it too
 	if !isPending {
 		a.metrics.refusals.Inc()
+		a.metrics.gaps.WithLabelValues(event.GapRefused.String()).Inc()
 		a.volatileRefusalCount.Add(1)
 		a.submitTask(func() {
 			a.saveRefusal(script.Run, fmt.Sprintf("%s%x", refusalStreamPrefix, sha256.Sum256(encoded)), next)

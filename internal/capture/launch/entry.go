@@ -42,11 +42,25 @@ func (s *initialStack) getEnvironment() []*byte {
 	return environment[:count]
 }
 
-// prepareProcess lets `reprise record` start under any resource limits and later restore the state that it inherited.
-func prepareProcess(stack *initialStack, runtimeCallHandler uintptr) {
-	if stack.getArgument(1) != "record" {
-		return
+// DeferredBSSSize is the part of the zero-initialized data that the build removes from what the kernel loads.
+const DeferredBSSSize = 32 << 20
+
+func prepareProcess(stack *initialStack, runtimeCallHandler, bssEnd uintptr) {
+	if stack.getArgument(1) == "record" {
+		prepareRecord(stack, runtimeCallHandler)
 	}
+	const pageSize = 4096
+	start := (bssEnd - DeferredBSSSize + pageSize - 1) &^ (pageSize - 1)
+	_, _, errno := unix.RawSyscall6(unix.SYS_MMAP, start, DeferredBSSSize, unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED_NOREPLACE, ^uintptr(0), 0)
+	if errno != 0 && errno != unix.EEXIST { // the kernel has loaded all of a binary that the linker wrote
+		writeMessage(standardError, messagePrefix, "cannot start: out of memory, or ulimit -v or ulimit -d is too low")
+		unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
+	}
+}
+
+// prepareRecord lets `reprise record` start under any resource limits and later restore the state that it inherited.
+func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	inherited.save(stack.getEnvironment())
 	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
 		execWithoutRuntime(stack, lowLimit)

@@ -28,11 +28,13 @@ TEXT ·startProcess(SB), NOSPLIT|NOFRAME, $0-0
 
 	MOVQ SP, AX
 	LEAQ ·handleRuntimeCall(SB), BX
-	SUBQ $16, SP
+	LEAQ runtime·enoptrbss(SB), CX
+	SUBQ $32, SP
 	MOVQ AX, 0(SP)
 	MOVQ BX, 8(SP)
+	MOVQ CX, 16(SP)
 	CALL ·prepareProcess(SB)
-	ADDQ $16, SP
+	ADDQ $32, SP
 	JMP  _rt0_amd64_linux(SB)
 
 // handleRuntimeCall is the SIGSYS handler of simulateReservations.

@@ -25,6 +25,14 @@ const (
 var gapKindNames = []string{"", "overflow", "lost_tail", "still_running", "refused",
 	"unsupported_call", "concurrent_threads", "unverified", "data_loss"}
 
+// ListGapKinds returns every kind of gap.
+func ListGapKinds() (kinds []GapKind) {
+	for kind := GapOverflow; int(kind) < len(gapKindNames); kind++ {
+		kinds = append(kinds, kind)
+	}
+	return kinds
+}
+
 func (k GapKind) String() string {
 	if int(k) < len(gapKindNames) {
 		return gapKindNames[k]

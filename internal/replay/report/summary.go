@@ -23,6 +23,8 @@ type Summary struct {
 	Divergence        *Divergence      `json:"divergence"`
 	// Gaps lists every gap of the recording, in replayed processes and elsewhere.
 	Gaps []Gap `json:"gaps"`
+	// UnrecordedProcesses names the processes of the replayed scripts that were not recorded.
+	UnrecordedProcesses []string `json:"unrecorded_processes,omitempty"`
 	// RejectedCycles has, for each inferred edge that is not enforced, the edges of the
 	// cycle that it would close, itself first.
 	RejectedCycles [][]string `json:"rejected_cycles,omitempty"`
@@ -93,6 +95,11 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		summary.IsOutputExact = summary.IsOutputExact && len(added.OutputLimits) == 0
 		summary.Processes = append(summary.Processes, added)
 	}
+	for _, index := range options.Selected {
+		if process := &processes[index]; !process.Recorded {
+			summary.UnrecordedProcesses = append(summary.UnrecordedProcesses, process.Name)
+		}
+	}
 	for index := range processes {
 		for _, gap := range processes[index].Gaps {
 			if halting := haltingGaps[index]; halting.Kind != gap.Kind || halting.EventIndex != gap.EventIndex {
@@ -155,6 +162,10 @@ func (s *Summary) WriteText(output io.Writer) error {
 		if process.isScript {
 			fmt.Fprintf(&text, "reprise: %s: %s\n", display.Escape(process.Process), process.outcome)
 		}
+	}
+	if names := s.UnrecordedProcesses; len(names) > 0 {
+		fmt.Fprintf(&text, "reprise: not recorded and not run, so any requests are missing: %s (%s); see 'reprise ps'\n",
+			display.FormatCount(len(names), "process", "processes"), display.Escape(strings.Join(names[:min(len(names), maxListedCount)], ", ")))
 	}
 	s.writeOutputLimits(&text)
 	for index, gap := range s.Gaps {

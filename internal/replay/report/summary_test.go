@@ -60,3 +60,12 @@ func TestOutputIsExactOnlyIfNothingLimitsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestSummaryNamesUnrecordedChildren(t *testing.T) {
+	log := processLog{processes: []event.Process{{Name: "push", Parent: event.NoParent, Recorded: true}, {Name: "push/1"}, {Name: "other", Parent: event.NoParent}}}
+	summary := report.NewSummary(log, &replay.Options{Plan: &causal.Plan{}, Selected: []int{0, 1}}, &replay.Result{Status: replay.StatusReproduced}, &display.Formatter{})
+	var text strings.Builder
+	if err := summary.WriteText(&text); err != nil || !strings.Contains(text.String(), "not recorded and not run, so any requests are missing: 1 process (push/1)") {
+		t.Errorf("the text is %q and the error %v", text.String(), err)
+	}
+}
