@@ -25,7 +25,7 @@ func newClusterCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newClusterUpCommand(), newClusterDownCommand(), newClusterStatusCommand())
-	command.AddCommand(newClusterInitCommand(), newClusterIssueCommand(), newClusterRevokeCommand())
+	command.AddCommand(newClusterInitCommand(), newClusterIssueCommand(), newClusterAddGroupCommand(), newClusterRevokeCommand())
 	return command
 }
 

@@ -74,7 +74,7 @@ func checkHome(ctx context.Context, arguments []string) []doctor.Finding {
 		return append(findings, doctor.NewFinding("quorum", doctor.StatusFailed, "%v", err))
 	}
 	defer client.Close()
-	return append(findings, doctor.CheckStores(ctx, configuration.Groups, client)...)
+	return append(findings, doctor.CheckStores(ctx, configuration, client)...)
 }
 
 func describeScript(configuration *config.Config, arguments []string) config.Script {

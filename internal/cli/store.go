@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/fleet/node"
 	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/membership"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 )
@@ -25,7 +26,8 @@ func newStoreCommand() *cobra.Command {
 		Long: `Run a log store in the foreground.
 
 The store may start with an old or empty data directory: it then catches up from
-the other two stores of its group.`,
+the other two stores of its group. A store of a new group accepts data once that
+group has joined the others, which it does by itself.`,
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -56,6 +58,8 @@ func runStore(command *cobra.Command, name string) error {
 		Directory:      configuration.GetNodeDirectory(name),
 		RevocationPath: pki.GetRevocationPath(configuration.GetAuthorityDirectory()),
 		MaxStoredBytes: uint64(configuration.Store.DiskQuota),
+		Groups:         quorum.ConvertGroups(configuration.Groups),
+		Retention:      configuration.Store.Retention.Duration,
 	}
 	if options.Identity, err = loadIdentity(configuration, name); err != nil {
 		return err
@@ -86,6 +90,7 @@ func runStore(command *cobra.Command, name string) error {
 		var maintenance sync.WaitGroup
 		defer maintenance.Wait()
 		maintenance.Go(func() { runStoreMaintenance(ctx, configuration, name, client, running.Logger) })
+		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
 		opened.Serve(ctx, listener)
 		return nil
 	})

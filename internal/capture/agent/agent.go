@@ -134,6 +134,7 @@ func Open(options Options) (*Agent, error) {
 		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
 	// A store that is slow, but within the admission timeout, must not count as down.
 	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}}
+	a.clocks.configuredCount = len(options.Stores.GetStoreNames())
 	a.processors = newProcessorGovernor(options.OwnsProcess)
 	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())
 	if err := a.takeOver(); err != nil {
@@ -180,9 +181,7 @@ func (a *Agent) CheckHealth() error {
 // Run serves until ctx is done. Scripts that still run keep their rings, for the next agent.
 func (a *Agent) Run(ctx context.Context) {
 	defer a.close()
-	for _, name := range a.options.Stores.GetStoreNames() {
-		a.goroutines.Go(func() { a.clocks.probeStore(ctx, a.options.Stores, name) })
-	}
+	a.goroutines.Go(func() { a.clocks.probeStores(ctx, a.options.Stores) })
 	a.goroutines.Go(func() { a.acceptConnections(ctx) })
 	for index := range a.refusalDirectories { // a disk that hangs must not delay the scans of the other directory
 		directory := &a.refusalDirectories[index]

@@ -22,15 +22,29 @@ const (
 
 // clockProber measures the host's clock against each store's, and so also knows which stores answer.
 type clockProber struct {
-	timeout   time.Duration // of one round trip
-	mutex     sync.Mutex
-	results   map[string]probeResult // by store name
-	hasQuorum atomic.Bool            // checkQuorum succeeded after the latest probe
+	timeout time.Duration // of one round trip
+	// configuredCount is the number of stores at the start. Later ones count as writable until they are probed.
+	configuredCount int
+	mutex           sync.Mutex
+	results         map[string]probeResult // by store name
+	hasQuorum       atomic.Bool            // checkQuorum succeeded after the latest probe
 }
 
 type probeResult struct {
 	sample event.ClockSample // has no Reference if the store did not answer
 	err    error             // why the store cannot confirm a write
+}
+
+// probeStores probes each store until ctx ends, also those of the groups that the probes make known.
+func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for probedCount, delay := 0, time.Duration(0); sleep(ctx, delay); delay = probeInterval {
+		for _, name := range stores.GetStoreNames()[probedCount:] {
+			probes.Go(func() { c.probeStore(ctx, stores, name) })
+			probedCount++
+		}
+	}
 }
 
 func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
@@ -99,7 +113,7 @@ func (c *clockProber) checkQuorum(storeNames []string) error {
 	for group := range slices.Chunk(storeNames, quorum.GroupSize) {
 		var failures []error
 		for _, name := range group {
-			if result, exists := c.results[name]; !exists {
+			if result, exists := c.results[name]; !exists && slices.Index(storeNames, name) < c.configuredCount {
 				failures = append(failures, fmt.Errorf("store %s has not answered yet", name))
 			} else if result.err != nil {
 				failures = append(failures, result.err)

@@ -43,13 +43,18 @@ func formatFleetFile(stores []config.Member) []byte {
 	var text strings.Builder
 	fmt.Fprintf(&text, "# Every host of the fleet has a copy of this file. See reprise.toml(5) for all settings.\nversion = %d\n", config.Version)
 	for index, members := range slices.Collect(slices.Chunk(stores, config.GroupSize)) {
-		fmt.Fprintf(&text, "\n[[groups]]\nname = \"group%d\"\nstores = [\n", index+1)
-		for _, member := range members {
-			fmt.Fprintf(&text, "  {name = %q, address = %q},\n", member.Name, member.Address)
-		}
-		text.WriteString("]\n")
+		text.WriteString(formatGroup(config.Group{Name: fmt.Sprintf("group%d", index+1), Stores: members}))
 	}
 	return []byte(text.String())
+}
+
+func formatGroup(group config.Group) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "\n[[groups]]\nname = %q\nstores = [\n", group.Name)
+	for _, member := range group.Stores {
+		fmt.Fprintf(&text, "  {name = %q, address = %q},\n", member.Name, member.Address)
+	}
+	return text.String() + "]\n"
 }
 
 // IssueHome makes outputDirectory the home of a node or a user: it writes a new identity

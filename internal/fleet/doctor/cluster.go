@@ -8,14 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/pki"
-	"reprise/internal/model/display"
-	"reprise/internal/storage/quorum"
 )
 
 const (
@@ -83,52 +80,4 @@ func CheckAgent(ctx context.Context, configuration *config.Config) Finding {
 		return NewFinding(check, StatusWarning, "this home has no agent identity, so it cannot record")
 	}
 	return NewFinding(check, StatusFailed, "%v: start reprise-agent.service", err)
-}
-
-// CheckStores reports on each store, and on whether each group can save.
-func CheckStores(ctx context.Context, groups []config.Group, client *quorum.Client) []Finding {
-	var findings []Finding
-	for _, group := range groups {
-		var stores [config.GroupSize]Finding
-		var isWritable [config.GroupSize]bool
-		var probes sync.WaitGroup
-		for index, member := range group.Stores {
-			probes.Go(func() { stores[index], isWritable[index] = checkStore(ctx, member, client) })
-		}
-		probes.Wait()
-		writableCount := 0
-		for _, value := range isWritable {
-			if value {
-				writableCount++
-			}
-		}
-		status, consequence := StatusOK, ""
-		switch {
-		case writableCount == config.GroupSize-1:
-			status, consequence = StatusWarning, "; one more failure stops recording"
-		case writableCount < config.GroupSize-1:
-			status, consequence = StatusFailed, "; new scripts run unrecorded"
-		}
-		findings = append(findings, stores[:]...)
-		findings = append(findings, NewFinding("quorum", status, "%d of %d stores of group %s can save%s", writableCount, config.GroupSize, group.Name, consequence))
-	}
-	return findings
-}
-
-func checkStore(ctx context.Context, member config.Member, client *quorum.Client) (finding Finding, isWritable bool) {
-	const check = "store"
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	status, err := client.GetStatus(ctx, member.Name)
-	switch {
-	case err != nil:
-		return NewFinding(check, StatusWarning, "%v", err), false
-	case !status.IsWritable:
-		return NewFinding(check, StatusWarning, "%s does not accept writes: see its log", member.Name), false
-	case !status.IsCaughtUp:
-		return NewFinding(check, StatusWarning, "%s has not caught up from both of its peers", member.Name), true
-	case status.DamagedCount > 0:
-		return NewFinding(check, StatusWarning, "%s has %d damaged objects that await repair", member.Name, status.DamagedCount), true
-	}
-	return NewFinding(check, StatusOK, "%s at %s holds %s", member.Name, member.Address, display.FormatByteCount(int64(status.StoredBytes))), true
 }

@@ -9,6 +9,8 @@
 // A stream lives in the group that rendezvous hashing of its run and name
 // selects, and every other object in the group that its run selects. Reads and
 // listings ask all groups, so adding a group moves nothing and hides nothing.
+// The stores' answers name the groups that the client's configuration lacks,
+// and it asks those too before it returns (group_list.go).
 //
 // The decisions are functions without I/O or a clock: isQuorum, window,
 // mergeListings and checkExpirable.
@@ -16,13 +18,9 @@ package quorum
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -36,7 +34,7 @@ import (
 )
 
 // GroupSize is the number of stores in a group.
-const GroupSize = 3
+const GroupSize = storerpc.GroupSize
 
 // Types of lower layers that appear in this package's interface.
 type (
@@ -49,6 +47,8 @@ type (
 	Segment = object.Entry
 	// Endpoint is the certificate name and address of a store.
 	Endpoint = storerpc.Endpoint
+	// Group is three stores that replicate each other.
+	Group = storerpc.Group
 	// Status describes one store.
 	Status = storerpc.Status
 )
@@ -66,14 +66,9 @@ var (
 	ErrExpiring         = errors.New("run is being expired")
 )
 
-// Group is three stores that replicate each other. Its name decides placement.
-type Group struct {
-	Name   string
-	Stores []Endpoint
-}
-
 // Config configures a Client.
 type Config struct {
+	// Groups must include one that is in use. The client learns the others from it.
 	Groups   []Group
 	Identity *pki.Identity
 	// Timeout bounds the wait for a quorum on one small write and for one
@@ -85,7 +80,7 @@ type Config struct {
 
 // Client reads and writes all groups. It is safe for concurrent use.
 type Client struct {
-	groups      []*group
+	groupSet    *groupSet
 	timeout     time.Duration
 	ownerPrefix string // of the names of streams and links
 	isQuorum    func(first, second storerpc.View) bool
@@ -94,88 +89,24 @@ type Client struct {
 	retainedBytes *atomic.Int64
 }
 
-type group struct {
-	name    string
-	members [GroupSize]*member
-	sender  sender
-	// preferred has, for each third of the object names, the index of the member that answered the
-	// latest read. They start out different, so one reader gets the bandwidth of all three stores.
-	preferred [GroupSize]atomic.Int32
-}
-
-func (g *group) getPreference(key object.Key) *atomic.Int32 {
-	return &g.preferred[crc32.ChecksumIEEE([]byte(key.Name))%GroupSize]
-}
-
-type member struct {
-	name       string
-	connection storerpc.Connection
-	// uploadConnection keeps megabytes of code from delaying a registration or a segment.
-	uploadConnection storerpc.Connection
-	// dialUnchecked also reaches a store whose certificate is revoked.
-	dialUnchecked func() storerpc.Connection
-}
-
 // NewClient validates config and returns a client. It connects on first use.
 func NewClient(config Config) (*Client, error) {
-	if len(config.Groups) == 0 {
-		return nil, errors.New("no group of stores is configured")
+	groups, err := newGroupSet(config)
+	if err != nil {
+		return nil, err
 	}
-	uncheckedDialer := config.Dialer
-	if config.Dialer == nil {
-		config.Dialer, uncheckedDialer = newCheckingDialer(config.Identity, config.Groups), storerpc.NewDialer(config.Identity, nil)
-	}
-	client := &Client{timeout: config.Timeout, isQuorum: isQuorum, retainedBytes: new(atomic.Int64)}
+	client := &Client{groupSet: groups, timeout: config.Timeout, isQuorum: isQuorum, retainedBytes: new(atomic.Int64)}
 	if identity := config.Identity; identity != nil && identity.Role == pki.RoleAgent {
 		client.ownerPrefix = storerpc.GetOwnerPrefix(identity.Name)
 	}
 	if client.timeout == 0 {
 		client.timeout = 10 * time.Second
 	}
-	for _, configured := range config.Groups {
-		if len(configured.Stores) != GroupSize {
-			return nil, fmt.Errorf("group %q has %d stores, expected %d", configured.Name, len(configured.Stores), GroupSize)
-		}
-		added := &group{name: configured.Name}
-		added.sender.group = added
-		for index, endpoint := range configured.Stores {
-			added.members[index] = &member{name: endpoint.Name, connection: config.Dialer(endpoint), uploadConnection: config.Dialer(endpoint)}
-			added.members[index].dialUnchecked = func() storerpc.Connection { return uncheckedDialer(endpoint) }
-		}
-		for index, memberIndex := range rand.Perm(GroupSize) {
-			added.preferred[index].Store(int32(memberIndex))
-		}
-		client.groups = append(client.groups, added)
-	}
-	names := slices.Sorted(slices.Values(client.GetStoreNames()))
-	for index := 1; index < len(names); index++ {
-		if names[index] == names[index-1] {
-			return nil, fmt.Errorf("store %q is configured twice", names[index])
-		}
-	}
 	return client, nil
 }
 
 // Close closes the connections, which clients from WithStore share.
-func (c *Client) Close() {
-	for _, group := range c.groups {
-		for _, member := range group.members {
-			member.connection.Close()
-			member.uploadConnection.Close()
-		}
-	}
-}
-
-// GetStoreNames returns the names of all stores, in configuration order.
-func (c *Client) GetStoreNames() []string {
-	var names []string
-	for _, group := range c.groups {
-		for _, member := range group.members {
-			names = append(names, member.name)
-		}
-	}
-	return names
-}
+func (c *Client) Close() { c.groupSet.closeConnections() }
 
 // WithStore returns a client that reads and lists only from the named store in
 // that store's group. Other groups and all writes are unaffected. Its listings
@@ -189,6 +120,7 @@ func (c *Client) WithStore(name string) (*Client, error) {
 
 // GetStatus asks one store for its status. It is also the clock probe: the
 // store answers at once, with its monotonic time and incarnation. Any role may call it.
+// The client learns the groups that the store has saved.
 func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error) {
 	var status Status
 	member, err := c.findMember(storeName)
@@ -199,13 +131,16 @@ func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error
 	if err == nil {
 		err = json.Unmarshal(response.Payload, &status)
 	}
+	if err == nil && status.Validate() == nil {
+		c.groupSet.learnGroups(status.SavedGroups.Groups)
+	}
 	return status, member.wrapError(err)
 }
 
 // CheckWritable returns ErrNoQuorum as soon as two stores of a group have failed to answer or refuse new data.
 func (c *Client) CheckWritable(ctx context.Context) error {
 	probes, ctx := errgroup.WithContext(ctx)
-	for _, group := range c.groups {
+	for _, group := range *c.groupSet.writable.Load() {
 		var failureCount atomic.Int32
 		for _, member := range group.members {
 			probes.Go(func() error {
@@ -217,17 +152,6 @@ func (c *Client) CheckWritable(ctx context.Context) error {
 		}
 	}
 	return probes.Wait()
-}
-
-func (c *Client) findMember(name string) (*member, error) {
-	for _, group := range c.groups {
-		for _, member := range group.members {
-			if member.name == name {
-				return member, nil
-			}
-		}
-	}
-	return nil, fmt.Errorf("unknown store %q, expected one of %q", name, c.GetStoreNames())
 }
 
 func (c *Client) callMember(ctx context.Context, member *member, request *storerpc.Request) (*storerpc.Response, error) {
@@ -259,31 +183,6 @@ func (c *Client) getReadMembers(group *group, key object.Key) []*member {
 	}
 	first := group.getPreference(key).Load()
 	return slices.Concat(group.members[first:], group.members[:first])
-}
-
-// getGroups returns every group that may hold data. A later result includes each group of an earlier one.
-func (c *Client) getGroups() []*group { return c.groups }
-
-// listGroupsFrom returns all groups, starting with first.
-func (c *Client) listGroupsFrom(first *group) []*group {
-	index := slices.Index(c.groups, first)
-	return slices.Concat(c.groups[index:], c.groups[:index])
-}
-
-// selectGroup returns the group in which key is written, by rendezvous hashing.
-func (c *Client) selectGroup(key object.Key) *group {
-	if key.Kind != object.KindStream {
-		key.Name = ""
-	}
-	var selected *group
-	var highestScore uint64
-	for _, group := range c.groups {
-		digest := sha256.Sum256([]byte(group.name + "\x00" + key.Run + "\x00" + key.Name))
-		if score := binary.BigEndian.Uint64(digest[:]); score >= highestScore {
-			selected, highestScore = group, score
-		}
-	}
-	return selected
 }
 
 // isQuorum reports whether two confirmations make a write saved: each store

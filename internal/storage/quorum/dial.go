@@ -19,13 +19,17 @@ func DialCluster(configuration *config.Config, identityName string) (*Client, er
 	if err != nil {
 		return nil, err
 	}
-	options := Config{Identity: identity}
-	for _, group := range configuration.Groups {
+	return NewClient(Config{Identity: identity, Groups: ConvertGroups(configuration.Groups)})
+}
+
+// ConvertGroups returns the groups of a configuration as stores exchange them.
+func ConvertGroups(configured []config.Group) (groups []Group) {
+	for _, group := range configured {
 		converted := Group{Name: group.Name}
 		for _, member := range group.Stores {
 			converted.Stores = append(converted.Stores, Endpoint{Name: member.Name, Address: member.Address})
 		}
-		options.Groups = append(options.Groups, converted)
+		groups = append(groups, converted)
 	}
-	return NewClient(options)
+	return groups
 }

@@ -41,7 +41,7 @@ type Run struct {
 	Derived  []Object
 	IsPinned bool
 	// IsVerified is set if the snapshot provably includes everything that was
-	// saved before it was requested.
+	// saved before it was requested, in any group.
 	IsVerified bool
 
 	objects []Object // of every kind, in every generation
@@ -127,26 +127,22 @@ type listRequest struct {
 
 func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, error) {
 	request.Method = storerpc.MethodList
-	listings, areVerified := make([][]listing, len(c.groups)), make([]bool, len(c.groups))
-	var requests errgroup.Group
-	for index, group := range c.groups {
-		requests.Go(func() (err error) {
-			listings[index], areVerified[index], err = c.listGroup(ctx, group, request)
-			return err
-		})
+	answers, err := c.listGroups(ctx, request)
+	if err != nil {
+		return listBatch{}, fmt.Errorf("list runs: %w", err)
 	}
-	if err := requests.Wait(); err != nil {
-		return listBatch{}, err
+	batch, listings := listBatch{isVerified: true}, make([][]listing, len(answers))
+	for index, answer := range answers {
+		listings[index], batch.isVerified = answer.listings, batch.isVerified && answer.isVerified
 	}
-	batch := listBatch{isVerified: !slices.Contains(areVerified, false), nextRun: alignListings(listings...)}
+	batch.nextRun = alignListings(listings...)
 	var objects []Object
-	for index, group := range c.groups {
+	for _, answer := range answers {
 		firstIndex := len(objects)
-		objects = mergeListings(objects, listings[index], c.isQuorum)
+		objects = mergeListings(objects, answer.listings, c.isQuorum)
 		for index := firstIndex; index < len(objects); index++ {
 			merged := &objects[index]
-			if merged.group = group; !merged.hasData && storerpc.NeedsData(merged.Key, request.Prefixes) { // damaged where it was listed
-				var err error
+			if merged.group = answer.group; !merged.hasData && storerpc.NeedsData(merged.Key, request.Prefixes) { // damaged where it was listed
 				if merged.Data, err = c.readData(ctx, merged.Key); err != nil {
 					return listBatch{}, err
 				}
@@ -180,7 +176,7 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 	outcomes := make(chan outcome, len(members))
 	for _, member := range members {
 		go func() {
-			result, err := c.listMember(ctx, member, request)
+			result, err := c.listMember(ctx, group, member, request)
 			outcomes <- outcome{result, member.wrapError(err)}
 		}()
 	}
@@ -203,12 +199,12 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 		}
 	}
 	if len(completed) == 0 {
-		return nil, fmt.Errorf("list runs: %w", joinErrors(failures))
+		return nil, joinErrors(failures)
 	}
 	return completed, nil
 }
 
-func (c *Client) listMember(ctx context.Context, member *member, request listRequest) (listing, error) {
+func (c *Client) listMember(ctx context.Context, group *group, member *member, request listRequest) (listing, error) {
 	result := listing{member: member}
 	for {
 		page := request.Request
@@ -218,6 +214,9 @@ func (c *Client) listMember(ctx context.Context, member *member, request listReq
 		}
 		if result.view.Own == 0 {
 			result.view, result.isCaughtUp = response.View, response.IsCaughtUp
+			if result.report, err = decodeReport(group, member, response); err != nil {
+				return listing{}, err
+			}
 		} else if result.view.Own != response.View.Own {
 			return listing{}, errRestarted
 		}

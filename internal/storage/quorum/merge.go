@@ -15,6 +15,7 @@ type listing struct {
 	member     *member
 	view       storerpc.View
 	isCaughtUp bool
+	report     storerpc.GroupReport
 	objects    []storerpc.Listed
 	nextRun    string           // unless it is "", the objects of this and later runs are incomplete
 	removals   []object.Removal // of objects in the other stores' listings

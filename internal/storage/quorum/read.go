@@ -1,11 +1,13 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -170,29 +172,39 @@ func (c *Client) readEntries(ctx context.Context, method storerpc.Method, key ob
 	return position, fetchErr
 }
 
-// fetchBatch returns the first valid answer of any store. It asks the next
-// store when one fails or is slow, starting in the group that key selects.
+// fetchBatch returns the first valid answer of any store. It asks the next store when one fails or is
+// slow, starting in the group that key selects, and ending with the groups that only the answers name.
 func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) ([]fetchedEntry, error) {
-	first := absence{}
-	batch, err := c.askStores(ctx, request, first, nil)
-	if err != nil && !errors.Is(err, ErrNotFound) && c.isAbsent(first, first) { // see isVerified
-		return c.askStores(ctx, request, absence{}, first)
+	for groups := c.listGroupsFrom(c.selectGroup(request.Key)); ; {
+		answers := absence{}
+		batch, err := c.askStores(ctx, groups, request, answers, nil)
+		if first := answers; err != nil && !errors.Is(err, ErrNotFound) && c.isAbsent(groups, first, first) { // see isVerified
+			answers = absence{}
+			batch, err = c.askStores(ctx, groups, request, answers, first)
+		}
+		if err == nil {
+			return batch, nil
+		}
+		listings, askedCount := slices.Concat(slices.Collect(maps.Values(answers))...), len(groups)
+		if groups = c.addReportedGroups(groups, listings); len(groups) == askedCount {
+			return nil, cmp.Or(checkOldStores(groups, listings), err)
+		}
+		groups = rotateGroups(groups, groups[askedCount])
 	}
-	return batch, err
 }
 
 // absence holds, as empty listings, the answers of stores that lack an object.
 type absence map[*group][]listing
 
-func (c *Client) isAbsent(answers, earlier absence) bool {
-	return !slices.ContainsFunc(c.groups, func(group *group) bool {
+func (c *Client) isAbsent(groups []*group, answers, earlier absence) bool {
+	return !slices.ContainsFunc(groups, func(group *group) bool {
 		caughtUpCount := countCaughtUp(answers[group])
 		return caughtUpCount < len(c.getReadMembers(group, object.Key{})) && !isVerified(caughtUpCount, getIncarnations(answers[group]), getIncarnations(earlier[group]))
 	})
 }
 
 // askStores is one attempt of fetchBatch. It fills answers.
-func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answers, earlier absence) ([]fetchedEntry, error) {
+func (c *Client) askStores(ctx context.Context, groups []*group, request *storerpc.Request, answers, earlier absence) ([]fetchedEntry, error) {
 	type outcome struct {
 		response *storerpc.Response
 		group    *group
@@ -201,7 +213,7 @@ func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answe
 		err      error
 	}
 	var candidates []outcome
-	for _, group := range c.listGroupsFrom(c.selectGroup(request.Key)) {
+	for _, group := range groups {
 		for _, member := range c.getReadMembers(group, request.Key) {
 			candidates = append(candidates, outcome{group: group, member: member})
 		}
@@ -223,7 +235,7 @@ func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answe
 		select {
 		case <-time.After(hedgeDelay):
 			// The remaining stores, which could hold an unsaved copy, had their chance.
-			if startedCount == len(candidates) && c.isAbsent(answers, earlier) {
+			if startedCount == len(candidates) && c.isAbsent(groups, answers, earlier) {
 				return nil, fmt.Errorf("read %s: %w", request.Key, ErrNotFound)
 			}
 		case next := <-outcomes:
@@ -233,15 +245,19 @@ func (c *Client) askStores(ctx context.Context, request *storerpc.Request, answe
 			}
 			isNotFound := errors.Is(next.err, ErrNotFound)
 			if isNotFound || errors.Is(next.err, storerpc.CodeUnknown) {
-				answers[next.group] = append(answers[next.group], listing{view: next.response.View, isCaughtUp: isNotFound})
+				if report, err := decodeReport(next.group, next.member, next.response); err != nil {
+					next.err = err
+				} else {
+					answers[next.group] = append(answers[next.group], listing{member: next.member, view: next.response.View, isCaughtUp: isNotFound, report: report})
+				}
 			}
-			if isNotFound {
+			if errors.Is(next.err, ErrNotFound) {
 				next.err = errors.New("not found") // one store's answer must not match ErrNotFound
 			}
 			failures = append(failures, next.member.wrapError(next.err))
 		}
 	}
-	if c.isAbsent(answers, earlier) {
+	if c.isAbsent(groups, answers, earlier) {
 		return nil, fmt.Errorf("read %s: %w", request.Key, ErrNotFound)
 	}
 	return nil, fmt.Errorf("read %s: %w", request.Key, joinErrors(failures))

@@ -24,19 +24,16 @@ const (
 
 // Revoke saves, on a quorum of each group, that the certificate with the given serial is refused.
 func (c *Client) Revoke(ctx context.Context, serial string) error {
-	for _, group := range c.groups {
-		if err := c.putEntry(ctx, group, object.Key{Kind: object.KindRevocation, Name: serial}, nil); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.visitGroups(ctx, func(group *group) error {
+		return c.putEntry(ctx, group, object.Key{Kind: object.KindRevocation, Name: serial}, nil)
+	})
 }
 
 // DistributeRevocation follows Revoke and waits for every store. Its error names those that did not confirm.
 func (c *Client) DistributeRevocation(ctx context.Context, serial string) error {
 	key := object.Key{Kind: object.KindRevocation, Name: serial}
 	var members []*member
-	for _, group := range c.groups {
+	for _, group := range c.getGroups() {
 		members = append(members, group.members[:]...)
 	}
 	encoded, _ := object.EncodeEntry(Position{}, object.Entry{IsFinal: true})
@@ -59,8 +56,9 @@ func (c *Client) DistributeRevocation(ctx context.Context, serial string) error 
 
 // storeChecker asks the other two stores of a group whether a store's certificate is revoked.
 type storeChecker struct {
-	dialer storerpc.Dialer // does not check, since two checks would wait for each other
-	peers  []Endpoint
+	dialer     storerpc.Dialer // does not check, since two checks would wait for each other
+	group      *group
+	storeIndex int
 
 	mutex          sync.Mutex
 	acceptedSerial string
@@ -68,18 +66,10 @@ type storeChecker struct {
 	revokedSerials []string
 }
 
-// newCheckingDialer returns a Dialer whose connections send nothing to a store with a revoked certificate.
-func newCheckingDialer(identity *pki.Identity, groups []Group) storerpc.Dialer {
-	checkers := map[string]*storeChecker{}
-	for _, group := range groups {
-		for index, endpoint := range group.Stores {
-			peers := slices.Delete(slices.Clone(group.Stores), index, index+1)
-			checkers[endpoint.Name] = &storeChecker{dialer: storerpc.NewDialer(identity, nil), peers: peers}
-		}
-	}
-	return storerpc.NewDialer(identity, func(ctx context.Context, store pki.Principal) bool {
-		return checkers[store.Name].isRevoked(ctx, store.Serial)
-	})
+// newCheckingDialer returns a Dialer for one store of a group, whose connections send nothing if its certificate is revoked.
+func newCheckingDialer(identity *pki.Identity, group *group, storeIndex int) storerpc.Dialer {
+	checker := &storeChecker{dialer: storerpc.NewDialer(identity, nil), group: group, storeIndex: storeIndex}
+	return storerpc.NewDialer(identity, func(ctx context.Context, store pki.Principal) bool { return checker.isRevoked(ctx, store.Serial) })
 }
 
 func (s *storeChecker) isRevoked(ctx context.Context, serial string) bool {
@@ -92,7 +82,7 @@ func (s *storeChecker) isRevoked(ctx context.Context, serial string) bool {
 		return false
 	}
 	count := s.countRevocations(ctx, serial)
-	if count == len(s.peers) {
+	if count == GroupSize-1 {
 		s.revokedSerials = append(s.revokedSerials, serial)
 	} else if count == 0 && ctx.Err() == nil {
 		s.acceptedSerial, s.acceptedTime = serial, time.Now()
@@ -108,8 +98,9 @@ func (s *storeChecker) countRevocations(ctx context.Context, serial string) (cou
 	secondAnswerTimer := stall.NewTimer(secondAnswerTimeout, cancel)
 	defer secondAnswerTimer.Stop()
 	request := &storerpc.Request{Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: serial}}
-	results := make(chan error, len(s.peers))
-	for _, peer := range s.peers {
+	peers := slices.Delete(slices.Clone(s.group.definition.Load().Stores), s.storeIndex, s.storeIndex+1)
+	results := make(chan error, len(peers))
+	for _, peer := range peers {
 		go func() {
 			connection := s.dialer(peer)
 			defer connection.Close()
@@ -117,7 +108,7 @@ func (s *storeChecker) countRevocations(ctx context.Context, serial string) (cou
 			results <- err
 		}()
 	}
-	for range s.peers {
+	for range peers {
 		switch err := <-results; {
 		case errors.Is(err, ErrNotFound):
 			return 0

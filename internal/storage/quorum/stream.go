@@ -209,19 +209,21 @@ func (w *StreamWriter) resumeReplica(index int) {
 	w.scheduleRequests()
 }
 
-// IsStreamRemoved reports whether a stream of OpenUniqueStream has a tombstone.
+// IsStreamRemoved reports whether a stream of OpenUniqueStream has a tombstone, in any group.
 // It only asks for confirmations, so a role that cannot read may call it.
 func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, error) {
 	key := object.Key{Run: run, Kind: object.KindStream, Name: c.ownerPrefix + name}
 	if err := key.Validate(); err != nil {
 		return false, err
 	}
-	err := c.writeToQuorum(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
-		response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}))
-		if errors.Is(err, storerpc.CodeBehind) { // the store has neither the stream nor a tombstone
-			return response, nil
-		}
-		return response, err
+	err := c.visitGroups(ctx, func(group *group) error {
+		return c.writeToQuorum(ctx, group, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+			response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}))
+			if errors.Is(err, storerpc.CodeBehind) { // the store has neither the stream nor a tombstone
+				return response, nil
+			}
+			return response, err
+		})
 	})
 	if errors.Is(err, ErrRemoved) {
 		return true, nil

@@ -60,6 +60,12 @@ func checkEntry(key object.Key, entry object.Entry, end object.Position) error {
 	case key.Kind == object.KindLink:
 		_, err := object.DecodeHashes(entry.Data)
 		return err
+	case key.Kind == object.KindGroupList:
+		if expected := storerpc.GetGroupListKey(entry.Data); key != expected {
+			return fmt.Errorf("its data has the hash %s", expected.Name)
+		}
+		_, err := storerpc.DecodeGroupList(entry.Data)
+		return err
 	case key.Kind == object.KindTombstone:
 		if expected := object.GetTombstoneKey(entry.Data); key != expected {
 			return fmt.Errorf("its data has the hash %s", expected.Name)

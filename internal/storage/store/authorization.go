@@ -14,9 +14,9 @@ var writableKinds = map[pki.Role][]object.Kind{
 	pki.RoleAgent:  {object.KindStream, object.KindBlob, object.KindLink},
 	pki.RoleReader: {object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin},
 	pki.RoleStore: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink, object.KindPin,
-		object.KindExpiry, object.KindTombstone},
+		object.KindExpiry, object.KindTombstone, object.KindGroupList},
 	pki.RoleAdmin: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink,
-		object.KindPin, object.KindExpiry, object.KindRevocation, object.KindTombstone},
+		object.KindPin, object.KindExpiry, object.KindRevocation, object.KindTombstone, object.KindGroupList},
 	pki.RoleWorker: {},
 }
 
@@ -40,7 +40,7 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		return isKnown
 	case storerpc.MethodAppend:
 		return mayAppend(caller, request.Key, hasEntries)
-	case storerpc.MethodListChanges:
+	case storerpc.MethodListChanges, storerpc.MethodListRevocations:
 		return caller.Role == pki.RoleStore
 	default:
 		return mayRead(caller.Role)

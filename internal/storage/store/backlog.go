@@ -19,7 +19,7 @@ const (
 
 func getPhase(kind object.Kind) int {
 	switch kind {
-	case object.KindTombstone, object.KindRevocation:
+	case object.KindTombstone, object.KindRevocation, object.KindGroupList:
 		return phaseRemovals
 	case object.KindPin, object.KindExpiry:
 		return phaseIntents

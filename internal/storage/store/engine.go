@@ -37,9 +37,10 @@ type engine struct {
 	flushQueue  chan *bufferedFile
 	scrubWakeup signal
 	runIndex    runIndex
+	groups      groupState
 
 	mutex              sync.Mutex                            // protects the remaining fields
-	runs               map[string]map[object.Key]*objectFile // blobs, revocations and tombstones are in run ""
+	runs               map[string]map[object.Key]*objectFile // objects without a run are in run ""
 	filesByFingerprint map[object.Fingerprint]*objectFile
 	changedRuns        map[string]bool // whether each exists, for those that runIndex may have wrong
 	changes            changeLog
@@ -117,6 +118,7 @@ func newEngine(store *Store) *engine {
 		blobReferences: map[object.Hash]int{}, unappliedLinks: fileSet{},
 		missingBlobs: map[object.Hash]time.Time{}, unreferencedBlobs: map[object.Hash]struct{}{},
 	}
+	e.groups.unmergedLists, e.groups.oldStoreTimes = fileSet{}, map[string]time.Time{}
 	e.view.Store(&storerpc.View{Own: rand.Uint64() | 1})
 	e.revocations.Store(&map[string]bool{})
 	e.ctx, e.fail = context.WithCancelCause(context.Background())
@@ -202,6 +204,8 @@ func (e *engine) publishObjectLocked(file *objectFile, position object.Position)
 		if e.unappliedTombstones[file] = struct{}{}; position.Size < maxSmallTombstoneSize {
 			e.smallTombstones[file] = time.Now()
 		}
+	case object.KindGroupList:
+		e.groups.unmergedLists[file] = struct{}{}
 	case object.KindLink:
 		e.unappliedLinks[file] = struct{}{}
 	case object.KindBlob:

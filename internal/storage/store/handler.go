@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -38,7 +40,7 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	case request.Method == storerpc.MethodAppend:
 		e.handleAppend(request, entries, finish)
 	case request.Method == storerpc.MethodAppendBatch:
-		e.handleAppendBatch(caller, entries, finish)
+		e.handleAppendBatch(caller, request.GetGroupCount(), entries, finish)
 	case request.Method == storerpc.MethodGetStatus:
 		response := e.newResponse()
 		var err error
@@ -47,7 +49,7 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	default:
 		e.tasks.running.Go(func() {
 			response := e.newResponse()
-			finish(response, e.handleQuery(request, response))
+			finish(response, e.handleQuery(caller, request, response))
 		})
 	}
 }
@@ -61,6 +63,9 @@ func joinParts(parts [][]byte) []byte {
 
 func (e *engine) handleAppend(request *storerpc.Request, entries []byte, finish func(*storerpc.Response, error)) {
 	operation, err := parseAppend(request.Key, request.Position, entries)
+	if err == nil {
+		err = e.checkAppendJoined(operation, request.GetGroupCount())
+	}
 	if err == nil && request.Intent != (object.Key{}) {
 		err = e.checkFence(request.Intent, request.Key)
 	}
@@ -101,7 +106,7 @@ func (e *engine) requestIfBehind(key object.Key, appendErr error) {
 	}
 }
 
-func (e *engine) handleAppendBatch(caller pki.Principal, payload []byte, finish func(*storerpc.Response, error)) {
+func (e *engine) handleAppendBatch(caller pki.Principal, groupCount uint64, payload []byte, finish func(*storerpc.Response, error)) {
 	appends, err := storerpc.DecodeAppends(payload)
 	if err != nil || len(appends) == 0 {
 		finish(&storerpc.Response{}, storerpc.CodeInvalid.Errorf("%v", cmp.Or(err, errors.New("batch is empty"))))
@@ -125,16 +130,25 @@ func (e *engine) handleAppendBatch(caller pki.Principal, payload []byte, finish 
 			onDurable(0, newDenial(caller))
 		} else if operation, err := parseAppend(next.Key, next.From, next.Entries); err != nil {
 			onDurable(0, err)
+		} else if err := e.checkAppendJoined(operation, groupCount); err != nil {
+			onDurable(0, err)
 		} else {
 			e.appendEntries(operation, onDurable)
 		}
 	}
 }
 
-func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Response) error {
+func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, response *storerpc.Response) error {
 	switch request.Method {
 	case storerpc.MethodRead, storerpc.MethodReadMetadata:
-		return e.readObject(request, response)
+		err := e.readObject(request, response)
+		if isAbsence(err) {
+			e.attachGroupReport(response)
+		}
+		return err
+	case storerpc.MethodListRevocations:
+		response.Payload, _ = json.Marshal(slices.Sorted(maps.Keys(*e.revocations.Load()))) // cannot fail for strings
+		return e.recoveryErr
 	case storerpc.MethodFindRevocation:
 		if e.isRevoked(request.Key.Name) {
 			return nil
@@ -147,7 +161,11 @@ func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Respo
 		if request.Method == storerpc.MethodFindRemoved {
 			return e.findRemoved(request, response)
 		}
+		if err := e.checkListingClient(caller, request); err != nil {
+			return err
+		}
 		e.listObjects(request, response)
+		e.attachGroupReport(response)
 		return nil
 	case storerpc.MethodListChanges:
 		if !slices.Contains(response.View.Peers[:], request.Incarnation) {
@@ -164,7 +182,8 @@ func (e *engine) handleQuery(request *storerpc.Request, response *storerpc.Respo
 }
 
 func (e *engine) getStatus() storerpc.Status {
-	isWritable := e.ctx.Err() == nil && e.checkFreeSpace(object.KindStream) == nil
+	isJoining, report := e.checkJoined(0) != nil, e.getGroupReport()
+	isWritable := e.ctx.Err() == nil && !isJoining && e.checkFreeSpace(object.KindStream) == nil
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	var now unix.Timespec
@@ -172,5 +191,6 @@ func (e *engine) getStatus() storerpc.Status {
 	return storerpc.Status{
 		Name: e.options.Name, Incarnation: e.view.Load().Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
+		WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
 	}
 }

@@ -90,6 +90,7 @@ func (p *peer) runIdentification() {
 		if err != nil {
 			return false
 		}
+		e.notePeerGroups(p.index, response.Payload)
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		if view := *e.view.Load(); view.Peers[p.index] != response.View.Own {

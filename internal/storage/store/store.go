@@ -70,6 +70,10 @@ type Options struct {
 	Identity  *pki.Identity
 	// Peers are the other two stores of the group.
 	Peers []storerpc.Endpoint
+	// Groups are those of the store's configuration, with its own. Without them it accepts data without joining.
+	Groups []storerpc.Group
+	// Retention is the setting that the store reports in its status.
+	Retention time.Duration
 	// RevocationPath names a revocation file of package pki, which is read again every second.
 	RevocationPath string
 	// MinFreeBytes is the free space below which new data is refused. The default is 256 MiB.
@@ -288,5 +292,5 @@ func (s *Store) CheckHealth() error {
 			return fmt.Errorf("catching up from %s", s.options.Peers[index].Name)
 		}
 	}
-	return e.checkFreeSpace(object.KindStream)
+	return cmp.Or(e.checkJoined(0), e.checkFreeSpace(object.KindStream))
 }

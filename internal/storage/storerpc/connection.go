@@ -19,8 +19,8 @@ type Connection interface {
 
 // Endpoint is the certificate name and the address of a store.
 type Endpoint struct {
-	Name    string
-	Address string
+	Name    string `json:"name"`
+	Address string `json:"address"`
 }
 
 // Dialer returns the connection to a store without doing any I/O.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/storage/object"
 )
@@ -33,7 +34,7 @@ const (
 	// MethodReadMetadata is MethodRead with the data of each entry replaced by its size and hash.
 	MethodReadMetadata
 	// MethodList returns the objects of Run, or of all runs, that follow Key. It
-	// includes the data of records that match Prefixes.
+	// includes the data of records that match Prefixes. The response's Payload is a GroupReport.
 	MethodList
 	// MethodListChanges returns the objects that changed after Cursor, but
 	// only if the response's View names the caller's Incarnation.
@@ -47,6 +48,8 @@ const (
 	// MethodAppendBatch is MethodAppend for each Append in Payload, all of which are for streams.
 	// The response's Payload has their outcomes.
 	MethodAppendBatch
+	// MethodListRevocations returns the sorted serials of the store's revocations as a JSON Payload.
+	MethodListRevocations
 )
 
 const maxPrefixCount = 64
@@ -64,7 +67,7 @@ type Request struct {
 	Key         object.Key
 	Position    object.Position
 	Limit       uint64
-	Cursor      uint64
+	Cursor      uint64 // see also WithGroupCount
 	Incarnation uint64
 	Run         string
 	Intent      object.Key
@@ -120,6 +123,13 @@ type Status struct {
 	// MonotonicTime is the store's CLOCK_MONOTONIC in nanoseconds. Values are
 	// comparable only within one incarnation.
 	MonotonicTime int64 `json:"monotonic_time"`
+	// WallTime is the store's Unix time in nanoseconds, or 0 from a store of release 0.1.0.
+	WallTime int64 `json:"wall_time"`
+	// Retention is the store's retention setting.
+	Retention time.Duration `json:"retention"`
+	// IsJoining is set while the store refuses data because its group has not joined the others.
+	IsJoining bool `json:"joining"`
+	GroupReport
 }
 
 // Encode returns the parts of the request's wire form.

@@ -5,6 +5,7 @@ package storetest
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"os"
@@ -16,6 +17,7 @@ import (
 
 	"reprise/internal/base/stall"
 	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/membership"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
@@ -76,6 +78,9 @@ func StartGroups(test testing.TB, groupCount int, configure func(index int, opti
 		c.StartStore(index)
 	}
 	c.WaitUntilCaughtUp()
+	c.WaitUntil("all groups have joined", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.store.GetStatus().IsJoining })
+	})
 	return c
 }
 
@@ -126,6 +131,7 @@ func (c *Cluster) StartStore(index int) {
 	}
 	options := store.Options{
 		Name: node.endpoint.Name, Directory: c.GetDirectory(index), Identity: node.identity, MinFreeBytes: 1, ExpiryLease: time.Hour,
+		Groups:         c.Groups,
 		RevocationPath: pki.GetRevocationPath(c.directory),
 		Peers:          slices.DeleteFunc(slices.Clone(c.Groups[index/quorum.GroupSize].Stores), func(e quorum.Endpoint) bool { return e == node.endpoint }),
 	}
@@ -138,6 +144,8 @@ func (c *Cluster) StartStore(index int) {
 	listener := node.gate.openListener()
 	var serving sync.WaitGroup
 	serving.Go(func() { opened.Serve(ctx, listener) })
+	client := c.NewConfiguredClient(quorum.Config{Groups: options.Groups, Identity: node.identity, Timeout: Timeout})
+	serving.Go(func() { membership.RunPasses(ctx, opened, client, slog.New(slog.DiscardHandler)) })
 	node.store, node.stop = opened, func() {
 		cancel()
 		node.gate.setFrozen(false)

@@ -1,0 +1,183 @@
+package doctor
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"reprise/internal/fleet/config"
+	"reprise/internal/model/display"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
+)
+
+// maxClockDifference is far above the error of a synchronized clock.
+const maxClockDifference = 30 * time.Second
+
+// storeProbe is the answer of one store.
+type storeProbe struct {
+	quorum.Endpoint
+	status quorum.Status
+	err    error
+	// clockOffset is the store's time less this host's.
+	clockOffset time.Duration
+}
+
+// CheckStores reports on each store, on whether each group can save, and on the files, clocks and
+// retention settings that differ. It also checks the groups that only the stores know.
+func CheckStores(ctx context.Context, configuration *config.Config, client *quorum.Client) (findings []Finding) {
+	var answers []storeProbe
+	for index := 0; index < len(client.GetGroups()); index++ { // the answers add groups
+		group := client.GetGroups()[index]
+		probes := probeStores(ctx, group, client)
+		findings = append(findings, checkGroup(group.Name, probes)...)
+		answers = append(answers, slices.DeleteFunc(probes, func(probe storeProbe) bool { return probe.err != nil || probe.status.WallTime == 0 })...)
+	}
+	if len(answers) == 0 { // stores of release 0.1.0 report none of the following
+		return findings
+	}
+	return slices.Concat(findings, checkGroupLists(configuration, client.GetGroups(), answers), checkClocks(answers), checkRetention(configuration, answers))
+}
+
+func probeStores(ctx context.Context, group quorum.Group, client *quorum.Client) []storeProbe {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	probes := make([]storeProbe, len(group.Stores))
+	var requests sync.WaitGroup
+	for index, endpoint := range group.Stores {
+		requests.Go(func() {
+			status, err := client.GetStatus(ctx, endpoint.Name)
+			probes[index] = storeProbe{Endpoint: endpoint, status: status, err: err, clockOffset: time.Until(time.Unix(0, status.WallTime))}
+		})
+	}
+	requests.Wait()
+	return probes
+}
+
+func checkGroup(name string, probes []storeProbe) (findings []Finding) {
+	writableCount := 0
+	for _, probe := range probes {
+		if findings = append(findings, checkStore(probe)); probe.err == nil && probe.status.IsWritable {
+			writableCount++
+		}
+	}
+	status, consequence := StatusOK, ""
+	switch {
+	case writableCount == config.GroupSize-1:
+		status, consequence = StatusWarning, "; one more failure stops recording"
+	case writableCount < config.GroupSize-1:
+		status, consequence = StatusFailed, "; new scripts run unrecorded"
+	}
+	return append(findings, NewFinding("quorum", status, "%d of %d stores of group %s can save%s", writableCount, config.GroupSize, name, consequence))
+}
+
+func checkStore(probe storeProbe) Finding {
+	const check = "store"
+	switch status := probe.status; {
+	case probe.err != nil:
+		return NewFinding(check, StatusWarning, "%v", probe.err)
+	case status.IsJoining:
+		return NewFinding(check, StatusWarning, "%s accepts no data until all stores of its group run and reach the other groups: see its log", probe.Name)
+	case !status.IsWritable:
+		return NewFinding(check, StatusWarning, "%s does not accept writes: see its log", probe.Name)
+	case !status.IsCaughtUp:
+		return NewFinding(check, StatusWarning, "%s has not caught up from both of its peers", probe.Name)
+	case status.DamagedCount > 0:
+		return NewFinding(check, StatusWarning, "%s has %d damaged objects that await repair", probe.Name, status.DamagedCount)
+	}
+	return NewFinding(check, StatusOK, "%s at %s holds %s", probe.Name, probe.Address, display.FormatByteCount(int64(probe.status.StoredBytes)))
+}
+
+// checkGroupLists compares this host's file and each store's with known, the groups that are in the first or are saved.
+func checkGroupLists(configuration *config.Config, known []quorum.Group, answers []storeProbe) (findings []Finding) {
+	const check = "groups"
+	var saved storerpc.GroupList
+	for _, answer := range answers {
+		saved = saved.Merge(answer.status.SavedGroups)
+	}
+	if names := listMissingGroups(quorum.ConvertGroups(configuration.Groups), saved.Groups); names != "" {
+		findings = append(findings, NewFinding(check, StatusWarning, "%s is stale: it lacks %s, which this host learns from the stores; copy the administrator's file",
+			configuration.GetFilePath(), names))
+	}
+	for _, answer := range answers {
+		if names := listMissingGroups(answer.status.ConfiguredGroups, saved.Groups); names != "" {
+			findings = append(findings, NewFinding(check, StatusWarning, "%s started with a stale file: it lacks %s, which the store has learned; update the file before its next start", answer.Name, names))
+		}
+		if names := listMissingGroups(answer.status.ListGroups(), known); names != "" {
+			findings = append(findings, NewFinding(check, StatusFailed, "%s does not know %s: start the stores of that group, or remove it from %s", answer.Name, names, configuration.GetFilePath()))
+		}
+		if names := listMissingGroups(known, answer.status.ConfiguredGroups); names != "" {
+			findings = append(findings, NewFinding(check, StatusFailed, "the file of %s lists %s, which has not joined: start or upgrade the stores of that group, or correct the file and restart %[1]s", answer.Name, names))
+		}
+	}
+	if len(findings) == 0 {
+		return []Finding{NewFinding(check, StatusOK, "this host and the stores list the same groups (version %d)", saved.GetVersion())}
+	}
+	return findings
+}
+
+// listMissingGroups names those of expected that actual lacks.
+func listMissingGroups(actual, expected []quorum.Group) string {
+	var names []string
+	for _, group := range expected {
+		if !slices.ContainsFunc(actual, group.IsSameGroup) {
+			names = append(names, "group "+group.Name)
+		}
+	}
+	return strings.Join(names, " and ")
+}
+
+// getMedian returns the median of the stores' values. The local value breaks a tie.
+func getMedian(answers []storeProbe, local time.Duration, getValue func(storeProbe) time.Duration) time.Duration {
+	var values []time.Duration
+	for _, answer := range answers {
+		values = append(values, getValue(answer))
+	}
+	if len(values)%2 == 0 {
+		values = append(values, local)
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func checkClocks(answers []storeProbe) (findings []Finding) {
+	const check = "store clocks"
+	median := getMedian(answers, 0, func(answer storeProbe) time.Duration { return answer.clockOffset })
+	compareClock := func(owner string, offset time.Duration) {
+		direction := "ahead of"
+		if offset < median {
+			direction = "behind"
+		}
+		if difference := (offset - median).Abs(); difference > maxClockDifference {
+			findings = append(findings, NewFinding(check, StatusFailed, "the clock of %s is %v %s the stores' median: correct it", owner, difference.Round(time.Second), direction))
+		}
+	}
+	for _, answer := range answers {
+		compareClock(answer.Name, answer.clockOffset)
+	}
+	if compareClock("this host", 0); len(findings) == 0 {
+		return []Finding{NewFinding(check, StatusOK, "the stores and this host agree within %v", maxClockDifference)}
+	}
+	return findings
+}
+
+func checkRetention(configuration *config.Config, answers []storeProbe) (findings []Finding) {
+	const check = "retention"
+	local := configuration.Store.Retention.Duration
+	median := getMedian(answers, local, func(answer storeProbe) time.Duration { return answer.status.Retention })
+	for _, answer := range answers {
+		if actual := answer.status.Retention; actual != median {
+			findings = append(findings, NewFinding(check, StatusFailed, "%s has store.retention %v, and the stores' median is %v: correct its file and restart it", answer.Name, actual, median))
+		}
+	}
+	if local != median {
+		findings = append(findings, NewFinding(check, StatusWarning, "%s has store.retention %v and the stores have %v, so 'reprise ls' shows wrong expiry times: correct the file",
+			configuration.GetFilePath(), local, median))
+	}
+	if len(findings) == 0 {
+		return []Finding{NewFinding(check, StatusOK, "%v on the stores and on this host", median)}
+	}
+	return findings
+}
