@@ -12,12 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/fleet/config"
 	"reprise/internal/recording"
 )
-
-const timeFormsHelp = `A time is an age ("90m", "2h", "7d"), a local time of day ("02:10", the latest one that has
-passed), a local date with an optional time ("2026-01-31", "2026-01-31 02:10"), or RFC 3339.`
 
 // runFilterFlags are the flags with which commands select runs.
 type runFilterFlags struct {
@@ -69,49 +65,6 @@ func (f *runFilterFlags) parseFilter(ctx context.Context) (filter recording.Filt
 		}
 	}
 	return filter, nil
-}
-
-func parseTimeRange(sinceText, untilText string, now time.Time) (since, until time.Time, err error) {
-	if since, err = parseTime(sinceText, now); err != nil {
-		return since, until, fmt.Errorf("--since: %w", err)
-	}
-	if until, err = parseTime(untilText, now); err != nil {
-		return since, until, fmt.Errorf("--until: %w", err)
-	}
-	if !until.IsZero() && until.Before(since) {
-		// At 02:15, "--since 02:00 --until 02:30" means today for both.
-		if until, _ = parseTime(untilText, since.AddDate(0, 0, 1)); until.Before(since) || !strings.Contains(untilText, ":") {
-			return since, until, fmt.Errorf("--until %q is before --since %q", untilText, sinceText)
-		}
-	}
-	return since, until, nil
-}
-
-// parseTime accepts the forms in timeFormsHelp. The empty string is the zero time.
-func parseTime(text string, now time.Time) (time.Time, error) {
-	if text = strings.TrimSpace(text); text == "" {
-		return time.Time{}, nil
-	}
-	var age config.Duration
-	if age.UnmarshalText([]byte(strings.TrimSuffix(text, " ago"))) == nil {
-		return now.Add(-age.Duration), nil
-	}
-	normalized := strings.Replace(strings.ToUpper(text), " ", "T", 1)
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		if parsed, err := time.ParseInLocation(layout, normalized, now.Location()); err == nil {
-			return parsed, nil
-		}
-	}
-	for _, layout := range []string{time.TimeOnly, "15:04"} {
-		if clock, err := time.Parse(layout, text); err == nil {
-			parsed := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), clock.Nanosecond(), now.Location())
-			if parsed.After(now) {
-				parsed = parsed.AddDate(0, 0, -1)
-			}
-			return parsed, nil
-		}
-	}
-	return time.Time{}, fmt.Errorf(`invalid time %q: expected a form such as "2h", "02:10", "2026-01-31 02:10" or RFC 3339`, text)
 }
 
 // resolvePeer returns the recording.Filter.Peers for the value of --peer.

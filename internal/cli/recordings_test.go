@@ -3,6 +3,7 @@ package cli
 import (
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +45,9 @@ func TestFindCombineExportAndImportRuns(t *testing.T) {
 	sealed := testcluster.DecodeJSONLines[recordingRecord](t, cluster.RequireSuccess("seal", "incident", "--runs", "cron-*", "--json"))
 	if sealed[0].ProcessCount != 2 || sealed[0].AccessCount == 0 {
 		t.Fatalf("unexpected recording %+v", sealed)
+	}
+	if output := cluster.RequireSuccess("ps", "incident"); !regexp.MustCompile(`sh-2 +cron-2 `).MatchString(output) {
+		t.Errorf("ps printed %q, expected the run of each script", output)
 	}
 	if output := cluster.RequireSuccess("verify", "incident"); strings.Count(output, "identical") != 3 {
 		t.Fatalf("verify printed %q", output)

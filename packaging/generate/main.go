@@ -3,7 +3,7 @@
 // and should not link a Markdown renderer. Run it from the repository root.
 //
 //	generate reference FILE    the command reference, in Markdown
-//	generate share DIRECTORY   man pages and shell completions, laid out like /usr/share
+//	generate share DIRECTORY   man pages, shell completions and the copyright file, laid out like /usr/share
 package main
 
 import (
@@ -48,6 +48,7 @@ func writeShareDirectory(directory string) error {
 		"bash-completion/completions/reprise":    func(path string) error { return root.GenBashCompletionFileV2(path, true) },
 		"zsh/vendor-completions/_reprise":        root.GenZshCompletionFile,
 		"fish/vendor_completions.d/reprise.fish": func(path string) error { return root.GenFishCompletionFile(path, true) },
+		"doc/reprise/copyright":                  writeCopyright,
 		"man/man1/reprise.1":                     func(path string) error { return doc.GenManTree(root, header, filepath.Dir(path)) },
 		"man/man5/reprise.toml.5": func(path string) error {
 			return os.WriteFile(path, md2man.Render(append([]byte(title), settings...)), 0o644)

@@ -41,7 +41,7 @@ func TestPackagesWorkForAnUnprivilegedUser(t *testing.T) {
 			testcluster.RequireOutput(t, unpack)
 			prefix := filepath.Join(directory, name, "usr")
 			for _, pattern := range []string{
-				"share/man/man1/reprise-cluster-up.1*", "share/man/man5/reprise.toml.5*",
+				"share/man/man1/reprise-cluster-up.1*", "share/man/man5/reprise.toml.5*", "share/doc/reprise/copyright",
 				"share/bash-completion/completions/reprise", "lib/systemd/system/reprise-agent.service",
 			} {
 				if matches, _ := filepath.Glob(filepath.Join(prefix, pattern)); len(matches) != 1 {

@@ -12,6 +12,7 @@ import (
 // ProcessSummary is one line of `ps`.
 type ProcessSummary struct {
 	Process string `json:"process"`
+	Run     string `json:"run"`
 	Host    string `json:"host"`
 	Agent   string `json:"agent"`
 	PID     uint32 `json:"pid"`
@@ -38,7 +39,7 @@ func (e *Engine) SummarizeProcesses(processIndexes []int) []ProcessSummary {
 			}
 		}
 		summaries[position] = ProcessSummary{
-			Process: process.Name, Host: process.Script.Host, Agent: process.Script.Agent, PID: process.PID, Argv: e.Formatter.MaskArgv(process.Argv),
+			Process: process.Name, Run: process.Script.Run, Host: process.Script.Host, Agent: process.Script.Agent, PID: process.PID, Argv: e.Formatter.MaskArgv(process.Argv),
 			Recorded: process.Recorded, AccessCount: process.AccessCount,
 			ExitStatus: display.GetExitStatus(process.WaitStatus), GapCount: len(process.Gaps),
 			status: display.FormatWaitStatus(process.WaitStatus), gapKinds: strings.Join(gapKinds, ", "), command: e.Formatter.FormatArgv(process.Argv),
@@ -47,10 +48,16 @@ func (e *Engine) SummarizeProcesses(processIndexes []int) []ProcessSummary {
 	return summaries
 }
 
-// WriteProcessTable writes the summaries as a table.
+// WriteProcessTable writes the summaries as a table, which names their runs if there are several.
 func WriteProcessTable(output io.Writer, summaries []ProcessSummary) error {
 	const maxCommandLength = 160
-	table := display.NewTable(output, "PROCESS", "HOST", "ACCESSES", "GAPS", "STATUS", "COMMAND")
+	const runColumn = 1
+	header := []string{"PROCESS", "HOST", "ACCESSES", "GAPS", "STATUS", "COMMAND"}
+	hasRunColumn := slices.ContainsFunc(summaries, func(summary ProcessSummary) bool { return summary.Run != summaries[0].Run })
+	if hasRunColumn {
+		header = slices.Insert(header, runColumn, "RUN")
+	}
+	table := display.NewTable(output, header...)
 	for _, summary := range summaries {
 		gaps, command := "0", display.Truncate(summary.command, maxCommandLength)
 		if summary.GapCount > 0 {
@@ -59,7 +66,11 @@ func WriteProcessTable(output io.Writer, summaries []ProcessSummary) error {
 		if !summary.Recorded {
 			command = "[not recorded] " + command
 		}
-		table.AddRow(summary.Process, summary.Host, summary.AccessCount, gaps, summary.status, command)
+		row := []any{summary.Process, summary.Host, summary.AccessCount, gaps, summary.status, command}
+		if hasRunColumn {
+			row = slices.Insert(row, runColumn, any(summary.Run))
+		}
+		table.AddRow(row...)
 	}
 	return table.Flush()
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -16,10 +17,12 @@ type Duration struct{ time.Duration }
 func (d *Duration) UnmarshalText(text []byte) error {
 	compact := strings.ToLower(strings.ReplaceAll(string(text), " ", ""))
 	value, err := time.ParseDuration(compact)
-	if days, hasDayUnit := strings.CutSuffix(compact, "d"); hasDayUnit {
+	if days, rest, hasDayUnit := strings.Cut(compact, "d"); hasDayUnit {
 		var nanoseconds int64
-		nanoseconds, err = scaleNumber(days, float64(24*time.Hour))
-		value = time.Duration(nanoseconds)
+		if value, err = time.ParseDuration(cmp.Or(rest, "0")); err == nil {
+			nanoseconds, err = scaleNumber(days, float64(24*time.Hour))
+		}
+		value += time.Duration(nanoseconds) // an overflow is negative
 	}
 	if err != nil || value < 0 {
 		return fmt.Errorf(`invalid duration %q: expected a number and a unit, such as "200ms", "72h" or "7d"`, text)
