@@ -31,7 +31,7 @@ The exit status is 4 if a check failed, and otherwise 0.`,
 			findings := []doctor.Finding{doctor.CheckKernel(), doctor.CheckClock()}
 			findings = append(findings, checkHome(command.Context(), arguments)...)
 			if len(arguments) > 0 {
-				findings = append(findings, doctor.CheckCommand(arguments[0]))
+				findings = append(findings, doctor.CheckCommand(arguments))
 			}
 			if err := printFindings(command.OutOrStdout(), findings, isJSON); err != nil {
 				return err

@@ -52,8 +52,8 @@ If recording is refused, the command runs unrecorded and record says so, on the
 terminal or else to syslog. Record's own failures exit with 125, a command that cannot
 be executed with 126, and one that is not found with 127.
 
-A static, Go or setuid program is not refused, even with --required: it runs as a
-hidden component, of which only the start and the end are recorded.`,
+A program that cannot be recorded, such as a setuid one, runs as a hidden component, of
+which only the start and the end are recorded. With --required it does not run.`,
 		Example: "  reprise record --run change-4711 --name push-vlans -- ./push_vlans.py core-1",
 		RunE:    flags.recordCommand,
 	}
@@ -67,7 +67,7 @@ func (f *recordFlags) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&f.run, "run", "", "the `RUN` to join (default: $REPRISE_RUN, or a new unique name)")
 	flags.StringVar(&f.name, "name", "", "the script's `NAME` within the run (default: its file name)")
 	flags.StringArrayVar(&f.labels, "label", nil, "attach `KEY=VALUE` to the run (repeatable)")
-	flags.BoolVar(&f.isRequired, "required", false, "exit with 125 if recording is refused or skipped, instead of running the command")
+	flags.BoolVar(&f.isRequired, "required", false, "exit with 125 instead of running a command that will not be recorded")
 }
 
 func (f *recordFlags) recordCommand(command *cobra.Command, argv []string) error {
@@ -80,6 +80,11 @@ func (f *recordFlags) recordCommand(command *cobra.Command, argv []string) error
 	path, argv, err := launch.ResolveCommand(argv)
 	if err != nil {
 		return newExecError(err)
+	}
+	if f.isRequired {
+		if paths, err := launch.ListPrograms(script.Argv); errors.Is(err, launch.ErrUnrecordable) {
+			return &exitError{status: exitNotRecorded, cause: fmt.Errorf("cannot record %s: %w", paths[len(paths)-1], err)}
+		}
 	}
 	err = execRecorded(command, script, path, argv)
 	if f.isRequired {

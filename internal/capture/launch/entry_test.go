@@ -98,3 +98,17 @@ func TestCommandRunsUnrecordedBelowRuntimeLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestRequiredRefusesAProgramThatCannotBeRecorded(t *testing.T) {
+	cluster, path := testcluster.Start(t), t.TempDir()+"/echo"
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("install", "-m", "4755", "/bin/echo", path))
+	for _, argv := range [][]string{{path, "started"}, {"env", "A=1", path, "started"}} {
+		result := cluster.RunCommand(append([]string{"record", "--required", "--"}, argv...)...)
+		if result.ExitStatus != launch.ExitNotRecorded || result.Stdout != "" || !strings.Contains(result.Stderr, "setuid") {
+			t.Errorf("%q with --required: result is %+v", argv, result)
+		}
+		if output := cluster.RequireSuccess(append([]string{"record", "--"}, argv...)...); output != "started\n" {
+			t.Errorf("%q printed %q", argv, output)
+		}
+	}
+}

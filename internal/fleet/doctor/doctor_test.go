@@ -45,7 +45,7 @@ func TestCheckCommand(t *testing.T) {
 		"/proc/self/exe": "Go program",
 		"reprise-absent": "not found",
 	} {
-		finding := CheckCommand(program)
+		finding := CheckCommand([]string{program})
 		if !strings.Contains(finding.Detail, expected) || (finding.Status == StatusOK) != strings.HasSuffix(expected, "can be recorded") {
 			t.Errorf("%s: %+v, expected %q", program, finding, expected)
 		}
@@ -64,11 +64,29 @@ func TestCheckRingDirectory(t *testing.T) {
 	}
 }
 
-func FuzzParseShebang(f *testing.F) {
-	f.Add([]byte("#!/usr/bin/env -S python3 -u\r\n"))
-	f.Fuzz(func(t *testing.T, header []byte) {
-		if program, err := parseShebang(header); err == nil && (program == "" || !strings.Contains(string(header), program)) {
-			t.Errorf("program %q is not part of %q", program, header)
+func TestCheckCommandLooksAtWhatTheCommandStarts(t *testing.T) {
+	directory := t.TempDir()
+	setuidPath, sharedMemoryPath, scriptPath := filepath.Join(directory, "setuid"), filepath.Join(directory, "shm"), filepath.Join(directory, "script")
+	compile := exec.Command("sh", "-ec", `cp /bin/true "$0"; chmod u+s "$0"
+		echo '#include <sys/shm.h>
+		int main(void) { return !shmat(0, 0, 0); }' | gcc -x c -o "$1" -
+		printf '#!/bin/sh\nif A=1 %s; then :; fi\n' "$0" >"$2"; chmod +x "$2"`, setuidPath, sharedMemoryPath, scriptPath)
+	if output, err := compile.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	for _, testCase := range []struct {
+		argv     []string
+		status   string
+		expected string
+	}{
+		{[]string{"timeout", "-s", "KILL", "5", "nice", setuidPath}, StatusFailed, "setuid"},
+		{[]string{scriptPath}, StatusWarning, "setuid"},
+		{[]string{"sh", scriptPath}, StatusWarning, "setuid"},
+		{[]string{"sh", "-c", "echo | " + sharedMemoryPath}, StatusWarning, "System V shared memory"},
+		{[]string{"sh", "-c", "echo " + setuidPath}, StatusOK, "can be recorded"},
+	} {
+		if finding := CheckCommand(testCase.argv); finding.Status != testCase.status || !strings.Contains(finding.Detail, testCase.expected) {
+			t.Errorf("%q: %+v, expected %v and %q", testCase.argv, finding, testCase.status, testCase.expected)
 		}
-	})
+	}
 }

@@ -1,0 +1,123 @@
+package launch
+
+import (
+	"bytes"
+	"debug/elf"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxShebangSize is how much of a file the kernel examines (BINPRM_BUF_SIZE).
+	maxShebangSize = 256
+	// maxProgramCount bounds a chain of interpreters and wrappers, which may be circular.
+	maxProgramCount = 12
+)
+
+// ErrUnrecordable is wrapped by the error for a program that runs, but that the shim cannot enter.
+var ErrUnrecordable = errors.New("it runs unrecorded, as a hidden component")
+
+// wrappers are programs that execute the command in their arguments.
+var wrappers = []string{"env", "nice", "ionice", "chrt", "taskset", "nohup", "setsid", "stdbuf", "timeout", "flock"}
+
+// ListPrograms returns the files that argv leads to, through "#!" lines and wrappers such as env(1).
+// An error concerns the last of them. The shim decides the same for each exec, in client/record_exec.c.
+func ListPrograms(argv []string) (paths []string, err error) {
+	for len(argv) > 0 {
+		path, resolvedArgv, err := ResolveCommand(argv)
+		if lookupError, isLookupError := errors.AsType[*exec.Error](err); isLookupError {
+			return append(paths, argv[0]), lookupError.Err
+		}
+		if paths = append(paths, path); len(paths) > maxProgramCount {
+			return paths, errors.New("too many levels of interpreters")
+		}
+		if argv, err = findNextCommand(path, resolvedArgv[1:]); err != nil {
+			return paths, err
+		}
+	}
+	return paths, nil
+}
+
+// findNextCommand returns the interpreter of a script, the command of a wrapper, or nil.
+func findNextCommand(path string, arguments []string) ([]string, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, fmt.Errorf("it is not readable, so %w", ErrUnrecordable)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	header, err := io.ReadAll(io.LimitReader(file, maxShebangSize))
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(header, []byte(elf.ELFMAG)) {
+		return parseShebang(header)
+	}
+	if err := checkExecutable(file); err != nil || !slices.Contains(wrappers, filepath.Base(path)) {
+		return nil, err
+	}
+	// The command is the first argument that names a program. The others are options and their operands.
+	for index, argument := range arguments {
+		if _, err := findExecutable(argument); err == nil {
+			return arguments[index:], nil
+		}
+	}
+	isOperand := func(word string) bool { return !strings.HasPrefix(word, "-") && !strings.Contains(word, "=") }
+	if index := slices.IndexFunc(arguments, isOperand); index >= 0 && filepath.Base(path) == "env" {
+		return arguments[index:], nil // the caller reports that it is not found
+	}
+	return nil, nil
+}
+
+func parseShebang(header []byte) ([]string, error) {
+	firstLine, _, _ := strings.Cut(string(header), "\n")
+	line, hasShebang := strings.CutPrefix(firstLine, "#!")
+	words := strings.Fields(line)
+	switch {
+	case !hasShebang || len(words) == 0:
+		return nil, errors.New("neither an ELF file nor a script with a #! line")
+	case strings.HasSuffix(line, "\r") && (len(words) == 1 || filepath.Base(words[0]) == "env"):
+		return nil, errors.New("the #! line ends with a carriage return: convert the file to LF line endings")
+	}
+	return words, nil
+}
+
+func checkExecutable(file *os.File) error {
+	information, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	_, capabilityError := unix.Fgetxattr(int(file.Fd()), "security.capability", nil)
+	isRoot := os.Getuid() == 0 && os.Geteuid() == 0 // who gains nothing from file capabilities
+	if information.Mode()&(fs.ModeSetuid|fs.ModeSetgid) != 0 || capabilityError == nil && !isRoot {
+		return fmt.Errorf("it is setuid, setgid or has file capabilities, so %w; if it runs a command, put 'reprise record' inside it", ErrUnrecordable)
+	}
+	executable, err := elf.NewFile(file)
+	if err != nil {
+		return fmt.Errorf("invalid ELF file: %w", err)
+	}
+	hasSegment := func(kind elf.ProgType, flags elf.ProgFlag) bool {
+		return slices.ContainsFunc(executable.Progs, func(segment *elf.Prog) bool { return segment.Type == kind && segment.Flags&flags == flags })
+	}
+	switch {
+	case executable.Class != elf.ELFCLASS64 || executable.Machine != elf.EM_X86_64:
+		return fmt.Errorf("it is not an x86-64 program (%v, %v), so %w", executable.Class, executable.Machine, ErrUnrecordable)
+	case hasSegment(elf.PT_GNU_STACK, elf.PF_X):
+		return fmt.Errorf("it needs an executable stack, so %w", ErrUnrecordable)
+	case executable.Section(".go.buildinfo") != nil:
+		return fmt.Errorf("it is a Go program, so %w", ErrUnrecordable)
+	case !hasSegment(elf.PT_INTERP, 0):
+		return fmt.Errorf("it is statically linked, so %w", ErrUnrecordable)
+	}
+	return nil
+}
