@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +40,7 @@ the rings and the spool. It must run as root to record the scripts of other user
 }
 
 func serveAgent(ctx context.Context, configuration *config.Config, host *node.Node) error {
-	agent.ConfigureGarbageCollector()
+	configureAgentCollector()
 	stores, err := dialQuorumAs(configuration, config.AgentName)
 	if err != nil {
 		return err
@@ -50,7 +52,7 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 		RingDirectory: settings.RingDirectory, SpoolDirectory: settings.SpoolDirectory,
 		SpoolQuota: int64(settings.SpoolQuota), RingQuota: int64(settings.RingQuota),
 		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),
-		AdmissionTimeout: settings.AdmissionTimeout.Duration, OwnsProcess: true, Logger: host.Logger, Registerer: host.Registerer,
+		AdmissionTimeout: settings.AdmissionTimeout.Duration, OnPass: node.NewProcessorGovernor().AdjustCount, Logger: host.Logger, Registerer: host.Registerer,
 		DescribeScript: func(refusal *admission.Refusal) error { return describeRefusedScript(configuration, refusal) },
 	})
 	if err != nil {
@@ -63,4 +65,16 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 	host.SetHealthCheck(opened.CheckHealth)
 	opened.Run(ctx)
 	return nil
+}
+
+// configureAgentCollector sets what GOMEMLIMIT and GOGC do not, for a process that runs only an agent. What the
+// agent keeps alive is bounded well below the limit, and is so little that collections would be frequent.
+func configureAgentCollector() {
+	const memoryLimit, growthPercent = 200 << 20, 300
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(growthPercent)
+	}
 }

@@ -28,6 +28,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/segment"
@@ -60,10 +61,10 @@ type Options struct {
 	AdmissionTimeout time.Duration
 	// DescribeScript completes the Script of a refusal from its RecordArguments, or says why that script is not to be recorded.
 	DescribeScript func(*admission.Refusal) error
-	// OwnsProcess lets the agent set GOMAXPROCS.
-	OwnsProcess bool
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer // may be nil
+	// OnPass, if it is not nil, is called after each pass over the rings, with whether the agent is behind.
+	OnPass     func(now time.Time, hasBacklog bool)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer // may be nil
 }
 
 // Agent serves one host.
@@ -102,7 +103,6 @@ type Agent struct {
 	flushRequests  []*flushRequest
 	pass           uint64
 	usedChunkCount int
-	processors     processorGovernor
 	// pendingRuns have a batch, unless it was flushed early. pendingSize is what was added to them since flushDueRuns.
 	pendingRuns   []*run
 	pendingSize   int
@@ -135,7 +135,6 @@ func Open(options Options) (*Agent, error) {
 	// A store that is slow, but within the admission timeout, must not count as down.
 	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}}
 	a.clocks.configuredCount = len(options.Stores.GetStoreNames())
-	a.processors = newProcessorGovernor(options.OwnsProcess)
 	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())
 	if err := a.takeOver(); err != nil {
 		a.close()
@@ -186,7 +185,7 @@ func (a *Agent) Run(ctx context.Context) {
 	for index := range a.refusalDirectories { // a disk that hangs must not delay the scans of the other directory
 		directory := &a.refusalDirectories[index]
 		a.goroutines.Go(func() {
-			for a.collectRefusals(directory); sleep(ctx, refusalInterval); {
+			for a.collectRefusals(directory); retry.SleepFor(ctx, refusalInterval) == nil; {
 				a.collectRefusals(directory)
 			}
 		})

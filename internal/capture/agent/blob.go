@@ -11,17 +11,14 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
-	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
 
 // maxBlobSize bounds a mapped file.
 const maxBlobSize = 512 << 20
-
-// retryDelay separates attempts after a failure that the quorum client did not retry.
-const retryDelay = 100 * time.Millisecond
 
 // blob is content that segments name by hash. It is in one of content, file and spoolPath.
 type blob struct {
@@ -85,7 +82,7 @@ func (u *uploader) saveBlobsWithRetry(ctx context.Context, run string, blobs []*
 	owner := rand.Text()
 	err := u.trySaveBlobs(ctx, run, owner, blobs)
 	afterFirstAttempt()
-	for ; err != nil && sleep(ctx, retryDelay); err = u.trySaveBlobs(ctx, run, owner, blobs) {
+	for ; err != nil && retry.SleepFor(ctx, retry.MaxDelay) == nil; err = u.trySaveBlobs(ctx, run, owner, blobs) {
 		u.logger.Debug("cannot save blobs", "run", run, "error", err)
 		if !errors.Is(err, quorum.ErrNoQuorum) && !errors.Is(err, quorum.ErrDenied) {
 			blobs = slices.DeleteFunc(blobs, func(b *blob) bool {
@@ -123,16 +120,6 @@ func isClosed(channel <-chan struct{}) bool {
 	case <-channel:
 		return true
 	default:
-		return false
-	}
-}
-
-// sleep reports whether the whole duration passed before ctx was done.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
 		return false
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
@@ -39,7 +40,7 @@ type probeResult struct {
 func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for probedCount, delay := 0, time.Duration(0); sleep(ctx, delay); delay = probeInterval {
+	for probedCount, delay := 0, time.Duration(0); retry.SleepFor(ctx, delay) == nil; delay = probeInterval {
 		for _, name := range stores.GetStoreNames()[probedCount:] {
 			probes.Go(func() { c.probeStore(ctx, stores, name) })
 			probedCount++
@@ -48,7 +49,7 @@ func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 }
 
 func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
-	for delay := time.Duration(0); sleep(ctx, delay); {
+	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; {
 		result := c.measureClock(ctx, stores, name)
 		c.mutex.Lock()
 		c.results[name] = result

@@ -4,6 +4,8 @@ import (
 	"context"
 	"path"
 	"slices"
+
+	"reprise/internal/base/retry"
 )
 
 // flushRequest waits for a pass that leaves nothing of some runs in the rings.
@@ -18,7 +20,7 @@ type flushRequest struct {
 func (a *Agent) flushRuns(ctx context.Context, pattern string) error {
 	for index := range a.refusalDirectories {
 		for a.collectRefusals(&a.refusalDirectories[index]) {
-			if !sleep(ctx, retryDelay) {
+			if retry.SleepFor(ctx, retry.MaxDelay) != nil {
 				return ctx.Err()
 			}
 		}

@@ -7,10 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
+
+	"reprise/internal/base/retry"
 
 	"golang.org/x/sys/unix"
 )
@@ -81,25 +82,13 @@ func claimDirectory(directory *os.File, mode fs.FileMode) error {
 		if attempt == attemptCount {
 			return fmt.Errorf("another agent uses the directory: %w", err)
 		}
-		time.Sleep(retryDelay)
+		time.Sleep(retry.MaxDelay)
 	}
 }
 
 // unlockDirectory does not rely on the close, since a child between its fork and its exec shares the lock.
 func unlockDirectory(directory *os.File) error {
 	return errors.Join(unix.Flock(int(directory.Fd()), unix.LOCK_UN), directory.Close())
-}
-
-// ConfigureGarbageCollector sets what GOMEMLIMIT and GOGC do not, for a process that runs only an agent. What the
-// agent keeps alive is bounded well below the limit, and is so little that collections would be frequent.
-func ConfigureGarbageCollector() {
-	const memoryLimit, growthPercent = 200 << 20, 300
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(growthPercent)
-	}
 }
 
 // readMonotonicOffset returns the offset of CLOCK_MONOTONIC in the time namespace of a directory

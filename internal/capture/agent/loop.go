@@ -59,7 +59,9 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 			a.updatePressure()
 			a.trimRings(passTime)
 		}
-		a.processors.adjustCount(time.Now(), time.Since(passTime) > flushInterval || hasBacklog)
+		if a.options.OnPass != nil {
+			a.options.OnPass(time.Now(), time.Since(passTime) > flushInterval || hasBacklog)
+		}
 		if passTime.Sub(cleanupTime) >= cleanupInterval {
 			a.cleanUp(passTime)
 			cleanupTime = passTime

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/capture/admission"
 )
 
@@ -56,7 +57,7 @@ func (a *Agent) acceptConnections(ctx context.Context) {
 	for ctx.Err() == nil {
 		connection, err := a.listener.AcceptUnix()
 		if err != nil {
-			if sleep(ctx, retryDelay) {
+			if retry.SleepFor(ctx, retry.MaxDelay) == nil {
 				a.logger.Warn("cannot accept a connection", "error", err)
 			}
 			continue

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/model/event"
 )
 
@@ -129,7 +130,7 @@ func (s *stream) isObsolete(ctx context.Context, file *spoolFile) bool {
 	for s.checkedOrigin != file.origin {
 		if isRemoved, err := s.stores.IsStreamRemoved(ctx, s.run, file.origin); err == nil {
 			s.checkedOrigin, s.isOriginRemoved = file.origin, isRemoved
-		} else if !sleep(ctx, retryDelay) {
+		} else if retry.SleepFor(ctx, retry.MaxDelay) != nil {
 			return false
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
@@ -320,7 +321,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 	s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
 	s.onReset()
 	if saved.Length == 0 {
-		sleep(ctx, time.Second) // the new one will probably be rejected too
+		_ = retry.SleepFor(ctx, time.Second) // the new one will probably be rejected too
 	}
 	s.openWriter()
 	s.length, s.savedLength = 0, 0

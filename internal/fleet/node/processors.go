@@ -1,4 +1,4 @@
-package agent
+package node
 
 import (
 	"os"
@@ -22,10 +22,10 @@ const (
 	minTrialDelay, maxTrialDelay = 250 * time.Millisecond, 30 * time.Second
 )
 
-// processorGovernor keeps GOMAXPROCS near the load. While a processor is idle, the runtime wakes a
+// ProcessorGovernor keeps GOMAXPROCS near the load. While a processor is idle, the runtime wakes a
 // thread whenever a goroutine becomes runnable, and a segment passes through nine goroutines. Those
 // wakeups were two thirds of the CPU time of an agent with many runs; see journal/recording-at-scale.md.
-type processorGovernor struct {
+type ProcessorGovernor struct {
 	count, maxCount        int // 0 if it is disabled
 	trialDelay             time.Duration
 	isTrial                bool // the latest change was a decrease, less than a second ago
@@ -34,15 +34,17 @@ type processorGovernor struct {
 	windowCPUTime          time.Duration
 }
 
-func newProcessorGovernor(isEnabled bool) processorGovernor {
-	if !isEnabled || os.Getenv("GOMAXPROCS") != "" {
-		return processorGovernor{}
+// NewProcessorGovernor returns a governor for the whole process. It does nothing if GOMAXPROCS is set.
+func NewProcessorGovernor() *ProcessorGovernor {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return &ProcessorGovernor{}
 	}
 	maxCount := min(runtime.GOMAXPROCS(1), maxProcessorCount)
-	return processorGovernor{count: 1, maxCount: maxCount, trialDelay: minTrialDelay, windowTime: time.Now(), windowCPUTime: getProcessCPUTime()}
+	return &ProcessorGovernor{count: 1, maxCount: maxCount, trialDelay: minTrialDelay, windowTime: time.Now(), windowCPUTime: getProcessCPUTime()}
 }
 
-func (g *processorGovernor) adjustCount(now time.Time, hasBacklog bool) {
+// AdjustCount must be called often, from one goroutine. hasBacklog says that the caller is behind with its work.
+func (g *ProcessorGovernor) AdjustCount(now time.Time, hasBacklog bool) {
 	elapsed := now.Sub(g.windowTime)
 	if g.maxCount <= 1 || elapsed < utilizationWindow {
 		return
@@ -55,7 +57,7 @@ func (g *processorGovernor) adjustCount(now time.Time, hasBacklog bool) {
 	}
 }
 
-func (g *processorGovernor) selectCount(now time.Time, usage float64, hasBacklog bool) int {
+func (g *ProcessorGovernor) selectCount(now time.Time, usage float64, hasBacklog bool) int {
 	g.averageUsage += (usage - g.averageUsage) / 8
 	// On a saturated host the threads wait for a CPU, so low usage does not prove that they keep up.
 	isSaturated := usage > saturatedUtilization*float64(g.count) || hasBacklog && g.count < backlogProcessorCount

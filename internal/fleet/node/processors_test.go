@@ -1,4 +1,4 @@
-package agent
+package node
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 )
 
 // simulateGovernor returns how many of the windows had fewer and more processors than neededCount.
-func simulateGovernor(g *processorGovernor, now *time.Time, neededCount, windowCount int) (shortCount, excessCount int) {
+func simulateGovernor(g *ProcessorGovernor, now *time.Time, neededCount, windowCount int) (shortCount, excessCount int) {
 	for range windowCount {
 		usage := float64(neededCount) / 2
 		if g.count < neededCount {
@@ -22,7 +22,7 @@ func simulateGovernor(g *processorGovernor, now *time.Time, neededCount, windowC
 
 func TestProcessorCountFollowsLoadWithFewTrials(t *testing.T) {
 	const windowCount = 12_000 // ten minutes
-	g, now := &processorGovernor{count: 1, maxCount: maxProcessorCount, trialDelay: minTrialDelay}, time.Now()
+	g, now := &ProcessorGovernor{count: 1, maxCount: maxProcessorCount, trialDelay: minTrialDelay}, time.Now()
 	if shortCount, excessCount := simulateGovernor(g, &now, 3, windowCount); shortCount > windowCount/200 || excessCount != 0 {
 		t.Errorf("%d windows had too few processors and %d too many, expected at most %d and 0", shortCount, excessCount, windowCount/200)
 	}
@@ -35,7 +35,7 @@ func TestProcessorCountFollowsLoadWithFewTrials(t *testing.T) {
 }
 
 func TestUsageNearOneProcessorKeepsTwo(t *testing.T) {
-	g, now := &processorGovernor{count: 1, maxCount: maxProcessorCount, trialDelay: minTrialDelay, averageUsage: 0.9}, time.Now()
+	g, now := &ProcessorGovernor{count: 1, maxCount: maxProcessorCount, trialDelay: minTrialDelay, averageUsage: 0.9}, time.Now()
 	for window := range 1000 {
 		now = now.Add(utilizationWindow)
 		if g.count = g.selectCount(now, 0.9, false); g.count != 2 {

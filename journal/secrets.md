@@ -1,0 +1,45 @@
+# Masking secrets, and exporting part of a run
+
+## The problem
+
+Masking was a list of patterns, each applied to one payload. Nine of nine IOS and Junos secrets in a pushed configuration were shown, because the list
+had one expression for device statements. A password was also shown when a server echoed it in an error message, because the echo has no telling context.
+Only values from the environment and the command line were masked everywhere.
+
+## Device statements
+
+| Option | Result |
+|---|---|
+| One expression per statement | Rejected. It fixes the nine, and the tenth is shown |
+| Mask whatever follows `key`, `password` or `secret` | Rejected. It masks `duplicate key value` and `password authentication failed`, which are the lines that an engineer needs |
+| A keyword, any encoding words (`7`, `md5`, `ascii-text`, `cipher`), then the secret. An ordinary word such as `key` counts only inside a statement that takes one | Chosen. 12 expressions cover the 55 statements of the test, and leave its 9 harmless lines alone |
+
+The test's statements are model-written from knowledge of the vendors' syntax, not captured from devices.
+
+The test found an older fault: the pattern for Redis's `SET name value` ignored case, and so masked the rest of `set community 65000:100 additive`.
+
+## Values that recur
+
+The engine must know a value before it shows any text that may contain it.
+
+| Option | Result |
+|---|---|
+| Learn while formatting | Rejected. Processes are read in parallel, so the same command would mask differently each time, and `dump --from` would skip the login |
+| Read the whole recording first | Right, but `ps` on 300 million events would read them all |
+| Read everything up to 2 million events. Beyond that, read the start of every process, and all of a script before any of it is shown | Chosen. Results are cached for each process. The remaining hole is a value that one script of a large run first handles late and another shows without context |
+
+Learned values can be wrong: `connect(password=value)` in a traceback would mask every `value`. So in code and in output only quoted strings and strings that
+cannot be variables are learned, and short values are masked only as whole words.
+
+A run can have a session token for every request, and the old search took time proportional to secrets times bytes. The values are now sorted, behind a filter on
+their first four bytes. Tokens often share a long prefix, so the search at an offset is a binary search and not a hash bucket.
+
+## `export -p`
+
+A segment mixes all processes of a host, and its header has their command lines. Dropping processes from the manifest alone would leave their payloads in the file.
+So each segment is decoded and encoded again with only the selected scripts' ranges, and the result is a new recording in the same file format.
+
+## The cache
+
+Packs, blobs and the causal index were verified when read, but the debugger's own files (output lines, lanes, the list of secrets) were plain gobs. A flipped bit
+changed a printed value, or a secret so that it no longer matched. They now go through `cache.LoadValue`, whose checksum covers the file's name too.
