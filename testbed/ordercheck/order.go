@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 )
@@ -171,7 +172,7 @@ type reader struct {
 	request int
 }
 
-// conflict is a write that a selector depends on, with the ticks of its row's previous and next one, or 0.
+// conflict is a write that a selector depends on, with the ticks of its row's previous and next one.
 type conflict struct {
 	version
 	previousTick, nextTick int64
@@ -182,8 +183,8 @@ func (s *orderingSet) listConflictsByActor(selector Selector, rows map[string][]
 	for _, history := range rows {
 		history = slices.DeleteFunc(slices.Clone(history), func(v version) bool { return !selector.conflictsWith(v.Write) })
 		for index, version := range history {
-			entry := conflict{version: version}
-			if index > 0 && history[index-1].Tick < version.Tick {
+			entry := conflict{version: version, nextTick: math.MaxInt64}
+			if index > 0 {
 				entry.previousTick = history[index-1].Tick
 			}
 			if index+1 < len(history) {
@@ -193,8 +194,17 @@ func (s *orderingSet) listConflictsByActor(selector Selector, rows map[string][]
 			byActor[actor] = append(byActor[actor], entry)
 		}
 	}
-	for _, conflicts := range byActor {
-		slices.SortStableFunc(conflicts, func(a, b conflict) int { return compareVersions(a.version, b.version) })
+	for actor, conflicts := range byActor {
+		slices.SortFunc(conflicts, func(a, b conflict) int { return compareVersions(a.version, b.version) })
+		byActor[actor] = nil
+		for _, entry := range conflicts { // One request that writes several rows is one conflict.
+			if last := len(byActor[actor]) - 1; last >= 0 && byActor[actor][last].request == entry.request {
+				merged := &byActor[actor][last]
+				merged.previousTick, merged.nextTick = min(merged.previousTick, entry.previousTick), max(merged.nextTick, entry.nextTick)
+			} else {
+				byActor[actor] = append(byActor[actor], entry)
+			}
+		}
 	}
 	return byActor
 }
@@ -203,7 +213,7 @@ func (s *orderingSet) listConflictsByActor(selector Selector, rows map[string][]
 func (s *orderingSet) addRead(read reader, conflicts []conflict) {
 	index := sort.Search(len(conflicts), func(index int) bool { return conflicts[index].Tick >= read.First })
 	if index > 0 {
-		if observed := conflicts[index-1]; observed.nextTick == 0 || observed.nextTick >= read.First {
+		if observed := conflicts[index-1]; observed.nextTick >= read.First {
 			class := writeRead
 			if read.IsLock {
 				class = writeWrite

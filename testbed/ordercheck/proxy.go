@@ -26,12 +26,13 @@ const (
 // exchange is what a proxy knows about one request.
 type exchange struct {
 	Request
-	endOffset int64    // of the request in the client's byte stream
-	view      Interval // of the reads that the script logs
-	isControl bool     // reads nothing, whatever the script logs
-	snapshot  *exchange
-	changes   []Write     // of an SQL statement; they take effect with its transaction
-	committed []*exchange // the SQL statements that this request committed, at tick Last
+	endOffset    int64    // of the request in the client's byte stream
+	view         Interval // of the reads that the script logs
+	isControl    bool     // reads nothing, whatever the script logs
+	snapshot     *exchange
+	existingKeys []string    // before a delete in etcd
+	changes      []Write     // of an SQL statement; they take effect with its transaction
+	committed    []*exchange // the SQL statements that this request committed, at tick Last
 }
 
 // connection is a client's connection to a proxy. It hashes what the client sends.

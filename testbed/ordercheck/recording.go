@@ -9,6 +9,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
 
 	"reprise/testbed/driver"
 )
@@ -25,8 +28,9 @@ var sendCalls = []string{"write", "writev", "sendto", "sendmsg"}
 // dumpRow is a line of `dump --json`.
 type dumpRow struct {
 	driver.DumpRow
-	Thread int `json:"thread"`
-	Result int `json:"result"`
+	Thread int       `json:"thread"`
+	Result int       `json:"result"`
+	Time   time.Time `json:"time"`
 }
 
 // logEntry is a line that a script prints after an operation. It describes the requests since the last one.
@@ -34,18 +38,20 @@ type logEntry struct {
 	Kind     string
 	Reads    []Selector
 	Assigns  []string
-	Commands []struct{ Reads, Writes []string } // the keys of each of the last requests to a key-value store
+	Commands []struct{ Reads, Writes, Deletes []string } // the keys of each of the last requests to a key-value store
 }
 
 // stream is the sending half of a recorded connection.
 type stream struct {
-	digest hash.Hash
-	size   int64
+	digest  hash.Hash
+	size    int64
+	isHTTP2 bool
 }
 
-// step is a send, or else an access that follows the replies to all earlier sends.
+// step is a send or a log entry.
 type step struct {
 	access      Access
+	time        time.Time
 	stream      *stream
 	first, last int64 // byte offsets
 	entry       *logEntry
@@ -73,14 +79,11 @@ func (d *dumpReader) addRow(row dumpRow) error {
 	if row.Gap != "" {
 		return nil // Sends that a gap hides make the connection's hash differ.
 	}
-	script, _, isChild := strings.Cut(row.Process, "/")
+	script, _, _ := strings.Cut(row.Process, "/")
 	if !strings.HasPrefix(script, threadedPrefix) {
 		row.Thread = 0
 	}
 	actor, access := actorName{script, row.Thread}, Access{row.Process, row.Access}
-	if isChild {
-		actor.script = row.Process
-	}
 	name := streamName{row.Process, row.Thread, row.Peer}
 	isService := slices.Contains(d.addresses, row.Peer)
 	switch {
@@ -92,16 +95,30 @@ func (d *dumpReader) addRow(row dumpRow) error {
 			return fmt.Errorf("send %s has no connect or a partial payload", row.GetAccessName())
 		}
 		current.digest.Write(row.Payload[:row.Result])
-		d.steps[actor] = append(d.steps[actor], step{access: access, stream: current, first: current.size, last: current.size + int64(row.Result)})
+		if current.size == 0 {
+			row.Payload, current.isHTTP2 = bytes.CutPrefix(row.Payload, []byte(http2.ClientPreface))
+		}
+		if !current.isHTTP2 || hasRequestFrame(row.Payload) {
+			d.steps[actor] = append(d.steps[actor], step{access: access, time: row.Time, stream: current, first: current.size, last: current.size + int64(row.Result)})
+		}
 		current.size += int64(row.Result)
 	case row.Call == "write" && !isService && bytes.HasPrefix(row.Payload, []byte(logPrefix)):
 		entry := &logEntry{}
-		d.steps[actor] = append(d.steps[actor], step{access: access, entry: entry})
+		d.steps[actor] = append(d.steps[actor], step{access: access, time: row.Time, entry: entry})
 		return json.Unmarshal(row.Payload[len(logPrefix):], entry)
-	case isChild && isService && row.Call == "close":
-		d.steps[actor] = append(d.steps[actor], step{access: access, entry: &logEntry{}})
 	}
 	return nil
+}
+
+// hasRequestFrame reports whether an HTTP/2 send is more than settings, pings and flow control.
+func hasRequestFrame(payload []byte) bool {
+	for frames := bytes.NewBuffer(payload); ; {
+		header, err := http2.ReadFrameHeader(frames)
+		if err != nil || header.Type == http2.FrameHeaders || header.Type == http2.FrameData {
+			return err == nil
+		}
+		frames.Next(int(header.Length))
+	}
 }
 
 // buildRequests joins the recorded sends with the exchanges that the proxies saw.
@@ -113,6 +130,7 @@ func (d *dumpReader) buildRequests(connections []*connection) (requests []Reques
 	streams := map[*stream][]*exchange{}
 	actors := map[actorName][]*exchange{}
 	for actor, steps := range d.steps {
+		slices.SortStableFunc(steps, func(a, b step) int { return a.time.Compare(b.time) }) // merges a script with its children
 		var pending []*exchange
 		for _, step := range steps {
 			if step.entry != nil {
@@ -120,7 +138,6 @@ func (d *dumpReader) buildRequests(connections []*connection) (requests []Reques
 					return nil, 0, fmt.Errorf("%v logs %d commands after %d requests", step.access, len(step.entry.Commands), len(pending))
 				}
 				step.entry.applyTo(pending, step.access)
-				actor.script, _, _ = strings.Cut(actor.script, "/")
 				actors[actor], pending = append(actors[actor], pending...), nil
 				continue
 			}
@@ -130,11 +147,15 @@ func (d *dumpReader) buildRequests(connections []*connection) (requests []Reques
 					return nil, 0, fmt.Errorf("no proxy received the %d bytes of the connection of %v", step.stream.size, step.access)
 				}
 			}
-			for offset := step.first; len(exchanges) > 0 && offset < step.last; {
-				next := exchanges[0]
-				next.Sends, offset = append(next.Sends, step.access), next.endOffset
-				if offset <= step.last {
-					pending, exchanges = append(pending, next), exchanges[1:]
+			for len(exchanges) > 0 && exchanges[0].endOffset <= step.first {
+				exchanges = exchanges[1:]
+			}
+			for _, next := range exchanges {
+				if next.Sends = append(next.Sends, step.access); len(next.Sends) == 1 {
+					pending = append(pending, next)
+				}
+				if next.endOffset >= step.last {
+					break
 				}
 			}
 			streams[step.stream] = exchanges
@@ -142,7 +163,6 @@ func (d *dumpReader) buildRequests(connections []*connection) (requests []Reques
 	}
 	names := slices.SortedFunc(maps.Keys(actors), func(a, b actorName) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
 	for actor, name := range names {
-		slices.SortFunc(actors[name], func(a, b *exchange) int { return int(a.Last - b.Last) })
 		for _, entry := range actors[name] {
 			entry.Actor = actor
 			requests = append(requests, entry.Request)
@@ -160,12 +180,18 @@ func (l *logEntry) applyTo(exchanges []*exchange, completion Access) {
 		}
 		selectors := l.Reads
 		if index -= len(exchanges) - len(l.Commands); index >= 0 {
-			if keys := l.Commands[index].Reads; len(keys) > 0 {
+			command := l.Commands[index]
+			if keys := slices.Concat(command.Reads, command.Deletes); len(keys) > 0 {
 				selectors = []Selector{{Table: keyTable, Where: map[string][]string{idColumn: keys}, Columns: []string{allColumns}}}
 			}
-			for _, key := range l.Commands[index].Writes {
+			for _, key := range command.Writes {
 				row := Row{idColumn: key}
-				entry.Writes = append(entry.Writes, Write{Table: keyTable, ID: key, Before: row, After: row, Tick: entry.Last, Kind: entry.Kind})
+				entry.Writes = append(entry.Writes, Write{Table: keyTable, ID: key, Before: row, After: row, Tick: entry.Last})
+			}
+			for _, key := range command.Deletes {
+				if slices.Contains(entry.existingKeys, key) {
+					entry.Writes = append(entry.Writes, Write{Table: keyTable, ID: key, Before: Row{idColumn: key}, Tick: entry.Last})
+				}
 			}
 		}
 		if !entry.isControl {
@@ -179,6 +205,9 @@ func (l *logEntry) applyTo(exchanges []*exchange, completion Access) {
 			if entry.Reads[index].Kind == "" {
 				entry.Reads[index].Kind = entry.Kind
 			}
+		}
+		for index := range entry.Writes {
+			entry.Writes[index].Kind = entry.Kind
 		}
 		for _, statement := range entry.committed {
 			for _, change := range statement.changes {

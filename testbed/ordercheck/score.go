@@ -19,6 +19,9 @@ type edge struct {
 	Evidence string `json:"evidence"`
 }
 
+// claim identifies an edge for counting, so that one pair of requests counts once however many keys it shares.
+type claim struct{ from, to, grade int }
+
 // EdgeCounts counts the inferred edges of one grade.
 type EdgeCounts struct {
 	Total, Wrong, Unknown int
@@ -99,6 +102,7 @@ func (s *Score) addRecording(truth *Truth, edges []edge) error {
 		}
 	}
 	order := newGraph(truth)
+	counted := map[claim]bool{}
 	for _, edge := range edges {
 		from, fromError := parseAccess(edge.From)
 		to, toError := parseAccess(edge.To)
@@ -113,7 +117,7 @@ func (s *Score) addRecording(truth *Truth, edges []edge) error {
 		if len(sources)+len(targets) == 0 { // of another channel, such as a file
 			continue
 		}
-		if err := s.addEdge(truth, edge, sources, targets); err != nil {
+		if err := s.addEdge(truth, edge, sources, targets, counted); err != nil {
 			return err
 		}
 		if edge.IsRejected {
@@ -148,12 +152,19 @@ func filterByKey(truth *Truth, requests []int, key string) []int {
 }
 
 // addEdge judges an edge by the conflicts between its requests or, if they commute, by their ticks.
-func (s *Score) addEdge(truth *Truth, edge edge, sources, targets []int) error {
+func (s *Score) addEdge(truth *Truth, edge edge, sources, targets []int, counted map[claim]bool) error {
 	grade := slices.Index(grades, edge.Confidence)
 	if grade < 0 {
 		return fmt.Errorf("edge %s -> %s has confidence %q, expected one of %v", edge.From, edge.To, edge.Confidence, grades)
 	}
 	sources, targets = filterByKey(truth, sources, edge.Key), filterByKey(truth, targets, edge.Key)
+	if len(sources) > 0 && len(targets) > 0 {
+		stated := claim{sources[0], targets[0], grade}
+		if counted[stated] {
+			return nil
+		}
+		counted[stated] = true
+	}
 	byConflict, byTicks := noConflict, noConflict
 	var kinds []string
 	for _, source := range sources {

@@ -45,6 +45,8 @@ type sqlReply struct {
 	isConflict bool
 	// endsTransaction means that an error rolled back more than the statement.
 	endsTransaction bool
+	firstValue      string // of the first row, in MariaDB
+	statusOffset    int    // of the transaction status in bytes, in MariaDB
 }
 
 // parseChange decodes what the triggers report: [TABLE, OLD, NEW].
