@@ -107,17 +107,10 @@ type orderingSet struct {
 // writes that it observed and the ones that replaced those.
 func findOrderings(truth *Truth) *orderingSet {
 	set := &orderingSet{truth: truth, kinds: map[ordering]string{}, unknownPairs: map[[2]int]bool{}}
-	tables := map[string]map[string][]version{}
+	tables := listHistories(truth)
 	selectors, readers := map[string]Selector{}, map[string][]reader{}
 	for index := range truth.Requests {
 		request := &truth.Requests[index]
-		for writeIndex := range request.Writes {
-			write := &request.Writes[writeIndex]
-			if tables[write.Table] == nil {
-				tables[write.Table] = map[string][]version{}
-			}
-			tables[write.Table][write.ID] = append(tables[write.Table][write.ID], version{write, index})
-		}
 		for readIndex, read := range request.Reads {
 			if read.IsFromSnapshot {
 				continue
@@ -130,7 +123,6 @@ func findOrderings(truth *Truth) *orderingSet {
 	}
 	for _, rows := range tables {
 		for _, history := range rows {
-			slices.SortStableFunc(history, compareVersions)
 			for index := 1; index < len(history); index++ {
 				set.addOrdering(history[index-1].request, history[index].request, writeWrite, history[index].Kind)
 			}
@@ -148,6 +140,26 @@ func findOrderings(truth *Truth) *orderingSet {
 		}
 	}
 	return set
+}
+
+// listHistories returns the versions of each row in order, by table and ID.
+func listHistories(truth *Truth) map[string]map[string][]version {
+	tables := map[string]map[string][]version{}
+	for index, request := range truth.Requests {
+		for writeIndex := range request.Writes {
+			write := &request.Writes[writeIndex]
+			if tables[write.Table] == nil {
+				tables[write.Table] = map[string][]version{}
+			}
+			tables[write.Table][write.ID] = append(tables[write.Table][write.ID], version{write, index})
+		}
+	}
+	for _, rows := range tables {
+		for _, history := range rows {
+			slices.SortStableFunc(history, compareVersions)
+		}
+	}
+	return tables
 }
 
 func compareVersions(a, b version) int { return cmp.Compare(a.Tick, b.Tick) }

@@ -38,6 +38,8 @@ type logEntry struct {
 	Kind     string
 	Reads    []Selector
 	Assigns  []string
+	Observed []Observation                               // by the last request
+	Values   map[string]string                           // that the last request wrote to keys
 	Commands []struct{ Reads, Writes, Deletes []string } // the keys of each of the last requests to a key-value store
 }
 
@@ -134,7 +136,7 @@ func (d *dumpReader) buildRequests(connections []*connection) (requests []Reques
 		var pending []*exchange
 		for _, step := range steps {
 			if step.entry != nil {
-				if len(pending) < len(step.entry.Commands) {
+				if len(pending) < max(len(step.entry.Commands), len(step.entry.Observed)) {
 					return nil, 0, fmt.Errorf("%v logs %d commands after %d requests", step.access, len(step.entry.Commands), len(pending))
 				}
 				step.entry.applyTo(pending, step.access)
@@ -154,7 +156,7 @@ func (d *dumpReader) buildRequests(connections []*connection) (requests []Reques
 				if next.Sends = append(next.Sends, step.access); len(next.Sends) == 1 {
 					pending = append(pending, next)
 				}
-				if next.endOffset >= step.last {
+				if next.endOffset >= step.last || step.stream.isHTTP2 { // Control frames may follow the request.
 					break
 				}
 			}
@@ -173,6 +175,11 @@ func (d *dumpReader) buildRequests(connections []*connection) (requests []Reques
 
 // applyTo completes exchanges with what the script knows about them.
 func (l *logEntry) applyTo(exchanges []*exchange, completion Access) {
+	for _, observed := range l.Observed {
+		last := exchanges[len(exchanges)-1]
+		observed.Interval = last.view
+		last.Observations = append(last.Observations, observed)
+	}
 	for index, entry := range exchanges {
 		entry.Completion = completion
 		if entry.Kind == "" {
@@ -185,8 +192,11 @@ func (l *logEntry) applyTo(exchanges []*exchange, completion Access) {
 				selectors = []Selector{{Table: keyTable, Where: map[string][]string{idColumn: keys}, Columns: []string{allColumns}}}
 			}
 			for _, key := range command.Writes {
-				row := Row{idColumn: key}
-				entry.Writes = append(entry.Writes, Write{Table: keyTable, ID: key, Before: row, After: row, Tick: entry.Last})
+				after := Row{idColumn: key}
+				if value, isKnown := l.Values[key]; isKnown {
+					after["value"] = value
+				}
+				entry.Writes = append(entry.Writes, Write{Table: keyTable, ID: key, Before: Row{idColumn: key}, After: after, Tick: entry.Last})
 			}
 			for _, key := range command.Deletes {
 				if slices.Contains(entry.existingKeys, key) {

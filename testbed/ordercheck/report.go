@@ -32,7 +32,9 @@ func PrintSummary(output io.Writer, scores []*Score) {
 		"requests do not commute, and UNKNOWN those without a truth, both by grade, and then the conflicting pairs without one.")
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "WORKLOAD\tLOAD\tREQUESTS\t"+countsHeader+"\tCONFLICTING\tUNKNOWN\tREJECTED\tLIVE")
+	checkCount := 0
 	for _, score := range scores {
+		checkCount += score.CheckCount
 		var live []string
 		for _, result := range slices.Sorted(maps.Keys(score.LiveResults)) {
 			live = append(live, fmt.Sprintf("%d %s", score.LiveResults[result], result))
@@ -43,6 +45,7 @@ func PrintSummary(output io.Writer, scores []*Score) {
 			edges[0].Unknown, edges[1].Unknown, edges[2].Unknown, score.UnknownPairCount, score.RejectedCount, strings.Join(live, ", "))
 	}
 	table.Flush()
+	fmt.Fprintf(output, "The true order explains all %d values that were compared with it.\n", checkCount)
 }
 
 // PrintKinds writes the figures of each kind of statement. An edge counts for the kinds of both ends.

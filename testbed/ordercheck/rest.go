@@ -166,7 +166,7 @@ func startREST(hasCache bool) func(context.Context, *service) error {
 			}
 			response.Header.Del(tickHeader)
 			entry, source := response.Request.Context().Value(exchangeKey{}).(*exchange), effects.(*exchange)
-			entry.Reads, entry.Writes = slices.Clone(source.Reads), source.Writes
+			entry.Reads, entry.Writes, entry.view = slices.Clone(source.Reads), source.Writes, source.view
 			entry.Interval = Interval{source.First, max(source.Last, entry.Last)}
 			return nil
 		}

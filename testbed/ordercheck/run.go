@@ -79,6 +79,11 @@ func Record(ctx context.Context, binary string, plan Plan, directory string) (er
 	if truth.Requests, truth.ActorCount, err = dump.buildRequests(servers.connections); err != nil {
 		return err
 	}
+	if !plan.Workload.hasUnrecordedWriter {
+		if truth.CheckCount, err = verifyTruth(&truth); err != nil {
+			return fmt.Errorf("the true order is inconsistent: %w", err)
+		}
+	}
 	file, err := os.Create(filepath.Join(directory, truthFile))
 	if err != nil {
 		return err

@@ -42,6 +42,7 @@ type Score struct {
 	Counts
 	Workload, Load                  string
 	RecordingCount, RequestCount    int
+	CheckCount                      int
 	RejectedCount, UnknownPairCount int
 	Kinds                           map[string]*Counts
 	LiveResults                     map[string]int
@@ -94,6 +95,7 @@ func parseAccess(name string) (Access, error) {
 // addRecording scores the edges of one recording.
 func (s *Score) addRecording(truth *Truth, edges []edge) error {
 	s.RecordingCount++
+	s.CheckCount += truth.CheckCount
 	s.RequestCount += len(truth.Requests)
 	sent := map[Access][]int{}
 	for index, request := range truth.Requests {

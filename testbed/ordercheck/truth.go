@@ -60,13 +60,14 @@ type Access struct {
 
 // Request is one request of a recorded script.
 type Request struct {
-	Interval   // contains all of its effects
-	Actor      int
-	Kind, Text string
-	Sends      []Access
-	Completion Access // entered after the reply was received
-	Reads      []Read
-	Writes     []Write
+	Interval     // contains all of its effects
+	Actor        int
+	Kind, Text   string
+	Sends        []Access
+	Completion   Access // entered after the reply was received
+	Reads        []Read
+	Writes       []Write
+	Observations []Observation
 }
 
 // Truth holds the requests of a recording. Those of one actor, which is a thread or a script with
@@ -77,6 +78,7 @@ type Truth struct {
 	Addresses      []string
 	ActorCount     int
 	Requests       []Request
+	CheckCount     int // of verifyTruth
 }
 
 func (s Selector) matchesRow(row Row) bool {

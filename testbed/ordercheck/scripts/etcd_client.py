@@ -3,7 +3,7 @@
 import base64
 from typing import Any
 
-from workload import ADDRESSES, KEY_COUNT, VARIANT, Actor, run_actors
+from workload import ADDRESSES, KEY_COUNT, VARIANT, Actor, describe_value, run_actors
 
 
 def encode_text(text: str) -> str:
@@ -84,7 +84,7 @@ class EtcdActor(Actor):
 
     def read_key(self, key: str) -> str | None:
         value = self.client.get_value(key)
-        self.log_command(reads=[key])
+        self.log_requests(commands=[{"reads": [key]}], observed=describe_value("keys", key, "value", value))
         return value
 
     def put_guarded(self, guard: str, expected: str | None, keys: list[str]) -> bool:
@@ -100,8 +100,9 @@ class EtcdActor(Actor):
         self.read_key(format_key(self.choose_key()))
 
     def run_put(self) -> None:
-        self.client.put_value(key := format_key(self.choose_key()), self.choose_text())
-        self.log_command(writes=[key])
+        key, value = format_key(self.choose_key()), self.choose_text()
+        self.client.put_value(key, value)
+        self.log_requests(commands=[{"writes": [key]}], values={key: value})
 
     def run_range(self) -> None:
         first = self.choose_key()

@@ -1,12 +1,12 @@
 """An application on redis-py: strings, hashes, locks, queues, transactions, pipelines, Lua, a replica, a device."""
 
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import redis
 
-from workload import ADDRESSES, SETTINGS, VARIANT, VLANS, Actor, run_actors
+from workload import ADDRESSES, SETTINGS, VARIANT, VLANS, Actor, describe_value, run_actors
 
 FIELDS = ["owner", "vlan"]
 RELEASE = "if redis.call('GET', KEYS[1]) == ARGV[1] then return redis.call('DEL', KEYS[1]) end return 0"
@@ -45,20 +45,20 @@ class RedisActor(Actor):
             host, port = ADDRESSES[1].split(":")
             self.device = socket.create_connection((host, int(port))).makefile("rw")
 
-    def log_command(self, reads: list[str] = [], writes: list[str] = []) -> None:
-        self.log_requests(commands=[{"reads": reads, "writes": writes}])
+    def log_command(self, reads: Sequence[str] = (), writes: Sequence[str] = (), **entry: Any) -> None:
+        self.log_requests(commands=[{"reads": reads, "writes": writes}], **entry)
 
     def log_conditional(self, key: str, is_applied: Any) -> None:
         self.log_command([key], [key] if is_applied else [])
 
     def read_key(self, read: Callable[[str], Any], key: str) -> Any:
         value = read(key)
-        self.log_command(reads=[key])
+        self.log_command([key], observed=describe_value("keys", key, "value", value) if isinstance(value, str) else [])
         return value
 
     def set_key(self, key: str, value: Any) -> None:
         self.client.set(key, value)
-        self.log_command(writes=[key])
+        self.log_command(writes=[key], values={key: str(value)})
 
     def choose_name(self, prefix: str = "description") -> str:
         return f"{prefix}:{self.choose_key()}"
@@ -214,9 +214,9 @@ class RedisActor(Actor):
         return self.random.choice([1500, 9000, self.random.randrange(1000, 9000)])
 
     def run_device_set(self) -> None:
-        key = self.choose_key()
-        self.ask_device(f"set mtu{key} {self.choose_mtu()}")
-        self.log_command(writes=[f"device:mtu{key}"])
+        key, mtu = self.choose_key(), self.choose_mtu()
+        self.ask_device(f"set mtu{key} {mtu}")
+        self.log_command(writes=[f"device:mtu{key}"], values={f"device:mtu{key}": str(mtu)})
 
     def run_device_show(self) -> None:
         key = self.choose_key()

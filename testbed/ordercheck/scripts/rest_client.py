@@ -6,7 +6,7 @@ from typing import Any
 
 import requests
 
-from workload import ADDRESSES, VARIANT, VLANS, Actor, run_actors
+from workload import ADDRESSES, VARIANT, VLANS, Actor, describe_value, run_actors
 
 
 class RestActor(Actor):
@@ -34,8 +34,11 @@ class RestActor(Actor):
         else:
             response = self.session.request(method, url, json=body, headers=headers)
             text, etag = response.text, response.headers.get("ETag", "")
-        self.log_requests()
-        return json.loads(text), etag
+        result = json.loads(text)
+        is_port = etag and path.startswith("/ports")
+        self.log_requests(observed=describe_value("ports", result["id"], "description", result["description"])
+                          if is_port else [])
+        return result, etag
 
     def choose_change(self) -> dict[str, str]:
         if self.random.random() < 0.3:

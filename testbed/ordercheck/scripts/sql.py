@@ -3,13 +3,14 @@
 from collections.abc import Callable
 from typing import Any
 
-from workload import ADDRESSES, STATUSES, VARIANT, VLANS, Actor, Selector, run_actors, select_rows
+from workload import ADDRESSES, STATUSES, VARIANT, VLANS, Actor, Selector, describe_value, run_actors, select_rows
 
 IS_POSTGRES = VARIANT.startswith("postgres")
 HOST, PORT = ADDRESSES[0].split(":")
 LEVELS = ("repeatable-read", "serializable")
 ISOLATION = next((level for level in LEVELS if level in VARIANT), "read-committed").replace("-", " ").upper()
 IS_AUTOCOMMIT = VARIANT.endswith(("autocommit", "threads", "unrecorded"))
+READ_PORT = "SELECT vlan, description, errors FROM ports WHERE id = %s"
 # Unique, foreign key, serialization and deadlock errors.
 EXPECTED_ERRORS = {"23505", "23503", "40001", "40P01", 1062, 1452, 1213}
 
@@ -42,36 +43,47 @@ class SqlActor(Actor):
                 host=HOST, port=int(PORT), user="fleet", database="fleet", autocommit=IS_AUTOCOMMIT,
                 init_command=f"SET SESSION TRANSACTION ISOLATION LEVEL {ISOLATION}")
         self.cursor = self.connection.cursor()
+        self.has_written = False
 
     def execute_sql(self, statement: str, parameters: tuple[Any, ...], *reads: Selector, assigns: str = "") -> Any:
+        observed = []
+        self.has_written |= not IS_AUTOCOMMIT and not statement.startswith("SELECT")
         try:
             self.cursor.execute(statement, parameters)
+            rows = self.cursor.fetchall() if self.cursor.description else []
+            if rows and statement.startswith(READ_PORT) and not self.has_written:
+                observed = describe_value("ports", parameters[0], "description", rows[0][1])
+            return rows
         finally:
-            self.log_requests(reads=reads, assigns=assigns.split())
-        return self.cursor.fetchall() if self.cursor.description else []
+            self.log_requests(reads=reads, assigns=assigns.split(), observed=observed)
+
+    def end_transaction(self, is_committed: bool) -> None:
+        self.has_written = False
+        if IS_AUTOCOMMIT:
+            return
+        if is_committed:
+            self.connection.commit()
+        else:
+            self.connection.rollback()
 
     def run_operation(self, operation: Callable[[], None]) -> None:
         """A transaction has two operations on average, and one in twenty is rolled back."""
         try:
             operation()
-            if not IS_AUTOCOMMIT and (choice := self.random.random()) < 0.5:
-                self.connection.commit() if choice > 0.025 else self.connection.rollback()
+            if (choice := self.random.random()) < 0.5:
+                self.end_transaction(is_committed=choice > 0.025)
         except database.Error as error:
             if (error.pgcode if IS_POSTGRES else error.args[0]) not in EXPECTED_ERRORS:
                 raise
-            if not IS_AUTOCOMMIT:
-                self.connection.rollback()
+            self.end_transaction(is_committed=False)
         self.log_requests()
 
     def close_connections(self) -> None:
-        if not IS_AUTOCOMMIT:
-            self.connection.commit()
-        self.log_requests()
+        self.run_operation(lambda: self.end_transaction(is_committed=True))
         self.connection.close()
 
     def read_port(self, key: int, suffix: str = "") -> Any:
-        return self.execute_sql("SELECT vlan, description, errors FROM ports WHERE id = %s" + suffix, (key,),
-                                select_rows("ports", "vlan description errors", id=key))
+        return self.execute_sql(READ_PORT + suffix, (key,), select_rows("ports", "vlan description errors", id=key))
 
     def update_port(self, key: int, column: str, value: Any) -> None:
         self.execute_sql(f"UPDATE ports SET {column} = %s WHERE id = %s", (value, key),

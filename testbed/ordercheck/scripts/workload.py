@@ -28,6 +28,11 @@ def select_rows(table: str, columns: str = "", **where: Any) -> Selector:
     return {"table": table, "columns": columns.split(), "where": {name: list(map(str, lists[name])) for name in lists}}
 
 
+def describe_value(table: str, key: Any, column: str, value: str | None) -> list[dict[str, str]]:
+    """Describe a value in a reply, against which the true order is verified."""
+    return [] if value is None else [{"table": table, "id": str(key), "column": column, "value": value}]
+
+
 class Actor:
     """One thread of a script. Subclasses define a method run_KIND for each kind of operation in WEIGHTS."""
 
