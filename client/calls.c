@@ -58,6 +58,8 @@ void finish_call(struct thread *thread, const struct call *call) {
     return;
   if (call->number == SYS_rt_sigreturn)
     return pop_signal_frame(&thread->frame);
+  if (call->number == CALL_INSTRUCTION)
+    finish_instruction((struct signal_frame *)thread->frame.stack_pointer);
   if (call->number == SYS_mmap && !is_error(call->result) && call->arguments[2] & PROT_WRITE &&
       call->arguments[3] & MAP_SHARED && call->arguments[1] != SEMAPHORE_SIZE &&
       call->arguments[1] <= MAX_SHARED_MAPPING_SIZE)

@@ -61,7 +61,7 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
     bool is_interruption = number == CALL_PREEMPT || number == CALL_FAULT;
     if (thread->process->is_handoff_requested && !is_interruption)
       yield_run_lock(thread);
-    if (thread->pending_signal && !is_interruption)
+    if (thread->pending_signal && !is_interruption && number != CALL_INSTRUCTION)
       deliver_signal(thread, false);
     else
       record_call(thread);

@@ -92,6 +92,12 @@ long read_descriptor_path(int descriptor, char *path);
 void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
 
+// record_sites.c
+extern bool has_seccomp_filter;
+void map_site_table(void);
+void add_sites(struct thread *thread, const struct call *call, const struct stat *status);
+long execute_instruction(const uint64_t *arguments);
+
 // record_ring.c
 struct chunk_header *get_chunk(uint32_t index);
 struct chunk_header *map_pages(struct chunk_header *chunk);

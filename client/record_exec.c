@@ -49,13 +49,12 @@ bool read_program(int descriptor, struct program *program) {
   return true;
 }
 
-static bool has_go_note(int descriptor, const Elf64_Phdr *segment) {
-  static const char go_build_id[] = {4, 0, 0, 0, 'G', 'o', 0, 0};
-  char notes[512];
-  long size = INVOKE(SYS_pread64, descriptor, notes, MIN(segment->p_filesz, sizeof notes),
-                     segment->p_offset);
-  for (long offset = 0; offset + (long)sizeof go_build_id <= size; offset += 4)
-    if (!memcmp(notes + offset, go_build_id, sizeof go_build_id))
+// The data of a Go program starts with its build information, which names its main package.
+static bool is_reprise(int descriptor, const Elf64_Phdr *segment) {
+  char information[128];
+  long size = INVOKE(SYS_pread64, descriptor, information, sizeof information, segment->p_offset);
+  for (long offset = 0; offset + (long)sizeof OWN_BUILD_PATH <= size; offset++)
+    if (!memcmp(information + offset, OWN_BUILD_PATH, sizeof OWN_BUILD_PATH - 1))
       return true;
   return false;
 }
@@ -69,17 +68,19 @@ static bool gains_privileges(int descriptor, const struct stat *status) {
   return INVOKE(SYS_getuid, 0) || INVOKE(SYS_geteuid, 0) || INVOKE(SYS_prctl, PR_GET_SECUREBITS);
 }
 
-// Static programs, Go programs and programs that gain privileges are hidden components.
+// launch.checkExecutable is the twin of this function. reprise itself holds the private keys of its
+// host, and starts scripts of its own.
 static bool is_recordable(int descriptor, const struct stat *status) {
   struct program program;
   if (gains_privileges(descriptor, status))
     return false;
-  if (!read_program(descriptor, &program) || !program.interpreter[0] ||
-      INVOKE(SYS_access, program.interpreter, R_OK | X_OK))
+  if (!read_program(descriptor, &program) ||
+      (program.interpreter[0] && INVOKE(SYS_access, program.interpreter, R_OK | X_OK)))
     return false;
   for (const Elf64_Phdr *segment = program.segments;
        segment < program.segments + program.header.e_phnum; segment++)
-    if ((segment->p_type == PT_NOTE && has_go_note(descriptor, segment)) ||
+    if ((segment->p_type == PT_LOAD && segment->p_flags & PF_W &&
+         program.header.e_type == ET_EXEC && is_reprise(descriptor, segment)) ||
         (segment->p_type == PT_GNU_STACK && segment->p_flags & PF_X))
       return false;
   return true;
@@ -212,6 +213,9 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
   plan.count = plan.gap_errno = 0;
+  if (has_seccomp_filter)
+    STORE(ring->scan_timeout,
+          0); // the next shim does not know that the filter may kill it at a request
   if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH &&
       read_descriptor_path(call->arguments[0], descriptor_path) > 0)
     path = descriptor_path; // fexecve

@@ -151,6 +151,7 @@ static OUT_OF_LINE long install_filter(struct record_thread *thread, long number
   program = (struct sock_fprog){program.len + sizeof prefix / sizeof *prefix,
                                 memcpy(thread->scratch, prefix, sizeof prefix)};
   stub_count = MAX_STUB_COUNT; // patching needs mprotect
+  has_seccomp_filter = true;
   return INVOKE(number, arguments[0], arguments[1], &program);
 }
 
@@ -276,6 +277,8 @@ long execute_call(struct record_thread *thread, struct call *call) {
   case CALL_TLS_WRITE:
   case CALL_RANDOM_BYTES:
     return arguments[3]; // they only report, and pass their result
+  case CALL_INSTRUCTION:
+    return execute_instruction(arguments);
   case CALL_SEMAPHORE_WAIT:
     return wait_for_semaphore(thread, (uint64_t *)arguments[0], arguments[1], arguments[2]);
   case CALL_SEMAPHORE_POST:

@@ -46,9 +46,10 @@ static void map_segment(int descriptor, const Elf64_Phdr *segment, uint64_t bias
     map_memory(mapped_end, end - mapped_end, protection, MAP_FIXED | MAP_ANONYMOUS, -1, 0);
 }
 
-// Maps the program, with extra_size bytes reserved below it, and returns its load bias.
+// Returns the load bias. Libraries are mapped next to the dynamic loader, so the patch stubs, which
+// have to be within reach of a jump, lie below that or below a static program.
 static uint64_t map_program(int descriptor, const char *path, struct program *program,
-                            size_t extra_size, uint64_t *segments_address) {
+                            uint64_t *segments_address) {
   uint64_t start = UINT64_MAX, end = 0, alignment = PAGE_SIZE;
   exit_on_error(read_program(descriptor, program) ? 0 : -ENOEXEC);
   remember_file(descriptor, path);
@@ -63,7 +64,8 @@ static uint64_t map_program(int descriptor, const char *path, struct program *pr
     if (!is_fixed && !(segment->p_align & (segment->p_align - 1)))
       alignment = MAX(alignment, segment->p_align);
   }
-  start -= extra_size;
+  if (!program->interpreter[0])
+    start -= STUB_AREA_SIZE;
   uint64_t area = map_memory(is_fixed ? start : 0, end - start + alignment - PAGE_SIZE, PROT_NONE,
                              MAP_ANONYMOUS | (is_fixed ? MAP_FIXED_NOREPLACE : 0), -1, 0);
   uint64_t bias = ROUND_UP(area - start, alignment);
@@ -74,7 +76,7 @@ static uint64_t map_program(int descriptor, const char *path, struct program *pr
     if (program->header.e_phoff - segment->p_offset < segment->p_filesz)
       *segments_address = bias + segment->p_vaddr + program->header.e_phoff - segment->p_offset;
   }
-  if (extra_size)
+  if (!program->interpreter[0])
     stub_area = (char *)(bias + start);
   INVOKE(SYS_close, descriptor);
   return bias;
@@ -91,12 +93,13 @@ static _Noreturn void start_program(int descriptor, const char *path, uint64_t *
   struct program program, interpreter;
   uint64_t segments_address = 0, unused;
   read_descriptor_path(descriptor, executable_path);
-  uint64_t bias = map_program(descriptor, executable_path, &program, 0, &segments_address);
-  // Libraries are mapped next to the dynamic loader, so the patch stubs are within reach of their
-  // jumps.
-  uint64_t interpreter_bias =
-      map_program(exit_on_error(INVOKE(SYS_open, program.interpreter, O_RDONLY)),
-                  program.interpreter, &interpreter, STUB_AREA_SIZE, &unused);
+  uint64_t bias = map_program(descriptor, executable_path, &program, &segments_address);
+  uint64_t interpreter_bias = 0, entry = bias + program.header.e_entry;
+  if (program.interpreter[0]) {
+    descriptor = exit_on_error(INVOKE(SYS_open, program.interpreter, O_RDONLY));
+    interpreter_bias = map_program(descriptor, program.interpreter, &interpreter, &unused);
+    entry = interpreter_bias + interpreter.header.e_entry;
+  }
 
   const char *last_string = (char *)find_auxiliary(auxiliary, AT_EXECFN)->a_un.a_val;
   const char *name = path;
@@ -117,7 +120,7 @@ static _Noreturn void start_program(int descriptor, const char *path, uint64_t *
 
   struct rlimit stack_limit;
   INVOKE(SYS_getrlimit, RLIMIT_STACK, &stack_limit);
-  uint64_t entry = interpreter_bias + interpreter.header.e_entry;
+
   begin_record(
       &first_thread, KIND_INPUT, CALL_IMAGE, 6,
       ARGUMENTS(entry, stack, INVOKE(SYS_brk, 0), stack_limit.rlim_cur, stub_area, features), 0,
@@ -191,6 +194,8 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   if (program == NO_PROGRAM)
     start_script(parameters, stack + 1, environment);
 
+  if (HAS_FEATURE(FEATURE_INSTRUCTIONS))
+    map_site_table();
   thread->access = process->chunk->access_count;
   write_event(thread, KIND_EXIT, SYS_execve, 0, NULL, 0);
   start_program(program, parameters, stack, auxiliary);

@@ -181,6 +181,7 @@ static _Noreturn void start_process(struct thread *base) {
 static long clone_process(struct replay_thread *thread, uint64_t flags, uint64_t channel) {
   struct replay_thread *child = prepare_thread(channel);
   child->base.frame = thread->base.frame;
+  child->base.instruction_top = thread->base.instruction_top;
   return invoke_clone(flags, &child->base, 0, 0, 0, start_process);
 }
 
@@ -209,6 +210,7 @@ static void run_commands(struct replay_thread *thread) {
     case COMMAND_SWITCH:
       switch_thread(&thread->base.frame, (struct context *)arguments[0],
                     (struct context *)arguments[1]);
+      thread->base.instruction_top = arguments[2];
       break;
     case COMMAND_CLONE:
       send_reply(thread, clone_process(thread, arguments[0], arguments[1]));
@@ -273,5 +275,8 @@ __attribute__((used)) void start_shim(__attribute__((unused)) uint64_t *initial_
     INVOKE(SYS_exit_group, 126);
   for (size_t index = 0; index < sizeof signals; index++)
     install_handler(signals[index], SA_RESTART, 0, NULL);
-  start_process(&prepare_thread(ARENA_ADDRESS + ARENA_HEADER_SIZE)->base);
+  processor = (const struct processor_table *)PROCESSOR_ADDRESS;
+  struct thread *thread = &prepare_thread(ARENA_ADDRESS + ARENA_HEADER_SIZE)->base;
+  thread->instruction_top = INSTRUCTION_AREA_ADDRESS + PAGE_SIZE;
+  start_process(thread);
 }

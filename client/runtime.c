@@ -45,6 +45,8 @@ bool is_shim_address(uint64_t address) {
 void activate_thread(struct thread *thread) {
   thread->entry = enter_shim;
   thread->self = thread;
+  if (!thread->instruction_top)
+    thread->instruction_top = (uint64_t)thread->stack_top - STACK_SIZE + MIN_PREEMPT_STACK_SIZE;
   thread->is_in_script = false;
   INVOKE(SYS_arch_prctl, ARCH_SET_GS, thread);
   INVOKE(SYS_sigaltstack, (stack_t[]){get_shim_stack(thread)});

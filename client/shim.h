@@ -68,7 +68,9 @@ struct signal_frame {
   stack_t stack;
   uint64_t registers[NGREG];
   struct _libc_fpstate *floating_point;
-  uint64_t state, call, resume_address, size, alternate_top, reserved[3], mask;
+  uint64_t state, call, resume_address, size, alternate_top;
+  uint32_t results[4]; // of CALL_INSTRUCTION
+  uint64_t reserved, mask;
   siginfo_t info;
 };
 
@@ -198,7 +200,15 @@ _Noreturn void leave_shim(struct thread *thread);
 void *find_address(char *image, size_t size, const char *name);
 void hook_library(char *image, size_t size);
 
+// instruction.c
+extern const struct processor_table *processor; // what the script sees instead of the real one
+void find_leaf(uint32_t number, uint32_t subleaf, uint32_t *results);
+bool handle_instruction(struct signal_frame *context);
+void finish_instruction(struct signal_frame *context);
+
 // signal_frame.c
+struct signal_frame *suspend_script(const struct signal_frame *context, uint64_t alternate_top,
+                                    int call);
 void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer,
                        uint64_t alternate_top, const siginfo_t *info, uint64_t mask);
 void pop_signal_frame(struct frame *frame);

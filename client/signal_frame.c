@@ -87,17 +87,24 @@ OUT_OF_LINE void pop_signal_frame(struct frame *frame) {
 // Makes a call boundary of the interrupted instruction. The kernel's frame holds the script's
 // registers meanwhile. It moves to the script's memory, where it is also the frame of a handler
 // that runs at this boundary.
-void interrupt_script(const struct signal_frame *context, uint64_t alternate_top, int call,
-                      int signal_number) {
+struct signal_frame *suspend_script(const struct signal_frame *context, uint64_t alternate_top,
+                                    int call) {
   struct thread *thread = get_thread();
   thread->is_in_script = false;
   struct signal_frame *saved =
       move_frame(context, thread->stack_top - (char *)context, alternate_top);
-  thread->frame = (struct frame){{signal_number, alternate_top, saved->registers[REG_CR2]},
-                                 PSEUDO_CALL(call),
+  thread->frame = (struct frame){.accumulator = PSEUDO_CALL(call),
                                  .stack_pointer = (uint64_t)saved,
                                  .state = FRAME_PENDING | FRAME_INTERRUPTED};
   set_kernel_mask(saved->mask, NULL);
+  return saved;
+}
+
+void interrupt_script(const struct signal_frame *context, uint64_t alternate_top, int call,
+                      int signal_number) {
+  uint64_t address = suspend_script(context, alternate_top, call)->registers[REG_CR2];
+  memcpy(get_thread()->frame.arguments, ARGUMENTS(signal_number, alternate_top, address),
+         sizeof get_thread()->frame.arguments);
   handle_frame();
 }
 
@@ -141,7 +148,8 @@ static void dispatch_signal(int number, siginfo_t *info, struct signal_frame *co
   if ((number == SIGSEGV || number == SIGBUS) && info->si_code > 0 &&
       instruction >= (char *)copy_checked && instruction < checked_failure)
     context->registers[REG_RIP] = (uint64_t)checked_failure;
-  else
+  else if (number != SIGSEGV || info->si_code <= 0 || !get_thread()->is_in_script ||
+           !handle_instruction(context))
     handle_signal(number, info, context);
 }
 

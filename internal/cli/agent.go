@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime/debug"
 
@@ -11,6 +12,7 @@ import (
 	"reprise/internal/capture/agent"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/node"
+	"reprise/internal/model/processor"
 )
 
 func init() { registerCommand(newAgentCommand) }
@@ -47,8 +49,12 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 	}
 	defer stores.Close()
 	settings := &configuration.Agent
+	identity, err := processor.ChooseIdentity(settings.CPUBaseline, settings.CPUIdentity)
+	if err != nil {
+		return fmt.Errorf("agent.cpu_baseline and agent.cpu_identity: %w", err)
+	}
 	opened, err := agent.Open(agent.Options{
-		Stores: stores, Host: settings.Host, SocketPath: settings.SocketPath,
+		Stores: stores, Host: settings.Host, Processor: identity, SocketPath: settings.SocketPath,
 		RingDirectory: settings.RingDirectory, SpoolDirectory: settings.SpoolDirectory,
 		SpoolQuota: int64(settings.SpoolQuota), RingQuota: int64(settings.RingQuota),
 		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),

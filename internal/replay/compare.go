@@ -35,8 +35,8 @@ func isEqualCall(recorded, actual *event.Event, ignoresAddresses bool) bool {
 }
 
 func hasEqualArguments(recorded, actual *event.Event, ignoresAddresses bool) bool {
-	// The registers that an unsupported call does not use hold arbitrary values, and a fault's frame depends on the processor.
-	ignoresAddresses = ignoresAddresses || recorded.Call == event.CallUnsupported || recorded.Call == event.CallFault
+	// The registers that an unsupported call or cpuid does not use hold arbitrary values, and a fault's frame depends on the processor.
+	ignoresAddresses = ignoresAddresses || recorded.Call == event.CallUnsupported || recorded.Call == event.CallInstruction || recorded.Call == event.CallFault
 	for index, argumentType := range []byte(recorded.GetSpec().Arguments) {
 		if recorded.Arguments[index] != actual.Arguments[index] && (!ignoresAddresses || event.ArgumentType(argumentType) != event.ArgumentAddress) {
 			return false

@@ -26,6 +26,7 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 	if err := p.checkAlignment(e); err != nil {
 		return true, false, err
 	}
+	p.rememberTimestamp(e)
 	actual := &owner.call
 	actualTolerance, recordedTolerance := p.classifyCall(actual), p.classifyCall(e)
 	if isFutexWait(actual) && !isFutexWait(e) {
@@ -68,7 +69,7 @@ func (p *process) classifyCall(call *event.Event) edit.Tolerance {
 	switch {
 	case call.Call == unix.SYS_BRK, p.memory.isLayoutChanged && isMemoryCall(call):
 		return edit.Replaced
-	case isMemoryCall(call):
+	case isMemoryCall(call), call.Call == event.CallInstruction:
 		return edit.Optional
 	default:
 		return p.editor.Classify(call, p.table)
@@ -125,6 +126,10 @@ func (p *process) chooseAddress(call *event.Event) int64 {
 }
 
 func (p *process) emulateCall(owner *thread) error {
+	if owner.call.Call == event.CallInstruction {
+		p.emulateInstruction(owner)
+		return nil
+	}
 	if isMemoryCall(&owner.call) {
 		answered := owner.call
 		answered.Result = p.chooseAddress(&answered)

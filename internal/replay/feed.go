@@ -220,13 +220,16 @@ func (p *process) feedInput(owner *thread, e *event.Event) (isFed bool, err erro
 		}
 	}
 	if !p.isLoading && e.Call != unix.SYS_EXIT && e.Call != event.CallImage {
-		p.finishCall(owner, e.Result, getAnswer(e))
+		p.finishCall(owner, e.Result, p.getAnswer(e))
 	}
 	return true, nil
 }
 
 // getAnswer returns the buffers that the call of an input wrote.
-func getAnswer(e *event.Event) event.Buffers {
+func (p *process) getAnswer(e *event.Event) event.Buffers {
+	if e.Call == event.CallInstruction {
+		return p.getInstructionAnswer(e)
+	}
 	if e.Call == event.CallTLSRead || e.Call == event.CallTLSWrite || e.Call == unix.SYS_MMAP {
 		return nil
 	}

@@ -104,6 +104,9 @@ func (p *process) mapMemory(call, e *event.Event) error {
 	} else {
 		p.mapAnonymous(e, address, length, protection, placement)
 	}
+	if err := p.patchSites(e, address, length, protection, offset); err != nil {
+		return err
+	}
 	// Only the dynamic loader passes MAP_DENYWRITE.
 	if offset == 0 && flags&unix.MAP_DENYWRITE != 0 && p.memory.features.IsHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) {
 		p.channel.Send(shm.CommandHook, nil, address, length)
@@ -136,6 +139,7 @@ func (p *process) startImage(image *event.Event) error {
 	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite, unix.MAP_FIXED_NOREPLACE)
 	p.memory.stackStart, p.memory.stackEnd = stackEnd-stackSize, stackEnd
 	p.channel.Send(shm.CommandWrite, content, stackPointer)
+	p.startEmulation(image)
 	p.channel.Send(shm.CommandStart, nil, entry, stackPointer, stubArea, uint64(p.memory.features))
 	p.memory.programBreak, p.isLoading, p.needsResume = programBreak, false, true
 	return nil

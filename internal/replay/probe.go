@@ -45,7 +45,7 @@ func (s *Session) OpenProbe(processIndex int) (*Probe, error) {
 		return nil, errors.New("the process is not stopped inside a program")
 	}
 	probe := &Probe{doorbell: s.sandbox.Arena.GetDoorbell(probeDoorbell)}
-	probe.process = &process{session: s, summary: original.summary, memory: original.memory, poller: &poller{doorbell: probe.doorbell}}
+	probe.process = &process{session: s, summary: original.summary, memory: original.memory, emulation: original.emulation, poller: &poller{doorbell: probe.doorbell}}
 	probe.process.resetThreads()
 	origin := &event.Event{Call: unix.SYS_FORK}
 	if err := probe.process.openChannel(origin); err != nil {
@@ -129,7 +129,7 @@ func (p *Probe) CallFunction(serve func(call *event.Event) (edit.Answer, error),
 			return call.Arguments[1], nil
 		case call.Call == event.CallFault:
 			return 0, fmt.Errorf("the copy of the process crashed with signal %d", call.Arguments[0])
-		case isMemoryCall(call):
+		case isMemoryCall(call), call.Call == event.CallInstruction:
 			if err := p.process.emulateCall(owner); err != nil {
 				return 0, err
 			}

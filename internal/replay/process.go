@@ -5,6 +5,7 @@ import (
 
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/processor"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/shm"
 )
@@ -12,12 +13,13 @@ import (
 // process is one replayed process. Only its poller touches it once it is active,
 // except for the atomic fields.
 type process struct {
-	session  *Session
-	poller   *poller
-	index    int
-	summary  *event.Process
-	children map[uint64]*process // by the access that creates them
-	output   *scriptOutput
+	session   *Session
+	poller    *poller
+	index     int
+	summary   *event.Process
+	children  map[uint64]*process // by the access that creates them
+	output    *scriptOutput
+	emulation *processor.Emulation // nil if this processor is like the recorded one
 
 	doorbell     atomic.Pointer[shm.Doorbell] // that of poller
 	counter      *counter
@@ -48,6 +50,7 @@ type process struct {
 	vforkChild   *process
 	isExitSent   bool
 	isQueueFull  bool          // until half of the checks have run
+	timestamp    uint64        // the last result of rdtsc for an edited script
 	editor       *edit.Process // nil unless sources are edited
 	alignment    alignment     // of the editor
 

@@ -30,6 +30,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/processor"
 	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/sandbox"
@@ -71,6 +72,10 @@ type Options struct {
 	CoreCount int
 	// Sources, if not nil, replaces recorded files by edited ones.
 	Sources *edit.Sources
+	// Processor, if not nil, stands for the identity of this machine's processor, and AvoidsCPUIDFaults
+	// for one that cannot make cpuid fault. Tests use them to replay as on another machine.
+	Processor         processor.Identity
+	AvoidsCPUIDFaults bool
 	// StallTimeout is how long a script may run without making a call, in addition to ten
 	// times as long as it did when it was recorded. Time in which it waits for a core does not count.
 	StallTimeout time.Duration
@@ -158,12 +163,14 @@ func Start(options Options) (*Session, error) {
 		session.pollers = append(session.pollers, newPoller(session, index))
 	}
 	session.scheduler, session.layout = newScheduler(session), newSharedLayout(&options)
-	session.createProcesses()
+	if err := session.createProcesses(); err != nil {
+		return nil, errors.Join(err, session.Close())
+	}
 	session.startGateStream()
 	return session, nil
 }
 
-func (s *Session) createProcesses() {
+func (s *Session) createProcesses() error {
 	summaries := s.options.Log.ListProcesses()
 	var scripts []*process
 	for ordinal, index := range s.options.Selected {
@@ -185,9 +192,13 @@ func (s *Session) createProcesses() {
 			}
 		}
 	}
+	if err := s.prepareEmulations(); err != nil {
+		return err
+	}
 	for _, script := range scripts {
 		script.activate(0)
 	}
+	return nil
 }
 
 // Run replays until every process has ended or is held, or until the first divergence.

@@ -15,9 +15,13 @@ func getContextAddress(owner *thread) uint64 {
 	return shm.ContextAddress + uint64(owner.number)*uint64(unsafe.Sizeof(shm.Context{}))
 }
 
+func getInstructionTop(owner *thread) uint64 {
+	return shm.InstructionAreaAddress + uint64(owner.number+1)*pageSize
+}
+
 func (p *process) switchTo(next *thread) {
 	if p.thread != next {
-		p.channel.Send(shm.CommandSwitch, nil, getContextAddress(p.thread), getContextAddress(next))
+		p.channel.Send(shm.CommandSwitch, nil, getContextAddress(p.thread), getContextAddress(next), getInstructionTop(next))
 		p.thread = next
 	}
 }
@@ -31,7 +35,8 @@ func (p *process) createThread(creator *thread, call *event.Event, threadID uint
 	p.threads = append(p.threads, created)
 	context := getContextAddress(created)
 	p.switchTo(creator)
-	p.channel.Send(shm.CommandSwitch, nil, context, context)
+	p.channel.Send(shm.CommandSwitch, nil, context, context, getInstructionTop(creator))
+	p.mapAnonymous(call, getInstructionTop(created)-pageSize, pageSize, readWrite, unix.MAP_FIXED)
 	p.writeUint64(context+uint64(unsafe.Offsetof(shm.Context{}.Frame)+unsafe.Offsetof(shm.Frame{}.StackPointer)), call.Arguments[cloneStack])
 	if flags&unix.CLONE_SETTLS != 0 {
 		p.writeUint64(context+uint64(unsafe.Offsetof(shm.Context{}.ThreadPointer)), call.Arguments[cloneThreadPointer])

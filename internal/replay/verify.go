@@ -14,6 +14,7 @@ const (
 	checkCall        checkKind = iota // the next call of thread
 	checkResult                       // a system call for event returned result
 	checkSuccess                      // a system call for event did not fail
+	checkReply                        // a system call for event returned anything
 	checkPayloadRest                  // the script sent the RolePayloadRest of event
 
 	// These need no record.
@@ -108,6 +109,7 @@ func (p *process) runCheck(next *check) error {
 			return fmt.Errorf("cannot repeat the %v at event %d of %s in the sandbox: result %#x, error %q",
 				next.event.Call, next.event.Index, p.summary.Name, p.record.Result, p.record.GetErrno().Error())
 		}
+	case checkReply:
 	case checkPayloadRest:
 		if !bytes.Equal(p.record.Buffers.Find(event.RolePayloadRest), next.event.Buffers.Find(event.RolePayloadRest)) {
 			return p.newDivergence(appendPayloadRest(next.thread.verifiedEntry, next.event), appendPayloadRest(&next.thread.call, &p.record), "the call differs")

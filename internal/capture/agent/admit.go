@@ -39,13 +39,14 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		return fmt.Errorf("the script's time namespace has the offset %q, but the agent's has %q", offset, own)
 	}
 	description.UID, description.PID, description.Host, description.BootID = client.UID, client.pid, a.options.Host, a.bootID
+	description.Processor = a.encodedProcessor
 	if description.HostAddresses == nil {
 		description.HostAddresses = listHostAddresses()
 	}
 	if err := validateScript(description); err != nil {
 		return err
 	}
-	s, err := createScript(a.options.RingDirectory, description, client.credentials)
+	s, err := createScript(a.options.RingDirectory, description, client.credentials, a.sites)
 	if err != nil {
 		return err
 	}

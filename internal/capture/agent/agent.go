@@ -32,7 +32,9 @@ import (
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/segment"
+	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
+	"reprise/internal/model/processor"
 	"reprise/internal/storage/quorum"
 )
 
@@ -61,6 +63,8 @@ type Options struct {
 	AdmissionTimeout time.Duration
 	// DescribeScript completes the Script of a refusal from its RecordArguments, or says why that script is not to be recorded.
 	DescribeScript func(*admission.Refusal) error
+	// Processor, if not nil, is what scripts see instead of the host's processor.
+	Processor processor.Identity
 	// OnPass, if it is not nil, is called after each pass over the rings, with whether the agent is behind.
 	OnPass     func(now time.Time, hasBacklog bool)
 	Logger     *slog.Logger
@@ -69,17 +73,19 @@ type Options struct {
 
 // Agent serves one host.
 type Agent struct {
-	options     Options
-	logger      *slog.Logger
-	metrics     *metrics
-	bootID      string
-	locks       []*os.File
-	listener    *net.UnixListener
-	uploader    *uploader
-	stopUploads context.CancelFunc
-	clocks      clockProber
-	files       fileCache
-	goroutines  sync.WaitGroup
+	options          Options
+	logger           *slog.Logger
+	metrics          *metrics
+	bootID           string
+	locks            []*os.File
+	listener         *net.UnixListener
+	uploader         *uploader
+	stopUploads      context.CancelFunc
+	clocks           clockProber
+	files            fileCache
+	sites            *sites.Server
+	encodedProcessor string
+	goroutines       sync.WaitGroup
 
 	refusalDirectories   [2]refusalDirectory
 	refusalSubmitMutex   sync.Mutex   // makes an addition to pendingRefusals and the submission of its task atomic
@@ -168,6 +174,9 @@ func (a *Agent) takeOver() error {
 	if err := a.resumeScripts(); err != nil {
 		return err
 	}
+	if err := a.startSiteServer(); err != nil {
+		return err
+	}
 	a.listener, err = listen(a.options.SocketPath)
 	return err
 }
@@ -204,6 +213,7 @@ func (a *Agent) close() {
 	a.goroutines.Wait()
 	a.uploader.goroutines.Wait()
 	a.exits.close()
+	a.closeSiteServer()
 	for _, s := range a.scripts {
 		if s.processes != nil {
 			a.logIfFailed("cannot unmap a ring", s.mapping.Unmap())

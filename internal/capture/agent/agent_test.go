@@ -44,7 +44,7 @@ func TestScriptsAreRegisteredSavedAndRemoved(t *testing.T) {
 	}
 	testcluster.WaitUntil(t, "the rings are removed", func() bool {
 		entries, err := os.ReadDir(h.settings.RingDirectory)
-		return err == nil && len(entries) == 0
+		return err == nil && len(entries) == 1 && strings.HasPrefix(entries[0].Name(), "sites-")
 	})
 }
 

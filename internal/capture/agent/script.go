@@ -16,6 +16,7 @@ import (
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/segment"
+	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
 )
 
@@ -86,7 +87,7 @@ func getBootTime() int64 {
 }
 
 // createScript makes the files of a new script.
-func createScript(directory string, description *event.Script, owner credentials) (*script, error) {
+func createScript(directory string, description *event.Script, owner credentials, siteServer *sites.Server) (*script, error) {
 	s := &script{pathPrefix: filepath.Join(directory, description.ID.String()),
 		registration: registration{Version: registrationVersion, Script: *description, Credentials: owner, AdmissionTime: getBootTime()}}
 	content, err := json.Marshal(&s.registration)
@@ -95,7 +96,7 @@ func createScript(directory string, description *event.Script, owner credentials
 	}
 	// The ring comes first because its creation fails if the ID is in use.
 	parameters := ring.DefaultParameters
-	parameters.ChunkLimit = minChunkLimit
+	parameters.ChunkLimit, parameters.SiteTablePath, parameters.ScannerPath = minChunkLimit, siteServer.TablePath, siteServer.SocketPath
 	if s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, UID: owner.UID}, parameters); err != nil {
 		return nil, err
 	}

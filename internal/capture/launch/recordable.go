@@ -2,6 +2,7 @@ package launch
 
 import (
 	"bytes"
+	"debug/buildinfo"
 	"debug/elf"
 	"errors"
 	"fmt"
@@ -22,6 +23,9 @@ const (
 	// maxProgramCount bounds a chain of interpreters and wrappers, which may be circular.
 	maxProgramCount = 12
 )
+
+// MainPackage identifies the reprise binary of any release, which is never recorded: it holds the private keys of its host.
+const MainPackage = "reprise/cmd/reprise"
 
 // ErrUnrecordable is wrapped by the error for a program that runs, but that the shim cannot enter.
 var ErrUnrecordable = errors.New("it runs unrecorded, as a hidden component")
@@ -114,10 +118,9 @@ func checkExecutable(file *os.File) error {
 		return fmt.Errorf("it is not an x86-64 program (%v, %v), so %w", executable.Class, executable.Machine, ErrUnrecordable)
 	case hasSegment(elf.PT_GNU_STACK, elf.PF_X):
 		return fmt.Errorf("it needs an executable stack, so %w", ErrUnrecordable)
-	case executable.Section(".go.buildinfo") != nil:
-		return fmt.Errorf("it is a Go program, so %w", ErrUnrecordable)
-	case !hasSegment(elf.PT_INTERP, 0):
-		return fmt.Errorf("it is statically linked, so %w", ErrUnrecordable)
+	}
+	if build, err := buildinfo.Read(file); err == nil && build.Path == MainPackage {
+		return fmt.Errorf("it is Reprise itself, so %w", ErrUnrecordable)
 	}
 	return nil
 }

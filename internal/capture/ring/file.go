@@ -16,13 +16,15 @@ import (
 
 // Parameters are the fields of Header that set the shim's policy.
 type Parameters struct {
-	ChunkLimit        int
-	MaxStall          time.Duration
-	MaxStallPerSecond time.Duration
-	TimeSlice         time.Duration
-	PreemptAfter      time.Duration
-	OutputTimeout     time.Duration
-	Features          event.Features
+	ChunkLimit                 int
+	MaxStall                   time.Duration
+	MaxStallPerSecond          time.Duration
+	TimeSlice                  time.Duration
+	PreemptAfter               time.Duration
+	OutputTimeout              time.Duration
+	Features                   event.Features
+	ScanTimeout                time.Duration
+	SiteTablePath, ScannerPath string
 }
 
 // DefaultParameters are the bounds that the documentation promises.
@@ -34,6 +36,7 @@ var DefaultParameters = Parameters{
 	PreemptAfter:      100 * time.Millisecond,
 	OutputTimeout:     100 * time.Millisecond,
 	Features:          event.AllFeatures,
+	ScanTimeout:       2 * time.Second,
 }
 
 // Owner is the process that a ring is created for.
@@ -93,9 +96,11 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 		Magic: Magic, Version: Version, ChunkLimit: uint32(min(parameters.ChunkLimit, ChunkCount)),
 		MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
 		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
-		Features: uint64(parameters.Features), TickScale: getTickScale(), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
+		Features: uint64(parameters.Features), ScanTimeout: int64(parameters.ScanTimeout), TickScale: getTickScale(), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
 	}
 	copy(mapping.GetHeader().Path[:], file.Name())
+	copy(mapping.GetHeader().SiteTablePath[:], parameters.SiteTablePath)
+	copy(mapping.GetHeader().ScannerPath[:], parameters.ScannerPath)
 	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID,
 		FirstRecordOffset: NoRecord, ExitStatus: event.UnknownStatus}
 	// The owner gets access last, so nothing above can fault.

@@ -73,6 +73,11 @@ type Header struct {
 	// Features are the event.Features that the agent supports. The shim uses those that it also has,
 	// so the two may be of different releases.
 	Features uint64
+	// ScanTimeout bounds a wait for the sites of a file. The shim sets it to 0 to ask for no more.
+	ScanTimeout int64
+	// SiteTablePath and ScannerPath locate the table and the socket of a sites.Server. A zero byte ends each.
+	SiteTablePath [1024]byte
+	ScannerPath   [112]byte
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

@@ -94,6 +94,12 @@ type Agent struct {
 	// 0 means the default.
 	AdmissionTimeout Duration `toml:"admission_timeout"`
 	MetricsAddress   string   `toml:"metrics_address"`
+	// CPUBaseline hides the processor's features beyond a baseline from scripts, so that their recordings replay
+	// on any machine that has it. It is off because scripts then lose AVX-512 and the SHA instructions. Turn
+	// it on if engineers replay on smaller processors than the fleet has. See journal/processor.md.
+	CPUBaseline string `toml:"cpu_baseline"`
+	// CPUIdentity is the encoded processor.Identity that scripts see instead of the host's. Tests emulate other processors with it.
+	CPUIdentity string `toml:"cpu_identity"`
 }
 
 // Replay holds the settings of the replay command.

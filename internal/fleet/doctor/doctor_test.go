@@ -34,7 +34,7 @@ func TestCheckCommand(t *testing.T) {
 	for program, expected := range map[string]string{
 		"sh": "can be recorded",
 		writeProgram("env", "#!/usr/bin/env -S A=1 sh -e\n", 0o700):         "/sh can be recorded",
-		writeProgram("nested", "#! "+staticPath+" -x\n", 0o700):             "static: it is statically linked",
+		writeProgram("nested", "#! "+staticPath+" -x\n", 0o700):             "static can be recorded",
 		writeProgram("cycle", "#!"+directory+"/cycle\n", 0o700):             "too many levels",
 		writeProgram("crlf", "#!/bin/sh\r\n", 0o700):                        "carriage return",
 		writeProgram("text", "echo\n", 0o700):                               "/bin/sh can be recorded",
@@ -42,7 +42,7 @@ func TestCheckCommand(t *testing.T) {
 		writeProgram("setuid", string(dynamicContent), 0o700|fs.ModeSetuid): "setuid",
 		writeProgram("binary", "\x00\x01", 0o700):                           "neither an ELF file nor",
 		writeProgram("data", "#!/bin/sh\n", 0o600):                          "permission denied",
-		"/proc/self/exe": "Go program",
+		"/proc/self/exe": "can be recorded",
 		"reprise-absent": "not found",
 	} {
 		finding := CheckCommand([]string{program})

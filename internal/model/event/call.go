@@ -53,6 +53,10 @@ const (
 	CallZeroMemory
 	// CallResume is an input: a preempted thread continues.
 	CallResume
+	// CallInstruction is an input: the thread executed a patched instruction. Arguments: the Instruction, and for
+	// cpuid its leaf and subleaf. RoleStruct is four 32-bit results: eax, ebx, ecx and edx or, for an
+	// instruction with an operand, the low and high half of that and the carry flag.
+	CallInstruction
 
 	// CallCount bounds the call numbers.
 	CallCount

@@ -36,6 +36,8 @@ type Script struct {
 	WorkingDirectory string            `json:"working_directory"`
 	StartTime        time.Time         `json:"start_time"`
 	Descriptors      []Inherited       `json:"descriptors"`
+	// Processor is the encoded processor.Identity that the script saw. Release 0.1.0 stored none.
+	Processor string `json:"processor,omitempty"`
 	// Agent names the certificates whose streams hold the script, separated by spaces. Sealing
 	// sets it, so it is the only field that the script's host cannot choose.
 	Agent string `json:"agent,omitempty"`

@@ -246,6 +246,7 @@ func defineLibraryCalls() {
 	plaintext := describeArray(DirectionOut, ShapeResult, RolePayload, 2, 3, 1)
 	specs[CallTLSRead] = newSpec("tls_read", "adpl", FlagTimed, plaintext)
 	specs[CallTLSWrite] = newSpec("tls_write", "adpl", FlagTimed, plaintext)
+	defineInput(CallInstruction, "instruction", "iiap", describeOutput(3, 4*sizeInt))
 	defineInput(CallRandomBytes, "random_bytes", "pl", describeResult(RoleStruct, 0, 1))
 	// The arguments of sem_wait: semaphore, clock (-1 to fail instead of waiting), deadline.
 	defineAccess(CallSemaphoreWait, "sem_wait", "aip", 0)

@@ -133,6 +133,8 @@ func (s *Sandbox) confineTemplate() error {
 		{nil, []uint64{unix.SYS_MUNMAP, shm.ReservedEnd, userSpaceEnd - shm.ReservedEnd}},
 		{nil, []uint64{unix.SYS_MMAP, shm.ContextAddress, MaxThreadCount * uint64(unsafe.Sizeof(shm.Context{})),
 			unix.PROT_READ | unix.PROT_WRITE, unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE | unix.MAP_FIXED_NOREPLACE}},
+		{nil, []uint64{unix.SYS_MMAP, shm.ProcessorAddress, 2 * (shm.InstructionAreaAddress - shm.ProcessorAddress), // with the area of the first thread
+			unix.PROT_READ | unix.PROT_WRITE, unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE}},
 		{nil, []uint64{unix.SYS_CLOSE_RANGE, 0, CodeDescriptor - 1}},
 		{nil, []uint64{unix.SYS_CLOSE_RANGE, CodeDescriptor + 1, 1<<32 - 1}},
 		{[]byte{ignoreHandler, 31: 0}, []uint64{unix.SYS_RT_SIGACTION, uint64(unix.SIGCHLD), argument, 0, maskSize}},

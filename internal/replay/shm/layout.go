@@ -22,8 +22,12 @@ const (
 	ShimAddress    = 0x6000_0000_0000
 	ArenaAddress   = 0x6001_0000_0000
 	ContextAddress = 0x6010_0000_0000 // an array of Context, indexed by thread
-	ScratchAddress = 0x6020_0000_0000 // mappings that only an edited script makes
-	ReservedEnd    = 0x6100_0000_0000
+	// ProcessorAddress is a page with the processor.Table to emulate. The pages from
+	// InstructionAreaAddress on hold the registers of each thread during an event.CallInstruction.
+	ProcessorAddress       = 0x6018_0000_0000
+	InstructionAreaAddress = ProcessorAddress + 4096
+	ScratchAddress         = 0x6020_0000_0000 // mappings that only an edited script makes
+	ReservedEnd            = 0x6100_0000_0000
 )
 
 // Geometry of the arena.
@@ -78,7 +82,7 @@ const (
 	// CommandSignal enters a signal handler. Arguments: handler, restorer, top of the
 	// alternate stack to switch to or 0, saved signal mask. Payload: siginfo.
 	CommandSignal = 4
-	// CommandSwitch saves the running thread to one Context and loads another. Arguments: their addresses.
+	// CommandSwitch saves the running thread to one Context and loads another. Arguments: their addresses, the new Thread.InstructionTop.
 	CommandSwitch = 5
 	// CommandClone creates a process and replies with the result of clone. The child
 	// has a copy of the Frame. Arguments: clone flags, address of the child's channel.
@@ -132,6 +136,8 @@ type Thread struct {
 	Timestamp uint64
 	// AlternateTop is the top of the stack that a fault or preemption during replay switches to, or 0. Each call clears it.
 	AlternateTop uint64
+	// InstructionTop ends the area that holds the kernel's frame during an event.CallInstruction.
+	InstructionTop uint64
 }
 
 // Offsets in a Thread, and so from its Frame.

@@ -3,7 +3,9 @@ package header
 import (
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim"
+	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
+	"reprise/internal/model/processor"
 	"reprise/internal/replay/shm"
 )
 
@@ -62,6 +64,27 @@ var constants = []constant{
 	{"CALL_ZERO_MEMORY", uint64(event.CallZeroMemory)},
 	{"ALL_FEATURES", uint64(event.AllFeatures)},
 	{"FEATURE_INSTRUCTIONS", uint64(event.FeatureInstructions)},
+	{"CALL_INSTRUCTION", uint64(event.CallInstruction)},
+	{"INSTRUCTION_RDTSC", uint64(event.InstructionRDTSC)},
+	{"INSTRUCTION_RDTSCP", uint64(event.InstructionRDTSCP)},
+	{"INSTRUCTION_RDRAND", uint64(event.InstructionRDRAND)},
+	{"INSTRUCTION_RDSEED", uint64(event.InstructionRDSEED)},
+	{"INSTRUCTION_RDPID", uint64(event.InstructionRDPID)},
+	{"INSTRUCTION_CPUID", uint64(event.InstructionCPUID)},
+	{"INSTRUCTION_XGETBV", uint64(event.InstructionXGETBV)},
+	{"RECORDED_OPCODE", event.RecordedOpcode},
+	{"IDENTITY_OPCODE", event.IdentityOpcode},
+	{"PATCHED_VSYSCALL_ADDRESS", event.PatchedVsyscallAddress},
+	{"VSYSCALL_SPACING", event.VsyscallSpacing},
+	{"VSYSCALL_COUNT", uint64(len(event.Vsyscalls))},
+	{"ROLE_SITES", uint64(event.RoleSites)},
+	{"ROLE_UNSCANNED", uint64(event.RoleUnscanned)},
+	{"SITE_TABLE_SIZE", sites.TableSize},
+	{"UNSCANNED", sites.Unscanned},
+	{"ANY_SUBLEAF", processor.AnySubleaf},
+	{"XCR0_LEAF", processor.XCR0Leaf},
+	{"PROCESSOR_ADDRESS", shm.ProcessorAddress},
+	{"INSTRUCTION_AREA_ADDRESS", shm.InstructionAreaAddress},
 	{"FLAG_ACCESS", uint64(event.FlagAccess)},
 	{"FLAG_BLOCKING", uint64(event.FlagBlocking)},
 	{"FLAG_TIMED", uint64(event.FlagTimed)},

@@ -16,7 +16,9 @@ import (
 	"reprise/internal/capture/launch"
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim"
+	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
+	"reprise/internal/model/processor"
 	"reprise/internal/replay/shm"
 )
 
@@ -30,6 +32,7 @@ func Generate() []byte {
 	writeOffsets[shm.Frame](output, "FRAME")
 	writeOffsets[shm.Thread](output, "THREAD")
 	fmt.Fprintf(output, "#define PARAMETER_PREFIX %q\n", shim.ParameterPrefix)
+	fmt.Fprintf(output, "#define OWN_BUILD_PATH %q\n", "path\t"+launch.MainPackage+"\n")
 	fmt.Fprintf(output, "#define COMMON_FUNCTIONS \"%s\"\n#define COMMON_FUNCTION_COUNT %d\n", strings.Join(commonFunctions, `\0`), len(commonFunctions))
 
 	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <stdint.h>\n")
@@ -47,6 +50,12 @@ func Generate() []byte {
 	writeStruct[event.BufferSpec](output, "buffer_spec")
 	writeStruct[callSpec](output, "call_spec")
 	writeStruct[event.EthtoolLayout](output, "ethtool_layout")
+	writeStruct[processor.Leaf](output, "leaf")
+	writeStruct[processor.Table](output, "processor_table")
+	writeStruct[sites.TableHeader](output, "table_header")
+	writeStruct[sites.FileVersion](output, "file_version")
+	writeStruct[sites.TableEntry](output, "table_entry")
+	fmt.Fprintf(output, "\n#define VSYSCALLS {%d, %d, %d}\n", event.Vsyscalls[0], event.Vsyscalls[1], event.Vsyscalls[2])
 	writeCallTable(output)
 	writeHookTable(output)
 	writeEthtoolLayouts(output)
@@ -80,7 +89,7 @@ func writeStruct[T any](output *bytes.Buffer, name string) {
 			fieldName, fieldType = fmt.Sprintf("%s[%d]", fieldName, fieldType.Len()), fieldType.Elem()
 		}
 		typeName := cmp.Or(field.Tag.Get("c"), fieldType.Kind().String()+"_t")
-		if fieldType.Kind() == reflect.Struct {
+		if fieldType.Kind() == reflect.Struct && field.Tag.Get("c") == "" {
 			typeName = "struct " + convertName(fieldType.Name())
 		}
 		fmt.Fprintf(output, "  %s %s;\n", typeName, fieldName)

@@ -3,8 +3,10 @@ package shimtest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +19,8 @@ import (
 	"reprise/internal/capture/launch"
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim"
+	"reprise/internal/capture/sites"
+	"reprise/internal/model/processor"
 )
 
 const ringVariable = "SHIMTEST_RING"
@@ -53,6 +57,8 @@ type Options struct {
 	Ring ring.Parameters
 	// IsDrainDelayed reads the ring only after the command has ended.
 	IsDrainDelayed bool
+	// Processor, if not nil, is what the command sees instead of this machine's processor.
+	Processor processor.Identity
 }
 
 // Record runs a command, and all that it starts, to the end.
@@ -67,6 +73,10 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	directory, err := os.MkdirTemp("/dev/shm", "shimtest")
 	requireSuccess(t, err)
 	defer os.RemoveAll(directory)
+	siteServer, err := sites.StartServer(directory, filepath.Join(directory, "scan"), options.Processor, slog.Default())
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, siteServer.Close()) }()
+	options.Ring.SiteTablePath, options.Ring.ScannerPath = siteServer.TablePath, cmp.Or(options.Ring.ScannerPath, siteServer.SocketPath)
 	ringPath := filepath.Join(directory, "ring")
 	mapping, err := ring.Create(ringPath, ring.Owner{UID: uint32(os.Getuid())}, options.Ring)
 	requireSuccess(t, err)
@@ -87,6 +97,9 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 		<-exited
 	}
 	log := newLog(argv)
+	if log.script.Processor = processor.GetHost().Encode(); options.Processor != nil {
+		log.script.Processor = options.Processor.Encode()
+	}
 	reader, err := ring.NewReader(mapping)
 	requireSuccess(t, err)
 	drainRing(reader, log)

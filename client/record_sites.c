@@ -1,0 +1,147 @@
+// Patches the sites of each file that is mapped, and executes their instructions.
+// internal/capture/sites describes the table and the requests that fill it.
+#include "record.h"
+#include <cpuid.h>
+#include <poll.h>
+#include <sys/un.h>
+
+static const struct table_header *table;
+bool has_seccomp_filter;
+
+// Maps the current table, which the agent replaces when it is full.
+void map_site_table(void) {
+  long descriptor = INVOKE(SYS_open, ring->site_table_path, O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0)
+    return;
+  long address = INVOKE(SYS_mmap, table, SITE_TABLE_SIZE, PROT_READ,
+                        MAP_SHARED | (table ? MAP_FIXED : 0), descriptor, 0);
+  INVOKE(SYS_close, descriptor);
+  if (is_error(address))
+    return;
+  table = (const struct table_header *)address;
+  if (!table->processor.leaf_count)
+    return;
+  processor = &table->processor;
+  INVOKE(SYS_arch_prctl, ARCH_SET_CPUID, 0); // for generated code, if the processor supports it
+}
+
+static const struct table_entry *find_entry(const struct stat *status) {
+  struct file_version version = {status->st_dev, status->st_ino, status->st_size,
+                                 status->st_ctim.tv_sec * NANOSECONDS + status->st_ctim.tv_nsec};
+  for (size_t offset = sizeof *table, size = table ? LOAD(table->size) : 0; offset < size;) {
+    const struct table_entry *entry = (void *)table + offset;
+    if (entry->version.inode == version.inode && !memcmp(&entry->version, &version, sizeof version))
+      return entry;
+    offset += sizeof *entry;
+    if (entry->site_count != UNSCANNED)
+      offset += ROUND_UP(entry->site_count * sizeof(uint32_t), 8ul);
+  }
+  return NULL;
+}
+
+// After one timeout no process of the script waits again.
+static void request_scan(int descriptor) {
+  struct sockaddr_un address = {.sun_family = AF_UNIX};
+  struct {
+    struct cmsghdr header;
+    int descriptor;
+  } control = {{CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS}, descriptor};
+  struct msghdr message = {.msg_iov = &(struct iovec){"", 1},
+                           .msg_iovlen = 1,
+                           .msg_control = &control,
+                           .msg_controllen = sizeof control};
+  struct timespec timeout = TIMESPEC(ring->scan_timeout);
+  memcpy(address.sun_path, ring->scanner_path, sizeof address.sun_path);
+  long server = INVOKE(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  long result = INVOKE(SYS_connect, server, &address, sizeof address)
+                    ?: INVOKE(SYS_sendmsg, server, &message, MSG_NOSIGNAL);
+  if (result > 0) {
+    do
+      result = INVOKE(SYS_ppoll, (&(struct pollfd){server, POLLIN, 0}), 1, &timeout);
+    while (result == -EINTR);
+  }
+  if (!result)
+    STORE(ring->scan_timeout, 0);
+  INVOKE(SYS_close, server);
+  map_site_table();
+}
+
+// Patches all sites or none. base is where the file's first byte would be mapped.
+static bool patch_sites(const uint32_t *sites, size_t count, uint64_t base, int protection) {
+  uint64_t start = 0, end = 0;
+  for (size_t index = 0; index < count; index++) {
+    if (sites[index] & 1 && !processor)
+      continue;
+    end = base + (sites[index] >> 1) + 1;
+    start = start ?: ROUND_DOWN(end - 1, PAGE_SIZE);
+  }
+  if (!end)
+    return true;
+  if (has_seccomp_filter ||
+      INVOKE(SYS_mprotect, start, end - start, protection | PROT_READ | PROT_WRITE))
+    return false;
+  for (size_t index = 0; index < count; index++) {
+    if (!(sites[index] & 1) || processor)
+      *(uint8_t *)(base + (sites[index] >> 1)) =
+          sites[index] & 1 ? IDENTITY_OPCODE : RECORDED_OPCODE;
+  }
+  INVOKE(SYS_mprotect, start, end - start, protection);
+  return true;
+}
+
+// Writable segments are looked up too, for their pointers to the vsyscall page.
+OUT_OF_LINE void add_sites(struct thread *thread, const struct call *call,
+                           const struct stat *status) {
+  uint64_t protection = call->arguments[2], flags = call->arguments[3], offset = call->arguments[5];
+  bool is_code = protection & PROT_EXEC;
+  if (flags & MAP_SHARED || !S_ISREG(status->st_mode) ||
+      (!is_code && !(flags & MAP_FIXED && protection & PROT_WRITE)))
+    return;
+  const struct table_entry *entry = find_entry(status);
+  if (!entry && is_code && ring->scan_timeout && !has_seccomp_filter) {
+    request_scan(call->arguments[4]);
+    entry = find_entry(status);
+  }
+  if (entry && entry->site_count != UNSCANNED) {
+    const uint32_t *first = (const uint32_t *)(entry + 1), *end = first + entry->site_count;
+    while (first < end && *first >> 1 < offset)
+      first++;
+    while (first < end && (end[-1] >> 1) - offset >= call->arguments[1])
+      end--;
+    if (first == end)
+      return;
+    if (patch_sites(first, end - first, call->result - offset, protection))
+      return write_buffer(thread, ROLE_SITES, first, (end - first) * sizeof *first);
+  }
+  if (is_code)
+    write_buffer(thread, ROLE_UNSCANNED, NULL, 0);
+}
+
+OUT_OF_LINE long execute_instruction(const uint64_t *arguments) {
+  uint32_t *results = memset((void *)arguments[3], 0, 4 * sizeof *results);
+  uint64_t *operand = (uint64_t *)results;
+  uint8_t *has_carry = (uint8_t *)&results[2];
+  switch (arguments[0]) {
+  case INSTRUCTION_RDTSC:
+    __asm__ volatile("rdtsc" : "=a"(results[0]), "=d"(results[3]));
+    break;
+  case INSTRUCTION_RDTSCP:
+    __asm__ volatile("rdtscp" : "=a"(results[0]), "=c"(results[2]), "=d"(results[3]));
+    break;
+  case INSTRUCTION_RDRAND:
+    __asm__ volatile("rdrand %0" : "=r"(*operand), "=@ccc"(*has_carry));
+    break;
+  case INSTRUCTION_RDSEED:
+    __asm__ volatile("rdseed %0" : "=r"(*operand), "=@ccc"(*has_carry));
+    break;
+  case INSTRUCTION_RDPID:
+    __asm__ volatile("rdpid %0" : "=r"(*operand));
+    break;
+  default:
+    if (processor)
+      find_leaf(arguments[1], arguments[2], results);
+    else
+      __cpuid_count(arguments[1], arguments[2], results[0], results[1], results[2], results[3]);
+  }
+  return 0;
+}

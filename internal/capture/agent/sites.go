@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+
+	"reprise/internal/capture/sites"
+	"reprise/internal/model/processor"
+)
+
+// startSiteServer serves the instruction sites next to the admission socket, under a name of the same length.
+func (a *Agent) startSiteServer() (err error) {
+	identity := a.options.Processor
+	if identity == nil {
+		identity = processor.GetHost()
+	}
+	a.encodedProcessor = identity.Encode()
+	socketPath := strings.TrimSuffix(a.options.SocketPath, ".sock") + ".scan"
+	a.sites, err = sites.StartServer(a.options.RingDirectory, socketPath, a.options.Processor, a.logger)
+	return err
+}
+
+// closeSiteServer leaves the tables to the scripts that still run.
+func (a *Agent) closeSiteServer() {
+	if a.sites == nil {
+		return
+	}
+	a.logIfFailed("cannot close the table of instruction sites", a.sites.Close())
+	if rings, _ := filepath.Glob(filepath.Join(a.options.RingDirectory, "*"+ringSuffix)); len(rings) == 0 { // the patterns are valid
+		tables, _ := filepath.Glob(filepath.Join(a.options.RingDirectory, sites.TablePattern))
+		for _, path := range tables {
+			a.logIfFailed("cannot remove a table of instruction sites", os.Remove(path))
+		}
+	}
+}

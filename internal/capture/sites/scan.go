@@ -1,0 +1,200 @@
+// Package sites finds the instructions whose results no system call shows, such as rdtsc, rdrand
+// and cpuid, and serves their offsets to the shim.
+//
+// The agent keeps one Table per host, which every shim maps. When a shim maps code that is not
+// in it, the shim passes the file's descriptor to the Server and waits for the new entry. It then
+// overwrites one byte of each site so that the instruction faults (client/instruction.c), and lists
+// the sites in the event of the mapping, from which replay patches the same ones.
+//
+// Patching data would corrupt a script, and libraries such as OpenSSL keep tables among their code. So
+// bytes count as an instruction only if the code around them decodes without a doubt; see isInstruction.
+package sites
+
+import (
+	"bytes"
+	"debug/elf"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"reprise/internal/model/event"
+)
+
+const (
+	// The code that must be valid before and after a site. Random bytes pass for 256 bytes of
+	// code less than once in 10^7 attempts.
+	precedingSize, followingSize = 256, 128
+	blockSize                    = 1 << 20
+)
+
+// selfTestMessage is in the FIPS builds of BoringSSL and AWS-LC, which abort if their code in memory has changed.
+const selfTestMessage = "FIPS integrity test"
+
+// scanner finds the sites of one file.
+type scanner struct {
+	isLoader, isLibc bool
+	buffer           []byte
+	sites            []event.Site
+}
+
+// Scan returns the sites of a program or library in ascending order, or an error if it must not be patched.
+func Scan(content io.ReaderAt) ([]event.Site, error) {
+	file, err := elf.NewFile(content)
+	if err != nil {
+		return nil, err
+	}
+	if file.Machine != elf.EM_X86_64 || len(file.Sections) == 0 {
+		return nil, errors.New("the file has no section headers of x86-64 code")
+	}
+	names, _ := file.DynString(elf.DT_SONAME) // a static program has no dynamic section
+	s := &scanner{isLoader: slices.Contains(names, "ld-linux-x86-64.so.2"), isLibc: slices.Contains(names, "libc.so.6"),
+		buffer: make([]byte, precedingSize+blockSize+followingSize+maxInstructionSize)}
+	for _, section := range file.Sections {
+		if section.Type == elf.SHT_PROGBITS && section.Flags&elf.SHF_EXECINSTR != 0 {
+			err = s.visitBlocks(content, section, s.findInstructions)
+		} else if section.Name == ".noptrdata" {
+			err = s.visitBlocks(content, section, s.findVsyscallPointers)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if section := file.Section(".rodata"); section != nil && len(s.sites) > 0 {
+		hasSelfTest := false
+		err = s.visitBlocks(content, section, func(b block) { hasSelfTest = hasSelfTest || bytes.Contains(b.content, []byte(selfTestMessage)) })
+		if hasSelfTest {
+			return nil, errors.New("the file verifies its own code")
+		}
+	}
+	slices.Sort(s.sites)
+	return slices.Compact(s.sites), err
+}
+
+// block is the part content[start:end] of a section, with the bytes around it.
+type block struct {
+	content    []byte
+	start, end int
+	offset     uint64 // of content in the file
+}
+
+func (s *scanner) visitBlocks(content io.ReaderAt, section *elf.Section, visit func(block)) error {
+	if section.Offset > event.MaxSiteOffset || section.FileSize > event.MaxSiteOffset-section.Offset {
+		return fmt.Errorf("section %q ends after offset %d", section.Name, event.MaxSiteOffset)
+	}
+	for position, size := 0, int(section.FileSize); position < size; position += blockSize {
+		start := min(position, precedingSize)
+		offset := section.Offset + uint64(position-start)
+		buffer := s.buffer[:min(len(s.buffer), size-position+start)]
+		if _, err := content.ReadAt(buffer, int64(offset)); err != nil {
+			return fmt.Errorf("read section %q: %w", section.Name, err)
+		}
+		visit(block{content: buffer, start: start, end: min(start+blockSize, len(buffer)), offset: offset})
+	}
+	return nil
+}
+
+// findAll calls visit with each index in the block at which pattern starts.
+func (b block) findAll(pattern string, visit func(index int)) {
+	for index := b.start; ; index++ {
+		distance := bytes.Index(b.content[index:], []byte(pattern))
+		if index += distance; distance < 0 || index >= b.end {
+			return
+		}
+		visit(index)
+	}
+}
+
+func (s *scanner) findInstructions(b block) {
+	b.findAll("\x0f", func(index int) {
+		if isSite, isIdentity := s.classifySite(b.content[index+1:]); isSite && isInstruction(b.content, index) {
+			s.sites = append(s.sites, event.NewSite(b.offset+uint64(index), isIdentity))
+		}
+	})
+	// C libraries before glibc 2.23 load the address with a mov, and static ones call it at once.
+	b.findAll("\x60\xff", func(index int) {
+		const moveSize, addressOffset = 7, 3
+		start := index - 2 - addressOffset
+		if start < 0 || start+moveSize+2 > len(b.content) {
+			return
+		}
+		code := b.content[start:]
+		isMove := code[0] == 0x48 && code[1] == 0xc7 && code[2]&0xf8 == 0xc0
+		isCalled := code[moveSize] == 0xff && code[moveSize+1] == 0xd0|code[2]&7
+		if address := int32(binary.LittleEndian.Uint32(code[addressOffset:])); isMove && (isCalled || s.isLibc) && isVsyscall(uint64(address)) && isInstruction(b.content, start+1) {
+			s.sites = append(s.sites, event.NewSite(b.offset+uint64(index), false))
+		}
+	})
+}
+
+// findVsyscallPointers finds the variables through which Go before 1.16 reads the clock when there is no vDSO.
+func (s *scanner) findVsyscallPointers(b block) {
+	b.findAll("\x60\xff\xff\xff\xff\xff", func(index int) {
+		if start := index - 2; start >= 0 && (b.offset+uint64(start))%8 == 0 && isVsyscall(binary.LittleEndian.Uint64(b.content[start:])) {
+			s.sites = append(s.sites, event.NewSite(b.offset+uint64(index), false))
+		}
+	})
+}
+
+func isVsyscall(address uint64) bool {
+	offset := address - event.VsyscallAddress
+	return offset%event.VsyscallSpacing == 0 && offset/event.VsyscallSpacing < uint64(len(event.Vsyscalls))
+}
+
+// classifySite examines the bytes after an escape opcode.
+//
+// Every process runs glibc's start-up code, so that gets no recorded site that it can do without: its cpuid
+// ignores the core that it runs on, and the dynamic loader's rdtsc only serves LD_DEBUG=statistics.
+func (s *scanner) classifySite(code []byte) (isSite, isIdentity bool) {
+	if len(code) < 2 {
+		return false, false
+	}
+	switch {
+	case code[0] == 0xa2: // cpuid
+		return true, s.isLoader || s.isLibc
+	case code[0] == 0x01 && code[1] == 0xd0: // xgetbv
+		return true, true
+	case code[0] == 0x31, code[0] == 0x01 && code[1] == 0xf9: // rdtsc and rdtscp
+		return !s.isLoader, false
+	default: // rdrand, rdseed and rdpid
+		return code[0] == 0xc7 && code[1] >= 0xf0, false
+	}
+}
+
+// isInstruction reports whether code[index] is the first opcode byte of an instruction, which has only prefixes that the shim knows.
+//
+// It needs no symbols or unwind tables, which static programs often lack. If the surroundings are code, an instruction starts
+// within any maxInstructionSize bytes. So it decodes from each such start, and all sequences that stay valid must agree.
+func isInstruction(code []byte, index int) bool {
+	first, startCount := index-precedingSize, maxInstructionSize
+	if first < 0 { // the section starts with an instruction
+		first, startCount = 0, 1
+	}
+	isFound := false
+	for start := first; start < first+startCount; start++ {
+		isValid, hasOpcode := decodeSequence(code, start, index)
+		if isValid && !hasOpcode {
+			return false
+		}
+		isFound = isFound || isValid
+	}
+	return isFound
+}
+
+// decodeSequence decodes from start to followingSize bytes after index, and reports whether an opcode starts at index.
+func decodeSequence(code []byte, start, index int) (isValid, hasOpcode bool) {
+	for position := start; position < min(index+followingSize, len(code)); {
+		size, prefixSize := measureInstruction(code[position:])
+		if size == 0 {
+			return false, false
+		}
+		if position+prefixSize == index {
+			hasOpcode = !slices.ContainsFunc(code[position:index], func(prefix byte) bool {
+				return prefix != operandSizePrefix && prefix != repeatPrefix && oneByteMap[prefix] != 'r'
+			})
+		}
+		position += size
+	}
+	return true, hasOpcode
+}

@@ -1,0 +1,151 @@
+package sites
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/processor"
+)
+
+const (
+	// tableVersion changes with the layout of a table and with the rules of Scan.
+	tableVersion = 1
+	// TablePattern matches the names of table files.
+	TablePattern = "sites-*"
+
+	// maxRequestCount bounds the requests in progress, each of which holds two descriptors and a block of a file.
+	maxRequestCount = 32
+	requestTimeout  = time.Second
+	acceptDelay     = 100 * time.Millisecond
+)
+
+// Server scans the files that shims send it. A request is one message with a descriptor. The
+// server closes the connection once the table has the file's entry. It trusts nothing but that descriptor.
+type Server struct {
+	TablePath, SocketPath string
+
+	table    table
+	listener *net.UnixListener
+	logger   *slog.Logger
+	scans    singleflight.Group
+}
+
+// StartServer serves a table in directory, which must be on tmpfs. identity is what scripts
+// are to see instead of the host's processor, or nil. The caller closes the server.
+func StartServer(directory, socketPath string, identity processor.Identity, logger *slog.Logger) (*Server, error) {
+	// The scripts of an earlier agent keep their table, and so their identity.
+	digest := sha256.Sum256([]byte(identity.Encode()))
+	tablePath := filepath.Join(directory, fmt.Sprintf("sites-%d-%x", tableVersion, digest[:4]))
+	s := &Server{TablePath: tablePath, SocketPath: socketPath, table: table{path: tablePath, identity: identity}, logger: logger}
+	if err := s.table.open(); err != nil {
+		return nil, fmt.Errorf("open the table of instruction sites: %w", err)
+	}
+	_ = os.Remove(socketPath) // that of an earlier agent; Listen reports any that remains
+	var err error
+	if s.listener, err = net.ListenUnix("unixpacket", &net.UnixAddr{Name: socketPath, Net: "unixpacket"}); err != nil {
+		return nil, errors.Join(err, s.table.close())
+	}
+	if err := os.Chmod(socketPath, 0o666); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	go s.acceptConnections()
+	return s, nil
+}
+
+// Close stops serving and leaves the table file. It does not wait for scans, since a file system may hang.
+func (s *Server) Close() error {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	return errors.Join(s.listener.Close(), s.table.close())
+}
+
+func (s *Server) acceptConnections() {
+	for slots := make(chan struct{}, maxRequestCount); ; {
+		connection, err := s.listener.AcceptUnix()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			time.Sleep(acceptDelay)
+			continue
+		}
+		slots <- struct{}{}
+		go func() {
+			defer func() { <-slots }()
+			defer connection.Close()
+			if err := s.serveRequest(connection); err != nil {
+				s.logger.Debug("cannot scan a file for instruction sites", "error", err)
+			}
+		}()
+	}
+}
+
+func (s *Server) serveRequest(connection *net.UnixConn) error {
+	file, err := receiveFile(connection)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	version, err := readVersion(file)
+	if err != nil {
+		return err
+	}
+	_, err, _ = s.scans.Do(fmt.Sprint(version), func() (any, error) { return nil, s.scanFile(file, version) })
+	return err
+}
+
+func (s *Server) scanFile(file *os.File, version FileVersion) error {
+	if s.table.hasEntry(version) {
+		return nil
+	}
+	sites, scanError := Scan(file)
+	// Whoever has no access to the content, as through O_PATH, must not decide the entry of every user.
+	if _, isReadError := errors.AsType[*os.PathError](scanError); isReadError {
+		return scanError
+	}
+	if current, err := readVersion(file); err != nil || current != version {
+		return errors.Join(errors.New("the file changed during its scan"), err)
+	}
+	return errors.Join(s.table.addEntry(version, sites, scanError == nil), scanError)
+}
+
+func receiveFile(connection *net.UnixConn) (*os.File, error) {
+	// The kernel discards the descriptors for which there is no room.
+	control := make([]byte, unix.CmsgLen(4))
+	if err := connection.SetReadDeadline(time.Now().Add(requestTimeout)); err != nil {
+		return nil, err
+	}
+	_, controlSize, _, _, err := connection.ReadMsgUnix(make([]byte, 1), control)
+	if err != nil {
+		return nil, err
+	}
+	messages, err := unix.ParseSocketControlMessage(control[:controlSize])
+	if err != nil || len(messages) == 0 {
+		return nil, errors.Join(errors.New("the request has no descriptor"), err)
+	}
+	descriptors, err := unix.ParseUnixRights(&messages[0])
+	if err != nil || len(descriptors) == 0 {
+		return nil, errors.Join(errors.New("the request has no descriptor"), err)
+	}
+	return os.NewFile(uintptr(descriptors[0]), "the mapped file"), nil
+}
+
+func readVersion(file *os.File) (FileVersion, error) {
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return FileVersion{}, err
+	}
+	if status.Mode&unix.S_IFMT != unix.S_IFREG {
+		return FileVersion{}, errors.New("the descriptor is not that of a regular file")
+	}
+	return FileVersion{status.Dev, status.Ino, status.Size, status.Ctim.Nano()}, nil
+}
