@@ -31,8 +31,8 @@ func newStoreCatalog(configuration *config.Config, storeName string, client *quo
 	})
 }
 
-// runStoreMaintenance seals, repacks, indexes and expires runs beside one store until ctx ends.
-func runStoreMaintenance(ctx context.Context, configuration *config.Config, storeName string, client *quorum.Client, logger *slog.Logger) {
+// newStoreMaintainer returns what seals, repacks, indexes and expires runs beside one store.
+func newStoreMaintainer(configuration *config.Config, storeName string, client *quorum.Client, logger *slog.Logger) *retention.Maintainer {
 	deriver := &recording.Deriver{
 		GetName: func(runs []string) string {
 			inference, _ := loadInferenceConfig() // the child process reports an invalid file
@@ -40,7 +40,7 @@ func runStoreMaintenance(ctx context.Context, configuration *config.Config, stor
 		},
 		BuildFile: func(ctx context.Context, id event.Hash) error { return runIndexProcess(ctx, storeName, id) },
 	}
-	retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), deriver, storeName, logger).RunPasses(ctx)
+	return retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), deriver, storeName, logger)
 }
 
 // runIndexProcess builds an index in a child process of low priority. A build decodes what

@@ -78,6 +78,8 @@ func runStore(command *cobra.Command, name string) error {
 	nodeOptions := node.Options{Role: "store", Name: name, MetricsAddress: member.MetricsAddress}
 	return runNode(command, configuration, nodeOptions, func(ctx context.Context, running *node.Node) error {
 		options.Logger, options.Registerer = running.Logger, running.Registerer
+		maintainer := newStoreMaintainer(configuration, name, client, running.Logger)
+		options.CheckRemoval = maintainer.CheckRemoval
 		opened, err := store.Open(options)
 		if err != nil {
 			return err
@@ -89,7 +91,7 @@ func runStore(command *cobra.Command, name string) error {
 		running.SetHealthCheck(opened.CheckHealth)
 		var maintenance sync.WaitGroup
 		defer maintenance.Wait()
-		maintenance.Go(func() { runStoreMaintenance(ctx, configuration, name, client, running.Logger) })
+		maintenance.Go(func() { maintainer.RunPasses(ctx) })
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
 		opened.Serve(ctx, listener)
 		return nil

@@ -37,7 +37,7 @@ func (f *fixture) interruptExpiry() *quorum.Run {
 	}})
 	snapshot, err := expirer.GetRun(f.ctx, "run")
 	requireNoError(t, err)
-	requireEqual(t, "failure of the expiry", errors.Is(expirer.Expire(f.ctx, snapshot), quorum.ErrDenied), true)
+	requireEqual(t, "failure of the expiry", errors.Is(expirer.Expire(f.ctx, snapshot, snapshot.ListObjects()), quorum.ErrDenied), true)
 	snapshot, err = f.client.GetRun(f.ctx, "run") // objects belong to the client that listed them
 	requireNoError(t, err)
 	return snapshot

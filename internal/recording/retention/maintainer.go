@@ -17,6 +17,7 @@ import (
 	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/recording"
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
 
@@ -117,7 +118,7 @@ func (m *Maintainer) maintainRuns(ctx context.Context, runs []*quorum.Run, input
 	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
 		run := runs[index]
 		if run.HasInterruptedExpiry() {
-			failures[index] = m.client.CancelExpiry(ctx, run.Name)
+			failures[index] = m.client.ResolveIntents(ctx, run)
 		} else if len(run.Streams) == 0 {
 			failures[index] = m.expireAlias(ctx, run)
 		} else {
@@ -180,7 +181,7 @@ func (m *Maintainer) confirmAndExpire(ctx context.Context, run *quorum.Run, now 
 }
 
 func (m *Maintainer) expireRun(ctx context.Context, run *quorum.Run) error {
-	err := m.client.Expire(ctx, run)
+	err := m.client.Expire(ctx, run, slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { return listed.Kind == object.KindExpiry }))
 	if errors.Is(err, quorum.ErrPinned) || errors.Is(err, quorum.ErrRunChanged) {
 		return nil
 	} else if err == nil {
@@ -200,4 +201,17 @@ func (m *Maintainer) expireAlias(ctx context.Context, run *quorum.Run) error {
 		return err
 	}
 	return m.expireRun(ctx, run)
+}
+
+// CheckRemoval is this store's answer to another that wants to remove objects of a run.
+func (m *Maintainer) CheckRemoval(ctx context.Context, name string, _ []object.Removal) error {
+	run, err := m.client.GetRun(ctx, name)
+	if err != nil || run.IsVerified && len(run.Streams) == 0 {
+		return err
+	}
+	status, err := m.catalog.RescanRun(ctx, run)
+	if expiryTime := getExpiryTime(&status, m.retention); err == nil && (expiryTime.IsZero() || expiryTime.After(time.Now())) {
+		return fmt.Errorf("run %q has not expired", name)
+	}
+	return err
 }

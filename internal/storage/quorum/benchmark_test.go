@@ -85,7 +85,7 @@ func BenchmarkListAfterExpiry(b *testing.B) {
 			if err != nil || index == 0 {
 				return err
 			}
-			return client.Expire(b.Context(), getRun(b, client, run))
+			return client.ExpireRun(b.Context(), getRun(b, client, run))
 		})
 	}
 	requireSuccess(b, writes.Wait())

@@ -27,9 +27,6 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-// intentCopySuffix ends the name of the copy of an expiry's intent.
-const intentCopySuffix = "-copy"
-
 // copiedKinds are the kinds that a run needs, in the order in which they are copied.
 var copiedKinds = []object.Kind{object.KindLink, object.KindRecord, object.KindStream}
 
@@ -44,7 +41,7 @@ func (c *Client) copyIntents(ctx context.Context, run *Run) (required []object.R
 		if err != nil {
 			return nil, err
 		}
-		originalName, isCopy := strings.CutSuffix(intent.Name, intentCopySuffix)
+		originalName, isCopy := strings.CutSuffix(intent.Name, storerpc.IntentCopySuffix)
 		switch count := run.countPresent(entries, getLastGeneration(intent), 0); {
 		case count == 0 && !isCopy:
 			if isSaved, err := c.confirmRemoval(ctx, data); !isSaved {
@@ -54,7 +51,7 @@ func (c *Client) copyIntents(ctx context.Context, run *Run) (required []object.R
 		case count < len(entries):
 			return nil, newPartialExpiryError(run.Name)
 		}
-		key := object.Key{Run: run.Name, Kind: object.KindExpiry, Name: originalName + intentCopySuffix}
+		key := object.Key{Run: run.Name, Kind: object.KindExpiry, Name: originalName + storerpc.IntentCopySuffix}
 		if err := c.putEntry(ctx, intent.group, key, data); err != nil {
 			return nil, err
 		}
@@ -64,20 +61,24 @@ func (c *Client) copyIntents(ctx context.Context, run *Run) (required []object.R
 }
 
 func newPartialExpiryError(run string) error {
-	return fmt.Errorf("run %q: %w, and a part of it is gone: it cannot be pinned, and 'reprise rm --force' removes the rest", run, ErrExpiring)
+	return fmt.Errorf("run %q: %w, and a part of it is gone: it cannot be pinned, and the stores will remove the rest", run, ErrExpiring)
 }
 
 // HasInterruptedExpiry reports whether the run has a pin that cannot be confirmed before CancelExpiry.
-func (r *Run) HasInterruptedExpiry() bool { return r.IsPinned && r.hasExpiryIntent() }
+func (r *Run) HasInterruptedExpiry() bool { return r.IsPinned && r.HasExpiryIntent() }
 
 // CancelExpiry makes a run with HasInterruptedExpiry safe from that expiry, and withdraws its
-// intent. The run's streams and records then exist twice. An interrupted call can be repeated.
+// intent. The run's streams and records then exist twice. An interrupted call can be repeated, and
+// is then completed even if the pin has been withdrawn.
 func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 	run, err := c.getVerifiedRun(ctx, name)
-	if err != nil || !run.HasInterruptedExpiry() {
+	if err != nil {
 		return err
 	}
 	intents := run.selectObjects(object.KindExpiry)
+	if !run.HasInterruptedExpiry() && !slices.ContainsFunc(intents, isIntentCopy) {
+		return nil
+	}
 	if err := c.Repair(ctx, &Run{objects: run.selectObjects(object.KindPin)}); err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 		}
 		copies, ctx := errgroup.WithContext(ctx)
 		copies.SetLimit(uploadConcurrency)
-		for _, original := range run.selectObjects(kind) {
+		for _, original := range selectNamed(run.selectObjects(kind), required, lastGeneration) {
 			if original.Generation <= lastGeneration {
 				copies.Go(func() error { return c.copyPastGeneration(ctx, original, lastGeneration, owner) })
 			}
@@ -120,7 +121,7 @@ func (c *Client) CancelExpiry(ctx context.Context, name string) error {
 		return err
 	}
 	for _, listed := range run.selectObjects(object.KindExpiry) {
-		if slices.ContainsFunc(intents, func(intent Object) bool { return intent.Name+intentCopySuffix == listed.Name }) {
+		if slices.ContainsFunc(intents, func(intent Object) bool { return intent.Name+storerpc.IntentCopySuffix == listed.Name }) {
 			intents = append(intents, listed)
 		}
 	}

@@ -76,13 +76,16 @@ type Config struct {
 	Timeout time.Duration
 	// Dialer replaces TLS connections as Identity, for tests.
 	Dialer storerpc.Dialer
+	// Signer replaces Identity as the signer of tombstones, for tests.
+	Signer storerpc.Signer
 }
 
 // Client reads and writes all groups. It is safe for concurrent use.
 type Client struct {
 	groupSet    *groupSet
 	timeout     time.Duration
-	ownerPrefix string // of the names of streams and links
+	signer      storerpc.Signer // may be nil
+	ownerPrefix string          // of the names of streams and links
 	isQuorum    func(first, second storerpc.View) bool
 	onlyStore   *member // restricts reads and listings, if not nil
 	// retainedBytes counts saved segments that writers keep for a lagging store.
@@ -96,6 +99,7 @@ func NewClient(config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{groupSet: groups, timeout: config.Timeout, isQuorum: isQuorum, retainedBytes: new(atomic.Int64)}
+	client.signer = storerpc.SelectSigner(config.Signer, config.Identity)
 	if identity := config.Identity; identity != nil && identity.Role == pki.RoleAgent {
 		client.ownerPrefix = storerpc.GetOwnerPrefix(identity.Name)
 	}

@@ -1,24 +1,18 @@
 package quorum
 
-// The data of an intent to expire lists the streams, records and links that the expiry will remove,
-// as a tombstone does. Its name starts with the highest generation among the run's objects.
+// The data of an intent to expire is the signed tombstone of the streams, records and links that the
+// expiry will remove, so any store can finish it. Its name starts with the highest generation among the run's objects.
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
 )
-
-// encodeIntentData returns the data of the intent to expire run.
-func encodeIntentData(run *Run) (data []byte) {
-	for _, listed := range run.selectObjects(copiedKinds...) {
-		data = object.AppendRemoval(data, object.NewRemoval(listed.Info))
-	}
-	return data[:min(len(data), object.MaxDataSize)]
-}
 
 // getLastGeneration returns the highest generation that any of intents can remove.
 func getLastGeneration(intents ...Object) (lastGeneration uint64) {
@@ -54,45 +48,113 @@ func countCovered(removals object.Removals, entries []object.Removal) (count int
 	return count
 }
 
-// confirmRemoval reports whether tombstones for all the entries in an intent's data are saved, which must precede its
+// confirmRemoval reports whether the tombstone in an intent's data is saved in every group, which must precede the intent's
 // withdrawal. A listing does not show that: a tombstone on one store hides the run from it, and not from the next listing,
-// on which a pin could be confirmed. It saves only removals that a store already has.
+// on which a pin could be confirmed. It saves the tombstone only if some store has already removed each entry.
 func (c *Client) confirmRemoval(ctx context.Context, data []byte) (isSaved bool, err error) {
 	entries, err := object.DecodeRemovals(data)
 	if err != nil {
 		return false, err
 	}
-	saved := object.Removals{}
+	removed := object.Removals{}
 	for _, group := range c.getGroups() {
 		for _, member := range group.members {
-			if countCovered(saved, entries) == len(entries) {
-				return true, nil
-			}
 			// The entries that only a failed store has removed stay unconfirmed.
 			found, _ := c.findRemoved(ctx, member, data, 0)
-			var tombstone []byte
 			for _, removal := range found {
-				if !saved.Covers(removal.Fingerprint, uint64(removal.Length)) {
-					tombstone = object.AppendRemoval(tombstone, removal)
-					saved.Add(removal)
-				}
+				removed.Add(removal)
 			}
-			if err := c.saveRemovals(ctx, group, tombstone, object.Key{}); err != nil {
-				return false, err
+			if countCovered(removed, entries) == len(entries) {
+				err := c.saveTombstone(ctx, c.getGroups(), data, object.Key{})
+				return err == nil, err
 			}
 		}
 	}
-	return countCovered(saved, entries) == len(entries), nil
+	return false, nil
 }
 
-// selectFinishedIntents returns those of run's intents to expire for which confirmRemoval succeeds.
-func (c *Client) selectFinishedIntents(ctx context.Context, run *Run) []Object {
-	return slices.DeleteFunc(run.selectObjects(object.KindExpiry), func(intent Object) bool {
+// selectFinishedIntents returns those of intents for which confirmRemoval succeeds. It returns no
+// copy of an intent, because that also stands for the copies of the run.
+func (c *Client) selectFinishedIntents(ctx context.Context, intents []Object) []Object {
+	return slices.DeleteFunc(intents, func(intent Object) bool {
 		data, err := c.readData(ctx, intent.Key)
-		if err != nil {
+		if err != nil || isIntentCopy(intent) {
 			return true
 		}
 		isSaved, _ := c.confirmRemoval(ctx, data)
 		return !isSaved
 	})
+}
+
+func isIntentCopy(intent Object) bool {
+	return strings.HasSuffix(intent.Name, storerpc.IntentCopySuffix)
+}
+
+// ResolveIntents completes what interrupted expiries have left of the snapshot run. It finishes an expiry whose
+// tombstone some store has, and otherwise cancels it if the run has a pin.
+func (c *Client) ResolveIntents(ctx context.Context, run *Run) error {
+	if err := c.removeRemains(ctx, run); err != nil {
+		return err
+	}
+	if err := c.RemoveObjects(ctx, c.selectFinishedIntents(ctx, run.selectObjects(object.KindExpiry))); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(run.selectObjects(object.KindExpiry), isIntentCopy) || run.IsPinned {
+		return c.CancelExpiry(ctx, run.Name)
+	}
+	return nil
+}
+
+// SelectRemains returns the copies that CancelExpiry made of a run before the expiry won, and the intents that keep a pin from being confirmed on them.
+func (c *Client) SelectRemains(ctx context.Context, run *Run) (remains, intents []Object, err error) {
+	for _, intent := range run.selectObjects(object.KindExpiry) {
+		if !isIntentCopy(intent) {
+			continue
+		}
+		data, err := c.readData(ctx, intent.Key)
+		if err != nil {
+			return nil, nil, err
+		}
+		entries, _ := object.DecodeRemovals(data) // the stores have checked it
+		if run.countPresent(entries, getLastGeneration(intent), 0) == len(entries) {
+			continue
+		}
+		if isSaved, err := c.confirmRemoval(ctx, data); err != nil {
+			return nil, nil, err
+		} else if isSaved {
+			remains, intents = append(remains, selectNamed(run.selectObjects(copiedKinds...), entries, getLastGeneration(intent))...), append(intents, intent)
+		}
+	}
+	return remains, intents, nil
+}
+
+// selectNamed returns those of objects that entries remove, and their copies in later generations.
+func selectNamed(objects []Object, entries []object.Removal, lastGeneration uint64) []Object {
+	named := object.NewRemovals(entries)
+	return slices.DeleteFunc(objects, func(listed Object) bool {
+		for listed.Generation = 0; listed.Generation <= lastGeneration; listed.Generation++ {
+			if named.Covers(listed.GetFingerprint(), listed.Length) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// removeRemains is an expiry of its own, because a copy that looked incomplete may be finished and pinned meanwhile.
+// That withdraws the old intents, so they take the role of the absence of a pin.
+func (c *Client) removeRemains(ctx context.Context, run *Run) error {
+	remains, intents, err := c.SelectRemains(ctx, run)
+	if err == nil && len(remains) > 0 {
+		err = c.removeUnderIntent(ctx, run, remains, func(current *Run) error {
+			if !current.includesObjects(intents) {
+				return fmt.Errorf("remove the remains of run %q: %w", run.Name, ErrRunChanged)
+			}
+			return nil
+		}, false)
+	}
+	if err != nil {
+		return err
+	}
+	return c.RemoveObjects(ctx, intents)
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -50,7 +52,7 @@ func (f *faultFixture) startPausedExpiry(isAccepted bool) (finishExpiry func() e
 		return pausingConnection{dialer(endpoint), markPaused, resumed, isAccepted}
 	}})
 	snapshot := getRun(f.t, expirer, "run")
-	go func() { result <- expirer.Expire(f.t.Context(), snapshot) }()
+	go func() { result <- expirer.ExpireRun(f.t.Context(), snapshot) }()
 	<-paused
 	return func() error {
 		close(resumed)
@@ -102,7 +104,7 @@ func TestPinSurvivesAnExpiryThatWasOnlyPaused(t *testing.T) {
 	}
 
 	requireSuccess(t, f.client.Unpin(t.Context(), "run"))
-	requireSuccess(t, f.client.Expire(t.Context(), getRun(t, f.client, "run")))
+	requireSuccess(t, f.client.ExpireRun(t.Context(), getRun(t, f.client, "run")))
 	if run := getRun(t, f.client, "run"); !run.IsEmpty() {
 		t.Errorf("expired run is %+v", run)
 	}
@@ -233,7 +235,7 @@ func (c hidingConnection) Send(request *storerpc.Request, onResponse func(*store
 func TestIntentOutlastsATombstoneThatOnlyOneStoreHas(t *testing.T) {
 	for name, withdrawIntent := range map[string]func(f *faultFixture, maintainer *quorum.Client) error{
 		"later expiry": func(f *faultFixture, maintainer *quorum.Client) error {
-			return maintainer.Expire(f.t.Context(), getRun(f.t, maintainer, "run"))
+			return maintainer.ExpireRun(f.t.Context(), getRun(f.t, maintainer, "run"))
 		},
 		"cancellation": func(f *faultFixture, maintainer *quorum.Client) error {
 			requireSuccess(f.t, f.client.PutPin(f.t.Context(), "run"))
@@ -273,13 +275,19 @@ func TestMergedTombstonesStillKeepAnOldDiskFromRevivingRuns(t *testing.T) {
 	}
 	cluster.WaitUntilReplicated()
 	cluster.StopStore(2)
+	oldDisk := filepath.Join(t.TempDir(), "old")
+	requireSuccess(t, os.CopyFS(oldDisk, os.DirFS(cluster.GetDirectory(2))))
+	cluster.StartStore(2)
 	for index := range runCount {
-		requireSuccess(t, client.Expire(t.Context(), getRun(t, client, fmt.Sprint("run", index))))
+		requireSuccess(t, client.ExpireRun(t.Context(), getRun(t, client, fmt.Sprint("run", index))))
 	}
 	isMerged := func(index int) bool { return cluster.GetStatus(index).ObjectCount <= mergeCount }
-	cluster.WaitUntil("the tombstones are merged", func() bool { return isMerged(0) && isMerged(1) })
+	cluster.WaitUntil("the tombstones are merged", func() bool { return isMerged(0) && isMerged(1) && isMerged(2) })
 	cluster.EraseStore(0)
 	cluster.StartStore(0)
+	cluster.WaitUntilCaughtUp()
+	cluster.EraseStore(2)
+	requireSuccess(t, os.Rename(oldDisk, cluster.GetDirectory(2)))
 	cluster.StartStore(2)
 	for isDone := false; !isDone; {
 		isDone = isMerged(2)
@@ -287,6 +295,30 @@ func TestMergedTombstonesStillKeepAnOldDiskFromRevivingRuns(t *testing.T) {
 			t.Fatalf("listed %d runs, expected 1", len(runs))
 		}
 	}
+	cluster.WaitUntilReplicated()
+	for index := range quorum.GroupSize {
+		if runs, _, err := restrictToStore(t, client, index).ListRuns(t.Context()); err != nil || len(runs) != 1 {
+			t.Errorf("store %d lists %d runs, %v; expected 1", index, len(runs), err)
+		}
+	}
+}
+
+func TestOldDiskRevivesNothingWhenOnlyOneStoreStillHasTheTombstones(t *testing.T) {
+	t.Parallel()
+	const runCount = 12
+	cluster := storetest.StartGroups(t, 1, func(_ int, options *store.Options) { options.TombstoneMergeCount = 2 })
+	client := cluster.NewClient(pki.RoleAdmin)
+	for index := range runCount + 1 {
+		saveSegments(t, client, fmt.Sprint("run", index), "stream", quorum.Position{}, generateSegments(1, 100))
+	}
+	cluster.WaitUntilReplicated()
+	cluster.StopStore(2)
+	for index := range runCount {
+		requireSuccess(t, client.RemoveRun(t.Context(), fmt.Sprint("run", index)))
+	}
+	cluster.EraseStore(0)
+	cluster.StartStore(0)
+	cluster.StartStore(2)
 	cluster.WaitUntilReplicated()
 	for index := range quorum.GroupSize {
 		if runs, _, err := restrictToStore(t, client, index).ListRuns(t.Context()); err != nil || len(runs) != 1 {

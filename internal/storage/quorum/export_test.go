@@ -24,3 +24,22 @@ func (c *Client) PutPin(ctx context.Context, run string) error {
 
 // MaxClientRetainedBytes is the limit on GetRetainedBytes.
 const MaxClientRetainedBytes = maxClientRetainedBytes
+
+// SelectData returns what the expiry of the whole run removes.
+func (r *Run) SelectData() []Object {
+	return r.selectObjects(object.KindStream, object.KindRecord, object.KindDerived, object.KindLink)
+}
+
+// ExpireRun expires all data of the snapshot run.
+func (c *Client) ExpireRun(ctx context.Context, run *Run) error {
+	return c.Expire(ctx, run, run.SelectData())
+}
+
+// RemoveRun removes all objects of a run.
+func (c *Client) RemoveRun(ctx context.Context, name string) error {
+	run, err := c.getExistingRun(ctx, name)
+	if err != nil {
+		return err
+	}
+	return c.Remove(ctx, run.objects)
+}

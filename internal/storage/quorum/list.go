@@ -69,7 +69,7 @@ func (c *Client) getRun(ctx context.Context, name string, recordPrefixes ...stri
 	return batch.runs[0], nil
 }
 
-// ScanRuns visits all runs that are not empty, in batches of a few thousand and sorted by name, with the data of
+// ScanRuns visits all runs, also empty ones that have some object, in batches of a few thousand and sorted by name, with the data of
 // the records whose names start with one of recordPrefixes. isVerified also says that a batch lacks no run.
 func (c *Client) ScanRuns(ctx context.Context, recordPrefixes []string, visit func(runs []*Run, isVerified bool)) error {
 	for request := (listRequest{Request: storerpc.Request{Prefixes: recordPrefixes}, isPartial: true}); ; {
@@ -77,7 +77,7 @@ func (c *Client) ScanRuns(ctx context.Context, recordPrefixes []string, visit fu
 		if err != nil {
 			return err
 		}
-		if visit(slices.DeleteFunc(batch.runs, (*Run).IsEmpty), batch.isVerified); batch.nextRun == "" {
+		if visit(batch.runs, batch.isVerified); batch.nextRun == "" {
 			return nil
 		}
 		// A batch that is not verified may have waited for a frozen store, so the next is the last.
@@ -85,11 +85,11 @@ func (c *Client) ScanRuns(ctx context.Context, recordPrefixes []string, visit fu
 	}
 }
 
-// ListRuns returns all batches of ScanRuns, and whether all are verified.
+// ListRuns returns the runs of ScanRuns that are not empty, and whether all batches are verified.
 func (c *Client) ListRuns(ctx context.Context, recordPrefixes ...string) (runs []*Run, isVerified bool, err error) {
 	isVerified = true
 	err = c.ScanRuns(ctx, recordPrefixes, func(batch []*Run, isBatchVerified bool) {
-		runs, isVerified = append(runs, batch...), isVerified && isBatchVerified
+		runs, isVerified = append(runs, slices.DeleteFunc(batch, (*Run).IsEmpty)...), isVerified && isBatchVerified
 	})
 	return runs, isVerified && err == nil, err
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // maxRemovalCount is the number of objects in one tombstone or one MethodFindRemoved.
-const maxRemovalCount = 1 << 16
+const maxRemovalCount = 1 << 14
 
 // findRemovals asks the store of target about the objects that only other stores
 // listed. Those may have missed a removal, or have an old disk.
@@ -51,32 +51,31 @@ func (c *Client) findRemoved(ctx context.Context, member *member, candidates []b
 	return found, nil
 }
 
-// RemoveObjects saves tombstones for listed objects. Each store frees their space when it receives the tombstone.
+// RemoveObjects saves tombstones for listed objects, with the client's own signature. Each store frees their space
+// when it receives the tombstone. A store's signature is enough only for intents and derived objects.
 func (c *Client) RemoveObjects(ctx context.Context, objects []Object) error {
-	return c.saveTombstones(ctx, objects, Object{group: c.getGroups()[0]})
-}
-
-// saveTombstones starts in the group of intent, where the stores may refuse the first tombstone
-// if intent has a key. Once that is saved the others have to follow, or a part of the run would remain.
-func (c *Client) saveTombstones(ctx context.Context, objects []Object, intent Object) error {
-	for _, group := range c.listGroupsFrom(intent.group) {
-		var removals []byte
-		for _, listed := range objects {
-			if listed.group == group {
-				removals = object.AppendRemoval(removals, object.NewRemoval(listed.Info))
-			}
-		}
-		if err := c.saveRemovals(ctx, group, removals, intent.Key); err != nil {
+	for batch := range slices.Chunk(objects, maxRemovalCount) {
+		if err := c.saveTombstone(ctx, listGroupsOf(batch), c.newTombstone(batch).Encode(), object.Key{}); err != nil {
 			return err
 		}
-		intent.Key = object.Key{}
 	}
 	return nil
 }
 
-// saveRemovals saves encoded removals as tombstones, the first of them under intentKey.
-func (c *Client) saveRemovals(ctx context.Context, group *group, removals []byte, intentKey object.Key) error {
-	for data := range slices.Chunk(removals, maxRemovalCount*object.RemovalSize) {
+// listGroupsOf returns the groups that hold objects, in the order of their first object.
+func listGroupsOf(objects []Object) (groups []*group) {
+	for _, listed := range objects {
+		if !slices.Contains(groups, listed.group) {
+			groups = append(groups, listed.group)
+		}
+	}
+	return groups
+}
+
+// saveTombstone saves one tombstone in each group. The first may refuse it if intentKey is set.
+// Once it has accepted, the others have to follow, or a part of the run would remain.
+func (c *Client) saveTombstone(ctx context.Context, groups []*group, data []byte, intentKey object.Key) error {
+	for _, group := range groups {
 		if err := c.writeToQuorum(ctx, group, object.GetTombstoneKey(data), c.newEntryWriter(data, intentKey)); err != nil {
 			return err
 		}

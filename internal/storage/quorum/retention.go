@@ -45,7 +45,7 @@ func (c *Client) ConfirmKept(ctx context.Context, before *Run) error {
 		return err
 	}
 	run, err := c.getVerifiedRun(ctx, before.Name)
-	if err == nil && run.hasExpiryIntent() {
+	if err == nil && run.HasExpiryIntent() {
 		err = c.savePin(ctx, before.Name)
 	}
 	if err != nil {
@@ -82,7 +82,7 @@ func (c *Client) savePin(ctx context.Context, name string) error {
 	waiting, cancel := stall.WithTimeout(context.Background(), 2*c.timeout)
 	defer cancel()
 	for ; waiting.Err() == nil; time.Sleep(pinPollInterval) {
-		if run, err := c.getVerifiedRun(ctx, name); err != nil || !run.hasExpiryIntent() {
+		if run, err := c.getVerifiedRun(ctx, name); err != nil || !run.HasExpiryIntent() {
 			return err
 		}
 	}
@@ -106,24 +106,34 @@ func (c *Client) Unpin(ctx context.Context, name string) error {
 	return c.RemoveObjects(ctx, run.selectObjects(object.KindPin))
 }
 
-// Expire removes the objects in the snapshot on which the caller based its
-// decision. It fails with ErrPinned, or with ErrRunChanged if the run has other
-// data by now.
-func (c *Client) Expire(ctx context.Context, run *Run) error {
-	if err := checkExpirable(run, run); err != nil {
+// Expire removes selected, which are objects of the snapshot run on which the caller based its decision. It fails
+// with ErrPinned, with ErrNotApproved, or with ErrRunChanged if the run has other data by now.
+func (c *Client) Expire(ctx context.Context, run *Run, selected []Object) error {
+	check := func(current *Run) error { return checkExpirable(run, current, selected) }
+	return c.removeUnderIntent(ctx, run, selected, check, true)
+}
+
+// removeUnderIntent removes selected if check accepts a listing that follows the intent. If isFenced is set, stores that have a pin refuse.
+func (c *Client) removeUnderIntent(ctx context.Context, run *Run, selected []Object, check func(current *Run) error, isFenced bool) error {
+	if err := check(run); err != nil {
+		return err
+	}
+	named, derived := splitDerived(selected)
+	tombstone, err := c.approveRemoval(ctx, run.Name, named)
+	if err != nil {
 		return err
 	}
 	var lastGeneration uint64 // for CancelExpiry
 	for _, listed := range run.objects {
 		lastGeneration = max(lastGeneration, listed.Generation)
 	}
-	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry, fmt.Sprint(lastGeneration, "-"), encodeIntentData(run))
+	intent, err := c.putIntent(ctx, run.Name, object.KindExpiry, fmt.Sprint(lastGeneration, "-"), tombstone)
 	var current *Run
 	if err == nil {
 		current, err = c.getVerifiedRun(ctx, run.Name)
 	}
 	if err == nil {
-		err = checkExpirable(run, current)
+		err = check(current)
 	}
 	if err != nil {
 		return errors.Join(err, c.RemoveObjects(context.WithoutCancel(ctx), []Object{intent}))
@@ -131,22 +141,35 @@ func (c *Client) Expire(ctx context.Context, run *Run) error {
 	// The intent goes last: while it exists no pin is confirmed. Intents of
 	// other attempts go too, if those can remove nothing that is left.
 	// It stays after a refusal, which does not prove that no store has the tombstone.
-	if err := c.saveTombstones(ctx, run.selectData(), intent); err != nil {
+	var fence object.Key
+	if isFenced {
+		fence = intent.Key
+	}
+	if err := c.saveTombstone(ctx, listGroupsOf(append([]Object{intent}, named...)), tombstone, fence); err != nil {
 		return err
 	}
-	return c.RemoveObjects(ctx, append(c.selectFinishedIntents(ctx, run), intent))
+	return c.RemoveObjects(ctx, slices.Concat(derived, c.selectFinishedIntents(ctx, run.selectObjects(object.KindExpiry)), []Object{intent}))
 }
 
-// Remove removes a run, even if it is pinned. Blobs that no other run uses go with it.
-func (c *Client) Remove(ctx context.Context, name string) error {
-	run, err := c.getExistingRun(ctx, name)
-	if err != nil {
-		return err
+func splitDerived(objects []Object) (others, derived []Object) {
+	for _, listed := range objects {
+		if listed.Kind == object.KindDerived {
+			derived = append(derived, listed)
+		} else {
+			others = append(others, listed)
+		}
 	}
-	for index := range run.objects {
-		run.objects[index].Length = math.MaxUint64 // also what a stream has gained since the listing
+	return others, derived
+}
+
+// Remove removes listed objects, even if their run is pinned, and also what a stream has gained since
+// the listing. Blobs that no other run uses go with them. Only an administrator may call it.
+func (c *Client) Remove(ctx context.Context, objects []Object) error {
+	objects = slices.Clone(objects)
+	for index := range objects {
+		objects[index].Length = math.MaxUint64
 	}
-	return c.RemoveObjects(ctx, run.objects)
+	return c.RemoveObjects(ctx, objects)
 }
 
 func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, namePrefix string, data []byte) (Object, error) {
@@ -171,15 +194,20 @@ func (c *Client) getExistingRun(ctx context.Context, name string) (*Run, error) 
 	return run, err
 }
 
-// checkExpirable returns nil if a decision made on the snapshot decided still holds for current.
-func checkExpirable(decided, current *Run) error {
+// checkExpirable returns nil if the decision to remove selected, made on the snapshot decided, still holds for
+// current. If a stream stays, so do its scripts, which may go on writing: only a new record, such as a mark, then matters.
+func checkExpirable(decided, current *Run, selected []Object) error {
+	kinds := []object.Kind{object.KindStream, object.KindRecord, object.KindDerived, object.KindLink}
+	if remaining := (Run{objects: selected}); len(remaining.selectObjects(object.KindStream)) < len(decided.selectObjects(object.KindStream)) {
+		kinds = []object.Kind{object.KindRecord}
+	}
 	var err error
 	switch {
 	case !decided.IsVerified:
 		err = ErrNoQuorum
 	case current.IsPinned:
 		err = ErrPinned
-	case !decided.includesData(current):
+	case !decided.includesObjects(current.selectObjects(kinds...)):
 		err = ErrRunChanged
 	default:
 		return nil
@@ -187,23 +215,23 @@ func checkExpirable(decided, current *Run) error {
 	return fmt.Errorf("expire run %q: %w", decided.Name, err)
 }
 
+// ListObjects returns all objects of the run, of every kind and generation.
+func (r *Run) ListObjects() []Object { return slices.Clone(r.objects) }
+
 func (r *Run) selectObjects(kinds ...object.Kind) []Object {
-	return slices.DeleteFunc(slices.Clone(r.objects), func(listed Object) bool { return !slices.Contains(kinds, listed.Kind) })
+	return slices.DeleteFunc(r.ListObjects(), func(listed Object) bool { return !slices.Contains(kinds, listed.Kind) })
 }
 
-func (r *Run) hasExpiryIntent() bool {
+// HasExpiryIntent reports whether an expiry of the run is in progress, or was interrupted.
+func (r *Run) HasExpiryIntent() bool {
 	return slices.ContainsFunc(r.objects, func(listed Object) bool { return listed.Kind == object.KindExpiry })
 }
 
-func (r *Run) selectData() []Object {
-	return r.selectObjects(object.KindStream, object.KindRecord, object.KindDerived, object.KindLink)
-}
-
-// includesData reports whether r has every data object of other, and no shorter.
-func (r *Run) includesData(other *Run) bool {
+// includesObjects reports whether r has each of objects, and no shorter.
+func (r *Run) includesObjects(objects []Object) bool {
 	sizes := map[object.Key]uint64{}
 	for _, listed := range r.objects {
-		sizes[listed.Key] = listed.Size
+		sizes[listed.Key] = max(sizes[listed.Key], listed.Size)
 	}
-	return !slices.ContainsFunc(other.selectData(), func(listed Object) bool { return sizes[listed.Key] < listed.Size })
+	return !slices.ContainsFunc(objects, func(listed Object) bool { return sizes[listed.Key] < listed.Size })
 }

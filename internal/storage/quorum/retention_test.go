@@ -33,7 +33,7 @@ func TestExpiryFreesSpaceAndKeepsSharedBlobs(t *testing.T) {
 	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{shared, private}))
 	requireSuccess(t, f.client.SaveBlobs(t.Context(), "other", "owner", []quorum.Blob{shared}))
 	f.WaitUntilReplicated()
-	requireSuccess(t, f.client.Expire(t.Context(), getRun(t, f.client, "run")))
+	requireSuccess(t, f.client.ExpireRun(t.Context(), getRun(t, f.client, "run")))
 	for index := range quorum.GroupSize {
 		f.WaitUntil("the run's files are deleted", func() bool { return sumObjectFileSizes(t, f.GetDirectory(index)) < 4096 })
 		requireSuccess(t, restrictToStore(t, f.client, index).ReadBlob(t.Context(), shared.Hash, io.Discard))
@@ -57,13 +57,13 @@ func TestPinAndNewDataStopExpiry(t *testing.T) {
 	f.appendSegments(3, 100)
 	snapshot := getRun(t, f.client, "run")
 	requireSuccess(t, f.client.Pin(t.Context(), "run"))
-	requireError(t, f.client.Expire(t.Context(), snapshot), quorum.ErrPinned)
+	requireError(t, f.client.ExpireRun(t.Context(), snapshot), quorum.ErrPinned)
 	requireSuccess(t, f.client.Pin(t.Context(), "run")) // the failed expiry left no intent
 	requireSuccess(t, f.client.Unpin(t.Context(), "run"))
 	f.appendSegments(1, 100)
-	requireError(t, f.client.Expire(t.Context(), snapshot), quorum.ErrRunChanged)
+	requireError(t, f.client.ExpireRun(t.Context(), snapshot), quorum.ErrRunChanged)
 	f.requireThreeCopies()
-	requireSuccess(t, f.client.Expire(t.Context(), getRun(t, f.client, "run")))
+	requireSuccess(t, f.client.ExpireRun(t.Context(), getRun(t, f.client, "run")))
 	if run := getRun(t, f.client, "run"); !run.IsEmpty() {
 		t.Errorf("expired run is %+v", run)
 	}
@@ -88,7 +88,7 @@ func TestOldDiskRevivesNothing(t *testing.T) {
 	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{blob}))
 	f.WaitUntilReplicated()
 	f.StopStore(0)
-	requireSuccess(t, f.client.Remove(t.Context(), "run"))
+	requireSuccess(t, f.client.RemoveRun(t.Context(), "run"))
 	f.StartStore(0)
 	if runs, _, err := f.client.ListRuns(t.Context()); err != nil || len(runs) != 0 {
 		t.Fatalf("listed %v, %v; expected no run", runs, err)
@@ -118,6 +118,6 @@ func TestRemovedRunCanBeWrittenAgain(t *testing.T) {
 		if records := getRun(t, f.client, "run").Records; len(records) != 1 || string(records[0].Data) != "data" {
 			t.Fatalf("records are %+v, expected one", records)
 		}
-		requireSuccess(t, f.client.Remove(t.Context(), "run"))
+		requireSuccess(t, f.client.RemoveRun(t.Context(), "run"))
 	}
 }

@@ -154,3 +154,17 @@ func (c immediateConnection) Send(request *storerpc.Request, onResponse func(*st
 	}
 	c.target.process.Load().HandleRequest(pki.Principal{Role: pki.RoleReader}, request, func(response *storerpc.Response) { onResponse(response, nil) })
 }
+
+// simulatedSigner signs with a hash and its name, which costs far less than a certificate chain.
+type simulatedSigner pki.Principal
+
+func (s simulatedSigner) Sign(message []byte) []byte {
+	return fmt.Appendf(nil, "%s %s %08x", s.Role, s.Name, object.Checksum(message))
+}
+
+func (simulatedSigner) VerifySignature(message, signature []byte) (signer pki.Principal, err error) {
+	if _, err = fmt.Sscan(string(signature), &signer.Role, &signer.Name); err == nil && !bytes.Equal(signature, simulatedSigner(signer).Sign(message)) {
+		err = errors.New("signature does not match the message")
+	}
+	return signer, err
+}

@@ -103,6 +103,7 @@ func (s *simulation) startStore(node *simulatedStore) {
 		Name: node.name, Disk: node.disk, Dialer: s.newDialer(pki.Principal{Name: node.name, Role: pki.RoleStore}),
 		Peers:          slices.DeleteFunc(slices.Clone(s.group.Stores), func(e quorum.Endpoint) bool { return e.Name == node.name }),
 		DirectSyncSize: s.directSyncSize, ScrubInterval: 2 * time.Second, TombstoneMergeCount: 2,
+		Signer: simulatedSigner{Name: node.name, Role: pki.RoleStore},
 	}
 	s.tasks.Go(func() {
 		process, err := store.Open(options)

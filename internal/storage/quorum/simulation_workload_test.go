@@ -66,8 +66,8 @@ func (s *simulation) getHistory() history {
 	return s.history
 }
 
-func (s *simulation) newClient(dialer storerpc.Dialer) *quorum.Client {
-	client, err := quorum.NewClient(quorum.Config{Groups: []quorum.Group{s.group}, Dialer: dialer})
+func (s *simulation) newClient(dialer storerpc.Dialer, signer storerpc.Signer) *quorum.Client {
+	client, err := quorum.NewClient(quorum.Config{Groups: []quorum.Group{s.group}, Dialer: dialer, Signer: signer})
 	if err != nil {
 		panic(err)
 	}
@@ -100,9 +100,10 @@ func (a actor) retry(operation func() error, finalErrors ...error) bool {
 
 func (s *simulation) startWorkload() {
 	for index, run := range []func(actor){actor.writeStream, actor.writeRecords, actor.sealRun, actor.expireOldRun, actor.pinOldRun, actor.expireReusedRun, actor.reuseRun} {
+		caller := pki.Principal{Name: fmt.Sprint("client", index), Role: pki.RoleAdmin}
 		started := actor{
 			simulation: s, random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
-			client: s.newClient(s.newDialer(pki.Principal{Name: fmt.Sprint("client", index), Role: pki.RoleAdmin})),
+			client: s.newClient(s.newDialer(caller), simulatedSigner(caller)),
 		}
 		s.updateHistory(func(h *history) { h.runningCount++ })
 		s.tasks.Go(func() {
@@ -189,7 +190,7 @@ func (a actor) expireOldRun() {
 		}
 		ctx, cancel := context.WithTimeout(a.ctx, 20*time.Millisecond<<a.random.IntN(12))
 		defer cancel()
-		return a.client.Expire(ctx, run)
+		return a.client.ExpireRun(ctx, run)
 	}, quorum.ErrPinned)
 	a.updateHistory(func(h *history) { h.isExpired = isExpired })
 }
@@ -244,7 +245,7 @@ func (a actor) expireReusedRun() {
 		return err
 	}) {
 		a.updateHistory(func(h *history) { h.isReusedRunSaved = true })
-		_ = a.client.Expire(a.ctx, run)
+		_ = a.client.ExpireRun(a.ctx, run)
 	}
 }
 
@@ -267,7 +268,7 @@ func (s *simulation) newChecker(excluded *simulatedStore) *quorum.Client {
 			return immediateConnection{target}
 		}
 		return immediateConnection{}
-	})
+	}, nil)
 }
 
 // checkListings holds every verified listing that is possible now against the history.

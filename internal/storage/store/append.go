@@ -203,9 +203,7 @@ func (e *engine) writeEntries(file *objectFile, operation appendOperation) ([]by
 		}
 		return nil, err
 	}
-	if file.written = operation.end; file.key.Kind != object.KindStream {
-		file.writeTime = time.Now()
-	}
+	file.written, file.writeTime = operation.end, time.Now()
 	if hash, isBlob := getBlobHash(file.key); isBlob {
 		e.mutex.Lock()
 		e.renewLeaseLocked(hash)

@@ -40,7 +40,7 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		return isKnown
 	case storerpc.MethodAppend:
 		return mayAppend(caller, request.Key, hasEntries)
-	case storerpc.MethodListChanges, storerpc.MethodListRevocations:
+	case storerpc.MethodListChanges, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations:
 		return caller.Role == pki.RoleStore
 	default:
 		return mayRead(caller.Role)

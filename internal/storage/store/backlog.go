@@ -48,6 +48,9 @@ type backlogItem struct {
 	dueTime      time.Time
 	dueSize      uint64 // the size when dueTime was set, or 0 for the present size
 	isAbandoned  bool   // the peer cannot supply it
+	// A tombstone that the other peer has not confirmed waits for disputeDelay, until disputeEndTime.
+	disputeDelay   time.Duration
+	disputeEndTime time.Time
 }
 
 // acceptPage adds a page of the peer's changes. It refuses the page if the peer
@@ -107,7 +110,7 @@ func (b *backlog) addMissingBlobs(getMissingBlobs func() []object.Hash, isCatchi
 func (b *backlog) takeDue(phase int, requested map[object.Key]struct{}, now time.Time) []*backlogItem {
 	var urgent, due []*backlogItem
 	for key, item := range b.items {
-		if getPhase(key.Kind) != phase {
+		if getPhase(key.Kind) != phase || item.disputeEndTime.After(now) {
 			continue
 		}
 		_, isRequested := requested[key]

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +24,7 @@ type Disk interface {
 	Sync(path string) error
 	Remove(path string) error
 	GetSize(path string) (int64, error)
+	GetModificationTime(path string) (time.Time, error)
 	// ListDirectory creates the directory if needed and returns its sorted file names.
 	ListDirectory(path string) ([]string, error)
 	GetFreeBytes() (uint64, error)
@@ -129,6 +131,14 @@ func (d *osDisk) GetSize(path string) (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (d *osDisk) GetModificationTime(path string) (time.Time, error) {
+	info, err := os.Stat(filepath.Join(d.root, path))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
 }
 
 func (d *osDisk) ListDirectory(path string) ([]string, error) {

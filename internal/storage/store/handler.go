@@ -38,7 +38,7 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	case !isAuthorized(caller, request, len(entries) > 0):
 		finish(&storerpc.Response{}, newDenial(caller))
 	case request.Method == storerpc.MethodAppend:
-		e.handleAppend(request, entries, finish)
+		e.handleAppend(caller, request, entries, finish)
 	case request.Method == storerpc.MethodAppendBatch:
 		e.handleAppendBatch(caller, request.GetGroupCount(), entries, finish)
 	case request.Method == storerpc.MethodGetStatus:
@@ -61,10 +61,13 @@ func joinParts(parts [][]byte) []byte {
 	return bytes.Join(parts, nil)
 }
 
-func (e *engine) handleAppend(request *storerpc.Request, entries []byte, finish func(*storerpc.Response, error)) {
+func (e *engine) handleAppend(caller pki.Principal, request *storerpc.Request, entries []byte, finish func(*storerpc.Response, error)) {
 	operation, err := parseAppend(request.Key, request.Position, entries)
 	if err == nil {
 		err = e.checkAppendJoined(operation, request.GetGroupCount())
+	}
+	if err == nil {
+		err = e.checkApproval(caller, operation)
 	}
 	if err == nil && request.Intent != (object.Key{}) {
 		err = e.checkFence(request.Intent, request.Key)
@@ -149,6 +152,10 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 	case storerpc.MethodListRevocations:
 		response.Payload, _ = json.Marshal(slices.Sorted(maps.Keys(*e.revocations.Load()))) // cannot fail for strings
 		return e.recoveryErr
+	case storerpc.MethodApproveRemoval:
+		return e.approveRemoval(request, response)
+	case storerpc.MethodGetStreamAges:
+		return e.getStreamAges(request, response)
 	case storerpc.MethodFindRevocation:
 		if e.isRevoked(request.Key.Name) {
 			return nil

@@ -265,6 +265,11 @@ func (p *peer) pullObject(item *backlogItem, endTransfer func()) error {
 		if err == nil {
 			operation, err = parseAppend(item.Key, from, response.Payload)
 		}
+		if err == nil && item.Kind == object.KindTombstone {
+			if isAccepted, err := p.acceptTombstone(item, operation); !isAccepted {
+				return err
+			}
+		}
 		if err == nil {
 			if operation.sourceLength = item.Length; !response.HasMore && len(response.Payload) <= maxSmallPullSize {
 				endTransfer()

@@ -90,12 +90,16 @@ type Options struct {
 	TombstoneMergeCount int
 	// ExpiryLease is how long after its intent an expiry may still remove a run. The default is 5 s.
 	ExpiryLease time.Duration
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// CheckRemoval returns nil if this store's retention policy allows the removals from a run, which another
+	// store has proposed. Without it, the store approves nothing.
+	CheckRemoval func(ctx context.Context, run string, removals []object.Removal) error
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 
-	// Disk and Dialer replace Directory and TLS connections, for tests.
+	// Disk, Dialer and Signer replace Directory, TLS connections and Identity, for tests.
 	Disk   Disk
 	Dialer storerpc.Dialer
+	Signer storerpc.Signer
 }
 
 // Store serves one incarnation after another from one disk.
@@ -124,6 +128,7 @@ func Open(options Options) (*Store, error) {
 	options.DirectSyncSize = min(cmp.Or(options.DirectSyncSize, 128<<10), maxJournalRecordSize/2)
 	options.TombstoneMergeCount = max(cmp.Or(options.TombstoneMergeCount, 256), 2)
 	options.ExpiryLease = cmp.Or(options.ExpiryLease, 5*time.Second)
+	options.Signer = storerpc.SelectSigner(options.Signer, options.Identity)
 	if options.Dialer == nil {
 		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) bool {
 			return s.engine.Load().isRevoked(peer.Serial)
@@ -228,6 +233,11 @@ func (e *engine) runTasks(ctx context.Context) {
 			}
 			e.sweepUploads()
 			e.sweepBlobs()
+			return true
+		})
+	})
+	tasks.Go(func() {
+		e.repeatStep(sweepInterval, nil, func() bool {
 			if err := e.mergeTombstones(); err != nil && e.ctx.Err() == nil {
 				e.logger.Warn("cannot merge tombstones", "error", err)
 			}

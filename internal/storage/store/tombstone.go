@@ -100,7 +100,8 @@ func (e *engine) findRemoved(request *storerpc.Request, response *storerpc.Respo
 	return nil
 }
 
-// mergeTombstones replaces small tombstones by one, if there are enough of them.
+// mergeTombstones replaces small tombstones by one, if there are enough of them. The result has
+// no signatures, so it takes only removals that all three stores have: after the loss of any disk, two still do.
 func (e *engine) mergeTombstones() error {
 	var minAge time.Duration
 	for _, peer := range e.options.Peers {
@@ -118,20 +119,39 @@ func (e *engine) mergeTombstones() error {
 	e.mutex.Unlock()
 	slices.SortFunc(due, func(a, b *objectFile) int { return a.key.Compare(b.key) })
 	for len(due) >= e.options.TombstoneMergeCount {
-		var merged []byte
-		for ; len(due) > 0 && len(merged) < maxMergedSize; due = due[1:] {
+		var candidates [][]byte // each ends with the removal of its own tombstone
+		var queried []byte
+		for ; len(due) > 0 && len(queried) < maxMergedSize; due = due[1:] {
 			_, end := e.findFile(due[0].key)
 			if data, err := e.readData(due[0], end); err == nil {
-				merged = object.AppendRemoval(append(merged, data...), object.NewRemoval(object.Info{Key: due[0].key}))
+				tombstone, _ := object.DecodeTombstone(data) // checkEntry has accepted it
+				queried = append(queried, tombstone.Removals...)
+				candidates = append(candidates, object.AppendRemoval(tombstone.Removals, object.NewRemoval(object.Info{Key: due[0].key})))
+			}
+		}
+		first, firstErr := e.peers[0].findRemoved(queried)
+		second, secondErr := e.peers[1].findRemoved(queried)
+		if firstErr != nil || secondErr != nil {
+			return nil // anti-entropy reports a peer that is down
+		}
+		var merged []byte
+		for _, candidate := range candidates {
+			if removals := candidate[:len(candidate)-object.RemovalSize]; len(selectUncovered(first, removals))+len(selectUncovered(second, removals)) == 0 {
+				merged = append(merged, candidate...)
 			}
 		}
 		if len(merged) == 0 {
 			return nil
 		}
-		entries, end := object.EncodeEntry(object.Position{}, object.Entry{Data: merged, IsFinal: true})
-		if err := e.appendAndWait(appendOperation{key: object.GetTombstoneKey(merged), end: end, entries: entries}); err != nil {
+		if err := e.saveTombstone(merged); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// saveTombstone makes a tombstone durable on this store, from which it replicates.
+func (e *engine) saveTombstone(data []byte) error {
+	entries, end := object.EncodeEntry(object.Position{}, object.Entry{Data: data, IsFinal: true})
+	return e.appendAndWait(appendOperation{key: object.GetTombstoneKey(data), end: end, entries: entries})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // MemoryDisk is a store.Disk that separates the page cache from the medium, so
@@ -29,6 +30,7 @@ type MemoryDisk struct {
 type memoryFile struct {
 	cache, medium []byte
 	dirty         []byteRange
+	writeTime     time.Time
 }
 
 type byteRange struct{ start, end int }
@@ -77,6 +79,7 @@ func (d *MemoryDisk) WriteAt(name string, data []byte, offset int64) error {
 	}
 	d.mutex.Unlock()
 	return d.useFile(name, func(file *memoryFile) (err error) {
+		file.writeTime = time.Now()
 		if d.isFull && int(offset)+len(data) > len(file.cache) {
 			data, err = data[:len(data)/2], syscall.ENOSPC
 		}
@@ -150,6 +153,15 @@ func (d *MemoryDisk) GetSize(name string) (size int64, err error) {
 	return size, err
 }
 
+// GetModificationTime implements store.Disk.
+func (d *MemoryDisk) GetModificationTime(name string) (writeTime time.Time, err error) {
+	err = d.useFile(name, func(file *memoryFile) error {
+		writeTime = file.writeTime
+		return nil
+	})
+	return writeTime, err
+}
+
 // ListDirectory implements store.Disk.
 func (d *MemoryDisk) ListDirectory(directory string) (names []string, err error) {
 	d.mutex.Lock()
@@ -182,7 +194,7 @@ func (d *MemoryDisk) Clone() *MemoryDisk {
 	cloneEntries := func(target, source map[string]*memoryFile) {
 		for name, file := range source {
 			if copies[file] == nil {
-				copies[file] = &memoryFile{cache: slices.Clone(file.cache), medium: slices.Clone(file.medium), dirty: slices.Clone(file.dirty)}
+				copies[file] = &memoryFile{cache: slices.Clone(file.cache), medium: slices.Clone(file.medium), dirty: slices.Clone(file.dirty), writeTime: file.writeTime}
 			}
 			target[name] = copies[file]
 		}

@@ -1,0 +1,166 @@
+package quorum
+
+// No single store may destroy saved data, whatever its clock, its settings or its code say. A store
+// that wants to remove something asks another of its group, which decides from its own listing. The
+// tombstone carries both signatures, so every store can check it, also one that gets it from a single peer.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// ErrNotApproved says that no second store has agreed to a removal.
+var ErrNotApproved = errors.New("no second store approves the removal")
+
+// newTombstone returns a tombstone for objects, with the client's signature if that can matter.
+func (c *Client) newTombstone(objects []Object) (tombstone object.Tombstone) {
+	for _, listed := range objects {
+		if tombstone.Removals = object.AppendRemoval(tombstone.Removals, object.NewRemoval(listed.Info)); !listed.Kind.NeedsApproval() {
+			tombstone.Keys = append(tombstone.Keys, listed.Key)
+		}
+	}
+	if c.signer != nil && len(tombstone.Keys) < len(objects) {
+		tombstone.Keys, tombstone.Signatures = nil, [][]byte{c.signer.Sign(storerpc.GetApprovalMessage(tombstone.Removals))}
+	}
+	return tombstone
+}
+
+// approveRemoval returns the data of a tombstone for objects of run that every store accepts.
+func (c *Client) approveRemoval(ctx context.Context, run string, objects []Object) ([]byte, error) {
+	tombstone := c.newTombstone(objects)
+	if len(tombstone.Signatures) == 0 || storerpc.IsApproved(c.signer, tombstone) {
+		return tombstone.Encode(), nil
+	}
+	own, err := c.signer.VerifySignature(nil, c.signer.Sign(nil))
+	if err != nil {
+		return nil, err
+	}
+	isOwn := func(member *member) bool { return member.name == own.Name }
+	groups := c.getGroups()
+	index := slices.IndexFunc(groups, func(group *group) bool { return slices.ContainsFunc(group.members[:], isOwn) })
+	if index < 0 {
+		return nil, fmt.Errorf("remove objects of run %q: %w for %s %q", run, ErrDenied, own.Role, own.Name)
+	}
+	var failures []error
+	members := slices.DeleteFunc(c.getReadMembers(groups[index], object.Key{Name: run}), isOwn)
+	for _, member := range members {
+		response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodApproveRemoval, Run: run, Payload: [][]byte{tombstone.Removals}})
+		if err == nil {
+			tombstone.Signatures = append(tombstone.Signatures, response.Payload)
+			return tombstone.Encode(), nil
+		}
+		failures = append(failures, member.wrapError(err))
+	}
+	return nil, fmt.Errorf("run %q: %w: %w", run, ErrNotApproved, joinErrors(failures))
+}
+
+// RemoveGarbage removes objects of run that no pin can protect, because nothing can read them any longer.
+// It fails with ErrNotApproved unless another store agrees.
+func (c *Client) RemoveGarbage(ctx context.Context, run string, objects []Object) error {
+	for batch := range slices.Chunk(objects, maxRemovalCount) {
+		data, err := c.approveRemoval(ctx, run, batch)
+		if err == nil {
+			err = c.saveTombstone(ctx, listGroupsOf(batch), data, object.Key{})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askEveryGroup returns the payloads of at least two stores of each group. It waits only briefly for the third.
+func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request) (payloads [][]byte, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		response *storerpc.Response
+		err      error
+	}
+	for _, group := range c.getGroups() {
+		outcomes := make(chan outcome, GroupSize)
+		for _, member := range group.members {
+			go func() {
+				response, err := c.callMember(ctx, member, new(request))
+				outcomes <- outcome{response, member.wrapError(err)}
+			}()
+		}
+		var failures []error
+		var deadline <-chan time.Time
+		for answerCount := 0; answerCount+len(failures) < GroupSize; {
+			select {
+			case next := <-outcomes:
+				if next.err != nil {
+					failures = append(failures, next.err)
+					continue
+				}
+				if payloads, answerCount = append(payloads, next.response.Payload), answerCount+1; answerCount == 2 {
+					deadline = time.After(hedgeDelay)
+				}
+			case <-deadline:
+				answerCount = GroupSize
+			}
+		}
+		if len(failures) >= 2 {
+			return nil, fmt.Errorf("group %q: %w: %w", group.name, ErrNoQuorum, joinErrors(failures))
+		}
+	}
+	return payloads, nil
+}
+
+// GetStreamAges returns, by name, for how long two stores have had each stream of run as it was listed, each by
+// its own clock. It omits a stream that fewer have, and includes one that the listing lacked.
+func (c *Client) GetStreamAges(ctx context.Context, run *Run) (map[string]time.Duration, error) {
+	payloads, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name})
+	if err != nil {
+		return nil, fmt.Errorf("get the age of run %q: %w", run.Name, err)
+	}
+	lengths, highestAges, ages := map[string]uint64{}, map[string]time.Duration{}, map[string]time.Duration{}
+	for _, stream := range run.Streams {
+		lengths[stream.Name] = stream.Length
+	}
+	for _, payload := range payloads {
+		var reports []storerpc.StreamAge
+		if err := json.Unmarshal(payload, &reports); err != nil {
+			return nil, err
+		}
+		for _, report := range reports {
+			if report.Length < lengths[report.Name] {
+				continue
+			}
+			highest, isSecond := highestAges[report.Name]
+			if highestAges[report.Name] = max(highest, report.Age); isSecond {
+				ages[report.Name] = max(ages[report.Name], min(highest, report.Age))
+			}
+		}
+	}
+	return ages, nil
+}
+
+// SelectRemovedStreams returns those of streams for which two stores have a tombstone.
+func (c *Client) SelectRemovedStreams(ctx context.Context, streams []StreamRange) ([]StreamRange, error) {
+	getRemoval := func(stream StreamRange) object.Removal {
+		return object.NewRemoval(object.Info{Key: object.Key{Run: stream.Run, Kind: object.KindStream, Name: stream.Name}, Position: Position{Length: stream.Length}})
+	}
+	var candidates []byte
+	for _, stream := range streams {
+		candidates = object.AppendRemoval(candidates, getRemoval(stream))
+	}
+	payloads, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}})
+	witnessCounts := map[object.Removal]int{}
+	for _, payload := range payloads {
+		removals, decodeErr := object.DecodeRemovals(payload)
+		err = errors.Join(err, decodeErr)
+		for _, removal := range removals {
+			witnessCounts[removal]++
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(streams), func(stream StreamRange) bool { return witnessCounts[getRemoval(stream)] < 2 }), err
+}

@@ -1,0 +1,173 @@
+package store
+
+// A store deletes a stream, record, link or pin for one of three reasons, and never on one store's word, not even its own:
+//
+//   - an administrator sends the tombstone;
+//   - the tombstone has the signature of an administrator, or those of two stores;
+//   - both peers have made the removal. This spreads merged tombstones and those of version 0.1.0, which have no signatures.
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise/internal/base/stall"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	// disputeTimeout bounds the wait for the second peer, which may be frozen while the first has data to copy.
+	disputeTimeout  = time.Second
+	maxDisputeDelay = 10 * time.Second
+)
+
+// findUnapproved returns the removals in a tombstone's data that are new here, and that its attachments do not justify. One of an object
+// that this store lacks counts too: accepting it would make this store the second witness against the one that has the object.
+func (e *engine) findUnapproved(data []byte) (unapproved []byte) {
+	tombstone, _ := object.DecodeTombstone(data) // a malformed list removes nothing
+	removals, _ := object.DecodeRemovals(tombstone.Removals)
+	isExempt := map[object.Fingerprint]bool{}
+	for _, key := range tombstone.Keys {
+		isExempt[key.GetFingerprint()] = !key.Kind.NeedsApproval()
+	}
+	for batch := range slices.Chunk(removals, removalBatchSize) {
+		e.mutex.Lock()
+		for _, removal := range batch {
+			file := e.filesByFingerprint[removal.Fingerprint]
+			if !isExempt[removal.Fingerprint] && (file == nil || file.key.Kind.NeedsApproval()) && !e.removals.Covers(removal.Fingerprint, uint64(removal.Length)) {
+				unapproved = object.AppendRemoval(unapproved, removal)
+			}
+		}
+		e.mutex.Unlock()
+	}
+	if len(unapproved) == 0 || storerpc.IsApproved(e.options.Signer, tombstone) {
+		return nil
+	}
+	return unapproved
+}
+
+// checkApproval refuses a store's tombstone, or its intent to save one, that lacks approval. Refusing the
+// intent stops a store of version 0.1.0, which expires runs by itself, before it deletes its own copy.
+func (e *engine) checkApproval(caller pki.Principal, operation appendOperation) error {
+	key := operation.key
+	isIntent := key.Kind == object.KindExpiry && !strings.HasSuffix(key.Name, storerpc.IntentCopySuffix)
+	if caller.Role == pki.RoleAdmin || key.Kind != object.KindTombstone && !isIntent {
+		return nil
+	}
+	entry, _, _, _ := object.DecodeEntry(operation.entries) // empty in a request for a confirmation
+	count, code := len(e.findUnapproved(entry.Data))/object.RemovalSize, storerpc.CodeFenced
+	if count == 0 {
+		return nil
+	} else if isIntent {
+		code = storerpc.CodeDenied
+	}
+	return code.Errorf("%s would delete %d objects, and no second store has approved that", key, count)
+}
+
+// acceptTombstone reports whether a tombstone that this peer has sent may be copied. If not, it saves
+// the removals that the other peer confirms, and postpones the item.
+func (p *peer) acceptTombstone(item *backlogItem, operation appendOperation) (bool, error) {
+	e := p.engine
+	entry, _, _, _ := object.DecodeEntry(operation.entries) // parseAppend has checked it
+	unapproved := e.findUnapproved(entry.Data)
+	if len(unapproved) == 0 {
+		return true, nil
+	}
+	confirmed, err := e.peers[1-p.index].findRemoved(unapproved)
+	if err == nil && len(selectUncovered(confirmed, unapproved)) == 0 {
+		return true, nil
+	}
+	previousDelay := item.disputeDelay
+	item.disputeDelay = min(max(2*previousDelay, antiEntropyInterval), maxDisputeDelay)
+	item.disputeEndTime = time.Now().Add(item.disputeDelay)
+	if err != nil {
+		return false, nil // anti-entropy with the other peer reports it
+	}
+	// It no longer delays catch-up, since a faulty peer may hold it for ever.
+	if item.requiredSize = 0; item.disputeDelay == maxDisputeDelay && previousDelay < maxDisputeDelay {
+		e.logger.Warn("ignoring a removal that only one peer has made", "peer", e.options.Peers[p.index].Name, "tombstone", item.Name)
+	}
+	var data []byte
+	for encoded := range slices.Chunk(unapproved, object.RemovalSize) {
+		if len(selectUncovered(confirmed, encoded)) == 0 {
+			data = append(data, encoded...)
+		}
+	}
+	if len(data) == 0 {
+		return false, nil
+	}
+	return false, e.saveTombstone(data)
+}
+
+// findRemoved returns those of the encoded candidates that the peer has removed.
+func (p *peer) findRemoved(candidates []byte) (object.Removals, error) {
+	ctx, cancel := stall.WithTimeout(p.engine.ctx, disputeTimeout)
+	defer cancel()
+	response, err := storerpc.Call(ctx, p.engine.connections[p.index], &storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}})
+	if err != nil {
+		return nil, err
+	}
+	removals, err := object.DecodeRemovals(response.Payload)
+	return object.NewRemovals(removals), err
+}
+
+func selectUncovered(removed object.Removals, encoded []byte) []object.Removal {
+	removals, _ := object.DecodeRemovals(encoded) // this store has encoded them
+	return slices.DeleteFunc(removals, func(removal object.Removal) bool { return removed.Covers(removal.Fingerprint, uint64(removal.Length)) })
+}
+
+// approveRemoval serves MethodApproveRemoval.
+func (e *engine) approveRemoval(request *storerpc.Request, response *storerpc.Response) error {
+	encoded := joinParts(request.Payload)
+	removals, err := object.DecodeRemovals(encoded)
+	if err != nil {
+		return storerpc.CodeInvalid.Errorf("%v", err)
+	}
+	if e.options.CheckRemoval == nil || e.options.Signer == nil {
+		return storerpc.CodeFenced.Errorf("this store has no retention policy")
+	}
+	if err := e.options.CheckRemoval(e.ctx, request.Run, removals); err != nil {
+		return storerpc.CodeFenced.Errorf("%v", err)
+	}
+	response.Payload = e.options.Signer.Sign(storerpc.GetApprovalMessage(encoded))
+	return nil
+}
+
+// getStreamAges serves MethodGetStreamAges. The age of a stream that this process has written is measured on the monotonic clock.
+func (e *engine) getStreamAges(request *storerpc.Request, response *storerpc.Response) (err error) {
+	ends := map[*objectFile]object.Position{}
+	e.mutex.Lock()
+	for key, file := range e.runs[request.Run] {
+		if key.Kind == object.KindStream && file.durable.Size > 0 {
+			ends[file] = file.durable
+		}
+	}
+	e.mutex.Unlock()
+	oldest := map[string]storerpc.StreamAge{} // of the generations
+	for file, end := range ends {
+		age := storerpc.StreamAge{Name: file.key.Name, Length: end.Length, Age: e.getAge(file)}
+		if other := oldest[age.Name]; age.Length > other.Length || age.Length == other.Length && age.Age > other.Age {
+			oldest[age.Name] = age
+		}
+	}
+	response.Payload, err = json.Marshal(slices.Collect(maps.Values(oldest)))
+	return err
+}
+
+// getAge returns the time since the last write to an object, or 0 if that is unknown.
+func (e *engine) getAge(file *objectFile) time.Duration {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	writeTime := file.writeTime
+	if writeTime.IsZero() {
+		var err error
+		if writeTime, err = e.disk.GetModificationTime(file.path); err != nil {
+			return 0
+		}
+	}
+	return max(time.Since(writeTime), 0)
+}

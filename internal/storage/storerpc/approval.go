@@ -1,0 +1,65 @@
+package storerpc
+
+import (
+	"time"
+
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/object"
+)
+
+// The methods of retention.
+const (
+	// MethodApproveRemoval returns the store's signature of the removals in Payload,
+	// if its own reading of Run allows them, and otherwise CodeFenced.
+	MethodApproveRemoval Method = iota + 11
+	// MethodGetStreamAges returns a JSON list with a StreamAge for each stream of Run.
+	MethodGetStreamAges
+)
+
+// IntentCopySuffix ends the name of the copy of an expiry's intent.
+const IntentCopySuffix = "-copy"
+
+// StreamAge is the time since a store last wrote to a stream, by that store's clock.
+type StreamAge struct {
+	Name   string        `json:"name"`
+	Length uint64        `json:"length"`
+	Age    time.Duration `json:"age"`
+}
+
+// Signer is implemented by *pki.Identity.
+type Signer interface {
+	Sign(message []byte) []byte
+	VerifySignature(message, signature []byte) (pki.Principal, error)
+}
+
+// SelectSigner returns override if it is set, and otherwise identity. The result is nil if both are.
+func SelectSigner(override Signer, identity *pki.Identity) Signer {
+	if override == nil && identity != nil {
+		return identity
+	}
+	return override
+}
+
+// GetApprovalMessage returns what is signed to approve encoded removals.
+func GetApprovalMessage(removals []byte) []byte {
+	return append([]byte("reprise removal 1\x00"), removals...)
+}
+
+// IsApproved reports whether an administrator or two stores have signed a tombstone.
+func IsApproved(verifier Signer, tombstone object.Tombstone) bool {
+	if verifier == nil {
+		return false
+	}
+	message, storeNames := GetApprovalMessage(tombstone.Removals), map[string]bool{}
+	for _, signature := range tombstone.Signatures {
+		switch signer, err := verifier.VerifySignature(message, signature); {
+		case err != nil:
+			return false
+		case signer.Role == pki.RoleAdmin:
+			return true
+		case signer.Role == pki.RoleStore:
+			storeNames[signer.Name] = true
+		}
+	}
+	return len(storeNames) >= 2
+}
