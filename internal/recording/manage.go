@@ -85,7 +85,7 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 	if c.client != nil && name != "" {
 		// The name of a combination can be removed even after one of its runs has been, and so can the remains of an expiry.
 		if run, err := c.client.GetRun(ctx, name); err == nil && len(run.Streams) == 0 && (hasRecord(run, aliasPrefix) || force && run.HasInterruptedExpiry()) {
-			return c.client.Remove(ctx, run.ListObjects())
+			return c.client.Remove(ctx, name)
 		}
 	}
 	found, err := c.findChangeable(ctx, name)
@@ -111,6 +111,6 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		}
 	}
 	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error {
-		return c.client.Remove(ctx, found.runs[index].ListObjects())
+		return c.client.Remove(ctx, found.runs[index].Name)
 	})
 }

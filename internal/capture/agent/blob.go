@@ -61,7 +61,7 @@ func (b *blob) verify() error {
 
 // saveBlobs returns once blobs are saved and linked to run, or lost, or ctx is done. When many
 // runs start with the same new code, one uploads each blob and the others then only link it.
-func (u *uploader) saveBlobs(ctx context.Context, run string, blobs []*blob) (lost []*blob) {
+func (u *uploader) saveBlobs(ctx context.Context, run, streamName string, blobs []*blob) (lost []*blob) {
 	attempt := make(chan struct{})
 	var now, later []*blob
 	for _, b := range blobs {
@@ -71,15 +71,15 @@ func (u *uploader) saveBlobs(ctx context.Context, run string, blobs []*blob) (lo
 			later = append(later, b)
 		}
 	}
-	lost = u.saveBlobsWithRetry(ctx, run, now, func() { close(attempt) })
+	lost = u.saveBlobsWithRetry(ctx, run, streamName, now, func() { close(attempt) })
 	for _, b := range later {
 		<-*b.firstAttempt.Load()
 	}
-	return append(lost, u.saveBlobsWithRetry(ctx, run, later, func() {})...)
+	return append(lost, u.saveBlobsWithRetry(ctx, run, streamName, later, func() {})...)
 }
 
-func (u *uploader) saveBlobsWithRetry(ctx context.Context, run string, blobs []*blob, afterFirstAttempt func()) (lost []*blob) {
-	owner := rand.Text()
+func (u *uploader) saveBlobsWithRetry(ctx context.Context, run, streamName string, blobs []*blob, afterFirstAttempt func()) (lost []*blob) {
+	owner := streamName + "/" + rand.Text() // the link expires with that stream
 	err := u.trySaveBlobs(ctx, run, owner, blobs)
 	afterFirstAttempt()
 	for ; err != nil && retry.SleepFor(ctx, retry.MaxDelay) == nil; err = u.trySaveBlobs(ctx, run, owner, blobs) {

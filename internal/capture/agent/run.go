@@ -22,8 +22,9 @@ const (
 	maxBatchBlobCount = 1024
 	// clockSampleInterval is the time between two sets of samples in a stream. A new script also gets one.
 	clockSampleInterval = 2 * time.Second
-	// runLinger is how long the streams of a run without scripts stay open for the next one. By
-	// default each script is a run, and every open run costs memory and a share of each pass.
+	// runLinger is how long after their creation the streams of a run without scripts stay open for the next one. By
+	// default each script is a run, and every open run costs memory and a share of each pass. Scripts that
+	// share a stream can only expire together, so a name that is used again and again has to get new streams.
 	runLinger = 3 * time.Second
 )
 
@@ -43,7 +44,7 @@ type run struct {
 	isPending          bool                // it is in Agent.pendingRuns
 	blobs              map[event.Hash]bool // what earlier batches have linked to the run
 
-	lastFlushTime, lastSampleTime, lastUseTime time.Time
+	lastFlushTime, lastSampleTime, creationTime time.Time
 }
 
 // batch is the content of a run's next segment.
@@ -65,7 +66,7 @@ var encoderPool = sync.Pool{New: func() any { return new(segment.RangeEncoder) }
 func (a *Agent) getRun(name string) *run {
 	r := a.runs[name]
 	if r == nil {
-		r = &run{name: name, scripts: map[*script]bool{}, lastFlushTime: time.Now()}
+		r = &run{name: name, scripts: map[*script]bool{}, lastFlushTime: time.Now(), creationTime: time.Now()}
 		r.forgetBlobs()
 		// A stream is reopened when its run was removed, and the run's blobs went with it.
 		origin, onReset := new(atomic.Pointer[string]), func() {
@@ -77,7 +78,6 @@ func (a *Agent) getRun(name string) *run {
 		r.events, r.admissions = a.uploader.startStream(name, origin, onReset), a.uploader.startStream(name, origin, onReset)
 		r.admissions.isAdmissions, a.runs[name] = true, r
 	}
-	r.lastUseTime = time.Now()
 	return r
 }
 
@@ -108,7 +108,6 @@ func (r *run) removeScript(s *script) {
 	if delete(r.scripts, s); len(r.scripts) == 0 {
 		r.forgetBlobs()
 	}
-	r.lastUseTime = time.Now()
 }
 
 func (r *run) addBlob(added *blob) {
@@ -183,7 +182,7 @@ func (a *Agent) removeIdleRuns(now time.Time) {
 	isBusy := func(s *stream) bool { return !s.isIdle() }
 	for name, r := range a.runs {
 		r.closeSavedRefusals()
-		if len(r.scripts) == 0 && now.Sub(r.lastUseTime) > runLinger && !slices.ContainsFunc(r.listStreams(), isBusy) {
+		if len(r.scripts) == 0 && !r.isPending && now.Sub(r.creationTime) > runLinger && !slices.ContainsFunc(r.listStreams(), isBusy) {
 			for _, s := range r.listStreams() {
 				s.stop()
 			}

@@ -278,8 +278,9 @@ func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
 	for _, candidate := range s.savingBlobs {
 		blobs = append(blobs, candidate.blobs...)
 	}
+	streamName := s.name
 	s.goroutines.Go(func() {
-		if lost := s.saveBlobs(ctx, s.run, blobs); ctx.Err() == nil {
+		if lost := s.saveBlobs(ctx, s.run, streamName, blobs); ctx.Err() == nil {
 			s.blobsSaved <- lost
 		}
 	})

@@ -26,7 +26,7 @@ func NewCluster(test testing.TB, stores *storetest.Cluster) *Cluster {
 // Save links Code to run, and saves the stream. It may be called again after the stream has grown.
 func (b *StreamBuilder) Save(ctx context.Context, client *quorum.Client, run string) error {
 	code := []byte(Code)
-	if err := client.SaveBlobs(ctx, run, b.Name, []quorum.Blob{{Hash: sha256.Sum256(code), Open: quorum.NewBytesContent(code)}}); err != nil {
+	if err := client.SaveBlobs(ctx, run, b.Name+"/", []quorum.Blob{{Hash: sha256.Sum256(code), Open: quorum.NewBytesContent(code)}}); err != nil {
 		return err
 	}
 	writer, err := client.OpenStream(run, b.Name, quorum.Position{})

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,6 +53,7 @@ func (e sourceError) Unwrap() error { return e.error }
 //
 // Calls with equal owner and blobs share their links. owner must therefore identify the
 // data that needs the blobs: a link of older data can be removed by an expiry in progress.
+// What precedes the last "/" in owner becomes the label of the links, by which they can be removed with that data.
 func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob) error {
 	contents := make(map[Hash]Content, len(blobs))
 	for _, blob := range blobs {
@@ -60,7 +62,7 @@ func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob)
 	hashes := slices.SortedFunc(maps.Keys(contents), func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
 	for batch := range slices.Chunk(hashes, maxLinkHashCount) {
 		data := object.EncodeHashes(batch)
-		key := object.Key{Run: run, Kind: object.KindLink, Name: c.ownerPrefix + Hash(sha256.Sum256(slices.Concat(data, []byte(owner)))).String()}
+		key := object.Key{Run: run, Kind: object.KindLink, Name: c.ownerPrefix + GetLinkName(owner, batch)}
 		link, _ := object.EncodeEntry(Position{}, object.Entry{Data: data, IsFinal: true})
 		err := c.putObject(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 			return c.writeLink(ctx, member, *newAppendRequest(key, Position{}, link), contents)
@@ -70,6 +72,20 @@ func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob)
 		}
 	}
 	return nil
+}
+
+// GetLinkName returns the name of the link that SaveBlobs saves for owner and sorted hashes, without an agent's prefix.
+func GetLinkName(owner string, hashes []Hash) string {
+	return owner[:strings.LastIndexByte(owner, '/')+1] + Hash(sha256.Sum256(slices.Concat(object.EncodeHashes(hashes), []byte(owner)))).String()
+}
+
+// GetLabel returns the label of a link, with an agent's prefix, or "" if it has none.
+func (o Object) GetLabel() string {
+	index := strings.LastIndexByte(o.Name, '/')
+	if index < len(storerpc.GetOwner(o.Name)) {
+		return ""
+	}
+	return o.Name[:index]
 }
 
 // writeLink returns a confirmation that one store has both the link and its blobs. It uploads

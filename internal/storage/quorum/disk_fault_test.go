@@ -69,7 +69,7 @@ func TestRemovalWorksAtTheQuota(t *testing.T) {
 	if cluster.GetStatus(0).IsWritable {
 		t.Error("a store at its quota is writable")
 	}
-	requireSuccess(t, client.RemoveRun(t.Context(), "large"))
+	requireSuccess(t, client.Remove(t.Context(), "large"))
 	requireSuccess(t, client.PutRecord(t.Context(), "next", "record", nil))
 }
 

@@ -314,7 +314,7 @@ func TestOldDiskRevivesNothingWhenOnlyOneStoreStillHasTheTombstones(t *testing.T
 	cluster.WaitUntilReplicated()
 	cluster.StopStore(2)
 	for index := range runCount {
-		requireSuccess(t, client.RemoveRun(t.Context(), fmt.Sprint("run", index)))
+		requireSuccess(t, client.Remove(t.Context(), fmt.Sprint("run", index)))
 	}
 	cluster.EraseStore(0)
 	cluster.StartStore(0)

@@ -34,12 +34,3 @@ func (r *Run) SelectData() []Object {
 func (c *Client) ExpireRun(ctx context.Context, run *Run) error {
 	return c.Expire(ctx, run, run.SelectData())
 }
-
-// RemoveRun removes all objects of a run.
-func (c *Client) RemoveRun(ctx context.Context, name string) error {
-	run, err := c.getExistingRun(ctx, name)
-	if err != nil {
-		return err
-	}
-	return c.Remove(ctx, run.objects)
-}

@@ -189,7 +189,7 @@ func TestDamagedMetadataDeletesNothing(t *testing.T) {
 	f.WaitUntilCaughtUp()
 	// A run without blobs is removed and swept, which shows that the stores are working.
 	requireSuccess(t, f.client.PutRecord(t.Context(), "other", "record", nil))
-	requireSuccess(t, f.client.RemoveRun(t.Context(), "other"))
+	requireSuccess(t, f.client.Remove(t.Context(), "other"))
 	f.WaitUntil("each store reports the damage", func() bool {
 		return f.GetStatus(0).DamagedCount+f.GetStatus(1).DamagedCount+f.GetStatus(2).DamagedCount == quorum.GroupSize
 	})
@@ -310,7 +310,7 @@ func TestShortestCopyComesBackFirst(t *testing.T) {
 	if run := getRun(t, f.client, "run"); run.IsVerified || run.Streams[0].Length != 10 {
 		t.Fatalf("snapshot of two short copies is %+v, expected 10 segments, unverified", run)
 	}
-	requireError(t, f.client.RemoveRun(t.Context(), "run"), quorum.ErrNoQuorum)
+	requireError(t, f.client.Remove(t.Context(), "run"), quorum.ErrNoQuorum)
 	f.StartStore(1)
 	f.requireSealable(true)
 	f.requireThreeCopies()

@@ -17,6 +17,7 @@ import (
 
 	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
 )
 
 // pinPollInterval is how often Pin checks whether an expiry has ended or was cancelled.
@@ -162,14 +163,18 @@ func splitDerived(objects []Object) (others, derived []Object) {
 	return others, derived
 }
 
-// Remove removes listed objects, even if their run is pinned, and also what a stream has gained since
-// the listing. Blobs that no other run uses go with them. Only an administrator may call it.
-func (c *Client) Remove(ctx context.Context, objects []Object) error {
-	objects = slices.Clone(objects)
-	for index := range objects {
-		objects[index].Length = math.MaxUint64
+// Remove removes a run, even if it is pinned, except for the records whose names start with one of keptPrefixes.
+// Blobs that no other run uses go with it. Only an administrator may call it.
+func (c *Client) Remove(ctx context.Context, name string, keptPrefixes ...string) error {
+	run, err := c.getExistingRun(ctx, name)
+	if err != nil {
+		return err
 	}
-	return c.RemoveObjects(ctx, objects)
+	removed := slices.DeleteFunc(run.objects, func(listed Object) bool { return storerpc.NeedsData(listed.Key, keptPrefixes) })
+	for index := range removed {
+		removed[index].Length = math.MaxUint64 // also what a stream has gained since the listing
+	}
+	return c.RemoveObjects(ctx, removed)
 }
 
 func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, namePrefix string, data []byte) (Object, error) {

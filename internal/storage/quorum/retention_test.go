@@ -88,7 +88,7 @@ func TestOldDiskRevivesNothing(t *testing.T) {
 	requireSuccess(t, f.client.SaveBlobs(t.Context(), "run", "owner", []quorum.Blob{blob}))
 	f.WaitUntilReplicated()
 	f.StopStore(0)
-	requireSuccess(t, f.client.RemoveRun(t.Context(), "run"))
+	requireSuccess(t, f.client.Remove(t.Context(), "run"))
 	f.StartStore(0)
 	if runs, _, err := f.client.ListRuns(t.Context()); err != nil || len(runs) != 0 {
 		t.Fatalf("listed %v, %v; expected no run", runs, err)
@@ -118,6 +118,6 @@ func TestRemovedRunCanBeWrittenAgain(t *testing.T) {
 		if records := getRun(t, f.client, "run").Records; len(records) != 1 || string(records[0].Data) != "data" {
 			t.Fatalf("records are %+v, expected one", records)
 		}
-		requireSuccess(t, f.client.RemoveRun(t.Context(), "run"))
+		requireSuccess(t, f.client.Remove(t.Context(), "run"))
 	}
 }
