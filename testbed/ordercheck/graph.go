@@ -43,6 +43,27 @@ func (g *graph) addArc(from, to int32, isGuess bool) {
 	g.successors[from] = append(g.successors[from], arc{to, isGuess})
 }
 
+// addInferredEdge orders the effects of sources before those of targets, which from and to sent. If a
+// pipeline has several candidates, the edge does not say which it means. It then counts for every pair
+// of which it is true, or else for the weakest.
+func (g *graph) addInferredEdge(from, to Access, sources, targets []int, isGuess bool) {
+	source, target := g.getNode(from), g.getNode(to)
+	if len(sources) > 0 {
+		source = int32(sources[0])
+	}
+	if len(targets) > 0 {
+		target = int32(targets[len(targets)-1])
+	}
+	g.addArc(source, target, isGuess)
+	for _, source := range sources {
+		for _, target := range targets {
+			if len(sources)+len(targets) > 2 && g.truth.Requests[source].Last < g.truth.Requests[target].First {
+				g.addArc(int32(source), int32(target), isGuess)
+			}
+		}
+	}
+}
+
 // addProcessOrder chains the accesses of each process. It follows the last call of getNode.
 func (g *graph) addProcessOrder() {
 	processes := map[string][]int{}
@@ -57,8 +78,27 @@ func (g *graph) addProcessOrder() {
 	}
 }
 
+// paths answers which requests the graph orders.
+type paths struct {
+	requests  []Request
+	ancestors [][]int32 // by actor
+}
+
+func (g *graph) computePaths(includesGuesses bool) paths {
+	result := paths{requests: g.truth.Requests}
+	for actor := range g.truth.ActorCount {
+		result.ancestors = append(result.ancestors, g.findLatestAncestors(actor, includesGuesses))
+	}
+	return result
+}
+
+// isBefore requires that there is no path back, because a cycle of wrong edges connects everything.
+func (p paths) isBefore(from, to int) bool {
+	return int(p.ancestors[p.requests[from].Actor][to]) >= from && int(p.ancestors[p.requests[to].Actor][from]) < to
+}
+
 // findLatestAncestors returns for each node the last request of actor that has a path to it, or -1.
-// It visits each node once, and tolerates the cycles that interleaved pipelines form.
+// It visits each node once, and tolerates cycles.
 func (g *graph) findLatestAncestors(actor int, includesGuesses bool) []int32 {
 	ancestors := slices.Repeat([]int32{-1}, len(g.successors))
 	var stack []int32

@@ -111,7 +111,7 @@ func (s *Score) addRecording(truth *Truth, edges []edge) error {
 		if err := cmp.Or(fromError, toError); err != nil {
 			return err
 		}
-		sources, targets := sent[from], sent[to]
+		sources, targets := filterByKey(truth, sent[from], edge.Key), filterByKey(truth, sent[to], edge.Key)
 		if edge.Origin == "recorded" {
 			order.addArc(order.getNode(from), order.getNode(to), false)
 			continue
@@ -126,14 +126,7 @@ func (s *Score) addRecording(truth *Truth, edges []edge) error {
 			s.RejectedCount++
 			continue
 		}
-		source, target := order.getNode(from), order.getNode(to)
-		if len(sources) > 0 {
-			source = int32(sources[len(sources)-1])
-		}
-		if len(targets) > 0 {
-			target = int32(targets[0])
-		}
-		order.addArc(source, target, edge.Confidence == "guess")
+		order.addInferredEdge(from, to, sources, targets, edge.Confidence == "guess")
 	}
 	order.addProcessOrder()
 	s.addOrderings(truth, order)
@@ -159,7 +152,6 @@ func (s *Score) addEdge(truth *Truth, edge edge, sources, targets []int, counted
 	if grade < 0 {
 		return fmt.Errorf("edge %s -> %s has confidence %q, expected one of %v", edge.From, edge.To, edge.Confidence, grades)
 	}
-	sources, targets = filterByKey(truth, sources, edge.Key), filterByKey(truth, targets, edge.Key)
 	if len(sources) > 0 && len(targets) > 0 {
 		stated := claim{sources[0], targets[0], grade}
 		if counted[stated] {
@@ -197,26 +189,19 @@ func (s *Score) addEdge(truth *Truth, edge edge, sources, targets []int, counted
 func (s *Score) addOrderings(truth *Truth, order *graph) {
 	set := findOrderings(truth)
 	s.UnknownPairCount += len(set.unknownPairs)
-	byActor := make([][]ordering, truth.ActorCount)
+	withGuesses, withoutGuesses := order.computePaths(true), order.computePaths(false)
 	for _, pair := range slices.SortedFunc(maps.Keys(set.kinds), func(a, b ordering) int {
 		return cmp.Or(a.from-b.from, a.to-b.to, int(a.class-b.class))
 	}) {
-		actor := truth.Requests[pair.from].Actor
-		byActor[actor] = append(byActor[actor], pair)
-	}
-	for actor, orderings := range byActor {
-		withGuesses, withoutGuesses := order.findLatestAncestors(actor, true), order.findLatestAncestors(actor, false)
-		for _, pair := range orderings {
-			isFound := int(withGuesses[pair.to]) >= pair.from
-			for _, counts := range s.listCounts(set.kinds[pair]) {
-				count := &counts.Orderings[pair.class]
-				count.Total++
-				count.Found += countIf(isFound)
-				count.FoundWithoutGuesses += countIf(int(withoutGuesses[pair.to]) >= pair.from)
-			}
-			if !isFound {
-				s.addExample("missed "+set.kinds[pair], orderingNames[pair.class], truth, pair.from, pair.to)
-			}
+		isFound := withGuesses.isBefore(pair.from, pair.to)
+		for _, counts := range s.listCounts(set.kinds[pair]) {
+			count := &counts.Orderings[pair.class]
+			count.Total++
+			count.Found += countIf(isFound)
+			count.FoundWithoutGuesses += countIf(withoutGuesses.isBefore(pair.from, pair.to))
+		}
+		if !isFound {
+			s.addExample("missed "+set.kinds[pair], orderingNames[pair.class], truth, pair.from, pair.to)
 		}
 	}
 }

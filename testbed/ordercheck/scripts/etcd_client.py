@@ -12,7 +12,7 @@ def encode_text(text: str) -> str:
 
 class Gateway:
     def __init__(self) -> None:
-        import requests
+        import requests  # type: ignore[import]
         self.session = requests.Session()
         self.session.trust_env = False
 
@@ -35,7 +35,7 @@ class Gateway:
         return int(self.post_json("deleterange", key=encode_text(first), range_end=encode_text(end)).get("deleted", 0))
 
     def put_if(self, guard: str, expected: str | None, values: dict[str, str]) -> bool:
-        test = {"target": "VALUE", "value": encode_text(expected)} if expected else {"target": "VERSION", "version": 0}
+        test = {"target": "VALUE", "value": encode_text(expected)} if expected else {"target": "VERSION", "version": "0"}
         puts = [{"request_put": {"key": encode_text(key), "value": encode_text(values[key])}} for key in values]
         return "succeeded" in self.post_json("txn", compare=[{"key": encode_text(guard), **test}], success=puts)
 
@@ -77,7 +77,7 @@ class EtcdActor(Actor):
 
     def __init__(self, thread_index: int) -> None:
         super().__init__(thread_index)
-        self.client = Grpc() if VARIANT == "etcd-grpc" else Gateway()
+        self.client: Grpc | Gateway = Grpc() if VARIANT == "etcd-grpc" else Gateway()
 
     def log_command(self, **keys: list[str]) -> None:
         self.log_requests(commands=[keys])

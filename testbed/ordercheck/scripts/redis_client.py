@@ -4,7 +4,7 @@ import socket
 from collections.abc import Callable, Sequence
 from typing import Any
 
-import redis
+import redis  # type: ignore[import]
 
 from workload import ADDRESSES, SETTINGS, VARIANT, VLANS, Actor, describe_value, run_actors
 

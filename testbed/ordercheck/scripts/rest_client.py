@@ -4,7 +4,7 @@ import json
 import subprocess
 from typing import Any
 
-import requests
+import requests  # type: ignore[import]
 
 from workload import ADDRESSES, VARIANT, VLANS, Actor, describe_value, run_actors
 

@@ -17,7 +17,7 @@ EXPECTED_ERRORS = {"23505", "23503", "40001", "40P01", 1062, 1452, 1213}
 if IS_POSTGRES:
     import psycopg2 as database
 else:
-    import pymysql as database  # type: ignore[no-redef]
+    import pymysql as database  # type: ignore[import, no-redef]
 
 
 class SqlActor(Actor):
