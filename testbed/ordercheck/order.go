@@ -79,10 +79,13 @@ const (
 	writeRead orderingType = iota
 	writeWrite
 	readWrite
+	// staleReadWrite is a read from a replica or a cache, and an earlier write that it missed. Together with
+	// program order these form cycles, so no graph can have them all.
+	staleReadWrite
 	orderingTypeCount
 )
 
-var orderingNames = [orderingTypeCount]string{"write-read", "write-write", "read-write"}
+var orderingNames = [orderingTypeCount]string{"write-read", "write-write", "read-write", "stale read-write"}
 
 // ordering says that request from precedes request to, which is of another actor and conflicts with it.
 type ordering struct {
@@ -240,7 +243,11 @@ func (s *orderingSet) addRead(read reader, conflicts []conflict) {
 		}
 	}
 	if index < len(conflicts) && conflicts[index].previousTick <= read.Last && !read.IsLock {
-		s.addOrdering(read.request, conflicts[index].request, readWrite, read.Kind)
+		class := readWrite
+		if request := &s.truth.Requests[read.request]; request.IsFromCopy && conflicts[index].Tick < request.Last {
+			class = staleReadWrite
+		}
+		s.addOrdering(read.request, conflicts[index].request, class, read.Kind)
 	}
 }
 

@@ -213,7 +213,7 @@ func startRedisWithReplica(ctx context.Context, s *service) error {
 		first, firstError := getViewTick()
 		reply, replyError := appendRedisValue(nil, server.replies)
 		last, lastError := getViewTick()
-		entry.view, entry.First = Interval{first, last}, first
+		entry.view, entry.First, entry.IsFromCopy = Interval{first, last}, first, true
 		return reply, errors.Join(firstError, replyError, lastError)
 	}))
 }

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 )
 
-const countsHeader = "PROVEN\tLIKELY\tGUESS\tWRITE-READ\tWRITE-WRITE\tREAD-WRITE"
+const countsHeader = "PROVEN\tLIKELY\tGUESS\tWRITE-READ\tWRITE-WRITE\tREAD-WRITE\tSTALE READ-WRITE"
 
 func (c *Counts) formatCells() string {
 	var cells []string

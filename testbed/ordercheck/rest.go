@@ -167,6 +167,7 @@ func startREST(hasCache bool) func(context.Context, *service) error {
 			response.Header.Del(tickHeader)
 			entry, source := response.Request.Context().Value(exchangeKey{}).(*exchange), effects.(*exchange)
 			entry.Reads, entry.Writes, entry.view = slices.Clone(source.Reads), source.Writes, source.view
+			entry.IsFromCopy = source.Last < entry.Last
 			entry.Interval = Interval{source.First, max(source.Last, entry.Last)}
 			return nil
 		}

@@ -200,7 +200,7 @@ func (s *Score) addOrderings(truth *Truth, order *graph) {
 			count.Found += countIf(isFound)
 			count.FoundWithoutGuesses += countIf(withoutGuesses.isBefore(pair.from, pair.to))
 		}
-		if !isFound {
+		if !isFound && pair.class != staleReadWrite {
 			s.addExample("missed "+set.kinds[pair], orderingNames[pair.class], truth, pair.from, pair.to)
 		}
 	}

@@ -68,6 +68,7 @@ type Request struct {
 	Reads        []Read
 	Writes       []Write
 	Observations []Observation
+	IsFromCopy   bool // answered by a replica or a cache
 }
 
 // Truth holds the requests of a recording. Those of one actor, which is a thread or a script with

@@ -35,7 +35,9 @@ class Gateway:
         return int(self.post_json("deleterange", key=encode_text(first), range_end=encode_text(end)).get("deleted", 0))
 
     def put_if(self, guard: str, expected: str | None, values: dict[str, str]) -> bool:
-        test = {"target": "VALUE", "value": encode_text(expected)} if expected else {"target": "VERSION", "version": "0"}
+        test = {"target": "VERSION", "version": "0"}
+        if expected:
+            test = {"target": "VALUE", "value": encode_text(expected)}
         puts = [{"request_put": {"key": encode_text(key), "value": encode_text(values[key])}} for key in values]
         return "succeeded" in self.post_json("txn", compare=[{"key": encode_text(guard), **test}], success=puts)
 
