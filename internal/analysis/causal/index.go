@@ -30,7 +30,6 @@ import (
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
-	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
 
@@ -227,28 +226,12 @@ func (i *Index) ReadRequests(ctx context.Context, processIndex int, handle func(
 	for _, component := range i.metadata.Components {
 		isHidden[component.ChannelID] = true
 	}
-	reader, err := i.source.OpenTransient(ctx, processIndex)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	decoder := traffic.NewDecoder(processIndex, i.processes[processIndex].Script, i.resolver, traffic.Handler{OnRequest: func(request *traffic.Request) {
+	return i.resolver.ReadRequests(ctx, processIndex, traffic.Handler{OnRequest: func(request *traffic.Request) {
 		if channel := request.Connection.Channel; channel.IsFile || isHidden[channel.ID] {
 			handle(request)
 		}
 	}})
-	table := reader.GetTable()
-	table.OnRelease = func(description *descriptor.Description) { decoder.Release(description, reader.GetLastEntry()) }
-	for {
-		current, made, err := reader.ReadEvent()
-		if errors.Is(err, io.EOF) {
-			return decoder.Close(ctx, reader.ListPending(), table)
-		}
-		if err == nil {
-			err = decoder.AddEvent(ctx, current, made, table)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }
+
+// GetResolver returns the Resolver that decodes the recording's traffic.
+func (i *Index) GetResolver() *traffic.Resolver { return i.resolver }

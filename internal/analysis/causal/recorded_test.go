@@ -225,13 +225,13 @@ func TestFileWrittenBySendfileOrExchanged(t *testing.T) {
 }
 
 // The value is sent by sendfile, so the bytes that follow it are not that value.
-func TestSendfileStopsTheDecoder(t *testing.T) {
+func TestSendfileInterruptsTheDecoder(t *testing.T) {
 	s := newScenario()
 	writer := s.addClient("p", "10.0.0.1", storeAddress)
 	writer.SendPayload(storeSocket, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$4\r\n").EnterAccess(unix.SYS_SENDFILE, nil, storeSocket, 4, 0, 6).ExitAccess(6, nil)
 	writer.ReceivePayload(storeSocket, okReply).SendPayload(storeSocket, "PING\r\n").ReceivePayload(storeSocket, "+PONG\r\n")
-	if statistics := openIndex(t, s.Log, s.config).ListComponents()[0].Statistics; statistics.DecodedSize != 0 {
-		t.Errorf("the statistics are %+v, expected no decoded bytes", statistics)
+	if statistics := openIndex(t, s.Log, s.config).ListComponents()[0].Statistics; statistics.DecodedSize != int64(len("PING\r\n+PONG\r\n")) {
+		t.Errorf("the statistics are %+v, expected only the PING to be decoded", statistics)
 	}
 }
 

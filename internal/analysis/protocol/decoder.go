@@ -18,6 +18,8 @@ var ErrEncrypted = errors.New("the connection is encrypted")
 type Conversation struct {
 	Sent, Received Stream
 	Emit           Handler
+	// FindScript returns the server-side script with a hash, if any client in the recording has sent it. It may be nil.
+	FindScript func(hash string) []byte
 	// IsDatagram is true if each chunk is one message.
 	IsDatagram bool
 	// HasServerClosed is true once the client has read the end of the stream.
@@ -52,6 +54,14 @@ type Decoder interface {
 	// Finish emits the complete requests that have no complete reply, with OutcomeUnknown.
 	// The bytes that it leaves are decoded as opaque.
 	Finish()
+}
+
+// Resumer is a Decoder that can continue after a gap in the recording.
+type Resumer interface {
+	// ResumeAfterGap returns a new decoder, or nil, for a conversation that starts at a request with no reply
+	// outstanding. Finish has been called. Any request may have been lost, such as the start of a transaction.
+	// It is also called for trials, so the new decoder shares nothing that it changes.
+	ResumeAfterGap(conversation *Conversation) Decoder
 }
 
 // Match is the result of detection.

@@ -15,6 +15,7 @@ import (
 //	a range of keys   Namespace, ExtentRange, Key, KeyEnd
 //	a key prefix      Namespace, ExtentPrefix, Key
 //	a URL subtree     Namespace, ExtentSubtree, Key
+//	the paths below   Namespace, ExtentDescendants, Key
 //	a predicate       Namespace, Constraints
 //	a table           Namespace
 //	the component     ExtentComponent
@@ -37,6 +38,9 @@ const (
 	ExtentSubtree
 	// ExtentComponent covers every namespace of the component.
 	ExtentComponent
+	// ExtentDescendants is ExtentPrefix for the paths below one that the same request reads or writes.
+	// Two of them never overlap: if one path contains the other, the operations on the paths show it.
+	ExtentDescendants
 )
 
 // Constraint is a condition on one column that every row of a footprint meets. For a mutation it
@@ -87,6 +91,9 @@ func MayOverlap(first, second *Operation) bool {
 	if first.Extent == ExtentComponent || second.Extent == ExtentComponent {
 		return true
 	}
+	if first.Extent == ExtentDescendants && second.Extent == ExtentDescendants {
+		return false
+	}
 	if !bytes.Equal(first.Namespace, second.Namespace) || len(first.Field) > 0 && len(second.Field) > 0 && !bytes.Equal(first.Field, second.Field) {
 		return false
 	}
@@ -106,7 +113,7 @@ func (o *Operation) containsKey(key []byte) bool {
 	switch o.Extent {
 	case ExtentRange:
 		return bytes.Compare(key, o.Key) >= 0 && (len(o.KeyEnd) == 0 || bytes.Compare(key, o.KeyEnd) < 0)
-	case ExtentPrefix:
+	case ExtentPrefix, ExtentDescendants:
 		return bytes.HasPrefix(key, o.Key)
 	case ExtentSubtree:
 		rest, hasPrefix := bytes.CutPrefix(key, o.Key)

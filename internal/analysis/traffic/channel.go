@@ -66,6 +66,7 @@ type Resolver struct {
 	families        []*family // by process
 	services        []Service
 	hasSeveralHosts bool
+	scripts         scriptTable
 	channels        sync.Map // identity string to *Channel
 }
 

@@ -38,6 +38,9 @@ type Request struct {
 // it, the first send of an opaque request, or the receive of a notification.
 func (r *Request) GetAccess() uint64 { return getNamingTag(r.Request).Access }
 
+// GetActor returns the thread that made that access. Threads of one process race like separate scripts.
+func (r *Request) GetActor() protocol.Actor { return getNamingTag(r.Request).GetActor() }
+
 func getNamingTag(request *protocol.Request) *protocol.Tag {
 	switch {
 	case request.IsNotification:
@@ -114,10 +117,13 @@ type Decoder struct {
 
 	// family is nil for a script without children. It is loaded at the first event.
 	family        *family
-	isStarted     bool
 	sharedCursors map[descriptor.ID]*sharedCursor
-	// lastTime is the time of the last event that has one.
+	// lastTime is the time of the last event that has one, and thread the thread of the last event.
 	lastTime int64
+	thread   uint32
+	// findScript is set at the first event. scriptError is its failure.
+	findScript  func(hash string) []byte
+	scriptError error
 
 	sessions tlsSessions
 	files    fileState
@@ -134,12 +140,14 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 
 // AddEvent decodes one result of access.Reader.ReadEvent. table is the reader's table.
 func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
-	if d.family != nil && !d.isStarted {
-		if err := d.family.loadShared(ctx, d.resolver); err != nil {
-			return err
+	if d.findScript == nil {
+		if d.findScript = d.resolver.newScriptFinder(ctx, &d.scriptError); d.family != nil {
+			if err := d.family.loadShared(ctx, d.resolver); err != nil {
+				return err
+			}
 		}
-		d.isStarted = true
 	}
+	d.thread = current.Thread
 	if current.Kind == event.KindEntry && len(d.files.statusChecks) > 0 {
 		d.emitStatusChecks(current)
 	}
@@ -181,7 +189,7 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 	}
 	table.CloseAll()
 	d.closeConnections(d.listConnections())
-	return nil
+	return d.scriptError
 }
 
 func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *descriptor.Table) error {
@@ -214,7 +222,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		switch connection := d.getConnection(made.Description, message, isSend, table); {
 		case connection == nil:
 		case connection.tls != nil:
-			d.addCiphertext(connection, chunk{message.Payload, tag, isSend}, made.Entry.Thread)
+			d.addCiphertext(connection, chunk{message.Payload, tag, isSend})
 		default:
 			connection.addChunk(chunk{message.Payload, tag, isSend})
 		}
@@ -298,7 +306,7 @@ func (d *Decoder) newConnection(description *descriptor.Description, peer descri
 }
 
 func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protocol) {
-	options := decode.Options{Protocol: selected, IsDatagram: connection.Endpoint.IsDatagram}
+	options := decode.Options{Protocol: selected, IsDatagram: connection.Endpoint.IsDatagram, FindScript: d.findScript}
 	connection.decoder = decode.NewConnection(options, func(request *protocol.Request) { d.emitRequest(connection, request) })
 }
 

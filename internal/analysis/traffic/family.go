@@ -114,18 +114,21 @@ func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 	if err := readUsages(ctx, resolver.source, selected, usages); err != nil {
 		return err
 	}
-	f.connections, f.lastHolders, f.isLoaded = map[descriptor.ID]*sharedConnection{}, map[descriptor.ID]lastHolder{}, true
+	f.connections, f.lastHolders = map[descriptor.ID]*sharedConnection{}, map[descriptor.ID]lastHolder{}
 	script := resolver.source.ListProcesses()[f.members[0]].Script
+	var scriptError error
+	findScript := resolver.newScriptFinder(ctx, &scriptError)
 	for id, users := range usages {
 		slices.SortFunc(users, func(first, second *usage) int { return cmp.Compare(first.process, second.process) })
 		// A child has a higher index than the creator, and has inherited the description.
 		if description := users[len(users)-1].description; !description.IsSocket() {
 			f.lastHolders[id] = findLastHolder(users)
-		} else if shared := decodeShared(users, resolver.ResolveEndpoint(script, NewEndpoint(script, description.Remote, false))); shared != nil {
+		} else if shared := decodeShared(users, resolver.ResolveEndpoint(script, NewEndpoint(script, description.Remote, false)), findScript); shared != nil {
 			f.connections[id] = shared
 		}
 	}
-	return nil
+	f.isLoaded = scriptError == nil
+	return scriptError
 }
 
 func findLastHolder(users []*usage) lastHolder {
@@ -213,7 +216,7 @@ func addUsage(ctx context.Context, open map[descriptor.ID]*usage, made *access.A
 
 // newTag returns the Tag of a send, or of a receive that has an Exit.
 func newTag(made *access.Access) protocol.Tag {
-	tag := protocol.Tag{Access: made.GetNumber(), Time: made.Entry.Time, Process: int32(made.GetProcessIndex())}
+	tag := protocol.Tag{Access: made.GetNumber(), Time: made.Entry.Time, Process: int32(made.GetProcessIndex()), Thread: made.Entry.Thread}
 	if !made.IsSend() {
 		tag.Time = made.Exit.Time
 	}

@@ -121,8 +121,8 @@ func (d *Decoder) emitFileRequest(call event.Call, accessNumber uint64, entryTim
 			return files.call.String() + " " + string(request.Operations[len(request.Operations)-1].Key)
 		}
 	}
-	sent := protocol.Tag{Access: accessNumber, Time: entryTime, Process: int32(d.processIndex)}
-	replied := protocol.Tag{Access: accessNumber, Time: exitTime, Process: int32(d.processIndex)}
+	sent := protocol.Tag{Access: accessNumber, Time: entryTime, Process: int32(d.processIndex), Thread: d.thread}
+	replied := protocol.Tag{Access: accessNumber, Time: exitTime, Process: int32(d.processIndex), Thread: d.thread}
 	request.Send, request.Reply = protocol.Message{End: 1, First: sent, Last: sent}, protocol.Message{End: 1, First: replied, Last: replied}
 	request.Outcome, files.call = protocol.OutcomeAcknowledged, call
 	d.emitRequest(files.connection, request)

@@ -21,7 +21,7 @@ type sharedConnection struct {
 }
 
 // decodeShared returns nil if the processes must be decoded separately.
-func decodeShared(users []*usage, channel *Channel) *sharedConnection {
+func decodeShared(users []*usage, channel *Channel, findScript func(hash string) []byte) *sharedConnection {
 	var chunks []chunk
 	size, userCount := 0, 0
 	for _, used := range users {
@@ -35,7 +35,7 @@ func decodeShared(users []*usage, channel *Channel) *sharedConnection {
 		return nil
 	}
 	shared := &sharedConnection{requests: map[int][]*protocol.Request{}, firstProcess: int(chunks[0].tag.Process)}
-	merged := Connection{decoder: decode.NewConnection(decode.Options{Protocol: channel.protocol}, func(request *protocol.Request) {
+	merged := Connection{decoder: decode.NewConnection(decode.Options{Protocol: channel.protocol, FindScript: findScript}, func(request *protocol.Request) {
 		process := int(getNamingTag(request).Process)
 		shared.requests[process] = append(shared.requests[process], cloneRequest(request))
 	})}
@@ -63,10 +63,7 @@ func cloneRequest(request *protocol.Request) *protocol.Request {
 		message.Bytes, message.Chunks = bytes.Clone(message.Bytes), slices.Clone(message.Chunks)
 	}
 	for index := range clone.Operations {
-		operation := &clone.Operations[index]
-		for _, content := range []*[]byte{&operation.Namespace, &operation.Key, &operation.Field, &operation.Value.Bytes, &operation.Previous.Bytes} {
-			*content = bytes.Clone(*content)
-		}
+		clone.Operations[index] = clone.Operations[index].Clone()
 	}
 	return &clone
 }

@@ -37,12 +37,12 @@ func isTLSHandshake(content []byte) bool {
 	return bytes.HasPrefix(content, []byte("\x16\x03")) || string(content) == postgresSSLRequest
 }
 
-func (d *Decoder) addCiphertext(connection *Connection, added chunk, thread uint32) {
+func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
 	state := connection.tls
 	if d.sessions.lastByThread == nil {
 		d.sessions = tlsSessions{bySession: map[uint64]*Connection{}, lastByThread: map[uint32]*Connection{}}
 	}
-	d.sessions.lastByThread[thread] = connection
+	d.sessions.lastByThread[added.tag.Thread] = connection
 	switch {
 	case !added.isSent:
 		state.lastReceive, state.unclaimedSize = added.tag, 0

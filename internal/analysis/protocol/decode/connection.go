@@ -17,6 +17,8 @@ type Options struct {
 	Protocol *protocol.Protocol
 	// IsDatagram says that each chunk is one message.
 	IsDatagram bool
+	// FindScript is protocol.Conversation.FindScript.
+	FindScript func(hash string) []byte
 }
 
 // Statistics say how much of a connection was understood.
@@ -37,11 +39,17 @@ type Connection struct {
 	statistics   Statistics
 	sequence     uint64
 	firstSent    []byte // for matchEncryption
+
+	// resumer is the decoder that a gap interrupted, until decoding resumes. See resume.go.
+	resumer                          protocol.Resumer
+	isReceiving, hasOverlappingTurns bool
 }
+
+var errGap = errors.New("the recording has a gap")
 
 // NewConnection returns a Connection that passes each request to handler.
 func NewConnection(options Options, handler protocol.Handler) *Connection {
-	connection := &Connection{conversation: protocol.Conversation{Emit: handler, IsDatagram: options.IsDatagram}}
+	connection := &Connection{conversation: protocol.Conversation{Emit: handler, IsDatagram: options.IsDatagram, FindScript: options.FindScript}}
 	if options.Protocol != nil {
 		connection.selectProtocol(options.Protocol)
 	}
@@ -65,17 +73,11 @@ func (c *Connection) AddReceived(content []byte, tag protocol.Tag) {
 // MarkEndOfStream says that the client has received everything that the server sent.
 func (c *Connection) MarkEndOfStream() { c.conversation.HasServerClosed = true }
 
-// MarkGap says that bytes may be missing here. Open requests end with an unknown outcome,
-// and the rest of a byte stream is opaque, since its message boundaries are lost.
-func (c *Connection) MarkGap() {
-	if !c.conversation.IsDatagram {
-		c.fallBack(errors.New("the recording has a gap"))
-		c.decoder.Finish()
-	}
-}
-
 // Close emits the requests that have no reply. It is the last call.
 func (c *Connection) Close() Statistics {
+	if c.resumer != nil {
+		c.endTurn()
+	}
 	c.fallBack(nil)
 	c.decoder.Finish()
 	c.statistics.UndecodedSize = c.conversation.UndecodedSize
@@ -93,8 +95,18 @@ func (c *Connection) addChunk(stream *protocol.Stream, content []byte, tag proto
 	if len(content) == 0 {
 		return
 	}
+	wasReceiving := c.isReceiving
+	if c.isReceiving = stream == &c.conversation.Received; wasReceiving && !c.isReceiving {
+		c.startTurn()
+	}
 	c.sequence++
 	stream.Append(content, tag, c.sequence)
+	if c.resumer != nil {
+		if c.conversation.Sent.GetSize() == 0 || isOverLimit(stream) { // a notification is a turn by itself
+			c.endTurn()
+		}
+		return
+	}
 	if c.decoder == nil {
 		detected := detectProtocol(&c.conversation, false)
 		if detected == nil {
@@ -103,12 +115,16 @@ func (c *Connection) addChunk(stream *protocol.Stream, content []byte, tag proto
 		c.selectProtocol(detected)
 	}
 	err := c.decoder.Decode()
-	if err == nil && (stream.GetSize() > protocol.MaxBufferedSize || len(stream.GetChunks()) > protocol.MaxBufferedChunkCount) {
+	if err == nil && isOverLimit(stream) {
 		err = fmt.Errorf("open requests exceed %d bytes or %d chunks", protocol.MaxBufferedSize, protocol.MaxBufferedChunkCount)
 	}
 	if err != nil {
 		c.fallBack(err)
 	}
+}
+
+func isOverLimit(stream *protocol.Stream) bool {
+	return stream.GetSize() > protocol.MaxBufferedSize || len(stream.GetChunks()) > protocol.MaxBufferedChunkCount
 }
 
 // fallBack finishes the decoder and passes what it leaves to an opaque one. cause is nil

@@ -42,7 +42,7 @@ func TestUnusualConversations(t *testing.T) {
 		"TLS":                                        {newCapture(">\x16\x03\x01", "<\x16\x03\x03"), "{Protocol:opaque DecodedSize:0 UndecodedSize:6 FallbackReason: IsEncrypted:true}"},
 		"PostgreSQL with TLS":                        {newCapture(">\x00\x00\x00\x08\x04\xd2\x16\x2f", "<S", ">\x16\x03\x01"), "FallbackReason:the connection is encrypted IsEncrypted:true}"},
 		"HTTP pipeline": {newCapture(">GET /a HTTP/1.1\r\nHost: A.test:80\r\n\r\nPUT /b HTTP/1.1\r\nContent-Length: 1\r\n\r\nx", "<HTTP/1.1 200 OK\r\nAge: 5\r\nContent-Length: 1\r\n\r\n7HTTP/1.1 504 Timeout\r\nContent-Length: 0\r\n\r\n"),
-			"    read a.test:/a \"7\" may_be_stale\n1-1 2-2 unknown: PUT /b x -> 504\n    write /b \"x\"\n"},
+			"    read a.test:/a \"7\" may_be_stale\n    read a.test:/a/* may_be_stale\n1-1 2-2 unknown: PUT /b x -> 504\n    write /b \"x\"\n"},
 		"HTTP body until close":           {newCapture(">GET /a HTTP/1.0\n\n", "<HTTP/1.0 200 OK\n\nu", "<p\n"), "1-1 2-3 acknowledged: GET /a -> 200 up\n    read /a \"up\"\n"},
 		"HTTP truncated body":             {newCapture(">GET /a HTTP/1.1\r\n\r\n", "<HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nup"), "read /a exists\n"},
 		"HTTP merge patch":                {newCapture(">PATCH /a HTTP/1.1\r\nContent-Length: 22\r\n\r\n"+`{"a":{"x":1},"b":null}`, "<"+noContent), "    write /a[a]\n    write /a[b]\n"},

@@ -44,7 +44,7 @@ func (e *http2Endpoint) writeMessage(streamID uint32, message string) {
 }
 
 func (e *http2Endpoint) startCall(streamID uint32, method, request string) {
-	e.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, streamID, e.encodeFields(":path", method)...)
+	e.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, streamID, e.encodeFields(":path", method, "content-type", "application/grpc")...)
 	e.writeMessage(streamID, request)
 }
 
@@ -84,7 +84,7 @@ func TestGRPCFraming(t *testing.T) {
 			server.writeMessage(1, putReply)
 		}, acknowledgedPut},
 		"padding, priority and continuation": {func(client, server *http2Endpoint) {
-			block := client.encodeFields(":path", put, "te", "trailers")
+			block := client.encodeFields(":path", put, "content-type", "application/grpc", "te", "trailers")
 			client.writeFrame(http2.FrameHeaders, http2.FlagHeadersPadded|http2.FlagHeadersPriority, 3, slices.Concat([]byte{1, 0, 0, 0, 0, 0}, block[:3], []byte{0})...)
 			client.writeFrame(http2.FrameContinuation, http2.FlagContinuationEndHeaders, 3, block[3:]...)
 			client.writeFrame(http2.FrameData, http2.FlagDataPadded, 3, []byte("\x02\x00\x00\x00\x00\x03"+putRequest+"\x00\x00")...)

@@ -12,66 +12,24 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/grpc"
-	"reprise/internal/analysis/protocol/http1"
+	"reprise/internal/analysis/protocol/rest"
 )
 
-// HTTPProtocol is HTTP/1.1 that also understands the gateway's paths, since a client
-// often starts its connection with another request, such as GET /version.
-var HTTPProtocol = http1.NewProtocol(gateway{})
+// Gateway interprets the JSON encoding, and Service the gRPC encoding.
+var (
+	Gateway rest.API     = gateway{}
+	Service grpc.Service = service{}
+)
 
-// Protocol is etcd in either encoding.
-var Protocol = protocol.Protocol{Name: "etcd", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: HTTPProtocol.CompareReplies}
+// IsMethod reports whether the path of a gRPC call names one of etcd's methods.
+func IsMethod(methodPath string) bool { return getMethodName(methodPath) != methodPath }
 
-func detectProtocol(conversation *protocol.Conversation) protocol.Match {
-	sent := conversation.Sent.GetBytes()
-	if conversation.IsDatagram {
-		return protocol.MatchNo
-	}
-	if match := protocol.MatchPrefix(sent, grpc.Preface); match != protocol.MatchNo {
-		// An HTTP/2 server may send its settings first, so nothing sent is still undecided.
-		method, isDecided := grpc.FindFirstMethod(sent[min(len(sent), len(grpc.Preface)):])
-		switch {
-		case !isDecided:
-			return protocol.MatchUndecided
-		case getMethodName(method) != method:
-			return protocol.MatchYes
-		}
-	}
-	match := protocol.MatchNo
+// MatchGatewayRequest reports whether content starts with an HTTP/1.1 request to the gateway.
+func MatchGatewayRequest(content []byte) (match protocol.Match) {
 	for _, service := range [...]string{"kv/", "watch ", "lease/", "lock/", "auth/"} {
-		match = max(match, protocol.MatchPrefix(sent, "POST /v3/"+service))
+		match = max(match, protocol.MatchPrefix(content, "POST /v3/"+service))
 	}
 	return match
-}
-
-// decoder selects the encoding by the first bytes, for a port that is configured as etcd.
-type decoder struct {
-	conversation *protocol.Conversation
-	selected     protocol.Decoder
-}
-
-func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
-	return &decoder{conversation: conversation}
-}
-
-func (d *decoder) Decode() error {
-	if d.selected == nil {
-		switch protocol.MatchPrefix(d.conversation.Sent.GetBytes(), grpc.Preface) {
-		case protocol.MatchUndecided:
-			return nil
-		case protocol.MatchYes:
-			d.selected = grpc.NewDecoder(d.conversation, service{})
-		case protocol.MatchNo:
-			d.selected = HTTPProtocol.NewDecoder(d.conversation)
-		}
-	}
-	return d.selected.Decode()
-}
-
-func (d *decoder) Finish() {
-	if d.selected != nil {
-		d.selected.Finish()
-	}
 }
 
 // service is the gRPC encoding.
@@ -139,6 +97,14 @@ func findGatewayMethod(request *http.Request) string {
 		return methodLeaseRevoke
 	case "lease/keepalive":
 		return methodLeaseKeepAlive
+	case "lease/timetolive", "kv/lease/timetolive":
+		return methodLeaseTimeToLive
+	case "maintenance/status":
+		return methodStatus
+	case "cluster/member/list":
+		return methodMemberList
+	case "kv/compaction":
+		return methodCompact
 	case "lock/lock":
 		return methodLock
 	case "lock/unlock":
@@ -171,7 +137,7 @@ func parseJSONMessages(body []byte) (messages []message) {
 	}
 }
 
-func (gateway) InterpretExchange(exchange *http1.Exchange, request *protocol.Request) {
+func (gateway) InterpretExchange(exchange *rest.Exchange, request *protocol.Request) {
 	requests := parseJSONMessages(exchange.RequestBody)
 	if request.IsOpaque = len(requests) == 0; request.IsOpaque {
 		return

@@ -1,24 +1,35 @@
 package etcd
 
+import (
+	"strconv"
+
+	"reprise/internal/analysis/protocol"
+)
+
 // The methods that are interpreted, by their gRPC names.
 const (
-	methodRange          = "Range"
-	methodPut            = "Put"
-	methodDeleteRange    = "DeleteRange"
-	methodTransaction    = "Txn"
-	methodWatch          = "Watch"
-	methodLeaseGrant     = "LeaseGrant"
-	methodLeaseRevoke    = "LeaseRevoke"
-	methodLeaseKeepAlive = "LeaseKeepAlive"
-	methodLock           = "Lock"
-	methodUnlock         = "Unlock"
-	methodAuthenticate   = "Authenticate"
+	methodRange           = "Range"
+	methodPut             = "Put"
+	methodDeleteRange     = "DeleteRange"
+	methodTransaction     = "Txn"
+	methodWatch           = "Watch"
+	methodLeaseGrant      = "LeaseGrant"
+	methodLeaseRevoke     = "LeaseRevoke"
+	methodLeaseKeepAlive  = "LeaseKeepAlive"
+	methodLock            = "Lock"
+	methodUnlock          = "Unlock"
+	methodLeaseTimeToLive = "LeaseTimeToLive"
+	methodStatus          = "Status"
+	methodMemberList      = "MemberList"
+	methodCompact         = "Compact"
+	methodAuthenticate    = "Authenticate"
 )
 
 // The fields that are read, each named after its message.
 var (
-	responseHeader = field{1, "header"}
-	headerRevision = field{3, "revision"}
+	responseHeader  = field{1, "header"}
+	headerClusterID = field{1, "cluster_id"}
+	headerRevision  = field{3, "revision"}
 
 	// Range, put, delete, watch and unlock requests, and KeyValue, all start with the key.
 	commonKey      = field{1, "key"}
@@ -90,14 +101,28 @@ const allWatchesID = -1
 
 // Values of enumerations.
 const (
-	resultEqual = 0
-	eventDelete = 1
+	resultEqual    = 0
+	resultGreater  = 1
+	resultNotEqual = 3
+	eventDelete    = 1
 
 	targetVersion  = 0
 	targetCreate   = 1
 	targetRevision = 2
 	targetValue    = 3
 )
+
+// defaultClusterID is that of every server that was started without a name and peer addresses.
+const defaultClusterID = 0xcdf818194e3a8c32
+
+// findServer returns nil if the response does not identify its cluster.
+func findServer(response message) *protocol.Server {
+	header, _ := findMessage(response, responseHeader)
+	if id := uint64(header.getInteger(headerClusterID)); id != 0 && id != defaultClusterID {
+		return &protocol.Server{ID: strconv.FormatUint(id, 16)}
+	}
+	return nil
+}
 
 func getRevision(response message) int64 {
 	header, _ := findMessage(response, responseHeader)

@@ -115,6 +115,9 @@ func (m jsonMessage) getInteger(f field, valueNames ...string) (number int64) {
 		if index := slices.Index(valueNames, found); index >= 0 {
 			return int64(index)
 		}
+		if unsigned, err := strconv.ParseUint(found, 10, 64); err == nil {
+			return int64(unsigned)
+		}
 		number, _ = strconv.ParseInt(found, 10, 64)
 	}
 	return number

@@ -33,7 +33,7 @@ func interpretCall(method string, sent message, responses []message, errorText s
 	case method == methodWatch:
 		call.interpretWatch(sent, responses, request.IsNotification)
 	case len(responses) > 0:
-		call.revision = getRevision(responses[0])
+		call.revision, request.Server = getRevision(responses[0]), findServer(responses[0])
 		call.interpretMethod(method, sent, responses[0])
 	default:
 		call.interpretMethod(method, sent, nil)
@@ -91,30 +91,49 @@ func (c *interpreter) interpretMethod(method string, sent, response message) {
 		if response != nil {
 			c.addLeaseOperation(protocol.KindWrite, response.getInteger(leaseGrantedID), true)
 		}
-	case methodLeaseRevoke: // the keys that it deletes were written with Expires
+	case methodLeaseRevoke: // the request does not name the keys that it deletes
 		c.addLeaseOperation(protocol.KindDelete, sent.getInteger(leaseRequestID), false)
+		c.addOperation(protocol.Operation{Kind: protocol.KindDelete, Value: protocol.NewExistence(false), StoreRevision: c.revision, IsUncertain: true})
 	case methodLock:
 		c.addOperation(protocol.Operation{Kind: protocol.KindLock, Namespace: []byte(lockNamespace), Key: sent.getBytes(lockName), Expires: true})
 	case methodUnlock: // the key is the lock's name, a slash and the lease
 		key := sent.getBytes(commonKey)
 		c.addOperation(protocol.Operation{Kind: protocol.KindUnlock, Namespace: []byte(lockNamespace), Key: key[:max(bytes.LastIndexByte(key, '/'), 0)]})
-	case methodLeaseKeepAlive, methodAuthenticate:
+	case methodLeaseKeepAlive, methodLeaseTimeToLive:
+		c.addOperation(protocol.Operation{Kind: protocol.KindRead, Namespace: []byte(leaseNamespace), Key: fmt.Appendf(nil, "%x", sent.getInteger(leaseRequestID))})
+	case methodAuthenticate, methodStatus, methodMemberList, methodCompact:
 	default:
 		c.isOpaque = true
 	}
 }
 
-// getTarget returns the key of a request, or nil, which covers every key, for a range.
-func getTarget(sent message, key, rangeEnd field) []byte {
-	if len(sent.getBytes(rangeEnd)) > 0 {
-		return nil
+// newOperation returns an operation on the key of a request, or on its range.
+func newOperation(kind protocol.Kind, sent message, key, rangeEnd field) protocol.Operation {
+	const noBound = "\x00"
+	operation, end := protocol.Operation{Kind: kind, Key: sent.getBytes(key)}, sent.getBytes(rangeEnd)
+	switch last := len(end) - 1; {
+	case len(end) == 0:
+	case string(end) == noBound && string(operation.Key) == noBound:
+		operation.Key = nil
+	case string(end) == noBound:
+		operation.Extent = protocol.ExtentRange
+	case len(operation.Key) == len(end) && bytes.HasPrefix(operation.Key, end[:last]) && int(operation.Key[last])+1 == int(end[last]):
+		operation.Extent = protocol.ExtentPrefix
+	default:
+		operation.Extent, operation.KeyEnd = protocol.ExtentRange, end
 	}
-	return sent.getBytes(key)
+	return operation
+}
+
+// narrowOperation returns operation for one key of its footprint.
+func narrowOperation(operation protocol.Operation, keyValue message) protocol.Operation {
+	operation.Extent, operation.Key, operation.KeyEnd = protocol.ExtentKey, keyValue.getBytes(commonKey), nil
+	return operation
 }
 
 func (c *interpreter) interpretRange(sent, response message) {
-	read := protocol.Operation{Kind: protocol.KindRead, Key: getTarget(sent, commonKey, commonRangeEnd), StoreRevision: c.revision,
-		MayBeStale: sent.getInteger(rangeSerializable) != 0}
+	read := newOperation(protocol.KindRead, sent, commonKey, commonRangeEnd)
+	read.StoreRevision, read.MayBeStale = c.revision, sent.getInteger(rangeSerializable) != 0
 	if sent.getInteger(rangeRevision) > 0 {
 		read.MayBeStale, read.StoreRevision = true, 0
 	}
@@ -123,7 +142,7 @@ func (c *interpreter) interpretRange(sent, response message) {
 		return
 	}
 	keyValues := response.listMessages(rangeKeyValues)
-	if read.Key == nil {
+	if read.IsWide() {
 		c.addOperation(read) // stands for the keys that were absent
 	} else if len(keyValues) == 0 {
 		read.Value = protocol.NewExistence(response.getInteger(rangeCount) > 0)
@@ -131,7 +150,8 @@ func (c *interpreter) interpretRange(sent, response message) {
 	}
 	hasValues := sent.getInteger(rangeKeysOnly) == 0
 	for _, keyValue := range keyValues {
-		read.Key, read.Revision = keyValue.getBytes(commonKey), keyValue.getInteger(keyValueRevision)
+		read = narrowOperation(read, keyValue)
+		read.Revision = keyValue.getInteger(keyValueRevision)
 		read.Value, read.Expires = protocol.NewExistence(true), keyValue.getInteger(keyValueLease) != 0
 		if hasValues {
 			read.Value = protocol.NewValue(keyValue.getBytes(keyValueValue))
@@ -165,30 +185,29 @@ func (c *interpreter) interpretPut(sent, response message) {
 }
 
 func (c *interpreter) interpretDelete(sent, response message) {
-	key, absent := getTarget(sent, commonKey, commonRangeEnd), protocol.NewExistence(false)
-	// A range does not delete every key that its target covers.
-	deletion := protocol.Operation{Kind: protocol.KindDelete, Key: key, Value: absent, Revision: c.revision, StoreRevision: c.revision, IsUncertain: key == nil}
+	read := newOperation(protocol.KindRead, sent, commonKey, commonRangeEnd)
+	read.StoreRevision = c.revision
+	deletion := read
+	deletion.Kind, deletion.Value, deletion.Revision = protocol.KindDelete, protocol.NewExistence(false), c.revision
 	if response == nil {
 		c.addOperation(deletion)
 		return
 	}
-	if response.getInteger(deleteCount) == 0 {
-		read := protocol.Operation{Kind: protocol.KindRead, Key: key, StoreRevision: c.revision}
-		if key != nil {
-			read.Value = absent
-		}
-		c.addOperation(read)
-		return
-	}
 	removed := response.listMessages(deleteRemoved)
-	if len(removed) == 0 {
-		if key != nil {
+	switch isWide := read.IsWide(); {
+	case response.getInteger(deleteCount) == 0 && !isWide:
+		read.Value = deletion.Value
+		c.addOperation(read)
+	case response.getInteger(deleteCount) == 0, len(removed) > 0 && isWide:
+		c.addOperation(read) // stands for the keys that were absent
+	case len(removed) == 0:
+		if !isWide {
 			deletion.Previous = protocol.NewExistence(true)
 		}
 		c.addOperation(deletion)
 	}
 	for _, keyValue := range removed {
-		deletion.Key, deletion.IsUncertain = keyValue.getBytes(commonKey), false
+		deletion = narrowOperation(deletion, keyValue)
 		setPrevious(&deletion, keyValue)
 		c.addOperation(deletion)
 	}
@@ -196,7 +215,7 @@ func (c *interpreter) interpretDelete(sent, response message) {
 
 func (c *interpreter) interpretWatch(sent message, responses []message, isNotification bool) {
 	if creation, isFound := findMessage(sent, watchCreateRequest); isFound && !isNotification {
-		c.addOperation(protocol.Operation{Kind: protocol.KindSubscribe, Key: getTarget(creation, commonKey, commonRangeEnd)})
+		c.addOperation(newOperation(protocol.KindSubscribe, creation, commonKey, commonRangeEnd))
 	}
 	for _, response := range responses {
 		for _, watchEvent := range response.listMessages(watchEvents) {

@@ -10,6 +10,9 @@ func (c *interpreter) interpretTransaction(sent, response message) {
 	defer func() { c.depth-- }()
 	start := len(c.operations)
 	if response == nil { // either branch may have run
+		for _, comparison := range sent.listMessages(transactionCompare) {
+			c.addOperation(newOperation(protocol.KindRead, comparison, compareKey, compareRangeEnd))
+		}
 		c.interpretSteps(append(sent.listMessages(transactionSuccess), sent.listMessages(transactionFailure)...), nil)
 		for index := start; index < len(c.operations); index++ {
 			c.operations[index].IsUncertain = c.operations[index].Kind.IsMutation()
@@ -21,10 +24,22 @@ func (c *interpreter) interpretTransaction(sent, response message) {
 		branch = transactionSuccess
 	}
 	readIndexes, mayBeStale := map[string]int{}, c.depth == 1 && isSerializable(sent)
-	for _, comparison := range sent.listMessages(transactionCompare) {
-		read := protocol.Operation{Kind: protocol.KindRead, Key: getTarget(comparison, compareKey, compareRangeEnd), StoreRevision: c.revision, MayBeStale: mayBeStale}
-		if hasSucceeded && read.Key != nil && setObservedState(&read, comparison) {
+	comparisons := sent.listMessages(transactionCompare)
+	for _, comparison := range comparisons {
+		read := newOperation(protocol.KindRead, comparison, compareKey, compareRangeEnd)
+		read.StoreRevision, read.MayBeStale = c.revision, mayBeStale
+		// Of several comparisons, the response does not say which failed.
+		if !read.IsWide() && (hasSucceeded || len(comparisons) == 1) && setObservedState(&read, comparison, hasSucceeded) {
 			readIndexes[string(read.Key)] = len(c.operations)
+		}
+		if !hasSucceeded {
+			// If its only comparison failed, the key did not have the state that success would have shown.
+			if expected := (protocol.Operation{}); len(comparisons) == 1 && !read.IsWide() && read.Value.State == protocol.StateUnknown && setObservedState(&expected, comparison, true) {
+				if read.PreviousRevision = expected.Revision; expected.Value.State == protocol.StateKnown {
+					read.Previous = expected.Value
+				}
+			}
+			read.Rejection = protocol.RejectionCondition
 		}
 		c.addOperation(read)
 	}
@@ -48,21 +63,33 @@ func isSerializable(sent message) bool {
 	return true
 }
 
-// setObservedState sets what a comparison that held says about its key, and reports whether it says anything.
-func setObservedState(read *protocol.Operation, comparison message) bool {
-	if comparison.getInteger(compareResult, "EQUAL", "GREATER", "LESS", "NOT_EQUAL") != resultEqual {
+// setObservedState sets what the result of a comparison says about its key, and reports whether it says anything.
+func setObservedState(read *protocol.Operation, comparison message, hasHeld bool) bool {
+	relation := comparison.getInteger(compareResult, "EQUAL", "GREATER", "LESS", "NOT_EQUAL")
+	isEqual := hasHeld && relation == resultEqual || !hasHeld && relation == resultNotEqual
+	target := comparison.getInteger(compareTarget, "VERSION", "CREATE", "MOD", "VALUE", "LEASE")
+	if target == targetValue { // every comparison with the value of an absent key fails
+		if hasHeld && isEqual {
+			read.Value = protocol.NewValue(comparison.getBytes(compareValue))
+		} else if hasHeld {
+			read.Value = protocol.NewExistence(true)
+		}
+		return hasHeld
+	}
+	if target < targetVersion || target > targetRevision {
 		return false
 	}
-	switch comparison.getInteger(compareTarget, "VERSION", "CREATE", "MOD", "VALUE", "LEASE") {
-	case targetVersion:
-		read.Value = protocol.NewExistence(comparison.getInteger(compareVersion) != 0)
-	case targetCreate:
-		read.Value = protocol.NewExistence(comparison.getInteger(compareCreateRevision) != 0)
-	case targetRevision:
-		read.Revision = comparison.getInteger(compareRevision)
-		read.Value = protocol.NewExistence(read.Revision != 0)
-	case targetValue:
-		read.Value = protocol.NewValue(comparison.getBytes(compareValue))
+	// The version and the revisions of an absent key are 0.
+	switch operand := comparison.getInteger([...]field{compareVersion, compareCreateRevision, compareRevision}[target]); {
+	case isEqual:
+		if read.Value = protocol.NewExistence(operand != 0); target == targetRevision {
+			read.Revision = operand
+		}
+	case operand != 0:
+	case relation == resultGreater:
+		read.Value = protocol.NewExistence(hasHeld)
+	case relation == resultEqual || relation == resultNotEqual:
+		read.Value = protocol.NewExistence(true)
 	}
 	return read.Value.State != protocol.StateUnknown
 }

@@ -1,16 +1,18 @@
-// Package grpc splits an HTTP/2 connection into gRPC messages and pairs them. A Service gives
-// them meaning. On each stream, a response answers the oldest open request message that the
+// Package grpc splits an HTTP/2 stream into gRPC messages and pairs them. A Service gives
+// them meaning. A response answers the oldest open request message that the
 // Service accepts for it. If there is none, it is a notification.
 package grpc
 
 import (
+	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"maps"
+	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/http2"
 )
 
 // Exchange is a pair of encoded messages. Either is nil if it is missing or compressed.
@@ -31,8 +33,8 @@ type Service interface {
 
 const (
 	messageHeaderSize = 5 // compression flag and big-endian length
-	// itemOverhead is charged against protocol.MaxBufferedSize for each open stream and request.
-	itemOverhead = 256
+	// requestOverhead is charged for each open request besides its content.
+	requestOverhead = 256
 )
 
 // message is a gRPC message, or the start of one.
@@ -71,141 +73,58 @@ func (m *message) addData(data []byte, position *protocol.Message, handle func(m
 
 // call is one HTTP/2 stream.
 type call struct {
-	method                          string
+	conversation                    *protocol.Conversation
+	service                         Service
+	header                          http.Header
 	partialRequest, partialResponse message
 	openRequests                    []message
+	openSize                        int
 	firstSend                       protocol.Message // its Tags are those of notifications
+	isDone                          bool
 }
 
-type decoder struct {
-	conversation                 *protocol.Conversation
-	service                      Service
-	sentHeaders, receivedHeaders *headerDecoder
-	calls                        map[uint32]*call
-	lastStreamID                 uint32
-	heldSize                     int
+// IsCall reports whether the header of an HTTP/2 request starts a gRPC call.
+func IsCall(header http.Header) bool {
+	contentType := header.Get("Content-Type")
+	return strings.HasPrefix(contentType, "application/grpc") && !strings.HasPrefix(contentType, "application/grpc-web")
 }
 
-// NewDecoder returns a decoder for a conversation that starts with the Preface.
-func NewDecoder(conversation *protocol.Conversation, service Service) protocol.Decoder {
-	return &decoder{conversation: conversation, service: service, calls: map[uint32]*call{},
-		sentHeaders: newHeaderDecoder(), receivedHeaders: newHeaderDecoder()}
+// NewCall returns the stream of a request for which IsCall holds.
+func NewCall(conversation *protocol.Conversation, service Service, header http.Header) http2.Stream {
+	return &call{conversation: conversation, service: service, header: header}
 }
 
-func (d *decoder) Decode() error {
-	if sent := &d.conversation.Sent; sent.GetOffset() == 0 {
-		switch protocol.MatchPrefix(sent.GetBytes(), Preface) {
-		case protocol.MatchNo:
-			return errors.New("the connection does not start with the HTTP/2 preface")
-		case protocol.MatchUndecided:
-			return nil
-		case protocol.MatchYes:
-			sent.Consume(len(Preface), new(protocol.Message))
+func (c *call) GetHeldSize() int {
+	return c.openSize + len(c.partialRequest.content) + len(c.partialResponse.content)
+}
+
+func (c *call) IsDone() bool { return c.isDone }
+
+func (c *call) AwaitsRequest() bool { return !c.firstSend.IsPresent() }
+
+func (c *call) AddSent(part *http2.Part) {
+	c.partialRequest.addData(part.Data, &part.Position, func(request message) {
+		if !c.firstSend.IsPresent() {
+			c.firstSend = request.position
 		}
-	}
-	// Frames are handled in the order in which they were completed, since a reset ends a call.
-	for d.heldSize <= protocol.MaxBufferedSize {
-		sentFrame, sentErr := parseFrame(d.conversation.Sent.GetBytes())
-		receivedFrame, receivedErr := parseFrame(d.conversation.Received.GetBytes())
-		err := errors.Join(sentErr, receivedErr)
-		switch {
-		case err != nil:
-		case receivedFrame.size > 0 && !d.precedesRequest(&receivedFrame) && (sentFrame.size == 0 || d.isReceivedFirst()):
-			err = d.handleReceivedFrame(&receivedFrame)
-		case sentFrame.size > 0:
-			err = d.handleSentFrame(&sentFrame)
-		default:
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("open gRPC calls exceed %d bytes", protocol.MaxBufferedSize)
+		c.openRequests, c.openSize = append(c.openRequests, request), c.openSize+requestOverhead+len(request.content)
+	})
 }
 
-func (d *decoder) isReceivedFirst() bool {
-	return d.conversation.Received.GetChunks()[0].Sequence < d.conversation.Sent.GetChunks()[0].Sequence
-}
-
-// precedesRequest reports whether a received frame was recorded before the exit of the send that it answers.
-func (d *decoder) precedesRequest(received *frame) bool {
-	if received.kind != frameData && received.kind != frameHeaders && received.kind != frameResetStream {
-		return false // a PRIORITY or unknown frame may name a stream that is never opened
+func (c *call) AddReceived(part *http2.Part) {
+	c.partialResponse.addData(part.Data, &part.Position, func(response message) {
+		c.emitRequest(slices.IndexFunc(c.openRequests, func(request message) bool {
+			return c.service.IsAnswer(Exchange{Method: c.header.Get(":path"), Request: request.getPayload(), Response: response.getPayload()})
+		}), response, protocol.OutcomeAcknowledged)
+	})
+	switch encoded := part.Header.Get("Grpc-Message"); {
+	case !part.EndsStream:
+	case part.Header == nil: // such as the error page of a proxy
+		c.End(part.Position, "a response without a gRPC status", protocol.OutcomeUnknown)
+	default:
+		decoded, _ := url.PathUnescape(encoded) // an invalid value stays encoded
+		c.End(part.Position, cmp.Or(decoded, encoded), getErrorOutcome(part.Header.Get("Grpc-Status")))
 	}
-	current := d.calls[received.streamID]
-	return received.streamID > d.lastStreamID || current != nil && received.kind == frameData && !current.firstSend.IsPresent()
-}
-
-func (d *decoder) Finish() { d.endCallsAfter(0, message{}, protocol.OutcomeUnknown) }
-
-func (d *decoder) endCallsAfter(lastStreamID uint32, end message, outcome protocol.Outcome) {
-	for _, streamID := range slices.Sorted(maps.Keys(d.calls)) {
-		if streamID > lastStreamID {
-			d.endCall(streamID, end, outcome)
-		}
-	}
-}
-
-func (d *decoder) handleSentFrame(next *frame) error {
-	block, err := d.sentHeaders.addFrame(next)
-	if err != nil {
-		return err
-	}
-	var position protocol.Message
-	d.conversation.Sent.Consume(next.size, &position)
-	current := d.calls[next.streamID]
-	switch {
-	case block != nil && next.streamID > d.lastStreamID:
-		d.calls[next.streamID], d.lastStreamID = &call{method: block.path}, next.streamID
-		d.heldSize += itemOverhead + len(block.path)
-	case current == nil:
-	case next.kind == frameResetStream:
-		d.endCall(next.streamID, message{}, protocol.OutcomeUnknown)
-	case next.kind == frameData:
-		d.heldSize += len(next.payload)
-		current.partialRequest.addData(next.payload, &position, func(request message) {
-			if !current.firstSend.IsPresent() {
-				current.firstSend = request.position
-			}
-			current.openRequests = append(current.openRequests, request)
-			d.heldSize += itemOverhead
-		})
-	}
-	return nil
-}
-
-func (d *decoder) handleReceivedFrame(next *frame) error {
-	block, err := d.receivedHeaders.addFrame(next)
-	if err != nil {
-		return err
-	}
-	var frameMessage, position protocol.Message
-	d.conversation.Received.Consume(next.size, &frameMessage)
-	position.Extend(&frameMessage)
-	switch current := d.calls[next.streamID]; {
-	case next.kind == frameGoAway:
-		d.endCallsAfter(next.getFirstWord()&streamIDMask, message{position: position, errorText: "GOAWAY"}, protocol.OutcomeFailed)
-	case current == nil:
-	case block != nil && block.endsStream:
-		d.endCall(next.streamID, message{position: position, errorText: block.errorText}, getErrorOutcome(block.status))
-	case next.kind == frameResetStream && next.getFirstWord() == codeRefusedStream:
-		d.endCall(next.streamID, message{position: position, errorText: "REFUSED_STREAM"}, protocol.OutcomeFailed)
-	case next.kind == frameResetStream:
-		d.endCall(next.streamID, message{position: position, errorText: fmt.Sprint("RST_STREAM ", next.getFirstWord())}, protocol.OutcomeUnknown)
-	case next.kind == frameData:
-		d.heldSize += len(next.payload)
-		current.partialResponse.addData(next.payload, &position, func(response message) {
-			d.heldSize -= len(response.content)
-			d.emitRequest(current, slices.IndexFunc(current.openRequests, func(request message) bool {
-				return d.service.IsAnswer(Exchange{Method: current.method, Request: request.getPayload(), Response: response.getPayload()})
-			}), response, protocol.OutcomeAcknowledged)
-		})
-		if next.flags&flagEndStream != 0 { // such as the error page of a proxy
-			d.endCall(next.streamID, message{position: position, errorText: "a response without a gRPC status"}, protocol.OutcomeUnknown)
-		}
-	}
-	return nil
 }
 
 // getErrorOutcome takes the grpc-status that ended a call before a request was answered.
@@ -222,33 +141,29 @@ func getErrorOutcome(status string) protocol.Outcome {
 	}
 }
 
-func (d *decoder) endCall(streamID uint32, end message, outcome protocol.Outcome) {
-	current := d.calls[streamID]
-	for len(current.openRequests) > 0 {
-		d.emitRequest(current, 0, end, outcome)
+func (c *call) End(position protocol.Message, reason string, outcome protocol.Outcome) {
+	for len(c.openRequests) > 0 {
+		c.emitRequest(0, message{position: position, errorText: reason}, outcome)
 	}
-	partialSize := len(current.partialRequest.content) + len(current.partialResponse.content)
-	d.conversation.UndecodedSize += int64(partialSize)
-	d.heldSize -= itemOverhead + len(current.method) + partialSize
-	delete(d.calls, streamID)
+	c.conversation.UndecodedSize += int64(len(c.partialRequest.content) + len(c.partialResponse.content))
+	c.isDone = true
 }
 
 // emitRequest takes an index into openRequests, or -1 for a notification.
-func (d *decoder) emitRequest(current *call, requestIndex int, response message, outcome protocol.Outcome) {
-	sent := message{position: protocol.Message{First: current.firstSend.First, Last: current.firstSend.Last}}
+func (c *call) emitRequest(requestIndex int, response message, outcome protocol.Outcome) {
+	sent := message{position: protocol.Message{First: c.firstSend.First, Last: c.firstSend.Last}}
 	if requestIndex >= 0 {
-		sent = current.openRequests[requestIndex]
-		copy(current.openRequests[1:], current.openRequests[:requestIndex]) // the index is usually 0
-		current.openRequests = current.openRequests[1:]
-		d.heldSize -= itemOverhead + len(sent.content)
+		sent = c.openRequests[requestIndex]
+		copy(c.openRequests[1:], c.openRequests[:requestIndex]) // the index is usually 0
+		c.openRequests, c.openSize = c.openRequests[1:], c.openSize-requestOverhead-len(sent.content)
 	}
 	request := protocol.Request{Send: sent.position, Reply: response.position, Outcome: outcome, IsNotification: requestIndex < 0}
-	d.service.InterpretCall(Exchange{current.method, sent.getPayload(), response.getPayload(), response.errorText}, &request)
+	c.service.InterpretCall(Exchange{c.header.Get(":path"), sent.getPayload(), response.getPayload(), response.errorText}, &request)
 	isCompressed := sent.content != nil && sent.getPayload() == nil || response.content != nil && response.getPayload() == nil
 	if request.IsOpaque || isCompressed {
-		d.conversation.UndecodedSize += int64(len(sent.content) + len(response.content))
-		d.conversation.EmitOpaque(&request)
+		c.conversation.UndecodedSize += int64(len(sent.content) + len(response.content))
+		c.conversation.EmitOpaque(&request)
 		return
 	}
-	d.conversation.Emit(&request)
+	c.conversation.Emit(&request)
 }

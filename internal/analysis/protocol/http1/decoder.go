@@ -1,5 +1,5 @@
-// Package http1 decodes HTTP/1.0 and HTTP/1.1, with keep-alive, pipelining and chunked bodies.
-// An API gives meaning to the requests that it recognizes; the others are read as REST.
+// Package http1 frames HTTP/1.0 and HTTP/1.1, with keep-alive, pipelining, chunked bodies and
+// responses that arrive before the end of their request. Package rest gives the exchanges their meaning.
 package http1
 
 import (
@@ -9,46 +9,24 @@ import (
 	"strings"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/rest"
 )
 
-// Exchange is a request and its response. A body is nil if it is incomplete or in an unknown encoding.
-type Exchange struct {
-	Request                   *http.Request
-	Response                  *http.Response // nil if there is none
-	RequestBody, ResponseBody []byte
+// Upgrader returns the decoder of a connection that has switched to HTTP/2. The server
+// answers the exchange, which was sent at send, in that protocol.
+type Upgrader func(conversation *protocol.Conversation, exchange rest.Exchange, send protocol.Message) protocol.Decoder
+
+// NewDecoder returns a decoder that prefers api to REST.
+func NewDecoder(conversation *protocol.Conversation, api rest.API, upgrade Upgrader) protocol.Decoder {
+	return &decoder{conversation: conversation, api: api, upgrade: upgrade}
 }
 
-// API interprets the exchanges of one kind of service.
-type API interface {
-	// MatchRequest reports whether the request belongs to the API, and whether its response
-	// is a stream of lines. The first line is then the reply, and the others are notifications.
-	MatchRequest(request *http.Request) (isMatch, isStreaming bool)
-	// InterpretExchange sets Operations, and may change Outcome, IsBlocking, IsOpaque and Summarize.
-	InterpretExchange(exchange *Exchange, request *protocol.Request)
-	// NormalizeBody removes from a response body what differs between equivalent servers.
-	NormalizeBody(body []byte) []byte
-}
-
-// NewProtocol returns HTTP with one API besides REST.
-func NewProtocol(api API) protocol.Protocol {
-	return protocol.Protocol{
-		Name:   "http",
-		Detect: detectProtocol,
-		NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
-			return &decoder{conversation: conversation, api: api}
-		},
-		CompareReplies: func(request, recorded, actual []byte) bool {
-			return formatForComparison(api, request, recorded) == formatForComparison(api, request, actual)
-		},
-	}
-}
-
-func detectProtocol(conversation *protocol.Conversation) protocol.Match {
-	sent := conversation.Sent.GetBytes()
-	if conversation.IsDatagram || len(sent) == 0 || sent[0] < 'A' || sent[0] > 'Z' {
+// MatchRequestLine reports whether content starts with a request.
+func MatchRequestLine(content []byte) protocol.Match {
+	if len(content) == 0 || content[0] < 'A' || content[0] > 'Z' {
 		return protocol.MatchNo
 	}
-	line, _, isComplete := bytes.Cut(sent, []byte("\n"))
+	line, _, isComplete := bytes.Cut(content, []byte("\n"))
 	if !isComplete {
 		return protocol.MatchUndecided
 	}
@@ -58,68 +36,71 @@ func detectProtocol(conversation *protocol.Conversation) protocol.Match {
 	return protocol.MatchNo
 }
 
-func selectAPI(api API, request *http.Request) (selected API, isStreaming bool) {
-	if isMatch, isStreaming := api.MatchRequest(request); isMatch {
-		return api, isStreaming
-	}
-	return restAPI{}, false
-}
-
-// formatForComparison keeps the status and the body. Headers hold dates and server names.
-func formatForComparison(api API, request, response []byte) string {
-	var exchange Exchange
+// ParseExchange parses a whole request and its response. It reports whether both have a valid header.
+// A body in an unknown encoding stays encoded.
+func ParseExchange(request, response []byte) (exchange rest.Exchange, isValid bool) {
 	var requestScanner, responseScanner messageScanner
 	if requestScanner.scanRequest(request, &exchange.Request) != nil || exchange.Request == nil ||
 		responseScanner.scanResponse(response, &exchange) != nil || exchange.Response == nil {
-		return string(response)
+		return exchange, false
 	}
-	body := responseScanner.decodeBody(exchange.Response.Header)
-	if body == nil {
-		body = responseScanner.body
+	exchange.RequestBody = requestScanner.decodeBody(exchange.Request.Header)
+	if exchange.ResponseBody = responseScanner.decodeBody(exchange.Response.Header); exchange.ResponseBody == nil {
+		exchange.ResponseBody = responseScanner.body
 	}
-	api, _ = selectAPI(api, exchange.Request)
-	return fmt.Sprintf("%d %s", exchange.Response.StatusCode, api.NormalizeBody(body))
+	return exchange, true
 }
 
 type decoder struct {
 	conversation *protocol.Conversation
-	api          API
+	api          rest.API
+	upgrade      Upgrader
+	upgraded     protocol.Decoder
 	progress
+	// refusedBody frames the rest of a request that has been emitted with its early response.
+	refusedBody *messageScanner
 }
 
 // progress is the state of the oldest open exchange.
 type progress struct {
 	requestScanner, responseScanner messageScanner
-	exchange                        Exchange
+	exchange                        rest.Exchange
 	// streamingSend has the Tags of a request whose first response line has been emitted.
 	streamingSend *protocol.Message
 }
 
 func (d *decoder) Decode() error {
-	for d.conversation.Received.GetSize() > 0 {
-		if isComplete, err := d.scanRequest(); !isComplete {
+	for d.upgraded == nil {
+		if err := d.skipRefusedBody(); err != nil || d.refusedBody != nil || d.conversation.Received.GetSize() == 0 {
+			return err
+		}
+		if err := d.scanRequest(); err != nil || d.exchange.Request == nil {
 			return err
 		}
 		if err := d.responseScanner.scanResponse(d.conversation.Received.GetBytes(), &d.exchange); err != nil {
 			return err
 		}
-		if d.responseScanner.state != stateChunkData { // the end of a chunk belongs with its lines
-			d.emitLines()
-		}
 		if len(d.responseScanner.body) > protocol.MaxBufferedSize {
 			return fmt.Errorf("an HTTP body exceeds %d bytes", protocol.MaxBufferedSize)
+		}
+		// Only a refusal precedes the end of its request. But with threads, the exit of a send can be recorded after the receipt of its reply.
+		if d.exchange.Response == nil || d.requestScanner.state != stateComplete && d.exchange.Response.StatusCode < http.StatusMultipleChoices {
+			return nil
+		}
+		if d.responseScanner.state != stateChunkData { // the end of a chunk belongs with its lines
+			d.emitLines()
 		}
 		if d.responseScanner.state != stateComplete {
 			return nil
 		}
 		d.finishExchange()
 	}
-	return nil
+	return d.upgraded.Decode()
 }
 
 func (d *decoder) Finish() {
-	for {
-		if isComplete, _ := d.scanRequest(); !isComplete {
+	for d.upgraded == nil {
+		if d.refusedBody != nil || d.scanRequest() != nil || d.exchange.Request == nil {
 			return
 		}
 		if d.exchange.Response == nil {
@@ -128,21 +109,53 @@ func (d *decoder) Finish() {
 		d.emitLines()
 		d.finishExchange()
 	}
+	d.upgraded.Finish()
 }
 
-func (d *decoder) scanRequest() (isComplete bool, err error) {
-	if d.requestScanner.state != stateComplete {
-		if err = d.requestScanner.scanRequest(d.conversation.Sent.GetBytes(), &d.exchange.Request); err != nil {
-			d.requestScanner = messageScanner{}
+// ResumeAfterGap needs no state, unless the connection has switched to HTTP/2.
+func (d *decoder) ResumeAfterGap(conversation *protocol.Conversation) protocol.Decoder {
+	if d.upgraded != nil {
+		return nil
+	}
+	return NewDecoder(conversation, d.api, d.upgrade)
+}
+
+func (d *decoder) scanRequest() error {
+	err := d.requestScanner.scanRequest(d.conversation.Sent.GetBytes(), &d.exchange.Request)
+	if err != nil {
+		d.progress = progress{}
+	}
+	return err
+}
+
+// skipRefusedBody consumes what the client still sends of a refused request. One that
+// expected a 100 may instead go on with its next request.
+func (d *decoder) skipRefusedBody() error {
+	scanner, sent := d.refusedBody, &d.conversation.Sent
+	if scanner == nil || sent.GetSize() == 0 {
+		return nil
+	}
+	if scanner.isWithheld {
+		match := MatchRequestLine(sent.GetBytes())
+		if match == protocol.MatchYes {
+			d.refusedBody = nil
+		}
+		if scanner.isWithheld = match != protocol.MatchNo; scanner.isWithheld {
+			return nil
 		}
 	}
-	return d.requestScanner.state == stateComplete, err
+	scanner.offset, scanner.body = 0, scanner.body[:0]
+	err := scanner.scanBody(sent.GetBytes())
+	if sent.Consume(scanner.offset, new(protocol.Message)); scanner.state == stateComplete {
+		d.refusedBody = nil
+	}
+	return err
 }
 
 // emitLines emits the complete lines of a streamed response as one reply or notification.
 func (d *decoder) emitLines() {
 	scanner := &d.responseScanner
-	if _, isStreaming := selectAPI(d.api, d.exchange.Request); !isStreaming {
+	if _, isStreaming := rest.SelectAPI(d.api, d.exchange.Request); !isStreaming {
 		return
 	}
 	if size := bytes.LastIndexByte(scanner.body, '\n') + 1; size > 0 && scanner.state != stateComplete {
@@ -157,52 +170,43 @@ func (d *decoder) finishExchange() {
 	if d.exchange.Response != nil && (d.responseScanner.state != stateBodyUntilClose || d.conversation.HasServerClosed) {
 		d.exchange.ResponseBody = d.responseScanner.decodeBody(d.exchange.Response.Header)
 	}
-	if d.streamingSend == nil || len(d.exchange.ResponseBody) > 0 {
-		d.emitRequest()
-	} else {
+	switch {
+	case d.exchange.Response != nil && d.exchange.Response.StatusCode == http.StatusSwitchingProtocols:
+		var send protocol.Message
+		d.consumeRequest(&send)
 		d.conversation.Received.Consume(d.responseScanner.offset, new(protocol.Message))
+		d.upgraded = d.upgrade(d.conversation, rest.Exchange{Request: d.exchange.Request, RequestBody: d.exchange.RequestBody}, send)
+	case d.streamingSend == nil || len(d.exchange.ResponseBody) > 0:
+		d.emitRequest()
+	default:
+		d.conversation.Received.Consume(d.responseScanner.offset, new(protocol.Message))
+	}
+	if d.requestScanner.state != stateComplete {
+		d.refusedBody = new(d.requestScanner)
+		d.refusedBody.isWithheld = len(d.refusedBody.body) == 0 && strings.EqualFold(d.exchange.Request.Header.Get("Expect"), "100-continue")
 	}
 	d.progress = progress{}
 }
 
+func (d *decoder) consumeRequest(send *protocol.Message) {
+	d.conversation.Sent.Consume(d.requestScanner.offset, send)
+	d.requestScanner.offset = 0
+	d.exchange.RequestBody = d.requestScanner.decodeBody(d.exchange.Request.Header)
+}
+
 func (d *decoder) emitRequest() {
-	request := protocol.Request{Outcome: getOutcome(d.exchange.Response), Summarize: d.summarizeRequest}
+	var request protocol.Request
 	if d.streamingSend != nil {
 		request.Send, request.IsNotification = *d.streamingSend, true
 	} else {
-		d.conversation.Sent.Consume(d.requestScanner.offset, &request.Send)
+		d.consumeRequest(&request.Send)
 		d.streamingSend = &protocol.Message{First: request.Send.First, Last: request.Send.Last}
-		d.exchange.RequestBody = d.requestScanner.decodeBody(d.exchange.Request.Header)
 	}
 	d.conversation.Received.Consume(d.responseScanner.offset, &request.Reply)
 	d.responseScanner.offset = 0
-	api, _ := selectAPI(d.api, d.exchange.Request)
-	if api.InterpretExchange(&d.exchange, &request); request.IsOpaque {
+	if rest.InterpretExchange(d.api, &d.exchange, &request); request.IsOpaque {
 		d.conversation.EmitOpaque(&request)
 	} else {
 		d.conversation.Emit(&request)
 	}
-}
-
-func getOutcome(response *http.Response) protocol.Outcome {
-	switch {
-	case response == nil, response.StatusCode == http.StatusAccepted, response.StatusCode >= http.StatusInternalServerError:
-		return protocol.OutcomeUnknown
-	case response.StatusCode < http.StatusMultipleChoices, response.StatusCode == http.StatusSeeOther, response.StatusCode == http.StatusNotModified:
-		return protocol.OutcomeAcknowledged
-	case response.StatusCode == http.StatusFound && response.Request.Method == http.MethodPost: // forms use it in the sense of 303
-		return protocol.OutcomeAcknowledged
-	default:
-		return protocol.OutcomeFailed
-	}
-}
-
-func (d *decoder) summarizeRequest(request *protocol.Request) string {
-	exchange := &d.exchange
-	sent := fmt.Sprintf("%s %s %.*s", exchange.Request.Method, exchange.Request.RequestURI, protocol.MaxSummaryPartSize, exchange.RequestBody)
-	var received string
-	if exchange.Response != nil {
-		received = fmt.Sprintf("%d %.*s", exchange.Response.StatusCode, protocol.MaxSummaryPartSize, exchange.ResponseBody)
-	}
-	return protocol.FormatSummary(request, strings.TrimSpace(sent), strings.TrimSpace(received))
 }

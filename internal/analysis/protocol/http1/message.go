@@ -3,13 +3,13 @@ package http1
 import (
 	"bufio"
 	"bytes"
-	"compress/gzip"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
-	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/rest"
 )
 
 // maxHeaderSize bounds a header block, a chunk header and a trailer line.
@@ -34,12 +34,13 @@ type messageScanner struct {
 	offset        int // the number of scanned bytes
 	remainingSize int // of a fixed body or of a chunk with its CRLF
 	body          []byte
+	// isWithheld marks a refused request of whose body the client has sent nothing.
+	isWithheld bool
 }
 
 // scanHeader returns a reader of the next header block, or nil if the block is incomplete.
 func (s *messageScanner) scanHeader(content []byte) (*bufio.Reader, error) {
-	rest := bytes.TrimLeft(content[s.offset:], "\r\n")
-	start := len(content) - len(rest)
+	start := len(content) - len(bytes.TrimLeft(content[s.offset:], "\r\n"))
 	for end := start; end-s.offset <= maxHeaderSize; {
 		size := bytes.IndexByte(content[end:], '\n') + 1
 		if size == 0 && len(content)-s.offset <= maxHeaderSize {
@@ -49,10 +50,22 @@ func (s *messageScanner) scanHeader(content []byte) (*bufio.Reader, error) {
 		}
 		if end += size; size == 1 || size == 2 && content[end-2] == '\r' {
 			s.offset = end
-			return bufio.NewReaderSize(bytes.NewReader(content[start:end]), end-start), nil
+			block := moveTransferCodings(content[start:end])
+			return bufio.NewReaderSize(bytes.NewReader(block), len(block)), nil
 		}
 	}
 	return nil, fmt.Errorf("an HTTP header exceeds %d bytes", maxHeaderSize)
+}
+
+// moveTransferCodings rewrites "Transfer-Encoding: gzip, chunked", which net/http refuses, as a content coding.
+func moveTransferCodings(block []byte) []byte {
+	const name = "transfer-encoding:"
+	for line := range bytes.Lines(block) {
+		if last := bytes.LastIndexByte(line, ','); last >= len(name) && strings.EqualFold(string(line[:len(name)]), name) {
+			return bytes.Replace(block, line, fmt.Appendf(nil, "Content-Encoding:%s\r\n%s%s", line[len(name):last], name, line[last+1:]), 1)
+		}
+	}
+	return block
 }
 
 // startBody takes the framing that net/http derived from the header.
@@ -72,14 +85,14 @@ func (s *messageScanner) startBody(body io.Reader, contentLength int64, transfer
 // scanBody adds to s.body until the message is complete or content ends.
 func (s *messageScanner) scanBody(content []byte) error {
 	for s.state != stateComplete && s.offset < len(content) {
-		rest := content[s.offset:]
+		unscanned := content[s.offset:]
 		switch s.state {
 		case stateBodyUntilClose:
-			s.body, s.offset = append(s.body, rest...), len(content)
+			s.body, s.offset = append(s.body, unscanned...), len(content)
 		case stateFixedBody, stateChunkData:
-			s.scanData(rest)
+			s.scanData(unscanned)
 		default:
-			line, _, isComplete := bytes.Cut(rest, []byte("\n"))
+			line, _, isComplete := bytes.Cut(unscanned, []byte("\n"))
 			if len(line) > maxHeaderSize {
 				return fmt.Errorf("an HTTP chunk header exceeds %d bytes", maxHeaderSize)
 			} else if !isComplete {
@@ -144,7 +157,7 @@ func (s *messageScanner) scanRequest(content []byte, request **http.Request) err
 }
 
 // scanResponse is scanRequest for exchange.Response. It skips informational responses.
-func (s *messageScanner) scanResponse(content []byte, exchange *Exchange) error {
+func (s *messageScanner) scanResponse(content []byte, exchange *rest.Exchange) error {
 	for s.state == stateHeader {
 		reader, err := s.scanHeader(content)
 		if reader == nil {
@@ -154,10 +167,11 @@ func (s *messageScanner) scanResponse(content []byte, exchange *Exchange) error 
 		if err != nil {
 			return fmt.Errorf("invalid HTTP response: %.100q", err.Error())
 		}
-		if parsed.StatusCode == http.StatusSwitchingProtocols || exchange.Request.Method == http.MethodConnect && parsed.StatusCode/100 == 2 {
+		isHTTP2 := parsed.StatusCode == http.StatusSwitchingProtocols && strings.EqualFold(parsed.Header.Get("Upgrade"), "h2c")
+		if parsed.StatusCode == http.StatusSwitchingProtocols && !isHTTP2 || exchange.Request.Method == http.MethodConnect && parsed.StatusCode/100 == 2 {
 			return fmt.Errorf("the connection left HTTP/1.1 with status %d", parsed.StatusCode)
 		}
-		if parsed.StatusCode >= http.StatusOK {
+		if parsed.StatusCode >= http.StatusOK || isHTTP2 {
 			exchange.Response = parsed
 			s.startBody(parsed.Body, parsed.ContentLength, parsed.TransferEncoding)
 		}
@@ -170,17 +184,5 @@ func (s *messageScanner) decodeBody(header http.Header) []byte {
 	if s.state != stateComplete && s.state != stateBodyUntilClose {
 		return nil
 	}
-	switch header.Get("Content-Encoding") {
-	case "", "identity":
-		return append([]byte{}, s.body...)
-	case "gzip":
-		reader, err := gzip.NewReader(bytes.NewReader(s.body))
-		if err != nil {
-			return nil
-		}
-		if body, err := io.ReadAll(io.LimitReader(reader, protocol.MaxBufferedSize+1)); err == nil && len(body) <= protocol.MaxBufferedSize {
-			return body
-		}
-	}
-	return nil
+	return rest.DecodeBody(header, s.body)
 }

@@ -59,7 +59,11 @@ func findCommand(name []byte) command {
 		return command{interpretExpire, 3, classPlain}
 	case "RENAME", "RENAMENX":
 		return command{interpretRename, 3, classPlain}
-	case "KEYS", "SCAN", "DBSIZE", "RANDOMKEY":
+	case "KEYS":
+		return command{interpretKeys, 2, classPlain}
+	case "SCAN":
+		return command{interpretScan, 2, classPlain}
+	case "DBSIZE", "RANDOMKEY":
 		return command{interpretDatabaseRead, 1, classPlain}
 	case "FLUSHDB":
 		return command{interpretFlush, 1, classPlain}
@@ -86,7 +90,7 @@ func findCollectionCommand(name []byte) command {
 		return command{interpretHashCounter, 4, classPlain}
 	case "HINCRBYFLOAT":
 		return command{interpretHashFloatCounter, 4, classPlain}
-	case "HDEL", "SREM":
+	case "HDEL", "SREM", "ZREM":
 		return command{interpretFieldDelete, 3, classPlain}
 	case "HEXISTS", "SISMEMBER", "SMISMEMBER":
 		return command{interpretFieldExists, 3, classPlain}
@@ -96,6 +100,14 @@ func findCollectionCommand(name []byte) command {
 		return command{interpretSetMembers, 2, classPlain}
 	case "SPOP":
 		return command{interpretSetPop, 2, classPlain}
+	case "ZADD":
+		return command{interpretScoreAdd, 4, classPlain}
+	case "ZINCRBY":
+		return command{interpretScoreIncrement, 4, classPlain}
+	case "ZSCORE", "ZMSCORE":
+		return command{interpretScoreGet, 3, classPlain}
+	case "ZRANGE", "ZREVRANGE", "ZRANGEBYSCORE", "ZREVRANGEBYSCORE":
+		return command{interpretScoreRange, 4, classPlain}
 	case "LPUSH", "RPUSH", "LPUSHX", "RPUSHX":
 		return command{interpretPush, 3, classPlain}
 	case "LPOP", "RPOP":
@@ -119,7 +131,7 @@ func findUnmodeledCommand(name []byte) command {
 	switch string(name) {
 	case "STRLEN", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "DUMP",
 		"HLEN", "HSTRLEN", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD", "LLEN", "LRANGE", "LINDEX", "LPOS", "SCARD", "SSCAN", "SRANDMEMBER",
-		"ZCARD", "ZCOUNT", "ZLEXCOUNT", "ZSCORE", "ZMSCORE", "ZRANK", "ZREVRANK", "ZRANGE", "ZREVRANGE", "ZRANGEBYSCORE", "ZREVRANGEBYSCORE",
+		"ZCARD", "ZCOUNT", "ZLEXCOUNT", "ZRANK", "ZREVRANK",
 		"ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZSCAN", "ZRANDMEMBER", "XLEN", "XRANGE", "XREVRANGE", "XPENDING", "GEODIST", "GEOHASH", "GEOPOS", "GEOSEARCH":
 		return command{interpretKeyRead, 2, classPlain}
 	case "SINTER", "SUNION", "SDIFF", "PFCOUNT", "TOUCH":
@@ -127,7 +139,7 @@ func findUnmodeledCommand(name []byte) command {
 	case "SINTERCARD", "ZINTER", "ZINTERCARD", "ZUNION", "ZDIFF":
 		return command{interpretCountedReads, 3, classPlain}
 	case "SETRANGE", "SETBIT", "BITFIELD", "RESTORE", "PFADD", "LSET", "LINSERT", "LREM", "LTRIM", "GEOADD",
-		"ZADD", "ZREM", "ZINCRBY", "ZPOPMIN", "ZPOPMAX", "ZREMRANGEBYSCORE", "ZREMRANGEBYRANK", "ZREMRANGEBYLEX",
+		"ZPOPMIN", "ZPOPMAX", "ZREMRANGEBYSCORE", "ZREMRANGEBYRANK", "ZREMRANGEBYLEX",
 		"XADD", "XDEL", "XTRIM", "XACK", "XCLAIM", "XAUTOCLAIM", "XSETID":
 		return command{interpretKeyMutation, 2, classPlain}
 	case "SMOVE":
@@ -139,7 +151,7 @@ func findUnmodeledCommand(name []byte) command {
 	case "ZMPOP":
 		return command{interpretCountedMutations, 4, classPlain}
 	case "BZMPOP":
-		return command{interpretScript, 5, classBlocking} // its timeout stands where a script's text does
+		return command{interpretBlockingCountedMutations, 5, classBlocking}
 	case "BZPOPMIN", "BZPOPMAX":
 		return command{interpretBlockingMutations, 3, classBlocking}
 	case "XREAD", "XREADGROUP":
@@ -149,7 +161,7 @@ func findUnmodeledCommand(name []byte) command {
 	case "EVAL", "EVALSHA", "FCALL":
 		return command{interpretScript, 3, classScript}
 	case "EVAL_RO", "EVALSHA_RO", "FCALL_RO":
-		return command{interpretReadOnlyScript, 3, classPlain}
+		return command{interpretScript, 3, classPlain}
 	default:
 		return findConnectionCommand(name)
 	}
@@ -185,7 +197,15 @@ func findConnectionCommand(name []byte) command {
 		return command{interpretUnsubscribe, 1, classSubscription}
 	case "PUNSUBSCRIBE":
 		return command{interpretPatternUnsubscribe, 1, classSubscription}
-	case "PING", "ECHO", "AUTH", "HELLO", "QUIT", "CLIENT", "COMMAND", "CONFIG", "INFO", "TIME", "SCRIPT", "FUNCTION", "WAIT", "WAITAOF", "ROLE",
+	case "INFO":
+		return command{interpretInfo, 1, classPlain}
+	case "ROLE":
+		return command{interpretRole, 1, classPlain}
+	case "HELLO":
+		return command{interpretHello, 1, classPlain}
+	case "SCRIPT":
+		return command{interpretScriptCommand, 1, classPlain}
+	case "PING", "ECHO", "AUTH", "QUIT", "CLIENT", "COMMAND", "CONFIG", "TIME", "FUNCTION", "WAIT", "WAITAOF",
 		"ACL", "ASKING", "CLUSTER", "SENTINEL", "PUBSUB", "SAVE", "BGSAVE", "BGREWRITEAOF", "LASTSAVE", "SLOWLOG", "LATENCY":
 		return command{interpretNothing, 1, classPlain}
 	case "MONITOR", "SYNC", "PSYNC", "REPLCONF":

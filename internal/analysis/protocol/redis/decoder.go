@@ -51,11 +51,21 @@ type decoder struct {
 	commandScanner, replyScanner frameScanner
 	parser                       argumentParser
 	request                      protocol.Request
+	isResumed                    bool
 	session
 }
 
 func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
-	return &decoder{conversation: conversation, request: protocol.Request{Summarize: summarizeRequest}}
+	return &decoder{conversation: conversation, request: protocol.Request{Summarize: summarizeRequest}, session: session{findScript: conversation.FindScript}}
+}
+
+// ResumeAfterGap assumes that the client has stayed with its database, unless it has changed it before.
+func (d *decoder) ResumeAfterGap(conversation *protocol.Conversation) protocol.Decoder {
+	if d.selectCount > 1 {
+		return nil
+	}
+	resumed := session{namespace: d.namespace, selectCount: d.selectCount, isReplica: d.isReplica, server: d.server, subscription: d.subscription, findScript: conversation.FindScript}
+	return &decoder{conversation: conversation, request: protocol.Request{Summarize: summarizeRequest}, isResumed: true, session: resumed}
 }
 
 func (d *decoder) Decode() error {
@@ -136,6 +146,9 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 
 	d.resetOperations()
 	request.IsNotification, request.IsOpaque = false, false
+	if d.isResumed && !d.transaction.isOpen && reply.marker == '+' && string(reply.content) == "QUEUED" { // MULTI lies in a gap
+		d.transaction.isOpen, d.transaction.isPartial = true, true
+	}
 	request.IsBlocking = command.class == classBlocking && !d.transaction.isOpen
 	request.Outcome = getOutcome(command, &reply)
 	switch {
@@ -155,7 +168,7 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 		d.interpretCommand(command, arguments, reply)
 		d.transaction.rememberReads(d.operations)
 	}
-	request.Operations, request.Queued = d.operations, d.queued
+	request.Operations, request.Queued, request.Server = d.operations, d.queued, d.server
 	d.conversation.EmitPartlyDecoded(request, d.hasUnknownCommand)
 	return nil
 }

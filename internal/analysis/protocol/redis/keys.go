@@ -31,6 +31,7 @@ func applyIfAbsent(operation *protocol.Operation, previous protocol.Value) {
 	operation.Kind, operation.Previous = protocol.KindLock, protocol.NewExistence(false)
 	if previous.State == protocol.StateExists || previous.State == protocol.StateKnown {
 		convertToRead(operation, previous)
+		operation.Rejection = protocol.RejectionDuplicate
 	}
 }
 
@@ -75,6 +76,7 @@ func interpretSet(s *session, arguments [][]byte, reply value) {
 		applyIfAbsent(operation, operation.Previous)
 	} else if ifPresent && operation.Previous.State == protocol.StateAbsent {
 		convertToRead(operation, operation.Previous)
+		operation.Rejection = protocol.RejectionCondition
 	}
 }
 
@@ -83,6 +85,7 @@ func interpretMultipleSet(s *session, arguments [][]byte, reply value) {
 	for index := 1; index+1 < len(arguments); index += 2 {
 		if operation := s.addWrite(arguments[index], arguments[index+1]); isRefused {
 			convertToRead(operation, protocol.Value{})
+			operation.Rejection = protocol.RejectionDuplicate
 		} else if reply.marker == ':' {
 			operation.Previous = protocol.NewExistence(false)
 		}
@@ -211,23 +214,37 @@ func interpretRename(s *session, arguments [][]byte, reply value) {
 }
 
 func interpretDatabaseRead(s *session, _ [][]byte, _ value) {
-	s.addOperation(protocol.KindRead, nil).Key = nil
+	s.addWideOperation(protocol.KindRead, protocol.ExtentKey, nil)
+}
+
+// addListing adds a read of the keys that a glob-style pattern may match, and one of each that was found.
+func (s *session) addListing(pattern []byte, found value) {
+	if end := bytes.IndexAny(pattern, `*?[\`); end >= 0 {
+		pattern = pattern[:end]
+	}
+	s.addWideOperation(protocol.KindRead, protocol.ExtentPrefix, bytes.TrimSuffix(pattern, unknownSuffix))
+	for found.childCount > 0 {
+		s.addOperation(protocol.KindRead, found.takeChild().content).Value = protocol.NewExistence(true)
+	}
+}
+
+func interpretKeys(s *session, arguments [][]byte, reply value) { s.addListing(arguments[1], reply) }
+
+func interpretScan(s *session, arguments [][]byte, reply value) {
+	var pattern []byte
+	for index := 2; index+1 < len(arguments); index += 2 {
+		if bytes.EqualFold(arguments[index], []byte("MATCH")) {
+			pattern = arguments[index+1]
+		}
+	}
+	reply.takeChild() // the cursor
+	s.addListing(pattern, reply.takeChild())
 }
 
 func interpretFlush(s *session, _ [][]byte, _ value) {
-	operation := s.addOperation(protocol.KindDelete, nil)
-	operation.Key, operation.Value = nil, protocol.NewExistence(false)
+	s.addWideOperation(protocol.KindDelete, protocol.ExtentKey, nil).Value = protocol.NewExistence(false)
 }
 
-// interpretFlushAll covers the selected database and those of a server with the default configuration.
-func interpretFlushAll(s *session, arguments [][]byte, reply value) {
-	const defaultDatabaseCount = 16
-	selected := s.namespace
-	interpretFlush(s, arguments, reply)
-	for index := range int64(defaultDatabaseCount) {
-		if s.namespace = getNamespace(index); !bytes.Equal(s.namespace, selected) {
-			interpretFlush(s, arguments, reply)
-		}
-	}
-	s.namespace = selected
+func interpretFlushAll(s *session, _ [][]byte, _ value) {
+	s.addWideOperation(protocol.KindDelete, protocol.ExtentComponent, nil).Value = protocol.NewExistence(false)
 }

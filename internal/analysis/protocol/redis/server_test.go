@@ -157,7 +157,7 @@ func compareKeys(t *testing.T, invocation string, keys value, isReadOnly bool) {
 		}
 	}
 	for _, operation := range decodeUnanswered(t, invocation)[0].Operations {
-		if len(operation.Namespace) == 0 {
+		if len(operation.Namespace) == 0 && operation.Extent != protocol.ExtentComponent { // a script may read more than it declares
 			actual[string(operation.Key)] = actual[string(operation.Key)] || operation.Kind.IsMutation()
 		}
 	}
@@ -186,7 +186,9 @@ func TestOperationsExplainTheServerState(t *testing.T) {
 		"HSET K f 1|HSETNX K g 2|HINCRBY K f 3|HDEL K f g|HGETALL K|SADD K a b|SREM K a|SPOP K|SMOVE K K a|SUNIONSTORE K K K|SMEMBERS K|"+
 		"RPUSH K a b|LPUSHX K c|LPOP K|RPOP K 2|LMPOP 2 K K LEFT|LMOVE K K LEFT RIGHT|LTRIM K 1 -1|ZADD K 1 a|ZMPOP 2 K K MIN|ZUNIONSTORE K 1 K|"+
 		"MULTI;BLPOP K K 0;EXEC|MULTI;BLMPOP 0 2 K K RIGHT COUNT 2;EXEC|MULTI;DISCARD now;SET K 8;EXEC|MULTI;RESET now;SET K 8;EXEC|MULTI;SET K 9;RESET|"+
-		"EVAL \"return redis.call('del',KEYS[1])\" 1 K|SELECT 1;FLUSHALL;SELECT 0|SELECT 1;SET K 1;SELECT 0|HELLO 2|HELLO 3", "|")
+		"EVAL \"return redis.call('set',ARGV[1],1,'nx')\" 0 K|EVAL \"if redis.call('exists',ARGV[1])==1 then return redis.call('del',ARGV[2]) end\" 0 K K|"+
+		"EVAL \"for _,k in ipairs(ARGV) do redis.pcall('incr',k) end\" 0 K K|EVAL \"if not redis.call('get',KEYS[1]) then redis.call('set',KEYS[2],1) return 1 end return 0\" 2 K K|"+
+		"KEYS *|SCAN 0 MATCH a*|EVAL \"return redis.call('del',KEYS[1])\" 1 K|SELECT 1;FLUSHALL;SELECT 0|SELECT 1;SET K 1;SELECT 0|HELLO 2|HELLO 3", "|")
 	connect, random, keys := startServer(t), rand.New(rand.NewPCG(1, 0)), []string{"a", "b", "c"}
 	actor, observer := connect(), connect()
 	dumpKeys := func() map[string]string {

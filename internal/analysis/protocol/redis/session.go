@@ -5,11 +5,13 @@ import (
 	"strconv"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/redis/lua"
 )
 
 // session is the server-side state of a connection, and the operations of the current request.
 type session struct {
 	namespace         []byte // empty for database 0
+	selectCount       int    // the times that SELECT has changed namespace
 	isReplica         bool   // the client sent READONLY
 	transaction       transaction
 	subscription      subscription
@@ -17,6 +19,9 @@ type session struct {
 	queued            []byte // the commands that the request executed, if it is an EXEC
 	numbers           []byte // storage for computed values
 	hasUnknownCommand bool
+	server            *protocol.Server
+	scripts           map[string]*lua.Script // by hash
+	findScript        func(hash string) []byte
 }
 
 func (s *session) resetOperations() {
@@ -27,6 +32,8 @@ func (s *session) resetOperations() {
 func (s *session) interpretCommand(command command, arguments [][]byte, reply value) {
 	isFailed := getOutcome(command, &reply) == protocol.OutcomeFailed
 	switch {
+	case isFailed && bytes.HasPrefix(reply.content, []byte("READONLY")):
+		s.updateServer("", true)
 	case isFailed && !isKeyError(reply.content):
 	case command.interpret == nil || len(arguments) < command.minArgumentCount:
 		s.hasUnknownCommand = s.hasUnknownCommand || !isFailed
@@ -62,7 +69,18 @@ func (s *session) addOperation(kind protocol.Kind, key []byte) *protocol.Operati
 	s.operations = append(s.operations, protocol.Operation{})
 	operation := &s.operations[len(s.operations)-1]
 	operation.Kind, operation.Namespace, operation.Key = kind, s.namespace, replaceEmptyName(key)
-	operation.MayBeStale = s.isReplica && kind == protocol.KindRead
+	operation.MayBeStale = kind == protocol.KindRead && (s.isReplica || s.server != nil && s.server.IsReplica)
+	return operation
+}
+
+// addWideOperation adds an operation on the keys that start with prefix, or on the whole component.
+func (s *session) addWideOperation(kind protocol.Kind, extent protocol.Extent, prefix []byte) *protocol.Operation {
+	operation := s.addOperation(kind, nil)
+	if operation.Key = prefix; extent == protocol.ExtentComponent {
+		operation.Namespace, operation.Extent = nil, extent
+	} else if len(prefix) > 0 {
+		operation.Extent = extent
+	}
 	return operation
 }
 
@@ -112,7 +130,9 @@ func getNamespace(databaseIndex int64) []byte {
 
 func interpretSelect(s *session, arguments [][]byte, _ value) {
 	index, _ := parseInteger(arguments[1])
-	s.namespace = getNamespace(index)
+	if namespace := getNamespace(index); !bytes.Equal(namespace, s.namespace) {
+		s.namespace, s.selectCount = namespace, s.selectCount+1
+	}
 }
 
 func interpretReadOnly(s *session, _ [][]byte, _ value)  { s.isReplica = true }

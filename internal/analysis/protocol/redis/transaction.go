@@ -2,6 +2,7 @@ package redis
 
 import (
 	"bytes"
+	"slices"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -12,8 +13,9 @@ const maxWatchedCount = 64
 
 // transaction holds WATCH and MULTI state. Commands take effect at EXEC, so their operations belong to it.
 type transaction struct {
-	isOpen   bool
-	commands []byte // the queued commands, as they were sent
+	isOpen    bool
+	isPartial bool   // its start lies in a gap
+	commands  []byte // the queued commands, as they were sent
 	// watched has a read of unknown value for each watched key, followed by the later reads of
 	// those keys. A successful EXEC proves that they were still current.
 	watched []protocol.Operation
@@ -25,7 +27,7 @@ func (t *transaction) getSize() int { return len(t.commands) + len(t.storage) }
 
 // reset keeps the contents of the buffers, to which the operations of EXEC refer.
 func (t *transaction) reset() {
-	t.isOpen, t.commands = false, t.commands[:0]
+	t.isOpen, t.isPartial, t.commands = false, false, t.commands[:0]
 	t.watched, t.storage = t.watched[:0], t.storage[:0]
 }
 
@@ -112,16 +114,17 @@ func interpretDiscard(s *session, _ [][]byte, reply value) {
 
 func interpretExec(s *session, _ [][]byte, reply value) {
 	t := &s.transaction
-	if !t.isOpen {
-		return
-	}
 	defer t.reset()
 	switch {
 	case reply.isError():
 		return
+	case !t.isOpen || t.isPartial:
+		s.hasUnknownCommand = reply.isAggregate() || t.isPartial
+		return
 	case reply.marker == markerNull: // a watched key has changed
 		for _, read := range t.watched {
 			if read.Value.State == protocol.StateUnknown {
+				read.Rejection = protocol.RejectionCondition
 				s.operations = append(s.operations, read)
 			}
 		}
@@ -136,4 +139,12 @@ func interpretExec(s *session, _ [][]byte, reply value) {
 		s.interpretCommand(findCommand(name.convert(arguments[0])), arguments, reply.takeChild())
 	}
 	t.markCompareAndSet(s.operations)
+	// The watched keys that the transaction does not change still had the values that were read.
+	for _, read := range t.watched {
+		if !slices.ContainsFunc(s.operations, func(operation protocol.Operation) bool {
+			return operation.Kind.IsMutation() && hasSameKey(&operation, &read)
+		}) {
+			s.operations = append(s.operations, read)
+		}
+	}
 }

@@ -64,13 +64,8 @@ func interpretCountedStore(s *session, arguments [][]byte, reply value) {
 	interpretKeyMutation(s, arguments, reply)
 }
 
-// interpretScript assumes that a script may write every key that it declares, and uses no other.
-func interpretScript(s *session, arguments [][]byte, reply value) {
-	interpretCountedMutations(s, arguments[1:], reply)
-}
-
-func interpretReadOnlyScript(s *session, arguments [][]byte, reply value) {
-	interpretCountedReads(s, arguments[1:], reply)
+func interpretBlockingCountedMutations(s *session, arguments [][]byte, reply value) {
+	interpretCountedMutations(s, arguments[1:], reply) // the first argument is the timeout
 }
 
 func interpretGroupMutation(s *session, arguments [][]byte, _ value) {

@@ -70,6 +70,7 @@ type datagram struct {
 type decoder struct {
 	conversation *protocol.Conversation
 	openRequests []datagram
+	lastIntegers map[string]int // by name
 }
 
 func takeDatagram(stream *protocol.Stream) (taken datagram) {
@@ -177,9 +178,13 @@ func (d *decoder) emitRequest(sent, received datagram) {
 	switch {
 	case sent.packet == nil:
 	case sent.packet.PDUType != gosnmp.SetRequest:
-		request.Operations = listReads(sent.packet, received.packet)
+		if request.Operations = listReads(sent.packet, received.packet); request.Outcome == protocol.OutcomeAcknowledged {
+			d.rememberIntegers(received.packet)
+		}
 	case request.Outcome != protocol.OutcomeFailed:
-		request.Operations = listWrites(sent.packet)
+		request.Operations = listWrites(sent.packet, d.lastIntegers)
+	default: // such as inconsistentValue from a TestAndIncr or a RowStatus
+		request.Operations = listRejections(received.packet)
 	}
 	d.conversation.Emit(&request)
 }

@@ -67,8 +67,8 @@ func listReads(request, response *gosnmp.SnmpPacket) (reads []protocol.Operation
 }
 
 // listWrites leaves out each value that the agent may not hold afterwards. The MIB is not in the
-// traffic, so any INTEGER may be a RowStatus.
-func listWrites(request *gosnmp.SnmpPacket) (writes []protocol.Operation) {
+// traffic, so any INTEGER may be a RowStatus, and one that the manager has just read may be a TestAndIncr.
+func listWrites(request *gosnmp.SnmpPacket, lastIntegers map[string]int) (writes []protocol.Operation) {
 	countByName := map[string]int{} // the agent chooses among several values for one name
 	for _, variable := range request.Variables {
 		countByName[variable.Name]++
@@ -76,13 +76,36 @@ func listWrites(request *gosnmp.SnmpPacket) (writes []protocol.Operation) {
 	for _, variable := range request.Variables {
 		write := protocol.Operation{Kind: protocol.KindWrite, Key: []byte(getName(variable))}
 		number, isInteger := variable.Value.(int)
-		isCommand := isInteger && number >= createAndGo && number <= destroy || slices.Contains(spinLockNames, getName(variable))
+		lastNumber, wasRead := lastIntegers[variable.Name]
+		isCommand := isInteger && (number >= createAndGo && number <= destroy || wasRead && number == lastNumber) || slices.Contains(spinLockNames, getName(variable))
 		if !isCommand && countByName[variable.Name] == 1 {
 			write.Value = getValue(variable)
 		}
 		writes = append(writes, write)
 	}
 	return writes
+}
+
+// listRejections returns the read of the variable whose state made the agent refuse a SET.
+func listRejections(response *gosnmp.SnmpPacket) []protocol.Operation {
+	variable, isFound := findFailedVariable(response)
+	if !isFound || response.Error != gosnmp.InconsistentValue && response.Error != gosnmp.InconsistentName && response.Error != gosnmp.BadValue {
+		return nil
+	}
+	return []protocol.Operation{{Kind: protocol.KindRead, Key: []byte(getName(variable)), Rejection: protocol.RejectionCondition}}
+}
+
+// rememberIntegers keeps the INTEGER values of a response to a read.
+func (d *decoder) rememberIntegers(response *gosnmp.SnmpPacket) {
+	const maxCount = 4096
+	if d.lastIntegers == nil || len(d.lastIntegers) > maxCount {
+		d.lastIntegers = map[string]int{}
+	}
+	for _, variable := range response.Variables {
+		if number, isInteger := variable.Value.(int); isInteger {
+			d.lastIntegers[variable.Name] = number
+		}
+	}
 }
 
 // formatPacket leaves out the community, which is a password.

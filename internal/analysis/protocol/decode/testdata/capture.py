@@ -228,14 +228,19 @@ NGINX_CONFIGURATION = """daemon off; pid {directory}/nginx.pid; error_log /dev/n
 http {{ access_log off; client_body_temp_path {directory}/body; client_max_body_size 300;
   gzip on; gzip_min_length 1; gzip_types text/plain;
   server {{ listen {host}:{port}; root {directory}/documents; dav_methods PUT DELETE; create_full_put_path on;
-    location /form {{ return 302 /a; }} }} }}
+    location /form {{ return 302 /a; }} }}
+  proxy_cache_path {directory}/cache keys_zone=cache:1m; proxy_temp_path {directory}/proxy;
+  server {{ listen {host}:{http2_port} http2; location / {{ proxy_pass http://{host}:{port}; }}
+    location /cached/ {{ proxy_pass http://{host}:{port}/; proxy_cache cache; proxy_cache_valid 1m;
+      add_header X-Cache-Status $upstream_cache_status; }} }} }}
 """
 
 
 def capture_nginx(directory):
-    server_port = find_free_port()
+    server_port, http2_port = find_free_port(), find_free_port()
     with open(directory + "/nginx.conf", "w") as output:
-        output.write(NGINX_CONFIGURATION.format(directory=directory, host=HOST, port=server_port))
+        output.write(NGINX_CONFIGURATION.format(directory=directory, host=HOST, port=server_port,
+                                                http2_port=http2_port))
     with run_server(f"/usr/sbin/nginx -c {directory}/nginx.conf", f"curl --noproxy '*' {HOST}:{server_port}"):
         with capture_traffic("http_nginx", server_port) as port:
             url = f"--noproxy '*' http://{HOST}:{port}"
@@ -244,6 +249,12 @@ def capture_nginx(directory):
                 f"-X PUT -H 'Expect: 100-continue' -d {'x' * 301} {url}/a", f"-X DELETE {url}/a")), "up and running")
             # The server acts as a proxy here: the two hosts are never contacted.
             run_client(f"curl -s --noproxy '' -x {HOST}:{port} http://127.0.0.2/a http://127.0.0.3:81/a")
+        with capture_traffic("http2_nginx", http2_port) as port:
+            url = f"http://{HOST}:{port}"
+            for arguments in (f"""-X PUT -d '{{"vlan": 7}}' {url}/b""", f"--compressed {url}/b", f"{url}/cached/b",
+                              f"-T - {url}/b", f"{url}/cached/b", f"-I {url}/b", f"-X PUT -d {'x' * 301} {url}/b",
+                              f"-X DELETE {url}/b", f"'{url}/b?fields=vlan'"):
+                run_client("curl -s --noproxy '*' --http2-prior-knowledge " + arguments, "down")
 
 
 def run_etcd_library(port):

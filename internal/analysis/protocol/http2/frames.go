@@ -1,10 +1,9 @@
-package grpc
+package http2
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
-	"net/url"
+	"net/http"
 
 	"golang.org/x/net/http2/hpack"
 )
@@ -31,6 +30,7 @@ const (
 	streamIDMask    = 1<<31 - 1
 	frameHeaderSize = 9
 	prioritySize    = 5
+	streamIDSize    = 4
 )
 
 // Limits of HPACK decoding. The peers negotiate the table size, which starts at defaultTableSize.
@@ -38,6 +38,7 @@ const (
 	defaultTableSize   = 4096
 	maxTableSize       = 1 << 20
 	maxHeaderValueSize = 64 << 10
+	maxHeaderBlockSize = 1 << 20
 )
 
 // frame is an HTTP/2 frame without its padding and priority. http2.Framer is not used
@@ -63,18 +64,17 @@ func parseFrame(content []byte) (frame, error) {
 	}
 	parsed := frame{payload: content[frameHeaderSize:size], size: size, kind: content[3], flags: content[4],
 		streamID: binary.BigEndian.Uint32(content[5:]) & streamIDMask}
-	if parsed.kind == framePushPromise {
-		return frame{}, fmt.Errorf("stream %d uses server push", parsed.streamID)
-	}
 	if (parsed.kind == frameResetStream || parsed.kind == frameGoAway) && len(parsed.payload) < 4 {
 		return frame{}, fmt.Errorf("an HTTP/2 frame of type %d has only %d bytes", parsed.kind, len(parsed.payload))
 	}
 	prefixSize, paddingSize := 0, 0
-	if (parsed.kind == frameData || parsed.kind == frameHeaders) && parsed.flags&flagPadded != 0 && len(parsed.payload) > 0 {
+	if (parsed.kind == frameData || parsed.kind == frameHeaders || parsed.kind == framePushPromise) && parsed.flags&flagPadded != 0 && len(parsed.payload) > 0 {
 		prefixSize, paddingSize = 1, int(parsed.payload[0])
 	}
 	if parsed.kind == frameHeaders && parsed.flags&flagPriority != 0 {
 		prefixSize += prioritySize
+	} else if parsed.kind == framePushPromise {
+		prefixSize += streamIDSize
 	}
 	if prefixSize+paddingSize > len(parsed.payload) {
 		return frame{}, fmt.Errorf("an HTTP/2 frame of %d bytes has %d bytes of padding and priority", len(parsed.payload), prefixSize+paddingSize)
@@ -83,10 +83,12 @@ func parseFrame(content []byte) (frame, error) {
 	return parsed, nil
 }
 
-// headerBlock has the fields of a header block that matter.
+// headerBlock is a decoded header block.
 type headerBlock struct {
-	path, status, errorText string
-	endsStream              bool
+	// fields includes the pseudo-header fields, such as ":path".
+	fields                    http.Header
+	size                      int
+	endsStream, isPushPromise bool
 }
 
 // headerDecoder holds the HPACK state of one direction.
@@ -96,16 +98,10 @@ type headerDecoder struct {
 }
 
 func newHeaderDecoder() *headerDecoder {
-	d := &headerDecoder{}
+	d := &headerDecoder{block: headerBlock{fields: http.Header{}}}
 	d.decoder = hpack.NewDecoder(defaultTableSize, func(field hpack.HeaderField) {
-		switch field.Name {
-		case ":path":
-			d.block.path = field.Value
-		case "grpc-status":
-			d.block.status = field.Value
-		case "grpc-message":
-			decoded, _ := url.PathUnescape(field.Value) // an invalid value stays encoded
-			d.block.errorText = cmp.Or(decoded, field.Value)
+		if d.block.size += int(field.Size()); d.block.size <= maxHeaderBlockSize {
+			d.block.fields.Add(field.Name, field.Value)
 		}
 	})
 	d.decoder.SetAllowedMaxDynamicTableSize(maxTableSize)
@@ -115,14 +111,18 @@ func newHeaderDecoder() *headerDecoder {
 
 // addFrame returns the header block that the frame completes, or nil.
 func (d *headerDecoder) addFrame(next *frame) (*headerBlock, error) {
-	if next.kind != frameHeaders && next.kind != frameContinuation {
+	if next.kind != frameHeaders && next.kind != framePushPromise && next.kind != frameContinuation {
 		return nil, nil
 	}
 	fragment := next.payload
-	if next.kind == frameHeaders {
-		d.block, fragment = headerBlock{endsStream: next.flags&flagEndStream != 0}, d.applySizeUpdate(fragment)
+	if next.kind != frameContinuation {
+		d.block = headerBlock{fields: http.Header{}, endsStream: next.flags&flagEndStream != 0, isPushPromise: next.kind == framePushPromise}
+		fragment = d.applySizeUpdate(fragment)
 	}
 	_, err := d.decoder.Write(fragment)
+	if d.block.size > maxHeaderBlockSize {
+		err = fmt.Errorf("it exceeds %d bytes", maxHeaderBlockSize)
+	}
 	if err == nil && next.flags&flagEndHeaders == 0 {
 		return nil, nil
 	}
@@ -154,9 +154,9 @@ func (d *headerDecoder) applySizeUpdate(block []byte) []byte {
 	return rest
 }
 
-// FindFirstMethod returns the path of the first call in the frames that follow the Preface.
+// FindFirstPath returns the path of the first request in the frames that follow the Preface.
 // isDecided is false if it needs more bytes.
-func FindFirstMethod(frames []byte) (path string, isDecided bool) {
+func FindFirstPath(frames []byte) (path string, isDecided bool) {
 	headers := newHeaderDecoder()
 	for {
 		next, err := parseFrame(frames)
@@ -166,7 +166,7 @@ func FindFirstMethod(frames []byte) (path string, isDecided bool) {
 		if block, err := headers.addFrame(&next); err != nil {
 			return "", true
 		} else if block != nil {
-			return block.path, true
+			return block.fields.Get(":path"), true
 		}
 		frames = frames[next.size:]
 	}

@@ -1,0 +1,108 @@
+package decode
+
+import (
+	"bytes"
+	"net/http"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/etcd"
+	"reprise/internal/analysis/protocol/grpc"
+	"reprise/internal/analysis/protocol/http1"
+	"reprise/internal/analysis/protocol/http2"
+	"reprise/internal/analysis/protocol/rest"
+)
+
+// HTTP and etcd share a decoder, since one connection can carry REST, etcd's gateway and gRPC:
+// a client often starts with a request such as GET /version. The first request decides the name.
+var (
+	httpProtocol = protocol.Protocol{Name: "http", Detect: detectHTTP, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies}
+	etcdProtocol = protocol.Protocol{Name: "etcd", Detect: detectEtcd, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies}
+)
+
+func detectHTTP(conversation *protocol.Conversation) protocol.Match {
+	if conversation.IsDatagram {
+		return protocol.MatchNo
+	}
+	sent := conversation.Sent.GetBytes()
+	return max(protocol.MatchPrefix(sent, http2.Preface), http1.MatchRequestLine(sent))
+}
+
+func detectEtcd(conversation *protocol.Conversation) protocol.Match {
+	sent := conversation.Sent.GetBytes()
+	if conversation.IsDatagram {
+		return protocol.MatchNo
+	}
+	if protocol.MatchPrefix(sent, http2.Preface) == protocol.MatchNo {
+		return etcd.MatchGatewayRequest(sent)
+	}
+	// An HTTP/2 server may send its settings first, so nothing sent is still undecided.
+	switch path, isDecided := http2.FindFirstPath(sent[min(len(sent), len(http2.Preface)):]); {
+	case !isDecided:
+		return protocol.MatchUndecided
+	case etcd.IsMethod(path), etcd.MatchGatewayRequest([]byte("POST "+path+" ")) == protocol.MatchYes:
+		return protocol.MatchYes
+	default:
+		return protocol.MatchNo
+	}
+}
+
+// httpDecoder selects the version by the first bytes.
+type httpDecoder struct {
+	conversation *protocol.Conversation
+	selected     protocol.Decoder
+}
+
+func newHTTPDecoder(conversation *protocol.Conversation) protocol.Decoder {
+	return &httpDecoder{conversation: conversation}
+}
+
+func newHTTP2Decoder(conversation *protocol.Conversation, upgraded http2.Stream) protocol.Decoder {
+	return http2.NewDecoder(conversation, func(header http.Header) http2.Stream {
+		if grpc.IsCall(header) {
+			return grpc.NewCall(conversation, etcd.Service, header)
+		}
+		return http2.NewExchange(conversation, etcd.Gateway, header)
+	}, upgraded)
+}
+
+func upgradeConnection(conversation *protocol.Conversation, exchange rest.Exchange, send protocol.Message) protocol.Decoder {
+	return newHTTP2Decoder(conversation, http2.NewUpgradedExchange(conversation, etcd.Gateway, exchange, send))
+}
+
+func (d *httpDecoder) Decode() error {
+	if d.selected == nil {
+		switch protocol.MatchPrefix(d.conversation.Sent.GetBytes(), http2.Preface) {
+		case protocol.MatchUndecided:
+			return nil
+		case protocol.MatchYes:
+			d.selected = newHTTP2Decoder(d.conversation, nil)
+		case protocol.MatchNo:
+			d.selected = http1.NewDecoder(d.conversation, etcd.Gateway, upgradeConnection)
+		}
+	}
+	return d.selected.Decode()
+}
+
+func (d *httpDecoder) Finish() {
+	if d.selected != nil {
+		d.selected.Finish()
+	}
+}
+
+func (d *httpDecoder) ResumeAfterGap(conversation *protocol.Conversation) protocol.Decoder {
+	if resumer, canResume := d.selected.(protocol.Resumer); canResume {
+		return resumer.ResumeAfterGap(conversation)
+	}
+	return nil
+}
+
+// compareHTTPReplies compares the status and the body. Headers hold dates and server names.
+func compareHTTPReplies(request, recorded, actual []byte) bool {
+	first, isFirstValid := http1.ParseExchange(request, recorded)
+	second, isSecondValid := http1.ParseExchange(request, actual)
+	if !isFirstValid || !isSecondValid {
+		return bytes.Equal(recorded, actual)
+	}
+	api, _ := rest.SelectAPI(etcd.Gateway, first.Request)
+	return first.Response.StatusCode == second.Response.StatusCode && bytes.Equal(api.NormalizeBody(first.ResponseBody), api.NormalizeBody(second.ResponseBody))
+}

@@ -1,0 +1,136 @@
+// Package rest gives meaning to HTTP exchanges, whichever version of HTTP carried them.
+//
+// An API interprets the requests that it recognizes, such as those of etcd's gateway. The others are
+// read as REST, which rests on RFC 9110 and on the convention that a path contains the paths below it:
+//
+//   - A path is a key, its body is the value, and the members of a JSON object are fields.
+//   - A read may show the state of any path below it, and a write may change any path below it.
+//   - A POST that does not name what it created may have changed anything on its server.
+//
+// resource.go has the reads, mutation.go the writes, document.go the bodies and cache.go the caches.
+package rest
+
+import (
+	"bytes"
+	"compress/gzip"
+	"compress/zlib"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// Exchange is a request and its response. A body is nil if it is incomplete or in an unknown encoding.
+type Exchange struct {
+	Request                   *http.Request
+	Response                  *http.Response // nil if there is none
+	RequestBody, ResponseBody []byte
+}
+
+// API interprets the exchanges of one kind of service.
+type API interface {
+	// MatchRequest reports whether the request belongs to the API, and whether its response
+	// is a stream of lines. The first line is then the reply, and the others are notifications.
+	MatchRequest(request *http.Request) (isMatch, isStreaming bool)
+	// InterpretExchange sets Operations, and may change Outcome, IsBlocking, IsOpaque and Summarize.
+	InterpretExchange(exchange *Exchange, request *protocol.Request)
+	// NormalizeBody removes from a response body what differs between equivalent servers.
+	NormalizeBody(body []byte) []byte
+}
+
+// SelectAPI returns preferred if the request belongs to it, and otherwise REST.
+func SelectAPI(preferred API, request *http.Request) (selected API, isStreaming bool) {
+	if isMatch, isStreaming := preferred.MatchRequest(request); isMatch {
+		return preferred, isStreaming
+	}
+	return resourceAPI{}, false
+}
+
+// InterpretExchange completes a request of which the framing has set Send, Reply and IsNotification.
+func InterpretExchange(preferred API, exchange *Exchange, request *protocol.Request) {
+	request.Outcome, request.Summarize = exchange.getOutcome(), exchange.summarizeRequest
+	api, _ := SelectAPI(preferred, exchange.Request)
+	api.InterpretExchange(exchange, request)
+}
+
+// getStatus returns 0 if there is no response.
+func (e *Exchange) getStatus() int {
+	if e.Response == nil {
+		return 0
+	}
+	return e.Response.StatusCode
+}
+
+func (e *Exchange) getResponseHeader() http.Header {
+	if e.Response == nil {
+		return nil
+	}
+	return e.Response.Header
+}
+
+func (e *Exchange) getOutcome() protocol.Outcome {
+	switch status := e.getStatus(); {
+	case status == 0, status == http.StatusAccepted, status >= http.StatusInternalServerError:
+		return protocol.OutcomeUnknown
+	case status < http.StatusMultipleChoices, status == http.StatusSeeOther, status == http.StatusNotModified:
+		return protocol.OutcomeAcknowledged
+	case status == http.StatusFound && !isSafeMethod(e.Request.Method): // forms use it in the sense of 303
+		return protocol.OutcomeAcknowledged
+	default:
+		return protocol.OutcomeFailed
+	}
+}
+
+func (e *Exchange) summarizeRequest(request *protocol.Request) string {
+	sent := fmt.Sprintf("%s %s %.*s", e.Request.Method, e.Request.RequestURI, protocol.MaxSummaryPartSize, e.RequestBody)
+	var received string
+	if e.Response != nil {
+		received = fmt.Sprintf("%d %.*s", e.Response.StatusCode, protocol.MaxSummaryPartSize, e.ResponseBody)
+	}
+	return protocol.FormatSummary(request, strings.TrimSpace(sent), strings.TrimSpace(received))
+}
+
+// DecodeBody undoes the Content-Encoding of a complete body. It returns nil only if it cannot.
+func DecodeBody(header http.Header, body []byte) []byte {
+	codings := strings.Split(strings.Join(header.Values("Content-Encoding"), ","), ",")
+	body = append([]byte{}, body...)
+	for _, coding := range slices.Backward(codings) {
+		if body = decompressBody(strings.ToLower(strings.TrimSpace(coding)), body); body == nil {
+			break
+		}
+	}
+	return body
+}
+
+func decompressBody(coding string, body []byte) []byte {
+	var reader io.ReadCloser
+	var err error
+	switch coding {
+	case "", "identity":
+		return body
+	case "gzip", "x-gzip":
+		reader, err = gzip.NewReader(bytes.NewReader(body))
+	case "deflate":
+		reader, err = zlib.NewReader(bytes.NewReader(body))
+	case "zstd":
+		var decoder *zstd.Decoder
+		if decoder, err = zstd.NewReader(bytes.NewReader(body), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(protocol.MaxBufferedSize)); err == nil {
+			reader = decoder.IOReadCloser()
+		}
+	default:
+		return nil
+	}
+	if err != nil {
+		return nil
+	}
+	defer reader.Close()
+	if body, err = io.ReadAll(io.LimitReader(reader, protocol.MaxBufferedSize+1)); err != nil || len(body) > protocol.MaxBufferedSize {
+		return nil
+	}
+	return body
+}

@@ -1,0 +1,197 @@
+package rest
+
+import (
+	"bytes"
+	"net/http"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// getMaintainedPattern matches the names of members that a server changes at each write.
+var getMaintainedPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)version|revision|generation|etag|updated|modified|changed|mtime|^_?rev$|^metadata$`)
+})
+
+// getWrittenDocument returns the state after a write: the one that the response shows, or else the one that was sent.
+func (i *interpreter) getWrittenDocument(sent *document) (written document, isReturned bool) {
+	if i.request.Outcome == protocol.OutcomeAcknowledged && len(i.ResponseBody) > 0 {
+		if received := parseDocument(i.ResponseBody); received.isRepresentationOf(sent) {
+			return received, true
+		}
+	}
+	return *sent, false
+}
+
+// addReplacement adds the write of a whole resource, then those of its fields.
+func (i *interpreter) addReplacement(key string, write protocol.Operation, written *document) {
+	write.Value = written.value
+	i.addOperation(key, write)
+	i.addFields(key, protocol.Operation{Kind: protocol.KindWrite, IsUncertain: write.IsUncertain}, written.members)
+}
+
+// addEntityTagWrite leaves out a tag that is unknown, unless isRequired. The write of a whole resource covers it.
+func (i *interpreter) addEntityTagWrite(key string, isRequired bool) {
+	write := protocol.Operation{Kind: protocol.KindWrite, Field: []byte(entityTagField), Previous: parseEntityTag(i.Request.Header.Get("If-Match"))}
+	if i.request.Outcome == protocol.OutcomeAcknowledged {
+		write.Value = parseEntityTag(i.Response.Header.Get("ETag"))
+	}
+	switch {
+	case write.Previous.State == protocol.StateKnown && i.Request.Method != http.MethodPost:
+		write.Kind = protocol.KindCompareAndSet
+	case write.Value.State == protocol.StateKnown:
+		write.Previous = protocol.Value{}
+	case isRequired:
+		write.IsUncertain = true
+	default:
+		return
+	}
+	i.addOperation(key, write)
+}
+
+// interpretMutation handles a PUT, PATCH or DELETE that was not refused.
+func (i *interpreter) interpretMutation() {
+	key, header, sent := i.path+i.query, i.Request.Header, parseDocument(i.RequestBody)
+	written, isReturned := i.getWrittenDocument(&sent)
+	switch method := i.Request.Method; {
+	case method == http.MethodDelete:
+		if previous := parseEntityTag(header.Get("If-Match")); previous.State == protocol.StateKnown && i.request.Outcome == protocol.OutcomeAcknowledged {
+			i.addOperation(key, protocol.Operation{Kind: protocol.KindRead, Field: []byte(entityTagField), Value: previous})
+		}
+		// With a body, it may delete only the elements that the body lists.
+		i.addOperation(key, protocol.Operation{Kind: protocol.KindDelete, Value: protocol.NewExistence(false), IsUncertain: len(i.RequestBody) > 0})
+	case method == http.MethodPatch && len(listFields(sent.members)) > 0:
+		i.addPatch(key, &sent, &written, isReturned)
+		i.addEntityTagWrite(key, true)
+	default:
+		write := protocol.Operation{Kind: protocol.KindWrite}
+		if method == http.MethodPatch || header.Get("Content-Range") != "" { // the body is not the value
+			written = parseDocument(nil)
+		} else if header.Get("If-None-Match") == "*" {
+			write = protocol.Operation{Kind: protocol.KindLock, Previous: protocol.NewExistence(false)}
+		}
+		i.addReplacement(key, write, &written)
+		i.addEntityTagWrite(key, false)
+	}
+	i.addDescendants(i.path, protocol.KindWrite)
+	switch parent := path.Dir(i.path); {
+	case i.query != "": // the query may be an option, such as force=1, or may select the resource
+		i.addOperation(i.path, protocol.Operation{Kind: protocol.KindWrite, IsUncertain: true})
+	case len(parent) > 1 && i.Request.Method == http.MethodPut && isAttribute(path.Base(i.path), &sent):
+		i.addOperation(parent, protocol.Operation{Kind: protocol.KindWrite, Field: []byte(path.Base(i.path)), IsUncertain: true})
+	}
+}
+
+// isAttribute reports whether a PUT may set one member of its parent, as one of 7 or {"vlan": 7} to /ports/1/vlan does.
+func isAttribute(name string, sent *document) bool {
+	_, hasOwnName := sent.members[name]
+	return sent.members == nil || hasOwnName
+}
+
+// addPatch writes the members that were sent. The other members of a returned representation were read.
+func (i *interpreter) addPatch(key string, sent, written *document, isReturned bool) {
+	for _, name := range listFields(sent.members) {
+		write := protocol.Operation{Kind: protocol.KindWrite, Field: []byte(name)}
+		// An object may be merged into the member, and null may remove it (RFC 7396).
+		member, isPresent := written.members[name]
+		if _, isObject := member.(object); isPresent && (isReturned || !isObject && member != nil) {
+			write.Value = formatJSON(member)
+		}
+		i.addOperation(key, write)
+	}
+	for _, name := range listFields(written.members) {
+		if _, isSent := sent.members[name]; !isSent {
+			operation := protocol.Operation{Kind: protocol.KindRead, Field: []byte(name), Value: formatJSON(written.members[name])}
+			if getMaintainedPattern().MatchString(name) {
+				operation.Kind = protocol.KindWrite
+			}
+			i.addOperation(key, operation)
+		}
+	}
+}
+
+// interpretPost handles a POST that was not refused. It may be a creation, an action or a query.
+func (i *interpreter) interpretPost() {
+	sent, possibleWrite := parseDocument(i.RequestBody), protocol.Operation{Kind: protocol.KindWrite, IsUncertain: true}
+	written, _ := i.getWrittenDocument(&sent)
+	if i.getStatus() != http.StatusCreated {
+		i.addReplacement(i.path+i.query, possibleWrite, &written)
+		i.addWideOperation(protocol.ExtentKey, "", possibleWrite)
+		return
+	}
+	key, isNamed := i.resolveLink(i.Response.Header.Get("Location"))
+	keys := []string{key}
+	if !isNamed {
+		keys = i.listElementKeys(parseDocument(i.ResponseBody).members)
+	}
+	if len(keys) == 0 {
+		i.addReplacement(i.path+i.query, possibleWrite, &written)
+	}
+	// A server may answer 201 to an upsert too, so the previous state is unknown.
+	for _, key := range keys {
+		i.addReplacement(key, protocol.Operation{Kind: protocol.KindWrite}, &written)
+		i.addEntityTagWrite(key, false)
+	}
+	if !slices.ContainsFunc(keys, func(key string) bool { return strings.HasPrefix(key+"/", i.path+"/") }) {
+		i.addWideOperation(protocol.ExtentSubtree, i.path, possibleWrite)
+	}
+}
+
+// interpretRejection turns a refused write into a read of what may have caused the refusal.
+func (i *interpreter) interpretRejection() {
+	read := protocol.Operation{Kind: protocol.KindRead, Rejection: i.getRejection()}
+	if i.Request.Method == http.MethodPost {
+		if read.Rejection == protocol.RejectionDuplicate {
+			i.addWideOperation(protocol.ExtentSubtree, i.path, read)
+		} else { // an action may depend on anything
+			i.addWideOperation(protocol.ExtentKey, "", read)
+		}
+		return
+	}
+	if i.isAbsent() || i.getStatus() == http.StatusPreconditionFailed && read.Rejection == protocol.RejectionDuplicate {
+		read.Value = protocol.NewExistence(!i.isAbsent())
+	}
+	if i.addOperation(i.path+i.query, read); i.query != "" {
+		i.addOperation(i.path, protocol.Operation{Kind: protocol.KindRead, Rejection: read.Rejection})
+	}
+	tagRead := protocol.Operation{Kind: protocol.KindRead, Field: []byte(entityTagField), Rejection: read.Rejection}
+	if len(i.ResponseBody) == 0 { // otherwise the tag may be that of the error message
+		tagRead.Value = parseEntityTag(i.Response.Header.Get("ETag"))
+	}
+	// A weak tag fails the comparison even if it is current.
+	if expected := i.Request.Header.Get("If-Match"); i.getStatus() == http.StatusPreconditionFailed && !strings.HasPrefix(expected, "W/") && !strings.Contains(expected, "-gzip") {
+		tagRead.Previous = parseEntityTag(expected)
+	}
+	if read.Rejection != protocol.RejectionNone && (tagRead.Value.State == protocol.StateKnown || tagRead.Previous.State == protocol.StateKnown) {
+		i.addOperation(i.path+i.query, tagRead)
+	}
+	switch {
+	case i.Request.Method == http.MethodDelete: // as of a collection that is not empty
+		i.addDescendants(i.path, protocol.KindRead)
+	case read.Rejection == protocol.RejectionDuplicate && read.Value.State == protocol.StateUnknown: // a sibling has the unique value
+		i.addWideOperation(protocol.ExtentSubtree, strings.TrimRight(path.Dir(i.path), "/."), protocol.Operation{Kind: protocol.KindRead, Rejection: read.Rejection})
+	}
+}
+
+func (i *interpreter) getRejection() protocol.Rejection {
+	message := bytes.ToLower(i.ResponseBody)
+	namesDuplicate := slices.ContainsFunc([]string{"duplicate", "already exists", "unique"}, func(word string) bool { return bytes.Contains(message, []byte(word)) })
+	switch status := i.getStatus(); {
+	case status == http.StatusPreconditionFailed && i.Request.Header.Get("If-None-Match") == "*":
+		return protocol.RejectionDuplicate
+	case status == http.StatusPreconditionFailed:
+		return protocol.RejectionCondition
+	case status == http.StatusLocked:
+		return protocol.RejectionLocked
+	case namesDuplicate && slices.Contains([]int{http.StatusBadRequest, http.StatusConflict, http.StatusUnprocessableEntity}, status):
+		return protocol.RejectionDuplicate
+	case status == http.StatusConflict:
+		return protocol.RejectionCondition
+	default:
+		return protocol.RejectionNone
+	}
+}

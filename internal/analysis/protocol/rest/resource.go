@@ -1,0 +1,189 @@
+package rest
+
+import (
+	"cmp"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+)
+
+const (
+	// entityTagField holds the ETag of a resource, so that versions match even if the server rewrites bodies.
+	entityTagField = "(etag)"
+	// maxOperationCount bounds the operations for the elements of a listing. The read of its subtree covers the rest.
+	maxOperationCount = 16384
+)
+
+// resourceAPI is REST.
+type resourceAPI struct{}
+
+func (resourceAPI) MatchRequest(*http.Request) (isMatch, isStreaming bool) { return true, false }
+
+// interpreter collects the operations of one exchange.
+type interpreter struct {
+	*Exchange
+	request   *protocol.Request
+	namespace []byte
+	// path is the key of the resource, and query is empty or starts with '?'.
+	path, query string
+	isStale     bool
+}
+
+func isSafeMethod(method string) bool {
+	return slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodOptions, http.MethodTrace, "PROPFIND", "QUERY"}, method)
+}
+
+func (resourceAPI) InterpretExchange(exchange *Exchange, request *protocol.Request) {
+	target, method := exchange.Request.URL, exchange.Request.Method
+	i := interpreter{Exchange: exchange, request: request, namespace: []byte(getNamespace(exchange.Request)), path: normalizePath(target)}
+	if query := normalizeQuery(target); query != "" {
+		i.query = "?" + query
+	}
+	switch {
+	case isSafeMethod(method):
+		i.isStale = exchange.mayBeStale()
+		i.interpretRead()
+	case !slices.Contains([]string{http.MethodPut, http.MethodPatch, http.MethodPost, http.MethodDelete}, method):
+		request.IsOpaque = true
+	case request.Outcome == protocol.OutcomeFailed:
+		i.interpretRejection()
+	case method == http.MethodPost:
+		i.interpretPost()
+	default:
+		i.interpretMutation()
+	}
+}
+
+// getNamespace separates the servers behind a proxy, which gets absolute URLs, and virtual hosts.
+// In Host, an address or localhost names the server itself.
+func getNamespace(request *http.Request) string {
+	if request.URL.IsAbs() {
+		return strings.TrimSuffix(strings.ToLower(request.URL.Host), ":80")
+	}
+	name := strings.ToLower((&url.URL{Host: request.Host}).Hostname())
+	if _, err := netip.ParseAddr(name); err == nil || name == "localhost" {
+		return ""
+	}
+	return name
+}
+
+// addOperation adds an operation on exactly one key.
+func (i *interpreter) addOperation(key string, operation protocol.Operation) {
+	i.addWideOperation(protocol.ExtentKey, cmp.Or(key, "/"), operation)
+}
+
+func (i *interpreter) addWideOperation(extent protocol.Extent, key string, operation protocol.Operation) {
+	operation.Namespace, operation.Extent, operation.Key = i.namespace, extent, []byte(key)
+	operation.MayBeStale = i.isStale
+	i.request.Operations = append(i.request.Operations, operation)
+}
+
+// addDescendants adds a read, or a possible write, of the paths below key.
+func (i *interpreter) addDescendants(key string, kind protocol.Kind) {
+	i.addWideOperation(protocol.ExtentDescendants, key+"/", protocol.Operation{Kind: kind, IsUncertain: kind.IsMutation()})
+}
+
+// addFields adds operation once for each member.
+func (i *interpreter) addFields(key string, operation protocol.Operation, members object) {
+	for _, name := range listFields(members) {
+		operation.Field, operation.Value = []byte(name), formatJSON(members[name])
+		i.addOperation(key, operation)
+	}
+}
+
+// parseEntityTag returns an unknown value unless header holds exactly one tag. Apache appends the coding to it.
+func parseEntityTag(header string) protocol.Value {
+	if header == "" || header == "*" || strings.Contains(header, ",") {
+		return protocol.Value{}
+	}
+	return protocol.NewValue([]byte(strings.TrimSuffix(strings.Trim(strings.TrimPrefix(header, "W/"), `"`), "-gzip")))
+}
+
+func (i *interpreter) isAbsent() bool {
+	return i.getStatus() == http.StatusNotFound || i.getStatus() == http.StatusGone
+}
+
+func (i *interpreter) interpretRead() {
+	key, method, read := i.path+i.query, i.Request.Method, protocol.Operation{Kind: protocol.KindRead}
+	switch {
+	case method != http.MethodGet && method != http.MethodHead, i.request.Outcome != protocol.OutcomeAcknowledged && !i.isAbsent():
+		i.addWideOperation(protocol.ExtentSubtree, i.path, read)
+		return
+	case i.isAbsent():
+		i.request.Outcome, read.Value = protocol.OutcomeAcknowledged, protocol.NewExistence(false)
+		i.addOperation(key, read)
+	default:
+		i.addRepresentationRead(key)
+	}
+	if i.query == "" {
+		i.addDescendants(i.path, protocol.KindRead)
+	} else {
+		i.addWideOperation(protocol.ExtentSubtree, i.path, protocol.Operation{Kind: protocol.KindRead})
+	}
+}
+
+func (i *interpreter) addRepresentationRead(key string) {
+	body, entityTag := i.ResponseBody, parseEntityTag(i.Response.Header.Get("ETag"))
+	if i.getStatus() != http.StatusOK || i.Request.Method == http.MethodHead {
+		body = nil
+	}
+	if i.getStatus() == http.StatusNotModified && entityTag.State == protocol.StateUnknown {
+		entityTag = parseEntityTag(i.Request.Header.Get("If-None-Match"))
+	}
+	received, read := parseDocument(body), protocol.Operation{Kind: protocol.KindRead}
+	i.addOperation(key, protocol.Operation{Kind: protocol.KindRead, Value: received.value})
+	elements := received.listElements()
+	if len(elements) == 0 {
+		i.addFields(i.path, read, received.members) // a query may select members, but does not change them
+	}
+	if entityTag.State == protocol.StateKnown {
+		i.addOperation(key, protocol.Operation{Kind: protocol.KindRead, Field: []byte(entityTagField), Value: entityTag})
+	}
+	if i.query != "" && received.members != nil && !i.isOwnObject(received.members) {
+		elements = append(elements, received.members) // as in GET /ports?name=p1
+	}
+	for _, element := range elements {
+		// A listing may abbreviate its elements, so their whole values are unknown.
+		for _, elementKey := range i.listElementKeys(element) {
+			if len(i.request.Operations) < maxOperationCount {
+				i.addOperation(elementKey, protocol.Operation{Kind: protocol.KindRead, Value: protocol.NewExistence(true)})
+				i.addFields(elementKey, read, element)
+			}
+		}
+	}
+}
+
+// isOwnObject reports whether the last segment of the request's path identifies the object.
+func (i *interpreter) isOwnObject(members object) bool {
+	return slices.Contains(listIdentifiers(members), path.Base(i.path))
+}
+
+// listElementKeys returns the keys that an element of the collection at the request's path may have.
+func (i *interpreter) listElementKeys(element object) (keys []string) {
+	identifiers := listIdentifiers(element)
+	for _, name := range linkMembers {
+		link, _ := element[name].(string)
+		// A link that ends in no identifier of the element may be data, such as the target of a webhook.
+		if key, isLocal := i.resolveLink(link); isLocal && (len(identifiers) == 0 || slices.Contains(identifiers, path.Base(key))) {
+			return []string{key}
+		}
+	}
+	for _, identifier := range identifiers {
+		keys = append(keys, i.path+"/"+identifier)
+	}
+	return keys
+}
+
+// resolveLink returns the key of a URL, if it is on the request's server.
+func (i *interpreter) resolveLink(link string) (key string, isLocal bool) {
+	parsed, err := url.Parse(link)
+	if err != nil || parsed.Path == "" || parsed.Host != "" && !strings.EqualFold(parsed.Hostname(), (&url.URL{Host: i.Request.Host}).Hostname()) {
+		return "", false
+	}
+	return normalizePath(i.Request.URL.ResolveReference(parsed)), true
+}
