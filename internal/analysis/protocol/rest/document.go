@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 
@@ -55,6 +56,12 @@ func newDocument(parsed any) document {
 func formatJSON(parsed any) protocol.Value {
 	text, _ := json.Marshal(parsed) // it was decoded from JSON
 	return protocol.NewValue(text)
+}
+
+// isScalar reports whether the body is a JSON string, number or Boolean.
+func (d *document) isScalar() bool {
+	_, isArray := d.parsed.([]any)
+	return d.parsed != nil && d.members == nil && !isArray
 }
 
 // listFields returns the sorted names of the members, or nil if they cannot all be fields.
@@ -117,6 +124,13 @@ func listIdentifiers(members object) (segments []string) {
 	}
 	return segments
 }
+
+// isIdentifiedBy reports whether the last segment of key identifies the object.
+func isIdentifiedBy(members object, key string) bool {
+	return slices.Contains(listIdentifiers(members), path.Base(key))
+}
+
+func getParent(key string) string { return key[:max(strings.LastIndexByte(key, '/'), 0)] }
 
 // escapeSegment spells a path segment in one way, with only the characters escaped that delimit keys.
 var escapeSegment = strings.NewReplacer("%", "%25", "/", "%2F", "?", "%3F").Replace

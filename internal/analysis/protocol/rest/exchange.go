@@ -5,7 +5,7 @@
 //
 //   - A path is a key, its body is the value, and the members of a JSON object are fields.
 //   - A read may show the state of any path below it, and a write may change any path below it.
-//   - A POST that does not name what it created may have changed anything on its server.
+//   - A POST whose response does not show what it created, changed or found may have changed anything on its server.
 //
 // resource.go has the reads, mutation.go the writes, document.go the bodies and cache.go the caches.
 package rest

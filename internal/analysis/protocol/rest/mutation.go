@@ -78,18 +78,21 @@ func (i *interpreter) interpretMutation() {
 		i.addEntityTagWrite(key, false)
 	}
 	i.addDescendants(i.path, protocol.KindWrite)
-	switch parent := path.Dir(i.path); {
+	switch parent, name := getParent(i.path), path.Base(i.path); {
 	case i.query != "": // the query may be an option, such as force=1, or may select the resource
 		i.addOperation(i.path, protocol.Operation{Kind: protocol.KindWrite, IsUncertain: true})
-	case len(parent) > 1 && i.Request.Method == http.MethodPut && isAttribute(path.Base(i.path), &sent):
-		i.addOperation(parent, protocol.Operation{Kind: protocol.KindWrite, Field: []byte(path.Base(i.path)), IsUncertain: true})
+	case parent != "" && i.Request.Method == http.MethodPut: // 7 or {"vlan": 7} at /ports/1/vlan may be a member of /ports/1
+		if member, isMember := sent.members[name]; isMember {
+			written = newDocument(member)
+		} else if sent.members != nil {
+			break
+		}
+		write := protocol.Operation{Kind: protocol.KindWrite, Field: []byte(name), IsUncertain: true}
+		if written.isScalar() {
+			write.Value = written.value
+		}
+		i.addOperation(parent, write)
 	}
-}
-
-// isAttribute reports whether a PUT may set one member of its parent, as one of 7 or {"vlan": 7} to /ports/1/vlan does.
-func isAttribute(name string, sent *document) bool {
-	_, hasOwnName := sent.members[name]
-	return sent.members == nil || hasOwnName
 }
 
 // addPatch writes the members that were sent. The other members of a returned representation were read.
@@ -119,14 +122,13 @@ func (i *interpreter) interpretPost() {
 	sent, possibleWrite := parseDocument(i.RequestBody), protocol.Operation{Kind: protocol.KindWrite, IsUncertain: true}
 	written, _ := i.getWrittenDocument(&sent)
 	if i.getStatus() != http.StatusCreated {
-		i.addReplacement(i.path+i.query, possibleWrite, &written)
-		i.addWideOperation(protocol.ExtentKey, "", possibleWrite)
+		i.interpretAction(&written)
 		return
 	}
 	key, isNamed := i.resolveLink(i.Response.Header.Get("Location"))
 	keys := []string{key}
 	if !isNamed {
-		keys = i.listElementKeys(parseDocument(i.ResponseBody).members)
+		keys = i.listElementKeys(i.path, parseDocument(i.ResponseBody).members)
 	}
 	if len(keys) == 0 {
 		i.addReplacement(i.path+i.query, possibleWrite, &written)
@@ -141,6 +143,28 @@ func (i *interpreter) interpretPost() {
 	}
 }
 
+// searchNames are the last segments of the paths to which APIs conventionally post a query.
+var searchNames = []string{"search", "query", "find", "filter", "list", "lookup"}
+
+// interpretAction handles a POST that is not known to have created anything.
+func (i *interpreter) interpretAction(written *document) {
+	received, parent := parseDocument(i.ResponseBody), getParent(i.path)
+	possibleWrite, isAcknowledged := protocol.Operation{Kind: protocol.KindWrite, IsUncertain: true}, i.request.Outcome == protocol.OutcomeAcknowledged
+	_, isArray := received.parsed.([]any)
+	switch elements := received.listElements(); {
+	case isAcknowledged && (isArray || len(elements) > 0) && slices.Contains(searchNames, strings.TrimLeft(path.Base(i.path), "_")):
+		i.addWideOperation(protocol.ExtentKey, "", protocol.Operation{Kind: protocol.KindRead})
+		i.addElementReads(parent, elements)
+	case isAcknowledged && isIdentifiedBy(received.members, parent): // as in POST /ports/1/reset, which returns port 1
+		i.addReplacement(parent, protocol.Operation{Kind: protocol.KindWrite}, &received)
+		i.addEntityTagWrite(parent, false)
+		i.addDescendants(parent, protocol.KindWrite)
+	default:
+		i.addWideOperation(protocol.ExtentKey, "", possibleWrite)
+		i.addReplacement(i.path+i.query, possibleWrite, written)
+	}
+}
+
 // interpretRejection turns a refused write into a read of what may have caused the refusal.
 func (i *interpreter) interpretRejection() {
 	read := protocol.Operation{Kind: protocol.KindRead, Rejection: i.getRejection()}
@@ -152,7 +176,7 @@ func (i *interpreter) interpretRejection() {
 		}
 		return
 	}
-	if i.isAbsent() || i.getStatus() == http.StatusPreconditionFailed && read.Rejection == protocol.RejectionDuplicate {
+	if i.isAbsent() || read.Rejection == protocol.RejectionDuplicate && i.Request.Header.Get("If-None-Match") == "*" {
 		read.Value = protocol.NewExistence(!i.isAbsent())
 	}
 	if i.addOperation(i.path+i.query, read); i.query != "" {
@@ -173,7 +197,7 @@ func (i *interpreter) interpretRejection() {
 	case i.Request.Method == http.MethodDelete: // as of a collection that is not empty
 		i.addDescendants(i.path, protocol.KindRead)
 	case read.Rejection == protocol.RejectionDuplicate && read.Value.State == protocol.StateUnknown: // a sibling has the unique value
-		i.addWideOperation(protocol.ExtentSubtree, strings.TrimRight(path.Dir(i.path), "/."), protocol.Operation{Kind: protocol.KindRead, Rejection: read.Rejection})
+		i.addWideOperation(protocol.ExtentSubtree, getParent(i.path), protocol.Operation{Kind: protocol.KindRead, Rejection: read.Rejection})
 	}
 }
 
@@ -181,7 +205,7 @@ func (i *interpreter) getRejection() protocol.Rejection {
 	message := bytes.ToLower(i.ResponseBody)
 	namesDuplicate := slices.ContainsFunc([]string{"duplicate", "already exists", "unique"}, func(word string) bool { return bytes.Contains(message, []byte(word)) })
 	switch status := i.getStatus(); {
-	case status == http.StatusPreconditionFailed && i.Request.Header.Get("If-None-Match") == "*":
+	case (status == http.StatusPreconditionFailed || status == http.StatusConflict) && i.Request.Header.Get("If-None-Match") == "*":
 		return protocol.RejectionDuplicate
 	case status == http.StatusPreconditionFailed:
 		return protocol.RejectionCondition

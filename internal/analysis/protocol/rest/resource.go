@@ -144,12 +144,20 @@ func (i *interpreter) addRepresentationRead(key string) {
 	if entityTag.State == protocol.StateKnown {
 		i.addOperation(key, protocol.Operation{Kind: protocol.KindRead, Field: []byte(entityTagField), Value: entityTag})
 	}
-	if i.query != "" && received.members != nil && !i.isOwnObject(received.members) {
+	if parent := getParent(i.path); parent != "" && i.query == "" && received.isScalar() { // as in GET /ports/1/vlan
+		i.addOperation(parent, protocol.Operation{Kind: protocol.KindRead, Field: []byte(path.Base(i.path)), Value: received.value})
+	}
+	if i.query != "" && received.members != nil && !isIdentifiedBy(received.members, i.path) {
 		elements = append(elements, received.members) // as in GET /ports?name=p1
 	}
+	i.addElementReads(i.path, elements)
+}
+
+func (i *interpreter) addElementReads(collection string, elements []object) {
+	read := protocol.Operation{Kind: protocol.KindRead}
 	for _, element := range elements {
 		// A listing may abbreviate its elements, so their whole values are unknown.
-		for _, elementKey := range i.listElementKeys(element) {
+		for _, elementKey := range i.listElementKeys(collection, element) {
 			if len(i.request.Operations) < maxOperationCount {
 				i.addOperation(elementKey, protocol.Operation{Kind: protocol.KindRead, Value: protocol.NewExistence(true)})
 				i.addFields(elementKey, read, element)
@@ -158,13 +166,8 @@ func (i *interpreter) addRepresentationRead(key string) {
 	}
 }
 
-// isOwnObject reports whether the last segment of the request's path identifies the object.
-func (i *interpreter) isOwnObject(members object) bool {
-	return slices.Contains(listIdentifiers(members), path.Base(i.path))
-}
-
-// listElementKeys returns the keys that an element of the collection at the request's path may have.
-func (i *interpreter) listElementKeys(element object) (keys []string) {
+// listElementKeys returns the keys that an element of a collection may have.
+func (i *interpreter) listElementKeys(collection string, element object) (keys []string) {
 	identifiers := listIdentifiers(element)
 	for _, name := range linkMembers {
 		link, _ := element[name].(string)
@@ -174,7 +177,7 @@ func (i *interpreter) listElementKeys(element object) (keys []string) {
 		}
 	}
 	for _, identifier := range identifiers {
-		keys = append(keys, i.path+"/"+identifier)
+		keys = append(keys, collection+"/"+identifier)
 	}
 	return keys
 }

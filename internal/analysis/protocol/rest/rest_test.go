@@ -61,6 +61,10 @@ func TestExchangesHaveOperations(t *testing.T) {
 		`PUT /a|If-None-Match: *|x -> 412`:                                                 `read /a exists rejected=duplicate`,
 		`PUT /a|{"version":1} -> 409|{"reason":"stale"}`:                                   `read /a rejected=condition`,
 		`POST /addresses|{"address":"a"} -> 400|{"address":["Duplicate IP address of a"]}`: `read /addresses/* rejected=duplicate`,
+		`GET /ports/1/vlan -> 200|7`:                                                       `read /ports/1[vlan] "7"`,
+		`PUT /ports/1/vlan|{"vlan":7} -> 204`:                                              `write /ports/1[vlan] "7" uncertain`,
+		`POST /ports/1/reset -> 200|{"id":1,"vlan":7}`:                                     `write /ports/1[vlan] "7"`,
+		`POST /ports/search|{"vlan":7} -> 200|[{"id":1,"vlan":7}]`:                         `read /ports/1[vlan] "7"`,
 		`PUT /a|x -> 404`:                 `read /a absent`,
 		`DELETE /ports|[{"id":1}] -> 204`: `delete /ports absent uncertain`,
 	} {
