@@ -55,6 +55,20 @@ func testBreakpoints(t *testing.T, cluster *testcluster.Cluster) {
 	requireContains(t, outputs[1], "The replay has ended")
 }
 
+func testLineBreakpoints(t *testing.T, cluster *testcluster.Cluster) {
+	outputs := runPrompt(t, cluster, "vlans-tuesday", "break allocate_vlan.py:31 in allocator-b", "continue", "frame 0", "up 2", "down 2")
+	requireContains(t, outputs[0], "matching accesses: 1)")
+	requireContains(t, outputs[1], "before allocator-b:", "SET vlans:CHG-4711", "allocate_vlan.py:31")
+	requireContains(t, outputs[3], "#2 ")
+	requireContains(t, outputs[4], "#0 ")
+	for location, expected := range map[string]string{"allocate_vlan.py:2": "makes none; these lines do: ", "missing.py:2": "neither a process nor a file"} {
+		command := cluster.NewCommand("debug", "vlans-tuesday")
+		command.Stdin = strings.NewReader("break " + location)
+		result := testcluster.CaptureResult(t, command)
+		requireContains(t, result.Stdout+result.Stderr, expected)
+	}
+}
+
 func testEdgeHoldsASteppedProcess(t *testing.T, cluster *testcluster.Cluster) {
 	outputs := runPrompt(t, cluster, "drain-tuesday", "process drain", "step 50", "waiting", "next 1000")
 	requireContains(t, outputs[1], "link-CHG-4713.state", "cannot step alone")

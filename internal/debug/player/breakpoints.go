@@ -12,13 +12,14 @@ import (
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
 )
 
 // maxConditionLength bounds the text of a breakpoint.
 const maxConditionLength = 4096
 
-// ConditionKinds are the words that start a condition. A condition may also be PROCESS:NUMBER.
+// ConditionKinds are the words that start a condition. A condition may also be PROCESS:NUMBER or FILE:LINE.
 var ConditionKinds = []string{"key", "write", "peer", "payload", "errno", "call", "error"}
 
 // Breakpoint stops the replay where all of its conditions hold at once, each in another process.
@@ -42,7 +43,7 @@ func (b *Breakpoint) GetHitCounts() []int {
 	return counts
 }
 
-// condition is KIND [OPERAND] [in PROCESS], or an access if kind is empty.
+// condition is KIND [OPERAND] [in PROCESS], or an access or a line if kind is empty.
 type condition struct{ kind, operand, processPattern string }
 
 // parseConditions parses CONDITION [and CONDITION]...
@@ -59,10 +60,10 @@ func parseConditions(text string) ([]condition, error) {
 		kind, operand, _ := strings.Cut(strings.TrimSpace(part), " ")
 		parsed.kind, parsed.operand = kind, strings.TrimSpace(operand)
 		switch isKind := slices.Contains(ConditionKinds, kind); {
-		case !isKind && strings.Contains(part, ":") && parsed.processPattern == "":
+		case !isKind && strings.Contains(part, ":"):
 			parsed.kind, parsed.operand = "", strings.TrimSpace(part)
 		case !isKind:
-			return nil, fmt.Errorf("condition %q is neither PROCESS:NUMBER nor starts with one of %s", part, strings.Join(ConditionKinds, ", "))
+			return nil, fmt.Errorf("condition %q is not PROCESS:NUMBER or FILE:LINE, and does not start with one of %s", part, strings.Join(ConditionKinds, ", "))
 		case kind == "error" && parsed.operand != "":
 			return nil, fmt.Errorf("condition %q: error takes no operand; use errno NAME", part)
 		case kind != "error" && parsed.operand == "":
@@ -81,8 +82,8 @@ func (p *Player) AddBreakpoint(ctx context.Context, text string) (*Breakpoint, e
 	}
 	breakpoint := &Breakpoint{Number: p.lastBreakpoint + 1, Text: display.Escape(strings.TrimSpace(text))}
 	for _, parsed := range conditions {
-		hits, err := p.findHits(ctx, parsed)
-		if err != nil {
+		hits, note, err := p.findHits(ctx, parsed)
+		if breakpoint.Text += note; err != nil {
 			return nil, err
 		}
 		if len(hits) == 0 {
@@ -108,24 +109,39 @@ func (p *Player) DeleteBreakpoint(number int) error {
 	return nil
 }
 
-func (p *Player) findHits(ctx context.Context, parsed condition) ([]target, error) {
-	if parsed.kind == "" {
-		processIndex, number, err := recording.ParseAccess(p.Processes, parsed.operand)
-		if err != nil || !slices.Contains(p.selected, processIndex) {
-			return nil, err
-		}
-		id := causal.AccessID{Process: processIndex, Number: number}
-		instant, err := p.readEntryTime(ctx, id)
-		return []target{{id, instant}}, err
-	}
+// findHits returns a note for the user if it did not search everything.
+func (p *Player) findHits(ctx context.Context, parsed condition) (hits []target, note string, err error) {
 	processIndexes := p.selected
 	if parsed.processPattern != "" {
 		matches, err := recording.SelectProcesses(p.Processes, []string{parsed.processPattern})
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		processIndexes = slices.DeleteFunc(matches, func(index int) bool { return !slices.Contains(p.selected, index) })
 	}
+	name := parsed.operand[:max(strings.LastIndexByte(parsed.operand, ':'), 0)]
+	switch {
+	case parsed.kind != "":
+		hits, err = p.findMatchingHits(ctx, processIndexes, parsed)
+	case !slices.ContainsFunc(p.Processes, func(process event.Process) bool { return process.Name == name }):
+		return p.findLineHits(ctx, processIndexes, parsed.operand)
+	default:
+		hits, err = p.findAccessHit(ctx, processIndexes, parsed.operand)
+	}
+	return hits, "", err
+}
+
+func (p *Player) findAccessHit(ctx context.Context, processIndexes []int, location string) ([]target, error) {
+	processIndex, number, err := recording.ParseAccess(p.Processes, location)
+	if err != nil || !slices.Contains(processIndexes, processIndex) {
+		return nil, err
+	}
+	id := causal.AccessID{Process: processIndex, Number: number}
+	instant, err := p.readEntryTime(ctx, id)
+	return []target{{id, instant}}, err
+}
+
+func (p *Player) findMatchingHits(ctx context.Context, processIndexes []int, parsed condition) ([]target, error) {
 	isMatch, err := newRecordMatcher(ctx, parsed)
 	if err != nil {
 		return nil, err

@@ -30,6 +30,7 @@ type command struct {
 }
 
 const breakHelp = `A CONDITION is PROCESS:NUMBER, or one of these, optionally followed by "in PROCESS" (a glob):
+  FILE:LINE       an access that this line of a Python script makes, or a function that it calls
   key GLOB        a request on the key          errno NAME   an access that fails with the errno
   write GLOB      a request that changes it     error        any failed access or timeout
   peer ADDRESS    an access to the peer         call NAME    a system call
@@ -64,8 +65,8 @@ func listCommands() []command {
 		define(groupFleet, "history", "KEY", "list the requests on a key", (*Interpreter).printHistory),
 		define(groupPython, "backtrace, bt, where, stack", "", "show the stack", (*Interpreter).printStack),
 		define(groupPython, "frame, f", "NUMBER", "select a frame", (*Interpreter).selectFrame),
-		define(groupPython, "up", "", "select the caller", (*Interpreter).selectCaller),
-		define(groupPython, "down", "", "select the callee", (*Interpreter).selectCallee),
+		define(groupPython, "up", "[COUNT]", "select the caller", (*Interpreter).selectCaller),
+		define(groupPython, "down", "[COUNT]", "select the callee", (*Interpreter).selectCallee),
 		define(groupPython, "list, l", "", "show the source around the line", (*Interpreter).printSource),
 		define(groupPython, "locals, info locals", "", "show the local variables", (*Interpreter).printVariables),
 		define(groupPython, "print, p", "EXPRESSION", "evaluate Python", (*Interpreter).printValue),

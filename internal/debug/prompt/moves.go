@@ -25,11 +25,19 @@ func (i *Interpreter) finishMove(ctx context.Context, err error) error {
 
 // moveByCount parses COUNT for move.
 func (i *Interpreter) moveByCount(ctx context.Context, countText string, move func(context.Context, int) error) error {
-	count, err := strconv.Atoi(cmp.Or(countText, "1"))
-	if err != nil || count < 1 {
-		return fmt.Errorf("COUNT is %q, expected a positive number", countText)
+	count, err := parseCount(countText)
+	if err != nil {
+		return err
 	}
 	return i.finishMove(ctx, move(ctx, count))
+}
+
+func parseCount(text string) (int, error) {
+	count, err := strconv.Atoi(cmp.Or(text, "1"))
+	if err != nil || count < 1 {
+		return 0, fmt.Errorf("COUNT is %q, expected a positive number", text)
+	}
+	return count, nil
 }
 
 // repeatMove ends early when the replay does.

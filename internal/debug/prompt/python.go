@@ -63,12 +63,20 @@ func (i *Interpreter) selectFrame(ctx context.Context, numberText string) error 
 	return i.changeFrame(ctx, func(int) int { return number })
 }
 
-func (i *Interpreter) selectCaller(ctx context.Context, _ string) error {
-	return i.changeFrame(ctx, func(selected int) int { return selected + 1 })
+func (i *Interpreter) selectCaller(ctx context.Context, countText string) error {
+	return i.moveFrame(ctx, countText, 1)
 }
 
-func (i *Interpreter) selectCallee(ctx context.Context, _ string) error {
-	return i.changeFrame(ctx, func(selected int) int { return selected - 1 })
+func (i *Interpreter) selectCallee(ctx context.Context, countText string) error {
+	return i.moveFrame(ctx, countText, -1)
+}
+
+func (i *Interpreter) moveFrame(ctx context.Context, countText string, direction int) error {
+	count, err := parseCount(countText)
+	if err != nil {
+		return err
+	}
+	return i.changeFrame(ctx, func(selected int) int { return selected + direction*count })
 }
 
 func (i *Interpreter) printSource(ctx context.Context, _ string) error {

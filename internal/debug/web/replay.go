@@ -16,6 +16,8 @@ type replayResponse struct {
 	Positions []positionResponse `json:"positions"`
 	// Stack is the script's own frames, if the current process is Python.
 	Stack []string `json:"stack"`
+	// IsNew is true if this move started a replay.
+	IsNew bool `json:"isNew"`
 }
 
 type positionResponse struct {
@@ -27,10 +29,10 @@ type positionResponse struct {
 	HasEnded bool     `json:"hasEnded"`
 }
 
-// moveReplay starts a replay of the scripts of the given processes, if they are not being
-// replayed yet, performs the action and returns the stop.
+// moveReplay performs an action on the replay of a tab, and returns the stop. If the tab has no replay, or the action
+// seeks to a process that is not part of it, a replay of the scripts of the given processes starts first.
 func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error) {
-	processIndexes := parameters.getProcesses("processes")
+	processIndexes, requiredProcess := parameters.getProcesses("processes"), -1
 	var move func(*player.Player) error
 	switch action := parameters.getText("action"); action {
 	case "forward":
@@ -39,54 +41,54 @@ func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error)
 		move = func(replayer *player.Player) error { return replayer.StepFleetBack(ctx, 1) }
 	case "seek":
 		id := parameters.getAccessID()
-		move, processIndexes = func(replayer *player.Player) error { return replayer.SeekAccess(ctx, id) }, append(processIndexes, id.Process)
+		move = func(replayer *player.Player) error { return replayer.SeekAccess(ctx, id) }
+		processIndexes, requiredProcess = append(processIndexes, id.Process), id.Process
 	default:
 		return nil, fmt.Errorf("%w: action is %q, expected forward, backward or seek", errInvalidParameter, action)
 	}
 	if parameters.err != nil {
 		return nil, parameters.err
 	}
-	s.playerMutex.Lock()
-	defer s.playerMutex.Unlock()
-	if err := s.preparePlayer(ctx, processIndexes); err != nil {
+	replay, err := s.replays.lockReplay(parameters.getText("tab"))
+	if err != nil {
 		return nil, err
 	}
-	if err := move(s.player); err != nil && !errors.Is(err, player.ErrNoEarlierStop) {
+	defer replay.mutex.Unlock()
+	isNew := replay.player == nil || requiredProcess >= 0 && !slices.Contains(replay.player.ListSelected(), requiredProcess)
+	if isNew {
+		if err := replay.closePlayer(); err != nil {
+			return nil, err
+		}
+		if replay.player, err = player.New(ctx, s.timeline, processIndexes); err != nil {
+			return nil, err
+		}
+		replay.player.EnableCheckpoints()
+	}
+	if err := move(replay.player); err != nil && !errors.Is(err, player.ErrNoEarlierStop) {
 		return nil, err
 	}
-	return s.describeStop(ctx)
+	return s.describeStop(ctx, replay.player, isNew)
 }
 
-func (s *Server) preparePlayer(ctx context.Context, processIndexes []int) (err error) {
-	if s.player != nil {
-		selected := s.player.ListSelected()
-		if !slices.ContainsFunc(processIndexes, func(index int) bool { return !slices.Contains(selected, index) }) {
-			return nil
-		}
-		if err, s.player = s.player.Close(), nil; err != nil {
-			return err
-		}
-	}
-	if s.player, err = player.New(ctx, s.timeline, processIndexes); err == nil {
-		s.player.EnableCheckpoints()
-	}
-	return err
+// closeReplay ends the replay of a tab that is being closed.
+func (s *Server) closeReplay(_ context.Context, parameters *query) (any, error) {
+	return nil, s.replays.closeReplay(parameters.getText("tab"))
 }
 
-func (s *Server) describeStop(ctx context.Context) (*replayResponse, error) {
-	response := &replayResponse{Current: s.player.GetCurrent(), HasEnded: true, Stack: []string{}}
-	if instant := s.player.GetTime(); !instant.IsZero() {
+func (s *Server) describeStop(ctx context.Context, replayer *player.Player, isNew bool) (*replayResponse, error) {
+	response := &replayResponse{Current: replayer.GetCurrent(), HasEnded: true, Stack: []string{}, IsNew: isNew}
+	if instant := replayer.GetTime(); !instant.IsZero() {
 		response.Time = s.getOffset(instant)
 	}
-	for _, processIndex := range s.player.ListSelected() {
-		position := s.player.GetPosition(processIndex)
+	for _, processIndex := range replayer.ListSelected() {
+		position := replayer.GetPosition(processIndex)
 		converted := positionResponse{Process: processIndex, Access: position.Access, HasEnded: position.HasEnded,
 			Description: s.timeline.GetProcessName(processIndex) + " " + position.Description}
 		if position.Access != 0 {
 			converted.Time, response.HasEnded = new(s.getOffset(position.Time)), false
 		}
 		if position.Awaited != nil {
-			link, err := s.player.ExplainWait(processIndex)
+			link, err := replayer.ExplainWait(processIndex)
 			if err != nil {
 				return nil, err
 			}
@@ -95,7 +97,7 @@ func (s *Server) describeStop(ctx context.Context) (*replayResponse, error) {
 		response.Positions = append(response.Positions, converted)
 	}
 	// Most processes have no Python stack, and the stop is of use without one.
-	if frames, err := s.player.ReadStack(ctx); err == nil {
+	if frames, err := replayer.ReadStack(ctx); err == nil {
 		for _, frame := range player.SelectScriptFrames(frames) {
 			response.Stack = append(response.Stack, frame.FormatLine())
 		}

@@ -3,8 +3,6 @@ package web
 import (
 	"context"
 	"errors"
-	"fmt"
-	"regexp"
 	"strconv"
 
 	"reprise/internal/debug/explain"
@@ -146,35 +144,4 @@ func (s *Server) getAccess(ctx context.Context, parameters *query) (any, error) 
 		return nil, parameters.err
 	}
 	return s.timeline.DescribeAccess(ctx, id, payloadLimit)
-}
-
-type matchResponse struct {
-	Process  int     `json:"process"`
-	Access   uint64  `json:"access"`
-	Location string  `json:"location"`
-	Time     float64 `json:"time"`
-	Text     string  `json:"text"`
-}
-
-// getMatches searches the given processes, or else all, for literal text, ignoring case.
-func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error) {
-	const maxMatchCount, maxCountPerProcess, maxTextLength = 200, 50, 1024
-	text := parameters.getText("text")
-	pattern, err := inspect.CompilePattern("(?i)" + regexp.QuoteMeta(text))
-	if err != nil || text == "" || len(text) > maxTextLength {
-		return nil, fmt.Errorf("%w: text has %d bytes, expected 1 to %d bytes of UTF-8", errInvalidParameter, len(text), maxTextLength)
-	}
-	processIndexes := parameters.getProcesses("processes")
-	if parameters.err != nil {
-		return nil, parameters.err
-	} else if len(processIndexes) == 0 {
-		processIndexes = s.selected
-	}
-	matches, err := s.timeline.SearchPayloads(ctx, inspect.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxCountPerProcess})
-	response := []matchResponse{}
-	for _, match := range matches[:min(len(matches), maxMatchCount)] {
-		response = append(response, matchResponse{match.ProcessIndex, match.Access, s.timeline.FormatAccess(match.ProcessIndex, match.Access),
-			s.getOffset(match.Time), match.FormatText()})
-	}
-	return response, err
 }

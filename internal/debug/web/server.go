@@ -29,7 +29,6 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/explain"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/debug/player"
 	"reprise/internal/debug/timeline"
 	"reprise/internal/recording"
 )
@@ -54,8 +53,7 @@ type Server struct {
 	// background must end before the recording is closed.
 	background sync.WaitGroup
 
-	playerMutex sync.Mutex
-	player      *player.Player // nil until the first replay request
+	replays replayTable
 }
 
 // NewServer returns a server for the selected processes. The caller closes it.
@@ -69,12 +67,14 @@ func NewServer(ctx context.Context, analyzer *inspect.Analyzer, runName string, 
 	server.routes.Handle("GET /", http.FileServerFS(staticFiles))
 	server.routes.HandleFunc("GET /api/perfetto", server.servePerfetto)
 	for pattern, compute := range map[string]func(context.Context, *query) (any, error){
-		"GET /api/run":     server.getRun,
-		"GET /api/why":     server.getExplanation,
-		"GET /api/window":  server.getWindow,
-		"GET /api/access":  server.getAccess,
-		"GET /api/search":  server.getMatches,
-		"POST /api/replay": server.moveReplay,
+		"GET /api/run":      server.getRun,
+		"GET /api/why":      server.getExplanation,
+		"GET /api/window":   server.getWindow,
+		"GET /api/access":   server.getAccess,
+		"GET /api/search":   server.getMatches,
+		"GET /api/neighbor": server.getNeighbor,
+		"POST /api/close":   server.closeReplay,
+		"POST /api/replay":  server.moveReplay,
 	} {
 		server.routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			response, err := compute(request.Context(), &query{server: server, request: request})
@@ -114,16 +114,11 @@ func (s *Server) preloadLanes(ctx context.Context, processIndexes []int) {
 // GetPath returns the path of the page, which holds the token.
 func (s *Server) GetPath() string { return "/" + s.token + "/" }
 
-// Close ends the replay that the page started, if any.
+// Close ends the replays that the page started.
 func (s *Server) Close() error {
 	s.cancel()
 	s.background.Wait()
-	s.playerMutex.Lock()
-	defer s.playerMutex.Unlock()
-	if s.player == nil {
-		return nil
-	}
-	return s.player.Close()
+	return s.replays.closeAll()
 }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -206,6 +201,14 @@ func (q *query) getProcesses(name string) (processIndexes []int) {
 		processIndexes = append(processIndexes, q.parseProcess(text))
 	}
 	return processIndexes
+}
+
+// getProcessesOrAll is getProcesses, for which an empty list means every process of the page.
+func (q *query) getProcessesOrAll(name string) []int {
+	if processIndexes := q.getProcesses(name); len(processIndexes) > 0 {
+		return processIndexes
+	}
+	return q.server.selected
 }
 
 func (q *query) parseAccessID(processText, accessText string) causal.AccessID {

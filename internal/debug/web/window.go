@@ -3,8 +3,10 @@ package web
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/timeline"
 )
@@ -50,6 +52,8 @@ type edgeResponse struct {
 	IsInferred bool         `json:"isInferred,omitempty"`
 	IsRejected bool         `json:"isRejected,omitempty"`
 	Confidence string       `json:"confidence"`
+	// Reason says what the edge means and what it rests on.
+	Reason string `json:"reason"`
 }
 
 func (s *Server) newMarkResponse(processIndex int, mark *timeline.Mark) markResponse {
@@ -87,15 +91,27 @@ func (s *Server) getWindow(ctx context.Context, parameters *query) (any, error) 
 	for _, edge := range window.Edges {
 		edge.FromMark.Label, edge.ToMark.Label = "", ""
 		response.Edges = append(response.Edges, edgeResponse{s.newMarkResponse(edge.From.Process, &edge.FromMark), s.newMarkResponse(edge.To.Process, &edge.ToMark),
-			edge.IsInferred(), edge.IsRejected, edge.Confidence.String()})
+			edge.IsInferred(), edge.IsRejected, edge.Confidence.String(), s.describeEdge(&edge.Edge)})
 	}
 	return response, nil
+}
+
+func (s *Server) describeEdge(edge *causal.Edge) string {
+	link, relation := s.timeline.NewLink(edge), "happened before"
+	if edge.IsInferred() {
+		relation = "took effect before"
+	}
+	text := fmt.Sprintf("%s %s %s (%s)", link.From, relation, s.timeline.FormatAccess(edge.To.Process, edge.To.Number), link.FormatReason())
+	if edge.IsRejected {
+		text += ". Replay does not enforce this edge, because it would close a cycle."
+	}
+	return text
 }
 
 func (s *Server) servePerfetto(writer http.ResponseWriter, request *http.Request) {
 	parameters := &query{server: s, request: request}
 	start, end := parameters.getTimeRange()
-	processIndexes := parameters.getProcesses("processes")
+	processIndexes := parameters.getProcessesOrAll("processes")
 	err := parameters.err
 	var trace bytes.Buffer
 	if err == nil {

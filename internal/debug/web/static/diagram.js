@@ -3,10 +3,11 @@
 
 import { LabelLayer } from "./labels.js";
 import { Painter } from "./painter.js";
-import { AXIS_HEIGHT, HEADER_WIDTH, formatDuration } from "./viewport.js";
+import { AXIS_HEIGHT, fitHeaderWidth, formatDuration, headerWidth } from "./viewport.js";
 
 const KIND_COLORS = { read: "read", write: "write", error: "error", request: "muted", output: "text" };
 const DASH = [6, 4];
+const NAME_STYLE = { color: "text", size: 13, isBold: true };
 
 export function getMarkKey(mark) {
   return `${mark.process}:${mark.access}`;
@@ -17,8 +18,11 @@ export class Diagram {
   window = { lanes: [], edges: [] };
   explanation = null;
   replayStop = null;
-  selectedKey = null;
+  // selected and each of matches have a process, an access and a time.
+  selected = undefined;
+  matches = [];
   #targets = [];
+  #arrows = [];
   #stepByKey = new Map();
   // Requests and edges outside the explanation fade beside it, and when there are many.
   #contextAlpha = 1;
@@ -34,10 +38,27 @@ export class Diagram {
     return this.#targets.filter((target) => getDistance(target) < 9).sort((a, b) => getDistance(a) - getDistance(b))[0]?.mark;
   }
 
+  // Returns the text that explains the arrow nearest to a point, and the access at its head, if one is within reach.
+  findArrow(x, y) {
+    const getDistance = ({ from, to, bend }) => {
+      const [dx, dy] = [to.x - from.x, to.y - from.y];
+      const fraction = Math.max(0, Math.min(1, ((x - from.x) * dx + (y - from.y) * dy) / (dx * dx + dy * dy || 1)));
+      return Math.hypot(from.x + fraction * dx - x, from.y + fraction * dy + 4 * fraction * (1 - fraction) * bend - y);
+    };
+    return this.#arrows.filter((arrow) => getDistance(arrow) < 5).sort((a, b) => getDistance(a) - getDistance(b))[0];
+  }
+
+  // Widens the lane headers for long names, up to a third of the canvas.
+  fitHeaders() {
+    const names = this.viewport.lanes.map(({ process, component }) => (process ?? component).name);
+    const longest = names.reduce((first, second) => (second.length > first.length ? second : first), "");
+    fitHeaderWidth(this.painter.measureText(longest, NAME_STYLE), this.viewport.width);
+  }
+
   drawFrame() {
     const { viewport, painter } = this;
     painter.startFrame(viewport.width, viewport.height);
-    this.#targets = [];
+    [this.#targets, this.#arrows] = [[], []];
     this.#stepByKey = new Map(this.explanation?.steps.map((step, index) => [getMarkKey(step), { ...step, number: index + 1 }]));
     const labels = new LabelLayer(painter, viewport);
     const lanes = viewport.listVisibleLanes();
@@ -49,6 +70,7 @@ export class Diagram {
     this.#drawStaleInterval();
     lanes.forEach((lane) => this.#drawLane(lane, labels));
     loadedLanes.forEach((loaded) => this.#drawSummary(loaded, labels));
+    this.#drawHighlights();
     marks.forEach((mark) => this.#drawAccess(mark, labels));
     this.window.edges.forEach((edge) => this.#drawEdge(edge));
     marks.filter((mark) => mark.channel).forEach((mark) => this.#drawRequest(mark));
@@ -122,7 +144,17 @@ export class Diagram {
       const width = Math.max(8, Math.min(viewport.getX(gap.end ?? viewport.end), viewport.width) - start);
       painter.fillRectangle(start, y - 14, width, 28, { color: "error-surface", border: "error" });
       painter.fillStripes(start, y - 14, width, 28, "error");
-      labels.addLabel({ point: { x: Math.max(start, HEADER_WIDTH), y }, text: gap.text, color: "error", priority: 3, side: 1 });
+      labels.addLabel({ point: { x: Math.max(start, headerWidth), y }, text: gap.text, color: "error", priority: 3, side: 1 });
+    }
+  }
+
+  // These need no mark, so they also show in a lane that is too busy to draw each access.
+  #drawHighlights() {
+    const selectedPoint = this.selected && this.#getPoint(this.selected.process, this.selected.time);
+    if (selectedPoint) this.painter.drawDot(selectedPoint, 15, { color: "selection" });
+    for (const match of this.matches) {
+      const point = this.#getPoint(match.process, match.time);
+      if (point) this.painter.drawDot(point, 11, { color: "match" });
     }
   }
 
@@ -135,7 +167,6 @@ export class Diagram {
     const point = isError ? end : start;
     if (isError) painter.drawDiamond(point, 8, { color });
     else if (mark.label) painter.drawDot(point, 2.5, { color });
-    if (key === this.selectedKey) painter.drawDot(point, 10, { color: "read", alpha: 0.3 });
     this.#targets.push({ ...point, mark, priority: mark.label ? 4 : 0 });
     if (mark.label && !this.#stepByKey.has(key)) {
       labels.addLabel({ point, text: mark.label, color: color === "error" ? color : "muted", priority: isError ? 2 : 0, side: this.#getLabelSide(mark) });
@@ -161,6 +192,8 @@ export class Diagram {
     else painter.drawText("no reply", effect.x, effect.y + 18, { color: "error", isBold: true, align: "center" });
     painter.drawDot(effect, radius, { color, alpha: isStep ? 1 : 0.6, isHollow: mark.kind !== "write" });
     this.#targets.push({ ...effect, mark, priority: 4 });
+    const text = `Request to ${this.viewport.findLane(mark.channel).component.name}: ${mark.label}`;
+    this.#arrows.push({ from: this.#getPoint(mark.process, mark.start), to: effect, bend: 0, mark, text });
   }
 
   #drawEdge(edge) {
@@ -176,6 +209,7 @@ export class Diagram {
     const color = edge.isRejected ? "error" : edge.isInferred ? "inferred" : "recorded";
     const alpha = isEmphasized ? 1 : this.#contextAlpha;
     this.painter.drawArrow(from, to, { color, alpha, bend, dash: edge.isInferred ? DASH : [], lineWidth: isEmphasized ? 2.2 : 1, inset: isEmphasized ? 8 : 3 });
+    this.#arrows.push({ from, to, bend, mark: edge.to, text: edge.reason });
     if ((isEmphasized || edge.isRejected) && Math.abs(to.x - from.x) > 70) {
       const text = edge.isRejected ? "rejected" : edge.confidence;
       const [x, y] = [(from.x + to.x) / 2, (from.y + to.y) / 2];
@@ -214,17 +248,17 @@ export class Diagram {
 
   #drawHeaders(lanes) {
     const { viewport, painter } = this;
-    painter.fillRectangle(-1, 0, HEADER_WIDTH + 1, viewport.height + 1, { color: "background", border: "border" });
+    painter.fillRectangle(-1, 0, headerWidth + 1, viewport.height + 1, { color: "background", border: "border" });
     for (const lane of lanes) {
       const { process, component } = lane;
       const y = viewport.getY(lane);
-      if (component) this.#fillLane(lane, HEADER_WIDTH - 1);
+      if (component) this.#fillLane(lane, headerWidth - 1);
       const lines = [
-        [(process ?? component).name, { color: "text", size: 13, isBold: true }],
+        [(process ?? component).name, NAME_STYLE],
         [component ? `hidden · ${component.protocol}` : process.host, { color: "muted", size: 11 }],
         [[process?.hasFailed && process.status, process?.gapCount && `gaps: ${process.gapCount}`].filter(Boolean).join(", "), { color: "error", size: 11, isBold: true }],
       ];
-      lines.forEach(([text, style], index) => painter.drawText(painter.shortenText(text, HEADER_WIDTH - 22, style), 14, y - 8 + 17 * index, style));
+      lines.forEach(([text, style], index) => painter.drawText(painter.shortenMiddle(text, headerWidth - 22, style), 14, y - 8 + 17 * index, style));
     }
     const visibleFraction = (viewport.height - AXIS_HEIGHT) / (viewport.lanes.length * viewport.getLaneHeight());
     if (visibleFraction < 1) {
@@ -241,9 +275,9 @@ export class Diagram {
       painter.drawLine([{ x, y: AXIS_HEIGHT - 6 }, { x, y: AXIS_HEIGHT }], { color: "muted" });
       painter.drawText(label, x, AXIS_HEIGHT - 15, { color: "muted", size: 11, align: "center" });
     }
-    const getOverviewX = (time) => HEADER_WIDTH + Math.max(0, Math.min(1, time / viewport.run.duration)) * (viewport.width - HEADER_WIDTH - 10);
+    const getOverviewX = (time) => headerWidth + Math.max(0, Math.min(1, time / viewport.run.duration)) * (viewport.width - headerWidth - 10);
     const [left, right] = [getOverviewX(viewport.start), getOverviewX(viewport.end)];
-    painter.fillRectangle(HEADER_WIDTH, 7, viewport.width - HEADER_WIDTH - 10, 5, { color: "component", radius: 2 });
+    painter.fillRectangle(headerWidth, 7, viewport.width - headerWidth - 10, 5, { color: "component", radius: 2 });
     painter.fillRectangle(left, 7, Math.max(4, right - left), 5, { color: "muted", radius: 2 });
     painter.drawText(`${formatDuration(viewport.end - viewport.start)} shown`, 14, 11, { color: "muted", size: 11 });
   }

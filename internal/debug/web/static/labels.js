@@ -1,6 +1,6 @@
 // Places labels beside their points so that none overlap. A label that has no room is left out.
 
-import { HEADER_WIDTH } from "./viewport.js";
+import { headerWidth } from "./viewport.js";
 
 const BADGE_RADIUS = 9;
 const PADDING = 7;
@@ -27,7 +27,7 @@ export class LabelLayer {
   // label has a point, text, color, priority and side (-1 for above). A step of the
   // explanation also has a number, and may have a note.
   addLabel(label) {
-    if (label.point.x >= HEADER_WIDTH && label.point.x <= this.viewport.width) this.#labels.push(label);
+    if (label.point.x >= headerWidth && label.point.x <= this.viewport.width) this.#labels.push(label);
   }
 
   drawLabels() {
@@ -61,7 +61,7 @@ export class LabelLayer {
         const width = 2 * PADDING + Math.max(painter.measureText(text, TEXT_STYLE), painter.measureText(label.note ?? "", NOTE_STYLE));
         const y = side < 0 ? point.y - LANE_CLEARANCE - height : point.y + LANE_CLEARANCE;
         const box = (label.priority > 0 ? [point.x - 14, point.x + 14 - width] : [point.x - PADDING])
-          .map((x) => ({ x: Math.max(HEADER_WIDTH + 4, Math.min(x, viewport.width - width - 4)), y, width, height, text }))
+          .map((x) => ({ x: Math.max(headerWidth + 4, Math.min(x, viewport.width - width - 4)), y, width, height, text }))
           .find((candidate) => !this.#boxes.some((placed) => hasOverlap(placed, candidate)));
         if (box) return box;
       }

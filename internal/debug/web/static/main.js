@@ -1,18 +1,23 @@
 // Loads the run and connects the controls to the diagram and the panels.
 
+import { readView, writeView } from "./address.js";
 import { fetchJSON, sendRequest } from "./api.js";
 import { Diagram, getMarkKey } from "./diagram.js";
-import { showAccess, showExplanation, showMatches, showReplayStop } from "./panels.js";
-import { Viewport, formatDuration } from "./viewport.js";
+import { showAccess, showExplanation, showMatches, showNotice, showReplayStop } from "./panels.js";
+import { Viewport, formatDuration, headerWidth } from "./viewport.js";
 
 const PLAY_INTERVAL_MILLISECONDS = 250;
 const PIXELS_PER_BIN = 4;
-// Searching more takes many seconds, so only the visible lanes of a larger run are searched.
-const MAX_SEARCHED_ACCESS_COUNT = 10e6;
+// Reading more takes many seconds, so only the visible lanes of a larger run are searched and exported.
+const MAX_SCANNED_ACCESS_COUNT = 10e6;
+// The server keeps one replay for each tab.
+const TAB = Math.random().toString(36).slice(2);
 
 const getElement = (id) => document.getElementById(id);
 const canvas = getElement("diagram");
 let viewport, diagram;
+// explained is the access that the explanation is about, unless it is about the failure.
+let explained, searchedText = "";
 let pendingCount = 0, isWindowLoading = false, isWindowStale = false, isPlaying = false, isMoving = false;
 
 // Runs a task and shows its progress or error. aria-busy is false when no task is running.
@@ -51,6 +56,7 @@ function refreshDiagram() {
         diagram.window = { ...await fetchJSON("window", parameters), start: parameters.start, end: parameters.end };
         diagram.drawFrame();
       }
+      writeView({ times: [viewport.start, viewport.end], lane: viewport.scrollTop / viewport.getLaneHeight(), search: searchedText, selected: diagram.selected, explained });
     } finally {
       isWindowLoading = false;
     }
@@ -83,36 +89,70 @@ function moveDiagram(deltaX, deltaY) {
 
 async function loadExplanation(parameters) {
   diagram.explanation = await fetchJSON("why", parameters);
+  explained = parameters;
   viewport.arrangeLanes(diagram.explanation);
   showExplanation(diagram.explanation, selectAccess);
   measureCanvas();
   showCause();
 }
 
-// target has a process, an access and, if it may be outside the viewport, a time.
+// target has a process, an access and a time, or is a mark. Without one, nothing is selected.
 function selectAccess(target) {
-  diagram.selectedKey = target && getMarkKey(target);
+  diagram.selected = target && { process: target.process, access: target.access, time: target.time ?? target.start };
   if (target?.time !== undefined) viewport.revealPoint(target.process, target.time);
   refreshDiagram();
   if (!target) return showAccess(null);
-  const id = { process: target.process, access: target.access };
-  return runTask("Reading the access", async () => showAccess(await fetchJSON("access", id), {
-    seek: () => moveReplay("seek", id),
-    explain: () => runTask("Explaining", () => loadExplanation(id)),
-  }));
+  return runTask("Reading the access", async () => {
+    const detail = await fetchJSON("access", { process: target.process, access: target.access });
+    if (getMarkKey(diagram.selected ?? {}) === getMarkKey(target)) showAccess(detail, searchedText, { seek: seekSelected, explain: explainSelected });
+  });
+}
+
+const getSelectedID = () => diagram.selected && { process: diagram.selected.process, access: diagram.selected.access };
+const seekSelected = () => diagram.selected && moveReplay("seek", getSelectedID());
+const explainSelected = () => diagram.selected && runTask("Explaining", () => loadExplanation(getSelectedID()));
+
+// Selects the next access of the selected process, or with a direction of -1 the previous one.
+function selectNeighbor(direction) {
+  const { selected } = diagram;
+  if (!selected) return selectInLane(viewport.listVisibleProcesses()[0], viewport.start);
+  return runTask("Reading the access", async () => {
+    const neighbor = await fetchJSON("neighbor", { process: selected.process, access: selected.access + direction, backward: direction < 0 });
+    if (neighbor) await selectAccess(neighbor);
+  });
+}
+
+function selectInNextLane(direction) {
+  if (!diagram.selected) return selectNeighbor(direction);
+  const processes = viewport.lanes.filter((lane) => lane.process).map((lane) => lane.key);
+  return selectInLane(processes[processes.indexOf(diagram.selected.process) + direction], diagram.selected.time);
+}
+
+// Selects the visible access of a process that is nearest to time, or else its first.
+function selectInLane(process, time) {
+  return process !== undefined && runTask("Reading the access", async () => {
+    const { lanes } = await fetchJSON("window", { start: viewport.start, end: viewport.end, processes: [process], bins: 1 });
+    const [nearest] = (lanes[0].marks ?? []).sort((a, b) => Math.abs(a.start - time) - Math.abs(b.start - time));
+    const target = nearest ? { ...nearest, time: nearest.start } : await fetchJSON("neighbor", { process, access: 1 });
+    if (target) await selectAccess(target);
+  });
 }
 
 // The first move starts a replay of the explained scripts, or else the visible ones, at the first step.
+// Later steps continue that replay, whatever is explained or visible by then.
 async function moveReplay(action, id) {
   if (isMoving) return;
   const steps = diagram.explanation?.steps ?? [];
-  if (!id && steps.length && (diagram.replayStop?.hasEnded ?? true) && action === "forward") {
+  const isAtFirstStep = !id && steps.length && (diagram.replayStop?.hasEnded ?? true) && action === "forward";
+  if (isAtFirstStep) {
     [action, id] = ["seek", { process: steps[0].process, access: steps[0].access }];
   }
   const processes = steps.length ? [diagram.explanation.process, ...steps.map((step) => step.process)] : viewport.listVisibleProcesses();
   isMoving = true;
   await runTask("Replaying", async () => {
-    const stop = await fetchJSON("replay", { action, processes, ...id }, "POST");
+    const stop = await fetchJSON("replay", { tab: TAB, action, processes, ...id }, "POST");
+    const reason = id ? "The previous one did not include this script." : "The previous one was ended, because several other tabs have replays.";
+    showNotice(diagram.replayStop && (isAtFirstStep ? "The replay had ended, and is back at step 1." : stop.isNew && `A new replay has started. ${reason}`));
     diagram.replayStop = stop;
     showReplayStop(stop);
     if (stop.hasEnded) setPlaying(false);
@@ -139,32 +179,53 @@ async function togglePlaying() {
   if (isPlaying) await playStep();
 }
 
+// Returns the processes that a search or an export reads, of which none means all, and words for them.
+function getScope() {
+  const [processes, { length }] = [viewport.listVisibleProcesses(), viewport.run.processes];
+  return viewport.run.accessCount > MAX_SCANNED_ACCESS_COUNT ? [processes, `the ${processes.length} visible processes of ${length}`] : [[], `all ${length} processes`];
+}
+
 function exportWindow() {
+  const [processes, scope] = getScope();
   return runTask("Exporting", async () => {
-    const href = URL.createObjectURL(await (await sendRequest("perfetto", getWindowParameters())).blob());
+    const href = URL.createObjectURL(await (await sendRequest("perfetto", { ...getWindowParameters(), processes })).blob());
     Object.assign(document.createElement("a"), { href, download: "reprise-trace.json" }).click();
     URL.revokeObjectURL(href);
+    showNotice(`Exported the visible time of ${scope}.${processes.length ? " For others, use: reprise view RUN -p NAME --perfetto FILE" : ""}`);
   });
 }
 
-// The exact name of a process or component scrolls to its lane. Other text is searched for in the payloads.
+// The exact name of a process or component scrolls to its lane. Other text is searched for in the requests and payloads.
 function searchRun(text) {
   const lane = viewport.lanes.find(({ process, component }) => (process ?? component).name === text.trim());
   if (lane) return moveDiagram(0, lane.position * viewport.getLaneHeight() - viewport.scrollTop);
-  const isLarge = viewport.run.accessCount > MAX_SEARCHED_ACCESS_COUNT;
-  const [processes, scope] = isLarge ? [viewport.listVisibleProcesses(), "the visible lanes"] : [[], "the run"];
-  return runTask(`Searching ${scope}`, async () => showMatches(text && await fetchJSON("search", { text, processes }), scope, selectAccess));
+  const [processes, scope] = getScope();
+  return runTask(`Searching ${scope}`, async () => {
+    const matches = text && await fetchJSON("search", { text, processes });
+    [diagram.matches, searchedText] = [matches || [], text];
+    showMatches(matches, text, scope, selectAccess);
+    refreshDiagram();
+  });
+}
+
+// Returns the text about what is at a point of the canvas, and the access that a click there selects.
+function describePoint(x, y) {
+  if (x < headerWidth) {
+    const { process, component } = viewport.findLaneAt(y) ?? {};
+    return { text: process ? `${process.name} on ${process.host}, ${process.status}` : component?.name };
+  }
+  const mark = diagram.findMark(x, y);
+  if (!mark) return diagram.findArrow(x, y) ?? {};
+  const { name } = viewport.findLane(mark.process).process;
+  return { mark, text: `${name}:${mark.access} ${mark.label ?? mark.call} (${formatDuration((mark.reply ?? mark.end) - mark.start)})` };
 }
 
 function showTooltip(event) {
-  const [tooltip, mark] = [getElement("tooltip"), diagram.findMark(event.offsetX, event.offsetY)];
-  tooltip.hidden = !mark;
+  const [tooltip, { mark, text }] = [getElement("tooltip"), describePoint(event.offsetX, event.offsetY)];
+  Object.assign(tooltip, { hidden: !text, textContent: text ?? "" });
   canvas.style.cursor = mark ? "pointer" : "";
-  if (!mark) return;
-  const { name } = viewport.findLane(mark.process).process;
-  tooltip.textContent = `${name}:${mark.access} ${mark.label ?? mark.call} (${formatDuration((mark.reply ?? mark.end) - mark.start)})`;
   tooltip.style.left = `${Math.max(0, Math.min(event.offsetX + 12, viewport.width - 470))}px`;
-  tooltip.style.top = `${Math.min(event.offsetY + 14, viewport.height - 50)}px`;
+  tooltip.style.top = `${Math.min(event.offsetY + 14, viewport.height - 70)}px`;
 }
 
 function connectPointer() {
@@ -179,7 +240,7 @@ function connectPointer() {
     return moveDiagram(-event.movementX, -event.movementY);
   });
   canvas.addEventListener("pointerleave", () => { getElement("tooltip").hidden = true; });
-  canvas.addEventListener("click", (event) => dragDistance < 4 && selectAccess(diagram.findMark(event.offsetX, event.offsetY)));
+  canvas.addEventListener("click", (event) => dragDistance < 4 && selectAccess(describePoint(event.offsetX, event.offsetY).mark));
   // The wheel scrolls the lanes over their names, and zooms over the diagram.
   canvas.addEventListener("wheel", (event) => {
     event.preventDefault();
@@ -194,6 +255,8 @@ function connectControls() {
     ["step-backward", ",", () => moveReplay("backward")], ["play", " ", togglePlaying], ["step-forward", ".", () => moveReplay("forward")],
     ["zoom-out", "-", () => zoomDiagram(2)], ["zoom-in", "+", () => zoomDiagram(0.5)], ["show-cause", "f", showCause], ["show-all", "0", showWholeRun],
     ["export", null, exportWindow], [null, "/", () => getElement("search").focus()], [null, "Escape", () => selectAccess(undefined)],
+    [null, "[", () => selectNeighbor(-1)], [null, "]", () => selectNeighbor(1)], [null, "k", () => selectInNextLane(-1)], [null, "j", () => selectInNextLane(1)],
+    [null, "w", explainSelected], [null, "r", seekSelected],
     [null, "ArrowLeft", () => moveDiagram(-100, 0)], [null, "ArrowRight", () => moveDiagram(100, 0)],
     [null, "ArrowUp", () => moveDiagram(0, -100)], [null, "ArrowDown", () => moveDiagram(0, 100)],
   ];
@@ -205,14 +268,29 @@ function connectControls() {
     action();
   });
   getElement("search").addEventListener("change", ({ target }) => searchRun(target.value));
+  addEventListener("pagehide", () => navigator.sendBeacon(`api/close?tab=${TAB}`));
+  addEventListener("hashchange", () => runTask("Loading the view", () => restoreView(readView())));
 }
 
 function measureCanvas() {
   [viewport.width, viewport.height] = [canvas.clientWidth, canvas.clientHeight];
+  diagram.fitHeaders();
+}
+
+async function restoreView(view) {
+  await loadExplanation(view.explained);
+  if (view.search) await searchRun(getElement("search").value = view.search);
+  if (view.selected) {
+    const mark = await fetchJSON("neighbor", view.selected);
+    await selectAccess({ ...view.selected, time: mark?.time ?? 0 });
+  }
+  if (!view.times) return;
+  viewport.showTimes(...view.times);
+  moveDiagram(0, view.lane * viewport.getLaneHeight() - viewport.scrollTop);
 }
 
 runTask("Explaining the failure", async () => {
-  const run = await fetchJSON("run");
+  const [view, run] = [readView(), await fetchJSON("run")];
   const gapCount = run.processes.reduce((count, process) => count + process.gapCount, 0);
   document.title = `${run.name} - Reprise`;
   getElement("run-name").textContent = run.name;
@@ -226,7 +304,7 @@ runTask("Explaining the failure", async () => {
   connectPointer();
   connectControls();
   try {
-    await loadExplanation();
+    await restoreView(view);
   } finally {
     new ResizeObserver(() => {
       measureCanvas();

@@ -97,6 +97,12 @@ export class Painter {
     return width <= maxWidth ? text : `${text.slice(0, Math.max(0, Math.floor(text.length * maxWidth / width) - 1))}…`;
   }
 
+  // Names of scripts and hosts often differ only at their ends.
+  shortenMiddle(text, maxWidth, style) {
+    const { length } = this.shortenText(text, maxWidth, style);
+    return this.measureText(text, style) <= maxWidth ? text : `${text.slice(0, (length - 1) / 2)}…${text.slice(text.length - Math.floor(length / 2))}`;
+  }
+
   drawText(text, x, y, style) {
     this.#applyStyle(style);
     this.measureText(text, style);

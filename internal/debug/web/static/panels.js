@@ -13,6 +13,16 @@ function createButton(className, onClick, ...children) {
   return button;
 }
 
+// Returns text as nodes, in which each occurrence of searched is marked.
+function markMatches(text, searched) {
+  const pattern = new RegExp(`(${searched.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&")})`, "i");
+  return searched ? text.split(pattern).map((part, index) => (index % 2 ? createElement("mark", "", part) : part)) : [text];
+}
+
+export function showNotice(text) {
+  showPanel("notice", text);
+}
+
 function showPanel(id, ...children) {
   const panel = document.getElementById(id);
   panel.replaceChildren(...children.filter(Boolean));
@@ -51,20 +61,20 @@ export function showExplanation(explanation, onSelect) {
     createElement("p", "code muted", `$ ${explanation.command}`));
 }
 
-export function showAccess(detail, actions) {
+export function showAccess(detail, searched, actions) {
   showPanel("access-panel", ...detail ? [
     createElement("h2", "", detail.location),
-    detail.request && createElement("p", "code", detail.request),
-    createElement("p", "code muted", detail.text),
+    detail.request && createElement("p", "code", ...markMatches(detail.request, searched)),
+    createElement("p", "code muted", ...markMatches(detail.text, searched)),
     ...detail.after.map((link) => createLink(link)),
     createElement("div", "group", createButton("", actions.seek, "Replay to here"), createButton("", actions.explain, "Why?")),
   ] : []);
 }
 
-export function showMatches(matches, scope, onSelect) {
+export function showMatches(matches, searched, scope, onSelect) {
   showPanel("search-panel", ...matches ? [
-    createElement("h2", "", `${matches.length ? "First matches" : "No payload matches"} in ${scope}`),
-    ...matches.map((match) => createButton("card", () => onSelect(match), createElement("strong", "", match.location), createElement("div", "code", match.text))),
+    createElement("h2", "", `${matches.length ? "First matches" : "Nothing matches"} in ${scope}`),
+    ...matches.map((match) => createButton("card", () => onSelect(match), createElement("strong", "", match.location), createElement("div", "code", ...markMatches(match.text, searched)))),
   ] : []);
 }
 

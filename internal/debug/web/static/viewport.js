@@ -1,6 +1,7 @@
 // The geometry of the diagram: which lanes and which time are visible, and where.
 
-export const HEADER_WIDTH = 170;
+// headerWidth is the width of the lane names. See fitHeaderWidth.
+export let headerWidth = 170;
 export const AXIS_HEIGHT = 40;
 const MIN_LANE_HEIGHT = 76;
 const MAX_LANE_HEIGHT = 190;
@@ -66,15 +67,19 @@ export class Viewport {
   }
 
   getX(time) {
-    return HEADER_WIDTH + (time - this.start) / (this.end - this.start) * (this.width - HEADER_WIDTH);
+    return headerWidth + (time - this.start) / (this.end - this.start) * (this.width - headerWidth);
   }
 
   getY(lane) {
     return Math.round(AXIS_HEIGHT + (lane.position + 0.5) * this.getLaneHeight() - this.scrollTop);
   }
 
+  findLaneAt(y) {
+    return y > AXIS_HEIGHT ? this.lanes[Math.floor((y - AXIS_HEIGHT + this.scrollTop) / this.getLaneHeight())] : undefined;
+  }
+
   getTime(x) {
-    return this.start + (x - HEADER_WIDTH) / (this.width - HEADER_WIDTH) * (this.end - this.start);
+    return this.start + (x - headerWidth) / (this.width - headerWidth) * (this.end - this.start);
   }
 
   showTimes(start, end, marginFraction = 0) {
@@ -98,7 +103,7 @@ export class Viewport {
   revealPoint(processIndex, time) {
     const lane = this.findLane(processIndex);
     const [x, y] = [this.getX(time), lane ? this.getY(lane) : this.height / 2];
-    this.moveByPixels(x < HEADER_WIDTH || x > this.width - 20 ? x - (HEADER_WIDTH + this.width) / 2 : 0,
+    this.moveByPixels(x < headerWidth || x > this.width - 20 ? x - (headerWidth + this.width) / 2 : 0,
       y < AXIS_HEIGHT || y > this.height ? y - this.height / 2 : 0);
   }
 
@@ -117,6 +122,10 @@ export class Viewport {
     }
     return ticks;
   }
+}
+
+export function fitHeaderWidth(nameWidth, canvasWidth) {
+  headerWidth = Math.round(Math.max(170, Math.min(nameWidth + 24, canvasWidth / 3)));
 }
 
 export function formatDuration(milliseconds) {
