@@ -70,7 +70,7 @@ func startCluster(t *testing.T) *testcluster.Cluster {
 	home, err := os.MkdirTemp("", "reprise-corpus-") //nolint:usetesting // the home is kept after a failure
 	requireNoError(t, err)
 	cluster := testcluster.NewAt(t, home)
-	cluster.CreateConfig("[agent]\nhost_ring_quota = \"1024GiB\"")
+	cluster.CreateConfig("[agent]\nhost_ring_quota = \"1024GiB\"\n" + getProcessorSetting(t))
 	cluster.StartNodes()
 	return cluster
 }
@@ -106,11 +106,12 @@ func executeScripts(t *testing.T, repeatCount int, directory string, runCommand 
 	for _, script := range scripts {
 		serviceNames = append(serviceNames, script.services...)
 	}
-	probePath := buildStaticProbe(t)
+	programDirectory := buildPrograms(t)
 	servers, err := services.Start(t.Context(), serviceNames...)
 	requireNoError(t, err)
 	defer func() { requireNoError(t, servers.Stop()) }()
-	environment := append(servers.GetEnvironment(), "PYTHONPATH="+getAbsolutePath(t, "library"), "STATIC_PROBE="+probePath)
+	environment := append(servers.GetEnvironment(), "PYTHONPATH="+getAbsolutePath(t, "library"), "PROGRAMS="+programDirectory,
+		"PATH=/usr/bin:/bin:/usr/sbin:/sbin:"+os.Getenv("PATH"), "STATIC_PROBE="+filepath.Join(programDirectory, "staticprobe"))
 
 	var trials []*trial
 	for index := 1; index <= repeatCount; index++ {
@@ -137,13 +138,21 @@ func runTrials(t *testing.T, trials []*trial, step func(context.Context, *trial)
 	requireNoError(t, group.Wait())
 }
 
-func buildStaticProbe(t *testing.T) string {
+// buildCommands compile the programs that scripts find in $PROGRAMS.
+var buildCommands = []string{
+	`CGO_ENABLED=0 go build -o "$PROGRAMS" ./staticprobe ./programs/goworkers`,
+	`g++ -O1 -o "$PROGRAMS/random_device" programs/random_device.cc`,
+	`musl-gcc -O1 -o "$PROGRAMS/musl_dynamic" programs/musl_threads.c`,
+	`musl-gcc -O1 -static -o "$PROGRAMS/musl_static" programs/musl_threads.c`,
+}
+
+func buildPrograms(t *testing.T) (directory string) {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "staticprobe")
-	build := exec.CommandContext(t.Context(), "go", "build", "-o", path, "./staticprobe")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build staticprobe: %v\n%s", err, output)
+	directory = t.TempDir()
+	for _, command := range buildCommands {
+		build := exec.CommandContext(t.Context(), "sh", "-c", command)
+		build.Env = append(os.Environ(), "PROGRAMS="+directory)
+		testcluster.RequireOutput(t, build)
 	}
-	return path
+	return directory
 }

@@ -5,10 +5,11 @@
 // randomness. Whatever the schedule, that output must include at least 32 random
 // bits or a time in microseconds, so that TestNative never sees it repeat.
 //
-// The extension selects the interpreter. Two optional comment lines name the
-// servers that the script needs (see package services) and its exit status:
+// The extension selects the interpreter. Optional comment lines name the servers that
+// the script needs (see package services), programs without which it is left out, and its exit status:
 //
 //	# services: redis ssh
+//	# programs: tofu
 //	# exit status: 137
 //
 // docs/testing.md lists the flags.

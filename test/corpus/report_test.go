@@ -8,15 +8,15 @@ import (
 	"text/tabwriter"
 )
 
-// formatRates returns a table of outcome counts, with one row per kind of script.
+// formatRates returns a table of outcome counts, with one row per script.
 func formatRates(trials []*trial) string {
-	trialsByKind := map[string][]*trial{}
+	trialsByScript := map[string][]*trial{}
 	for _, trial := range trials {
-		trialsByKind[trial.script.kind] = append(trialsByKind[trial.script.kind], trial)
+		trialsByScript[trial.script.name] = append(trialsByScript[trial.script.name], trial)
 	}
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "kind\trecordings\t")
+	fmt.Fprint(table, "script\trecordings\t")
 	for _, outcome := range outcomes {
 		fmt.Fprintf(table, "%s\t", outcome)
 	}
@@ -29,8 +29,8 @@ func formatRates(trials []*trial) string {
 		}
 		fmt.Fprintf(table, "%.2f%%\t\n", 100*float64(counts[reproduced])/float64(len(trials)))
 	}
-	for _, kind := range slices.Sorted(maps.Keys(trialsByKind)) {
-		writeRow(kind, trialsByKind[kind])
+	for _, name := range slices.Sorted(maps.Keys(trialsByScript)) {
+		writeRow(name, trialsByScript[name])
 	}
 	writeRow("total", trials)
 	_ = table.Flush() // A strings.Builder does not fail.

@@ -1,9 +1,12 @@
 package corpus
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -21,15 +24,16 @@ var interpreters = map[string]string{
 
 var (
 	servicesHeader   = regexp.MustCompile(`(?m)^(?:#|//) services: (.+)$`)
+	programsHeader   = regexp.MustCompile(`(?m)^(?:#|//) programs: (.+)$`)
 	exitStatusHeader = regexp.MustCompile(`(?m)^(?:#|//) exit status: (\d+)$`)
 )
 
 // script is one file scripts/KIND/FILE.
 type script struct {
 	name               string // KIND/FILE
-	kind               string
 	arguments          []string
 	services           []string
+	missingPrograms    []string
 	expectedExitStatus int
 }
 
@@ -42,7 +46,11 @@ func loadScripts(t *testing.T, pattern string) []script {
 	requireNoError(t, err)
 	var scripts []script
 	for _, path := range paths {
-		if loaded := loadScript(t, path); filter.MatchString(loaded.name) {
+		switch loaded := loadScript(t, path); {
+		case !filter.MatchString(loaded.name):
+		case len(loaded.missingPrograms) > 0:
+			fmt.Printf("%s is left out: PATH lacks %v\n", loaded.name, loaded.missingPrograms)
+		default:
 			scripts = append(scripts, loaded)
 		}
 	}
@@ -61,9 +69,15 @@ func loadScript(t *testing.T, path string) script {
 	source, err := os.ReadFile(path)
 	requireNoError(t, err)
 	kind := filepath.Base(filepath.Dir(path))
-	loaded := script{name: kind + "/" + filepath.Base(path), kind: kind, arguments: []string{interpreter, path}}
+	loaded := script{name: kind + "/" + filepath.Base(path), arguments: []string{interpreter, path}}
 	if match := servicesHeader.FindSubmatch(source); match != nil {
 		loaded.services = strings.Fields(string(match[1]))
+	}
+	if match := programsHeader.FindSubmatch(source); match != nil {
+		loaded.missingPrograms = slices.DeleteFunc(strings.Fields(string(match[1])), func(name string) bool {
+			_, err := exec.LookPath(name)
+			return err == nil
+		})
 	}
 	if match := exitStatusHeader.FindSubmatch(source); match != nil {
 		loaded.expectedExitStatus, err = strconv.Atoi(string(match[1]))

@@ -1,5 +1,5 @@
 // Command staticprobe prints the counters of the device at the address in its
-// argument. The corpus builds it statically, as a child that cannot be recorded.
+// argument. The corpus builds it statically.
 package main
 
 import (

@@ -1,5 +1,5 @@
 # services: store
-# A static Go child, whose output and exit status must come from the parent's log.
+# A static Go child that talks to the device.
 import os
 import subprocess
 

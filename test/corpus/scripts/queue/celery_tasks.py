@@ -1,0 +1,27 @@
+# services: redis
+# A Celery worker with a pool of processes, and its client.
+import os
+import subprocess
+import sys
+
+import celery
+
+import fleet
+
+url = f"redis://{os.environ['REDIS']}"
+queue = os.environ.setdefault("QUEUE", fleet.create_stamp())
+application = celery.Celery(broker=url, backend=url)
+application.conf.update(task_default_queue=queue, worker_enable_remote_control=False)
+
+
+@application.task(name="stamp")
+def add_stamp(index):
+    return f"{index} {fleet.create_stamp()}"
+
+
+if len(sys.argv) > 1:
+    application.worker_main(["--quiet", "worker", "--concurrency=2", "--without-gossip", "--without-mingle", "--without-heartbeat"])
+else:
+    with subprocess.Popen([sys.executable, __file__, "worker"], stderr=subprocess.DEVNULL) as worker:
+        print([result.get(timeout=100) for result in [add_stamp.delay(index) for index in range(4)]])
+        worker.terminate()
