@@ -57,6 +57,8 @@
 #define INSTRUCTION_RDPID 0x5
 #define INSTRUCTION_CPUID 0x6
 #define INSTRUCTION_XGETBV 0x7
+#define INSTRUCTION_STEP 0x8
+#define STEP_OPCODE 0x90
 #define RECORDED_OPCODE 0xf4
 #define IDENTITY_OPCODE 0xfa
 #define PATCHED_VSYSCALL_ADDRESS 0xfffffffffff40000
@@ -360,6 +362,14 @@ struct processor_table {
   struct leaf leaves[160];
 };
 _Static_assert(sizeof(struct processor_table) == 3848, "layout differs from Go");
+
+struct site {
+  uint32_t offset;
+  uint8_t value;
+  uint8_t is_identity;
+  uint16_t padding_6;
+};
+_Static_assert(sizeof(struct site) == 8, "layout differs from Go");
 
 struct table_header {
   struct processor_table processor;

@@ -25,7 +25,9 @@ static struct instruction decode_instruction(uint64_t address) {
   }
   if (*code != RECORDED_OPCODE && *code != IDENTITY_OPCODE && *code != 0x0f)
     return decoded;
-  if (code[1] == 0x31 || code[1] == 0xa2)
+  if (*code == RECORDED_OPCODE && code[1] == STEP_OPCODE)
+    decoded.kind = INSTRUCTION_STEP;
+  else if (code[1] == 0x31 || code[1] == 0xa2)
     decoded.kind = code[1] == 0x31 ? INSTRUCTION_RDTSC : INSTRUCTION_CPUID;
   else if (code[1] == 0x01 && (code[2] == 0xf9 || code[2] == 0xd0))
     decoded.kind = code[2] == 0xf9 ? INSTRUCTION_RDTSCP : INSTRUCTION_XGETBV;
@@ -104,8 +106,14 @@ bool handle_instruction(struct signal_frame *context) {
   struct instruction decoded = decode_instruction(registers[REG_RIP]);
   bool is_cpuid = decoded.kind == INSTRUCTION_CPUID;
   uint32_t leaf = registers[REG_RAX], subleaf = registers[REG_RCX];
+  struct thread *thread = get_thread();
+  if (decoded.kind == INSTRUCTION_STEP) { // as preempt_step in hooks.c
+    registers[REG_RIP] += decoded.size;
+    suspend_script(context, thread->instruction_top, CALL_PREEMPT);
+    thread->frame.arguments[0] = true;
+    handle_frame();
+  }
   if (decoded.kind && decoded.is_recorded) {
-    struct thread *thread = get_thread();
     struct signal_frame *saved = suspend_script(context, thread->instruction_top, CALL_INSTRUCTION);
     memcpy(thread->frame.arguments,
            ARGUMENTS(decoded.kind, is_cpuid ? leaf : 0, is_cpuid ? subleaf : 0, saved->results),

@@ -34,7 +34,7 @@ static const struct table_entry *find_entry(const struct stat *status) {
       return entry;
     offset += sizeof *entry;
     if (entry->site_count != UNSCANNED)
-      offset += ROUND_UP(entry->site_count * sizeof(uint32_t), 8ul);
+      offset += entry->site_count * sizeof(struct site);
   }
   return NULL;
 }
@@ -67,12 +67,13 @@ static void request_scan(int descriptor) {
 }
 
 // Patches all sites or none. base is where the file's first byte would be mapped.
-static bool patch_sites(const uint32_t *sites, size_t count, uint64_t base, int protection) {
+static bool patch_sites(const struct site *first, const struct site *limit, uint64_t base,
+                        int protection) {
   uint64_t start = 0, end = 0;
-  for (size_t index = 0; index < count; index++) {
-    if (sites[index] & 1 && !processor)
+  for (const struct site *site = first; site < limit; site++) {
+    if (site->is_identity && !processor)
       continue;
-    end = base + (sites[index] >> 1) + 1;
+    end = base + site->offset + 1;
     start = start ?: ROUND_DOWN(end - 1, PAGE_SIZE);
   }
   if (!end)
@@ -80,11 +81,9 @@ static bool patch_sites(const uint32_t *sites, size_t count, uint64_t base, int 
   if (has_seccomp_filter ||
       INVOKE(SYS_mprotect, start, end - start, protection | PROT_READ | PROT_WRITE))
     return false;
-  for (size_t index = 0; index < count; index++) {
-    if (!(sites[index] & 1) || processor)
-      *(uint8_t *)(base + (sites[index] >> 1)) =
-          sites[index] & 1 ? IDENTITY_OPCODE : RECORDED_OPCODE;
-  }
+  for (const struct site *site = first; site < limit; site++)
+    if (!site->is_identity || processor)
+      *(uint8_t *)(base + site->offset) = site->value;
   INVOKE(SYS_mprotect, start, end - start, protection);
   return true;
 }
@@ -103,14 +102,14 @@ OUT_OF_LINE void add_sites(struct thread *thread, const struct call *call,
     entry = find_entry(status);
   }
   if (entry && entry->site_count != UNSCANNED) {
-    const uint32_t *first = (const uint32_t *)(entry + 1), *end = first + entry->site_count;
-    while (first < end && *first >> 1 < offset)
+    const struct site *first = (const struct site *)(entry + 1), *end = first + entry->site_count;
+    while (first < end && first->offset < offset)
       first++;
-    while (first < end && (end[-1] >> 1) - offset >= call->arguments[1])
+    while (first < end && end[-1].offset - offset >= ROUND_UP(call->arguments[1], PAGE_SIZE))
       end--;
     if (first == end)
       return;
-    if (patch_sites(first, end - first, call->result - offset, protection))
+    if (patch_sites(first, end, call->result - offset, protection))
       return write_buffer(thread, ROLE_SITES, first, (end - first) * sizeof *first);
   }
   if (is_code)

@@ -68,23 +68,20 @@ func (p *process) patchSites(e *event.Event, address, length, protection, offset
 			p.sendSystemCall(e, 0, unix.SYS_MPROTECT, patchedPage, pageSize, protection)
 		}
 	}
-	for site := range event.ListSites(e) {
-		opcode := byte(event.RecordedOpcode)
-		if site.IsIdentity() {
-			if opcode = event.IdentityOpcode; p.emulation == nil {
-				continue
-			}
+	for _, site := range event.ListSites(e) {
+		if site.IsIdentity && p.emulation == nil {
+			continue
 		}
-		if site.GetOffset()-offset >= length {
-			return p.describeDamage(e, fmt.Sprintf("the site at offset %#x is outside the mapping", site.GetOffset()))
+		if uint64(site.Offset)-offset >= roundUpToPage(length) {
+			return p.describeDamage(e, fmt.Sprintf("the site at offset %#x is outside the mapping", site.Offset))
 		}
-		target := address + site.GetOffset() - offset
+		target := address + uint64(site.Offset) - offset
 		if page := target &^ (pageSize - 1); page != patchedPage {
 			protectPage(protection)
 			patchedPage = page
 			protectPage(readWrite)
 		}
-		p.channel.Send(shm.CommandWrite, []byte{opcode}, target)
+		p.channel.Send(shm.CommandWrite, []byte{site.Value}, target)
 	}
 	protectPage(protection)
 	return nil

@@ -4,7 +4,8 @@
 // The agent keeps one Table per host, which every shim maps. When a shim maps code that is not
 // in it, the shim passes the file's descriptor to the Server and waits for the new entry. It then
 // overwrites one byte of each site so that the instruction faults (client/instruction.c), and lists
-// the sites in the event of the mapping, from which replay patches the same ones.
+// the sites in the event of the mapping, from which replay patches the same ones. Go programs
+// have further sites, at which their threads can be preempted (steps.go).
 //
 // Patching data would corrupt a script, and libraries such as OpenSSL keep tables among their code. So
 // bytes count as an instruction only if the code around them decodes without a doubt; see isInstruction.
@@ -12,6 +13,7 @@ package sites
 
 import (
 	"bytes"
+	"cmp"
 	"debug/elf"
 	"encoding/binary"
 	"errors"
@@ -68,8 +70,9 @@ func Scan(content io.ReaderAt) ([]event.Site, error) {
 			return nil, errors.New("the file verifies its own code")
 		}
 	}
-	slices.Sort(s.sites)
-	return slices.Compact(s.sites), err
+	s.sites = append(s.sites, findSteps(file, content)...)
+	slices.SortFunc(s.sites, func(a, b event.Site) int { return cmp.Compare(a.Offset, b.Offset) })
+	return s.sites, err
 }
 
 // block is the part content[start:end] of a section, with the bytes around it.
@@ -106,10 +109,18 @@ func (b block) findAll(pattern string, visit func(index int)) {
 	}
 }
 
+func (s *scanner) addSite(b block, index int, isIdentity bool) {
+	site := event.Site{Offset: uint32(b.offset) + uint32(index), Value: event.RecordedOpcode, IsIdentity: isIdentity}
+	if isIdentity {
+		site.Value = event.IdentityOpcode
+	}
+	s.sites = append(s.sites, site)
+}
+
 func (s *scanner) findInstructions(b block) {
 	b.findAll("\x0f", func(index int) {
 		if isSite, isIdentity := s.classifySite(b.content[index+1:]); isSite && isInstruction(b.content, index) {
-			s.sites = append(s.sites, event.NewSite(b.offset+uint64(index), isIdentity))
+			s.addSite(b, index, isIdentity)
 		}
 	})
 	// C libraries before glibc 2.23 load the address with a mov, and static ones call it at once.
@@ -123,7 +134,7 @@ func (s *scanner) findInstructions(b block) {
 		isMove := code[0] == 0x48 && code[1] == 0xc7 && code[2]&0xf8 == 0xc0
 		isCalled := code[moveSize] == 0xff && code[moveSize+1] == 0xd0|code[2]&7
 		if address := int32(binary.LittleEndian.Uint32(code[addressOffset:])); isMove && (isCalled || s.isLibc) && isVsyscall(uint64(address)) && isInstruction(b.content, start+1) {
-			s.sites = append(s.sites, event.NewSite(b.offset+uint64(index), false))
+			s.addSite(b, index, false)
 		}
 	})
 }
@@ -132,7 +143,7 @@ func (s *scanner) findInstructions(b block) {
 func (s *scanner) findVsyscallPointers(b block) {
 	b.findAll("\x60\xff\xff\xff\xff\xff", func(index int) {
 		if start := index - 2; start >= 0 && (b.offset+uint64(start))%8 == 0 && isVsyscall(binary.LittleEndian.Uint64(b.content[start:])) {
-			s.sites = append(s.sites, event.NewSite(b.offset+uint64(index), false))
+			s.addSite(b, index, false)
 		}
 	})
 }

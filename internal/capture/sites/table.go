@@ -45,7 +45,7 @@ type FileVersion struct {
 	ChangeTime    int64 // in nanoseconds
 }
 
-// TableEntry is followed by its sites, padded to a multiple of 8 bytes.
+// TableEntry is followed by its sites.
 type TableEntry struct {
 	Version   FileVersion
 	SiteCount uint64
@@ -68,7 +68,7 @@ func measureSites(siteCount uint64) int {
 	if siteCount == Unscanned {
 		return 0
 	}
-	return int(siteCount+1) / 2 * 8
+	return int(siteCount) * event.SiteSize
 }
 
 // open continues the file of an earlier agent, or creates one.

@@ -57,7 +57,7 @@ const (
 	// RoleSharedMemory is the content of the process's last SharedMappingCount shared writable
 	// mappings of at most MaxSharedMappingSize. It is in the Exit of each blocking access but a send.
 	RoleSharedMemory
-	// RoleSites lists each Site in the range of an mmap, as 4 bytes. The shim has patched them.
+	// RoleSites lists each Site in the range of an mmap. The shim has patched them.
 	RoleSites
 	// RoleUnscanned is empty, and says that the sites of the code that mmap mapped are unknown or could not be patched.
 	RoleUnscanned

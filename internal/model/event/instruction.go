@@ -2,7 +2,7 @@ package event
 
 import (
 	"encoding/binary"
-	"iter"
+	"math"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,7 +18,9 @@ const (
 	InstructionRDSEED
 	InstructionRDPID
 	InstructionCPUID
-	InstructionXGETBV // never recorded, since it depends on the processor's identity alone
+	// These two are never the argument. xgetbv depends on the processor's identity alone.
+	InstructionXGETBV
+	InstructionStep
 )
 
 // The privileged opcodes that replace the first opcode byte of a site, so that it faults.
@@ -26,6 +28,9 @@ const (
 	RecordedOpcode = 0xf4 // hlt: the result is a CallInstruction
 	IdentityOpcode = 0xfa // cli: the result comes from the processor's identity, without an event
 )
+
+// StepOpcode follows RecordedOpcode in the stub of a step, where it stands for a CallPreempt.
+const StepOpcode = 0x90
 
 // The legacy vsyscall page bypasses the shim. RecordedOpcode replaces the third byte of
 // an address in it, which gives an address that faults.
@@ -38,32 +43,26 @@ const (
 // Vsyscalls are the functions of the vsyscall page, in order.
 var Vsyscalls = [...]Call{unix.SYS_GETTIMEOFDAY, unix.SYS_TIME, unix.SYS_GETCPU}
 
-// Site is a byte of a mapped file that the shim patches: twice its offset, plus 1 for an identity site. Those
-// get IdentityOpcode, and only while another processor is emulated. The others always get RecordedOpcode.
-type Site uint32
-
-// MaxSiteOffset bounds the offset of a Site.
-const MaxSiteOffset = 1<<31 - 1
-
-// NewSite returns the site at an offset of at most MaxSiteOffset.
-func NewSite(offset uint64, isIdentity bool) Site {
-	if isIdentity {
-		return Site(offset<<1 | 1)
-	}
-	return Site(offset << 1)
+// Site is a byte of a mapped file that the shim overwrites.
+type Site struct {
+	Offset uint32
+	Value  uint8
+	// IsIdentity restricts the patch to processes that see another processor than the real one.
+	IsIdentity bool `c:"uint8_t"`
+	_          uint16
 }
 
-// GetOffset returns the offset of the site in its file.
-func (s Site) GetOffset() uint64 { return uint64(s >> 1) }
+const (
+	// SiteSize is the encoded size of a Site.
+	SiteSize = 8
+	// MaxSiteOffset bounds Site.Offset.
+	MaxSiteOffset = math.MaxUint32
+)
 
-// IsIdentity reports whether the processor's identity determines the result of the instruction.
-func (s Site) IsIdentity() bool { return s&1 != 0 }
-
-// ListSites iterates over the RoleSites of an mmap.
-func ListSites(e *Event) iter.Seq[Site] {
-	return func(yield func(Site) bool) {
-		for rest := e.Buffers.Find(RoleSites); len(rest) >= 4 && yield(Site(binary.LittleEndian.Uint32(rest))); {
-			rest = rest[4:]
-		}
-	}
+// ListSites returns the RoleSites of an mmap.
+func ListSites(e *Event) []Site {
+	content := e.Buffers.Find(RoleSites)
+	sites := make([]Site, len(content)/SiteSize)
+	_, _ = binary.Decode(content, binary.LittleEndian, sites) // content is long enough
+	return sites
 }

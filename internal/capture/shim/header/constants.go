@@ -72,6 +72,8 @@ var constants = []constant{
 	{"INSTRUCTION_RDPID", uint64(event.InstructionRDPID)},
 	{"INSTRUCTION_CPUID", uint64(event.InstructionCPUID)},
 	{"INSTRUCTION_XGETBV", uint64(event.InstructionXGETBV)},
+	{"INSTRUCTION_STEP", uint64(event.InstructionStep)},
+	{"STEP_OPCODE", event.StepOpcode},
 	{"RECORDED_OPCODE", event.RecordedOpcode},
 	{"IDENTITY_OPCODE", event.IdentityOpcode},
 	{"PATCHED_VSYSCALL_ADDRESS", event.PatchedVsyscallAddress},

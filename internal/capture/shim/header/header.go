@@ -52,6 +52,7 @@ func Generate() []byte {
 	writeStruct[event.EthtoolLayout](output, "ethtool_layout")
 	writeStruct[processor.Leaf](output, "leaf")
 	writeStruct[processor.Table](output, "processor_table")
+	writeStruct[event.Site](output, "site")
 	writeStruct[sites.TableHeader](output, "table_header")
 	writeStruct[sites.FileVersion](output, "file_version")
 	writeStruct[sites.TableEntry](output, "table_entry")
