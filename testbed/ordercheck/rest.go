@@ -78,7 +78,7 @@ func (i *inventory) applyRequest(entry *exchange, header http.Header, request *h
 		return http.StatusOK, i.listRows(entry, table, map[string][]string{"name": {body["name"]}})
 	case id == "":
 		i.lastID++
-		id = strconv.Itoa(i.lastID)
+		id, entry.Writes = strconv.Itoa(i.lastID), []Write{newSequenceWrite(i.lastID)}
 		header.Set("Location", "/"+table+"/"+id)
 	case request.Method == http.MethodGet:
 		selector := selectRow(table, id)
@@ -116,7 +116,7 @@ func (i *inventory) applyRequest(entry *exchange, header http.Header, request *h
 		after = nil
 		delete(i.tables[table], id)
 	}
-	entry.Writes = []Write{{Table: table, ID: id, Before: before, After: after, Columns: slices.Collect(maps.Keys(body)), Tick: entry.Last}}
+	entry.Writes = append(entry.Writes, Write{Table: table, ID: id, Before: before, After: after, Columns: slices.Collect(maps.Keys(body)), Tick: entry.Last})
 	return status, after
 }
 

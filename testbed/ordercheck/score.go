@@ -137,7 +137,7 @@ func (s *Score) addRecording(truth *Truth, edges []edge) error {
 func filterByKey(truth *Truth, requests []int, key string) []int {
 	matches := slices.DeleteFunc(slices.Clone(requests), func(index int) bool {
 		request := &truth.Requests[index]
-		return !slices.ContainsFunc(request.Writes, func(write Write) bool { return write.ID == key }) &&
+		return !slices.ContainsFunc(request.Writes, func(write Write) bool { return key != "" && write.ID == key }) &&
 			!slices.ContainsFunc(request.Reads, func(read Read) bool { return slices.Contains(read.Where[idColumn], key) })
 	})
 	if len(matches) == 0 {

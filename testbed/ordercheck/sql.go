@@ -3,6 +3,7 @@ package ordercheck
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -121,6 +122,9 @@ func (s *sqlSession) runStatement(entry *exchange, statement string) (reply sqlR
 		entry.changes, s.statements = reply.changes, append(s.statements, entry)
 		for _, change := range reply.changes {
 			entry.Reads = append(entry.Reads, Read{Selector: selectRow(change.Table, change.ID), Interval: Interval{entry.Last, entry.Last}, IsLock: true})
+			if id, _ := strconv.Atoi(change.ID); change.Table == "jobs" && len(change.Before) == 0 {
+				entry.Writes = append(entry.Writes, newSequenceWrite(id))
+			}
 		}
 	}
 	if isWrapped {

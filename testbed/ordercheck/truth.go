@@ -104,6 +104,9 @@ func (s Selector) conflictsWith(write *Write) bool {
 		slices.ContainsFunc(write.Columns, func(column string) bool { return slices.Contains(s.Columns, column) })
 }
 
+// newSequenceWrite is the generation of an ID. No read selects it, so the ID can serve as its tick.
+func newSequenceWrite(id int) Write { return Write{Table: "sequence", Tick: int64(id)} }
+
 func selectRow(table, id string) Selector {
 	return Selector{Table: table, Where: map[string][]string{idColumn: {id}}, Columns: []string{allColumns}}
 }
