@@ -106,7 +106,7 @@ func checkGroupLists(configuration *config.Config, known []quorum.Group, answers
 			findings = append(findings, NewFinding(check, StatusWarning, "%s started with a stale file: it lacks %s, which the store has learned; update the file before its next start", answer.Name, names))
 		}
 		if names := listMissingGroups(answer.status.ListGroups(), known); names != "" {
-			findings = append(findings, NewFinding(check, StatusFailed, "%s does not know %s: start the stores of that group, or remove it from %s", answer.Name, names, configuration.GetFilePath()))
+			findings = append(findings, NewFinding(check, StatusFailed, "%s does not know %s: start or upgrade the stores of that group, or remove it from %s if it never held data", answer.Name, names, configuration.GetFilePath()))
 		}
 		if names := listMissingGroups(known, answer.status.ConfiguredGroups); names != "" {
 			findings = append(findings, NewFinding(check, StatusFailed, "the file of %s lists %s, which has not joined: start or upgrade the stores of that group, or correct the file and restart %[1]s", answer.Name, names))

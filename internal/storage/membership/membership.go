@@ -68,6 +68,10 @@ func runPass(ctx context.Context, local *store.Store, client *quorum.Client) err
 	if err != nil {
 		return err
 	}
+	// A list that only this store holds so far need not be in the answers, and the group must not become active without its groups.
+	if slices.ContainsFunc(status.SavedGroups.Groups, func(group quorum.Group) bool { return list.FindGroup(group).Revision == 0 }) {
+		return errors.New("the peers have not copied this store's group list yet")
+	}
 	configured, _ := storerpc.FindGroupOfStore(status.ConfiguredGroups, status.Name)
 	own := updateOwnAddress(list.FindGroup(configured), configured, status.Name)
 	revocationErr := copyRevocations(ctx, local, client)

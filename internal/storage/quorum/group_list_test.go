@@ -1,0 +1,97 @@
+package quorum_test
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
+	"reprise/internal/storage/store/storetest"
+	"reprise/internal/storage/storerpc"
+)
+
+func newClientOfGroups(cluster *storetest.Cluster, groups ...quorum.Group) *quorum.Client {
+	return cluster.NewConfiguredClient(quorum.Config{Groups: groups, Identity: cluster.IssueIdentity("reader", pki.RoleReader), Timeout: storetest.Timeout})
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %v, expected one with %q", err, expected)
+	}
+}
+
+func TestStaleClientFailsIfALearnedGroupIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := storetest.StartGroups(t, 2, nil)
+	for index := range quorum.GroupSize {
+		cluster.StopStore(index)
+	}
+	_, err := newClientOfGroups(cluster, cluster.Groups[1]).GetRun(t.Context(), "run")
+	requireErrorText(t, err, `group "group1" may hold data and does not answer`)
+}
+
+// A store of release 0.1.0 saves no list, but its maintenance lists the other groups.
+func TestStoreOfAnUnknownOldGroupFailsListings(t *testing.T) {
+	t.Parallel()
+	cluster := storetest.Start(t)
+	client, oldIdentity := cluster.NewClient(pki.RoleReader), cluster.IssueIdentity("store4", pki.RoleStore)
+	requireSuccess(t, client.RefreshGroups(t.Context()))
+	for _, endpoint := range cluster.Groups[0].Stores {
+		connection := storerpc.NewDialer(oldIdentity, nil)(endpoint)
+		_, err := storerpc.Call(t.Context(), connection, &storerpc.Request{Method: storerpc.MethodList})
+		connection.Close()
+		requireSuccess(t, err)
+	}
+	_, err := client.GetRun(t.Context(), "run")
+	requireErrorText(t, err, "store store4 of release 0.1.0")
+	requireErrorText(t, client.ReadBlob(t.Context(), quorum.Hash{}, io.Discard), "store store4 of release 0.1.0")
+}
+
+func TestStoreOfAnotherGroupDoesNotCount(t *testing.T) {
+	t.Parallel()
+	cluster := storetest.StartGroups(t, 2, nil)
+	cluster.StopStore(1)
+	mixed := quorum.Group{Name: "group1", Stores: slices.Concat(cluster.Groups[0].Stores[:2], cluster.Groups[1].Stores[:1])}
+	if run := getRun(t, newClientOfGroups(cluster, mixed), "run"); run.IsVerified {
+		t.Fatal("one store of each group verified a listing")
+	}
+}
+
+func TestStoreWithADamagedListDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	isFileStale := false
+	cluster := storetest.StartGroups(t, 2, func(_ int, options *store.Options) {
+		if isFileStale {
+			options.Groups = options.Groups[:1]
+		}
+	})
+	cluster.WaitUntilReplicated()
+	for index := range quorum.GroupSize {
+		cluster.StopStore(index)
+	}
+	paths, err := filepath.Glob(filepath.Join(cluster.GetDirectory(0), "objects-*", "*"))
+	requireSuccess(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireSuccess(t, err)
+		requireSuccess(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("group2"), []byte("groupX")), 0o600))
+	}
+	isFileStale = true
+	cluster.StartStore(0)
+	_, err = newClientOfGroups(cluster, cluster.Groups[0]).GetRun(t.Context(), "run")
+	requireErrorText(t, err, "read the group list")
+
+	cluster.StartStore(1)
+	cluster.StartStore(2)
+	cluster.WaitUntil("the list is repaired", func() bool {
+		status := cluster.GetStatus(0)
+		return status.GroupError == "" && len(status.SavedGroups.Groups) == 2
+	})
+}
