@@ -95,6 +95,7 @@ func (s *groupSimulation) startGroupWorkload() {
 		startActor(fmt.Sprint("run", index), func(a groupActor) { a.recordRun(finishRun) })
 	}
 	startActor("revoker", groupActor.revokeSerial)
+	startActor("adder", groupActor.addGroups)
 	startActor("expirer", groupActor.expireRuns)
 	s.tasks.Go(s.probeStores)
 }
@@ -104,6 +105,20 @@ func (s *groupSimulation) probeStores() {
 	for ; s.ctx.Err() == nil; time.Sleep(time.Second) {
 		for _, endpoint := range s.getGroup(0).Stores {
 			_, _ = s.agent.GetStatus(s.ctx, endpoint.Name)
+		}
+	}
+}
+
+// addGroups is 'cluster add-group', which dies when its list has reached one store.
+func (a groupActor) addGroups() {
+	for ; a.ctx.Err() == nil && !a.isHealed.Load(); time.Sleep(time.Second) {
+		if list, isReplicated, err := a.newActor(false).client.FetchGroupList(a.ctx); err == nil && !isReplicated && len(list.Groups) > 1 {
+			data, stores := list.Encode(), list.Groups[a.random.IntN(len(list.Groups))].Stores
+			entry, _ := object.EncodeEntry(object.Position{}, object.Entry{Data: data, IsFinal: true})
+			if endpoint := stores[a.random.IntN(len(stores))]; !a.isOldStore(endpoint.Name) {
+				connection := a.newDialer(pki.Principal{Name: a.name, Role: pki.RoleAdmin})(endpoint)
+				_, _ = storerpc.Call(a.ctx, connection, &storerpc.Request{Method: storerpc.MethodAppend, Key: storerpc.GetGroupListKey(data), Payload: [][]byte{entry}})
+			}
 		}
 	}
 }
