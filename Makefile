@@ -70,6 +70,7 @@ install: build ## Install under PREFIX (and DESTDIR)
 	umask 022 && go run ./packaging/generate share "$(INSTALL_DIRECTORY)/share"
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise" $(wildcard *.md)
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise/docs" docs/*.md
+	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise/docs/internals" docs/internals/*.md
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/lib/systemd/system" packaging/systemd/*.service
 	sed -i 's|/usr/bin/reprise|$(PREFIX)/bin/reprise|' "$(INSTALL_DIRECTORY)"/lib/systemd/system/reprise-*.service
 	install -D -m 644 packaging/systemd/sysusers.conf "$(INSTALL_DIRECTORY)/lib/sysusers.d/reprise.conf"

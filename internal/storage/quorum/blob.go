@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -109,7 +110,7 @@ func (c *Client) writeLink(ctx context.Context, member *member, link storerpc.Re
 			missing = missing[:min(response.Cursor, uint64(len(missing)))]
 		}
 		if len(missing) == 0 {
-			pollDelay = min(getNextRetryDelay(pollDelay), maxUploadPollDelay)
+			pollDelay = min(retry.GetNextDelay(pollDelay), maxUploadPollDelay)
 			waitTime += pollDelay
 			time.Sleep(pollDelay)
 			continue

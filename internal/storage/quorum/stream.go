@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -189,7 +190,7 @@ func (w *StreamWriter) handleOutcome(sent attempt, response *storerpc.Response, 
 		w.retryDelays[sent.index] = 0
 	}
 	for _, index := range paused {
-		w.retryDelays[index] = getNextRetryDelay(w.retryDelays[index])
+		w.retryDelays[index] = retry.GetNextDelay(w.retryDelays[index])
 		time.AfterFunc(w.retryDelays[index], func() { w.resumeReplica(index) })
 	}
 	available := maxClientRetainedBytes - (w.client.retainedBytes.Load() - w.retainedBytes)

@@ -6,20 +6,11 @@ import (
 	"fmt"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
-
-// A store that fails is retried with exponential backoff between these delays.
-const (
-	minRetryDelay = 5 * time.Millisecond
-	maxRetryDelay = 100 * time.Millisecond
-)
-
-func getNextRetryDelay(previous time.Duration) time.Duration {
-	return min(max(2*previous, minRetryDelay), maxRetryDelay)
-}
 
 // isPermanent reports whether a store would refuse the same request again.
 func isPermanent(err error) bool {
@@ -124,7 +115,7 @@ func (c *Client) writeToQuorum(ctx context.Context, group *group, key object.Key
 	var delays [GroupSize]time.Duration
 	startAttempt := func(index int) {
 		delay := delays[index]
-		isRunning[index], delays[index] = true, getNextRetryDelay(delay)
+		isRunning[index], delays[index] = true, retry.GetNextDelay(delay)
 		go func() {
 			if time.Sleep(delay); delay == 0 || ctx.Err() == nil {
 				response, err := write(ctx, group.members[index], key)
