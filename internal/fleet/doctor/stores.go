@@ -29,8 +29,9 @@ type storeProbe struct {
 // retention settings that differ. It also checks the groups that only the stores know.
 func CheckStores(ctx context.Context, configuration *config.Config, client *quorum.Client) (findings []Finding) {
 	var answers []storeProbe
-	for index := 0; index < len(client.GetGroups()); index++ { // the answers add groups
-		group := client.GetGroups()[index]
+	for probedCount := 0; probedCount < len(client.GetGroups()); { // the answers add groups
+		group := client.GetGroups()[probedCount]
+		probedCount++
 		probes := probeStores(ctx, group, client)
 		findings = append(findings, checkGroup(group.Name, probes)...)
 		answers = append(answers, slices.DeleteFunc(probes, func(probe storeProbe) bool { return probe.err != nil || probe.status.WallTime == 0 })...)

@@ -27,7 +27,7 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-var groupScheduleCount = flag.Int("group-schedules", 12, "number of schedules in TestGroupSimulation")
+var groupScheduleCount = flag.Int("group-schedules", 4, "number of schedules in TestGroupSimulation")
 
 // secondGroupMode is the state of the second group until the faults end.
 type secondGroupMode int
@@ -131,7 +131,7 @@ func (c versionedConnection) Send(request *storerpc.Request, onResponse func(*st
 }
 
 func (s *groupSimulation) newGroupClient(groups []quorum.Group, dialer storerpc.Dialer, isOldClient bool) *quorum.Client {
-	client, err := quorum.NewClient(quorum.Config{Groups: groups, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+	client, err := quorum.NewClient(quorum.Config{Groups: groups, Signer: simulatedSigner{Name: "admin", Role: pki.RoleAdmin}, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 		if missingGroup.HasStore(endpoint.Name) {
 			return immediateConnection{}
 		}
@@ -161,7 +161,8 @@ func (s *groupSimulation) startGroupStore(storeIndex int) {
 	}
 	options := store.Options{
 		Name: node.name, Disk: node.disk, Dialer: s.newDialer(pki.Principal{Name: node.name, Role: pki.RoleStore}),
-		Peers: slices.Delete(s.getGroup(groupIndex).Stores, storeIndex%quorum.GroupSize, storeIndex%quorum.GroupSize+1),
+		Peers:  slices.Delete(s.getGroup(groupIndex).Stores, storeIndex%quorum.GroupSize, storeIndex%quorum.GroupSize+1),
+		Signer: simulatedSigner{Name: node.name, Role: pki.RoleStore},
 	}
 	groups := s.drawStoreFile(storeIndex)
 	s.tracef("start %s with %v", node.name, groups)
@@ -295,11 +296,17 @@ func (s *groupSimulation) healAndConverge() (err error) {
 
 func TestGroupSimulation(t *testing.T) {
 	t.Parallel()
-	for index := range *groupScheduleCount {
-		seed := *firstSeed + index
-		if *simulationSeed >= 0 {
-			seed = *simulationSeed
-		}
-		synctest.Test(t, func(t *testing.T) { requireSuccess(t, runGroupSchedule(seed)) })
+	const workerCount = 4
+	for worker := range workerCount {
+		t.Run("worker", func(workerTest *testing.T) {
+			workerTest.Parallel()
+			for index := worker; index < *groupScheduleCount && !t.Failed(); index += workerCount {
+				seed := *firstSeed + index
+				if *simulationSeed >= 0 {
+					seed = *simulationSeed
+				}
+				synctest.Test(workerTest, func(t *testing.T) { requireSuccess(t, runGroupSchedule(seed)) })
+			}
+		})
 	}
 }

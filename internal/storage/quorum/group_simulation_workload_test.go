@@ -196,7 +196,7 @@ func (a groupActor) expireRuns() {
 		for _, run := range runs {
 			hasFailed := slices.ContainsFunc(run.Streams, func(stream quorum.Object) bool { return strings.HasPrefix(stream.Name, "failing") })
 			if promised.runs[run.Name].isDue && !hasFailed && len(run.Records) == 0 {
-				_ = client.Expire(a.ctx, run)
+				_ = client.ExpireRun(a.ctx, run)
 			}
 		}
 	}

@@ -259,13 +259,14 @@ func (c *Client) selectGroup(key object.Key) *group {
 // visitGroups calls visit for each group, also for those that the visited ones then report.
 // Unlike a listing it needs no store that is caught up, so visit must itself require a quorum.
 func (c *Client) visitGroups(ctx context.Context, visit func(*group) error) error {
-	for index := 0; index < len(c.getGroups()); index++ {
-		if err := visit(c.getGroups()[index]); err != nil {
-			return err
+	for visitedCount := 0; visitedCount < len(c.getGroups()); {
+		for _, group := range c.getGroups()[visitedCount:] {
+			if err := visit(group); err != nil {
+				return err
+			}
+			visitedCount++
 		}
-		if index == len(c.getGroups())-1 {
-			_, _ = c.listGroups(ctx, newStatusRequest()) // a saved group that fails is visited too
-		}
+		_, _ = c.listGroups(ctx, newStatusRequest()) // a saved group that fails is visited too
 	}
 	return nil
 }
