@@ -14,9 +14,9 @@ import (
 
 // liveReplay is the part of the replay command behind --live.
 type liveReplay struct {
-	routes         []string
-	standIn        *live.StandIn // nil without routes
-	forwardedCount int
+	routes                     []string
+	standIn                    *live.StandIn // nil without routes
+	forwardedCount, staleCount int
 }
 
 func (l *liveReplay) prepareStandIn(ctx context.Context, options *replay.Options, index *causal.Index, useInferred bool) error {
@@ -57,6 +57,7 @@ func (l *liveReplay) runSession(ctx context.Context, options replay.Options, for
 	l.standIn.Start(ctx, session.Wake)
 	result, runErr := session.Run(ctx)
 	l.forwardedCount, err = l.standIn.Finish(result)
+	l.staleCount = l.standIn.GetStaleCount()
 	if result != nil && result.Divergence != nil {
 		for _, text := range []*string{&result.Divergence.ExpectedText, &result.Divergence.Reason} {
 			*text = string(formatter.MaskBytes([]byte(*text)))

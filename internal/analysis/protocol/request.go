@@ -81,6 +81,8 @@ type Request struct {
 	// Server is nil unless this request or an earlier one of the connection has shown the server's identity or role.
 	Server  *Server
 	Outcome Outcome
+	// IsQueued marks a request that a later one has in Queued, unless it is discarded.
+	IsQueued bool
 	// IsNotification marks a further reply: a published message, a watch event or
 	// unsolicited bytes. Send has only the Tags of the subscribing request, if it is known.
 	IsNotification bool
@@ -95,6 +97,8 @@ type Request struct {
 	// HasUnknownEffects marks a request that may have written more than its Operations say, such
 	// as a transaction with one unknown command. Like an opaque request, it may conflict with every other.
 	HasUnknownEffects bool
+	// FormatStandalone is set in HTTP/2. It returns the request and its reply, if any, as HTTP/1.1 messages.
+	FormatStandalone func() (sent, reply []byte)
 	// Summarize returns the unescaped text for GetSummary.
 	Summarize func(*Request) string
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
@@ -23,22 +25,24 @@ const (
 	maxHeldSize = 4 << 30
 	// effectOverhead is charged for each request besides its bytes.
 	effectOverhead = 512
+	keyUseOverhead = 64
 )
 
 // effect is one recorded request, to be forwarded once.
 type effect struct {
-	id          traffic.RequestID
-	connection  *scratchConnection
-	sent, reply []byte
-	// queued is protocol.Request.Queued.
-	queued  []byte
-	summary string
+	protocol.Recorded
+	id         traffic.RequestID
+	connection *scratchConnection
+	summary    string
+	keyUses    []keyUse // until addExpirations
 	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess
 	// is 0 if the script did not wait for a reply.
-	sendAccess, replyAccess        uint64
-	streamOffset                   int64 // of its first byte
-	recordedDuration               time.Duration
-	hasReply, isOpaque, isBlocking bool
+	sendAccess, replyAccess                       uint64
+	streamOffset                                  int64 // of its first byte
+	recordedDuration                              time.Duration
+	hasReply, isOpaque, isBlocking, isMultiplexed bool
+	// isReadOnly marks a request whose operations are all reads, and mayBeStale one of those that a cache or a replica may have answered.
+	isReadOnly, mayBeStale bool
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
 	closesConnection, leavesConnectionOpen bool
 
@@ -62,7 +66,7 @@ type connectionLoader struct {
 	effects  []*effect
 	// unsolicited is what an opaque peer sent by itself, such as a greeting. It is expected before the next reply.
 	unsolicited     []byte
-	isMultiplexed   bool
+	clock           *access.Clock
 	hasSubscription bool
 }
 
@@ -74,16 +78,26 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		return
 	}
 	added := &effect{
-		id: request.ID, sent: bytes.Clone(request.Send.Bytes), reply: append(l.unsolicited, request.Reply.Bytes...), summary: request.GetSummary(),
-		streamOffset: request.Send.Start, queued: bytes.Clone(request.Queued),
+		Recorded: protocol.Recorded{Sent: bytes.Clone(request.Send.Bytes), Queued: bytes.Clone(request.Queued), Reply: append(l.unsolicited, request.Reply.Bytes...),
+			IsQueued: request.IsQueued, SendTime: l.clock.GetWallTime(request.Send.Last.Time)},
+		id: request.ID, summary: request.GetSummary(), streamOffset: request.Send.Start,
 		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: request.IsOpaque, isBlocking: request.IsBlocking,
 	}
+	if added.isMultiplexed = request.FormatStandalone != nil; added.isMultiplexed {
+		added.Sent, added.Reply = request.FormatStandalone()
+		added.hasReply, added.isOpaque = added.Reply != nil, false
+	}
+	added.addKeyUses(request.Request)
+	added.isReadOnly = len(request.Operations) > 0 && !request.HasUnknownEffects && !request.IsBlocking &&
+		!slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
+			return operation.Kind != protocol.KindRead || operation.Rejection != protocol.RejectionNone
+		})
+	added.mayBeStale = added.isReadOnly && slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool { return operation.MayBeStale })
 	// A server may refuse a request before all of it has been sent.
 	if duration := request.Reply.Last.Time - request.Send.Last.Time; added.hasReply && duration >= 0 {
 		added.replyAccess, added.recordedDuration = request.GetReplyAccess(), time.Duration(duration)
 	}
 	l.effects, l.unsolicited = append(l.effects, added), nil
-	l.isMultiplexed = l.isMultiplexed || request.Send.Bytes == nil
 	l.hasSubscription = l.hasSubscription || slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
 		return operation.Kind == protocol.KindSubscribe
 	})
@@ -96,7 +110,7 @@ func mergeSharedLoaders(loaders []*connectionLoader) (merged []*connectionLoader
 		id := part.recorded.SharedID
 		if whole := shared[id]; whole != nil {
 			whole.effects = append(whole.effects, part.effects...)
-			whole.isMultiplexed, whole.hasSubscription = whole.isMultiplexed || part.isMultiplexed, whole.hasSubscription || part.hasSubscription
+			whole.hasSubscription = whole.hasSubscription || part.hasSubscription
 		} else if merged = append(merged, part); id != (descriptor.ID{}) {
 			shared[id] = part
 		}
@@ -107,25 +121,32 @@ func mergeSharedLoaders(loaders []*connectionLoader) (merged []*connectionLoader
 	return merged
 }
 
-// linkEffects orders the requests of a stream. Each datagram gets a socket of its own.
-func (l *connectionLoader) linkEffects(target *route, processes []*process) error {
+// linkEffects orders the requests of a stream. Each datagram and each HTTP/2 request is independent.
+func (l *connectionLoader) linkEffects(target *route, processes []*process, findScript func(hash string) []byte) error {
 	recorded := l.recorded
-	if l.isMultiplexed {
-		return newRefusal("the requests to %q use gRPC, whose frames cannot be forwarded one request at a time", target.component.Name)
+	if recorded.Statistics.IsEncrypted && !recorded.IsTLS {
+		return newRefusal("some traffic with %q is encrypted, so it cannot be sent to another server", target.component.Name)
 	}
 	selected, err := decode.FindProtocol(recorded.Statistics.Protocol)
 	if err != nil {
 		return err
 	}
+	// HTTP and etcd are two names of one decoder, whose connections share what the adapter learns.
+	adapterName := strings.Replace(selected.Name, "etcd", "http", 1)
+	if selected.NewAdapter != nil && target.adapters[adapterName] == nil {
+		target.adapters[adapterName] = selected.NewAdapter(findScript)
+	}
+	target.effects = append(target.effects, l.effects...)
 	for index, current := range l.effects {
-		if index == 0 || recorded.Endpoint.IsDatagram {
-			current.connection = &scratchConnection{route: target, protocol: selected, isDatagram: recorded.Endpoint.IsDatagram}
+		isIndependent := recorded.Endpoint.IsDatagram || current.isMultiplexed
+		if index == 0 || isIndependent {
+			current.connection = &scratchConnection{route: target, protocol: selected, adapter: target.adapters[adapterName], isDatagram: recorded.Endpoint.IsDatagram}
 		} else {
 			current.connection = l.effects[index-1].connection
 			l.effects[index-1].addSuccessor(current)
 		}
 		// Publishers learn the number of subscribers, so a subscription outlasts its last request.
-		isLast := recorded.Endpoint.IsDatagram || index == len(l.effects)-1
+		isLast := isIndependent || index == len(l.effects)-1
 		current.closesConnection, current.leavesConnectionOpen = isLast && !l.hasSubscription, isLast && l.hasSubscription
 		processes[current.id.Process].addEffect(current)
 	}
@@ -142,14 +163,15 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 		group.Go(func() error {
 			loaders := map[*traffic.Connection]*connectionLoader{}
 			err := s.options.Index.ReadRequests(ctx, owner.index, func(request *traffic.Request) {
-				if routes[request.Connection.Channel.ID] == nil || heldSize.Add(int64(effectOverhead+len(request.Queued)+len(request.Send.Bytes)+len(request.Reply.Bytes))) > maxHeldSize {
+				size := int64(effectOverhead+len(request.Queued)+len(request.Operations)*keyUseOverhead) + request.Send.End - request.Send.Start + request.Reply.End - request.Reply.Start
+				if routes[request.Connection.Channel.ID] == nil || heldSize.Add(size) > maxHeldSize {
 					return
 				}
 				if request.IsNotification {
 					owner.notifications[request.ID] = true
 				}
 				if loaders[request.Connection] == nil {
-					loaders[request.Connection] = &connectionLoader{recorded: request.Connection}
+					loaders[request.Connection] = &connectionLoader{recorded: request.Connection, clock: access.NewClock(s.options.Log, s.summaries[owner.index].Script)}
 					byClient[index] = append(byClient[index], loaders[request.Connection])
 				}
 				loaders[request.Connection].addRequest(request)
@@ -163,8 +185,13 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	resolver := s.options.Index.GetResolver()
+	findScript := func(hash string) []byte {
+		script, _ := resolver.FindScript(context.WithoutCancel(ctx), hash) // without it, the scratch service reports NOSCRIPT
+		return script
+	}
 	for _, loader := range mergeSharedLoaders(slices.Concat(byClient...)) {
-		if err := loader.linkEffects(routes[loader.recorded.Channel.ID], s.processes); err != nil {
+		if err := loader.linkEffects(routes[loader.recorded.Channel.ID], s.processes, findScript); err != nil {
 			return err
 		}
 	}

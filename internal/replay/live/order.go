@@ -17,8 +17,11 @@ type dependency struct {
 	isDropped  bool
 }
 
-// loadEdges orders the effects by the inferred edges that were not rejected.
-func (s *StandIn) loadEdges() error {
+// tieBreak is the confidence of a dependency that gives way to every edge.
+const tieBreak = infer.Guess - 1
+
+// loadEdges orders the effects by the inferred edges that were not rejected, and then by tieBreaks.
+func (s *StandIn) loadEdges(tieBreaks []*dependency) error {
 	effects := map[traffic.RequestID]*effect{}
 	var implied, inferred []*dependency
 	for _, owner := range s.clients {
@@ -41,6 +44,7 @@ func (s *StandIn) loadEdges() error {
 			}
 		}
 	}
+	inferred = append(inferred, tieBreaks...)
 	breakCycles(slices.Concat(implied, inferred))
 	for _, kept := range inferred {
 		if !kept.isDropped {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
@@ -34,6 +35,19 @@ type route struct {
 	component *causal.Component
 	// scratch holds the checked results of name resolution. The name is never resolved again.
 	scratch []netip.AddrPort
+	effects []*effect
+	// adapters has the protocol.Adapter, or nil, of each protocol in use.
+	adapters map[string]protocol.Adapter
+	http2    http2Client
+}
+
+func (r *route) dialScratch(ctx context.Context, network string) (socket net.Conn, err error) {
+	for _, address := range r.scratch {
+		if socket, err = (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address.String()); err == nil {
+			return socket, nil
+		}
+	}
+	return nil, fmt.Errorf("connect to the scratch service for %q: %w", r.component.Name, err)
 }
 
 // addressChecker applies the rules for scratch addresses.
@@ -193,7 +207,7 @@ func parseRoutes(ctx context.Context, options *Options) (map[uint64]*route, erro
 		if err != nil {
 			return nil, err
 		}
-		routes[component.ChannelID] = &route{component, scratch}
+		routes[component.ChannelID] = &route{component: component, scratch: scratch, adapters: map[string]protocol.Adapter{}}
 	}
 	return routes, nil
 }
@@ -207,7 +221,7 @@ func findComponent(components []causal.Component, name string) (*causal.Componen
 		return nil, newRefusal("the recording has no hidden component %q; 'reprise peers' lists them", name)
 	case len(matches) > 1:
 		return nil, newRefusal("%q names %d peers, among them %q and %q; give one as 'reprise peers' prints it", name, len(matches), matches[0].Name, matches[1].Name)
-	case matches[0].Statistics.IsEncrypted:
+	case matches[0].Statistics.IsEncrypted && !slices.Contains([]string{"http", "etcd", "redis"}, matches[0].Statistics.Protocol): // their plaintext needs no TLS
 		return nil, newRefusal("the traffic with %q is encrypted, so it cannot be sent to another server", name)
 	default:
 		return &matches[0], nil

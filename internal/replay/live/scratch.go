@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"reprise/internal/analysis/protocol"
@@ -22,8 +24,14 @@ const (
 	readBufferSize    = 64 << 10 // holds any datagram
 )
 
+// errNotForwarded is the result of a request that the adapter answers from the recording.
+var errNotForwarded = errors.New("the request is not forwarded")
+
 // mismatchError describes a reply of the scratch service that differs from the recorded one.
-type mismatchError struct{ actual string }
+type mismatchError struct {
+	actual   string
+	hasReply bool
+}
 
 func (e *mismatchError) Error() string { return e.actual }
 
@@ -31,6 +39,7 @@ func (e *mismatchError) Error() string { return e.actual }
 type scratchConnection struct {
 	route      *route
 	protocol   *protocol.Protocol
+	adapter    protocol.Adapter // may be nil
 	isDatagram bool
 
 	socket     net.Conn
@@ -38,9 +47,14 @@ type scratchConnection struct {
 	buffer     []byte
 	decoder    *decode.Connection
 	received   []byte // bytes that are not yet compared, while the reply is opaque
-	// reply and replySummary are set when the decoder has framed the reply to the open request.
-	reply        []byte
-	replySummary string
+	// replies are those that the decoder has framed since the last write, of requestCount.
+	replies      []scratchReply
+	requestCount int
+}
+
+type scratchReply struct {
+	content []byte
+	summary string
 }
 
 func (c *scratchConnection) openSocket(ctx context.Context) (err error) {
@@ -48,19 +62,14 @@ func (c *scratchConnection) openSocket(ctx context.Context) (err error) {
 	if c.isDatagram {
 		network = "udp"
 	}
-	for _, address := range c.route.scratch {
-		if c.socket, err = (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address.String()); err == nil {
-			break
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("connect to the scratch service for %q: %w", c.route.component.Name, err)
+	if c.socket, err = c.route.dialScratch(ctx, network); err != nil {
+		return err
 	}
 	socket := c.socket
 	c.stopCancel, c.buffer = context.AfterFunc(ctx, func() { socket.Close() }), make([]byte, readBufferSize)
 	c.decoder = decode.NewConnection(decode.Options{Protocol: c.protocol, IsDatagram: c.isDatagram}, func(request *protocol.Request) {
 		if request.Send.IsPresent() && request.Reply.IsPresent() {
-			c.reply, c.replySummary = bytes.Clone(request.Reply.Bytes), request.GetSummary()
+			c.replies = append(c.replies, scratchReply{bytes.Clone(request.Reply.Bytes), request.GetSummary()})
 		}
 	})
 	return nil
@@ -92,7 +101,17 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 	if !current.hasReply && current.isBlocking && len(current.successors) == 0 {
 		return nil
 	}
-	if c.socket == nil {
+	requests, comparedIndex := [][]byte{current.Sent}, 0
+	if c.adapter != nil && !current.isOpaque {
+		if requests, comparedIndex = c.adapter.AdaptRequest(&current.Recorded); len(requests) == 0 {
+			return errNotForwarded
+		}
+	}
+	var transport *http.Transport
+	if current.isMultiplexed {
+		transport = c.route.getHTTP2Transport(ctx)
+	}
+	if c.socket == nil && transport == nil {
 		if err := c.openSocket(ctx); err != nil {
 			return err
 		}
@@ -101,34 +120,57 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 	if !current.hasReply {
 		timeout = unansweredTimeout
 	}
-	err := c.exchangeBytes(current, timeout)
+	var err error
+	if c.replies, c.requestCount = nil, len(requests); transport != nil {
+		err = c.exchangeStreams(ctx, transport, requests, timeout)
+	} else {
+		err = c.exchangeBytes(current, slices.Concat(requests...), timeout)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case !current.hasReply: // whatever happened, the script did not see it
 		return nil
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return &mismatchError{fmt.Sprintf("no complete reply within %v", timeout.Round(time.Millisecond))}
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, context.DeadlineExceeded):
+		return &mismatchError{actual: fmt.Sprintf("no complete reply within %v", timeout.Round(time.Millisecond))}
 	case err != nil:
-		return &mismatchError{fmt.Sprintf("no complete reply: %v", err)}
+		return &mismatchError{actual: fmt.Sprintf("no complete reply: %v", err)}
 	case current.isOpaque:
 		return c.compareOpaqueReply(current)
-	case !c.protocol.CompareReplies(append(current.queued, current.sent...), current.reply, c.reply):
-		return describeMismatch(current, c.replySummary, c.reply)
 	default:
-		return nil
+		return c.compareReply(current, c.replies[comparedIndex])
 	}
 }
 
-func (c *scratchConnection) exchangeBytes(current *effect, timeout time.Duration) error {
+func (c *scratchConnection) compareReply(current *effect, actual scratchReply) error {
+	if !c.protocol.CompareReplies(slices.Concat(current.Queued, current.Sent), current.Reply, actual.content) {
+		return describeMismatch(current, actual.summary, actual.content)
+	}
+	if c.adapter != nil {
+		c.adapter.AddReply(&current.Recorded, actual.content)
+	}
+	return nil
+}
+
+func (c *scratchConnection) exchangeStreams(ctx context.Context, transport *http.Transport, requests [][]byte, timeout time.Duration) error {
+	for _, request := range requests {
+		reply, err := exchangeHTTP2(ctx, transport, request, timeout)
+		if err != nil {
+			return err
+		}
+		c.replies = append(c.replies, scratchReply{reply, decode.SummarizeStandalone(request, reply)})
+	}
+	return nil
+}
+
+func (c *scratchConnection) exchangeBytes(current *effect, sent []byte, timeout time.Duration) error {
 	if err := c.socket.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
-	if _, err := c.socket.Write(current.sent); err != nil {
+	if _, err := c.socket.Write(sent); err != nil {
 		return err
 	}
-	c.decoder.AddSent(current.sent, protocol.Tag{})
-	for c.reply = nil; !c.hasReply(current); {
+	for c.decoder.AddSent(sent, protocol.Tag{}); !c.hasReply(current); {
 		size, err := c.socket.Read(c.buffer)
 		if c.decoder.AddReceived(c.buffer[:size], protocol.Tag{}); current.isOpaque {
 			c.received = append(c.received, c.buffer[:size]...)
@@ -150,33 +192,33 @@ func (c *scratchConnection) exchangeBytes(current *effect, timeout time.Duration
 func (c *scratchConnection) hasReply(current *effect) bool {
 	switch {
 	case !current.isOpaque:
-		return c.reply != nil
+		return len(c.replies) >= c.requestCount
 	case c.isDatagram || !current.hasReply:
-		return len(c.received) > len(current.reply) || c.isDatagram && len(c.received) > 0
+		return len(c.received) > len(current.Reply) || c.isDatagram && len(c.received) > 0
 	default:
-		return len(c.received) >= len(current.reply) || !bytes.HasPrefix(current.reply, c.received)
+		return len(c.received) >= len(current.Reply) || !bytes.HasPrefix(current.Reply, c.received)
 	}
 }
 
 func (c *scratchConnection) compareOpaqueReply(current *effect) error {
 	actual := c.received
-	if !c.isDatagram && bytes.HasPrefix(actual, current.reply) {
-		actual = actual[:len(current.reply)]
+	if !c.isDatagram && bytes.HasPrefix(actual, current.Reply) {
+		actual = actual[:len(current.Reply)]
 	}
-	if c.received = c.received[len(actual):]; opaque.Protocol.CompareReplies(current.sent, current.reply, actual) {
+	if c.received = c.received[len(actual):]; opaque.Protocol.CompareReplies(current.Sent, current.Reply, actual) {
 		return nil
 	}
-	request := protocol.Request{Send: protocol.Message{Bytes: current.sent}, Reply: protocol.Message{Bytes: actual, End: int64(len(actual))}, Summarize: opaque.SummarizeRequest}
+	request := protocol.Request{Send: protocol.Message{Bytes: current.Sent}, Reply: protocol.Message{Bytes: actual, End: int64(len(actual))}, Summarize: opaque.SummarizeRequest}
 	return describeMismatch(current, request.GetSummary(), actual)
 }
 
 func describeMismatch(current *effect, summary string, actual []byte) error {
-	if summary != current.summary || bytes.Equal(actual, current.reply) {
-		return &mismatchError{summary}
+	if summary != current.summary || bytes.Equal(actual, current.Reply) {
+		return &mismatchError{summary, true}
 	}
 	offset := 0
-	for offset < min(len(actual), len(current.reply)) && actual[offset] == current.reply[offset] {
+	for offset < min(len(actual), len(current.Reply)) && actual[offset] == current.Reply[offset] {
 		offset++
 	}
-	return &mismatchError{fmt.Sprintf("%s, which differs at byte %d of the reply", summary, offset)}
+	return &mismatchError{fmt.Sprintf("%s, which differs at byte %d of the reply", summary, offset), true}
 }

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -61,8 +62,9 @@ type StandIn struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 
-	mutex          sync.Mutex
-	forwardedCount int
+	mutex sync.Mutex
+	// forwardedCount counts the complete effects. It includes the skipped and the stale ones, which did not match a reply.
+	forwardedCount, skippedCount, staleCount int
 	// activeCount is the number of exchanges in progress, and stepCount grows at any progress.
 	activeCount, stepCount int
 	failure                error
@@ -115,8 +117,12 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	if err := s.loadEffects(ctx, routes); err != nil {
 		return nil, err
 	}
+	var tieBreaks []*dependency
+	for _, id := range slices.Sorted(maps.Keys(routes)) {
+		tieBreaks = append(tieBreaks, addExpirations(routes[id].effects)...)
+	}
 	if options.UseInferred {
-		return s, s.loadEdges()
+		return s, s.loadEdges(tieBreaks)
 	}
 	return s, nil
 }
@@ -283,15 +289,21 @@ func (s *StandIn) satisfyPrerequisite(waiting *effect) {
 
 func (s *StandIn) applyEffect(current *effect) error {
 	err := current.connection.forwardRequest(s.lifetime, current, s.options.ReplyTimeout)
-	if mismatch, isMismatch := errors.AsType[*mismatchError](err); isMismatch {
+	mismatch, isMismatch := errors.AsType[*mismatchError](err)
+	isStale := isMismatch && mismatch.hasReply && current.mayBeStale
+	if isMismatch && !isStale {
 		return &replay.Divergence{Process: current.id.Process, Access: cmp.Or(current.replyAccess, current.sendAccess),
 			ExpectedText: current.summary, Reason: mismatch.actual + " (from the scratch service)"}
-	} else if err != nil {
+	} else if err != nil && !isStale && !errors.Is(err, errNotForwarded) {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current.isComplete = true
+	if current.isComplete = true; isStale {
+		s.staleCount++
+	} else if err != nil {
+		s.skippedCount++
+	}
 	s.forwardedCount, s.activeCount, s.stepCount = s.forwardedCount+1, s.activeCount-1, s.stepCount+1
 	for _, successor := range current.successors {
 		s.satisfyPrerequisite(successor)
@@ -329,6 +341,13 @@ func (s *StandIn) closeConnections() {
 	closing.Wait()
 }
 
+// GetStaleCount returns the number of reads whose reply differed, but may have come from a cache or a replica.
+func (s *StandIn) GetStaleCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.staleCount
+}
+
 // Finish closes the scratch connections and returns the number of forwarded requests. If result
 // is reproduced it first forwards what the unreplayed clients did later, and turns a
 // mismatch among those requests into result's divergence. result is nil if the replay failed.
@@ -342,19 +361,20 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 	s.cancel()
 	s.mutex.Lock() // watchForStall may still be running
 	defer s.mutex.Unlock()
+	forwardedCount = s.forwardedCount - s.skippedCount - s.staleCount
 	if !isReproduced {
-		return s.forwardedCount, nil
+		return forwardedCount, nil
 	}
 	if errors.As(s.failure, &result.Divergence) {
 		result.Status = replay.StatusDiverged
-		return s.forwardedCount, nil
+		return forwardedCount, nil
 	}
 	requestCount := 0
 	for _, client := range s.clients {
 		requestCount += len(client.effects)
 	}
 	if s.failure == nil && s.forwardedCount < requestCount {
-		return s.forwardedCount, fmt.Errorf("only %d of %d requests were forwarded to the scratch service", s.forwardedCount, requestCount)
+		return forwardedCount, fmt.Errorf("only %d of %d requests were forwarded to the scratch service", s.forwardedCount, requestCount)
 	}
-	return s.forwardedCount, s.failure
+	return forwardedCount, s.failure
 }

@@ -105,7 +105,7 @@ func TestProcessesThatShareAConnectionShareItsSession(t *testing.T) {
 func TestResultsOfTransactionAreComparedByCommand(t *testing.T) {
 	log := newExchangeLog("", encodeCommand("MULTI"), "+OK\r\n", encodeCommand("SETEX key 1000 value"), "+QUEUED\r\n",
 		encodeCommand("PTTL key"), "+QUEUED\r\n", encodeCommand("EXEC"), "*2\r\n+OK\r\n:7\r\n")
-	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0), 4)
+	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0), 1) // the transaction is forwarded as a whole
 }
 
 // Otherwise the next replay against the same scratch service could count a subscriber of this one.

@@ -15,8 +15,8 @@ import (
 // HTTP and etcd share a decoder, since one connection can carry REST, etcd's gateway and gRPC:
 // a client often starts with a request such as GET /version. The first request decides the name.
 var (
-	httpProtocol = protocol.Protocol{Name: "http", Detect: detectHTTP, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies}
-	etcdProtocol = protocol.Protocol{Name: "etcd", Detect: detectEtcd, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies}
+	httpProtocol = protocol.Protocol{Name: "http", Detect: detectHTTP, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies, NewAdapter: etcd.NewAdapter}
+	etcdProtocol = protocol.Protocol{Name: "etcd", Detect: detectEtcd, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies, NewAdapter: etcd.NewAdapter}
 )
 
 func detectHTTP(conversation *protocol.Conversation) protocol.Match {
@@ -103,6 +103,27 @@ func compareHTTPReplies(request, recorded, actual []byte) bool {
 	if !isFirstValid || !isSecondValid {
 		return bytes.Equal(recorded, actual)
 	}
+	if grpc.IsCall(first.Request.Header) {
+		if isEqual, isEtcd := etcd.CompareCalls(request, recorded, actual); isEtcd {
+			return isEqual
+		}
+	}
 	api, _ := rest.SelectAPI(etcd.Gateway, first.Request)
 	return first.Response.StatusCode == second.Response.StatusCode && bytes.Equal(api.NormalizeBody(first.ResponseBody), api.NormalizeBody(second.ResponseBody))
+}
+
+// SummarizeStandalone returns the summary of a request and a reply that have the form of protocol.Request.FormatStandalone.
+func SummarizeStandalone(sent, reply []byte) string {
+	exchange, isValid := http1.ParseExchange(sent, reply)
+	if !isValid {
+		return "an invalid HTTP exchange"
+	}
+	request := protocol.Request{Send: protocol.Message{End: 1}, Reply: protocol.Message{End: 1}, Outcome: protocol.OutcomeAcknowledged}
+	if !grpc.IsCall(exchange.Request.Header) {
+		rest.InterpretExchange(etcd.Gateway, &exchange, &request)
+		return request.GetSummary()
+	}
+	etcd.Service.InterpretCall(grpc.Exchange{Method: exchange.Request.URL.Path, Request: grpc.GetPayload(exchange.RequestBody),
+		Response: grpc.GetPayload(exchange.ResponseBody), Error: exchange.Response.Header.Get("Grpc-Message")}, &request)
+	return request.GetSummary()
 }

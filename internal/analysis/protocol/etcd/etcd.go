@@ -168,8 +168,8 @@ func isRefusal(status int) bool {
 	}
 }
 
-// NormalizeBody removes the response headers, which identify the server, and the revisions.
-// They count the writes of all keys, and inference orders only the requests to one key.
+// NormalizeBody removes the response headers, which identify the server, the revisions, which
+// count the writes of all keys since the server was created, and the lifetimes that the adapter changes.
 func (gateway) NormalizeBody(body []byte) []byte {
 	messages := parseJSONMessages(body)
 	for _, response := range messages {
@@ -184,7 +184,7 @@ func removeRevisions(decoded any) {
 	switch decoded := decoded.(type) {
 	case map[string]any:
 		for name, member := range decoded {
-			if name == responseHeader.name || name == keyValueRevision.name || name == compareCreateRevision.name {
+			if name == responseHeader.name || name == keyValueRevision.name || name == compareCreateRevision.name || name == leaseLifetime.name {
 				delete(decoded, name)
 			} else {
 				removeRevisions(member)

@@ -80,9 +80,11 @@ var (
 	eventType            = field{1, "type"}
 	eventKeyValue        = field{2, "kv"}
 
-	leaseRequestID = field{1, "ID"}
-	leaseGrantedID = field{2, "ID"}
-	lockName       = field{1, "name"}
+	leaseRequestID       = field{1, "ID"}
+	leaseGrantedID       = field{2, "ID"}
+	leaseLifetime        = field{1, "TTL"}
+	leaseGrantedLifetime = field{3, "TTL"}
+	lockName             = field{1, "name"}
 )
 
 // transactionSteps are the alternatives of RequestOp and ResponseOp.

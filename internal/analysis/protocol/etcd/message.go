@@ -22,6 +22,12 @@ type message interface {
 	// getInteger also reads a Boolean, and an enumeration given the names of its values.
 	getInteger(f field, valueNames ...string) int64
 	listMessages(field) []message
+
+	// setInteger and mapMessages return the changed message, and may change the receiver too.
+	setInteger(f field, number int64) message
+	mapMessages(f field, replace func(message) message) message
+	// newKeyMessage returns a request for one key, in the same encoding.
+	newKeyMessage(key []byte) message
 }
 
 // findMessage returns a singular field, or an empty message and false.
@@ -78,19 +84,48 @@ func (m binaryMessage) listMessages(f field) (children []message) {
 	return children
 }
 
+// setInteger relies on the last value of a field replacing the earlier ones.
+func (m binaryMessage) setInteger(f field, number int64) message {
+	return binaryMessage(protowire.AppendVarint(protowire.AppendTag(slices.Clip(m), f.number, protowire.VarintType), uint64(number)))
+}
+
+func (m binaryMessage) mapMessages(f field, replace func(message) message) message {
+	var result []byte
+	for len(m) > 0 {
+		number, wireType, size := protowire.ConsumeField(m)
+		if size < 0 {
+			break
+		}
+		if number == f.number && wireType == protowire.BytesType {
+			child, _ := replace(binaryMessage(m[:size].getBytes(f))).(binaryMessage)
+			result = protowire.AppendBytes(protowire.AppendTag(result, number, wireType), child)
+		} else {
+			result = append(result, m[:size]...)
+		}
+		m = m[size:]
+	}
+	return binaryMessage(append(result, m...))
+}
+
+func (binaryMessage) newKeyMessage(key []byte) message {
+	return binaryMessage(protowire.AppendBytes(protowire.AppendTag(nil, commonKey.number, protowire.BytesType), key))
+}
+
 // jsonMessage is in the protobuf JSON mapping, decoded with json.Decoder.UseNumber.
 type jsonMessage map[string]any
 
 // findValue accepts both spellings of a name: range_end and rangeEnd.
-func (m jsonMessage) findValue(f field) any {
-	if found, isFound := m[f.name]; isFound {
-		return found
+func (m jsonMessage) findValue(f field) any { return m[m.findName(f)] }
+
+func (m jsonMessage) findName(f field) string {
+	if _, isFound := m[f.name]; isFound {
+		return f.name
 	}
 	words := strings.Split(f.name, "_")
 	for index := 1; index < len(words); index++ {
 		words[index] = strings.ToUpper(words[index][:1]) + words[index][1:]
 	}
-	return m[strings.Join(words, "")]
+	return strings.Join(words, "")
 }
 
 func (m jsonMessage) getBytes(f field) []byte {
@@ -135,4 +170,20 @@ func (m jsonMessage) listMessages(f field) (children []message) {
 		}
 	}
 	return children
+}
+
+func (m jsonMessage) setInteger(f field, number int64) message {
+	m[m.findName(f)] = strconv.FormatInt(number, 10)
+	return m
+}
+
+func (m jsonMessage) mapMessages(f field, replace func(message) message) message {
+	for _, child := range m.listMessages(f) {
+		replace(child) // it changes the child's map
+	}
+	return m
+}
+
+func (jsonMessage) newKeyMessage(key []byte) message {
+	return jsonMessage{commonKey.name: base64.StdEncoding.EncodeToString(key)}
 }

@@ -13,6 +13,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/http2"
+	"reprise/internal/analysis/protocol/rest"
 )
 
 // Exchange is a pair of encoded messages. Either is nil if it is missing or compressed.
@@ -45,11 +46,24 @@ type message struct {
 	errorText string
 }
 
-func (m *message) getPayload() []byte {
-	if len(m.content) < messageHeaderSize || m.content[0] != 0 {
+func (m *message) getPayload() []byte { return GetPayload(m.content) }
+
+// GetPayload removes the header of one message. It returns nil for a missing or compressed one.
+func GetPayload(content []byte) []byte {
+	if len(content) < messageHeaderSize || content[0] != 0 {
 		return nil
 	}
-	return m.content[messageHeaderSize:]
+	return content[messageHeaderSize:]
+}
+
+// FormatMessage adds the header of an uncompressed message.
+func FormatMessage(payload []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(payload))), payload...)
+}
+
+// NewErrorResponse stands for a call that ended without a message, in protocol.Request.FormatStandalone.
+func NewErrorResponse(errorText string) *http.Response {
+	return &http.Response{StatusCode: http.StatusBadRequest, Header: http.Header{"Grpc-Message": {errorText}}}
 }
 
 // addData calls handle for each message that a DATA frame completes.
@@ -158,6 +172,16 @@ func (c *call) emitRequest(requestIndex int, response message, outcome protocol.
 		c.openRequests, c.openSize = c.openRequests[1:], c.openSize-requestOverhead-len(sent.content)
 	}
 	request := protocol.Request{Send: sent.position, Reply: response.position, Outcome: outcome, IsNotification: requestIndex < 0}
+	request.FormatStandalone = func() (formattedRequest, formattedReply []byte) {
+		exchange := rest.Exchange{Request: &http.Request{Method: http.MethodPost, RequestURI: c.header.Get(":path"), Host: c.header.Get(":authority"), Header: c.header},
+			RequestBody: sent.content, ResponseBody: response.content}
+		if response.content != nil {
+			exchange.Response = &http.Response{StatusCode: http.StatusOK}
+		} else if outcome == protocol.OutcomeFailed {
+			exchange.Response = NewErrorResponse(response.errorText)
+		}
+		return exchange.FormatRequest(), exchange.FormatResponse()
+	}
 	c.service.InterpretCall(Exchange{c.header.Get(":path"), sent.getPayload(), response.getPayload(), response.errorText}, &request)
 	isCompressed := sent.content != nil && sent.getPayload() == nil || response.content != nil && response.getPayload() == nil
 	if request.IsOpaque || isCompressed {

@@ -40,11 +40,13 @@ func MatchRequestLine(content []byte) protocol.Match {
 // A body in an unknown encoding stays encoded.
 func ParseExchange(request, response []byte) (exchange rest.Exchange, isValid bool) {
 	var requestScanner, responseScanner messageScanner
-	if requestScanner.scanRequest(request, &exchange.Request) != nil || exchange.Request == nil ||
-		responseScanner.scanResponse(response, &exchange) != nil || exchange.Response == nil {
+	if requestScanner.scanRequest(request, &exchange.Request) != nil || exchange.Request == nil {
 		return exchange, false
 	}
 	exchange.RequestBody = requestScanner.decodeBody(exchange.Request.Header)
+	if responseScanner.scanResponse(response, &exchange) != nil || exchange.Response == nil {
+		return exchange, false
+	}
 	if exchange.ResponseBody = responseScanner.decodeBody(exchange.Response.Header); exchange.ResponseBody == nil {
 		exchange.ResponseBody = responseScanner.body
 	}

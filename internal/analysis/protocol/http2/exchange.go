@@ -111,6 +111,12 @@ func (s *exchangeStream) interpretExchange() *protocol.Request {
 	if s.hasReplied {
 		request.Send = protocol.Message{First: s.send.First, Last: s.send.Last}
 	}
+	request.FormatStandalone = func() (sent, reply []byte) {
+		if !s.hasResponseEnded { // it cannot be compared
+			return s.exchange.FormatRequest(), nil
+		}
+		return s.exchange.FormatRequest(), s.exchange.FormatResponse()
+	}
 	rest.InterpretExchange(s.api, &s.exchange, request)
 	return request
 }

@@ -26,7 +26,6 @@ func compareReplies(commands, recorded, actual []byte) bool {
 }
 
 // compareResults follows the command tips nondeterministic_output and nondeterministic_output_order.
-// SPOP is the exception: another member would leave other data.
 func compareResults(name string, arguments [][]byte, recorded, actual value) bool {
 	if isSameValue(recorded, actual) {
 		return true
@@ -40,6 +39,8 @@ func compareResults(name string, arguments [][]byte, recorded, actual value) boo
 		return recorded.getInteger() >= 0 && actual.getInteger() >= recorded.getInteger()
 	case "DUMP", "RANDOMKEY", "SRANDMEMBER", "HRANDFIELD", "ZRANDMEMBER", "XADD", "XPENDING":
 		return recorded.marker == actual.marker && recorded.childCount == actual.childCount && !recorded.isError()
+	case "SPOP": // the adapter sends SREM with the recorded members
+		return actual.getInteger() > 0 && (recorded.marker == '$' || int64(recorded.childCount) == actual.getInteger())
 	case "KEYS", "SMEMBERS", "SINTER", "SUNION", "SDIFF", "HKEYS", "HVALS":
 		return hasSameElements(recorded, actual, 1)
 	case "HGETALL":

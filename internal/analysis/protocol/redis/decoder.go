@@ -13,7 +13,7 @@ import (
 )
 
 // Protocol is Redis.
-var Protocol = protocol.Protocol{Name: "redis", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies}
+var Protocol = protocol.Protocol{Name: "redis", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter}
 
 func detectProtocol(conversation *protocol.Conversation) protocol.Match {
 	sent, received := conversation.Sent.GetBytes(), conversation.Received.GetBytes()
@@ -150,7 +150,7 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 		d.transaction.isOpen, d.transaction.isPartial = true, true
 	}
 	request.IsBlocking = command.class == classBlocking && !d.transaction.isOpen
-	request.Outcome = getOutcome(command, &reply)
+	request.Outcome, request.IsQueued = getOutcome(command, &reply), d.transaction.isOpen && command.class != classTransaction
 	switch {
 	case command.class == classTransaction:
 		command.interpret(&d.session, arguments, reply)

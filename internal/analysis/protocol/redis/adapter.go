@@ -1,0 +1,159 @@
+package redis
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// A replay runs faster or slower than its recording, so no key may expire by the scratch server's
+// clock. After a command that sets a time to live, postponeScript moves the deadline to the recorded
+// one plus 200 years. Before a command uses the key, expireScript deletes it if that deadline had passed.
+// The arguments of both are triples of a database, a key and a time in milliseconds.
+const (
+	postponeScript = `for i = 1, #ARGV, 3 do
+		redis.call('SELECT', ARGV[i])
+		local ttl = redis.call('PTTL', ARGV[i + 1])
+		if ttl >= 0 and ttl < 3e12 then redis.call('PEXPIREAT', ARGV[i + 1], string.format('%.0f', 6.3e12 + ARGV[i + 2] + ttl)) end
+	end`
+	expireScript = `local time = redis.call('TIME')
+	for i = 1, #ARGV, 3 do
+		redis.call('SELECT', ARGV[i])
+		local ttl = redis.call('PTTL', ARGV[i + 1])
+		if ttl > 3e12 and time[1] * 1000 + time[2] / 1000 + ttl <= 6.3e12 + ARGV[i + 2] then redis.call('DEL', ARGV[i + 1]) end
+	end`
+)
+
+// adapter is the protocol.Adapter of Redis.
+type adapter struct{ findScript func(hash string) []byte }
+
+func newAdapter(findScript func(hash string) []byte) protocol.Adapter { return adapter{findScript} }
+
+func (adapter) AddReply(*protocol.Recorded, []byte) {}
+
+// AdaptRequest sends a transaction as a whole at its EXEC, if that succeeded. WATCH is not sent, because
+// the recording does not show whether it preceded a concurrent write.
+func (a adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, comparedIndex int) {
+	var reply value
+	if len(recorded.Reply) > 0 {
+		reply, _ = parseValue(recorded.Reply)
+	}
+	name, arguments, _ := parseCommand(recorded.Sent)
+	switch {
+	case recorded.IsQueued, slices.Contains([]string{"MULTI", "WATCH", "UNWATCH", "DISCARD"}, name), name == "EXEC" && len(recorded.Queued) == 0,
+		name == "SCRIPT" && len(arguments) > 0 && bytes.EqualFold(arguments[0], []byte("EXISTS")):
+		return nil, 0
+	case len(recorded.Expirations) > 0:
+		requests = append(requests, formatScriptCall(expireScript, recorded.Expirations, time.Time{}))
+	}
+	if name == "EXEC" {
+		requests = append(requests, formatCommand("MULTI"))
+		for queued := recorded.Queued; len(queued) > 0; {
+			_, _, rest := parseCommand(queued)
+			requests, queued = append(requests, a.rewriteCommand(queued[:len(queued)-len(rest)], reply.takeChild(), recorded.SendTime)), rest
+		}
+	}
+	comparedIndex = len(requests)
+	if requests = append(requests, a.rewriteCommand(recorded.Sent, reply, recorded.SendTime)); len(recorded.ExpiringKeys) > 0 {
+		requests = append(requests, formatScriptCall(postponeScript, recorded.ExpiringKeys, recorded.SendTime))
+	}
+	return requests, comparedIndex
+}
+
+// rewriteCommand makes a command deterministic, much as a primary does for its replicas.
+func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time) []byte {
+	name, arguments, _ := parseCommand(command)
+	if len(arguments) == 0 {
+		return command
+	}
+	switch name {
+	case "EVALSHA", "EVALSHA_RO":
+		if reply.isError() && bytes.HasPrefix(reply.content, []byte("NOSCRIPT")) { // whichever scripts the scratch server has by now
+			arguments[0] = bytes.Repeat([]byte("0"), len(arguments[0]))
+			return formatCommand(name, arguments...)
+		}
+		if arguments[0] = a.findScript(strings.ToLower(string(arguments[0]))); arguments[0] != nil {
+			return formatCommand(strings.Replace(name, "SHA", "", 1), arguments...)
+		}
+	case "SPOP":
+		members := [][]byte{arguments[0]}
+		if reply.marker == '$' {
+			members = append(members, reply.content)
+		}
+		for reply.childCount > 0 {
+			members = append(members, reply.takeChild().content)
+		}
+		if len(members) > 1 {
+			return formatCommand("SREM", members...)
+		}
+	case "XADD":
+		if index := slices.IndexFunc(arguments[1:], func(argument []byte) bool { return string(argument) == "*" }); index >= 0 && reply.marker == '$' && len(arguments[1+index:])%2 == 1 {
+			arguments[1+index] = reply.content
+			return formatCommand(name, arguments...)
+		}
+	case "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT":
+		return rewriteExpire(name, arguments, reply, sendTime)
+	case "SET", "GETEX":
+		for index := map[string]int{"SET": 2, "GETEX": 1}[name]; index+1 < len(arguments); index++ {
+			if option := strings.ToUpper(string(arguments[index])); option == "EXAT" || option == "PXAT" {
+				arguments[index], arguments[index+1] = []byte("PX"), convertDeadline(arguments[index+1], option == "EXAT", sendTime, 1)
+				return formatCommand(name, arguments...)
+			}
+		}
+	}
+	return command
+}
+
+// rewriteExpire makes a deadline relative. GT and LT would compare with a postponed deadline, so the recorded result decides them.
+func rewriteExpire(name string, arguments [][]byte, reply value, sendTime time.Time) []byte {
+	isComparison := func(option []byte) bool {
+		return bytes.EqualFold(option, []byte("GT")) || bytes.EqualFold(option, []byte("LT"))
+	}
+	if len(arguments) > 2 && slices.ContainsFunc(arguments[2:], isComparison) && !reply.isError() {
+		if arguments = arguments[:2]; reply.getInteger() == 0 {
+			return formatCommand("EVAL", []byte("return 0"), []byte("0"))
+		}
+	}
+	if len(arguments) > 1 && strings.HasSuffix(name, "AT") {
+		name, arguments[1] = "PEXPIRE", convertDeadline(arguments[1], name == "EXPIREAT", sendTime, 0)
+	}
+	return formatCommand(name, arguments...)
+}
+
+// convertDeadline returns the milliseconds from sendTime to a Unix time.
+func convertDeadline(deadline []byte, isInSeconds bool, sendTime time.Time, minimum int64) []byte {
+	number, isValid := parseInteger(deadline)
+	if !isValid {
+		return deadline
+	}
+	if isInSeconds {
+		number *= 1000
+	}
+	return strconv.AppendInt(nil, max(number-sendTime.UnixMilli(), minimum), 10)
+}
+
+// formatScriptCall uses each key's Limit unless commonTime is set.
+func formatScriptCall(script string, keys []protocol.Expiration, commonTime time.Time) []byte {
+	arguments := [][]byte{[]byte(script), []byte("0")}
+	for _, key := range keys {
+		if !commonTime.IsZero() {
+			key.Limit = commonTime
+		}
+		database, _ := strconv.Atoi(strings.TrimPrefix(key.Namespace, "db")) // 0 has no namespace
+		arguments = append(arguments, fmt.Append(nil, database), []byte(key.Key), fmt.Append(nil, key.Limit.UnixMilli()))
+	}
+	return formatCommand("EVAL", arguments...)
+}
+
+func formatCommand(name string, arguments ...[]byte) []byte {
+	command := fmt.Appendf(nil, "*%d\r\n$%d\r\n%s\r\n", 1+len(arguments), len(name), name)
+	for _, argument := range arguments {
+		command = fmt.Appendf(command, "$%d\r\n%s\r\n", len(argument), argument)
+	}
+	return command
+}

@@ -1,0 +1,165 @@
+package live
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"reprise/internal/analysis/protocol/redis"
+	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/services"
+)
+
+// addTimedCommand lets the command start at a number of seconds.
+func addTimedCommand(client *eventtest.Process, seconds int, command, reply string) {
+	start := time.Duration(seconds) * time.Second
+	client.SendPayload(socketDescriptor, encodeCommand(command)).SetInterval(start, start+1)
+	client.ReceivePayload(socketDescriptor, reply+"\r\n").SetInterval(start+2, start+time.Millisecond)
+}
+
+func TestKeysExpireAsRecorded(t *testing.T) {
+	log := eventtest.NewLog()
+	late, early, writer := addClient(log, "late"), addClient(log, "early"), addClient(log, "writer")
+	addTimedCommand(writer, 1000, "SET lock writer NX EX 100", "+OK")
+	addTimedCommand(writer, 1001, "SET text a EXAT 1200", "+OK")
+	addTimedCommand(writer, 1002, "SET kept b EX 100", "+OK")
+	addTimedCommand(writer, 1003, "EXPIRE kept 900 GT", ":1")
+	for second := 1010; second < 1050; second++ {
+		addTimedCommand(early, second, "MGET lock text", "*2\r\n"+encodeBulk("writer")+"\r\n"+encodeBulk("a"))
+	}
+	addTimedCommand(late, 1150, "GET lock", "$-1")
+	addTimedCommand(late, 1151, "SET lock late NX EX 100", "+OK")
+	addTimedCommand(late, 1300, "APPEND text cd", ":2")
+	addTimedCommand(late, 1301, "KEYS [kl]*", "*1\r\n"+encodeBulk("kept"))
+	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0, 1, 2), 48)
+}
+
+func TestKeyThatVanishesBeforeItsDeadlineIsDivergence(t *testing.T) {
+	log := eventtest.NewLog()
+	client := addClient(log, "client")
+	addTimedCommand(client, 1000, "SET lock me EX 100", "+OK")
+	addTimedCommand(client, 1050, "GET lock", "$-1")
+	if result, _, err := simulateReplay(t, newOptions(t, log, string(startRedis(t)), 0)); err != nil || result.Divergence == nil {
+		t.Errorf("result %+v, error %v, expected a divergence", result, err)
+	}
+}
+
+func TestRedisMakesTheRecordedChoices(t *testing.T) {
+	const script = "return(redis.call('incr',ARGV[1]))"
+	log, call := eventtest.NewLog(), "EVALSHA "+redis.HashScript([]byte(script))+" 0 "
+	first, second := addClient(log, "first"), addClient(log, "second")
+	addCommand(first, call+"a", "-NOSCRIPT No matching script. Please use EVAL.")
+	addCommand(first, "SCRIPT LOAD "+script, encodeBulk(redis.HashScript([]byte(script))))
+	addCommand(second, call+"b", ":1")
+	addCommand(first, "SADD pool a b c d e f g h i j k l m", ":13")
+	addCommand(first, "SPOP pool", encodeBulk("g"))
+	addCommand(first, "MULTI", "+OK")
+	addCommand(first, "SPOP pool 2", "+QUEUED")
+	addCommand(first, "XADD log * f v", "+QUEUED")
+	addCommand(first, "EXEC", "*2\r\n*2\r\n"+encodeBulk("c")+"\r\n"+encodeBulk("k")+"\r\n"+encodeBulk("5-0"))
+	addCommand(first, "SMISMEMBER pool g c k", "*3\r\n:0\r\n:0\r\n:0")
+	addCommand(first, "XDEL log 5-0", ":1")
+	addCommand(second, "WATCH b", "+OK")
+	addCommand(second, "MULTI", "+OK")
+	addCommand(second, "INCR b", "+QUEUED")
+	addCommand(second, "EXEC", "*-1")
+	addCommand(second, "GET b", encodeBulk("1"))
+	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0, 1), 9)
+}
+
+func startEtcd(t *testing.T) string {
+	t.Helper()
+	servers, err := services.Start(t.Context(), services.Etcd)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, servers.Stop()) })
+	return strings.TrimPrefix(servers.GetVariable("ETCD_URL"), "http://")
+}
+
+func formatResponse(header, body string) string {
+	return fmt.Sprintf("HTTP/1.1 200 OK\r\n%sContent-Length: %d\r\n\r\n%s", header, len(body), body)
+}
+
+// encodeStream returns the frames of one direction of an HTTP/2 stream.
+func encodeStream(streamID uint32, body string, namesAndValues ...string) string {
+	var frames, block bytes.Buffer
+	for index := 0; index < len(namesAndValues); index += 2 {
+		_ = hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: namesAndValues[index], Value: namesAndValues[index+1], Sensitive: true})
+	}
+	framer := http2.NewFramer(&frames, nil) // a Buffer has no errors
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true})
+	_ = framer.WriteData(streamID, true, []byte(body))
+	return frames.String()
+}
+
+// The recorded store was at revision 90, and the scratch one is new.
+func TestEtcdRevisionsAndLeasesAreTranslated(t *testing.T) {
+	scratch, log := startEtcd(t), eventtest.NewLog()
+	client := addClient(log, "gateway")
+	for index, call := range [][3]string{
+		{"lease/grant", `{"TTL":5}`, `{"header":{"revision":"90"},"ID":"77","TTL":"5"}`},
+		{"kv/put", `{"key":"aw==","value":"YQ=="}`, `{"header":{"revision":"91"}}`},
+		{"kv/txn", `{"compare":[{"key":"aw==","target":"MOD","modRevision":91}],"success":[{"requestPut":{"key":"aw==","value":"Yg==","lease":77}}]}`,
+			`{"header":{"revision":"92"},"succeeded":true,"responses":[{"response_put":{"header":{"revision":"92"}}}]}`},
+		{"kv/range", `{"key":"aw==","count_only":true}`, `{"header":{"revision":"92"},"count":"1"}`},
+		{"kv/range", `{"key":"aw=="}`, `{"header":{"revision":"93"}}`},
+	} {
+		start := time.Duration(1000+index*index) * time.Second / 2
+		client.SendPayload(socketDescriptor, fmt.Sprintf("POST /v3/%s HTTP/1.1\r\nHost: etcd\r\nContent-Length: %d\r\n\r\n%s", call[0], len(call[1]), call[1])).SetInterval(start, start+1)
+		client.ReceivePayload(socketDescriptor, formatResponse("", call[2])).SetInterval(start+2, start+3)
+	}
+	requireReproduced(t, newOptions(t, log, scratch, 0), 5)
+
+	formatCall := func(streamID uint32, method, request, response string) []string {
+		frame := func(message string) string {
+			return string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message)))) + message
+		}
+		return []string{encodeStream(streamID, frame(request), ":method", "POST", ":path", "/etcdserverpb.KV/"+method, "content-type", "application/grpc"),
+			encodeStream(streamID, frame(response), ":status", "200")}
+	}
+	const compareAndPut = "\x0a\x07\x10\x02\x1a\x01g\x30\x5b" + "\x12\x08\x12\x06\x0a\x01g\x12\x01b" // if mod_revision of g is 91, put b
+	payloads := append(formatCall(1, "Put", "\x0a\x01g\x12\x01a", "\x0a\x02\x18\x5b"), formatCall(3, "Txn", compareAndPut, "\x0a\x02\x18\x5c\x10\x01\x1a\x02\x12\x00")...)
+	payloads[0] = http2.ClientPreface + payloads[0]
+	requireReproduced(t, newOptions(t, newExchangeLog("", payloads...), scratch, 0), 2)
+	payloads = append(payloads, formatCall(5, "Range", "\x0a\x01g", "\x0a\x02\x18\x5c")...)
+	if result, _, err := simulateReplay(t, newOptions(t, newExchangeLog("", payloads...), scratch, 0)); err != nil || result.Divergence == nil ||
+		!strings.Contains(result.Divergence.Reason, `read g "b"`) {
+		t.Errorf("divergence %+v, error %v, expected the value of g", result.Divergence, err)
+	}
+}
+
+func TestHTTP2IsForwardedInTheVersionOfTheScratchService(t *testing.T) {
+	for _, version := range []int{1, 2} {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)
+			fmt.Fprintf(writer, "%s %s %s", request.Host, request.Header.Get("X-Token"), body)
+		}))
+		server.Config.Protocols = new(http.Protocols)
+		server.Config.Protocols.SetHTTP1(version == 1)
+		server.Config.Protocols.SetUnencryptedHTTP2(version == 2)
+		server.Start()
+		defer server.Close()
+		log := newExchangeLog("", http2.ClientPreface+encodeStream(1, "up", ":method", "PUT", ":path", "/a", ":authority", "api.test", "x-token", "t"),
+			encodeStream(1, "api.test t up", ":status", "200"))
+		requireReproduced(t, newOptions(t, log, server.Listener.Addr().String(), 0), 1)
+	}
+}
+
+func TestOnlyPossiblyStaleReadsMayDiffer(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "new") }))
+	defer server.Close()
+	for header, isStale := range map[string]bool{"Age: 3\r\n": true, "": false} {
+		log := newExchangeLog("", "GET /a HTTP/1.1\r\nHost: a\r\n\r\n", formatResponse(header, "old"))
+		if result, forwardedCount, err := simulateReplay(t, newOptions(t, log, server.Listener.Addr().String(), 0)); err != nil || forwardedCount != 0 || (result.Divergence == nil) != isStale {
+			t.Errorf("with %q: %d requests matched; divergence %+v, error %v", header, forwardedCount, result.Divergence, err)
+		}
+	}
+}
