@@ -56,7 +56,7 @@ type builder struct {
 	labels   *labelTable
 	// knownLabels has most of the labels that the scan has added.
 	knownLabels hashCache
-	scopes      scopeTable
+	addresses   addressTable
 	workers     []worker
 
 	// scanStore is freed after inference, edgeStore after compilation and stepStore after the sweep.
@@ -80,8 +80,8 @@ type worker struct {
 	lastLabel       uint64
 	lastLabelNumber uint32
 	pendingLabels   labelBatch
-	// scopes has the scopes that the worker has seen, by hash.
-	scopes map[uint64]*scope
+	// addresses has the addresses that the worker has seen, by ID.
+	addresses map[uint64]*address
 	// operations holds the partition that the worker orders.
 	operations spill.Buffer[infer.Operation]
 	_          cpu.CacheLinePad
@@ -155,13 +155,11 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	}
 	b.eventCount, b.sampleInterval = eventCount, 1<<bits.Len(uint(b.getWindowEventCount()/samplesPerWindow/2))
 	for index := range b.workers {
-		b.workers[index].index, b.workers[index].scopes = index, map[uint64]*scope{}
+		b.workers[index].index, b.workers[index].addresses = index, map[uint64]*address{}
 	}
-	newOperations := func() *spill.Partitions[infer.Operation] {
-		return spill.NewPartitions[infer.Operation](b.scanStore, workerCount, partitionCount)
-	}
-	b.keys, b.tokens = operationPartitions{newOperations(), newOperations()}, operationPartitions{newOperations(), newOperations()}
-	b.opaqueRequests = newOperations()
+	b.keys = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
+	b.tokens = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
+	b.opaqueRequests = b.newOperations(partitionCount)
 	b.datagrams = spill.NewPartitions[datagram](b.scanStore, workerCount, partitionCount)
 	edgePartitionCount := max(min(2*partitionCount, len(processes)), 1)
 	b.edges = spill.NewPartitions[storedEdge](b.edgeStore, workerCount, edgePartitionCount)

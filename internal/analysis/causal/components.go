@@ -16,7 +16,6 @@ type channelUsage struct {
 	endpoints                     []traffic.Endpoint
 	connectionCount, requestCount int64
 	statistics                    map[string]decode.Statistics // by protocol
-	hasOpaque                     bool
 }
 
 func (s *scanner) getUsage(channel *traffic.Channel) *channelUsage {
@@ -30,7 +29,7 @@ func (s *scanner) getUsage(channel *traffic.Channel) *channelUsage {
 }
 
 func (s *scanner) addConnection(connection *traffic.Connection) {
-	delete(s.lastEffects, connection)
+	s.closeConnection(connection)
 	usage := s.getUsage(connection.Channel)
 	if !slices.Contains(usage.endpoints, connection.Endpoint) {
 		usage.endpoints = append(usage.endpoints, connection.Endpoint)
@@ -51,22 +50,16 @@ func addStatistics(total, added decode.Statistics) decode.Statistics {
 	}
 }
 
-// channelClass says how inference treats a channel.
-type channelClass struct {
-	// isRecorded means that a recorded process serves the channel, so nothing is inferred.
-	isRecorded bool
-	hasOpaque  bool
-}
-
 // classifyChannels separates hidden components from recorded servers, and lists the former in the metadata.
-func (b *builder) classifyChannels() map[*traffic.Channel]channelClass {
+// The result is true for a channel that a recorded process serves, so that nothing is inferred.
+func (b *builder) classifyChannels() map[*traffic.Channel]bool {
 	listeners := map[traffic.Endpoint]bool{}
 	for processIndex := range b.scans {
 		for _, listener := range b.scans[processIndex].listeners {
 			listeners[normalizeWildcard(listener)] = true
 		}
 	}
-	classes := map[*traffic.Channel]channelClass{}
+	classes := map[*traffic.Channel]bool{}
 	users := map[*traffic.Channel][]int{}
 	for processIndex := range b.scans {
 		for channel, usage := range b.scans[processIndex].usages {
@@ -74,12 +67,12 @@ func (b *builder) classifyChannels() map[*traffic.Channel]channelClass {
 				wildcard := newWildcard(target, b.hosts.findHost(b.processes[processIndex].Script, target))
 				return listeners[target] || target.Address.IP.IsValid() && listeners[wildcard]
 			})
-			classes[channel] = channelClass{classes[channel].isRecorded || isRecorded, classes[channel].hasOpaque || usage.hasOpaque}
+			classes[channel] = classes[channel] || isRecorded
 			users[channel] = append(users[channel], processIndex)
 		}
 	}
-	for channel, class := range classes {
-		if !class.isRecorded {
+	for channel, isRecorded := range classes {
+		if !isRecorded {
 			b.metadata.Components = append(b.metadata.Components, b.summarizeComponent(channel, users[channel]))
 		}
 	}

@@ -5,11 +5,15 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/spill"
 	"reprise/internal/model/event"
 )
@@ -31,26 +35,28 @@ func (p operationPartitions) addOperation(w *worker, operation *infer.Operation)
 // inference is the state of the infer stage.
 type inference struct {
 	*builder
-	// isRecorded is indexed by scope.
-	isRecorded []bool
+	context *infer.Context
+	// isRecorded is true for the channels that a recorded process serves.
+	isRecorded map[*traffic.Channel]bool
 }
+
+const (
+	wholeKeyMask = math.MaxUint64
+	// staleSampleSize is the number of operations in which stale reads are sought before keys are
+	// ordered one by one. A key outside the sample still withdraws its own grades.
+	staleSampleSize = 100_000
+)
 
 func (b *builder) inferEdges(ctx context.Context) error {
 	if err := b.addConfiguredEdges(); err != nil {
 		return err
 	}
-	classes := b.classifyChannels()
-	state := &inference{builder: b}
-	hints := infer.NewHints()
-	ruleContext := &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps()}
-	for _, current := range b.scopes.scopes {
-		state.isRecorded = append(state.isRecorded, classes[current.channel].isRecorded)
-		ruleContext.HasOpaque = append(ruleContext.HasOpaque, classes[current.channel].hasOpaque)
-		ruleContext.HasAliases = append(ruleContext.HasAliases, current.hasAliases.Load())
-	}
+	state := &inference{builder: b, isRecorded: b.classifyChannels()}
+	state.context = &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps(), GetFootprint: b.labels.getFootprint}
+	state.describeAddresses()
 	for index := range b.workers {
 		w := &b.workers[index]
-		w.orderer = infer.NewOrderer(ruleContext, func(edges []infer.Edge) []infer.Edge {
+		w.orderer = infer.NewOrderer(state.context, func(edges []infer.Edge) []infer.Edge {
 			for index := range edges {
 				b.addEdge(w, &edges[index])
 			}
@@ -60,20 +66,8 @@ func (b *builder) inferEdges(ctx context.Context) error {
 			w.orderer.EmitToken = func(token infer.Operation) { b.tokens.addOperation(w, &token) }
 		}
 	}
-	for _, round := range []struct {
-		partitions operationPartitions
-		order      func(*infer.Orderer, []infer.Operation)
-	}{
-		{b.keys, func(orderer *infer.Orderer, group []infer.Operation) {
-			orderer.OrderKey(group, b.scopes.scopes[group[0].Scope].operations)
-		}},
-		{b.tokens, func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) }},
-		{operationPartitions{b.opaqueRequests, spill.NewPartitions[infer.Operation](b.scanStore, 0, b.opaqueRequests.GetPartitionCount())},
-			func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, hints) }},
-	} {
-		if err := state.orderPartitions(ctx, round.partitions, round.order); err != nil {
-			return err
-		}
+	if err := state.orderOperations(ctx); err != nil {
+		return err
 	}
 	err := b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.workers[writer].orderer = nil
@@ -83,6 +77,114 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	})
 	spill.FreeBuffers(b.tokens.reads, b.tokens.writes)
 	return cmp.Or(err, b.scanStore.Close())
+}
+
+// listRoutes selects addresses of hidden components.
+func (i *inference) listRoutes(getRoute func(*infer.Address) route) []route {
+	routes := make([]route, len(i.context.Addresses))
+	for index := range routes {
+		if !i.isRecorded[i.addresses.addresses[index].channel] {
+			routes[index] = getRoute(i.context.Addresses[index])
+		}
+	}
+	return routes
+}
+
+// surveyAddresses finds the addresses that are one server, and the values that another address may have received.
+func (i *inference) surveyAddresses(ctx context.Context, survey *infer.Survey) error {
+	runSurvey := func(visit func(*infer.Orderer, []infer.Operation, *infer.Survey)) error {
+		undecided := survey.ListUndecided()
+		return i.runPass(ctx, &pass{
+			partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true,
+			routes: i.listRoutes(func(address *infer.Address) route {
+				return route{xxhash.Sum64String(address.Protocol), undecided[address]}
+			}),
+			order: func(orderer *infer.Orderer, group []infer.Operation) { visit(orderer, group, survey) },
+		})
+	}
+	if err := runSurvey((*infer.Orderer).CompareAddresses); err != nil {
+		return err
+	}
+	survey.MergeAddresses()
+	return runSurvey((*infer.Orderer).ContestValues)
+}
+
+func (i *inference) orderOperations(ctx context.Context) error {
+	survey, hints := infer.NewSurvey(i.context), infer.NewHints()
+	if err := i.surveyAddresses(ctx, survey); err != nil {
+		return err
+	}
+	coupled := i.listCoupledComponents()
+	listComponentRoutes := func(isCoupled bool) []route {
+		return i.listRoutes(func(address *infer.Address) route {
+			_, isListed := coupled[address.ComponentID]
+			return route{address.ComponentID, isListed == isCoupled}
+		})
+	}
+	err := i.runPass(ctx, &pass{
+		partitions: i.keys, routes: listComponentRoutes(false), keyMask: wholeKeyMask, isSurvey: true, sampleSize: staleSampleSize,
+		order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.FindStaleReads(group, survey) },
+	})
+	survey.Apply()
+	components := operationPartitions{i.newOperations(len(coupled)), i.newOperations(len(coupled))}
+	defer spill.FreeBuffers(components.reads, components.writes)
+	if err = cmp.Or(err, i.gatherComponents(ctx, coupled, components)); err != nil {
+		return err
+	}
+	for _, current := range []*pass{
+		{partitions: i.keys, routes: listComponentRoutes(false), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
+		{partitions: components, routes: listComponentRoutes(true), emitsTokens: true, order: (*infer.Orderer).OrderComponent},
+		{
+			partitions: i.tokens, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), keyMask: wholeKeyMask,
+			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) },
+		},
+		{
+			partitions: operationPartitions{i.opaqueRequests, spill.NewPartitions[infer.Operation](i.scanStore, 0, i.opaqueRequests.GetPartitionCount())},
+			routes:     i.listRoutes(func(address *infer.Address) route { return route{address.ChannelID, true} }),
+			order:      func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, hints) },
+		},
+	} {
+		if err := i.runPass(ctx, current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *builder) newOperations(partitionCount int) *spill.Partitions[infer.Operation] {
+	return spill.NewPartitions[infer.Operation](b.scanStore, len(b.workers), min(max(partitionCount, 1), maxPartitionCount))
+}
+
+// gatherComponents copies the operations of each coupled component, and its opaque requests, into one partition.
+func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int, components operationPartitions) error {
+	if len(coupled) == 0 {
+		return nil
+	}
+	routes := i.listRoutes(func(address *infer.Address) route {
+		number, isCoupled := coupled[address.ComponentID]
+		return route{uint64(number), isCoupled}
+	})
+	err := i.runParallel(ctx, i.keys.writes.GetPartitionCount(), func(w *worker, partition int) error {
+		for source, target := range map[*spill.Partitions[infer.Operation]]*spill.Partitions[infer.Operation]{
+			i.keys.reads: components.reads, i.keys.writes: components.writes, i.opaqueRequests: components.writes,
+		} {
+			for batch := range source.AllBatches(partition, 0, 1) {
+				for index := range batch {
+					if selected := routes[batch[index].Address]; selected.isSelected && source == i.opaqueRequests {
+						target.Append(w.index, uint32(selected.salt), new(batch[index].ConvertToWide()))
+					} else if selected.isSelected {
+						target.Append(w.index, uint32(selected.salt), &batch[index])
+					}
+				}
+			}
+		}
+		return nil
+	})
+	for writer := range i.workers {
+		components.reads.Flush(writer)
+		components.writes.Flush(writer)
+	}
+	return err
 }
 
 // mergeGaps returns the disjoint intervals in which some process lost events.

@@ -68,18 +68,53 @@ func (q *partitionQueue) releasePartition(partition int) {
 	q.released.Broadcast()
 }
 
-// orderPartitions calls order for each key that has a write.
-func (i *inference) orderPartitions(ctx context.Context, partitions operationPartitions, order func(*infer.Orderer, []infer.Operation)) error {
+// pass divides operations into groups, and calls order for each group that has a write.
+type pass struct {
+	partitions operationPartitions
+	// routes is indexed by address. Operations are in one group if Key&keyMask + route.salt is equal.
+	routes  []route
+	keyMask uint64
+	order   func(*infer.Orderer, []infer.Operation)
+	// isSurvey keeps the partitions for a later pass. If sampleSize is not 0, a survey
+	// takes only the smallest partitions, until it has that many operations.
+	isSurvey   bool
+	sampleSize int
+	// emitsTokens makes tokens of the reads outside those groups, whose values may have arrived through another component.
+	emitsTokens bool
+}
+
+type route struct {
+	salt       uint64
+	isSelected bool
+}
+
+func (p *pass) getGroup(operation *infer.Operation) (group uint64, isSelected bool) {
+	selected := &p.routes[operation.Address]
+	return operation.Key&p.keyMask + selected.salt, selected.isSelected
+}
+
+func (i *inference) runPass(ctx context.Context, current *pass) error {
+	if !slices.ContainsFunc(current.routes, func(selected route) bool { return selected.isSelected }) {
+		return nil
+	}
+	partitions := current.partitions
 	queue := &partitionQueue{sizes: make([]int, partitions.writes.GetPartitionCount())}
 	for partition := range queue.sizes {
 		queue.sizes[partition] = partitions.writes.GetCount(partition) + partitions.reads.GetCount(partition)
 	}
 	queue.released.L, queue.pending = &queue.mutex, listLargestFirst(len(queue.sizes), func(partition int) int { return queue.sizes[partition] })
+	if current.sampleSize > 0 {
+		first := len(queue.pending)
+		for size := 0; first > 0 && size < current.sampleSize; size += queue.sizes[queue.pending[first]] {
+			first--
+		}
+		queue.pending = queue.pending[first:]
+	}
 	defer forEachIndex(len(i.workers), func(index int) { i.workers[index].operations.Free() })
-	return i.runParallel(ctx, len(queue.sizes), func(w *worker, _ int) error {
+	return i.runParallel(ctx, len(queue.pending), func(w *worker, _ int) error {
 		partition := queue.takePartition()
 		defer queue.releasePartition(partition)
-		loader := keyLoader{inference: i, partitions: partitions, partition: partition, threadCount: 1}
+		loader := keyLoader{inference: i, pass: current, partition: partition, threadCount: 1}
 		if queue.sizes[partition] > i.getWindowEventCount() {
 			loader.threadCount = min(max(queue.sizes[partition]/operationsPerLoader, minLoaderCount), len(i.workers))
 			defer i.offloadEdges(w)()
@@ -95,7 +130,7 @@ func (i *inference) orderPartitions(ctx context.Context, partitions operationPar
 			return i.scanStore.GetError()
 		}
 		for _, key := range loader.keys {
-			order(w.orderer, operations[loader.bucketStarts[key.firstBucket]:loader.bucketStarts[key.firstBucket+key.bucketCount]])
+			current.order(w.orderer, operations[loader.bucketStarts[key.firstBucket]:loader.bucketStarts[key.firstBucket+key.bucketCount]])
 		}
 		return nil
 	})
@@ -137,10 +172,10 @@ func (k *writtenKey) findBucket(time int64) int {
 	return k.firstBucket + min(int(float64(min(max(time, k.firstTime), k.lastTime)-k.firstTime)*k.bucketsPerNanosecond), k.bucketCount-1)
 }
 
-// keyLoader groups the operations of one partition by key, in a counting sort.
+// keyLoader divides the operations of one partition into the groups of a pass, in a counting sort.
 type keyLoader struct {
 	*inference
-	partitions             operationPartitions
+	*pass
 	partition, threadCount int
 	keys                   map[uint64]*writtenKey
 	bucketStarts           []int
@@ -158,13 +193,14 @@ func (l *keyLoader) findKeys() {
 	for batch := range source.AllBatches(l.partition, 0, 1) {
 		for index := range batch {
 			operation := &batch[index]
-			if l.isRecorded[operation.Scope] {
+			group, isSelected := l.getGroup(operation)
+			if !isSelected {
 				continue
 			}
-			key := l.keys[operation.Key]
+			key := l.keys[group]
 			if key == nil {
 				key = &writtenKey{firstTime: math.MaxInt64, lastTime: math.MinInt64}
-				l.keys[operation.Key] = key
+				l.keys[group] = key
 			}
 			key.firstTime, key.lastTime, key.writeCount = min(key.firstTime, operation.Start), max(key.lastTime, operation.Start), key.writeCount+1
 		}
@@ -195,10 +231,10 @@ func (l *keyLoader) visitOperations(thread int, visit func(*infer.Operation, *wr
 		for batch := range source.AllBatches(l.partition, thread, l.threadCount) {
 			for index := range batch {
 				operation := &batch[index]
-				if operation.Key != lastHash {
-					lastHash, lastKey = operation.Key, l.keys[operation.Key]
-				}
-				if !l.isRecorded[operation.Scope] {
+				if group, isSelected := l.getGroup(operation); isSelected {
+					if group != lastHash {
+						lastHash, lastKey = group, l.keys[group]
+					}
 					visit(operation, lastKey)
 				}
 			}
@@ -206,11 +242,10 @@ func (l *keyLoader) visitOperations(thread int, visit func(*infer.Operation, *wr
 	}
 }
 
-// countOperations returns the number of operations on written keys. Reads of other keys may
-// show a value that arrived through another component, so they become tokens.
+// countOperations returns the number of operations in groups that have a write.
 func (l *keyLoader) countOperations(w *worker) (operationCount int) {
 	var tokenMutex sync.Mutex
-	hasTokens := l.partitions == l.builder.keys && w.orderer.EmitToken != nil
+	hasTokens := l.emitsTokens && w.orderer.EmitToken != nil
 	if len(l.keys) == 0 && !hasTokens {
 		return 0
 	}
@@ -224,7 +259,7 @@ func (l *keyLoader) countOperations(w *worker) (operationCount int) {
 			if key != nil {
 				counts[key.findBucket(operation.Start)]++
 			} else if hasTokens {
-				if token, isToken := operation.GetObservedToken(); isToken && recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
+				if token, isToken := operation.GetObservedToken(operation.GetLabel(l.context.Addresses[operation.Address].ChannelID)); isToken && recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
 					tokenMutex.Lock()
 					defer tokenMutex.Unlock()
 					w.orderer.EmitToken(token)
@@ -263,6 +298,8 @@ func (l *keyLoader) loadOperations(operations []infer.Operation) {
 			}
 		})
 	}
-	l.partitions.writes.Discard(l.partition)
-	l.partitions.reads.Discard(l.partition)
+	if !l.isSurvey {
+		l.partitions.writes.Discard(l.partition)
+		l.partitions.reads.Discard(l.partition)
+	}
 }

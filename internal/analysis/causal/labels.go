@@ -1,7 +1,9 @@
 package causal
 
 import (
+	"bytes"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,6 +33,42 @@ type labelTable struct {
 type numberedLabel struct {
 	label
 	number uint32
+	// footprint is set for a wide footprint or a row. The parts of any other are in label.Key, with these sizes.
+	namespaceSize, keySize, fieldSize int32
+	footprint                         *protocol.Operation
+}
+
+func (t *labelTable) getFootprint(hash uint64) protocol.Operation {
+	entry, mutex := t.lockLabel(hash, newEmptyLabel)
+	defer mutex.Unlock()
+	if entry.footprint != nil {
+		return *entry.footprint
+	}
+	text := []byte(entry.Key)
+	keyStart := entry.namespaceSize + min(entry.namespaceSize, 1)
+	fieldStart := keyStart + entry.keySize + min(entry.fieldSize, 1)
+	return protocol.Operation{Namespace: text[:entry.namespaceSize], Key: text[keyStart:][:entry.keySize], Field: text[fieldStart:][:entry.fieldSize]}
+}
+
+// addFootprint adds the label of a decoded operation, which is valid only during the call.
+func (t *labelTable) addFootprint(hash uint64, channel *traffic.Channel, source *protocol.Operation) {
+	entry, mutex := t.lockLabel(hash, newEmptyLabel)
+	defer mutex.Unlock()
+	if entry.Channel != "" {
+		return
+	}
+	if source.IsWide() || source.KeyColumns != "" {
+		entry.footprint = new(source.Clone())
+		entry.footprint.Value, entry.footprint.Previous = protocol.Value{}, protocol.Value{}
+	}
+	if entry.footprint != nil && !source.IsWide() { // other constraints differ between the operations of a row
+		terms := bytes.Split(source.Key, []byte(","))
+		entry.footprint.Constraints = slices.DeleteFunc(entry.footprint.Constraints, func(constraint protocol.Constraint) bool {
+			return !slices.ContainsFunc(terms, func(term []byte) bool { return string(term) == constraint.String() })
+		})
+	}
+	entry.label = label{channel.Name, source.FormatTarget()}
+	entry.namespaceSize, entry.keySize, entry.fieldSize = int32(len(source.Namespace)), int32(len(source.Key)), int32(len(source.Field))
 }
 
 // hashCache remembers most of the hashes that were added to it. It is safe for concurrent use.
@@ -132,6 +170,12 @@ type labelTarget struct {
 }
 
 func (b *builder) addOperationLabel(w *worker, hash uint64, channel *traffic.Channel, source *protocol.Operation) {
+	if source.IsWide() || source.KeyColumns != "" {
+		if b.knownLabels.addHash(hash) {
+			b.labels.addFootprint(hash, channel, source)
+		}
+		return
+	}
 	batch := &w.pendingLabels
 	spill.Prefetch(&b.knownLabels[b.knownLabels.getIndex(hash)])
 	namespaceEnd := len(batch.text) + len(source.Namespace)
@@ -149,11 +193,8 @@ func (b *builder) flushLabels(w *worker) {
 	for index := range batch.targets {
 		target := &batch.targets[index]
 		if b.knownLabels.addHash(target.hash) {
-			b.labels.addLabel(target.hash, func() label {
-				source := protocol.Operation{
-					Namespace: batch.text[start:target.namespaceEnd], Key: batch.text[target.namespaceEnd:target.keyEnd], Field: batch.text[target.keyEnd:target.fieldEnd],
-				}
-				return label{target.channel.Name, source.FormatTarget()}
+			b.labels.addFootprint(target.hash, target.channel, &protocol.Operation{
+				Namespace: batch.text[start:target.namespaceEnd], Key: batch.text[target.namespaceEnd:target.keyEnd], Field: batch.text[target.keyEnd:target.fieldEnd],
 			})
 		}
 		start = target.fieldEnd

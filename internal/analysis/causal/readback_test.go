@@ -46,7 +46,10 @@ func encodeMessages(t *testing.T, messages ...pgproto3.Message) string {
 
 // The read may have seen either write, since id 1 and name 'eth0' can be one row.
 func TestRowSelectedByDifferentColumns(t *testing.T) {
-	for condition, expected := range map[string]string{"id = 2": "proven", "name = 'eth0'": "guess"} {
+	for condition, expected := range map[string][]string{
+		"id = 2":        {"update -> read write_read proven"},
+		"name = 'eth0'": {"initial -> other read_write likely", "other -> read write_read likely", "other -> update write_write likely", "update -> read write_read guess"},
+	} {
 		s, ready := newScenario(), &pgproto3.ReadyForQuery{TxStatus: 'I'}
 		connect := func(name string) client {
 			added := s.addClient(name, "10.0.0.1", "10.0.0.100:5432")
@@ -65,6 +68,6 @@ func TestRowSelectedByDifferentColumns(t *testing.T) {
 		q.addExchange("other", 10, 15, encodeMessages(t, &pgproto3.Query{String: fmt.Sprintf("UPDATE ports SET state = 'up' WHERE %s", condition)}), updated)
 		addSelect("read", 20, 40, "up")
 		p.addExchange("update", 30, 50, encodeMessages(t, &pgproto3.Query{String: "UPDATE ports SET state = 'up' WHERE id = 1"}), updated)
-		s.requireEdges(t, "initial -> update read_write likely", "update -> read write_read "+expected)
+		s.requireEdges(t, append(expected, "initial -> update read_write likely")...)
 	}
 }

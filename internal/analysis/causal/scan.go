@@ -9,7 +9,6 @@ import (
 	"math"
 
 	"reprise/internal/analysis/infer"
-	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
@@ -22,14 +21,15 @@ type processScan struct {
 	// effects is indexed by effect number minus 1.
 	effects spill.List[effectRecord]
 	// lateExits lists the accesses whose Exit does not directly follow their Entry.
-	lateExits   spill.List[lateExit]
-	lastEntry   accessTime
-	timeSamples []timeSample
-	gaps        []infer.Interval
-	endpoints   []*endpoint
-	listeners   []traffic.Endpoint
-	lifecycle   lifecycle
-	usages      map[*traffic.Channel]*channelUsage
+	lateExits     spill.List[lateExit]
+	lastEntry     accessTime
+	timeSamples   []timeSample
+	gaps          []infer.Interval
+	endpoints     []*endpoint
+	listeners     []traffic.Endpoint
+	lifecycle     lifecycle
+	usages        map[*traffic.Channel]*channelUsage
+	addressUsages map[uint64]*addressUsage
 }
 
 // effectRecord places an effect between two events of its process.
@@ -71,10 +71,7 @@ type scanner struct {
 	exitRank uint32
 	// isInGap is true until the first timed event after a gap.
 	isInGap bool
-	// lastEffects holds the latest effect of each ordered connection.
-	lastEffects map[*traffic.Connection]uint32
-	lastScope   *scope
-	operation   infer.Operation
+	requestScanner
 
 	transfers transferScanner
 	// semaphoreAdjustments has, by datagram.key, what the end of the process adds to a System V semaphore.
@@ -106,7 +103,7 @@ func (b *builder) scanProcess(ctx context.Context, w *worker, processIndex int) 
 	defer reader.Close()
 	s := &scanner{
 		builder: b, processScan: &b.scans[processIndex], worker: w, process: uint32(processIndex), script: b.processes[processIndex].Script,
-		clock: infer.ClockCursor{HostClock: b.getClock(uint32(processIndex))}, reader: reader, lastEffects: map[*traffic.Connection]uint32{},
+		clock: infer.ClockCursor{HostClock: b.getClock(uint32(processIndex))}, reader: reader,
 	}
 	s.decoder = traffic.NewDecoder(processIndex, s.script, b.resolver, traffic.Handler{OnRequest: s.addRequest, OnClose: s.addConnection})
 	table := reader.GetTable()
@@ -210,108 +207,4 @@ func (s *scanner) finishProcess(ctx context.Context) error {
 	s.lateExits.Flush(s.edgeStore)
 	s.metadata.Processes[s.process].Span = s.span
 	return err
-}
-
-// addRequest turns a request into operations, one effect each.
-func (s *scanner) addRequest(request *traffic.Request) {
-	if request.GetAccess() == 0 || len(request.Operations) == 0 && !request.IsOpaque {
-		return
-	}
-	operation, channel := &s.operation, request.Connection.Channel
-	s.setInterval(request)
-	previous := uint32(0)
-	if request.IsOrdered() {
-		previous = s.lastEffects[request.Connection]
-	}
-	if request.IsOpaque || request.HasUnknownEffects {
-		s.getUsage(channel).hasOpaque = true
-	}
-	if request.IsOpaque {
-		s.getScope(channel, nil)
-		previous = s.addEffect(request, previous)
-		s.addOpaqueRequest(request)
-	}
-	for index := range request.Operations {
-		source := &request.Operations[index]
-		operationScope := s.getScope(channel, source.Namespace)
-		previous = s.addEffect(request, previous)
-		operation.SetContent(operationScope.hash, request.Request, source)
-		s.addOperationLabel(s.worker, operation.GetLabel(), channel, source)
-		if source.KeyColumns != "" && operation.IsMutation() {
-			operationScope.addKeyColumns(source.KeyColumns)
-		}
-		if len(source.Key) == 0 {
-			operationScope.addOperation(operation)
-		} else {
-			s.keys.addOperation(s.worker, operation)
-		}
-	}
-	if request.IsOrdered() {
-		s.lastEffects[request.Connection] = previous
-	}
-	// On a shared connection, another process may receive the reply.
-	if reply := &request.Reply.Last; uint32(reply.Process) != s.process && request.Outcome != protocol.OutcomeUnknown && !request.IsNotification {
-		s.addEdge(s.worker, &infer.Edge{
-			From: operation.Node, To: infer.Node{Process: uint32(reply.Process), Access: uint32(reply.Access)},
-			Label: s.labels.addChannel(channel.Name), Rule: infer.RuleRequestReply, Confidence: infer.Likely,
-		})
-	}
-}
-
-// setInterval fills in the fields that all operations of a request share.
-func (s *scanner) setInterval(request *traffic.Request) {
-	operation, sent := &s.operation, request.Send.Last
-	if request.IsNotification {
-		sent = request.Reply.First
-	} else if request.IsOpaque {
-		sent = request.Send.First
-	}
-	operation.Node = infer.Node{Process: s.process, Access: uint32(request.GetAccess()), Request: request.ID.Number}
-	operation.Host, operation.Connection, operation.End = s.clock.Host, 0, infer.NoEnd
-	operation.Start, operation.ClockError = s.clock.ConvertTime(sent.Time)
-	if request.Outcome != protocol.OutcomeUnknown || request.IsNotification {
-		end, clockError := s.clock.ConvertTime(request.Reply.Last.Time)
-		operation.End, operation.ClockError = max(end, operation.Start), max(clockError, operation.ClockError)
-	}
-	if request.IsOrdered() {
-		operation.Connection = request.Connection.Number
-	}
-}
-
-// addEffect numbers the effect of the current operation. A notification has none.
-func (s *scanner) addEffect(request *traffic.Request, previous uint32) uint32 {
-	if request.IsNotification {
-		return 0
-	}
-	record := effectRecord{sendAccess: s.operation.Access, previous: previous}
-	if request.Outcome != protocol.OutcomeUnknown {
-		record.replyAccess = uint32(request.GetReplyAccess())
-	}
-	s.effects.Append(s.edgeStore, record)
-	s.operation.Effect = uint32(s.effects.GetCount())
-	return s.operation.Effect
-}
-
-func (s *scanner) addOpaqueRequest(request *traffic.Request) {
-	operation, channel := &s.operation, request.Connection.Channel
-	operation.SetOpaque(^channel.ID, request.Request)
-	if s.knownLabels.addHash(operation.Key) {
-		s.labels.addLabel(operation.Key, func() label { return label{Channel: channel.Name} })
-	}
-	if !request.IsNotification {
-		s.opaqueRequests.Append(s.worker.index, uint32(operation.Key), operation)
-	}
-	operation.EmitTokens(request.Request, func(token infer.Operation) { s.tokens.addOperation(s.worker, &token) })
-}
-
-// getScope also sets the scope of the current operation.
-func (s *scanner) getScope(channel *traffic.Channel, namespace []byte) *scope {
-	if hash := hashScope(channel, namespace); s.lastScope == nil || s.lastScope.hash != hash {
-		if s.lastScope = s.worker.scopes[hash]; s.lastScope == nil { // internScope takes a global lock
-			s.lastScope = s.scopes.internScope(channel, hash)
-			s.worker.scopes[hash] = s.lastScope
-		}
-	}
-	s.operation.Scope = s.lastScope.index
-	return s.lastScope
 }

@@ -46,7 +46,9 @@ func TestStaleReplica(t *testing.T) {
 	p.addCommand("v1", 0, 10, "SET k v1", okReply)
 	q.addCommand("v2", 20, 30, "SET k v2", okReply)
 	r.addCommand("stale", 40, 50, "GET k", encodeBulk("v1"))
-	s.requireEdges(t, "v1 -> v2 write_write likely", "v1 -> stale write_read proven")
+	s.requireEdges(t, "v1 -> v2 write_write likely", "v1 -> stale write_read guess") // v1 may also be the initial value
+	s.addClient("s", "10.0.0.1", storeAddress).addCommand("initial", -10, -5, "GET k", absentReply)
+	s.requireEdges(t, "initial -> v1 read_write likely", "v1 -> v2 write_write likely", "v1 -> stale write_read proven")
 }
 
 func TestTimedOutWriteLandsLate(t *testing.T) {
@@ -93,12 +95,13 @@ func TestReplySeenLate(t *testing.T) {
 	p.ConnectSocket(4, "10.0.0.1:50000", "10.0.0.1:7000")
 	s.nameAccess("connect", p.Process)
 	s.nameAccess("accept", q.AcceptConnection(4, 5, "10.0.0.1:7000", "10.0.0.1:50000"))
+	p.addCommand("initial", -10, -5, "GET k", absentReply)
 	p.addCommand("set", 0, 0, "SET k v", "")
 	q.addCommand("get", 10, 20, "GET k", encodeBulk("v"))
 	s.nameAccess("tell", q.SendPayload(5, "seen"))
 	s.nameAccess("hear", p.ReceivePayload(4, "seen"))
 	p.ReceivePayload(storeSocket, okReply)
-	s.requireEdges(t, "connect -> accept connect_accept recorded", "set -> get write_read likely", "tell -> hear send_receive recorded")
+	s.requireEdges(t, "connect -> accept connect_accept recorded", "set -> get write_read proven", "tell -> hear send_receive recorded")
 }
 
 func TestAbsentKey(t *testing.T) {
@@ -160,9 +163,11 @@ func TestGapDowngradesInference(t *testing.T) {
 func TestAliases(t *testing.T) {
 	t.Run("two addresses of one store", func(t *testing.T) {
 		s := newScenario()
-		s.addClient("p", "10.0.0.1", storeAddress).addCommand("set", 0, 10, "SET k v", okReply)
+		p := s.addClient("p", "10.0.0.1", storeAddress)
+		p.addCommand("initial", -10, -5, "GET k", absentReply)
+		p.addCommand("set", 0, 10, "SET k v", okReply)
 		s.addClient("q", "10.0.0.1", "10.0.0.101:6379").addCommand("get", 20, 30, "GET k", encodeBulk("v"))
-		s.requireEdges(t)
+		s.requireEdges(t, "set -> get write_read guess")
 		s.config.Services = []infer.ServiceConfig{{Name: "configdb", Addresses: []string{storeAddress, "10.0.0.101:6379"}}}
 		s.requireEdges(t, "set -> get write_read proven")
 		if edge := s.findEdge(t, "set", "get"); edge.Channel != "configdb" || edge.Key != "k" {
@@ -372,7 +377,7 @@ func TestMutationOfUnknownContentWithdrawsProof(t *testing.T) {
 	p.addCommand("first", 0, 9, "APPEND log a", ":1\r\n")
 	q.addCommand("second", 1, 8, "APPEND log b", ":2\r\n")
 	r.addCommand("unknown", 2, 7, "MODULE.TRIM", okReply)
-	s.requireEdges(t, "first -> second chain likely")
+	s.requireEdges(t, "first -> second chain likely", "first -> unknown overlap guess", "second -> unknown overlap guess")
 }
 
 func TestRevisionsOrderOverlappingRequests(t *testing.T) {
@@ -394,13 +399,14 @@ func TestHTTPBodyCutShortIsNotAValue(t *testing.T) {
 		s := newScenario()
 		p, q, r := s.addClients()
 		const created = "HTTP/1.1 204 No Content\r\n\r\n"
+		r.addExchange("initial", -10, -5, "GET /vlan HTTP/1.1\r\n\r\n", "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n")
 		p.addExchange("short", 0, 50, "PUT /vlan HTTP/1.1\r\nContent-Length: 1\r\n\r\n1", created)
 		q.addExchange("long", 0, 50, "PUT /vlan HTTP/1.1\r\nContent-Length: 2\r\n\r\n12", created)
 		r.addExchange("read", 10, 40, "GET /vlan HTTP/1.0\r\n\r\n", "HTTP/1.0 200 OK\r\n\r\n1")
 		if hasServerClosed {
 			r.ReceivePayload(storeSocket, "")
 		}
-		if edges := s.describeEdges(t); slices.Contains(edges, "short -> read write_read likely") != hasServerClosed {
+		if edges := s.describeEdges(t); slices.Contains(edges, "short -> read write_read proven") != hasServerClosed {
 			t.Errorf("hasServerClosed is %v, and the edges are %q", hasServerClosed, edges)
 		}
 	}

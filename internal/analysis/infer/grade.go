@@ -10,12 +10,25 @@ import (
 // next mutation. A grade depends only on the evidence, never on the choices of the search.
 func (o *Orderer) emitLinearization(order []int32) {
 	previous, lastLock, firstRead := int32(-1), int32(-1), 0
+	var lastWrites map[Digest]int32 // by value
+	if o.history.mayBeStale {
+		lastWrites = map[Digest]int32{}
+	}
 	o.startPass()
 	for position, index := range order {
 		operation := &o.operations[index]
 		if !operation.IsMutation() {
-			if previous >= 0 && !o.isProvenSource(previous, index) {
-				o.addEdgeTo(previous, index, o.gradeObservation(previous, index))
+			source := previous
+			if operation.hasFlag(flagMayBeStale) && o.history.entries[index].source != sourceUnknown && previous >= 0 &&
+				!matchDigests(o.operations[previous].Installed, operation.Observed) {
+				if earlier, isWritten := lastWrites[operation.Observed]; isWritten {
+					source = earlier
+				} else if !o.history.entries[index].hasRival {
+					continue
+				}
+			}
+			if source >= 0 && !o.isProvenSource(source, index) {
+				o.addEdgeTo(source, index, o.gradeObservation(source, index))
 			}
 			continue
 		}
@@ -31,6 +44,9 @@ func (o *Orderer) emitLinearization(order []int32) {
 		}
 		o.startPass()
 		previous, firstRead = index, position+1
+		if lastWrites != nil {
+			lastWrites[operation.Installed] = index
+		}
 		if operation.Kind == protocol.KindLock {
 			lastLock = index
 		}
@@ -48,13 +64,20 @@ func (o *Orderer) gradeObservation(write, observer int32) grade {
 	rule := selectRule(from, to)
 	graded := gradeByTime(rule, from, to)
 	switch {
+	case to.hasFlag(flagMayBeStale):
+		// The times say nothing about which write of its value a stale read observed.
+		if current.isUnique && current.uniqueWrite == write && o.history.isInitialExcluded {
+			return grade{rule, Likely, BasisUniqueValue, 0}
+		} else if graded.basis != BasisStaleRead && to.Observed == from.Installed {
+			return grade{rule, Guess, BasisRepeatedValue, 0}
+		}
+	case current.source == write && to.hasFlag(flagWriteConflict):
+		return grade{rule, Likely, BasisRejection, 0}
 	case current.source == write && current.isUnique:
 		return grade{rule, Likely, BasisUniqueValue, 0}
 	case current.source == write:
 		return grade{rule, Likely, BasisOnlyCandidate, 0}
-	case to.Observed.isDefinite() && o.mayObserveEarlierWrite(observer):
-		return grade{rule, Guess, BasisRepeatedValue, 0}
-	case current.source == sourceUnknown:
+	case current.source == sourceUnknown && !current.hasRival:
 		graded.basis, graded.detail = BasisUnknownSource, 0
 	case graded.confidence < Likely && to.Observed.isDefinite() && to.Observed == from.Installed:
 		return grade{rule, Guess, BasisRepeatedValue, 0}
@@ -71,7 +94,7 @@ func (o *Orderer) gradeReplacement(previous, next, lastLock int32) grade {
 		return graded
 	case rule == RuleReleaseAcquire && lastLock >= 0 && o.isHeldUntil(&o.operations[lastLock], from, to):
 		return grade{rule, Likely, BasisExclusion, 0}
-	case !o.history.hasStaleRead && isBefore(&o.operations[entries[previous].earliestEnd], &o.operations[entries[next].latestStart]):
+	case isBefore(&o.operations[entries[previous].earliestEnd], &o.operations[entries[next].latestStart]):
 		// A write and its observers are contiguous in any linearization.
 		return grade{rule, Likely, BasisObservedOrder, 0}
 	default:
@@ -94,7 +117,7 @@ func (o *Orderer) gradeOverwrite(read, next, previous int32, replacement Confide
 	}
 	isForced := source == sourceInitial || source == previous && previous >= 0 && replacement >= Likely
 	switch {
-	case isForced && !o.history.hasStaleRead && !from.hasFlag(flagMayBeStale):
+	case isForced && !from.hasFlag(flagMayBeStale|flagWriteConflict):
 		return grade{RuleReadWrite, Likely, BasisReplacedValue, 0}
 	case !matchDigests(from.Observed, to.Installed):
 		return grade{RuleReadWrite, Guess, BasisReplacedValue, 0}

@@ -11,7 +11,7 @@ import (
 func (o *Orderer) matchMessages() {
 	producers := map[Digest][]int32{}
 	// An undecoded request, or a mutation of unknown content, may have produced any element.
-	hasUnknownProducer := o.context.HasOpaque[o.operations[0].Scope]
+	hasUnknownProducer := o.hasForeignWriter()
 	for index := range o.operations {
 		switch operation := &o.operations[index]; {
 		case !operation.IsMutation() || operation.Kind == protocol.KindPop || operation.isSubscription():
@@ -47,7 +47,7 @@ func (o *Orderer) matchMessages() {
 			continue // the linearization decides
 		case len(candidates) > 1:
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
-		case hasUnknownProducer:
+		case hasUnknownProducer || operation.hasFlag(flagContested):
 			graded.confidence = Likely
 		}
 		o.addEdge(producer, operation, graded)
@@ -90,9 +90,10 @@ func (o *Orderer) listConsumers() []int32 {
 	return indexes
 }
 
+// replaceMessageByLength moves the element to Revision.
 func (o *Orderer) replaceMessageByLength(index int32) {
 	operation := &o.operations[index]
-	o.history.elements = append(o.history.elements, operation.Installed)
+	element := operation.Installed
 	switch operation.Kind {
 	case protocol.KindPush:
 		o.history.isQueue = true
@@ -105,10 +106,9 @@ func (o *Orderer) replaceMessageByLength(index int32) {
 		operation.Observed, operation.Installed = digestExists, digestUnknown
 	case protocol.KindPublish:
 		operation.Installed = digestUnknown
-	case protocol.KindDeliver:
-		o.history.entries[index].isExcluded = true // it can lag without bound
 	default:
 	}
+	operation.Revision = int64(element)
 }
 
 func digestLength(length int64) Digest {

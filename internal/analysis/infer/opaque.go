@@ -18,7 +18,7 @@ func (o *Orderer) OrderOpaque(operations []Operation, hints *Hints) {
 			estimates[index] = min(max(estimates[index], minEffect+1), operations[index].End)
 		}
 	}
-	o.alignEstimates(estimates, hints.mirroredReads[operations[0].Scope])
+	o.alignEstimates(estimates, hints.mirroredReads[operations[0].Address])
 	keys := o.sortKeys[:0]
 	for index, estimate := range estimates {
 		if operations[index].End != NoEnd {

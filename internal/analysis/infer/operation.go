@@ -3,10 +3,12 @@
 // The rules see only Operations, compact records that say what a request observed and
 // installed on one key and when it was in flight. They never see a wire format.
 //
-//   - Orderer.OrderKey handles a decoded key. Revisions order it if it has them. Otherwise
-//     it finds the writes that could have produced each observed value, searches for a
-//     linearization that respects values and times, and grades each edge of that
-//     linearization by whether any other order was possible.
+//   - Orderer.OrderGroup handles the decoded operations of one key, or of a whole component if its
+//     requests span keys. It divides them into regions, one for each footprint, finds the writes
+//     that could have produced each observed value, searches for one linearization of all regions
+//     that respects values and times, and grades each edge of that linearization by whether any
+//     other order was possible. Revisions replace the values where a region has them.
+//   - Survey finds what the grades assume: which addresses are one server, and which serve stale reads.
 //   - Orderer.OrderToken links requests that share a token.
 //   - Orderer.OrderOpaque orders the undecoded requests of one component by time.
 //
@@ -55,9 +57,13 @@ const (
 	digestLengthBase // plus n: a queue of n > 0 elements
 
 	contentBit Digest = 1 << 63
+	// negationBit marks "any state but this content", which a failed comparison observes.
+	negationBit Digest = 1 << 62
 )
 
-func digestContent(content []byte) Digest { return Digest(xxhash.Sum64(content)) | contentBit }
+func digestContent(content []byte) Digest {
+	return Digest(xxhash.Sum64(content))&^negationBit | contentBit
+}
 
 func digestValue(value *protocol.Value) Digest {
 	if value.State == protocol.StateKnown {
@@ -66,10 +72,12 @@ func digestValue(value *protocol.Value) Digest {
 	return [...]Digest{digestUnknown, digestAbsent, digestExists}[value.State]
 }
 
-func (d Digest) isContent() bool { return d&contentBit != 0 }
+func (d Digest) isContent() bool { return d&(contentBit|negationBit) == contentBit }
 
 // isDefinite reports whether d equals every digest that it matches and that is definite.
-func (d Digest) isDefinite() bool { return d != digestUnknown && d != digestExists }
+func (d Digest) isDefinite() bool {
+	return d != digestUnknown && d != digestExists && d&negationBit == 0
+}
 
 // matchDigests reports whether two digests can describe the same state.
 func matchDigests(first, second Digest) bool {
@@ -79,11 +87,11 @@ func matchDigests(first, second Digest) bool {
 	case first == digestExists || second == digestExists:
 		return first != digestAbsent && second != digestAbsent
 	default:
-		return false
+		return (first|second)&negationBit != 0 && first^second != negationBit
 	}
 }
 
-type flags uint16
+type flags uint32
 
 const (
 	flagBlocking      flags = 1 << iota
@@ -91,11 +99,17 @@ const (
 	flagExpires             // the component may delete the key by itself
 	flagMayBeStale          // the read may come from a replica
 	flagLength              // Revision is a length
-	flagStoreRevision       // Revision is the component's latest when the read took effect
+	flagStoreRevision       // Revision is the component's latest when the operation took effect
 	flagDecrement           // a counter with a negative delta
 	flagToken               // the value is long enough to be followed to another component
 	flagOpaque
-	flagAssumed // the mutation has no reply, and is only the most plausible source of a value
+	flagAssumed       // the mutation has no reply, and is only the most plausible source of a value
+	flagWide          // the footprint may cover several keys
+	flagDescendants   // the footprint does not overlap itself
+	flagIndirect      // the request may have caused the mutation through a trigger or a cascade
+	flagRejected      // the read stands for a refused write
+	flagWriteConflict // the write was refused because of one that took effect after the time Revision
+	flagContested     // another address, which may be the same server, received a write of the observed value
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.
@@ -103,7 +117,7 @@ const NoEnd = math.MaxInt64 / 2
 
 // Operation is one step of a request. It has no pointers, so that it can be spilled.
 type Operation struct {
-	// Key hashes the channel, namespace and key. Field hashes the field, or is 0 for the whole key.
+	// Key hashes the footprint without its field. Field hashes the field, or is 0 for the whole key.
 	Key, Field uint64
 	// Observed is the state that the operation found, and Installed the one that a mutation left.
 	// For the kinds that carry an element or message, both hold that.
@@ -112,14 +126,14 @@ type Operation struct {
 	Start, End int64
 	Revision   int64
 	Node
-	// Scope identifies the channel and namespace. See Context.Scopes.
-	Scope uint32
+	// Address is an index into Context.Addresses.
+	Address uint32
 	// Connection is nonzero if the component applies the requests of the connection in order.
-	Connection uint32
-	ClockError uint32
-	Host       uint16
-	flags      flags
-	Kind       protocol.Kind
+	Connection   uint32
+	ClockError   uint32
+	flags        flags
+	Host, Thread uint16
+	Kind         protocol.Kind
 }
 
 const goldenRatio = 0x9e3779b97f4a7c15
@@ -129,26 +143,43 @@ func CombineHashes(first, second uint64) uint64 {
 	return bits.RotateLeft64(first*goldenRatio, 29) ^ second
 }
 
-// GetLabel returns the hash that names the operation's channel, key and field.
-func (o *Operation) GetLabel() uint64 { return o.Key + o.Field }
+// GetLabel returns the hash that names the operation's channel and footprint.
+func (o *Operation) GetLabel(channelID uint64) uint64 { return o.Key + o.Field + channelID }
 
-// SetContent fills in what the decoder found. scopeHash hashes the channel and namespace,
-// and is the Key of an operation on the whole namespace.
-func (o *Operation) SetContent(scopeHash uint64, request *protocol.Request, source *protocol.Operation) {
-	o.Key, o.Field, o.Kind, o.Revision, o.flags = scopeHash, 0, source.Kind, source.Revision, 0
-	if len(source.Key) > 0 {
-		o.Key = CombineHashes(scopeHash, xxhash.Sum64(source.Key))
+// hashFootprint leaves out the field. It does not depend on the address, so that the operations
+// of two addresses meet if they turn out to be one server.
+func hashFootprint(namespaceHash uint64, source *protocol.Operation) uint64 {
+	if source.Extent == protocol.ExtentComponent {
+		return goldenRatio
 	}
+	hash := CombineHashes(namespaceHash, xxhash.Sum64(source.Key))
+	if source.KeyColumns != "" {
+		hash = CombineHashes(hash, xxhash.Sum64String(source.KeyColumns))
+	}
+	if source.IsWide() {
+		hash = CombineHashes(hash, xxhash.Sum64(source.KeyEnd)+uint64(source.Extent))
+		for _, constraint := range source.Constraints {
+			hash = CombineHashes(hash, xxhash.Sum64String(constraint.String()))
+		}
+	}
+	return hash
+}
+
+// SetContent fills in what the decoder found. namespaceHash hashes source.Namespace.
+func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, source *protocol.Operation) {
+	o.Key, o.Field, o.Kind, o.Revision, o.flags = hashFootprint(namespaceHash, source), 0, source.Kind, source.Revision, 0
 	if len(source.Field) > 0 {
 		o.Field = xxhash.Sum64(source.Field) | 1
 	}
 	o.Observed, o.Installed = digestValue(&source.Previous), digestValue(&source.Value)
 	switch source.Kind {
 	case protocol.KindRead, protocol.KindDeliver, protocol.KindPop:
+		if source.Rejection == protocol.RejectionCondition && o.Installed == digestUnknown && o.Observed.isContent() {
+			o.Installed = o.Observed | negationBit
+		}
 		o.Observed = o.Installed
 		if source.StoreRevision != 0 && source.Kind == protocol.KindRead {
 			o.Revision = source.StoreRevision
-			o.flags |= flagStoreRevision
 		} else if o.Revision == 0 && (o.Observed.isContent() || o.Observed == digestAbsent) {
 			o.Revision = int64(len(source.Value.Bytes))
 			o.flags |= flagLength
@@ -168,19 +199,54 @@ func (o *Operation) SetContent(scopeHash uint64, request *protocol.Request, sour
 		o.flags |= flagLength
 	default:
 	}
-	o.setFlag(flagBlocking, request.IsBlocking)
+	o.setFlag(flagStoreRevision, source.StoreRevision != 0 && o.Revision != 0 && source.Kind != protocol.KindDeliver)
+	o.setFlag(flagBlocking, request.IsBlocking || source.Rejection == protocol.RejectionSerialization || source.Rejection == protocol.RejectionDeadlock)
+	o.setFlag(flagIndirect, source.IsIndirect)
+	o.setFlag(flagRejected, source.Rejection != protocol.RejectionNone)
 	o.setFlag(flagUncertain, source.IsUncertain || request.Outcome == protocol.OutcomeUnknown)
 	o.setFlag(flagExpires, source.Expires)
 	o.setFlag(flagMayBeStale, source.MayBeStale)
 	o.setFlag(flagDecrement, source.Delta < 0)
 	o.setFlag(flagToken, len(source.Value.Bytes) >= minTokenSize)
+	if source.IsWide() {
+		o.flags = o.flags&^(flagToken|flagLength) | flagWide
+		o.setFlag(flagDescendants, source.Extent == protocol.ExtentDescendants)
+		o.setFlag(flagUncertain, source.Kind == protocol.KindLock || source.Kind == protocol.KindUnlock)
+		if o.Observed = digestUnknown; !o.hasFlag(flagStoreRevision) {
+			o.Revision = 0
+		}
+	} else if source.IsUncertain && source.Kind == protocol.KindLock {
+		o.Observed = digestUnknown
+	}
 }
 
-// SetOpaque makes o an undecoded request to the channel whose label is channelLabel.
-func (o *Operation) SetOpaque(channelLabel uint64, request *protocol.Request) {
-	o.Key, o.Field, o.Observed, o.Installed, o.Revision = channelLabel, 0, 0, 0, 0
+// SetWriteConflict says that o was refused because another write of its key took effect after snapshotStart.
+func (o *Operation) SetWriteConflict(snapshotStart int64) {
+	o.Revision, o.flags = snapshotStart, o.flags&^flagLength|flagWriteConflict
+}
+
+// MoveToSnapshot gives a read the node and the times of the request that took its snapshot. If that is nil, the time is unknown.
+func (o *Operation) MoveToSnapshot(request *Operation) {
+	if o.flags &^= flagBlocking; request == nil {
+		o.flags |= flagMayBeStale
+		return
+	}
+	o.Node, o.Start, o.End, o.ClockError, o.Thread = request.Node, request.Start, request.End, request.ClockError, request.Thread
+}
+
+// SetOpaque makes o an undecoded request.
+func (o *Operation) SetOpaque(request *protocol.Request) {
+	o.Key, o.Field, o.Observed, o.Installed, o.Revision = 0, 0, 0, 0, 0
 	o.Kind, o.flags = protocol.KindWrite, flagOpaque
 	o.setCommand(request)
+}
+
+// ConvertToWide returns an undecoded request as what it is to decoded ones: a possible write of everything.
+func (o *Operation) ConvertToWide() Operation {
+	converted := *o
+	converted.Observed, converted.Installed, converted.Revision = digestUnknown, digestUnknown, 0
+	converted.Kind, converted.flags = protocol.KindWrite, flagOpaque|flagWide|flagUncertain
+	return converted
 }
 
 func (o *Operation) setFlag(flag flags, isSet bool) {
@@ -196,6 +262,29 @@ func (o *Operation) IsMutation() bool { return o.Kind.IsMutation() }
 
 func (o *Operation) isSubscription() bool {
 	return o.Kind == protocol.KindSubscribe || o.Kind == protocol.KindUnsubscribe
+}
+
+// changesValue reports whether the operation may replace a value that reads observe.
+func (o *Operation) changesValue() bool { return o.IsMutation() && !o.isSubscription() }
+
+// getState returns the state of the key just after the operation.
+func (o *Operation) getState() Digest {
+	switch {
+	case !o.IsMutation():
+		return o.Observed
+	case o.hasFlag(flagUncertain):
+		return digestUnknown
+	default:
+		return o.Installed
+	}
+}
+
+func isSameRequest(first, second *Operation) bool {
+	return first.Process == second.Process && first.Request == second.Request
+}
+
+func isSameActor(first, second *Operation) bool {
+	return first.Process == second.Process && first.Thread == second.Thread
 }
 
 // effectDivisor puts the estimated effect early in the round trip, because a reply also waits

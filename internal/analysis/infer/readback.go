@@ -19,7 +19,7 @@ type Hints struct {
 	mutex sync.Mutex
 	// minEffects holds lower bounds on the estimated effects of requests that overlap the sender of their token.
 	minEffects map[Node]int64
-	// mirroredReads holds, by scope, the reads at other components that returned the value of a command.
+	// mirroredReads holds, by address, the reads at other components that returned the value of a command.
 	mirroredReads map[uint32][]Operation
 }
 
@@ -38,10 +38,10 @@ func (h *Hints) addOverlap(sender, receiver *Operation) {
 
 func (h *Hints) addMirroredRead(command, receiver *Operation) {
 	read := *receiver
-	read.Revision, read.Observed, read.Installed, read.Scope, read.flags = command.Revision, command.Installed, command.Installed, command.Scope, 0
+	read.Revision, read.Observed, read.Installed, read.Address, read.flags = command.Revision, command.Installed, command.Installed, command.Address, flagOpaque
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.mirroredReads[read.Scope] = append(h.mirroredReads[read.Scope], read)
+	h.mirroredReads[read.Address] = append(h.mirroredReads[read.Address], read)
 }
 
 // setCommand guesses the key and value of an opaque request. Revision holds the hash of the key.
@@ -82,25 +82,20 @@ func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
 		commands = commands[:0]
 		for _, index := range indexes {
 			commands = append(commands, *getOperation(index))
-			commands[len(commands)-1].Revision = int64(index) // the search sorts its operations
+			added := &commands[len(commands)-1]
+			added.Key, added.Field, added.Revision = 0, 0, int64(index) // the search sorts its operations
 		}
-		searcher.setGroup(commands)
-		searcher.resetHistory()
+		searcher.divideGroup(commands)
+		searcher.selectRegion(0)
+		searcher.resetHistory(0)
 		searcher.findSources()
-		var order []int64
+		var order []sortKey
 		for _, position := range searcher.findLinearization() {
 			if index := commands[position].Revision; index < int64(len(o.operations)) {
-				order = append(order, index)
+				order = append(order, sortKey{index: int32(index)})
 			}
 		}
-		for position := 1; position < len(order); position++ {
-			estimates[order[position]] = max(estimates[order[position]], estimates[order[position-1]]+1)
-		}
-		limit := int64(NoEnd)
-		for _, index := range slices.Backward(order) {
-			limit = min(limit-1, estimates[index], o.operations[index].End)
-			estimates[index] = max(limit, o.operations[index].Start)
-		}
+		fitEstimates(o.operations, order, estimates)
 	}
 }
 
@@ -109,6 +104,6 @@ func isOneSetting(operations []Operation, senders []int32) bool {
 	return len(senders) > 0 && !slices.ContainsFunc(senders, func(index int32) bool {
 		sender, first := &operations[index], &operations[senders[0]]
 		return !sender.hasFlag(flagOpaque) || sender.Observed != digestUnknown || uint64(sender.Installed) != sender.Key ||
-			sender.Revision != first.Revision || sender.Scope != first.Scope
+			sender.Revision != first.Revision || sender.Address != first.Address
 	})
 }

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -14,10 +15,14 @@ func (o *Orderer) orderByRevision() bool {
 	if !hasRevisions {
 		return false
 	}
+	o.history.hasRevisions = true
+	for index := range o.history.entries {
+		o.history.entries[index].source = sourceIgnored
+	}
 	rule, basis, confidence := RuleRevision, BasisRevision, Proven
 	if isLength {
-		// An undecoded request may have shortened the key.
-		if rule, basis = RuleChain, BasisLength; o.context.HasOpaque[o.operations[0].Scope] {
+		// A mutation of a wider footprint may have shortened the key.
+		if rule, basis = RuleChain, BasisLength; o.hasCoverMutation() {
 			confidence = Likely
 		}
 	}
@@ -85,8 +90,7 @@ func (o *Orderer) listRevisions() (mutations []sortKey, isLength, hasRevisions b
 	sortByTime(mutations, o.operations)
 	for index := 1; index < len(mutations); index++ {
 		previous, current := &o.operations[mutations[index-1].index], &o.operations[mutations[index].index]
-		isSameRequest := previous.Process == current.Process && previous.Request == current.Request
-		if !isSameRequest && (previous.Revision == current.Revision || isBefore(current, previous)) {
+		if !isSameRequest(previous, current) && (previous.Revision == current.Revision || isBefore(current, previous)) {
 			return nil, false, false // the component was reset, or the key has several sequences
 		}
 	}
@@ -137,5 +141,56 @@ func (o *Orderer) orderWithoutRevision(operation *Operation, mutations []sortKey
 			o.addEdge(operation, mutation, gradeByTime(RuleTiming, operation, mutation))
 			break
 		}
+	}
+}
+
+// getRevisionRank orders operations by Revision, and puts a read after the mutation that it observed.
+func getRevisionRank(operation *Operation) int64 {
+	if operation.IsMutation() {
+		return 2 * operation.Revision
+	}
+	return 2*operation.Revision + 1
+}
+
+// estimateByRevision makes the search follow the revisions of each region, and those of the whole component.
+func (o *Orderer) estimateByRevision() {
+	g := &o.group
+	if !slices.ContainsFunc(g.regions, func(current region) bool { return current.hasRevisions }) {
+		return
+	}
+	for index := range g.operations {
+		g.estimates = append(g.estimates, g.operations[index].estimateEffect())
+	}
+	fitRange := func(start, end int32, isSelected func(*Operation) bool) {
+		keys := o.sortKeys[:0]
+		for index := start; index < end; index++ {
+			if operation := &g.operations[index]; isSelected(operation) && !g.entries[index].isExcluded && !operation.hasFlag(flagMayBeStale) {
+				keys = append(keys, sortKey{getRevisionRank(operation), index})
+			}
+		}
+		slices.SortFunc(keys, func(first, second sortKey) int {
+			return cmp.Or(cmp.Compare(first.time, second.time), compareStarts(&g.operations[first.index], &g.operations[second.index]))
+		})
+		fitEstimates(g.operations, keys, g.estimates)
+	}
+	for index := range g.regions {
+		if current := &g.regions[index]; current.hasRevisions {
+			fitRange(current.start, current.end, func(operation *Operation) bool {
+				return operation.Revision != 0 && !operation.hasFlag(flagStoreRevision)
+			})
+		}
+	}
+	fitRange(0, int32(len(g.operations)), func(operation *Operation) bool { return operation.hasFlag(flagStoreRevision) })
+}
+
+// fitEstimates moves the estimated effects of operations, within their requests, into the given order.
+func fitEstimates(operations []Operation, order []sortKey, estimates []int64) {
+	for position := 1; position < len(order); position++ {
+		estimates[order[position].index] = max(estimates[order[position].index], estimates[order[position-1].index]+1)
+	}
+	limit := int64(NoEnd)
+	for _, key := range slices.Backward(order) {
+		limit = min(limit-1, estimates[key.index], operations[key.index].End)
+		estimates[key.index] = max(limit, operations[key.index].Start)
 	}
 }

@@ -84,7 +84,9 @@ const (
 	BasisToken               // nothing: the two share a token
 	BasisUnknownSource       // nothing: no recorded write explains the value
 	BasisReadBack            // nothing: a value that was read reverses the estimated order
-	BasisAlias               // nothing: the row may have been written under another key
+	BasisOtherAddress        // nothing: another address received a write of the value
+	BasisStaleRead           // nothing: the read may have observed an earlier state
+	BasisRejection           // nothing: the write caused the refusal of the other
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -128,8 +130,12 @@ func (e Evidence) String() string {
 		text = "the reply contains a token that this request sent"
 	case BasisReadBack:
 		text = "the requests overlap, and this order explains the values that were read"
-	case BasisAlias:
-		text = "the values fit this order, but writes select rows of this table by different columns or schemas"
+	case BasisOtherAddress:
+		text = "the value was written through another address, which may be the same server"
+	case BasisStaleRead:
+		text = "the write came first in time, but a cache, replica or snapshot may have served the read"
+	case BasisRejection:
+		text = "only this write can have caused the other to be rejected"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

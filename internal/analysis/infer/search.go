@@ -1,274 +1,346 @@
 package infer
 
 import (
-	"math"
 	"slices"
 
 	"reprise/internal/base/spill"
 )
 
+// The search finds a linearization of a group by depth-first search, as Wing and Gong do. It takes
+// units, which are requests or the requests of a pipeline, in order of their estimated effects, and
+// skips a unit that does not fit the state of its regions. If no unit fits, it undoes the latest
+// step that changed a region on which the earliest reply depends, and never repeats that step from
+// the same state of its regions. Steps on other regions are no alternatives, so it jumps over them.
+//
+// Linearizations of separate groups compose without a cycle only if all respect one interval order.
+// Times with an error bound are not one, so the search is strict: it takes the common clock as
+// exact, and uses the clock error only to pass a position that it cannot pass otherwise.
+
 // Bounds that keep the search linear in the number of operations.
 const (
-	// maxWindowSize is the number of unordered operations that one step examines.
+	// maxWindowSize bounds the operations that a rule examines around one operation.
 	maxWindowSize = 512
-	// The search forces a step after maxBacktrackCount dead ends. Each new step restores backtracksPerStep.
-	backtracksPerStep = 32
-	maxBacktrackCount = 4096
-	// maxBacktrackDistance is the number of steps that backtracking may undo.
-	maxBacktrackDistance = 1024
-	// These replace the two bounds while the search ignores the clock error. They leave the rest
-	// of the backtracks to the search that uses it.
-	maxStrictDistance, maxStrictCount = 64, maxBacktrackCount / 2
+	// Backtracking may examine maxWork operations before the search forces a step. Each new step restores workPerStep.
+	maxWork, workPerStep = 1 << 19, 128
+	// maxBacktrackDistance is the number of runs that backtracking may undo.
+	maxBacktrackDistance = 2048
 	// maxForcedShare is the number of operations per forced step below which a model is dropped.
 	maxForcedShare = 100
 )
 
-// search finds a linearization of one key by depth-first search, as Wing and Gong do. Reads
-// that match the state are taken without a choice, mutations are tried in order of their
-// estimated effect, and a value is not replaced while an operation that must observe it remains.
-//
-// Linearizations of separate keys compose without a cycle only if all respect one interval order.
-// Times with an error bound are not one, so the search is strict: it takes the common clock as
-// exact, and uses the clock error only to pass a position that it cannot pass otherwise.
-type search struct {
-	// links is a circular list of the unordered operations by Start. Its head is the last element.
-	links   []link
-	order   []int32
-	choices []choice
-	options []sortKey
-	position
-	// relaxedSize is the size of order up to which the search may use the clock error, or 0 if it is strict.
-	relaxedSize int
-	// isFIFO requires each pop to return the oldest element, which is pushed[poppedCount].
-	isFIFO bool
-	pushed []Digest
-	// refuted holds the hashes of positions from which every option failed, as in Lowe's algorithm.
-	refuted map[uint64]struct{}
-	// deepest is the longest order so far. If hasDiverged, order equals it only up to divergence.
-	deepest     []int32
-	divergence  choice
-	hasDiverged bool
-
-	linkBuffer                 spill.Buffer[link]
-	orderBuffer, deepestBuffer spill.Buffer[int32]
+// unit is the operations that one send started and one receive completed.
+type unit struct {
+	// first, next and end are positions in search.sequence. Those before next are taken.
+	first, next, end int32
+	// previous and successor are the overlapping units of the connection, or -1.
+	previous, successor int32
+	// isRefuted is true if search.refuted may have a run of the unit.
+	isRefuted bool
 }
 
-type link struct {
-	previous, next int32
-	// ownPrevious is the previous operation of the process, or -1 if all had ended at the Start of this one.
-	ownPrevious int32
-	isOrdered   bool
+// candidate is a unit that can be next as far as times show.
+type candidate struct {
+	estimate, start, end int64
+	unit                 int32
+	// region is that of a single read, or one of the constants below.
+	region int32
+}
+
+const (
+	regionOfMutation = -1 - iota
+	regionOfReads
+)
+
+// run is one step of the search: count operations of a unit.
+type run struct {
+	unit, count int32
+	// admittedCount is search.admittedCount before the step.
+	admittedCount int32
+}
+
+type search struct {
+	// sequence lists the operations that are not excluded, by Start.
+	sequence []int32
+	units    []unit
+	// active holds, by estimate, the unfinished units below admittedCount whose previous unit is finished.
+	active        []candidate
+	admittedCount int32
+	// deadline is the earliest end in active.
+	deadline int64
+
+	order []int32
+	// runs are the last steps. saved has the previous state of the region of each of their operations.
+	runs  []run
+	saved []register
+	// refuted holds the hashes of runs that led to a dead end, with the state of their regions.
+	refuted map[uint64]struct{}
+	work    int
+
+	// The longest order so far has deepestSize operations. It is runs[:commonCount], and then undone from last to first.
+	deepestSize, commonCount int
+	undone                   []run
+	// relaxedSize is the size of order up to which the search may use the clock error and split requests, or 0.
+	relaxedSize int
+	// isFIFO requires each pop to return the oldest element.
+	isFIFO bool
+	// mark identifies the regions, sides and units that the current step has marked.
+	mark    uint32
+	blocked []candidate
+
+	sequenceBuffer, orderBuffer spill.Buffer[int32]
+	unitBuffer                  spill.Buffer[unit]
+	runEndBuffer                spill.Buffer[sortKey]
 }
 
 func (s *search) freeBuffers() {
-	spill.FreeBuffers(&s.linkBuffer, &s.orderBuffer, &s.deepestBuffer)
+	spill.FreeBuffers(&s.sequenceBuffer, &s.orderBuffer, &s.unitBuffer, &s.runEndBuffer)
 	*s = search{}
 }
 
-// position is the state of the key after the operations in search.order.
-type position struct {
-	state Digest
-	// owner is the mutation that installed state, or a negative source constant.
-	owner int32
-	// awaitedCount is the number of unordered operations whose source is owner.
-	awaitedCount int32
-	// pushedCount and poppedCount are the ends of a queue in search.pushed.
-	pushedCount, poppedCount int32
-	// orderedHash identifies the set of ordered operations, and the order of a queue's elements.
-	orderedHash uint64
-}
-
-// choice is a step at which another mutation can be tried.
-type choice struct {
-	position
-	orderSize, nextOption int
-}
-
-// findLinearization returns the operations that are not excluded, in a plausible order of effect.
+// findLinearization returns the operations of the group that are not excluded, in a plausible order of effect.
 func (o *Orderer) findLinearization() []int32 {
 	// A queue is first assumed to start empty and to be first in, first out. If that fails
 	// often, only its length is modeled.
-	o.search.isFIFO = o.history.isQueue
-	if forcedCount := o.runSearch(); o.search.isFIFO && forcedCount*maxForcedShare > len(o.search.order) {
+	queueSize := 0
+	for index := range o.group.regions {
+		if current := &o.group.regions[index]; current.isQueue {
+			queueSize += int(current.end - current.start)
+		}
+	}
+	o.search.isFIFO = queueSize > 0
+	if forcedCount := o.runSearch(); o.search.isFIFO && forcedCount*maxForcedShare > queueSize {
 		o.search.isFIFO = false
 		o.runSearch()
 	}
-	o.sortEqualValues()
 	return o.search.order
 }
 
-// runSearch fills search.order. Where no order explains the values it takes the operation
+// runSearch fills search.order. Where no order explains the values it takes the request
 // that ended first, and it returns the number of such steps.
 func (o *Orderer) runSearch() (forcedCount int) {
 	s := &o.search
-	total := o.resetSearch()
-	backtrackCount, firstOption := 0, 0
-	for len(s.order) < total {
-		if firstOption == 0 {
-			if o.takeMatchingReads(); len(s.order) == total {
-				break
-			}
-		}
+	o.resetSearch()
+	for len(s.order) < len(s.sequence) {
 		if len(s.order) >= s.relaxedSize {
 			s.relaxedSize = 0
 		}
-		canRelax := o.slack > 0 && s.relaxedSize == 0
-		if o.listOptions(); firstOption < len(s.options) && (len(s.options) == 1 || !s.isRefuted()) {
-			if len(s.options) > 1 || canRelax {
-				s.addChoice(firstOption + 1)
-			}
-			o.takeOperation(o.selectOption(firstOption))
-			firstOption = 0
+		if o.admitUnits(); o.takeWholeUnit() || o.takeBlockedUnit() {
 			continue
 		}
-		if firstOption > 0 {
-			s.refutePosition()
+		if progress := len(s.order) - s.deepestSize; progress > 0 {
+			s.work = max(s.work-progress*workPerStep, 0)
+			s.deepestSize, s.commonCount, s.undone = len(s.order), len(s.runs), s.undone[:0]
 		}
-		if progress := len(s.order) - len(s.deepest); progress > 0 {
-			backtrackCount = max(backtrackCount-progress*backtracksPerStep, 0)
-			s.saveDeepest()
+		workLimit := maxWork
+		if s.relaxedSize == 0 {
+			workLimit /= 2
 		}
-		maxDistance, maxCount := maxBacktrackDistance, maxBacktrackCount
-		if canRelax {
-			maxDistance, maxCount = maxStrictDistance, maxStrictCount
-		}
-		if last := len(s.choices) - 1; last >= 0 && backtrackCount < maxCount && len(s.deepest)-s.choices[last].orderSize <= maxDistance {
-			s.undoSteps(s.choices[last])
-			firstOption, backtrackCount, s.choices = s.choices[last].nextOption, backtrackCount+1, s.choices[:last]
-			continue
-		}
-		if canRelax {
-			s.relaxClock()
-			firstOption = 0
+		if s.work < workLimit && o.undoCulprit() {
 			continue
 		}
 		o.restoreDeepest()
-		o.takeOperation(o.findEarliestEnd())
-		s.choices, forcedCount, firstOption = s.choices[:0], forcedCount+1, 0
+		if s.refuted = nil; s.relaxedSize == 0 {
+			s.relaxedSize = s.deepestSize + 1
+			continue
+		}
+		o.takeEarliestRequest()
+		s.runs, s.saved, s.commonCount = s.runs[:0], s.saved[:0], 0
+		forcedCount++
 	}
 	return forcedCount
 }
 
-// addChoice forgets the choices to which no backtracking can return.
-func (s *search) addChoice(nextOption int) {
-	if len(s.choices) > 4*maxBacktrackDistance {
-		s.choices = append(s.choices[:0], s.choices[len(s.choices)-2*maxBacktrackDistance:]...)
-	}
-	s.choices = append(s.choices, choice{s.position, len(s.order), nextOption})
-}
-
-// relaxClock returns to the earliest choice that the strict search tried again, and allows
-// the clock error until the order is longer than the deepest.
-func (s *search) relaxClock() {
-	if s.hasDiverged {
-		s.undoSteps(s.divergence)
-	}
-	for len(s.choices) > 0 && s.choices[len(s.choices)-1].orderSize >= len(s.order) {
-		s.choices = s.choices[:len(s.choices)-1]
-	}
-	s.relaxedSize, s.refuted = len(s.deepest)+1, nil
-}
-
-// saveDeepest makes the current order the longest that has been found.
-func (s *search) saveDeepest() {
-	commonSize := len(s.deepest)
-	if s.hasDiverged {
-		commonSize = s.divergence.orderSize
-	}
-	s.deepest, s.hasDiverged = append(s.deepest[:commonSize], s.order[commonSize:]...), false
-}
-
-func (o *Orderer) restoreDeepest() {
-	if s := &o.search; s.hasDiverged {
-		s.undoSteps(s.divergence)
-		for _, index := range s.deepest[len(s.order):] {
-			o.takeOperation(index)
-		}
-		s.hasDiverged = false
-	}
-}
-
-func (o *Orderer) resetSearch() (operationCount int) {
-	s, head := &o.search, int32(len(o.operations))
-	s.choices, s.refuted, s.hasDiverged, s.relaxedSize = s.choices[:0], nil, false, 0
-	s.links, s.order, s.deepest = s.linkBuffer.Resize(int(head)+1), s.orderBuffer.Resize(int(head))[:0], s.deepestBuffer.Resize(int(head))[:0]
-	s.position = position{state: o.history.initial, owner: sourceInitial, awaitedCount: o.history.initialObserverCount}
-	if o.history.isQueue && !s.isFIFO {
-		s.state = digestUnknown
-	}
-	last := head
+func (o *Orderer) resetSearch() {
+	s, g := &o.search, &o.group
+	s.sequence, s.order, s.units = s.sequenceBuffer.Resize(len(g.operations))[:0], s.orderBuffer.Resize(len(g.operations))[:0], s.unitBuffer.Resize(len(g.operations))[:0]
+	s.active, s.runs, s.saved, s.undone, s.refuted = s.active[:0], s.runs[:0], s.saved[:0], s.undone[:0], nil
+	s.admittedCount, s.deadline, s.work, s.deepestSize, s.commonCount, s.relaxedSize = 0, NoEnd, 0, 0, 0, 0
+	o.resetRegisters()
 	o.startPass()
-	for index := range head {
-		if s.links[index] = (link{previous: last, ownPrevious: -1, isOrdered: true}); o.history.entries[index].isExcluded {
+	var last *Operation
+	for rank := range g.operations {
+		index := g.getIndex(rank)
+		operation, position := &g.operations[index], int32(len(s.sequence))
+		if g.entries[index].isTaken = false; g.entries[index].isExcluded {
 			continue
 		}
-		operation, state := &o.operations[index], &o.processes[o.operations[index].Process]
-		if state.visitEpoch != o.epoch {
-			state.visitEpoch, state.latestEnd = o.epoch, math.MinInt64
+		s.sequence = append(s.sequence, index)
+		if last == nil || operation.Start != last.Start || operation.End != last.End || !isSameConnection(last, operation) {
+			s.units = append(s.units, unit{first: position, next: position, previous: o.linkUnit(operation), successor: -1})
 		}
-		if state.latestEnd >= operation.Start {
-			s.links[index].ownPrevious = state.lastVisited
+		s.units[len(s.units)-1].end, last = position+1, operation
+	}
+}
+
+func isSameConnection(first, second *Operation) bool {
+	return isSameRequest(first, second) || first.Process == second.Process && first.Connection != 0 && first.Connection == second.Connection
+}
+
+// linkUnit returns the previous unit for the one that operation starts.
+func (o *Orderer) linkUnit(operation *Operation) (previous int32) {
+	s, state, added := &o.search, &o.processes[operation.Process], int32(len(o.search.units))
+	if state.visitEpoch != o.epoch {
+		state.visitEpoch, state.openUnits = o.epoch, state.openUnits[:0]
+	}
+	previous, kept := -1, state.openUnits[:0]
+	for _, open := range state.openUnits {
+		switch {
+		case open.end < operation.Start:
+		case open.request == operation.Request || open.connection == operation.Connection && open.connection != 0:
+			previous, s.units[open.unit].successor = open.unit, added
+		case open.connection != 0 || open.start == operation.Start:
+			kept = append(kept, open)
 		}
-		state.lastVisited, state.latestEnd = index, max(state.latestEnd, operation.End)
-		s.links[last].next, s.links[index].isOrdered, last = index, false, index
-		operationCount++
 	}
-	s.links[last].next, s.links[head].previous = head, last
-	return operationCount
+	state.openUnits = append(kept, openUnit{operation.Start, operation.End, added, operation.Request, operation.Connection})
+	return previous
 }
 
-// mixBits is the finalizer of SplitMix64.
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
+type openUnit struct {
+	start, end          int64
+	unit                int32
+	request, connection uint32
 }
 
-// hashPosition leaves out the owner, which matters only while an operation must observe it.
-func (s *search) hashPosition() uint64 {
-	return s.orderedHash + mixBits(uint64(s.state)+uint64(max(s.awaitedCount, 0)))
+func (s *search) isFinished(unitIndex int32) bool {
+	return unitIndex < 0 || s.units[unitIndex].next == s.units[unitIndex].end
 }
 
-func (s *search) isRefuted() bool {
-	_, isRefuted := s.refuted[s.hashPosition()]
-	return isRefuted
-}
-
-func (s *search) refutePosition() {
-	if s.refuted == nil || len(s.refuted) > 2*maxBacktrackCount {
-		s.refuted = map[uint64]struct{}{}
+// admitUnits adds the units that started before every active one had ended.
+func (o *Orderer) admitUnits() {
+	s, slack := &o.search, int64(0)
+	if s.relaxedSize > 0 {
+		slack = o.slack
 	}
-	s.refuted[s.hashPosition()] = struct{}{}
-}
-
-// undoSteps returns to a choice.
-func (s *search) undoSteps(target choice) {
-	for _, index := range slices.Backward(s.order[target.orderSize:]) {
-		restored := &s.links[index]
-		s.links[restored.previous].next, s.links[restored.next].previous, restored.isOrdered = index, index, false
-	}
-	s.order, s.position = s.order[:target.orderSize], target.position
-	if !s.hasDiverged || target.orderSize < s.divergence.orderSize {
-		s.divergence, s.hasDiverged = target, true
-	}
-}
-
-// sortEqualValues moves each read past the following writes of the value that it observed,
-// if they were estimated earlier. The search takes every read as early as it can.
-func (o *Orderer) sortEqualValues() {
-	order := o.search.order
-	for position := 1; position < len(order); position++ {
-		write := &o.operations[order[position]]
-		if !write.IsMutation() || !write.Installed.isDefinite() {
-			continue
+	for ; int(s.admittedCount) < len(s.units); s.admittedCount++ {
+		next := &s.units[s.admittedCount]
+		if o.group.operations[s.sequence[next.first]].Start > s.deadline+slack {
+			return
 		}
-		for target := position; target > 0 && position-target < maxWindowSize; target-- {
-			read := &o.operations[order[target-1]]
-			if read.IsMutation() || read.Observed != write.Installed || o.history.entries[order[target-1]].source != sourceAmbiguous ||
-				read.estimateEffect() <= write.estimateEffect() || isBefore(read, write) {
-				break
+		if s.isFinished(next.previous) {
+			o.activateUnit(s.admittedCount)
+		}
+	}
+}
+
+func (o *Orderer) activateUnit(unitIndex int32) {
+	s, g := &o.search, &o.group
+	indexes := s.sequence[s.units[unitIndex].first:s.units[unitIndex].end]
+	first := &g.operations[indexes[0]]
+	added := candidate{first.Start, first.Start, first.End, unitIndex, g.entries[indexes[0]].region}
+	if first.End == NoEnd {
+		added.end = first.Start
+	}
+	for position, index := range indexes {
+		if len(g.estimates) > 0 {
+			added.estimate = max(added.estimate, g.estimates[index])
+		} else if position == 0 || isSameRequest(first, &g.operations[index]) {
+			added.estimate = max(added.estimate, g.operations[index].estimateEffect())
+		}
+		if g.operations[index].IsMutation() {
+			added.region = regionOfMutation
+		} else if position > 0 && added.region != regionOfMutation {
+			added.region = regionOfReads
+		}
+	}
+	position := len(s.active)
+	for s.active = append(s.active, added); position > 0 && added.isEarlier(&s.active[position-1]); position-- {
+		s.active[position] = s.active[position-1]
+	}
+	s.active[position], s.deadline = added, min(s.deadline, added.end)
+}
+
+func (c *candidate) isEarlier(other *candidate) bool {
+	return c.estimate < other.estimate || c.estimate == other.estimate && c.unit < other.unit
+}
+
+// commitRun makes a step of the last count operations of the order, which are of the given unit.
+func (o *Orderer) commitRun(unitIndex, count int32) {
+	s, taken := &o.search, &o.search.units[unitIndex]
+	if len(s.runs) > 4*maxBacktrackDistance && len(s.order) > s.deepestSize+int(count) {
+		s.forgetRuns(len(s.runs) - maxBacktrackDistance)
+	}
+	s.runs = append(s.runs, run{unitIndex, count, s.admittedCount})
+	if taken.next += count; taken.next < taken.end {
+		return
+	}
+	position := 0
+	for s.active[position].unit != unitIndex {
+		position++
+	}
+	end := s.active[position].end
+	if s.active = append(s.active[:position], s.active[position+1:]...); end == s.deadline {
+		s.updateDeadline()
+	}
+	if taken.successor >= 0 && taken.successor < s.admittedCount {
+		o.activateUnit(taken.successor)
+	}
+}
+
+func (s *search) updateDeadline() {
+	deadline := int64(NoEnd)
+	for index := range s.active {
+		deadline = min(deadline, s.active[index].end)
+	}
+	s.deadline = deadline
+}
+
+// forgetRuns drops the first count runs, to which no backtracking returns.
+func (s *search) forgetRuns(count int) {
+	operationCount := 0
+	for _, forgotten := range s.runs[:count] {
+		operationCount += int(forgotten.count)
+	}
+	s.runs, s.saved = slices.Delete(s.runs, 0, count), slices.Delete(s.saved, 0, operationCount)
+	s.deepestSize, s.commonCount, s.undone, s.refuted = 0, 0, s.undone[:0], nil
+}
+
+// undoRuns returns to the state before runs[count].
+func (o *Orderer) undoRuns(count int) {
+	s := &o.search
+	if count == len(s.runs) {
+		return
+	}
+	s.admittedCount = s.runs[count].admittedCount
+	s.blocked = append(s.blocked[:0], s.active...)
+	for position := len(s.runs) - 1; position >= count; position-- {
+		undone := s.runs[position]
+		if position < s.commonCount {
+			s.undone, s.commonCount = append(s.undone, undone), position
+		}
+		if s.isFinished(undone.unit) {
+			s.blocked = append(s.blocked, candidate{unit: undone.unit})
+		}
+		s.units[undone.unit].next -= undone.count
+		o.undoOperations(undone.count)
+		s.work += 2 * int(undone.count)
+	}
+	s.runs, s.active, s.deadline = s.runs[:count], s.active[:0], NoEnd
+	slices.SortFunc(s.blocked, func(first, second candidate) int { return int(first.unit - second.unit) })
+	for _, restored := range s.blocked {
+		if restored.unit < s.admittedCount && s.isFinished(s.units[restored.unit].previous) {
+			o.activateUnit(restored.unit)
+		}
+	}
+	s.work += 4 * len(s.blocked)
+}
+
+// restoreDeepest returns to the longest order so far.
+func (o *Orderer) restoreDeepest() {
+	s := &o.search
+	if len(s.undone) == 0 && len(s.order) == s.deepestSize {
+		return
+	}
+	o.undoRuns(s.commonCount)
+	for _, redone := range slices.Backward(s.undone) {
+		for ; s.admittedCount < redone.admittedCount; s.admittedCount++ {
+			if s.isFinished(s.units[s.admittedCount].previous) {
+				o.activateUnit(s.admittedCount)
 			}
-			order[target-1], order[target] = order[target], order[target-1]
 		}
+		o.applyUnit(redone.unit, redone.count, modeForced)
+		o.commitRun(redone.unit, redone.count)
 	}
+	s.undone, s.commonCount = s.undone[:0], len(s.runs)
+	o.admitUnits()
 }

@@ -104,6 +104,26 @@ func compareStarts(first, second *Operation) int {
 	return compareNodes(first, second)
 }
 
+// compareNodes also orders the reads of a snapshot, which share one node.
 func compareNodes(first, second *Operation) int {
+	if first.Node == second.Node {
+		return cmp.Or(cmp.Compare(first.Key, second.Key), cmp.Compare(first.Field, second.Field), cmp.Compare(first.Observed, second.Observed))
+	}
 	return cmp.Or(cmp.Compare(first.Process, second.Process), cmp.Compare(first.Request, second.Request), cmp.Compare(first.Effect, second.Effect))
+}
+
+// sortNearlySorted is sortByTime for keys that are mostly close to their final position.
+func sortNearlySorted(keys []sortKey, operations []Operation) {
+	const movesPerKey = 32
+	moveCount := 0
+	for end := 1; end < len(keys); end++ {
+		inserted, index := keys[end], end
+		for ; index > 0 && isKeyLess(inserted, keys[index-1], operations); index-- {
+			keys[index] = keys[index-1]
+		}
+		if keys[index], moveCount = inserted, moveCount+end-index; moveCount > movesPerKey*len(keys) {
+			sortByTime(keys, operations)
+			return
+		}
+	}
 }

@@ -21,11 +21,14 @@ const (
 const (
 	sourceAmbiguous = -1 - iota // several writes fit, or nothing was observed
 	sourceInitial               // the state before the first recorded write
-	sourceUnknown               // an unrecorded writer, or expiry
+	sourceUnknown               // a write of another region, an unrecorded writer, or expiry
+	sourceIgnored               // the value says nothing about the position: it is stale, or revisions give that
 )
 
 // entry is what the analysis found out about one operation.
 type entry struct {
+	// region is an index into group.regions. The other indexes count from the start of that region.
+	region int32
 	// source is the only write that can have produced what the operation observed.
 	source int32
 	// producer is the push that a pop must follow, or -1.
@@ -36,6 +39,10 @@ type entry struct {
 	earliestEnd, latestStart int32
 	// isExcluded keeps the operation out of the linearization.
 	isExcluded bool
+	// isTaken means that the search has put the operation into the linearization.
+	isTaken bool
+	// hasRival means that a mutation of another region may have produced the observed value.
+	hasRival bool
 	// isProven means that the edge from source has been emitted.
 	isProven bool
 	// isUnique means that no other write of the key than uniqueWrite has the observed value.
@@ -50,7 +57,9 @@ type entry struct {
 // and were not overwritten before it.
 type candidates struct {
 	// write is one of them. count is at most 2, or else tooManyWrites.
-	write        int32
+	write int32
+	// overwrite is the write that started last among those before the operation, or -1.
+	overwrite    int32
 	count        int8
 	canBeInitial bool
 }
@@ -58,11 +67,19 @@ type candidates struct {
 // tooManyWrites means that more than maxScanCount writes overlap the operation.
 const tooManyWrites = -1
 
-// history is the analysis of one key's values.
+// summary is what the search and the grades need of the analysis of a region.
+type summary struct {
+	initial              Digest
+	initialObserverCount int32
+	// isInitialExcluded means that no unique value is the initial one.
+	isInitialExcluded                 bool
+	mayBeStale, isQueue, hasRevisions bool
+}
+
+// history is the analysis of one region's values.
 type history struct {
+	*region
 	entries []entry
-	// elements has what each push or pop of a queue carried.
-	elements []Digest
 	// writes are the mutations that certainly applied. prefixEnds[i] is the latest End in writes[:i+1].
 	writes     []int32
 	prefixEnds []int64
@@ -70,37 +87,36 @@ type history struct {
 	uncertainWrites []int32
 	values          valueIndex
 
-	initial              Digest
-	initialObserverCount int32
-	isInitialObserved    bool
-	hasUnknownSource     bool
-	hasStaleRead         bool
-	isQueue              bool
+	isInitialObserved bool
+	hasUnknownSource  bool
+	hasStaleRead      bool
+	// suspect is a state that no write explains and that may be the initial one, served late.
+	suspect Digest
+	// firstExpiry is the Start of the first operation after which the key may expire.
+	firstExpiry int64
 
-	// capacity is the size of the largest group since the buffers were freed.
-	capacity        int
-	entryBuffer     spill.Buffer[entry]
 	writeBuffer     spill.Buffer[int32]
 	prefixEndBuffer spill.Buffer[int64]
 }
 
-func (o *Orderer) resetHistory() {
+func (o *Orderer) resetHistory(regionIndex int32) {
 	h, operationCount := &o.history, len(o.operations)
-	h.entries, h.capacity = h.entryBuffer.Resize(operationCount), max(h.capacity, operationCount)
 	h.writes, h.prefixEnds = h.writeBuffer.Resize(operationCount)[:0], h.prefixEndBuffer.Resize(operationCount)[:0]
-	h.uncertainWrites, h.elements, h.initial, h.initialObserverCount = h.uncertainWrites[:0], h.elements[:0], digestAbsent, 0
-	h.isInitialObserved, h.hasUnknownSource, h.hasStaleRead, h.isQueue = false, false, false, false
+	h.uncertainWrites, h.summary, h.suspect = h.uncertainWrites[:0], summary{initial: digestAbsent}, digestUnknown
+	h.isInitialObserved, h.hasUnknownSource, h.hasStaleRead = false, false, false
 	o.forEachRange(func(start, end int32) {
 		for index := start; index < end; index++ {
-			current := &h.entries[index]
+			operation, current := &o.operations[index], &h.entries[index]
 			*current = entry{}
-			current.source, current.producer, current.earliestEnd, current.latestStart = sourceAmbiguous, -1, index, index
+			current.region, current.source, current.producer, current.earliestEnd, current.latestStart = regionIndex, sourceAmbiguous, -1, index, index
+			// A notification can lag without bound. An unanswered request of one key counts only once a read shows its effect.
+			current.isExcluded = operation.Effect == 0 || operation.End == NoEnd && (!operation.hasFlag(flagWide) || !operation.IsMutation())
 		}
 	})
 }
 
 func (h *history) freeBuffers() {
-	spill.FreeBuffers(&h.entryBuffer, &h.writeBuffer, &h.prefixEndBuffer, &h.values.added, &h.values.sorted, &h.values.offsets)
+	spill.FreeBuffers(&h.writeBuffer, &h.prefixEndBuffer, &h.values.added, &h.values.sorted, &h.values.offsets)
 	*h = history{}
 }
 
@@ -112,35 +128,88 @@ func (o *Orderer) findSources() {
 	if h.isQueue {
 		return
 	}
-	o.proveUniqueValues()
+	values := o.findUniqueValues()
 	o.forEachRange(func(start, end int32) {
 		nextWrite, _ := slices.BinarySearch(h.writes, start)
 		for index := start; index < end; index++ {
 			if nextWrite < len(h.writes) && h.writes[nextWrite] < index {
 				nextWrite++
 			}
-			if o.operations[index].Observed != digestUnknown && !h.entries[index].isExcluded {
-				h.entries[index].candidates = o.findCandidates(index, nextWrite)
+			if operation, current := &o.operations[index], &h.entries[index]; operation.Observed != digestUnknown && !current.isExcluded {
+				if current.candidates = o.findCandidates(index, nextWrite); current.candidates.count == tooManyWrites {
+					current.candidates = o.findUniqueCandidate(index)
+				}
+				current.hasRival = operation.hasFlag(flagContested) || len(h.sides) > 0 && o.hasCoverRival(index)
 			}
 		}
 	})
-	o.startPass()
 	for index := range int32(len(o.operations)) {
-		operation, current := &o.operations[index], &h.entries[index]
-		if operation.Observed == digestUnknown || current.isExcluded {
-			continue
+		if current := &h.entries[index]; current.candidates.count == 0 && o.operations[index].Observed != digestUnknown && !current.isExcluded {
+			o.explainObservation(index)
 		}
-		found := current.candidates
-		if found.count == tooManyWrites {
-			found = o.findUniqueCandidate(index)
-		}
-		if found.count == 0 {
-			o.explainObservation(index, found.canBeInitial)
-		} else if found.count == 1 && !o.mayObserveEarlierWrite(index) && !o.hasUncertainRival(operation) && (!found.canBeInitial || o.excludesInitial(index)) {
-			current.source = found.write
-		}
-		o.addObserver(index)
 	}
+	h.isInitialExcluded = !h.hasUnknownSource && (values.isMonotonic || values.unexplainedCount == 1 && h.isInitialObserved)
+	for index := range int32(len(o.operations)) {
+		if !h.entries[index].isExcluded {
+			o.selectSource(index)
+		}
+	}
+	if !h.hasUnknownSource && (values.isMonotonic || values.unexplainedCount <= 1) {
+		o.emitProvenEdges(values.isMonotonic || values.unexplainedCount == 1)
+	}
+}
+
+func (o *Orderer) hasCoverRival(index int32) bool {
+	var earlier *Operation
+	if found := o.history.entries[index].candidates; found.count == 1 && !found.canBeInitial {
+		earlier = &o.operations[found.write]
+	} else if found.overwrite >= 0 {
+		earlier = &o.operations[found.overwrite]
+	}
+	return o.hasCoverBetween(o.history.region, earlier, &o.operations[index])
+}
+
+// selectSource makes the only candidate the source, unless something else may have produced the value.
+func (o *Orderer) selectSource(index int32) {
+	h, operation, current := &o.history, &o.operations[index], &o.history.entries[index]
+	if h.hasStaleRead || h.suspect != digestUnknown && h.suspect == operation.Observed {
+		operation.markStale()
+	}
+	h.mayBeStale = h.mayBeStale || operation.hasFlag(flagMayBeStale)
+	if h.isInitialObserved && operation.Observed == h.initial {
+		current.isUnique = false
+	}
+	found := current.candidates
+	mayHaveExpired := operation.Observed == digestAbsent && operation.End >= h.firstExpiry
+	if operation.hasFlag(flagWriteConflict) {
+		current.source = o.findConflictingWrite(operation)
+	} else if found.count == 1 && !current.hasRival && !mayHaveExpired && !o.hasUncertainRival(operation) &&
+		(!found.canBeInitial || h.isInitialObserved && !matchDigests(h.initial, operation.Observed)) {
+		current.source = found.write
+	}
+	o.addObserver(index)
+}
+
+// findConflictingWrite returns the only write since the snapshot of a rejected one, or sourceAmbiguous.
+func (o *Orderer) findConflictingWrite(rejected *Operation) int32 {
+	h, found := &o.history, int32(sourceAmbiguous)
+	end := sort.Search(len(h.writes), func(position int) bool { return o.operations[h.writes[position]].Start > rejected.End+o.slack })
+	for position := end - 1; position >= 0 && h.prefixEnds[position]+o.slack >= rejected.Revision; position-- {
+		if write := &o.operations[h.writes[position]]; write.End+o.slack >= rejected.Revision && !isBefore(rejected, write) {
+			if found >= 0 {
+				return sourceAmbiguous
+			}
+			found = h.writes[position]
+		}
+	}
+	if found < 0 || len(h.uncertainWrites) > 0 {
+		return sourceAmbiguous
+	}
+	sinceSnapshot := o.operations[found]
+	if sinceSnapshot.Start, sinceSnapshot.Connection = min(sinceSnapshot.Start, rejected.Revision), 0; o.hasCoverBetween(h.region, &sinceSnapshot, rejected) {
+		return sourceAmbiguous
+	}
+	return found
 }
 
 // equateAbsentWithZero handles counters, which treat an absent key as 0.
@@ -166,11 +235,9 @@ func (o *Orderer) indexWrites() {
 	for index := range int32(len(o.operations)) {
 		switch operation := &o.operations[index]; {
 		case !operation.IsMutation():
-			// An unanswered read observed nothing.
-			h.entries[index].isExcluded = h.entries[index].isExcluded || operation.End == NoEnd
 			continue
 		case operation.End == NoEnd:
-			h.uncertainWrites, h.entries[index].isExcluded = append(h.uncertainWrites, index), true
+			h.uncertainWrites = append(h.uncertainWrites, index)
 		default:
 			if operation.hasFlag(flagUncertain) { // it may have left the old value
 				operation.Installed = digestUnknown
@@ -186,20 +253,21 @@ func (o *Orderer) indexWrites() {
 // findCandidates only reads the history. writes[nextWrite:] start after the operation.
 func (o *Orderer) findCandidates(index int32, nextWrite int) (found candidates) {
 	h, operation := &o.history, &o.operations[index]
-	var overwrite *Operation // the write that started last among those before the operation
+	var overwrite *Operation
+	found.overwrite = -1
 	for position := nextWrite - 1; position >= 0 && found.count < 2; position-- {
 		if overwrite != nil && h.prefixEnds[position]+o.slack < overwrite.Start {
 			break
 		}
 		if nextWrite-position > maxScanCount {
-			return candidates{count: tooManyWrites}
+			return candidates{count: tooManyWrites, overwrite: -1}
 		}
 		write := &o.operations[h.writes[position]]
 		if matchDigests(write.Installed, operation.Observed) && (overwrite == nil || !isBefore(write, overwrite)) {
 			found.write, found.count = h.writes[position], found.count+1
 		}
 		if overwrite == nil && isBefore(write, operation) {
-			overwrite = write
+			overwrite, found.overwrite = write, h.writes[position]
 		}
 	}
 	for scanCount, position := range h.writes[nextWrite:] {
@@ -208,7 +276,7 @@ func (o *Orderer) findCandidates(index int32, nextWrite int) (found candidates) 
 			break
 		}
 		if scanCount > maxScanCount {
-			return candidates{count: tooManyWrites}
+			return candidates{count: tooManyWrites, overwrite: -1}
 		}
 		if position != index && matchDigests(write.Installed, operation.Observed) && !isBefore(operation, write) {
 			found.write, found.count = position, found.count+1
@@ -222,22 +290,12 @@ func (o *Orderer) findCandidates(index int32, nextWrite int) (found candidates) 
 func (o *Orderer) findUniqueCandidate(index int32) candidates {
 	switch current := &o.history.entries[index]; {
 	case !current.isUnique:
-		return candidates{count: 2}
+		return candidates{count: 2, overwrite: -1}
 	case o.history.entries[current.uniqueWrite].isExcluded:
-		return candidates{}
+		return candidates{overwrite: -1}
 	default:
-		return candidates{write: current.uniqueWrite, count: 1}
+		return candidates{write: current.uniqueWrite, count: 1, overwrite: -1, canBeInitial: true}
 	}
-}
-
-// excludesInitial reports whether an operation that overlaps the first write of its value
-// is unlikely to have observed the initial state instead.
-func (o *Orderer) excludesInitial(index int32) bool {
-	h, observed := &o.history, o.operations[index].Observed
-	if matchDigests(h.initial, observed) {
-		return false
-	}
-	return h.isInitialObserved || h.entries[index].isUnique
 }
 
 // findUncertainWrite returns the latest unanswered write of value that the operation may
@@ -262,43 +320,33 @@ func (o *Orderer) hasUncertainRival(operation *Operation) bool {
 	return rival >= 0 && operation.Start-o.operations[rival].Start < lateEffectHorizon
 }
 
-// mayObserveEarlierWrite reports whether the times say nothing about which write of its value a read
-// observed, because it may come from a snapshot or a replica.
-func (o *Orderer) mayObserveEarlierWrite(index int32) bool {
-	return o.operations[index].hasFlag(flagMayBeStale) && !o.history.entries[index].isUnique
-}
-
-// explainObservation finds the source of a state that no certain write can have left.
-func (o *Orderer) explainObservation(index int32, canBeInitial bool) {
+// explainObservation finds the source of a state that no certain write of the region can have left.
+func (o *Orderer) explainObservation(index int32) {
 	h, operation, current := &o.history, &o.operations[index], &o.history.entries[index]
-	canBeInitial = canBeInitial && !h.hasUnknownSource
+	canBeInitial := current.candidates.canBeInitial && !h.hasUnknownSource && !current.hasRival
 	if canBeInitial && matchDigests(h.initial, operation.Observed) {
-		current.source, h.isInitialObserved = sourceInitial, true
+		current.source, h.isInitialObserved = sourceInitial, h.isInitialObserved || operation.Observed.isDefinite()
 		o.emitValueToken(operation, operation.Observed, false)
 		return
 	}
 	if o.attributeToUncertainWrite(index, canBeInitial) {
 		return
 	}
-	earlier := h.values.listWrites(operation.Observed)
-	earlier = earlier[:sort.Search(len(earlier), func(position int) bool { return earlier[position].index >= index })]
-	switch {
+	writes := h.values.listWrites(operation.Observed)
+	wasWritten, isInitial := len(writes) > 0 && writes[0].index < index, h.isInitialObserved && operation.Observed == h.initial
+	isPlainRead := operation.Kind == protocol.KindRead && !operation.hasFlag(flagRejected)
+	switch current.source = sourceUnknown; {
 	case canBeInitial && !h.isInitialObserved:
 		current.source, h.initial, h.isInitialObserved = sourceInitial, operation.Observed, true
-	case !operation.IsMutation() && operation.Observed.isContent() && (len(earlier) > 0 || operation.Observed == h.initial):
-		// A replica served an overwritten value. The read follows its write, and precedes nothing.
-		current.isExcluded, h.hasStaleRead = true, true
-		if len(earlier) > 0 && !current.isProven {
-			write := earlier[len(earlier)-1].index
-			graded := gradeByTime(RuleWriteRead, &o.operations[write], operation)
-			if o.mayObserveEarlierWrite(index) {
-				graded = grade{RuleWriteRead, Guess, BasisRepeatedValue, 0}
-			}
-			o.addEdgeTo(write, index, graded)
-		}
+	case current.hasRival, operation.Observed == digestAbsent && operation.End >= h.firstExpiry:
+	case isPlainRead && (wasWritten || isInitial) && (operation.Observed.isContent() || operation.hasFlag(flagMayBeStale)) && !h.acceptsIndirect:
+		current.source, h.hasStaleRead = sourceIgnored, true // a replica or a cache served an overwritten value
 		return
 	default:
-		current.source, h.hasUnknownSource = sourceUnknown, true
+		mayBeInitial := isInitial || !h.isInitialObserved && !h.hasUnknownSource
+		if h.hasUnknownSource = true; mayBeInitial && o.context.getAddress(operation).Protocol != "" {
+			h.suspect = operation.Observed
+		}
 	}
 	o.emitValueToken(operation, operation.Observed, false)
 }
@@ -341,7 +389,9 @@ func (o *Orderer) addObserver(index int32) {
 		h.initialObserverCount++
 	case source >= 0:
 		write := &h.entries[source]
-		write.observerCount++
+		if write.observerCount++; o.operations[index].hasFlag(flagMayBeStale) {
+			return
+		}
 		if o.operations[index].End < o.operations[write.earliestEnd].End {
 			write.earliestEnd = index
 		}

@@ -1,184 +1,273 @@
 package infer
 
-import "reprise/internal/analysis/protocol"
+import "slices"
 
-// This file says which operations the search can take next, and what taking one does.
+// This file selects the next step of the search, and the step to undo at a dead end.
 
-// window iterates over the unordered operations that can be next as far as their Start shows.
-type window struct {
-	index, count int32
-	// earliestEnd is that of the operations before index.
-	earliestEnd int64
-}
-
-func (o *Orderer) openWindow() window {
-	return window{index: o.search.links[len(o.operations)].next, earliestEnd: NoEnd}
-}
-
-// isInWindow reports whether the iteration goes on. slack is the clock error to allow.
-func (o *Orderer) isInWindow(current window, slack int64) bool {
-	return uint(current.index) < uint(len(o.operations)) && current.count < maxWindowSize && o.operations[current.index].Start <= current.earliestEnd+slack
-}
-
-func (o *Orderer) advanceWindow(current window) window {
-	return window{o.search.links[current.index].next, current.count + 1, min(current.earliestEnd, o.operations[current.index].End)}
-}
-
-// isMinimal reports whether no unordered operation must precede the current one.
-func (o *Orderer) isMinimal(current window) bool {
-	links, operation := o.search.links, &o.operations[current.index]
-	if producer := o.history.entries[current.index].producer; producer >= 0 && !links[producer].isOrdered {
-		return false
-	}
-	// If it overlaps every earlier operation, only one of its own process can precede it.
-	first := links[len(o.operations)].next
-	if operation.Start <= current.earliestEnd {
-		for other := links[current.index].ownPrevious; other >= first; other = links[other].ownPrevious {
-			if !links[other].isOrdered && isBefore(&o.operations[other], operation) {
-				return false
-			}
-		}
-		return true
-	}
-	for other := first; other != current.index; other = links[other].next {
-		if isBefore(&o.operations[other], operation) {
-			return false
-		}
-	}
-	return true
-}
-
-// isApplicable reports whether the operation at index can have found the current state.
-func (o *Orderer) isApplicable(index int32) bool {
-	switch source := o.history.entries[index].source; source {
-	case sourceUnknown:
-		return true
-	case sourceAmbiguous:
-		if s := &o.search; s.isFIFO && o.operations[index].Kind == protocol.KindPop {
-			return s.poppedCount < s.pushedCount && matchDigests(s.pushed[s.poppedCount], o.history.elements[index])
-		}
-		return matchDigests(o.search.state, o.operations[index].Observed)
-	default:
-		return source == o.search.owner
-	}
-}
-
-// takeMatchingReads takes the reads of exactly the current state that can be next. That never excludes a solution.
-func (o *Orderer) takeMatchingReads() {
-	s, entries := &o.search, o.history.entries
-	for current := o.openWindow(); o.isInWindow(current, 0); {
-		operation, source, state := &o.operations[current.index], entries[current.index].source, s.state
-		isExact := source == s.owner && source != sourceUnknown || source == sourceAmbiguous && operation.Observed == state && state.isDefinite()
-		if !isExact || operation.IsMutation() || !o.isMinimal(current) {
-			current = o.advanceWindow(current)
-			continue
-		}
-		o.takeOperation(current.index)
-		if current.index = s.links[current.index].next; s.state != state {
-			current = o.openWindow()
-		}
-	}
-}
-
-// Penalties that are added to the estimated effect of an option, so that it is tried after the others.
 const (
-	// latePenalty is for an option that needs the clock error.
-	latePenalty = NoEnd / 2
-	// deadEndPenalty is for a mutation that has an observer which starts after another unordered
-	// mutation, or an observer of that, has ended. It is still tried, since a history may have no valid order.
-	deadEndPenalty = NoEnd
+	// A pipeline may be split before each of the last maxCutCount mutations that fit.
+	maxCutCount = 6
+	// Unless the search is relaxed, it splits a pipeline only after at least one in minRunDivisor of
+	// its requests, or minRunSize of them. Shorter runs fit by chance.
+	minRunDivisor, minRunSize = 8, 16
 )
 
-// listOptions sets search.options to the mutations and inexact reads that can be next, in no order.
-func (o *Orderer) listOptions() {
+// isMinimal reports whether no active unit must precede the given one.
+func (o *Orderer) isMinimal(current *candidate) bool {
 	s := &o.search
-	options := s.options[:0]
-	var slack int64
+	if current.start <= s.deadline {
+		return true
+	}
+	getNext := func(other *candidate) *Operation { return &o.group.operations[s.sequence[s.units[other.unit].next]] }
+	s.work += len(s.active)
+	return s.relaxedSize > 0 && !slices.ContainsFunc(s.active, func(other candidate) bool {
+		return other.end < current.start && (getNext(&other).End == NoEnd || isBefore(getNext(&other), getNext(current)))
+	})
+}
+
+func (s *search) getRemainingCount(unitIndex int32) int32 {
+	return s.units[unitIndex].end - s.units[unitIndex].next
+}
+
+// tryRun applies count operations of a unit, unless one does not fit or the run has been refuted.
+func (o *Orderer) tryRun(unitIndex, count int32, mode applyMode) bool {
+	s := &o.search
+	appliedCount := o.applyUnit(unitIndex, count, mode)
+	if appliedCount == count && (!s.units[unitIndex].isRefuted || !o.isRefuted(count)) {
+		return true
+	}
+	o.undoOperations(appliedCount)
+	return false
+}
+
+func (o *Orderer) takeRemainder(unitIndex int32, mode applyMode) bool {
+	count := o.search.getRemainingCount(unitIndex)
+	isTaken := o.tryRun(unitIndex, count, mode)
+	if isTaken {
+		o.commitRun(unitIndex, count)
+	}
+	return isTaken
+}
+
+// hashRun identifies the operations order[start:end] and the state in which they found their regions.
+func (o *Orderer) hashRun(start, end int) (hash uint64) {
+	s := &o.search
+	for position := start; position < end; position++ {
+		found := &s.saved[position-len(s.order)+len(s.saved)]
+		hash += mixBits(uint64(s.order[position]) + mixBits(found.hash+found.coverHash+uint64(found.state)+uint64(max(found.awaitedCount, 0))))
+	}
+	return hash
+}
+
+// isRefuted tests the run of the last count operations.
+func (o *Orderer) isRefuted(count int32) bool {
+	_, isRefuted := o.search.refuted[o.hashRun(len(o.search.order)-int(count), len(o.search.order))]
+	return isRefuted
+}
+
+// takeWholeUnit takes the unit with the earliest estimate that fits, or first the reads that it would invalidate.
+func (o *Orderer) takeWholeUnit() bool {
+	s := &o.search
+	for _, isLate := range [...]bool{false, true} {
+		for position := range s.active {
+			current := s.active[position]
+			count := s.getRemainingCount(current.unit)
+			if current.start > s.deadline != isLate || !o.isMinimal(&current) || !o.tryRun(current.unit, count, modeExact) {
+				continue
+			}
+			if current.region == regionOfMutation && len(s.active) > 1 && o.listInvalidatedReads(count) {
+				o.undoOperations(count)
+				hasTakenRead := false
+				for _, read := range s.blocked {
+					hasTakenRead = o.takeRemainder(read.unit, modeExact) || hasTakenRead
+				}
+				if hasTakenRead {
+					return true
+				}
+				o.applyUnit(current.unit, count, modeExact)
+			}
+			o.commitRun(current.unit, count)
+			return true
+		}
+		if s.relaxedSize == 0 {
+			break
+		}
+	}
+	return false
+}
+
+// listInvalidatedReads sets search.blocked to the active reads that fit before the last count operations and not after them.
+func (o *Orderer) listInvalidatedReads(count int32) bool {
+	s, g := &o.search, &o.group
+	s.mark++
+	s.blocked = s.blocked[:0]
+	for offset := 1; offset <= int(count); offset++ {
+		if index := s.order[len(s.order)-offset]; g.operations[index].IsMutation() {
+			written := &g.regions[g.entries[index].region]
+			written.mark, written.replacedState = s.mark, s.saved[len(s.saved)-offset].state
+		}
+	}
+	isInvalidated := func(index int32) bool {
+		written, observed := &g.regions[g.entries[index].region], g.operations[index].Observed
+		return written.mark == s.mark && matchDigests(written.replacedState, observed) && !matchDigests(written.state, observed) ||
+			written.mark == s.mark && observed == written.replacedState && observed.isDefinite() && !written.state.isDefinite()
+	}
+	for position := range s.active {
+		read := &s.active[position]
+		if read.region == regionOfMutation || read.region >= 0 && g.regions[read.region].mark != s.mark || read.start > s.deadline {
+			continue
+		}
+		if pending := &s.units[read.unit]; slices.ContainsFunc(s.sequence[pending.next:pending.end], isInvalidated) {
+			s.blocked = append(s.blocked, *read)
+		}
+	}
+	return len(s.blocked) > 0
+}
+
+// takeBlockedUnit is called when no active unit fits. It takes one whose mismatch has an
+// excuse, or else the longest part of a pipeline. If it fails, the regions in conflict are marked.
+func (o *Orderer) takeBlockedUnit() bool {
+	s := &o.search
+	earliest := s.active[slices.IndexFunc(s.active, func(other candidate) bool { return other.end == s.deadline })]
+	if o.takeRemainder(earliest.unit, modeExcused) {
+		return true
+	}
+	o.markConflict(earliest)
+	var best run
+	for _, current := range s.blocked {
+		if !o.isMinimal(&current) {
+			continue
+		}
+		if current.unit != earliest.unit && o.takeRemainder(current.unit, modeExcused) {
+			return true
+		}
+		if s.getRemainingCount(current.unit) > max(best.count, 1) {
+			if part := o.findPart(current.unit); part.count > best.count {
+				best = part
+			}
+		}
+	}
+	if best.count > 0 {
+		o.applyUnit(best.unit, best.count, modeExcused)
+		o.commitRun(best.unit, best.count)
+	}
+	return best.count > 0
+}
+
+// findPart returns the longest proper part of a unit that fits and has not been refuted, or a run of count 0.
+func (o *Orderer) findPart(unitIndex int32) run {
+	s, operations := &o.search, o.group.operations
+	remainingCount, pending := s.getRemainingCount(unitIndex), s.sequence[s.units[unitIndex].next:s.units[unitIndex].end]
+	count, minCount := o.applyUnit(unitIndex, remainingCount, modeExcused), max(min(remainingCount/minRunDivisor, minRunSize), 1)
 	if s.relaxedSize > 0 {
-		slack = o.slack
+		minCount = 1
 	}
-	// A mutation and its observers are contiguous. These are the two earliest ends of such runs.
-	firstRun, firstEnd, secondEnd := int32(-1), int64(NoEnd), int64(NoEnd)
-	for current := o.openWindow(); o.isInWindow(current, slack); current = o.advanceWindow(current) {
-		operation, analysis := &o.operations[current.index], &o.history.entries[current.index]
-		changesState := operation.IsMutation() || analysis.source == sourceUnknown
-		if changesState && !s.links[analysis.earliestEnd].isOrdered {
-			end := o.operations[analysis.earliestEnd].End
-			if secondEnd = min(secondEnd, max(end, firstEnd)); end < firstEnd {
-				firstRun, firstEnd = current.index, end
+	for cutCount, isCut := int32(maxCutCount), count < remainingCount; count >= minCount && cutCount >= 0; count-- {
+		if isCut && (s.relaxedSize > 0 || !isSameRequest(&operations[pending[count-1]], &operations[pending[count]])) {
+			if !s.units[unitIndex].isRefuted || !o.isRefuted(count) {
+				o.undoOperations(count)
+				return run{unit: unitIndex, count: count}
+			}
+			isCut, cutCount = false, cutCount-1
+		}
+		isCut = isCut || operations[pending[count-1]].IsMutation()
+		o.undoOperations(1)
+	}
+	o.undoOperations(count)
+	return run{}
+}
+
+// markConflict marks the region that blocks the earliest unit, then those that block the units
+// which use a marked region, and so on. It sets search.blocked to these units.
+func (o *Orderer) markConflict(earliest candidate) {
+	s, g := &o.search, &o.group
+	s.mark++
+	s.blocked = append(s.blocked[:0], earliest)
+	o.markBlocker(earliest.unit)
+	usesMarkedRegion := func(unitIndex int32) bool {
+		for ; unitIndex >= 0 && unitIndex < s.admittedCount; unitIndex = s.units[unitIndex].successor {
+			pending := s.sequence[s.units[unitIndex].next:s.units[unitIndex].end]
+			if position := slices.IndexFunc(pending, func(index int32) bool { return o.isInConflict(&g.regions[g.entries[index].region]) }); position >= 0 {
+				s.work += position
+				return true
+			}
+			s.work += len(pending)
+		}
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(s.active), func(other candidate) bool { return other.unit == earliest.unit })
+	for count := 0; count != len(others); {
+		count = len(others)
+		others = slices.DeleteFunc(others, func(other candidate) bool {
+			isInConflict := usesMarkedRegion(other.unit)
+			if isInConflict {
+				s.blocked = append(s.blocked, other)
+				o.markBlocker(other.unit)
+			}
+			return isInConflict
+		})
+	}
+}
+
+// markBlocker marks the region of the first operation of a unit that does not fit, or all its regions if it is refuted.
+func (o *Orderer) markBlocker(unitIndex int32) {
+	s, g := &o.search, &o.group
+	pending := s.sequence[s.units[unitIndex].next:s.units[unitIndex].end]
+	count := o.applyUnit(unitIndex, int32(len(pending)), modeExact)
+	if o.undoOperations(count); int(count) < len(pending) {
+		pending = pending[count : count+1]
+	}
+	s.work += int(count) + 1
+	for _, index := range pending {
+		blocker := &g.regions[g.entries[index].region]
+		blocker.mark = s.mark
+		for _, sideIndex := range blocker.sides {
+			g.sides[sideIndex^1].mark = s.mark
+		}
+	}
+}
+
+// isInConflict reports whether a region is marked or overlaps one that is.
+func (o *Orderer) isInConflict(current *region) bool {
+	return current.mark == o.search.mark || slices.ContainsFunc(current.sides, func(sideIndex int32) bool { return o.group.sides[sideIndex].mark == o.search.mark })
+}
+
+// undoCulprit refutes and undoes the latest run that changed a marked region. It reports whether there is one.
+func (o *Orderer) undoCulprit() bool {
+	s, g := &o.search, &o.group
+	end := len(s.order)
+	for position := len(s.runs) - 1; position >= max(s.commonCount+len(s.undone)-maxBacktrackDistance, 0); position-- {
+		culprit := s.runs[position]
+		start := end - int(culprit.count)
+		s.work += int(culprit.count)
+		for offset, index := range s.order[start:end] {
+			current, found := &g.regions[g.entries[index].region], &s.saved[start+offset-len(s.order)+len(s.saved)]
+			operation := &g.operations[index]
+			changesState := operation.Observed.isDefinite() && operation.Observed != found.state && current.mark == s.mark
+			if operation.IsMutation() && !operation.isSpeculative() && o.isInConflict(current) || changesState {
+				if s.refuted == nil {
+					s.refuted = map[uint64]struct{}{}
+				}
+				s.refuted[o.hashRun(start, end)], s.units[culprit.unit].isRefuted = struct{}{}, true
+				o.undoRuns(position)
+				return true
 			}
 		}
-		isLastObserver := s.awaitedCount <= 0 || s.awaitedCount == 1 && analysis.source == s.owner
-		if (isLastObserver || !changesState) && o.isApplicable(current.index) && o.isMinimal(current) {
-			option := sortKey{operation.estimateEffect(), current.index}
-			if operation.Start > current.earliestEnd {
-				option.time += latePenalty
-			}
-			options = append(options, option)
-		}
+		end = start
 	}
-	s.options = options
-	for position := 0; position < len(options) && len(options) > 1; position++ {
-		analysis, otherEnd := &o.history.entries[options[position].index], firstEnd
-		if options[position].index == firstRun {
-			otherEnd = secondEnd
-		}
-		if analysis.observerCount > 0 && o.operations[analysis.latestStart].Start > otherEnd+slack {
-			options[position].time += deadEndPenalty
-		}
-	}
+	return false
 }
 
-// selectOption returns the option with the given rank by estimated effect.
-func (o *Orderer) selectOption(rank int) int32 {
-	options := o.search.options
-	if rank > 0 {
-		sortByTime(options, o.operations)
-		return options[rank].index
+// takeEarliestRequest takes the next request of the unit that ended first, whatever it observed.
+func (o *Orderer) takeEarliestRequest() {
+	s := &o.search
+	earliest := s.active[slices.IndexFunc(s.active, func(other candidate) bool { return other.end == s.deadline })].unit
+	pending := s.sequence[s.units[earliest].next:s.units[earliest].end]
+	count := o.applyUnit(earliest, int32(len(pending)), modeExcused)
+	o.undoOperations(count)
+	for count = min(count+1, int32(len(pending))); int(count) < len(pending) && isSameRequest(&o.group.operations[pending[count-1]], &o.group.operations[pending[count]]); {
+		count++
 	}
-	first := options[0]
-	for _, option := range options[1:] {
-		if isKeyLess(option, first, o.operations) {
-			first = option
-		}
-	}
-	return first.index
-}
-
-// findEarliestEnd returns the operation that ended first, or one that must precede it.
-func (o *Orderer) findEarliestEnd() int32 {
-	earliest := o.openWindow().index
-	for current := o.openWindow(); o.isInWindow(current, o.slack); current = o.advanceWindow(current) {
-		if o.operations[current.index].End < o.operations[earliest].End && o.isMinimal(current) {
-			earliest = current.index
-		}
-	}
-	return earliest
-}
-
-func (o *Orderer) takeOperation(index int32) {
-	s, operation, current := &o.search, &o.operations[index], &o.history.entries[index]
-	taken := &s.links[index]
-	s.links[taken.previous].next, s.links[taken.next].previous, taken.isOrdered = taken.next, taken.previous, true
-	s.order = append(s.order, index)
-	s.orderedHash += mixBits(uint64(index) + 1)
-	switch {
-	case operation.Kind == protocol.KindPop:
-		s.state, s.owner, s.poppedCount = getStateAfterPop(s.state), index, min(s.poppedCount+1, s.pushedCount)
-	case operation.Kind == protocol.KindPush:
-		s.orderedHash += mixBits(uint64(o.history.elements[index]) + uint64(s.pushedCount))
-		s.pushed = append(s.pushed[:s.pushedCount], o.history.elements[index])
-		s.state, s.owner, s.pushedCount = operation.Installed, index, s.pushedCount+1
-	case operation.IsMutation():
-		s.position = position{operation.Installed, index, current.observerCount, s.pushedCount, s.pushedCount, s.orderedHash}
-	case current.source == sourceUnknown:
-		s.state, s.owner, s.awaitedCount = operation.Observed, sourceUnknown, 0
-	default:
-		if current.source == s.owner {
-			s.awaitedCount--
-		}
-		if !s.state.isDefinite() && operation.Observed != digestUnknown {
-			s.state = operation.Observed
-		}
-	}
+	o.applyUnit(earliest, count, modeForced)
+	o.commitRun(earliest, count)
 }

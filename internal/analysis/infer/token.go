@@ -44,19 +44,19 @@ func appendTokens(tokens []Digest, content []byte) []Digest {
 
 // EmitTokens passes to emit one operation for each token that the opaque request o sent,
 // and one for each other token in its reply.
-func (o *Operation) EmitTokens(request *protocol.Request, emit func(Operation)) {
+func (o *Operation) EmitTokens(label uint64, request *protocol.Request, emit func(Operation)) {
 	var storage [2 * maxTokenCount]Digest
 	tokens := appendTokens(storage[:0], request.Send.Bytes)
 	sentCount := len(tokens)
 	for index, token := range appendTokens(tokens, request.Reply.Bytes) {
-		emit(o.convertToToken(token, index < sentCount))
+		emit(o.convertToToken(label, token, index < sentCount))
 	}
 }
 
-// convertToToken returns a write or read whose Key is the token and whose Field is the label of o.
-func (o *Operation) convertToToken(token Digest, isSent bool) Operation {
+// convertToToken returns a write or read whose Key is the token and whose Field is label.
+func (o *Operation) convertToToken(label uint64, token Digest, isSent bool) Operation {
 	converted := *o
-	converted.Key, converted.Field, converted.Kind = uint64(token), o.GetLabel(), protocol.KindRead
+	converted.Key, converted.Field, converted.Kind = uint64(token), label, protocol.KindRead
 	if isSent {
 		converted.Kind = protocol.KindWrite
 	}
@@ -64,13 +64,13 @@ func (o *Operation) convertToToken(token Digest, isSent bool) Operation {
 }
 
 // GetObservedToken returns the operation for OrderToken of a read that no write explains.
-func (o *Operation) GetObservedToken() (Operation, bool) {
-	return o.convertToToken(o.Observed, false), o.hasFlag(flagToken) && o.Observed.isContent()
+func (o *Operation) GetObservedToken(label uint64) (Operation, bool) {
+	return o.convertToToken(label, o.Observed, false), o.hasFlag(flagToken) && o.Observed.isContent()
 }
 
 func (o *Orderer) emitValueToken(operation *Operation, value Digest, isSent bool) {
 	if o.EmitToken != nil && operation.hasFlag(flagToken) && value.isContent() && (isSent || value == operation.Installed) {
-		o.EmitToken(operation.convertToToken(value, isSent))
+		o.EmitToken(operation.convertToToken(o.context.getLabel(operation), value, isSent))
 	}
 }
 
@@ -79,12 +79,12 @@ func (o *Orderer) emitValueToken(operation *Operation, value Digest, isSent bool
 func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 	o.setGroup(operations)
 	var senders []int32
-	opaqueSenders := map[uint32][]int32{} // by scope
+	opaqueSenders := map[uint32][]int32{} // by address
 	for index := range int32(len(operations)) {
 		if operation := &operations[index]; operation.IsMutation() {
 			senders = append(senders, index)
 			if operation.hasFlag(flagOpaque) {
-				opaqueSenders[operation.Scope] = append(opaqueSenders[operation.Scope], index)
+				opaqueSenders[operation.Address] = append(opaqueSenders[operation.Address], index)
 			}
 		}
 	}
@@ -94,10 +94,10 @@ func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 	o.startPass()
 	for index := range int32(len(operations)) {
 		receiver := &operations[index]
-		if receiver.IsMutation() || isNative[receiver.Scope] {
+		if receiver.IsMutation() || isNative[receiver.Address] {
 			continue
 		}
-		candidates := opaqueSenders[receiver.Scope]
+		candidates := opaqueSenders[receiver.Address]
 		isDirect := receiver.hasFlag(flagOpaque) && len(candidates) > 0 && !isBefore(receiver, &operations[candidates[0]])
 		if !isDirect {
 			candidates = senders
@@ -112,7 +112,7 @@ func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 			}
 		case isDirect: // the timing rule covers repeated tokens
 		case end == 0:
-			isNative[receiver.Scope] = receiver.hasFlag(flagOpaque)
+			isNative[receiver.Address] = receiver.hasFlag(flagOpaque)
 		case operations[candidates[end-1]].Field != receiver.Field:
 			o.addEdgeTo(candidates[end-1], index, grade{RuleTwoHops, Guess, BasisToken, 0})
 			if isSetting {

@@ -2,15 +2,34 @@ package infer
 
 import "reprise/internal/analysis/protocol"
 
-// proveUniqueValues emits a proven edge to each operation that observed a value which only
-// one write produced, provided that nothing else could explain the value. It compares no
-// times across hosts, except to discard an impossible edge, so clock skew does not affect it.
-func (o *Orderer) proveUniqueValues() {
+// A value that only one write produced proves that the write preceded its observer, provided that:
+//
+//  1. Every writer is recorded. A value that no write explains, apart from one initial value, refutes that.
+//  2. No request that may have written the key stored an unknown value, whether it is undecoded, has a
+//     wide footprint, selects the row by other columns or went to an address that may be the same server.
+//  3. The value is not the initial one. That takes an observation of another initial value, a counter
+//     that moves one way, or a read that cannot be stale and that follows a change of the key.
+//
+// No proof compares times across hosts. Such times only withdraw one.
+
+// valueSummary describes the values of a region.
+type valueSummary struct {
+	// isMonotonic means that the region is a counter that moves in one direction. It never repeats a value, even an unknown one.
+	isMonotonic bool
+	// unexplainedCount is 0 if every observed value has a write, 1 if one value has none, and otherwise greater.
+	unexplainedCount int
+}
+
+// findUniqueValues sets entry.isUnique.
+func (o *Orderer) findUniqueValues() (values valueSummary) {
 	h := &o.history
-	expires, hasUnknownWrite, counterDirections := false, false, 0
+	h.firstExpiry = NoEnd + 1
+	hasUnknownWrite, counterDirections := false, 0
 	for index := range o.operations {
 		operation := &o.operations[index]
-		expires = expires || operation.hasFlag(flagExpires)
+		if operation.hasFlag(flagExpires) {
+			h.firstExpiry = min(h.firstExpiry, operation.Start)
+		}
 		switch {
 		case !operation.IsMutation():
 			continue
@@ -23,8 +42,8 @@ func (o *Orderer) proveUniqueValues() {
 		}
 		hasUnknownWrite = hasUnknownWrite || !operation.Installed.isDefinite()
 	}
-	// A counter that moves in one direction never repeats a value, even an unknown one.
-	isMonotonic := counterDirections != 3 && !expires
+	expires, hasForeignWriter := h.firstExpiry <= NoEnd, o.hasForeignWriter()
+	values.isMonotonic = counterDirections != 3 && !expires && !o.hasCoverMutation()
 	o.forEachRange(func(start, end int32) {
 		for index := start; index < end; index++ {
 			observed, current := o.operations[index].Observed, &h.entries[index]
@@ -35,21 +54,17 @@ func (o *Orderer) proveUniqueValues() {
 			case len(writes) == 0:
 				current.isUnexplained = true
 			case len(writes) == 1 && observed.isContent() && writes[0].index != index:
-				current.isUnique, current.uniqueWrite = isMonotonic || !hasUnknownWrite, writes[0].index
+				current.isUnique, current.uniqueWrite = (values.isMonotonic || !hasUnknownWrite) && !hasForeignWriter && !o.operations[index].hasFlag(flagContested), writes[0].index
 			}
 		}
 	})
-	unexplained, unexplainedCount := digestUnknown, 0
+	unexplained := digestUnknown
 	for index := range h.entries {
 		if h.entries[index].isUnexplained && o.operations[index].Observed != unexplained {
-			unexplained, unexplainedCount = o.operations[index].Observed, unexplainedCount+1
+			unexplained, values.unexplainedCount = o.operations[index].Observed, values.unexplainedCount+1
 		}
 	}
-	// One unexplained value is the initial one. A second shows an unrecorded writer.
-	if !isMonotonic && (unexplainedCount > 1 || o.context.HasOpaque[o.operations[0].Scope]) {
-		return
-	}
-	o.emitProvenEdges(isMonotonic || unexplainedCount == 1)
+	return values
 }
 
 // emitProvenEdges emits the edges of unique values that cannot be the initial value.
@@ -71,7 +86,8 @@ func (o *Orderer) emitProvenEdges(isInitialExcluded bool) {
 		}
 		source := h.entries[index].uniqueWrite
 		write := &o.operations[source]
-		if isInitialExcluded || write.Host == operation.Host && isBefore(write, operation) || hasSeenOtherValue(previous, operation) {
+		followsChange := write.Host == operation.Host && isBefore(write, operation) || hasSeenOtherValue(previous, operation)
+		if isInitialExcluded || followsChange && !operation.hasFlag(flagMayBeStale) {
 			h.entries[index].isProven = true
 			o.addEdgeTo(source, index, grade{selectRule(write, operation), Proven, BasisUniqueValue, 0})
 		}
@@ -81,7 +97,7 @@ func (o *Orderer) emitProvenEdges(isInitialExcluded bool) {
 // hasSeenOtherValue reports whether an earlier operation of the same process shows that the
 // initial value either differs from what operation observed, or had been replaced.
 func hasSeenOtherValue(previous, operation *Operation) bool {
-	if previous == nil || previous.hasFlag(flagUncertain) || operation.hasFlag(flagMayBeStale) || !isBefore(previous, operation) {
+	if previous == nil || previous.hasFlag(flagUncertain) || !isBefore(previous, operation) {
 		return false
 	}
 	return previous.IsMutation() || !matchDigests(previous.Observed, operation.Observed)
@@ -92,6 +108,8 @@ func selectRule(from, to *Operation) Rule {
 	switch {
 	case !from.IsMutation():
 		return RuleReadWrite
+	case from.Kind == protocol.KindUnlock && to.hasFlag(flagBlocking):
+		return RuleReleaseAcquire
 	case !to.IsMutation():
 		return RuleWriteRead
 	case to.Kind == protocol.KindLock && from.Installed == digestAbsent:

@@ -1,0 +1,105 @@
+package causal
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
+)
+
+// address is one address of a channel. The opaque requests of a channel count as a further one, whose id is that of the channel.
+type address struct {
+	index   uint32
+	id      uint64
+	channel *traffic.Channel
+	// usage is the sum over all processes, once the scan has ended.
+	usage addressUsage
+}
+
+// addressTable numbers the addresses. It is safe for concurrent use.
+type addressTable struct {
+	mutex     sync.Mutex
+	byID      map[uint64]*address
+	addresses []*address
+}
+
+func (t *addressTable) internAddress(id uint64, channel *traffic.Channel) *address {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byID[id] == nil {
+		if t.byID == nil {
+			t.byID = map[uint64]*address{}
+		}
+		t.byID[id] = &address{index: uint32(len(t.addresses)), id: id, channel: channel}
+		t.addresses = append(t.addresses, t.byID[id])
+	}
+	return t.byID[id]
+}
+
+// addressUsage sums the requests to one address.
+type addressUsage struct {
+	protocol, localHost string
+	server              protocol.Server
+	hasOperations       bool
+	hasWrites           bool
+	// isCoupled means that a request or a pipeline used several keys.
+	isCoupled bool
+}
+
+func (u *addressUsage) addUsage(added *addressUsage) {
+	u.protocol, u.localHost, u.server.ID = cmp.Or(u.protocol, added.protocol), added.localHost, cmp.Or(u.server.ID, added.server.ID)
+	u.server.IsReplica, u.hasOperations = u.server.IsReplica || added.server.IsReplica, u.hasOperations || added.hasOperations
+	u.hasWrites, u.isCoupled = u.hasWrites || added.hasWrites, u.isCoupled || added.isCoupled
+}
+
+// hasDerivedState reports whether the servers of a protocol may compute one key from others, as
+// views, triggers and the handlers of an API do.
+func hasDerivedState(protocolName string) bool {
+	return protocolName == "postgres" || protocolName == "mysql" || protocolName == "http"
+}
+
+// describeAddresses fills in infer.Context.Addresses.
+func (i *inference) describeAddresses() {
+	isDerived := map[*traffic.Channel]bool{}
+	for index := range i.scans {
+		for id, usage := range i.scans[index].addressUsages {
+			if used := i.addresses.byID[id]; used != nil {
+				used.usage.addUsage(usage)
+				isDerived[used.channel] = isDerived[used.channel] || hasDerivedState(usage.protocol)
+			}
+		}
+	}
+	for _, current := range i.addresses.addresses {
+		described := &infer.Address{
+			ChannelID: current.channel.ID, ComponentID: current.channel.ID, LocalHost: current.usage.localHost, Server: current.usage.server,
+			HasWrites: current.usage.hasWrites, HasDerivedState: isDerived[current.channel],
+		}
+		if !current.channel.IsFile && !i.isRecorded[current.channel] {
+			described.Protocol = current.usage.protocol
+		}
+		i.context.Addresses = append(i.context.Addresses, described)
+	}
+}
+
+// listCoupledComponents numbers the components whose keys cannot be ordered one by one, by their IDs.
+func (i *inference) listCoupledComponents() map[uint64]int {
+	hasOperations, isCoupled := map[uint64]bool{}, map[uint64]bool{}
+	for index, address := range i.context.Addresses {
+		usage := &i.addresses.addresses[index].usage
+		hasOperations[address.ComponentID] = hasOperations[address.ComponentID] || usage.hasOperations
+		if isOpaque := !usage.hasOperations; isOpaque || usage.isCoupled || address.HasDerivedState {
+			isCoupled[address.ComponentID] = true
+		}
+	}
+	numbers := map[uint64]int{}
+	for _, id := range slices.Sorted(maps.Keys(isCoupled)) {
+		if hasOperations[id] {
+			numbers[id] = len(numbers)
+		}
+	}
+	return numbers
+}

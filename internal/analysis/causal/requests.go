@@ -1,0 +1,214 @@
+package causal
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
+)
+
+// requestScanner is the part of a scanner that turns requests into operations.
+type requestScanner struct {
+	connections map[*traffic.Connection]*connectionState
+	// connection and lastAddress are those of the last operation.
+	connection  *connectionState
+	lastAddress *address
+	operation   infer.Operation
+}
+
+// connectionState is what the requests of one connection share.
+type connectionState struct {
+	*traffic.Connection
+	addressID uint64
+	usage     *addressUsage
+	// lastEffect is the latest effect, if the connection is ordered. lastKey and lastEnd are those of the latest operation.
+	lastEffect uint32
+	lastKey    uint64
+	lastEnd    int64
+	// snapshot has the node and the times of the latest request that took a snapshot.
+	snapshot *infer.Operation
+}
+
+func (s *scanner) selectConnection(connection *traffic.Connection) {
+	if s.connection != nil && s.connection.Connection == connection {
+		return
+	}
+	if s.connections == nil {
+		s.connections, s.addressUsages = map[*traffic.Connection]*connectionState{}, map[uint64]*addressUsage{}
+	}
+	if s.connection = s.connections[connection]; s.connection != nil {
+		return
+	}
+	id := infer.CombineHashes(connection.Channel.ID, xxhash.Sum64String(connection.Endpoint.Scope+connection.Endpoint.Address.String()))
+	if s.addressUsages[id] == nil {
+		s.addressUsages[id] = &addressUsage{localHost: connection.Endpoint.Scope}
+	}
+	s.connection = &connectionState{Connection: connection, addressID: id, usage: s.addressUsages[id], lastEnd: -infer.NoEnd}
+	s.connections[connection] = s.connection
+}
+
+func (s *scanner) closeConnection(connection *traffic.Connection) {
+	if state := s.connections[connection]; state != nil && connection.Statistics.DecodedSize > 0 {
+		state.usage.protocol = cmp.Or(state.usage.protocol, connection.Statistics.Protocol)
+	}
+	delete(s.connections, connection)
+}
+
+// unknownEffect stands for what a request with HasUnknownEffects may have done besides its operations.
+var unknownEffect = protocol.Operation{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true}
+
+// addRequest turns a request into operations, one effect each.
+func (s *scanner) addRequest(request *traffic.Request) {
+	hasEffect := len(request.Operations) > 0 || request.IsOpaque || request.HasUnknownEffects || request.Transaction.TakesSnapshot
+	if request.GetAccess() == 0 || !hasEffect && request.Server == nil {
+		return
+	}
+	s.selectConnection(request.Connection)
+	operation, connection := &s.operation, s.connection
+	if request.Server != nil {
+		connection.usage.addUsage(&addressUsage{localHost: connection.usage.localHost, server: *request.Server})
+	}
+	if !hasEffect {
+		return
+	}
+	s.setInterval(request)
+	previous := uint32(0)
+	if request.IsOrdered() {
+		previous = connection.lastEffect
+	}
+	if request.IsOpaque {
+		previous = s.addEffect(request, previous)
+		s.addOpaqueRequest(request)
+	} else if request.Transaction.TakesSnapshot {
+		previous = s.addEffect(request, previous)
+		connection.snapshot = new(*operation)
+	}
+	for index := range request.Operations {
+		previous = s.addOperation(request, &request.Operations[index], previous)
+	}
+	if request.HasUnknownEffects && !request.IsOpaque && !slices.ContainsFunc(request.Operations, func(source protocol.Operation) bool {
+		return source.Extent == protocol.ExtentComponent && source.Kind.IsMutation() && !source.IsIndirect
+	}) {
+		previous = s.addOperation(request, &unknownEffect, previous)
+	}
+	if request.IsOrdered() {
+		connection.lastEffect = previous
+	}
+	// On a shared connection, another process may receive the reply.
+	if reply := &request.Reply.Last; uint32(reply.Process) != s.process && request.Outcome != protocol.OutcomeUnknown && !request.IsNotification {
+		s.addEdge(s.worker, &infer.Edge{
+			From: operation.Node, To: infer.Node{Process: uint32(reply.Process), Access: uint32(reply.Access)},
+			Label: s.labels.addChannel(connection.Channel.Name), Rule: infer.RuleRequestReply, Confidence: infer.Likely,
+		})
+	}
+}
+
+// addOperation returns the latest effect of the request. A read of a snapshot is part of the effect that took the snapshot.
+func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operation, previous uint32) uint32 {
+	operation, connection := &s.operation, s.connection
+	namespaceHash := uint64(0)
+	if len(source.Namespace) > 0 {
+		namespaceHash = xxhash.Sum64(source.Namespace)
+	}
+	s.selectAddress(connection.addressID)
+	operation.SetContent(namespaceHash, request.Request, source)
+	s.addOperationLabel(s.worker, operation.GetLabel(connection.Channel.ID), connection.Channel, source)
+	usage := connection.usage
+	usage.hasOperations, usage.hasWrites = true, usage.hasWrites || operation.IsMutation() && !source.IsUncertain && request.Outcome == protocol.OutcomeAcknowledged
+	if !request.IsNotification {
+		usage.isCoupled = usage.isCoupled || source.IsWide() || source.IsSnapshotRead || operation.Key != connection.lastKey && operation.Start < connection.lastEnd
+		connection.lastKey, connection.lastEnd = operation.Key, operation.End
+	}
+	if source.IsSnapshotRead {
+		read := *operation
+		read.MoveToSnapshot(connection.snapshot)
+		if connection.snapshot != nil {
+			s.keys.addOperation(s.worker, &read)
+			return previous
+		}
+		*operation = read
+	}
+	if source.Rejection == protocol.RejectionSerialization && connection.snapshot != nil && isWriteConflict(request) {
+		operation.SetWriteConflict(connection.snapshot.Start)
+	}
+	previous = s.addEffect(request, previous)
+	s.keys.addOperation(s.worker, operation)
+	return previous
+}
+
+// isWriteConflict reports whether only a write of one row can have caused a serialization failure.
+func isWriteConflict(request *traffic.Request) bool {
+	var key []byte
+	for index := range request.Operations {
+		if source := &request.Operations[index]; source.Rejection == protocol.RejectionSerialization {
+			if source.IsWide() || key != nil && string(key) != string(source.Key) {
+				return false
+			}
+			key = source.Key
+		}
+	}
+	return request.Transaction.Isolation == protocol.IsolationRepeatableRead
+}
+
+// setInterval fills in the fields that all operations of a request share.
+func (s *scanner) setInterval(request *traffic.Request) {
+	operation, sent := &s.operation, &request.Send.Last
+	if request.IsNotification {
+		sent = &request.Reply.First
+	} else if request.IsOpaque {
+		sent = &request.Send.First
+	}
+	operation.Node = infer.Node{Process: s.process, Access: uint32(request.GetAccess()), Request: request.ID.Number}
+	operation.Host, operation.Thread, operation.Connection, operation.End = s.clock.Host, uint16(sent.Thread), 0, infer.NoEnd
+	operation.Start, operation.ClockError = s.clock.ConvertTime(sent.Time)
+	if request.Outcome != protocol.OutcomeUnknown || request.IsNotification {
+		end, clockError := s.clock.ConvertTime(request.Reply.Last.Time)
+		operation.End, operation.ClockError = max(end, operation.Start), max(clockError, operation.ClockError)
+	}
+	if request.IsOrdered() {
+		operation.Connection = request.Connection.Number
+	}
+}
+
+// addEffect numbers the effect of the current operation. A notification has none.
+func (s *scanner) addEffect(request *traffic.Request, previous uint32) uint32 {
+	if request.IsNotification {
+		return 0
+	}
+	record := effectRecord{sendAccess: s.operation.Access, previous: previous}
+	if request.Outcome != protocol.OutcomeUnknown {
+		record.replyAccess = uint32(request.GetReplyAccess())
+	}
+	s.effects.Append(s.edgeStore, record)
+	s.operation.Effect = uint32(s.effects.GetCount())
+	return s.operation.Effect
+}
+
+func (s *scanner) addOpaqueRequest(request *traffic.Request) {
+	operation, channel := &s.operation, request.Connection.Channel
+	s.selectAddress(channel.ID)
+	operation.SetOpaque(request.Request)
+	labelHash := operation.GetLabel(channel.ID)
+	if s.knownLabels.addHash(labelHash) {
+		s.labels.addLabel(labelHash, func() label { return label{Channel: channel.Name} })
+	}
+	if !request.IsNotification {
+		s.opaqueRequests.Append(s.worker.index, uint32(channel.ID), operation)
+	}
+	operation.EmitTokens(labelHash, request.Request, func(token infer.Operation) { s.tokens.addOperation(s.worker, &token) })
+}
+
+// selectAddress sets the address of the current operation.
+func (s *scanner) selectAddress(id uint64) {
+	if s.lastAddress == nil || s.lastAddress.id != id {
+		if s.lastAddress = s.worker.addresses[id]; s.lastAddress == nil { // internAddress takes a global lock
+			s.lastAddress = s.addresses.internAddress(id, s.connection.Channel)
+			s.worker.addresses[id] = s.lastAddress
+		}
+	}
+	s.operation.Address = s.lastAddress.index
+}

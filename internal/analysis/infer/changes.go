@@ -1,0 +1,123 @@
+package infer
+
+import (
+	"iter"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// This file checks the assumption of the rules that a value changes only through a recorded write.
+
+// hasPlainValues reports whether the operation finds or leaves a state that can be compared with a read.
+func (o *Operation) hasPlainValues() bool {
+	const otherKinds = 1<<protocol.KindPush | 1<<protocol.KindPop | 1<<protocol.KindPublish | 1<<protocol.KindDeliver | 1<<protocol.KindCounter
+	return otherKinds&(1<<o.Kind) == 0 && !o.hasFlag(flagWide|flagStoreRevision)
+}
+
+// listChanges iterates over the operations that observed another state than the latest operation
+// before them had left, where no mutation among operations explains that. It yields both.
+func (o *Orderer) listChanges(operations []Operation, indexes []int32) iter.Seq2[*Operation, *Operation] {
+	return func(yield func(earlier, observer *Operation) bool) {
+		var writes mutationList
+		isIndexed := false
+		for position, index := range indexes {
+			observer := &operations[index]
+			if !observer.Observed.isDefinite() || !observer.hasPlainValues() {
+				continue
+			}
+			var earlier *Operation
+			for _, other := range slices.Backward(indexes[max(position-maxScanCount, 0):position]) {
+				if candidate := &operations[other]; isBefore(candidate, observer) && (candidate.IsMutation() || candidate.Observed.isDefinite()) {
+					earlier = candidate
+					break
+				}
+			}
+			if earlier == nil || !earlier.hasPlainValues() || matchDigests(earlier.getState(), observer.Observed) {
+				continue
+			}
+			if !isIndexed {
+				writes = newMutationList(operations, slices.DeleteFunc(slices.Clone(indexes), func(index int32) bool { return !operations[index].changesValue() }))
+				isIndexed = true
+			}
+			mayExplain := func(write *Operation) bool {
+				return !write.hasPlainValues() || matchDigests(write.Installed, observer.Observed)
+			}
+			if !o.hasMutationBetween(&writes.direct, earlier, observer, mayExplain) && !o.hasMutationBetween(&writes.indirect, earlier, observer, mayExplain) &&
+				!yield(earlier, observer) {
+				return
+			}
+		}
+	}
+}
+
+// reviewChanges returns the addresses that served an overwritten value, and the regions whose value
+// changed although nothing that covers them was written. It sets region.acceptsIndirect.
+func (o *Orderer) reviewChanges() (stale []*Address, derived []int32) {
+	g := &o.group
+	var indexes []int32
+	for regionIndex := range int32(len(g.regions)) {
+		current := &g.regions[regionIndex]
+		if indexes = indexes[:0]; current.end-current.start < 2 {
+			continue
+		}
+		for index := current.start; index < current.end; index++ {
+			indexes = append(indexes, index)
+			// A value that a request only reported may have been stored by an earlier one that did not.
+			current.acceptsIndirect = current.acceptsIndirect || g.operations[index].hasFlag(flagIndirect) && !g.operations[index].isSpeculative()
+		}
+		var uses valueUses
+		isDerived := false
+		for earlier, observer := range o.listChanges(g.operations, indexes) {
+			if o.hasCoverBetween(current, earlier, observer) {
+				continue
+			}
+			if uses.first == nil {
+				uses = findValueUses(g.getOperations(current))
+			}
+			if uses.isOverwritten(earlier, observer) {
+				if address := o.context.getAddress(observer); !slices.Contains(stale, address) {
+					stale = append(stale, address)
+				}
+				continue
+			}
+			current.acceptsIndirect = true
+			// A server may store a written value in another form, as when it adds members to a document.
+			isTransformed := earlier.IsMutation() && observer.Observed.isContent()
+			isDerived = isDerived || !isTransformed && !o.hasCoverBetween(current, earlier, observer)
+		}
+		if isDerived {
+			derived = append(derived, regionIndex)
+		}
+	}
+	return stale, derived
+}
+
+// valueUses describes the states of a region.
+type valueUses struct {
+	// first has the first operation that found or left each state.
+	first     map[Digest]*Operation
+	isWritten map[Digest]bool
+	// isReadBack is true if some read returned what a write had sent.
+	isReadBack bool
+}
+
+func findValueUses(operations []Operation) valueUses {
+	uses := valueUses{first: map[Digest]*Operation{}, isWritten: map[Digest]bool{}}
+	for index := range slices.Backward(operations) {
+		operation := &operations[index]
+		if uses.first[operation.Observed], uses.first[operation.Installed] = operation, operation; operation.IsMutation() {
+			uses.isWritten[operation.Installed] = true
+		}
+	}
+	uses.isReadBack = slices.ContainsFunc(operations, func(operation Operation) bool {
+		return operation.Observed.isContent() && uses.isWritten[operation.Observed]
+	})
+	return uses
+}
+
+// isOverwritten reports whether a read returned content that the region had before a write replaced it with the state of earlier.
+func (u *valueUses) isOverwritten(earlier, observer *Operation) bool {
+	return !observer.IsMutation() && observer.Observed.isContent() && isBefore(u.first[observer.Observed], observer) &&
+		u.isWritten[earlier.getState()] && (u.isReadBack || isBefore(u.first[observer.Observed], u.first[earlier.getState()]))
+}

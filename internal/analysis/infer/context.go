@@ -1,0 +1,74 @@
+package infer
+
+import "reprise/internal/analysis/protocol"
+
+// Interval is a range of the common clock.
+type Interval struct {
+	Start, End int64
+}
+
+// Context is what the rules know about the recording as a whole.
+type Context struct {
+	ProcessCount int
+	// Gaps are the disjoint intervals in which some process lost events, in order.
+	Gaps      []Interval
+	Addresses []*Address
+	// GetFootprint returns the footprint that has the given Operation.GetLabel.
+	GetFootprint func(label uint64) protocol.Operation
+
+	// hasDoubts is true once an address may be stale, or contested is not empty.
+	hasDoubts bool
+	// contested has the hashObservation of each read that a write to another component may explain.
+	contested map[uint64]struct{}
+}
+
+// Address is one way of reaching a component.
+type Address struct {
+	// ComponentID starts as ChannelID. The Survey makes it equal for the channels of one server.
+	ChannelID, ComponentID uint64
+	// Protocol is empty if the address cannot be a second address of any server.
+	Protocol string
+	// LocalHost is the only host from which the address can be reached, or empty.
+	LocalHost string
+	Server    protocol.Server
+	// HasWrites is true if the address acknowledged a mutation.
+	HasWrites bool
+	// HasDerivedState is true if a write may change what other keys read, as through a view or a trigger.
+	HasDerivedState bool
+
+	// mayBeStale is true if any read through the address may observe an earlier state.
+	mayBeStale bool
+}
+
+// mayBeSameServer reports whether nothing shows that the addresses of two components reach different data.
+func mayBeSameServer(first, second *Address) bool {
+	differ := func(first, second string) bool { return first != "" && second != "" && first != second }
+	return first.ComponentID != second.ComponentID && first.Protocol != "" && first.Protocol == second.Protocol &&
+		!differ(first.LocalHost, second.LocalHost) && !differ(first.Server.ID, second.Server.ID)
+}
+
+func (c *Context) getAddress(operation *Operation) *Address { return c.Addresses[operation.Address] }
+
+func (c *Context) getLabel(operation *Operation) uint64 {
+	return operation.GetLabel(c.getAddress(operation).ChannelID)
+}
+
+func (c *Context) hashObservation(operation *Operation) uint64 {
+	return CombineHashes(CombineHashes(c.getAddress(operation).ComponentID, operation.Key+operation.Field), uint64(operation.Observed))
+}
+
+// applyDoubts sets the flags that follow from the findings of the Survey.
+func (c *Context) applyDoubts(operation *Operation) {
+	if c.getAddress(operation).mayBeStale {
+		operation.markStale()
+	}
+	if len(c.contested) > 0 && operation.Observed != digestUnknown {
+		_, isContested := c.contested[c.hashObservation(operation)]
+		operation.setFlag(flagContested, isContested)
+	}
+}
+
+// markStale applies to plain reads. A write, also a refused one, finds the current state.
+func (o *Operation) markStale() {
+	o.setFlag(flagMayBeStale, o.Kind == protocol.KindRead && !o.hasFlag(flagRejected|flagBlocking|flagStoreRevision))
+}

@@ -1,0 +1,291 @@
+package infer
+
+import (
+	"bytes"
+	"cmp"
+	"path"
+	"slices"
+	"sort"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// A cover is two sets of regions, its sides, such that each region of one may overlap each region
+// of the other: a key and its fields, a range and its keys, rows that are selected by different
+// columns. Overlaps are stored this way because there can be quadratically many.
+
+// side is one side of a cover.
+type side struct {
+	// mutations are those of the side's regions.
+	mutations mutationList
+	// isCertain means that a mutation without flagUncertain changes every region of the other side.
+	isCertain bool
+	// isPassive means that the side's mutations do not affect the other side.
+	isPassive   bool
+	hasMutation bool
+	sideProgress
+}
+
+// addCover adds a cover unless nothing in it can conflict. It returns the first side, or nil.
+func (g *group) addCover(first, second []int32, isPassive bool) *side {
+	hasMutation := func(index int32) bool { return g.regions[index].hasMutation }
+	if len(first) == 0 || len(second) == 0 || !slices.ContainsFunc(second, hasMutation) && (isPassive || !slices.ContainsFunc(first, hasMutation)) {
+		return nil
+	}
+	for position, regions := range [][]int32{first, second} {
+		added := side{isPassive: isPassive && position == 0}
+		added.hasMutation = !added.isPassive && slices.ContainsFunc(regions, hasMutation)
+		var mutations []int32
+		for _, regionIndex := range regions {
+			current := &g.regions[regionIndex]
+			current.sides = append(current.sides, int32(len(g.sides)))
+			for index := current.start; current.hasMutation && !added.isPassive && index < current.end; index++ {
+				if g.operations[index].changesValue() {
+					mutations = append(mutations, index)
+				}
+			}
+		}
+		added.mutations = newMutationList(g.operations, mutations)
+		g.sides = append(g.sides, added)
+	}
+	return &g.sides[len(g.sides)-2]
+}
+
+func (g *group) getFirst(regionIndex int32) *Operation {
+	return &g.operations[g.regions[regionIndex].start]
+}
+
+// listRegions returns the regions whose first operation is selected.
+func (g *group) listRegions(isSelected func(*Operation) bool) (regions []int32) {
+	for index := range int32(len(g.regions)) {
+		if isSelected(g.getFirst(index)) {
+			regions = append(regions, index)
+		}
+	}
+	return regions
+}
+
+// groupBy divides elements into those with equal keys, in order of first appearance.
+func groupBy[T any, K comparable](elements []T, getKey func(T) K) (groups [][]T) {
+	indexes := map[K]int{}
+	for _, element := range elements {
+		key := getKey(element)
+		if _, isKnown := indexes[key]; !isKnown {
+			indexes[key], groups = len(groups), append(groups, nil)
+		}
+		groups[indexes[key]] = append(groups[indexes[key]], element)
+	}
+	return groups
+}
+
+// coverFields covers the fields of each key with the region of the whole key.
+func (o *Orderer) coverFields() {
+	g := &o.group
+	if len(g.regions) == 1 {
+		return
+	}
+	fields := map[uint64][]int32{}
+	for _, index := range g.listRegions(func(first *Operation) bool { return first.Field != 0 && !first.hasFlag(flagWide) }) {
+		fields[g.getFirst(index).Key] = append(fields[g.getFirst(index).Key], index)
+	}
+	for index := range int32(len(g.regions)) {
+		if first := g.getFirst(index); first.Field == 0 && g.addCover([]int32{index}, fields[first.Key], false) != nil {
+			g.sides[len(g.sides)-2].isCertain, g.sides[len(g.sides)-1].isCertain = true, true
+		}
+	}
+}
+
+// target is a region with its footprint.
+type target struct {
+	protocol.Operation
+	region int32
+}
+
+// coverFootprints adds the covers of wide footprints, and of rows that may have several keys.
+func (o *Orderer) coverFootprints() {
+	g := &o.group
+	var targets []*target
+	var others []int32
+	hasDerivedState := o.context.getAddress(&g.operations[0]).HasDerivedState
+	if !hasDerivedState && len(g.listRegions(func(first *Operation) bool { return first.hasFlag(flagWide) })) == 0 {
+		return
+	}
+	var global []int32
+	isWritten := map[uint64]bool{} // by Key
+	for index := range int32(len(g.regions)) {
+		isWritten[g.getFirst(index).Key] = isWritten[g.getFirst(index).Key] || g.regions[index].hasMutation
+	}
+	for index := range int32(len(g.regions)) {
+		footprint := o.context.GetFootprint(o.context.getLabel(g.getFirst(index)))
+		if hasDerivedState && isPath(&footprint) && !footprint.IsWide() && !isWritten[g.getFirst(index).Key] { // it may list or select the paths below
+			footprint.Key, _, _ = bytes.Cut(footprint.Key, []byte("?"))
+			footprint.Extent, footprint.Field = protocol.ExtentSubtree, nil
+		}
+		if footprint.Extent == protocol.ExtentComponent || g.getFirst(index).hasFlag(flagOpaque) {
+			global = append(global, index)
+		} else {
+			targets, others = append(targets, &target{footprint, index}), append(others, index)
+		}
+	}
+	for _, index := range global {
+		if added := g.addCover([]int32{index}, others, false); added != nil {
+			added.isCertain = true
+		}
+		others = append(others, index)
+	}
+	for _, namespace := range groupBy(targets, func(current *target) string { return string(current.Namespace) }) {
+		g.coverNamespace(namespace)
+	}
+}
+
+func isPath(footprint *protocol.Operation) bool { return bytes.HasPrefix(footprint.Key, []byte("/")) }
+
+// class is a footprint, the regions that it stands for, and the targets that may overlap it.
+type class struct {
+	footprint  *protocol.Operation
+	regions    []int32
+	candidates []*target
+	// cost is the number of operations of the candidates.
+	cost int
+}
+
+// The covers of a namespace may hold each operation coversPerOperation times, and minCoverBudget
+// operations besides. The footprints that do not fit are widened to the namespace, never dropped.
+const coversPerOperation, minCoverBudget = 16, 1 << 18
+
+func (g *group) coverNamespace(targets []*target) {
+	classes, operationCount := g.listClasses(targets)
+	slices.SortStableFunc(classes, func(first, second class) int { return cmp.Compare(first.cost, second.cost) })
+	budget := coversPerOperation*operationCount + minCoverBudget
+	for len(classes) > 0 && classes[0].cost <= budget {
+		if added := g.coverClass(classes[0]); added != nil {
+			added.isCertain = classes[0].footprint.IsWide() && len(classes[0].footprint.Constraints) == 0 && g.getFirst(classes[0].regions[0]).hasFlag(flagWide)
+		}
+		budget, classes = budget-classes[0].cost, classes[1:]
+	}
+	byField := groupBy(classes, func(current class) string { return string(current.footprint.Field) })
+	if len(byField) > coversPerOperation {
+		byField = [][]class{classes}
+	}
+	for _, merged := range byField {
+		widened := class{footprint: &protocol.Operation{Namespace: targets[0].Namespace, Field: merged[0].footprint.Field}, candidates: targets}
+		for _, current := range merged {
+			if widened.regions = append(widened.regions, current.regions...); !bytes.Equal(current.footprint.Field, widened.footprint.Field) {
+				widened.footprint.Field = nil
+			}
+		}
+		g.coverClass(widened)
+	}
+}
+
+func (g *group) coverClass(current class) *side {
+	var overlapping []int32
+	for _, candidate := range current.candidates {
+		if protocol.MayOverlap(current.footprint, &candidate.Operation) {
+			overlapping = append(overlapping, candidate.region)
+		}
+	}
+	isListing := len(current.regions) == 1 && current.footprint.Extent == protocol.ExtentSubtree && !g.getFirst(current.regions[0]).hasFlag(flagWide)
+	return g.addCover(current.regions, overlapping, isListing)
+}
+
+// listClasses sorts the targets of a namespace so that the candidates of each class follow it, which finds each overlap once.
+func (g *group) listClasses(targets []*target) (classes []class, operationCount int) {
+	costs := map[string]int{} // by KeyColumns
+	for _, current := range targets {
+		costs[current.KeyColumns] += len(g.getOperations(&g.regions[current.region]))
+	}
+	isNamespace := func(current *target) bool { return len(current.Key) == 0 && current.Extent == protocol.ExtentKey }
+	compareBools := func(first, second bool) int {
+		return cmp.Compare(map[bool]int{true: 1}[second], map[bool]int{true: 1}[first])
+	}
+	slices.SortStableFunc(targets, func(first, second *target) int {
+		if first.KeyColumns != second.KeyColumns || isNamespace(first) != isNamespace(second) {
+			return cmp.Or(compareBools(isNamespace(first), isNamespace(second)),
+				cmp.Compare(costs[first.KeyColumns], costs[second.KeyColumns]), cmp.Compare(first.KeyColumns, second.KeyColumns))
+		}
+		if order := bytes.Compare(first.Key, second.Key); order != 0 {
+			return order
+		}
+		return compareBools(first.IsWide(), second.IsWide())
+	})
+	totals := make([]int, len(targets)+1)
+	for position, current := range targets {
+		totals[position+1] = totals[position] + len(g.getOperations(&g.regions[current.region]))
+	}
+	addClass := func(footprint *protocol.Operation, regions []int32, start, end int) {
+		if start < end {
+			classes = append(classes, class{footprint, regions, targets[start:end], totals[end] - totals[start]})
+		}
+	}
+	for start, end := 0, 0; start < len(targets); start = end {
+		if end++; isNamespace(targets[start]) {
+			addClass(&targets[start].Operation, []int32{targets[start].region}, end, len(targets))
+			continue
+		}
+		for end < len(targets) && targets[end].KeyColumns == targets[start].KeyColumns {
+			end++
+		}
+		for position := start; position < end; position++ {
+			if current := targets[position]; current.IsWide() {
+				count := sort.Search(end-position-1, func(offset int) bool { return isPastEnd(current, targets[position+1+offset].Key) })
+				addClass(&current.Operation, []int32{current.region}, position+1, position+1+count)
+			}
+		}
+		// Keys of different columns may name the same row.
+		for _, field := range groupBy(targets[start:end], func(current *target) string { return string(current.Field) }) {
+			regions := make([]int32, len(field))
+			for position, current := range field {
+				regions[position] = current.region
+			}
+			addClass(&protocol.Operation{Namespace: field[0].Namespace, Field: field[0].Field}, regions, end, len(targets))
+		}
+	}
+	return classes, totals[len(targets)]
+}
+
+// isPastEnd reports whether key, which is not less than wide.Key, is greater than every key of wide.
+func isPastEnd(wide *target, key []byte) bool {
+	if wide.Extent == protocol.ExtentRange {
+		return len(wide.KeyEnd) > 0 && bytes.Compare(key, wide.KeyEnd) >= 0
+	}
+	return !bytes.HasPrefix(key, wide.Key)
+}
+
+// coverDerivedRegions makes every mutation of the component a possible write of the regions that
+// changed without one, and of those that may be a view: no write touches their table or collection.
+func (o *Orderer) coverDerivedRegions(changed []int32) {
+	g := &o.group
+	type family struct{ namespace, parent string }
+	families, isWritten := make([]family, len(g.regions)), map[family]bool{}
+	for index := range g.regions {
+		footprint := o.context.GetFootprint(o.context.getLabel(g.getFirst(int32(index))))
+		if families[index].namespace = string(footprint.Namespace); isPath(&footprint) {
+			families[index].parent = path.Dir(string(footprint.Key))
+		}
+		isWritten[families[index]] = isWritten[families[index]] || g.regions[index].hasMutation
+	}
+	var derived, written []int32
+	for index := range int32(len(g.regions)) {
+		current := &g.regions[index]
+		isLock := families[index].namespace == protocol.LockNamespace || bytes.HasPrefix([]byte(families[index].namespace), []byte(protocol.LockNamespace+":"))
+		if isLock || g.getFirst(index).hasFlag(flagDescendants) || families[index].namespace == protocol.ChannelNamespace {
+			continue
+		}
+		if _, hasChanged := slices.BinarySearch(changed, index); hasChanged || !isWritten[families[index]] && !g.hasDirectCover(current) {
+			derived, current.acceptsIndirect = append(derived, index), true
+		}
+		if current.hasMutation {
+			written = append(written, index)
+		}
+	}
+	g.addCover(derived, written, true)
+}
+
+// hasDirectCover reports whether a decoded mutation of another region says that it may write this one.
+func (g *group) hasDirectCover(current *region) bool {
+	return slices.ContainsFunc(current.sides, func(sideIndex int32) bool {
+		mutations := g.sides[sideIndex^1].mutations.direct.indexes
+		return len(mutations) > 0 && !g.operations[mutations[0]].hasFlag(flagOpaque)
+	})
+}

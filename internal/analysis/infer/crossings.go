@@ -1,0 +1,112 @@
+package infer
+
+import "slices"
+
+// A crossing orders two sets of operations, each of which conflicts with the whole other set. A
+// linearization divides them into alternating blocks, and edges between adjacent blocks imply the rest.
+
+// maxDirectCount is the size of a block up to which each operation of the next block gets its own edges
+// from it. Past that they follow the first of their block, which keeps the number of edges linear.
+const maxDirectCount = 8
+
+type crossing struct {
+	// previous and current hold the last operation of each actor in the last two blocks.
+	previous, current []int32
+	// first is the first operation of the current block, and side the set that it is from.
+	first, side int32
+}
+
+// crossingEmitter emits the edges of all covers of a group.
+type crossingEmitter struct {
+	*Orderer
+	// lastEdges has the latest edge from one process to another.
+	lastEdges map[[2]uint32]crossingEdge
+}
+
+type crossingEdge struct {
+	from, to   *Operation
+	confidence Confidence
+}
+
+// emitCrossings emits the edges between regions. A cover has two crossings: the mutations of its
+// first side with all of its second, and the reads of its first side with the mutations of its second.
+func (o *Orderer) emitCrossings(order []int32) {
+	g := &o.group
+	if len(g.sides) == 0 {
+		return
+	}
+	emitter, crossings := crossingEmitter{o, map[[2]uint32]crossingEdge{}}, make([]crossing, len(g.sides))
+	for _, index := range order {
+		isMutation := g.operations[index].IsMutation()
+		for _, sideIndex := range g.regions[g.entries[index].region].sides {
+			ofMutations, ofReads := &crossings[sideIndex&^1], &crossings[sideIndex|1]
+			switch isFirstSide := sideIndex&1 == 0; {
+			case isFirstSide && !isMutation:
+				emitter.addOperation(ofReads, 0, index)
+			case isFirstSide && !g.sides[sideIndex].isPassive:
+				emitter.addOperation(ofMutations, 0, index)
+			case !isFirstSide:
+				if g.sides[sideIndex^1].hasMutation {
+					emitter.addOperation(ofMutations, 1, index)
+				}
+				if isMutation {
+					emitter.addOperation(ofReads, 1, index)
+				}
+			}
+		}
+	}
+}
+
+func (e *crossingEmitter) addOperation(target *crossing, side, index int32) {
+	operations := e.group.operations
+	operation := &operations[index]
+	if side != target.side || len(target.current) == 0 {
+		target.previous, target.current, target.first, target.side = target.current, target.previous[:0], index, side
+	}
+	position := slices.IndexFunc(target.current[max(len(target.current)-maxWindowSize, 0):], func(other int32) bool {
+		return isInProgramOrder(&operations[other], operation) || operations[other].Node == operation.Node
+	})
+	if position >= 0 { // the earlier operation of the actor has the edges
+		target.current[max(len(target.current)-maxWindowSize, 0)+position] = index
+		return
+	}
+	if target.current = append(target.current, index); len(target.previous) > maxDirectCount && len(target.current) > maxDirectCount {
+		e.addCrossingEdge(&operations[target.first], operation, RuleTiming)
+		return
+	}
+	for _, other := range target.previous {
+		e.addCrossingEdge(&operations[other], operation, selectRule(&operations[other], operation))
+	}
+}
+
+func (e *crossingEmitter) addCrossingEdge(from, to *Operation, rule Rule) {
+	if isInProgramOrder(from, to) {
+		return
+	}
+	graded := gradeByTime(rule, from, to)
+	switch {
+	case from.hasFlag(flagStoreRevision) && to.hasFlag(flagStoreRevision):
+		if getRevisionRank(from) > getRevisionRank(to) {
+			return
+		} else if getRevisionRank(from) < getRevisionRank(to) && !from.hasFlag(flagMayBeStale) {
+			graded = grade{RuleRevision, Proven, BasisRevision, to.Revision}
+		}
+	case rule == RuleTiming || from.hasFlag(flagOpaque) || to.hasFlag(flagOpaque):
+		if graded.rule = RuleTiming; graded.basis == BasisEstimate {
+			graded.rule = RuleOverlap
+		}
+	}
+	pair := [2]uint32{from.Process, to.Process}
+	isOrSame := func(first, second *Operation) bool {
+		return isInProgramOrder(first, second) || isSameRequest(first, second)
+	}
+	if last, isKnown := e.lastEdges[pair]; isKnown && last.confidence >= graded.confidence && isOrSame(from, last.from) && isOrSame(last.to, to) {
+		return
+	}
+	e.lastEdges[pair] = crossingEdge{from, to, graded.confidence}
+	labeled := to
+	if to.hasFlag(flagWide) && !from.hasFlag(flagWide) || to.Field == 0 && from.Key == to.Key {
+		labeled = from
+	}
+	e.addLabeledEdge(from, to, labeled, graded)
+}

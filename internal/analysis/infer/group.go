@@ -1,0 +1,239 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/base/spill"
+)
+
+// region holds the operations of a group that have one footprint.
+type region struct {
+	// start and end delimit its operations in group.operations.
+	start, end int32
+	// sides are the sides of covers to which the region belongs.
+	sides []int32
+	// acceptsIndirect means that the region's value changed without a write that says so.
+	acceptsIndirect bool
+	hasMutation     bool
+	summary
+	progress
+}
+
+// group is the set of operations that one search orders.
+type group struct {
+	// operations are by region, and by Start within one. entries is indexed likewise.
+	operations []Operation
+	entries    []entry
+	// byStart lists the operations by Start. It is empty if there is one region.
+	byStart []int32
+	regions []region
+	// sides holds the two sides of each cover, at an even index and the next.
+	sides []side
+	// estimates replaces Operation.estimateEffect, unless it is empty.
+	estimates []int64
+
+	// While isHoldingEdges, Orderer.edges is not emitted and edgeKeys has the Key of each edge.
+	isHoldingEdges bool
+	edgeKeys       []uint64
+
+	// capacity is the size of the largest group since the buffers were freed.
+	capacity                   int
+	entryBuffer                spill.Buffer[entry]
+	byStartBuffer, indexBuffer spill.Buffer[int32]
+}
+
+func (g *group) freeBuffers() {
+	spill.FreeBuffers(&g.entryBuffer, &g.byStartBuffer, &g.indexBuffer)
+	*g = group{}
+}
+
+func (g *group) getOperations(current *region) []Operation {
+	return g.operations[current.start:current.end]
+}
+
+// getIndex returns the operation that has the given rank by Start.
+func (g *group) getIndex(rank int) int32 {
+	if len(g.byStart) == 0 {
+		return int32(rank)
+	}
+	return g.byStart[rank]
+}
+
+// OrderKey orders the operations of one key of a component that needs no OrderComponent. It reorders the slice.
+func (o *Orderer) OrderKey(operations []Operation) {
+	o.divideGroup(operations)
+	o.coverFields()
+	o.orderRegions()
+}
+
+// OrderComponent orders all operations of a component in one search. It reorders the slice.
+func (o *Orderer) OrderComponent(operations []Operation) {
+	o.divideGroup(operations)
+	o.coverFields()
+	o.coverFootprints()
+	stale, derived := o.reviewChanges()
+	for index := 0; len(stale) > 0 && index < len(operations); index++ {
+		if operation := &operations[index]; slices.Contains(stale, o.context.getAddress(operation)) {
+			operation.markStale()
+		}
+	}
+	if o.context.getAddress(&operations[0]).HasDerivedState {
+		o.coverDerivedRegions(derived)
+	}
+	o.orderRegions()
+}
+
+// divideGroup makes operations the current group, and sorts it into regions.
+func (o *Orderer) divideGroup(operations []Operation) {
+	o.setGroup(operations)
+	g := &o.group
+	g.operations, g.entries, g.capacity = operations, g.entryBuffer.Resize(len(operations)), max(g.capacity, len(operations))
+	g.byStart, g.sides, g.estimates = nil, g.sides[:0], g.estimates[:0]
+	g.regions = append(g.regions[:0], region{end: int32(len(operations))})
+	for index := range operations {
+		if operations[index].Key != operations[0].Key || operations[index].Field != operations[0].Field {
+			g.sortIntoRegions()
+			return
+		}
+	}
+}
+
+// sortIntoRegions is a stable counting sort in place.
+func (g *group) sortIntoRegions() {
+	indexes := map[uint64]int32{}
+	g.regions, g.byStart = g.regions[:0], g.byStartBuffer.Resize(len(g.operations))
+	for rank := range g.operations {
+		hash := g.operations[rank].Key + g.operations[rank].Field
+		index, isKnown := indexes[hash]
+		if !isKnown {
+			index, indexes[hash], g.regions = int32(len(g.regions)), int32(len(g.regions)), append(g.regions, region{})
+		}
+		g.byStart[rank] = index
+		g.regions[index].end++
+		g.regions[index].hasMutation = g.regions[index].hasMutation || g.operations[rank].IsMutation()
+	}
+	total := int32(0)
+	for index := range g.regions {
+		current := &g.regions[index]
+		current.start, current.end, total = total, total, total+current.end
+	}
+	for rank, index := range g.byStart {
+		g.byStart[rank] = g.regions[index].end
+		g.regions[index].end++
+	}
+	targets := g.indexBuffer.Resize(len(g.operations))
+	copy(targets, g.byStart)
+	for index := range int32(len(targets)) {
+		for target := targets[index]; target != index; target = targets[index] {
+			g.operations[index], g.operations[target] = g.operations[target], g.operations[index]
+			targets[index], targets[target] = targets[target], target
+		}
+	}
+}
+
+// selectRegion makes the rules for one footprint work on the region at index.
+func (o *Orderer) selectRegion(index int) {
+	current := &o.group.regions[index]
+	o.operations, o.history.entries, o.history.region = o.group.getOperations(current), o.group.entries[current.start:current.end], current
+}
+
+func (o *Orderer) orderRegions() {
+	g := &o.group
+	if len(g.sides) > 0 {
+		o.edges, g.isHoldingEdges = o.EmitEdges(o.edges)[:0], true
+		defer o.releaseEdges()
+	}
+	for index := range g.regions {
+		o.analyzeRegion(index)
+	}
+	if len(g.regions) == 1 && g.regions[0].hasRevisions {
+		return
+	}
+	o.estimateByRevision()
+	order := o.findLinearization()
+	if len(g.regions) == 1 {
+		o.emitLinearization(order)
+		return
+	}
+	o.emitCrossings(order)
+	regionOrders, sizes := g.indexBuffer.Resize(len(g.operations)), make([]int32, len(g.regions))
+	for _, index := range order {
+		regionIndex := g.entries[index].region
+		start := g.regions[regionIndex].start
+		regionOrders[start+sizes[regionIndex]] = index - start
+		sizes[regionIndex]++
+	}
+	for index, size := range sizes {
+		// OrderOpaque orders the undecoded requests among themselves.
+		if o.selectRegion(index); !o.history.hasRevisions && !o.operations[0].hasFlag(flagOpaque|flagDescendants) {
+			o.emitLinearization(regionOrders[o.history.start:][:size])
+		}
+	}
+}
+
+// analyzeRegion fills in the entries of a region, and emits the edges that need no search.
+func (o *Orderer) analyzeRegion(regionIndex int) {
+	o.selectRegion(regionIndex)
+	if len(o.group.regions) > 1 {
+		o.kinds = 0
+		for index := range o.operations {
+			o.kinds |= 1 << o.operations[index].Kind
+		}
+	}
+	for index := 0; o.EmitToken != nil && index < len(o.operations); index++ {
+		if operation := &o.operations[index]; operation.IsMutation() && operation.Kind != protocol.KindPop {
+			o.emitValueToken(operation, operation.Installed, true)
+		}
+	}
+	o.resetHistory(int32(regionIndex))
+	const messageKinds = 1<<protocol.KindPush | 1<<protocol.KindPop | 1<<protocol.KindPublish | 1<<protocol.KindDeliver
+	switch {
+	case o.orderByRevision():
+	case o.operations[0].hasFlag(flagWide): // its operations need not touch the same keys, so values say nothing
+		o.history.initial = digestUnknown
+	default:
+		if o.kinds&messageKinds != 0 {
+			o.matchMessages()
+		}
+		o.findSources()
+	}
+}
+
+// releaseEdges ends isHoldingEdges. Of the edges between two requests it keeps the strongest
+// for each key, since the fields of a key and the footprints that cover it repeat one another.
+func (o *Orderer) releaseEdges() {
+	g, edges := &o.group, o.edges
+	type requestPair struct {
+		to, from, key uint64
+		index         int32
+	}
+	pairs := make([]requestPair, len(edges))
+	for index := range edges {
+		from, to := &edges[index].From, &edges[index].To
+		pairs[index] = requestPair{uint64(to.Process)<<32 | uint64(to.Request), uint64(from.Process)<<32 | uint64(from.Request), g.edgeKeys[index], int32(index)}
+	}
+	slices.SortFunc(pairs, func(first, second requestPair) int {
+		if first.to != second.to {
+			return cmp.Compare(first.to, second.to)
+		}
+		return cmp.Or(cmp.Compare(first.from, second.from), cmp.Compare(first.key, second.key), cmp.Compare(first.index, second.index))
+	})
+	kept := make([]Edge, 0, len(edges)/2)
+	for position, pair := range pairs {
+		previous := pairs[max(position-1, 0)]
+		if position == 0 || pair.to != previous.to || pair.from != previous.from || pair.key != previous.key {
+			kept = append(kept, edges[pair.index])
+		} else if last := &kept[len(kept)-1]; isStronger(&edges[pair.index], last) {
+			*last = edges[pair.index]
+		}
+	}
+	o.edges, g.isHoldingEdges, g.edgeKeys = o.EmitEdges(kept)[:0], false, nil
+}
+
+// isStronger prefers, at equal confidence, the later edge. That is the one of a field, or of a region rather than a cover.
+func isStronger(later, earlier *Edge) bool {
+	restsOnTime := func(edge *Edge) bool { return edge.Basis == BasisDisjoint || edge.Basis == BasisEstimate }
+	return later.Confidence > earlier.Confidence || later.Confidence == earlier.Confidence && (restsOnTime(earlier) || !restsOnTime(later))
+}

@@ -1,0 +1,127 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// mutationList finds the mutations that can lie between two operations.
+type mutationList struct {
+	// indirect has the possible effects of triggers and cascades, which count only for a region that has shown any.
+	direct, indirect intervalList
+}
+
+// intervalList holds operations by Start. prefixEnds[i] is the latest End among the first i+1.
+type intervalList struct {
+	indexes    []int32
+	prefixEnds []int64
+}
+
+// isSpeculative reports whether a mutation stands only for what a trigger or cascade might do.
+func (o *Operation) isSpeculative() bool { return o.hasFlag(flagIndirect) && o.hasFlag(flagUncertain) }
+
+func newMutationList(operations []Operation, indexes []int32) (list mutationList) {
+	slices.SortFunc(indexes, func(first, second int32) int { return compareStarts(&operations[first], &operations[second]) })
+	for _, index := range indexes {
+		intervals, end := &list.direct, min(operations[index].End, operations[index].Start+maxEffectDelay(&operations[index]))
+		if operations[index].isSpeculative() {
+			intervals = &list.indirect
+		}
+		if count := len(intervals.indexes); count > 0 {
+			end = max(end, intervals.prefixEnds[count-1])
+		}
+		intervals.indexes, intervals.prefixEnds = append(intervals.indexes, index), append(intervals.prefixEnds, end)
+	}
+	return list
+}
+
+func maxEffectDelay(operation *Operation) int64 {
+	if operation.End == NoEnd {
+		return lateEffectHorizon
+	}
+	return operation.End - operation.Start
+}
+
+// hasMutationBetween reports whether a mutation of the list that mayExplain accepts can have taken
+// effect after earlier, which is nil for the start of the recording, and before later.
+func (o *Orderer) hasMutationBetween(list *intervalList, earlier, later *Operation, mayExplain func(*Operation) bool) bool {
+	operations := o.group.operations
+	end := sort.Search(len(list.indexes), func(position int) bool { return operations[list.indexes[position]].Start > later.End+o.slack })
+	for position := end - 1; position >= 0 && (earlier == nil || list.prefixEnds[position]+o.slack >= earlier.Start); position-- {
+		mutation := &operations[list.indexes[position]]
+		if end-position > maxScanCount || mutation != later && !isBefore(later, mutation) && (earlier == nil || !isBefore(mutation, earlier)) && mayExplain(mutation) {
+			return true
+		}
+	}
+	return false
+}
+
+// getCoverValue returns what a mutation of another region, on the given side, may leave in the region of observer.
+func (g *group) getCoverValue(sideIndex int32, mutation, observer *Operation) Digest {
+	switch {
+	case g.sides[sideIndex^1].isPassive || mutation.isSpeculative():
+		return digestUnknown
+	case mutation.Field == observer.Field || mutation.Field == 0 && mutation.Installed == digestAbsent:
+		return mutation.Installed
+	case observer.Field == 0 && mutation.Installed != digestAbsent && mutation.Installed != digestUnknown:
+		return digestExists
+	default:
+		return digestUnknown
+	}
+}
+
+// isStatedBy reports whether the request of a mutation also writes the given region, and does not delete it afterwards.
+// That write then stands for all that the request does to the region.
+func (g *group) isStatedBy(current *region, mutation *Operation) bool {
+	operations := g.getOperations(current)
+	position := sort.Search(len(operations), func(position int) bool {
+		other := &operations[position]
+		return cmp.Or(cmp.Compare(other.Start, mutation.Start), cmp.Compare(other.Process, mutation.Process), cmp.Compare(other.Request, mutation.Request)) >= 0
+	})
+	for ; position < len(operations) && isSameRequest(&operations[position], mutation); position++ {
+		if own := &operations[position]; own.IsMutation() && !own.isSpeculative() && (own.Effect > mutation.Effect || mutation.Installed != digestAbsent) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCoverBetween reports whether a mutation of another region can have produced, after earlier, what observer found.
+func (o *Orderer) hasCoverBetween(current *region, earlier, observer *Operation) bool {
+	for _, sideIndex := range current.sides {
+		mutations := &o.group.sides[sideIndex^1].mutations
+		mayExplain := func(mutation *Operation) bool {
+			return matchDigests(o.group.getCoverValue(sideIndex^1, mutation, observer), observer.Observed) && !o.group.isStatedBy(current, mutation)
+		}
+		if o.hasMutationBetween(&mutations.direct, earlier, observer, mayExplain) ||
+			current.acceptsIndirect && o.hasMutationBetween(&mutations.indirect, earlier, observer, mayExplain) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCoverMutation reports whether a mutation of another region may change the current one.
+func (o *Orderer) hasCoverMutation() bool {
+	return slices.ContainsFunc(o.history.sides, func(sideIndex int32) bool {
+		mutations := &o.group.sides[sideIndex^1].mutations
+		return len(mutations.direct.indexes) > 0 || o.history.acceptsIndirect && len(mutations.indirect.indexes) > 0
+	})
+}
+
+// hasForeignWriter reports whether a request that does not write the current region itself may have stored a value in it.
+func (o *Orderer) hasForeignWriter() bool {
+	current := o.history.region
+	if !o.hasCoverMutation() {
+		return false
+	}
+	isForeign := func(index int32) bool {
+		mutation := &o.group.operations[index]
+		return mutation.Installed != digestAbsent && !o.group.isStatedBy(current, mutation)
+	}
+	return slices.ContainsFunc(current.sides, func(sideIndex int32) bool {
+		mutations := &o.group.sides[sideIndex^1].mutations
+		return slices.ContainsFunc(mutations.direct.indexes, isForeign) || current.acceptsIndirect && slices.ContainsFunc(mutations.indirect.indexes, isForeign)
+	})
+}

@@ -1,0 +1,274 @@
+package infer
+
+import (
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// This file says what taking one operation does to the state of its region.
+
+// register is the state of a region after the operations in search.order.
+type register struct {
+	state Digest
+	// hash identifies the set of taken operations, and the order of a queue's elements.
+	// coverHash does the same for the overlapping regions, and is set only in search.saved.
+	hash, coverHash uint64
+	// owner is the mutation that installed state, or a negative source constant.
+	owner int32
+	// awaitedCount is the number of operations that are not taken and whose source is owner.
+	awaitedCount int32
+	// pushedCount and poppedCount are the ends of a queue in progress.pushed.
+	pushedCount, poppedCount int32
+	// orderSize is the size of the order when state was installed or last observed.
+	orderSize int32
+	// firstPending is a position in progress.runEnds before which every mutation is taken.
+	firstPending int32
+	// isObserved is true once a read has found state.
+	isObserved bool
+}
+
+// progress is the part of a region that the search maintains.
+type progress struct {
+	register
+	pushed []Digest
+	// runEnds lists the mutations by the earliest End among each and its observers. It is empty if none has any.
+	runEnds []sortKey
+	// mark is a search.mark. replacedState is the state before the step that set it.
+	mark          uint32
+	replacedState Digest
+}
+
+// sideProgress is the part of a side that the search maintains.
+type sideProgress struct {
+	// taken holds the positions in the order of the side's mutations, by the constants below.
+	taken [3][]int32
+	hash  uint64
+	mark  uint32
+}
+
+const (
+	takenCertain = iota
+	takenUncertain
+	takenSpeculative
+)
+
+// applyMode says how closely an operation must fit the state.
+type applyMode uint8
+
+const (
+	modeExact applyMode = iota
+	// modeExcused accepts a stale read, and a value that something other than a write of the region produced.
+	modeExcused
+	modeForced
+)
+
+// mixBits is the finalizer of SplitMix64.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+func (o *Orderer) resetRegisters() {
+	g := &o.group
+	for index := range g.sides {
+		g.sides[index].sideProgress = sideProgress{}
+	}
+	runEnds := o.search.runEndBuffer.Resize(len(g.operations))[:0]
+	for index := range g.regions {
+		current := &g.regions[index]
+		current.progress = progress{register: register{state: current.initial, owner: sourceInitial, awaitedCount: current.initialObserverCount}}
+		if current.isQueue && !o.search.isFIFO {
+			current.state = digestUnknown
+		}
+		operations, entries, hasObservers := g.getOperations(current), g.entries[current.start:current.end], false
+		for position := range int32(len(entries)) {
+			if analysis := &entries[position]; operations[position].IsMutation() && !analysis.isExcluded {
+				runEnds, hasObservers = append(runEnds, sortKey{operations[analysis.earliestEnd].End, position}), hasObservers || analysis.observerCount > 0
+			}
+		}
+		if hasObservers {
+			sortNearlySorted(runEnds, operations)
+			current.runEnds, runEnds = runEnds, runEnds[len(runEnds):]
+		}
+		runEnds = runEnds[:0]
+	}
+}
+
+// applyUnit takes up to count further operations of a unit, and returns how many fit.
+func (o *Orderer) applyUnit(unitIndex, count int32, mode applyMode) int32 {
+	for offset, index := range o.search.sequence[o.search.units[unitIndex].next:][:count] {
+		if !o.applyOperation(index, mode) {
+			return int32(offset)
+		}
+	}
+	return count
+}
+
+// applyOperation takes the operation at index if it can have found the current state.
+func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
+	s, g := &o.search, &o.group
+	operation, analysis := &g.operations[index], &g.entries[index]
+	current := &g.regions[analysis.region]
+	if analysis.producer >= 0 && !g.entries[current.start+analysis.producer].isTaken && mode != modeForced {
+		return false
+	}
+	next := current.register
+	if len(current.sides) > 0 {
+		o.applyCovers(current, operation, &next)
+	}
+	isMatch, isReplaced := o.matchState(current, &next, operation, analysis), operation.IsMutation()
+	switch {
+	case isMatch:
+	case analysis.source == sourceUnknown && (mode != modeExact || !next.isObserved || o.hasTakenCover(current, operation, &next)),
+		analysis.hasRival && mode != modeExact && o.hasTakenCover(current, operation, &next):
+		isReplaced = true
+	case mode == modeExact || mode == modeExcused && !operation.hasFlag(flagMayBeStale):
+		return false
+	}
+	if isReplaced && mode != modeForced && (mode == modeExact || !current.mayBeStale) {
+		isLastObserver := next.awaitedCount <= 0 || next.awaitedCount == 1 && analysis.source == next.owner
+		if !isLastObserver || analysis.observerCount > 0 && o.isDeadEnd(current, &next, index-current.start) {
+			return false
+		}
+	}
+	s.saved, s.order, analysis.isTaken = append(s.saved, current.register), append(s.order, index), true
+	if next.hash += mixBits(uint64(index) + 1); isMatch || isReplaced {
+		o.updateState(current, &next, index, isReplaced)
+	}
+	current.register = next
+	for _, sideIndex := range current.sides {
+		s.saved[len(s.saved)-1].coverHash += g.sides[sideIndex^1].hash
+	}
+	for _, sideIndex := range current.sides {
+		own := &g.sides[sideIndex]
+		if own.hash += mixBits(uint64(index) + 1); operation.changesValue() && !own.isPassive {
+			taken := &own.taken[own.classifyMutation(operation)]
+			*taken = append(*taken, int32(len(s.order)-1))
+		}
+	}
+	return true
+}
+
+func (s *side) classifyMutation(mutation *Operation) int {
+	switch {
+	case mutation.isSpeculative():
+		return takenSpeculative
+	case s.isCertain && !mutation.hasFlag(flagUncertain):
+		return takenCertain
+	default:
+		return takenUncertain
+	}
+}
+
+func (o *Orderer) matchState(current *region, state *register, operation *Operation, analysis *entry) bool {
+	switch {
+	case analysis.source >= 0 || analysis.source == sourceInitial:
+		return analysis.source == state.owner
+	case analysis.source == sourceIgnored:
+		return true
+	case o.search.isFIFO && operation.Kind == protocol.KindPop:
+		return state.poppedCount < state.pushedCount && matchDigests(current.pushed[state.poppedCount], Digest(operation.Revision))
+	default:
+		return matchDigests(state.state, operation.Observed)
+	}
+}
+
+func (o *Orderer) updateState(current *region, next *register, index int32, isReplaced bool) {
+	operation, analysis, own := &o.group.operations[index], &o.group.entries[index], index-current.start
+	switch {
+	case analysis.source == sourceIgnored:
+		return
+	case operation.Kind == protocol.KindPop:
+		next.state, next.owner, next.poppedCount = getStateAfterPop(next.state), own, min(next.poppedCount+1, next.pushedCount)
+	case operation.Kind == protocol.KindPush:
+		next.hash += mixBits(uint64(operation.Revision) + uint64(next.pushedCount))
+		current.pushed = append(current.pushed[:next.pushedCount], Digest(operation.Revision))
+		next.state, next.owner, next.pushedCount = operation.Installed, own, next.pushedCount+1
+	case operation.IsMutation():
+		next.state, next.owner, next.awaitedCount, next.poppedCount, next.isObserved = operation.Installed, own, analysis.observerCount, next.pushedCount, false
+	case isReplaced:
+		next.state, next.owner, next.awaitedCount, next.isObserved = operation.Observed, sourceUnknown, 0, true
+	default:
+		if analysis.source == next.owner {
+			next.awaitedCount--
+		}
+		if !operation.Observed.isDefinite() {
+			return
+		}
+		next.state, next.isObserved = operation.Observed, true
+	}
+	next.orderSize = int32(len(o.search.order))
+}
+
+// isDeadEnd reports whether an observer of a mutation starts after another pending mutation, or an
+// observer of that, has ended. A mutation and its observers are contiguous in any linearization.
+func (o *Orderer) isDeadEnd(current *region, state *register, mutation int32) bool {
+	operations, entries := o.group.getOperations(current), o.group.entries[current.start:current.end]
+	for int(state.firstPending) < len(current.runEnds) && entries[current.runEnds[state.firstPending].index].isTaken {
+		state.firstPending++
+	}
+	latest := &operations[entries[mutation].latestStart]
+	for _, other := range current.runEnds[state.firstPending:] {
+		if other.time >= latest.Start {
+			break
+		}
+		if other.index != mutation && !entries[other.index].isTaken {
+			return o.search.relaxedSize == 0 || isBefore(&operations[entries[other.index].earliestEnd], latest)
+		}
+	}
+	return false
+}
+
+// applyCovers updates the state of a region for the certain mutations of overlapping ones since it was set.
+func (o *Orderer) applyCovers(current *region, observer *Operation, state *register) {
+	g := &o.group
+	for _, sideIndex := range current.sides {
+		if taken := g.sides[sideIndex^1].taken[takenCertain]; len(taken) > 0 && taken[len(taken)-1] >= state.orderSize {
+			state.orderSize = taken[len(taken)-1] + 1
+			mutation := &g.operations[o.search.order[state.orderSize-1]]
+			value := g.getCoverValue(sideIndex^1, mutation, observer)
+			// A request that states the value of a region has no other effect on it.
+			if state.owner < 0 || !isSameRequest(mutation, &g.operations[current.start+state.owner]) || !matchDigests(value, state.state) {
+				state.state, state.owner, state.awaitedCount, state.poppedCount, state.isObserved = value, sourceUnknown, 0, state.pushedCount, false
+			}
+		}
+	}
+}
+
+// hasTakenCover reports whether an uncertain mutation of an overlapping region, since the state was set, may have produced what observer found.
+func (o *Orderer) hasTakenCover(current *region, observer *Operation, state *register) bool {
+	g := &o.group
+	for _, sideIndex := range current.sides {
+		for kind, taken := range g.sides[sideIndex^1].taken {
+			for count, position := range slices.Backward(taken) {
+				if position < state.orderSize || kind == takenSpeculative && !current.acceptsIndirect {
+					break
+				}
+				if len(taken)-count > maxScanCount || matchDigests(g.getCoverValue(sideIndex^1, &g.operations[o.search.order[position]], observer), observer.Observed) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// undoOperations removes the last count operations from the order.
+func (o *Orderer) undoOperations(count int32) {
+	s, g := &o.search, &o.group
+	for range count {
+		index := s.order[len(s.order)-1]
+		operation, current := &g.operations[index], &g.regions[g.entries[index].region]
+		current.register, g.entries[index].isTaken = s.saved[len(s.saved)-1], false
+		current.coverHash, s.order, s.saved = 0, s.order[:len(s.order)-1], s.saved[:len(s.saved)-1]
+		for _, sideIndex := range current.sides {
+			own := &g.sides[sideIndex]
+			if own.hash -= mixBits(uint64(index) + 1); operation.changesValue() && !own.isPassive {
+				taken := &own.taken[own.classifyMutation(operation)]
+				*taken = (*taken)[:len(*taken)-1]
+			}
+		}
+	}
+}

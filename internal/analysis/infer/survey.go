@@ -1,0 +1,190 @@
+package infer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// maxReplicationLag is how long after a write a change at another address counts as its effect.
+const maxReplicationLag = int64(10 * time.Second)
+
+// Survey collects evidence about addresses from all keys, before any key is ordered. The methods
+// of Orderer that take one may run concurrently. They leave the Context unchanged until it is applied.
+type Survey struct {
+	context *Context
+	mutex   sync.Mutex
+	// changeCounts counts, by component, the changes of a value that none of its own writes explains.
+	// explainedCounts counts those that a write to another component explains, which explainers lists.
+	changeCounts, explainedCounts map[uint64]int
+	explainers                    map[[2]uint64]struct{}
+	contested                     map[uint64]struct{}
+	stale                         []*Address
+}
+
+// NewSurvey merges the components whose servers reported the same identity.
+func NewSurvey(context *Context) *Survey {
+	s := &Survey{
+		context: context, changeCounts: map[uint64]int{}, explainedCounts: map[uint64]int{},
+		explainers: map[[2]uint64]struct{}{}, contested: map[uint64]struct{}{},
+	}
+	for _, same := range groupBy(s.context.Addresses, func(address *Address) [2]string { return [2]string{address.Protocol, address.Server.ID} }) {
+		for _, address := range same {
+			if address.Protocol != "" && address.Server.ID != "" {
+				s.mergeComponents(same[0].ComponentID, address.ComponentID)
+			}
+		}
+	}
+	return s
+}
+
+func (s *Survey) mergeComponents(first, second uint64) {
+	for _, address := range s.context.Addresses {
+		if address.ComponentID == max(first, second) {
+			address.ComponentID = min(first, second)
+		}
+	}
+}
+
+// ListUndecided returns the addresses that may be a second address of another component.
+func (s *Survey) ListUndecided() map[*Address]bool {
+	undecided := map[*Address]bool{}
+	for _, same := range groupBy(s.context.Addresses, func(address *Address) string { return address.Protocol }) {
+		for _, address := range same {
+			if address.Protocol != "" && slices.ContainsFunc(same, func(other *Address) bool { return mayBeSameServer(address, other) }) {
+				undecided[address] = true
+			}
+		}
+	}
+	return undecided
+}
+
+// forEachForeignField visits each field of a key that several components have, with the writes of each value.
+func (o *Orderer) forEachForeignField(operations []Operation, visit func(indexes []int32, writes map[Digest][]*Operation)) {
+	getComponent := func(operation *Operation) uint64 { return o.context.getAddress(operation).ComponentID }
+	if !slices.ContainsFunc(operations, func(operation Operation) bool { return getComponent(&operation) != getComponent(&operations[0]) }) {
+		return
+	}
+	o.divideGroup(operations)
+	for _, current := range o.group.regions {
+		var indexes []int32
+		writes := map[Digest][]*Operation{}
+		for index := current.start; index < current.end; index++ {
+			if indexes = append(indexes, index); operations[index].changesValue() && operations[index].Kind != protocol.KindPop {
+				writes[operations[index].Installed] = append(writes[operations[index].Installed], &operations[index])
+			}
+		}
+		visit(indexes, writes)
+	}
+}
+
+// findForeignWrite returns the latest of writes that observer may have seen through another address of its server, or nil.
+func (o *Orderer) findForeignWrite(writes []*Operation, observer *Operation) *Operation {
+	end := sort.Search(len(writes), func(position int) bool { return writes[position].Start > observer.End+o.slack })
+	for _, write := range slices.Backward(writes[max(end-maxScanCount, 0):end]) {
+		if !isBefore(observer, write) && mayBeSameServer(o.context.getAddress(write), o.context.getAddress(observer)) {
+			return write
+		}
+	}
+	return nil
+}
+
+// CompareAddresses takes the operations of one key at all addresses of a protocol. It counts the
+// changes at one address that only writes to another explain.
+func (o *Orderer) CompareAddresses(operations []Operation, survey *Survey) {
+	o.forEachForeignField(operations, func(indexes []int32, writes map[Digest][]*Operation) {
+		for _, own := range groupBy(indexes, func(index int32) uint64 { return o.context.getAddress(&operations[index]).ComponentID }) {
+			component := o.context.getAddress(&operations[own[0]]).ComponentID
+			for earlier, observer := range o.listChanges(operations, own) {
+				if !observer.Observed.isContent() {
+					continue
+				}
+				write := o.findForeignWrite(writes[observer.Observed], observer)
+				survey.mutex.Lock()
+				if survey.changeCounts[component]++; write != nil && write.End+maxReplicationLag >= earlier.Start {
+					survey.explainedCounts[component]++
+					survey.explainers[[2]uint64{component, o.context.getAddress(write).ComponentID}] = struct{}{}
+				}
+				survey.mutex.Unlock()
+			}
+		}
+	})
+}
+
+// MergeAddresses makes one component of those whose writes explain most of each other's unexplained changes.
+func (s *Survey) MergeAddresses() {
+	members := map[uint64]*Address{}
+	for _, address := range s.context.Addresses {
+		members[address.ComponentID] = address
+	}
+	for _, pair := range slices.SortedFunc(maps.Keys(s.explainers), func(first, second [2]uint64) int {
+		return cmp.Or(cmp.Compare(first[0], second[0]), cmp.Compare(first[1], second[1]))
+	}) {
+		if 2*s.explainedCounts[pair[0]] > s.changeCounts[pair[0]] {
+			s.mergeComponents(members[pair[0]].ComponentID, members[pair[1]].ComponentID)
+		}
+	}
+}
+
+// ContestValues is CompareAddresses for the components that stay separate. It notes each value that a
+// write to another one may explain, and emits a guess where no write to the reader's own can.
+func (o *Orderer) ContestValues(operations []Operation, survey *Survey) {
+	o.forEachForeignField(operations, func(indexes []int32, writes map[Digest][]*Operation) {
+		isWritten, isLinked := map[uint64]bool{}, map[[2]uint64]bool{}
+		for _, index := range indexes {
+			if write := operations[index]; write.IsMutation() {
+				write.Observed = write.Installed
+				isWritten[o.context.hashObservation(&write)] = true
+			}
+		}
+		var contested []uint64
+		for _, index := range indexes {
+			observer := &operations[index]
+			if !observer.Observed.isDefinite() {
+				continue
+			}
+			hash, write := o.context.hashObservation(observer), o.findForeignWrite(writes[observer.Observed], observer)
+			if write != nil || o.findForeignWrite(writes[digestUnknown], observer) != nil {
+				contested = append(contested, hash)
+			}
+			if link := [2]uint64{hash, uint64(observer.Process)}; write != nil && observer.Observed.isContent() && !isWritten[hash] && !isLinked[link] {
+				isLinked[link] = true
+				o.addEdge(write, observer, grade{selectRule(write, observer), Guess, BasisOtherAddress, 0})
+			}
+		}
+		survey.mutex.Lock()
+		defer survey.mutex.Unlock()
+		for _, hash := range contested {
+			survey.contested[hash] = struct{}{}
+		}
+	})
+}
+
+// FindStaleReads takes the operations of one key of a component, and notes the addresses that served an overwritten value.
+func (o *Orderer) FindStaleReads(operations []Operation, survey *Survey) {
+	o.divideGroup(operations)
+	o.coverFields()
+	if stale, _ := o.reviewChanges(); len(stale) > 0 {
+		survey.mutex.Lock()
+		defer survey.mutex.Unlock()
+		survey.stale = append(survey.stale, stale...)
+	}
+}
+
+// Apply makes the rules follow the findings. An address of a component that accepted no write, while another did, may be a replica.
+func (s *Survey) Apply() {
+	hasWrites := map[uint64]bool{}
+	for _, address := range s.context.Addresses {
+		hasWrites[address.ComponentID] = hasWrites[address.ComponentID] || address.HasWrites
+	}
+	s.context.contested, s.context.hasDoubts = s.contested, len(s.contested) > 0
+	for _, address := range s.context.Addresses {
+		address.mayBeStale = address.Server.IsReplica || !address.HasWrites && hasWrites[address.ComponentID] && address.Protocol != "" || slices.Contains(s.stale, address)
+		s.context.hasDoubts = s.context.hasDoubts || address.mayBeStale
+	}
+}
