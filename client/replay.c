@@ -221,6 +221,9 @@ static void run_commands(struct replay_thread *thread) {
       stub_area = (char *)arguments[2];
       features = arguments[3];
       break;
+    case COMMAND_CLEAR_BITS:
+      *(uint32_t *)arguments[0] &= ~arguments[1];
+      break;
     case COMMAND_HOOK:
       hook_library((char *)arguments[0], arguments[1]);
       break;

@@ -193,6 +193,12 @@ func (f *replayFlags) runWithReports(ctx context.Context, command *cobra.Command
 		defer func() { err = errors.Join(err, trace.Flush(), file.Close()) }()
 		options.Observe = trace.WriteEvent
 	}
+	if warning := replay.CheckProcessor(processes, options.Selected); warning != nil && len(f.workerAddresses) == 0 {
+		_ = progress.Suspend(func() error { // a failure to warn does not prevent the replay
+			_, err := fmt.Fprintf(command.ErrOrStderr(), "reprise: %s\n", display.Escape(warning.Error()))
+			return err
+		})
+	}
 	if f.live.standIn != nil {
 		return f.live.runSession(ctx, *options, &f.formatter)
 	}

@@ -73,6 +73,8 @@ func (p *process) findTrailingGap() event.Gap {
 func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if gap, isGap := event.FindGap(e, p.fedCount); isGap && !event.IsGapApproximated(e) {
 		return p.haltAtGap(gap), nil
+	} else if isGap {
+		p.passGap(gap)
 	}
 	switch e.Kind {
 	case event.KindStart:

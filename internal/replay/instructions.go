@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -13,55 +12,9 @@ import (
 	"reprise/internal/replay/shm"
 )
 
-// NewEmulation returns how host presents the processor that recorded script, or nil if it need
-// not. A nil host is this machine's processor.
-func NewEmulation(script *event.Script, host processor.Identity) (*processor.Emulation, error) {
-	recorded, err := processor.Decode(script.Processor)
-	if err != nil {
-		return nil, fmt.Errorf("script %s: %w", script.Name, err)
-	}
-	if host == nil {
-		host = processor.GetHost()
-	}
-	if len(recorded) == 0 || slices.Equal(recorded, host) && slices.Equal(host, processor.GetHost()) {
-		return nil, nil //nolint:nilnil // no emulation is a valid result
-	}
-	return processor.NewEmulation(recorded, host), nil
-}
-
-// prepareEmulations gives each selected process the emulation of its script's processor.
-func (s *Session) prepareEmulations() (err error) {
-	emulations := map[string]*processor.Emulation{}
-	for _, index := range s.options.Selected {
-		p := s.processes[index]
-		var isKnown bool
-		if p.emulation, isKnown = emulations[p.summary.Script.Processor]; !isKnown {
-			if p.emulation, err = NewEmulation(p.summary.Script, s.options.Processor); err != nil {
-				return err
-			}
-			emulations[p.summary.Script.Processor] = p.emulation
-		}
-	}
-	return nil
-}
-
-// startEmulation makes a program that is about to start see the recorded processor.
-func (p *process) startEmulation(image *event.Event) {
-	if p.emulation == nil {
-		return
-	}
-	table, _ := binary.Append(nil, binary.LittleEndian, processor.NewTable(p.emulation.Identity)) // the type has a fixed size
-	p.channel.Send(shm.CommandWrite, table, shm.ProcessorAddress)
-	// The patched sites suffice without this, except for code that is generated at run time, as by Java.
-	if !p.session.options.AvoidsCPUIDFaults {
-		const setCPUID = 0x1012
-		p.channel.SendSystemCall(unix.SYS_ARCH_PRCTL, setCPUID, 0)
-		p.checks.push(check{kind: checkReply, event: image})
-	}
-}
-
 // patchSites repeats what the shim did to the mapping of e, and adds the identity sites if the processor is emulated.
 func (p *process) patchSites(e *event.Event, address, length, protection, offset uint64) error {
+	p.passUnscannedCode(e)
 	var patchedPage uint64
 	protectPage := func(protection uint64) {
 		if patchedPage != 0 {

@@ -73,7 +73,8 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 		return err
 	}
 	child.table = p.table.Fork(child.index, child.summary.PID)
-	child.memory, child.wasPreempted = p.memory, p.wasPreempted
+	child.memory = p.memory
+	child.inheritGaps(p, entry)
 	if p.editor != nil {
 		child.editor = p.editor.Fork(child.summary.PID)
 	}
@@ -128,7 +129,7 @@ func (p *process) feedExec(owner *thread, exit *event.Event) (isFed bool, err er
 	}
 	p.checks.push(check{kind: checkRecorded, thread: owner, event: exit})
 	p.resetThreads()
-	p.isLoading, p.memory = true, addressSpace{}
+	p.isLoading, p.memory, p.passedGaps = true, addressSpace{}, nil
 	return true, p.session.sandbox.StartProcess(p.channel)
 }
 

@@ -27,6 +27,7 @@ func roundUpToPage(size uint64) uint64 { return (size + pageSize - 1) &^ (pageSi
 // addressSpace is what replay must remember of a process's memory layout.
 type addressSpace struct {
 	features             event.Features // of the shim that recorded the program
+	glibcFeatures        uint64         // the address of what withholdFeatures has yet to change, or 0
 	programBreak         uint64
 	stackStart, stackEnd uint64 // of the first thread
 	scratchSize          uint64 // the used part of the area at channel.ScratchAddress
@@ -108,6 +109,9 @@ func (p *process) mapMemory(call, e *event.Event) error {
 		return err
 	}
 	// Only the dynamic loader passes MAP_DENYWRITE.
+	if flags&unix.MAP_DENYWRITE != 0 {
+		p.withholdFeatures()
+	}
 	if offset == 0 && flags&unix.MAP_DENYWRITE != 0 && p.memory.features.IsHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) {
 		p.channel.Send(shm.CommandHook, nil, address, length)
 	}
@@ -139,7 +143,9 @@ func (p *process) startImage(image *event.Event) error {
 	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite, unix.MAP_FIXED_NOREPLACE)
 	p.memory.stackStart, p.memory.stackEnd = stackEnd-stackSize, stackEnd
 	p.channel.Send(shm.CommandWrite, content, stackPointer)
-	p.startEmulation(image)
+	if err := p.startEmulation(image); err != nil {
+		return err
+	}
 	p.channel.Send(shm.CommandStart, nil, entry, stackPointer, stubArea, uint64(p.memory.features))
 	p.memory.programBreak, p.isLoading, p.needsResume = programBreak, false, true
 	return nil

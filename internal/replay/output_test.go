@@ -103,7 +103,7 @@ func TestPassedStreamIsReported(t *testing.T) {
 	}
 }
 
-func TestLargeSharedMemoryThatAffectsCallDiverges(t *testing.T) {
+func TestLargeSharedMemoryThatAffectsCallHaltsAtItsGap(t *testing.T) {
 	log, _ := shimtest.Record(t, python, "-c", `
 import mmap, os
 memory = mmap.mmap(-1, 1 << 20)
@@ -112,5 +112,7 @@ if not os.fork():
     os._exit(0)
 os.wait()
 print(memory[:5])`)
-	startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusDiverged)
+	if divergence := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap).Divergence; !strings.Contains(divergence.Gap.Detail, "shared writable memory") {
+		t.Errorf("the gap is %+v, expected that of the shared memory", divergence.Gap)
+	}
 }

@@ -15,7 +15,7 @@ import (
 // A preemption after a step has no position, so replay can only approximate it: from that
 // step the thread runs for a fraction of the CPU time after which it was preempted, or to its
 // next step or call. That is exact if the other threads did not touch what it was computing,
-// and any other outcome is caught as a divergence.
+// and any other outcome halts the replay.
 const preemptionDelay = 20 * time.Millisecond
 
 // feedPreemption runs the owner to the point at which it was preempted, or to its next call
@@ -50,7 +50,6 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 		p.setStepLimit(noStepLimit)
 		p.setPreemptionTimer(e, 0)
 	}
-	p.wasPreempted = p.wasPreempted || !isAtStep
 	return true, nil
 }
 

@@ -39,10 +39,10 @@ type process struct {
 	// The feeder.
 	events       <-chan batch
 	batch        []event.Event
-	fedCount     uint64 // entries
-	needsResume  bool   // the running thread's call is finished
-	isLoading    bool   // between an exec and its image
-	wasPreempted bool
+	fedCount     uint64       // entries
+	needsResume  bool         // the running thread's call is finished
+	isLoading    bool         // between an exec and its image
+	passedGaps   []event.Gap  // of the current program
 	rawClockRead *event.Event // the finished call, if it read CLOCK_MONOTONIC_RAW
 	thread       *thread      // the one whose registers are in the shim's frame
 	threads      []*thread

@@ -30,8 +30,8 @@ type Divergence struct {
 	Reason           string
 	// ExpectedText stands for Expected if what differs is not a call.
 	ExpectedText string
-	// WasPreempted is true if the process had passed a concurrent_threads gap, the likely cause.
-	WasPreempted bool
+	// Gap, if not nil, is something that replay had only approximated, and so the likely cause. The result is then StatusGap.
+	Gap *event.Gap
 }
 
 func (d *Divergence) Error() string {
@@ -104,6 +104,8 @@ func NewResult(summaries []event.Process, statuses []ProcessStatus, divergence *
 		stateCounts[status.State]++
 	}
 	switch {
+	case divergence != nil && divergence.Gap != nil:
+		result.Status = StatusGap
 	case divergence != nil:
 		result.Status = StatusDiverged
 	case stateCounts[StateHeld] > 0:

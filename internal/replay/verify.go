@@ -167,7 +167,7 @@ func (p *process) acceptEvent(verified *check) error {
 }
 
 func (p *process) newDivergence(expected, actual *event.Event, reason string) *Divergence {
-	divergence := &Divergence{Process: p.index, Access: p.enteredCount + 1, Expected: expected, Reason: reason, WasPreempted: p.wasPreempted}
+	divergence := &Divergence{Process: p.index, Access: p.enteredCount + 1, Expected: expected, Reason: reason, Gap: p.findLikelyCause(expected)}
 	if expected != nil && expected.Access != 0 {
 		divergence.Access = expected.Access
 	}

@@ -102,8 +102,8 @@ func (i Identity) ApplyBaseline(baseline string) (Identity, error) {
 
 // Emulation presents a recorded processor on another one.
 type Emulation struct {
-	// Identity is the recorded one after Adapt.
-	Identity Identity
+	// Identity is the recorded one after Adapt. LoaderIdentity is the same with the MissingFeatures.
+	Identity, LoaderIdentity Identity
 	// MissingFeatures were recorded, and are withheld because the host cannot execute them.
 	MissingFeatures []string
 
@@ -122,6 +122,7 @@ func NewEmulation(recorded, host Identity) *Emulation {
 		return slices.Contains([]string{"rdrand", "rdseed", "rdpid", "rdtscp", "xsavec"}, name)
 	})
 	emulation.Identity = recorded.Transform(emulation.Adapt)
+	emulation.LoaderIdentity = recorded.Transform((&Emulation{saveAreaSize: emulation.saveAreaSize}).Adapt)
 	return emulation
 }
 
@@ -131,6 +132,24 @@ func (e *Emulation) Adapt(leaf *Leaf) {
 	if e.saveAreaSize != 0 {
 		leaf.enlargeSaveArea(e.saveAreaSize)
 	}
+}
+
+// glibcLeaves are the elements of the array in glibc's struct cpu_features, which <sys/platform/x86.h> fixes.
+var glibcLeaves = [][2]uint32{{featureLeaf, 0}, {extendedFeatureLeaf, 0}, {extendedLeaves + 1, 0}, {saveAreaLeaf, 1}, {extendedLeaves + 7, 0}, {extendedLeaves + 8, 0}, {extendedFeatureLeaf, 1}}
+
+// ListGlibcMasks returns the bits of the MissingFeatures in glibc's struct cpu_features, by the offset of their word.
+func (e *Emulation) ListGlibcMasks() map[uint64]uint32 {
+	const arrayOffset, registersSize = 20, 16 // each element has the present features, and then the active ones
+	masks := map[uint64]uint32{}
+	for index, leaf := range glibcLeaves {
+		offered := e.Identity.Find(leaf[0], leaf[1])
+		for register, recorded := range e.LoaderIdentity.Find(leaf[0], leaf[1]) {
+			if offset, mask := uint64(arrayOffset+2*registersSize*index+4*register), recorded&^offered[register]; mask != 0 {
+				masks[offset], masks[offset+registersSize] = mask, mask
+			}
+		}
+	}
+	return masks
 }
 
 // DescribeMissingFeatures returns the MissingFeatures as one phrase.

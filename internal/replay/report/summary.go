@@ -95,6 +95,10 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		summary.IsOutputExact = summary.IsOutputExact && len(added.OutputLimits) == 0
 		summary.Processes = append(summary.Processes, added)
 	}
+	if divergence := result.Divergence; divergence != nil && divergence.Gap != nil {
+		haltingGaps[divergence.Process] = *divergence.Gap
+		summary.addGap(&processes[divergence.Process], *divergence.Gap, true)
+	}
 	for _, index := range options.Selected {
 		if process := &processes[index]; !process.Recorded {
 			summary.UnrecordedProcesses = append(summary.UnrecordedProcesses, process.Name)
@@ -141,7 +145,8 @@ func (s *Summary) addGap(process *event.Process, gap event.Gap, hasHalted bool) 
 }
 
 func describeDivergence(processName string, divergence *replay.Divergence, formatter *display.Formatter) *Divergence {
-	described := &Divergence{Process: processName, Access: divergence.Access, Expected: divergence.ExpectedText, Actual: divergence.Reason, WasPreempted: divergence.WasPreempted}
+	described := &Divergence{Process: processName, Access: divergence.Access, Expected: divergence.ExpectedText, Actual: divergence.Reason,
+		WasPreempted: divergence.Gap != nil && divergence.Gap.Kind == event.GapConcurrentThreads}
 	switch {
 	case divergence.Expected != nil && divergence.Actual != nil:
 		described.Expected, described.Actual = formatter.FormatMismatch(divergence.Expected, divergence.Actual)
@@ -190,10 +195,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 		fmt.Fprintf(&text, "reprise: scratch services answered %s as recorded\n", display.FormatCount(s.LiveRequestCount, "request", "requests"))
 	}
 	if divergence := s.Divergence; divergence != nil {
-		fmt.Fprintf(&text, "reprise: diverged at %s:%d\n  expected: %s\n  actual:   %s\n", display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
-		if divergence.WasPreempted {
-			text.WriteString("  The process had passed a concurrent_threads gap, which is the likely cause.\n")
-		}
+		headline := map[replay.Status]string{replay.StatusDiverged: "diverged", replay.StatusGap: "halted: after a gap, the replay differs"}[s.Status]
+		fmt.Fprintf(&text, "reprise: %s at %s:%d\n  expected: %s\n  actual:   %s\n", headline, display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
 		if divergence.HasSharedMemory {
 			text.WriteString("  The process had shared memory. What the kernel or another process wrote there is not recorded, and may be the cause.\n")
 		}

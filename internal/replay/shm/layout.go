@@ -93,6 +93,8 @@ const (
 	CommandHook = 8
 	// CommandNone only carries Resume.
 	CommandNone = 9
+	// CommandClearBits clears bits of a 32-bit word. Arguments: address, mask.
+	CommandClearBits = 10
 )
 
 // Command is followed by PayloadSize bytes.

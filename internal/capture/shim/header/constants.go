@@ -136,6 +136,7 @@ var constants = []constant{
 	{"COMMAND_SWITCH", uint64(shm.CommandSwitch)},
 	{"COMMAND_CLONE", uint64(shm.CommandClone)},
 	{"COMMAND_START", uint64(shm.CommandStart)},
+	{"COMMAND_CLEAR_BITS", uint64(shm.CommandClearBits)},
 	{"COMMAND_HOOK", uint64(shm.CommandHook)},
 	{"FRAME_PENDING", uint64(shm.FramePending)},
 	{"FRAME_TRAPPED", uint64(shm.FrameTrapped)},

@@ -1,0 +1,171 @@
+package replay_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
+	"reprise/internal/model/processor"
+	"reprise/internal/model/processor/processortest"
+	"reprise/internal/replay"
+)
+
+func runCompiler(t *testing.T, command string, arguments ...string) (path string) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), "program")
+	build := exec.CommandContext(t.Context(), "sh", append([]string{"-c", command, path}, arguments...)...)
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
+	return path
+}
+
+func compileInstructions(t *testing.T, flags ...string) string {
+	t.Helper()
+	return runCompiler(t, `gcc -O2 -pthread -o "$0" testdata/instructions.c "$@"`, flags...)
+}
+
+func requireSuccessWithoutGap(t *testing.T, log *shimtest.Log, outcome shimtest.Outcome) {
+	t.Helper()
+	if gaps := log.ListProcesses()[0].Gaps; outcome.WaitStatus != 0 || !regexp.MustCompile(`^\w.*\n`).MatchString(outcome.Stdout) || len(gaps) > 0 {
+		t.Fatalf("the outcome is %+v with the gaps %v, expected output and no gap", outcome, gaps)
+	}
+}
+
+func TestInstructionsAreReproduced(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{"-pie", "-static", "-static-pie"} {
+		program := compileInstructions(t, flag)
+		for _, name := range []string{"operands", "threads", "vsyscall"} {
+			t.Run(name+flag, func(t *testing.T) {
+				log, outcome := shimtest.Record(t, program, name)
+				requireSuccessWithoutGap(t, log, outcome)
+				requireReproduced(t, log, outcome)
+			})
+		}
+	}
+}
+
+func TestGoThreadsArePreemptedAtSteps(t *testing.T) {
+	t.Parallel()
+	log, outcome := shimtest.Record(t, runCompiler(t, `CGO_ENABLED=0 go build -ldflags=-s -o "$0" ./testdata/gospin`))
+	requireSuccessWithoutGap(t, log, outcome)
+	if !slices.ContainsFunc(log.Events[0], func(e event.Event) bool { return e.Call == event.CallPreempt }) {
+		t.Fatal("no thread was preempted")
+	}
+	requireReproduced(t, log, outcome)
+}
+
+func recordOnProcessor(t *testing.T, identity processor.Identity, argv ...string) (*shimtest.Log, shimtest.Outcome) {
+	t.Helper()
+	log, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Processor: identity}, argv...)
+	requireSuccessWithoutGap(t, log, outcome)
+	return log, outcome
+}
+
+func TestRecordedProcessorIsEmulated(t *testing.T) {
+	t.Parallel()
+	argv := []string{"env", "LD_LIBRARY_PATH=/nonexistent", compileInstructions(t), "identity"}
+	for name, identity := range processortest.Identities {
+		t.Run(name, func(t *testing.T) {
+			log, recorded := recordOnProcessor(t, identity, argv...)
+			for _, avoidsFaults := range []bool{false, true} {
+				session := startReplay(t, log, replay.Options{AvoidsCPUIDFaults: avoidsFaults})
+				if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed != recorded {
+					t.Errorf("with AvoidsCPUIDFaults %v replayed %+v, recorded %+v", avoidsFaults, replayed, recorded)
+				}
+			}
+			if name == "other-vendor" || name == "other-sizes" { // these differ from every host
+				log.ListProcesses()[0].Script.Processor = ""
+				startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusDiverged)
+			}
+		})
+	}
+}
+
+func TestGeneratedCodeSeesTheRecordedProcessor(t *testing.T) {
+	t.Parallel()
+	if information, _ := os.ReadFile("/proc/cpuinfo"); !strings.Contains(string(information), "cpuid_fault") {
+		t.Skip("this processor cannot make cpuid fault")
+	}
+	program := compileInstructions(t)
+	log, outcome := recordOnProcessor(t, processortest.Identities["other-vendor"], program, "generated")
+	if _, native := shimtest.Record(t, program, "generated"); native == outcome {
+		t.Fatalf("the vendor is %q on both processors", outcome.Stdout)
+	}
+	requireReproduced(t, log, outcome)
+}
+
+func TestMissingFeatureIsNamed(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, compileInstructions(t), "active")
+	smaller := replay.Options{Processor: processortest.RemoveFeatures(processor.GetHost(), "avx2")}
+	if divergence := startReplay(t, log, smaller).requireStatus(t, replay.StatusGap).Divergence; !strings.Contains(divergence.Gap.Detail, "lacks avx2,") {
+		t.Errorf("the gap is %+v, expected one that names avx2", divergence.Gap)
+	} else if printed := string(divergence.Actual.Buffers.Find(event.RolePayload)); printed != "avx 1 avx2 0 0\n" {
+		t.Errorf("the replayed program printed %q, expected that glibc and cpuid withhold only avx2", printed)
+	}
+
+	// A program that does not show the features takes other instructions to the same calls.
+	log, outcome := shimtest.Record(t, "env", "LD_LIBRARY_PATH=/nonexistent", "date", "+%N")
+	if session := startReplay(t, log, smaller); session.getOutcome(session.requireStatus(t, replay.StatusReproduced)) != outcome {
+		t.Errorf("date did not print %+v", outcome)
+	}
+
+	const fma4 = 1 << 16 // no processor has both this and AVX2, except for AMD's Excavator
+	log.ListProcesses()[0].Script.Processor = processor.Identity{{Number: 0x80000001, Subleaf: processor.AnySubleaf, Registers: processor.Registers{processor.ECX: fma4}}}.Encode()
+	if warning := replay.CheckProcessor(log.ListProcesses(), []int{0}); warning == nil || !strings.Contains(warning.Error(), "lacks fma4,") {
+		t.Errorf("the warning is %v, expected one that names fma4", warning)
+	}
+}
+
+func TestBaselineReplaysOnSmallerProcessor(t *testing.T) {
+	t.Parallel()
+	baseline := processortest.Identities["x86-64-v3"]
+	log, recorded := recordOnProcessor(t, baseline, "env", "LD_LIBRARY_PATH=/nonexistent", compileInstructions(t), "identity")
+	session := startReplay(t, log, replay.Options{Processor: baseline})
+	if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed != recorded {
+		t.Errorf("replayed %+v, recorded %+v", replayed, recorded)
+	}
+}
+
+func TestUnscannedCodeIsGapIfItMatters(t *testing.T) {
+	t.Parallel()
+	options := shimtest.Options{Ring: ring.DefaultParameters}
+	options.Ring.ScannerPath = filepath.Join(t.TempDir(), "absent")
+	log, outcome := shimtest.RecordWith(t, options, "date", "+%N")
+	requireReproduced(t, log, outcome)
+
+	log, _ = shimtest.RecordWith(t, options, compileInstructions(t), "operands")
+	if gap := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap).Divergence.Gap; !strings.Contains(gap.Detail, "rdtsc") {
+		t.Errorf("the gap is %+v, expected one about rdtsc", gap)
+	}
+}
+
+func TestDifferenceAfterApproximatedPreemptionIsGap(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -pthread -o "$0" -`, `
+#include <pthread.h>
+#include <stdio.h>
+#include <unistd.h>
+volatile long count;
+void *increment(void *unused) { for (;;) count++; }
+int main(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, increment, NULL);
+  while (!count) usleep(1000);
+  printf("%ld\n", count);
+}`))
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		if gap := startReplay(t, log, options).requireStatus(t, replay.StatusGap).Divergence.Gap; gap.Kind != event.GapConcurrentThreads {
+			t.Errorf("the gap is %+v, expected concurrent_threads", gap)
+		}
+	})
+}
