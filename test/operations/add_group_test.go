@@ -48,6 +48,9 @@ func TestAddGroupInMidRun(t *testing.T) {
 	if result := admin.RunCommand(append(arguments, "--timeout", "1ms")...); result.ExitStatus != 4 || !strings.Contains(result.Stderr, "repeat the command") {
 		t.Fatalf("result without the stores is %+v", result)
 	}
+	if result := admin.RunCommand("cluster", "add-group", "-o", homes, stores[3], stores[4], "store6=127.0.0.1:1"); !strings.Contains(result.Stderr, "delete that home") {
+		t.Fatalf("result with another address is %+v", result)
+	}
 	admin.RequireSuccess("ls")
 	var commands sync.WaitGroup
 	for range 2 {

@@ -50,10 +50,11 @@ func PrepareGroup(ctx context.Context, admin *config.Config, stores []config.Mem
 		return nil, fmt.Errorf("every group must answer before one is added: %w", err)
 	}
 	added.known = client.GetGroups()
-	if index := slices.IndexFunc(added.known, added.getDefinition().IsSameGroup); index < 0 {
+	if err := added.checkDefinition(added.known); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(added.known, added.getDefinition().IsSameGroup) {
 		added.known = append(added.known, added.getDefinition())
-	} else if existing := added.known[index]; slices.ContainsFunc(added.getDefinition().Stores, func(store quorum.Endpoint) bool { return !slices.Contains(existing.Stores, store) }) {
-		return nil, fmt.Errorf("group %q already exists, with the stores %v", existing.Name, existing.Stores)
 	}
 	_, _, err = appendGroups(admin.Home, added.known)
 	return added, err
@@ -61,6 +62,17 @@ func PrepareGroup(ctx context.Context, admin *config.Config, stores []config.Mem
 
 func (g *NewGroup) getDefinition() quorum.Group {
 	return quorum.ConvertGroups([]config.Group{g.group})[0]
+}
+
+// checkDefinition fails if groups has the new group with another store or address.
+func (g *NewGroup) checkDefinition(groups []quorum.Group) error {
+	for _, existing := range groups {
+		isMissing := func(store quorum.Endpoint) bool { return !slices.Contains(existing.Stores, store) }
+		if definition := g.getDefinition(); existing.IsSameGroup(definition) && slices.ContainsFunc(definition.Stores, isMissing) {
+			return fmt.Errorf("group %q already exists, with the stores %v", existing.Name, existing.Stores)
+		}
+	}
+	return nil
 }
 
 // appendGroups returns the file of home with those of groups that it lacks. It writes nothing.
@@ -99,10 +111,13 @@ func (g *NewGroup) IssueHomes(ctx context.Context, outputDirectory string) error
 	defer unlock()
 	for _, member := range g.group.Stores {
 		output, err := loadOrCopyConfig(g.admin, filepath.Join(outputDirectory, member.Name))
-		if err == nil {
-			err = g.extendFile(output.Home)
-		}
 		if err != nil {
+			return err
+		}
+		if err := g.checkDefinition(quorum.ConvertGroups(output.Groups)); err != nil {
+			return fmt.Errorf("%s: %w: delete that home if it is from a mistaken command", output.GetFilePath(), err)
+		}
+		if err := g.extendFile(output.Home); err != nil {
 			return err
 		}
 		path := output.GetIdentityPath(member.Name)

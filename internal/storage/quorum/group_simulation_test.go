@@ -151,14 +151,7 @@ func (s *groupSimulation) startGroupStore(storeIndex int) {
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	node.kill = cancel
-	node.disk.BeforeSync = func(path string) error {
-		result := make(chan bool, 1)
-		s.addEvent(node.name+" disk", path, func(hasFailed bool) { result <- hasFailed })
-		if <-result {
-			return errSimulatedFailure
-		}
-		return nil
-	}
+	s.scheduleSyncs(node)
 	options := store.Options{
 		Name: node.name, Disk: node.disk, Dialer: s.newDialer(pki.Principal{Name: node.name, Role: pki.RoleStore}),
 		Peers:  slices.Delete(s.getGroup(groupIndex).Stores, storeIndex%quorum.GroupSize, storeIndex%quorum.GroupSize+1),

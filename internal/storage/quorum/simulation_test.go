@@ -83,13 +83,8 @@ func (s *simulation) findStore(name string) *simulatedStore {
 	return s.stores[slices.IndexFunc(s.stores, func(node *simulatedStore) bool { return node.name == name })]
 }
 
-func (s *simulation) startStore(node *simulatedStore) {
-	if node.kill != nil {
-		return
-	}
-	s.tracef("start %s", node.name)
-	ctx, cancel := context.WithCancel(s.ctx)
-	node.kill = cancel
+// scheduleSyncs makes each sync of the store's disk an event.
+func (s *simulation) scheduleSyncs(node *simulatedStore) {
 	node.disk.IgnoresSync = s.ignoresSync
 	node.disk.BeforeSync = func(path string) error {
 		result := make(chan bool, 1)
@@ -99,6 +94,16 @@ func (s *simulation) startStore(node *simulatedStore) {
 		}
 		return nil
 	}
+}
+
+func (s *simulation) startStore(node *simulatedStore) {
+	if node.kill != nil {
+		return
+	}
+	s.tracef("start %s", node.name)
+	ctx, cancel := context.WithCancel(s.ctx)
+	node.kill = cancel
+	s.scheduleSyncs(node)
 	options := store.Options{
 		Name: node.name, Disk: node.disk, Dialer: s.newDialer(pki.Principal{Name: node.name, Role: pki.RoleStore}),
 		Peers:          slices.DeleteFunc(slices.Clone(s.group.Stores), func(e quorum.Endpoint) bool { return e.Name == node.name }),
