@@ -110,6 +110,10 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 		if isHandled, isFed, err := p.feedEdited(owner, e); isHandled {
 			return isFed, err
 		}
+	} else if p.emulation != nil && (owner.followsCPUID || isCPUID(e)) {
+		if isHandled, isFed := p.alignCPUID(owner, e); isHandled {
+			return isFed, nil
+		}
 	}
 	switch e.Kind {
 	case event.KindEntry:

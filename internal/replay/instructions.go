@@ -48,7 +48,7 @@ func encodeResults(results processor.Registers) event.Buffers {
 // getInstructionAnswer returns the recorded results, except for features that this processor cannot execute.
 func (p *process) getInstructionAnswer(e *event.Event) event.Buffers {
 	leaf := processor.Leaf{Number: uint32(e.Arguments[1]), Subleaf: uint32(e.Arguments[2])}
-	if p.emulation == nil || event.Instruction(e.Arguments[0]) != event.InstructionCPUID {
+	if p.emulation == nil || !isCPUID(e) {
 		return e.Buffers
 	}
 	if _, err := binary.Decode(e.Buffers.Find(event.RoleStruct), binary.LittleEndian, &leaf.Registers); err != nil {
@@ -58,7 +58,30 @@ func (p *process) getInstructionAnswer(e *event.Event) event.Buffers {
 	return encodeResults(leaf.Registers)
 }
 
-// emulateInstruction answers an instruction that an edit or a probe has added.
+func isCPUID(e *event.Event) bool {
+	return e.Call == event.CallInstruction && event.Instruction(e.Arguments[0]) == event.InstructionCPUID
+}
+
+// alignCPUID lets a program that got an adapted answer from cpuid go on to other leaves than the recorded
+// ones. It has to see each call before it can choose the answer. An event that it does not handle is fed as usual.
+func (p *process) alignCPUID(owner *thread, e *event.Event) (isHandled, isFed bool) {
+	switch actual := &owner.call; {
+	case e.Kind == event.KindExit || !p.isMadeByScript(e) || e.Call == event.CallResume:
+		return false, false
+	case !p.checks.isEmpty():
+		return true, false
+	case isCPUID(actual) && (!isCPUID(e) || !processor.IsSameLeaf(actual.Arguments[1], actual.Arguments[2], e.Arguments[1], e.Arguments[2])):
+		p.emulateInstruction(owner)
+		p.resume()
+		return true, false
+	case isCPUID(e) && !isCPUID(actual):
+		return true, true
+	}
+	owner.followsCPUID = isCPUID(e)
+	return false, false
+}
+
+// emulateInstruction answers an instruction that is not in the recording.
 func (p *process) emulateInstruction(owner *thread) {
 	var results processor.Registers
 	switch arguments := owner.call.Arguments; event.Instruction(arguments[0]) {

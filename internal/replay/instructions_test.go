@@ -114,9 +114,12 @@ func TestMissingFeatureIsNamed(t *testing.T) {
 	}
 
 	// A program that does not show the features takes other instructions to the same calls.
-	log, outcome := shimtest.Record(t, "env", "LD_LIBRARY_PATH=/nonexistent", "date", "+%N")
-	if session := startReplay(t, log, smaller); session.getOutcome(session.requireStatus(t, replay.StatusReproduced)) != outcome {
-		t.Errorf("date did not print %+v", outcome)
+	smaller.Processor = processortest.RemoveFeatures(smaller.Processor, "xsavec")
+	for _, flag := range []string{"-pie", "-static"} {
+		log, outcome := shimtest.Record(t, "env", "LD_LIBRARY_PATH=/nonexistent", compileInstructions(t, flag), "vsyscall")
+		if session := startReplay(t, log, smaller); session.getOutcome(session.requireStatus(t, replay.StatusReproduced)) != outcome {
+			t.Errorf("the program that was linked with %s did not print %+v", flag, outcome)
+		}
 	}
 
 	const fma4 = 1 << 16 // no processor has both this and AVX2, except for AMD's Excavator

@@ -117,6 +117,11 @@ func readXCR0() uint32
 // subleafCounts bounds the subleaves of the leaves that have any.
 var subleafCounts = map[uint32]uint32{4: 8, extendedFeatureLeaf: 4, 0xb: 4, saveAreaLeaf: 32, 0x14: 2, 0x18: 10, 0x1d: 2, 0x1f: 8, 0x24: 2, 0x8000001d: 8, 0x80000026: 8}
 
+// IsSameLeaf reports whether two executions of cpuid ask the same. Most leaves ignore the subleaf.
+func IsSameLeaf(number, subleaf, otherNumber, otherSubleaf uint64) bool {
+	return number == otherNumber && (subleaf == otherSubleaf || subleafCounts[uint32(number)] == 0)
+}
+
 // GetHost returns the identity of this machine's processor. Callers do not modify it.
 var GetHost = sync.OnceValue(func() (identity Identity) {
 	runtime.LockOSThread()
