@@ -81,7 +81,7 @@ func (s *service) serveMariaDB(client *connection, server net.Conn) error {
 			return reply, err
 		}
 		changes, err := execute("SELECT @changes, @changes := NULL")
-		for line := range strings.Lines(changes.firstValue) {
+		for line := range strings.Lines(strings.TrimSpace(changes.firstValue)) { // A device without ports adds an empty line.
 			change, err := parseChange(line)
 			if err != nil {
 				return reply, err
