@@ -20,7 +20,7 @@ Only the last option was built. The others were rejected on paper.
 | **A proxy in which only commits are exclusive** | Chosen. Statements overlap and wait for locks as usual, and one model serves all five services |
 
 A statement that may block gives up its shared hold after 1 ms. From then on its reads have an interval, and commits inside it are unknown, except on the rows that
-it changed, whose locks it holds. That leaves 0 to 1% of the conflicting pairs unknown. The price of the proxy is that it changes timing: requests queue in it, and
+it changed, whose locks it holds. That leaves up to about 1% of the conflicting pairs unknown. The price of the proxy is that it changes timing: requests queue in it, and
 pipelines interleave command by command. A saturated figure here is therefore not comparable with one taken without a proxy.
 
 `dump` has no descriptor or local port, so a connection is identified by the hash of all bytes sent on it. HTTP requests carry a random request ID, which keeps
@@ -104,7 +104,7 @@ in percent, of write-read, write-write and read-write orderings. Unknown gives t
 One live replay in 38 reproduced. An earlier run of the same command had none. MariaDB and HTTP/2 are opaque in 0.1.0, so their live replays compare random handshake bytes and
 frame boundaries. Decoding lost to timing again: opaque MariaDB is ordered better than decoded PostgreSQL on the same statements. Of stale read-write orderings, at most 0.2% were found.
 
-Short recordings flatter 0.1.0, which orders only the first 64 operations on a whole namespace. With `-operations 8000`, etcd's write-write share fell from 100% to 96.5%.
+Short recordings flatter 0.1.0, probably because it orders only the first 64 operations on a whole namespace. With `-operations 8000`, etcd's write-write share fell from 100% to 96.5%.
 
 ## Scale
 
