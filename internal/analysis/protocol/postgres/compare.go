@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -14,20 +15,28 @@ func compareReplies(_, recorded, actual []byte) bool {
 	if bytes.HasPrefix(recorded, []byte("R")) {
 		return isReady(actual)
 	}
-	return bytes.Equal(filterReply(recorded), filterReply(actual))
+	return slices.EqualFunc(filterReply(recorded), filterReply(actual), bytes.Equal)
 }
 
-func filterReply(reply []byte) (filtered []byte) {
-	for {
+// filterReply sorts the rows of each result, whose order depends on where the server has stored them.
+func filterReply(reply []byte) (filtered [][]byte) {
+	for firstRowIndex := 0; ; {
 		size, _ := measureMessage(reply)
 		if size == 0 {
-			return append(filtered, reply...)
+			slices.SortFunc(filtered[firstRowIndex:], bytes.Compare)
+			return append(filtered, reply)
 		}
 		var response pgproto3.ErrorResponse
-		if messageType, body, _ := cutMessage(reply); strings.IndexByte("DCdRZ", messageType) >= 0 {
-			filtered = append(filtered, reply[:size]...)
-		} else if messageType == 'E' && response.Decode(body) == nil {
-			filtered = append(filtered, response.Code...)
+		switch messageType, body, _ := cutMessage(reply); {
+		case messageType == 'D':
+			filtered = append(filtered, reply[:size])
+		case messageType == 'E' && response.Decode(body) == nil: // the rows before an error are no result
+			filtered = append(filtered[:firstRowIndex], []byte(response.Code))
+			firstRowIndex = len(filtered)
+		case strings.IndexByte("CdRZ", messageType) >= 0:
+			slices.SortFunc(filtered[firstRowIndex:], bytes.Compare)
+			filtered = append(filtered, reply[:size])
+			firstRowIndex = len(filtered)
 		}
 		reply = reply[size:]
 	}

@@ -3,10 +3,7 @@
 //
 // A request is the client's messages up to a Query or Sync, and its reply ends with
 // ReadyForQuery. It ends at a Flush if the client received the result of an Execute before it sent
-// more. The namespace of an operation is "database.table", its key is a row such as
-// "id=7", and its field is a column. The schema is not in the traffic, so a row is named by the
-// equalities in WHERE, and an inserted row by its ON CONFLICT target or else its first column.
-// Every other statement reads or writes whole tables.
+// more. Package sql turns its statements into operations.
 package postgres
 
 import (
@@ -20,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/sql"
 )
 
 // Protocol is PostgreSQL.
@@ -46,12 +44,16 @@ type decoder struct {
 	copyCount                    int  // CopyInResponses in the reply, less the ends of COPY data in the request
 	isSimpleQuery                bool // the last statement that was scanned came in a Query, which may follow a Parse and a Flush
 	flushState
-	statements, portals map[string]*prepared
-	session
+	hasCopyError                bool // the server has ended the COPY, and ignores the rest of its data
+	preparedStatements, portals map[string]*prepared
+	boundStatement              *prepared // that of the last Bind
+	session                     sql.Session
+	isImplicit                  bool // the transaction began with a request that ended at a Flush, so the next Sync may commit it
+	request                     *protocol.Request
 }
 
 func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
-	return &decoder{conversation: conversation, statements: map[string]*prepared{}, portals: map[string]*prepared{}}
+	return &decoder{conversation: conversation, preparedStatements: map[string]*prepared{}, portals: map[string]*prepared{}}
 }
 
 // isEndOfReply accepts ReadyForQuery, and an authentication message that the client must answer.
@@ -59,6 +61,7 @@ func (d *decoder) isEndOfReply(messageType byte, body []byte) bool {
 	if d.addReceived(messageType); messageType == 'G' {
 		d.copyCount++
 	}
+	d.hasCopyError = d.hasCopyError || messageType == 'E' && d.copyCount > 0
 	if messageType == 'R' && len(body) >= 4 {
 		method := binary.BigEndian.Uint32(body)
 		return method != pgproto3.AuthTypeOk && method != pgproto3.AuthTypeSASLFinal
@@ -81,8 +84,8 @@ func (d *decoder) scanRequest() error {
 		return nil
 	}
 	scanner.isComplete = scanner.isComplete && d.copyCount <= 0
-	return scanner.scanMessages(sent, func(messageType byte, _ []byte) bool {
-		if d.addSent(messageType); messageType == 'c' || messageType == 'f' {
+	err := scanner.scanMessages(sent, func(messageType byte, _ []byte) bool {
+		if d.addSent(messageType); (messageType == 'c' || messageType == 'f') && d.copyCount > 0 {
 			d.copyCount--
 			return d.copyCount == 0 && d.isSimpleQuery // an extended query goes on to its Sync
 		}
@@ -91,6 +94,8 @@ func (d *decoder) scanRequest() error {
 		}
 		return d.copyCount <= 0 && strings.IndexByte("QSFpX", messageType) >= 0
 	})
+	scanner.isComplete = scanner.isComplete || d.hasCopyError && d.replyScanner.isComplete && scanner.size > 0
+	return err
 }
 
 func (d *decoder) Decode() error {
@@ -117,7 +122,7 @@ func (d *decoder) Decode() error {
 			if err != nil || !d.isAnsweredUpToFlush() {
 				return err
 			}
-			d.replyScanner.isComplete, d.spansRequests = true, true
+			d.replyScanner.isComplete = true
 			if err := d.emitRequest(); err != nil {
 				return err
 			}
@@ -149,29 +154,28 @@ func (d *decoder) Finish() {
 
 // startRequest consumes the scanned request and replySize bytes of its reply.
 func (d *decoder) startRequest(replySize int) *exchange {
-	d.request, d.hasUnknown = &protocol.Request{}, false
+	d.request = &protocol.Request{}
+	d.session.StartRequest(d.request)
 	if d.replyScanner.isComplete {
 		d.request.Outcome = protocol.OutcomeAcknowledged
 	}
 	d.conversation.Sent.Consume(d.requestScanner.size, &d.request.Send)
 	d.conversation.Received.Consume(replySize, &d.request.Reply)
 	current := &exchange{decoder: d, reply: d.request.Reply.Bytes, isAnswered: d.replyScanner.isComplete, isFlushed: !d.requestScanner.isComplete}
-	d.requestScanner, d.replyScanner, d.copyCount, d.flushState = messageScanner{}, messageScanner{}, 0, flushState{}
+	d.requestScanner, d.replyScanner, d.copyCount, d.hasCopyError, d.flushState = messageScanner{}, messageScanner{}, 0, false, flushState{}
 	d.request.Summarize = current.summarizeRequest
 	return current
 }
 
 func (d *decoder) emitStartup(replySize int) {
 	current := d.startRequest(replySize)
-	current.sentTexts = []string{"(negotiation)"}
-	var startup pgproto3.StartupMessage
-	if _, code := parseStartup(d.request.Send.Bytes); code&^0xff == codeVersion3 {
-		_ = startup.Decode(d.request.Send.Bytes[4:]) // without parameters the database has no name
-		d.isStarted, d.database = true, cmp.Or(startup.Parameters["database"], startup.Parameters["user"])
-		d.applyStartupParameters(startup.Parameters)
-		current.sentTexts = []string{"(connect to " + d.database + ")"}
+	current.label = "(negotiation)"
+	if _, code := parseStartup(d.request.Send.Bytes); isVersion3(code) {
+		d.isStarted = true
+		d.applyStartupParameters(d.request.Send.Bytes[startupMinSize:])
+		current.label = "(connect to " + d.session.Database + ")"
 		if current.readReply(""); !isReady(d.request.Reply.Bytes) {
-			current.notes = []string{"password required"}
+			current.results = []result{{tag: "password required"}}
 		}
 	} else if replySize > 0 {
 		d.request.Outcome = protocol.OutcomeAcknowledged
@@ -179,7 +183,27 @@ func (d *decoder) emitStartup(replySize int) {
 	if current.errorText != "" || current.fatalText != "" {
 		d.request.Outcome = protocol.OutcomeFailed
 	}
+	d.session.FinishRequest(false)
 	d.conversation.Emit(d.request)
+}
+
+// applyStartupParameters also reads the "-c name=value" and "--name=value" of the parameter "options".
+func (d *decoder) applyStartupParameters(content []byte) {
+	for pair := range slices.Chunk(strings.Split(string(content), "\x00"), 2) {
+		switch name, value := pair[0], pair[len(pair)-1]; name {
+		case "database":
+			d.session.Database = value
+		case "user":
+			d.session.Database = cmp.Or(d.session.Database, value)
+		case "options":
+			for option := range strings.FieldsSeq(strings.ReplaceAll(value, `\ `, "-")) {
+				name, value, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "--"), "-c"), "=")
+				d.session.SetInitialSetting(strings.ReplaceAll(name, "-", "_"), value)
+			}
+		default:
+			d.session.SetInitialSetting(name, value)
+		}
+	}
 }
 
 func (d *decoder) emitRequest() error {
@@ -187,14 +211,14 @@ func (d *decoder) emitRequest() error {
 		d.emitStartup(d.replyScanner.size)
 		return nil
 	}
-	if d.uncommittedSize > protocol.MaxBufferedSize {
-		return fmt.Errorf("the writes of a transaction exceed %d bytes", protocol.MaxBufferedSize)
-	}
 	current := d.startRequest(d.replyScanner.size)
 	request := d.request
 	request.AnswersChallenge = request.Send.Bytes[0] == 'p'
+	if current.isFlushed {
+		d.session.BeginTransaction()
+	}
+	var messageType byte
 	for messages, hasExecuted := request.Send.Bytes, false; len(messages) > 0; {
-		var messageType byte
 		var body []byte
 		if messageType, body, messages = cutMessage(messages); messageType == 'E' && !hasExecuted {
 			// The server executes a portal at once, and Sync may be sent much later.
@@ -205,48 +229,59 @@ func (d *decoder) emitRequest() error {
 			return fmt.Errorf("invalid PostgreSQL message %q: %.100q", messageType, err.Error())
 		}
 	}
-	if len(current.sentTexts) == 0 {
-		current.sentTexts = []string{cmp.Or(map[byte]string{'p': "(authenticate)", 'S': "(sync)", 'X': "(terminate)"}[request.Send.Bytes[0]], "(prepare)")}
-	}
+	current.label = cmp.Or(current.label, describeRequest(request.Send.Bytes[0], messageType))
 	current.readReply("")
-	d.finishTransaction(current)
-	d.removeTransientLocks()
+	if current.failure != nil { // a deferred constraint, or a serialization failure at the implicit commit
+		d.session.AddFailure(current.failure)
+	}
+	d.finishTransaction(current, messageType)
 	for _, body := range current.notifications { // the server sends them after the commit
 		d.addDelivery(body)
 	}
-	d.conversation.EmitPartlyDecoded(request, d.hasUnknown)
+	d.session.FinishRequest(current.errorText != "")
+	d.conversation.Emit(request)
 	return nil
 }
 
-// finishTransaction ends an implicit transaction, or one that an error or Terminate ended, and sets the outcome.
-func (d *decoder) finishTransaction(current *exchange) {
-	request, hasError := d.request, current.errorText != ""
-	isAnswered := current.isAnswered
+// describeRequest takes the types of the first and last message of a request that executes no statement.
+func describeRequest(firstType, lastType byte) string {
 	switch {
+	case lastType == 'X':
+		return "(terminate)"
+	case firstType == 'p':
+		return "(authenticate)"
+	case firstType == 'S':
+		return "(sync)"
+	default:
+		return "(prepare)"
+	}
+}
+
+// finishTransaction ends an implicit transaction, or one that an error or Terminate ended.
+func (d *decoder) finishTransaction(current *exchange, lastType byte) {
+	switch reply, hasError := d.request.Reply.Bytes, current.errorText != ""; {
 	case current.isFlushed:
-	case request.Send.Bytes[0] == 'X':
-		d.endTransaction(false)
-		d.releaseAdvisoryLocks()
-	case isAnswered && isReady(request.Reply.Bytes):
-		d.endTransaction(!hasError)
-	case isAnswered && hasError:
-		d.abortSubtransaction()
-	case isAnswered:
-		d.isExplicit = request.Reply.Bytes[0] != 'R'
-	case !d.isExplicit: // a fatal error can follow the commit
-		d.endTransaction(true)
+		d.isImplicit = d.isImplicit || d.request.Transaction.IsFirst
+		return
+	case lastType == 'X':
+		d.session.Reset()
+	case current.isAnswered && isReady(reply):
+		d.session.EndTransaction(!hasError)
+	case current.isAnswered && hasError:
+		d.session.AbortSubtransaction()
+	case current.isAnswered && reply[0] != 'R':
+		d.session.BeginTransaction()
+	case !current.isAnswered && (!d.session.IsInTransaction() || d.isImplicit): // a fatal error can follow the commit
+		d.session.EndTransaction(true)
 	}
-	if isAnswered && hasError && !slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
-		return operation.Kind.IsMutation() && operation.Kind != protocol.KindUnlock
-	}) {
-		request.Outcome = protocol.OutcomeFailed
-	}
+	d.isImplicit = false
 }
 
 func (d *decoder) emitNotification() {
 	d.request = &protocol.Request{Outcome: protocol.OutcomeAcknowledged, IsNotification: true, Summarize: summarizeNotification}
 	d.conversation.Received.Consume(d.replyScanner.size, &d.request.Reply)
 	d.replyScanner = messageScanner{}
+	d.session.StartRequest(d.request)
 	d.addDelivery(d.request.Reply.Bytes[headerSize:])
 	d.conversation.Emit(d.request)
 }

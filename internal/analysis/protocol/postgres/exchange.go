@@ -10,25 +10,19 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/sql"
+	"reprise/internal/analysis/protocol/sql/syntax"
 )
-
-// maxPreparedCount bounds the named statements and portals of a connection.
-const maxPreparedCount = 1 << 16
-
-type column struct {
-	name    string
-	typeOID uint32
-}
 
 // prepared is a parsed statement or, with its parameters, a portal.
 type prepared struct {
-	text           string
-	statement      *statement
-	parameterTypes []uint32
-	columns        []column
-	parameters     []protocol.Value
-	resultFormats  []int16
-	isSuspended    bool // a row limit interrupted the portal, which has already taken effect
+	text                        string
+	instance                    syntax.Instance
+	parameterTypes, columnTypes []uint32
+	columns                     []sql.Column
+	parameters                  []sql.Datum
+	resultFormats               []int16
+	isSuspended                 bool // a row limit interrupted the portal, which has already taken effect
 }
 
 // exchange walks the messages of one request and of its reply in lockstep.
@@ -39,9 +33,20 @@ type exchange struct {
 	isAnswered    bool // the reply is complete
 	isFlushed     bool // the request ends at a Flush
 	errorText     string
+	// failure is the error until it has been attributed to a statement.
+	failure *sql.Failure
 	// fatalText describes an error that ended the session. It can follow a commit, so it leaves the outcome open.
-	fatalText        string
-	sentTexts, notes []string // for the summary
+	fatalText string
+	// label, statements and results are for the summary. label stands for a request without statements.
+	label      string
+	statements []*prepared
+	results    []result
+}
+
+// result is the reply to one statement.
+type result struct {
+	tag      string
+	firstRow []sql.Datum
 }
 
 // readReply returns the next message that has one of the types. The type is 0 at the end
@@ -58,13 +63,10 @@ func (x *exchange) readReply(types string) (byte, []byte) {
 			if severity := cmp.Or(response.SeverityUnlocalized, response.Severity); severity == "FATAL" || severity == "PANIC" {
 				x.fatalText, x.reply = text, nil
 			} else {
-				x.errorText = text
+				x.errorText, x.failure = text, newFailure(&response)
 			}
 		case messageType == 'S':
-			var status pgproto3.ParameterStatus
-			if status.Decode(body) == nil {
-				x.applySetting(status.Name, status.Value)
-			}
+			x.applyParameterStatus(body)
 		case messageType == 'A':
 			x.notifications = append(x.notifications, body)
 		case strings.IndexByte(types, messageType) >= 0:
@@ -74,25 +76,32 @@ func (x *exchange) readReply(types string) (byte, []byte) {
 	return 0, nil
 }
 
+func (d *decoder) applyParameterStatus(body []byte) {
+	var status pgproto3.ParameterStatus
+	_ = status.Decode(body) // a malformed one has no name
+	switch status.Name {
+	case "in_hot_standby":
+		d.session.SetReplica(status.Value == "on")
+	case "standard_conforming_strings":
+		d.session.Dialect.HasBackslashEscapes = status.Value == "off"
+	}
+}
+
 func (d *decoder) addDelivery(body []byte) {
 	var notification pgproto3.NotificationResponse
 	if notification.Decode(body) == nil {
-		d.addOperation(protocol.Operation{Kind: protocol.KindDeliver, Namespace: []byte(protocol.ChannelNamespace),
-			Key: []byte(d.qualifyName(notification.Channel)), Value: protocol.NewValue([]byte(notification.Payload))})
+		d.session.AddDelivery(notification.Channel, notification.Payload)
 	}
 }
 
 // applyMessage handles one message of the client.
 func (x *exchange) applyMessage(messageType byte, body []byte) (err error) {
+	if x.errorText != "" {
+		return nil
+	}
 	switch messageType {
 	case 'Q':
-		var query pgproto3.Query
-		if err = query.Decode(body); err == nil {
-			x.sentTexts = append(x.sentTexts, query.String)
-			for _, tokens := range splitStatements(query.String) {
-				x.executePortal(&prepared{statement: parseStatement(tokens)})
-			}
-		}
+		err = x.applyQuery(body)
 	case 'P':
 		err = x.applyParse(body)
 	case 'B':
@@ -103,7 +112,7 @@ func (x *exchange) applyMessage(messageType byte, body []byte) (err error) {
 		var execute pgproto3.Execute
 		if err = execute.Decode(body); err == nil {
 			portal := findPrepared(x.portals, execute.Portal)
-			x.sentTexts = append(x.sentTexts, portal.formatText())
+			x.statements = append(x.statements, portal)
 			x.executePortal(portal)
 		}
 	case 'C':
@@ -112,17 +121,37 @@ func (x *exchange) applyMessage(messageType byte, body []byte) (err error) {
 			delete(x.selectObjects(closure.ObjectType), closure.Name)
 		}
 	case 'F':
-		x.hasUnknown = true
+		x.label = "(function call)"
+		x.session.Execute(&sql.Execution{Instance: newUnknownInstance()})
 	}
-	if len(x.statements)+len(x.portals) > maxPreparedCount {
-		return fmt.Errorf("more than %d prepared statements and portals", maxPreparedCount)
+	if len(x.preparedStatements)+len(x.portals) > sql.MaxPreparedCount {
+		return fmt.Errorf("more than %d prepared statements and portals", sql.MaxPreparedCount)
 	}
 	return err
 }
 
+func newUnknownInstance() syntax.Instance { return syntax.Instance{Statement: &syntax.Statement{}} }
+
+func (x *exchange) applyQuery(body []byte) error {
+	var query pgproto3.Query
+	if err := query.Decode(body); err != nil {
+		return err
+	}
+	x.statements = append(x.statements, &prepared{text: query.String})
+	for _, instance := range syntax.Parse(query.String, x.session.Dialect) {
+		if x.errorText == "" {
+			x.executePortal(&prepared{instance: instance})
+		}
+	}
+	if messageType, _ := x.readReply("C"); messageType != 0 { // the server found more statements
+		x.session.Execute(&sql.Execution{Instance: newUnknownInstance()})
+	}
+	return nil
+}
+
 func (d *decoder) selectObjects(objectType byte) map[string]*prepared {
 	if objectType == 'S' {
-		return d.statements
+		return d.preparedStatements
 	}
 	return d.portals
 }
@@ -132,14 +161,18 @@ func findPrepared(objects map[string]*prepared, name string) *prepared {
 	if found := objects[name]; found != nil {
 		return found
 	}
-	return &prepared{text: name, statement: &statement{}}
+	return &prepared{text: name, instance: newUnknownInstance()}
 }
 
-func (p *prepared) formatText() string {
-	if len(p.parameters) == 0 {
-		return p.text
+// confirmStep reads the reply to Parse or Bind. If that is an error, it is the statement's.
+func (x *exchange) confirmStep(replyType string, statement *prepared) bool {
+	x.session.Prepare(statement.instance.Statement)
+	if x.readReply(replyType); x.errorText == "" {
+		return true
 	}
-	return fmt.Sprint(p.text, " ", p.parameters[:min(len(p.parameters), protocol.MaxSummaryPartSize)])
+	x.statements = append(x.statements, statement)
+	x.executePortal(statement)
+	return false
 }
 
 func (x *exchange) applyParse(body []byte) error {
@@ -147,12 +180,13 @@ func (x *exchange) applyParse(body []byte) error {
 	if err := parse.Decode(body); err != nil {
 		return err
 	}
-	parsed := &prepared{text: parse.Query, statement: &statement{kind: statementNoEffect}, parameterTypes: parse.ParameterOIDs}
-	if statements := splitStatements(parse.Query); len(statements) > 0 {
-		parsed.statement = parseStatement(statements[0])
+	parsed := &prepared{text: parse.Query, parameterTypes: parse.ParameterOIDs}
+	parsed.instance.Statement = &syntax.Statement{Kind: syntax.KindNoEffect}
+	if instances := syntax.Parse(parse.Query, x.session.Dialect); len(instances) > 0 {
+		parsed.instance = instances[0]
 	}
-	if x.readReply("1"); x.errorText == "" {
-		x.statements[parse.Name] = parsed
+	if x.confirmStep("1", parsed) {
+		x.preparedStatements[parse.Name] = parsed
 	}
 	return nil
 }
@@ -162,21 +196,27 @@ func isBinaryFormat(formats []int16, index int) bool {
 	return len(formats) > 0 && formats[min(index, len(formats)-1)] == pgproto3.BinaryFormat
 }
 
+// getType returns 0 if the type is not known.
+func getType(types []uint32, index int) uint32 {
+	if index < len(types) {
+		return types[index]
+	}
+	return 0
+}
+
 func (x *exchange) applyBind(body []byte) error {
 	var bind pgproto3.Bind
 	if err := bind.Decode(body); err != nil {
 		return err
 	}
-	portal := *findPrepared(x.statements, bind.PreparedStatement)
+	portal := *findPrepared(x.preparedStatements, bind.PreparedStatement)
 	portal.resultFormats = bind.ResultFormatCodes
 	for index, content := range bind.Parameters {
-		var typeOID uint32
-		if index < len(portal.parameterTypes) {
-			typeOID = portal.parameterTypes[index]
-		}
-		portal.parameters = append(portal.parameters, decodeValue(content, isBinaryFormat(bind.ParameterFormatCodes, index), typeOID))
+		portal.parameters = append(portal.parameters, decodeParameter(content, isBinaryFormat(bind.ParameterFormatCodes, index), getType(portal.parameterTypes, index)))
 	}
-	x.portals[bind.DestinationPortal] = &portal
+	if x.confirmStep("2", &portal) {
+		x.portals[bind.DestinationPortal], x.boundStatement = &portal, x.preparedStatements[bind.PreparedStatement]
+	}
 	return nil
 }
 
@@ -193,109 +233,113 @@ func (x *exchange) applyDescribe(body []byte) error {
 		}
 	}
 	if messageType, reply := x.readReply("Tn"); messageType == 'T' {
-		described.columns = parseColumns(reply)
+		described.setColumns(reply)
+		// A driver may describe only the first portal of a statement.
+		if bound := x.boundStatement; bound != nil && bound.text == described.text {
+			bound.columns, bound.columnTypes = described.columns, described.columnTypes
+		}
 	}
 	return nil
 }
 
-func parseColumns(body []byte) (columns []column) {
+func (p *prepared) setColumns(body []byte) {
 	var description pgproto3.RowDescription
-	if description.Decode(body) != nil {
-		return nil
+	if p.columns, p.columnTypes = nil, nil; description.Decode(body) != nil {
+		return
 	}
 	for _, field := range description.Fields {
-		columns = append(columns, column{string(field.Name), field.DataTypeOID})
+		p.columns = append(p.columns, sql.Column{Name: string(field.Name), IsComputed: field.TableAttributeNumber == 0})
+		p.columnTypes = append(p.columnTypes, field.DataTypeOID)
 	}
-	return columns
+}
+
+// readResult reads the reply to one statement. isAnswered is false if it has no end.
+func (x *exchange) readResult(portal *prepared, execution *sql.Execution) (tag string, isAnswered bool) {
+	for {
+		switch messageType, body := x.readReply("TDCIs"); messageType {
+		case 'T':
+			portal.setColumns(body)
+		case 'D':
+			if execution.ReserveRow() {
+				execution.Rows = append(execution.Rows, portal.decodeRow(body))
+			}
+		case 'C':
+			tag = strings.TrimRight(string(body), "\x00")
+			if rowCount, err := strconv.Atoi(tag[strings.LastIndexByte(tag, ' ')+1:]); err == nil {
+				execution.RowCount = rowCount
+			}
+			return tag, true
+		case 's':
+			portal.isSuspended, execution.IsTruncated = true, true
+			return "(suspended)", true
+		default:
+			execution.Rows = nil
+			return "", messageType != 0
+		}
+	}
+}
+
+func (p *prepared) decodeRow(body []byte) []sql.Datum {
+	var row pgproto3.DataRow
+	if row.Decode(body) != nil {
+		return nil
+	}
+	values := make([]sql.Datum, len(row.Values))
+	for index, content := range row.Values {
+		values[index] = decodeResult(content, isBinaryFormat(p.resultFormats, index), getType(p.columnTypes, index))
+	}
+	return values
 }
 
 func (x *exchange) executePortal(portal *prepared) {
-	result := execution{statement: portal.statement, parameters: portal.parameters, parameterTypes: portal.parameterTypes, rowCount: -1}
+	execution := sql.Execution{Instance: portal.instance, Parameters: portal.parameters, RowCount: -1}
 	isResumed := portal.isSuspended
-	receivedCount := 0
-	for isComplete := false; !isComplete; {
-		switch messageType, body := x.readReply("TDCIs"); messageType {
-		case 'T':
-			portal.columns = parseColumns(body)
-		case 'D':
-			if receivedCount++; receivedCount == 1 {
-				result.setFirstRow(portal, body)
-			}
-		case 'C':
-			result.setTag(strings.TrimRight(string(body), "\x00"))
-			fallthrough
-		default:
-			isComplete, result.isAnswered, portal.isSuspended = true, messageType != 0, isResumed || messageType == 's'
-		}
-	}
-	if x.errorText != "" || isResumed { // the tag of a resumed portal counts only its last rows
+	tag, isAnswered := x.readResult(portal, &execution)
+	if isResumed {
 		return
 	}
-	if x.isAnswered && !result.isAnswered || !result.matchTag() { // the server parsed or rewrote the text differently
-		result.statement = &statement{}
+	execution.Columns, execution.Failure, x.failure = portal.columns, x.failure, nil
+	switch {
+	case execution.Failure != nil:
+	case x.isAnswered && !isAnswered, !matchTag(execution.Statement, tag): // the server parsed or rewrote the text differently
+		execution.Instance = newUnknownInstance()
+	case tag == "ROLLBACK" && (execution.Kind == syntax.KindCommit || execution.Kind == syntax.KindPrepareTransaction): // the transaction had failed
+		execution.Statement = &syntax.Statement{Kind: syntax.KindRollback, IsChained: execution.IsChained}
 	}
-	if portal.isSuspended && result.kind == statementSelect { // as with LIMIT
-		result.rowCount = receivedCount
+	if len(x.results) < protocol.MaxSummaryPartSize && tag != "" {
+		x.results = append(x.results, result{tag, execution.GetFirstRow()})
 	}
-	if result.rowCount < 0 {
-		result.firstRow = nil // it may not be the only row
-	}
-	if len(x.notes) < protocol.MaxSummaryPartSize && (result.tag != "" || portal.isSuspended) {
-		note := cmp.Or(result.tag, "(suspended)")
-		if len(result.firstRow) > 0 {
-			note += fmt.Sprint(" ", result.firstRow)
-		}
-		x.notes = append(x.notes, note)
-	}
-	x.applyExecution(&result)
+	x.session.Execute(&execution)
 }
 
-func (e *execution) setTag(tag string) {
-	e.tag = tag
-	if rowCount, err := strconv.Atoi(tag[strings.LastIndexByte(tag, ' ')+1:]); err == nil {
-		e.rowCount = rowCount
+// matchTag reports whether the row count in tag is that of the kind of statement that was parsed.
+func matchTag(statement *syntax.Statement, tag string) bool {
+	index := slices.IndexFunc(statement.Tables, func(table *syntax.Table) bool { return table.IsCounted })
+	if index < 0 || tag == "" || tag[0] == '(' {
+		return true
 	}
-}
-
-// matchTag reports whether the server executed the kind of statement that was parsed.
-func (e *execution) matchTag() bool {
-	var expected string
-	switch e.kind {
-	case statementSelect:
-		expected = "SELECT"
-	case statementInsert:
-		expected = "INSERT"
-	case statementUpdate:
-		expected = "UPDATE"
-	case statementDelete:
-		expected = "DELETE"
+	command, _, _ := strings.Cut(tag, " ")
+	switch statement.Tables[index].Action {
+	case syntax.ActionRead:
+		return command == "SELECT"
+	case syntax.ActionInsert:
+		return command == "INSERT" || command == "COPY"
+	case syntax.ActionUpdate:
+		return command == "UPDATE"
+	case syntax.ActionDelete:
+		return command == "DELETE"
 	default:
-	}
-	return e.tag == "" || strings.HasPrefix(e.tag, expected)
-}
-
-func (e *execution) setFirstRow(portal *prepared, body []byte) {
-	var row pgproto3.DataRow
-	if row.Decode(body) != nil {
-		return
-	}
-	columns := portal.columns
-	if len(columns) != len(row.Values) {
-		columns = slices.Repeat([]column{{}}, len(row.Values))
-	}
-	for index, content := range row.Values {
-		e.firstRow = append(e.firstRow, decodeValue(content, isBinaryFormat(portal.resultFormats, index), columns[index].typeOID))
-		e.columnNames = append(e.columnNames, columns[index].name)
+		return true
 	}
 }
 
 func (x *exchange) summarizeRequest(request *protocol.Request) string {
-	received := x.notes
-	if text := cmp.Or(x.errorText, x.fatalText); text != "" {
-		received = []string{text}
-	} else if len(received) == 0 {
-		received = []string{"OK"}
+	var sent, received []string
+	for _, statement := range x.statements {
+		sent = append(sent, sql.FormatStatement(statement.text, statement.parameters))
 	}
-	sent := strings.Join(strings.Fields(strings.Join(x.sentTexts, "; ")), " ")
-	return protocol.FormatSummary(request, sent, strings.Join(received, "; "))
+	for _, current := range x.results {
+		received = append(received, sql.FormatResult(current.tag, current.firstRow))
+	}
+	return protocol.FormatSummary(request, cmp.Or(strings.Join(sent, "; "), x.label), cmp.Or(x.errorText, x.fatalText, strings.Join(received, "; "), "OK"))
 }

@@ -8,9 +8,8 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-// The client's first messages have no type byte: a length and one of these codes.
+// The client's first messages have no type byte: a length, and a version or one of these codes.
 const (
-	codeVersion3   = 3 << 16 // plus the minor version
 	codeCancel     = 80877102
 	codeSSL        = 80877103
 	codeGSS        = 80877104
@@ -19,10 +18,13 @@ const (
 	headerSize     = 5     // type and length
 )
 
+// isVersion3 accepts any minor version, which the server negotiates down.
+func isVersion3(code uint32) bool { return code>>16 == 3 }
+
 // parseStartup returns the size and code of an untyped message, or size 0 if it is invalid.
 func parseStartup(content []byte) (size int, code uint32) {
 	size, code = int(binary.BigEndian.Uint32(content)), binary.BigEndian.Uint32(content[4:])
-	if size < startupMinSize || size > startupMaxSize || code&^0xff != codeVersion3 && (code < codeCancel || code > codeGSS) {
+	if size < startupMinSize || size > startupMaxSize || !isVersion3(code) && (code < codeCancel || code > codeGSS) {
 		return 0, 0
 	}
 	return size, code

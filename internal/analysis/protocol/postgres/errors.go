@@ -1,0 +1,40 @@
+package postgres
+
+import (
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/sql"
+)
+
+// newFailure interprets an error. The detail may be in any language, so only its punctuation is used.
+func newFailure(response *pgproto3.ErrorResponse) *sql.Failure {
+	failure := &sql.Failure{Table: response.TableName}
+	switch response.Code {
+	case "23505": // unique_violation: Key (a, b)=(1, x) already exists.
+		failure.Rejection, failure.Columns = protocol.RejectionDuplicate, []string{}
+		_, key, _ := strings.Cut(response.Detail, "(")
+		if columns, values, isFound := strings.Cut(key[:max(strings.LastIndexByte(key, ')'), 0)], ")=("); isFound {
+			failure.Columns = strings.Split(strings.ReplaceAll(columns, `"`, ""), ", ")
+			failure.Values = strings.SplitN(values, ", ", len(failure.Columns))
+		}
+	case "23503": // foreign_key_violation: Key (a)=(1) is not present in table "parent", or is still referenced from table "child".
+		failure.Rejection = protocol.RejectionConstraint
+		if parts := strings.Split(response.Detail, `"`); len(parts) >= 3 {
+			failure.Table = parts[len(parts)-2]
+		}
+	case "23P01", "23514", "23001": // exclusion_violation, check_violation, restrict_violation
+		failure.Rejection = protocol.RejectionConstraint
+	case "40001": // serialization_failure. Only one that is due to dependencies among transactions has a detail.
+		failure.Rejection, failure.InvolvesTransaction = protocol.RejectionSerialization, response.Detail != ""
+	case "40P01":
+		failure.Rejection = protocol.RejectionDeadlock
+	case "55P03", "57014": // lock_not_available, query_canceled
+		failure.Rejection = protocol.RejectionLocked
+	case "25P02", "42601": // in_failed_sql_transaction, syntax_error
+		failure.IsUnexecuted = true
+	}
+	return failure
+}

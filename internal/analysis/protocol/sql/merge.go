@@ -1,0 +1,77 @@
+package sql
+
+import (
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// writeTarget is a footprint that can be a key of a map. Without a key it stands for any rows of the table.
+type writeTarget struct{ namespace, keyColumns, key, field string }
+
+func getRowTarget(write *protocol.Operation) writeTarget {
+	return writeTarget{namespace: string(write.Namespace), keyColumns: write.KeyColumns, key: string(write.Key)}
+}
+
+// mergeWrites leaves one write for each column of a row, because no other session sees the values in between.
+// It also drops repeated notifications, as PostgreSQL does, and repeated side effects.
+func mergeWrites(writes []protocol.Operation) []protocol.Operation {
+	dropOutdatedSideEffects(writes)
+	indexes := map[writeTarget]int{}
+	for index := range writes {
+		write := &writes[index]
+		target := getRowTarget(write)
+		isRepeatable := write.Kind == protocol.KindPublish && !write.IsUncertain || write.IsIndirect && len(write.Field) == 0
+		switch {
+		case write.Kind == 0, isRepeatable && write.Key == nil && write.Constraints != nil:
+			continue
+		case isRepeatable:
+			target.field = string(write.Value.Bytes)
+		case write.IsUncertain || len(write.Field) == 0: // writes are not merged across it
+			if len(indexes) > 0 {
+				indexes = map[writeTarget]int{}
+			}
+			continue
+		default:
+			target.field = string(write.Field)
+		}
+		if earlierIndex, isRepeated := indexes[target]; isRepeated && isRepeatable {
+			write.Kind = 0
+			continue
+		} else if isRepeated {
+			mergeColumnWrites(&writes[earlierIndex], write)
+		}
+		indexes[target] = index
+	}
+	return slices.DeleteFunc(writes, func(write protocol.Operation) bool { return write.Kind == 0 })
+}
+
+// dropOutdatedSideEffects clears the Kind of each value that was seen in an unassigned column of a row
+// that the transaction may have updated again, since a trigger may have changed it once more.
+func dropOutdatedSideEffects(writes []protocol.Operation) {
+	isUpdatedLater := map[writeTarget]bool{}
+	for index := len(writes) - 1; index >= 0; index-- {
+		switch write := &writes[index]; {
+		case len(write.Field) == 0 && write.IsUncertain:
+			isUpdatedLater[getRowTarget(write)] = true
+		case len(write.Field) > 0 && write.IsIndirect && (isUpdatedLater[getRowTarget(write)] || isUpdatedLater[writeTarget{namespace: string(write.Namespace)}]):
+			write.Kind = 0
+		}
+	}
+}
+
+// mergeColumnWrites makes later stand for both, and clears the Kind of earlier.
+func mergeColumnWrites(earlier, later *protocol.Operation) {
+	switch {
+	case earlier.Kind == protocol.KindCounter && (later.Kind == protocol.KindCounter || later.IsIndirect) && earlier.Delta+later.Delta != 0:
+		later.Kind, later.Delta, later.Previous = protocol.KindCounter, earlier.Delta+later.Delta, earlier.Previous
+		if result, isInteger := parseInteger(string(later.Value.Bytes)); isInteger {
+			later.Previous = formatInteger(result - later.Delta)
+		}
+	case earlier.Previous.State == protocol.StateKnown:
+		later.Kind, later.Delta, later.Previous = protocol.KindCompareAndSet, 0, earlier.Previous
+	default:
+		later.Kind, later.Delta, later.Previous = protocol.KindWrite, 0, protocol.Value{}
+	}
+	later.IsIndirect, earlier.Kind = later.IsIndirect && earlier.IsIndirect, 0
+}

@@ -1,0 +1,224 @@
+package sql
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/sql/syntax"
+)
+
+// maxUncommittedCount bounds the writes, the locks and the savepoints of a transaction. Further writes become one of the whole component.
+const maxUncommittedCount = 1 << 16
+
+type savepoint struct {
+	name                  string
+	writeCount, lockCount int
+	settings              settings
+}
+
+// writtenTable holds the rows of a table that the transaction has written.
+type writtenTable struct {
+	// isCertain has the keys, all of keyColumns. isMixed means that other rows may have been written too.
+	isCertain  map[string]bool
+	keyColumns string
+	isMixed    bool
+}
+
+// transaction is the state that ends with a commit or a rollback. Between statements that commit by themselves it is zero.
+type transaction struct {
+	isOpen    bool // it does not end with its request
+	isolation protocol.Isolation
+	// hasSnapshot means that a request had TakesSnapshot, and mayHaveSnapshot that an unknown statement may have taken it.
+	hasSnapshot, mayHaveSnapshot bool
+	hasUnknownEffects            bool
+
+	uncommitted     []protocol.Operation
+	uncommittedSize int
+	written         map[string]*writtenTable
+	usedTables      map[string]bool
+	savepoints      []savepoint
+	// initialSettings is what a rollback restores, if the transaction has changed a setting.
+	initialSettings *settings
+
+	locks    []heldLock
+	isLocked map[string]bool
+	// reportedLockCount is the number of locks that earlier requests took.
+	reportedLockCount int
+	// deferredReads are those of the current request that a commit in the same request makes redundant.
+	deferredReads []protocol.Operation
+}
+
+// BeginTransaction starts a transaction that may span requests, unless one is open.
+func (s *Session) BeginTransaction() {
+	if !s.isOpen {
+		s.isOpen, s.firstOperationIndex = true, len(s.request.Operations)
+		s.transactionCount++
+		if s.request.Transaction.ID == 0 {
+			s.request.Transaction.ID, s.request.Transaction.IsFirst = s.transactionCount, true
+		}
+	}
+}
+
+// EndTransaction commits or rolls back the open transaction, or the statements since the last one.
+func (s *Session) EndTransaction(isCommitted bool) {
+	if current := &s.request.Transaction; s.isOpen && current.ID == s.transactionCount {
+		current.Isolation, current.IsCommitted, current.IsAborted = s.getIsolation(), isCommitted, !isCommitted
+	}
+	if isCommitted {
+		s.request.Operations = append(s.request.Operations, mergeWrites(s.uncommitted)...)
+		s.request.HasUnknownEffects = s.request.HasUnknownEffects || s.hasUnknownEffects
+	} else if s.initialSettings != nil && !s.Dialect.IsMySQL {
+		s.settings = *s.initialSettings
+	}
+	s.releaseTransactionLocks(0)
+	s.endLocalSettings()
+	ended := s.transaction
+	// MySQL's SET TRANSACTION applies to the next one that uses a table.
+	if s.transaction = (transaction{}); s.Dialect.IsMySQL && !ended.isOpen && ended.usedTables == nil {
+		s.isolation = ended.isolation
+	}
+}
+
+// AbortSubtransaction undoes the work since the last savepoint, or all of it. PostgreSQL does
+// so at an error, and releases the locks without waiting for ROLLBACK.
+func (s *Session) AbortSubtransaction() {
+	last := savepoint{settings: *cmp.Or(s.initialSettings, &s.settings)}
+	if len(s.savepoints) > 0 {
+		last = s.savepoints[len(s.savepoints)-1]
+	}
+	s.uncommitted = s.uncommitted[:last.writeCount]
+	for _, table := range s.written {
+		table.isMixed = true
+	}
+	if !s.Dialect.IsMySQL { // InnoDB keeps the locks, and MySQL's settings are not transactional
+		s.settings = last.settings
+		s.releaseTransactionLocks(min(last.lockCount, len(s.locks)))
+	}
+}
+
+func (s *Session) applySavepointStatement(statement *syntax.Statement) {
+	if statement.Kind == syntax.KindSavepoint {
+		s.savepoints = append(s.savepoints[max(len(s.savepoints)-maxUncommittedCount, 0):], savepoint{statement.Name, len(s.uncommitted), len(s.locks), s.settings})
+		return
+	}
+	for index, candidate := range slices.Backward(s.savepoints) {
+		if candidate.name != statement.Name {
+			continue
+		}
+		if s.savepoints = s.savepoints[:index]; statement.Kind == syntax.KindRollbackToSavepoint {
+			s.savepoints = append(s.savepoints, candidate)
+			s.AbortSubtransaction()
+		}
+		return
+	}
+}
+
+// getIsolation returns IsolationUnknown if the traffic has not shown the level.
+func (s *Session) getIsolation() protocol.Isolation { return cmp.Or(s.isolation, s.defaultIsolation) }
+
+// getEffectiveIsolation assumes that the server's default is the usual one.
+func (s *Session) getEffectiveIsolation() protocol.Isolation {
+	if s.Dialect.IsMySQL {
+		return cmp.Or(s.getIsolation(), protocol.IsolationRepeatableRead)
+	}
+	return max(s.getIsolation(), protocol.IsolationReadCommitted)
+}
+
+// usesSnapshot reports whether the queries of the transaction all see one state. At SERIALIZABLE, InnoDB locks instead.
+func (s *Session) usesSnapshot() bool {
+	level := s.getEffectiveIsolation()
+	return s.isOpen && (level == protocol.IsolationRepeatableRead || level == protocol.IsolationSerializable && !s.Dialect.IsMySQL)
+}
+
+// takeSnapshot marks the request if it is the first of its transaction to need one.
+func (s *Session) takeSnapshot() {
+	if !s.usesSnapshot() || s.hasSnapshot || s.mayHaveSnapshot {
+		return
+	}
+	for index := range s.request.Operations { // they belong to the previous transaction
+		if operation := &s.request.Operations[index]; operation.IsSnapshotRead {
+			operation.IsSnapshotRead, operation.MayBeStale = false, true
+		}
+	}
+	s.hasSnapshot, s.request.Transaction.TakesSnapshot = true, true
+}
+
+// addUncommitted holds writes until the commit, at which others can first see them.
+func (s *Session) addUncommitted(writes ...protocol.Operation) {
+	const operationSize = 256
+	if len(s.uncommitted) > maxUncommittedCount || s.uncommittedSize > protocol.MaxBufferedSize {
+		if last := len(s.uncommitted) - 1; last >= 0 && s.uncommitted[last].Extent == protocol.ExtentComponent && !s.uncommitted[last].IsIndirect {
+			return
+		}
+		writes = []protocol.Operation{{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true}}
+	}
+	for index := range writes {
+		s.uncommittedSize += operationSize + len(writes[index].Key) + len(writes[index].Value.Bytes) + len(writes[index].Previous.Bytes)
+	}
+	s.uncommitted = append(s.uncommitted, writes...)
+}
+
+func (s *Session) markWritten(namespace []byte, rows footprint, isCertain bool) {
+	if s.written == nil {
+		s.written = map[string]*writtenTable{}
+	}
+	table := s.written[string(namespace)]
+	if table == nil {
+		table = &writtenTable{isCertain: map[string]bool{}, keyColumns: rows.keyColumns}
+		s.written[string(namespace)] = table
+	}
+	if table.isMixed = table.isMixed || rows.key == nil || rows.keyColumns != table.keyColumns || len(table.isCertain) > maxUncommittedCount; !table.isMixed {
+		table.isCertain[string(rows.key)] = isCertain || table.isCertain[string(rows.key)]
+	}
+}
+
+// findOwnWrite reports whether the transaction may have written, or has certainly written, the row of a read.
+func (s *Session) findOwnWrite(read *protocol.Operation) (mayBeWritten, isWritten bool) {
+	table := s.written[string(read.Namespace)]
+	if table == nil {
+		return s.hasUnknownEffects, false
+	}
+	if table.isMixed || read.KeyColumns != table.keyColumns {
+		return true, false
+	}
+	isWritten, mayBeWritten = table.isCertain[string(read.Key)]
+	return mayBeWritten || s.hasUnknownEffects, isWritten
+}
+
+// deferRead adds a read of the current state, unless the request also commits.
+func (a *access) deferRead(read protocol.Operation) {
+	if mayBeWritten, _ := a.findOwnWrite(&read); mayBeWritten {
+		read.Value = protocol.Value{}
+	}
+	if a.isOpen {
+		a.deferredReads = append(a.deferredReads, read)
+	}
+}
+
+// addRead adds a read of the table, and says which state it saw.
+func (a *access) addRead(read protocol.Operation) {
+	mayBeWritten, isWritten := a.findOwnWrite(&read)
+	if isWritten && read.Value.State == protocol.StateKnown && a.table.Action == syntax.ActionRead {
+		// The row is locked, so this is the value at the commit unless the transaction writes it again.
+		read.Kind, read.IsIndirect = protocol.KindWrite, true
+		a.addUncommitted(read)
+		return
+	}
+	isDirty := a.getEffectiveIsolation() == protocol.IsolationReadUncommitted && !a.isLockingRead()
+	if mayBeWritten || isDirty { // the value need not be one that a commit has published
+		read.Value, read.Previous = protocol.Value{}, protocol.Value{}
+	}
+	if a.usesSnapshot() && !a.isLockingRead() && (read.Rejection == protocol.RejectionNone || read.Rejection == protocol.RejectionCondition) {
+		read.IsSnapshotRead, read.MayBeStale = a.hasSnapshot, !a.hasSnapshot
+	}
+	read.MayBeStale = read.MayBeStale || a.server != nil && a.server.IsReplica
+	a.addOperation(read)
+}
+
+// isLockingRead reports whether InnoDB reads the latest committed rows. PostgreSQL reads the snapshot and fails if they differ.
+func (a *access) isLockingRead() bool {
+	return a.Dialect.IsMySQL && (a.table.Lock != syntax.LockNone || slices.ContainsFunc(a.execution.Tables, isModified))
+}
+
+func isModified(table *syntax.Table) bool { return table.Action != syntax.ActionRead }
