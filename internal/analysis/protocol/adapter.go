@@ -19,6 +19,8 @@ type Recorded struct {
 	Sent, Queued, Reply []byte
 	IsQueued            bool
 	SendTime            time.Time
+	// Connection is equal for the requests of one connection to the service, and differs otherwise.
+	Connection int
 	// Expirations has the keys that the request uses and that may have expired before it.
 	Expirations []Expiration
 	// ExpiringKeys has the keys to which the request may give a time to live. Their Limit is not set.

@@ -136,8 +136,10 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 	if selected.NewAdapter != nil && target.adapters[adapterName] == nil {
 		target.adapters[adapterName] = selected.NewAdapter(findScript)
 	}
+	connectionID := len(target.effects)
 	target.effects = append(target.effects, l.effects...)
 	for index, current := range l.effects {
+		current.Connection = connectionID
 		isIndependent := recorded.Endpoint.IsDatagram || current.isMultiplexed
 		if index == 0 || isIndependent {
 			current.connection = &scratchConnection{route: target, protocol: selected, adapter: target.adapters[adapterName], isDatagram: recorded.Endpoint.IsDatagram}

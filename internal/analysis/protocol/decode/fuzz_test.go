@@ -33,9 +33,10 @@ func checkInvariants(t *testing.T, input capture) {
 				t.Fatalf("%s: a %s request has the operation %s", summary, request.Outcome, &operation)
 			}
 		}
-		// A PostgreSQL authentication request is the one reply that is not accepted from another server.
+		// A database's challenge is the one reply that is not accepted from another server.
 		if selected := input.options.Protocol; selected != nil && !request.IsOpaque && request.Outcome != protocol.OutcomeUnknown &&
-			!selected.CompareReplies(request.Send.Bytes, request.Reply.Bytes, request.Reply.Bytes) && (selected.Name != "postgres" || request.Reply.Bytes[0] != 'R') {
+			!selected.CompareReplies(request.Send.Bytes, request.Reply.Bytes, request.Reply.Bytes) &&
+			(selected.Name != "postgres" || request.Reply.Bytes[0] != 'R') && (selected.Name != "mysql" || !strings.HasSuffix(summary, "password required")) {
 			t.Fatalf("%s: the reply differs from itself", summary)
 		}
 	})
@@ -90,5 +91,6 @@ func FuzzHTTP(f *testing.F)        { fuzzProtocol(f, "http", "http*") }
 func FuzzEtcdGRPC(f *testing.F)    { fuzzProtocol(f, "etcd", "etcd_grpc*") }
 func FuzzEtcdGateway(f *testing.F) { fuzzProtocol(f, "etcd", "etcd_gateway*") }
 func FuzzPostgres(f *testing.F)    { fuzzProtocol(f, "postgres", "postgres*") }
+func FuzzMySQL(f *testing.F)       { fuzzProtocol(f, "mysql", "mysql*") }
 func FuzzSNMP(f *testing.F)        { fuzzProtocol(f, "snmp", "snmp*") }
 func FuzzOpaque(f *testing.F)      { fuzzProtocol(f, "opaque", "redis_inline") }

@@ -56,6 +56,20 @@ func newDecoder(conversation *protocol.Conversation) protocol.Decoder {
 	return &decoder{conversation: conversation, preparedStatements: map[string]*prepared{}, portals: map[string]*prepared{}}
 }
 
+// ResumeAfterGap assumes that the client has not given the name of a prepared statement to another.
+func (d *decoder) ResumeAfterGap(conversation *protocol.Conversation) protocol.Decoder {
+	if !d.isStarted {
+		return nil
+	}
+	resumed := &decoder{conversation: conversation, isStarted: true, preparedStatements: map[string]*prepared{}, portals: map[string]*prepared{}, session: d.session.ResumeAfterGap()}
+	for name, statement := range d.preparedStatements {
+		if name != "" {
+			resumed.preparedStatements[name] = new(*statement)
+		}
+	}
+	return resumed
+}
+
 // isEndOfReply accepts ReadyForQuery, and an authentication message that the client must answer.
 func (d *decoder) isEndOfReply(messageType byte, body []byte) bool {
 	if d.addReceived(messageType); messageType == 'G' {

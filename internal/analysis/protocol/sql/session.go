@@ -40,6 +40,15 @@ type Session struct {
 	transaction
 }
 
+// ResumeAfterGap returns the session that follows a gap in the recording. It keeps the settings, and
+// assumes that a transaction may be open that has written anything and has a snapshot of any age.
+func (s *Session) ResumeAfterGap() Session {
+	resumed := Session{Dialect: s.Dialect, Database: s.Database, server: s.server, transactionCount: s.transactionCount, resetSettings: s.resetSettings, settings: s.settings}
+	resumed.hasGap, resumed.mayHaveSnapshot = true, true
+	resumed.addUnknownWrite()
+	return resumed
+}
+
 // SetReplica records whether the server applies the writes of another one.
 func (s *Session) SetReplica(isReplica bool) {
 	if isReplica || s.server != nil {
@@ -176,9 +185,14 @@ func (s *Session) applyUnknownStatement(e *Execution) {
 	}
 	// A procedure may commit before it fails, and in MySQL its earlier statements are not undone.
 	if s.addOperation(read); e.Failure == nil || s.Dialect.IsMySQL {
-		s.hasUnknownEffects, s.request.HasUnknownEffects = true, true
-		s.addUncommitted(protocol.Operation{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true})
+		s.request.HasUnknownEffects = true
+		s.addUnknownWrite()
 	}
+}
+
+func (s *Session) addUnknownWrite() {
+	s.hasUnknownEffects = true
+	s.addUncommitted(protocol.Operation{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true})
 }
 
 func (s *Session) applyTables(e *Execution) {

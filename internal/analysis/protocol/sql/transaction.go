@@ -32,6 +32,7 @@ type transaction struct {
 	// hasSnapshot means that a request had TakesSnapshot, and mayHaveSnapshot that an unknown statement may have taken it.
 	hasSnapshot, mayHaveSnapshot bool
 	hasUnknownEffects            bool
+	hasGap                       bool // its start may be missing from the recording
 
 	uncommitted     []protocol.Operation
 	uncommittedSize int
@@ -77,6 +78,13 @@ func (s *Session) EndTransaction(isCommitted bool) {
 	// MySQL's SET TRANSACTION applies to the next one that uses a table.
 	if s.transaction = (transaction{}); s.Dialect.IsMySQL && !ended.isOpen && ended.usedTables == nil {
 		s.isolation = ended.isolation
+	}
+}
+
+// MarkWritesUncertain says that the writes so far may have been rolled back.
+func (s *Session) MarkWritesUncertain() {
+	for index := range s.uncommitted {
+		s.uncommitted[index].IsUncertain = true
 	}
 }
 
@@ -212,7 +220,7 @@ func (a *access) addRead(read protocol.Operation) {
 	if a.usesSnapshot() && !a.isLockingRead() && (read.Rejection == protocol.RejectionNone || read.Rejection == protocol.RejectionCondition) {
 		read.IsSnapshotRead, read.MayBeStale = a.hasSnapshot, !a.hasSnapshot
 	}
-	read.MayBeStale = read.MayBeStale || a.server != nil && a.server.IsReplica
+	read.MayBeStale = read.MayBeStale || a.hasGap || a.server != nil && a.server.IsReplica
 	a.addOperation(read)
 }
 

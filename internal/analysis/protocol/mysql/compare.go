@@ -1,0 +1,68 @@
+package mysql
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// compareReplies compares columns, rows, row counts, generated IDs, error codes and whether a transaction is open. Where the
+// recorded server sent a challenge, the other must not, since answers to a challenge cannot be repeated.
+func compareReplies(request, recorded, actual []byte) bool {
+	code, isCommand := findCommand(request)
+	recordedPackets, actualPackets := filterReply(recorded), filterReply(actual)
+	isFailed := func(packets [][]byte) bool {
+		return len(packets) == 0 || bytes.HasPrefix(packets[len(packets)-1], []byte{markerError})
+	}
+	switch {
+	case len(request) == 0: // the greeting
+		return true
+	case isFailed(recordedPackets):
+	case !isCommand, code == commandChangeUser:
+		return len(actualPackets) > 0 && bytes.HasPrefix(actualPackets[len(actualPackets)-1], []byte{markerOK})
+	case code == commandPrepare, code == commandStatistics:
+		return !isFailed(actualPackets)
+	case len(recordedPackets) == 1 && len(actualPackets) == 1:
+		return formatOK(recordedPackets[0]) == formatOK(actualPackets[0])
+	}
+	return slices.EqualFunc(recordedPackets, actualPackets, bytes.Equal)
+}
+
+// findCommand returns the code of the command that a request's reply answers. isCommand is false during authentication.
+func findCommand(request []byte) (code byte, isCommand bool) {
+	for {
+		payload, size := cutPacket(request)
+		if len(payload) == 0 || request[headerSize-1] != 0 {
+			return 0, false
+		}
+		if request = request[size:]; hasReply(payload[0]) {
+			return payload[0], true
+		}
+	}
+}
+
+func formatOK(payload []byte) string {
+	fields := reader{content: payload}
+	return fmt.Sprint(fields.takeInteger(1), fields.takeLength(), fields.takeLength(), fields.takeInteger(2)&statusInTransaction)
+}
+
+// filterReply sorts the packets of each result, because the order of rows depends on where the server has stored them.
+func filterReply(reply []byte) (filtered [][]byte) {
+	const errorCodeEnd = 3
+	for firstIndex := 0; ; {
+		payload, size := cutPacket(reply)
+		switch reply = reply[size:]; {
+		case size == 0:
+			return filtered
+		case bytes.HasPrefix(payload, []byte{markerError, codeProgress >> 8, codeProgress >> 8}):
+		case bytes.HasPrefix(payload, []byte{markerError}): // the rows before an error are no result
+			return [][]byte{payload[:min(len(payload), errorCodeEnd)]}
+		case bytes.HasPrefix(payload, []byte{markerEOF}) && len(payload) < maxPayloadSize:
+			slices.SortFunc(filtered[firstIndex:], bytes.Compare)
+			filtered = append(filtered, payload[:1])
+			firstIndex = len(filtered)
+		default:
+			filtered = append(filtered, payload)
+		}
+	}
+}
