@@ -13,13 +13,13 @@ import (
 	"reprise/testbed/services"
 )
 
-// rowOperation is what one request did to one column.
+// rowOperation is what one request did to one row.
 type rowOperation struct {
 	request traffic.RequestID
 	key     string
 }
 
-// A trigger counts the versions of each row, in a column that no statement assigns, so inference cannot use it.
+// A trigger counts the versions of each row, which statements return only as an expression, so inference cannot use them.
 func TestAccuracyAgainstPostgresVersions(t *testing.T) {
 	t.Parallel()
 	const scriptName = "postgres_client.py"
@@ -37,7 +37,8 @@ func TestAccuracyAgainstPostgresVersions(t *testing.T) {
 	}
 	byConfidence := map[infer.Confidence]*ratio{infer.Guess: {}, infer.Likely: {}, infer.Proven: {}}
 	for _, edge := range listEdges(t, index) {
-		from, to := ranks[rowOperation{edge.FromRequest, edge.Key}], ranks[rowOperation{edge.ToRequest, edge.Key}]
+		row, _, _ := strings.Cut(edge.Key, "[")
+		from, to := ranks[rowOperation{edge.FromRequest, row}], ranks[rowOperation{edge.ToRequest, row}]
 		if from == 0 || to == 0 || edge.IsRejected {
 			continue
 		}
@@ -67,7 +68,7 @@ func addRanks(t *testing.T, index *causal.Index, processIndex int, output *strin
 			if !operation.Kind.IsMutation() {
 				rank++
 			}
-			ranks[rowOperation{request.ID, operation.FormatTarget()}] = rank
+			ranks[rowOperation{request.ID, strings.TrimSuffix(operation.FormatTarget(), "[vlan]")}] = rank
 		}
 	})
 	if _, scanErr := fmt.Fscan(output, new(string)); err != nil || scanErr == nil {

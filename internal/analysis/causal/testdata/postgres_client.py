@@ -19,12 +19,12 @@ CREATE TRIGGER count_version BEFORE UPDATE ON ports FOR EACH ROW EXECUTE FUNCTIO
 
 
 def read_row(row):
-    cursor.execute("SELECT vlan, version FROM ports WHERE id = %s", (row,))
+    cursor.execute("SELECT vlan, version + 0 FROM ports WHERE id = %s", (row,))
     print("read", row, cursor.fetchone()[1])
 
 
 def write_row(row):
-    cursor.execute("UPDATE ports SET vlan = %s WHERE id = %s RETURNING version", (random.randrange(VALUE_COUNT), row))
+    cursor.execute("UPDATE ports SET vlan = %s WHERE id = %s RETURNING version + 0", (random.randrange(VALUE_COUNT), row))
     return f"write {row} {cursor.fetchone()[0]}"
 
 

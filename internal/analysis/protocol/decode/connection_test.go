@@ -73,7 +73,7 @@ func TestFindProtocolNamesTheChoices(t *testing.T) {
 	if found, err := FindProtocol("Redis"); err != nil || found.Name != "redis" {
 		t.Errorf("found %v, error %v", found, err)
 	}
-	if _, err := FindProtocol("mysql"); err == nil || !strings.Contains(err.Error(), `"mysql": expected one of snmp, postgres`) {
+	if _, err := FindProtocol("mongodb"); err == nil || !strings.Contains(err.Error(), `"mongodb": expected one of snmp, mysql, postgres`) {
 		t.Errorf("error %v", err)
 	}
 }

@@ -61,7 +61,7 @@ func (m *metadata) addColumn(payload []byte, capabilities uint64) {
 	}
 	fields.takeBytes(characterSetAndLengthSize)
 	code, flags := byte(fields.takeInteger(1)), fields.takeInteger(2)
-	m.columns = append(m.columns, sql.Column{Name: strings.ToLower(string(texts[5])), IsComputed: len(texts[5]) == 0, IsKey: flags&(flagPrimaryKey|flagUniqueKey) != 0})
+	m.columns = append(m.columns, sql.Column{Name: strings.ToLower(string(texts[5])), IsKey: flags&(flagPrimaryKey|flagUniqueKey) != 0})
 	m.types = append(m.types, valueType{code, flags&flagUnsigned != 0, flags&flagSet != 0})
 }
 

@@ -248,7 +248,7 @@ func (p *prepared) setColumns(body []byte) {
 		return
 	}
 	for _, field := range description.Fields {
-		p.columns = append(p.columns, sql.Column{Name: string(field.Name), IsComputed: field.TableAttributeNumber == 0})
+		p.columns = append(p.columns, sql.Column{Name: string(field.Name)})
 		p.columnTypes = append(p.columnTypes, field.DataTypeOID)
 	}
 }

@@ -14,8 +14,6 @@ const maxCellCount = 1 << 12
 // Column describes a column of a result.
 type Column struct {
 	Name string
-	// IsComputed means that the server has said that it is not a column of a table.
-	IsComputed bool
 	// IsKey means that the server has said that it is unique or part of the primary key.
 	IsKey bool
 }
@@ -142,7 +140,7 @@ func (e *Execution) listReturnedRows(table *syntax.Table) (rows []row, hasOtherR
 		if result.IsStar {
 			result.Column = column.Name
 		}
-		if result.Table == nil || result.Column == "" || column.IsComputed {
+		if result.Table == nil || result.Column == "" {
 			hasOtherResults = true
 		} else if result.Table == table && template.findCell(result.Column) == nil {
 			template, indexes = append(template, cell{column: result.Column, isKey: column.IsKey}), append(indexes, index)
