@@ -21,8 +21,10 @@ func newLsCommand() *cobra.Command {
 		Use:   "ls",
 		Short: "List runs, newest first",
 		Long: `Ls lists the runs in the stores and the recordings imported on this host. A run has failed
-if a script exited nonzero or was killed, or if someone marked it. A run expires only if all
-its scripts succeeded and it has no gap.
+if a script exited nonzero or was killed, or if someone marked it. It is lost, which --failed
+also lists, if a script's host stopped before the script ended. A run that succeeded expires,
+unless the column EXPIRES says what keeps it. The column PROCESSES also counts those that
+ran unrecorded.
 
 ` + timeFormsHelp,
 		Example: "  reprise ls --failed --since 12h\n  reprise ls --peer switch-17 --label ticket=CHG-4711 --json",
@@ -58,16 +60,19 @@ type runRecord struct {
 	Failed    bool            `json:"failed"`
 	GapCount  int             `json:"gap_count"`
 	// Expires is null for a run that is kept.
-	Expires      *time.Time `json:"expires"`
-	State        string     `json:"state"`
-	Pinned       bool       `json:"pinned"`
-	Imported     bool       `json:"imported"`
-	Runs         []string   `json:"runs"`
-	Hosts        []string   `json:"hosts"`
-	Labels       []string   `json:"labels"`
-	ProcessCount int        `json:"process_count"`
-	AccessCount  uint64     `json:"access_count"`
-	StoredBytes  uint64     `json:"stored_bytes"`
+	Expires *time.Time `json:"expires"`
+	// KeptFor names the failed or running runs without which this one would expire.
+	KeptFor         []string `json:"kept_for"`
+	State           string   `json:"state"`
+	Pinned          bool     `json:"pinned"`
+	Imported        bool     `json:"imported"`
+	Runs            []string `json:"runs"`
+	Hosts           []string `json:"hosts"`
+	Labels          []string `json:"labels"`
+	ProcessCount    int      `json:"process_count"`
+	UnrecordedCount int      `json:"unrecorded_count"`
+	AccessCount     uint64   `json:"access_count"`
+	StoredBytes     uint64   `json:"stored_bytes"`
 }
 
 func writeRunRecords(output io.Writer, statuses []retention.Status) error {
@@ -78,6 +83,7 @@ func writeRunRecords(output io.Writer, statuses []retention.Status) error {
 			Run: status.Name, StartTime: status.StartTime, Failed: status.IsFailed(), GapCount: status.GapCount, State: getRunState(status),
 			Pinned: status.IsPinned, Imported: status.IsImported, Runs: status.Runs,
 			Hosts: append([]string{}, status.Hosts...), Labels: append([]string{}, status.Labels...),
+			KeptFor: append([]string{}, status.KeptFor...), UnrecordedCount: status.UnrecordedCount,
 			ProcessCount: status.ProcessCount, AccessCount: status.AccessCount, StoredBytes: status.StoredBytes,
 		}
 		if status.IsSealed {
@@ -95,8 +101,10 @@ func writeRunRecords(output io.Writer, statuses []retention.Status) error {
 
 func getRunState(status *retention.Status) string {
 	switch {
-	case status.IsFailed():
+	case status.HasFailed || status.IsMarked:
 		return "failed"
+	case status.HasLostHost:
+		return "lost"
 	case status.IsRunning:
 		return "running"
 	case status.HasSucceeded:
@@ -114,8 +122,8 @@ func writeRunTable(output io.Writer, statuses []retention.Status) error {
 			id = recording.FormatID(status.Recording)
 		}
 		table.AddRow(status.Name, id, display.FormatTime(status.StartTime), display.FormatDuration(status.EndTime.Sub(status.StartTime)),
-			getRunState(status), status.ProcessCount, status.GapCount, display.FormatByteCount(int64(status.StoredBytes)),
-			formatExpiry(status), formatHosts(status.Hosts))
+			getRunState(status), fmt.Sprint(status.ProcessCount)+formatUnrecorded(&status.Summary), status.GapCount, display.FormatByteCount(int64(status.StoredBytes)),
+			formatExpiry(status), formatNames(status.Hosts))
 	}
 	return table.Flush()
 }
@@ -128,6 +136,10 @@ func formatExpiry(status *retention.Status) string {
 		return "never (pinned)"
 	case status.IsAlias:
 		return "with its runs"
+	case len(status.KeptFor) > 0:
+		return "with " + formatNames(status.KeptFor)
+	case status.ExpiryTime.IsZero() && status.HasRepeatedScript && !status.IsMarked:
+		return "never (old repetitions do)"
 	case status.ExpiryTime.IsZero():
 		return "never"
 	default:
@@ -135,10 +147,18 @@ func formatExpiry(status *retention.Status) string {
 	}
 }
 
-func formatHosts(hosts []string) string {
+func formatNames(names []string) string {
 	const shownCount = 2
-	if len(hosts) > shownCount {
-		return fmt.Sprintf("%s and %d more", hosts[0], len(hosts)-1)
+	if len(names) > shownCount {
+		return fmt.Sprintf("%s and %d more", names[0], len(names)-1)
 	}
-	return strings.Join(hosts, ", ")
+	return strings.Join(names, ", ")
+}
+
+// formatUnrecorded returns what follows the number of a recording's processes.
+func formatUnrecorded(summary *recording.Summary) string {
+	if summary.UnrecordedCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (%d unrecorded)", summary.UnrecordedCount)
 }

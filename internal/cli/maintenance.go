@@ -40,7 +40,7 @@ func newStoreMaintainer(configuration *config.Config, storeName string, client *
 		},
 		BuildFile: func(ctx context.Context, id event.Hash) error { return runIndexProcess(ctx, storeName, id) },
 	}
-	return retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), deriver, storeName, logger)
+	return retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), retention.Options{StoreName: storeName, Logger: logger, Deriver: deriver})
 }
 
 // runIndexProcess builds an index in a child process of low priority. A build decodes what

@@ -63,19 +63,20 @@ that has a gap in place of what a faulty or compromised one saved.
 
 // recordingRecord is the JSON output of seal, export and import.
 type recordingRecord struct {
-	Recording    recording.Hash `json:"recording"`
-	Run          string         `json:"run"`
-	Runs         []string       `json:"runs"`
-	ProcessCount int            `json:"process_count"`
-	AccessCount  uint64         `json:"access_count"`
-	GapCount     int            `json:"gap_count"`
-	StoredBytes  uint64         `json:"stored_bytes"`
+	Recording       recording.Hash `json:"recording"`
+	Run             string         `json:"run"`
+	Runs            []string       `json:"runs"`
+	ProcessCount    int            `json:"process_count"`
+	UnrecordedCount int            `json:"unrecorded_count"`
+	AccessCount     uint64         `json:"access_count"`
+	GapCount        int            `json:"gap_count"`
+	StoredBytes     uint64         `json:"stored_bytes"`
 }
 
 func newRecordingRecord(summary *recording.Summary) recordingRecord {
 	return recordingRecord{
 		Recording: summary.Recording, Run: summary.Runs[0], Runs: summary.Runs, ProcessCount: summary.ProcessCount,
-		AccessCount: summary.AccessCount, GapCount: summary.GapCount, StoredBytes: summary.StoredBytes,
+		AccessCount: summary.AccessCount, GapCount: summary.GapCount, StoredBytes: summary.StoredBytes, UnrecordedCount: summary.UnrecordedCount,
 	}
 }
 
@@ -88,7 +89,7 @@ func writeRecordingSummary(output io.Writer, verb string, summary *recording.Sum
 		subject = display.FormatCount(len(summary.Runs), "run", "runs")
 	}
 	_, err := fmt.Fprintf(output, "%s recording %s of %s: %s, %s, %s, %s.\n", verb, recording.FormatID(summary.Recording), subject,
-		display.FormatCount(summary.ProcessCount, "process", "processes"), display.FormatCount(summary.AccessCount, "access", "accesses"),
+		display.FormatCount(summary.ProcessCount, "process", "processes")+formatUnrecorded(summary), display.FormatCount(summary.AccessCount, "access", "accesses"),
 		display.FormatCount(summary.GapCount, "gap", "gaps"), display.FormatByteCount(int64(summary.StoredBytes)))
 	return err
 }

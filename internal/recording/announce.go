@@ -37,7 +37,7 @@ func (r *Recording) saveChunks(ctx context.Context, chunkCount int, readChunk fu
 				hashes[index] = sha256.Sum256(chunk)
 				blobs = append(blobs, quorum.Blob{Hash: quorum.Hash(hashes[index]), Open: quorum.NewBytesContent(chunk)})
 			}
-			return r.catalog.client.SaveBlobs(ctx, r.Runs[0], r.ID.String(), blobs)
+			return r.catalog.client.SaveBlobs(ctx, r.Runs[0], r.ID.String()+packLabel+"/", blobs)
 		})
 	}
 	return hashes, group.Wait()

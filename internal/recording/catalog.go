@@ -42,8 +42,10 @@ type Options struct {
 	CacheSize      int64
 	// ImportDirectory holds imported recordings. It may be empty.
 	ImportDirectory string
-	// Retention is how long a successful run without gaps is kept. 0 means forever.
+	// Retention is how long package retention keeps a successful run. 0 means forever.
 	Retention time.Duration
+	// LargeRunSize replaces defaultLargeRunSize, for tests.
+	LargeRunSize uint64
 	// Flush, if not nil, waits until this host's agent has saved the runs that match a glob.
 	Flush func(ctx context.Context, runPattern string) error
 	// Notify, if not nil, receives warnings, and notes on steps that take long.
@@ -86,7 +88,7 @@ func NewCatalog(options Options) *Catalog {
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
 		},
 		downloadSlots:      make(chan struct{}, maxDownloadCount),
-		checkpointInterval: checkpointInterval, largeRunSize: defaultLargeRunSize, repackCoreCount: runtime.GOMAXPROCS(0),
+		checkpointInterval: checkpointInterval, largeRunSize: cmp.Or(options.LargeRunSize, defaultLargeRunSize), repackCoreCount: runtime.GOMAXPROCS(0),
 	}
 }
 

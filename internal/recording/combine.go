@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
 
@@ -57,7 +60,7 @@ func (s Summary) IsFailedCombination() bool { return len(s.Runs) > 1 && s.HasFai
 func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (runNames []string, isAlias bool, err error) {
 	statuses, err := c.listStoredRuns(ctx, &filter)
 	if err == nil {
-		statuses, err = c.filterRuns(ctx, statuses, filter)
+		statuses, err = c.FilterRuns(ctx, statuses, filter)
 	}
 	if err != nil {
 		return nil, false, err
@@ -78,10 +81,65 @@ func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (r
 		if err != nil {
 			return nil, false, err
 		}
-		if isAlias = len(run.Streams) == 0; !isAlias {
+		if isAlias = len(run.Streams) == 0 || hasRecord(run, aliasPrefix); !isAlias {
 			runNames = append(runNames, name)
 		}
 	}
 	slices.Sort(runNames)
 	return slices.Compact(runNames), isAlias, nil
+}
+
+// removeCombination removes the name of a combination, and before that its recordings, which are what keeps its runs.
+// They stay if another name stands for the same runs. The pins and the mark of a run with the same name stay too.
+func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) error {
+	aliases := listSummaries(named, aliasPrefix)
+	err := c.client.ScanRuns(ctx, []string{aliasPrefix}, func(runs []*quorum.Run, _ bool) {
+		for _, run := range runs {
+			if other, isAlias := FindAlias(run); isAlias && run.Name != named.Name {
+				aliases = slices.DeleteFunc(aliases, other.hasSameRuns)
+			}
+		}
+	})
+	var memberNames []string
+	for _, alias := range aliases {
+		memberNames = append(memberNames, alias.Runs...)
+	}
+	slices.Sort(memberNames)
+	if memberNames = slices.Compact(memberNames); err != nil {
+		return err
+	}
+	err = forEach(ctx, len(memberNames), func(ctx context.Context, index int) error {
+		run, err := c.client.GetRun(ctx, memberNames[index])
+		if err != nil {
+			return err
+		} else if !run.IsVerified {
+			return fmt.Errorf("list run %q: %w", run.Name, quorum.ErrNoQuorum)
+		}
+		var ids []Hash
+		for _, summary := range DescribeRun(run).Combinations {
+			if slices.ContainsFunc(aliases, summary.hasSameRuns) {
+				ids = append(ids, summary.Recording)
+				c.cache.RemoveRecording(event.Hash(summary.Recording))
+			}
+		}
+		objects, err := c.selectRecordingObjects(ctx, run, ids)
+		if err != nil {
+			return err
+		}
+		return c.client.RemoveObjects(ctx, objects)
+	})
+	switch {
+	case err != nil:
+		return err
+	case len(named.Streams) == 0:
+		return c.client.Remove(ctx, named.Name)
+	default:
+		return c.client.RemoveObjects(ctx, slices.DeleteFunc(named.ListObjects(), func(listed quorum.Object) bool { return !isAliasRecord(listed) }))
+	}
+}
+
+func (s Summary) hasSameRuns(other Summary) bool { return slices.Equal(s.Runs, other.Runs) }
+
+func isAliasRecord(listed quorum.Object) bool {
+	return listed.Kind == object.KindRecord && strings.HasPrefix(listed.Name, aliasPrefix)
 }

@@ -20,9 +20,9 @@ import (
 // ListedPrefixes select the records whose data a listing needs.
 var ListedPrefixes = []string{summaryPrefix, aliasPrefix}
 
-// silentRunAge is how old the last segment of a run with an unfinished process is before a
-// listing, which does not wait for heartbeats, stops calling the run running.
-const silentRunAge = time.Minute
+// silentStreamAge is how long a stream must not have grown before a listing, which does not wait
+// for heartbeats, takes its host for lost.
+const silentStreamAge = 5 * time.Second
 
 // RunStatus is one row of a listing.
 type RunStatus struct {
@@ -40,8 +40,8 @@ type RunStatus struct {
 	Combinations []Summary
 }
 
-// IsFailed reports whether a script failed or someone marked the run.
-func (s *RunStatus) IsFailed() bool { return s.HasFailed || s.IsMarked }
+// IsFailed reports whether a script failed or lost its host, or someone marked the run.
+func (s *RunStatus) IsFailed() bool { return s.HasFailed || s.HasLostHost || s.IsMarked }
 
 // Filter selects runs. Zero fields select all; the others must all match.
 type Filter struct {
@@ -71,10 +71,11 @@ func (c *Catalog) ListRuns(ctx context.Context, filter Filter) ([]RunStatus, err
 	} else if err != nil && c.client != nil {
 		c.notify("only imported recordings are listed: %v", err)
 	}
-	return c.filterRuns(ctx, append(stored, statuses...), filter)
+	return c.FilterRuns(ctx, append(stored, statuses...), filter)
 }
 
-func (c *Catalog) filterRuns(ctx context.Context, statuses []RunStatus, filter Filter) ([]RunStatus, error) {
+// FilterRuns returns those of statuses that match filter, newest first. It reuses their memory.
+func (c *Catalog) FilterRuns(ctx context.Context, statuses []RunStatus, filter Filter) ([]RunStatus, error) {
 	statuses = slices.DeleteFunc(statuses, func(status RunStatus) bool { return !filter.matchesSummary(&status) })
 	if len(filter.Peers) > 0 {
 		isMatch := make([]bool, len(statuses))
@@ -120,6 +121,11 @@ func (c *Catalog) listStoredRuns(ctx context.Context, filter *Filter) ([]RunStat
 		}
 		runs = slices.DeleteFunc(runs, func(run *quorum.Run) bool { return !matchesGlob(filter.RunPattern, run.Name) })
 		batch := make([]RunStatus, len(runs))
+		for _, run := range runs {
+			if alias, isAlias := FindAlias(run); isAlias {
+				batch = append(batch, RunStatus{Name: run.Name, Summary: alias, IsAlias: true, IsSealed: true, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned})
+			}
+		}
 		_ = forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
 			// One unreadable run must not hide the others.
 			if batch[index], err = c.getRunStatus(ctx, runs[index], &hasSaveFailed); err != nil && ctx.Err() == nil {
@@ -135,22 +141,42 @@ func (c *Catalog) listStoredRuns(ctx context.Context, filter *Filter) ([]RunStat
 	return statuses, nil
 }
 
-// getRunStatus returns the zero RunStatus for a run that has neither streams nor an alias.
+// getRunStatus returns the zero RunStatus for a run without streams.
 func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFailed *atomic.Bool) (RunStatus, error) {
-	status := DescribeRun(run)
-	if alias, isAlias := FindAlias(run); isAlias {
-		status.Summary, status.IsAlias, status.IsSealed = alias, true, true
-		return status, nil
-	}
 	if len(run.Streams) == 0 {
 		return RunStatus{}, nil
 	}
+	status := DescribeRun(run)
 	if !status.IsSealed {
 		if err := c.summarizeUnsealed(ctx, run, &status, hasSaveFailed); err != nil {
 			return RunStatus{}, err
 		}
+	} else if status.Version < summaryVersion && (status.GapCount > 0 || status.ProcessCount > 1) {
+		c.completeSummary(ctx, &status.Summary)
 	}
 	return status, nil
+}
+
+// SummarizeRun describes a run that has streams, with all its peers. It saves nothing.
+func (c *Catalog) SummarizeRun(ctx context.Context, run *quorum.Run) (RunStatus, error) {
+	var isReadOnly atomic.Bool
+	isReadOnly.Store(true)
+	status, err := c.getRunStatus(ctx, run, &isReadOnly)
+	if len(status.Peers) < status.PeerCount {
+		c.completeSummary(ctx, &status.Summary)
+	}
+	return status, err
+}
+
+// completeSummary computes a saved summary again from its manifest, with all peers. Without the manifest, any gap may hide a failure.
+func (c *Catalog) completeSummary(ctx context.Context, summary *Summary) {
+	manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording))
+	if err != nil {
+		summary.IsIncomplete = summary.GapCount > 0
+		return
+	}
+	*summary = manifest.computeSummary()
+	summary.Peers = manifest.Peers
 }
 
 // DescribeRun returns what the records of a run say. The Summary is zero unless the run is sealed.
@@ -186,10 +212,24 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 		}
 		hasSaveFailed.Store(true)
 	}
-	status.Summary = (&sealedManifest{Manifest: manifest}).computeSummary()
-	status.Peers = manifest.Peers
-	status.IsRunning = status.IsRunning && time.Since(status.EndTime) < silentRunAge
+	if manifest.countGaps(event.GapStillRunning) > 0 && run.IsVerified {
+		if ages, err := c.client.GetStreamAges(ctx, run); err == nil {
+			manifest = sealer.buildManifest(newLivenessTest(ages))
+		}
+	}
+	status.Summary = manifest.summarizeWithAllPeers()
 	return nil
+}
+
+// newLivenessTest goes by the stores' clocks, since that of a stream's host may be wrong.
+func newLivenessTest(ages map[string]time.Duration) func(*Stream) bool {
+	return func(stream *Stream) bool { return ages[stream.Name] < silentStreamAge }
+}
+
+func (m *Manifest) summarizeWithAllPeers() Summary {
+	summary := (&sealedManifest{Manifest: m}).computeSummary()
+	summary.Peers = m.Peers
+	return summary
 }
 
 // matchesGlob reports whether name is, or matches, pattern. The empty pattern matches

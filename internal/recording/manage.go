@@ -84,7 +84,11 @@ func (c *Catalog) markRun(ctx context.Context, name string) error {
 func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error {
 	if c.client != nil && name != "" {
 		// The name of a combination can be removed even after one of its runs has been, and so can the remains of an expiry.
-		if run, err := c.client.GetRun(ctx, name); err == nil && len(run.Streams) == 0 && (hasRecord(run, aliasPrefix) || force && run.HasInterruptedExpiry()) {
+		switch run, err := c.client.GetRun(ctx, name); {
+		case err != nil:
+		case hasRecord(run, aliasPrefix):
+			return c.removeCombination(ctx, run)
+		case force && len(run.Streams) == 0 && run.HasInterruptedExpiry():
 			return c.client.Remove(ctx, name)
 		}
 	}
@@ -111,6 +115,12 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		}
 	}
 	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error {
-		return c.client.Remove(ctx, found.runs[index].Name)
+		run := found.runs[index]
+		status, statusErr := c.SummarizeRun(ctx, run)
+		err := c.client.Remove(ctx, run.Name, aliasPrefix)
+		if err == nil && statusErr == nil && status.IsRunning {
+			c.notify("a script of run %q is still running: what it does from now on is saved under that name again, after a gap", run.Name)
+		}
+		return err
 	})
 }

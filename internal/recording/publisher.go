@@ -40,11 +40,12 @@ func NewPublisher(catalog *Catalog, deriver *Deriver, logger *slog.Logger) *Publ
 
 // ListPublications returns the recordings of a sealed run that someone is likely to open, and that lack a pack or derived file.
 func (p *Publisher) ListPublications(run *quorum.Run, status *RunStatus) (publications []Publication) {
-	isKept := status.IsFailed() || status.IsPinned || status.GapCount > 0
+	isKept := status.IsFailed() || status.IsPinned || status.IsIncomplete
 	for _, summary := range listSummaries(run, summaryPrefix) {
 		candidate := Publication{summary, run}
 		isNeeded := summary.Recording == status.Recording && isKept || summary.IsFailedCombination() || hasRecord(run, repackPrefix+summary.Recording.String())
-		if isNeeded && summary.Runs[0] == run.Name && (p.catalog.needsPublishedPack(&summary, run) || p.needsDerivedFile(&candidate)) {
+		if isNeeded && summary.Runs[0] == run.Name && (p.catalog.needsPublishedPack(&summary, run) || p.needsDerivedFile(&candidate)) &&
+			hasManifest(run, summary.Recording) {
 			publications = append(publications, candidate)
 		}
 	}
@@ -106,7 +107,7 @@ func (p *Publisher) publishRecording(ctx context.Context, target *Publication, n
 	return tasks.Wait()
 }
 
-// saveInRun calls save unless the run was removed during the build: its objects would never be freed.
+// saveInRun calls save unless the run was removed during the build.
 func (p *Publisher) saveInRun(ctx context.Context, opened *Recording, message string, startTime time.Time, save func(context.Context) error) error {
 	_, err := p.catalog.GetMemberRuns(ctx, FormatID(opened.ID), opened.Runs)
 	if err == nil {

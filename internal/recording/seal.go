@@ -169,20 +169,22 @@ func (c *Catalog) describeLoss(ctx context.Context, run *quorum.Run) (string, er
 	if err != nil || !current.IsVerified {
 		return "", err
 	}
+	// A seal that raced with a removal or an expiry leaves a summary of streams that are gone for a reason.
+	if isRemoved, err := c.isRecordingRemoved(ctx, current, longest.Recording); isRemoved || err != nil {
+		return "", err
+	}
 	earlier, err := c.fetchManifest(ctx, event.Hash(longest.Recording))
 	if err != nil {
 		return fmt.Sprintf("no store has the manifest or all segments of recording %s", FormatID(longest.Recording)), ctx.Err()
 	}
-	lengths, missingCount, isSameRun := map[string]uint64{}, uint64(0), false
+	lengths, missingCount := map[string]uint64{}, uint64(0)
 	for _, stream := range current.Streams {
 		lengths[stream.Name] = stream.Length
 	}
 	for _, stream := range earlier.Streams {
 		missingCount += stream.SegmentCount - min(stream.SegmentCount, lengths[stream.Name])
-		isSameRun = isSameRun || lengths[stream.Name] > 0
 	}
-	// A seal that raced with a removal leaves its summary to the next run of that name.
-	if missingCount == 0 || !isSameRun {
+	if missingCount == 0 {
 		return "", nil
 	}
 	return fmt.Sprintf("no store has %d of the segments of recording %s", missingCount, FormatID(longest.Recording)), nil
@@ -228,14 +230,10 @@ func (c *Catalog) announceManifest(ctx context.Context, sealed *sealedManifest) 
 	}
 	blobs := []quorum.Blob{{Hash: quorum.Hash(sealed.id), Open: quorum.NewBytesContent(sealed.encoded)}}
 	return forEach(ctx, len(sealed.Runs), func(ctx context.Context, index int) error {
-		if err := c.client.SaveBlobs(ctx, sealed.Runs[index], sealed.id.String(), blobs); err != nil {
+		if err := c.client.SaveBlobs(ctx, sealed.Runs[index], sealed.id.String()+manifestLabel+"/", blobs); err != nil {
 			return err
 		}
-		// Another version of this program may have summarized the same manifest differently.
-		if err := c.client.PutRecord(ctx, sealed.Runs[index], summaryPrefix+sealed.id.String(), summary); !errors.Is(err, quorum.ErrConflict) {
-			return err
-		}
-		return nil
+		return c.client.PutRecord(ctx, sealed.Runs[index], fmt.Sprintf("%s%s/%d", summaryPrefix, sealed.id, summaryVersion), summary)
 	})
 }
 

@@ -1,10 +1,12 @@
 package recording
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -159,13 +161,25 @@ func TestSegmentsThatEveryStoreLostAreAGap(t *testing.T) {
 	f.SaveStream("run", recordingtest.NewStream("kept", recordingtest.NewScript(log, "kept", 1, 0)))
 	f.SaveStream("run", recordingtest.NewStream("lost", recordingtest.NewScript(log, "lost", 1, 0)))
 	sealed := f.openRecording(f.newCatalog(), "run")
-	run, err := f.client.GetRun(f.ctx, "run")
-	requireNoError(t, err)
-	requireNoError(t, f.client.RemoveObjects(f.ctx, run.Streams[1:]))
+	f.WaitUntilReplicated()
+	for index := range quorum.GroupSize {
+		f.StopStore(index)
+	}
+	for index := range quorum.GroupSize {
+		paths, err := filepath.Glob(filepath.Join(f.GetDirectory(index), "objects-*", "*"))
+		requireNoError(t, err)
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			if requireNoError(t, err); bytes.Contains(content, []byte("\x04lost")) { // the name in its key
+				requireNoError(t, os.Remove(path))
+			}
+		}
+		f.StartStore(index)
+	}
 	f.WaitUntilReplicated()
 
 	requireEqual(t, "gaps", listGapKinds(f.openRecording(f.newCatalog(), "run")), map[string][]event.GapKind{"data_loss": {event.GapDataLoss}})
-	_, err = f.newCatalog().OpenRecording(f.ctx, sealed.ID.String())
+	_, err := f.newCatalog().OpenRecording(f.ctx, sealed.ID.String())
 	requireError(t, err, `stream "lost"`)
 }
 

@@ -15,10 +15,12 @@ import (
 
 // The records that this package saves in a run. Each name determines its data.
 const (
-	// summaryPrefix and an ID name the Summary of a recording, in each of its runs.
+	// summaryPrefix, an ID, "/" and summaryVersion name the Summary of a recording, in each of its runs. Version 0 ends at the ID.
 	summaryPrefix = "seal1/"
-	// aliasPrefix and a time name the Summary of a combination, in a run without streams.
+	// aliasPrefix and a time name the Summary of a combination, in the run that has the combination's name.
 	aliasPrefix = "alias1/"
+	// deltaPrefix and an ID name the manifestDelta that replaces the manifest of a superseded recording.
+	deltaPrefix = "delta1/"
 	// markRecord says that someone marked the run as failed.
 	markRecord = "mark/failed"
 	// repackPrefix and an ID ask the stores to publish the pack of a recording.
@@ -27,8 +29,19 @@ const (
 	packPrefix = packVersion + "/"
 )
 
-// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
-const maxSummaryPeerCount = 64
+const (
+	summaryVersion = 1
+	// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
+	maxSummaryPeerCount = 64
+	// maxFailureCount bounds Summary.Failures.
+	maxFailureCount = 16
+)
+
+// Interval is a period of wall-clock time.
+type Interval struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
 
 // Summary is what listings show of a recording, derived from its manifest.
 type Summary struct {
@@ -55,6 +68,19 @@ type Summary struct {
 	// Peers are the first of the PeerCount elements of Manifest.Peers.
 	Peers     []string `json:"peers,omitempty"`
 	PeerCount int      `json:"peer_count,omitempty"`
+
+	// Version is 0 in a summary of version 0.1.0, which lacks the remaining fields.
+	Version int `json:"version,omitempty"`
+	// HasLostHost says that the host of a script stopped saving before the script ended.
+	HasLostHost bool `json:"lost_host,omitempty"`
+	// IsIncomplete says that a gap may hide a failure, or shows that saved events are lost.
+	IsIncomplete bool `json:"incomplete,omitempty"`
+	// UnrecordedCount is the number of processes that ran a program whose calls are not recorded.
+	UnrecordedCount int `json:"unrecorded_count,omitempty"`
+	// HasRepeatedScript says that one host started two scripts with the same name, as cron does.
+	HasRepeatedScript bool `json:"repeated,omitempty"`
+	// Failures are, if HasRepeatedScript is set, the lifetimes of the latest scripts that failed or have no end.
+	Failures []Interval `json:"failures,omitempty"`
 }
 
 func (m *sealedManifest) computeSummary() Summary {
@@ -62,7 +88,7 @@ func (m *sealedManifest) computeSummary() Summary {
 	summary := Summary{
 		Recording: Hash(m.id), Runs: m.Runs, Input: hashInput(m.Streams), ScriptCount: len(m.Scripts), ProcessCount: len(processes),
 		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, IsRunning: m.countGaps(event.GapStillRunning) > 0,
-		Peers: m.Peers[:min(len(m.Peers), maxSummaryPeerCount)], PeerCount: len(m.Peers),
+		Peers: m.Peers[:min(len(m.Peers), maxSummaryPeerCount)], PeerCount: len(m.Peers), Version: summaryVersion,
 	}
 	lastTime := int64(0)
 	for _, stream := range m.Streams {
@@ -90,8 +116,43 @@ func (m *sealedManifest) computeSummary() Summary {
 		if process.Parent == event.NoParent && process.WaitStatus != 0 {
 			summary.HasSucceeded = false
 		}
+		// A script that was refused has a gap instead.
+		if !process.Recorded && (process.Parent != event.NoParent || len(process.Gaps) == 0) {
+			summary.UnrecordedCount++
+		}
+		for _, gap := range process.Gaps {
+			summary.IsIncomplete = summary.IsIncomplete || !isHarmless(gap.Kind)
+			summary.HasLostHost = summary.HasLostHost || gap.Kind == event.GapLostTail && process.Parent == event.NoParent
+		}
+	}
+	isSeen := map[[2]string]bool{}
+	for _, script := range m.Scripts {
+		isSeen[[2]string{script.Host, script.Name}] = true
+	}
+	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript {
+		summary.Failures = m.listFailures(processes)
 	}
 	return summary
+}
+
+// isHarmless reports whether the recorder makes gaps of a kind on a healthy fleet, and still saves the script's exit status.
+func isHarmless(kind event.GapKind) bool {
+	return kind == event.GapOverflow || kind == event.GapUnsupportedCall || kind == event.GapConcurrentThreads
+}
+
+// listFailures returns Summary.Failures. A script ends with the last segment of its streams, at the latest.
+func (m *Manifest) listFailures(processes []event.Process) (failures []Interval) {
+	for index, process := range processes {
+		if process.Parent != event.NoParent || process.WaitStatus == 0 || len(m.Processes[index].Spans) == 0 {
+			continue
+		}
+		lastTime := process.Script.StartTime.UnixNano()
+		for _, span := range m.Processes[index].Spans {
+			lastTime = max(lastTime, m.Streams[span.Stream].LastTime)
+		}
+		failures = append(failures, Interval{process.Script.StartTime.UTC(), time.Unix(0, lastTime).UTC()})
+	}
+	return failures[max(len(failures)-maxFailureCount, 0):]
 }
 
 func hashInput(streams []Stream) Hash {
@@ -122,6 +183,9 @@ func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
 	for _, record := range run.Records {
 		var summary Summary
 		if strings.HasPrefix(record.Name, prefix) && json.Unmarshal(record.Data, &summary) == nil && len(summary.Runs) > 0 {
+			if last := len(summaries) - 1; last >= 0 && summaries[last].Recording == summary.Recording { // of an earlier version
+				summaries = summaries[:last]
+			}
 			summaries = append(summaries, summary)
 		}
 	}
@@ -138,10 +202,10 @@ func findFinalSummary(summaries []Summary, input Hash) (Summary, bool) {
 	return summaries[index], true
 }
 
-// FindAlias returns the latest combination that a run without streams names.
+// FindAlias returns the latest combination that has the name of the run.
 func FindAlias(run *quorum.Run) (Summary, bool) {
 	aliases := listSummaries(run, aliasPrefix)
-	if len(run.Streams) > 0 || len(aliases) == 0 {
+	if len(aliases) == 0 {
 		return Summary{}, false
 	}
 	return aliases[len(aliases)-1], true

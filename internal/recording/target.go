@@ -20,7 +20,7 @@ type target struct {
 	runs []*quorum.Run
 	// manifest is set if the argument named one recording in the stores and not a run.
 	manifest *sealedManifest
-	// alias is the run without streams through which runs were found, or "".
+	// alias is the name of the combination through which runs were found, or "".
 	alias string
 	// archivePath is an export file, which isImported says is in the import directory.
 	archivePath string
@@ -71,13 +71,19 @@ func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error
 	if err != nil {
 		return nil, err
 	}
-	if len(run.Streams) > 0 {
-		return &target{runs: []*quorum.Run{run}}, nil
-	}
+	// Any host can record under any name, so a run that is recorded later does not take that of a combination.
 	if alias, isAlias := FindAlias(run); isAlias {
 		c.flushAgent(ctx, "*")
 		runs, err := c.GetMemberRuns(ctx, name, alias.Runs)
-		return &target{runs: runs, alias: name}, err
+		if len(run.Streams) > 0 && err == nil {
+			c.notify("%q means the combination of that name, not the run that was recorded under it later; 'reprise ls' shows the ID of that run's recording", name)
+		}
+		if len(run.Streams) == 0 || !errors.Is(err, ErrNotFound) {
+			return &target{runs: runs, alias: name}, err
+		}
+	}
+	if len(run.Streams) > 0 {
+		return &target{runs: []*quorum.Run{run}}, nil
 	}
 	if isIDPrefix(name) {
 		if found, err := c.findRecording(ctx, strings.ToLower(name)); found != nil || err != nil {
@@ -146,14 +152,13 @@ func (c *Catalog) findRecording(ctx context.Context, prefix string) (*target, er
 			return nil, newAmbiguityError(prefix, ids)
 		}
 	}
-	encoded, err := c.fetchBlob(ctx, event.Hash(id))
+	manifest, err := c.fetchManifest(ctx, event.Hash(id))
+	if errors.Is(err, quorum.ErrNotFound) {
+		manifest, err = c.findSuperseded(ctx, id)
+	}
 	if errors.Is(err, quorum.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("recording %s: %w", FormatID(id), err)
-	}
-	manifest, err := parseManifest(encoded)
-	if err != nil {
 		return nil, fmt.Errorf("recording %s: %w", FormatID(id), err)
 	}
 	runs, err := c.GetMemberRuns(ctx, prefix, manifest.Runs)

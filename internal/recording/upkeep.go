@@ -2,7 +2,13 @@ package recording
 
 import (
 	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
 
+	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
 
@@ -27,14 +33,73 @@ func (c *Catalog) AdvanceRun(ctx context.Context, run *quorum.Run, isUnchanged b
 	return err
 }
 
-// RescanRun describes a run from its segments alone, without its summaries and checkpoints.
-func (c *Catalog) RescanRun(ctx context.Context, run *quorum.Run) (RunStatus, error) {
+// Start is a part of a run that can expire by itself: the streams of scripts that share no stream with any other script.
+type Start struct {
+	// Summary has all peers, and no Recording.
+	Summary
+	StreamNames []string
+	Scripts     []ScriptKey
+	// Age is how long two stores have had all its segments.
+	Age time.Duration
+}
+
+// ScriptKey is the same for two starts of one command.
+type ScriptKey struct{ Host, Name, Command string }
+
+// ScanStarts divides a run into its starts. It reads the segments alone: summaries and checkpoints
+// are derived data that any reader may write, so they cannot justify a deletion.
+func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) (starts []Start, err error) {
 	sealer := c.newSealer(1)
 	sealer.scanners[0].scans = map[string]*streamScan{}
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
-		return RunStatus{}, err
+		return nil, err
 	}
-	status := DescribeRun(run)
-	status.Summary = (&sealedManifest{Manifest: sealer.buildManifest(isNeverLive)}).computeSummary()
-	return status, nil
+	ages, err := c.client.GetStreamAges(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	state := runState{name: run.Name, isVerified: run.IsVerified, loss: sealer.losses[0]}
+	for _, scans := range groupByScript(sealer.scanners[0].listScans()) {
+		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: newLivenessTest(ages)})
+		start := Start{Summary: manifest.summarizeWithAllPeers(), Age: math.MaxInt64}
+		start.HasSucceeded = start.HasSucceeded || start.ProcessCount == 0 // it has only heartbeats
+		for _, stream := range manifest.Streams {
+			start.StreamNames, start.Age = append(start.StreamNames, stream.Name), min(start.Age, ages[stream.Name])
+		}
+		for _, script := range manifest.Scripts {
+			start.Scripts = append(start.Scripts, ScriptKey{script.Host, script.Name, strings.Join(script.Argv, "\x00")})
+		}
+		starts = append(starts, start)
+	}
+	return starts, nil
+}
+
+// groupByScript returns the connected components of scans, where a script connects those that mention it.
+func groupByScript(scans []*streamScan) [][]*streamScan {
+	parents, firstIndexes := make([]int, len(scans)), map[event.ScriptID]int{}
+	findRoot := func(index int) int {
+		for ; parents[index] != index; index = parents[index] {
+			parents[index] = parents[parents[index]]
+		}
+		return index
+	}
+	for index, scan := range scans {
+		parents[index] = index
+		ids := slices.Concat(slices.Collect(maps.Keys(scan.Scripts)), slices.Collect(maps.Keys(scan.Refusals)), slices.Collect(maps.Keys(scan.LostChildren)))
+		for key := range scan.Processes {
+			ids = append(ids, key.Script)
+		}
+		for _, id := range ids {
+			if firstIndex, isKnown := firstIndexes[id]; isKnown {
+				parents[findRoot(index)] = findRoot(firstIndex)
+			} else {
+				firstIndexes[id] = index
+			}
+		}
+	}
+	components := make([][]*streamScan, len(scans))
+	for index, scan := range scans {
+		components[findRoot(index)] = append(components[findRoot(index)], scan)
+	}
+	return slices.DeleteFunc(components, func(component []*streamScan) bool { return component == nil })
 }

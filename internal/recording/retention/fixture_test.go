@@ -2,16 +2,24 @@ package retention
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
 )
 
@@ -38,17 +46,94 @@ func requireEqual[T any](t testing.TB, description string, actual, expected T) {
 	}
 }
 
-// fixture is three stores, and the streams that a test has saved in them.
+// fixture is stores with their maintainers, and the streams that a test has saved in them.
 type fixture struct {
 	*recordingtest.Cluster
 	t      testing.TB
 	ctx    context.Context
 	client *quorum.Client
+	// retentions and quota apply from the next start of a store.
+	retentions  []time.Duration
+	quota       uint64
+	maintainers []*Maintainer
 }
 
-func startFixture(t testing.TB) *fixture {
-	cluster := recordingtest.NewCluster(t, storetest.Start(t))
-	return &fixture{Cluster: cluster, t: t, ctx: t.Context(), client: cluster.Client}
+func startFixture(t *testing.T) *fixture { return startGroups(t, 1) }
+
+func startGroups(t *testing.T, groupCount int) *fixture {
+	t.Parallel()
+	storeCount := groupCount * quorum.GroupSize
+	f := &fixture{t: t, ctx: t.Context(), retentions: slices.Repeat([]time.Duration{testRetention}, storeCount), maintainers: make([]*Maintainer, storeCount)}
+	cacheDirectory := t.TempDir()
+	f.Cluster = recordingtest.NewCluster(t, storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
+		client, err := quorum.NewClient(quorum.Config{Groups: options.Groups, Identity: options.Identity, Timeout: storetest.Timeout})
+		requireNoError(t, err)
+		t.Cleanup(client.Close)
+		catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: filepath.Join(cacheDirectory, rand.Text()), Retention: f.retentions[index]})
+		f.maintainers[index] = NewMaintainer(catalog, Options{StoreName: options.Name, Logger: slog.New(slog.DiscardHandler)})
+		f.maintainers[index].probeTimeout = storetest.Timeout
+		options.CheckRemoval, options.MaxStoredBytes = f.maintainers[index].CheckRemoval, f.quota
+	}))
+	f.client = f.Client
+	return f
+}
+
+// advanceClocks restarts all stores as if duration had passed on the clocks of those with the given indexes, or of all.
+func (f *fixture) advanceClocks(duration time.Duration, indexes ...int) {
+	f.t.Helper()
+	f.WaitUntilReplicated()
+	for index := range f.maintainers {
+		f.StopStore(index)
+	}
+	for index := range f.maintainers {
+		paths, err := filepath.Glob(filepath.Join(f.GetDirectory(index), "objects-*", "*"))
+		requireNoError(f.t, err)
+		for _, path := range paths {
+			status, err := os.Stat(path)
+			if requireNoError(f.t, err); len(indexes) == 0 || slices.Contains(indexes, index) {
+				requireNoError(f.t, os.Chtimes(path, time.Time{}, status.ModTime().Add(-duration)))
+			}
+		}
+		f.StartStore(index)
+	}
+	f.WaitUntilCaughtUp()
+}
+
+// saveScript saves one start of a script that connects to peers. Its host's clock shows recordingtest.EndTime plus clockOffset at its end.
+func (f *fixture) saveScript(run, name string, exitCode int, clockOffset time.Duration, peers ...string) {
+	f.t.Helper()
+	script := eventtest.NewLog().AddScript(name, "10.0.0.1")
+	_, _ = rand.Read(script.Script.ID[:])
+	script.Key.Script, script.Script.StartTime = script.Script.ID, script.Script.StartTime.Add(clockOffset)
+	for _, peer := range peers {
+		script.ConnectSocket(3, "10.0.0.1:40000", peer)
+	}
+	script.ExitProcess(exitCode)
+	stream := &recordingtest.StreamBuilder{Name: rand.Text(), Time: recordingtest.EndTime.Add(clockOffset)}
+	f.SaveStream(run, stream.AddScript(script).AddEvents(script, 0, len(script.Events), len(script.Events)))
+}
+
+// countObjects returns the number of objects of each run that has any.
+func (f *fixture) countObjects() map[string]int {
+	f.t.Helper()
+	counts := map[string]int{}
+	requireNoError(f.t, f.client.ScanRuns(f.ctx, nil, func(runs []*quorum.Run, _ bool) {
+		for _, run := range runs {
+			counts[run.Name] = len(run.ListObjects())
+		}
+	}))
+	return counts
+}
+
+func (f *fixture) requireRuns(expected ...string) {
+	f.t.Helper()
+	requireEqual(f.t, "runs", f.listRunNames(f.newCatalog(), recording.Filter{}), expected)
+}
+
+func (f *fixture) requireCode(name string) {
+	f.t.Helper()
+	requireNoError(f.t, f.client.ReadBlob(f.ctx, sha256.Sum256([]byte(recordingtest.Code)), io.Discard))
+	f.openRecording(f.newCatalog(), name)
 }
 
 // newCatalog returns a catalog with an empty cache, as on another host.
@@ -83,15 +168,26 @@ func (f *fixture) listRunNames(catalog *recording.Catalog, filter recording.Filt
 	return names
 }
 
-// runMaintenance runs the passes that every store needs to see, seal and then act on a run.
-func (f *fixture) runMaintenance(now time.Time) {
-	f.t.Helper()
-	for _, storeName := range f.client.GetStoreNames() {
-		maintainer := NewMaintainer(f.newCatalog(), nil, storeName, slog.New(slog.DiscardHandler))
-		maintainer.probeTimeout = storetest.Timeout
-		for range 3 {
-			_, err := maintainer.runPass(f.ctx, now)
-			requireNoError(f.t, err)
+// runPasses runs the passes that the stores need to see, seal and then act on a run, and returns their errors.
+func (f *fixture) runPasses(maintainers []*Maintainer) (failures error) {
+	for range 5 {
+		for _, maintainer := range maintainers {
+			_, err := maintainer.runPass(f.ctx)
+			failures = errors.Join(failures, err)
 		}
 	}
+	return failures
+}
+
+func (f *fixture) runMaintenance() {
+	f.t.Helper()
+	f.WaitUntilReplicated()
+	requireNoError(f.t, f.runPasses(f.maintainers))
+}
+
+// expireRuns lets the retention period pass on all stores.
+func (f *fixture) expireRuns() {
+	f.t.Helper()
+	f.advanceClocks(testRetention + time.Minute)
+	f.runMaintenance()
 }

@@ -2,10 +2,8 @@ package retention
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"testing"
-	"time"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/event/eventtest"
@@ -77,20 +75,19 @@ func TestRunThatIsKeptDuringAnInterruptedExpirySurvivesIt(t *testing.T) {
 				return err == nil && run.HasInterruptedExpiry()
 			})
 			f.WaitUntilReplicated() // the listing may have shown it on one store only
-			f.runMaintenance(recordingtest.EndTime.Add(testRetention + time.Second))
+			f.runMaintenance()
 			requireNoError(t, <-result)
 			requireNoError(t, f.client.RemoveObjects(f.ctx, snapshot.Streams)) // the expiry resumes
-			kept := f.openRecording(f.newCatalog(), "run")
-			_, err = kept.ReadBlob(f.ctx, sha256.Sum256([]byte(recordingtest.Code)))
-			requireNoError(t, err)
+			f.expireRuns()
+			f.requireCode("run")
 		})
 	}
 }
 
 func TestRepeatedCombinationCompletesAnInterruptedOne(t *testing.T) {
 	f := startFixture(t)
-	f.SaveRun("failed", 1)
-	f.SaveRun("passed", 0)
+	f.saveScript("failed", "job", 1, 0)
+	f.saveScript("passed", "job", 0, 0)
 	combineRuns := func() {
 		_, err := f.newCatalog().CombineRuns(f.ctx, "", recording.Filter{RunPattern: "*"})
 		requireNoError(t, err)
@@ -99,6 +96,6 @@ func TestRepeatedCombinationCompletesAnInterruptedOne(t *testing.T) {
 	passed, err := f.client.GetRun(f.ctx, "passed")
 	requireNoError(t, errors.Join(err, f.client.RemoveObjects(f.ctx, passed.Records)))
 	combineRuns()
-	f.runMaintenance(recordingtest.EndTime.Add(testRetention + time.Second))
+	f.expireRuns()
 	requireEqual(t, "runs", f.listRunNames(f.newCatalog(), recording.Filter{}), []string{"failed", "passed"})
 }

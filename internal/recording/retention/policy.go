@@ -1,42 +1,96 @@
 // Package retention decides which runs are kept, and maintains them beside each store.
+//
+// The unit of expiry is a recording.Start, so a name that cron uses again loses its old starts one by one.
+// A start expires only if there is proof that nobody needs it (selectExpired): it succeeded, two stores
+// have had it for the retention period, and no pin, mark, combination or nearby failure (neighbors.go) keeps it.
+//
+// Each store lists all runs every few seconds into an index (index.go), and maintains its share of
+// them (maintainer.go). It deletes nothing by itself. It proposes a removal to another store, which makes the same
+// plan from its own clock, its own setting and its own listing (plan.go), and signs if the proposal is within that plan.
 package retention
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"reprise/internal/recording"
 )
 
-// getExpiryTime is the retention policy. It returns the zero time for a run that is kept.
+// The periods that follow the retention period, so that a short one scales them too.
+const (
+	// stepDivisor gives one hour of the default 72.
+	stepDivisor = 72
+	// maxOverlapMargin allows for the hosts' clocks, and for a script that ends just before another starts.
+	maxOverlapMargin = time.Minute
+)
+
+// policy is a retention period. 0 means forever.
+type policy struct{ retention time.Duration }
+
+// getStep returns how far from a failure the other starts of its run are kept, and how often old starts are removed.
+func (p policy) getStep() time.Duration { return min(p.retention/stepDivisor, time.Hour) }
+
+func (p policy) getOverlapMargin() time.Duration { return min(p.getStep(), maxOverlapMargin) }
+
+// isClean reports whether nothing in a recording is a reason to keep it.
+func isClean(summary *recording.Summary) bool { return summary.HasSucceeded && !summary.IsIncomplete }
+
+// start is a recording.Start and the time, on this store's clock, since which two stores have had it.
+type start struct {
+	recording.Start
+	savedTime time.Time
+}
+
+func (s *start) listLifetimes() []recording.Interval {
+	return addCorrected([]recording.Interval{{Start: s.StartTime, End: s.EndTime}}, s.savedTime.Sub(s.EndTime))
+}
+
+// selectExpired returns those of a run's starts that expire, of the ones saved before deadline. failures are those that keep the run as a neighbor.
 //
-// A run expires only if there is proof that nobody needs it: all its scripts exited with
-// status 0, it has no gap, and nobody pinned or marked it. A run is also kept if it is part
-// of a combined recording that failed, since the race that made it fail needs both sides.
-func getExpiryTime(status *recording.RunStatus, retention time.Duration) time.Time {
-	isInFailedCombination := slices.ContainsFunc(status.Combinations, recording.Summary.IsFailedCombination)
-	if retention == 0 || !status.HasSucceeded || status.GapCount > 0 || status.IsPinned || status.IsMarked || isInFailedCombination {
-		return time.Time{}
-	}
-	return status.EndTime.Add(retention)
-}
-
-// Status is one row of a listing.
-type Status struct {
-	recording.RunStatus
-	// ExpiryTime is zero if the run is kept.
-	ExpiryTime time.Time
-}
-
-// ListRuns is recording.Catalog.ListRuns with the time at which each run expires.
-func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.Filter) ([]Status, error) {
-	listed, err := catalog.ListRuns(ctx, filter)
-	statuses := make([]Status, len(listed))
-	for index, status := range listed {
-		if statuses[index].RunStatus = status; !status.IsAlias && !status.IsImported {
-			statuses[index].ExpiryTime = getExpiryTime(&status, catalog.GetOptions().Retention)
+// Once a failure keeps a part of a run, the rest may be the other steps of the same job.
+// Only a start that repeats another then expires, and only if it is not close to the failure.
+func (p policy) selectExpired(starts []start, deadline time.Time, failures []*failure) (expired []recording.Start) {
+	var kept []recording.Interval
+	var hasFailure bool
+	for _, next := range starts {
+		isNeighbor := slices.ContainsFunc(failures, func(other *failure) bool {
+			return overlaps(next.listLifetimes(), other.intervals, p.getOverlapMargin()) && other.sharesPeer(next.Peers)
+		})
+		if !isClean(&next.Summary) || isNeighbor {
+			kept, hasFailure = append(kept, next.listLifetimes()...), hasFailure || isNeighbor || !next.IsRunning || next.HasFailed
 		}
 	}
-	return statuses, err
+	isRepetition := p.findRepetitions(starts)
+	for index, next := range starts {
+		if isClean(&next.Summary) && next.savedTime.Before(deadline) && (!hasFailure || isRepetition[index]) && !overlaps(next.listLifetimes(), kept, p.getStep()) {
+			expired = append(expired, next.Start)
+		}
+	}
+	return expired
+}
+
+// findRepetitions reports, for each start, whether its host ran each of its scripts in another start too. The command
+// line has to match, unless the name has been in use for longer than the retention period, which no single job lasts.
+func (p policy) findRepetitions(starts []start) []bool {
+	compareTimes := func(a, b start) int { return a.savedTime.Compare(b.savedTime) }
+	isLongLived := len(starts) > 0 && slices.MaxFunc(starts, compareTimes).savedTime.Sub(slices.MinFunc(starts, compareTimes).savedTime) > p.retention
+	normalizeKey := func(key recording.ScriptKey) recording.ScriptKey {
+		if isLongLived {
+			key.Command = ""
+		}
+		return key
+	}
+	lastIndexes, isRepeated := map[recording.ScriptKey]int{}, map[recording.ScriptKey]bool{}
+	for index, next := range starts {
+		for _, key := range next.Scripts {
+			key = normalizeKey(key)
+			lastIndex, isKnown := lastIndexes[key]
+			lastIndexes[key], isRepeated[key] = index, isRepeated[key] || isKnown && lastIndex != index
+		}
+	}
+	isRepetition := make([]bool, len(starts))
+	for index, next := range starts {
+		isRepetition[index] = !slices.ContainsFunc(next.Scripts, func(key recording.ScriptKey) bool { return !isRepeated[normalizeKey(key)] })
+	}
+	return isRepetition
 }

@@ -116,7 +116,7 @@ func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request) (p
 }
 
 // GetStreamAges returns, by name, for how long two stores have had each stream of run as it was listed, each by
-// its own clock. It omits a stream that fewer have, and includes one that the listing lacked.
+// its own clock. The age is 0 if only one has it. The result includes streams that the listing lacked.
 func (c *Client) GetStreamAges(ctx context.Context, run *Run) (map[string]time.Duration, error) {
 	payloads, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name})
 	if err != nil {
@@ -135,32 +135,41 @@ func (c *Client) GetStreamAges(ctx context.Context, run *Run) (map[string]time.D
 			if report.Length < lengths[report.Name] {
 				continue
 			}
-			highest, isSecond := highestAges[report.Name]
-			if highestAges[report.Name] = max(highest, report.Age); isSecond {
-				ages[report.Name] = max(ages[report.Name], min(highest, report.Age))
-			}
+			highest := highestAges[report.Name]
+			highestAges[report.Name] = max(highest, report.Age)
+			ages[report.Name] = max(ages[report.Name], min(highest, report.Age))
 		}
 	}
 	return ages, nil
 }
 
-// SelectRemovedStreams returns those of streams for which two stores have a tombstone.
-func (c *Client) SelectRemovedStreams(ctx context.Context, streams []StreamRange) ([]StreamRange, error) {
-	getRemoval := func(stream StreamRange) object.Removal {
-		return object.NewRemoval(object.Info{Key: object.Key{Run: stream.Run, Kind: object.KindStream, Name: stream.Name}, Position: Position{Length: stream.Length}})
-	}
-	var candidates []byte
-	for _, stream := range streams {
-		candidates = object.AppendRemoval(candidates, getRemoval(stream))
-	}
-	payloads, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}})
+// SelectRemoved returns those of objects for which two stores have a tombstone.
+func (c *Client) SelectRemoved(ctx context.Context, objects []object.Info) ([]object.Info, error) {
 	witnessCounts := map[object.Removal]int{}
-	for _, payload := range payloads {
-		removals, decodeErr := object.DecodeRemovals(payload)
-		err = errors.Join(err, decodeErr)
-		for _, removal := range removals {
-			witnessCounts[removal]++
+	for batch := range slices.Chunk(objects, maxRemovalCount) {
+		var candidates []byte
+		for _, info := range batch {
+			candidates = object.AppendRemoval(candidates, object.NewRemoval(info))
+		}
+		payloads, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}})
+		if err != nil {
+			return nil, err
+		}
+		for _, payload := range payloads {
+			removals, _ := object.DecodeRemovals(payload) // a malformed answer is no witness
+			for _, removal := range removals {
+				witnessCounts[removal]++
+			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(streams), func(stream StreamRange) bool { return witnessCounts[getRemoval(stream)] < 2 }), err
+	return slices.DeleteFunc(slices.Clone(objects), func(info object.Info) bool { return witnessCounts[object.NewRemoval(info)] < 2 }), nil
+}
+
+// ReadLink returns the hashes of the blobs in a link.
+func (c *Client) ReadLink(ctx context.Context, link Object) ([]Hash, error) {
+	data, err := c.readData(ctx, link.Key)
+	if err != nil {
+		return nil, err
+	}
+	return object.DecodeHashes(data)
 }

@@ -160,11 +160,10 @@ func (c *Client) copyRecord(ctx context.Context, original Object, target object.
 
 // saveLinkedBlobs saves the blobs of the link original again, for owner.
 func (c *Client) saveLinkedBlobs(ctx context.Context, original Object, owner string) error {
-	data, err := c.readData(ctx, original.Key)
+	hashes, err := c.ReadLink(ctx, original)
 	if err != nil {
 		return err
 	}
-	hashes, _ := object.DecodeHashes(data) // the stores have checked it
 	var blobs []Blob
 	for _, hash := range hashes {
 		_, err := c.fetchBatch(ctx, &storerpc.Request{Method: storerpc.MethodReadMetadata, Key: object.GetBlobKey(hash)})

@@ -240,3 +240,10 @@ func (r *Run) includesObjects(objects []Object) bool {
 	}
 	return !slices.ContainsFunc(objects, func(listed Object) bool { return sizes[listed.Key] < listed.Size })
 }
+
+// HasLink reports whether the run has a link with the given name.
+func (r *Run) HasLink(name string) bool {
+	key := object.Key{Run: r.Name, Kind: object.KindLink, Name: name}
+	index, _ := slices.BinarySearchFunc(r.objects, key, Object.Compare)
+	return index < len(r.objects) && r.objects[index].Kind == key.Kind && r.objects[index].Name == name
+}

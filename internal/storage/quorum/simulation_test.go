@@ -52,6 +52,8 @@ type simulation struct {
 	tombstoneDelay     time.Duration // of the client that expires oldRun
 	// isUnfenced makes the stores accept every tombstone, since no promise may depend on a refusal.
 	isUnfenced bool
+	// configureStore, if set, adjusts the options of a store that runs until ctx ends.
+	configureStore func(ctx context.Context, options *store.Options)
 	// isIsolating concentrates confirmations and data loss on the first store.
 	isIsolating bool
 	tasks       sync.WaitGroup
@@ -109,6 +111,9 @@ func (s *simulation) startStore(node *simulatedStore) {
 		Peers:          slices.DeleteFunc(slices.Clone(s.group.Stores), func(e quorum.Endpoint) bool { return e.Name == node.name }),
 		DirectSyncSize: s.directSyncSize, ScrubInterval: 2 * time.Second, TombstoneMergeCount: 2,
 		Signer: simulatedSigner{Name: node.name, Role: pki.RoleStore},
+	}
+	if s.configureStore != nil {
+		s.configureStore(ctx, &options)
 	}
 	s.tasks.Go(func() {
 		process, err := store.Open(options)
@@ -182,11 +187,11 @@ func (s *simulation) healStore(node *simulatedStore, mayStayFull bool) {
 	s.startStore(node)
 }
 
-// runSchedule returns the first broken promise. It must run in a bubble.
-func runSchedule(seed int, weakened mutation) (err error) {
+// newSimulation returns stores that have not started, and a function that ends them and adds the trace to *err.
+func newSimulation(seed int, weakened mutation) (s *simulation, finish func(err *error)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	random := rand.New(rand.NewPCG(uint64(seed), 0))
-	s := &simulation{
+	s = &simulation{
 		mutation: weakened, ctx: ctx, random: random, rates: map[string]float64{}, isIsolating: seed%4 == 0, isUnfenced: seed%3 != 0,
 		failureProbability: []float64{0, 0.005, 0.03}[random.IntN(3)], directSyncSize: []int{1, 150, 1 << 20}[random.IntN(3)],
 		tombstoneDelay: []time.Duration{0, 0, 300 * time.Millisecond, 3 * time.Second}[random.IntN(4)],
@@ -195,16 +200,23 @@ func runSchedule(seed int, weakened mutation) (err error) {
 		s.stores = append(s.stores, &simulatedStore{name: name, disk: storetest.NewMemoryDisk(), backup: storetest.NewMemoryDisk()})
 		s.group.Stores = append(s.group.Stores, quorum.Endpoint{Name: name})
 	}
+	return s, func(err *error) {
+		cancel()
+		s.waitForTasks()
+		if *err != nil {
+			*err = fmt.Errorf("%sseed %d: %w", strings.Join(append(s.trace, ""), "\n"), seed, *err)
+		}
+	}
+}
+
+// runSchedule returns the first broken promise. It must run in a bubble.
+func runSchedule(seed int, weakened mutation) (err error) {
+	s, finish := newSimulation(seed, weakened)
+	defer finish(&err)
+	random := s.random
 	for _, node := range s.stores {
 		s.startStore(node)
 	}
-	defer func() {
-		cancel()
-		s.waitForTasks()
-		if err != nil {
-			err = fmt.Errorf("%sseed %d: %w", strings.Join(append(s.trace, ""), "\n"), seed, err)
-		}
-	}()
 	s.startWorkload()
 	checkedCount := 0
 	faultInterval := 30 << random.IntN(4)
@@ -246,6 +258,16 @@ func (s *simulation) waitForTasks() {
 // breaks others besides errDataLoss, and the search then goes on.
 func findViolation(t *testing.T, count int, getSeed func(index int) int, weakened mutation) error {
 	isWeakened := weakened.quorumRule != nil || weakened.ignoresSync
+	return runSchedules(t, count, func(index int) error {
+		if err := runSchedule(getSeed(index), weakened); !isWeakened || errors.Is(err, errDataLoss) {
+			return err
+		}
+		return nil
+	})
+}
+
+// runSchedules calls run in a bubble for the indexes from 1 to count, until one fails.
+func runSchedules(t *testing.T, count int, run func(index int) error) error {
 	var nextIndex atomic.Int64
 	var violation atomic.Pointer[error]
 	t.Run("schedules", func(t *testing.T) {
@@ -254,7 +276,7 @@ func findViolation(t *testing.T, count int, getSeed func(index int) int, weakene
 				t.Parallel()
 				for index := int(nextIndex.Add(1)); index <= count && violation.Load() == nil; index = int(nextIndex.Add(1)) {
 					synctest.Test(t, func(*testing.T) {
-						if err := runSchedule(getSeed(index), weakened); err != nil && (!isWeakened || errors.Is(err, errDataLoss)) {
+						if err := run(index); err != nil {
 							violation.CompareAndSwap(nil, &err)
 						}
 					})
@@ -268,14 +290,15 @@ func findViolation(t *testing.T, count int, getSeed func(index int) int, weakene
 	return nil
 }
 
-func TestSimulation(t *testing.T) {
-	getSeed := func(index int) int {
-		if *simulationSeed >= 0 {
-			return *simulationSeed
-		}
-		return *firstSeed + index - 1
+func getSelectedSeed(index int) int {
+	if *simulationSeed >= 0 {
+		return *simulationSeed
 	}
-	requireSuccess(t, findViolation(t, *scheduleCount, getSeed, mutation{}))
+	return *firstSeed + index - 1
+}
+
+func TestSimulation(t *testing.T) {
+	requireSuccess(t, findViolation(t, *scheduleCount, getSelectedSeed, mutation{}))
 }
 
 func TestSimulationDetectsWeakenedProtocols(t *testing.T) {

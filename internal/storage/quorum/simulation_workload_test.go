@@ -2,6 +2,7 @@ package quorum_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,17 +101,23 @@ func (a actor) retry(operation func() error, finalErrors ...error) bool {
 
 func (s *simulation) startWorkload() {
 	for index, run := range []func(actor){actor.writeStream, actor.writeRecords, actor.sealRun, actor.expireOldRun, actor.pinOldRun, actor.expireReusedRun, actor.reuseRun} {
-		caller := pki.Principal{Name: fmt.Sprint("client", index), Role: pki.RoleAdmin}
-		started := actor{
-			simulation: s, random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
-			client: s.newClient(s.newDialer(caller), simulatedSigner(caller)),
-		}
-		s.updateHistory(func(h *history) { h.runningCount++ })
-		s.tasks.Go(func() {
-			run(started)
-			s.updateHistory(func(h *history) { h.runningCount-- })
-		})
+		started := s.newActor(index)
+		s.startActor(func() { run(started) })
 	}
+}
+
+func (s *simulation) newActor(index int) actor {
+	caller := pki.Principal{Name: fmt.Sprint("client", index), Role: pki.RoleAdmin}
+	return actor{simulation: s, random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), client: s.newClient(s.newDialer(caller), simulatedSigner(caller))}
+}
+
+// startActor calls run concurrently. The simulation converges only after it has returned.
+func (s *simulation) startActor(run func()) {
+	s.updateHistory(func(h *history) { h.runningCount++ })
+	s.tasks.Go(func() {
+		run()
+		s.updateHistory(func(h *history) { h.runningCount-- })
+	})
 }
 
 // writeStream is an agent that sometimes restarts and resends from an earlier saved position.
@@ -210,15 +217,28 @@ func (a actor) pinOldRun() {
 		a.updateHistory(func(h *history) { h.isPinned = err == nil })
 		return err
 	}, quorum.ErrExpiring, quorum.ErrNotFound)
+	a.retry(func() error { // the maintainer goes on after the pin has given up
+		run, err := a.client.GetRun(a.ctx, oldRun)
+		if err != nil || !run.IsVerified || run.HasInterruptedExpiry() {
+			return cmp.Or(err, a.resolveIntents(a.ctx, run), errSimulatedFailure)
+		}
+		return nil
+	})
+}
+
+func (a actor) resolveIntents(ctx context.Context, run *quorum.Run) error {
+	if run == nil || !run.IsVerified || !run.HasInterruptedExpiry() {
+		return nil
+	}
+	a.updateHistory(func(h *history) { h.isCancelStarted = h.isCancelStarted || !h.isExpired })
+	return a.client.ResolveIntents(ctx, run)
 }
 
 // cancelExpiries is the maintainer of oldRun.
 func (a actor) cancelExpiries(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if run, err := a.client.GetRun(ctx, oldRun); err == nil && run.HasInterruptedExpiry() {
-			a.updateHistory(func(h *history) { h.isCancelStarted = h.isCancelStarted || !h.isExpired })
-			_ = a.client.CancelExpiry(ctx, oldRun)
-		}
+		run, _ := a.client.GetRun(ctx, oldRun)
+		_ = a.resolveIntents(ctx, run)
 	}
 }
 

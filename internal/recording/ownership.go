@@ -1,0 +1,255 @@
+package recording
+
+// Nothing fences a writer against a removal: a seal, the upload of a pack or an agent may save an object after
+// its run is gone. Instead every object names what it belongs to, and is garbage once that has a tombstone.
+//
+//	link "AGENT STREAM/HASH"                     the stream
+//	link "ID/manifest/HASH", "ID/pack/HASH"      the recording
+//	record "PREFIX/ID..."                        the recording
+//	a recording                                  all its streams
+//	anything else but the name of a combination  the run, for as long as it has a stream
+//
+// The links of version 0.1.0 have no label. Their names are hashes of the same owners.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
+)
+
+// The labels of a recording's links follow its ID.
+const (
+	manifestLabel = "/manifest"
+	packLabel     = "/pack"
+)
+
+var recordingPrefixes = []string{summaryPrefix, deltaPrefix, repackPrefix, packPrefix, derivedPrefix}
+
+// getRecordingID returns the recording that the name of an object says it belongs to.
+func getRecordingID(listed quorum.Object) (id Hash, isFound bool) {
+	text, rest, _ := strings.Cut(listed.Name, "/")
+	switch {
+	case listed.Kind == object.KindRecord && slices.Contains(recordingPrefixes, text+"/"):
+		text, _, _ = strings.Cut(rest, "/")
+	case listed.Kind != object.KindLink || listed.GetLabel() != text+manifestLabel && listed.GetLabel() != text+packLabel:
+		return id, false
+	}
+	err := id.UnmarshalText([]byte(text))
+	return id, err == nil
+}
+
+// getManifestLinkNames returns the present name of the link to a manifest, and that in version 0.1.0.
+func getManifestLinkNames(id Hash) []string {
+	hashes := []quorum.Hash{quorum.Hash(id)}
+	return []string{quorum.GetLinkName(id.String()+manifestLabel+"/", hashes), quorum.GetLinkName(id.String(), hashes)}
+}
+
+// hasManifest reports whether the run links the whole manifest of a recording.
+func hasManifest(run *quorum.Run, id Hash) bool {
+	return slices.ContainsFunc(getManifestLinkNames(id), run.HasLink)
+}
+
+// isUnlabeledRecordingLink reports whether version 0.1.0 saved a link for some recording.
+func isUnlabeledRecordingLink(listed quorum.Object) bool {
+	return listed.Kind == object.KindLink && listed.GetLabel() == "" && storerpc.GetOwner(listed.Name) == ""
+}
+
+// selectRecordingObjects returns the objects of run that belong to the recordings ids.
+func (c *Catalog) selectRecordingObjects(ctx context.Context, run *quorum.Run, ids []Hash) (selected []quorum.Object, err error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	for _, listed := range run.ListObjects() {
+		id, isFound := getRecordingID(listed)
+		isSelected := isFound && slices.Contains(ids, id)
+		if isUnlabeledRecordingLink(listed) {
+			hashes, err := c.client.ReadLink(ctx, listed)
+			if err != nil {
+				return nil, err
+			}
+			isSelected = slices.ContainsFunc(ids, func(id Hash) bool { return quorum.GetLinkName(id.String(), hashes) == listed.Name })
+		}
+		if isSelected {
+			selected = append(selected, listed)
+		}
+	}
+	return selected, nil
+}
+
+// isRecordingRemoved reports whether a stream or the manifest of one of the run's recordings has been removed on purpose.
+func (c *Catalog) isRecordingRemoved(ctx context.Context, run *quorum.Run, id Hash) (bool, error) {
+	var parts []object.Info
+	manifest, err := c.fetchManifest(ctx, event.Hash(id))
+	switch {
+	case errors.Is(err, quorum.ErrNotFound) && !hasManifest(run, id):
+		for _, name := range getManifestLinkNames(id) {
+			parts = append(parts, object.Info{Key: object.Key{Run: run.Name, Kind: object.KindLink, Name: name}})
+		}
+	case errors.Is(err, quorum.ErrNotFound): // its upload has not finished
+	case err != nil:
+		return false, err
+	default:
+		for _, stream := range manifest.Streams {
+			if stream.Run != run.Name || !hasStream(run, stream.Name) {
+				parts = append(parts, object.Info{Key: object.Key{Run: stream.Run, Kind: object.KindStream, Name: stream.Name}, Position: stream.getEnd()})
+			}
+		}
+	}
+	removed, err := c.client.SelectRemoved(ctx, parts)
+	for _, part := range removed {
+		// A cancelled expiry leaves a tombstone for a stream that has been copied.
+		if current, err := c.client.GetRun(ctx, part.Run); err != nil || current.IsVerified && !hasStream(current, part.Name) {
+			return err == nil, err
+		}
+	}
+	return false, err
+}
+
+func hasStream(run *quorum.Run, name string) bool {
+	_, isFound := slices.BinarySearchFunc(run.Streams, name, func(stream quorum.Object, name string) int { return strings.Compare(stream.Name, name) })
+	return isFound
+}
+
+// CombinationState is what the caller of SelectGarbage knows of a recording that includes other runs.
+type CombinationState struct {
+	// MayBeRemoved says that one of its runs seems to have lost streams.
+	MayBeRemoved bool
+	// KeepsRuns says that its summary is needed even then, to keep the remaining runs.
+	KeepsRuns bool
+}
+
+// SelectGarbage returns the objects of a verified snapshot that nothing can read any longer, or that a smaller one has replaced.
+func (c *Catalog) SelectGarbage(ctx context.Context, run *quorum.Run, getState func(*Summary) CombinationState) ([]quorum.Object, error) {
+	isAliasNeeded, err := c.isAliasNeeded(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	if len(run.Streams) == 0 {
+		return c.selectOrphans(ctx, run, isAliasNeeded)
+	}
+	removedIDs, keptSummaryIDs, err := c.listRemovedRecordings(ctx, run, getState)
+	if err != nil {
+		return nil, err
+	}
+	garbage, err := c.selectRecordingObjects(ctx, run, removedIDs)
+	if err != nil {
+		return nil, err
+	}
+	garbage = slices.DeleteFunc(garbage, func(listed quorum.Object) bool {
+		id, _ := getRecordingID(listed)
+		return strings.HasPrefix(listed.Name, summaryPrefix) && slices.Contains(keptSummaryIDs, id)
+	})
+	if !isAliasNeeded {
+		garbage = append(garbage, slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { return !isAliasRecord(listed) })...)
+	}
+	checkpoints := listCheckpoints(run)
+	superseded, err := c.selectSuperseded(ctx, run)
+	return slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], superseded), err
+}
+
+// isAliasNeeded reports whether run has the name of a combination that is pinned or still has all its runs.
+func (c *Catalog) isAliasNeeded(ctx context.Context, run *quorum.Run) (bool, error) {
+	alias, isAlias := FindAlias(run)
+	if !isAlias || run.IsPinned {
+		return isAlias, nil
+	}
+	_, err := c.GetMemberRuns(ctx, run.Name, alias.Runs)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return true, err
+}
+
+// selectOrphans returns the garbage of a run without streams. An agent saves a script's registration before
+// anything else, so only a writer that raced with a removal leaves such objects.
+func (c *Catalog) selectOrphans(ctx context.Context, run *quorum.Run, isAliasNeeded bool) ([]quorum.Object, error) {
+	// One store's tombstone hides a stream from a listing, so the stores have to confirm that there is none.
+	if ages, err := c.client.GetStreamAges(ctx, run); err != nil || len(ages) > 0 || run.HasExpiryIntent() {
+		return nil, err
+	}
+	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
+		return isAliasNeeded && (isAliasRecord(listed) || listed.Kind == object.KindPin || listed.Name == markRecord)
+	}), nil
+}
+
+func (c *Catalog) listRemovedRecordings(ctx context.Context, run *quorum.Run, getState func(*Summary) CombinationState) (removedIDs, keptSummaryIDs []Hash, err error) {
+	summaries, deltas := map[Hash]*Summary{}, listDeltas(run)
+	for _, listed := range run.ListObjects() {
+		if id, isFound := getRecordingID(listed); isFound {
+			summaries[id] = nil
+		}
+	}
+	for _, summary := range listSummaries(run, summaryPrefix) {
+		summaries[summary.Recording] = &summary
+	}
+	input := HashRun(run)
+	for id, summary := range summaries {
+		state := CombinationState{MayBeRemoved: summary == nil || summary.Input != input && deltas[id] == nil}
+		if summary != nil && len(summary.Runs) > 1 {
+			state = getState(summary)
+		}
+		if !state.MayBeRemoved {
+			continue
+		}
+		isRemoved, err := c.isRecordingRemoved(ctx, run, id)
+		if err != nil {
+			return nil, nil, err
+		}
+		// A pack is saved after the summary and the manifest, so without both it has outlived them.
+		if isRemoved || summary == nil && !hasManifest(run, id) {
+			removedIDs = append(removedIDs, id)
+		}
+		if state.KeepsRuns {
+			keptSummaryIDs = append(keptSummaryIDs, id)
+		}
+	}
+	return removedIDs, keptSummaryIDs, nil
+}
+
+// SelectStarts returns what goes when the starts expired, of all starts of run, do. That includes
+// every recording of the run, since each has some of their streams or will be sealed again.
+func SelectStarts(run *quorum.Run, starts, expired []Start) []quorum.Object {
+	if len(expired) == 0 {
+		return nil
+	}
+	isExpired, isLabeled := map[string]bool{}, map[string]bool{}
+	for _, start := range expired {
+		for _, name := range start.StreamNames {
+			isExpired[name] = true
+		}
+	}
+	objects := run.ListObjects()
+	for _, listed := range objects {
+		isLabeled[listed.GetLabel()] = isLabeled[listed.GetLabel()] || listed.Kind == object.KindLink
+	}
+	// An agent's links without a label stay for as long as a start that may have saved them.
+	needsUnlabeledLinks := map[string]bool{}
+	for _, start := range starts {
+		if !isExpired[start.StreamNames[0]] && !slices.ContainsFunc(start.StreamNames, func(name string) bool { return isLabeled[name] }) {
+			for _, name := range start.StreamNames {
+				needsUnlabeledLinks[storerpc.GetOwner(name)] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(objects, func(listed quorum.Object) bool {
+		_, isOfRecording := getRecordingID(listed)
+		switch {
+		case isAliasRecord(listed) || listed.Kind == object.KindExpiry || listed.Kind == object.KindPin:
+			return true
+		case len(expired) == len(starts) || isOfRecording || listed.Kind == object.KindDerived:
+			return false
+		case listed.Kind == object.KindStream:
+			return !isExpired[listed.Name]
+		case listed.Kind == object.KindLink && listed.GetLabel() == "":
+			return needsUnlabeledLinks[storerpc.GetOwner(listed.Name)]
+		default:
+			return listed.Kind != object.KindLink || !isExpired[listed.GetLabel()]
+		}
+	})
+}

@@ -1,0 +1,77 @@
+package retention
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"reprise/internal/base/parallel"
+	"reprise/internal/recording"
+	"reprise/internal/storage/quorum"
+)
+
+// Status is one row of a listing.
+type Status struct {
+	recording.RunStatus
+	// ExpiryTime is when the last start of the run expires. It is zero if some start is kept.
+	ExpiryTime time.Time
+	// KeptFor names the failed or running runs without which this one would expire, sorted.
+	KeptFor []string
+}
+
+// ListRuns is recording.Catalog.ListRuns with the time at which each run expires, by the catalog's retention period.
+func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.Filter) ([]Status, error) {
+	all, err := catalog.ListRuns(ctx, recording.Filter{}) // any run may keep one that matches
+	if err != nil {
+		return nil, err
+	}
+	listed, err := catalog.FilterRuns(ctx, slices.Clone(all), filter)
+	if err != nil {
+		return nil, err
+	}
+	var subjects []subject
+	isFailed := map[string]bool{}
+	for index := range all {
+		if status := &all[index]; !status.IsAlias && !status.IsImported {
+			subjects, isFailed[status.Name] = append(subjects, subject{RunStatus: status}), status.IsFailed()
+		}
+	}
+	options := catalog.GetOptions()
+	neighbors, statuses := policy{options.Retention}.findNeighbors(subjects), make([]Status, len(listed))
+	return statuses, parallel.RunWithLimit(ctx, len(listed), runConcurrency, func(ctx context.Context, index int) error {
+		status := &statuses[index]
+		status.RunStatus = listed[index]
+		if options.Retention == 0 || status.IsAlias || status.IsImported || status.IsPinned || status.IsMarked || !isClean(&status.Summary) {
+			return nil
+		}
+		for _, other := range neighbors[status.Name] {
+			status.KeptFor = append(status.KeptFor, other.Name)
+		}
+		for _, combination := range status.Combinations {
+			for _, name := range combination.Runs {
+				if combination.HasFailed && isFailed[name] {
+					status.KeptFor = append(status.KeptFor, name)
+				}
+			}
+		}
+		slices.Sort(status.KeptFor)
+		if status.KeptFor = slices.Compact(status.KeptFor); len(status.KeptFor) == 0 {
+			status.ExpiryTime = getExpiryTime(ctx, options, &status.RunStatus)
+		}
+		return nil
+	})
+}
+
+// getExpiryTime asks the stores only about a run whose host's clock seems to be wrong.
+func getExpiryTime(ctx context.Context, options recording.Options, status *recording.RunStatus) time.Time {
+	expiryTime := status.EndTime.Add(options.Retention)
+	if time.Since(expiryTime) <= maxClockError && time.Until(status.EndTime) <= maxClockError {
+		return expiryTime
+	}
+	ages, err := options.Client.GetStreamAges(ctx, &quorum.Run{Name: status.Name})
+	if err != nil || len(ages) == 0 {
+		return expiryTime
+	}
+	return time.Now().Add(options.Retention - slices.Min(slices.Collect(maps.Values(ages)))).UTC()
+}

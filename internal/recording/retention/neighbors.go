@@ -1,0 +1,183 @@
+package retention
+
+// A race has two sides, and by default each is its own run. A run is a neighbor of a failure if it was
+// active at the same time and used one of the same peers. It is kept for as long as the failed run exists.
+// Nothing is saved for that, so removing the failed run releases its neighbors.
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"reprise/internal/recording"
+)
+
+const (
+	// maxNeighborCount bounds the runs that one failed run keeps. All scripts may share a database.
+	maxNeighborCount = 64
+	// maxClockError is the difference between a host's clock and the stores' beyond which the host's is doubted.
+	maxClockError = time.Minute
+	dnsPort       = 53
+)
+
+// systemSockets are the prefixes of sockets that libc and logging use, whatever a script does.
+var systemSockets = []string{"/dev/log", "/var/run/nscd/", "/run/nscd/", "/run/systemd/", "/var/lib/sss/"}
+
+// subject is a run, and by how much the stores' clocks were ahead of its host's when it ended, or 0 if that is unknown.
+type subject struct {
+	*recording.RunStatus
+	clockOffset time.Duration
+}
+
+// failure is a run that has failed or may still do so.
+type failure struct {
+	subject
+	intervals []recording.Interval
+	peerKeys  map[string]bool
+}
+
+// getPeerKey returns what two runs must have in common to share a peer, or "" if it does not count. A device
+// is one peer on all its ports, but a port of the loopback interface is a service of its own.
+func getPeerKey(peer string) string {
+	address, err := netip.ParseAddrPort(peer)
+	switch {
+	case err != nil && slices.ContainsFunc(systemSockets, func(prefix string) bool { return strings.HasPrefix(peer, prefix) }), address.Port() == dnsPort:
+		return ""
+	case err != nil:
+		return peer
+	case address.Addr().Unmap().IsLoopback():
+		return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()).String()
+	default:
+		return address.Addr().Unmap().String()
+	}
+}
+
+func (f *failure) sharesPeer(peers []string) bool {
+	return slices.ContainsFunc(peers, func(peer string) bool { return f.peerKeys[getPeerKey(peer)] })
+}
+
+// addCorrected adds intervals as the stores' clocks would have shown them. Either version may be
+// the true one, since events also arrive late after an outage.
+func addCorrected(intervals []recording.Interval, clockOffset time.Duration) []recording.Interval {
+	if clockOffset.Abs() <= maxClockError {
+		return intervals
+	}
+	all := slices.Clone(intervals)
+	for _, interval := range intervals {
+		all = append(all, recording.Interval{Start: interval.Start.Add(clockOffset), End: interval.End.Add(clockOffset)})
+	}
+	return all
+}
+
+func overlaps(first, second []recording.Interval, margin time.Duration) bool {
+	return slices.ContainsFunc(first, func(a recording.Interval) bool {
+		return slices.ContainsFunc(second, func(b recording.Interval) bool { return a.Start.Sub(b.End) <= margin && b.Start.Sub(a.End) <= margin })
+	})
+}
+
+func (s subject) listLifetimes() []recording.Interval {
+	return addCorrected([]recording.Interval{{Start: s.StartTime, End: s.EndTime}}, s.clockOffset)
+}
+
+func newFailure(run subject) *failure {
+	created := &failure{subject: run, intervals: run.listLifetimes(), peerKeys: map[string]bool{}}
+	if len(run.Failures) > 0 && !run.IsMarked {
+		created.intervals = addCorrected(run.Failures, run.clockOffset)
+	}
+	for _, peer := range run.Peers {
+		if key := getPeerKey(peer); key != "" {
+			created.peerKeys[key] = true
+		}
+	}
+	return created
+}
+
+// findNeighbors returns, by the name of each neighbor among runs, the failures that keep it.
+func (p policy) findNeighbors(runs []subject) map[string][]*failure {
+	type window struct {
+		recording.Interval
+		failure   *failure
+		latestEnd time.Time // of this window and those before it
+	}
+	var windows []window
+	for _, run := range runs {
+		if (run.IsFailed() || run.IsRunning) && len(run.Peers) > 0 {
+			added := newFailure(run)
+			for _, interval := range added.intervals {
+				windows = append(windows, window{Interval: interval, failure: added, latestEnd: interval.End})
+			}
+		}
+	}
+	slices.SortFunc(windows, func(a, b window) int { return a.Start.Compare(b.Start) })
+	for index := 1; index < len(windows); index++ {
+		if previous := windows[index-1].latestEnd; previous.After(windows[index].End) {
+			windows[index].latestEnd = previous
+		}
+	}
+	margin, candidates := p.getOverlapMargin(), map[*failure][]subject{}
+	for _, run := range runs {
+		if !isClean(&run.Summary) && !run.HasRepeatedScript && !run.IsRunning { // it stays anyway
+			continue
+		}
+		for _, lifetime := range run.listLifetimes() {
+			count := sort.Search(len(windows), func(index int) bool { return windows[index].Start.Sub(lifetime.End) > margin })
+			for index := count - 1; index >= 0 && lifetime.Start.Sub(windows[index].latestEnd) <= margin; index-- {
+				other := windows[index].failure
+				isNew := other.Name != run.Name && (len(candidates[other]) == 0 || candidates[other][len(candidates[other])-1].Name != run.Name)
+				if isNew && lifetime.Start.Sub(windows[index].End) <= margin && other.sharesPeer(run.Peers) {
+					candidates[other] = append(candidates[other], run)
+				}
+			}
+		}
+	}
+	neighbors := map[string][]*failure{}
+	for other, runs := range candidates {
+		for _, run := range other.selectClosest(runs) {
+			neighbors[run.Name] = append(neighbors[run.Name], other)
+		}
+	}
+	return neighbors
+}
+
+// selectClosest applies maxNeighborCount. It prefers the runs that share a peer which few of the
+// others use, such as a device, and then those that ended closest to a failure.
+func (f *failure) selectClosest(runs []subject) []subject {
+	if len(runs) <= maxNeighborCount {
+		return runs
+	}
+	type rank struct {
+		subject
+		userCount int
+		distance  time.Duration
+	}
+	userCounts, ranks := map[string]int{}, make([]rank, len(runs))
+	for _, run := range runs {
+		for _, peer := range run.Peers {
+			userCounts[getPeerKey(peer)]++
+		}
+	}
+	for index, run := range runs {
+		ranks[index] = rank{run, math.MaxInt, math.MaxInt64}
+		for _, peer := range run.Peers {
+			if key := getPeerKey(peer); f.peerKeys[key] {
+				ranks[index].userCount = min(ranks[index].userCount, userCounts[key])
+			}
+		}
+		for _, lifetime := range run.listLifetimes() {
+			for _, interval := range f.intervals {
+				ranks[index].distance = min(ranks[index].distance, lifetime.End.Sub(interval.End).Abs())
+			}
+		}
+	}
+	slices.SortFunc(ranks, func(a, b rank) int {
+		return cmp.Or(cmp.Compare(a.userCount, b.userCount), cmp.Compare(a.distance, b.distance), cmp.Compare(a.Name, b.Name))
+	})
+	for index := range maxNeighborCount {
+		runs[index] = ranks[index].subject
+	}
+	return runs[:maxNeighborCount]
+}

@@ -1,0 +1,135 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise/internal/recording"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+)
+
+// scanResult is the starts of a run at one input. Reading the headers of a large run takes longer
+// than another store waits for an answer, so the result is kept for the next request.
+type scanResult struct {
+	input  recording.Hash
+	time   time.Time
+	done   chan struct{} // is closed once starts and err are set
+	starts []start
+	err    error
+}
+
+// getStarts returns the starts of run. It scans the run once for each input.
+func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, error) {
+	m.mutex.Lock()
+	result, input := m.scans[run.Name], recording.HashRun(run)
+	isNew := result == nil || result.input != input
+	if isNew {
+		result = &scanResult{input: input, time: m.getTime(), done: make(chan struct{})}
+		m.scans[run.Name] = result
+	}
+	m.mutex.Unlock()
+	if isNew {
+		var scanned []recording.Start
+		if scanned, result.err = m.catalog.ScanStarts(ctx, run); result.err != nil {
+			m.mutex.Lock()
+			delete(m.scans, run.Name)
+			m.mutex.Unlock()
+		}
+		for _, next := range scanned {
+			result.starts = append(result.starts, start{next, m.getTime().Add(-next.Age)})
+		}
+		close(result.done)
+	}
+	<-result.done
+	return result.starts, result.err
+}
+
+// mayExpire reports, without any I/O, whether a start of run may have been saved before deadline and be expirable.
+func (m *Maintainer) mayExpire(current *index, run *quorum.Run, deadline time.Time) bool {
+	known := current.findEntry(run.Name)
+	if m.retention == 0 || known == nil || !known.hasTimes || !known.oldestTime.Before(deadline) {
+		return false
+	}
+	status := recording.DescribeRun(run)
+	isKept := !isClean(&known.status.Summary) && !known.status.IsRunning || known.status.HasFailed || len(current.neighbors[run.Name]) > 0
+	keepsRun := func(combination recording.Summary) bool {
+		return current.getCombinationState(run.Name, &combination).KeepsRuns
+	}
+	return !status.IsPinned && !status.IsMarked && (!isKept || known.status.HasRepeatedScript) && !slices.ContainsFunc(status.Combinations, keepsRun)
+}
+
+// planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.
+func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
+	deadline := m.getTime().Add(-m.retention)
+	if !m.mayExpire(current, run, deadline) {
+		return nil, nil
+	}
+	// The index covers a start, and whatever overlapped it, only some time after its end.
+	if coveredTime := current.entries[run.Name].summaryTime.Add(-m.retention / 2); coveredTime.Before(deadline) {
+		deadline = coveredTime
+	}
+	starts, err := m.getStarts(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	all := make([]recording.Start, len(starts))
+	for index := range starts {
+		all[index] = starts[index].Start
+	}
+	if known := current.entries[run.Name]; known.status.Input == recording.HashRun(run) && isClean(&known.status.Summary) &&
+		slices.ContainsFunc(all, func(next recording.Start) bool { return !isClean(&next.Summary) }) {
+		return nil, fmt.Errorf("run %q is kept: its summary says that it has succeeded, but its segments do not", run.Name)
+	}
+	expired := m.selectExpired(starts, deadline, current.neighbors[run.Name])
+	if len(expired) > maxExpiredStartCount {
+		expired = expired[:maxExpiredStartCount]
+	}
+	return recording.SelectStarts(run, all, expired), nil
+}
+
+// maxExpiredStartCount keeps the tombstone of one expiry within the size of an object.
+const maxExpiredStartCount = 10000
+
+func (m *Maintainer) planGarbage(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
+	return m.catalog.SelectGarbage(ctx, run, func(combination *recording.Summary) recording.CombinationState {
+		return current.getCombinationState(run.Name, combination)
+	})
+}
+
+// CheckRemoval returns nil if this store would itself remove what another store proposes to remove from the run name.
+// It is the store.Options.CheckRemoval.
+func (m *Maintainer) CheckRemoval(ctx context.Context, name string, removals []object.Removal) error {
+	current := m.index.Load()
+	run, err := m.client.GetRun(ctx, name)
+	if err != nil {
+		return err
+	}
+	if !run.IsVerified {
+		return errors.New("it has no verified listing of the run")
+	}
+	for _, plan := range []func() ([]quorum.Object, error){
+		func() ([]quorum.Object, error) { return m.planExpiry(ctx, current, run) },
+		func() ([]quorum.Object, error) { return m.planGarbage(ctx, current, run) },
+		func() ([]quorum.Object, error) {
+			remains, _, err := m.client.SelectRemains(ctx, run)
+			return remains, err
+		},
+	} {
+		objects, planErr := plan()
+		allowed := object.Removals{}
+		for _, listed := range objects {
+			allowed.Add(object.NewRemoval(listed.Info))
+		}
+		isForbidden := func(removal object.Removal) bool { return !allowed.Covers(removal.Fingerprint, uint64(removal.Length)) }
+		if planErr == nil && !slices.ContainsFunc(removals, isForbidden) {
+			return nil
+		}
+		err = cmp.Or(err, planErr)
+	}
+	return cmp.Or(err, fmt.Errorf("it keeps the run, with a retention of %v at %s", m.retention, m.getTime().UTC().Format(time.RFC3339)))
+}

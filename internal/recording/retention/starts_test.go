@@ -1,0 +1,135 @@
+package retention
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+)
+
+func TestOldSuccessfulStartsOfAReusedNameExpire(t *testing.T) {
+	f := startFixture(t)
+	catalog := f.newCatalog()
+	// Each day the name has a start that passes, and on the second also one that fails.
+	for day := range 5 {
+		clockOffset := time.Duration(day) * 24 * time.Hour
+		f.saveScript("cron", "job", 0, clockOffset)
+		f.saveScript("passing-cron", fmt.Sprint("job", day), 0, clockOffset)
+		if day == 1 {
+			f.advanceClocks(12 * time.Hour)
+			f.saveScript("cron", "job", 3, clockOffset+12*time.Hour)
+			f.advanceClocks(12 * time.Hour)
+		} else if day < 4 {
+			f.advanceClocks(24 * time.Hour)
+		}
+		f.listRunNames(catalog, recording.Filter{}) // seals
+	}
+	f.advanceClocks(time.Hour)
+	f.runMaintenance()
+	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "passing-cron"), []string{"job2", "job3", "job4"})
+	opened := f.openRecording(f.newCatalog(), "cron")
+	summary := opened.GetSummary()
+	requireEqual(t, "script count, gap count and failure", []any{summary.ScriptCount, summary.GapCount, summary.HasFailed}, []any{4, 0, true})
+	// Each start has a stream and a link, and the run has a summary and the link to its manifest.
+	requireEqual(t, "objects", f.countObjects(), map[string]int{"cron": 2*4 + 2, "passing-cron": 2*3 + 2})
+
+	f.expireRuns()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{"cron": 2 + 2})
+	requireEqual(t, "wait status", f.openRecording(f.newCatalog(), "cron").ListProcesses()[0].WaitStatus, int64(3<<8))
+	f.requireCode("cron")
+}
+
+func TestWhichStartsOfARunExpire(t *testing.T) {
+	newStart := func(name, command string, hour int, hasSucceeded bool) start {
+		endTime := recordingtest.EndTime.Add(time.Duration(hour) * time.Hour)
+		return start{savedTime: endTime, Start: recording.Start{
+			Summary:     recording.Summary{StartTime: endTime.Add(-time.Minute), EndTime: endTime, HasSucceeded: hasSucceeded, Peers: []string{"10.0.0.9:22"}},
+			StreamNames: []string{fmt.Sprint(hour)}, Scripts: []recording.ScriptKey{{Host: "host", Name: name, Command: command}},
+		}}
+	}
+	running, neighbor := newStart("d", "", 9, false), newStart("other", "", 3, false)
+	running.IsRunning = true
+	for name, testCase := range map[string]struct {
+		starts   []start
+		failures []*failure
+		expected []string
+	}{
+		"steps of a job that fails": {starts: []start{newStart("backup", "", 0, true), newStart("push", "", 3, true), newStart("check", "", 6, false)}},
+		"loop over devices":         {starts: []start{newStart("push", "1", 0, true), newStart("push", "2", 3, true), newStart("push", "3", 6, false)}},
+		"repetitions": {
+			starts:   []start{newStart("job", "", 0, true), newStart("job", "", 2, true), newStart("job", "", 3, false), newStart("job", "", 6, true)},
+			expected: []string{"0", "6"},
+		},
+		"repetitions with a date argument": {
+			starts:   []start{newStart("job", "1", 0, true), newStart("job", "2", 24, false), newStart("job", "3", 96, true), newStart("job", "4", 200, true)},
+			expected: []string{"0", "96"},
+		},
+		"running start": {starts: []start{newStart("a", "", 0, true), newStart("b", "", 8, true), running}, expected: []string{"0"}},
+		"neighbor of a failure": {
+			starts:   []start{newStart("job", "", 0, true), newStart("job", "", 3, true), newStart("job", "", 6, true)},
+			failures: []*failure{newFailure(subject{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}})},
+			expected: []string{"0", "6"},
+		},
+	} {
+		var actual []string
+		for _, expired := range (policy{testRetention}).selectExpired(testCase.starts, recordingtest.EndTime.Add(100*time.Hour), testCase.failures) {
+			actual = append(actual, expired.StreamNames...)
+		}
+		requireEqual(t, "expired starts of "+name, actual, testCase.expected)
+	}
+}
+
+func TestReusedNameCostsLinearSpaceAndKeepsEveryRecording(t *testing.T) {
+	const startCount = 40
+	f := startFixture(t)
+	catalog := f.newCatalog()
+	var ids []string
+	var sizes []uint64
+	for range 2 {
+		for range startCount {
+			f.saveScript("cron", "job", 0, time.Duration(len(ids))*time.Minute, fmt.Sprintf("10.1.0.%d:22", len(ids)%3))
+			summary, err := catalog.SealRun(f.ctx, "cron")
+			requireNoError(t, err)
+			ids = append(ids, summary.Recording.String())
+		}
+		f.runMaintenance()
+		// Tombstones count as stored bytes too.
+		f.WaitUntil("the first manifest is deleted", func() bool {
+			hash, _ := object.ParseHash(ids[len(ids)-10])
+			return f.client.ReadBlob(f.ctx, hash, io.Discard) != nil
+		})
+		f.WaitUntilReplicated()
+		sizes = append(sizes, f.GetStatus(0).StoredBytes)
+	}
+	if sizes[1] > sizes[0]*5/2 {
+		t.Errorf("%d starts take %d bytes, and twice as many %d", startCount, sizes[0], sizes[1])
+	}
+	for _, index := range []int{0, 5, startCount, len(ids) - 9, len(ids) - 1} {
+		requireEqual(t, "script count", len(f.listScripts(f.newCatalog(), ids[index])), index+1)
+	}
+}
+
+func TestWrongDeltaReplacesNoManifest(t *testing.T) {
+	f := startFixture(t)
+	catalog := f.newCatalog()
+	var ids []string
+	for index := range 16 {
+		f.saveScript("cron", "job", 0, time.Duration(index)*time.Minute)
+		summary, err := catalog.SealRun(f.ctx, "cron")
+		requireNoError(t, err)
+		ids = append(ids, summary.Recording.String())
+	}
+	requireNoError(t, f.client.PutRecord(f.ctx, "cron", "delta1/"+ids[6], fmt.Appendf(nil, `{"base": %q}`, ids[7])))
+	f.runMaintenance()
+	run, err := f.client.GetRun(f.ctx, "cron")
+	requireNoError(t, err)
+	for index, expected := range map[int]bool{6: true, 7: false} {
+		hash, _ := object.ParseHash(ids[index])
+		requireEqual(t, "whether the manifest is linked", run.HasLink(quorum.GetLinkName(ids[index]+"/manifest/", []quorum.Hash{hash})), expected)
+	}
+}

@@ -1,0 +1,328 @@
+package quorum_test
+
+// This simulation adds the real maintainers, seals and publishers to the stores. One store has a wrong clock,
+// a wrong setting or a bug, while any of them may crash or lose its disk, and rm races each kind of writer.
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"reprise/internal/base/retry"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording"
+	"reprise/internal/recording/cache"
+	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/retention"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
+	"reprise/internal/storage/storerpc"
+)
+
+var retentionScheduleCount = flag.Int("retention-schedules", 12, "number of schedules in TestRetentionSimulation")
+
+const (
+	simulatedRetention = 30 * time.Second
+	clockJump          = 5 * 24 * time.Hour
+
+	passedRun   = "passed"
+	failedRun   = "failed"
+	neighborRun = "neighbor"
+	removedRun  = "removed"
+)
+
+// storeFault is what is wrong with one store.
+type storeFault int
+
+const (
+	faultShortRetention storeFault = iota
+	faultLongRetention
+	faultClockAhead
+	faultClockBehind
+	faultProposesAnything // it signs and sends tombstones for everything, and approves every proposal
+	faultHasWrongTombstone
+	storeFaultCount
+)
+
+// racingWrites select, by the name of an object of removedRun, the write that rm overtakes.
+var racingWrites = []string{"/manifest/", "seal1/", "/pack/", "pack1/", "derived1/", "late/"}
+
+type retentionSimulation struct {
+	*simulation
+	directory   string
+	fault       storeFault
+	faulty      *simulatedStore
+	jumpTime    time.Time
+	racingWrite string
+	// writeStarted is closed by the racing write, which then waits for removalEnded.
+	writeStarted, removalEnded chan struct{}
+	markWriteStarted           func()
+
+	// simulation.mutex protects the remaining fields.
+	startTimes map[string]time.Time // of the first write to each run that has been saved
+	isRemoved  bool
+}
+
+func (s *retentionSimulation) getClockOffset(storeName string) time.Duration {
+	if storeName != s.faulty.name || time.Now().Before(s.jumpTime) {
+		return 0
+	}
+	return map[storeFault]time.Duration{faultClockAhead: clockJump, faultClockBehind: -clockJump}[s.fault]
+}
+
+// faultyConnection holds back the racing write, and shows ages as the store's clock would.
+type faultyConnection struct {
+	storerpc.Connection
+	simulation *retentionSimulation
+	storeName  string
+}
+
+func (c faultyConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	s := c.simulation
+	switch {
+	case request.Method == storerpc.MethodAppend && request.Key.Run == removedRun && strings.Contains(request.Key.Name, s.racingWrite):
+		s.markWriteStarted()
+		go func() {
+			<-s.removalEnded
+			c.Connection.Send(request, onResponse)
+		}()
+	case request.Method == storerpc.MethodGetStreamAges:
+		c.Connection.Send(request, func(response *storerpc.Response, err error) {
+			var ages []storerpc.StreamAge
+			if err == nil && json.Unmarshal(response.Payload, &ages) == nil {
+				for index := range ages {
+					ages[index].Age = max(ages[index].Age+s.getClockOffset(c.storeName), 0)
+				}
+				response.Payload, _ = json.Marshal(ages)
+			}
+			onResponse(response, err)
+		})
+	default:
+		c.Connection.Send(request, onResponse)
+	}
+}
+
+func (s *retentionSimulation) newCatalog(caller pki.Principal, retentionPeriod time.Duration) *recording.Catalog {
+	dialer := s.newDialer(caller)
+	client := s.newClient(func(endpoint quorum.Endpoint) storerpc.Connection {
+		return faultyConnection{dialer(endpoint), s, endpoint.Name}
+	}, simulatedSigner(caller))
+	directory, _ := os.MkdirTemp(s.directory, "") // the cache reports a failure
+	return recording.NewCatalog(recording.Options{Client: client, CacheDirectory: directory, Retention: retentionPeriod, LargeRunSize: 1})
+}
+
+func (s *retentionSimulation) startMaintainer(ctx context.Context, options *store.Options) {
+	name, isFaulty, retentionPeriod := options.Name, options.Name == s.faulty.name, simulatedRetention
+	if isFaulty {
+		retentionPeriod = cmp.Or(map[storeFault]time.Duration{faultShortRetention: time.Millisecond, faultLongRetention: clockJump}[s.fault], retentionPeriod)
+	}
+	catalog := s.newCatalog(pki.Principal{Name: name, Role: pki.RoleStore}, retentionPeriod)
+	maintainer := retention.NewMaintainer(catalog, retention.Options{
+		StoreName: name, Logger: slog.New(slog.DiscardHandler), GetTime: func() time.Time { return time.Now().Add(s.getClockOffset(name)) },
+		Deriver: &recording.Deriver{GetName: func([]string) string { return "index" }, BuildFile: func(_ context.Context, id event.Hash) error {
+			directory := cache.New(catalog.GetOptions().CacheDirectory, 0).GetRecordingDirectory(id)
+			return os.WriteFile(filepath.Join(directory, "derived", "index"), id[:], 0o600)
+		}},
+	})
+	options.CheckRemoval, options.ScrubInterval = maintainer.CheckRemoval, 20*time.Second
+	s.tasks.Go(func() { maintainer.RunPasses(ctx) })
+	if isFaulty && s.fault == faultProposesAnything {
+		options.CheckRemoval = func(context.Context, string, []object.Removal) error { return nil }
+		s.tasks.Go(func() { removeEverything(ctx, catalog.GetOptions().Client) })
+	}
+}
+
+// removeEverything is the bug of faultProposesAnything.
+func removeEverything(ctx context.Context, client *quorum.Client) {
+	for retry.SleepFor(ctx, 7*time.Second) == nil {
+		for _, name := range []string{passedRun, failedRun, neighborRun} {
+			if run, err := client.GetRun(ctx, name); err == nil && len(run.Streams) > 0 {
+				_ = client.RemoveObjects(ctx, run.SelectData())
+				_ = client.RemoveGarbage(ctx, name, run.Streams)
+			}
+		}
+	}
+}
+
+// saveRun saves one script as an agent does: the stream comes before its link. The host's clock is 26 years off.
+func (s *retentionSimulation) saveRun(a actor, name string, exitCode int, peer string) bool {
+	script := eventtest.NewLog().AddScript(name, "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", peer).ExitProcess(exitCode)
+	stream, startTime := &recordingtest.StreamBuilder{Name: "first"}, time.Now()
+	if name == passedRun {
+		script.Script.StartTime, stream.Time = startTime.Add(-clockJump), startTime.Add(-clockJump)
+	}
+	stream.AddScript(script).AddEvents(script, 0, len(script.Events), len(script.Events))
+	isSaved := a.retry(func() error {
+		writer, _ := a.client.OpenUniqueStream(name, stream.Name)
+		defer writer.Close()
+		for _, segment := range stream.Segments {
+			_, _ = writer.Append(segment) // WaitUntilSaved reports an error
+		}
+		return writer.WaitUntilSaved(a.ctx, uint64(len(stream.Segments)))
+	}) && a.retry(func() error { return a.client.SaveBlobs(a.ctx, name, "first/", []quorum.Blob{newBlob([]byte(name))}) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startTimes[name] = startTime
+	return isSaved
+}
+
+func (s *retentionSimulation) saveKeptRuns(a actor) {
+	if !s.saveRun(a, failedRun, 1, "10.0.0.9:22") || !s.saveRun(a, neighborRun, 0, "10.0.0.9:22") || !s.saveRun(a, passedRun, 0, "10.0.0.8:22") || s.fault != faultHasWrongTombstone {
+		return
+	}
+	// Only an administrator's connection can put a tombstone without signatures on one store.
+	data := object.AppendRemoval(nil, object.NewRemoval(object.Info{Key: object.Key{Run: neighborRun, Kind: object.KindStream, Name: "first"}, Position: quorum.Position{Length: 100}}))
+	entry, _ := object.EncodeEntry(quorum.Position{}, object.Entry{Data: data, IsFinal: true})
+	connection := s.newDialer(pki.Principal{Name: "bug", Role: pki.RoleAdmin})(quorum.Endpoint{Name: s.faulty.name})
+	a.retry(func() error {
+		_, err := storerpc.Call(a.ctx, connection, &storerpc.Request{Method: storerpc.MethodAppend, Key: object.GetTombstoneKey(data), Payload: [][]byte{entry}})
+		return err
+	})
+}
+
+func (s *retentionSimulation) removeDuringWrite(a actor) {
+	defer close(s.removalEnded)
+	if !s.saveRun(a, removedRun, 1, "10.0.0.7:22") {
+		return
+	}
+	writer := s.newCatalog(pki.Principal{Name: "writer", Role: pki.RoleReader}, 0)
+	s.startActor(func() {
+		_, _ = writer.SealRun(a.ctx, removedRun)
+		_ = writer.GetOptions().Client.SaveBlobs(a.ctx, removedRun, "late/", []quorum.Blob{newBlob([]byte(removedRun))})
+	})
+	select {
+	case <-s.writeStarted:
+	case <-time.After(time.Minute):
+	}
+	remover := s.newCatalog(pki.Principal{Name: "remover", Role: pki.RoleAdmin}, 0)
+	isRemoved := a.retry(func() error { return remover.RemoveRun(a.ctx, removedRun, false) }, recording.ErrNotFound)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRemoved = isRemoved
+}
+
+// checkSafety holds every verified listing that is possible now against the promises.
+func (s *retentionSimulation) checkSafety() error {
+	synctest.Wait()
+	s.mutex.Lock()
+	startTimes, isRemoved := maps.Clone(s.startTimes), s.isRemoved
+	s.mutex.Unlock()
+	for _, excluded := range s.stores {
+		checker := s.newChecker(excluded)
+		runs, isVerified, err := checker.ListRuns(s.ctx)
+		if err != nil || !isVerified {
+			continue
+		}
+		for name, startTime := range startTimes {
+			hasStream := slices.ContainsFunc(runs, func(run *quorum.Run) bool { return run.Name == name && len(run.Streams) > 0 })
+			switch {
+			case name == removedRun && hasStream && isRemoved:
+				return errors.New("a removed run came back")
+			case name == removedRun, name == passedRun && time.Since(startTime) >= simulatedRetention:
+			case name == neighborRun && s.fault == faultHasWrongTombstone && excluded != s.faulty: // that store hides it
+			case !hasStream || errors.Is(checker.ReadBlob(s.ctx, newBlob([]byte(name)).Hash, io.Discard), quorum.ErrNotFound):
+				return fmt.Errorf("%w: run %q or its code is absent after %v", errDataLoss, name, time.Since(startTime))
+			}
+		}
+	}
+	return nil
+}
+
+// checkCollected returns nil once each store holds only the runs that are kept.
+func (s *retentionSimulation) checkCollected() error {
+	if s.getHistory().runningCount > 0 {
+		return errors.New("clients are still running")
+	}
+	for _, node := range s.stores {
+		checker, _ := s.newChecker(nil).WithStore(node.name)
+		for _, name := range []string{passedRun, removedRun} {
+			run, err := checker.GetRun(s.ctx, name)
+			if err != nil {
+				return err
+			}
+			if objects := run.ListObjects(); len(objects) > 0 {
+				return fmt.Errorf("store %s still has %s", node.name, objects[0].Key)
+			}
+			if checker.ReadBlob(s.ctx, newBlob([]byte(name)).Hash, io.Discard) == nil {
+				return fmt.Errorf("store %s still has the code of run %q", node.name, name)
+			}
+		}
+	}
+	return nil
+}
+
+// runUntil runs without faults until deadline, or until isDone.
+func (s *retentionSimulation) runUntil(deadline time.Time, isDone func() bool) error {
+	for time.Now().Before(deadline) && !isDone() {
+		for range 100 {
+			s.runStep(false)
+		}
+		if err := s.checkSafety(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func runRetentionSchedule(seed int, directory string) (err error) {
+	base, finish := newSimulation(seed, mutation{})
+	defer finish(&err)
+	s := &retentionSimulation{
+		simulation: base, directory: directory, fault: storeFault(seed) % storeFaultCount, faulty: base.stores[base.random.IntN(len(base.stores))],
+		jumpTime: time.Now().Add(time.Duration(base.random.Int64N(int64(simulatedRetention / 2)))), racingWrite: racingWrites[(seed+seed/int(storeFaultCount))%len(racingWrites)],
+		writeStarted: make(chan struct{}), removalEnded: make(chan struct{}), startTimes: map[string]time.Time{},
+	}
+	s.markWriteStarted, s.configureStore, s.isIsolating = sync.OnceFunc(func() { close(s.writeStarted) }), s.startMaintainer, false
+	if s.fault == faultHasWrongTombstone { // it has lost a copy, so no other store may
+		s.lossyStore, s.isCorrupted = s.faulty, true
+	}
+	for _, node := range s.stores {
+		s.startStore(node)
+	}
+	for index, run := range []func(actor){s.saveKeptRuns, s.removeDuringWrite} {
+		started := s.newActor(index)
+		s.startActor(func() { run(started) })
+	}
+	// Maintenance takes seconds, which pass only while no message waits, so faults come in bursts.
+	for endTime := time.Now().Add(simulatedRetention + 15*time.Second); time.Now().Before(endTime); {
+		for range s.random.IntN(200) {
+			if s.runStep(true); s.random.IntN(400) == 0 {
+				s.injectFault()
+			}
+		}
+		for _, node := range s.stores {
+			if s.random.IntN(3) > 0 {
+				s.healStore(node, false)
+			}
+		}
+		if err := s.runUntil(time.Now().Add(time.Duration(s.random.Int64N(int64(6*time.Second)))), func() bool { return false }); err != nil {
+			return err
+		}
+	}
+	for _, node := range s.stores {
+		s.healStore(node, false)
+	}
+	return cmp.Or(s.runUntil(time.Now().Add(5*time.Minute), func() bool { return s.checkCollected() == nil }), s.checkCollected())
+}
+
+func TestRetentionSimulation(t *testing.T) {
+	directory := t.TempDir()
+	requireSuccess(t, runSchedules(t, *retentionScheduleCount, func(index int) error { return runRetentionSchedule(getSelectedSeed(index), directory) }))
+}
