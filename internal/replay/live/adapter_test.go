@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -162,4 +163,32 @@ func TestOnlyPossiblyStaleReadsMayDiffer(t *testing.T) {
 			t.Errorf("with %q: %d requests matched; divergence %+v, error %v", header, forwardedCount, result.Divergence, err)
 		}
 	}
+}
+
+// The times suggest the opposite order in each case.
+func TestListingsAndNumbersDecideOverlaps(t *testing.T) {
+	addExchange := func(client *eventtest.Process, start, end time.Duration, request, response string) {
+		client.SendPayload(socketDescriptor, request).SetInterval(start, start+1).ReceivePayload(socketDescriptor, response).SetInterval(start+2, end)
+	}
+	const base, unit = 1000 * time.Second, time.Millisecond
+	log := eventtest.NewLog()
+	lister, writer := addClient(log, "lister"), addClient(log, "writer")
+	addExchange(writer, base, base+9*unit, encodeCommand("SET lock:1 a"), "+OK\r\n")
+	addExchange(lister, base+5*unit, base+6*unit, encodeCommand("KEYS lock:*"), "*0\r\n")
+	addExchange(lister, base+20*unit, base+29*unit, encodeCommand("KEYS lock:*"), "*0\r\n")
+	addExchange(writer, base+25*unit, base+26*unit, encodeCommand("DEL lock:1"), ":1\r\n")
+	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0, 1), 4)
+
+	var lastNumber atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusCreated)
+		fmt.Fprintf(writer, `{"id":%d}`, lastNumber.Add(1))
+	}))
+	defer server.Close()
+	log = eventtest.NewLog()
+	for index := range 8 {
+		addExchange(addClient(log, fmt.Sprint("creator", index)), base+time.Duration(index)*unit, base+9*unit, "POST /jobs HTTP/1.1\r\nHost: a\r\n\r\n",
+			fmt.Sprintf("HTTP/1.1 201 Created\r\nContent-Length: 8\r\n\r\n"+`{"id":%d}`, 8-index))
+	}
+	requireReproduced(t, newOptions(t, log, server.Listener.Addr().String(), 0), 8)
 }

@@ -24,8 +24,8 @@ const (
 	// maxHeldSize bounds the memory for the requests and replies of all routes.
 	maxHeldSize = 4 << 30
 	// effectOverhead is charged for each request besides its bytes.
-	effectOverhead = 512
-	keyUseOverhead = 64
+	effectOverhead    = 512
+	operationOverhead = 256
 )
 
 // effect is one recorded request, to be forwarded once.
@@ -34,7 +34,9 @@ type effect struct {
 	id         traffic.RequestID
 	connection *scratchConnection
 	summary    string
-	keyUses    []keyUse // until addExpirations
+	keyUses    []keyUse             // until addExpirations
+	writes     []protocol.Operation // on single keys
+	listing    *listing
 	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess
 	// is 0 if the script did not wait for a reply.
 	sendAccess, replyAccess                       uint64
@@ -88,6 +90,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		added.hasReply, added.isOpaque = added.Reply != nil, false
 	}
 	added.addKeyUses(request.Request)
+	added.addListings(request.Request)
 	added.isReadOnly = len(request.Operations) > 0 && !request.HasUnknownEffects && !request.IsBlocking &&
 		!slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
 			return operation.Kind != protocol.KindRead || operation.Rejection != protocol.RejectionNone
@@ -165,7 +168,7 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 		group.Go(func() error {
 			loaders := map[*traffic.Connection]*connectionLoader{}
 			err := s.options.Index.ReadRequests(ctx, owner.index, func(request *traffic.Request) {
-				size := int64(effectOverhead+len(request.Queued)+len(request.Operations)*keyUseOverhead) + request.Send.End - request.Send.Start + request.Reply.End - request.Reply.Start
+				size := int64(effectOverhead+len(request.Queued)+len(request.Operations)*operationOverhead) + request.Send.End - request.Send.Start + request.Reply.End - request.Reply.Start
 				if routes[request.Connection.Channel.ID] == nil || heldSize.Add(size) > maxHeldSize {
 					return
 				}

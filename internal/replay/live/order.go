@@ -14,14 +14,22 @@ import (
 type dependency struct {
 	from, to   *effect
 	confidence infer.Confidence
-	isDropped  bool
+	// isReasoned makes a guess outrank the guesses of the index; see listing.go.
+	isReasoned, isDropped bool
+}
+
+func (d *dependency) getRank() int {
+	if d.isReasoned {
+		return 2*int(d.confidence) + 1
+	}
+	return 2 * int(d.confidence)
 }
 
 // tieBreak is the confidence of a dependency that gives way to every edge.
 const tieBreak = infer.Guess - 1
 
-// loadEdges orders the effects by the inferred edges that were not rejected, and then by tieBreaks.
-func (s *StandIn) loadEdges(tieBreaks []*dependency) error {
+// loadEdges orders the effects by the inferred edges that were not rejected, and by further dependencies.
+func (s *StandIn) loadEdges(further []*dependency) error {
 	effects := map[traffic.RequestID]*effect{}
 	var implied, inferred []*dependency
 	for _, owner := range s.clients {
@@ -44,7 +52,7 @@ func (s *StandIn) loadEdges(tieBreaks []*dependency) error {
 			}
 		}
 	}
-	inferred = append(inferred, tieBreaks...)
+	inferred = append(inferred, further...)
 	breakCycles(slices.Concat(implied, inferred))
 	for _, kept := range inferred {
 		if !kept.isDropped {
@@ -95,7 +103,7 @@ func breakCycles(dependencies []*dependency) {
 				depths[remaining[0].from] = len(path)
 			default:
 				cycle := append(slices.Clone(path[depths[remaining[0].from]:]), remaining[0])
-				weakest := slices.MinFunc(cycle, func(first, second *dependency) int { return cmp.Compare(first.confidence, second.confidence) })
+				weakest := slices.MinFunc(cycle, func(first, second *dependency) int { return cmp.Compare(first.getRank(), second.getRank()) })
 				for weakest.isDropped = true; len(path) > depths[weakest.to]; path = path[:len(path)-1] {
 					delete(depths, path[len(path)-1].from)
 				}

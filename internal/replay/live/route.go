@@ -35,6 +35,7 @@ type route struct {
 	component *causal.Component
 	// scratch holds the checked results of name resolution. The name is never resolved again.
 	scratch []netip.AddrPort
+	// effects are those in protocols with an adapter, whose keys expiry.go and listing.go understand.
 	effects []*effect
 	// adapters has the protocol.Adapter, or nil, of each protocol in use.
 	adapters map[string]protocol.Adapter

@@ -117,12 +117,13 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	if err := s.loadEffects(ctx, routes); err != nil {
 		return nil, err
 	}
-	var tieBreaks []*dependency
+	var further []*dependency
 	for _, id := range slices.Sorted(maps.Keys(routes)) {
-		tieBreaks = append(tieBreaks, addExpirations(routes[id].effects)...)
+		effects := routes[id].effects
+		further = slices.Concat(further, addExpirations(effects), orderListings(effects), orderCreations(effects))
 	}
 	if options.UseInferred {
-		return s, s.loadEdges(tieBreaks)
+		return s, s.loadEdges(further)
 	}
 	return s, nil
 }

@@ -1,0 +1,129 @@
+package live
+
+import (
+	"bytes"
+	"cmp"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+)
+
+// Inference orders requests by the values that they return. A reply can also depend on what it
+// leaves out, and on a counter that no key holds. Where requests overlapped, this file chooses an
+// order that gives the recorded reply, in place of a guess:
+//
+//   - A listing that lacks a key follows a write that takes the key out of it, and precedes one that may put it in.
+//   - Objects that an HTTP server numbered are created in the order of their numbers.
+
+// maxNeighborCount bounds the writes that are examined on each side of a listing.
+const maxNeighborCount = 64
+
+// listing is a wide read.
+type listing struct {
+	footprint protocol.Operation
+	foundKeys map[string]bool
+	// filters is the query of its URL. A parameter that is named like a field is taken to select by it.
+	filters url.Values
+}
+
+// addListings keeps what orderListings and orderCreations need of a request.
+func (e *effect) addListings(request *protocol.Request) {
+	for index := range request.Operations {
+		switch operation := &request.Operations[index]; {
+		case operation.Kind.IsMutation() && !operation.IsWide():
+			e.writes = append(e.writes, operation.Clone())
+		case operation.Kind == protocol.KindRead && operation.IsWide() && e.listing == nil && operation.Rejection == protocol.RejectionNone:
+			e.listing = &listing{footprint: operation.Clone(), foundKeys: map[string]bool{}}
+		}
+	}
+	for index := 0; e.listing != nil && index < len(request.Operations); index++ {
+		key := string(request.Operations[index].Key)
+		if e.listing.foundKeys[key] = true; index == 0 && e.listing.footprint.Extent == protocol.ExtentSubtree {
+			if parsed, err := url.Parse(key); err == nil {
+				e.listing.filters = parsed.Query()
+			}
+		}
+	}
+}
+
+func (e *effect) getReplyTime() time.Time { return e.SendTime.Add(e.recordedDuration) }
+
+// findOrder returns -1 if the listing should precede the writes of one request, 1 if it should follow them, and 0 if they make no difference.
+func (l *listing) findOrder(writes []protocol.Operation) (order int) {
+	for index := range writes {
+		write := &writes[index]
+		if l.foundKeys[string(write.Key)] || !protocol.MayOverlap(&l.footprint, write) {
+			continue
+		}
+		accepted, isFiltered := l.filters[string(write.Field)]
+		switch {
+		case write.Kind == protocol.KindDelete && len(write.Field) == 0:
+			return 1
+		case isFiltered && write.Value.State == protocol.StateKnown && !slices.Contains(accepted, string(bytes.Trim(write.Value.Bytes, `"`))):
+			return 1
+		case isFiltered || len(write.Field) == 0 || l.filters == nil:
+			order = -1
+		}
+	}
+	return order
+}
+
+func newReasonedDependency(from, to *effect) *dependency {
+	return &dependency{from: from, to: to, confidence: infer.Guess, isReasoned: true}
+}
+
+// orderListings takes the effects of one route. It includes the writes that did not overlap a
+// listing, since the guess that it replaces may be all that orders them.
+func orderListings(effects []*effect) (dependencies []*dependency) {
+	writers := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return len(current.writes) == 0 || !current.hasReply })
+	slices.SortStableFunc(writers, func(first, second *effect) int { return first.SendTime.Compare(second.SendTime) })
+	for _, reader := range effects {
+		if reader.listing == nil || reader.mayBeStale {
+			continue
+		}
+		middle, _ := slices.BinarySearchFunc(writers, reader.SendTime, func(writer *effect, time time.Time) int { return writer.SendTime.Compare(time) })
+		for _, writer := range writers[max(middle-maxNeighborCount, 0):min(middle+maxNeighborCount, len(writers))] {
+			switch order := reader.listing.findOrder(writer.writes); {
+			case order == 0 || writer == reader:
+			case writer.getReplyTime().Before(reader.SendTime), order > 0 && !writer.SendTime.After(reader.getReplyTime()):
+				dependencies = append(dependencies, newReasonedDependency(writer, reader))
+			default:
+				dependencies = append(dependencies, newReasonedDependency(reader, writer))
+			}
+		}
+	}
+	return dependencies
+}
+
+// orderCreations takes the effects of one route.
+func orderCreations(effects []*effect) (dependencies []*dependency) {
+	type creation struct {
+		*effect
+		collection string
+		number     uint64
+	}
+	var creations []creation
+	for _, current := range effects {
+		if len(current.writes) == 0 || !bytes.HasPrefix(current.Sent, []byte("POST ")) {
+			continue
+		}
+		collection, name := path.Split(current.writes[0].FormatTarget())
+		if number, err := strconv.ParseUint(name, 10, 64); err == nil && !bytes.Contains(current.Sent[:bytes.IndexByte(current.Sent, '\n')], current.writes[0].Key) {
+			creations = append(creations, creation{current, collection, number})
+		}
+	}
+	slices.SortStableFunc(creations, func(first, second creation) int {
+		return cmp.Or(cmp.Compare(first.collection, second.collection), cmp.Compare(first.number, second.number))
+	})
+	for index := 1; index < len(creations); index++ {
+		if first, second := creations[index-1], creations[index]; first.collection == second.collection && !second.getReplyTime().Before(first.SendTime) {
+			dependencies = append(dependencies, newReasonedDependency(first.effect, second.effect))
+		}
+	}
+	return dependencies
+}
