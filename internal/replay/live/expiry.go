@@ -88,7 +88,7 @@ func addExpirations(effects []*effect) (dependencies []*dependency) {
 		for index, later := range ofKey {
 			if later.state != protocol.StateExists {
 				for _, earlier := range ofKey[start:index] {
-					dependencies = append(dependencies, &dependency{from: earlier.effect, to: later.effect, confidence: tieBreak})
+					dependencies = append(dependencies, &dependency{from: earlier.effect, to: later.effect, strength: strengthTieBreak})
 				}
 				start = index
 			}

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 )
 
@@ -57,7 +56,7 @@ func (e *effect) getReplyTime() time.Time { return e.SendTime.Add(e.recordedDura
 func (l *listing) findOrder(writes []protocol.Operation) (order int) {
 	for index := range writes {
 		write := &writes[index]
-		if l.foundKeys[string(write.Key)] || !protocol.MayOverlap(&l.footprint, write) {
+		if ids := l.filters["id"]; ids != nil && !slices.Contains(ids, path.Base(string(write.Key))) || l.foundKeys[string(write.Key)] || !protocol.MayOverlap(&l.footprint, write) {
 			continue
 		}
 		accepted, isFiltered := l.filters[string(write.Field)]
@@ -66,15 +65,16 @@ func (l *listing) findOrder(writes []protocol.Operation) (order int) {
 			return 1
 		case isFiltered && write.Value.State == protocol.StateKnown && !slices.Contains(accepted, string(bytes.Trim(write.Value.Bytes, `"`))):
 			return 1
-		case isFiltered || len(write.Field) == 0 || l.filters == nil:
+		case isFiltered || len(write.Field) == 0 || getFoundState(write) == protocol.StateAbsent:
 			order = -1
 		}
 	}
 	return order
 }
 
-func newReasonedDependency(from, to *effect) *dependency {
-	return &dependency{from: from, to: to, confidence: infer.Guess, isReasoned: true}
+// omitsWrites reports whether there is a listing, and it shows none of the keys that writer wrote.
+func (l *listing) omitsWrites(writer *effect) bool {
+	return l != nil && len(writer.writes) > 0 && !slices.ContainsFunc(writer.writes, func(write protocol.Operation) bool { return l.foundKeys[string(write.Key)] })
 }
 
 // orderListings takes the effects of one route. It includes the writes that did not overlap a
@@ -90,10 +90,14 @@ func orderListings(effects []*effect) (dependencies []*dependency) {
 		for _, writer := range writers[max(middle-maxNeighborCount, 0):min(middle+maxNeighborCount, len(writers))] {
 			switch order := reader.listing.findOrder(writer.writes); {
 			case order == 0 || writer == reader:
-			case writer.getReplyTime().Before(reader.SendTime), order > 0 && !writer.SendTime.After(reader.getReplyTime()):
-				dependencies = append(dependencies, newReasonedDependency(writer, reader))
+			case writer.getReplyTime().Before(reader.SendTime):
+				dependencies = append(dependencies, &dependency{from: writer, to: reader, strength: strengthDeduction})
+			case reader.getReplyTime().Before(writer.SendTime):
+				dependencies = append(dependencies, &dependency{from: reader, to: writer, strength: strengthDeduction})
+			case order > 0:
+				dependencies = append(dependencies, &dependency{from: writer, to: reader, strength: strengthPreference})
 			default:
-				dependencies = append(dependencies, newReasonedDependency(reader, writer))
+				dependencies = append(dependencies, &dependency{from: reader, to: writer, strength: strengthPreference})
 			}
 		}
 	}
@@ -122,7 +126,7 @@ func orderCreations(effects []*effect) (dependencies []*dependency) {
 	})
 	for index := 1; index < len(creations); index++ {
 		if first, second := creations[index-1], creations[index]; first.collection == second.collection && !second.getReplyTime().Before(first.SendTime) {
-			dependencies = append(dependencies, newReasonedDependency(first.effect, second.effect))
+			dependencies = append(dependencies, &dependency{from: first.effect, to: second.effect, strength: strengthDeduction})
 		}
 	}
 	return dependencies

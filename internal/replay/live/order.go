@@ -9,24 +9,41 @@ import (
 	"reprise/internal/analysis/traffic"
 )
 
-// dependency says that one request is forwarded before another. The confidence is
-// infer.Recorded if the order of a connection or a process implies it.
+// strength says which dependency of a cycle gives way.
+type strength uint8
+
+const (
+	strengthTieBreak strength = iota
+	// strengthBlindGuess is that of a guess between a listing and a write that it does not show.
+	strengthBlindGuess
+	strengthPreference
+	strengthGuess
+	strengthDeduction
+	strengthLikely
+	strengthProven
+	// strengthImplied is that of the order of a connection or a process.
+	strengthImplied
+)
+
+// dependency says that one request is forwarded before another.
 type dependency struct {
-	from, to   *effect
-	confidence infer.Confidence
-	// isReasoned makes a guess outrank the guesses of the index; see listing.go.
-	isReasoned, isDropped bool
+	from, to  *effect
+	strength  strength
+	isDropped bool
 }
 
-func (d *dependency) getRank() int {
-	if d.isReasoned {
-		return 2*int(d.confidence) + 1
+func newEdgeDependency(from, to *effect, confidence infer.Confidence) *dependency {
+	added := &dependency{from: from, to: to, strength: strengthProven}
+	switch {
+	case confidence == infer.Likely:
+		added.strength = strengthLikely
+	case confidence == infer.Guess && (from.listing.omitsWrites(to) || to.listing.omitsWrites(from)):
+		added.strength = strengthBlindGuess
+	case confidence == infer.Guess:
+		added.strength = strengthGuess
 	}
-	return 2 * int(d.confidence)
+	return added
 }
-
-// tieBreak is the confidence of a dependency that gives way to every edge.
-const tieBreak = infer.Guess - 1
 
 // loadEdges orders the effects by the inferred edges that were not rejected, and by further dependencies.
 func (s *StandIn) loadEdges(further []*dependency) error {
@@ -48,7 +65,7 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 			case owner.notifications[edge.ToRequest]:
 				owner.awaitEffect(edge.To.Number, from)
 			case to != nil:
-				inferred = append(inferred, &dependency{from: from, to: to, confidence: edge.Confidence})
+				inferred = append(inferred, newEdgeDependency(from, to, edge.Confidence))
 			}
 		}
 	}
@@ -63,16 +80,17 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 }
 
 // listImpliedDependencies takes the effects of one process. Each follows the previous one of
-// its connection, and the last one that was answered before it was sent.
+// its connection, and the last one that was answered before it was sent. Access numbers do not show
+// that, since one thread's receive is entered long before its reply while other threads continue.
 func listImpliedDependencies(effects []*effect) (dependencies []*dependency) {
 	answered := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.replyAccess < current.sendAccess })
-	slices.SortStableFunc(answered, func(first, second *effect) int { return cmp.Compare(first.replyAccess, second.replyAccess) })
+	slices.SortStableFunc(answered, func(first, second *effect) int { return first.getReplyTime().Compare(second.getReplyTime()) })
 	for _, current := range effects {
 		for _, successor := range current.successors {
-			dependencies = append(dependencies, &dependency{from: current, to: successor, confidence: infer.Recorded})
+			dependencies = append(dependencies, &dependency{from: current, to: successor, strength: strengthImplied})
 		}
-		if index := sort.Search(len(answered), func(index int) bool { return answered[index].replyAccess >= current.sendAccess }); index > 0 {
-			dependencies = append(dependencies, &dependency{from: answered[index-1], to: current, confidence: infer.Recorded})
+		if index := sort.Search(len(answered), func(index int) bool { return !answered[index].getReplyTime().Before(current.SendTime) }); index > 0 {
+			dependencies = append(dependencies, &dependency{from: answered[index-1], to: current, strength: strengthImplied})
 		}
 	}
 	return dependencies
@@ -103,7 +121,7 @@ func breakCycles(dependencies []*dependency) {
 				depths[remaining[0].from] = len(path)
 			default:
 				cycle := append(slices.Clone(path[depths[remaining[0].from]:]), remaining[0])
-				weakest := slices.MinFunc(cycle, func(first, second *dependency) int { return cmp.Compare(first.getRank(), second.getRank()) })
+				weakest := slices.MinFunc(cycle, func(first, second *dependency) int { return cmp.Compare(first.strength, second.strength) })
 				for weakest.isDropped = true; len(path) > depths[weakest.to]; path = path[:len(path)-1] {
 					delete(depths, path[len(path)-1].from)
 				}

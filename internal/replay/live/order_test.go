@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"reprise/internal/analysis/infer"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
@@ -19,19 +18,19 @@ func TestBreakCyclesDropsOnlyDependenciesOfCycles(t *testing.T) {
 		effects := make([]effect, effectCount)
 		var dependencies []*dependency
 		for range dependencyCount {
-			from, to, confidence := random.IntN(effectCount), random.IntN(effectCount), infer.Guess
+			from, to, strength := random.IntN(effectCount), random.IntN(effectCount), strengthGuess
 			if from < to && random.IntN(2) == 0 {
-				confidence = infer.Recorded
+				strength = strengthImplied
 			}
 			if from != to {
-				dependencies = append(dependencies, &dependency{from: &effects[from], to: &effects[to], confidence: confidence})
+				dependencies = append(dependencies, &dependency{from: &effects[from], to: &effects[to], strength: strength})
 			}
 		}
 		breakCycles(dependencies)
 		for _, current := range dependencies {
 			// A dropped dependency lay on a cycle of all, and a kept one lies on none of the kept.
-			if isReachable(dependencies, current.to, current.from, current.isDropped, map[*effect]bool{}) != current.isDropped || current.isDropped && current.confidence == infer.Recorded {
-				t.Fatalf("isDropped is %t for a %s dependency", current.isDropped, current.confidence)
+			if isReachable(dependencies, current.to, current.from, current.isDropped, map[*effect]bool{}) != current.isDropped || current.isDropped && current.strength == strengthImplied {
+				t.Fatalf("isDropped is %t for a dependency of strength %d", current.isDropped, current.strength)
 			}
 		}
 	}
