@@ -73,7 +73,7 @@ func exchangeHTTP2(ctx context.Context, transport *http.Transport, sent []byte, 
 	body, err := io.ReadAll(io.LimitReader(response.Body, protocol.MaxBufferedSize))
 	exchange := rest.Exchange{Response: response, ResponseBody: rest.DecodeBody(response.Header, body)}
 	if grpc.IsCall(request.Header) && len(body) == 0 {
-		exchange.Response = grpc.NewErrorResponse(cmp.Or(response.Header.Get("Grpc-Message"), response.Trailer.Get("Grpc-Message")))
+		exchange.Response = new(grpc.NewErrorResponse(cmp.Or(response.Header.Get("Grpc-Message"), response.Trailer.Get("Grpc-Message"))))
 	}
 	return exchange.FormatResponse(), err
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/traffic"
@@ -68,7 +69,7 @@ type connectionLoader struct {
 	effects  []*effect
 	// unsolicited is what an opaque peer sent by itself, such as a greeting. It is expected before the next reply.
 	unsolicited     []byte
-	clock           *access.Clock
+	getTime         func(monotonic int64) time.Time
 	hasSubscription bool
 }
 
@@ -81,7 +82,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 	}
 	added := &effect{
 		Recorded: protocol.Recorded{Sent: bytes.Clone(request.Send.Bytes), Queued: bytes.Clone(request.Queued), Reply: append(l.unsolicited, request.Reply.Bytes...),
-			IsQueued: request.IsQueued, SendTime: l.clock.GetWallTime(request.Send.Last.Time)},
+			IsQueued: request.IsQueued, SendTime: l.getTime(request.Send.Last.Time)},
 		id: request.ID, summary: request.GetSummary(), streamOffset: request.Send.Start,
 		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: request.IsOpaque, isBlocking: request.IsBlocking,
 	}
@@ -158,14 +159,29 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 	return nil
 }
 
+// newTimeConverter returns the common clock of the recording, set once to the wall clock of its first process.
+func newTimeConverter(log event.Log) func(processIndex int, monotonic int64) time.Time {
+	processes, clocks := log.ListProcesses(), infer.NewHostClocks(log)
+	getCommonTime := func(processIndex int, monotonic int64) time.Duration {
+		common, _ := clocks[processes[processIndex].Script.BootID].ConvertTime(monotonic)
+		return time.Duration(common)
+	}
+	origin := access.NewClock(log, processes[0].Script).GetWallTime(0).Add(-getCommonTime(0, 0))
+	return func(processIndex int, monotonic int64) time.Time {
+		return origin.Add(getCommonTime(processIndex, monotonic))
+	}
+}
+
 // loadEffects reads the requests of every process that used a routed component.
 func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) error {
 	var heldSize atomic.Int64
+	convertTime := newTimeConverter(s.options.Log)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	byClient := make([][]*connectionLoader, len(s.clients))
 	for index, owner := range s.clients {
 		group.Go(func() error {
+			getTime := func(monotonic int64) time.Time { return convertTime(owner.index, monotonic) }
 			loaders := map[*traffic.Connection]*connectionLoader{}
 			err := s.options.Index.ReadRequests(ctx, owner.index, func(request *traffic.Request) {
 				size := int64(effectOverhead+len(request.Queued)+len(request.Operations)*operationOverhead) + request.Send.End - request.Send.Start + request.Reply.End - request.Reply.Start
@@ -176,7 +192,7 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 					owner.notifications[request.ID] = true
 				}
 				if loaders[request.Connection] == nil {
-					loaders[request.Connection] = &connectionLoader{recorded: request.Connection, clock: access.NewClock(s.options.Log, s.summaries[owner.index].Script)}
+					loaders[request.Connection] = &connectionLoader{recorded: request.Connection, getTime: getTime}
 					byClient[index] = append(byClient[index], loaders[request.Connection])
 				}
 				loaders[request.Connection].addRequest(request)

@@ -21,6 +21,9 @@ import (
 	"reprise/internal/model/event"
 )
 
+// keyValueProtocols have no transactions with isolation, and a plaintext that is the same with and without TLS.
+var keyValueProtocols = []string{"http", "etcd", "redis"}
+
 // RefusalError says why a replay cannot be live. No connection has been made.
 type RefusalError struct{ Reason string }
 
@@ -35,7 +38,6 @@ type route struct {
 	component *causal.Component
 	// scratch holds the checked results of name resolution. The name is never resolved again.
 	scratch []netip.AddrPort
-	// effects are those in protocols with an adapter, whose keys expiry.go and listing.go understand.
 	effects []*effect
 	// adapters has the protocol.Adapter, or nil, of each protocol in use.
 	adapters map[string]protocol.Adapter
@@ -222,7 +224,7 @@ func findComponent(components []causal.Component, name string) (*causal.Componen
 		return nil, newRefusal("the recording has no hidden component %q; 'reprise peers' lists them", name)
 	case len(matches) > 1:
 		return nil, newRefusal("%q names %d peers, among them %q and %q; give one as 'reprise peers' prints it", name, len(matches), matches[0].Name, matches[1].Name)
-	case matches[0].Statistics.IsEncrypted && !slices.Contains([]string{"http", "etcd", "redis"}, matches[0].Statistics.Protocol): // their plaintext needs no TLS
+	case matches[0].Statistics.IsEncrypted && !slices.Contains(keyValueProtocols, matches[0].Statistics.Protocol):
 		return nil, newRefusal("the traffic with %q is encrypted, so it cannot be sent to another server", name)
 	default:
 		return &matches[0], nil

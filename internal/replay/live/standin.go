@@ -119,7 +119,9 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	}
 	var further []*dependency
 	for _, id := range slices.Sorted(maps.Keys(routes)) {
-		effects := routes[id].effects
+		effects := slices.DeleteFunc(slices.Clone(routes[id].effects), func(current *effect) bool {
+			return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
+		})
 		further = slices.Concat(further, addExpirations(effects), orderListings(effects), orderCreations(effects))
 	}
 	if options.UseInferred {

@@ -30,6 +30,8 @@ type Summary struct {
 	RejectedCycles [][]string `json:"rejected_cycles,omitempty"`
 	// LiveRequestCount is the number of requests that scratch services answered as recorded.
 	LiveRequestCount int `json:"live_request_count,omitempty"`
+	// LiveStaleCount is the number of other reads, whose recorded reply may have come from a cache or a replica.
+	LiveStaleCount int `json:"live_stale_count,omitempty"`
 }
 
 // ProcessSummary is the state in which the replay left one process.
@@ -193,6 +195,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	if s.LiveRequestCount > 0 {
 		fmt.Fprintf(&text, "reprise: scratch services answered %s as recorded\n", display.FormatCount(s.LiveRequestCount, "request", "requests"))
+	}
+	if s.LiveStaleCount > 0 {
+		fmt.Fprintf(&text, "reprise: %s that a cache or a replica may have answered got a different reply\n", display.FormatCount(s.LiveStaleCount, "read", "reads"))
 	}
 	if divergence := s.Divergence; divergence != nil {
 		headline := map[replay.Status]string{replay.StatusDiverged: "diverged", replay.StatusGap: "halted: after a gap, the replay differs"}[s.Status]

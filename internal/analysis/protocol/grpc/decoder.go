@@ -62,8 +62,8 @@ func FormatMessage(payload []byte) []byte {
 }
 
 // NewErrorResponse stands for a call that ended without a message, in protocol.Request.FormatStandalone.
-func NewErrorResponse(errorText string) *http.Response {
-	return &http.Response{StatusCode: http.StatusBadRequest, Header: http.Header{"Grpc-Message": {errorText}}}
+func NewErrorResponse(errorText string) http.Response {
+	return http.Response{StatusCode: http.StatusBadRequest, Header: http.Header{"Grpc-Message": {errorText}}}
 }
 
 // addData calls handle for each message that a DATA frame completes.
@@ -178,7 +178,7 @@ func (c *call) emitRequest(requestIndex int, response message, outcome protocol.
 		if response.content != nil {
 			exchange.Response = &http.Response{StatusCode: http.StatusOK}
 		} else if outcome == protocol.OutcomeFailed {
-			exchange.Response = NewErrorResponse(response.errorText)
+			exchange.Response = new(NewErrorResponse(response.errorText))
 		}
 		return exchange.FormatRequest(), exchange.FormatResponse()
 	}
