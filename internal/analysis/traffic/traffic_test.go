@@ -85,7 +85,9 @@ func TestThreadsAndChildrenAreSeparateActors(t *testing.T) {
 func TestReplyThatAChildReadsBelongsToTheSender(t *testing.T) {
 	log := eventtest.NewLog()
 	addClient(log, "shell").SendPayload(storeSocket, encodeCommand("GET", "k")).ForkChild().ReceivePayload(storeSocket, "$1\r\nv\r\n")
-	requireEqual(t, describeRequests(t, log, nil, func(request *Request) string { return fmt.Sprint(describeOperations(request), " ", request.GetReplyAccess()) }), `0.0 read k "v" 0`)
+	requireEqual(t, describeRequests(t, log, nil, func(request *Request) string {
+		return fmt.Sprint(describeOperations(request), " ", request.GetReplyAccess())
+	}), `0.0 read k "v" 0`)
 }
 
 func TestDaemonIsDecodedAgainAfterAGap(t *testing.T) {
