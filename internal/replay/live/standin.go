@@ -117,13 +117,16 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	if err := s.loadEffects(ctx, routes); err != nil {
 		return nil, err
 	}
+	// Two routes may be addresses of one server, so keys are matched across them.
 	var further []*dependency
+	var effects []*effect
 	for _, id := range slices.Sorted(maps.Keys(routes)) {
-		effects := slices.DeleteFunc(slices.Clone(routes[id].effects), func(current *effect) bool {
-			return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
-		})
-		further = slices.Concat(further, addExpirations(effects), orderListings(effects), orderCreations(effects))
+		further, effects = append(further, orderCreations(routes[id].effects)...), append(effects, routes[id].effects...)
 	}
+	effects = slices.DeleteFunc(effects, func(current *effect) bool {
+		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
+	})
+	further = slices.Concat(further, addExpirations(effects), orderListings(effects))
 	if options.UseInferred {
 		return s, s.loadEdges(further)
 	}

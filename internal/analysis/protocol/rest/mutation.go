@@ -55,8 +55,12 @@ func (i *interpreter) addEntityTagWrite(key string, isRequired bool) {
 
 // interpretMutation handles a PUT, PATCH or DELETE that was not refused.
 func (i *interpreter) interpretMutation() {
-	key, header, sent := i.path+i.query, i.Request.Header, parseDocument(i.RequestBody)
+	header, sent := i.Request.Header, parseDocument(i.RequestBody)
 	written, isReturned := i.getWrittenDocument(&sent)
+	if isReturned && isIdentifiedBy(written.members, i.path) {
+		i.query = "" // it was an option, such as force=1
+	}
+	key := i.path + i.query
 	switch method := i.Request.Method; {
 	case method == http.MethodDelete:
 		if previous := parseEntityTag(header.Get("If-Match")); previous.State == protocol.StateKnown && i.request.Outcome == protocol.OutcomeAcknowledged {
@@ -79,8 +83,12 @@ func (i *interpreter) interpretMutation() {
 	}
 	i.addDescendants(i.path, protocol.KindWrite)
 	switch parent, name := getParent(i.path), path.Base(i.path); {
-	case i.query != "": // the query may be an option, such as force=1, or may select the resource
-		i.addOperation(i.path, protocol.Operation{Kind: protocol.KindWrite, IsUncertain: true})
+	case i.query != "": // it may be an option, or may select another resource than the path alone
+		for _, operation := range i.request.Operations[:len(i.request.Operations)-1] {
+			if operation.Kind.IsMutation() {
+				i.addOperation(i.path, protocol.Operation{Kind: protocol.KindWrite, Field: operation.Field, Value: operation.Value, IsUncertain: true})
+			}
+		}
 	case parent != "" && i.Request.Method == http.MethodPut: // 7 or {"vlan": 7} at /ports/1/vlan may be a member of /ports/1
 		if member, isMember := sent.members[name]; isMember {
 			written = newDocument(member)

@@ -65,6 +65,8 @@ func TestExchangesHaveOperations(t *testing.T) {
 		`PUT /ports/1/vlan|{"vlan":7} -> 204`:                                              `write /ports/1[vlan] "7" uncertain`,
 		`POST /ports/1/reset -> 200|{"id":1,"vlan":7}`:                                     `write /ports/1[vlan] "7"`,
 		`POST /ports/search|{"vlan":7} -> 200|[{"id":1,"vlan":7}]`:                         `read /ports/1[vlan] "7"`,
+		`PATCH /ports/1?force=1|{"vlan":7} -> 200|{"id":1,"vlan":7}`:                       `write /ports/1[vlan] "7"`,
+		`PATCH /ports/1?force=1|{"vlan":7} -> 204`:                                         `write /ports/1[vlan] "7" uncertain`,
 		`PUT /a|x -> 404`:                 `read /a absent`,
 		`DELETE /ports|[{"id":1}] -> 204`: `delete /ports absent uncertain`,
 	} {
