@@ -21,6 +21,8 @@ const (
 	strengthDeduction
 	strengthLikely
 	strengthProven
+	// strengthGate is that of an order which the gates of the replay enforce.
+	strengthGate
 	// strengthImplied is that of the order of a connection or a process.
 	strengthImplied
 )
@@ -66,6 +68,10 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 				owner.awaitEffect(edge.To.Number, from)
 			case to != nil:
 				inferred = append(inferred, newEdgeDependency(from, to, edge.Confidence))
+				// Even if the edge gives way here, the replay holds the second script until the first has sent its request.
+				if from.previous != nil && from.previous != to {
+					implied = append(implied, &dependency{from: from.previous, to: to, strength: strengthGate})
+				}
 			}
 		}
 	}
@@ -90,7 +96,8 @@ func listImpliedDependencies(effects []*effect) (dependencies []*dependency) {
 			dependencies = append(dependencies, &dependency{from: current, to: successor, strength: strengthImplied})
 		}
 		if index := sort.Search(len(answered), func(index int) bool { return !answered[index].getReplyTime().Before(current.SendTime) }); index > 0 {
-			dependencies = append(dependencies, &dependency{from: answered[index-1], to: current, strength: strengthImplied})
+			current.previous = answered[index-1]
+			dependencies = append(dependencies, &dependency{from: current.previous, to: current, strength: strengthImplied})
 		}
 	}
 	return dependencies
