@@ -149,10 +149,17 @@ var buildCommands = []string{
 func buildPrograms(t *testing.T) (directory string) {
 	t.Helper()
 	directory = t.TempDir()
+	var group errgroup.Group
 	for _, command := range buildCommands {
-		build := exec.CommandContext(t.Context(), "sh", "-c", command)
-		build.Env = append(os.Environ(), "PROGRAMS="+directory)
-		testcluster.RequireOutput(t, build)
+		group.Go(func() error {
+			build := exec.CommandContext(t.Context(), "sh", "-c", command)
+			build.Env = append(os.Environ(), "PROGRAMS="+directory)
+			if output, err := build.CombinedOutput(); err != nil {
+				return fmt.Errorf("%s: %w\n%s", command, err, output)
+			}
+			return nil
+		})
 	}
+	requireNoError(t, group.Wait())
 	return directory
 }

@@ -75,8 +75,7 @@ func loadScript(t *testing.T, path string) script {
 	}
 	if match := programsHeader.FindSubmatch(source); match != nil {
 		loaded.missingPrograms = slices.DeleteFunc(strings.Fields(string(match[1])), func(name string) bool {
-			_, err := exec.LookPath(name)
-			return err == nil
+			return exec.Command(name, "--version").Run() == nil // a version manager's stub is in PATH, and fails
 		})
 	}
 	if match := exitStatusHeader.FindSubmatch(source); match != nil {

@@ -29,6 +29,7 @@ const (
 	// code less than once in 10^7 attempts.
 	precedingSize, followingSize = 256, 128
 	blockSize                    = 1 << 20
+	maxScannedSize               = 1 << 30
 )
 
 // selfTestMessage is in the FIPS builds of BoringSSL and AWS-LC, which abort if their code in memory has changed.
@@ -36,13 +37,19 @@ const selfTestMessage = "FIPS integrity test"
 
 // scanner finds the sites of one file.
 type scanner struct {
-	isLoader, isLibc bool
-	buffer           []byte
-	sites            []event.Site
+	isLoader, isLibc, isRecentLibc bool
+	scannedSize                    uint64
+	buffer                         []byte
+	sites                          []event.Site
 }
 
 // Scan returns the sites of a program or library in ascending order, or an error if it must not be patched.
-func Scan(content io.ReaderAt) ([]event.Site, error) {
+func Scan(content io.ReaderAt) (_ []event.Site, err error) {
+	defer func() { // debug/elf may panic on a malformed file, which any user can send
+		if reason := recover(); reason != nil {
+			err = fmt.Errorf("invalid ELF file: %v", reason)
+		}
+	}()
 	file, err := elf.NewFile(content)
 	if err != nil {
 		return nil, err
@@ -53,6 +60,10 @@ func Scan(content io.ReaderAt) ([]event.Site, error) {
 	names, _ := file.DynString(elf.DT_SONAME) // a static program has no dynamic section
 	s := &scanner{isLoader: slices.Contains(names, "ld-linux-x86-64.so.2"), isLibc: slices.Contains(names, "libc.so.6"),
 		buffer: make([]byte, precedingSize+blockSize+followingSize+maxInstructionSize)}
+	if s.isLibc {
+		versions, _ := file.DynamicVersions() // without them it counts as old
+		s.isRecentLibc = slices.ContainsFunc(versions, func(version elf.DynamicVersion) bool { return version.Name == "GLIBC_2.30" })
+	}
 	for _, section := range file.Sections {
 		if section.Type == elf.SHT_PROGBITS && section.Flags&elf.SHF_EXECINSTR != 0 {
 			err = s.visitBlocks(content, section, s.findInstructions)
@@ -86,7 +97,13 @@ func (s *scanner) visitBlocks(content io.ReaderAt, section *elf.Section, visit f
 	if section.Offset > event.MaxSiteOffset || section.FileSize > event.MaxSiteOffset-section.Offset {
 		return fmt.Errorf("section %q ends after offset %d", section.Name, event.MaxSiteOffset)
 	}
+	if s.scannedSize += section.FileSize; s.scannedSize > maxScannedSize {
+		return fmt.Errorf("the sections have over %d bytes", maxScannedSize)
+	}
 	for position, size := 0, int(section.FileSize); position < size; position += blockSize {
+		if len(s.sites) > maxSiteCount {
+			return fmt.Errorf("the file has over %d sites", maxSiteCount)
+		}
 		start := min(position, precedingSize)
 		offset := section.Offset + uint64(position-start)
 		buffer := s.buffer[:min(len(s.buffer), size-position+start)]
@@ -156,7 +173,7 @@ func isVsyscall(address uint64) bool {
 // classifySite examines the bytes after an escape opcode.
 //
 // Every process runs glibc's start-up code, so that gets no recorded site that it can do without: its cpuid
-// ignores the core that it runs on, and the dynamic loader's rdtsc only serves LD_DEBUG=statistics.
+// ignores the core that it runs on, and its rdtsc only serves LD_DEBUG=statistics and, since glibc 2.30, the spins of a mutex.
 func (s *scanner) classifySite(code []byte) (isSite, isIdentity bool) {
 	if len(code) < 2 {
 		return false, false
@@ -167,7 +184,7 @@ func (s *scanner) classifySite(code []byte) (isSite, isIdentity bool) {
 	case code[0] == 0x01 && code[1] == 0xd0: // xgetbv
 		return true, true
 	case code[0] == 0x31, code[0] == 0x01 && code[1] == 0xf9: // rdtsc and rdtscp
-		return !s.isLoader, false
+		return !s.isLoader && !s.isRecentLibc, false
 	default: // rdrand, rdseed and rdpid
 		return code[0] == 0xc7 && code[1] >= 0xf0, false
 	}

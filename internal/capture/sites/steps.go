@@ -72,12 +72,15 @@ func findStepFunctions(file *elf.File, content io.ReaderAt) (addresses []uint64)
 	if module := file.Section(".go.module"); module != nil { // since Go 1.26
 		header.TextStart = order.Uint64(readBytes(content, module.Offset+moduleTextOffset, 8))
 	}
-	for entry := range slices.Chunk(readBytes(content, start+header.Entries, 8*int(min(header.FunctionCount, maxRuntimeFunctionCount))), 8) {
-		nameOffset := order.Uint32(readBytes(content, start+header.Entries+uint64(order.Uint32(entry[4:]))+4, 4))
-		name, _, _ := bytes.Cut(readBytes(content, start+header.Names+uint64(nameOffset), maxNameSize), []byte{0})
-		address := header.TextStart + uint64(order.Uint32(entry))
+	// Each entry has the offsets of a function and of its record, whose second word is the offset of its name.
+	entries, names := readBytes(content, start+header.Entries, 8*maxRuntimeFunctionCount), readBytes(content, start+header.Names, blockSize)
+	firstRecord := order.Uint32(entries[4:])
+	records := readBytes(content, start+header.Entries+uint64(firstRecord), blockSize)
+	for entry := range slices.Chunk(entries[:8*min(header.FunctionCount, maxRuntimeFunctionCount)], 8) {
+		record := records[min(order.Uint32(entry[4:])-firstRecord, blockSize-8):]
+		name, _, _ := bytes.Cut(names[min(order.Uint32(record[4:]), blockSize-maxNameSize):][:maxNameSize], []byte{0})
 		if slices.Contains(stepFunctions, string(name)) && len(addresses) < len(stepFunctions) {
-			addresses = append(addresses, address)
+			addresses = append(addresses, header.TextStart+uint64(order.Uint32(entry)))
 		}
 	}
 	return addresses

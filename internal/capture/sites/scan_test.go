@@ -1,0 +1,142 @@
+package sites
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise/internal/model/event"
+)
+
+const libcPath = "/lib/x86_64-linux-gnu/libc.so.6"
+
+func requireOutput(t testing.TB, name string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", name, err, output)
+	}
+	return string(output)
+}
+
+// assemble returns a library in which each of parts lies between runs of ordinary code.
+func assemble(t testing.TB, parts ...string) []byte {
+	t.Helper()
+	const code = "\n.text\n.rept 100\nadd %rcx, %rax\n.endr\n"
+	path := filepath.Join(t.TempDir(), "library")
+	if err := os.WriteFile(path+".s", []byte(code+strings.Join(parts, code)+code), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	requireOutput(t, "gcc", "-shared", "-nostdlib", "-s", "-o", path, path+".s")
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return content
+}
+
+// libc has vector instructions of every encoding. objdump is the reference.
+func TestInstructionSizesAgreeWithObjdump(t *testing.T) {
+	t.Parallel()
+	checkedCount, rejected := 0, regexp.MustCompile(`^((in|out|cli|sti)\b|add +%al,\(%rax\))`)
+	for line := range strings.Lines(requireOutput(t, "objdump", "--disassemble", "--insn-width=15", "--section=.text", libcPath)) {
+		fields := strings.Split(line, "\t")
+		if len(fields) < 3 || strings.HasPrefix(fields[1], "9b ") { // objdump joins fwait with the next instruction
+			continue
+		}
+		var code []byte
+		if _, err := fmt.Sscanf(strings.ReplaceAll(fields[1], " ", ""), "%x", &code); err != nil {
+			t.Fatalf("%q: %v", line, err)
+		}
+		if size, _ := measureInstruction(append(code, 1, 1, 1, 1)); size != len(code) && !rejected.MatchString(fields[2]) {
+			t.Fatalf("%q has the size %d", line, size)
+		}
+		checkedCount++
+	}
+	if checkedCount < 100_000 {
+		t.Errorf("only %d instructions were checked", checkedCount)
+	}
+}
+
+func TestScanFindsInstructions(t *testing.T) {
+	t.Parallel()
+	content := assemble(t, "rdtsc", "rdtscp", "rdrand %r9w", "rdseed %eax", "rdpid %rcx", "cpuid", "xgetbv", "mov $0xffffffffff600400, %rax\ncall *%rax",
+		".section .noptrdata, \"aw\"\n.balign 8\n.quad 0xffffffffff600000, 0xffffffffff600001")
+	sites, err := Scan(bytes.NewReader(content))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var actual []string
+	for _, site := range sites {
+		actual = append(actual, fmt.Sprintf("%x %x %v", content[site.Offset:][:2], site.Value, site.IsIdentity))
+	}
+	expected := []string{"0f31 f4 false", "0f01 f4 false", "0fc7 f4 false", "0fc7 f4 false", "0fc7 f4 false", "0fa2 f4 false", "0f01 fa true", "60ff f4 false", "60ff f4 false"}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("found %q, expected %q", actual, expected)
+	}
+}
+
+func TestScanLeavesOperandsAndTablesAlone(t *testing.T) {
+	t.Parallel()
+	parts := []string{"mov $0x310f, %eax", "movabs $0xa20f9090909090, %rax", "cmpxchg16b (%rax)", "mov $0xffffffffff600000, %rax\ncmp %rax, %rcx",
+		".long 0, 0, 0x310f, 0, 0", ".section .rodata\nrdtsc"}
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range 500 { // tables like those of OpenSSL, which have the bytes of rdtsc at every distance from the code
+		words := make([]string, 32)
+		for position := range words {
+			words[position] = fmt.Sprint(random.Uint64())
+		}
+		words[index%len(words)] = fmt.Sprint(random.Uint64()<<16 | 0x310f)
+		parts = append(parts, ".quad "+strings.Join(words, ", "))
+	}
+	if sites, err := Scan(bytes.NewReader(assemble(t, parts...))); err != nil || len(sites) > 0 {
+		t.Errorf("found the sites %v with error %v, expected none", sites, err)
+	}
+}
+
+func TestScanCrossesBlocks(t *testing.T) {
+	t.Parallel()
+	const count = blockSize/4 + 100
+	content := assemble(t, fmt.Sprintf(".fill %d, 1, 0x90\n.rept 200\nrdtscp\n.endr\n.fill %d, 1, 0x90", blockSize-600, count))
+	if sites, err := Scan(bytes.NewReader(content)); err != nil || len(sites) != 200 {
+		t.Errorf("found %d sites with error %v, expected 200", len(sites), err)
+	}
+}
+
+func TestCodeThatVerifiesItselfIsNotPatched(t *testing.T) {
+	t.Parallel()
+	if sites, err := Scan(bytes.NewReader(assemble(t, "rdrand %rax", ".section .rodata\n.asciz \"FIPS integrity test failed\""))); err == nil {
+		t.Errorf("found the sites %v, expected an error", sites)
+	}
+}
+
+// Every process would pay for copying the patched pages.
+func TestGlibcNeedsNoPatch(t *testing.T) {
+	t.Parallel()
+	for _, path := range []string{libcPath, "/lib64/ld-linux-x86-64.so.2"} {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if sites, err := Scan(bytes.NewReader(content)); err != nil || slices.ContainsFunc(sites, func(site event.Site) bool { return !site.IsIdentity }) {
+			t.Errorf("%s has the sites %v with error %v, expected only identity sites", path, sites, err)
+		}
+	}
+}
+
+func FuzzScan(f *testing.F) {
+	f.Add(assemble(f, "rdtsc", "cpuid", ".section .gopclntab, \"a\"\n.long 0xfffffff1, 0\n.quad 1, 0, 0x1000, 72, 0, 0, 0, 88\n.asciz \"runtime.lock2\"\n.balign 8\n.long 0, 8, 0, 0"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		sites, _ := Scan(bytes.NewReader(content))
+		if !slices.IsSortedFunc(sites, func(a, b event.Site) int { return int(a.Offset) - int(b.Offset) }) {
+			t.Errorf("the sites %v are not in order", sites)
+		}
+	})
+}
