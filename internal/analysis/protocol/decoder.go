@@ -96,6 +96,8 @@ type Protocol struct {
 	// CompareReplies reports whether two Reply.Bytes of the same request are equivalent.
 	// Both are whole replies that the decoder framed.
 	CompareReplies func(request, recorded, actual []byte) bool
+	// Trials is nil unless the protocol is that of a database.
+	Trials *Trials
 	// NewAdapter may be nil. findScript is Conversation.FindScript.
 	NewAdapter func(findScript func(hash string) []byte) Adapter
 }

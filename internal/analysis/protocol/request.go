@@ -89,6 +89,8 @@ type Request struct {
 	// IsBlocking marks a request that can wait in the component for a later request of
 	// another client, such as a blocking pop or a lock.
 	IsBlocking bool
+	// IsUndoable marks a request that only reads or changes rows, so that a savepoint can undo it; see Trials.
+	IsUndoable bool
 	// AnswersChallenge marks an authentication step that no other server would accept.
 	AnswersChallenge bool
 	// IsOpaque marks a request that no decoder understood. It has no Operations, its

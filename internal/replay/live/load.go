@@ -38,6 +38,9 @@ type effect struct {
 	keyUses    []keyUse             // until addExpirations
 	writes     []protocol.Operation // on single keys
 	listing    *listing
+	statement  statementInfo
+	// isSequenced marks an effect that a sequencer forwards, whatever its prerequisites.
+	isSequenced bool
 	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess
 	// is 0 if the script did not wait for a reply.
 	sendAccess, replyAccess                       uint64
@@ -92,6 +95,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		added.Sent, added.Reply = request.FormatStandalone()
 		added.hasReply, added.isOpaque = added.Reply != nil, false
 	}
+	added.statement = newStatementInfo(request.Request)
 	added.addKeyUses(request.Request)
 	added.addListings(request.Request)
 	added.isReadOnly = len(request.Operations) > 0 && !request.HasUnknownEffects && !request.IsBlocking &&

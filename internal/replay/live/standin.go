@@ -5,6 +5,7 @@
 // has answered both the previous request of its connection and every request that an inferred
 // edge puts before it. The access that receives the reply waits for the comparison. Requests that
 // nothing orders run concurrently, so the scratch service tests the inferred order and nothing else.
+// The requests to a SQL database are an exception; see sequencer.go.
 //
 // A client that is not replayed is walked through its recorded accesses, under the same gates
 // as if it were, so its requests are forwarded too. Cycles among whole requests are broken
@@ -53,10 +54,11 @@ type Options struct {
 // StandIn answers for the routed components during one replay. Its Control and Observe
 // methods are those of replay.Options.
 type StandIn struct {
-	options   Options
-	summaries []event.Process
-	processes []*process // by index; nil if neither selected nor a client
-	clients   []*process // the processes that use a routed component
+	options    Options
+	summaries  []event.Process
+	processes  []*process // by index; nil if neither selected nor a client
+	clients    []*process // the processes that use a routed component
+	sequencers []*sequencer
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -127,9 +129,13 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
 	})
 	further = slices.Concat(further, addExpirations(effects), orderListings(effects))
-	if options.UseInferred {
-		return s, s.loadEdges(further)
+	if !options.UseInferred {
+		return s, nil
 	}
+	if err := s.loadEdges(further); err != nil {
+		return nil, err
+	}
+	s.createSequencers(routes)
 	return s, nil
 }
 
@@ -171,6 +177,10 @@ func (s *StandIn) Start(ctx context.Context, wakeReplay func()) {
 		s.processes[index].wake = wakeReplay
 	}
 	go s.watchForStall()
+	for _, current := range s.sequencers {
+		s.activeCount++
+		s.running.Go(func() { s.recordFailure(current.forwardAll()) })
+	}
 	for _, client := range s.clients {
 		if client.isReplayed {
 			continue
@@ -287,14 +297,18 @@ func (s *StandIn) Observe(processIndex int, e *event.Event) error {
 
 // satisfyPrerequisite requires s.mutex.
 func (s *StandIn) satisfyPrerequisite(waiting *effect) {
-	if waiting.prerequisiteCount--; waiting.prerequisiteCount == 0 {
+	if waiting.prerequisiteCount--; waiting.prerequisiteCount == 0 && !waiting.isSequenced {
 		s.activeCount++
 		s.running.Go(func() { s.recordFailure(s.applyEffect(waiting)) })
 	}
 }
 
 func (s *StandIn) applyEffect(current *effect) error {
-	err := current.connection.forwardRequest(s.lifetime, current, s.options.ReplyTimeout)
+	return s.completeEffect(current, current.connection.forwardRequest(s.lifetime, current, s.options.ReplyTimeout))
+}
+
+// completeEffect takes the result of forwarding current.
+func (s *StandIn) completeEffect(current *effect, err error) error {
 	mismatch, isMismatch := errors.AsType[*mismatchError](err)
 	isStale := isMismatch && mismatch.hasReply && current.mayBeStale
 	if isMismatch && !isStale {
@@ -310,7 +324,9 @@ func (s *StandIn) applyEffect(current *effect) error {
 	} else if err != nil {
 		s.skippedCount++
 	}
-	s.forwardedCount, s.activeCount, s.stepCount = s.forwardedCount+1, s.activeCount-1, s.stepCount+1
+	if s.forwardedCount, s.stepCount = s.forwardedCount+1, s.stepCount+1; !current.isSequenced {
+		s.activeCount--
+	}
 	for _, successor := range current.successors {
 		s.satisfyPrerequisite(successor)
 	}

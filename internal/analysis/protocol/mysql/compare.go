@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// compareReplies compares columns, rows, row counts, generated IDs, error codes and whether a transaction is open. Where the
+// compareReplies compares columns, rows, row counts, generated IDs and error codes. Where the
 // recorded server sent a challenge, the other must not, since answers to a challenge cannot be repeated.
 func compareReplies(request, recorded, actual []byte) bool {
 	code, isCommand := findCommand(request)
@@ -43,7 +43,7 @@ func findCommand(request []byte) (code byte, isCommand bool) {
 
 func formatOK(payload []byte) string {
 	fields := reader{content: payload}
-	return fmt.Sprint(fields.takeInteger(1), fields.takeLength(), fields.takeLength(), fields.takeInteger(2)&statusInTransaction)
+	return fmt.Sprint(fields.takeInteger(1), fields.takeLength(), fields.takeLength())
 }
 
 // filterReply sorts the packets of each result, because the order of rows depends on where the server has stored them.

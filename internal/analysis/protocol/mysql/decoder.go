@@ -18,7 +18,7 @@ import (
 )
 
 // Protocol is MySQL.
-var Protocol = protocol.Protocol{Name: "mysql", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter}
+var Protocol = protocol.Protocol{Name: "mysql", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter, Trials: &trials}
 
 // The commands that the decoder frames.
 const (

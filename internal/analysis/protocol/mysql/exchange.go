@@ -88,6 +88,9 @@ func (x *exchange) applyCommand(payload []byte) {
 	default:
 		x.text = fmt.Sprintf("(command %#02x)", payload[0])
 	}
+	// Long data is used up by one execution, and a cursor may not outlive a trial.
+	x.request.IsUndoable = x.request.IsUndoable && !hasAttributes && payload[0] != commandPrepare && x.commandOffset == 0 &&
+		len(x.results) == 1 && x.results[0].status&statusCursorExists == 0
 }
 
 func (x *exchange) applyReset(payload []byte) {

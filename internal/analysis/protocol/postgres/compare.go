@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
-// compareReplies compares rows, command tags, error codes and the transaction status. The other
+// compareReplies compares rows, command tags and error codes. The other
 // messages hold process IDs, object IDs and settings of the server. Where the recorded server
 // asked for a password, the other must not, since answers to a challenge cannot be repeated.
 func compareReplies(_, recorded, actual []byte) bool {
@@ -33,7 +33,7 @@ func filterReply(reply []byte) (filtered [][]byte) {
 		case messageType == 'E' && response.Decode(body) == nil: // the rows before an error are no result
 			filtered = append(filtered[:firstRowIndex], []byte(response.Code))
 			firstRowIndex = len(filtered)
-		case strings.IndexByte("CdRZ", messageType) >= 0:
+		case strings.IndexByte("CdR", messageType) >= 0:
 			slices.SortFunc(filtered[firstRowIndex:], bytes.Compare)
 			filtered = append(filtered, reply[:size])
 			firstRowIndex = len(filtered)

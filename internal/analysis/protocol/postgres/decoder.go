@@ -21,7 +21,7 @@ import (
 )
 
 // Protocol is PostgreSQL.
-var Protocol = protocol.Protocol{Name: "postgres", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies}
+var Protocol = protocol.Protocol{Name: "postgres", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, Trials: &trials}
 
 func detectProtocol(conversation *protocol.Conversation) protocol.Match {
 	sent := conversation.Sent.GetBytes()
@@ -248,6 +248,7 @@ func (d *decoder) emitRequest() error {
 	if current.failure != nil { // a deferred constraint, or a serialization failure at the implicit commit
 		d.session.AddFailure(current.failure)
 	}
+	request.IsUndoable = request.IsUndoable && !current.isUnrepeatable && !current.isFlushed && !d.isImplicit && strings.IndexByte("QPB", request.Send.Bytes[0]) >= 0
 	d.finishTransaction(current, messageType)
 	for _, body := range current.notifications { // the server sends them after the commit
 		d.addDelivery(body)

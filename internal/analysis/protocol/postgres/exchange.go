@@ -32,7 +32,9 @@ type exchange struct {
 	notifications [][]byte
 	isAnswered    bool // the reply is complete
 	isFlushed     bool // the request ends at a Flush
-	errorText     string
+	// isUnrepeatable marks a request that cannot be sent twice, or after a Query, which replaces the unnamed statement.
+	isUnrepeatable, hasParse bool
+	errorText                string
 	// failure is the error until it has been attributed to a statement.
 	failure *sql.Failure
 	// fatalText describes an error that ended the session. It can follow a commit, so it leaves the outcome open.
@@ -180,6 +182,7 @@ func (x *exchange) applyParse(body []byte) error {
 	if err := parse.Decode(body); err != nil {
 		return err
 	}
+	x.isUnrepeatable, x.hasParse = x.isUnrepeatable || parse.Name != "", true
 	parsed := &prepared{text: parse.Query, parameterTypes: parse.ParameterOIDs}
 	parsed.instance.Statement = &syntax.Statement{Kind: syntax.KindNoEffect}
 	if instances := syntax.Parse(parse.Query, x.session.Dialect); len(instances) > 0 {
@@ -209,6 +212,7 @@ func (x *exchange) applyBind(body []byte) error {
 	if err := bind.Decode(body); err != nil {
 		return err
 	}
+	x.isUnrepeatable = x.isUnrepeatable || bind.DestinationPortal != "" || bind.PreparedStatement == "" && !x.hasParse
 	portal := *findPrepared(x.preparedStatements, bind.PreparedStatement)
 	portal.resultFormats = bind.ResultFormatCodes
 	for index, content := range bind.Parameters {
@@ -295,7 +299,7 @@ func (x *exchange) executePortal(portal *prepared) {
 	execution := sql.Execution{Instance: portal.instance, Parameters: portal.parameters, RowCount: -1}
 	isResumed := portal.isSuspended
 	tag, isAnswered := x.readResult(portal, &execution)
-	if isResumed {
+	if x.isUnrepeatable = x.isUnrepeatable || portal.isSuspended; isResumed {
 		return
 	}
 	execution.Columns, execution.Failure, x.failure = portal.columns, x.failure, nil

@@ -277,5 +277,5 @@ func (a *access) addSequenceStep(rows []insertedRow) {
 
 // newSequenceOperation takes the namespace of a sequence, or of the table that owns it.
 func newSequenceOperation(kind protocol.Kind, namespace string) protocol.Operation {
-	return protocol.Operation{Kind: kind, Namespace: []byte("sequence:" + strings.TrimSuffix(namespace, "_id_seq")), Key: []byte("last")}
+	return protocol.Operation{Kind: kind, Namespace: []byte(protocol.SequenceNamespace + ":" + strings.TrimSuffix(namespace, "_id_seq")), Key: []byte("last")}
 }

@@ -31,6 +31,7 @@ type Session struct {
 	request *protocol.Request
 	// firstOperationIndex is where the operations of the open transaction start in request.
 	firstOperationIndex int
+	hasStatement        bool // of request
 	server              *protocol.Server
 	transactionCount    uint32
 	resetSettings       settings
@@ -61,7 +62,7 @@ func (s *Session) IsInTransaction() bool { return s.isOpen }
 
 // StartRequest makes request the one that collects the operations.
 func (s *Session) StartRequest(request *protocol.Request) {
-	if s.request, s.firstOperationIndex = request, 0; s.isOpen {
+	if s.request, s.firstOperationIndex, s.hasStatement = request, 0, false; s.isOpen {
 		request.Transaction.ID = s.transactionCount
 	}
 }
@@ -122,11 +123,15 @@ func (s *Session) newChannelOperation(kind protocol.Kind, channel string, payloa
 
 // Execute adds the operations of a statement. It does not end a transaction that the statement did not end explicitly.
 func (s *Session) Execute(e *Execution) {
-	if e.Failure != nil && e.Failure.IsUnexecuted {
-		return
-	}
 	if e.Kind == syntax.KindExecute {
 		s.resolvePrepared(e)
+	}
+	// In MySQL, the start of a trial would release the locks of LOCK TABLES.
+	isUndoable := e.Kind == syntax.KindData && !e.CallsUnknownFunction && len(e.Calls) == 0 && e.TemporaryTable == "" && len(e.Tables) > 0 &&
+		(!s.Dialect.IsMySQL || len(s.sessionLocks) == 0) && (e.Failure == nil || !e.Failure.IsUnexecuted)
+	s.request.IsUndoable, s.hasStatement = isUndoable && (s.request.IsUndoable || !s.hasStatement), true
+	if e.Failure != nil && e.Failure.IsUnexecuted {
+		return
 	}
 	s.Prepare(e.Statement)
 	if s.Dialect.IsMySQL && (e.Kind == syntax.KindDefinition && !s.dropsOnlyTemporary(e) || e.Kind == syntax.KindLockTables || e.Kind == syntax.KindBegin) {

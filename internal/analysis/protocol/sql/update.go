@@ -155,6 +155,9 @@ func (a *access) newColumnWrite(changed returnedRow, assignment syntax.Assignmen
 	} else if assignment.SetsInsertID && a.rowCount == 1 && a.execution.InsertID != 0 {
 		write.Value = formatInteger(a.execution.InsertID)
 	}
+	if a.execution.IsUnchanged {
+		write.Previous = write.Value
+	}
 	if write.Previous.State == protocol.StateKnown {
 		if previous, isInteger := parseInteger(string(write.Previous.Bytes)); isInteger && write.Kind == protocol.KindCounter && write.Value.State == protocol.StateUnknown {
 			write.Value = formatInteger(previous + write.Delta)
@@ -184,7 +187,9 @@ func (a *access) getComparedValue(column string) protocol.Value {
 func (a *access) addPreviousReads(changed returnedRow, writes []protocol.Operation) {
 	read := a.newOperation(protocol.KindRead, changed.footprint, "")
 	read.Value = protocol.NewExistence(true)
-	a.deferRead(read)
+	if a.deferRead(read); a.usesSnapshot() && !a.Dialect.IsMySQL { // it would have failed if the row had changed since the snapshot
+		a.addRead(read)
+	}
 	for _, write := range writes {
 		if write.Previous.State == protocol.StateKnown {
 			read.Field, read.Value = write.Field, write.Previous
@@ -195,18 +200,8 @@ func (a *access) addPreviousReads(changed returnedRow, writes []protocol.Operati
 
 // addWrites holds the writes of some rows until the commit.
 func (a *access) addWrites(rows footprint, writes []protocol.Operation) {
-	if !a.execution.IsUnchanged {
-		a.markWritten(a.namespace, rows, !writes[len(writes)-1].IsUncertain)
-		a.addUncommitted(writes...)
-		return
-	}
-	for _, write := range writes[1:] {
-		read := a.newOperation(protocol.KindRead, rows, string(write.Field))
-		if !write.IsUncertain && write.Kind != protocol.KindCounter {
-			read.Value = write.Value
-		}
-		a.addRead(read)
-	}
+	a.markWritten(a.namespace, rows, !writes[len(writes)-1].IsUncertain)
+	a.addUncommitted(writes...)
 }
 
 // isReference reports whether convention makes a column a foreign key.

@@ -1,0 +1,31 @@
+package mysql
+
+import (
+	"encoding/binary"
+
+	"reprise/internal/analysis/protocol"
+)
+
+const resetLockTimeout = "SET innodb_lock_wait_timeout = DEFAULT"
+
+var trials = protocol.Trials{
+	Alone: protocol.TrialSteps{
+		Start: []string{"BEGIN"}, Undo: []string{"ROLLBACK", resetLockTimeout},
+		Keep: []string{"COMMIT", resetLockTimeout}, KeepFailure: []string{"ROLLBACK", resetLockTimeout}, KeepDeadlock: []string{"ROLLBACK", resetLockTimeout},
+	},
+	Nested: protocol.TrialSteps{
+		Start: []string{"SAVEPOINT reprise"}, Undo: []string{"ROLLBACK TO reprise", resetLockTimeout},
+		Keep: []string{resetLockTimeout}, KeepFailure: []string{resetLockTimeout}, KeepDeadlock: []string{"ROLLBACK", resetLockTimeout},
+	},
+	FailAtLock: "SET innodb_lock_wait_timeout = 0", Rollback: "ROLLBACK", EncodeStatement: encodeStatement, IsLockFailure: isLockFailure,
+}
+
+// encodeStatement requires a connection without query attributes.
+func encodeStatement(text string) []byte {
+	return append(append(binary.LittleEndian.AppendUint32(nil, uint32(1+len(text))), commandQuery), text...)
+}
+
+func isLockFailure(reply []byte) bool {
+	packets := filterReply(reply)
+	return len(packets) == 1 && string(packets[0]) == string(binary.LittleEndian.AppendUint16([]byte{markerError}, codeLockWaitTimeout))
+}

@@ -1,0 +1,32 @@
+package postgres
+
+import (
+	"bytes"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// abortAfterTrial gives an error the effect that it has without the trial's savepoint.
+const abortAfterTrial = "ROLLBACK TO reprise; RELEASE reprise; SELECT 1/0"
+
+var trials = protocol.Trials{
+	Alone: protocol.TrialSteps{
+		Start: []string{"BEGIN"}, Undo: []string{"ROLLBACK"},
+		Keep: []string{"COMMIT"}, KeepFailure: []string{"ROLLBACK"}, KeepDeadlock: []string{"ROLLBACK"},
+	},
+	Nested: protocol.TrialSteps{
+		Start: []string{"SAVEPOINT reprise"}, Undo: []string{"ROLLBACK TO reprise; RELEASE reprise"},
+		Keep: []string{"RESET lock_timeout; RELEASE reprise"}, KeepFailure: []string{abortAfterTrial}, KeepDeadlock: []string{abortAfterTrial},
+	},
+	FailAtLock: "SET LOCAL lock_timeout = 1", WaitAtLock: "SET LOCAL lock_timeout = 200", Rollback: "ROLLBACK",
+	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure,
+}
+
+func encodeStatement(text string) []byte {
+	encoded, _ := (&pgproto3.Query{String: text}).Encode(nil) // only a message of gigabytes fails
+	return encoded
+}
+
+func isLockFailure(reply []byte) bool { return bytes.Contains(reply, []byte("\x00C55P03\x00")) }

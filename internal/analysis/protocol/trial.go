@@ -1,0 +1,26 @@
+package protocol
+
+// SequenceNamespace + ":" + the namespace of a table holds the last ID that the table has generated.
+const SequenceNamespace = "sequence"
+
+// Trials holds the statements with which a live replay executes a request on a database, and undoes it if the reply differs.
+type Trials struct {
+	// Alone is for a request outside a transaction, and Nested for one inside.
+	Alone, Nested TrialSteps
+	// FailAtLock makes the statements of a trial fail if they would wait for a lock, and WaitAtLock makes them wait for
+	// some 100 ms. WaitAtLock is empty if a statement that has waited does the same as one that comes afterwards.
+	FailAtLock, WaitAtLock string
+	// Rollback ends a transaction.
+	Rollback string
+
+	EncodeStatement func(text string) []byte
+	// IsLockFailure reports whether a reply is the error that FailAtLock causes.
+	IsLockFailure func(reply []byte) bool
+}
+
+// TrialSteps are the statements around a request.
+type TrialSteps struct {
+	Start, Undo []string
+	// Keep follows a reply that matches, KeepFailure one that is an error, and KeepDeadlock one that stands for a deadlock.
+	Keep, KeepFailure, KeepDeadlock []string
+}

@@ -1,0 +1,137 @@
+package live
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// statementInfo is what a sequencer needs to know of a request to a database.
+type statementInfo struct {
+	transaction protocol.Transaction
+	isUndoable  bool
+	isFailed    bool
+	// isObserver marks a request that changes nothing that others can see, and takes no lock.
+	isObserver   bool
+	usesSnapshot bool
+	usesSequence bool
+	rejection    protocol.Rejection
+}
+
+func newStatementInfo(request *protocol.Request) statementInfo {
+	info := statementInfo{transaction: request.Transaction, isUndoable: request.IsUndoable, isFailed: request.Outcome == protocol.OutcomeFailed, isObserver: request.IsUndoable}
+	for index := range request.Operations {
+		operation := &request.Operations[index]
+		info.usesSequence = info.usesSequence || bytes.HasPrefix(operation.Namespace, []byte(protocol.SequenceNamespace+":"))
+		info.isObserver = info.isObserver && (operation.Kind == protocol.KindRead || operation.Kind == protocol.KindUnlock)
+		info.usesSnapshot, info.rejection = info.usesSnapshot || operation.IsSnapshotRead, max(info.rejection, operation.Rejection)
+	}
+	// Inside a transaction, a write to a row that is already locked has no operations.
+	info.isObserver = info.isObserver && !info.usesSequence && (!request.IsBlocking || request.Transaction.ID == 0 || info.rejection != protocol.RejectionNone)
+	return info
+}
+
+// trial executes one request so that it can be undone.
+type trial struct {
+	*step
+	lifetime     context.Context
+	replyTimeout time.Duration
+	statements   *protocol.Trials
+}
+
+// errWouldWait is the result of a trial that met the lock of another transaction.
+var errWouldWait = &mismatchError{actual: "the statement waits for a lock"}
+
+// runTrial keeps the request's effect if the result is nil, and undoes it if the result is a *mismatchError.
+// lockStatement says what the request does at a lock.
+func (t *trial) runTrial(lockStatement string) error {
+	steps := &t.statements.Alone
+	if t.statement.transaction.ID != 0 {
+		steps = &t.statements.Nested
+	}
+	if err := t.runStatements(append(slices.Clip(steps.Start), lockStatement)); err != nil {
+		return err
+	}
+	err := t.forwardCopy(t.effect)
+	mismatch, isMismatch := errors.AsType[*mismatchError](err)
+	if err != nil && (!isMismatch || !mismatch.hasReply) {
+		return t.describeFailure(err)
+	}
+	wouldWait := isMismatch && t.statements.IsLockFailure(t.connection.replies[0].content)
+	if wouldWait {
+		err = errWouldWait
+	}
+	// The other statements of a deadlock come later, and a timeout takes long, so for these it is enough that the request would wait.
+	switch rejection := t.statement.rejection; {
+	case wouldWait && rejection == protocol.RejectionDeadlock:
+		return t.runStatements(steps.KeepDeadlock)
+	case wouldWait && rejection == protocol.RejectionLocked, err == nil && t.statement.isFailed:
+		return t.runStatements(steps.KeepFailure)
+	case err == nil:
+		if err = t.checkSnapshot(); err == nil {
+			return t.runStatements(steps.Keep)
+		}
+	}
+	if undoErr := t.undoRequest(steps); undoErr != nil {
+		return undoErr
+	}
+	return err
+}
+
+// checkSnapshot compares the later reads of a snapshot while it can still be taken again.
+func (t *trial) checkSnapshot() error {
+	for _, later := range t.snapshotReads {
+		if err := t.forwardCopy(later); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// undoRequest starts the transaction again if the request has taken its snapshot.
+func (t *trial) undoRequest(steps *protocol.TrialSteps) error {
+	if err := t.runStatements(steps.Undo); err != nil || !t.statement.transaction.TakesSnapshot {
+		return err
+	}
+	if err := t.runStatements([]string{t.statements.Rollback}); err != nil {
+		return err
+	}
+	for _, earlier := range t.transactionStart {
+		// What an earlier statement read may have changed since.
+		if mismatch, isMismatch := errors.AsType[*mismatchError](t.forwardCopy(earlier)); isMismatch && !mismatch.hasReply {
+			return t.describeFailure(mismatch)
+		}
+	}
+	return nil
+}
+
+// forwardCopy forwards a request and leaves its connection open.
+func (t *trial) forwardCopy(original *effect) error {
+	copied := effect{Recorded: original.Recorded, summary: original.summary, hasReply: true, recordedDuration: original.recordedDuration}
+	return t.connection.forwardRequest(t.lifetime, &copied, t.replyTimeout)
+}
+
+func (t *trial) runStatements(texts []string) error {
+	var encoded []byte
+	for _, text := range texts {
+		encoded = append(encoded, t.statements.EncodeStatement(text)...)
+	}
+	t.connection.replies, t.connection.requestCount = nil, len(texts)
+	if err := t.connection.exchangeBytes(&effect{hasReply: true}, encoded, t.replyTimeout); err != nil {
+		return t.describeFailure(err)
+	}
+	return nil
+}
+
+// describeFailure returns an error that is not a *mismatchError, since the connection is no longer usable.
+func (t *trial) describeFailure(err error) error {
+	if t.lifetime.Err() != nil {
+		return t.lifetime.Err()
+	}
+	return fmt.Errorf("try %s on the scratch service: %s", t.summary, err.Error())
+}
