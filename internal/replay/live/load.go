@@ -52,8 +52,8 @@ type effect struct {
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
 	closesConnection, leavesConnectionOpen bool
 
-	// previous is the last effect of its process that was answered before it was sent, or nil.
-	previous *effect
+	// send stands for the entry of sendAccess while cycles are sought.
+	send *effect
 	// receivers are the processes that wait for the effect.
 	receivers []*process
 

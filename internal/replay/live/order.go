@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
 )
@@ -69,9 +70,11 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 			case to != nil:
 				inferred = append(inferred, newEdgeDependency(from, to, edge.Confidence))
 				// Even if the edge gives way here, the replay holds the second script until the first has sent its request.
-				if from.previous != nil && from.previous != to {
-					implied = append(implied, &dependency{from: from.previous, to: to, strength: strengthGate})
+				gated := to
+				if edge.GatePhase == causal.PhaseEntry && edge.GateAccess == to.sendAccess {
+					gated = to.send
 				}
+				implied = append(implied, &dependency{from: from.send, to: gated, strength: strengthGate})
 			}
 		}
 	}
@@ -91,13 +94,18 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 func listImpliedDependencies(effects []*effect) (dependencies []*dependency) {
 	answered := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.replyAccess < current.sendAccess })
 	slices.SortStableFunc(answered, func(first, second *effect) int { return first.getReplyTime().Compare(second.getReplyTime()) })
+	sends := map[uint64]*effect{} // a pipeline has one for several requests
 	for _, current := range effects {
+		if current.send = sends[current.sendAccess]; current.send == nil {
+			current.send = new(effect)
+			sends[current.sendAccess] = current.send
+		}
+		dependencies = append(dependencies, &dependency{from: current.send, to: current, strength: strengthImplied})
 		for _, successor := range current.successors {
 			dependencies = append(dependencies, &dependency{from: current, to: successor, strength: strengthImplied})
 		}
 		if index := sort.Search(len(answered), func(index int) bool { return !answered[index].getReplyTime().Before(current.SendTime) }); index > 0 {
-			current.previous = answered[index-1]
-			dependencies = append(dependencies, &dependency{from: current.previous, to: current, strength: strengthImplied})
+			dependencies = append(dependencies, &dependency{from: answered[index-1], to: current.send, strength: strengthImplied})
 		}
 	}
 	return dependencies
