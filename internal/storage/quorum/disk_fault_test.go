@@ -112,7 +112,7 @@ func TestDamagedTailThatWasNeverSavedBlocksNoCatchUp(t *testing.T) {
 	f.WaitUntil("one store has the tail", func() bool { return f.GetStatus(0).StoredBytes == end.Size })
 	writer.Close()
 	f.StopStore(0)
-	path := f.disks[0].ListFiles()[0]
+	path := slices.Max(f.disks[0].ListFiles()) // objects sort last
 	size, err := f.disks[0].GetSize(path)
 	requireSuccess(t, errors.Join(err, f.disks[0].WriteAt(path, []byte("damage"), size-50)))
 	f.startStores()

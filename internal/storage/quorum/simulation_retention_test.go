@@ -33,14 +33,16 @@ import (
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
+	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
 )
 
 var retentionScheduleCount = flag.Int("retention-schedules", 12, "number of schedules in TestRetentionSimulation")
 
 const (
-	simulatedRetention = 30 * time.Second
-	clockJump          = 5 * 24 * time.Hour
+	simulatedRetention   = 30 * time.Second
+	simulatedEpochLength = 6 * time.Second
+	clockJump            = 5 * 24 * time.Hour
 
 	passedRun   = "passed"
 	failedRun   = "failed"
@@ -71,6 +73,7 @@ type retentionSimulation struct {
 	faulty      *simulatedStore
 	jumpTime    time.Time
 	racingWrite string
+	oldDisk     *storetest.MemoryDisk // of the first store, before rm
 	// writeStarted is closed by the racing write, which then waits for removalEnded.
 	writeStarted, removalEnded chan struct{}
 	markWriteStarted           func()
@@ -141,6 +144,9 @@ func (s *retentionSimulation) startMaintainer(ctx context.Context, options *stor
 			return os.WriteFile(filepath.Join(directory, "derived", "index"), id[:], 0o600)
 		}},
 	})
+	if options.EpochLength = simulatedEpochLength; isFaulty && s.fault == faultClockAhead {
+		options.EpochLength = time.Second
+	}
 	options.CheckRemoval, options.ScrubInterval = maintainer.CheckRemoval, 20*time.Second
 	s.tasks.Go(func() { maintainer.RunPasses(ctx) })
 	if isFaulty && s.fault == faultProposesAnything {
@@ -207,10 +213,13 @@ func (s *retentionSimulation) removeDuringWrite(a actor) {
 		_, _ = writer.SealRun(a.ctx, removedRun)
 		_ = writer.GetOptions().Client.SaveBlobs(a.ctx, removedRun, "late/", []quorum.Blob{newBlob([]byte(removedRun))})
 	})
+	backupEnded := make(chan struct{})
 	select {
 	case <-s.writeStarted:
 	case <-time.After(time.Minute):
 	}
+	s.addEvent("backup", "", func(bool) { s.oldDisk = s.stores[0].disk.Clone(); close(backupEnded) })
+	<-backupEnded
 	remover := s.newCatalog(pki.Principal{Name: "remover", Role: pki.RoleAdmin}, 0)
 	isRemoved := a.retry(func() error { return remover.RemoveRun(a.ctx, removedRun, false) }, recording.ErrNotFound)
 	s.mutex.Lock()
@@ -319,7 +328,43 @@ func runRetentionSchedule(seed int, directory string) (err error) {
 	for _, node := range s.stores {
 		s.healStore(node, false)
 	}
-	return cmp.Or(s.runUntil(time.Now().Add(5*time.Minute), func() bool { return s.checkCollected() == nil }), s.checkCollected())
+	if err := s.runUntilPassed(s.checkCollected); err != nil || s.fault == faultHasWrongTombstone {
+		return err
+	}
+	if err := s.runUntilPassed(s.checkForgotten); err != nil {
+		return err
+	}
+	// The disk of one store from before rm returns.
+	s.killStore(s.stores[0], "restore", s.oldDisk)
+	s.healStore(s.stores[0], false)
+	for range 300 {
+		s.runStep(true)
+		if err := s.checkSafety(); err != nil {
+			return err
+		}
+	}
+	return s.runUntilPassed(func() error {
+		if process := s.stores[0].process.Load(); process == nil || !process.GetStatus().IsCaughtUp {
+			return errors.New("the restored store has not caught up")
+		}
+		return s.checkCollected()
+	})
+}
+
+func (s *retentionSimulation) runUntilPassed(check func() error) error {
+	return cmp.Or(s.runUntil(time.Now().Add(5*time.Minute), func() bool { return check() == nil }), check())
+}
+
+// checkForgotten returns nil once no store remembers the removal of removedRun.
+func (s *retentionSimulation) checkForgotten() error {
+	stream := object.NewRemoval(object.Info{Key: object.Key{Run: removedRun, Kind: object.KindStream, Name: "first"}})
+	for _, node := range s.stores {
+		response, err := storerpc.Call(s.ctx, immediateConnection{node}, &storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{object.AppendRemoval(nil, stream)}})
+		if err != nil || len(response.Payload) > 0 {
+			return errors.Join(err, fmt.Errorf("store %s still has the tombstone of run %q", node.name, removedRun))
+		}
+	}
+	return nil
 }
 
 func TestRetentionSimulation(t *testing.T) {

@@ -38,6 +38,9 @@ type engine struct {
 	scrubWakeup signal
 	runIndex    runIndex
 	groups      groupState
+	epoch       epochState
+	// hasForgotten says that removals may hold some whose tombstones are gone.
+	hasForgotten atomic.Bool
 
 	mutex              sync.Mutex                            // protects the remaining fields
 	runs               map[string]map[object.Key]*objectFile // objects without a run are in run ""
@@ -48,12 +51,14 @@ type engine struct {
 	storedBytes        uint64
 	dirty              []*objectFile // durable only through the journal
 	incomplete         fileSet       // awaiting a final entry
+	rewritten          fileSet       // of a generation above 0
 	pulling            map[object.Key]chan struct{}
 
 	suspects     fileSet // to be scrubbed next
 	damagedCount int
 
 	removals            object.Removals
+	recentRemovals      object.Removals           // those added during rebuildRemovals, and otherwise nil
 	unappliedTombstones fileSet                   // durable, and not yet in removals
 	smallTombstones     map[*objectFile]time.Time // since when each is durable
 
@@ -113,7 +118,7 @@ func newEngine(store *Store) *engine {
 	e := &engine{
 		Store: store, flushQueue: make(chan *bufferedFile, flushQueueLength), scrubWakeup: newSignal(),
 		runs: map[string]map[object.Key]*objectFile{}, filesByFingerprint: map[object.Fingerprint]*objectFile{},
-		changedRuns: map[string]bool{}, incomplete: fileSet{}, pulling: map[object.Key]chan struct{}{}, suspects: fileSet{},
+		changedRuns: map[string]bool{}, incomplete: fileSet{}, rewritten: fileSet{}, pulling: map[object.Key]chan struct{}{}, suspects: fileSet{},
 		removals: object.Removals{}, unappliedTombstones: fileSet{}, smallTombstones: map[*objectFile]time.Time{},
 		blobReferences: map[object.Hash]int{}, unappliedLinks: fileSet{},
 		missingBlobs: map[object.Hash]time.Time{}, unreferencedBlobs: map[object.Hash]struct{}{},
@@ -160,6 +165,9 @@ func (e *engine) addFileLocked(file *objectFile) {
 	if file.key.Kind != object.KindStream {
 		e.incomplete[file] = struct{}{}
 	}
+	if file.key.Generation > 0 {
+		e.rewritten[file] = struct{}{}
+	}
 	e.filesByFingerprint[file.fingerprint] = file
 }
 
@@ -170,6 +178,7 @@ func (e *engine) dropFileLocked(file *objectFile) {
 		e.changedRuns[run] = false
 	}
 	delete(e.filesByFingerprint, file.fingerprint)
+	delete(e.rewritten, file)
 }
 
 // publishPosition makes a durable position visible to readers and peers.

@@ -37,6 +37,8 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 		finish(&storerpc.Response{}, storerpc.CodeDenied.Errorf("certificate %s of %q is revoked", caller.Serial, caller.Name))
 	case !isAuthorized(caller, request, len(entries) > 0):
 		finish(&storerpc.Response{}, newDenial(caller))
+	case request.Method != storerpc.MethodGetStatus && !e.epoch.isAdmitted.Load():
+		finish(&storerpc.Response{}, errors.New("no peer has confirmed that the store's data directory is recent enough"))
 	case request.Method == storerpc.MethodAppend:
 		e.handleAppend(caller, request, entries, finish)
 	case request.Method == storerpc.MethodAppendBatch:
@@ -198,6 +200,6 @@ func (e *engine) getStatus() storerpc.Status {
 	return storerpc.Status{
 		Name: e.options.Name, Incarnation: e.view.Load().Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
-		WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
+		Epoch: e.epoch.number.Load(), WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
 	}
 }

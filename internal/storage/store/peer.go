@@ -87,7 +87,7 @@ func (p *peer) runIdentification() {
 	e := p.engine
 	e.repeatStep(identifyInterval, p.identifyWakeup, func() bool {
 		response, err := p.callPeer(&storerpc.Request{Method: storerpc.MethodGetStatus})
-		if err != nil {
+		if err != nil || !e.notePeerEpoch(p.index, response.Payload) {
 			return false
 		}
 		e.notePeerGroups(p.index, response.Payload)
@@ -140,8 +140,9 @@ func (p *peer) readChanges() error {
 		if err != nil {
 			return err
 		}
-		if !own.Recognizes(response.View) {
+		if !own.Recognizes(response.View) { // its disk may be stale
 			p.identifyWakeup.notify()
+			return errPeerChanged
 		}
 		if !p.backlog.acceptPage(own, response, !p.isCaughtUp.Load(), e.isLacking) {
 			return errPeerChanged

@@ -58,14 +58,23 @@ func newAbsenceError(key object.Key, response *storerpc.Response) error {
 	return storerpc.CodeUnknown.Errorf("%s", key)
 }
 
-// resolveGeneration returns the first generation, from that of key, that is not removed.
+// resolveGeneration returns the first generation, from that of key, that exists. The tombstones of earlier ones may be forgotten.
 func (e *engine) resolveGeneration(key object.Key) (*objectFile, object.Position) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for ; ; key.Generation++ {
-		file, end := e.findFileLocked(key)
-		if file != nil || key.Run == "" || !e.isRemovedLocked(key.Kind, key.GetFingerprint(), 0) {
-			return file, end
+	if file, end := e.findFileLocked(key); file != nil || key.Run == "" {
+		return file, end
+	}
+	var first *objectFile
+	for file := range e.rewritten {
+		other := file.key
+		isLater := other.Generation > key.Generation && (first == nil || other.Generation < first.key.Generation)
+		if other.Generation = key.Generation; other == key && isLater && file.durable.Size > 0 {
+			first = file
 		}
 	}
+	if first == nil {
+		return nil, object.Position{}
+	}
+	return first, first.durable
 }

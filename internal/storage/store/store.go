@@ -32,6 +32,11 @@
 // two confirmations only if each names the other's incarnation. Anti-entropy
 // keeps following each peer's changes (peer.go), and a scrubber repairs damage
 // in place from a peer (scrub.go).
+//
+// # Removal
+//
+// A tombstone deletes objects only with the approval of an administrator or of two
+// stores (approval.go), and is forgotten once no disk can lack it (epoch.go).
 package store
 
 import (
@@ -90,6 +95,8 @@ type Options struct {
 	TombstoneMergeCount int
 	// ExpiryLease is how long after its intent an expiry may still remove a run. The default is 5 s.
 	ExpiryLease time.Duration
+	// EpochLength is the least length of an epoch, four to five of which a tombstone lasts. The default is 7 days.
+	EpochLength time.Duration
 	// CheckRemoval returns nil if this store's retention policy allows the removals from a run, which another
 	// store has proposed. Without it, the store approves nothing.
 	CheckRemoval func(ctx context.Context, run string, removals []object.Removal) error
@@ -128,6 +135,7 @@ func Open(options Options) (*Store, error) {
 	options.DirectSyncSize = min(cmp.Or(options.DirectSyncSize, 128<<10), maxJournalRecordSize/2)
 	options.TombstoneMergeCount = max(cmp.Or(options.TombstoneMergeCount, 256), 2)
 	options.ExpiryLease = cmp.Or(options.ExpiryLease, 5*time.Second)
+	options.EpochLength = cmp.Or(options.EpochLength, 7*24*time.Hour)
 	options.Signer = storerpc.SelectSigner(options.Signer, options.Identity)
 	if options.Dialer == nil {
 		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) bool {
@@ -158,7 +166,13 @@ func Open(options Options) (*Store, error) {
 func (s *Store) recoverEngine() {
 	start := time.Now()
 	e := newEngine(s)
-	if e.recoveryErr = e.recoverState(); e.recoveryErr != nil {
+	if errors.Is(context.Cause(s.engine.Load().ctx), errStaleDisk) {
+		s.logger.Warn("emptying the data directory, to copy everything from the peers", "reason", errStaleDisk)
+		if err := s.emptyDisk(); err != nil {
+			s.logger.Error("cannot empty the data directory", "error", err)
+		}
+	}
+	if e.recoveryErr = errors.Join(e.recoverState(), e.loadEpoch()); e.recoveryErr != nil {
 		e.fail(e.recoveryErr)
 	}
 	s.engine.Store(e)
@@ -194,7 +208,7 @@ func (s *Store) Run(ctx context.Context) {
 	for delay := minRecoveryDelay; ; delay = min(2*delay, maxRecoveryDelay) {
 		e, start := s.engine.Load(), time.Now()
 		e.runTasks(ctx)
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !errors.Is(context.Cause(e.ctx), errStaleDisk) {
 			s.metrics.failures.Inc()
 			s.logger.Error("disk failed; refusing writes until recovery", "error", context.Cause(e.ctx))
 		}
@@ -238,7 +252,7 @@ func (e *engine) runTasks(ctx context.Context) {
 	})
 	tasks.Go(func() {
 		e.repeatStep(sweepInterval, nil, func() bool {
-			if err := e.mergeTombstones(); err != nil && e.ctx.Err() == nil {
+			if err := cmp.Or(e.rebuildRemovals(), e.mergeTombstones()); err != nil && e.ctx.Err() == nil {
 				e.logger.Warn("cannot merge tombstones", "error", err)
 			}
 			return true
@@ -250,9 +264,9 @@ func (e *engine) runTasks(ctx context.Context) {
 			continue
 		case <-ctx.Done():
 		case <-e.journal.checkpointWakeup:
-		case <-time.After(checkpointInterval):
+		case <-time.After(min(checkpointInterval, e.options.EpochLength/2)):
 		}
-		if err := e.journal.writeCheckpoint(); err != nil {
+		if err := e.writeCheckpointAndEpoch(); err != nil {
 			e.logger.Error("checkpoint failed; keeping the journal", "error", err)
 			select {
 			case <-e.ctx.Done():

@@ -1,8 +1,8 @@
 package store
 
-// A removal is never forgotten, because a disk or a spool of any age may come back. To keep
-// that cheap, a store merges small tombstones into one that also names them as removed. This
-// changes no removal, so it needs no agreement: the result replicates like any tombstone.
+// A removal is remembered for weeks, because an old disk may come back (epoch.go). To keep that
+// cheap, a store merges small tombstones into one that also names them as removed. This changes
+// no removal, so it needs no agreement: the result replicates like any tombstone.
 
 import (
 	"slices"
@@ -65,7 +65,9 @@ func (e *engine) applyTombstone(tombstone *objectFile, data []byte) error {
 	for batch := range slices.Chunk(removals, removalBatchSize) {
 		e.mutex.Lock()
 		for _, removal := range batch {
-			e.removals.Add(removal)
+			if e.removals.Add(removal); e.recentRemovals != nil {
+				e.recentRemovals.Add(removal)
+			}
 			if target := e.filesByFingerprint[removal.Fingerprint]; target != nil {
 				named = append(named, target)
 			}
@@ -78,6 +80,9 @@ func (e *engine) applyTombstone(tombstone *objectFile, data []byte) error {
 	e.mutex.Unlock()
 	for _, target := range named {
 		e.removeFile(target, func() bool { return e.isRemovedLocked(target.key.Kind, target.fingerprint, target.written.Length) })
+	}
+	if decoded, _ := object.DecodeTombstone(data); slices.ContainsFunc(decoded.Keys, func(key object.Key) bool { return key.Kind == object.KindTombstone }) {
+		e.hasForgotten.Store(true)
 	}
 	return nil
 }

@@ -127,6 +127,8 @@ type Status struct {
 	WallTime int64 `json:"wall_time"`
 	// Retention is the store's retention setting.
 	Retention time.Duration `json:"retention"`
+	// Epoch numbers the periods after which tombstones are forgotten. It is 0 from a store that is empty or of release 0.1.0.
+	Epoch uint64 `json:"epoch"`
 	// IsJoining is set while the store refuses data because its group has not joined the others.
 	IsJoining bool `json:"joining"`
 	GroupReport

@@ -1,0 +1,298 @@
+package store
+
+// A tombstone can be forgotten once no disk that lacks it will ever be used again. Epochs make that true.
+//
+// Each disk has an epoch number. A store enters the next epoch when its own clock says that it is time and both
+// peers have reached its present one. The three numbers therefore differ by at most one, no single clock moves them on,
+// and a store that is down stops them. A disk that both peers are two epochs ahead of was restored from a backup, and is emptied.
+//
+// On entering epoch n, a store writes the names of the tombstones that all three have to the file epochs/n. Every disk in a later
+// epoch has applied those. The store removes them on entering n+forgetDistance, when no other disk is admitted.
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	epochDirectory = "epochs"
+	// staleDistance is how far both peers are ahead of a disk that is emptied. One of them may be further
+	// ahead, so a store ignores a peer only if that is more than staleDistance behind.
+	staleDistance = 2
+	// forgetDistance is one more than is needed, for a store that enters an epoch a second time after a rollback.
+	forgetDistance = staleDistance + 2
+)
+
+var errStaleDisk = errors.New("the data directory is older than the removals that the group remembers")
+
+// epochState is an incarnation's epoch and what it knows of its peers'.
+type epochState struct {
+	// isAdmitted says that the disk is not known or likely to be stale. Without it the store serves only its status.
+	isAdmitted atomic.Bool
+	// number is 0 on a disk that was empty, until it adopts a peer's.
+	number atomic.Uint64
+
+	mutex       sync.Mutex
+	peerNumbers [2]uint64 // 0 is also a store of version 0.1.0
+	hasAnswered [2]bool
+	isConfirmed bool // by a peer that is not far ahead
+
+	// Only recovery and the checkpoint loop use the remaining fields.
+	savedNumber uint64
+	startTime   time.Time
+}
+
+func getEpochPath(number uint64) string { return fmt.Sprintf("%s/%020d", epochDirectory, number) }
+
+// loadEpoch follows the recovery of the objects. A disk of version 0.1.0 has no epoch file, and is in epoch 1 of unknown age.
+func (e *engine) loadEpoch() error {
+	names, err := e.disk.ListDirectory(epochDirectory)
+	if err != nil {
+		return err
+	}
+	state := &e.epoch
+	switch {
+	case len(names) > 0:
+		if state.savedNumber, err = strconv.ParseUint(names[len(names)-1], 10, 64); err == nil {
+			state.startTime, err = e.disk.GetModificationTime(getEpochPath(state.savedNumber))
+		}
+		isRecent := time.Since(state.startTime) < staleDistance*e.options.EpochLength
+		state.isAdmitted.Store(isRecent)
+		// A disk that got data before it had adopted an epoch must not adopt one weeks later.
+		if state.number.Store(state.savedNumber); !isRecent && len(e.filesByFingerprint) > 0 {
+			state.number.CompareAndSwap(0, 1)
+		}
+		return err
+	case len(e.filesByFingerprint) > 0:
+		state.number.Store(1)
+		return nil
+	default:
+		state.isAdmitted.Store(true)
+		return e.saveEpoch(0, nil)
+	}
+}
+
+func (e *engine) saveEpoch(number uint64, tombstoneNames []string) error {
+	path := getEpochPath(number)
+	if err := e.disk.WriteAt(path, []byte(strings.Join(tombstoneNames, "\n")), 0); err != nil {
+		return err
+	}
+	for _, synced := range []string{path, epochDirectory, "."} {
+		if err := e.syncPath(synced); err != nil {
+			return err
+		}
+	}
+	e.epoch.savedNumber, e.epoch.startTime = number, time.Now()
+	return nil
+}
+
+// notePeerEpoch takes the status of a peer, and reports whether that peer's disk may be used.
+func (e *engine) notePeerEpoch(peerIndex int, encodedStatus []byte) bool {
+	var status storerpc.Status
+	if json.Unmarshal(encodedStatus, &status) != nil {
+		return false
+	}
+	state := &e.epoch
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	isChanged := !state.hasAnswered[peerIndex] || state.peerNumbers[peerIndex] != status.Epoch
+	state.peerNumbers[peerIndex], state.hasAnswered[peerIndex] = status.Epoch, true
+	// Two empty disks wait for the third, which may be far ahead.
+	if (status.Epoch > 0 || state.hasAnswered[1-peerIndex]) && state.number.CompareAndSwap(0, max(status.Epoch, 1)) {
+		e.journal.checkpointWakeup.notify() // saves the epoch
+	}
+	own := state.number.Load()
+	switch {
+	case state.isConfirmed:
+	case own == 0 || status.Epoch < own+staleDistance:
+		if state.isConfirmed = true; !state.isAdmitted.Swap(true) {
+			e.journal.checkpointWakeup.notify()
+		}
+	case state.peerNumbers[1-peerIndex] >= own+staleDistance:
+		state.isAdmitted.Store(false)
+		e.fail(errStaleDisk)
+	default:
+		state.isAdmitted.Store(false)
+	}
+	isPeerStale := status.Epoch+staleDistance < own
+	if isPeerStale && isChanged && status.Epoch > 0 {
+		e.logger.Warn("ignoring a peer whose data directory is too old; if it does not empty that by itself, stop it and delete the directory",
+			"peer", e.options.Peers[peerIndex].Name, "its_epoch", status.Epoch, "epoch", own)
+	}
+	return state.isConfirmed && !isPeerStale
+}
+
+func listDataDirectories() []string {
+	directories := []string{journalDirectory}
+	for index := range directoryCount {
+		directories = append(directories, getDirectoryName(index))
+	}
+	return directories
+}
+
+// emptyDisk deletes what a stale disk holds. The peers have all of it that was not removed. The epoch goes last, so that a crash leaves the disk stale.
+func (s *Store) emptyDisk() error {
+	for _, directory := range append(listDataDirectories(), epochDirectory) {
+		names, err := s.disk.ListDirectory(directory)
+		for _, name := range names {
+			err = cmp.Or(err, s.disk.Remove(directory+"/"+name))
+		}
+		if err != nil {
+			return err
+		}
+		if err := s.disk.Sync(directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getPeerEpochs returns the lower and the higher epoch of the peers, and whether one has confirmed this disk.
+func (e *engine) getPeerEpochs() (lower, higher uint64, isConfirmed bool) {
+	e.epoch.mutex.Lock()
+	defer e.epoch.mutex.Unlock()
+	return slices.Min(e.epoch.peerNumbers[:]), slices.Max(e.epoch.peerNumbers[:]), e.epoch.isConfirmed
+}
+
+// writeCheckpointAndEpoch writes a checkpoint, and then enters the next epoch if that is due. The checkpoint
+// and the syncs make sure that nothing which the peers saw as removed here can come back after a power loss.
+func (e *engine) writeCheckpointAndEpoch() error {
+	lower, higher, isConfirmed := e.getPeerEpochs()
+	own := e.epoch.number.Load()
+	if err := e.journal.writeCheckpoint(); err != nil || !isConfirmed || e.ctx.Err() != nil {
+		return err
+	}
+	if own != e.epoch.savedNumber {
+		return e.saveEpoch(own, nil)
+	}
+	// A store that both peers are ahead of has been rolled back, and follows them at once.
+	if !e.isCaughtUp() || lower < own || lower == own && time.Since(e.epoch.startTime) < e.options.EpochLength {
+		return nil
+	}
+	for _, directory := range listDataDirectories() {
+		if err := e.syncPath(directory); err != nil {
+			return err
+		}
+	}
+	var names []string
+	if higher <= own+1 {
+		names = e.listReplicatedTombstones()
+	}
+	if err := e.saveEpoch(own+1, names); err != nil {
+		return err
+	}
+	e.epoch.number.Store(own + 1)
+	return e.forgetTombstones(own + 1)
+}
+
+// listTombstones returns the durable tombstones.
+func (e *engine) listTombstones() map[*objectFile]object.Position {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	ends := map[*objectFile]object.Position{}
+	for key, file := range e.runs[""] {
+		if key.Kind == object.KindTombstone && file.durable.Size > 0 {
+			ends[file] = file.durable
+		}
+	}
+	return ends
+}
+
+// listReplicatedTombstones returns the names of the tombstones all of whose removals both peers have made.
+func (e *engine) listReplicatedTombstones() (names []string) {
+	ends := e.listTombstones()
+	for _, file := range slices.SortedFunc(maps.Keys(ends), func(a, b *objectFile) int { return a.key.Compare(b.key) }) {
+		data, err := e.readData(file, ends[file])
+		isReplicated := err == nil
+		for _, peer := range e.peers {
+			removed, err := peer.findRemoved(data)
+			if err != nil {
+				return names // the next epoch takes the rest
+			}
+			isReplicated = isReplicated && len(selectUncovered(removed, data)) == 0
+		}
+		if isReplicated {
+			names = append(names, file.key.Name)
+		}
+	}
+	return names
+}
+
+// forgetTombstones removes the tombstones that the epochs up to number-forgetDistance name, and then the files of those epochs.
+func (e *engine) forgetTombstones(number uint64) error {
+	names, err := e.disk.ListDirectory(epochDirectory)
+	for _, name := range names {
+		path := epochDirectory + "/" + name
+		if err != nil || number < forgetDistance || path > getEpochPath(number-forgetDistance) {
+			break
+		}
+		if err = e.removeListedTombstones(path); err == nil {
+			err = e.disk.Remove(path)
+		}
+	}
+	return err
+}
+
+func (e *engine) removeListedTombstones(path string) error {
+	size, err := e.disk.GetSize(path)
+	content := make([]byte, size)
+	if err == nil && size > 0 {
+		_, err = e.disk.ReadAt(path, content, 0)
+	}
+	var tombstone object.Tombstone
+	for name := range strings.FieldsSeq(string(content)) { // a damaged name matches no tombstone
+		if file, _ := e.findFile(object.Key{Kind: object.KindTombstone, Name: name}); file != nil {
+			tombstone.Removals, tombstone.Keys = object.AppendRemoval(tombstone.Removals, object.NewRemoval(object.Info{Key: file.key})), append(tombstone.Keys, file.key)
+		}
+	}
+	if err != nil || len(tombstone.Keys) == 0 {
+		return err
+	}
+	return e.saveTombstone(tombstone.Encode())
+}
+
+// rebuildRemovals frees the memory of forgotten tombstones, by reading the others again.
+func (e *engine) rebuildRemovals() error {
+	if !e.hasForgotten.Swap(false) {
+		return nil
+	}
+	e.mutex.Lock()
+	e.recentRemovals = object.Removals{}
+	e.mutex.Unlock()
+	rebuilt := object.Removals{}
+	var failure error
+	for file, end := range e.listTombstones() {
+		// A tombstone that is merged meanwhile is part of one that is listed or recent.
+		data, err := e.readData(file, end)
+		if err != nil && !errors.Is(err, storerpc.CodeRemoved) {
+			failure = err
+		}
+		removals, _ := object.DecodeRemovals(data) // checkEntry has accepted it
+		for _, removal := range removals {
+			rebuilt.Add(removal)
+		}
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for fingerprint, length := range e.recentRemovals {
+		rebuilt.Add(object.Removal{Fingerprint: fingerprint, Length: length})
+	}
+	if e.recentRemovals = nil; failure == nil {
+		e.removals = rebuilt
+	} else {
+		e.hasForgotten.Store(true)
+	}
+	return failure
+}
