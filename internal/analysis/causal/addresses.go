@@ -81,18 +81,24 @@ func (i *inference) describeAddresses() {
 		if !current.channel.IsFile && !i.isRecorded[current.channel] {
 			described.Protocol = current.usage.protocol
 		}
+		i.labels.addLabel(current.channel.ID, func() label { return label{Channel: current.channel.Name} })
 		i.context.Addresses = append(i.context.Addresses, described)
 	}
 }
 
 // listCoupledComponents numbers the components whose keys cannot be ordered one by one, by their IDs.
-func (i *inference) listCoupledComponents() map[uint64]int {
+func (i *inference) listCoupledComponents(fed map[uint64][]uint64) map[uint64]int {
 	hasOperations, isCoupled := map[uint64]bool{}, map[uint64]bool{}
 	for index, address := range i.context.Addresses {
 		usage := &i.addresses.addresses[index].usage
 		hasOperations[address.ComponentID] = hasOperations[address.ComponentID] || usage.hasOperations
 		if isOpaque := !usage.hasOperations; isOpaque || usage.isCoupled || address.HasDerivedState {
 			isCoupled[address.ComponentID] = true
+		}
+	}
+	for _, targets := range fed {
+		for _, id := range targets {
+			isCoupled[id] = true
 		}
 	}
 	numbers := map[uint64]int{}

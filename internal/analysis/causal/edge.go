@@ -76,6 +76,8 @@ type Component struct {
 	// Statistics sums the sizes of the connections. Protocol is the decoder of most bytes,
 	// and FallbackReason the first that any connection gave.
 	Statistics decode.Statistics
+	// HasStaleReads is true if a cache or a replica may have served reads that its decoder did not mark.
+	HasStaleReads bool
 }
 
 // Span is the CLOCK_MONOTONIC of the first and last timed event of a process.

@@ -42,9 +42,9 @@ type inference struct {
 
 const (
 	wholeKeyMask = math.MaxUint64
-	// staleSampleSize is the number of operations in which stale reads are sought before keys are
-	// ordered one by one. A key outside the sample still withdraws its own grades.
-	staleSampleSize = 100_000
+	// surveySampleSize is the number of operations from which the behavior of the components is
+	// learned. A key outside the sample still withdraws its own grades.
+	surveySampleSize = 100_000
 )
 
 func (b *builder) inferEdges(ctx context.Context) error {
@@ -68,6 +68,12 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	}
 	if err := state.orderOperations(ctx); err != nil {
 		return err
+	}
+	for index := range b.metadata.Components {
+		component := &b.metadata.Components[index]
+		component.HasStaleReads = slices.ContainsFunc(state.context.Addresses, func(address *infer.Address) bool {
+			return address.HasStaleReads && address.ChannelID == component.ChannelID
+		})
 	}
 	err := b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.workers[writer].orderer = nil
@@ -114,26 +120,26 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	if err := i.surveyAddresses(ctx, survey); err != nil {
 		return err
 	}
-	coupled := i.listCoupledComponents()
-	listComponentRoutes := func(isCoupled bool) []route {
-		return i.listRoutes(func(address *infer.Address) route {
-			_, isListed := coupled[address.ComponentID]
-			return route{address.ComponentID, isListed == isCoupled}
-		})
-	}
 	err := i.runPass(ctx, &pass{
-		partitions: i.keys, routes: listComponentRoutes(false), keyMask: wholeKeyMask, isSurvey: true, sampleSize: staleSampleSize,
-		order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.FindStaleReads(group, survey) },
+		partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true, sampleSize: surveySampleSize,
+		routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, true} }),
+		order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewKey(group, survey) },
 	})
-	survey.Apply()
+	if err == nil && survey.PrepareChanges() && len(i.metadata.Components) > 1 {
+		err = i.visitOperations(ctx, func(_ *worker, operation *infer.Operation) { survey.MatchWrite(operation) }, i.keys.writes, i.tokens.writes, i.opaqueRequests)
+	}
+	fed := survey.ListFedComponents()
+	coupled := i.listCoupledComponents(fed)
+	isCoupled := func(componentID uint64) bool { _, isListed := coupled[componentID]; return isListed }
+	survey.Apply(isCoupled)
 	components := operationPartitions{i.newOperations(len(coupled)), i.newOperations(len(coupled))}
 	defer spill.FreeBuffers(components.reads, components.writes)
-	if err = cmp.Or(err, i.gatherComponents(ctx, coupled, components)); err != nil {
+	if err = cmp.Or(err, i.gatherComponents(ctx, coupled, fed, components)); err != nil {
 		return err
 	}
 	for _, current := range []*pass{
-		{partitions: i.keys, routes: listComponentRoutes(false), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
-		{partitions: components, routes: listComponentRoutes(true), emitsTokens: true, order: (*infer.Orderer).OrderComponent},
+		{partitions: i.keys, routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
+		{partitions: components, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), emitsTokens: true, order: (*infer.Orderer).OrderComponent},
 		{
 			partitions: i.tokens, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), keyMask: wholeKeyMask,
 			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) },
@@ -152,11 +158,28 @@ func (i *inference) orderOperations(ctx context.Context) error {
 }
 
 func (b *builder) newOperations(partitionCount int) *spill.Partitions[infer.Operation] {
-	return spill.NewPartitions[infer.Operation](b.scanStore, len(b.workers), min(max(partitionCount, 1), maxPartitionCount))
+	return spill.NewPartitions[infer.Operation](b.scanStore, len(b.workers), max(partitionCount, 1))
 }
 
-// gatherComponents copies the operations of each coupled component, and its opaque requests, into one partition.
-func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int, components operationPartitions) error {
+// visitOperations visits the operations of hidden components in partitions of equal number.
+func (i *inference) visitOperations(ctx context.Context, visit func(*worker, *infer.Operation), sources ...*spill.Partitions[infer.Operation]) error {
+	routes := i.listRoutes(func(*infer.Address) route { return route{isSelected: true} })
+	return i.runParallel(ctx, sources[0].GetPartitionCount(), func(w *worker, partition int) error {
+		for _, source := range sources {
+			for batch := range source.AllBatches(partition, 0, 1) {
+				for index := range batch {
+					if routes[batch[index].Address].isSelected {
+						visit(w, &batch[index])
+					}
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// gatherComponents gives each coupled component a partition with its operations, its opaque requests and the mutations of its feeders.
+func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int, fed map[uint64][]uint64, components operationPartitions) error {
 	if len(coupled) == 0 {
 		return nil
 	}
@@ -164,22 +187,22 @@ func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int
 		number, isCoupled := coupled[address.ComponentID]
 		return route{uint64(number), isCoupled}
 	})
-	err := i.runParallel(ctx, i.keys.writes.GetPartitionCount(), func(w *worker, partition int) error {
-		for source, target := range map[*spill.Partitions[infer.Operation]]*spill.Partitions[infer.Operation]{
-			i.keys.reads: components.reads, i.keys.writes: components.writes, i.opaqueRequests: components.writes,
-		} {
-			for batch := range source.AllBatches(partition, 0, 1) {
-				for index := range batch {
-					if selected := routes[batch[index].Address]; selected.isSelected && source == i.opaqueRequests {
-						target.Append(w.index, uint32(selected.salt), new(batch[index].ConvertToWide()))
-					} else if selected.isSelected {
-						target.Append(w.index, uint32(selected.salt), &batch[index])
-					}
-				}
+	err := i.visitOperations(ctx, func(w *worker, operation *infer.Operation) {
+		switch selected := routes[operation.Address]; {
+		case !selected.isSelected:
+		case operation.IsOpaque():
+			components.writes.Append(w.index, uint32(selected.salt), new(operation.ConvertToWide(false)))
+		case operation.IsMutation():
+			components.writes.Append(w.index, uint32(selected.salt), operation)
+		default:
+			components.reads.Append(w.index, uint32(selected.salt), operation)
+		}
+		if len(fed) > 0 && (operation.IsOpaque() || operation.IsMutation()) {
+			for _, target := range fed[i.context.Addresses[operation.Address].ComponentID] {
+				components.writes.Append(w.index, uint32(coupled[target]), new(operation.ConvertToWide(true)))
 			}
 		}
-		return nil
-	})
+	}, i.keys.reads, i.keys.writes, i.opaqueRequests)
 	for writer := range i.workers {
 		components.reads.Flush(writer)
 		components.writes.Flush(writer)

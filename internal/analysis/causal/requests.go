@@ -18,6 +18,8 @@ type requestScanner struct {
 	connection  *connectionState
 	lastAddress *address
 	operation   infer.Operation
+	// hasWideRead describes the current request.
+	hasWideRead bool
 }
 
 // connectionState is what the requests of one connection share.
@@ -87,6 +89,11 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		previous = s.addEffect(request, previous)
 		connection.snapshot = new(*operation)
 	}
+	s.hasWideRead = false
+	for index := 0; len(request.Operations) > 1 && index < len(request.Operations); index++ {
+		source := &request.Operations[index]
+		s.hasWideRead = s.hasWideRead || source.Kind == protocol.KindRead && source.IsWide() && source.Extent != protocol.ExtentDescendants && !source.IsIndirect
+	}
 	for index := range request.Operations {
 		previous = s.addOperation(request, &request.Operations[index], previous)
 	}
@@ -116,6 +123,9 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	}
 	s.selectAddress(connection.addressID)
 	operation.SetContent(namespaceHash, request.Request, source)
+	if s.hasWideRead && source.Kind == protocol.KindRead && !source.IsWide() {
+		operation.MarkListed()
+	}
 	s.addOperationLabel(s.worker, operation.GetLabel(connection.Channel.ID), connection.Channel, source)
 	usage := connection.usage
 	usage.hasOperations, usage.hasWrites = true, usage.hasWrites || operation.IsMutation() && !source.IsUncertain && request.Outcome == protocol.OutcomeAcknowledged
@@ -192,14 +202,10 @@ func (s *scanner) addOpaqueRequest(request *traffic.Request) {
 	operation, channel := &s.operation, request.Connection.Channel
 	s.selectAddress(channel.ID)
 	operation.SetOpaque(request.Request)
-	labelHash := operation.GetLabel(channel.ID)
-	if s.knownLabels.addHash(labelHash) {
-		s.labels.addLabel(labelHash, func() label { return label{Channel: channel.Name} })
-	}
 	if !request.IsNotification {
 		s.opaqueRequests.Append(s.worker.index, uint32(channel.ID), operation)
 	}
-	operation.EmitTokens(labelHash, request.Request, func(token infer.Operation) { s.tokens.addOperation(s.worker, &token) })
+	operation.EmitTokens(channel.ID, request.Request, func(token infer.Operation) { s.tokens.addOperation(s.worker, &token) })
 }
 
 // selectAddress sets the address of the current operation.

@@ -51,9 +51,27 @@ func (o *Orderer) listChanges(operations []Operation, indexes []int32) iter.Seq2
 	}
 }
 
-// reviewChanges returns the addresses that served an overwritten value, and the regions whose value
-// changed although nothing that covers them was written. It sets region.acceptsIndirect.
-func (o *Orderer) reviewChanges() (stale []*Address, derived []int32) {
+// change is a read of content that no write of its component explains.
+type change struct {
+	Interval
+	value   Digest
+	address *Address
+	isToken bool
+	// feeders are the other components that received the value during the Interval.
+	feeders []uint64
+}
+
+// review is what contradicts the assumption in one group.
+type review struct {
+	changes []*change
+	// stale are the addresses that served an overwritten value.
+	stale []*Address
+	// derived are the regions whose value changed although nothing that covers them was written.
+	derived []int32
+}
+
+// reviewChanges also sets region.acceptsIndirect.
+func (o *Orderer) reviewChanges() (found review) {
 	g := &o.group
 	var indexes []int32
 	for regionIndex := range int32(len(g.regions)) {
@@ -69,15 +87,21 @@ func (o *Orderer) reviewChanges() (stale []*Address, derived []int32) {
 		var uses valueUses
 		isDerived := false
 		for earlier, observer := range o.listChanges(g.operations, indexes) {
-			if o.hasCoverBetween(current, earlier, observer) {
+			if observer.hasFlag(flagListed) && !current.hasMutation || o.hasCoverBetween(current, earlier, observer) {
 				continue
+			}
+			address := o.context.getAddress(observer)
+			if observer.Observed.isContent() {
+				found.changes = append(found.changes, &change{
+					Interval: Interval{earlier.Start, observer.End}, value: observer.Observed, address: address, isToken: observer.hasFlag(flagToken),
+				})
 			}
 			if uses.first == nil {
 				uses = findValueUses(g.getOperations(current))
 			}
-			if uses.isOverwritten(earlier, observer) {
-				if address := o.context.getAddress(observer); !slices.Contains(stale, address) {
-					stale = append(stale, address)
+			if uses.isOverwritten(earlier, observer) && !address.isFed {
+				if !slices.Contains(found.stale, address) {
+					found.stale = append(found.stale, address)
 				}
 				continue
 			}
@@ -87,10 +111,10 @@ func (o *Orderer) reviewChanges() (stale []*Address, derived []int32) {
 			isDerived = isDerived || !isTransformed && !o.hasCoverBetween(current, earlier, observer)
 		}
 		if isDerived {
-			derived = append(derived, regionIndex)
+			found.derived = append(found.derived, regionIndex)
 		}
 	}
-	return stale, derived
+	return found
 }
 
 // valueUses describes the states of a region.

@@ -16,8 +16,8 @@ type Context struct {
 	// GetFootprint returns the footprint that has the given Operation.GetLabel.
 	GetFootprint func(label uint64) protocol.Operation
 
-	// hasDoubts is true once an address may be stale, or contested is not empty.
-	hasDoubts bool
+	// hasFindings is true once applyFindings has anything to do.
+	hasFindings bool
 	// contested has the hashObservation of each read that a write to another component may explain.
 	contested map[uint64]struct{}
 }
@@ -35,9 +35,14 @@ type Address struct {
 	HasWrites bool
 	// HasDerivedState is true if a write may change what other keys read, as through a view or a trigger.
 	HasDerivedState bool
+	// HasStaleReads is a result: some read returned a value that had been overwritten, or the address may be a replica.
+	HasStaleReads bool
 
 	// mayBeStale is true if any read through the address may observe an earlier state.
 	mayBeStale bool
+	// isFed is true if requests to another component change this one.
+	isFed bool
+	model effectModel
 }
 
 // mayBeSameServer reports whether nothing shows that the addresses of two components reach different data.
@@ -50,6 +55,9 @@ func mayBeSameServer(first, second *Address) bool {
 func (c *Context) getAddress(operation *Operation) *Address { return c.Addresses[operation.Address] }
 
 func (c *Context) getLabel(operation *Operation) uint64 {
+	if operation.hasFlag(flagOpaque) {
+		return c.getAddress(operation).ChannelID
+	}
 	return operation.GetLabel(c.getAddress(operation).ChannelID)
 }
 
@@ -57,9 +65,13 @@ func (c *Context) hashObservation(operation *Operation) uint64 {
 	return CombineHashes(CombineHashes(c.getAddress(operation).ComponentID, operation.Key+operation.Field), uint64(operation.Observed))
 }
 
-// applyDoubts sets the flags that follow from the findings of the Survey.
-func (c *Context) applyDoubts(operation *Operation) {
-	if c.getAddress(operation).mayBeStale {
+// applyFindings sets the fields that follow from the findings of the Survey.
+func (c *Context) applyFindings(operation *Operation) {
+	address := c.getAddress(operation)
+	if address.model.applyTo(operation); operation.hasFlag(flagOpaque) {
+		return
+	}
+	if address.mayBeStale {
 		operation.markStale()
 	}
 	if len(c.contested) > 0 && operation.Observed != digestUnknown {

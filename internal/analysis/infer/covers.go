@@ -102,11 +102,10 @@ type target struct {
 }
 
 // coverFootprints adds the covers of wide footprints, and of rows that may have several keys.
-func (o *Orderer) coverFootprints() {
+func (o *Orderer) coverFootprints(hasDerivedState bool) {
 	g := &o.group
 	var targets []*target
 	var others []int32
-	hasDerivedState := o.context.getAddress(&g.operations[0]).HasDerivedState
 	if !hasDerivedState && len(g.listRegions(func(first *Operation) bool { return first.hasFlag(flagWide) })) == 0 {
 		return
 	}
@@ -117,7 +116,8 @@ func (o *Orderer) coverFootprints() {
 	}
 	for index := range int32(len(g.regions)) {
 		footprint := o.context.GetFootprint(o.context.getLabel(g.getFirst(index)))
-		if hasDerivedState && isPath(&footprint) && !footprint.IsWide() && !isWritten[g.getFirst(index).Key] { // it may list or select the paths below
+		if hasDerivedState && isPath(&footprint) && !footprint.IsWide() && (!isWritten[g.getFirst(index).Key] || bytes.ContainsRune(footprint.Key, '?')) {
+			// It may list or select the paths below.
 			footprint.Key, _, _ = bytes.Cut(footprint.Key, []byte("?"))
 			footprint.Extent, footprint.Field = protocol.ExtentSubtree, nil
 		}
@@ -127,11 +127,14 @@ func (o *Orderer) coverFootprints() {
 			targets, others = append(targets, &target{footprint, index}), append(others, index)
 		}
 	}
+	slices.SortStableFunc(global, func(first, second int32) int { return cmp.Compare(g.getFirst(second).Key, g.getFirst(first).Key) }) // opaque requests last
 	for _, index := range global {
 		if added := g.addCover([]int32{index}, others, false); added != nil {
 			added.isCertain = true
 		}
-		others = append(others, index)
+		if !g.getFirst(index).hasFlag(flagOpaque) {
+			others = append(others, index)
+		}
 	}
 	for _, namespace := range groupBy(targets, func(current *target) string { return string(current.Namespace) }) {
 		g.coverNamespace(namespace)
@@ -272,7 +275,7 @@ func (o *Orderer) coverDerivedRegions(changed []int32) {
 		if isLock || g.getFirst(index).hasFlag(flagDescendants) || families[index].namespace == protocol.ChannelNamespace {
 			continue
 		}
-		if _, hasChanged := slices.BinarySearch(changed, index); hasChanged || !isWritten[families[index]] && !g.hasDirectCover(current) {
+		if _, hasChanged := slices.BinarySearch(changed, index); hasChanged || !isWritten[families[index]] && !g.hasDirectCover(current) && !g.getFirst(index).hasFlag(flagListed) {
 			derived, current.acceptsIndirect = append(derived, index), true
 		}
 		if current.hasMutation {

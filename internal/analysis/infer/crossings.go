@@ -1,6 +1,10 @@
 package infer
 
-import "slices"
+import (
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
 
 // A crossing orders two sets of operations, each of which conflicts with the whole other set. A
 // linearization divides them into alternating blocks, and edges between adjacent blocks imply the rest.
@@ -41,11 +45,11 @@ func (o *Orderer) emitCrossings(order []int32) {
 		for _, sideIndex := range g.regions[g.entries[index].region].sides {
 			ofMutations, ofReads := &crossings[sideIndex&^1], &crossings[sideIndex|1]
 			switch isFirstSide := sideIndex&1 == 0; {
-			case isFirstSide && !isMutation:
+			case isFirstSide && (!isMutation || g.sides[sideIndex].isPassive):
 				emitter.addOperation(ofReads, 0, index)
-			case isFirstSide && !g.sides[sideIndex].isPassive:
+			case isFirstSide:
 				emitter.addOperation(ofMutations, 0, index)
-			case !isFirstSide:
+			default:
 				if g.sides[sideIndex^1].hasMutation {
 					emitter.addOperation(ofMutations, 1, index)
 				}
@@ -91,6 +95,11 @@ func (e *crossingEmitter) addCrossingEdge(from, to *Operation, rule Rule) {
 		} else if getRevisionRank(from) < getRevisionRank(to) && !from.hasFlag(flagMayBeStale) {
 			graded = grade{RuleRevision, Proven, BasisRevision, to.Revision}
 		}
+	case from.hasFlag(flagOpaque) && from.hasFlag(flagIndirect), to.hasFlag(flagOpaque) && to.hasFlag(flagIndirect):
+		// The other component may pass a request on after it has replied.
+		graded = grade{RuleTwoHops, min(graded.confidence, Guess), BasisFeeder, 0}
+	case to.Kind == protocol.KindUnlock: // a release depends on nothing, so the edge serves only to imply others
+		graded.confidence = min(graded.confidence, Guess)
 	case rule == RuleTiming || from.hasFlag(flagOpaque) || to.hasFlag(flagOpaque):
 		if graded.rule = RuleTiming; graded.basis == BasisEstimate {
 			graded.rule = RuleOverlap

@@ -71,6 +71,7 @@ func (o *Orderer) gradeObservation(write, observer int32) grade {
 		} else if graded.basis != BasisStaleRead && to.Observed == from.Installed {
 			return grade{rule, Guess, BasisRepeatedValue, 0}
 		}
+	case current.isPresumed:
 	case current.source == write && to.hasFlag(flagWriteConflict):
 		return grade{rule, Likely, BasisRejection, 0}
 	case current.source == write && current.isUnique:
@@ -104,7 +105,7 @@ func (o *Orderer) gradeReplacement(previous, next, lastLock int32) grade {
 
 // isHeldUntil reports whether next was granted after lock, which release ended.
 func (o *Orderer) isHeldUntil(lock, release, next *Operation) bool {
-	return lock.Process == release.Process && !lock.hasFlag(flagExpires) && isEarlier(lock, lock.End, next, next.End)
+	return lock.Process == release.Process && !lock.hasFlag(flagExpires|flagUncertain) && !next.hasFlag(flagUncertain) && isEarlier(lock, lock.End, next, next.End)
 }
 
 // gradeOverwrite grades the edge from a read to the next mutation. previous is the mutation
@@ -117,7 +118,7 @@ func (o *Orderer) gradeOverwrite(read, next, previous int32, replacement Confide
 	}
 	isForced := source == sourceInitial || source == previous && previous >= 0 && replacement >= Likely
 	switch {
-	case isForced && !from.hasFlag(flagMayBeStale|flagWriteConflict):
+	case isForced && !o.history.entries[read].isPresumed && !from.hasFlag(flagMayBeStale|flagWriteConflict):
 		return grade{RuleReadWrite, Likely, BasisReplacedValue, 0}
 	case !matchDigests(from.Observed, to.Installed):
 		return grade{RuleReadWrite, Guess, BasisReplacedValue, 0}

@@ -71,18 +71,33 @@ func (o *Orderer) OrderKey(operations []Operation) {
 // OrderComponent orders all operations of a component in one search. It reorders the slice.
 func (o *Orderer) OrderComponent(operations []Operation) {
 	o.divideGroup(operations)
+	own := o.findOwnAddress()
+	if own == nil {
+		return
+	}
 	o.coverFields()
-	o.coverFootprints()
-	stale, derived := o.reviewChanges()
-	for index := 0; len(stale) > 0 && index < len(operations); index++ {
-		if operation := &operations[index]; slices.Contains(stale, o.context.getAddress(operation)) {
+	o.coverFootprints(own.HasDerivedState)
+	found := o.reviewChanges()
+	for _, address := range found.stale {
+		address.HasStaleReads = true
+	}
+	for index := 0; len(found.stale) > 0 && index < len(operations); index++ {
+		if operation := &operations[index]; slices.Contains(found.stale, o.context.getAddress(operation)) {
 			operation.markStale()
 		}
 	}
-	if o.context.getAddress(&operations[0]).HasDerivedState {
-		o.coverDerivedRegions(derived)
+	if own.HasDerivedState {
+		o.coverDerivedRegions(found.derived)
 	}
 	o.orderRegions()
+}
+
+// findOwnAddress returns an address of the current group's component, or nil. Opaque requests may be those of a feeder.
+func (o *Orderer) findOwnAddress() *Address {
+	if index := slices.IndexFunc(o.group.operations, func(operation Operation) bool { return !operation.hasFlag(flagOpaque) }); index >= 0 {
+		return o.context.getAddress(&o.group.operations[index])
+	}
+	return nil
 }
 
 // divideGroup makes operations the current group, and sorts it into regions.

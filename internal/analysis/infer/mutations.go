@@ -71,8 +71,7 @@ func (g *group) getCoverValue(sideIndex int32, mutation, observer *Operation) Di
 	}
 }
 
-// isStatedBy reports whether the request of a mutation also writes the given region, and does not delete it afterwards.
-// That write then stands for all that the request does to the region.
+// isStatedBy reports whether the request of a mutation also writes the given region, in a way that the mutation does not replace.
 func (g *group) isStatedBy(current *region, mutation *Operation) bool {
 	operations := g.getOperations(current)
 	position := sort.Search(len(operations), func(position int) bool {
@@ -80,7 +79,9 @@ func (g *group) isStatedBy(current *region, mutation *Operation) bool {
 		return cmp.Or(cmp.Compare(other.Start, mutation.Start), cmp.Compare(other.Process, mutation.Process), cmp.Compare(other.Request, mutation.Request)) >= 0
 	})
 	for ; position < len(operations) && isSameRequest(&operations[position], mutation); position++ {
-		if own := &operations[position]; own.IsMutation() && !own.isSpeculative() && (own.Effect > mutation.Effect || mutation.Installed != digestAbsent) {
+		own := &operations[position]
+		isReplaced := own.Effect < mutation.Effect && !mutation.isSpeculative() && mutation.Installed != own.Installed && (own.Key != mutation.Key || mutation.Installed == digestAbsent)
+		if own.IsMutation() && !own.isSpeculative() && !isReplaced {
 			return true
 		}
 	}

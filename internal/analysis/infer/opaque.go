@@ -11,6 +11,7 @@ const maxTimingEdgeCount = 16
 func (o *Orderer) OrderOpaque(operations []Operation, hints *Hints) {
 	o.setGroup(operations)
 	o.orderDisjoint()
+	o.learnEffectModel()
 	estimates := make([]int64, len(operations))
 	for index := range operations {
 		estimates[index] = operations[index].estimateEffect()

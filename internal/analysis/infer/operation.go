@@ -94,18 +94,20 @@ func matchDigests(first, second Digest) bool {
 type flags uint32
 
 const (
-	flagBlocking      flags = 1 << iota
-	flagUncertain           // the mutation may not have applied
-	flagExpires             // the component may delete the key by itself
-	flagMayBeStale          // the read may come from a replica
-	flagLength              // Revision is a length
-	flagStoreRevision       // Revision is the component's latest when the operation took effect
-	flagDecrement           // a counter with a negative delta
-	flagToken               // the value is long enough to be followed to another component
+	flagBlocking      flags = 1 << iota // the request may have waited for another
+	flagWaits                           // the operation is one that waits, so that it takes effect just before its reply
+	flagUncertain                       // the mutation may not have applied
+	flagExpires                         // the component may delete the key by itself
+	flagMayBeStale                      // the read may come from a replica
+	flagLength                          // Revision is a length
+	flagStoreRevision                   // Revision is the component's latest when the operation took effect
+	flagDecrement                       // a counter with a negative delta
+	flagToken                           // the value is long enough to be followed to another component
 	flagOpaque
 	flagAssumed       // the mutation has no reply, and is only the most plausible source of a value
 	flagWide          // the footprint may cover several keys
 	flagDescendants   // the footprint does not overlap itself
+	flagListed        // the request returned the key as a result of a wide read
 	flagIndirect      // the request may have caused the mutation through a trigger or a cascade
 	flagRejected      // the read stands for a refused write
 	flagWriteConflict // the write was refused because of one that took effect after the time Revision
@@ -134,6 +136,8 @@ type Operation struct {
 	flags        flags
 	Host, Thread uint16
 	Kind         protocol.Kind
+	// shareOffset moves the estimated effect from defaultShare.
+	shareOffset int8
 }
 
 const goldenRatio = 0x9e3779b97f4a7c15
@@ -200,12 +204,15 @@ func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, 
 	default:
 	}
 	o.setFlag(flagStoreRevision, source.StoreRevision != 0 && o.Revision != 0 && source.Kind != protocol.KindDeliver)
-	o.setFlag(flagBlocking, request.IsBlocking || source.Rejection == protocol.RejectionSerialization || source.Rejection == protocol.RejectionDeadlock)
+	o.setFlag(flagBlocking, request.IsBlocking)
+	isLockOrPop := source.Kind == protocol.KindLock || source.Kind == protocol.KindPop || string(source.Namespace) == protocol.LockNamespace
+	o.setFlag(flagWaits, request.IsBlocking && (isLockOrPop || len(request.Operations) == 1) || source.Rejection == protocol.RejectionSerialization || source.Rejection == protocol.RejectionDeadlock)
 	o.setFlag(flagIndirect, source.IsIndirect)
 	o.setFlag(flagRejected, source.Rejection != protocol.RejectionNone)
 	o.setFlag(flagUncertain, source.IsUncertain || request.Outcome == protocol.OutcomeUnknown)
 	o.setFlag(flagExpires, source.Expires)
-	o.setFlag(flagMayBeStale, source.MayBeStale)
+	// A serializable transaction can fail for what it read at its snapshot, and for writes of any other key.
+	o.setFlag(flagMayBeStale, source.MayBeStale || source.Rejection == protocol.RejectionSerialization && request.Transaction.Isolation == protocol.IsolationSerializable)
 	o.setFlag(flagDecrement, source.Delta < 0)
 	o.setFlag(flagToken, len(source.Value.Bytes) >= minTokenSize)
 	if source.IsWide() {
@@ -220,6 +227,9 @@ func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, 
 	}
 }
 
+// MarkListed says that the request of a read has a wide read, which covers what the result depends on.
+func (o *Operation) MarkListed() { o.flags |= flagListed }
+
 // SetWriteConflict says that o was refused because another write of its key took effect after snapshotStart.
 func (o *Operation) SetWriteConflict(snapshotStart int64) {
 	o.Revision, o.flags = snapshotStart, o.flags&^flagLength|flagWriteConflict
@@ -227,7 +237,7 @@ func (o *Operation) SetWriteConflict(snapshotStart int64) {
 
 // MoveToSnapshot gives a read the node and the times of the request that took its snapshot. If that is nil, the time is unknown.
 func (o *Operation) MoveToSnapshot(request *Operation) {
-	if o.flags &^= flagBlocking; request == nil {
+	if o.flags &^= flagBlocking | flagWaits; request == nil {
 		o.flags |= flagMayBeStale
 		return
 	}
@@ -241,11 +251,14 @@ func (o *Operation) SetOpaque(request *protocol.Request) {
 	o.setCommand(request)
 }
 
-// ConvertToWide returns an undecoded request as what it is to decoded ones: a possible write of everything.
-func (o *Operation) ConvertToWide() Operation {
+// ConvertToWide returns an undecoded request as what it is to the decoded ones of its component: a
+// possible write of everything. If isIndirect, it returns any request as that to a component which it feeds.
+func (o *Operation) ConvertToWide(isIndirect bool) Operation {
 	converted := *o
-	converted.Observed, converted.Installed, converted.Revision = digestUnknown, digestUnknown, 0
-	converted.Kind, converted.flags = protocol.KindWrite, flagOpaque|flagWide|flagUncertain
+	converted.Key, converted.Field, converted.Observed, converted.Installed, converted.Revision = 0, 0, digestUnknown, digestUnknown, 0
+	if converted.Kind, converted.flags = protocol.KindWrite, flagOpaque|flagWide|flagUncertain; isIndirect {
+		converted.Key, converted.flags = 1, converted.flags|flagIndirect
+	}
 	return converted
 }
 
@@ -256,6 +269,9 @@ func (o *Operation) setFlag(flag flags, isSet bool) {
 }
 
 func (o *Operation) hasFlag(flag flags) bool { return o.flags&flag != 0 }
+
+// IsOpaque reports whether the operation is an undecoded request.
+func (o *Operation) IsOpaque() bool { return o.hasFlag(flagOpaque) }
 
 // IsMutation reports whether the operation changes its key.
 func (o *Operation) IsMutation() bool { return o.Kind.IsMutation() }
@@ -285,22 +301,6 @@ func isSameRequest(first, second *Operation) bool {
 
 func isSameActor(first, second *Operation) bool {
 	return first.Process == second.Process && first.Thread == second.Thread
-}
-
-// effectDivisor puts the estimated effect early in the round trip, because a reply also waits
-// for its client to be scheduled. journal/inference.md has the alternatives.
-const effectDivisor = 8
-
-// estimateEffect returns the most plausible time of the effect.
-func (o *Operation) estimateEffect() int64 {
-	switch {
-	case o.End == NoEnd:
-		return o.Start
-	case o.hasFlag(flagBlocking):
-		return o.End
-	default:
-		return o.Start + (o.End-o.Start)/effectDivisor
-	}
 }
 
 // isBefore reports whether first certainly took effect before second, from the order of

@@ -78,8 +78,8 @@ func (o *Orderer) setGroup(operations []Operation) {
 	for index := range operations {
 		operation := &operations[index]
 		o.kinds |= 1 << operation.Kind
-		if o.context.hasDoubts && !operation.hasFlag(flagOpaque) {
-			o.context.applyDoubts(operation)
+		if o.context.hasFindings {
+			o.context.applyFindings(operation)
 		}
 		isSorted = isSorted && (index == 0 || operations[index-1].Start < operation.Start || compareStarts(&operations[index-1], operation) <= 0)
 		if maxError = max(maxError, operation.ClockError); operation.Host != operations[0].Host || o.slack > 0 {

@@ -60,6 +60,21 @@ func (o *Operation) setCommand(request *protocol.Request) {
 	}
 }
 
+// learnEffectModel finds out from the commands of the current group when in their round trips requests take effect.
+func (o *Orderer) learnEffectModel() {
+	var tally effectTally
+	commands := slices.DeleteFunc(slices.Clone(o.operations[:min(len(o.operations), maxModelSampleSize)]), func(command Operation) bool { return command.Revision == 0 })
+	for _, key := range groupBy(commands, func(command Operation) int64 { return command.Revision }) {
+		tally.addRegion(key)
+	}
+	model := tally.selectModel()
+	for index := 0; model != (effectModel{}) && index < len(o.operations); index++ {
+		model.applyTo(&o.operations[index])
+	}
+}
+
+const maxModelSampleSize = 100_000
+
 // alignEstimates moves estimated effects, within their requests, into an order that explains the
 // values that the commands read. estimates is indexed like the current group.
 func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
@@ -75,7 +90,7 @@ func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
 			byKey[command.Revision] = append(byKey[command.Revision], index)
 		}
 	}
-	searcher := NewOrderer(o.context, func(edges []Edge) []Edge { return edges })
+	searcher := NewOrderer(&Context{ProcessCount: o.context.ProcessCount, Addresses: o.context.Addresses}, func(edges []Edge) []Edge { return edges })
 	defer searcher.Flush()
 	var commands []Operation
 	for _, indexes := range byKey {

@@ -12,8 +12,7 @@ import (
 type register struct {
 	state Digest
 	// hash identifies the set of taken operations, and the order of a queue's elements.
-	// coverHash does the same for the overlapping regions, and is set only in search.saved.
-	hash, coverHash uint64
+	hash uint64
 	// owner is the mutation that installed state, or a negative source constant.
 	owner int32
 	// awaitedCount is the number of operations that are not taken and whose source is owner.
@@ -37,6 +36,10 @@ type progress struct {
 	// mark is a search.mark. replacedState is the state before the step that set it.
 	mark          uint32
 	replacedState Digest
+	// needed is the state that the operations which the marked region blocks must find. It is unknown if they need a read.
+	needed Digest
+	// initialValue and unknownValue are like entry.installedValue, for the initial state and for the writes of unknown values.
+	initialValue, unknownValue int32
 }
 
 // sideProgress is the part of a side that the search maintains.
@@ -94,6 +97,7 @@ func (o *Orderer) resetRegisters() {
 		}
 		runEnds = runEnds[:0]
 	}
+	o.indexValues()
 }
 
 // applyUnit takes up to count further operations of a unit, and returns how many fit.
@@ -124,12 +128,14 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 	case analysis.source == sourceUnknown && (mode != modeExact || !next.isObserved || o.hasTakenCover(current, operation, &next)),
 		analysis.hasRival && mode != modeExact && o.hasTakenCover(current, operation, &next):
 		isReplaced = true
+	case mode != modeExact && analysis.source == sourceAmbiguous && next.orderSize == 0 && !current.isInitialObserved && !current.isQueue:
+		isMatch = true
 	case mode == modeExact || mode == modeExcused && !operation.hasFlag(flagMayBeStale):
 		return false
 	}
 	if isReplaced && mode != modeForced && (mode == modeExact || !current.mayBeStale) {
 		isLastObserver := next.awaitedCount <= 0 || next.awaitedCount == 1 && analysis.source == next.owner
-		if !isLastObserver || analysis.observerCount > 0 && o.isDeadEnd(current, &next, index-current.start) {
+		if !isLastObserver || analysis.observerCount > 0 && o.isDeadEnd(current, &next, index-current.start) || len(s.values) > 0 && o.isValueNeeded(current, &next, index) {
 			return false
 		}
 	}
@@ -138,9 +144,6 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 		o.updateState(current, &next, index, isReplaced)
 	}
 	current.register = next
-	for _, sideIndex := range current.sides {
-		s.saved[len(s.saved)-1].coverHash += g.sides[sideIndex^1].hash
-	}
 	for _, sideIndex := range current.sides {
 		own := &g.sides[sideIndex]
 		if own.hash += mixBits(uint64(index) + 1); operation.changesValue() && !own.isPassive {
@@ -215,7 +218,7 @@ func (o *Orderer) isDeadEnd(current *region, state *register, mutation int32) bo
 			break
 		}
 		if other.index != mutation && !entries[other.index].isTaken {
-			return o.search.relaxedSize == 0 || isBefore(&operations[entries[other.index].earliestEnd], latest)
+			return o.search.level < levelRelaxed || isBefore(&operations[entries[other.index].earliestEnd], latest)
 		}
 	}
 	return false
@@ -262,7 +265,10 @@ func (o *Orderer) undoOperations(count int32) {
 		index := s.order[len(s.order)-1]
 		operation, current := &g.operations[index], &g.regions[g.entries[index].region]
 		current.register, g.entries[index].isTaken = s.saved[len(s.saved)-1], false
-		current.coverHash, s.order, s.saved = 0, s.order[:len(s.order)-1], s.saved[:len(s.saved)-1]
+		s.order, s.saved = s.order[:len(s.order)-1], s.saved[:len(s.saved)-1]
+		if len(s.values) > 0 {
+			o.restoreValues(index)
+		}
 		for _, sideIndex := range current.sides {
 			own := &g.sides[sideIndex]
 			if own.hash -= mixBits(uint64(index) + 1); operation.changesValue() && !own.isPassive {

@@ -86,6 +86,7 @@ const (
 	BasisReadBack            // nothing: a value that was read reverses the estimated order
 	BasisOtherAddress        // nothing: another address received a write of the value
 	BasisStaleRead           // nothing: the read may have observed an earlier state
+	BasisFeeder              // nothing: values that one component received appeared in the other
 	BasisRejection           // nothing: the write caused the refusal of the other
 )
 
@@ -134,6 +135,8 @@ func (e Evidence) String() string {
 		text = "the value was written through another address, which may be the same server"
 	case BasisStaleRead:
 		text = "the write came first in time, but a cache, replica or snapshot may have served the read"
+	case BasisFeeder:
+		text = "values that one component received appeared in the other, and the times suggest this order"
 	case BasisRejection:
 		text = "only this write can have caused the other to be rejected"
 	case BasisUnknownSource:

@@ -21,11 +21,19 @@ const (
 	// maxWindowSize bounds the operations that a rule examines around one operation.
 	maxWindowSize = 512
 	// Backtracking may examine maxWork operations before the search forces a step. Each new step restores workPerStep.
-	maxWork, workPerStep = 1 << 19, 128
+	maxWork, workPerStep = 1 << 22, 256
 	// maxBacktrackDistance is the number of runs that backtracking may undo.
 	maxBacktrackDistance = 2048
 	// maxForcedShare is the number of operations per forced step below which a model is dropped.
 	maxForcedShare = 100
+)
+
+// A search that cannot pass a position tries again at the next level.
+const (
+	levelStrict      = iota
+	levelInterleaved // the requests of a pipeline may be arbitrarily interleaved with others
+	levelRelaxed     // so may the operations of a request, and times may be off by the clock error
+	levelCount
 )
 
 // unit is the operations that one send started and one receive completed.
@@ -34,7 +42,7 @@ type unit struct {
 	first, next, end int32
 	// previous and successor are the overlapping units of the connection, or -1.
 	previous, successor int32
-	// isRefuted is true if search.refuted may have a run of the unit.
+	// isRefuted is true if search.refutations may have a run of the unit.
 	isRefuted bool
 }
 
@@ -72,20 +80,23 @@ type search struct {
 	// runs are the last steps. saved has the previous state of the region of each of their operations.
 	runs  []run
 	saved []register
-	// refuted holds the hashes of runs that led to a dead end, with the state of their regions.
-	refuted map[uint64]struct{}
-	work    int
+	// refutations holds the runs that led to a dead end, by their first position in sequence.
+	refutations map[int32][]refutation
+	values      []valueQueue
+	work        int
 
 	// The longest order so far has deepestSize operations. It is runs[:commonCount], and then undone from last to first.
 	deepestSize, commonCount int
 	undone                   []run
-	// relaxedSize is the size of order up to which the search may use the clock error and split requests, or 0.
-	relaxedSize int
+	// level is one of the constants above. It falls when the order reaches levelSize.
+	level, levelSize, baseLevel, failureCount int
 	// isFIFO requires each pop to return the oldest element.
 	isFIFO bool
 	// mark identifies the regions, sides and units that the current step has marked.
 	mark    uint32
 	blocked []candidate
+	// conflict lists the marked regions.
+	conflict []int32
 
 	sequenceBuffer, orderBuffer spill.Buffer[int32]
 	unitBuffer                  spill.Buffer[unit]
@@ -121,8 +132,8 @@ func (o *Orderer) runSearch() (forcedCount int) {
 	s := &o.search
 	o.resetSearch()
 	for len(s.order) < len(s.sequence) {
-		if len(s.order) >= s.relaxedSize {
-			s.relaxedSize = 0
+		if len(s.order) >= s.levelSize {
+			s.level = s.baseLevel
 		}
 		if o.admitUnits(); o.takeWholeUnit() || o.takeBlockedUnit() {
 			continue
@@ -131,16 +142,16 @@ func (o *Orderer) runSearch() (forcedCount int) {
 			s.work = max(s.work-progress*workPerStep, 0)
 			s.deepestSize, s.commonCount, s.undone = len(s.order), len(s.runs), s.undone[:0]
 		}
-		workLimit := maxWork
-		if s.relaxedSize == 0 {
-			workLimit /= 2
-		}
-		if s.work < workLimit && o.undoCulprit() {
+		if s.work < []int{maxWork / 8, maxWork * 7 / 8, maxWork}[s.level] && o.undoCulprit() {
 			continue
 		}
 		o.restoreDeepest()
-		if s.refuted = nil; s.relaxedSize == 0 {
-			s.relaxedSize = s.deepestSize + 1
+		if s.refutations = nil; s.level < levelRelaxed {
+			s.level, s.levelSize = s.level+1, s.deepestSize+1
+			if s.level == levelInterleaved {
+				s.failureCount++
+				s.levelSize += min(s.failureCount*s.failureCount, 1<<16)
+			}
 			continue
 		}
 		o.takeEarliestRequest()
@@ -153,8 +164,8 @@ func (o *Orderer) runSearch() (forcedCount int) {
 func (o *Orderer) resetSearch() {
 	s, g := &o.search, &o.group
 	s.sequence, s.order, s.units = s.sequenceBuffer.Resize(len(g.operations))[:0], s.orderBuffer.Resize(len(g.operations))[:0], s.unitBuffer.Resize(len(g.operations))[:0]
-	s.active, s.runs, s.saved, s.undone, s.refuted = s.active[:0], s.runs[:0], s.saved[:0], s.undone[:0], nil
-	s.admittedCount, s.deadline, s.work, s.deepestSize, s.commonCount, s.relaxedSize = 0, NoEnd, 0, 0, 0, 0
+	s.active, s.runs, s.saved, s.undone, s.refutations = s.active[:0], s.runs[:0], s.saved[:0], s.undone[:0], nil
+	s.admittedCount, s.deadline, s.work, s.deepestSize, s.commonCount, s.levelSize, s.failureCount = 0, NoEnd, 0, 0, 0, 0, 0
 	o.resetRegisters()
 	o.startPass()
 	var last *Operation
@@ -206,12 +217,17 @@ func (s *search) isFinished(unitIndex int32) bool {
 	return unitIndex < 0 || s.units[unitIndex].next == s.units[unitIndex].end
 }
 
+// getSearchSlack returns the clock error that the search may use.
+func (o *Orderer) getSearchSlack() int64 {
+	if o.search.level == levelRelaxed {
+		return o.slack
+	}
+	return 0
+}
+
 // admitUnits adds the units that started before every active one had ended.
 func (o *Orderer) admitUnits() {
-	s, slack := &o.search, int64(0)
-	if s.relaxedSize > 0 {
-		slack = o.slack
-	}
+	s, slack := &o.search, o.getSearchSlack()
 	for ; int(s.admittedCount) < len(s.units); s.admittedCount++ {
 		next := &s.units[s.admittedCount]
 		if o.group.operations[s.sequence[next.first]].Start > s.deadline+slack {
@@ -292,7 +308,7 @@ func (s *search) forgetRuns(count int) {
 		operationCount += int(forgotten.count)
 	}
 	s.runs, s.saved = slices.Delete(s.runs, 0, count), slices.Delete(s.saved, 0, operationCount)
-	s.deepestSize, s.commonCount, s.undone, s.refuted = 0, 0, s.undone[:0], nil
+	s.deepestSize, s.commonCount, s.undone, s.refutations = 0, 0, s.undone[:0], nil
 }
 
 // undoRuns returns to the state before runs[count].

@@ -37,10 +37,14 @@ type entry struct {
 	observerCount int32
 	// earliestEnd and latestStart are operations among this one and its observers.
 	earliestEnd, latestStart int32
+	// installedValue and observedValue are indexes into search.values plus 1, or 0.
+	installedValue, observedValue int32
 	// isExcluded keeps the operation out of the linearization.
 	isExcluded bool
 	// isTaken means that the search has put the operation into the linearization.
 	isTaken bool
+	// isPresumed means that source is only the most plausible write, which the grades ignore.
+	isPresumed bool
 	// hasRival means that a mutation of another region may have produced the observed value.
 	hasRival bool
 	// isProven means that the edge from source has been emitted.
@@ -73,6 +77,7 @@ type summary struct {
 	initialObserverCount int32
 	// isInitialExcluded means that no unique value is the initial one.
 	isInitialExcluded                 bool
+	isInitialObserved                 bool
 	mayBeStale, isQueue, hasRevisions bool
 }
 
@@ -87,9 +92,8 @@ type history struct {
 	uncertainWrites []int32
 	values          valueIndex
 
-	isInitialObserved bool
-	hasUnknownSource  bool
-	hasStaleRead      bool
+	hasUnknownSource bool
+	hasStaleRead     bool
 	// suspect is a state that no write explains and that may be the initial one, served late.
 	suspect Digest
 	// firstExpiry is the Start of the first operation after which the key may expire.
@@ -103,7 +107,7 @@ func (o *Orderer) resetHistory(regionIndex int32) {
 	h, operationCount := &o.history, len(o.operations)
 	h.writes, h.prefixEnds = h.writeBuffer.Resize(operationCount)[:0], h.prefixEndBuffer.Resize(operationCount)[:0]
 	h.uncertainWrites, h.summary, h.suspect = h.uncertainWrites[:0], summary{initial: digestAbsent}, digestUnknown
-	h.isInitialObserved, h.hasUnknownSource, h.hasStaleRead = false, false, false
+	h.hasUnknownSource, h.hasStaleRead = false, false
 	o.forEachRange(func(start, end int32) {
 		for index := start; index < end; index++ {
 			operation, current := &o.operations[index], &h.entries[index]
@@ -161,10 +165,8 @@ func (o *Orderer) findSources() {
 
 func (o *Orderer) hasCoverRival(index int32) bool {
 	var earlier *Operation
-	if found := o.history.entries[index].candidates; found.count == 1 && !found.canBeInitial {
-		earlier = &o.operations[found.write]
-	} else if found.overwrite >= 0 {
-		earlier = &o.operations[found.overwrite]
+	if overwrite := o.history.entries[index].candidates.overwrite; overwrite >= 0 {
+		earlier = &o.operations[overwrite]
 	}
 	return o.hasCoverBetween(o.history.region, earlier, &o.operations[index])
 }
@@ -186,8 +188,20 @@ func (o *Orderer) selectSource(index int32) {
 	} else if found.count == 1 && !current.hasRival && !mayHaveExpired && !o.hasUncertainRival(operation) &&
 		(!found.canBeInitial || h.isInitialObserved && !matchDigests(h.initial, operation.Observed)) {
 		current.source = found.write
+	} else if found.count > 1 && !current.hasRival && !found.canBeInitial && operation.hasFlag(flagToken) && operation.Observed.isContent() {
+		// The other candidates wrote unknown values, which are unlikely to equal a long one.
+		if writes := h.values.listWrites(operation.Observed); len(writes) == 1 && o.isCandidate(writes[0].index, index) {
+			current.source, current.isPresumed = writes[0].index, true
+		}
 	}
 	o.addObserver(index)
+}
+
+// isCandidate reports whether the times allow a write to be the source of an operation that cannot have found the initial state.
+func (o *Orderer) isCandidate(write, index int32) bool {
+	overwrite := o.history.entries[index].candidates.overwrite
+	return write != index && !o.history.entries[write].isExcluded && !isBefore(&o.operations[index], &o.operations[write]) &&
+		overwrite >= 0 && !isBefore(&o.operations[write], &o.operations[overwrite])
 }
 
 // findConflictingWrite returns the only write since the snapshot of a rejected one, or sourceAmbiguous.
@@ -338,6 +352,8 @@ func (o *Orderer) explainObservation(index int32) {
 	switch current.source = sourceUnknown; {
 	case canBeInitial && !h.isInitialObserved:
 		current.source, h.initial, h.isInitialObserved = sourceInitial, operation.Observed, true
+	case !current.hasRival && operation.hasFlag(flagListed) && len(h.writes) == 0:
+		current.source = sourceIgnored // the key may be a second name of what a listing returned
 	case current.hasRival, operation.Observed == digestAbsent && operation.End >= h.firstExpiry:
 	case isPlainRead && (wasWritten || isInitial) && (operation.Observed.isContent() || operation.hasFlag(flagMayBeStale)) && !h.acceptsIndirect:
 		current.source, h.hasStaleRead = sourceIgnored, true // a replica or a cache served an overwritten value
@@ -368,7 +384,7 @@ func (o *Orderer) attributeToUncertainWrite(index int32, canBeInitial bool) bool
 	if write := &o.operations[source]; h.entries[source].isExcluded {
 		write.setFlag(flagAssumed, len(h.values.listWrites(operation.Observed)) != 1)
 		h.entries[source].isExcluded, write.Installed, write.Observed = false, operation.Observed, digestUnknown
-		write.End, write.flags = max(operation.End+o.slack, write.Start), write.flags|flagBlocking|flagUncertain
+		write.End, write.flags = max(operation.End+o.slack, write.Start), write.flags|flagWaits|flagUncertain
 	}
 	h.entries[index].source = source
 	return true
@@ -389,7 +405,7 @@ func (o *Orderer) addObserver(index int32) {
 		h.initialObserverCount++
 	case source >= 0:
 		write := &h.entries[source]
-		if write.observerCount++; o.operations[index].hasFlag(flagMayBeStale) {
+		if write.observerCount++; o.operations[index].hasFlag(flagMayBeStale) || h.entries[index].isPresumed {
 			return
 		}
 		if o.operations[index].End < o.operations[write.earliestEnd].End {

@@ -24,7 +24,10 @@ type Survey struct {
 	changeCounts, explainedCounts map[uint64]int
 	explainers                    map[[2]uint64]struct{}
 	contested                     map[uint64]struct{}
-	stale                         []*Address
+	stale                         map[*Address]bool
+	tallies                       map[uint64]*effectTally // by component
+	changes                       map[Digest][]*change
+	fed                           map[uint64][]uint64
 }
 
 // NewSurvey merges the components whose servers reported the same identity.
@@ -32,6 +35,7 @@ func NewSurvey(context *Context) *Survey {
 	s := &Survey{
 		context: context, changeCounts: map[uint64]int{}, explainedCounts: map[uint64]int{},
 		explainers: map[[2]uint64]struct{}{}, contested: map[uint64]struct{}{},
+		stale: map[*Address]bool{}, tallies: map[uint64]*effectTally{}, changes: map[Digest][]*change{},
 	}
 	for _, same := range groupBy(s.context.Addresses, func(address *Address) [2]string { return [2]string{address.Protocol, address.Server.ID} }) {
 		for _, address := range same {
@@ -165,26 +169,57 @@ func (o *Orderer) ContestValues(operations []Operation, survey *Survey) {
 	})
 }
 
-// FindStaleReads takes the operations of one key of a component, and notes the addresses that served an overwritten value.
-func (o *Orderer) FindStaleReads(operations []Operation, survey *Survey) {
+// ReviewKey takes the operations of one key of a component. It notes the addresses that served an
+// overwritten value, the changes that no write explains, and when in their round trips requests take effect.
+func (o *Orderer) ReviewKey(operations []Operation, survey *Survey) {
 	o.divideGroup(operations)
 	o.coverFields()
-	if stale, _ := o.reviewChanges(); len(stale) > 0 {
-		survey.mutex.Lock()
-		defer survey.mutex.Unlock()
-		survey.stale = append(survey.stale, stale...)
+	var tally effectTally
+	for index := range o.group.regions {
+		tally.addRegion(o.group.getOperations(&o.group.regions[index]))
+	}
+	found := o.reviewChanges()
+	if tally.pairCount+len(found.changes) == 0 {
+		return
+	}
+	survey.mutex.Lock()
+	defer survey.mutex.Unlock()
+	component := o.context.getAddress(&operations[0]).ComponentID
+	survey.tallies[component] = cmp.Or(survey.tallies[component], &effectTally{})
+	survey.tallies[component].addTally(&tally)
+	for _, address := range found.stale {
+		survey.stale[address] = true
+	}
+	for _, change := range found.changes {
+		survey.changes[change.value] = append(survey.changes[change.value], change)
 	}
 }
 
-// Apply makes the rules follow the findings. An address of a component that accepted no write, while another did, may be a replica.
-func (s *Survey) Apply() {
+// selectModel falls back to the evidence of the components that the given one feeds, so that their orders agree.
+func (s *Survey) selectModel(componentID uint64) effectModel {
+	if tally := s.tallies[componentID]; tally != nil {
+		return tally.selectModel()
+	}
+	var total effectTally
+	for _, fed := range s.fed[componentID] {
+		total.addTally(cmp.Or(s.tallies[fed], &effectTally{}))
+	}
+	model := total.selectModel()
+	return effectModel{model.mutation, model.mutation}
+}
+
+// Apply makes the rules follow the findings. An address of a component that accepted no write, while
+// another did, may be a replica. OrderComponent finds the stale addresses of a coupled component by itself.
+func (s *Survey) Apply(isCoupled func(componentID uint64) bool) {
 	hasWrites := map[uint64]bool{}
 	for _, address := range s.context.Addresses {
 		hasWrites[address.ComponentID] = hasWrites[address.ComponentID] || address.HasWrites
 	}
-	s.context.contested, s.context.hasDoubts = s.contested, len(s.contested) > 0
+	s.context.contested, s.context.hasFindings = s.contested, len(s.contested) > 0
 	for _, address := range s.context.Addresses {
-		address.mayBeStale = address.Server.IsReplica || !address.HasWrites && hasWrites[address.ComponentID] && address.Protocol != "" || slices.Contains(s.stale, address)
-		s.context.hasDoubts = s.context.hasDoubts || address.mayBeStale
+		mayBeReplica := !address.HasWrites && hasWrites[address.ComponentID] && address.Protocol != ""
+		address.mayBeStale = address.Server.IsReplica || mayBeReplica || s.stale[address] && !isCoupled(address.ComponentID)
+		address.HasStaleReads, address.model = address.mayBeStale, s.selectModel(address.ComponentID)
+		s.context.hasFindings = s.context.hasFindings || address.mayBeStale || address.model != effectModel{}
 	}
 }

@@ -114,7 +114,9 @@ func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 		case end == 0:
 			isNative[receiver.Address] = receiver.hasFlag(flagOpaque)
 		case operations[candidates[end-1]].Field != receiver.Field:
-			o.addEdgeTo(candidates[end-1], index, grade{RuleTwoHops, Guess, BasisToken, 0})
+			if len(candidates) == 1 || !o.context.getAddress(receiver).isFed { // otherwise OrderComponent knows better
+				o.addEdgeTo(candidates[end-1], index, grade{RuleTwoHops, Guess, BasisToken, 0})
+			}
 			if isSetting {
 				hints.addMirroredRead(&operations[candidates[end-1]], receiver)
 			}

@@ -17,7 +17,7 @@ type EdgeOptions struct {
 	IsInferredOnly, IsRejectedOnly bool
 }
 
-// VisitEdges visits the selected edges that join two processes or were rejected, by process and access of To.
+// VisitEdges visits the selected edges, by process and access of To.
 func (a *Analyzer) VisitEdges(ctx context.Context, options EdgeOptions, visit func(causal.Edge) error) error {
 	var isSelectedKey func(string) bool
 	if options.Key != "" {
@@ -34,7 +34,7 @@ func (a *Analyzer) VisitEdges(ctx context.Context, options EdgeOptions, visit fu
 	return concatProcesses(ctx, processIndexes, func(processIndex int) producer[causal.Edge] {
 		return func(_ context.Context, emit func(causal.Edge) error) error {
 			return a.Index.VisitEdgesTo(processIndex, 0, math.MaxUint64, filter, func(edge *causal.Edge, _ uint32) (bool, error) {
-				if !edge.IsRejected && (edge.From.Process == processIndex || options.IsRejectedOnly) || options.IsInferredOnly && !edge.IsInferred() {
+				if !edge.IsRejected && options.IsRejectedOnly || options.IsInferredOnly && !edge.IsInferred() {
 					return true, nil
 				}
 				return true, emit(*edge)

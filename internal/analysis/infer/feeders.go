@@ -1,0 +1,67 @@
+package infer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// One component feeds another if it passes requests on to it, as a device that keeps its settings
+// in a database does. The evidence is a value that changed without a write, just after the feeder received it.
+
+// PrepareChanges keeps the earliest changes to each value, after every call of ReviewKey. It reports whether there are any.
+func (s *Survey) PrepareChanges() bool {
+	for value, changes := range s.changes {
+		slices.SortFunc(changes, func(first, second *change) int {
+			return cmp.Or(cmp.Compare(first.End, second.End), cmp.Compare(first.Start, second.Start), cmp.Compare(first.address.ComponentID, second.address.ComponentID))
+		})
+		s.changes[value] = changes[:min(len(changes), maxScanCount)]
+	}
+	return len(s.changes) > 0
+}
+
+// MatchWrite takes a mutation, an opaque request or a token that was sent, after PrepareChanges.
+func (s *Survey) MatchWrite(write *Operation) {
+	if !write.IsMutation() {
+		return
+	}
+	feeder := s.context.getAddress(write)
+	for _, value := range [...]Digest{write.Installed, Digest(write.Key)} {
+		for _, found := range s.changes[value] {
+			isOtherKind := feeder.ComponentID != found.address.ComponentID && feeder.Protocol != found.address.Protocol
+			if isOtherKind && write.Start <= found.End && write.End+maxReplicationLag >= found.Start {
+				s.mutex.Lock()
+				if !slices.Contains(found.feeders, feeder.ComponentID) {
+					found.feeders = append(found.feeders, feeder.ComponentID)
+				}
+				s.mutex.Unlock()
+			}
+		}
+	}
+}
+
+// ListFedComponents returns, for each feeder, the components that it feeds. One long value is evidence enough.
+// Short ones match by chance, so they must explain most changes of the component.
+func (s *Survey) ListFedComponents() map[uint64][]uint64 {
+	changeCounts, explainedCounts, hasToken := map[uint64]int{}, map[[2]uint64]int{}, map[[2]uint64]bool{}
+	for changes := range maps.Values(s.changes) {
+		for _, found := range changes {
+			changeCounts[found.address.ComponentID]++
+			for _, feeder := range found.feeders {
+				pair := [2]uint64{feeder, found.address.ComponentID}
+				explainedCounts[pair], hasToken[pair] = explainedCounts[pair]+1, hasToken[pair] || found.isToken
+			}
+		}
+	}
+	fed, isFed := map[uint64][]uint64{}, map[uint64]bool{}
+	for pair, count := range explainedCounts {
+		if hasToken[pair] || 2*count > changeCounts[pair[1]] {
+			fed[pair[0]], isFed[pair[1]] = append(fed[pair[0]], pair[1]), true
+		}
+	}
+	for _, address := range s.context.Addresses {
+		address.isFed = isFed[address.ComponentID]
+	}
+	s.fed = fed
+	return fed
+}
