@@ -1,5 +1,6 @@
 // Interposes the few library functions whose effects no system call shows: TLS
-// plaintext, the TLS library's random bytes, semaphores in shared memory, and a thread's progress.
+// plaintext, libcrypto's random bytes and keys, semaphores in shared memory, and a thread's
+// progress.
 //
 // When the dynamic loader has mapped a library, and before it resolves any symbol, the
 // library's symbol table is rewritten to point here. The hooks run as part of the
@@ -15,6 +16,11 @@ static const Elf64_Phdr *find_segment(const char *image, uint32_t type) {
   return NULL;
 }
 
+// patchelf moves the tables of a library that a package bundles to its last segment. A library in
+// which no symbol was found is searched again, up to mapped_size, as each segment is mapped.
+static char *unhooked_image;
+static size_t mapped_size;
+
 // Returns the first definition of name that follows after, using the GNU hash table.
 // image is a mapping of size bytes in which addresses equal file offsets up to the symbol table.
 static Elf64_Sym *find_symbol(const char *image, size_t size, const char *name,
@@ -24,10 +30,11 @@ static Elf64_Sym *find_symbol(const char *image, size_t size, const char *name,
   const uint32_t *table = NULL;
   const char *strings = NULL;
   Elf64_Sym *symbols = NULL;
-  if (!dynamic || !first_segment || dynamic->p_offset + dynamic->p_filesz > size)
+  size_t position = !dynamic ? 0 : mapped_size ? dynamic->p_vaddr : dynamic->p_offset;
+  if (!dynamic || !first_segment || position + dynamic->p_filesz > size)
     return NULL;
-  for (const Elf64_Dyn *entry = (void *)(image + dynamic->p_offset); entry->d_tag; entry++) {
-    void *address = entry->d_un.d_ptr < MIN(size, first_segment->p_filesz)
+  for (const Elf64_Dyn *entry = (void *)(image + position); entry->d_tag; entry++) {
+    void *address = entry->d_un.d_ptr < (mapped_size ?: MIN(size, first_segment->p_filesz))
                         ? (void *)image + entry->d_un.d_ptr
                         : NULL;
     if (entry->d_tag == DT_GNU_HASH)
@@ -66,10 +73,30 @@ typedef long function(long, long, long, long);
       issue_pseudo_call(__VA_ARGS__);                                                              \
     return result;                                                                                 \
   }
-#define DEFINE_TLS_HOOK(name, size, call)                                                          \
-  DEFINE_RESULT_HOOK(name, a, (int)original_SSL_get_fd(a, 0, 0, 0), b, size, call)
+#define DEFINE_TLS_HOOK(name, get_descriptor, size, call)                                          \
+  DEFINE_RESULT_HOOK(name, a, (int)get_descriptor(a, 0, 0, 0), b, size, call)
 #define DEFINE_RANDOM_HOOK(name, buffer, size)                                                     \
   DEFINE_RESULT_HOOK(name, buffer, size, 0, size, CALL_RANDOM_BYTES)
+
+// Some libraries set the key again for each packet, so recent keys are not reported.
+static void report_key(long context, long key, long iv, function *size_key, function *size_iv) {
+  static uint64_t recent_keys[8], key_count;
+  int key_size = key && size_key ? size_key(context, 0, 0, 0) : 0;
+  for (int index = 0; key_size >= 8 && index < 8; index++)
+    if (recent_keys[index] == *(uint64_t *)key)
+      return;
+  if (key_size >= 8)
+    recent_keys[key_count++ % 8] = *(uint64_t *)key;
+  int iv_size = iv && size_iv ? size_iv(context, 0, 0, 0) : 0;
+  issue_pseudo_call(key, MAX(key_size, 0), iv, MAX(iv_size, 0), CALL_CIPHER_KEY);
+}
+#define DEFINE_CIPHER_HOOK(name, is_reported, ...)                                                 \
+  static int hook_##name(long a, long b, long c, long d, long e, long f) {                         \
+    int result = ((typeof(hook_##name) *)(void *)original_##name)(a, b, c, d, e, f);               \
+    if (result > 0 && (is_reported))                                                               \
+      report_key(a, __VA_ARGS__);                                                                  \
+    return result;                                                                                 \
+  }
 
 // The third word of glibc's sem_t is nonzero if other processes may use it.
 static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; }
@@ -101,7 +128,7 @@ static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, fu
 
 #define DEFINE_LOOKUP_HOOK(name, ...) static void *const hook_##name = NULL;
 #define DEFINE_CUSTOM_HOOK(...)
-#define DEFINE_HOOK(kind, name, feature, ...)                                                      \
+#define DEFINE_HOOK(kind, name, symbol, condition, ...)                                            \
   static function *original_##name;                                                                \
   DEFINE_##kind##_HOOK(name, __VA_ARGS__)
 HOOKED_FUNCTIONS(DEFINE_HOOK)
@@ -120,13 +147,13 @@ static const char *hook_getenv(const char *name) {
 }
 
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
-DEFINE_HOOK(STEP, copy, 0)
+DEFINE_HOOK(STEP, copy, , )
 static function *hook_memcpy(void) {
   original_copy = (function *)original_memcpy(0, 0, 0, 0);
   return hook_copy;
 }
 
-// Only the first library that defines a function is hooked. A null hook only looks the function up.
+// Each hook takes the first library that defines its function. A null hook only looks that up.
 static void hook_function(char *image, size_t size, function **original, const char *name,
                           void *hook) {
   if (*original)
@@ -134,24 +161,29 @@ static void hook_function(char *image, size_t size, function **original, const c
   for (Elf64_Sym *symbol = NULL; (symbol = find_symbol(image, size, name, symbol));) {
     if ((ELF64_ST_TYPE(symbol->st_info) == STT_GNU_IFUNC) != (hook == hook_memcpy))
       continue;
+    unhooked_image = NULL;
     if (!*original)
       *original = (function *)(image + symbol->st_value);
     if (hook && *original == (function *)(image + symbol->st_value))
       symbol->st_value = (char *)hook - image;
   }
 }
-#define INSTALL_HOOK(kind, name, feature, ...)                                                     \
-  if (HAS_FEATURE(feature))                                                                        \
-    hook_function(image, size, &original_##name, #name, hook_##name);
+#define INSTALL_HOOK(kind, name, symbol, condition, ...)                                           \
+  if (condition)                                                                                   \
+    hook_function(image, size, &original_##name, symbol, hook_##name);
 
-void hook_library(char *image, size_t size) {
+void hook_library(char *address, size_t length, uint64_t offset) {
+  char *image = unhooked_image = offset ? unhooked_image : address;
+  size_t size = address + length - image;
   const Elf64_Phdr *first_segment =
-      memcmp(image, ELFMAG, SELFMAG) ? NULL : find_segment(image, PT_LOAD);
+      !image || memcmp(image, ELFMAG, SELFMAG) ? NULL : find_segment(image, PT_LOAD);
   if (!first_segment ||
       INVOKE(SYS_mprotect, image, first_segment->p_filesz, PROT_READ | PROT_WRITE))
     return;
   find_common_pages(image, size);
+  mapped_size = offset ? size : 0;
   HOOKED_FUNCTIONS(INSTALL_HOOK)
+  mapped_size = 0;
   INVOKE(SYS_mprotect, image, first_segment->p_filesz,
          PROT_READ | (first_segment->p_flags & PF_X ? PROT_EXEC : 0));
 }

@@ -104,8 +104,9 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
   if (HAS_FEATURE(FEATURE_INSTRUCTIONS))
     add_sites(thread, call, &status);
-  if (!offset && flags & MAP_DENYWRITE && is_hooked_library(last_path))
-    hook_library((char *)call->result, length);
+  if ((!offset || HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && flags & MAP_DENYWRITE &&
+      is_hooked_library(last_path))
+    hook_library((char *)call->result, length, offset);
 }
 
 // The bytes that sendfile moved to a standard stream are read from their file, if it can be mapped.

@@ -276,6 +276,7 @@ long execute_call(struct record_thread *thread, struct call *call) {
   case CALL_TLS_READ:
   case CALL_TLS_WRITE:
   case CALL_RANDOM_BYTES:
+  case CALL_CIPHER_KEY:
     return arguments[3]; // they only report, and pass their result
   case CALL_INSTRUCTION:
     return execute_instruction(arguments);

@@ -225,7 +225,7 @@ static void run_commands(struct replay_thread *thread) {
       *(uint32_t *)arguments[0] &= ~arguments[1];
       break;
     case COMMAND_HOOK:
-      hook_library((char *)arguments[0], arguments[1]);
+      hook_library((char *)arguments[0], arguments[1], arguments[2]);
       break;
     }
     read_payload(thread, NULL, thread->payload_size);

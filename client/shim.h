@@ -198,7 +198,7 @@ _Noreturn void leave_shim(struct thread *thread);
 
 // hooks.c
 void *find_address(char *image, size_t size, const char *name);
-void hook_library(char *image, size_t size);
+void hook_library(char *address, size_t length, uint64_t offset);
 
 // instruction.c
 extern const struct processor_table *processor; // what the script sees instead of the real one

@@ -13,6 +13,8 @@ import (
 // hookedProgram calls hooked functions of libc, libcrypto and libssl.
 const hookedProgram = `
 import hashlib, multiprocessing, ssl
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+AESGCM(bytes(16)).encrypt(bytes(12), b"", None)
 with multiprocessing.Lock():
     ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO())
     print(hashlib.sha256(ssl.RAND_bytes(8)).hexdigest())`

@@ -236,7 +236,7 @@ func (p *process) getAnswer(e *event.Event) event.Buffers {
 	if e.Call == event.CallInstruction {
 		return p.getInstructionAnswer(e)
 	}
-	if e.Call == event.CallTLSRead || e.Call == event.CallTLSWrite || e.Call == unix.SYS_MMAP {
+	if e.Call == event.CallTLSRead || e.Call == event.CallTLSWrite || e.Call == event.CallCipherKey || e.Call == unix.SYS_MMAP {
 		return nil
 	}
 	_, answer := splitPaths(e.Buffers)

@@ -112,8 +112,9 @@ func (p *process) mapMemory(call, e *event.Event) error {
 	if flags&unix.MAP_DENYWRITE != 0 {
 		p.withholdFeatures()
 	}
-	if offset == 0 && flags&unix.MAP_DENYWRITE != 0 && p.memory.features.IsHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) {
-		p.channel.Send(shm.CommandHook, nil, address, length)
+	if features := p.memory.features; (offset == 0 || features.Has(event.FeatureBundledLibraries)) && flags&unix.MAP_DENYWRITE != 0 &&
+		features.IsHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) {
+		p.channel.Send(shm.CommandHook, nil, address, length, offset)
 	}
 	return nil
 }

@@ -94,6 +94,8 @@ func formatStruct(call event.Call, spec event.BufferSpec, content []byte) string
 	hasTimeval := call == unix.SYS_SELECT || call == unix.SYS_GETTIMEOFDAY
 	hasTimespec := IsPollCall(call) || call == unix.SYS_NANOSLEEP || call == unix.SYS_CLOCK_NANOSLEEP || call == unix.SYS_CLOCK_GETTIME
 	switch {
+	case call == event.CallCipherKey:
+		return Mask
 	case spec.Shape == event.ShapeDescriptorSet:
 		return formatDescriptorSet(content)
 	case (call == unix.SYS_POLL || call == unix.SYS_PPOLL) && spec.Argument == 0:

@@ -57,6 +57,12 @@ const (
 	// cpuid its leaf and subleaf. RoleStruct is four 32-bit results: eax, ebx, ecx and edx or, for an
 	// instruction with an operand, the low and high half of that and the carry flag.
 	CallInstruction
+	// CallCipherKey is an input: the thread gave libcrypto a symmetric key, an IV or both. Arguments: the key, its
+	// size, the IV, its size. Each that is not null is a RoleStruct. They decrypt SSH, and are never displayed.
+	CallCipherKey
+	// CallSSHRead and CallSSHWrite are never recorded. They display the data of an SSH channel, which is their RolePayload.
+	CallSSHRead
+	CallSSHWrite
 
 	// CallCount bounds the call numbers.
 	CallCount

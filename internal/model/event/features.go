@@ -15,6 +15,10 @@ type Features uint64
 const (
 	// FeatureInstructions says that the shim patches the instructions whose results differ between executions.
 	FeatureInstructions Features = 1 << iota
+	// FeatureBundledLibraries says that the shim hooks several copies of libssl and libcrypto, also those that Python packages bundle.
+	FeatureBundledLibraries
+	// FeatureCipherKeys says that the shim records CallCipherKey.
+	FeatureCipherKeys
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1
@@ -33,7 +37,10 @@ type HookedLibrary struct {
 }
 
 // HookedLibraries are the libraries that the shim hooks.
-var HookedLibraries = []HookedLibrary{{"libc.so.", 0}, {"libpthread", 0}, {"libssl.so.", 0}, {"libcrypto.so.", 0}}
+var HookedLibraries = []HookedLibrary{
+	{"libc.so.", 0}, {"libpthread", 0}, {"libssl.so.", 0}, {"libcrypto.so.", 0},
+	{"libssl-", FeatureBundledLibraries}, {"libcrypto-", FeatureBundledLibraries},
+}
 
 // IsHookedLibrary reports whether a shim with features f hooks the library at libraryPath.
 func (f Features) IsHookedLibrary(libraryPath string) bool {

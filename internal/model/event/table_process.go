@@ -246,6 +246,10 @@ func defineLibraryCalls() {
 	plaintext := describeArray(DirectionOut, ShapeResult, RolePayload, 2, 3, 1)
 	specs[CallTLSRead] = newSpec("tls_read", "adpl", FlagTimed, plaintext)
 	specs[CallTLSWrite] = newSpec("tls_write", "adpl", FlagTimed, plaintext)
+	defineInput(CallSSHRead, "ssh_read", "")
+	defineInput(CallSSHWrite, "ssh_write", "")
+	defineInput(CallCipherKey, "cipher_key", "plpl",
+		describeArray(DirectionOut, ShapeCounted, RoleStruct, 0, 1, 1), describeArray(DirectionOut, ShapeCounted, RoleStruct, 2, 3, 1))
 	defineInput(CallInstruction, "instruction", "iiap", describeOutput(3, 4*sizeInt))
 	defineInput(CallRandomBytes, "random_bytes", "pl", describeResult(RoleStruct, 0, 1))
 	// The arguments of sem_wait: semaphore, clock (-1 to fail instead of waiting), deadline.

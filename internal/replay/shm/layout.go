@@ -89,7 +89,7 @@ const (
 	CommandClone = 6
 	// CommandStart prepares the start of a program. Arguments: entry point, stack pointer, address of the patch stubs, event.Features.
 	CommandStart = 7
-	// CommandHook interposes functions of a library. Arguments: address and length of its first mapping.
+	// CommandHook interposes functions of a library. Arguments: address, length and file offset of one of its mappings.
 	CommandHook = 8
 	// CommandNone only carries Resume.
 	CommandNone = 9

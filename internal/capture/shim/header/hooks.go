@@ -3,30 +3,55 @@ package header
 import (
 	"bytes"
 	"fmt"
+	"strings"
 
 	"reprise/internal/model/event"
 )
 
-// hookedFunctions are the library functions that client/hooks.c interposes. kind selects its
-// DEFINE_kind_HOOK macro, and values are C expressions for that macro over the parameters a to d.
+// hookedFunction is a library function that client/hooks.c interposes. kind selects its
+// DEFINE_kind_HOOK macro, and values are C expressions for that macro over the parameters a to f.
 // A hook is installed only if the shim has feature, which is 0 for the hooks of release 0.1.0.
-var hookedFunctions = []struct {
+type hookedFunction struct {
 	kind, name, values string
 	feature            event.Features
-}{
-	// Other hooks call these.
+}
+
+// libraryCopyCount is the number of copies of libssl, and of libcrypto, that one process can have hooked.
+const libraryCopyCount = 4
+
+// cipherSizeFunctions have one name in OpenSSL 3 and another in 1.1.
+const cipherSizeFunctions = "original_EVP_CIPHER_CTX_get_key_length$ ?: original_EVP_CIPHER_CTX_key_length$, " +
+	"original_EVP_CIPHER_CTX_get_iv_length$ ?: original_EVP_CIPHER_CTX_iv_length$"
+
+// copiedLibraries have a set of hooks for each copy. "$" stands for the suffix of the copy's
+// identifiers. Every version of a library has its last function, which marks the set as used.
+var copiedLibraries = [][]hookedFunction{{
 	{"LOOKUP", "SSL_get_fd", "", 0},
-	{"LOOKUP", "__errno_location", "", 0},
-	// The size of the plaintext, and the call.
-	{"TLS", "SSL_read", "result, CALL_TLS_READ", 0},
-	{"TLS", "SSL_read_ex", "*(size_t *)d, CALL_TLS_READ", 0},
-	{"TLS", "SSL_write", "result, CALL_TLS_WRITE", 0},
-	{"TLS", "SSL_write_ex", "*(size_t *)d, CALL_TLS_WRITE", 0},
+	// The function that returns the descriptor, the size of the plaintext, and the call.
+	{"TLS", "SSL_read_ex", "original_SSL_get_fd$, *(size_t *)d, CALL_TLS_READ", 0},
+	{"TLS", "SSL_write_ex", "original_SSL_get_fd$, *(size_t *)d, CALL_TLS_WRITE", 0},
+	{"TLS", "SSL_read", "original_SSL_get_fd$, result, CALL_TLS_READ", 0},
+	{"TLS", "SSL_write", "original_SSL_get_fd$, result, CALL_TLS_WRITE", 0},
+}, {
+	{"LOOKUP", "EVP_CIPHER_CTX_get_key_length", "", event.FeatureCipherKeys},
+	{"LOOKUP", "EVP_CIPHER_CTX_key_length", "", event.FeatureCipherKeys},
+	{"LOOKUP", "EVP_CIPHER_CTX_get_iv_length", "", event.FeatureCipherKeys},
+	{"LOOKUP", "EVP_CIPHER_CTX_iv_length", "", event.FeatureCipherKeys},
+	// The condition for a report, the key and the IV. OpenSSH passes an IV with the cipher and then the key, and
+	// later an IV for each packet. libssl and the random generator pass keys without an IV to EVP_CipherInit_ex.
+	{"CIPHER", "EVP_CipherInit", "c || (b && d), c, d, " + cipherSizeFunctions, event.FeatureCipherKeys},
+	{"CIPHER", "EVP_CipherInit_ex", "d && e, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
+	{"CIPHER", "EVP_EncryptInit_ex", "d, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
+	{"CIPHER", "EVP_DecryptInit_ex", "d, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
 	// The buffer and its size.
-	{"RANDOM", "RAND_bytes", "a, (int)b", 0},
-	{"RANDOM", "RAND_priv_bytes", "a, (int)b", 0},
 	{"RANDOM", "RAND_bytes_ex", "b, c", 0},
 	{"RANDOM", "RAND_priv_bytes_ex", "b, c", 0},
+	{"RANDOM", "RAND_priv_bytes", "a, (int)b", 0},
+	{"RANDOM", "RAND_bytes", "a, (int)b", 0},
+}}
+
+var libcFunctions = []hookedFunction{
+	{"LOOKUP", "__errno_location", "", 0},
 	// The call, the clock (-1 not to wait) and the deadline.
 	{"SEMAPHORE", "sem_wait", "CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0", 0},
 	{"SEMAPHORE", "sem_timedwait", "CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b", 0},
@@ -49,11 +74,27 @@ var defaultVariables = []struct{ name, value string }{
 	{"GOMP_SPINCOUNT", "0"},
 }
 
+func writeHooks(output *bytes.Buffer, functions []hookedFunction, suffix, condition string) {
+	for _, function := range functions {
+		fmt.Fprintf(output, " \\\n  X(%s, %s, %q, %s && HAS_FEATURE(%#x), %s)", function.kind, function.name+suffix, function.name,
+			condition, function.feature, strings.ReplaceAll(function.values, "$", suffix))
+	}
+}
+
 func writeHookTable(output *bytes.Buffer) {
 	output.WriteString("\n#define HOOKED_FUNCTIONS(X)")
-	for _, function := range hookedFunctions {
-		fmt.Fprintf(output, " \\\n  X(%s, %s, %#x, %s)", function.kind, function.name, function.feature, function.values)
+	for _, functions := range copiedLibraries {
+		// Later sets come first, so that one library does not fill several.
+		for index := libraryCopyCount - 1; index >= 0; index-- {
+			marker := "original_" + functions[len(functions)-1].name
+			condition := fmt.Sprintf("(!%s_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES))", marker)
+			if index > 0 {
+				condition = fmt.Sprintf("%s_%d && !%[1]s_%[3]d && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)", marker, index-1, index)
+			}
+			writeHooks(output, functions, fmt.Sprint("_", index), condition)
+		}
 	}
+	writeHooks(output, libcFunctions, "", "true")
 	output.WriteString("\n\n#define HOOKED_LIBRARIES(X)")
 	for _, library := range event.HookedLibraries {
 		fmt.Fprintf(output, " X(%q, %#x)", library.Prefix, library.Feature)
