@@ -18,7 +18,7 @@ import (
 
 const (
 	// tableVersion changes with the layout of a table and with the rules of Scan.
-	tableVersion = 3
+	tableVersion = 4
 	// TablePattern matches the names of table files.
 	TablePattern = "sites-*"
 

@@ -14,8 +14,10 @@ import (
 
 // A thread that keeps others waiting is preempted at its next step, where replay can find it again
 // (client/hooks.c). Go programs call no C library, so the entries of these functions count as steps:
-// nearly all computations pass the first, and the loops in which the runtime waits for another thread the others.
-var stepFunctions = []string{"runtime.mallocgc", "runtime.lock2", "runtime.findRunnable", "runtime.findrunnable", "runtime.sweepone"}
+// nearly all computations allocate or copy, the runtime waits for other threads in loops that take
+// a lock, and the garbage collector scans and sweeps. If room is short, the first ones take precedence.
+var stepFunctions = []string{"runtime.mallocgc", "runtime.lock2", "runtime.memmove", "runtime.findRunnable", "runtime.findrunnable",
+	"runtime.sweepone", "runtime.scanobject", "runtime.scanObject", "runtime.scanSpan"}
 
 const (
 	pageSize = 4096
@@ -34,12 +36,17 @@ func findSteps(file *elf.File, content io.ReaderAt) (sites []event.Site) {
 		return nil
 	}
 	text := file.Progs[index]
-	stubOffset, hasRoom := findStubRoom(file, text, content, uint64(len(entries))*stubSize)
-	for _, address := range entries {
-		entryOffset := address - text.Vaddr + text.Off
-		if !hasRoom || address-text.Vaddr >= text.Filesz {
-			return nil
+	// Go's own linker leaves most of the first page unused, and any linker the rest of the last.
+	stubOffset := uint64(pageSize / 2)
+	if !isUnused(file, text, content, stubOffset) {
+		stubOffset = text.Off + text.Filesz
+	}
+	for _, name := range stepFunctions {
+		address := entries[name]
+		if address-text.Vaddr >= text.Filesz || address == 0 || !isUnused(file, text, content, stubOffset) {
+			continue
 		}
+		entryOffset := address - text.Vaddr + text.Off
 		stub, jump := buildStub(readBytes(content, entryOffset, 12), entryOffset, stubOffset)
 		sites = appendPatch(appendPatch(sites, stubOffset, stub), entryOffset, jump)
 		stubOffset += stubSize
@@ -55,7 +62,7 @@ func readBytes(content io.ReaderAt, offset uint64, size int) []byte {
 }
 
 // findStepFunctions returns addresses from Go's function table, which stripping keeps. debug/gosym would load all of its tens of megabytes.
-func findStepFunctions(file *elf.File, content io.ReaderAt) (addresses []uint64) {
+func findStepFunctions(file *elf.File, content io.ReaderAt) map[string]uint64 {
 	index := slices.IndexFunc(file.Sections, func(section *elf.Section) bool { return strings.HasSuffix(section.Name, ".gopclntab") })
 	if index < 0 {
 		return nil
@@ -72,6 +79,7 @@ func findStepFunctions(file *elf.File, content io.ReaderAt) (addresses []uint64)
 	if module := file.Section(".go.module"); module != nil { // since Go 1.26
 		header.TextStart = order.Uint64(readBytes(content, module.Offset+moduleTextOffset, 8))
 	}
+	addresses := map[string]uint64{}
 	// Each entry has the offsets of a function and of its record, whose second word is the offset of its name.
 	entries, names := readBytes(content, start+header.Entries, 8*maxRuntimeFunctionCount), readBytes(content, start+header.Names, blockSize)
 	firstRecord := order.Uint32(entries[4:])
@@ -79,32 +87,25 @@ func findStepFunctions(file *elf.File, content io.ReaderAt) (addresses []uint64)
 	for entry := range slices.Chunk(entries[:8*min(header.FunctionCount, maxRuntimeFunctionCount)], 8) {
 		record := records[min(order.Uint32(entry[4:])-firstRecord, blockSize-8):]
 		name, _, _ := bytes.Cut(names[min(order.Uint32(record[4:]), blockSize-maxNameSize):][:maxNameSize], []byte{0})
-		if slices.Contains(stepFunctions, string(name)) && len(addresses) < len(stepFunctions) {
-			addresses = append(addresses, header.TextStart+uint64(order.Uint32(entry)))
+		if slices.Contains(stepFunctions, string(name)) && addresses[string(name)] == 0 { // a wrapper of the same name comes later
+			addresses[string(name)] = header.TextStart + uint64(order.Uint32(entry))
 		}
 	}
 	return addresses
 }
 
-// findStubRoom returns the offset of unused bytes in the pages of text: after the ELF headers, or after its end.
-// The padding between functions will not do, since Go's signal handler aborts at an address that its tables omit.
-func findStubRoom(file *elf.File, text *elf.Prog, content io.ReaderAt, size uint64) (offset uint64, hasRoom bool) {
-	const headersEnd = pageSize / 2
-	end := text.Off + text.Filesz
-	for _, offset := range []uint64{headersEnd, end} {
-		isMapped := offset >= text.Off && offset+size <= (end+pageSize-1)/pageSize*pageSize && offset+size <= event.MaxSiteOffset
-		isUsed := slices.ContainsFunc(file.Sections, func(section *elf.Section) bool {
-			return section.Type != elf.SHT_NOBITS && section.Offset < offset+size && offset < section.Offset+section.FileSize
-		})
-		if isMapped && !isUsed && bytes.Equal(readBytes(content, offset, int(size)), make([]byte, size)) {
-			return offset, true
-		}
-	}
-	return 0, false
+// isUnused reports whether a stub at offset is in the pages of text, and in no section. The padding
+// between functions will not do, since Go's signal handler aborts at an address that its tables omit.
+func isUnused(file *elf.File, text *elf.Prog, content io.ReaderAt, offset uint64) bool {
+	end := offset + stubSize
+	isMapped := offset >= text.Off && end <= min((text.Off+text.Filesz+pageSize-1)/pageSize*pageSize, event.MaxSiteOffset)
+	return isMapped && bytes.Equal(readBytes(content, offset, stubSize), make([]byte, stubSize)) && !slices.ContainsFunc(file.Sections, func(section *elf.Section) bool {
+		return section.Type != elf.SHT_NOBITS && section.Offset < end && offset < section.Offset+section.FileSize
+	})
 }
 
 // buildStub returns a stub for the function that starts with prologue, and the jump that replaces the start of that.
-// Both are nil unless the prologue is one of Go's checks of the stack, before which no flag is live.
+// Both are nil unless the prologue is one that Go writes. No flag is live at the entry of a function.
 func buildStub(prologue []byte, entryOffset, stubOffset uint64) (stub, jump []byte) {
 	const compareStack, compareFrame, jumpOpcode = "\x49\x3b\x66\x10", "\x4d\x3b\x66\x10", 0xe9
 	appendTarget := func(code []byte, codeOffset, target uint64) []byte {
@@ -124,6 +125,8 @@ func buildStub(prologue []byte, entryOffset, stubOffset uint64) (stub, jump []by
 	case text[:6] == compareStack+"\x0f\x86": // cmp 16(%r14), %rsp; jbe
 		movedSize = 10
 		stub = appendTarget(append(stub, prologue[:6]...), stubOffset, entryOffset+movedSize+uint64(int32(order.Uint32(prologue[6:]))))
+	case text[:6] == "\x48\x89\xc7\x48\x89\xde": // mov %rax, %rdi; mov %rbx, %rsi
+		movedSize, stub = 6, append(stub, prologue[:6]...)
 	case text[:5] == compareStack+"\x76":
 		movedSize = 6
 		stub = appendTarget(append(stub, compareStack+"\x0f\x86"...), stubOffset, entryOffset+movedSize+uint64(int8(prologue[5])))
