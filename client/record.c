@@ -70,7 +70,7 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
       base->frame.accumulator = PSEUDO_CALL(CALL_RESUME);
       base->frame.state |= FRAME_PENDING;
     }
-    base->step_count = 0;
+    base->step_count = thread->has_overrun = 0;
     while (thread->pending_signal)
       deliver_signal(thread, true);
   } while (base->frame.state & FRAME_PENDING);

@@ -53,6 +53,7 @@ struct record_thread {
   volatile int pending_signal; // deferred until the next call boundary
   volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
   volatile bool has_caught_signal, is_sigsys_postponed;
+  bool has_overrun;  // it has had a PREEMPT_SIGNAL since its last call
   bool is_strict;    // in seccomp's strict mode
   int preempt_timer; // its ID plus 1 while a signal is deferred, and otherwise 0
 

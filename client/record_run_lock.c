@@ -26,15 +26,14 @@ static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
     uint32_t acquire_count = LOAD(process->acquire_count);
     struct record_thread *running = LOAD(process->running_thread);
     int64_t cpu_time = read_thread_clock(running->id);
-    if (acquire_count == observed_acquire_count && cpu_time - observed_cpu_time >= ring->time_slice)
+    if (acquire_count != observed_acquire_count) {
+      observed_acquire_count = acquire_count;
+      observed_cpu_time = cpu_time;
+    }
+    if (cpu_time - observed_cpu_time >= ring->time_slice)
       REQUEST_STEP_PREEMPTION(running);
-    if (acquire_count == observed_acquire_count &&
-        cpu_time - observed_cpu_time < ring->preempt_after)
-      continue;
-    if (acquire_count == observed_acquire_count)
+    if (cpu_time - observed_cpu_time >= ring->preempt_after)
       request_preemption(running->id);
-    observed_acquire_count = acquire_count;
-    observed_cpu_time = cpu_time;
   }
   ADD(process->waiter_count, -1);
 }

@@ -97,7 +97,9 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
     uint64_t flags = thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE ? SA_ONSTACK : 0;
     if (thread->pending_signal)
       flags = actions[thread->pending_signal].flags;
-    if (info->si_code == SI_TIMER && thread->base.step_count >= 0)
+    // A slow page fault counts as CPU time too, so the thread gets until the next request to reach
+    // a step.
+    if (!EXCHANGE(thread->has_overrun, true))
       REQUEST_STEP_PREEMPTION(thread);
     else if (thread->base.is_in_script && !is_shim_address(context->registers[REG_RIP]))
       interrupt_script(context, find_alternate_top(thread, flags, stack_pointer), CALL_PREEMPT, 0);
