@@ -3,6 +3,7 @@ package live
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"net/url"
 	"path"
 	"slices"
@@ -18,6 +19,7 @@ import (
 //
 //   - A listing that lacks a key follows a write that takes the key out of it, and precedes one that may put it in.
 //   - Objects that an HTTP server numbered are created in the order of their numbers.
+//   - If a server answers 201 to a PUT that creates, any other PUT precedes a DELETE of its key.
 
 // maxNeighborCount bounds the writes that are examined on each side of a listing.
 const maxNeighborCount = 64
@@ -34,7 +36,7 @@ type listing struct {
 func (e *effect) addListings(request *protocol.Request) {
 	for index := range request.Operations {
 		switch operation := &request.Operations[index]; {
-		case operation.Kind.IsMutation() && !operation.IsWide():
+		case !operation.IsWide() && (operation.Kind.IsMutation() || len(e.writes) > 0 && bytes.Equal(operation.Key, e.writes[len(e.writes)-1].Key)):
 			e.writes = append(e.writes, operation.Clone())
 		case operation.Kind == protocol.KindRead && operation.IsWide() && e.listing == nil && operation.Rejection == protocol.RejectionNone:
 			e.listing = &listing{footprint: operation.Clone(), foundKeys: map[string]bool{}}
@@ -52,10 +54,16 @@ func (e *effect) addListings(request *protocol.Request) {
 
 func (e *effect) getReplyTime() time.Time { return e.SendTime.Add(e.recordedDuration) }
 
+// isCreation reports whether the effect is an HTTP request that was answered with 201.
+func (e *effect) isCreation() bool {
+	const statusOffset = len("HTTP/1.1 ")
+	return len(e.writes) > 0 && bytes.HasPrefix(e.Reply, []byte("HTTP/1.")) && bytes.HasPrefix(e.Reply[min(statusOffset, len(e.Reply)):], []byte("201"))
+}
+
 // findOrder returns -1 if the listing should precede the writes of one request, 1 if it should follow them, and 0 if they make no difference.
-func (l *listing) findOrder(writes []protocol.Operation) (order int) {
-	for index := range writes {
-		write := &writes[index]
+func (l *listing) findOrder(writer *effect) (order int) {
+	for index := range writer.writes {
+		write := &writer.writes[index]
 		if ids := l.filters["id"]; ids != nil && !slices.Contains(ids, path.Base(string(write.Key))) || l.foundKeys[string(write.Key)] || !protocol.MayOverlap(&l.footprint, write) {
 			continue
 		}
@@ -64,7 +72,11 @@ func (l *listing) findOrder(writes []protocol.Operation) (order int) {
 		case write.Kind == protocol.KindDelete && len(write.Field) == 0:
 			return 1
 		case isFiltered && write.Value.State == protocol.StateKnown && !slices.Contains(accepted, string(bytes.Trim(write.Value.Bytes, `"`))):
-			return 1
+			if write.Kind == protocol.KindRead || writer.isCreation() { // the key was not in the listing before either
+				return 0
+			}
+			order = 1
+		case order > 0 || write.Kind == protocol.KindRead:
 		case isFiltered || len(write.Field) == 0 || getFoundState(write) == protocol.StateAbsent:
 			order = -1
 		}
@@ -88,7 +100,7 @@ func orderListings(effects []*effect) (dependencies []*dependency) {
 		}
 		middle, _ := slices.BinarySearchFunc(writers, reader.SendTime, func(writer *effect, time time.Time) int { return writer.SendTime.Compare(time) })
 		for _, writer := range writers[max(middle-maxNeighborCount, 0):min(middle+maxNeighborCount, len(writers))] {
-			switch order := reader.listing.findOrder(writer.writes); {
+			switch order := reader.listing.findOrder(writer); {
 			case order == 0 || writer == reader:
 			case writer.getReplyTime().Before(reader.SendTime):
 				dependencies = append(dependencies, &dependency{from: writer, to: reader, strength: strengthDeduction})
@@ -113,11 +125,11 @@ func orderCreations(effects []*effect) (dependencies []*dependency) {
 	}
 	var creations []creation
 	for _, current := range effects {
-		if len(current.writes) == 0 || !bytes.HasPrefix(current.Sent, []byte("POST ")) {
+		if !current.isCreation() || !bytes.HasPrefix(current.Sent, []byte("POST ")) {
 			continue
 		}
 		collection, name := path.Split(current.writes[0].FormatTarget())
-		if number, err := strconv.ParseUint(name, 10, 64); err == nil && !bytes.Contains(current.Sent[:bytes.IndexByte(current.Sent, '\n')], current.writes[0].Key) {
+		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
 			creations = append(creations, creation{current, collection, number})
 		}
 	}
@@ -130,4 +142,41 @@ func orderCreations(effects []*effect) (dependencies []*dependency) {
 		}
 	}
 	return dependencies
+}
+
+// orderReplacements takes the effects of one route. It leaves a key that was created anew meanwhile to the edges.
+func orderReplacements(effects []*effect) (dependencies []*dependency) {
+	isPut := func(current *effect) bool { return bytes.HasPrefix(current.Sent, []byte("PUT ")) }
+	if !slices.ContainsFunc(effects, func(current *effect) bool { return isPut(current) && current.isCreation() }) {
+		return nil
+	}
+	writers := map[string][]*effect{}
+	for _, current := range effects {
+		if len(current.writes) > 0 && current.hasReply {
+			writers[string(current.writes[0].Key)] = append(writers[string(current.writes[0].Key)], current)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(writers)) {
+		ofKey := writers[key]
+		slices.SortStableFunc(ofKey, func(first, second *effect) int { return first.SendTime.Compare(second.SendTime) })
+		for index, deletion := range ofKey {
+			if deletion.writes[0].Kind != protocol.KindDelete {
+				continue
+			}
+			neighbors := ofKey[max(index-maxNeighborCount, 0):min(index+maxNeighborCount, len(ofKey))]
+			for _, put := range neighbors {
+				isBetween := func(other *effect) bool {
+					return other.isCreation() && !other.getReplyTime().Before(deletion.SendTime) && !put.getReplyTime().Before(other.SendTime)
+				}
+				if isPut(put) && !put.isCreation() && put.overlapsEffect(deletion) && !slices.ContainsFunc(neighbors, isBetween) {
+					dependencies = append(dependencies, &dependency{from: put, to: deletion, strength: strengthDeduction})
+				}
+			}
+		}
+	}
+	return dependencies
+}
+
+func (e *effect) overlapsEffect(other *effect) bool {
+	return !e.getReplyTime().Before(other.SendTime) && !other.getReplyTime().Before(e.SendTime)
 }

@@ -36,7 +36,7 @@ type effect struct {
 	connection *scratchConnection
 	summary    string
 	keyUses    []keyUse             // until addExpirations
-	writes     []protocol.Operation // on single keys
+	writes     []protocol.Operation // on single keys, with what the request read of them
 	listing    *listing
 	statement  statementInfo
 	// isSequenced marks an effect that a sequencer forwards, whatever its prerequisites.
@@ -73,9 +73,9 @@ type connectionLoader struct {
 	recorded *traffic.Connection
 	effects  []*effect
 	// unsolicited is what an opaque peer sent by itself, such as a greeting. It is expected before the next reply.
-	unsolicited     []byte
-	getTime         func(monotonic int64) time.Time
-	hasSubscription bool
+	unsolicited                    []byte
+	getTime                        func(monotonic int64) time.Time
+	hasSubscription, hasStaleReads bool
 }
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
@@ -102,7 +102,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		!slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
 			return operation.Kind != protocol.KindRead || operation.Rejection != protocol.RejectionNone
 		})
-	added.mayBeStale = added.isReadOnly && slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool { return operation.MayBeStale })
+	added.mayBeStale = added.isReadOnly && (l.hasStaleReads || slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool { return operation.MayBeStale }))
 	// A server may refuse a request before all of it has been sent.
 	if duration := request.Reply.Last.Time - request.Send.Last.Time; added.hasReply && duration >= 0 {
 		added.replyAccess, added.recordedDuration = request.GetReplyAccess(), time.Duration(duration)
@@ -198,7 +198,8 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 					owner.notifications[request.ID] = true
 				}
 				if loaders[request.Connection] == nil {
-					loaders[request.Connection] = &connectionLoader{recorded: request.Connection, getTime: getTime}
+					loaders[request.Connection] = &connectionLoader{recorded: request.Connection, getTime: getTime,
+						hasStaleReads: routes[request.Connection.Channel.ID].component.HasStaleReads}
 					byClient[index] = append(byClient[index], loaders[request.Connection])
 				}
 				loaders[request.Connection].addRequest(request)

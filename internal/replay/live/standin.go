@@ -123,7 +123,7 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	var further []*dependency
 	var effects []*effect
 	for _, id := range slices.Sorted(maps.Keys(routes)) {
-		further, effects = append(further, orderCreations(routes[id].effects)...), append(effects, routes[id].effects...)
+		further, effects = slices.Concat(further, orderCreations(routes[id].effects), orderReplacements(routes[id].effects)), append(effects, routes[id].effects...)
 	}
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
 		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)

@@ -114,6 +114,9 @@ func bindResult(path *lua.Path, result lua.Value, reply value, replies []value) 
 		if replies != nil {
 			replies[result.CallIndex] = reply
 		}
+		if slices.ContainsFunc(path.Calls[result.CallIndex].Excluded, func(excluded lua.Value) bool { return bindResult(path, excluded, reply, nil) }) {
+			return false
+		}
 		if known := path.Calls[result.CallIndex].Result; known.Kind != lua.KindTrue {
 			return bindResult(path, known, reply, nil)
 		}
@@ -151,12 +154,15 @@ func (s *session) addPathOperations(paths []lua.Path, reply value) {
 			}
 		}
 	}
-	replies := make([]value, len(first.Calls))
-	if len(paths) == 1 && !reply.isError() && reply.marker != markerMissing {
-		for index := range replies {
-			replies[index] = convertResult(&first.Calls[index])
+	replies := make([]value, commonCount) // those on which all paths agree
+	for pathIndex := 0; pathIndex < len(paths) && !reply.isError() && reply.marker != markerMissing; pathIndex++ {
+		for index, found := range listReplies(&paths[pathIndex], reply)[:commonCount] {
+			if pathIndex == 0 {
+				replies[index] = found
+			} else if !isSameValue(replies[index], found) {
+				replies[index] = value{}
+			}
 		}
-		bindResult(first, first.Result, reply, replies)
 	}
 	for index := range commonCount {
 		s.addCallOperations(&first.Calls[index], replies[index], !reply.isError())
@@ -176,6 +182,16 @@ func (s *session) addPathOperations(paths []lua.Path, reply value) {
 			}
 		}
 	}
+}
+
+// listReplies returns what a path and the script's reply show of the reply to each command.
+func listReplies(path *lua.Path, reply value) []value {
+	replies := make([]value, len(path.Calls))
+	for index := range replies {
+		replies[index] = convertResult(&path.Calls[index])
+	}
+	bindResult(path, path.Result, reply, replies)
+	return replies
 }
 
 // convertResult returns the reply to a command as far as the conditions of its path show it.

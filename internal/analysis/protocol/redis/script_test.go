@@ -41,6 +41,8 @@ func TestScriptsBecomeTheirCommands(t *testing.T) {
 		{"SET a you", "local t = redis.call('get', KEYS[1]) if not t or t ~= ARGV[1] then return 0 end redis.call('del', KEYS[1]) return 1", "1 a me", "read a"},
 		{"", "if redis.call('set', KEYS[1], ARGV[1], 'nx', 'px', 9000) then return 1 end return 0", "1 a me", `lock a "me" previous=absent expires`},
 		{"", "local r = {} for i = 1, #KEYS do r[i] = redis.call('incr', KEYS[i]) end return r", "2 a b", `counter a "1" previous="0" delta=1; counter b "1" previous="0" delta=1`},
+		{"", "local n = redis.call('incr', 'a') if n == 1 then redis.call('del', 'b') end return n", "0", `counter a "1" previous="0" delta=1; delete b absent`},
+		{"", "local n = redis.call('incr', 'a') if n > 5 then redis.call('del', 'b') end return n", "0", `counter a "1" previous="0" delta=1; delete b absent uncertain`},
 		{"", "redis.call('mset', unpack(ARGV))", "0 a 1 b 2", `write a "1"; write b "2"`},
 		{"", "redis.call('set', 'job:' .. redis.call('incr', 'n'), 'x')", "0", "counter n delta=1; write job:* uncertain"},
 		{"SET a 4", "redis.call('set', 'b', tonumber(redis.call('get', 'a')) + 1)", "0", "read a; write b"},

@@ -6,6 +6,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -77,6 +78,8 @@ func (i *interpreter) interpretMutation() {
 			written = parseDocument(nil)
 		} else if header.Get("If-None-Match") == "*" {
 			write = protocol.Operation{Kind: protocol.KindLock, Previous: protocol.NewExistence(false)}
+		} else if i.getStatus() == http.StatusCreated { // 200 says less, since many servers never answer 201
+			write.Previous = protocol.NewExistence(false)
 		}
 		i.addReplacement(key, write, &written)
 		i.addEntityTagWrite(key, false)
@@ -146,8 +149,19 @@ func (i *interpreter) interpretPost() {
 		i.addReplacement(key, protocol.Operation{Kind: protocol.KindWrite}, &written)
 		i.addEntityTagWrite(key, false)
 	}
+	if len(keys) > 0 {
+		i.addNumbering(keys[0], &sent)
+	}
 	if !slices.ContainsFunc(keys, func(key string) bool { return strings.HasPrefix(key+"/", i.path+"/") }) {
 		i.addWideOperation(protocol.ExtentSubtree, i.path, possibleWrite)
+	}
+}
+
+// addNumbering notes that the server may have drawn the number of a new object from a counter of its collection.
+func (i *interpreter) addNumbering(key string, sent *document) {
+	if number, err := strconv.ParseUint(path.Base(key), 10, 63); err == nil && number > 0 && !isIdentifiedBy(sent.members, key) {
+		i.addOperation(getParent(key), protocol.Operation{Kind: protocol.KindCounter, Field: []byte(lastNumberField), Delta: 1, IsUncertain: true,
+			Value: protocol.NewValue(strconv.AppendUint(nil, number, 10)), Previous: protocol.NewValue(strconv.AppendUint(nil, number-1, 10))})
 	}
 }
 

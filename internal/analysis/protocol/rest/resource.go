@@ -15,6 +15,8 @@ import (
 const (
 	// entityTagField holds the ETag of a resource, so that versions match even if the server rewrites bodies.
 	entityTagField = "(etag)"
+	// lastNumberField holds the number of the latest object of a collection.
+	lastNumberField = "(last id)"
 	// maxOperationCount bounds the operations for the elements of a listing. The read of its subtree covers the rest.
 	maxOperationCount = 16384
 )

@@ -67,6 +67,8 @@ func TestExchangesHaveOperations(t *testing.T) {
 		`POST /ports/search|{"vlan":7} -> 200|[{"id":1,"vlan":7}]`:                         `read /ports/1[vlan] "7"`,
 		`PATCH /ports/1?force=1|{"vlan":7} -> 200|{"id":1,"vlan":7}`:                       `write /ports/1[vlan] "7"`,
 		`PATCH /ports/1?force=1|{"vlan":7} -> 204`:                                         `write /ports/1[vlan] "7" uncertain`,
+		`POST /ports|{"vlan":8} -> 201|Location: /ports/4`:                                 `counter /ports[(last id)] "4" previous="3" delta=1 uncertain`,
+		`PUT /a|x -> 201`:                 `write /a "x" previous=absent`,
 		`PUT /a|x -> 404`:                 `read /a absent`,
 		`DELETE /ports|[{"id":1}] -> 204`: `delete /ports absent uncertain`,
 	} {

@@ -225,11 +225,15 @@ func (e *execution) isEqual(left, right Value) bool {
 	case left.Kind != KindResult || right.Kind != KindString && right.Kind != KindNumber:
 		return e.takeDecision()
 	}
-	result := &e.path.Calls[left.CallIndex].Result
-	if (result.Kind == KindUnknown || result.Kind == KindTrue) && e.takeDecision() {
-		*result = right
+	call := &e.path.Calls[left.CallIndex]
+	switch isOpen := call.Result.Kind == KindUnknown || call.Result.Kind == KindTrue; {
+	case !isOpen || slices.Contains(call.Excluded, right):
+	case e.takeDecision():
+		call.Result = right
+	default:
+		call.Excluded = append(call.Excluded, right)
 	}
-	return *result == right
+	return call.Result == right
 }
 
 func (e *execution) evaluateCall(call *ast.FuncCallExpr) []Value {

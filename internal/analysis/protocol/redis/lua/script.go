@@ -58,6 +58,8 @@ type Call struct {
 	Arguments []Value
 	// Result is what the conditions of the path say about the result: its value, or KindTrue for any but false.
 	Result Value
+	// Excluded has the values that those conditions rule out.
+	Excluded []Value
 	// MayFail is true for redis.pcall, after which the script continues in any case.
 	MayFail bool
 }
