@@ -108,7 +108,7 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 	}
 	summary := report.NewSummary(opened, options, result, &f.formatter)
 	summary.AddRejectedEdges(opened.ListProcesses(), f.rejectedEdges)
-	summary.LiveRequestCount, summary.LiveStaleCount = f.live.forwardedCount, f.live.staleCount
+	summary.LiveRequestCount, summary.LiveStaleCount, summary.LiveInjectedCount = f.live.forwardedCount, f.live.staleCount, f.live.injectedCount
 	if f.isJSON {
 		err = display.WriteJSONLines(command.OutOrStdout(), summary)
 	} else {

@@ -16,7 +16,7 @@ import (
 type liveReplay struct {
 	routes                     []string
 	standIn                    *live.StandIn // nil without routes
-	forwardedCount, staleCount int
+	forwardedCount, staleCount, injectedCount int
 }
 
 func (l *liveReplay) prepareStandIn(ctx context.Context, options *replay.Options, index *causal.Index, useInferred bool) error {
@@ -57,7 +57,7 @@ func (l *liveReplay) runSession(ctx context.Context, options replay.Options, for
 	l.standIn.Start(ctx, session.Wake)
 	result, runErr := session.Run(ctx)
 	l.forwardedCount, err = l.standIn.Finish(result)
-	l.staleCount = l.standIn.GetStaleCount()
+	l.staleCount, l.injectedCount = l.standIn.GetStaleCount(), l.standIn.GetInjectedCount()
 	if result != nil && result.Divergence != nil {
 		for _, text := range []*string{&result.Divergence.ExpectedText, &result.Divergence.Reason} {
 			*text = string(formatter.MaskBytes([]byte(*text)))

@@ -7,11 +7,13 @@ const SequenceNamespace = "sequence"
 type Trials struct {
 	// Alone is for a request outside a transaction, and Nested for one inside.
 	Alone, Nested TrialSteps
-	// FailAtLock makes the statements of a trial fail if they would wait for a lock, and WaitAtLock makes them wait for
-	// some 100 ms. WaitAtLock is empty if a statement that has waited does the same as one that comes afterwards.
+	// FailAtLock makes the statements of a trial fail if they would wait for a lock, and WaitAtLock makes them wait for a second.
+	// WaitAtLock is empty for a server such as InnoDB, in which a locking statement uses no snapshot and keeps its locks when it is undone.
 	FailAtLock, WaitAtLock string
 	// Rollback ends a transaction.
 	Rollback string
+	// DisableSerializationChecks, before the first query of a serializable transaction, leaves it a snapshot. It may be empty.
+	DisableSerializationChecks string
 
 	EncodeStatement func(text string) []byte
 	// IsLockFailure reports whether a reply is the error that FailAtLock causes.
@@ -21,6 +23,6 @@ type Trials struct {
 // TrialSteps are the statements around a request.
 type TrialSteps struct {
 	Start, Undo []string
-	// Keep follows a reply that matches, KeepFailure one that is an error, and KeepDeadlock one that stands for a deadlock.
-	Keep, KeepFailure, KeepDeadlock []string
+	// Keep follows a reply that matches, and KeepFailure one that is an error. Abort does what a deadlock does.
+	Keep, KeepFailure, Abort []string
 }

@@ -60,6 +60,7 @@ type effect struct {
 	// These are guarded by StandIn.mutex.
 	prerequisiteCount int
 	successors        []*effect
+	dependencies      []*dependency // of inferred edges
 	isComplete        bool
 }
 

@@ -83,6 +83,7 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 	for _, kept := range inferred {
 		if !kept.isDropped {
 			kept.from.addSuccessor(kept.to)
+			kept.to.dependencies = append(kept.to.dependencies, kept)
 		}
 	}
 	return nil

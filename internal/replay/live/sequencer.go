@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"reprise/internal/analysis/protocol"
@@ -21,26 +20,37 @@ import (
 //   - Of the others, the next is the earliest whose inferred predecessors are complete. If its reply
 //     differs it is undone, and another is tried.
 //
-// Only requests that overlapped in the recording can so change places. A commit is never undone.
+// So only requests that overlapped in the recording can change their order. A commit is never undone.
 
 const (
-	// lockWaitDelay is the time that a statement gets to reach its lock.
-	lockWaitDelay = 20 * time.Millisecond
+	// lockWaitDelay is the time that a statement gets to reach a lock, and wakeDelay the time to finish once the lock may be free.
+	lockWaitDelay, wakeDelay = 20 * time.Millisecond, 2 * time.Millisecond
 	// maxRestartSize bounds the requests that are repeated or tried in advance for the sake of one snapshot.
 	maxRestartSize = 64
 )
+
+// errInjected is the result of a request whose recorded abort was imposed on the scratch service.
+var errInjected = errors.New("the recorded abort was injected")
 
 // step is the state of one request in a sequencer.
 type step struct {
 	*effect
 	previous     *step // of its connection
 	predecessors []*step
-	// transactionStart and snapshotReads are the earlier requests of its transaction and the later queries, if it takes the snapshot.
-	transactionStart, snapshotReads []*effect
-	isEager, isAdmitted, isDone     bool
-	// triedVersion is the sequencer's version at the last trial, and wouldWait says whether that met a lock.
+	// If the request takes a snapshot, transactionStart holds the earlier requests of its transaction, laterQueries those that
+	// can be tried in advance, and uncheckedReads what the others read in the snapshot.
+	transactionStart, laterQueries []*effect
+	uncheckedReads                 []protocol.Operation
+	// isEager means that it is tried whatever its predecessors, and isWaiting that it is in progress and probably waits for a lock.
+	isEager, isAdmitted, isWaiting, isDone bool
+	// triedVersion is the sequencer's version at the last trial.
 	triedVersion int
-	wouldWait    bool
+}
+
+type trialResult struct {
+	*step
+	err     error
+	isFinal bool // a mismatch has not been undone
 }
 
 // sequencer forwards the requests of one route.
@@ -52,6 +62,9 @@ type sequencer struct {
 	admitted                []*step // that are not done, by the time of their replies
 	// version counts the requests that may have changed the state of the service, from 1.
 	version int
+	// results receives those of the waitingCount steps that have isWaiting.
+	results      chan trialResult
+	waitingCount int
 }
 
 func compareReplyTimes(first, second *step) int {
@@ -76,7 +89,7 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 	if len(effects) == 0 || slices.ContainsFunc(effects, func(current *effect) bool { return current.connection.protocol.Trials == nil }) {
 		return nil
 	}
-	created := &sequencer{standIn: standIn, statements: effects[0].connection.protocol.Trials, version: 1}
+	created := &sequencer{standIn: standIn, statements: effects[0].connection.protocol.Trials, version: 1, results: make(chan trialResult)}
 	steps, byConnection := map[*effect]*step{}, map[*scratchConnection][]*step{}
 	for _, current := range effects {
 		added, earlier := &step{effect: current}, byConnection[current.connection]
@@ -88,16 +101,16 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 			created.byReplyTime = append(created.byReplyTime, added)
 		}
 	}
-	for _, current := range created.bySendTime {
-		for _, successor := range current.successors {
-			if later := steps[successor]; later != nil && later.previous != current {
-				later.predecessors = append(later.predecessors, current)
-			}
-		}
-	}
 	for _, ofConnection := range byConnection {
 		for index := range ofConnection {
 			created.classifyStep(ofConnection, index)
+		}
+	}
+	for _, current := range created.bySendTime {
+		for _, edge := range current.dependencies {
+			if earlier := steps[edge.from]; earlier != nil && (edge.strength > strengthGuess || isGuessNeeded(earlier, current)) {
+				current.predecessors = append(current.predecessors, earlier)
+			}
 		}
 	}
 	slices.SortStableFunc(created.bySendTime, func(first, second *step) int { return first.SendTime.Compare(second.SendTime) })
@@ -105,48 +118,67 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 	return created
 }
 
+// isGuessNeeded reports whether no trial can tell the order of two requests.
+func isGuessNeeded(earlier, later *step) bool {
+	if !later.statement.transaction.TakesSnapshot || !later.statement.isUndoable || !later.statement.isObserver {
+		return !earlier.isEager
+	}
+	return mayOverlap(later.uncheckedReads, earlier.statement.writes)
+}
+
+func mayOverlap(reads, writes []protocol.Operation) bool {
+	return slices.ContainsFunc(reads, func(read protocol.Operation) bool {
+		return slices.ContainsFunc(writes, func(write protocol.Operation) bool { return protocol.MayOverlap(&read, &write) })
+	})
+}
+
 // classifyStep decides whether the step at index can be undone, and whether it is tried as early as possible.
 func (q *sequencer) classifyStep(ofConnection []*step, index int) {
 	current := ofConnection[index]
 	info := &current.statement
-	if current.isEager = info.isObserver && !info.usesSnapshot; !info.transaction.TakesSnapshot {
+	keepsLocks := q.statements.WaitAtLock == "" && current.isBlocking && info.transaction.ID != 0 && !info.isFailed
+	info.isObserver = info.isObserver && !keepsLocks
+	if current.isEager = info.isObserver && len(info.snapshotReads) == 0; !info.transaction.TakesSnapshot {
 		return
 	}
 	for earlier := current.previous; earlier != nil && earlier.statement.transaction.ID == info.transaction.ID; earlier = earlier.previous {
 		current.transactionStart = slices.Insert(current.transactionStart, 0, earlier.effect)
-		if earlier.statement.usesSequence || !earlier.statement.isUndoable && len(earlier.writes) > 0 || len(current.transactionStart) > maxRestartSize {
+		if earlier.statement.usesSequence || !earlier.statement.isUndoable && earlier.isBlocking || len(current.transactionStart) > maxRestartSize {
 			info.isUndoable = false
 			break
 		}
 	}
-	// The snapshot may be taken as soon as it gives the recorded replies, if all of them can be compared at once.
-	isChecked, hasWritten := true, !info.isObserver
-	for _, later := range ofConnection[index+1:] {
-		if later.statement.transaction.ID != info.transaction.ID {
-			break
+	var locked []protocol.Operation
+	rest := ofConnection[index+1:]
+	if end := slices.IndexFunc(rest, func(later *step) bool { return later.statement.transaction.ID != info.transaction.ID }); end >= 0 {
+		rest = rest[:end]
+	}
+	mayCascade := len(rest) > 0 && slices.ContainsFunc(rest[len(rest)-1].statement.writes, func(write protocol.Operation) bool { return write.Extent == protocol.ExtentComponent })
+	for _, later := range rest {
+		// A query can be tried without the statements before it, unless they may have changed its rows.
+		if later.statement.isObserver && !later.isBlocking && !later.statement.isFailed && !info.isFailed && len(later.statement.snapshotReads) > 0 &&
+			len(current.laterQueries) < maxRestartSize && !mayOverlap(later.statement.snapshotReads, locked) {
+			current.laterQueries = append(current.laterQueries, later.effect)
+			continue
 		}
-		switch isQuery := later.statement.isObserver && !later.isBlocking && later.statement.rejection == protocol.RejectionNone && !later.statement.isFailed; {
-		case isQuery && !hasWritten && len(current.snapshotReads) < maxRestartSize:
-			current.snapshotReads = append(current.snapshotReads, later.effect)
-		case later.statement.usesSnapshot, later.isBlocking && q.statements.WaitAtLock != "":
-			isChecked = false
-			fallthrough
-		default:
-			hasWritten = hasWritten || later.isBlocking
+		current.uncheckedReads, locked = append(current.uncheckedReads, later.statement.snapshotReads...), append(locked, later.statement.writes...)
+		if !later.statement.isUndoable || later.isBlocking && mayCascade || len(locked) > maxRestartSize {
+			locked = []protocol.Operation{{Extent: protocol.ExtentComponent}}
 		}
 	}
-	isRefused := info.rejection != protocol.RejectionNone && info.isFailed
-	if info.transaction.Isolation == protocol.IsolationSerializable { // an early read could change which transaction fails
-		current.snapshotReads, isChecked = nil, false
-	}
-	current.isEager = info.isUndoable && info.isObserver && (isChecked || isRefused)
+	current.isEager = info.isUndoable && info.isObserver && len(current.uncheckedReads) == 0
 }
 
 // forwardAll requires that the caller has counted it in activeCount.
 func (q *sequencer) forwardAll() error {
 	for q.admitSteps(); len(q.admitted) > 0; q.admitSteps() {
-		next, isLastResort := q.selectStep()
-		if err := q.forwardStep(next, isLastResort); err != nil {
+		var err error
+		if next, isLastResort := q.selectStep(); isLastResort && q.waitingCount > 0 && (next.isWaiting || !next.statement.mayBeVictim()) {
+			err = q.collectResult(nil)
+		} else {
+			err = q.forwardStep(next, isLastResort)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -177,16 +209,18 @@ func (q *sequencer) admitSteps() {
 	}
 }
 
-// selectStep returns the step to try next. isLastResort means that every candidate has been tried on the current state.
+// selectStep returns the step to try next. isLastResort means that it has been tried on the current state, and that nothing better is left.
 func (q *sequencer) selectStep() (next *step, isLastResort bool) {
-	var first, ready, unready *step
+	var first, ready, victim, unready *step
 	for _, current := range q.admitted {
 		if current.previous != nil && !current.previous.isDone {
 			continue
 		}
 		switch first = cmp.Or(first, current); {
-		case current.triedVersion == q.version:
-		case current.isEager:
+		case current.triedVersion == q.version && current.statement.mayBeVictim() && !current.isWaiting:
+			victim = cmp.Or(victim, current)
+		case current.triedVersion == q.version, current.isWaiting:
+		case current.isEager, current.statement.isObserver && current.statement.transaction.TakesSnapshot && q.isReady(current):
 			return current, false
 		case ready == nil && q.isReady(current):
 			ready = current
@@ -194,76 +228,86 @@ func (q *sequencer) selectStep() (next *step, isLastResort bool) {
 			unready = cmp.Or(unready, current)
 		}
 	}
-	return cmp.Or(ready, unready, first), ready == nil && unready == nil
+	return cmp.Or(ready, victim, unready, first), ready == nil && (victim != nil || unready == nil)
 }
 
 // isReady reports whether each predecessor is done, or has failed its trial where inference put it.
 func (q *sequencer) isReady(current *step) bool {
 	return !slices.ContainsFunc(current.predecessors, func(earlier *step) bool {
-		return !earlier.isDone && (earlier.triedVersion != q.version || !q.isReady(earlier))
+		return !earlier.isDone && (earlier.triedVersion != q.version && !earlier.isWaiting || !q.isReady(earlier))
 	})
 }
 
-func (q *sequencer) forwardStep(current *step, isLastResort bool) error {
-	if current.statement.isUndoable && current.hasReply && !isLastResort {
-		return q.finishTrial(current, q.newTrial(current).runTrial(q.statements.FailAtLock))
-	}
-	// A statement that has waited for a commit may not see all of it, so those that waited in the recording wait here too.
-	var running sync.WaitGroup
-	waiters := q.listWaiters(current)
-	results := make([]error, len(waiters))
-	for index, waiter := range waiters {
-		running.Go(func() { results[index] = q.newTrial(waiter).runTrial(q.statements.WaitAtLock) })
-	}
-	if len(waiters) > 0 {
-		time.Sleep(lockWaitDelay)
-	}
-	err := q.standIn.applyEffect(current.effect)
-	running.Wait()
-	current.isDone = true
-	q.version++
-	for index, waiter := range waiters {
-		if err == nil {
-			err = q.finishTrial(waiter, results[index])
-			waiter.triedVersion = 0
+func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
+	attempt, info := &trial{current, q.standIn.lifetime, q.standIn.options.ReplyTimeout, q.statements}, &current.statement
+	switch {
+	case info.isUndoable && current.hasReply && !isLastResort:
+		err = attempt.runTrial(q.statements.FailAtLock)
+		// A statement that waits does not see the rows that commits add in the meantime, so it must wait here too.
+		if errors.Is(err, errWouldWait) && info.isObserver && q.statements.WaitAtLock != "" {
+			return q.startWaiting(current, false, func() error { return attempt.runTrial(q.statements.WaitAtLock) })
 		}
+		if err = q.finishStep(trialResult{current, err, false}); !current.isDone || !info.isFailed {
+			return err
+		}
+	case info.mayBeVictim():
+		err = q.finishStep(trialResult{current, cmp.Or(attempt.injectAbort(), errInjected), true})
+	case info.mayWait && !isLastResort:
+		return q.startWaiting(current, true, attempt.forwardOnce)
+	default:
+		err = q.finishStep(trialResult{current, attempt.forwardOnce(), true})
+	}
+	// The step may have released a lock.
+	for timeout, count := time.After(wakeDelay), q.waitingCount; err == nil && count > 0 && q.waitingCount == count; count-- {
+		err = q.collectResult(timeout)
 	}
 	return err
 }
 
-// listWaiters returns the refused statements that may have waited for a commit.
-func (q *sequencer) listWaiters(commit *step) (waiters []*step) {
-	if q.statements.WaitAtLock == "" || len(commit.writes) == 0 {
-		return nil
-	}
-	for _, current := range q.admitted {
-		rejection := current.statement.rejection
-		if current != commit && current.wouldWait && (rejection == protocol.RejectionCondition || rejection == protocol.RejectionSerialization) &&
-			(slices.Contains(current.predecessors, commit) || slices.Contains(commit.predecessors, current)) {
-			waiters = append(waiters, current)
+// startWaiting runs forward while other steps go on, unless it ends at once.
+func (q *sequencer) startWaiting(current *step, isFinal bool, forward func() error) (err error) {
+	current.isWaiting = true
+	q.waitingCount++
+	q.standIn.running.Go(func() {
+		select {
+		case q.results <- trialResult{current, forward(), isFinal}:
+		case <-q.standIn.lifetime.Done():
 		}
+	})
+	for timeout, count := time.After(lockWaitDelay), q.waitingCount; err == nil && current.isWaiting && q.waitingCount == count; count-- {
+		err = q.collectResult(timeout)
 	}
-	return waiters
+	return err
 }
 
-func (q *sequencer) newTrial(current *step) *trial {
-	return &trial{current, q.standIn.lifetime, q.standIn.options.ReplyTimeout, q.statements}
+// collectResult finishes a step that has waited, unless timeout fires first.
+func (q *sequencer) collectResult(timeout <-chan time.Time) error {
+	select {
+	case result := <-q.results:
+		result.isWaiting = false
+		q.waitingCount--
+		err := q.finishStep(result)
+		if !errors.Is(result.err, errWouldWait) { // it may have held a lock at which another trial failed
+			q.version++
+		}
+		return err
+	case <-timeout:
+		return nil
+	case <-q.standIn.lifetime.Done():
+		return q.standIn.lifetime.Err()
+	}
 }
 
-// finishTrial takes the result of runTrial.
-func (q *sequencer) finishTrial(current *step, err error) error {
-	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch {
-		current.triedVersion, current.wouldWait = q.version, errors.Is(err, errWouldWait)
+func (q *sequencer) finishStep(result trialResult) error {
+	if _, isMismatch := errors.AsType[*mismatchError](result.err); isMismatch && !result.isFinal {
+		result.triedVersion = q.version
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	if current.isDone = true; !current.statement.isObserver || current.statement.isFailed {
+	if result.isDone = true; !result.statement.isObserver || result.statement.isFailed {
 		q.version++
 	}
-	if current.closesConnection {
-		current.connection.closeSocket()
+	if result.closesConnection {
+		result.connection.closeSocket()
 	}
-	return q.standIn.completeEffect(current.effect, nil)
+	return q.standIn.completeEffect(result.effect, result.err)
 }

@@ -67,6 +67,7 @@ type StandIn struct {
 	mutex sync.Mutex
 	// forwardedCount counts the complete effects. It includes the skipped and the stale ones, which did not match a reply.
 	forwardedCount, skippedCount, staleCount int
+	injectedCount                            int // of the skipped ones
 	// activeCount is the number of exchanges in progress, and stepCount grows at any progress.
 	activeCount, stepCount int
 	failure                error
@@ -314,7 +315,7 @@ func (s *StandIn) completeEffect(current *effect, err error) error {
 	if isMismatch && !isStale {
 		return &replay.Divergence{Process: current.id.Process, Access: cmp.Or(current.replyAccess, current.sendAccess),
 			ExpectedText: current.summary, Reason: mismatch.actual + " (from the scratch service)"}
-	} else if err != nil && !isStale && !errors.Is(err, errNotForwarded) {
+	} else if err != nil && !isStale && !errors.Is(err, errNotForwarded) && !errors.Is(err, errInjected) {
 		return err
 	}
 	s.mutex.Lock()
@@ -323,6 +324,9 @@ func (s *StandIn) completeEffect(current *effect, err error) error {
 		s.staleCount++
 	} else if err != nil {
 		s.skippedCount++
+	}
+	if errors.Is(err, errInjected) {
+		s.injectedCount++
 	}
 	if s.forwardedCount, s.stepCount = s.forwardedCount+1, s.stepCount+1; !current.isSequenced {
 		s.activeCount--
@@ -368,6 +372,13 @@ func (s *StandIn) GetStaleCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.staleCount
+}
+
+// GetInjectedCount returns the number of deadlocks and serialization failures that the scratch service was made to repeat.
+func (s *StandIn) GetInjectedCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.injectedCount
 }
 
 // Finish closes the scratch connections and returns the number of forwarded requests. If result

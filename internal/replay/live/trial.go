@@ -18,9 +18,11 @@ type statementInfo struct {
 	isFailed    bool
 	// isObserver marks a request that changes nothing that others can see, and takes no lock.
 	isObserver   bool
-	usesSnapshot bool
 	usesSequence bool
+	mayWait      bool // for a lock
 	rejection    protocol.Rejection
+	// snapshotReads and writes are the footprints that it reads in a snapshot, and that it changes or commits.
+	snapshotReads, writes []protocol.Operation
 }
 
 func newStatementInfo(request *protocol.Request) statementInfo {
@@ -29,11 +31,24 @@ func newStatementInfo(request *protocol.Request) statementInfo {
 		operation := &request.Operations[index]
 		info.usesSequence = info.usesSequence || bytes.HasPrefix(operation.Namespace, []byte(protocol.SequenceNamespace+":"))
 		info.isObserver = info.isObserver && (operation.Kind == protocol.KindRead || operation.Kind == protocol.KindUnlock)
-		info.usesSnapshot, info.rejection = info.usesSnapshot || operation.IsSnapshotRead, max(info.rejection, operation.Rejection)
+		info.rejection = max(info.rejection, operation.Rejection)
+		if operation.IsSnapshotRead {
+			info.snapshotReads = append(info.snapshotReads, operation.Clone())
+		} else if operation.Kind.IsMutation() && (request.IsUndoable || request.Transaction.IsCommitted) {
+			written := operation.Clone()
+			written.Namespace = bytes.TrimPrefix(written.Namespace, []byte(protocol.LockNamespace+":"))
+			info.writes = append(info.writes, written)
+		}
 	}
+	info.mayWait = request.IsBlocking || request.HasUnknownEffects && !request.Transaction.IsCommitted
 	// Inside a transaction, a write to a row that is already locked has no operations.
 	info.isObserver = info.isObserver && !info.usesSequence && (!request.IsBlocking || request.Transaction.ID == 0 || info.rejection != protocol.RejectionNone)
 	return info
+}
+
+// mayBeVictim reports whether the server aborted the request's transaction because of what others did at that moment.
+func (i *statementInfo) mayBeVictim() bool {
+	return i.isFailed && (i.rejection == protocol.RejectionDeadlock || i.rejection == protocol.RejectionSerialization && i.transaction.Isolation == protocol.IsolationSerializable)
 }
 
 // trial executes one request so that it can be undone.
@@ -47,12 +62,43 @@ type trial struct {
 // errWouldWait is the result of a trial that met the lock of another transaction.
 var errWouldWait = &mismatchError{actual: "the statement waits for a lock"}
 
+func (t *trial) getSteps() *protocol.TrialSteps {
+	if t.statement.transaction.ID != 0 {
+		return &t.statements.Nested
+	}
+	return &t.statements.Alone
+}
+
+// prepareSnapshot keeps the scratch server from choosing other victims among serializable transactions than the recorded one did.
+func (t *trial) prepareSnapshot() error {
+	if transaction := t.statement.transaction; !transaction.TakesSnapshot || transaction.IsFirst || transaction.Isolation != protocol.IsolationSerializable || t.statements.DisableSerializationChecks == "" {
+		return nil
+	}
+	return t.runStatements([]string{t.statements.DisableSerializationChecks})
+}
+
+// forwardOnce forwards the request as it was recorded.
+func (t *trial) forwardOnce() error {
+	if err := t.prepareSnapshot(); err != nil {
+		return err
+	}
+	return t.connection.forwardRequest(t.lifetime, t.effect, t.replyTimeout)
+}
+
+// injectAbort gives the transaction the state that the recorded error left, without executing the request.
+func (t *trial) injectAbort() error {
+	if t.statement.transaction.IsAborted {
+		return t.runStatements([]string{t.statements.Rollback})
+	}
+	return t.runStatements(slices.Concat(t.getSteps().Start, t.getSteps().Abort))
+}
+
 // runTrial keeps the request's effect if the result is nil, and undoes it if the result is a *mismatchError.
 // lockStatement says what the request does at a lock.
 func (t *trial) runTrial(lockStatement string) error {
-	steps := &t.statements.Alone
-	if t.statement.transaction.ID != 0 {
-		steps = &t.statements.Nested
+	steps := t.getSteps()
+	if err := t.prepareSnapshot(); err != nil {
+		return err
 	}
 	if err := t.runStatements(append(slices.Clip(steps.Start), lockStatement)); err != nil {
 		return err
@@ -69,7 +115,7 @@ func (t *trial) runTrial(lockStatement string) error {
 	// The other statements of a deadlock come later, and a timeout takes long, so for these it is enough that the request would wait.
 	switch rejection := t.statement.rejection; {
 	case wouldWait && rejection == protocol.RejectionDeadlock:
-		return t.runStatements(steps.KeepDeadlock)
+		return t.runStatements(steps.Abort)
 	case wouldWait && rejection == protocol.RejectionLocked, err == nil && t.statement.isFailed:
 		return t.runStatements(steps.KeepFailure)
 	case err == nil:
@@ -85,7 +131,7 @@ func (t *trial) runTrial(lockStatement string) error {
 
 // checkSnapshot compares the later reads of a snapshot while it can still be taken again.
 func (t *trial) checkSnapshot() error {
-	for _, later := range t.snapshotReads {
+	for _, later := range t.laterQueries {
 		if err := t.forwardCopy(later); err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ type Summary struct {
 	LiveRequestCount int `json:"live_request_count,omitempty"`
 	// LiveStaleCount is the number of other reads, whose recorded reply may have come from a cache or a replica.
 	LiveStaleCount int `json:"live_stale_count,omitempty"`
+	// LiveInjectedCount is the number of deadlocks and serialization failures that a scratch database did not produce by itself.
+	LiveInjectedCount int `json:"live_injected_count,omitempty"`
 }
 
 // ProcessSummary is the state in which the replay left one process.
@@ -198,6 +200,10 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	if s.LiveStaleCount > 0 {
 		fmt.Fprintf(&text, "reprise: %s that a cache or a replica may have answered got a different reply\n", display.FormatCount(s.LiveStaleCount, "read", "reads"))
+	}
+	if s.LiveInjectedCount > 0 {
+		fmt.Fprintf(&text, "reprise: %s rolled back as recorded, without a check of the deadlock or serialization failure\n",
+			display.FormatCount(s.LiveInjectedCount, "transaction was", "transactions were"))
 	}
 	if divergence := s.Divergence; divergence != nil {
 		headline := map[replay.Status]string{replay.StatusDiverged: "diverged", replay.StatusGap: "halted: after a gap, the replay differs"}[s.Status]

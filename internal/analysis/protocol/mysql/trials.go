@@ -11,11 +11,11 @@ const resetLockTimeout = "SET innodb_lock_wait_timeout = DEFAULT"
 var trials = protocol.Trials{
 	Alone: protocol.TrialSteps{
 		Start: []string{"BEGIN"}, Undo: []string{"ROLLBACK", resetLockTimeout},
-		Keep: []string{"COMMIT", resetLockTimeout}, KeepFailure: []string{"ROLLBACK", resetLockTimeout}, KeepDeadlock: []string{"ROLLBACK", resetLockTimeout},
+		Keep: []string{"COMMIT", resetLockTimeout}, KeepFailure: []string{"ROLLBACK", resetLockTimeout}, Abort: []string{"ROLLBACK", resetLockTimeout},
 	},
 	Nested: protocol.TrialSteps{
 		Start: []string{"SAVEPOINT reprise"}, Undo: []string{"ROLLBACK TO reprise", resetLockTimeout},
-		Keep: []string{resetLockTimeout}, KeepFailure: []string{resetLockTimeout}, KeepDeadlock: []string{"ROLLBACK", resetLockTimeout},
+		Keep: []string{resetLockTimeout}, KeepFailure: []string{resetLockTimeout}, Abort: []string{"ROLLBACK", resetLockTimeout},
 	},
 	FailAtLock: "SET innodb_lock_wait_timeout = 0", Rollback: "ROLLBACK", EncodeStatement: encodeStatement, IsLockFailure: isLockFailure,
 }

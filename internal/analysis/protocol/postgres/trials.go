@@ -14,14 +14,15 @@ const abortAfterTrial = "ROLLBACK TO reprise; RELEASE reprise; SELECT 1/0"
 var trials = protocol.Trials{
 	Alone: protocol.TrialSteps{
 		Start: []string{"BEGIN"}, Undo: []string{"ROLLBACK"},
-		Keep: []string{"COMMIT"}, KeepFailure: []string{"ROLLBACK"}, KeepDeadlock: []string{"ROLLBACK"},
+		Keep: []string{"COMMIT"}, KeepFailure: []string{"ROLLBACK"}, Abort: []string{"ROLLBACK"},
 	},
 	Nested: protocol.TrialSteps{
 		Start: []string{"SAVEPOINT reprise"}, Undo: []string{"ROLLBACK TO reprise; RELEASE reprise"},
-		Keep: []string{"RESET lock_timeout; RELEASE reprise"}, KeepFailure: []string{abortAfterTrial}, KeepDeadlock: []string{abortAfterTrial},
+		Keep: []string{"RESET lock_timeout; RELEASE reprise"}, KeepFailure: []string{abortAfterTrial}, Abort: []string{abortAfterTrial},
 	},
-	FailAtLock: "SET LOCAL lock_timeout = 1", WaitAtLock: "SET LOCAL lock_timeout = 200", Rollback: "ROLLBACK",
-	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure,
+	FailAtLock: "SET LOCAL lock_timeout = 1", WaitAtLock: "SET LOCAL lock_timeout = 1000", Rollback: "ROLLBACK",
+	DisableSerializationChecks: "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+	EncodeStatement:            encodeStatement, IsLockFailure: isLockFailure,
 }
 
 func encodeStatement(text string) []byte {

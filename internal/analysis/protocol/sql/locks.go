@@ -36,7 +36,6 @@ func (a *access) newLock(kind protocol.Kind, rows footprint) protocol.Operation 
 
 // lockRows takes a lock until the end of the transaction, and reports whether it is new.
 func (a *access) lockRows(rows footprint, mode syntax.Lock, isCertain bool) bool {
-	a.request.IsBlocking = true
 	lock := a.newLock(protocol.KindLock, rows)
 	if lock.IsUncertain = !isCertain; mode == syntax.LockShared || !a.isOpen {
 		lock.Kind, lock.IsUncertain = protocol.KindRead, false
@@ -132,7 +131,6 @@ func newTableBarrier(namespace string) protocol.Operation {
 
 // applyTableLock handles LOCK TABLE, which in MySQL outlasts the transaction.
 func (a *access) applyTableLock() {
-	a.request.IsBlocking = true
 	lock := a.newLock(protocol.KindRead, footprint{})
 	if a.table.Lock == syntax.LockExclusive {
 		lock.Kind = protocol.KindLock

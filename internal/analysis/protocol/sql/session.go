@@ -229,6 +229,7 @@ func (a *access) applyAction() {
 	if a.table.Action != syntax.ActionInsert {
 		a.evaluateConditions()
 	}
+	a.request.IsBlocking = a.request.IsBlocking || a.table.Action != syntax.ActionRead || a.table.Lock != syntax.LockNone
 	isConsistentRead := a.Dialect.IsMySQL && a.execution.Kind == syntax.KindData && !a.isLockingRead()
 	if isConsistentRead && a.execution.Failure == nil {
 		a.takeSnapshot()
