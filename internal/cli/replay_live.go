@@ -14,8 +14,8 @@ import (
 
 // liveReplay is the part of the replay command behind --live.
 type liveReplay struct {
-	routes                     []string
-	standIn                    *live.StandIn // nil without routes
+	routes                                    []string
+	standIn                                   *live.StandIn // nil without routes
 	forwardedCount, staleCount, injectedCount int
 }
 
