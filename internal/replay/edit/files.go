@@ -61,9 +61,24 @@ func newReadAnswer(content []byte, offset int64, count uint64) Answer {
 }
 
 func (p *Process) emulateFileCall(call *event.Event, target target, content []byte) Answer {
-	switch call.Call {
-	case unix.SYS_OPEN, unix.SYS_OPENAT:
+	switch {
+	case call.Call == unix.SYS_OPEN || call.Call == unix.SYS_OPENAT:
 		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: -1, Ordinal: int32(p.addedCount)}, Kind: descriptor.KindFile, Path: target.path})
+	case call.Call == unix.SYS_FCNTL:
+		return p.emulateControl(call, target)
+	case target.description == nil:
+		return AnswerFileCall(call, content, new(int64))
+	}
+	offset := p.offsets[target.description.ID]
+	answer := AnswerFileCall(call, content, &offset)
+	p.offsets[target.description.ID] = offset
+	return answer
+}
+
+// AnswerFileCall answers a read, seek or status call on a file with the content, and updates offset.
+// Any other call fails with ENOTTY.
+func AnswerFileCall(call *event.Event, content []byte, offset *int64) Answer {
+	switch call.Call {
 	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_FSTAT, unix.SYS_NEWFSTATAT:
 		return newStatusAnswer(unix.S_IFREG|0o755, len(content))
 	case unix.SYS_STATX:
@@ -71,19 +86,17 @@ func (p *Process) emulateFileCall(call *event.Event, target target, content []by
 	case unix.SYS_PREAD64:
 		return newReadAnswer(content, int64(call.Arguments[3]), call.Arguments[2])
 	case unix.SYS_READ:
-		answer := newReadAnswer(content, p.offsets[target.description.ID], call.Arguments[2])
-		p.offsets[target.description.ID] += answer.Result
+		answer := newReadAnswer(content, *offset, call.Arguments[2])
+		*offset += answer.Result
 		return answer
 	case unix.SYS_LSEEK:
-		origins := map[uint64]int64{io.SeekCurrent: p.offsets[target.description.ID], io.SeekEnd: int64(len(content))}
-		offset := origins[call.Arguments[2]] + int64(call.Arguments[1])
-		if offset < 0 {
+		origins := map[uint64]int64{io.SeekCurrent: *offset, io.SeekEnd: int64(len(content))}
+		moved := origins[call.Arguments[2]] + int64(call.Arguments[1])
+		if moved < 0 {
 			return newFailure(unix.EINVAL)
 		}
-		p.offsets[target.description.ID] = offset
-		return Answer{Result: offset}
-	case unix.SYS_FCNTL:
-		return p.emulateControl(call, target)
+		*offset = moved
+		return Answer{Result: moved}
 	default:
 		return newFailure(unix.ENOTTY)
 	}

@@ -1,0 +1,64 @@
+package reply
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http"
+)
+
+// parseHTTPTable has the body of a successful response as its only cell, and no row for a missing resource.
+func parseHTTPTable(reply []byte) *table {
+	response, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(reply)), nil)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	isAbsent := response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusGone
+	if err != nil || response.Header.Get("Content-Encoding") != "" || !isAbsent && response.StatusCode >= http.StatusMultipleChoices {
+		return nil
+	}
+	parsed := &table{encode: func(rows [][][]byte) []byte {
+		if len(rows) == 0 {
+			return encodeHTTPResponse(response, http.StatusNotFound, []byte("{}"))
+		} else if isAbsent {
+			return encodeHTTPResponse(response, http.StatusOK, rows[0][0])
+		}
+		return encodeHTTPResponse(response, response.StatusCode, rows[len(rows)-1][0])
+	}}
+	if !isAbsent {
+		parsed.rows = [][][]byte{{body}}
+	}
+	return parsed
+}
+
+func encodeHTTPResponse(original *http.Response, statusCode int, body []byte) []byte {
+	response := http.Response{StatusCode: statusCode, ProtoMajor: original.ProtoMajor, ProtoMinor: original.ProtoMinor, Close: original.Close,
+		Header: original.Header, ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body))}
+	var encoded bytes.Buffer
+	if response.Write(&encoded) != nil {
+		return nil
+	}
+	return encoded.Bytes()
+}
+
+// newHTTPSuccess accepts a complete request other than a GET, and returns its body.
+func newHTTPSuccess(request, _ []byte) []byte {
+	parsed, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(request)))
+	if err != nil || parsed.Method == http.MethodGet {
+		return nil
+	}
+	body, err := io.ReadAll(parsed.Body)
+	if err != nil {
+		return nil
+	}
+	statusCode := http.StatusOK
+	if parsed.Method == http.MethodPost {
+		statusCode = http.StatusCreated
+	}
+	if len(body) == 0 {
+		body = []byte("{}")
+	}
+	return encodeHTTPResponse(&http.Response{ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{"Content-Type": {"application/json"}}}, statusCode, body)
+}

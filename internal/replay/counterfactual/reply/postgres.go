@@ -1,0 +1,123 @@
+package reply
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+const postgresHeaderSize = 5
+
+// splitPostgresMessages returns nil unless content is a sequence of whole messages.
+func splitPostgresMessages(content []byte) (messages [][]byte) {
+	for len(content) > 0 {
+		if len(content) < postgresHeaderSize {
+			return nil
+		}
+		size := 1 + int(binary.BigEndian.Uint32(content[1:]))
+		if size < postgresHeaderSize || size > len(content) {
+			return nil
+		}
+		messages, content = append(messages, content[:size]), content[size:]
+	}
+	return messages
+}
+
+func appendPostgresMessage(encoded []byte, message pgproto3.Message) []byte {
+	encoded, _ = message.Encode(encoded) // it fails only above 1 GB
+	return encoded
+}
+
+// parsePostgresTable presents the last result of a reply. An integer in binary format is shown as text.
+func parsePostgresTable(reply []byte) *table {
+	messages := splitPostgresMessages(reply)
+	end := len(messages) - 1
+	for end >= 0 && messages[end][0] != 'C' {
+		end--
+	}
+	if end < 0 {
+		return nil
+	}
+	start, parsed, binarySizes := end, &table{}, map[int]int{}
+	for start > 0 && messages[start-1][0] == 'D' {
+		start--
+	}
+	var description pgproto3.RowDescription
+	for _, message := range messages[:start] {
+		if message[0] == 'T' && description.Decode(message[postgresHeaderSize:]) != nil {
+			return nil
+		}
+	}
+	for _, field := range description.Fields {
+		parsed.columns = append(parsed.columns, string(field.Name))
+	}
+	for _, message := range messages[start:end] {
+		var row pgproto3.DataRow
+		if row.Decode(message[postgresHeaderSize:]) != nil {
+			return nil
+		}
+		for index, cell := range row.Values {
+			if (len(cell) == 2 || len(cell) == 4 || len(cell) == 8) && cell[0] == 0 { // text has no zero byte
+				binarySizes[index] = len(cell)
+				row.Values[index] = strconv.AppendUint(nil, binary.BigEndian.Uint64(append(make([]byte, 8-len(cell)), cell...)), 10)
+			}
+		}
+		parsed.rows = append(parsed.rows, row.Values)
+	}
+	parsed.encode = func(rows [][][]byte) []byte {
+		encoded := slices.Concat(messages[:start]...)
+		for _, row := range rows {
+			row = slices.Clone(row)
+			for index, cell := range row {
+				if number, err := strconv.ParseInt(string(cell), 10, 64); err == nil && binarySizes[index] > 0 {
+					row[index] = binary.BigEndian.AppendUint64(nil, uint64(number))[8-binarySizes[index]:]
+				}
+			}
+			encoded = appendPostgresMessage(encoded, &pgproto3.DataRow{Values: row})
+		}
+		if !bytes.HasPrefix(messages[end][postgresHeaderSize:], []byte("SELECT")) {
+			return append(encoded, slices.Concat(messages[end:]...)...)
+		}
+		encoded = appendPostgresMessage(encoded, &pgproto3.CommandComplete{CommandTag: strconv.AppendInt([]byte("SELECT "), int64(len(rows)), 10)})
+		return append(encoded, slices.Concat(messages[end+1:]...)...)
+	}
+	return parsed
+}
+
+// newPostgresSuccess lets a statement affect one row. It cannot answer a query, whose columns it does not know.
+func newPostgresSuccess(request, rejection []byte) (encoded []byte) {
+	verb, status := "UPDATE", byte('T')
+	if bytes.HasSuffix(rejection, []byte("I")) {
+		status = 'I'
+	}
+	for _, message := range splitPostgresMessages(request) {
+		body := message[postgresHeaderSize:]
+		if message[0] == 'P' {
+			_, body, _ = bytes.Cut(body, []byte{0})
+		}
+		if words := strings.Fields(strings.ToUpper(strings.ReplaceAll(string(body), "\x00", " "))); (message[0] == 'P' || message[0] == 'Q') && len(words) > 0 {
+			verb = strings.TrimRight(words[0], ";")
+		}
+		tag := map[string]string{"INSERT": "INSERT 0 1", "UPDATE": "UPDATE 1", "DELETE": "DELETE 1"}[verb]
+		if tag == "" {
+			tag = verb
+		}
+		if verb == "SELECT" || verb == "WITH" {
+			return nil
+		} else if verb == "COMMIT" || verb == "ROLLBACK" {
+			status = 'I'
+		}
+		for _, answer := range map[byte][]pgproto3.Message{
+			'P': {&pgproto3.ParseComplete{}}, 'B': {&pgproto3.BindComplete{}}, 'D': {&pgproto3.NoData{}},
+			'E': {&pgproto3.CommandComplete{CommandTag: []byte(tag)}}, 'S': {&pgproto3.ReadyForQuery{TxStatus: status}},
+			'Q': {&pgproto3.CommandComplete{CommandTag: []byte(tag)}, &pgproto3.ReadyForQuery{TxStatus: status}},
+		}[message[0]] {
+			encoded = appendPostgresMessage(encoded, answer)
+		}
+	}
+	return encoded
+}

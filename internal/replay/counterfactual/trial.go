@@ -1,0 +1,69 @@
+// Package counterfactual answers the calls of a process that has left its recording.
+//
+// A trial asks what one process would have done with another input. Replay runs the process to
+// the access before that input and copies it. A Kernel then serves the copy until it exits. The
+// Kernel is a simulation: it looks each call up in the rest of the recording (recorded.go), treats
+// sockets and pipes as byte streams in which a reply follows its request (streams.go), keeps
+// virtual time (waits.go) and can replace files (files.go). It touches nothing real.
+//
+// The simulation is approximate, so a result means something only beside a control: the same
+// trial without changes, which must end as the recording does. See journal/explaining-failures.md.
+package counterfactual
+
+// Trial is one run of a process with changed inputs.
+type Trial struct {
+	Process int
+	// StartAccess is the access at whose Entry the process leaves the recording.
+	StartAccess uint64
+	Changes
+	// Respond returns the reply of a peer to a request that the recording lacks, or nil.
+	Respond func(peerAddress string, request []byte) []byte
+}
+
+// Changes are the inputs that differ from the recorded ones.
+type Changes struct {
+	Streams []StreamChange
+	Files   []FileChange
+	// WaitStatuses replaces the wait statuses of children, by process ID.
+	WaitStatuses map[uint32]int64
+}
+
+// StreamChange replaces bytes that the process receives from a socket or pipe.
+type StreamChange struct {
+	// Access is a send or receive on that descriptor. The change applies from there on.
+	Access uint64
+	// Old is replaced where it first occurs. If it is empty, New replaces all that arrives before the next send.
+	Old, New []byte
+}
+
+// FileChange is the state of a file until the process opens it for writing.
+type FileChange struct {
+	Path     string
+	Content  []byte
+	IsAbsent bool
+}
+
+// Write is a payload that differs from the recorded one.
+type Write struct {
+	// Accesses are the recorded sends that it stands for.
+	Accesses []uint64
+	Old, New []byte
+	// Path is that of a regular file, and otherwise empty.
+	Path string
+}
+
+// Result is what the process did in a trial.
+type Result struct {
+	// ExitCode is valid if HasExited. Otherwise StopReason names the call that could not be answered.
+	HasExited  bool
+	ExitCode   int
+	StopReason string
+	// Stdout and Stderr are what it wrote to the streams of its script.
+	Stdout, Stderr []byte
+	// Writes has an element for each changed request, and one for each pipe or file with changed content.
+	Writes []Write
+	// SkippedSends are the recorded sends on sockets that it did not make, in increasing order.
+	SkippedSends []uint64
+	// HasForked says that it started a child. That child did not run, and ended as recorded.
+	HasForked bool
+}

@@ -1,0 +1,207 @@
+package counterfactual
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+const noTimeout time.Duration = -1
+
+// scheduler keeps virtual time, which advances to the next deadline when every thread is blocked.
+type scheduler struct {
+	now int64 // CLOCK_MONOTONIC
+	// deadlines has an element for each blocked thread.
+	deadlines map[uint32]int64
+	// futexes holds the address on which each thread waits.
+	futexes map[uint32]uint64
+	// hasRun marks the threads that have got an answer. The first wait of any other may have been woken before the copy.
+	hasRun map[uint32]bool
+}
+
+func newScheduler(startTime int64) scheduler {
+	return scheduler{now: startTime, deadlines: map[uint32]int64{}, futexes: map[uint32]uint64{}, hasRun: map[uint32]bool{}}
+}
+
+// readClock advances the time a little, so that a loop which polls the clock ends.
+func (s *scheduler) readClock() int64 {
+	s.now += int64(20 * time.Microsecond)
+	return s.now
+}
+
+// blockThread returns expired once the thread has been blocked for timeout.
+func (s *scheduler) blockThread(thread uint32, timeout time.Duration, expired Answer) Answer {
+	if _, isBlocked := s.deadlines[thread]; !isBlocked {
+		if s.deadlines[thread] = s.now + int64(timeout); timeout < 0 || s.deadlines[thread] < s.now {
+			s.deadlines[thread] = math.MaxInt64
+		}
+	}
+	expired.IsBlocked = s.now < s.deadlines[thread]
+	return expired
+}
+
+func (s *scheduler) finishWait(thread uint32) {
+	delete(s.deadlines, thread)
+	delete(s.futexes, thread)
+	s.hasRun[thread] = true
+}
+
+// AdvanceTime moves to the next deadline, and reports whether there is one.
+func (s *scheduler) AdvanceTime() bool {
+	next := slices.Min(append(slices.Collect(maps.Values(s.deadlines)), math.MaxInt64))
+	if next == math.MaxInt64 {
+		return false
+	}
+	s.now = max(s.now, next)
+	return true
+}
+
+// WakeFutex ends the waits on an address. A waiter checks its condition again, so waking all is correct.
+func (s *scheduler) WakeFutex(address uint64) {
+	for thread, awaited := range s.futexes {
+		if awaited == address {
+			s.deadlines[thread] = s.now
+		}
+	}
+}
+
+func (s *scheduler) serveFutex(call *event.Event) Answer {
+	if call.GetSpec().Flags&event.FlagBlocking == 0 {
+		s.WakeFutex(call.Arguments[0])
+		return Answer{}
+	}
+	if !s.hasRun[call.Thread] {
+		return Answer{}
+	}
+	s.futexes[call.Thread] = call.Arguments[0]
+	return s.blockThread(call.Thread, noTimeout, Answer{})
+}
+
+// parseTimeout takes a timespec or timeval, whose second member counts unit.
+func parseTimeout(content []byte, unit time.Duration) time.Duration {
+	const timeSize = 16
+	if len(content) != timeSize {
+		return noTimeout
+	}
+	return time.Duration(binary.LittleEndian.Uint64(content))*time.Second + time.Duration(binary.LittleEndian.Uint64(content[8:]))*unit
+}
+
+func listBuffers(call *event.Event) (buffers [][]byte) {
+	for _, content := range call.Buffers.All() {
+		buffers = append(buffers, bytes.Clone(content))
+	}
+	return buffers
+}
+
+// getLastBuffer returns the timeout of a call if isPresent, which its argument tells.
+func getLastBuffer(buffers [][]byte, isPresent bool) []byte {
+	if !isPresent || len(buffers) == 0 {
+		return nil
+	}
+	return buffers[len(buffers)-1]
+}
+
+// serveWait answers futexes, sleeps and the calls that wait for descriptors.
+func (k *Kernel) serveWait(call *event.Event) (answer Answer, isWait bool) {
+	var timeout time.Duration
+	switch buffers := listBuffers(call); call.Call {
+	case unix.SYS_FUTEX:
+		return k.serveFutex(call), true
+	case unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP:
+		timeout = parseTimeout(getLastBuffer(buffers, true), time.Nanosecond)
+		if isAbsolute := call.Call == unix.SYS_CLOCK_NANOSLEEP && call.Arguments[1]&unix.TIMER_ABSTIME != 0; isAbsolute && call.Arguments[0] == unix.CLOCK_REALTIME {
+			timeout -= time.Duration(k.clock.GetWallTime(k.now).UnixNano())
+		} else if isAbsolute {
+			timeout -= time.Duration(k.now)
+		}
+		timeout = max(timeout, 0)
+	case unix.SYS_POLL:
+		answer, timeout = k.pollDescriptors(call, buffers), time.Duration(call.Arguments[2])*time.Millisecond
+	case unix.SYS_PPOLL:
+		answer, timeout = k.pollDescriptors(call, buffers), parseTimeout(getLastBuffer(buffers, call.Arguments[2] != 0), time.Nanosecond)
+	case unix.SYS_SELECT:
+		answer, timeout = k.selectDescriptors(call, buffers), parseTimeout(getLastBuffer(buffers, call.Arguments[4] != 0), time.Microsecond)
+	case unix.SYS_PSELECT6:
+		answer, timeout = k.selectDescriptors(call, buffers), parseTimeout(getLastBuffer(buffers, call.Arguments[4] != 0), time.Nanosecond)
+	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
+		answer, timeout = k.collectEpollEvents(call), time.Duration(call.Arguments[3])*time.Millisecond
+	default:
+		return answer, false
+	}
+	if answer.Result > 0 {
+		return answer, true
+	}
+	return k.blockThread(call.Thread, timeout, answer), true
+}
+
+// getReadyEvents returns those of POLLIN and POLLOUT that are requested and hold. Every descriptor is writable.
+func (k *Kernel) getReadyEvents(number int, requested uint32) uint32 {
+	file := k.files[number]
+	switch {
+	case file == nil:
+		return 0
+	case requested&unix.POLLIN != 0 && k.isReadable(file):
+		return requested & (unix.POLLIN | unix.POLLOUT)
+	default:
+		return requested & unix.POLLOUT
+	}
+}
+
+func (k *Kernel) pollDescriptors(call *event.Event, buffers [][]byte) (answer Answer) {
+	const entrySize = 8
+	if call.Arguments[0] == 0 || len(buffers) == 0 {
+		return answer
+	}
+	for entries := buffers[0]; len(entries) >= entrySize; entries = entries[entrySize:] {
+		ready := k.getReadyEvents(int(int32(binary.LittleEndian.Uint32(entries))), uint32(binary.LittleEndian.Uint16(entries[4:])))
+		if binary.LittleEndian.PutUint16(entries[6:], uint16(ready)); ready != 0 {
+			answer.Result++
+		}
+	}
+	answer.Buffers = answer.Buffers.Append(event.RoleStruct, buffers[0])
+	return answer
+}
+
+func (k *Kernel) selectDescriptors(call *event.Event, buffers [][]byte) (answer Answer) {
+	for index, requested := range []uint32{unix.POLLIN, unix.POLLOUT, 0} {
+		if call.Arguments[1+index] == 0 || len(buffers) == 0 {
+			continue
+		}
+		set := buffers[0]
+		for number := range 8 * len(set) {
+			if bit := byte(1) << (number % 8); set[number/8]&bit != 0 && k.getReadyEvents(number, requested) != 0 {
+				answer.Result++
+			} else {
+				set[number/8] &^= bit
+			}
+		}
+		answer.Buffers, buffers = answer.Buffers.Append(event.RoleStruct, set), buffers[1:]
+	}
+	return answer
+}
+
+func (k *Kernel) collectEpollEvents(call *event.Event) (answer Answer) {
+	const eventSize = 12
+	epoll := k.files[int(call.Arguments[0])]
+	if epoll == nil {
+		return answer
+	}
+	var events []byte
+	for _, number := range slices.Sorted(maps.Keys(epoll.interests)) {
+		if interest := epoll.interests[number]; len(interest) == eventSize && answer.Result < int64(call.Arguments[2]) {
+			if ready := k.getReadyEvents(number, binary.LittleEndian.Uint32(interest)); ready != 0 {
+				events = append(binary.LittleEndian.AppendUint32(events, ready), interest[4:]...)
+				answer.Result++
+			}
+		}
+	}
+	answer.Buffers = answer.Buffers.Append(event.RoleStruct, events)
+	return answer
+}
