@@ -21,6 +21,7 @@ The key that explains a failure comes first; otherwise the first that differs.`,
 		Args:    cobra.ExactArgs(2),
 	}
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
+	newExplainer := addExperimentsFlag(command)
 	limit := command.Flags().Uint16P("limit", "n", 1, "show at most `N` keys (0: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, first *inspect.Analyzer) error {
@@ -31,8 +32,8 @@ The key that explains a failure comes first; otherwise the first that differs.`,
 						scripts = append(scripts, run.Processes[run.GetScriptIndex(processIndex)].Name)
 					}
 				}
-				explainer := explain.New(first)
-				comparison, err := explain.CompareRuns(command.Context(), explainer, explain.New(second), scripts)
+				explainer := newExplainer(first)
+				comparison, err := explain.CompareRuns(command.Context(), explainer, newExplainer(second), scripts)
 				if err != nil {
 					return err
 				}

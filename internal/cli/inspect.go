@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -85,7 +86,12 @@ func (i *inspection) analyzeRun(command *cobra.Command, run string, analyze func
 		if err != nil {
 			return err
 		}
-		return errors.Join(analyze(run, inspect.NewAnalyzer(run.Engine, index)), index.Close())
+		defer progress.Clear()
+		analyzer := inspect.NewAnalyzer(run.Engine, index)
+		analyzer.OpenOverlappingRuns = func(ctx context.Context, overlap inspect.Overlap) (*inspect.CombinedRuns, error) {
+			return openOverlappingRuns(ctx, run.opened, i.formatter, overlap)
+		}
+		return errors.Join(analyze(run, analyzer), index.Close())
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/debug/explain"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
@@ -17,12 +16,13 @@ func newRacesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "races RUN",
 		Short:   "List conflicting requests that nothing recorded orders",
-		Long:    "List the keys on which different scripts conflict while no recorded edge orders them,\nranked by their relevance to the failure, each with its most relevant pair of requests.",
+		Long:    "List the keys on which scripts, children or threads conflict while no recorded edge and no lock orders them,\nranked by their relevance to the failure, each with its most relevant pair of requests and its anomaly, if any.",
 		Example: "  reprise races nightly\n  reprise races nightly --limit 0 --json",
 		GroupID: groupInspect,
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := newInspection(command).addJSONFlag(command).addProcessFlag(command)
+	newExplainer := addExperimentsFlag(command)
 	limit := command.Flags().Uint16P("limit", "n", defaultLimit, "list at most `N` keys (0: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
@@ -30,18 +30,21 @@ func newRacesCommand() *cobra.Command {
 			if len(flags.processPatterns) > 0 {
 				selected = run.selected
 			}
-			explainer := explain.New(analyzer)
+			explainer := newExplainer(analyzer)
 			list, err := explainer.ListRaces(command.Context(), selected, int(*limit))
-			if err != nil {
+			if progress.Clear(); err != nil {
 				return err
 			}
 			if list.ProcessCount < len(run.selected) {
 				fmt.Fprintf(command.ErrOrStderr(), "Only the %d of %d processes near the failure were read; -p '*' reads all.\n", list.ProcessCount, len(run.selected))
 			}
+			if list.ProtectedCount > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "A lock orders the conflicts on %s, which are therefore not listed.\n", display.FormatCount(list.ProtectedCount, "key", "keys"))
+			}
 			if list.RemainingCount > 0 {
 				fmt.Fprintf(command.ErrOrStderr(), "%s conflicts; see --limit.\n", display.FormatCount(list.RemainingCount, "more key has", "more keys have"))
 			} else if len(list.Races) == 0 {
-				fmt.Fprintln(command.ErrOrStderr(), "No races were found.")
+				fmt.Fprintln(command.ErrOrStderr(), "No races were found in the decoded requests. 'reprise peers' and 'reprise ps' show what was not decoded or not recorded.")
 			}
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, list.Races...)

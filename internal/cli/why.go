@@ -10,6 +10,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/explain"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/player"
 	"reprise/internal/model/display"
 )
 
@@ -21,19 +22,21 @@ func newWhyCommand() *cobra.Command {
 		Short: "Explain a failure",
 		Long: `Explain the script that failed first, or how a process came to ACCESS (PROCESS:NUMBER).
 
-The explanation names the probable cause, lists the requests behind it with their lines of code,
-labels each link as recorded or inferred, and ends with the smallest replay that shows it.`,
+The explanation names the cause and lists the requests behind it with their lines of code. It tests each
+suspect by replaying the script with the reply that the other order would have given, and labels the cause
+as confirmed, consistent or unconfirmed. It also says what it could not see, and which replay shows the failure.`,
 		Example: "  reprise why nightly\n  reprise why nightly check:212",
 		GroupID: groupInspect,
 		Args:    cobra.RangeArgs(1, 2),
 	}
 	flags := newInspection(command).addJSONFlag(command)
+	newExplainer := addExperimentsFlag(command)
 	readsStacks := command.Flags().Bool("stacks", false, "replay the Python scripts to read their stacks (default: if the scripts are short)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
-			explainer := explain.New(analyzer)
+			explainer := newExplainer(analyzer)
 			explanation, err := explainRun(command.Context(), run, explainer, arguments[1:])
-			if errors.Is(err, explain.ErrNoFailure) {
+			if progress.Clear(); errors.Is(err, explain.ErrNoFailure) {
 				fmt.Fprintf(command.ErrOrStderr(), "%s Name an access from 'reprise logs %[2]s', or try 'reprise races %[2]s'.\n", describeNoFailure(run), display.QuoteShellWord(arguments[0]))
 				return nil
 			} else if err != nil {
@@ -46,23 +49,31 @@ labels each link as recorded or inferred, and ends with the smallest replay that
 			if err := explainer.LocateCode(command.Context(), explanation, mode); err != nil {
 				return err
 			}
-			until := ""
-			if len(arguments) > 1 {
-				until = " --until " + display.QuoteShellWord(arguments[1])
-			}
-			replayCommand := explanation.FormatCommand("replay", arguments[0]) + until
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, struct {
 					*explain.Explanation
 					Command string `json:"command"`
-				}{explanation, replayCommand})
+				}{explanation, explanation.FormatCommand("replay", arguments[0])})
 			}
-			explanation.WriteText(run.output)
-			_, err = fmt.Fprintf(run.output, "\nReplay it:        %s\nStep through it:  %s\n", replayCommand, explanation.FormatCommand("debug", arguments[0])+until)
-			return err
+			explanation.WriteText(run.output, arguments[0])
+			explanation.WriteCommands(run.output, arguments[0])
+			return nil
 		})
 	}
 	return command
+}
+
+// addExperimentsFlag adds --experiments, and returns a constructor of explainers that obey it and show their progress.
+func addExperimentsFlag(command *cobra.Command) func(*inspect.Analyzer) *explain.Explainer {
+	runsExperiments := command.Flags().Bool("experiments", true, "test the suspected causes of a failure by replay")
+	return func(analyzer *inspect.Analyzer) *explain.Explainer {
+		explainer := player.NewExplainer(analyzer)
+		if !*runsExperiments {
+			explainer.Tools.NewTrialRunner = nil
+		}
+		explainer.OnProgress = func(stage string) { progress.Show(func() string { return stage }) }
+		return explainer
+	}
 }
 
 func describeNoFailure(run *inspectedRun) string {

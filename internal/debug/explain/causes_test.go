@@ -12,7 +12,7 @@ import (
 )
 
 func TestWhyNamesTheCause(t *testing.T) {
-	const noReply = "unknown_outcome: a got no reply to its change of k on 10.0.0.9:6379. "
+	const noReply = "unknown_outcome: a got no reply to its change of k on 10.0.0.9:6379. a timed out: it waited 3ms for a reply from 10.0.0.9:6379 to SET k from-a. "
 	const undecided = noReply + "It may have taken effect: no later read shows whether it did."
 	for name, test := range map[string]struct {
 		addEvents func(a, b inspecttest.Client)
@@ -28,13 +28,13 @@ func TestWhyNamesTheCause(t *testing.T) {
 		"server-side script after a stale read": {func(a, b inspecttest.Client) {
 			b.ReadKey("k", "")
 			a.WriteKey("k", "from-a")
-			b.SendCommand(":0\r\n", "EVAL", "return 0", "1", "k")
+			b.SendCommand(":0\r\n", "EVALSHA", "2f31ba2bb6d6a0f42cc159d2e2dad55440778de3", "1", "k")
 			b.ExitProcess(1)
 		}, "no cause"},
 		"command without a value or a reply": {func(a, b inspecttest.Client) {
 			a.ConnectSocket(4, "10.0.0.1:5000", "10.1.0.1:23").SendPayload(4, "delete k\n").PollDescriptor(4, unix.POLLIN, 0).ExitProcess(1)
 			b.ConnectSocket(4, "10.0.0.1:5001", "10.1.0.1:23").SendPayload(4, "show k\n").ReceivePayload(4, "unset\n")
-		}, strings.Replace(undecided, inspecttest.StoreAddress, "10.1.0.1:23", 1)},
+		}, strings.NewReplacer(inspecttest.StoreAddress, "10.1.0.1:23", "SET k from-a", "delete k").Replace(undecided)},
 		"expired lock": {func(a, b inspecttest.Client) {
 			a.SendCommand("+OK\r\n", "SET", "k", "from-a", "NX", "PX", "9")
 			b.SendCommand("+OK\r\n", "SET", "k", "from-b", "NX", "PX", "9")
@@ -51,7 +51,7 @@ func TestWhyNamesTheCause(t *testing.T) {
 		"increment without a reply": {func(a, b inspecttest.Client) {
 			a.AbandonCommand("INCR", "k")
 			b.ReadKey("k", "7")
-		}, undecided},
+		}, strings.Replace(undecided, "SET k from-a", "INCR k", 1)},
 		"write without a reply that another replaces": {func(a, b inspecttest.Client) {
 			a.AbandonCommand("SET", "k", "from-a")
 			b.WriteKey("k", "from-b")
@@ -64,7 +64,7 @@ func TestWhyNamesTheCause(t *testing.T) {
 		}, noReply + "A later read shows that it took effect anyway."},
 		"traceback that reads many files": {func(a, _ inspecttest.Client) {
 			a.SendPayload(inspecttest.StoreDescriptor, inspecttest.EncodeCommand("SET", "k", "from-a")).PollDescriptor(inspecttest.StoreDescriptor, unix.POLLIN, 0)
-			for range historyAccessCount {
+			for range 256 {
 				a.OpenFile(4, "/usr/lib/python3/redis/client.py", unix.O_RDONLY).CloseDescriptor(4)
 			}
 			a.ExitProcess(1)
@@ -78,10 +78,10 @@ func TestWhyNamesTheCause(t *testing.T) {
 			child := a.ForkChild().ConnectSocket(4, "10.0.0.1:5000", inspecttest.StoreAddress).SendPayload(4, inspecttest.EncodeCommand("BLPOP", "k", "0"))
 			child.EnterAccess(unix.SYS_RECVFROM, nil, 4, 0, 100).EndProcess(event.UnknownStatus)
 			a.EnterAccess(unix.SYS_RT_SIGSUSPEND, nil).ExitAccess(-int(unix.EINTR), nil).EndProcess(int64(unix.SIGKILL))
-		}, "error: a/1 got no reply from 10.0.0.9:6379."},
+		}, "timeout: a/1 timed out: it waited 6ms for a reply from 10.0.0.9:6379 to BLPOP k 0."},
 		"process that is killed inside a call": {func(a, _ inspecttest.Client) {
 			a.EnterAccess(unix.SYS_PAUSE, nil).EndProcess(int64(unix.SIGTERM))
-		}, "error: a ended inside pause() = ?"},
+		}, "killed: a ended inside pause() = ?"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := eventtest.NewLog()

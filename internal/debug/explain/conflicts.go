@@ -11,28 +11,14 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
-	"reprise/internal/analysis/traffic"
-	"reprise/internal/debug/inspect"
+	"reprise/internal/base/parallel"
 )
 
-// conflict is an edge between requests of two scripts. A run can have a hundred million, so it is small.
+// conflict is an edge between requests of two actors. A run can have a hundred million, so it is small.
 type conflict struct {
 	fromProcess, fromAccess, toProcess, toAccess uint32
-	fromRequest, toRequest                       uint32
 	rank                                         uint8 // an index into relevanceOrder
 	rule                                         infer.Rule
-}
-
-func (c *conflict) getFrom() causal.AccessID {
-	return causal.AccessID{Process: int(c.fromProcess), Number: uint64(c.fromAccess)}
-}
-
-func (c *conflict) getTo() causal.AccessID {
-	return causal.AccessID{Process: int(c.toProcess), Number: uint64(c.toAccess)}
-}
-
-func (c *conflict) getRequestIDs() [2]traffic.RequestID {
-	return [2]traffic.RequestID{{Process: int(c.fromProcess), Number: c.fromRequest}, {Process: int(c.toProcess), Number: c.toRequest}}
 }
 
 // getScore is greater for a conflict that is more relevant to the failure.
@@ -82,9 +68,8 @@ type conflictRanker struct {
 	// scripts and ranks are indexed by process. A rank is that of the process's script.
 	scripts []int
 	ranks   []uint8
-	// explanation is nil if the run passed. causeSteps are its steps if it names a race.
+	// explanation is nil if the run passed.
 	explanation *Explanation
-	causeSteps  []causal.AccessID
 }
 
 func getRank(relevance string) uint8 { return uint8(slices.Index(relevanceOrder, relevance)) }
@@ -94,17 +79,12 @@ func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, err
 	explanation, err := e.ExplainFailure(ctx)
 	if err == nil {
 		var ancestors []*ancestor
-		ancestors, err = e.listAncestors(explanation.Failure.ID)
+		ancestors, err = e.listAncestors(explanation.Failure)
 		for _, found := range ancestors {
 			relevanceByScript[e.GetScriptIndex(found.id.Process)] = RelevanceUpstream
 		}
 		for _, failure := range e.ListFailures() {
 			relevanceByScript[failure.Process] = RelevanceFailedScript
-		}
-		for _, step := range explanation.Steps {
-			if explanation.Cause != nil && explanation.Cause.Kind != KindError {
-				ranker.causeSteps = append(ranker.causeSteps, step.ID)
-			}
 		}
 		ranker.explanation = explanation
 	}
@@ -122,7 +102,7 @@ func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, err
 // that are relevant to the failure.
 func (r *conflictRanker) selectProcesses() []int {
 	processIndexes := r.ListProcessIndexes()
-	if r.listAllIfSmall() != nil || r.explanation == nil {
+	if r.isSmall() || r.explanation == nil {
 		return processIndexes
 	}
 	return slices.DeleteFunc(processIndexes, func(index int) bool {
@@ -132,18 +112,15 @@ func (r *conflictRanker) selectProcesses() []int {
 
 // isConflict excludes the edges of queues, locks and atomic updates, whose order is meant to vary.
 func (r *conflictRanker) isConflict(edge *causal.Edge) bool {
-	return edge.FromRequest.Number != 0 && edge.ToRequest.Number != 0 && !edge.IsRejected && r.scripts[edge.From.Process] != r.scripts[edge.To.Process] &&
+	return edge.FromRequest.Number != 0 && edge.ToRequest.Number != 0 && !edge.IsRejected &&
 		edge.Rule != infer.RuleChain && edge.Rule != infer.RuleReleaseAcquire && edge.Rule != infer.RuleMessage && edge.Rule != infer.RuleConfigured
 }
 
 func (r *conflictRanker) newConflict(edge *causal.Edge) conflict {
 	rank := min(r.ranks[edge.From.Process], r.ranks[edge.To.Process])
-	if slices.Contains(r.causeSteps, edge.From) && slices.Contains(r.causeSteps, edge.To) {
-		rank = getRank(RelevanceCause)
-	}
 	return conflict{
 		uint32(edge.From.Process), uint32(edge.From.Number), uint32(edge.To.Process), uint32(edge.To.Number),
-		edge.FromRequest.Number, edge.ToRequest.Number, rank, edge.Rule,
+		rank, edge.Rule,
 	}
 }
 
@@ -166,7 +143,7 @@ func (t conflictTable) addConflicts(other *keyConflicts) {
 func (r *conflictRanker) rankKeys(ctx context.Context, processIndexes []int) ([]*keyConflicts, error) {
 	// A table is used by one goroutine at a time, and there are no more than run at once.
 	idleTables := make(chan conflictTable, runtime.GOMAXPROCS(0))
-	_, err := inspect.MapInParallel(ctx, processIndexes, func(_ context.Context, processIndex int) (struct{}, error) {
+	_, err := parallel.MapSlice(ctx, processIndexes, func(_ context.Context, processIndex int) (struct{}, error) {
 		table := conflictTable{}
 		select {
 		case table = <-idleTables:
@@ -211,42 +188,4 @@ func (r *conflictRanker) visitConflicts(processIndex int, visit causal.EdgeVisit
 		}
 		return visit(edge, labelNumber)
 	})
-}
-
-// addUnorderedConflicts searches all conflicts of each key whose best ones are ordered by
-// recorded edges, and adds the first that is not. One such pair makes the key a race.
-func (r *conflictRanker) addUnorderedConflicts(ctx context.Context, recorded *causal.RecordedOrder, processIndexes []int, batch []*keyConflicts) error {
-	undecided := conflictTable{}
-	for _, conflicts := range batch {
-		isOrdered, err := recorded.IsOrdered(ctx, conflicts.candidates[0].getFrom(), conflicts.candidates[0].getTo())
-		if err != nil {
-			return err
-		}
-		if !isOrdered {
-			conflicts.candidates = conflicts.candidates[:1] // the others would only cost the reading of their processes
-		} else if conflicts.count > len(conflicts.candidates) {
-			undecided[conflicts.labelNumber] = conflicts
-		}
-	}
-	for _, processIndex := range processIndexes {
-		if len(undecided) == 0 {
-			break
-		}
-		err := r.visitConflicts(processIndex, func(edge *causal.Edge, labelNumber uint32) (bool, error) {
-			conflicts := undecided[labelNumber]
-			if conflicts == nil {
-				return true, nil
-			}
-			isOrdered, err := recorded.IsOrdered(ctx, edge.From, edge.To)
-			if !isOrdered {
-				conflicts.candidates = append(conflicts.candidates, r.newConflict(edge))
-				delete(undecided, labelNumber)
-			}
-			return len(undecided) > 0, err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,231 +1,284 @@
 package explain
 
 import (
-	"cmp"
+	"bytes"
 	"context"
-	"maps"
+	"fmt"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
 
-	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
-// Bounds on the search for a cause, which make its time independent of the size of the run.
-const (
-	maxAncestorCount   = 8  // processes whose messages led to the failure
-	maxDependencyCount = 16 // keys whose histories are examined
-	recentCount        = 24 // last requests, or edges, of each process
-	maxWriterCount     = 24 // processes found by following a key's edges
-	// maxScanEventCount is the size up to which every process is read for a key's history.
-	maxScanEventCount = 10_000_000
-	// In a larger run, the history is what lies within historyWindow of a dependency,
-	// or within historyAccessCount accesses of an edge that leads to one.
-	historyWindow      = 10 * time.Second
-	historyAccessCount = 256
-)
+// maxPollInterval is the longest pause between two attempts of one loop.
+const maxPollInterval = 2 * time.Second
 
-// ancestor is an access from which recorded edges lead to the failure.
-type ancestor struct {
-	id causal.AccessID
-	// path runs from id to the failing process.
-	path []causal.Edge
-}
-
-// dependency is a request that the failure may depend on.
-type dependency struct {
-	*Request
-	ancestor *ancestor
-	// weight is greater for a request that is closer to the failure or named in its message.
-	weight float64
-	// isNamed says that the message names its key or value, and that no error explains the failure.
-	isNamed bool
-}
-
-// listRecentEdges returns the last enforced edges from other processes, up to an access, latest first.
-func (e *Explainer) listRecentEdges(id causal.AccessID, accessCount uint64, isSelected func(*causal.Edge) bool) ([]causal.Edge, error) {
-	var edges []causal.Edge
-	for edge, err := range e.Index.ReadEdgesTo(id.Process, id.Number-min(id.Number, accessCount), id.Number) {
-		if err != nil {
-			return nil, err
-		}
-		if !edge.IsRejected && edge.From.Process != id.Process && isSelected(&edge) {
-			edges = append(edges[max(len(edges)-recentCount+1, 0):], edge)
-		}
+// listVersions is listOverlapping. For a read of a key that no script writes, it adds the writes of
+// the key that another component copies there, as when a device agent saves its setting NAME as device:NAME.
+func (g *conflictGraph) listVersions(subject *operation) []*operation {
+	versions := g.listOverlapping(subject)
+	if !subject.isRead() || subject.isFile || subject.Value.State != protocol.StateKnown || slices.ContainsFunc(versions, (*operation).isWrite) {
+		return versions
 	}
-	slices.Reverse(edges)
-	return edges, nil
+	if source := findLast(g.listCopies(subject), subject.hasObserved); source != nil && source.target != subject.target {
+		versions = slices.Concat(versions, g.listOverlapping(source))
+		sortOperations(versions)
+	}
+	return versions
 }
 
-// listAncestors follows the latest recorded edges back from the failure, breadth first.
-func (e *Explainer) listAncestors(failure causal.AccessID) ([]*ancestor, error) {
-	const maxAccessDistance = 4096
-	ancestors := []*ancestor{{id: failure}}
-	for index := 0; index < len(ancestors); index++ {
-		edges, err := e.listRecentEdges(ancestors[index].id, maxAccessDistance, func(edge *causal.Edge) bool { return !edge.IsInferred() })
-		if err != nil {
-			return nil, err
-		}
-		for _, edge := range edges {
-			isKnown := slices.ContainsFunc(ancestors, func(known *ancestor) bool { return known.id.Process == edge.From.Process })
-			if !isKnown && len(ancestors) < maxAncestorCount {
-				ancestors = append(ancestors, &ancestor{edge.From, append([]causal.Edge{edge}, ancestors[index].path...)})
+// listCopies returns the recent writes at other components of the key of subject, or of that key without a prefix.
+func (g *conflictGraph) listCopies(subject *operation) (copies []*operation) {
+	for _, earlier := range g.requests[max(subject.position-maxSearchDistance, 0):subject.position] {
+		for _, write := range earlier.operations {
+			if earlier.channelID != subject.channelID && !earlier.isFile && write.isWrite() && inspect.IsRelatedKey(write.target, subject.target) {
+				copies = append(copies, write)
 			}
 		}
 	}
-	return ancestors, nil
+	return copies
 }
 
-// splitWords returns the words of a message that are long enough to identify a key or value.
-func splitWords(message string) map[string]bool {
-	const minWordLength = 4
-	words := map[string]bool{}
-	for _, word := range strings.FieldsFunc(message, func(character rune) bool {
-		return unicode.IsSpace(character) || strings.ContainsRune(`"'(),;={}`, character)
-	}) {
-		if word = strings.TrimRight(word, ".:"); len(word) >= minWordLength {
-			words[word] = true
+// listFindings returns what may have made an operation return what it did, most specific first.
+func (g *conflictGraph) listFindings(ctx context.Context, observed *operation) []*finding {
+	if observed.isRejected() {
+		if found := g.explainRejection(ctx, observed); found != nil {
+			return []*finding{found}
 		}
-	}
-	return words
-}
-
-// listDependencies returns the last requests of each ancestor and those that the failure's
-// message names, by descending weight.
-func (e *Explainer) listDependencies(ctx context.Context, failure *Failure, ancestors []*ancestor) ([]dependency, error) {
-	const edgeDiscount, mentionFactor, handledFactor = 0.6, 3, 0.5
-	words, byProcess := splitWords(failure.rawOutput), map[int]*ancestor{}
-	for _, current := range ancestors {
-		byProcess[current.id.Process] = current
-	}
-	isMentioned := func(request *inspect.DecodedRequest) bool {
-		return slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
-			return words[string(operation.Key)] || words[string(operation.Value.Bytes)]
-		})
-	}
-	requests, err := e.loadRequests(ctx, slices.Sorted(maps.Keys(byProcess)), 2*historyAccessCount, func(request *inspect.DecodedRequest) bool {
-		last := byProcess[request.ID.Process].id.Number
-		return request.GetAccess() <= last && (request.GetAccess() >= failure.getRecentAccess(request.ID.Process, last) || isMentioned(request))
-	})
-	var dependencies []dependency
-	rankByProcess := map[int]int{}
-	for _, request := range slices.Backward(requests) {
-		found := dependency{Request: request, ancestor: byProcess[request.ID.Process], weight: 1 / (1 + float64(rankByProcess[request.ID.Process])/4)}
-		rankByProcess[request.ID.Process]++
-		for range found.ancestor.path {
-			found.weight *= edgeDiscount
-		}
-		if slices.ContainsFunc(request.Operations, func(operation Operation) bool { return words[operation.Key] || words[operation.Value] }) {
-			found.weight, found.isNamed = max(found.weight*mentionFactor, 1), failure.lastError == nil
-		}
-		// A request that was answered before a fatal error probably did not cause it.
-		if last := failure.lastError; last != nil && request.Outcome == protocol.OutcomeAcknowledged && request.ReplyTime.Before(last.Time) {
-			found.weight *= handledFactor
-		}
-		dependencies = append(dependencies, found)
-	}
-	slices.SortStableFunc(dependencies, func(first, second dependency) int { return cmp.Compare(second.weight, first.weight) })
-	return dependencies, err
-}
-
-// selectKeyDependencies returns the first dependency on each key, up to maxDependencyCount keys.
-func selectKeyDependencies(dependencies []dependency) map[string]dependency {
-	byKey := map[string]dependency{}
-	for _, found := range dependencies {
-		for _, operation := range found.Operations {
-			if _, isKnown := byKey[operation.Key]; !isKnown && len(byKey) < maxDependencyCount {
-				byKey[operation.Key] = found
-			}
-		}
-	}
-	return byKey
-}
-
-// listAllIfSmall returns every process if the run is small enough to read whole, and otherwise nil.
-func (e *Explainer) listAllIfSmall() []int {
-	var eventCount uint64
-	for index := range e.Processes {
-		eventCount += e.Processes[index].EventCount
-	}
-	if eventCount > maxScanEventCount {
 		return nil
 	}
-	return e.ListProcessIndexes()
+	findings := []*finding{g.findLostLock(observed), g.findMessageRace(ctx, observed)}
+	if !observed.isOnLock() && (observed.isRead() || observed.Kind == protocol.KindCounter) && observed.outcome == protocol.OutcomeAcknowledged {
+		findings = append(findings, g.findVisibleAnomaly(ctx, observed))
+		if observed.isRead() {
+			findings = append(findings, g.findCycle(ctx, observed))
+		}
+		findings = append(findings, g.findObservedWrite(ctx, observed), g.findMissedWrite(observed), g.findLaterWrite(ctx, observed))
+	}
+	findings = slices.DeleteFunc(findings, func(found *finding) bool { return found == nil })
+	for _, found := range findings {
+		found.subject = observed
+		found.addNote(observed, "sees the result")
+		g.blameBrokenLock(found)
+	}
+	return findings
 }
 
-// findKeyUsers returns, by process, the accesses that edges connect to the dependencies on their keys.
-func (e *Explainer) findKeyUsers(dependenciesByKey map[string]dependency) (map[int][]uint64, error) {
-	type visit struct {
-		id  causal.AccessID
-		key string
-	}
-	var queue []visit
-	for key, found := range dependenciesByKey {
-		queue = append(queue, visit{found.GetAccessID(), key})
-	}
-	slices.SortFunc(queue, func(first, second visit) int {
-		return cmp.Or(cmp.Compare(dependenciesByKey[second.key].weight, dependenciesByKey[first.key].weight), cmp.Compare(first.key, second.key))
-	})
-	accessesByProcess := map[int][]uint64{}
-	// Depth first, so that the most relevant key gets the budget.
-	for visitCount := 0; len(queue) > 0 && visitCount < 4*maxWriterCount && len(accessesByProcess) < maxWriterCount; visitCount++ {
-		current := queue[0]
-		if queue = queue[1:]; slices.Contains(accessesByProcess[current.id.Process], current.id.Number) {
+// findVisibleAnomaly returns the latest anomaly among the writes that made the state which a read saw.
+// A write that replaces the value without having read it erases whatever came before.
+func (g *conflictGraph) findVisibleAnomaly(ctx context.Context, read *operation) *finding {
+	const maxWriteCount = 200
+	before, _ := splitAt(g.listVersions(read), read.getStatePosition())
+	var weakest *finding
+	writeCount := 0
+	for _, write := range slices.Backward(before) {
+		if !write.isWrite() {
 			continue
 		}
-		accessesByProcess[current.id.Process] = append(accessesByProcess[current.id.Process], current.id.Number)
-		edges, err := e.listRecentEdges(current.id, historyAccessCount, func(edge *causal.Edge) bool {
-			return edge.IsInferred() && (edge.To == current.id || inspect.IsRelatedKey(edge.Key, current.key))
-		})
-		if err != nil {
-			return nil, err
+		if writeCount++; writeCount > maxWriteCount {
+			break
 		}
-		var predecessors []visit
-		for _, edge := range edges[:min(len(edges), 3)] {
-			predecessors = append(predecessors, visit{edge.From, current.key})
+		if found := g.findDuplicateRetry(write); found != nil {
+			return found.addAlternative(read, alternative{undone: write, isExact: true})
 		}
-		queue = append(predecessors, queue...)
+		if found := g.findUnknownOutcome(write, ""); found != nil {
+			return found.addAlternative(read, alternative{undone: write}).addAlternative(read, alternative{restored: write})
+		}
+		if found := g.findCycleOnOneFootprint(ctx, write); found != nil {
+			return g.addSerialAlternatives(found, read, write)
+		}
+		if weakest == nil && writeCount <= maxSpanLength {
+			if weakest = g.findCycleAcrossFootprints(write); weakest != nil {
+				g.addSerialAlternatives(weakest, read, write)
+			}
+		}
+		earlier, _ := g.listNeighbors(write)
+		if own, _ := g.findOwnPrevious(write, earlier); write.isBlindWrite() && !read.IsWide() && bytes.Equal(read.Field, write.Field) && (own == nil || !own.isRead() && !write.isContinuationOf(own)) {
+			break
+		}
 	}
-	return accessesByProcess, nil
+	return weakest
 }
 
-// loadDependencyHistories returns the requests on the dependencies' keys, and the number of processes read.
-func (e *Explainer) loadDependencyHistories(ctx context.Context, dependenciesByKey map[string]dependency) (*requestOrder, int, error) {
-	processIndexes := e.listAllIfSmall()
-	isNearby := func(*inspect.DecodedRequest, dependency) bool { return true }
-	if processIndexes == nil {
-		accessesByProcess, err := e.findKeyUsers(dependenciesByKey)
-		if err != nil {
-			return nil, 0, err
-		}
-		// The readers of a change without a reply have no edge that leads to the failure.
-		processIndexes = e.listClients(func(component *causal.Component) bool {
-			return len(component.Processes) <= maxAncestorCount && slices.ContainsFunc(slices.Collect(maps.Values(dependenciesByKey)), func(found dependency) bool {
-				return found.Outcome == protocol.OutcomeUnknown && found.ChannelID == component.ChannelID
-			})
-		})
-		processIndexes = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(processIndexes, maps.Keys(accessesByProcess)))))
-		isNearby = func(request *inspect.DecodedRequest, found dependency) bool {
-			return found.Outcome == protocol.OutcomeUnknown || request.GetSendTime().Sub(found.SendTime).Abs() < historyWindow ||
-				slices.ContainsFunc(accessesByProcess[request.ID.Process], func(number uint64) bool {
-					return max(number, request.GetAccess())-min(number, request.GetAccess()) < historyAccessCount
-				})
+// findObservedWrite matches a write-read dependency: B writes, and A reads that state.
+func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) *finding {
+	before, after := splitAt(g.listVersions(read), read.getStatePosition())
+	write := findLast(before, (*operation).isWrite)
+	if write == nil || g.isSameActor(write.request, read.request) || read.hasMissed(write) {
+		return nil
+	}
+	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
+	found := g.newFinding(ObservedWrite, write, "%s wrote %s, and %s read that state.", writer, g.formatKey(write), reader)
+	found.addAlternative(read, alternative{undone: write, isExact: true}).addNote(write, "sets the value").addNote(read, "reads "+writer+"'s value")
+	switch next := findFirst(after, (*operation).isWrite); {
+	case !g.haveOverlapped(write.request, read.request):
+		found.isOrdered = true
+		found.description += fmt.Sprintf(" %s had ended before %s started, so this is no race.", writer, reader)
+	case g.isRecordedBefore(ctx, write.request, read.request):
+		found.isOrdered = true
+		found.description += " The scripts' own messages order the two, so this is no race."
+	case next != nil && g.isSameActor(next.request, write.request) && !write.isCumulative() && !g.isProtected(write.request, read.request):
+		found = g.newCycle(IntermediateRead, write, "%s read %s in the middle of %s's update.", reader, g.formatKey(write), writer)
+		found.addAlternative(read, alternative{restored: g.findFinalWrite(next), isExact: true}).addAlternative(read, alternative{undone: write})
+		found.addNote(write, "begins the update").addNote(read, "reads the intermediate state").addNote(next, "continues the update")
+	default:
+		found.description += " Nothing orders the two, so the read could have come first."
+	}
+	return found
+}
+
+// findFinalWrite returns the last of the consecutive writes of one actor to a file, or else write itself.
+func (g *conflictGraph) findFinalWrite(write *operation) *operation {
+	_, after := g.listNeighbors(write)
+	for _, next := range after {
+		if g.isSameActor(next.request, write.request) && next.isContinuationOf(write) {
+			write = next
+		} else if next.isWrite() {
+			break
 		}
 	}
-	keys := slices.Sorted(maps.Keys(dependenciesByKey))
-	requests, err := e.loadRequests(ctx, processIndexes, 0, func(request *inspect.DecodedRequest) bool {
-		return request.FindOperation(func(key string) bool {
-			return slices.ContainsFunc(keys, func(dependencyKey string) bool {
-				return (inspect.IsRelatedKey(key, dependencyKey) || inspect.IsFieldOf(dependencyKey, key)) && isNearby(request, dependenciesByKey[dependencyKey])
-			})
-		}) != nil
+	return write
+}
+
+// findMissedWrite matches a read that does not return the last acknowledged state of its key.
+func (g *conflictGraph) findMissedWrite(read *operation) *finding {
+	if !read.isRead() || read.IsWide() {
+		return nil
+	}
+	before, _ := splitAt(g.listOverlapping(read), read.position)
+	previous := findLast(before, func(other *operation) bool {
+		return other.isWrite() || other.isRead() && other.target == read.target && !other.isRejected()
 	})
-	if err != nil {
-		return nil, 0, err
+	if !slices.ContainsFunc(before, (*operation).isWrite) && !read.isGuessed && !read.isFile {
+		if source := findLast(g.listCopies(read), func(write *operation) bool {
+			return write.target == read.target && g.getProtocol(write.request) == g.getProtocol(read.request)
+		}); source != nil {
+			previous = source
+		}
 	}
-	order, err := e.orderRequests(ctx, requests)
-	return order, len(processIndexes), err
+	if previous == nil || previous.outcome != protocol.OutcomeAcknowledged || !read.hasMissed(previous) || previous.isRead() && (read.isGuessed || read.isFile) {
+		return nil
+	}
+	reader := g.getActorName(read.request, previous.request)
+	var found *finding
+	switch {
+	case previous.isWrite() && (previous.channelID != read.channelID || read.MayBeStale || read.IsSnapshotRead):
+		found = g.newFinding(StaleRead, read, "%s read %s from a replica, cache or snapshot that lacked %s's write to %s.",
+			reader, g.formatKey(read), g.getActorName(previous.request, read.request), display.Escape(previous.channel))
+		found.addNote(previous, "acknowledged write").addNote(read, "stale read")
+	case read.Value.State == protocol.StateAbsent && slices.ContainsFunc(before, func(other *operation) bool { return other.Expires || other.Kind == protocol.KindExpire }):
+		found = g.newFinding(UnexpectedValue, read, "%s had a time to live, and had expired when %s read it.", g.formatKey(read), reader)
+		found.addNote(previous, "last value").addNote(read, "finds nothing")
+	default:
+		found = g.newFinding(ExternalWrite, read, "%s changed before %s read it, and no recorded request changed it.", g.formatKey(read), reader)
+		found.addNote(previous, "last known value").addNote(read, "reads another value")
+	}
+	return found.addAlternative(read, alternative{restored: previous, isExact: true})
+}
+
+// findLaterWrite matches a read-write dependency: A reads, and B then writes with nothing recorded between them.
+func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *finding {
+	_, after := g.listNeighbors(read)
+	write := findFirst(after, (*operation).isWrite)
+	if !read.isRead() || write == nil || g.isSameActor(write.request, read.request) || read.hasObserved(write) || g.isRecordedBefore(ctx, read.request, write.request) {
+		return nil
+	}
+	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
+	found := g.newFinding(EarlyRead, read, "%s read %s%s before %s wrote it, and nothing makes it wait for that write.",
+		reader, g.formatKey(read), g.describeAttempts(read.request), writer)
+	found.addNote(read, "early read").addNote(write, "late write")
+	if next := findFirst(after, func(other *operation) bool {
+		return g.isSameActor(other.request, read.request) && !other.isImplicitRead()
+	}); next != nil && next.isRead() {
+		return nil // the later read tells what the actor went on with
+	} else if next != nil {
+		if cycle := g.findCycleOnOneFootprint(ctx, next); cycle != nil {
+			found = cycle
+			found.stale = nil
+		} else if next.IsUncertain {
+			return nil // a server-side script has read the key again
+		}
+	} else if _, later := g.listActorRequests(read.request, maxSpanLength); read.Value.State != protocol.StateAbsent && len(later) > 0 && later[len(later)-1].position > write.position {
+		found = g.newFinding(CheckThenAct, read, "%s read %s, %s then changed it, and %s went on with the old value.", reader, g.formatKey(read), writer, reader)
+		found.addNote(read, "stale read").addNote(write, "changes it")
+	}
+	found.addAlternative(read, alternative{restored: g.findFinalWrite(write), isExact: true})
+	// The awaited state may be the last of several that the writer passes through.
+	if final := findLast(after, func(other *operation) bool { return other.isWrite() && g.isSameActor(other.request, write.request) }); final != write {
+		found.addAlternative(read, alternative{restored: final})
+	}
+	return found
+}
+
+// describeAttempts returns a text such as " 12 times in 3s" if a request ends a loop of equal ones, or "".
+func (g *conflictGraph) describeAttempts(last *request) string {
+	earlier, _ := g.listActorRequests(last, maxSearchDistance)
+	first, count := last, 1
+	for _, previous := range earlier {
+		if previous.summary != last.summary || first.sendTime.Sub(previous.sendTime) > maxPollInterval {
+			break
+		}
+		first, count = previous, count+1
+	}
+	if count < 3 {
+		return ""
+	}
+	return fmt.Sprintf(" %d times in %s", count, display.FormatDuration(last.getEndTime().Sub(first.sendTime)))
+}
+
+// findMessageRace matches the races of a queue or a channel, as its consumer sees them.
+func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation) *finding {
+	before, after := g.listNeighbors(receive)
+	isForeign := func(kind protocol.Kind) func(*operation) bool {
+		return func(other *operation) bool {
+			return other.Kind == kind && !g.isSameActor(other.request, receive.request)
+		}
+	}
+	name := g.getScriptName(receive.request)
+	if receive.Kind == protocol.KindSubscribe {
+		if publish := findLast(before, isForeign(protocol.KindPublish)); publish != nil && !slices.ContainsFunc(after, func(other *operation) bool {
+			return other.Kind == protocol.KindDeliver && other.id.Process == receive.id.Process
+		}) {
+			found := g.newFinding(MissedMessage, receive, "%s published to %s before %s subscribed, so the message never arrived.", g.getActorName(publish.request, receive.request), g.formatKey(receive), name)
+			return found.addNote(publish, "publishes").addNote(receive, "subscribes too late")
+		}
+	}
+	if receive.Kind == protocol.KindPop && receive.Value.State == protocol.StateKnown {
+		if found := g.findReordering(ctx, receive, slices.Concat(before, after)); found != nil {
+			return found
+		}
+	}
+	if taken := findLast(before, isForeign(protocol.KindPop)); taken != nil && (receive.Kind == protocol.KindPop || receive.isRead()) && g.haveOverlapped(taken.request, receive.request) {
+		found := g.newFinding(MissedMessage, receive, "%s took an element of %s before %s could.", g.getActorName(taken.request, receive.request), g.formatKey(receive), name)
+		return found.addAlternative(receive, alternative{restored: taken, isExact: true}).addNote(taken, "takes the element")
+	}
+	return nil
+}
+
+// findReordering matches a pop whose element raced with the next one of another sender.
+func (g *conflictGraph) findReordering(ctx context.Context, pop *operation, operations []*operation) *finding {
+	push := findLast(operations, func(other *operation) bool {
+		return other.Kind == protocol.KindPush && other.position < pop.position && bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
+	})
+	if push == nil {
+		return nil
+	}
+	before, after := splitAt(operations, push.position)
+	isRival := func(other *operation) bool {
+		return other.Kind == protocol.KindPush && !g.isSameActor(other.request, push.request) && !bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
+	}
+	first, second := push, findFirst(after, isRival)
+	rival := second
+	if rival == nil {
+		rival = findLast(before, isRival)
+		first, second = rival, push
+	}
+	if rival == nil || g.isRecordedBefore(ctx, first.request, second.request) {
+		return nil
+	}
+	found := g.newFinding(Reordering, pop, "%s pushed to %s before %s did, and nothing orders the two. %s received %s's element.", g.getActorName(first.request, second.request),
+		g.formatKey(pop), g.getActorName(second.request, first.request), g.getScriptName(pop.request), g.getActorName(push.request, rival.request))
+	return found.addAlternative(pop, alternative{restored: rival, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
 }

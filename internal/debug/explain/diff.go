@@ -12,6 +12,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
@@ -42,7 +43,7 @@ type diffSide struct {
 	explanation *Explanation // nil if the run passed
 	// notes holds those of the steps of the cause.
 	notes  map[causal.AccessID]string
-	groups map[string]*requestOrder
+	groups map[string][]*request
 }
 
 // CompareRuns compares the order and outcome of the requests on each key, and ignores
@@ -50,7 +51,7 @@ type diffSide struct {
 func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string) (*Comparison, error) {
 	sides := [2]*diffSide{{Explainer: first}, {Explainer: second}}
 	comparison := &Comparison{Statuses: compareStatuses(first.Engine, second.Engine), Differences: []Difference{}, Caveats: []string{}}
-	isRestricted := len(scripts) == 0 && (first.listAllIfSmall() == nil || second.listAllIfSmall() == nil)
+	isRestricted := len(scripts) == 0 && (!first.isSmall() || !second.isSmall())
 	if err := forEachSide(ctx, sides, (*diffSide).loadExplanation); err != nil {
 		return nil, err
 	}
@@ -80,14 +81,14 @@ func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string
 }
 
 func forEachSide(ctx context.Context, sides [2]*diffSide, load func(*diffSide, context.Context) error) error {
-	_, err := inspect.MapInParallel(ctx, sides[:], func(ctx context.Context, side *diffSide) (struct{}, error) { return struct{}{}, load(side, ctx) })
+	_, err := parallel.MapSlice(ctx, sides[:], func(ctx context.Context, side *diffSide) (struct{}, error) { return struct{}{}, load(side, ctx) })
 	return err
 }
 
 func (s *diffSide) loadExplanation(ctx context.Context) (err error) {
 	if s.explanation, err = s.ExplainFailure(ctx); errors.Is(err, ErrNoFailure) {
 		return nil
-	} else if err != nil || s.explanation.Cause == nil {
+	} else if err != nil || s.explanation.Cause == nil || s.explanation.Cause.Confidence == Unconfirmed {
 		return err
 	}
 	s.notes = map[causal.AccessID]string{}
@@ -140,32 +141,53 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 	if err != nil {
 		return err
 	}
-	for _, request := range requests {
-		if len(request.Operations) == 0 && request.Outcome != protocol.OutcomeAcknowledged {
-			request.Operations = []Operation{{Key: request.Channel, Kind: protocol.KindRead}}
+	graph, err := s.newConflictGraph(ctx, requests)
+	if err != nil {
+		return err
+	}
+	s.groups = map[string][]*request{}
+	for _, current := range graph.requests {
+		for _, key := range graph.listGroupKeys(current) {
+			s.groups[key] = append(s.groups[key], current)
 		}
 	}
-	order, err := s.orderRequests(ctx, requests)
-	if err == nil {
-		s.groups = groupByKey(order)
+	return nil
+}
+
+// listGroupKeys returns the keys under which a request is compared. A read of a key that another component copies
+// belongs to the original, and a failed request without a key to its component.
+func (g *conflictGraph) listGroupKeys(subject *request) (keys []string) {
+	if !subject.isFile && !g.IsHidden[subject.channelID] {
+		return nil
+	} else if len(subject.operations) == 0 && subject.outcome != protocol.OutcomeAcknowledged {
+		return []string{subject.channel}
 	}
-	return err
+	for _, own := range subject.operations {
+		key := own.target
+		if original := findFirst(g.listVersions(own), func(other *operation) bool { return other.channelID != own.channelID }); original != nil {
+			key = original.target
+		}
+		if own.Extent != protocol.ExtentDescendants && !own.IsIndirect && !own.isBookkeeping() && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // groupSteps returns the requests of each key. Keys that the other run lacks are grouped
 // under their name without identifiers.
-func (s *diffSide) groupSteps(other *diffSide) map[string][]*Request {
+func (s *diffSide) groupSteps(other *diffSide) map[string][]*request {
 	identifier := regexp.MustCompile(`[[:alnum:]]*[0-9][[:alnum:]]*`)
 	keys := slices.SortedFunc(maps.Keys(s.groups), func(a, b string) int {
-		return cmp.Or(s.groups[a].requests[0].SendTime.Compare(s.groups[b].requests[0].SendTime), cmp.Compare(a, b))
+		return cmp.Or(s.groups[a][0].sendTime.Compare(s.groups[b][0].sendTime), cmp.Compare(a, b))
 	})
-	requestsByKey := map[string][]*Request{}
+	requestsByKey := map[string][]*request{}
 	for _, key := range keys {
 		name := key
 		if other.groups[key] == nil {
 			name = identifier.ReplaceAllString(key, "#")
 		}
-		requestsByKey[name] = append(requestsByKey[name], s.groups[key].requests...)
+		requestsByKey[name] = append(requestsByKey[name], s.groups[key]...)
 	}
 	return requestsByKey
 }
@@ -185,15 +207,15 @@ type phase struct {
 	start, end int
 }
 
-func (s *diffSide) splitPhases(requests []*Request) []phase {
+func (s *diffSide) splitPhases(requests []*request) []phase {
 	var phases []phase
 	for start, end := 0, 1; start < len(requests); start, end = end, end+1 {
-		for !requests[start].IsMutation() && end < len(requests) && !requests[end].IsMutation() {
+		for !requests[start].hasMutation() && end < len(requests) && !requests[end].hasMutation() {
 			end++
 		}
 		var labels []requestLabel
 		for _, request := range requests[start:end] {
-			labels = append(labels, requestLabel{s.Processes[s.GetScriptIndex(request.ID.Process)].Name, request.Outcome, request.IsMutation()})
+			labels = append(labels, requestLabel{s.Processes[s.GetScriptIndex(request.id.Process)].Name, request.outcome, request.hasMutation()})
 		}
 		slices.SortFunc(labels, func(a, b requestLabel) int {
 			return cmp.Or(cmp.Compare(a.script, b.script), cmp.Compare(a.outcome, b.outcome))
@@ -204,9 +226,9 @@ func (s *diffSide) splitPhases(requests []*Request) []phase {
 }
 
 // compareSteps returns the requests around the first phase that differs, or nil.
-func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*Request) *Difference {
+func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*request) *Difference {
 	const contextCount, maxStepCount = 2, 8
-	requests := [2][]*Request{firstRequests, secondRequests}
+	requests := [2][]*request{firstRequests, secondRequests}
 	phases := [2][]phase{sides[0].splitPhases(firstRequests), sides[1].splitPhases(secondRequests)}
 	equalCount := 0
 	for equalCount < min(len(phases[0]), len(phases[1])) && slices.Equal(phases[0][equalCount].labels, phases[1][equalCount].labels) {
@@ -222,7 +244,7 @@ func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*Request) 
 			start = phases[index][equalCount].start
 		}
 		for position, request := range requests[index] {
-			note := side.notes[request.GetAccessID()]
+			note := side.notes[request.getAccessID()]
 			difference.IsCause = difference.IsCause || note != ""
 			if position >= start-contextCount && len(steps[index]) < maxStepCount {
 				steps[index] = append(steps[index], side.newRequestStep(request, note))

@@ -1,10 +1,10 @@
 package explain
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,12 +17,6 @@ import (
 	"reprise/internal/recording"
 )
 
-// A failure is described by maxMessageLineCount of the last maxLineDistance lines of output.
-const maxMessageLineCount, maxLineDistance = 3, 16
-
-// noteUnfinished marks the access inside which a process was killed.
-const noteUnfinished = "never returns"
-
 // Failure is where an explanation ends: the end of a failed script, or a chosen access.
 type Failure struct {
 	ID      causal.AccessID `json:"-"`
@@ -31,29 +25,49 @@ type Failure struct {
 	Time    time.Time       `json:"time"`
 	// Description is how the script ended, or the chosen access in the style of strace.
 	Description string `json:"description"`
-	// Output holds the last lines that the process wrote before, preferring standard error.
+	// Output holds the first lines of its error message.
 	Output []string `json:"output"`
 
-	rawOutput string
+	message
 	// isKilled marks the end of a process by a signal, and isChosen an access that is not its end.
 	isKilled, isChosen bool
-	// lastError is the last failed access or timeout, if it is among the last steps.
-	lastError *Step
-	// origin is the process itself, or the descendant whose failure it passed on.
-	origin int
-	// lastWaitAccess is origin's last receive on a socket, or poll.
-	lastWaitAccess uint64
-	// recentAccesses holds the result of getRecentAccess for the processes from this one to origin.
-	recentAccesses map[int]uint64
+	// chain holds the traces from the process down to the descendant whose failure it passed on.
+	chain []*trace
 }
 
-// getRecentAccess returns the access that lies historyAccessCount before last. For a failed process it
-// does not count those that load code, of which a traceback makes hundreds.
-func (f *Failure) getRecentAccess(processIndex int, last uint64) uint64 {
-	if number, isKnown := f.recentAccesses[processIndex]; isKnown {
-		return number
-	}
-	return last - min(last, historyAccessCount)
+func (f *Failure) getOrigin() *trace { return f.chain[len(f.chain)-1] }
+
+// trace holds what the records of a process show, up to an access, beyond its requests.
+type trace struct {
+	id causal.AccessID
+	// errors and waits hold the last ones, in order.
+	errors []failedCall
+	waits  []wait
+	lines  []inspect.OutputLine
+	// last is the last access, if it is near id, and unfinished holds the calls that never returned.
+	last       *inspect.Record
+	unfinished []*inspect.Record
+	// activityCount counts the accesses that neither load code nor print.
+	activityCount int
+}
+
+// failedCall is a record for which IsError is true.
+type failedCall struct {
+	*inspect.Record
+	errno  syscall.Errno
+	thread uint32
+	// activityCount is that of the trace at the time.
+	activityCount int
+}
+
+// wait is a call that waited for a peer and got no data.
+type wait struct {
+	access uint64
+	thread uint32
+	// end is zero if the call never returned.
+	end time.Time
+	// isClosed means that the peer ended the connection.
+	isClosed bool
 }
 
 // ListFailures returns the last access of each script that exited nonzero or was killed,
@@ -82,14 +96,86 @@ func (e *Explainer) ListFailures() []causal.AccessID {
 	return failed
 }
 
+func appendBounded[T any](elements []T, added T, limit int) []T {
+	if len(elements) == 2*limit {
+		elements = slices.Delete(elements, 0, limit)
+	}
+	return append(elements, added)
+}
+
+// readTrace reads a process up to an access.
+func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, error) {
+	const maxErrorCount, maxWaitCount, maxLastDistance = 16, 4096, 24
+	found := &trace{id: id}
+	var output inspect.OutputCollector
+	err := e.VisitRecords(ctx, id.Process, func(record *inspect.Record) (bool, error) {
+		made := record.Access
+		if made == nil && record.GetErrno() == 0 || record.AccessNumber > id.Number {
+			return true, nil
+		}
+		if made != nil && record.AccessNumber+maxLastDistance >= id.Number && (found.last == nil || found.last.AccessNumber < record.AccessNumber) {
+			found.last = record.CloneRecord()
+		}
+		if made != nil && record.IsUnfinished() {
+			found.unfinished = append(found.unfinished, record.CloneRecord())
+		}
+		if record.IsError() {
+			thread := cmp.Or(record.Event, &event.Event{}).Thread
+			if made != nil {
+				thread = made.Entry.Thread
+			}
+			found.errors = appendBounded(found.errors, failedCall{record.CloneRecord(), record.GetErrno(), thread, found.activityCount}, maxErrorCount)
+		} else if !record.IsCodeLoading() && record.GetStreamName() == "" {
+			found.activityCount++
+		}
+		if record.IsWait() && (made.Exit == nil || made.Exit.Result <= 0) {
+			isClosed := made.Exit != nil && made.IsReceive() && (made.Exit.Result == 0 || made.GetErrno() == unix.ECONNRESET)
+			found.waits = appendBounded(found.waits, wait{record.AccessNumber, made.Entry.Thread, made.GetExitTime(), isClosed}, maxWaitCount)
+		}
+		output.DropLinesBefore(maxOutputLineCount)
+		return record.AccessNumber != id.Number || !e.isChosen(id), output.AddRecord(ctx, record)
+	})
+	found.lines = output.Lines
+	return found, err
+}
+
+func (e *Explainer) isChosen(id causal.AccessID) bool {
+	return id.Number < recording.GetLastAccess(&e.Processes[id.Process])
+}
+
+// readFailure reads a process up to an access. The message of a child whose failure it passed on is part of the failure.
+func (e *Explainer) readFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
+	process := &e.Processes[id.Process]
+	failure := &Failure{ID: id, Process: process.Name, Access: id.Number, Output: []string{}, Description: inspect.FormatEnd(process.WaitStatus), isChosen: e.isChosen(id)}
+	failure.isKilled = !failure.isChosen && isSignaled(process)
+	_, failure.Time = e.GetTimeSpan(id.Process)
+	for isFound := true; isFound; {
+		current, err := e.readTrace(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		failure.chain = append(failure.chain, current)
+		e.addMessage(failure, current)
+		if id, isFound, err = e.findFailedChild(current); err != nil {
+			return nil, err
+		}
+	}
+	if last := failure.chain[0].last; last != nil && (failure.isChosen || process.WaitStatus == event.UnknownStatus) {
+		failure.Time, failure.Description = last.GetTime(), e.FormatRecord(last)
+	}
+	failure.Time = failure.Time.UTC()
+	return failure, nil
+}
+
 // findFailedChild returns the child whose failure a process passed on, as under `set -e`, or that
 // was killed together with it, as by timeout(1).
-func (e *Explainer) findFailedChild(failure *Failure) (end causal.AccessID, isFound bool, err error) {
+func (e *Explainer) findFailedChild(parent *trace) (end causal.AccessID, isFound bool, err error) {
 	const maxWaitDistance, maxKillInterval = 32, time.Second
-	id := failure.ID
-	for index := len(e.Processes) - 1; index >= 0 && failure.isKilled; index-- {
+	id := parent.id
+	_, parentEnd := e.GetTimeSpan(id.Process)
+	for index := len(e.Processes) - 1; index >= 0 && !e.isChosen(id) && isSignaled(&e.Processes[id.Process]); index-- {
 		if child := &e.Processes[index]; child.Parent == id.Process && child.Recorded && (child.WaitStatus == event.UnknownStatus || isSignaled(child)) {
-			if _, endTime := e.GetTimeSpan(index); endTime.Sub(failure.Time).Abs() < maxKillInterval {
+			if _, endTime := e.GetTimeSpan(index); endTime.Sub(parentEnd).Abs() < maxKillInterval {
 				return causal.AccessID{Process: index, Number: recording.GetLastAccess(child)}, true, nil
 			}
 		}
@@ -97,112 +183,29 @@ func (e *Explainer) findFailedChild(failure *Failure) (end causal.AccessID, isFo
 	waits, err := e.listRecentEdges(id, maxWaitDistance, func(edge *causal.Edge) bool {
 		return edge.Rule == infer.RuleExitWait && e.Processes[edge.From.Process].Parent == id.Process
 	})
-	if err != nil || len(waits) == 0 || e.Processes[waits[0].From.Process].WaitStatus <= 0 || failure.lastError != nil && failure.lastError.Access > waits[0].To.Number {
+	if err != nil || len(waits) == 0 || e.Processes[waits[0].From.Process].WaitStatus <= 0 {
 		return end, false, err
 	}
-	return waits[0].From, true, nil
+	hasOwnError := slices.ContainsFunc(parent.errors, func(call failedCall) bool { return call.AccessNumber > waits[0].To.Number && call.errno != 0 })
+	child := waits[0].From.Process
+	return causal.AccessID{Process: child, Number: recording.GetLastAccess(&e.Processes[child])}, !hasOwnError, nil
 }
 
 func isSignaled(process *event.Process) bool {
 	return process.WaitStatus > 0 && unix.WaitStatus(process.WaitStatus).Signaled()
 }
 
-// readFailure reads a process up to an access. The output and error of a failed child are part of the failure.
-func (e *Explainer) readFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
-	failure, err := e.readOwnFailure(ctx, id)
-	if err != nil {
-		return nil, err
+// measureWait returns the last wait of a process for the reply to a request, or nil if it did not wait.
+// The waits of other threads count only if isAnyThread, since a library's reader thread also polls when idle.
+func (t *trace) measureWait(waiting *request, nextAccess uint64, isAnyThread bool) *wait {
+	for index := len(t.waits) - 1; index >= 0 && t.waits[index].access > waiting.access; index-- {
+		if candidate := &t.waits[index]; candidate.access < nextAccess && (isAnyThread || candidate.thread == waiting.thread) {
+			return candidate
+		}
 	}
-	childEnd, isFound, err := e.findFailedChild(failure)
-	if !isFound {
-		return failure, err
-	}
-	child, err := e.readFailure(ctx, childEnd)
-	if err != nil {
-		return nil, err
-	}
-	failure.origin, failure.lastError, failure.lastWaitAccess = child.origin, child.lastError, child.lastWaitAccess
-	maps.Copy(failure.recentAccesses, child.recentAccesses)
-	failure.Output, failure.rawOutput = append(child.Output, failure.Output...), child.rawOutput+failure.rawOutput
-	return failure, nil
+	return nil
 }
 
-func (e *Explainer) readOwnFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
-	// An error that this many further accesses follow was handled. Programs look for many optional files.
-	const maxErrorDistance, maxMissingFileDistance = 24, 4
-	process := &e.Processes[id.Process]
-	failure := &Failure{Process: process.Name, Access: id.Number, Output: []string{}, ID: id, origin: id.Process}
-	var output inspect.OutputCollector
-	var lastError, last *inspect.Record
-	var recent [historyAccessCount]uint64 // a ring
-	remainingDistance, ringOffset := -1, 0
-	err := e.VisitRecords(ctx, id.Process, func(record *inspect.Record) (bool, error) {
-		if record.Access == nil && record.GetErrno() == 0 || record.AccessNumber > id.Number {
-			return true, nil
-		}
-		if record.Access != nil && record.AccessNumber+maxErrorDistance >= id.Number {
-			last = record.CloneRecord()
-		}
-		if record.IsError() {
-			lastError, remainingDistance = record.CloneRecord(), maxErrorDistance
-			if record.GetErrno() == unix.ENOENT {
-				remainingDistance = maxMissingFileDistance
-			}
-		} else if !record.IsCodeLoading() && record.GetStreamName() == "" {
-			remainingDistance--
-			recent[ringOffset%len(recent)], ringOffset = record.AccessNumber, ringOffset+1
-		}
-		if record.IsWait() {
-			failure.lastWaitAccess = record.AccessNumber
-		}
-		output.DropLinesBefore(maxLineDistance)
-		return record.AccessNumber != id.Number, output.AddRecord(ctx, record)
-	})
-	failure.recentAccesses = map[int]uint64{id.Process: recent[ringOffset%len(recent)]}
-	_, failure.Time = e.GetTimeSpan(id.Process)
-	failure.Description = inspect.FormatEnd(process.WaitStatus)
-	failure.isChosen = id.Number < recording.GetLastAccess(process)
-	failure.isKilled = !failure.isChosen && isSignaled(process)
-	if last != nil && (failure.isChosen || process.WaitStatus == event.UnknownStatus) {
-		failure.Time, failure.Description = last.GetTime(), e.FormatRecord(last)
-	}
-	if last != nil && !failure.isChosen && (failure.isKilled || process.WaitStatus == event.UnknownStatus) && last.IsUnfinished() {
-		failure.lastError = e.newAccessStep(last)
-		failure.lastError.Note = noteUnfinished
-	} else if remainingDistance >= 0 {
-		failure.lastError = e.newAccessStep(lastError)
-		failure.lastError.Note = lastError.GetErrorName()
-	}
-	failure.Time = failure.Time.UTC()
-	e.setFailureOutput(failure, output.Lines)
-	return failure, err
-}
-
-// setFailureOutput keeps the last lines of standard error if they are among the last of
-// all lines, and otherwise the last line of standard output.
-func (e *Explainer) setFailureOutput(failure *Failure, lines []inspect.OutputLine) {
-	const maxLineLength = 400
-	lines = lines[max(len(lines)-maxLineDistance, 0):]
-	lines = slices.DeleteFunc(lines, func(line inspect.OutputLine) bool { return len(bytes.TrimSpace(line.Payload)) == 0 })
-	selected := slices.DeleteFunc(slices.Clone(lines), func(line inspect.OutputLine) bool { return line.Stream != "stderr" })
-	if len(selected) == 0 {
-		selected = lines[max(len(lines)-1, 0):]
-	}
-	for _, line := range selectMessageLines(selected) {
-		failure.Output = append(failure.Output, display.Truncate(e.FormatOutputLine(&line), maxLineLength))
-		failure.rawOutput += string(line.Payload) + "\n"
-	}
-}
-
-// selectMessageLines returns the last lines, or the first lines of the exception that follows a Python traceback.
-func selectMessageLines(lines []inspect.OutputLine) []inspect.OutputLine {
-	start, isInTraceback := max(len(lines)-maxMessageLineCount, 0), false
-	for index, line := range lines {
-		if bytes.HasPrefix(line.Payload, []byte(`  File "`)) {
-			isInTraceback = true
-		} else if isInTraceback && line.Payload[0] != ' ' {
-			start, isInTraceback = index, false
-		}
-	}
-	return lines[start:min(start+maxMessageLineCount, len(lines))]
+func (e *Explainer) describeDuration(start, end time.Time) string {
+	return display.FormatDuration(end.Sub(start))
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -63,87 +61,64 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	if err != nil {
 		return nil, err
 	}
-	order, err := e.orderRequests(ctx, requests)
+	if requests, err = e.loadFileContents(ctx, requests); err != nil {
+		return nil, err
+	}
+	graph, err := e.newConflictGraph(ctx, requests)
 	if err != nil {
 		return nil, err
 	}
+	listed, notes := graph.requests, graph.annotateRequests(ctx)
 	if options.Limit > 0 {
-		order.requests = order.requests[max(len(order.requests)-options.Limit, 0):]
+		listed = listed[max(len(listed)-options.Limit, 0):]
 	}
-	notes, err := e.annotateRequests(ctx, order)
-	entries := make([]HistoryEntry, len(order.requests))
-	for index, request := range order.requests {
-		entries[index] = HistoryEntry{Process: e.Processes[request.ID.Process].Name, Access: request.Access, Time: request.SendTime.UTC(),
-			Channel: request.Channel, Outcome: request.Outcome.String(), Request: request.Summary, After: []inspect.Link{}, Note: notes[request]}
-		for _, edge := range order.edgesTo[request.ID] {
+	entries := make([]HistoryEntry, len(listed))
+	for index, current := range listed {
+		entries[index] = HistoryEntry{Process: e.Processes[current.id.Process].Name, Access: current.access, Time: current.sendTime.UTC(),
+			Channel: current.channel, Outcome: current.outcome.String(), Request: current.summary, After: []inspect.Link{}, Note: notes[current]}
+		for _, edge := range graph.edgesTo[current.id] {
 			entries[index].After = append(entries[index].After, e.NewLink(&edge))
 		}
 	}
-	return entries, err
+	return entries, nil
 }
 
-// groupByKey splits an order into one for each key. A key and its copies under a prefix
-// share the group of the shortest of them.
-func groupByKey(order *requestOrder) map[string]*requestOrder {
-	groups := map[string]*requestOrder{}
-	for _, request := range order.requests {
-		for _, operation := range request.Operations {
-			groups[operation.Key] = nil
-		}
+// findAnomaly returns the anomaly on one footprint that an operation completes, or nil. It leaves out
+// two reads with a write between them, which is how any value is polled.
+func (g *conflictGraph) findAnomaly(ctx context.Context, last *operation) *finding {
+	if last.isBookkeeping() || last.isImplicitRead() {
+		return nil
 	}
-	for _, request := range order.requests {
-		for _, operation := range request.Operations {
-			key := operation.Key
-			for offset := range len(operation.Key) {
-				if suffix := operation.Key[offset:]; offset > 0 && inspect.IsRelatedKey(operation.Key, suffix) {
-					if _, isKey := groups[suffix]; isKey {
-						key = suffix
-					}
-				}
-			}
-			if groups[key] == nil {
-				groups[key] = &requestOrder{edgesTo: order.edgesTo}
-			}
-			if group := groups[key]; len(group.requests) == 0 || group.requests[len(group.requests)-1] != request {
-				group.requests = append(group.requests, request)
-			}
+	if last.isRejected() {
+		if found := g.explainRejection(ctx, last); found != nil && found.isCycle {
+			return found
 		}
+		return nil
 	}
-	for key, group := range groups {
-		if group == nil {
-			delete(groups, key)
+	found := cmp.Or(g.findLostLock(last), g.findDuplicateRetry(last), g.findUnknownOutcome(last, ""))
+	if found == nil && !last.isOnLock() {
+		if found = g.findCycleOnOneFootprint(ctx, last); found == nil || found.kind == NonRepeatableRead || found.kind == PhantomRead {
+			return nil
 		}
+		g.blameBrokenLock(found)
 	}
-	return groups
+	return found
 }
 
 // annotateRequests returns the role of each request that is part of an anomaly.
-func (e *Explainer) annotateRequests(ctx context.Context, order *requestOrder) (map[*Request]string, error) {
-	notes, recorded := map[*Request]string{}, e.Index.NewRecordedOrder()
-	groups, indexes := groupByKey(order), map[*Request]int{}
-	for index, request := range order.requests {
-		indexes[request] = index
-	}
-	for _, key := range slices.Sorted(maps.Keys(groups)) {
-		group := groups[key]
-		if whole, _, isField := strings.Cut(key, "["); isField && groups[whole] != nil && slices.ContainsFunc(group.requests, (*Request).IsMutation) {
-			merged := slices.Concat(group.requests, groups[whole].requests)
-			slices.SortFunc(merged, func(first, second *Request) int { return cmp.Compare(indexes[first], indexes[second]) })
-			group = &requestOrder{requests: slices.Compact(merged)}
-		}
-		anomalies, err := e.newKeyHistory(group, key, recorded).listAnomalies(ctx)
-		if err != nil {
-			return nil, err
-		}
-		for _, found := range anomalies {
-			for request, note := range found.notes {
-				if notes[request] == "" {
-					notes[request] = note
+func (g *conflictGraph) annotateRequests(ctx context.Context) map[*request]string {
+	notes := map[*request]string{}
+	for _, current := range g.requests {
+		for _, own := range slices.Backward(current.operations) {
+			if found := g.findAnomaly(ctx, own); found != nil {
+				for part, note := range found.notes {
+					notes[part] = cmp.Or(notes[part], note)
 				}
+				break
 			}
 		}
 	}
-	return notes, nil
+	return notes
 }
 
 // WriteHistoryTable writes the entries as a table.

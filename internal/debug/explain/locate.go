@@ -2,16 +2,15 @@ package explain
 
 import (
 	"context"
-	"errors"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
+	"reprise/internal/analysis/causal"
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/debug/player"
-	"reprise/internal/debug/timeline"
 	"reprise/internal/model/event"
 )
 
@@ -42,11 +41,11 @@ func (e *Explainer) LocateCode(ctx context.Context, explanation *Explanation, mo
 		}
 	}
 	switch {
-	case len(steps) == 0 || mode == StacksNever:
+	case len(steps) == 0 || mode == StacksNever || e.Tools.ReadStacks == nil:
 	case mode == StacksIfQuick && eventCount > maxQuickEventCount:
 		explanation.Caveats = append(explanation.Caveats, "The scripts are long, so their stacks were not read; why --stacks replays them to do so.")
 	default:
-		if err := e.readStepStacks(ctx, processIndexes, steps); ctx.Err() != nil {
+		if err := e.readStepStacks(ctx, steps); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			explanation.Caveats = append(explanation.Caveats, "Stacks are missing: "+e.Formatter.FormatText(err.Error())+".")
@@ -61,41 +60,37 @@ func isPython(process *event.Process) bool {
 	})
 }
 
-func (e *Explainer) readStepStacks(ctx context.Context, processIndexes []int, steps []*Step) (err error) {
-	replayer, err := player.New(ctx, timeline.New(e.Analyzer), processIndexes)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, replayer.Close()) }()
-	var stackErr error
+func (e *Explainer) readStepStacks(ctx context.Context, steps []*Step) error {
+	var accesses []causal.AccessID
 	for _, step := range steps {
-		if err := replayer.SeekAccess(ctx, step.ID); err != nil {
-			return err
-		}
-		frames, err := replayer.ReadStack(ctx)
-		if err != nil && step.request != nil {
-			stackErr = err
-		}
-		step.Stack, step.Code = frames, chooseFrame(player.SelectScriptFrames(frames), step.request)
+		accesses = append(accesses, step.ID)
 	}
-	return stackErr
+	e.reportProgress("reading the stacks by replay")
+	stacks, err := e.Tools.ReadStacks(ctx, accesses)
+	for index, frames := range stacks {
+		steps[index].Stack, steps[index].Code = frames, chooseFrame(inspect.SelectScriptFrames(frames), steps[index].request)
+	}
+	if !slices.ContainsFunc(steps, func(step *Step) bool { return step.request != nil && step.Stack == nil }) {
+		return nil // the other steps include starts and ends of processes, which have no stack
+	}
+	return err
 }
 
 // chooseFrame returns the innermost frame whose line names the key of the request, which
 // skips a client library of the script's own, or else the innermost frame of the main file.
-func chooseFrame(frames []player.Frame, request *Request) *player.Frame {
+func chooseFrame(frames []inspect.Frame, request *request) *inspect.Frame {
 	if len(frames) == 0 {
 		return nil
 	}
 	var keyWords []string
-	if request != nil && len(request.Operations) > 0 {
-		keyWords = splitLetterWords(request.Operations[0].Key)
+	if request != nil && len(request.operations) > 0 {
+		keyWords = splitLetterWords(request.operations[0].target)
 	}
-	index := slices.IndexFunc(frames, func(frame player.Frame) bool {
+	index := slices.IndexFunc(frames, func(frame inspect.Frame) bool {
 		return slices.ContainsFunc(splitLetterWords(frame.Text), func(word string) bool { return len(word) > 2 && slices.Contains(keyWords, word) })
 	})
 	if index < 0 {
-		index = player.FindMainFrame(frames)
+		index = inspect.FindMainFrame(frames)
 	}
 	return &frames[index]
 }
@@ -109,7 +104,7 @@ func (e *Explainer) guessCode(ctx context.Context, steps []*Step) error {
 			scriptIndexes = append(scriptIndexes, script)
 		}
 	}
-	filesByScript, err := inspect.MapInParallel(ctx, scriptIndexes, e.LoadScriptFiles)
+	filesByScript, err := parallel.MapSlice(ctx, scriptIndexes, e.LoadScriptFiles)
 	if err != nil {
 		return err
 	}
@@ -127,15 +122,14 @@ func splitLetterWords(text string) []string {
 
 // guessFrame returns the line that has the request's verb and more of its other words than
 // any other line, or nil if there is no such line.
-func (e *Explainer) guessFrame(files []*inspect.CodeFile, request *Request) *player.Frame {
-	sent, _, _ := strings.Cut(request.Summary, " -> ")
-	words := splitLetterWords(sent)
+func (e *Explainer) guessFrame(files []*inspect.CodeFile, request *request) *inspect.Frame {
+	words := splitLetterWords(request.formatSent())
 	if len(words) == 0 {
 		return nil
 	}
 	verb, operands := words[0], slices.Compact(slices.Sorted(slices.Values(words[1:])))
 	escapes, literals := regexp.MustCompile(`\\[rnt]`), regexp.MustCompile(`"(?:[^"\\]|\\.)*"|'[^']*'`)
-	var best []player.Frame
+	var best []inspect.Frame
 	bestScore := 0
 	for _, file := range files {
 		for index, line := range strings.Split(string(file.Content), "\n") {
@@ -157,7 +151,7 @@ func (e *Explainer) guessFrame(files []*inspect.CodeFile, request *Request) *pla
 				best, bestScore = nil, score
 			}
 			if score == bestScore && score > 0 {
-				best = append(best, player.Frame{Path: e.Formatter.FormatText(file.Path), Line: index + 1, Text: e.FormatSourceLine(line), IsGuess: true})
+				best = append(best, inspect.Frame{Path: e.Formatter.FormatText(file.Path), Line: index + 1, Text: e.FormatSourceLine(line), IsGuess: true})
 			}
 		}
 	}

@@ -4,11 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
+	"strings"
 
-	"reprise/internal/analysis/causal"
-	"reprise/internal/analysis/traffic"
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
@@ -23,14 +22,16 @@ const (
 
 var relevanceOrder = []string{RelevanceCause, RelevanceFailedScript, RelevanceUpstream, RelevanceNone}
 
-// Race is a key on which requests of different scripts conflict while no recorded edge
-// orders them, with the pair of requests that is most relevant to the failure.
+// Race is a key on which requests of different actors conflict while neither a recorded edge
+// nor a lock orders them, with the pair of requests that is most relevant to the failure.
 type Race struct {
 	// Channel and Key are raw.
 	Channel   string `json:"channel"`
 	Key       string `json:"key"`
 	Relevance string `json:"relevance"`
-	// ConflictCount counts the inferred edges between scripts on the key, ordered or not.
+	// Anomaly names the cycle that the two requests are part of, if any.
+	Anomaly Kind `json:"anomaly,omitempty"`
+	// ConflictCount counts the inferred edges between actors on the key, ordered or not.
 	ConflictCount int   `json:"conflict_count"`
 	First         *Step `json:"first"`
 	Second        *Step `json:"second"`
@@ -41,13 +42,15 @@ type RaceList struct {
 	// Races has the most relevant first.
 	Races []Race
 	// RemainingCount is the number of further keys with conflicts, which were not examined.
-	RemainingCount int
+	// ProtectedCount is the number of keys that were left out because a lock orders their conflicts.
+	RemainingCount, ProtectedCount int
 	// ProcessCount is the number of processes whose incoming edges were read.
 	ProcessCount int
 }
 
 // ListRaces returns at most limit races that end in the processes. If processIndexes is nil
 // it reads all, or in a large run that failed only those that are relevant to the failure.
+// The edges of the causal index nominate the keys, and the conflict graph decides.
 func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit int) (*RaceList, error) {
 	ranker, err := e.newConflictRanker(ctx)
 	if err != nil {
@@ -60,89 +63,180 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 	if err != nil {
 		return nil, err
 	}
-	var races []Race
-	recorded, keyByPair := e.Index.NewRecordedOrder(), map[[2]causal.AccessID]string{}
-	for len(ranked) > 0 && (limit <= 0 || len(races) < limit) {
+	list := &RaceList{ProcessCount: len(processIndexes)}
+	if race := ranker.explanation.newCauseRace(ctx); race != nil && (slices.Contains(processIndexes, race.First.ID.Process) || slices.Contains(processIndexes, race.Second.ID.Process)) {
+		list.Races = append(list.Races, *race)
+	}
+	for isFull := func() bool { return limit > 0 && len(list.Races) >= limit }; len(ranked) > 0 && !isFull(); {
 		batch := ranked
-		if limit > 0 {
+		if limit > 0 && !e.isSmall() {
 			batch = ranked[:min(len(ranked), limit)]
 		}
-		if err := ranker.addUnorderedConflicts(ctx, recorded, processIndexes, batch); err != nil {
-			return nil, err
-		}
-		confirmed, examinedCount, err := e.confirmRaces(ctx, recorded, batch, limit-len(races))
+		graph, err := ranker.loadKeyGraph(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
-		for _, race := range confirmed {
-			// The requests that write a whole key also conflict on each of its fields.
-			pair := [2]causal.AccessID{race.First.ID, race.Second.ID}
-			if !inspect.IsFieldOf(race.Key, keyByPair[pair]) {
-				races, keyByPair[pair] = append(races, race), race.Key
-			}
+		operations := graph.groupByTarget()
+		for ; len(batch) > 0 && !isFull(); batch, ranked = batch[1:], ranked[1:] {
+			ranker.addRace(ctx, list, graph, batch[0], operations[[2]string{batch[0].channel, batch[0].key}])
 		}
-		ranked = ranked[examinedCount:]
 	}
-	return &RaceList{races, len(ranked), len(processIndexes)}, nil
+	list.RemainingCount = len(ranked)
+	return list, nil
 }
 
-// confirmRaces returns the first pair of each key that no recorded edges order. It stops
-// at limit races if limit is positive, and returns the number of keys examined.
-func (e *Explainer) confirmRaces(ctx context.Context, recorded *causal.RecordedOrder, batch []*keyConflicts, limit int) (races []Race, examinedCount int, err error) {
-	byID, isRead := map[traffic.RequestID]*Request{}, map[int]bool{}
+// newCauseRace returns the last pair of different actors among the requests of the cause, or nil. x may be nil.
+func (x *Explanation) newCauseRace(ctx context.Context) *Race {
+	if x == nil || x.Cause == nil || !x.finding.isCycle && !slices.Contains([]Kind{EarlyRead, CheckThenAct, WriteConflict, Reordering, MissedMessage, ObservedWrite}, x.Cause.Kind) || x.finding.isOrdered {
+		return nil
+	}
+	race := x.graph.newAnomalyRace(ctx, x.finding)
+	if race != nil {
+		race.Relevance = map[bool]string{true: RelevanceFailedScript, false: RelevanceCause}[x.Cause.Confidence == Unconfirmed]
+	}
+	return race
+}
+
+// newAnomalyRace returns the last pair of different actors in a finding, preferring two writes, or nil.
+func (g *conflictGraph) newAnomalyRace(ctx context.Context, found *finding) (race *Race) {
+	requests := found.listRequests()
+	isChange := func(part *request) bool { return part.hasMutation() || part.isFailed() }
+	for index, second := range requests {
+		for _, first := range requests[:index] {
+			areChanges := isChange(first) && isChange(second)
+			areTasks := areChanges && found.kind == LostUpdate && g.getRelation(first, second) == sameThread
+			if (areTasks || !g.isSameActor(first, second)) && (areChanges || race == nil && (isChange(first) || isChange(second))) {
+				race = g.newRace(ctx, found.key, first, second)
+				race.Anomaly, race.First.Note, race.Second.Note = found.kind, found.notes[first], found.notes[second]
+			}
+		}
+	}
+	return race
+}
+
+func (g *conflictGraph) newRace(ctx context.Context, key string, first, second *request) *Race {
+	race := &Race{Channel: second.channel, Key: key, ConflictCount: 1, First: g.newRequestStep(first, ""), Second: g.newRequestStep(second, "")}
+	race.Second.After = []inspect.Link{g.linkRequests(ctx, first, second)}
+	return race
+}
+
+// loadKeyGraph reads the requests on some keys. In a large run it reads only the processes of their best conflicts.
+func (r *conflictRanker) loadKeyGraph(ctx context.Context, batch []*keyConflicts) (*conflictGraph, error) {
+	scope, isKey := graphScope{}, map[string]bool{}
 	for _, conflicts := range batch {
+		key, _, _ := strings.Cut(conflicts.key, "[")
+		isKey[key] = true
 		for _, candidate := range conflicts.candidates {
-			for _, id := range candidate.getRequestIDs() {
-				byID[id], isRead[id.Process] = nil, true
-			}
+			scope.processes = append(scope.processes, int(candidate.fromProcess), int(candidate.toProcess))
 		}
 	}
-	requests, err := e.loadRequests(ctx, slices.Sorted(maps.Keys(isRead)), 0, func(request *inspect.DecodedRequest) bool {
-		_, isNeeded := byID[request.ID]
-		return isNeeded
-	})
-	if err != nil {
-		return nil, 0, err
+	if scope.processes = slices.Compact(slices.Sorted(slices.Values(scope.processes))); r.isSmall() {
+		scope.processes = r.ListProcessIndexes()
 	}
-	for _, request := range requests {
-		byID[request.ID] = request
+	if _, scope.focus = r.GetRunSpan(); r.explanation != nil {
+		scope.focus = r.explanation.Failure.Time
 	}
-	for ; examinedCount < len(batch) && (limit <= 0 || len(races) < limit); examinedCount++ {
-		for _, candidate := range batch[examinedCount].candidates {
-			first, second := byID[candidate.getRequestIDs()[0]], byID[candidate.getRequestIDs()[1]]
-			if first == nil || second == nil {
-				continue // a file of code
-			}
-			isOrdered, err := isRecordedBefore(ctx, recorded, first, second)
-			if err != nil {
-				return nil, 0, err
-			}
-			if !isOrdered {
-				race, err := e.newRace(batch[examinedCount], &candidate, first, second)
-				if err != nil {
-					return nil, 0, err
-				}
-				races = append(races, race)
-				break
-			}
-		}
+	scope.isRelevant = func(decoded *inspect.DecodedRequest) bool {
+		return decoded.IsOpaque && isKey[""] || decoded.FindOperation(func(target string) bool {
+			key, _, _ := strings.Cut(target, "[")
+			return isKey[key]
+		}) != nil
 	}
-	return races, examinedCount, nil
+	return r.loadGraph(ctx, scope)
 }
 
-func (e *Explainer) newRace(conflicts *keyConflicts, chosen *conflict, first, second *Request) (Race, error) {
-	race := Race{Channel: conflicts.channel, Key: conflicts.key, Relevance: relevanceOrder[chosen.rank], ConflictCount: conflicts.count,
-		First: e.newRequestStep(first, ""), Second: e.newRequestStep(second, "")}
-	if race.Key == "" && len(second.Operations) > 0 {
-		race.Key = second.Operations[0].Key
-	}
-	for edge, err := range e.Index.ReadEdgesTo(second.ID.Process, uint64(chosen.toAccess), uint64(chosen.toAccess)) {
-		if err != nil || edge.FromRequest == first.ID && edge.ToRequest == second.ID && edge.Key == conflicts.key && edge.Rule == chosen.rule {
-			race.Second.After = []inspect.Link{e.NewLink(&edge)}
-			return race, err
+// groupByTarget returns the operations by the name of their component and their footprint, as edges name them.
+// An edge on a request without a decoder has no key.
+func (g *conflictGraph) groupByTarget() map[[2]string][]*operation {
+	groups := map[[2]string][]*operation{}
+	for _, current := range g.requests {
+		for _, own := range current.operations {
+			key := [2]string{current.channel, own.target}
+			if own.isGuessed {
+				key[1] = ""
+			} else if whole := own.findWhole(); whole != nil {
+				own = whole
+			}
+			groups[key] = append(groups[key], own)
+		}
+		if key := [2]string{current.channel, ""}; len(current.operations) == 0 && current.isOpaque {
+			groups[key] = append(groups[key], &operation{Operation: protocol.Operation{Kind: protocol.KindWrite}, request: current})
 		}
 	}
-	return race, fmt.Errorf("the index lacks the edge to %s that it listed", race.Second.FormatLocation())
+	return groups
+}
+
+// addRace adds the race on one key, unless it is listed under another name of the same footprint.
+func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, graph *conflictGraph, conflicts *keyConflicts, operations []*operation) {
+	race, isProtected := r.findRace(ctx, graph, operations)
+	if race == nil {
+		if isProtected {
+			list.ProtectedCount++
+		}
+		return
+	}
+	race.ConflictCount = conflicts.count
+	for index := range list.Races {
+		listed := &list.Races[index]
+		if listed.Channel == race.Channel && (listed.Key == race.Key || listed.First.ID == race.First.ID && listed.Second.ID == race.Second.ID) {
+			listed.ConflictCount = max(listed.ConflictCount, race.ConflictCount)
+			return
+		}
+	}
+	list.Races = append(list.Races, *race)
+}
+
+// findRace returns the last anomaly among the operations or else the last unordered conflict, of those that are most relevant to the failure.
+func (r *conflictRanker) findRace(ctx context.Context, graph *conflictGraph, operations []*operation) (best *Race, isProtected bool) {
+	const maxExaminedCount = 256 // each may ask the index for a recorded order
+	bestRank, examinedCount := uint8(len(relevanceOrder)), 0
+	for _, second := range slices.Backward(operations) {
+		before, _ := graph.listNeighbors(second)
+		if second.target == "" {
+			before, _ = splitAt(operations, second.position)
+		}
+		first := findLast(before, func(other *operation) bool {
+			return (other.isWrite() || second.isWrite() && other.isRead()) && !graph.isSameActor(other.request, second.request)
+		})
+		race := (*Race)(nil)
+		if found := graph.findAnomaly(ctx, second); found != nil && found.isCycle {
+			race = graph.newAnomalyRace(ctx, found)
+		}
+		if race == nil {
+			if first == nil || !isRacePossible(first, second) || best != nil && (best.Anomaly != "" || min(r.ranks[first.id.Process], r.ranks[second.id.Process]) >= bestRank) {
+				continue
+			} else if graph.isProtected(first.request, second.request) {
+				isProtected = true
+				continue
+			} else if examinedCount++; examinedCount > maxExaminedCount || graph.isRecordedBefore(ctx, first.request, second.request) {
+				continue
+			}
+			race = graph.newRace(ctx, getCommonKey(first, second), first.request, second.request)
+		}
+		if rank := min(r.ranks[race.First.ID.Process], r.ranks[race.Second.ID.Process]); rank < bestRank || rank == bestRank && best.Anomaly == "" && race.Anomaly != "" {
+			best, bestRank, race.Relevance = race, rank, relevanceOrder[rank]
+		}
+	}
+	return best, isProtected
+}
+
+// isRacePossible leaves out locks, queues and atomic updates, whose order is meant to vary.
+func isRacePossible(first, second *operation) bool {
+	isLockUse := func(own *operation) bool {
+		return own.isOnLock() || own.Kind == protocol.KindLock || slices.ContainsFunc(own.locks, func(held *lockInterval) bool { return held.release == own })
+	}
+	isAtomic := func(own *operation) bool { return own.isCumulative() && !own.IsUncertain }
+	return !isLockUse(first) && !isLockUse(second) && !(isAtomic(first) && (isAtomic(second) || second.isImplicitRead())) && !first.isImplicitRead() && !second.isBookkeeping()
+}
+
+// getCommonKey returns the whole key if both requests have an operation on it, and otherwise the footprint of the later operation.
+func getCommonKey(first, second *operation) string {
+	key, _, _ := strings.Cut(second.target, "[")
+	isOnKey := func(own *operation) bool { return own.target == key }
+	if slices.ContainsFunc(first.operations, isOnKey) && slices.ContainsFunc(second.operations, isOnKey) {
+		return key
+	}
+	return second.target
 }
 
 // WriteRaces writes races as human-readable text.
@@ -154,10 +248,13 @@ func (e *Explainer) WriteRaces(output io.Writer, races []Race) {
 		if race.Key != "" {
 			subject = e.Formatter.FormatText(race.Key) + " on " + subject
 		}
+		if race.Anomaly != "" {
+			subject += ": " + race.Anomaly.FormatTitle()
+		}
 		fmt.Fprintf(output, "%d. %s: %s; %s\n", index+1, subject, descriptions[race.Relevance], display.FormatCount(race.ConflictCount, "conflict", "conflicts"))
 		width := max(len(race.First.FormatLocation()), len(race.Second.FormatLocation()))
 		for _, step := range []*Step{race.First, race.Second} {
-			fmt.Fprintf(output, "     %s  %-*s  %s\n", display.FormatTimeOfDay(step.Time), width, step.FormatLocation(), step.Text)
+			fmt.Fprintf(output, "     %s  %-*s  %s\n", display.FormatTimeOfDay(step.Time), width, step.FormatLocation(), step.FormatText())
 		}
 		fmt.Fprintf(output, "     order %s\n", race.Second.After[0].FormatReason())
 	}

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -11,105 +12,118 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 )
 
-// Operation is what a request did to one key.
-type Operation struct {
-	// Key and Value are raw. Value is empty unless State is protocol.StateKnown.
-	Key, Value string
-	Kind       protocol.Kind
-	State      protocol.State
-	// IsGuessed marks an operation that was taken from the words of a request, not from a decoder.
-	IsGuessed bool
-	// Expires and IsUncertain are those of protocol.Operation.
-	Expires, IsUncertain bool
+// maxMessageSize bounds the requests and replies whose bytes are kept.
+const maxMessageSize = 64 << 10
+
+// request is one request to a peer or to the file system, with its reply.
+type request struct {
+	id traffic.RequestID
+	// access completed the request, which firstAccess began. replyAccess completed the reply, or is 0.
+	access, firstAccess, replyAccess uint64
+	// replyTime is zero without a reply.
+	sendTime, replyTime time.Time
+	thread, connection  uint32
+	channelID           uint64
+	// channel is the raw name of the component, and address that of the socket's peer.
+	channel, address string
+	outcome          protocol.Outcome
+	transaction      protocol.Transaction
+
+	isBlocking, isOpaque, isFile, isTLS, isNotification bool
+	// sent and received are raw. They are nil in a multiplexed protocol and above maxMessageSize.
+	sent, received []byte
+	operations     []*operation
+	// summary is masked and escaped, as in `GET vlan/12 -> "7"`.
+	summary string
+
+	// position is the index in the order of effects, and snapshotPosition that of the state which its snapshot reads saw.
+	position, snapshotPosition int
+	// locks are those that its script held. See listHeldLocks.
+	locks []*lockInterval
 }
 
-// Request is one request to a hidden component, with its reply.
-type Request struct {
-	ID traffic.RequestID
-	// Access sent the request, and ReplyAccess completed the reply or is 0.
-	Access, ReplyAccess uint64
-	// ReplyTime is zero without a reply.
-	SendTime, ReplyTime time.Time
-	ChannelID           uint64
-	// Channel is the raw name of the component.
-	Channel    string
-	Outcome    protocol.Outcome
-	IsBlocking bool
-	Operations []Operation
-	// Summary is masked and escaped, as in `GET vlan/12 -> "7"`.
-	Summary string
+// operation is what a request did to one footprint.
+type operation struct {
+	protocol.Operation
+	*request
+	// target is the raw footprint.
+	target string
+	// isGuessed marks an operation that was taken from the words of a request, not from a decoder.
+	isGuessed bool
 }
 
-// GetAccessID returns the access by which edges name the request.
-func (r *Request) GetAccessID() causal.AccessID {
-	return causal.AccessID{Process: r.ID.Process, Number: r.Access}
+// getAccessID returns the access by which edges name the request.
+func (r *request) getAccessID() causal.AccessID {
+	return causal.AccessID{Process: r.id.Process, Number: r.access}
 }
 
-// findOperation returns the last operation on key, preferring a mutation, or nil.
-func (r *Request) findOperation(key string) *Operation {
-	var found *Operation
-	for index := range r.Operations {
-		if operation := &r.Operations[index]; operation.Key == key && (found == nil || operation.Kind.IsMutation() || !found.Kind.IsMutation()) {
-			found = operation
-		}
-	}
-	return found
-}
-
-// findCoveringOperation returns what an operation on a whole key means for its field, or nil.
-func (r *Request) findCoveringOperation(field string) *Operation {
-	index := slices.IndexFunc(r.Operations, func(operation Operation) bool {
-		return !operation.IsGuessed && inspect.IsFieldOf(field, operation.Key)
-	})
-	if index < 0 {
-		return nil
-	}
-	whole := r.findOperation(r.Operations[index].Key)
-	covering := &Operation{Key: field, Kind: whole.Kind, IsUncertain: whole.IsUncertain}
-	if whole.State == protocol.StateAbsent {
-		covering.State = protocol.StateAbsent
-	}
-	return covering
-}
-
-// IsMutation reports whether the request has an operation that changes state.
-func (r *Request) IsMutation() bool {
-	return slices.ContainsFunc(r.Operations, func(operation Operation) bool { return operation.Kind.IsMutation() })
+// hasMutation reports whether the request has an operation that changes state.
+func (r *request) hasMutation() bool {
+	return slices.ContainsFunc(r.operations, func(own *operation) bool { return own.Kind.IsMutation() })
 }
 
 // getEffectTime estimates when the component applied the request.
-func (r *Request) getEffectTime() time.Time {
-	if r.ReplyTime.IsZero() {
-		return r.SendTime
+func (r *request) getEffectTime() time.Time {
+	if r.replyTime.IsZero() {
+		return r.sendTime
 	}
-	return r.SendTime.Add(r.ReplyTime.Sub(r.SendTime) / 2)
+	if r.isBlocking {
+		return r.replyTime
+	}
+	return r.sendTime.Add(r.replyTime.Sub(r.sendTime) / 2)
+}
+
+// getEndTime returns the time of the reply, or of the send if there is none.
+func (r *request) getEndTime() time.Time {
+	if r.replyTime.IsZero() {
+		return r.sendTime
+	}
+	return r.replyTime
+}
+
+func cloneMessage(content []byte) []byte {
+	if len(content) > maxMessageSize {
+		return nil
+	}
+	return bytes.Clone(content)
 }
 
 // keepRequest copies a request out of its visit.
-func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *Request {
-	channel := decoded.Connection.Channel
-	request := &Request{ID: decoded.ID, Access: decoded.GetAccess(), SendTime: decoded.GetSendTime(),
-		ChannelID: channel.ID, Channel: channel.Name, Outcome: decoded.Outcome, IsBlocking: decoded.IsBlocking}
+func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
+	connection := decoded.Connection
+	kept := &request{id: decoded.ID, access: decoded.GetAccess(), firstAccess: decoded.Send.First.Access, sendTime: decoded.GetSendTime(),
+		thread: decoded.Send.First.Thread, connection: connection.Number, channelID: connection.Channel.ID, channel: connection.Channel.Name,
+		outcome: decoded.Outcome, transaction: decoded.Transaction, isBlocking: decoded.IsBlocking, isOpaque: decoded.IsOpaque,
+		isFile: connection.Channel.IsFile, isTLS: connection.IsTLS, isNotification: decoded.IsNotification,
+		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), summary: e.SummarizeRequest(decoded)}
+	if !kept.isFile {
+		kept.address = connection.Endpoint.Address.String()
+	}
 	if decoded.Reply.IsPresent() {
-		request.ReplyAccess, request.ReplyTime = decoded.GetReplyAccess(), decoded.GetReplyTime()
+		kept.replyAccess, kept.replyTime = decoded.GetReplyAccess(), decoded.GetReplyTime()
 	}
 	for index := range decoded.Operations {
-		operation := &decoded.Operations[index]
-		value := operation.Value.Bytes[:min(len(operation.Value.Bytes), inspect.MaxValueSize)]
-		request.Operations = append(request.Operations, Operation{operation.FormatTarget(), string(value), operation.Kind, operation.Value.State, len(decoded.Request.Operations) == 0, operation.Expires, operation.IsUncertain})
+		shortened := decoded.Operations[index]
+		if len(shortened.Value.Bytes) > maxMessageSize {
+			shortened.Value.Bytes = shortened.Value.Bytes[:inspect.MaxValueSize]
+		}
+		kept.operations = append(kept.operations, &operation{shortened.Clone(), kept, shortened.FormatTarget(), len(decoded.Request.Operations) == 0})
 	}
-	request.Summary = e.SummarizeRequest(decoded)
-	return request
+	return kept
 }
+
+// requestSelector is called concurrently for different processes.
+type requestSelector func(*inspect.DecodedRequest) bool
 
 // loadRequests returns the requests of the processes that isSelected accepts, by process and
 // access. If limit is positive it keeps only the last limit of each process.
-func (e *Explainer) loadRequests(ctx context.Context, processIndexes []int, limit int, isSelected func(*inspect.DecodedRequest) bool) ([]*Request, error) {
-	requestsByProcess, err := inspect.MapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) (requests []*Request, err error) {
-		err = e.VisitRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) {
+func (e *Explainer) loadRequests(ctx context.Context, processIndexes []int, limit int, isSelected requestSelector) ([]*request, error) {
+	requestsByProcess, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (requests []*request, err error) {
+		err = e.VisitAllRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) {
 			if !isSelected(decoded) {
 				return
 			}
@@ -117,7 +131,7 @@ func (e *Explainer) loadRequests(ctx context.Context, processIndexes []int, limi
 				requests = requests[1:]
 			}
 		})
-		slices.SortStableFunc(requests, func(first, second *Request) int { return cmp.Compare(first.Access, second.Access) })
+		slices.SortStableFunc(requests, func(first, second *request) int { return cmp.Compare(first.access, second.access) })
 		return requests, err
 	})
 	return slices.Concat(requestsByProcess...), err
@@ -137,38 +151,38 @@ func (e *Explainer) listClients(isSelected func(*causal.Component) bool) []int {
 
 // loadLatestRequests is loadRequests for the limit requests of all processes that were sent last.
 // Once it has that many, it does not even summarize an earlier one.
-func (e *Explainer) loadLatestRequests(ctx context.Context, processIndexes []int, limit int, isSelected func(*inspect.DecodedRequest) bool) ([]*Request, error) {
+func (e *Explainer) loadLatestRequests(ctx context.Context, processIndexes []int, limit int, isSelected requestSelector) ([]*request, error) {
 	if limit == 0 {
 		return e.loadRequests(ctx, processIndexes, 0, isSelected)
 	}
 	var mutex sync.Mutex
-	var latest []*Request
+	var latest []*request
 	var minSendTime atomic.Int64
-	compareSendTimes := func(first, second *Request) int {
-		return cmp.Or(first.SendTime.Compare(second.SendTime), cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.ID.Number, second.ID.Number))
+	compareSendTimes := func(first, second *request) int {
+		return cmp.Or(first.sendTime.Compare(second.sendTime), cmp.Compare(first.id.Process, second.id.Process), cmp.Compare(first.id.Number, second.id.Number))
 	}
 	keepLatest := func() {
 		if slices.SortFunc(latest, compareSendTimes); len(latest) >= limit {
 			latest = slices.Delete(latest, 0, len(latest)-limit)
-			minSendTime.Store(latest[0].SendTime.UnixNano())
+			minSendTime.Store(latest[0].sendTime.UnixNano())
 		}
 	}
-	_, err := inspect.MapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) (struct{}, error) {
-		return struct{}{}, e.VisitRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) {
+	_, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (struct{}, error) {
+		return struct{}{}, e.VisitAllRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) {
 			if !isSelected(decoded) || decoded.GetSendTime().UnixNano() < minSendTime.Load() {
 				return
 			}
-			request := e.keepRequest(decoded)
+			kept := e.keepRequest(decoded)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if latest = append(latest, request); len(latest) >= 2*limit {
+			if latest = append(latest, kept); len(latest) >= 2*limit {
 				keepLatest()
 			}
 		})
 	})
 	keepLatest()
-	slices.SortFunc(latest, func(first, second *Request) int {
-		return cmp.Or(cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.Access, second.Access), cmp.Compare(first.ID.Number, second.ID.Number))
+	slices.SortFunc(latest, func(first, second *request) int {
+		return cmp.Or(cmp.Compare(first.id.Process, second.id.Process), cmp.Compare(first.access, second.access), cmp.Compare(first.id.Number, second.id.Number))
 	})
 	return latest, err
 }

@@ -3,33 +3,23 @@ package explain
 import (
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
 	"reprise/internal/model/display"
 )
 
-// FormatTitle returns the kind as a heading, such as "lost update".
-func (k AnomalyKind) FormatTitle() string {
-	switch k {
-	case HalfApplied:
-		return "half-applied change"
-	case ObservedWrite:
-		return "another script's write"
-	case KindError:
-		return "the last error, since no race was found"
-	default:
-		return strings.ReplaceAll(string(k), "_", " ")
-	}
-}
-
 // FormatCommand returns the reprise command that runs only the scripts of the explanation.
 func (x *Explanation) FormatCommand(verb, run string) string {
-	words := []string{"reprise", verb, display.QuoteShellWord(run)}
+	command := NextStep{Verb: verb}
 	for _, script := range x.Scripts {
-		words = append(words, "-p", display.QuoteShellWord(script))
+		command.Arguments = append(command.Arguments, "-p", script)
 	}
-	return strings.Join(words, " ")
+	if x.Failure.isChosen {
+		command.Arguments = append(command.Arguments, "--until", fmt.Sprintf("%s:%d", x.Failure.Process, x.Failure.Access))
+	}
+	return command.FormatCommand(run)
 }
 
 // FormatLocation returns PROCESS:NUMBER.
@@ -47,30 +37,85 @@ func appendNote(text, note string) string {
 	return text + "  <== " + note
 }
 
-// WriteText writes the explanation as human-readable text.
-func (x *Explanation) WriteText(output io.Writer) {
+// FormatHeading returns a line such as "Probable cause: lost update (confirmed)".
+func (x *Explanation) FormatHeading() string {
+	switch {
+	case x.Cause == nil:
+		return "Cause: not identified"
+	case x.Cause.Confidence == Unconfirmed:
+		return fmt.Sprintf("Possible cause: %s (%s)", x.Cause.Kind.FormatTitle(), x.Cause.Confidence)
+	default:
+		return fmt.Sprintf("Probable cause: %s (%s)", x.Cause.Kind.FormatTitle(), x.Cause.Confidence)
+	}
+}
+
+// FormatDescription returns the sentences under the heading.
+func (x *Explanation) FormatDescription() string {
+	switch {
+	case x.Cause != nil:
+		return strings.TrimRight(x.Cause.Description, ".?") + ". " + x.Cause.Evidence
+	case x.Failure.isKilled:
+		return "Nothing in the recording explains the signal. Look for a crash, a supervisor's timeout or the OOM killer."
+	default:
+		return "Nothing in the recording was shown to cause the failure. It may lie in the script's logic or input, or in something that was not seen."
+	}
+}
+
+// formatSuspect returns one line for a cause that is not the main one.
+func (c *Cause) formatSuspect() string {
+	prefix := "Also seen"
+	if c.Confidence == Refuted {
+		prefix = "Ruled out"
+	}
+	return fmt.Sprintf("%s (%s): %s %s", prefix, c.Kind.FormatTitle(), c.Description, c.Evidence)
+}
+
+var sentenceEndPattern = regexp.MustCompile(`\. (\S)`)
+
+// WriteText writes the explanation as human-readable text. run names the recording in commands.
+func (x *Explanation) WriteText(output io.Writer, run string) {
 	title := "Failure"
 	if x.Failure.isChosen {
 		title = "Access"
 	}
 	writeFailure(output, title, x.Failure)
-	switch {
-	case x.Cause == nil && x.Failure.isKilled:
-		fmt.Fprintln(output, "\nNo race, timeout or error precedes it. Unless a step below sends the signal, look for a crash, a supervisor's timeout or the OOM killer.")
-	case x.Cause == nil:
-		fmt.Fprintln(output, "\nNo race, timeout or error precedes it. The cause may be in the script's own logic or input.")
-	default:
-		fmt.Fprintf(output, "\nProbable cause: %s\n", x.Cause.Kind.FormatTitle())
-		for sentence := range strings.SplitAfterSeq(x.Cause.Description, ". ") {
-			fmt.Fprintf(output, "  %s\n", strings.TrimSpace(sentence))
-		}
-	}
+	fmt.Fprintf(output, "\n%s\n  %s\n", x.FormatHeading(), sentenceEndPattern.ReplaceAllString(x.FormatDescription(), ".\n  $1"))
 	x.writeSteps(output)
 	for _, other := range x.OtherFailures {
 		fmt.Fprintln(output)
 		writeFailure(output, "Later failure", other)
 	}
-	writeCaveats(output, x.Caveats)
+	for _, remark := range x.ListRemarks(run)[len(x.OtherRunSteps):] {
+		fmt.Fprintf(output, "\n%s\n", remark)
+	}
+}
+
+// ListRemarks returns the steps in other runs, the suspects, the caveats and the next steps, one sentence or more each.
+func (x *Explanation) ListRemarks(run string) []string {
+	remarks := []string{}
+	for _, step := range x.OtherRunSteps {
+		remarks = append(remarks, fmt.Sprintf("In another run, at %s: %s %s", display.FormatTimeOfDay(step.Time), step.FormatLocation(), step.FormatText()))
+	}
+	for _, suspect := range x.Suspects {
+		remarks = append(remarks, suspect.formatSuspect())
+	}
+	for _, caveat := range x.Caveats {
+		remarks = append(remarks, "Note: "+caveat)
+	}
+	for _, next := range x.NextSteps {
+		remarks = append(remarks, next.Purpose+":  "+next.FormatCommand(run))
+	}
+	return remarks
+}
+
+// WriteCommands writes the commands that replay the failure.
+func (x *Explanation) WriteCommands(output io.Writer, run string) {
+	if x.isHaltedByGap {
+		fmt.Fprintf(output, "\nA replay halts at the first gap of %s, which may come before the failure. Its recorded accesses:  %s\n", display.Escape(x.Failure.Process),
+			(&NextStep{Verb: "dump", Arguments: []string{"-p", x.Failure.Process}}).FormatCommand(run))
+		return
+	}
+	fmt.Fprintf(output, "\nReplay it:        %s\nStep through it:  %s\n", x.FormatCommand("replay", run), x.FormatCommand("debug", run))
 }
 
 func writeCaveats(output io.Writer, caveats []string) {
@@ -86,25 +131,35 @@ func writeFailure(output io.Writer, title string, failure *Failure) {
 	}
 }
 
+// writeSteps numbers the steps of the run, which goto accepts, and puts those of other runs between them.
 func (x *Explanation) writeSteps(output io.Writer) {
 	const indent = "       "
+	steps := slices.Clone(x.Steps)
+	for _, foreign := range x.OtherRunSteps {
+		index := slices.IndexFunc(steps, func(step *Step) bool { return step.Time.After(foreign.Time) })
+		steps = slices.Insert(steps, (index+len(steps)+1)%(len(steps)+1), foreign)
+	}
 	width, channels := 0, map[string]bool{"": true}
-	for _, step := range x.Steps {
+	for _, step := range steps {
 		width, channels[step.Channel] = max(width, len(step.FormatLocation())), true
 	}
-	for index, step := range x.Steps {
-		text := step.FormatText()
+	for _, step := range steps {
+		text, number := step.FormatText(), "  -"
 		if step.Channel != "" && (len(channels) > 2 || x.Cause == nil || x.Cause.Channel != step.Channel) {
 			text = "[" + display.Escape(step.Channel) + "] " + text
 		}
-		fmt.Fprintf(output, "\n  %2d.  %s  %-*s  %s\n", index+1, display.FormatTimeOfDay(step.Time), width, step.FormatLocation(), text)
+		if index := slices.Index(x.Steps, step); index >= 0 {
+			number = fmt.Sprintf("%2d.", index+1)
+		}
+		fmt.Fprintf(output, "\n  %s  %s  %-*s  %s\n", number, display.FormatTimeOfDay(step.Time), width, step.FormatLocation(), text)
 		for _, link := range step.After {
-			from := slices.IndexFunc(x.Steps, func(other *Step) bool { return other.FormatLocation() == link.From })
-			relation := "after"
-			if from >= 0 && step.request != nil && step.Time.Before(x.Steps[from].Time) {
-				relation = "sent first, but took effect after"
+			relation, origin := "after", link.From
+			if from := slices.IndexFunc(x.Steps, func(other *Step) bool { return other.FormatLocation() == link.From }); from >= 0 {
+				if origin = fmt.Sprint(from + 1); step.request != nil && step.Time.Before(x.Steps[from].Time) {
+					relation = "sent first, but took effect after"
+				}
 			}
-			fmt.Fprintf(output, "%s%s %d (%s)\n", indent, relation, from+1, link.FormatReason())
+			fmt.Fprintf(output, "%s%s %s (%s)\n", indent, relation, origin, link.FormatReason())
 		}
 		if step.Code != nil {
 			fmt.Fprintf(output, "%sat %s\n", indent, step.Code.FormatLine())

@@ -79,7 +79,7 @@ func TestWhyPrefersTheNamedWriteToAnUnrelatedRace(t *testing.T) {
 	a.WriteKey("lease", "a")
 	holder.ReadKey("lease", "a")
 	holder.WritePayload(2, "lost the lease\n").ExitProcess(1)
-	inspecttest.RequireLines(t, summarizeExplanation(t, log), "observed_write: a wrote lease on 10.0.0.9:6379. holder read that value, and its message names the key or the value.",
+	inspecttest.RequireLines(t, summarizeExplanation(t, log), "observed_write: a wrote lease on 10.0.0.9:6379, and holder read that state. Nothing orders the two, so the read could have come first.",
 		"a:8 sets the value", "holder:6 reads a's value (inferred after a:8)")
 }
 
@@ -170,7 +170,7 @@ func TestWhyNamesHalfAppliedChange(t *testing.T) {
 	log.AddScript("check", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5002", "10.1.0.2:23").SendPayload(3, "show mtu\n").ReceivePayload(3, "mtu is 1500\n").ExitProcess(0)
 	lines := summarizeExplanation(t, log)
 	inspecttest.RequireLines(t, lines[:4],
-		"half_applied: push got no reply to its change of mtu on 10.1.0.2:23. A later read did not see it. The change is half applied: 10.1.0.1:23 has it and 10.1.0.2:23 does not.",
+		"half_applied: push got no reply to its change of mtu on 10.1.0.2:23. push timed out: it waited 3ms for a reply from 10.1.0.2:23 to set mtu 9000. A later read did not see it. The change is half applied: 10.1.0.1:23 has it and 10.1.0.2:23 does not.",
 		"push:4 acknowledged", "push:8 outcome unknown", "push:9 timeout")
 }
 

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"context"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -13,6 +14,8 @@ type Analyzer struct {
 	Index *causal.Index
 	// IsHidden holds the channels of the hidden components. Other peers are recorded scripts.
 	IsHidden map[uint64]bool
+	// OpenOverlappingRuns, if not nil, opens the recording together with other runs. The caller closes the result.
+	OpenOverlappingRuns func(context.Context, Overlap) (*CombinedRuns, error)
 }
 
 // NewAnalyzer returns an analyzer. The caller closes index after the last use.

@@ -56,6 +56,15 @@ func (d *DecodedRequest) FindOperation(isMatch func(key string) bool) *protocol.
 
 // VisitRequests decodes the requests of a process to hidden components and data files.
 func (a *Analyzer) VisitRequests(ctx context.Context, processIndex int, visit func(*DecodedRequest)) error {
+	return a.VisitAllRequests(ctx, processIndex, func(decoded *DecodedRequest) {
+		if channel := decoded.Connection.Channel; channel.IsFile || a.IsHidden[channel.ID] {
+			visit(decoded)
+		}
+	})
+}
+
+// VisitAllRequests is VisitRequests with the requests to recorded scripts too.
+func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit func(*DecodedRequest)) error {
 	if err := a.LearnSecrets(ctx, processIndex); err != nil {
 		return err
 	}
@@ -64,10 +73,10 @@ func (a *Analyzer) VisitRequests(ctx context.Context, processIndex int, visit fu
 	isAtPrompt := map[uint32]bool{} // by connection
 	return a.Index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
 		decoded.Request, decoded.Operations = request, request.Operations
-		if channel := request.Connection.Channel; channel.IsFile && isCodePath(string(request.Operations[0].Key)) || !channel.IsFile && !a.IsHidden[channel.ID] {
+		if request.Connection.Channel.IsFile && isCodePath(string(request.Operations[0].Key)) {
 			return
 		}
-		if request.IsOpaque && opaque.GuessOperation(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
+		if request.IsOpaque && guessCommand(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
 			decoded.Operations = guessed[:]
 		}
 		if decoded.followsPrompt = request.IsOpaque && isAtPrompt[request.Connection.Number]; request.IsOpaque {
@@ -75,6 +84,21 @@ func (a *Analyzer) VisitRequests(ctx context.Context, processIndex int, visit fu
 		}
 		visit(decoded)
 	})
+}
+
+// guessCommand is opaque.GuessOperation with every operand in the key but the value of a write, so
+// that `set interfaces ge-0/0/1 mtu 9000` and `set interfaces ge-0/0/2 mtu 9000` share none.
+func guessCommand(request *protocol.Request, operation *protocol.Operation) bool {
+	if !opaque.GuessOperation(request, operation) {
+		return false
+	}
+	_, operands, _ := bytes.Cut(bytes.TrimSpace(request.Send.Bytes), []byte(" "))
+	if operation.Kind == protocol.KindRead {
+		operation.Key = operands
+	} else if end := bytes.LastIndexByte(operands, ' '); end > 0 && !bytes.ContainsAny(operands, `"{`) {
+		operation.Key, operation.Value = operands[:end], protocol.NewValue(operands[end+1:])
+	}
+	return true
 }
 
 // guessRefusedKey takes the first operand of a refused request as its key. Decoders give such

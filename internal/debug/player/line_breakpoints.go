@@ -120,9 +120,9 @@ func (p *Player) searchStacks(ctx context.Context, processIndex int, search *lin
 	}
 }
 
-func (s *lineSearch) addStack(frames []Frame) (isOnLine bool) {
+func (s *lineSearch) addStack(frames []inspect.Frame) (isOnLine bool) {
 	for _, frame := range frames {
-		if s.matchesPath(frame.rawPath) {
+		if s.matchesPath(frame.RawPath) {
 			s.otherLines[frame.Line], isOnLine = true, isOnLine || frame.Line == s.line
 		}
 	}

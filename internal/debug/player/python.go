@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -49,13 +50,13 @@ type pythonCall struct {
 	reply     []byte // unread part of the answer to the last message
 	callCount int
 
-	frames    []Frame
+	frames    []inspect.Frame
 	variables []Variable
 	err       error
 }
 
 // ReadStack returns the Python stack of the current process, innermost call first.
-func (p *Player) ReadStack(ctx context.Context) ([]Frame, error) {
+func (p *Player) ReadStack(ctx context.Context) ([]inspect.Frame, error) {
 	call := &pythonCall{player: p}
 	err := call.runCommand(ctx, "stack", 0, "")
 	return call.frames, err
@@ -162,7 +163,7 @@ func (c *pythonCall) handleMessage(ctx context.Context, fields []string) (err er
 	kind, fields := fields[0], append(fields[1:], "", "", "")
 	switch c.reply = nil; kind {
 	case "frame":
-		frame := Frame{Path: formatter.FormatText(fields[0]), Function: formatter.FormatText(fields[2]), rawPath: fields[0]}
+		frame := inspect.Frame{Path: formatter.FormatText(fields[0]), Function: formatter.FormatText(fields[2]), RawPath: fields[0]}
 		frame.Line, _ = strconv.Atoi(fields[1]) // a frame without a line has "None"
 		lines, err := c.player.ReadSourceLines(ctx, &frame)
 		if frame.Line >= 1 && frame.Line <= len(lines) {

@@ -170,6 +170,6 @@ func (i *Interpreter) printExplanation(ctx context.Context, accessText string) e
 		return err
 	}
 	i.explanation = explanation
-	explanation.WriteText(i.output)
+	explanation.WriteText(i.output, "RUN")
 	return nil
 }

@@ -37,7 +37,7 @@ type Interpreter struct {
 	// readLine reads from where the running command came from, so that pdb continues there.
 	readLine  LineReader
 	fileDepth int
-	// frameIndex is the selected Python frame, or -1 for player.FindMainFrame.
+	// frameIndex is the selected Python frame, or -1 for inspect.FindMainFrame.
 	frameIndex int
 	// explanation is the last one, whose step numbers goto accepts.
 	explanation *explain.Explanation
@@ -48,7 +48,7 @@ type Interpreter struct {
 
 // NewInterpreter returns an interpreter that writes to output, also the scripts' own output.
 func NewInterpreter(replayer *player.Player, output io.Writer) *Interpreter {
-	interpreter := &Interpreter{player: replayer, explainer: explain.New(replayer.Analyzer), output: output, frameIndex: -1, partialLines: map[int]string{}}
+	interpreter := &Interpreter{player: replayer, explainer: player.NewExplainer(replayer.Analyzer), output: output, frameIndex: -1, partialLines: map[int]string{}}
 	interpreter.readLine = func(string) (string, error) { return "", io.EOF }
 	replayer.OnOutput = interpreter.writeScriptOutput
 	return interpreter

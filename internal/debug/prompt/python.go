@@ -8,11 +8,12 @@ import (
 	"strconv"
 	"strings"
 
+	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/player"
 )
 
 // readFrames returns the stack of the current process and the index of the selected frame.
-func (i *Interpreter) readFrames(ctx context.Context) ([]player.Frame, int, error) {
+func (i *Interpreter) readFrames(ctx context.Context) ([]inspect.Frame, int, error) {
 	frames, err := i.player.ReadStack(ctx)
 	switch {
 	case err != nil:
@@ -22,7 +23,7 @@ func (i *Interpreter) readFrames(ctx context.Context) ([]player.Frame, int, erro
 	case i.frameIndex >= 0:
 		return frames, min(i.frameIndex, len(frames)-1), nil
 	default:
-		return frames, player.FindMainFrame(frames), nil
+		return frames, inspect.FindMainFrame(frames), nil
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/player"
 )
 
@@ -98,7 +99,7 @@ func (s *Server) describeStop(ctx context.Context, replayer *player.Player, isNe
 	}
 	// Most processes have no Python stack, and the stop is of use without one.
 	if frames, err := replayer.ReadStack(ctx); err == nil {
-		for _, frame := range player.SelectScriptFrames(frames) {
+		for _, frame := range inspect.SelectScriptFrames(frames) {
 			response.Stack = append(response.Stack, frame.FormatLine())
 		}
 	}

@@ -120,11 +120,8 @@ func (s *Server) buildExplanation(ctx context.Context, compute func(context.Cont
 	failure := explanation.Failure
 	response := &explanationResponse{
 		Failure: s.timeline.FormatAccess(failure.ID.Process, failure.Access) + " " + failure.Description, Process: failure.ID.Process,
-		Time: s.getOffset(failure.Time), Output: failure.Output, Steps: []stepResponse{}, Caveats: explanation.Caveats,
-		Command: explanation.FormatCommand("replay", s.runName),
-	}
-	if cause := explanation.Cause; cause != nil {
-		response.Title, response.Description = cause.Kind.FormatTitle(), cause.Description
+		Time: s.getOffset(failure.Time), Output: failure.Output, Steps: []stepResponse{}, Caveats: explanation.ListRemarks(s.runName),
+		Title: explanation.FormatHeading(), Description: explanation.FormatDescription(), Command: explanation.FormatCommand("replay", s.runName),
 	}
 	for _, step := range explanation.Steps {
 		code := ""

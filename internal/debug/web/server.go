@@ -29,6 +29,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/explain"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/player"
 	"reprise/internal/debug/timeline"
 	"reprise/internal/recording"
 )
@@ -62,7 +63,7 @@ func NewServer(ctx context.Context, analyzer *inspect.Analyzer, runName string, 
 	if err != nil {
 		return nil, err
 	}
-	server := &Server{timeline: timeline.New(analyzer), explainer: explain.New(analyzer), runName: runName, selected: selected, token: rand.Text(), routes: http.NewServeMux()}
+	server := &Server{timeline: timeline.New(analyzer), explainer: player.NewExplainer(analyzer), runName: runName, selected: selected, token: rand.Text(), routes: http.NewServeMux()}
 	server.origin, _ = analyzer.GetRunSpan()
 	server.routes.Handle("GET /", http.FileServerFS(staticFiles))
 	server.routes.HandleFunc("GET /api/perfetto", server.servePerfetto)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -119,18 +118,17 @@ func (k *Kernel) GetResult() *Result {
 			isMade[number] = true
 		}
 	}
-	sockets := slices.Concat(slices.Collect(maps.Values(k.tail.connections))...)
-	for _, description := range k.tail.table.All() {
-		sockets = append(sockets, description)
-	}
-	for _, socket := range sockets {
-		for _, transfer := range k.tail.transfers[socket.ID] {
-			if socket.IsSocket() && !socket.IsPair && socket.GetOutput() == descriptor.NoStream && transfer.isSend() && !isMade[transfer.entry.Access] {
-				result.SkippedSends = append(result.SkippedSends, transfer.entry.Access)
-			}
+	for address, sockets := range k.tail.connections {
+		for _, socket := range sockets[k.connectionCounts[address]:] {
+			result.Skipped = append(result.Skipped, socket.ID.Access)
 		}
 	}
-	slices.Sort(result.SkippedSends)
+	for _, number := range k.tail.sends {
+		if !isMade[number] {
+			result.Skipped = append(result.Skipped, number)
+		}
+	}
+	slices.Sort(result.Skipped)
 	return &result
 }
 
@@ -234,7 +232,7 @@ func (k *Kernel) serveProcessCall(call *event.Event) Answer {
 		return Answer{Result: k.addDescriptor(k.newUnrecordedFile(descriptor.KindSocket, ""), 0)}
 	case isExhausted && isAccept(call.Call):
 		return k.blockThread(call.Thread, noTimeout, Answer{})
-	case recorded == nil:
+	case recorded == nil || call.Call != unix.SYS_SOCKET && slices.Contains(k.trial.SucceededAccesses, recorded.entry.Access):
 		return k.serveUnrecordedCall(call)
 	case len(recorded.created) == 2:
 		var numbers []byte
@@ -297,11 +295,11 @@ func (k *Kernel) serveDescriptorCall(call *event.Event, number int) Answer {
 	if answer, isChanged := serveChangedFile(call, file); isChanged {
 		return answer
 	}
-	return file.serveRecordedCall(call)
+	return k.serveRecordedCall(call, file)
 }
 
 // serveRecordedCall returns the answer of the description's next equal call, or else of its previous one.
-func (f *openFile) serveRecordedCall(call *event.Event) Answer {
+func (k *Kernel) serveRecordedCall(call *event.Event, f *openFile) Answer {
 	key := formatCallKey(call)
 	isEqual := func(recorded *recordedCall) bool {
 		return recorded.entry.Call == call.Call && (call.Call == unix.SYS_CONNECT || formatCallKey(recorded.entry) == key)
@@ -316,7 +314,7 @@ func (f *openFile) serveRecordedCall(call *event.Event) Answer {
 	switch {
 	case index >= 0 && call.Call == unix.SYS_MMAP && f.calls[index].exit.GetErrno() == 0:
 		return Answer{Mapping: f.calls[index].exit}
-	case index >= 0:
+	case index >= 0 && !slices.Contains(k.trial.SucceededAccesses, f.calls[index].entry.Access):
 		return newRecordedAnswer(f.calls[index])
 	case call.Call == unix.SYS_MMAP:
 		return newFailure(unix.ENODEV)

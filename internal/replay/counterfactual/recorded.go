@@ -45,6 +45,8 @@ type Tail struct {
 	processCalls  map[string][]*recordedCall
 	earlierInputs map[string]*recordedCall
 	forks, waits  []*recordedCall
+	// sends holds the accesses that sent to a peer or wrote a file.
+	sends []uint64
 	// connections holds the sockets that connect to each address, in order.
 	connections map[descriptor.Address][]*descriptor.Description
 	// interests holds the struct epoll_event of each descriptor of each epoll instance.
@@ -140,6 +142,9 @@ func (t *Tail) addCall(ctx context.Context, current *event.Event, made *access.A
 		} else if errno != unix.EINTR && errno != event.ErrnoRestart && !made.IsPeek() {
 			call.payload, err = made.ReadPayload(ctx)
 			call.payload = bytes.Clone(call.payload)
+			if made.IsSend() && target.GetOutput() == descriptor.NoStream && (target.Kind == descriptor.KindFile || target.IsSocket() && !target.IsPair) {
+				t.sends = append(t.sends, made.GetNumber())
+			}
 			t.transfers[target.ID] = append(t.transfers[target.ID], call)
 		}
 	default:

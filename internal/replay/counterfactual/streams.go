@@ -35,11 +35,12 @@ func (f *openFile) isConversation() bool { return f.IsSocket() && !f.IsPair }
 func (k *Kernel) connectSocket(call *event.Event, file *openFile) Answer {
 	address := k.tail.table.ResolveAddress(call.Buffers.Find(event.RolePeerAddress))
 	if connections := k.tail.connections[address]; k.connectionCounts[address] < len(connections) {
-		k.bindFile(file, connections[k.connectionCounts[address]])
-		k.connectionCounts[address]++
-		return file.serveRecordedCall(call)
-	}
-	if address.Path != "" {
+		recorded := connections[k.connectionCounts[address]]
+		if k.connectionCounts[address]++; !slices.Contains(k.trial.SucceededAccesses, recorded.ID.Access) {
+			k.bindFile(file, recorded)
+			return k.serveRecordedCall(call, file)
+		}
+	} else if address.Path != "" {
 		return newFailure(unix.ENOENT)
 	}
 	k.bindFile(file, &descriptor.Description{ID: descriptor.ID{Process: -1}, Kind: descriptor.KindSocket, Remote: address})
@@ -153,6 +154,9 @@ func (k *Kernel) serveSend(call *event.Event, file *openFile) Answer {
 	case file.isConversation() || file.IsTerminalMaster:
 		return k.sendRequest(file, payload)
 	default:
+		for index := 0; index < len(file.transfers) && len(file.written) == 0; index++ {
+			file.madeSends = append(file.madeSends, file.transfers[index].entry.Access) // they are compared as a whole
+		}
 		file.written = append(file.written, payload...)
 		k.notifyOtherEnd(file, payload)
 	}

@@ -26,6 +26,8 @@ type Changes struct {
 	Files   []FileChange
 	// WaitStatuses replaces the wait statuses of children, by process ID.
 	WaitStatuses map[uint32]int64
+	// SucceededAccesses holds calls on files that succeed whatever was recorded, and the creations of sockets whose connect does.
+	SucceededAccesses []uint64
 }
 
 // StreamChange replaces bytes that the process receives from a socket or pipe.
@@ -62,8 +64,9 @@ type Result struct {
 	Stdout, Stderr []byte
 	// Writes has an element for each changed request, and one for each pipe or file with changed content.
 	Writes []Write
-	// SkippedSends are the recorded sends on sockets that it did not make, in increasing order.
-	SkippedSends []uint64
+	// Skipped holds, in increasing order, the recorded sends on sockets and to files that it did not make,
+	// and the accesses that created the sockets which it did not connect.
+	Skipped []uint64
 	// HasForked says that it started a child. That child did not run, and ended as recorded.
 	HasForked bool
 }

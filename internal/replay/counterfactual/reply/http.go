@@ -43,10 +43,10 @@ func encodeHTTPResponse(original *http.Response, statusCode int, body []byte) []
 	return encoded.Bytes()
 }
 
-// newHTTPSuccess accepts a complete request other than a GET, and returns its body.
-func newHTTPSuccess(request, _ []byte) []byte {
+// newHTTPSuccess accepts a complete request, and returns its body. It cannot answer a new GET.
+func newHTTPSuccess(request, rejection []byte) []byte {
 	parsed, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(request)))
-	if err != nil || parsed.Method == http.MethodGet {
+	if err != nil || parsed.Method == http.MethodGet && rejection == nil {
 		return nil
 	}
 	body, err := io.ReadAll(parsed.Body)

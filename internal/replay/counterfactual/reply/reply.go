@@ -142,7 +142,9 @@ func (f Format) RemoveValue(reply []byte, values ...[]byte) []byte {
 		}
 		countMatches := func(cells [][]byte) (count int) {
 			for _, value := range values {
-				if slices.ContainsFunc(cells, func(cell []byte) bool { return bytes.Equal(cell, value) || len(value) > 2 && bytes.Contains(cell, value) }) {
+				if slices.ContainsFunc(cells, func(cell []byte) bool {
+					return bytes.Equal(cell, value) || len(value) > 2 && bytes.Contains(cell, value)
+				}) {
 					count++
 				}
 			}

@@ -1,0 +1,110 @@
+package explain
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise/internal/model/event"
+)
+
+// relation says how closely the makers of two requests are related. An actor is a sequential flow of
+// control: a thread, together with the children that it runs one after another, as a shell does.
+type relation uint8
+
+const (
+	sameConnection relation = iota
+	sameThread
+	sequentialProcesses
+	differentActors
+)
+
+func (e *Explainer) getRelation(first, second *request) relation {
+	switch {
+	case first.id.Process != second.id.Process:
+		if e.areSequential(first.id.Process, first.sendTime, second.id.Process, second.sendTime) {
+			return sequentialProcesses
+		}
+		return differentActors
+	case first.thread != second.thread:
+		return differentActors
+	case first.connection != second.connection:
+		return sameThread
+	default:
+		return sameConnection
+	}
+}
+
+func (e *Explainer) isSameActor(first, second *request) bool {
+	return e.getRelation(first, second) != differentActors
+}
+
+// areSequential reports whether two different processes belong to one script, and to branches of its
+// process tree that did not run at the same time. The branch of their common ancestor is the instant of its request.
+func (e *Explainer) areSequential(first int, firstTime time.Time, second int, secondTime time.Time) bool {
+	spans := [2][2]time.Time{{firstTime, firstTime}, {secondTime, secondTime}}
+	for processes := [2]int{first, second}; processes[0] != processes[1]; {
+		side := 0 // parents precede their children
+		if processes[1] > processes[0] {
+			side = 1
+		}
+		spans[side][0], spans[side][1] = e.GetTimeSpan(processes[side])
+		if processes[side] = e.Processes[processes[side]].Parent; processes[side] == event.NoParent {
+			return false
+		}
+	}
+	return spans[0][1].Before(spans[1][0]) || spans[1][1].Before(spans[0][0])
+}
+
+// isPipedInto reports whether a request was made by a sibling that only read, and had ended when the other was sent, as in `get | edit | put`.
+func (g *conflictGraph) isPipedInto(source, target *request) bool {
+	parent := g.Processes[source.id.Process].Parent
+	if source.id.Process == target.id.Process || parent == event.NoParent || parent != g.Processes[target.id.Process].Parent {
+		return false
+	}
+	_, end := g.GetTimeSpan(source.id.Process)
+	return end.Before(target.sendTime) && !slices.ContainsFunc(g.byScript[g.GetScriptIndex(parent)], func(other *request) bool {
+		return other.id.Process == source.id.Process && other.hasMutation()
+	})
+}
+
+// listActorRequests returns up to count requests of the same actor on each side of one, nearest first.
+func (g *conflictGraph) listActorRequests(subject *request, count int) (before, after []*request) {
+	requests := g.byScript[g.GetScriptIndex(subject.id.Process)]
+	start, _ := slices.BinarySearchFunc(requests, subject.position, func(other *request, position int) int { return other.position - position })
+	collect := func(step int) (found []*request) {
+		for index := start + step; index >= max(start-maxSearchDistance, 0) && index < min(start+maxSearchDistance, len(requests)) && len(found) < count; index += step {
+			if other := requests[index]; len(other.operations) > 0 && g.isSameActor(other, subject) {
+				found = append(found, other)
+			}
+		}
+		return found
+	}
+	return collect(-1), collect(1)
+}
+
+// getActorName returns the shortest name that tells the maker of a request from that of other.
+func (e *Explainer) getActorName(subject, other *request) string {
+	name := e.GetProcessName(subject.id.Process)
+	switch script := e.GetScriptIndex(subject.id.Process); {
+	case script != e.GetScriptIndex(other.id.Process) || subject == other:
+		return e.GetProcessName(script)
+	case subject.id.Process != other.id.Process:
+		return name
+	case subject.thread != other.thread:
+		return fmt.Sprintf("%s (thread %d)", name, subject.thread)
+	case subject.connection != other.connection:
+		return fmt.Sprintf("%s (connection %d)", name, subject.connection)
+	default:
+		return name
+	}
+}
+
+func (e *Explainer) getScriptName(subject *request) string { return e.getActorName(subject, subject) }
+
+// haveOverlapped reports whether the script of an earlier request still ran when that of a later one started.
+func (e *Explainer) haveOverlapped(earlier, later *request) bool {
+	_, end := e.GetTimeSpan(e.GetScriptIndex(earlier.id.Process))
+	start, _ := e.GetTimeSpan(e.GetScriptIndex(later.id.Process))
+	return end.After(start) || earlier.sendTime.After(start)
+}

@@ -1,0 +1,354 @@
+package explain
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/replay/counterfactual"
+	"reprise/internal/replay/counterfactual/reply"
+)
+
+// alternative is what an operation would have seen in another order.
+type alternative struct {
+	// restored is an operation whose value it would have seen, and undone a write that it would not have seen.
+	restored, undone *operation
+	// value, if not nil, is the value itself.
+	value []byte
+	// isSuccess stands for a reply that accepts the request.
+	isSuccess bool
+	// isExact means that it is the result of the other order, and not merely a value that occurred. Only then does an unchanged failure refute the finding.
+	isExact bool
+}
+
+// getProtocol returns the name of the decoder of a request's component.
+func (e *Explainer) getProtocol(subject *request) string {
+	components := e.Index.ListComponents()
+	if index := slices.IndexFunc(components, func(component causal.Component) bool { return component.ChannelID == subject.channelID }); index >= 0 {
+		return components[index].Statistics.Protocol
+	} else if bytes.HasPrefix(subject.received, []byte("HTTP/")) { // a recorded server
+		return "http"
+	}
+	return ""
+}
+
+// addSerialAlternatives adds what a read would have seen if the cycle that ends in write had not happened.
+func (g *conflictGraph) addSerialAlternatives(found *finding, read, write *operation) *finding {
+	if found.kind == LostUpdate {
+		before, _ := splitAt(g.listVersions(read), read.getStatePosition())
+		writes := slices.DeleteFunc(slices.Clone(before), func(other *operation) bool { return !other.isWrite() || other.target != write.target })
+		if sum := g.sumIncrements(writes); sum != nil {
+			found.addAlternative(read, alternative{value: sum, restored: write})
+		}
+		if merged := mergeValues(writes); merged != nil {
+			found.addAlternative(read, alternative{value: merged, restored: write})
+		}
+	}
+	found.addAlternative(read, alternative{undone: write, isExact: found.kind == WriteCycle})
+	if found.lost != nil && !mayOverlap(found.lost, write) && mayOverlap(found.lost, read) {
+		found.addAlternative(read, alternative{undone: found.lost})
+	}
+	return found
+}
+
+// sumIncrements returns the result of applying each write's difference from its own read, or nil unless the values are integers.
+func (g *conflictGraph) sumIncrements(writes []*operation) []byte {
+	var sum int64
+	for index, write := range writes {
+		value, err := strconv.ParseInt(string(bytes.TrimSpace(write.Value.Bytes)), 10, 64)
+		if write.isFile && len(write.Value.Bytes) == 0 {
+			continue
+		} else if err != nil {
+			return nil
+		}
+		before, _ := g.listNeighbors(write)
+		read, _ := g.findOwnPrevious(write, before)
+		if read == nil || !read.isRead() || index == 0 {
+			sum = value
+			continue
+		}
+		base, _ := strconv.ParseInt(string(bytes.TrimSpace(read.Value.Bytes)), 10, 64) // an absent key counts as 0
+		sum += value - base
+	}
+	return strconv.AppendInt(nil, sum, 10)
+}
+
+// mergeValues returns the union of the JSON objects or lists that were written, or nil.
+func mergeValues(writes []*operation) []byte {
+	var merged any
+	for _, write := range writes {
+		var value any
+		if json.Unmarshal(write.Value.Bytes, &value) == nil {
+			merged = mergeJSON(merged, value)
+		}
+	}
+	if kind := reflect.ValueOf(merged).Kind(); kind != reflect.Map && kind != reflect.Slice {
+		return nil
+	}
+	text, _ := json.Marshal(merged) // it was decoded from JSON
+	return text
+}
+
+func mergeJSON(earlier, later any) any {
+	switch earlier := earlier.(type) {
+	case map[string]any:
+		if members, isObject := later.(map[string]any); isObject {
+			for name, member := range members {
+				earlier[name] = mergeJSON(earlier[name], member)
+			}
+			return earlier
+		}
+	case []any:
+		if elements, isList := later.([]any); isList {
+			return append(earlier, slices.DeleteFunc(elements, func(element any) bool {
+				return slices.ContainsFunc(earlier, func(known any) bool { return reflect.DeepEqual(known, element) })
+			})...)
+		}
+	}
+	return later
+}
+
+// findPreviousValue returns what the footprint of a write held before it.
+func (g *conflictGraph) findPreviousValue(write *operation) protocol.Value {
+	if write.Previous.State == protocol.StateKnown || write.Previous.State == protocol.StateAbsent {
+		return write.Previous
+	}
+	before, _ := g.listNeighbors(write)
+	previous := findLast(before, func(other *operation) bool {
+		isOwnTruncation := write.isContinuationOf(other) && g.isSameActor(other.request, write.request)
+		return other.target == write.target && (other.isWrite() || other.isRead()) && !isOwnTruncation && (other.Value.State == protocol.StateKnown || other.Value.State == protocol.StateAbsent)
+	})
+	if previous == nil {
+		return protocol.Value{}
+	}
+	return previous.Value
+}
+
+// listChanges returns the ways to make an operation see an alternative. The first is the most faithful.
+func (g *conflictGraph) listChanges(subject *operation, other alternative) (changes []counterfactual.Changes) {
+	if subject.isFile {
+		return g.listFileChanges(subject, other)
+	}
+	for _, rewritten := range g.listReplies(subject, other) {
+		if len(rewritten) > 0 && !bytes.Equal(rewritten, subject.received) && !subject.isTLS && (subject.received != nil || subject.replyAccess == 0) {
+			changes = append(changes, newReplyChange(subject.request, subject.received, rewritten))
+		}
+	}
+	// Any framing allows a value of the same size.
+	if value := g.getAlternativeValue(other); subject.received == nil && !subject.isTLS && len(value.Bytes) > 0 && len(value.Bytes) == len(subject.Value.Bytes) {
+		changes = append(changes, newReplyChange(subject.request, subject.Value.Bytes, value.Bytes))
+	}
+	return changes
+}
+
+func newReplyChange(subject *request, old, replacement []byte) counterfactual.Changes {
+	return counterfactual.Changes{Streams: []counterfactual.StreamChange{{Access: subject.access, Old: old, New: replacement}}}
+}
+
+func (g *conflictGraph) getAlternativeValue(other alternative) protocol.Value {
+	switch {
+	case other.value != nil:
+		return protocol.NewValue(other.value)
+	case other.restored != nil:
+		return other.restored.Value
+	case other.undone != nil:
+		return g.findPreviousValue(other.undone)
+	default:
+		return protocol.Value{}
+	}
+}
+
+func (g *conflictGraph) listFileChanges(subject *operation, other alternative) []counterfactual.Changes {
+	value := g.getAlternativeValue(other)
+	switch {
+	case other.isSuccess:
+		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.access}}}
+	case subject.IsWide():
+		return nil
+	case other.value != nil:
+	case other.restored != nil && other.restored.Kind == protocol.KindAppend:
+		value = protocol.NewValue(slices.Concat(subject.Value.Bytes, value.Bytes))
+	case other.restored == nil && other.undone.Kind == protocol.KindAppend:
+		value = protocol.NewValue(bytes.Replace(subject.Value.Bytes, other.undone.Value.Bytes, nil, 1))
+	case value.State == protocol.StateUnknown && subject.Value.State == protocol.StateExists:
+		value.State = protocol.StateAbsent
+	case value.State != protocol.StateKnown && value.State != protocol.StateAbsent && subject.Value.State != protocol.StateAbsent:
+		return nil
+	}
+	return []counterfactual.Changes{{Files: []counterfactual.FileChange{{Path: subject.target, Content: value.Bytes, IsAbsent: value.State == protocol.StateAbsent}}}}
+}
+
+// listReplies returns candidates for the bytes of the reply with an alternative. Some may be nil.
+func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]byte {
+	format := reply.FindFormat(g.getProtocol(subject.request))
+	if other.isSuccess {
+		return [][]byte{g.findReply(subject.channelID, subject.sent), format.NewSuccess(subject.sent, subject.received), g.findSimilarReply(subject.request)}
+	}
+	var replies [][]byte
+	if other.value == nil {
+		replies = append(replies, g.findRecordedReply(subject, other))
+	}
+	if isAggregate(subject) {
+		return append(replies, format.ListNumberChanges(subject.received, nil)...)
+	}
+	write, value := other.restored, g.getAlternativeValue(other)
+	if write == nil {
+		write = other.undone
+	}
+	// The value that the reply has: that of the operation, of its field, or of the write that it saw.
+	old, field := subject.Value, string(write.Field)
+	if keyed := findFirst(subject.operations, func(own *operation) bool { return own.target == write.target && !own.isGuessed }); keyed != nil {
+		old = keyed.Value
+	} else if other.undone != nil && old.State != protocol.StateAbsent {
+		old = other.undone.Value
+	} else if previous := g.findPreviousValue(write); previous.State == protocol.StateKnown && subject.isGuessed && !bytes.Equal(previous.Bytes, value.Bytes) {
+		old = previous
+	}
+	switch {
+	case write.Kind == protocol.KindCounter && other.value == nil:
+		if number, err := strconv.ParseInt(string(old.Bytes), 10, 64); err == nil && write.Delta != 0 {
+			number += map[bool]int64{true: write.Delta, false: -write.Delta}[other.restored != nil]
+			replies = append(replies, format.ReplaceValue(subject.received, field, old.Bytes, strconv.AppendInt(nil, number, 10)))
+		}
+	case value.State == protocol.StateKnown && old.State == protocol.StateKnown && (!subject.IsWide() || !write.isInsert()):
+		replies = append(replies, format.ReplaceValue(subject.received, field, old.Bytes, value.Bytes))
+	case other.restored != nil && value.State != protocol.StateAbsent:
+		replies = append(replies, format.AddValue(subject.received, listFieldValues(write, value)))
+	case other.restored == nil && write.Kind == protocol.KindDelete:
+		replies = append(replies, format.AddValue(subject.received, listFieldValues(write, value)))
+	case subject.IsWide() || len(subject.Field) == 0 && len(write.Field) > 0 && write.KeyColumns == "" || write.Kind == protocol.KindPush:
+		values := slices.Collect(maps.Values(listFieldValues(write, write.Value)))
+		replies = append(replies, format.RemoveValue(subject.received, append(values, write.Key)...))
+	default:
+		replies = append(replies, format.RemoveValue(subject.received))
+	}
+	return replies
+}
+
+var aggregatePattern = regexp.MustCompile(`(?i)\b(count|sum|min|max|avg)\s*\(|^(LLEN|SCARD|ZCARD|HLEN|DBSIZE)\b`)
+
+// isAggregate reports whether the reply of a read is a number that the peer computed from its footprint.
+func isAggregate(read *operation) bool { return aggregatePattern.MatchString(read.formatSent()) }
+
+// isFaithful reports whether a reply can be rewritten to just what the peer would have sent. Where a row goes in a list, or how it changes a sum, is not known.
+func isFaithful(read *operation) bool { return !read.IsWide() && !isAggregate(read) }
+
+// listFieldValues returns what a request says of the key of one of its operations, which has value.
+func listFieldValues(subject *operation, value protocol.Value) map[string][]byte {
+	values := map[string][]byte{}
+	for _, own := range subject.operations {
+		if bytes.Equal(own.Key, subject.Key) && bytes.Equal(own.Namespace, subject.Namespace) {
+			for _, constraint := range own.Constraints {
+				if len(constraint.Values) == 1 {
+					values[constraint.Column] = constraint.Values[0]
+				}
+			}
+			if own.Value.State == protocol.StateKnown {
+				values[string(own.Field)] = own.Value.Bytes
+			}
+		}
+	}
+	if value.State == protocol.StateKnown {
+		values[string(subject.Field)] = value.Bytes
+	} else if len(values) == 0 {
+		values[""] = []byte("1")
+	}
+	return values
+}
+
+// findRecordedReply returns the reply that an equal request got in the state of an alternative, or nil.
+func (g *conflictGraph) findRecordedReply(subject *operation, other alternative) []byte {
+	var candidates []*operation
+	if other.restored != nil {
+		_, candidates = splitAt(g.listOverlapping(subject), other.restored.position-1)
+	} else {
+		before, _ := splitAt(g.listOverlapping(subject), other.undone.position)
+		candidates = slices.Clone(before)
+		slices.Reverse(candidates)
+	}
+	for _, candidate := range candidates {
+		if candidate.isWrite() && (other.restored == nil || candidate.request != other.restored.request) {
+			break
+		} else if candidate.request != subject.request && bytes.Equal(candidate.sent, subject.sent) && !candidate.isFailed() {
+			return candidate.received
+		}
+	}
+	return nil
+}
+
+// findReply returns the last successful reply of a component to a request with exactly these bytes, or nil.
+func (g *conflictGraph) findReply(channelID uint64, sent []byte) []byte {
+	for _, donor := range slices.Backward(g.requests) {
+		if donor.channelID == channelID && len(sent) > 0 && bytes.Equal(donor.sent, sent) && donor.outcome == protocol.OutcomeAcknowledged && !donor.isFailed() &&
+			!slices.ContainsFunc(donor.operations, (*operation).isRejected) {
+			return donor.received
+		}
+	}
+	return nil
+}
+
+// findSimilarReply returns the last successful reply to a request that differs from subject in its values, or nil.
+func (g *conflictGraph) findSimilarReply(subject *request) []byte {
+	var toOtherChange []byte // a command line answers most changes alike
+	for _, donor := range slices.Backward(g.requests) {
+		switch {
+		case donor.channelID != subject.channelID || donor.outcome != protocol.OutcomeAcknowledged || donor.isFailed() || slices.ContainsFunc(donor.operations, (*operation).isRejected):
+		case donor != subject && len(subject.sent) > 0 && counterfactual.IsSimilar(donor.sent, subject.sent):
+			return donor.received
+		case donor.isOpaque && donor.hasMutation() && toOtherChange == nil:
+			toOtherChange = donor.received
+		}
+	}
+	return toOtherChange
+}
+
+// answerRequest is the counterfactual.Trial.Respond of a graph.
+func (g *conflictGraph) answerRequest(peerAddress string, sent []byte) []byte {
+	index := slices.IndexFunc(g.requests, func(known *request) bool { return known.address == peerAddress && known.replyAccess != 0 })
+	if index < 0 {
+		return nil
+	}
+	known := g.requests[index]
+	if recorded := g.findReply(known.channelID, sent); recorded != nil {
+		return recorded
+	}
+	if protocolName := g.getProtocol(known); !known.isOpaque || protocolName != "opaque" {
+		return reply.FindFormat(protocolName).NewSuccess(sent, nil)
+	}
+	return g.findSimilarReply(&request{channelID: known.channelID, sent: sent})
+}
+
+// listProbes returns changes of a reply that no order suggests. If one of them ends the failure, the failure depends on that reply.
+func (i *investigation) listProbes(subject *operation) (changes []counterfactual.Changes) {
+	const maxWordCount = 6
+	var numbers []int64
+	var words [][]byte
+	for _, token := range slices.Backward(listTokens([]byte(i.failure.summary))) {
+		if number, err := strconv.ParseInt(token, 10, 64); err == nil && len(numbers) < maxWordCount/2 {
+			numbers = append(numbers, number)
+		} else if len(words) < maxWordCount && subject.Value.State == protocol.StateKnown && containsWord(i.failure.summary, string(subject.Value.Bytes)) {
+			words = append(words, []byte(token))
+		}
+	}
+	format, received := reply.FindFormat(i.getProtocol(subject.request)), subject.received
+	replies := format.ListNumberChanges(received, numbers)
+	for _, word := range words {
+		replies = append(replies, format.ReplaceValue(received, string(subject.Field), subject.Value.Bytes, word))
+	}
+	for _, rewritten := range replies {
+		switch {
+		case rewritten == nil || subject.isTLS:
+		case subject.isFile:
+			changes = append(changes, counterfactual.Changes{Files: []counterfactual.FileChange{{Path: subject.target, Content: rewritten}}})
+		default:
+			changes = append(changes, newReplyChange(subject.request, received, rewritten))
+		}
+	}
+	return changes
+}

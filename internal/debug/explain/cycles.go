@@ -1,0 +1,222 @@
+package explain
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// maxSpanLength is the number of an actor's requests that count as one unit of work.
+const maxSpanLength = 12
+
+// findCycle returns a cycle of the conflict graph that last closes, or nil. The actor of last made an earlier
+// operation, and another actor comes after that one and before last. So no serial order of the two
+// actors' work gives the same history. The kinds of the operations then give the cycle its name.
+func (g *conflictGraph) findCycle(ctx context.Context, last *operation) *finding {
+	if found := g.findCycleOnOneFootprint(ctx, last); found != nil {
+		return found
+	}
+	return g.findCycleAcrossFootprints(last)
+}
+
+// findOwnPrevious returns the previous operation of the same actor on the footprint, and the test for the operations of other actors.
+func (g *conflictGraph) findOwnPrevious(last *operation, before []*operation) (own *operation, isForeign func(*operation) bool) {
+	findRelated := func(limit relation) *operation {
+		return findLast(before, func(other *operation) bool {
+			return (other.isWrite() || other.isRead() && !other.isImplicitRead()) && !other.isOnLock() && g.getRelation(other.request, last.request) <= limit
+		})
+	}
+	limit := sequentialProcesses
+	// The tasks of an event loop share a thread, and each has its connection.
+	if own = findRelated(limit); own != nil && own.isWrite() && last.isWrite() && g.getRelation(own.request, last.request) == sameThread {
+		if read := findRelated(sameConnection); read != nil && read.isRead() {
+			own, limit = read, sameConnection
+		}
+	}
+	if own == nil {
+		own = findLast(before, func(other *operation) bool { return other.isRead() && g.isPipedInto(other.request, last.request) })
+	}
+	return own, func(other *operation) bool { return g.getRelation(other.request, last.request) > limit }
+}
+
+func (g *conflictGraph) findCycleOnOneFootprint(ctx context.Context, last *operation) *finding {
+	before, _ := splitAt(g.listVersions(last), last.getStatePosition())
+	first, isForeign := g.findOwnPrevious(last, before)
+	if first == nil {
+		return nil
+	}
+	_, between := splitAt(before, first.getStatePosition())
+	// Two pages of a list overlap as sets, although the elements that they returned do not.
+	findMissing := func(other *operation) *operation {
+		if mayOverlap(other, first) || other.channelID != last.channelID {
+			return first
+		}
+		return findLast(first.operations, func(own *operation) bool {
+			return last.IsWide() && own.IsWide() && own.isRead() && mayOverlap(own, other)
+		})
+	}
+	other := findLast(between, func(other *operation) bool {
+		return other.isWrite() && isForeign(other) && findMissing(other) != nil && !(first.isRead() && first.Value.State == protocol.StateKnown && first.hasObserved(other))
+	})
+	if other != nil {
+		first = findMissing(other)
+	}
+	switch {
+	case other == nil:
+		return nil
+	case first.isRead() && last.isRead() && !last.isRejected():
+		return g.newRereadCycle(first, other, last)
+	case first.isRead():
+		return g.newUpdateCycle(first, other, last)
+	case last.isRead() && !first.isCumulative() && (other.Kind != protocol.KindLock || !first.isRelease()) && !last.hasObserved(first) && !g.isRecordedBefore(ctx, first.request, other.request):
+		return g.newOverwriteCycle(first, other, last)
+	default:
+		return nil
+	}
+}
+
+// newUpdateCycle names: A reads, B writes, A writes or tries to.
+func (g *conflictGraph) newUpdateCycle(read, other, write *operation) *finding {
+	name, otherName := g.getActorName(write.request, other.request), g.getActorName(other.request, write.request)
+	var found *finding
+	switch {
+	case write.isInsert() && other.Kind != protocol.KindDelete && (read.IsWide() || read.Value.State == protocol.StateAbsent):
+		if !write.isRejected() && !g.haveCommonValue(write.request, other.request) && write.KeyColumns == "" {
+			return nil
+		}
+		found = g.newCycle(CheckThenInsert, other, "%s checked %s and then inserted, but %s inserted %s in between.", name, g.formatTarget(read), otherName, g.formatKey(other))
+		found.addNote(other, "inserts first").addNote(write, "inserts too")
+	case write.isRejected() && other.Kind != protocol.KindDelete:
+		found = g.newCycle(WriteConflict, other, "%s changed %s after %s had read it, so %s's write was rejected.", otherName, g.formatKey(other), name, name)
+		found.addNote(other, "changes it").addNote(write, "is rejected")
+	case write.Kind == protocol.KindWrite && !write.IsUncertain && (!read.IsWide() || write.isGuessed):
+		if other.outcome != protocol.OutcomeAcknowledged {
+			return nil
+		}
+		found = g.newCycle(LostUpdate, write, "%s overwrote %s's %s after a stale read.", name, otherName, g.formatKey(write))
+		found.addNote(other, "lost write").addNote(write, "overwrites it")
+	case write.IsUncertain || write.Kind == protocol.KindCompareAndSet || write.Kind == protocol.KindLock: // the peer may have checked the condition again
+		return nil
+	default:
+		found = g.newCycle(CheckThenAct, other, "%s read %s, %s then changed it, and %s acted on the old state.", name, g.formatKey(other), otherName, name)
+		found.addNote(other, "changes it").addNote(write, "acts on the old state")
+	}
+	found.stale, found.lost, found.final = read, other, write
+	before, _ := g.listNeighbors(other)
+	if otherRead, _ := g.findOwnPrevious(other, before); otherRead != nil && otherRead.isRead() {
+		found.addNote(otherRead, "")
+	}
+	return found.addNote(read, "stale read")
+}
+
+// newRereadCycle names: A reads, B writes, A reads.
+func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
+	if first.hasEqualValue(last) || first.received != nil && bytes.Equal(first.received, last.received) {
+		return nil
+	}
+	name, otherName := g.getActorName(last.request, other.request), g.getActorName(other.request, last.request)
+	kind := NonRepeatableRead
+	if first.IsWide() && last.IsWide() {
+		kind = PhantomRead
+	}
+	found := g.newCycle(kind, other, "%s changed %s between two reads by %s.", otherName, g.formatKey(other), name)
+	if last.Value.State == protocol.StateAbsent && other.Kind == protocol.KindDelete {
+		found = g.newCycle(CheckThenAct, other, "%s found %s, but %s deleted it before %s used it.", name, g.formatKey(other), otherName, name)
+	}
+	found.addAlternative(last, alternative{undone: other, isExact: true})
+	return found.addNote(first, "first read").addNote(other, "changes it").addNote(last, "second read")
+}
+
+// newOverwriteCycle names: A writes, B writes, A reads.
+func (g *conflictGraph) newOverwriteCycle(own, other, read *operation) *finding {
+	name, otherName := g.getActorName(read.request, other.request), g.getActorName(other.request, read.request)
+	found := g.newCycle(OverwrittenWrite, own, "%s overwrote %s's %s before %s read it back.", otherName, name, g.formatKey(own), name)
+	if read.channelID != own.channelID {
+		found.description += " The value reached " + name + " through two hidden components, as " + g.formatKey(read) + "."
+	}
+	found.addAlternative(read, alternative{restored: own, undone: other, isExact: true})
+	return found.addNote(own, "lost write").addNote(other, "overwrites it").addNote(read, "reads "+otherName+"'s value")
+}
+
+// findCycleAcrossFootprints matches: A uses y, B then writes y, and B uses x before A's last operation on x.
+func (g *conflictGraph) findCycleAcrossFootprints(last *operation) *finding {
+	earlier, _ := g.listActorRequests(last.request, maxSpanLength)
+	beforeLast, _ := g.listNeighbors(last)
+	for _, ownRequest := range earlier {
+		if last.isWrite() && slices.ContainsFunc(ownRequest.operations, func(own *operation) bool { return own.isWrite() && own.target == last.target && !own.isFile }) {
+			break // the previous unit of work
+		}
+		for _, first := range ownRequest.operations {
+			if first.isOnLock() || first.isBookkeeping() || first.isImplicitRead() || first.target == last.target && first.channelID == last.channelID {
+				continue
+			}
+			_, afterFirst := g.listNeighbors(first)
+			other := findFirst(afterFirst, (*operation).isWrite)
+			if other == nil || g.isSameActor(other.request, last.request) || first.isRead() && first.hasObserved(other) {
+				continue
+			}
+			spanBefore, spanAfter := g.listActorRequests(other.request, maxSpanLength)
+			span := slices.Concat(spanBefore, spanAfter, []*request{other.request})
+			second := findLast(beforeLast, func(candidate *operation) bool {
+				return (candidate.isWrite() || last.isWrite() && candidate.isRead() && !candidate.isImplicitRead() && candidate.position < other.position) && slices.Contains(span, candidate.request)
+			})
+			if found := g.newCrossCycle(first, other, second, last); found != nil {
+				return found
+			}
+		}
+	}
+	return nil
+}
+
+// newCrossCycle takes A's operations first and last, B's write after first, and B's operation before last or nil.
+func (g *conflictGraph) newCrossCycle(first, other, second, last *operation) *finding {
+	name, otherName := g.getActorName(last.request, other.request), g.getActorName(other.request, last.request)
+	var found *finding
+	switch {
+	case first.isRead() && last.isWrite() && other.position < last.position && (isCopiedInto(first, last) ||
+		second != nil && second.isWrite() && second != other && !last.isCumulative() && g.areAdjacent(first, last) && g.areAdjacent(other, second)):
+		found = g.newCycle(StaleWrite, last, "%s read %s before %s changed it, and then wrote %s from the old value.", name, g.formatKey(first), otherName, g.formatKey(last))
+		found.addNote(first, "stale read").addNote(other, "changes it").addNote(last, "writes the old value")
+	case second == nil:
+		return nil
+	case first.isRead() && last.isWrite() && second.isRead():
+		found = g.newCycle(WriteSkew, last, "%s read %s and wrote %s, while %s read %s and wrote %s. Neither saw the other's write.",
+			name, g.formatTarget(first), g.formatKey(last), otherName, g.formatTarget(second), g.formatTarget(other))
+		if last.isInsert() && other.isInsert() && bytes.Equal(last.Namespace, other.Namespace) {
+			found = g.newCycle(CheckThenInsert, last, "%s and %s each checked %s and then inserted. Neither saw the other's insert.", name, otherName, g.formatKey(first))
+		}
+		found.addNote(first, "misses "+otherName+"'s write").addNote(second, "misses "+name+"'s write").addNote(other, "writes").addNote(last, "writes")
+	case first.isRead() && last.isRead() && !last.isRejected() && !last.isCumulative() && second != other && !mayOverlap(first, last) && g.areAdjacent(first, last) && g.areAdjacent(other, second):
+		found = g.newCycle(ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name, g.formatKey(first), otherName, g.formatTarget(last))
+		found.addAlternative(last, alternative{undone: second, isExact: true})
+		found.addNote(first, "reads the old state").addNote(other, "changes it").addNote(second, "changes it").addNote(last, "reads the new state")
+	case first.isBlindWrite() && last.isBlindWrite() && other.isBlindWrite() && second.isBlindWrite() && second != other && g.areAdjacent(first, last) && g.areAdjacent(other, second):
+		found = g.newCycle(WriteCycle, last, "The writes of %s and %s interleaved: %s has %s's value, and %s has %s's.",
+			name, otherName, g.formatKey(last), name, g.formatKey(other), otherName)
+		found.addNote(first, "lost write").addNote(other, "overwrites it").addNote(second, "lost write").addNote(last, "overwrites it")
+	default:
+		return nil
+	}
+	if found.isAcrossFootprints = true; first.isRead() && last.isWrite() {
+		found.stale, found.lost, found.final = first, other, last
+	}
+	if second != nil {
+		found.addNote(second, "")
+	}
+	return found
+}
+
+// areAdjacent reports whether two operations of one actor are close enough to be one logical read or write.
+func (g *conflictGraph) areAdjacent(first, second *operation) bool {
+	const maxDistance = 2
+	before, after := g.listActorRequests(first.request, maxDistance)
+	return first.isFile == second.isFile && (first.request == second.request || slices.Contains(before, second.request) || slices.Contains(after, second.request))
+}
+
+// isCopiedInto reports whether the value of a write contains the one that was read, which is long enough to be no accident.
+func isCopiedInto(read, write *operation) bool {
+	const minValueSize = 3
+	return len(read.Value.Bytes) >= minValueSize && containsWord(string(write.Value.Bytes), string(read.Value.Bytes))
+}

@@ -1,0 +1,347 @@
+package explain
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
+)
+
+// noteUnfinished marks the access inside which a process was killed.
+const noteUnfinished = "never returns"
+
+// queryPattern matches the requests whose successful reply has data, which a trial can only guess.
+var queryPattern = regexp.MustCompile(`(?i)^\W*(select|with|show|\w*get\w*|b?[lr]pop)\b`)
+
+// fault is an error that the failing script met: a failed call, a rejected or unanswered request, or a signal.
+type fault struct {
+	id   causal.AccessID
+	time time.Time
+	// request is nil for a call, and socketAccess is 0 unless it is a connect.
+	request      *request
+	socketAccess uint64
+	// text is the raw request or target.
+	text string
+	// isIdleWait marks a wait that expired while no request was open.
+	isIdleWait bool
+}
+
+// isSubstantial reports whether a request did work whose result the script used. Clean-up does not:
+// the end of a transaction or a session, and the release of a lock.
+func (i *investigation) isSubstantial(subject *request) bool {
+	switch {
+	case subject.replyAccess == 0, subject.isOpaque && !i.IsHidden[subject.channelID], subject.transaction.IsAborted && !subject.isFailed():
+		return false
+	case subject.isFailed() || subject.isOpaque:
+		return true
+	}
+	return slices.ContainsFunc(subject.operations, func(own *operation) bool {
+		isRelease := own.isRelease() && slices.ContainsFunc(subject.locks, func(held *lockInterval) bool { return held.release == own })
+		return !isRelease && !own.isOnLock() && own.Kind != protocol.KindUnsubscribe
+	})
+}
+
+// isFollowedByWork reports whether the script made a request other than clean-up after a time, and that request succeeded.
+func (i *investigation) isFollowedByWork(processIndex int, instant time.Time) bool {
+	return slices.ContainsFunc(i.observations, func(later *request) bool {
+		return later.sendTime.After(instant) && i.GetScriptIndex(later.id.Process) == i.GetScriptIndex(processIndex) && !later.isFile && !later.isFailed() && i.isSubstantial(later)
+	})
+}
+
+// listFaults returns the findings for the last errors of the failing script, latest first.
+func (i *investigation) listFaults(ctx context.Context) []*finding {
+	const maxFaultCount, maxRequestDistance = 6, 16
+	var findings []*finding
+	for index, observed := range i.observations {
+		if !i.isOwn(observed.id.Process) || index >= maxRequestDistance && !(observed.isFailed() && quotesReply(i.failure.full, observed)) {
+			continue
+		}
+		if found := i.explainRequestFault(ctx, observed); found != nil {
+			found.fault = &fault{id: observed.getAccessID(), time: observed.sendTime, request: observed, text: string(observed.sent)}
+			found.isLast = !i.isFollowedByWork(observed.id.Process, observed.getEndTime())
+			findings = append(findings, found)
+		}
+	}
+	for _, source := range i.traces {
+		for _, call := range slices.Backward(source.errors) {
+			if found := i.explainFailedCall(ctx, source, call, findings); found != nil {
+				findings = append(findings, found)
+			}
+		}
+	}
+	slices.SortStableFunc(findings, func(first, second *finding) int { return second.fault.time.Compare(first.fault.time) })
+	var distinct []*finding
+	for _, found := range findings {
+		isRepeated := slices.ContainsFunc(distinct, func(later *finding) bool { return later.fault.text == found.fault.text && later.kind == found.kind })
+		found.isLast = found.isLast && !slices.ContainsFunc(distinct, func(later *finding) bool { return !later.fault.isIdleWait })
+		if !isRepeated && (len(distinct) < maxFaultCount || found.isNamed) {
+			distinct = append(distinct, found)
+		}
+	}
+	return distinct
+}
+
+func (i *investigation) isOwn(processIndex int) bool {
+	return i.GetScriptIndex(processIndex) == i.GetScriptIndex(i.failure.ID.Process)
+}
+
+func (i *investigation) findTrace(processIndex int) *trace {
+	if index := slices.IndexFunc(i.traces, func(source *trace) bool { return source.id.Process == processIndex }); index >= 0 {
+		return i.traces[index]
+	}
+	return &trace{}
+}
+
+// findWait returns the last wait for the reply to a request, before its thread's next request.
+func (i *investigation) findWait(waiting *request) *wait {
+	source, nextAccess := i.findTrace(waiting.id.Process), uint64(math.MaxUint64)
+	isAnyThread := timeoutPattern.MatchString(i.failure.full) || i.failure.isKilled
+	for _, later := range i.observations {
+		// An event loop sends other requests while it waits.
+		if later.id.Process == waiting.id.Process && later.thread == waiting.thread && later.access > waiting.access && !later.isFile &&
+			(later.connection == waiting.connection || source.measureWait(waiting, later.access, isAnyThread) != nil) {
+			nextAccess = later.access
+		}
+	}
+	return source.measureWait(waiting, nextAccess, isAnyThread)
+}
+
+// explainRequestFault returns the finding for a request that was rejected or timed out, or nil.
+func (i *investigation) explainRequestFault(ctx context.Context, subject *request) *finding {
+	name, peer := i.GetProcessName(subject.id.Process), display.Escape(subject.channel)
+	if i.GetScriptIndex(subject.id.Process) == i.failure.ID.Process && len(i.failure.chain) == 1 {
+		name = i.getScriptName(subject)
+	}
+	if found := i.findMisattributedReply(subject, func(abandoned, next *request) bool {
+		return i.findTrace(abandoned.id.Process).measureWait(abandoned, next.access, false) != nil || next.sendTime.Sub(abandoned.sendTime) > 50*time.Millisecond
+	}); found != nil {
+		return found
+	}
+	if rejected := findFirst(subject.operations, (*operation).isRejected); rejected != nil || subject.isFailed() {
+		return i.explainFailedReply(ctx, subject, name)
+	}
+	awaited := i.findWait(subject)
+	saysTimeout := timeoutPattern.MatchString(i.failure.full)
+	// A terminal echoes a command, and only the script knows whether the rest of its reply is complete.
+	isIncomplete := subject.isOpaque && subject.replyAccess != 0 && awaited != nil && awaited.access > subject.replyAccess && !awaited.isClosed &&
+		(bytes.Equal(bytes.TrimSpace(subject.received), bytes.TrimSpace(subject.sent)) || saysTimeout && !i.isFollowedByWork(subject.id.Process, subject.getEndTime()))
+	isPendingLock := subject.isFile && subject.outcome == protocol.OutcomeUnknown
+	if !isPendingLock && (subject.isFile || subject.isNotification || awaited == nil || subject.replyAccess != 0 && !isIncomplete || awaited.isClosed && len(subject.operations) == 0 && !subject.isOpaque) {
+		return nil
+	}
+	end := i.failure.Time
+	if awaited != nil && !awaited.end.IsZero() {
+		end = awaited.end
+	}
+	waited := fmt.Sprintf("%s timed out: it waited %s for a reply from %s to %s.", name, i.describeDuration(subject.sendTime, end), peer, subject.formatSent())
+	if isIncomplete {
+		waited = fmt.Sprintf("%s timed out: %s stopped answering %s, and sent nothing more in %s.", name, peer, subject.formatSent(), i.describeDuration(subject.replyTime, end))
+	}
+	var found *finding
+	if awaited != nil && awaited.isClosed {
+		waited = fmt.Sprintf("%s closed the connection %s after %s sent %s, with no reply.", peer, i.describeDuration(subject.sendTime, end), name, subject.formatSent())
+		if found = i.findUnknownOutcome(getMainOperation(subject), waited); found == nil {
+			found = &finding{kind: KindError, channel: subject.channel, description: waited, notes: map[*request]string{subject: "gets no reply"}}
+		}
+	} else {
+		found = i.explainTimeout(subject, waited, end)
+		found.isNamed = saysTimeout || awaited == nil || awaited.end.IsZero()
+	}
+	for _, call := range i.findTrace(subject.id.Process).errors {
+		if awaited != nil && call.AccessNumber == awaited.access {
+			found.accessSteps = append(found.accessSteps, i.newErrorStep(call))
+		}
+	}
+	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !isIncomplete && !queryPattern.MatchString(subject.summary)}}
+	return found
+}
+
+// explainFailedReply returns the finding for a request that its peer refused.
+func (i *investigation) explainFailedReply(ctx context.Context, subject *request, name string) *finding {
+	rejected := findFirst(subject.operations, func(own *operation) bool { return own.isRejected() && !own.isBookkeeping() })
+	if rejected == nil {
+		rejected = getMainOperation(subject)
+	}
+	var found *finding
+	if reply := subject.summary[len(subject.formatSent()):]; timeoutPattern.MatchString(reply) && subject.isFailed() {
+		found = i.explainTimeout(subject, fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime),
+			display.Escape(subject.channel), subject.summary), subject.replyTime)
+	}
+	for _, own := range append([]*operation{rejected}, subject.operations...) {
+		if found == nil && (own == rejected || own.isRejected() && !own.isBookkeeping()) {
+			found = i.explainRejection(ctx, own)
+		}
+	}
+	if found == nil {
+		found = i.findUnknownOutcome(rejected, "The reply was "+subject.summary+".")
+	}
+	if found == nil {
+		found = &finding{kind: KindError, channel: subject.channel, notes: map[*request]string{subject: "is rejected"},
+			description: fmt.Sprintf("%s answered %s with an error: %s", display.Escape(subject.channel), name, subject.summary)}
+		i.addPartialChange(found, rejected)
+	}
+	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !queryPattern.MatchString(subject.summary)}}
+	found.isNamed = subject.isFailed() && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
+		return call.AccessNumber == subject.access && quotesErrno(i.failure.full, call.errno)
+	})
+	return found
+}
+
+// addPartialChange makes an error a half-applied change if the script had made the same request to another peer.
+func (i *investigation) addPartialChange(found *finding, failed *operation) {
+	for _, earlier := range i.observations {
+		if earlier.channelID != failed.channelID && earlier.hasMutation() && !earlier.isFailed() && earlier.replyAccess != 0 && earlier.formatSent() == failed.formatSent() && i.isOwn(earlier.id.Process) {
+			found.kind, found.key, found.notes[earlier] = HalfApplied, failed.target, "acknowledged"
+			found.description += fmt.Sprintf(". The change is half applied: %s has it and %s does not.", display.Escape(earlier.channel), display.Escape(failed.channel))
+			return
+		}
+	}
+}
+
+// explainTimeout names what a request waited for until end: a lock, or a peer that was busy.
+func (g *conflictGraph) explainTimeout(waiter *request, waited string, end time.Time) *finding {
+	if found := g.findLockWait(waiter, waited); found != nil {
+		return found
+	}
+	subject := getMainOperation(waiter)
+	found := g.findUnknownOutcome(subject, waited)
+	if found == nil {
+		found = g.newFinding(Timeout, subject, "%s", waited).addNote(subject, "gets no reply")
+	}
+	var longest *request
+	answeredCount, pendingCount, middle := 0, 0, waiter.sendTime.Add(end.Sub(waiter.sendTime)/2)
+	for _, other := range g.requests {
+		switch {
+		case other.channelID != waiter.channelID || other.isNotification || g.getRelation(other, waiter) == sameConnection || g.isRetryOf(waiter, other) || other.sendTime.After(end):
+		case other.replyAccess != 0 && other.sendTime.After(waiter.sendTime) && other.replyTime.Before(middle):
+			answeredCount++
+		case other.sendTime.Before(waiter.sendTime) && other.replyTime.After(middle) && (!other.isBlocking || other.operations[0].Kind != protocol.KindPop && other.operations[0].Value.State != protocol.StateAbsent):
+			if pendingCount++; longest == nil || other.sendTime.Before(longest.sendTime) {
+				longest = other
+			}
+		}
+	}
+	switch {
+	case longest != nil:
+		format := " %s kept the service busy: its request %s came first and took %s."
+		if answeredCount > 0 {
+			format = " The service answered other requests, but %s's request %s came first and took %s."
+		}
+		found.description += fmt.Sprintf(format, g.getActorName(longest, waiter), longest.formatSent(), g.describeDuration(longest.sendTime, longest.replyTime))
+		if found.notes[longest] = "keeps the service busy"; pendingCount > 1 {
+			found.description += " " + display.FormatCount(pendingCount-1, "other request was", "other requests were") + " also waiting."
+		}
+	case answeredCount > 0:
+		found.description += " The service answered " + display.FormatCount(answeredCount, "other request", "other requests") + " meanwhile."
+	}
+	return found
+}
+
+func (i *investigation) newErrorStep(call failedCall) *Step {
+	step := i.newAccessStep(call.Record)
+	step.Note = call.GetErrorName()
+	return step
+}
+
+// explainFailedCall returns the finding for a failed system call, unless a request explains it or the script got over it.
+func (i *investigation) explainFailedCall(ctx context.Context, source *trace, call failedCall, known []*finding) *finding {
+	// An error that this many further accesses follow was handled. Programs look for many optional files.
+	const maxErrorDistance, maxMissingFileDistance = 24, 4
+	target, distance := call.GetTarget(), source.activityCount-call.activityCount
+	if call.Access != nil && target == "" {
+		target = string(call.Access.Entry.Buffers.Find(event.RolePath))
+	}
+	isOnPath := !call.Description.IsSocket() && target != ""
+	isQuotedIn := func(text string) bool {
+		if call.errno == 0 || call.errno == unix.EAGAIN {
+			return timeoutPattern.MatchString(text)
+		}
+		return quotesErrno(text, call.errno) && (!isOnPath || strings.Contains(text, path.Base(target)) || call.errno != unix.ENOENT && call.errno != unix.EEXIST)
+	}
+	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH, unix.ENOSYS, unix.EINVAL}, call.errno)
+	isInChain := slices.Contains(i.failure.chain, source) && (source.last == nil || call.thread == source.last.Access.Entry.Thread || call.errno != 0 && call.errno != unix.EAGAIN)
+	isRecent := distance <= maxErrorDistance && (call.errno != unix.ENOENT || distance <= maxMissingFileDistance)
+	isNamed, isFollowed := isQuotedIn(i.failure.full), i.isFollowedByWork(call.Process, call.GetTime())
+	isWait := call.errno == 0 || call.errno == unix.EAGAIN
+	if call.Gap != nil || isWait && isFollowed || !isNamed && (isRoutine || !(isInChain && isRecent) && (isWait || isFollowed || !isQuotedIn(i.failure.recent))) ||
+		slices.ContainsFunc(known, func(found *finding) bool {
+			return found.fault.request != nil && found.fault.id.Process == call.Process && (found.fault.id.Number == call.AccessNumber || found.fault.id.Number < call.AccessNumber && (isWait || call.errno == unix.ECONNRESET))
+		}) {
+		return nil
+	}
+	step := i.newErrorStep(call)
+	found := i.explainFileError(ctx, call)
+	if found == nil {
+		found = &finding{kind: KindError, description: step.FormatLocation() + ": " + step.Text, notes: map[*request]string{}, accessSteps: []*Step{step}}
+	}
+	found.fault = &fault{id: step.ID, time: call.GetTime(), text: target, isIdleWait: isWait}
+	if isWait || call.errno == unix.ETIMEDOUT {
+		found.kind, found.description = Timeout, fmt.Sprintf("%s timed out%s: %s", i.GetProcessName(call.Process), i.describePendingConnect(ctx, call), step.Text)
+	}
+	if call.Description.IsSocket() && !isWait {
+		if found.channel = target; call.Access == nil || call.Access.Entry.Call == unix.SYS_CONNECT {
+			found.fault.socketAccess = call.Description.ID.Access
+		}
+	}
+	found.isNamed, found.isLast = isNamed, !isFollowed
+	return found
+}
+
+// describePendingConnect names the peer of a connect that was still in progress when a wait expired.
+func (i *investigation) describePendingConnect(ctx context.Context, expired failedCall) string {
+	previous, err := i.ReadAccess(ctx, causal.AccessID{Process: expired.Process, Number: expired.AccessNumber - 1})
+	if err != nil || previous == nil || previous.GetErrno() != unix.EINPROGRESS {
+		return ""
+	}
+	return " while it connected to " + display.Escape(previous.GetTarget())
+}
+
+// explainFileError returns the race that made a call find a file missing or present, or nil.
+func (i *investigation) explainFileError(ctx context.Context, call failedCall) *finding {
+	for _, observed := range i.observations {
+		if observed.isFile && observed.id.Process == call.Process && observed.access == call.AccessNumber && observed.formatCallName() == call.GetCall().String() {
+			if findings := i.listFindings(ctx, observed.operations[0]); len(findings) > 0 {
+				findings[0].alternatives = append(findings[0].alternatives, findings[len(findings)-1].alternatives...)
+				return findings[0]
+			}
+		}
+	}
+	return nil
+}
+
+// explainSignal returns the finding for a process that ended inside a call or by a signal, or nil.
+func (i *investigation) explainSignal() (*finding, error) {
+	origin := i.failure.getOrigin()
+	process := &i.Processes[origin.id.Process]
+	if i.failure.isChosen || !isSignaled(process) && process.WaitStatus != event.UnknownStatus {
+		return nil, nil
+	}
+	found := &finding{kind: Killed, notes: map[*request]string{}, evidence: evidence{fault: &fault{id: origin.id, time: i.failure.Time, isIdleWait: true}}}
+	name := i.GetProcessName(origin.id.Process)
+	found.description, found.isLast = name+" "+inspect.FormatEnd(process.WaitStatus)+".", true
+	if len(origin.unfinished) > 0 {
+		step := i.newAccessStep(origin.unfinished[0])
+		step.Note, found.description, found.accessSteps = noteUnfinished, name+" ended inside "+step.Text, []*Step{step}
+	} else if process.WaitStatus == event.UnknownStatus {
+		return nil, nil
+	}
+	signals, err := i.listRecentEdges(origin.id, maxRecentEdgeCount, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleKillSignal })
+	if len(signals) > 0 {
+		found.description += fmt.Sprintf(" %s sent it a signal.", i.FormatAccess(signals[0].From.Process, signals[0].From.Number))
+	}
+	return found, err
+}

@@ -1,0 +1,168 @@
+package explain
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/base/parallel"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/event"
+)
+
+// maxFileReadDuration is the time within which calls on a file count as one read. Another actor can come between slower ones.
+const maxFileReadDuration = 20 * time.Millisecond
+
+var fileRejections = map[syscall.Errno]protocol.Rejection{unix.EEXIST: protocol.RejectionDuplicate, unix.EAGAIN: protocol.RejectionLocked}
+
+// fileTransfer is what one access did to the content of a file.
+type fileTransfer struct {
+	call                     event.Call
+	errno                    syscall.Errno
+	payload                  []byte
+	isTruncation, isAppended bool
+	// isSequential marks a read or write at the descriptor's offset.
+	isSequential bool
+}
+
+// loadFileContents gives the requests on files their values, and joins the calls by which a process
+// reads a file once: stat, open and the reads. The requests are sorted by process and access.
+func (e *Explainer) loadFileContents(ctx context.Context, requests []*request) ([]*request, error) {
+	const maxProcessEventCount = 200_000
+	transfers := map[int]map[uint64]*fileTransfer{} // by process and access
+	for _, current := range requests {
+		if process := current.id.Process; current.isFile && e.Processes[process].EventCount <= maxProcessEventCount {
+			if transfers[process] == nil {
+				transfers[process] = map[uint64]*fileTransfer{}
+			}
+			transfers[process][current.access] = &fileTransfer{}
+		}
+	}
+	_, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(transfers)), func(ctx context.Context, processIndex int) (struct{}, error) {
+		return struct{}{}, e.VisitRecords(ctx, processIndex, func(record *inspect.Record) (_ bool, err error) {
+			if transfer := transfers[processIndex][record.AccessNumber]; transfer != nil && record.Access != nil {
+				err = transfer.readRecord(ctx, record)
+			}
+			return true, err
+		})
+	})
+	getTransfer := func(current *request) *fileTransfer {
+		// A status check is named by the access that follows it, and ends before that one.
+		if transfer := transfers[current.id.Process][current.access]; transfer != nil && current.isFile && current.formatCallName() == transfer.call.String() {
+			return transfer
+		}
+		return &fileTransfer{}
+	}
+	for _, current := range requests {
+		if rejection, isRejected := fileRejections[getTransfer(current).errno]; isRejected {
+			current.operations[0].Rejection = rejection
+		}
+	}
+	trackFileWrites(requests, getTransfer)
+	return joinFileReads(requests, getTransfer), err
+}
+
+func isOpenCall(call event.Call) bool {
+	return call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT
+}
+
+func (r *request) formatCallName() string {
+	return string(tokenPattern.Find([]byte(r.summary)))
+}
+
+func (t *fileTransfer) readRecord(ctx context.Context, record *inspect.Record) error {
+	made, flags := record.Access, 0
+	if record.Description != nil {
+		flags = record.Description.OpenFlags
+	}
+	t.call, t.errno = made.Entry.Call, made.GetErrno()
+	t.isTruncation = isOpenCall(t.call) && flags&(unix.O_TRUNC|unix.O_EXCL) != 0 || t.call == unix.SYS_FTRUNCATE && made.Entry.Arguments[1] == 0
+	t.isSequential = t.call == unix.SYS_READ || t.call == unix.SYS_WRITE || t.call == unix.SYS_WRITEV
+	t.isAppended = flags&unix.O_APPEND != 0
+	payload, err := made.ReadPayload(ctx)
+	if t.payload = cloneMessage(payload); len(t.payload) < len(payload) {
+		t.isSequential = false
+	}
+	return err
+}
+
+// trackFileWrites sets the value of each write to the content that the file then had, if it was written from its start.
+func trackFileWrites(requests []*request, getTransfer func(*request) *fileTransfer) {
+	byTime := slices.DeleteFunc(slices.Clone(requests), func(current *request) bool { return !current.isFile || !current.hasMutation() })
+	slices.SortStableFunc(byTime, func(first, second *request) int { return first.sendTime.Compare(second.sendTime) })
+	wasAbsent := map[string]bool{}
+	for _, current := range requests {
+		if current.isFile && current.operations[0].Value.State == protocol.StateAbsent {
+			wasAbsent[current.operations[0].target] = true
+		}
+	}
+	contents := map[string]protocol.Value{}
+	for _, current := range byTime {
+		transfer, moved := getTransfer(current), protocol.NewExistence(true)
+		for _, own := range current.operations {
+			switch known := contents[own.target]; {
+			case !own.isWrite():
+				continue
+			case own.Kind == protocol.KindDelete:
+				if known.State == protocol.StateKnown {
+					moved = known
+				}
+			case transfer.isTruncation:
+				own.Value = protocol.NewValue([]byte{})
+			case transfer.isAppended:
+				if own.Kind = protocol.KindAppend; len(transfer.payload) == 0 {
+					own.Kind = protocol.KindExpire // the open changes nothing
+				}
+				own.Value, contents[own.target] = protocol.NewValue(transfer.payload), protocol.Value{}
+				continue
+			case isOpenCall(transfer.call) && !wasAbsent[own.target]:
+				own.Kind = protocol.KindExpire // O_CREAT changes nothing of a file that exists
+				continue
+			case transfer.isSequential && known.State == protocol.StateKnown && len(known.Bytes) < maxMessageSize:
+				own.Value = protocol.NewValue(slices.Concat(known.Bytes, transfer.payload))
+			case own.Kind == protocol.KindWrite:
+				own.Value = moved
+			}
+			contents[own.target] = own.Value
+		}
+	}
+}
+
+// joinFileReads keeps the request that first returned content, with all of it as its value.
+func joinFileReads(requests []*request, getTransfer func(*request) *fileTransfer) (joined []*request) {
+	var open *operation // the read that the next calls continue
+	openIndex, isAtEnd := 0, false
+	for _, current := range requests {
+		if !current.isFile || len(current.operations) != 1 || !current.operations[0].isRead() || current.operations[0].isOnLock() || current.operations[0].isRejected() {
+			current.firstAccess = current.access
+			if joined = append(joined, current); current.isFile {
+				open = nil
+			}
+			continue
+		}
+		read, transfer := current.operations[0], getTransfer(current)
+		isRead := transfer.isSequential || transfer.payload != nil
+		isContinued := open != nil && open.id.Process == read.id.Process && open.thread == read.thread && open.target == read.target && open.Value.State != protocol.StateAbsent &&
+			read.Value.State != protocol.StateAbsent && (isRead || open.received == nil && !isAtEnd) && current.sendTime.Sub(open.sendTime) < maxFileReadDuration
+		if !isContinued {
+			if read.Value.State != protocol.StateUnknown || !isRead {
+				current.firstAccess = max(current.access, 2) - 1 // a status check precedes its access
+			}
+			joined, open, openIndex, isAtEnd = append(joined, current), read, len(joined), false
+		}
+		if transfer.isSequential && !isAtEnd {
+			open.received = append(open.received, transfer.payload...)
+			open.Value, isAtEnd = protocol.NewValue(open.received), len(transfer.payload) == 0
+		}
+		if isContinued && isRead && len(open.received) == len(transfer.payload) && open.formatCallName() != current.formatCallName() {
+			current.firstAccess, current.received, read.Value = open.firstAccess, open.received, open.Value
+			joined[openIndex], open = current, read
+		}
+	}
+	return joined
+}

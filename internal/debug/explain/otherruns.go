@@ -1,0 +1,76 @@
+package explain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
+)
+
+// explainWithOtherRuns repeats an investigation together with the runs that used the same peers while the
+// script ran. It returns that explanation if its cause involves one of them, and otherwise adds a caveat to own.
+func (i *investigation) explainWithOtherRuns(ctx context.Context, own *Explanation) (*Explanation, error) {
+	overlap := inspect.Overlap{End: i.failure.Time, MaxEventCount: maxScanEventCount}
+	overlap.Start, _ = i.GetTimeSpan(i.GetScriptIndex(i.failure.ID.Process))
+	for _, observed := range i.observations {
+		if observed.isFile {
+			overlap.Host = i.Processes[i.failure.ID.Process].Script.Host
+		} else if !slices.Contains(overlap.Peers, observed.address) {
+			overlap.Peers = append(overlap.Peers, observed.address)
+		}
+	}
+	if len(overlap.Peers) == 0 && overlap.Host == "" {
+		return own, nil
+	}
+	i.reportProgress("looking in overlapping runs")
+	combined, err := i.OpenOverlappingRuns(ctx, overlap)
+	if err != nil {
+		own.Caveats = append(own.Caveats, "Other runs could not be searched: "+i.Formatter.FormatText(err.Error())+".")
+		return own, ctx.Err()
+	}
+	if len(combined.SkippedRuns) > 0 {
+		own.Caveats = append(own.Caveats, "These runs used the same peers at the time, and were too large to search: "+display.Escape(strings.Join(combined.SkippedRuns, ", "))+
+			". seal --runs combines them with this one.")
+	}
+	if combined.Analyzer == nil {
+		return own, nil
+	}
+	wider, err := i.explainInCombination(ctx, combined.Analyzer)
+	if err = errors.Join(err, combined.Close()); err != nil {
+		return nil, err
+	}
+	isForeign := func(step *Step) bool { return step.ID.Process >= len(i.Processes) }
+	runs := display.Escape(strings.Join(combined.Runs, ", "))
+	if wider == nil || wider.Cause == nil || !slices.ContainsFunc(wider.Steps, isForeign) || wider.Cause.Confidence == Unconfirmed && own.Cause != nil {
+		if own.Cause == nil || own.Cause.Confidence != Confirmed {
+			own.Caveats = append(own.Caveats, "These overlapping runs were also searched: "+runs+".")
+		}
+		return own, nil
+	}
+	wider.OtherRunSteps = slices.DeleteFunc(slices.Clone(wider.Steps), func(step *Step) bool { return !isForeign(step) })
+	wider.Steps = slices.DeleteFunc(wider.Steps, isForeign)
+	wider.Scripts = slices.DeleteFunc(wider.Scripts, func(name string) bool {
+		return !slices.ContainsFunc(i.ListProcessIndexes(), func(index int) bool { return i.Processes[index].Name == name })
+	})
+	wider.Caveats = append(wider.Caveats, fmt.Sprintf("The cause involves another run, found among %s. NAME@RUN is a script of that run, and seal --runs combines the runs for a replay of both.", runs))
+	return wider, nil
+}
+
+// explainInCombination returns nil unless a finding has a request of another run.
+func (i *investigation) explainInCombination(ctx context.Context, combined *inspect.Analyzer) (*Explanation, error) {
+	search, err := (&Explainer{combined, i.Tools, i.OnProgress}).startInvestigation(ctx, i.failure.ID)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := search.listCandidates(ctx)
+	if err != nil || !slices.ContainsFunc(findings, func(found *finding) bool {
+		return slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) })
+	}) {
+		return nil, err
+	}
+	return search.explainFindings(ctx, findings)
+}

@@ -1,0 +1,228 @@
+package explain
+
+import (
+	"bytes"
+	"context"
+	"regexp"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+var (
+	// conflictPattern matches the errors by which a peer says that its state did not allow a request.
+	conflictPattern = regexp.MustCompile(`(?i)duplicate|already|exists|conflict|taken|in use|stale|mismatch|precondition|serializ|deadlock|locked|lock wait|lock timeout|busy|` +
+		`wrongtype|not exist|not found|no such|foreign key|check constraint|exclusion constraint|exhausted|insufficient|quota|\b(409|412|423)\b`)
+	// textErrorPattern matches a line in which a peer without a decoder reports an error.
+	textErrorPattern = regexp.MustCompile(`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d\b)`)
+)
+
+// isFailed reports whether the peer answered with an error.
+func (r *request) isFailed() bool {
+	return r.outcome == protocol.OutcomeFailed || r.outcome == protocol.OutcomeUnknown && r.replyAccess != 0 && !r.isOpaque || r.isOpaque && textErrorPattern.Match(r.received)
+}
+
+// mayHaveWritten is hasMutation, and also true for a request whose meaning is unknown.
+func (r *request) mayHaveWritten() bool {
+	return r.hasMutation() || r.isOpaque && len(r.operations) == 0
+}
+
+// isRejected reports whether the operation stands for a request that the peer refused.
+func (o *operation) isRejected() bool {
+	return o.Rejection != protocol.RejectionNone || o.outcome == protocol.OutcomeFailed || o.isOpaque && o.isFailed()
+}
+
+// isConflict reports whether the peer refused a request because of its state, which another actor can have changed.
+func (r *request) isConflict() bool {
+	if conflictPattern.Match(getBody(r.received)) || conflictPattern.MatchString(r.summary[len(r.formatSent()):]) {
+		return r.isFailed() || slices.ContainsFunc(r.operations, (*operation).isRejected)
+	}
+	return !bytes.HasPrefix(r.received, []byte("HTTP/")) && slices.ContainsFunc(r.operations, func(own *operation) bool {
+		return own.Rejection != protocol.RejectionNone && own.Rejection != protocol.RejectionConstraint
+	})
+}
+
+// explainRejection returns the request of another actor that made the peer refuse one, or nil.
+func (g *conflictGraph) explainRejection(ctx context.Context, rejected *operation) *finding {
+	if !rejected.isConflict() {
+		return nil
+	}
+	found := g.findDuplicateRetry(rejected)
+	if found == nil && !rejected.isOnLock() {
+		if found = g.findCycleOnOneFootprint(ctx, rejected); found != nil && rejected.IsWide() {
+			found = g.preferCommonValue(ctx, found, rejected)
+		}
+	}
+	if found == nil && (rejected.Rejection != protocol.RejectionDuplicate && rejected.Rejection != protocol.RejectionSerialization || rejected.KeyColumns == "") {
+		found = g.findLockWait(rejected.request, "")
+	}
+	if found == nil {
+		found = g.findRejectingWrite(ctx, rejected)
+	}
+	if found != nil {
+		found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: true}}
+		g.blameBrokenLock(found)
+	}
+	return found
+}
+
+// preferCommonValue replaces the cycle of a wide footprint by one with the write that has the refused value.
+func (g *conflictGraph) preferCommonValue(ctx context.Context, cycle *finding, rejected *operation) *finding {
+	if found := g.findRejectingWrite(ctx, rejected); found != nil && found.isCycle {
+		return found
+	}
+	return cycle
+}
+
+// findRejectingWrite picks, among the earlier writes of other actors to the component, the one that shares
+// most values with the refused request, or else the last on its footprint.
+func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operation) *finding {
+	before, _ := splitAt(g.listOverlapping(rejected), rejected.position)
+	write, bestCount := findLast(before, (*operation).isWrite), 0
+	// A decoded key says which write it was. A collection, a command line or a foreign key does not.
+	isVague := rejected.isGuessed || rejected.IsWide() && len(rejected.Constraints) == 0 || bytes.HasPrefix(rejected.received, []byte("HTTP/")) && rejected.isInsert()
+	if write != nil && (g.isSameActor(write.request, rejected.request) || isVague && rejected.isInsert()) {
+		write = nil
+	}
+	values := g.listRareTokens(rejected.request)
+	if rejected.Rejection == protocol.RejectionConstraint { // the error names the other table
+		values, isVague = append(values, slices.DeleteFunc(listTokens(rejected.received), isSQLKeyword)...), true
+	}
+	for _, earlier := range slices.Backward(g.requests[max(rejected.position-maxSearchDistance, 0):rejected.position]) {
+		if !isVague || earlier.channelID != rejected.channelID || g.isSameActor(earlier, rejected.request) || earlier.isFailed() || !earlier.mayHaveWritten() {
+			continue
+		}
+		if count := countTokens(earlier, values); count > bestCount && (!earlier.isOpaque || earlier.formatCallName() == rejected.formatCallName() || earlier.hasMutation()) {
+			write, bestCount = getMainOperation(earlier), count
+		}
+	}
+	if write == nil {
+		return nil
+	}
+	name, writer := g.getActorName(rejected.request, write.request), g.getActorName(write.request, rejected.request)
+	found := g.newFinding(WriteConflict, write, "%s changed %s first, so %s's request was rejected: %s.", writer, g.formatKey(write), name, rejected.summary)
+	earlier, _ := g.listActorRequests(rejected.request, maxSpanLength)
+	checkIndex := slices.IndexFunc(earlier, func(own *request) bool {
+		return !own.hasMutation() && !own.isFailed() && own.position < write.position && (slices.ContainsFunc(own.operations, func(read *operation) bool { return mayOverlap(read, write) }) ||
+			slices.ContainsFunc(values, func(value string) bool {
+				return containsWord(string(getBody(own.received)), value) && countTokens(write.request, []string{value}) > 0
+			}))
+	})
+	switch {
+	case checkIndex >= 0:
+		found.kind, found.isCycle = CheckThenAct, true
+		if rejected.isInsert() && write.Kind != protocol.KindDelete {
+			found.kind = CheckThenInsert
+		}
+		found.description = name + " checked first and acted later. In between, " + found.description
+		found.notes[earlier[checkIndex]] = "stale read"
+	case !g.haveOverlapped(write.request, rejected.request) || g.isRecordedBefore(ctx, write.request, rejected.request):
+		found.kind, found.description = KindError, found.description+" The write was certain to come first, so this is no race."
+	}
+	found.isGuess = bestCount > 0 && !found.isCycle
+	return found.addNote(write, "comes first").addNote(rejected, "is rejected")
+}
+
+// getMainOperation returns the first write of a request. One without any gets an operation that is named by its text.
+func getMainOperation(subject *request) *operation {
+	if write := findFirst(subject.operations, func(own *operation) bool { return own.isWrite() && !own.isBookkeeping() }); write != nil {
+		return write
+	} else if len(subject.operations) > 0 {
+		return subject.operations[0]
+	}
+	target := subject.formatSent()
+	return &operation{Operation: protocol.Operation{Kind: protocol.KindRead, Key: []byte(target)}, request: subject, target: target, isGuessed: true}
+}
+
+// listRareTokens returns the tokens of a request that are values rather than syntax: those that have a digit,
+// that its error quotes, or that most recent requests to the component lack.
+func (g *conflictGraph) listRareTokens(subject *request) []string {
+	const minTokenSize, sampleSize = 2, 64
+	var sample []*request
+	for _, earlier := range slices.Backward(g.requests[:subject.position]) {
+		if earlier.channelID == subject.channelID && len(sample) < sampleSize {
+			sample = append(sample, earlier)
+		}
+	}
+	tokens := listTokens(getBody(subject.sent))
+	if len(tokens) > 0 && !bytes.Contains(subject.sent, []byte("HTTP/1.")) {
+		tokens = tokens[1:] // the verb
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(tokens))), func(token string) bool {
+		if len(token) < minTokenSize || bytes.Contains(subject.sent, []byte(`"`+token+`":`)) || isSQLKeyword(token) {
+			return true
+		}
+		useCount := 0
+		for _, earlier := range sample {
+			useCount += countTokens(earlier, []string{token})
+		}
+		return useCount > max(3, len(sample)/2)
+	})
+}
+
+var sqlKeywordPattern = regexp.MustCompile(`(?i)^(insert|into|values|update|set|where|delete|from|and|or|null|returning|select)$`)
+
+func isSQLKeyword(token string) bool { return sqlKeywordPattern.MatchString(token) }
+
+// countTokens counts the tokens that a request sent or wrote.
+func countTokens(subject *request, tokens []string) (count int) {
+	text := string(getBody(subject.sent))
+	for _, own := range subject.operations {
+		if own.isWrite() {
+			text += " " + own.target + " " + string(own.Value.Bytes)
+		}
+	}
+	for _, token := range tokens {
+		if containsWord(text, token) {
+			count++
+		}
+	}
+	return count
+}
+
+func (g *conflictGraph) haveCommonValue(first, second *request) bool {
+	return countTokens(second, g.listRareTokens(first)) > 0
+}
+
+// findCopiedToken matches a reply without a decoded value that contains a token which only another actor had sent to the component.
+func (g *conflictGraph) findCopiedToken(observed *request) *finding {
+	const minTokenSize = 3
+	recent := slices.DeleteFunc(slices.Clone(g.requests[max(observed.position-maxSearchDistance, 0):observed.position+1]), func(earlier *request) bool { return earlier.channelID != observed.channelID })
+	tokens := slices.DeleteFunc(listTokens(getBody(observed.received)), func(token string) bool {
+		return len(token) < minTokenSize || slices.ContainsFunc(recent, func(earlier *request) bool {
+			return g.isSameActor(earlier, observed) && countTokens(earlier, []string{token}) > 0
+		})
+	})
+	for index, source := range slices.Backward(recent) {
+		tokenIndex := slices.IndexFunc(tokens, func(token string) bool { return countTokens(source, []string{token}) > 0 })
+		if tokenIndex < 0 || !source.mayHaveWritten() {
+			continue
+		}
+		read, write := *getMainOperation(observed), *getMainOperation(source)
+		write.Value, read.isGuessed = protocol.NewValue([]byte(tokens[tokenIndex])), true
+		reader, writer := g.getActorName(observed, source), g.getActorName(source, observed)
+		found := g.newFinding(ObservedWrite, &write, "The reply to %s's request %s contains a value that only %s had sent, in %s.", reader, observed.formatSent(), writer, g.formatKey(&write))
+		for _, own := range slices.Backward(recent[:index]) {
+			if replaced := findReplacedToken(own, source, tokens[tokenIndex]); replaced != "" && g.isSameActor(own, observed) {
+				found = g.newCycle(OverwrittenWrite, &write, "%s overwrote %s's setting before %s read it back: %s.", writer, reader, reader, g.formatKey(&write))
+				restored := write
+				restored.request, restored.Value = own, protocol.NewValue([]byte(replaced))
+				found.addAlternative(&read, alternative{restored: &restored, undone: &write, isExact: true}).addNote(&restored, "lost write")
+				break
+			}
+		}
+		found.subject = &read
+		return found.addAlternative(&read, alternative{undone: &write}).addNote(&write, "sets the value").addNote(&read, "reads "+writer+"'s value")
+	}
+	return nil
+}
+
+// findReplacedToken returns what own has in the place of token, if it otherwise equals other.
+func findReplacedToken(own, other *request, token string) string {
+	ownTokens, otherTokens := listTokens(getBody(own.sent)), listTokens(getBody(other.sent))
+	index := slices.Index(otherTokens, token)
+	if index <= 0 || len(ownTokens) != len(otherTokens) || !slices.Equal(ownTokens[:index], otherTokens[:index]) {
+		return ""
+	}
+	return ownTokens[index]
+}

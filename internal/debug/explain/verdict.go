@@ -1,0 +1,338 @@
+package explain
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/base/parallel"
+	"reprise/internal/replay/counterfactual"
+)
+
+// Confidence says how well the evidence supports a cause.
+type Confidence string
+
+// The grades of a cause or suspect.
+const (
+	// Confirmed means that the script passes in a replay with the reply of the other order, or that its message quotes the error.
+	Confirmed Confidence = "confirmed"
+	// Consistent means that the failure is linked to it, and that no experiment contradicts it.
+	Consistent Confidence = "consistent"
+	// Unconfirmed means that it precedes the failure, and that nothing links the two.
+	Unconfirmed Confidence = "unconfirmed"
+	// Refuted means that the script fails in the same way with the reply of the other order.
+	Refuted Confidence = "refuted"
+)
+
+// experimentTimeout bounds the replays of one explanation.
+const experimentTimeout = 11 * time.Second
+
+// evidence links a finding to the failure.
+type evidence struct {
+	// fault is the error that the finding explains, or nil if it explains a value.
+	fault *fault
+	// isNamed means that the message quotes the error, the key or the value. isLast means that no other reply followed.
+	isNamed, isLast bool
+	// feeds is the error whose request has the value that was read, or nil.
+	feeds *finding
+
+	// effect is the strongest of the trials, and bestChanges what caused it.
+	effect           effect
+	bestChanges      *counterfactual.Changes
+	skipped, changed []causal.AccessID
+	// isDerived means that the trial which passed had the result of another order, and isJoint that it changed other replies too.
+	isDerived, isJoint bool
+	// isDissolved means that the writer of a cycle did not use its stale read.
+	isRefuted, isDissolved bool
+}
+
+// investigation is the search for the cause of one failure.
+type investigation struct {
+	*conflictGraph
+	failure   *Failure
+	ancestors []*ancestor
+	// traces are those of the ancestors that belong to the failing script.
+	traces []*trace
+	// observations are the requests whose replies may have led to the failure, latest first.
+	observations []*request
+	readCount    int
+
+	runner   TrialRunner
+	controls map[causal.AccessID]*counterfactual.Result
+	// trialProblem says why a trial could not run.
+	trialProblem string
+}
+
+// startInvestigation reads what a failure may depend on.
+func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) (i *investigation, err error) {
+	i = &investigation{controls: map[causal.AccessID]*counterfactual.Result{}}
+	e.reportProgress("reading the failed script")
+	if i.failure, err = e.readFailure(ctx, id); err != nil {
+		return nil, err
+	}
+	if i.ancestors, err = e.listAncestors(i.failure); err != nil {
+		return nil, err
+	}
+	observations, err := e.loadObservations(ctx, i.failure, i.ancestors)
+	if err != nil {
+		return nil, err
+	}
+	processIndexes, err := e.selectProcesses(observations)
+	if err != nil {
+		return nil, err
+	}
+	e.reportProgress(fmt.Sprintf("reading the requests of %d processes", len(processIndexes)))
+	scope := graphScope{processIndexes, newFootprintSelector(observations), i.failure.Time}
+	if len(observations) > 0 {
+		scope.focus = observations[0].sendTime
+	}
+	if i.conflictGraph, err = e.loadGraph(ctx, scope); err != nil {
+		return nil, err
+	}
+	i.readCount = len(processIndexes)
+	for _, observed := range observations {
+		requests := i.byScript[e.GetScriptIndex(observed.id.Process)]
+		for _, candidate := range slices.Backward(requests) {
+			if candidate.id == observed.id {
+				i.observations = append(i.observations, candidate)
+				break
+			}
+		}
+	}
+	own := slices.DeleteFunc(slices.Clone(i.ancestors), func(current *ancestor) bool { return !i.isOwn(current.id.Process) })
+	i.traces, err = parallel.MapSlice(ctx, own, func(ctx context.Context, current *ancestor) (*trace, error) {
+		if index := slices.IndexFunc(i.failure.chain, func(link *trace) bool { return link.id.Process == current.id.Process }); index >= 0 {
+			return i.failure.chain[index], nil
+		}
+		return e.readTrace(ctx, current.id)
+	})
+	return i, err
+}
+
+// listValueFindings returns the findings for the values that the failing script and its sources read, latest first.
+func (i *investigation) listValueFindings(ctx context.Context, faults []*finding) (findings []*finding) {
+	words, isSeen, isLast := listMessageWords(i.failure.summary), map[string]bool{}, true
+	for _, observed := range i.observations {
+		if slices.ContainsFunc(faults, func(found *finding) bool { return found.subject != nil && found.subject.request == observed }) {
+			continue
+		}
+		var own []*finding
+		for _, subject := range slices.Backward(observed.operations[:min(len(observed.operations), maxObservationCount)]) {
+			if subject.isBookkeeping() || subject.isImplicitRead() {
+				continue
+			}
+			for _, found := range i.listFindings(ctx, subject) {
+				found.isNamed = words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.key]
+				own = append(own, found)
+			}
+		}
+		if len(own) == 0 && !observed.isFile && observed.received != nil && !observed.hasMutation() && len(findings) < maxSpanLength && (observed.isOpaque || isLast) {
+			if found := i.findCopiedToken(observed); found != nil {
+				own = append(own, found)
+			}
+		}
+		for _, found := range own {
+			if identity := fmt.Sprint(found.kind, found.description, observed.id); !isSeen[identity] {
+				isSeen[identity], found.isLast = true, isLast
+				findings = append(findings, found)
+			}
+		}
+		isLast = isLast && !(i.isSubstantial(observed) && (observed.isOpaque && !observed.hasMutation() || slices.ContainsFunc(observed.operations, func(subject *operation) bool {
+			return subject.isRead() && !subject.isImplicitRead() || subject.Kind == protocol.KindPop
+		})))
+	}
+	return findings
+}
+
+// listCandidates returns the findings of a failure, ranked without experiments.
+func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) {
+	faults := i.listFaults(ctx)
+	if signal, err := i.explainSignal(); err != nil {
+		return nil, err
+	} else if signal != nil {
+		faults = append(faults, signal)
+	}
+	findings := slices.Concat(faults, i.listValueFindings(ctx, faults))
+	if defectPattern.MatchString(i.failure.summary) {
+		exception, _, _ := strings.Cut(i.failure.summary, "\n")
+		findings = append(findings, &finding{kind: ScriptError, evidence: evidence{isNamed: true},
+			description: fmt.Sprintf("%s ended with %s", i.GetProcessName(i.failure.getOrigin().id.Process), i.Formatter.FormatText(exception))})
+	}
+	rankFindings(findings)
+	return findings, nil
+}
+
+// testCandidates runs the experiments, and returns the findings with the best supported first.
+func (i *investigation) testCandidates(ctx context.Context, findings []*finding) ([]*finding, error) {
+	const maxTestedCount = 16
+	if i.Tools.NewTrialRunner == nil || i.failure.isChosen || i.failure.isKilled || i.Processes[i.failure.ID.Process].WaitStatus <= 0 {
+		return findings, nil
+	}
+	i.runner = i.Tools.NewTrialRunner(i.Analyzer)
+	trialContext, cancel := context.WithTimeout(ctx, experimentTimeout)
+	defer cancel()
+	i.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
+	rankFindings(findings)
+	if len(findings) == 0 || findings[0].getTier() >= tierNamed {
+		if found := i.probeReplies(trialContext); found != nil {
+			findings = append(findings, found)
+			rankFindings(findings)
+		}
+	}
+	return findings, cmp.Or(i.runner.Close(), ctx.Err())
+}
+
+// tier orders the kinds of evidence, from the strongest.
+type tier uint8
+
+const (
+	tierPassed      tier = iota // the failure goes away without the finding, or the finding made the request that failed
+	tierQuotedError             // the message quotes the error, or the failure goes away without it
+	tierAvoided
+	tierLastError
+	tierDependent // the failure depends on the reply in some way
+	tierNamed
+	tierLast
+	tierIdleWait
+	tierPreceding // a cycle or an error that nothing links to the failure
+	tierSuspect   // a single dependency that nothing links to the failure
+	tierRefuted
+)
+
+// linkFaults notes which value became part of a request that failed, and which trials passed only by leaving out that request.
+func linkFaults(found *finding, faults []*finding) {
+	const minValueSize = 3
+	found.feeds = nil
+	for _, failed := range faults {
+		if found.fault != nil || found.subject == nil || failed.isRefuted || !failed.isNamed && !failed.isLast || failed.fault.isIdleWait {
+			continue
+		}
+		value := string(found.subject.Value.Bytes)
+		isCopied := len(value) >= minValueSize && containsWord(failed.fault.text, value) && found.subject.sendTime.Before(failed.fault.time)
+		if (isCopied || slices.Contains(found.changed, failed.fault.id)) && failed.kind == KindError && (found.isCycle || found.kind != EarlyRead) {
+			found.feeds = failed
+		} else if slices.Contains(found.skipped, failed.fault.id) || slices.Contains(found.skipped, causal.AccessID{Process: failed.fault.id.Process, Number: failed.fault.socketAccess}) {
+			found.effect = effectNone // leaving early avoids any later error
+		}
+	}
+}
+
+func (f *finding) getTier() tier {
+	isUntested := f.effect == effectUnknown
+	switch {
+	case f.feeds != nil:
+		return tierPassed
+	case f.kind == ScriptError:
+		return tierQuotedError
+	case f.fault != nil && f.fault.isIdleWait:
+		return tierIdleWait
+	case f.fault != nil && f.isNamed && (f.isLast || !f.isRefuted):
+		return tierQuotedError
+	case f.isRefuted:
+		return tierRefuted
+	case f.fault != nil && f.effect == effectPassed:
+		return tierQuotedError
+	case f.fault != nil && f.isLast && isUntested:
+		return tierLastError
+	case f.fault != nil:
+		return tierPreceding
+	case f.kind == UnexpectedValue && len(f.notes) == 1:
+		return tierDependent
+	case f.effect == effectPassed:
+		return tierPassed
+	case f.effect == effectAvoided:
+		return tierAvoided
+	case f.effect == effectMessage:
+		return tierDependent
+	case f.isNamed && (isUntested || f.isCycle):
+		return tierNamed
+	case f.isLast && isUntested && f.kind != ObservedWrite:
+		return tierLast
+	case f.isCycle && (!f.isAcrossFootprints || f.isLast):
+		return tierPreceding
+	default:
+		return tierSuspect
+	}
+}
+
+// getGenerality is lower for a finding that explains more. Wrong writes explain the reads that see
+// them, a cycle on one footprint is less likely an accident than one across two, and any cycle less than a single dependency.
+func (f *finding) getGenerality() int {
+	switch {
+	case f.kind == ScriptError:
+		return 0
+	case f.kind == NonRepeatableRead || f.kind == PhantomRead:
+		return 3
+	case f.kind == ReadSkew:
+		return 4
+	case f.isAcrossFootprints:
+		return 2
+	case f.fault != nil || f.isCycle:
+		return 1
+	case f.kind == ObservedWrite:
+		return 6
+	default:
+		return 5
+	}
+}
+
+// rankFindings sorts by the tier of evidence and then by generality. The order of time decides the rest.
+func rankFindings(findings []*finding) {
+	faults := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool { return found.fault == nil })
+	for _, found := range findings {
+		linkFaults(found, faults)
+	}
+	slices.SortStableFunc(findings, func(first, second *finding) int {
+		return cmp.Or(cmp.Compare(first.getTier(), second.getTier()), cmp.Compare(first.getGenerality(), second.getGenerality()))
+	})
+}
+
+// newCause grades a finding, and says on what grounds.
+func (i *investigation) newCause(found *finding) *Cause {
+	cause := &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: found.description, Confidence: Consistent}
+	name := i.GetProcessName(i.failure.ID.Process)
+	replaced := "the reply that the other order would have given"
+	if found.fault != nil && (found.subject == nil || found.alternatives[0].isSuccess) {
+		replaced = "a success in place of this error"
+	}
+	switch tier := found.getTier(); {
+	case found.feeds != nil:
+		cause.Description += " The value went into a request that failed. " + found.feeds.description
+		cause.Evidence = "The request that failed was made from that value."
+	case tier == tierRefuted && found.isDissolved:
+		cause.Confidence, cause.Evidence = Refuted, "Replayed with a fresh read, the writer makes the same write."
+	case tier == tierRefuted:
+		cause.Confidence, cause.Evidence = Refuted, fmt.Sprintf("Replayed with %s, %s fails in the same way.", replaced, name)
+	case found.effect == effectPassed && found.isDerived && tier <= tierQuotedError:
+		cause.Confidence, cause.Evidence = Confirmed, fmt.Sprintf("Replayed with %s, %s exits with 0. With the recorded reply it fails as before.", replaced, name)
+	case found.effect == effectPassed && found.isJoint:
+		cause.Evidence = fmt.Sprintf("%s exits with 0 only in a replay in which the other suspects do not happen either.", name)
+	case found.effect == effectPassed:
+		cause.Evidence = fmt.Sprintf("Replayed with another value in that reply, %s exits with 0.", name)
+	case tier == tierQuotedError && found.kind == ScriptError:
+		cause.Evidence = "Such an error comes from the code, and no other order of the requests was found to avoid it."
+	case tier == tierQuotedError:
+		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
+	case tier == tierAvoided:
+		cause.Evidence = fmt.Sprintf("Replayed with %s, %s gets past the failure, to work that the recording lacks.", replaced, name)
+	case tier == tierDependent:
+		cause.Evidence = "The script's message changes with that reply."
+	case tier == tierNamed:
+		cause.Evidence = "The script's message names the key or the value. No replay confirmed it."
+	case tier <= tierIdleWait:
+		cause.Evidence = "It is the last thing that the script learned before it failed. No replay confirmed it."
+	case found.effect == effectNone:
+		cause.Confidence, cause.Evidence = Unconfirmed, "The other replies that were tried did not end the failure, but the result of the other order could not be computed."
+	default:
+		cause.Confidence, cause.Evidence = Unconfirmed, "It precedes the failure, but nothing shows that the failure depends on it."
+	}
+	if cause.Confidence == Confirmed && found.isGuess {
+		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" The other request was matched by its text, not by a decoded key."
+	}
+	return cause
+}

@@ -1,0 +1,46 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/explain"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/timeline"
+	"reprise/internal/replay"
+)
+
+// NewExplainer returns an explainer that replays scripts for its experiments and stacks.
+func NewExplainer(analyzer *inspect.Analyzer) *explain.Explainer {
+	explainer := explain.New(analyzer)
+	explainer.Tools.NewTrialRunner = func(analyzer *inspect.Analyzer) explain.TrialRunner { return replay.NewTrialRunner(analyzer.Log) }
+	explainer.Tools.ReadStacks = func(ctx context.Context, accesses []causal.AccessID) ([][]inspect.Frame, error) {
+		return readStacks(ctx, analyzer, accesses)
+	}
+	return explainer
+}
+
+// readStacks returns the stacks that it could read, which may be nil, together with the last error.
+func readStacks(ctx context.Context, analyzer *inspect.Analyzer, accesses []causal.AccessID) (stacks [][]inspect.Frame, err error) {
+	var processIndexes []int
+	for _, id := range accesses {
+		processIndexes = append(processIndexes, id.Process)
+	}
+	replayer, err := New(ctx, timeline.New(analyzer), slices.Compact(slices.Sorted(slices.Values(processIndexes))))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, replayer.Close()) }()
+	for _, id := range accesses {
+		if err := replayer.SeekAccess(ctx, id); err != nil {
+			return stacks, err
+		}
+		frames, stackErr := replayer.ReadStack(ctx)
+		if stacks = append(stacks, frames); stackErr != nil {
+			err = stackErr
+		}
+	}
+	return stacks, err
+}

@@ -1,0 +1,766 @@
+"""Failures with known causes. Usage: scenarios.py --list | scenarios.py SCENARIO ROLE
+
+The roles a, b and c are recorded scripts, and a fails. The role setup runs before them and is not recorded.
+step(N) waits until step N - 1 has ended, which fixes the order without any message between the scripts.
+Each scenario starts with a harmless lost update, and a reads its result last where that is possible. No message names a key.
+"""
+
+import contextlib
+import fcntl
+import functools
+import json
+import os
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+SCENARIOS = {}
+NAME, ROLE = (sys.argv + [""])[1:3]
+A, B, SETUP = ROLE == "a", ROLE == "b", ROLE == "setup"
+NOISE_STEP_COUNT = 4
+local = threading.local()
+
+
+def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False):
+    """kinds and confidence are regular expressions. The cause's description must contain the words."""
+    def register(function):
+        SCENARIOS[function.__name__] = (function, dict(
+            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence, other_run=other_run))
+    return register
+
+
+def step(number, is_blocking=False):
+    if not hasattr(local, "sequencer"):
+        local.sequencer = socket.create_connection(("127.0.0.1", int(os.environ["SEQUENCER_PORT"])))
+    local.sequencer.sendall(b"%d %d %d\n" % (list(SCENARIOS).index(NAME), number + NOISE_STEP_COUNT, is_blocking))
+    local.sequencer.recv(2)
+
+
+def end_step():
+    local.sequencer.close()
+    del local.sequencer
+
+
+def connect_redis(**options):
+    import redis
+    host, port = os.environ["REDIS"].split(":")
+    return redis.Redis(host, int(port), decode_responses=True, **options)
+
+
+get_redis = functools.cache(connect_redis)
+
+
+@functools.cache
+def get_cursor():
+    import psycopg2
+    connection = psycopg2.connect(os.environ["POSTGRES_URL"], options=f"-c search_path={NAME}")
+    connection.autocommit = True
+    if SETUP:
+        connection.cursor().execute(f"create schema {NAME}")
+    return connection.cursor()
+
+
+def run_sql(statement, *parameters):
+    cursor = get_cursor()
+    cursor.execute(statement, parameters)
+    return cursor.fetchall() if cursor.description else cursor.rowcount
+
+
+def call_api(method, path, **options):
+    import requests
+    return requests.request(method, f"http://127.0.0.1:{os.environ['API_PORT']}/{NAME}/{path}", **options)
+
+
+@functools.cache
+def get_device():
+    return socket.create_connection(("127.0.0.1", int(os.environ["DEVICE_PORT"])), timeout=30)
+
+
+def send_command(line):
+    get_device().sendall(line.encode() + b"\n")
+    return get_device().recv(4096).decode().strip()
+
+
+def get_key(name):
+    return f"{NAME}:{name}"
+
+
+def get_path(name):
+    return os.path.join(os.environ["WORK_DIRECTORY"], f"{NAME}-{name}")
+
+
+def read_file(name):
+    with open(get_path(name)) as file:
+        return file.read()
+
+
+def write_file(name, content):
+    with open(get_path(name), "w") as file:
+        file.write(content)
+
+
+def check(condition):
+    """Fails a after it has read the harmless key."""
+    if A:
+        print("runs so far:", get_redis().get(get_key("runs")))
+        if not condition:
+            sys.exit("verification failed")
+
+
+@contextlib.contextmanager
+def hide_errors():
+    try:
+        yield
+    except Exception:
+        sys.exit("the change failed")
+
+
+def race_on(read, write):
+    """a reads, b reads and writes, a writes. Steps 0 to 2."""
+    step(0 if A else 1)
+    value = read()
+    if A:
+        step(2)
+    write(value)
+
+
+# Races in Redis.
+
+@scenario("lost_update", "quota", "b's", quick=True, confidence="confirmed")
+def redis_counter():
+    key = get_key("quota")
+    if SETUP:
+        return get_redis().set(key, 100)
+    race_on(lambda: int(get_redis().get(key)), lambda value: get_redis().set(key, value - (30 if A else 25)))
+    check(get_redis().get(key) == "45")
+
+
+@scenario("lost_update", "members", "b's", confidence="confirmed")
+def redis_text_list():
+    key = get_key("members")
+    if not SETUP:
+        race_on(lambda: get_redis().get(key) or "", lambda value: get_redis().set(key, value + f"host-{ROLE},"))
+        check(get_redis().get(key).count(",") == 2)
+
+
+@scenario("lost_update", "ports", "b's")
+def redis_hash_field():
+    key = get_key("ports")
+    if not SETUP:
+        race_on(lambda: get_redis().hgetall(key), lambda value: get_redis().hset(key, "used", int(value.get("used", 0)) + 1))
+        check(get_redis().hgetall(key) == {"used": "2"})
+
+
+@scenario("overwritten_write", "owner", "b ", confidence="confirmed")
+def redis_owner():
+    if not SETUP:
+        step(0 if A else 1)
+        get_redis().set(get_key("owner"), f"job-{ROLE}")
+    if A:
+        step(2)
+        check(get_redis().get(get_key("owner")) == "job-a")
+
+
+@scenario("check_then_act", "stock", "b ")
+def redis_overdraft():
+    key = get_key("stock")
+    if SETUP:
+        return get_redis().set(key, 10)
+    race_on(lambda: int(get_redis().get(key)), lambda value: value >= 8 and get_redis().decrby(key, 8))
+    check(int(get_redis().get(key)) >= 0)
+
+
+@scenario("write_conflict", "config", "b ")
+def redis_watch():
+    if SETUP:
+        return
+    pipeline, key = get_redis().pipeline(), get_key("config")
+    with hide_errors():
+        race_on(lambda: (pipeline.watch(key), pipeline.get(key)), lambda value: (pipeline.multi(), pipeline.set(key, ROLE), pipeline.execute()))
+
+
+@scenario("expired_lock", "mutex", "b ", quick=True)
+def redis_lock_expiry():
+    if SETUP:
+        return
+    lock = get_redis().lock(get_key("mutex"), timeout=0.2 if A else 60, sleep=0.05)
+    step(0 if A else 1)
+    lock.acquire()
+    step(2 if A else 3)
+    with hide_errors():
+        lock.release()
+
+
+@scenario("lock_wait", "mutex", "b held")
+def redis_lock_held():
+    if B:
+        step(0)
+        with get_redis().lock(get_key("mutex"), timeout=60):
+            step(2)
+    elif A:
+        step(1)
+        if not get_redis().lock(get_key("mutex"), sleep=0.05).acquire(blocking_timeout=0.3):
+            sys.exit("giving up")
+
+
+@scenario("early_read", "state", "b ")
+def redis_poll_too_short():
+    if B:
+        step(1)
+        get_redis().set(get_key("state"), "ready")
+    elif A:
+        step(0)
+        check(any(get_redis().get(get_key("state")) == "ready" or time.sleep(0.02) for _ in range(10)))
+
+
+@scenario("missed_message", "jobs", "b ")
+def redis_stolen_job():
+    if SETUP:
+        return get_redis().rpush(get_key("jobs"), "reload")
+    step(0 if A else 1)
+    if get_redis().llen(get_key("jobs")):
+        if A:
+            step(2)
+        get_redis().lpop(get_key("jobs")).upper()
+
+
+@scenario("missed_message", "events", "b ")
+def redis_late_subscriber():
+    if B:
+        step(0)
+        get_redis().publish(get_key("events"), "done")
+    elif A:
+        step(1)
+        subscription = get_redis().pubsub(ignore_subscribe_messages=True)
+        subscription.subscribe(get_key("events"))
+        if not any(subscription.get_message(timeout=0.2) for _ in range(3)):
+            sys.exit("no notification")
+
+
+@scenario("read_skew", "b ", "side")
+def redis_transfer():
+    keys = [get_key("left_side"), get_key("right_side")]
+    if SETUP:
+        get_redis().mset(dict.fromkeys(keys, 50))
+    elif B:
+        step(1)
+        get_redis().decrby(keys[0], 10)
+        get_redis().incrby(keys[1], 10)
+    else:
+        step(0)
+        total = int(get_redis().get(keys[0]))
+        step(2)
+        check(total + int(get_redis().get(keys[1])) == 100)
+
+
+@scenario("intermediate_read", "peers", "b's")
+def redis_rebuilt_set():
+    key = get_key("peers")
+    if SETUP:
+        get_redis().sadd(key, "r1")
+    elif B:
+        step(0)
+        get_redis().delete(key)
+        step(2)
+        get_redis().sadd(key, "r1")
+    else:
+        step(1)
+        check(get_redis().smembers(key))
+
+
+@scenario("lost_update", "total", "thread", roles="a", quick=True)
+def threads_counter():
+    key = get_key("total")
+
+    def add_one(read_step, write_step):
+        step(read_step)
+        value = int(get_redis().get(key) or 0)
+        step(write_step)
+        get_redis().set(key, value + 1)
+        end_step()
+    if A:
+        threads = [threading.Thread(target=add_one, args=steps) for steps in ((0, 3), (1, 2))]
+        [thread.start() for thread in threads]
+        [thread.join() for thread in threads]
+        check(get_redis().get(key) == "2")
+
+
+@scenario("lost_update", "total", "connection", roles="a")
+def asyncio_counter():
+    import asyncio
+    import redis.asyncio
+
+    async def run_tasks():
+        host, port = os.environ["REDIS"].split(":")
+        clients = [redis.asyncio.Redis(host=host, port=int(port)) for _ in range(2)]
+        values = await asyncio.gather(*(client.get(get_key("total")) for client in clients))
+        await asyncio.gather(*(client.set(get_key("total"), int(value or 0) + 1) for client, value in zip(clients, values)))
+        return await clients[0].get(get_key("total"))
+    if A:
+        check(asyncio.run(run_tasks()) == b"2")
+
+
+@scenario("lost_update", "tally", "b's", quick=True)
+def shell_counter():
+    command = f"redis-cli -u redis://{os.environ['REDIS']}"
+    key = get_key("tally")
+    if not SETUP:
+        race_on(lambda: subprocess.check_output(f"{command} get {key}", shell=True).strip(),
+                lambda value: subprocess.check_call(f"{command} set {key} {int(value or 0) + 1}", shell=True))
+    if A:
+        os.execvp("bash", ["bash", "-c", f'count=$({command} get {key}); [ "$count" = 2 ] || {{ echo mismatch >&2; exit 1; }}'])
+
+
+@scenario("overwritten_write", "owner", "b@", other_run=True, quick=True)
+def other_run_owner():
+    SCENARIOS["redis_owner"][0]()
+
+
+# Races in PostgreSQL.
+
+@scenario("lost_update", "accounts", "b's", confidence="confirmed")
+def sql_lost_update():
+    if SETUP:
+        return run_sql("create table accounts(id int primary key, balance int); insert into accounts values (1, 500)")
+    race_on(lambda: (run_sql("begin"), run_sql("select balance from accounts where id = 1")[0][0])[1],
+            lambda value: (run_sql("update accounts set balance = %s where id = 1", value - 70), run_sql("commit")))
+    check(run_sql("select balance from accounts where id = 1") == [(360,)])
+
+
+@scenario("write_skew", "uplinks", "b ", quick=True)
+def sql_write_skew():
+    if SETUP:
+        return run_sql("create table uplinks(id int primary key, active int); insert into uplinks values (1, 1), (2, 1)")
+    race_on(lambda: (run_sql("begin isolation level repeatable read"), run_sql("select count(*) from uplinks where active = 1")[0][0])[1],
+            lambda count: (count > 1 and run_sql("update uplinks set active = 0 where id = %s", 1 + A), run_sql("commit")))
+    check(run_sql("select count(*) from uplinks where active = 1")[0][0] > 0)
+
+
+@scenario("write_skew", "links", "b ")
+def sql_write_skew_by_row():
+    if SETUP:
+        return run_sql("create table links(id int primary key, up int); insert into links values (1, 1), (2, 1)")
+    race_on(lambda: run_sql("select up from links where id = %s", 2 - A)[0][0], lambda up: up and run_sql("update links set up = 0 where id = %s", 1 + A))
+    check(any(row[0] for row in run_sql("select up from links")))
+
+
+@scenario("check_then_insert", "hosts", "b ")
+def sql_unique_name():
+    if SETUP:
+        return run_sql("create table hosts(id serial primary key, name text unique)")
+    with hide_errors():
+        race_on(lambda: run_sql("select id from hosts where name = 'edge-7'"), lambda rows: rows or run_sql("insert into hosts(name) values ('edge-7')"))
+
+
+@scenario("check_then_insert", "leases", "b ")
+def sql_double_booking():
+    if SETUP:
+        return run_sql("create table leases(id serial primary key, address text, owner text)")
+    race_on(lambda: run_sql("select owner from leases where address = '10.0.0.5'"),
+            lambda rows: rows or run_sql("insert into leases(address, owner) values ('10.0.0.5', %s)", ROLE))
+    check(len(run_sql("select owner from leases where address = '10.0.0.5'")) == 1)
+
+
+@scenario("check_then_act", "sites", "b ")
+def sql_foreign_key():
+    if SETUP:
+        run_sql("create table sites(id int primary key); create table racks(site int references sites); insert into sites values (4)")
+    elif B:
+        step(1)
+        run_sql("delete from sites where id = 4")
+    else:
+        step(0)
+        if run_sql("select id from sites where id = 4"):
+            step(2)
+            run_sql("insert into racks(site) values (4)")
+
+
+@scenario("write_conflict", "devices", "b ")
+def sql_version_column():
+    if SETUP:
+        return run_sql("create table devices(id int primary key, version int, owner text); insert into devices values (1, 3, '')")
+    race_on(lambda: run_sql("select version from devices where id = 1")[0][0],
+            lambda version: check(run_sql("update devices set version = %s, owner = %s where id = 1 and version = %s", version + 1, ROLE, version)))
+
+
+@scenario("write_conflict", "pools", "b ")
+def sql_serialization_failure():
+    if SETUP:
+        return run_sql("create table pools(id int primary key, free int); insert into pools values (1, 9)")
+    race_on(lambda: (run_sql("begin isolation level serializable"), run_sql("select free from pools where id = 1")),
+            lambda _: (run_sql("update pools set free = free - 1 where id = 1"), run_sql("commit")))
+
+
+@scenario("deadlock", "ports", "b held", quick=True)
+def sql_deadlock():
+    if SETUP:
+        return run_sql("create table ports(id int primary key, vlan int); insert into ports values (1, 0), (2, 0)")
+    run_sql(f"set deadlock_timeout = {100 if A else 60000}; begin")
+    step(0 if A else 1)
+    run_sql("update ports set vlan = 5 where id = %s", 1 + A)
+    step(3 if A else 2, is_blocking=True)
+    with hide_errors():
+        run_sql("update ports set vlan = 6 where id = %s", 2 - A)
+        run_sql("commit")
+
+
+@scenario("lock_wait", "jobs", "b held")
+def sql_statement_timeout():
+    if SETUP:
+        run_sql("create table jobs(id int primary key, state text); insert into jobs values (1, 'new')")
+    elif B:
+        step(0)
+        run_sql("begin; select state from jobs where id = 1 for update")
+        step(2)
+        run_sql("commit")
+    else:
+        step(1)
+        run_sql("set statement_timeout = 300")
+        run_sql("update jobs set state = 'done' where id = 1")
+
+
+@scenario("lock_wait", "routes", "b held")
+def sql_table_lock_alarm():
+    import signal
+    if SETUP:
+        run_sql("create table routes(id int primary key)")
+    elif B:
+        step(0)
+        run_sql("begin")
+        run_sql("alter table routes add column metric int")
+        step(2)
+        run_sql("commit")
+    else:
+        get_cursor()
+        step(1)
+        signal.alarm(1)
+        run_sql("select id from routes where id = 1")
+
+
+@scenario("early_read", "tickets", "b ")
+def sql_uncommitted_row():
+    if SETUP:
+        run_sql("create table tickets(id int primary key, title text)")
+    elif B:
+        step(0)
+        run_sql("begin; insert into tickets(id, title) values (8, 'upgrade')")
+        step(2)
+        run_sql("commit")
+    else:
+        step(1)
+        check(run_sql("select title from tickets where id = 8"))
+
+
+@scenario("phantom_read|read_skew", "items", "b ")
+def sql_phantom():
+    if SETUP:
+        run_sql("create table items(id int primary key, kind text); insert into items values (1, 'x'), (2, 'x')")
+    elif B:
+        step(1)
+        run_sql("insert into items(id, kind) values (3, 'x')")
+    else:
+        step(0)
+        count = run_sql("select count(*) from items")[0][0]
+        step(2)
+        check(len(run_sql("select id from items")) == count)
+
+
+@scenario("stale_write", "cache", "b ")
+def cache_fill():
+    key = get_key("cache")
+    if SETUP:
+        run_sql("create table settings(id int primary key, value text); insert into settings values (1, 'old-server')")
+    elif B:
+        step(1)
+        run_sql("update settings set value = 'new-server' where id = 1")
+        get_redis().delete(key)
+    else:
+        step(0)
+        value = get_redis().get(key) or run_sql("select value from settings where id = 1")[0][0]
+        step(2)
+        get_redis().set(key, value)
+        check(get_redis().get(key) == run_sql("select value from settings where id = 1")[0][0])
+
+
+# Races in HTTP, on devices and in files.
+
+@scenario("lost_update", "/acl", "b's", quick=True)
+def http_lost_update():
+    if SETUP:
+        return call_api("PUT", "acl", json={"rules": ["base"]})
+    race_on(lambda: call_api("GET", "acl").json(), lambda value: call_api("PUT", "acl", json={"rules": value["rules"] + [f"rule-{ROLE}"]}))
+    check(len(call_api("GET", "acl").json()["rules"]) == 3)
+
+
+@scenario("write_conflict", "/acl", "b ")
+def http_precondition():
+    if SETUP:
+        return call_api("PUT", "acl", json={"owner": ""})
+    race_on(lambda: call_api("GET", "acl").headers["ETag"], lambda tag: check(call_api("PUT", "acl", json={"owner": ROLE}, headers={"If-Match": tag}).ok))
+
+
+@scenario("check_then_act", "/nodes/1", "b ")
+def http_deleted_element():
+    if SETUP:
+        call_api("POST", "nodes/", json={"name": "n1"})
+    elif B:
+        step(1)
+        call_api("DELETE", "nodes/1")
+    else:
+        step(0)
+        for node in call_api("GET", "nodes/").json():
+            step(2)
+            call_api("PATCH", f"nodes/{node['id']}", json={"state": "up"}).raise_for_status()
+
+
+@scenario("check_then_insert", "/vlans", "b ")
+def http_taken_name():
+    if not SETUP:
+        race_on(lambda: len(call_api("GET", "vlans/").json()), lambda count: check(call_api("POST", "vlans/", json={"name": f"vlan{100 + count}"}).ok))
+
+
+@scenario("phantom_read", "/nodes", "b ")
+def http_pagination():
+    if SETUP:
+        [call_api("POST", "nodes/", json={"name": f"n{index}"}) for index in range(4)]
+    elif B:
+        step(1)
+        call_api("DELETE", "nodes/1")
+    else:
+        step(0)
+        nodes = call_api("GET", "nodes/?offset=0").json()
+        step(2)
+        nodes += call_api("GET", "nodes/?offset=2").json()
+        {node["name"]: node for node in nodes}["n2"]
+
+
+@scenario("duplicate_retry", "POST")
+def http_retry():
+    if A:
+        for timeout in (0.5, 30):
+            with contextlib.suppress(OSError):
+                call_api("POST", "slow/", json={"size": 5}, timeout=timeout)
+        check(len(call_api("GET", "slow/").json()) == 1)
+
+
+@scenario("overwritten_write", "ge-0/0/1", "b ")
+def device_setting():
+    if not SETUP:
+        step(0 if A else 1)
+        send_command(f"set {NAME} ge-0/0/1 mtu {9000 if A else 1500}")
+    if A:
+        step(2)
+        check("9000" in send_command(f"show {NAME} ge-0/0/1"))
+
+
+@scenario("write_conflict", "port7", "b ")
+def device_reservation():
+    if not SETUP:
+        step(1 if A else 0)
+        check(send_command(f"reserve port7 job-{ROLE}") == "ok")
+
+
+@scenario("intermediate_read", "inventory", "b's", quick=True)
+def file_truncated():
+    if SETUP:
+        write_file("inventory", "[1]")
+    elif B:
+        step(0)
+        with open(get_path("inventory"), "w") as file:
+            step(2)
+            file.write("[1, 2]")
+    else:
+        step(1)
+        json.loads(read_file("inventory"))
+
+
+@scenario("lost_update", "state", "b's", confidence="confirmed")
+def file_renamed():
+    def replace_file(value):
+        write_file(ROLE, json.dumps({**value, ROLE: 1}))
+        os.rename(get_path(ROLE), get_path("state"))
+    if SETUP:
+        return write_file("state", "{}")
+    race_on(lambda: json.loads(read_file("state")), replace_file)
+    check(len(json.loads(read_file("state"))) == 2)
+
+
+@scenario("lost_update", "log", "b's", confidence="confirmed")
+def file_created():
+    if not SETUP:
+        race_on(lambda: read_file("log") if os.path.exists(get_path("log")) else "", lambda value: write_file("log", value + ROLE))
+        check(len(read_file("log")) == 2)
+
+
+@scenario("check_then_act", "spool", "b ")
+def file_removed():
+    if SETUP:
+        return write_file("spool", "job")
+    race_on(lambda: os.path.exists(get_path("spool")), lambda exists: exists and (read_file("spool"), os.remove(get_path("spool"))))
+
+
+@scenario("check_then_insert|write_conflict", "output", "b ")
+def directory_created():
+    if not SETUP:
+        race_on(lambda: os.path.isdir(get_path("output")), lambda exists: exists or os.mkdir(get_path("output")))
+
+
+@scenario("lock_wait", "guard", "b held")
+def file_lock_held():
+    if not SETUP:
+        step(1 if A else 0)
+        with open(get_path("guard"), "w") as file, hide_errors():
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            step(2)
+
+
+@scenario("lost_update|non_repeatable_read", "store", "b", confidence=".*")
+def sqlite_counter():
+    import sqlite3
+    database = sqlite3.connect(get_path("store"), isolation_level=None)
+    if SETUP:
+        return database.executescript("create table t(v); insert into t values (0)")
+    race_on(lambda: database.execute("select v from t").fetchall()[0][0], lambda value: database.execute("update t set v = ?", (value + 1,)))
+    check(database.execute("select v from t").fetchall() == [(2,)])
+
+
+# Timeouts.
+
+@scenario("timeout", "show", "b kept the service busy", quick=True)
+def timeout_busy_device():
+    if B:
+        step(0, is_blocking=True)
+        send_command(f"backup {NAME}")
+    elif A:
+        step(1)
+        get_device().settimeout(0.3)
+        with hide_errors():
+            send_command(f"show {NAME}")
+
+
+@scenario("timeout", "BLPOP", roles="a")
+def timeout_empty_queue():
+    if A:
+        connect_redis(socket_timeout=0.3).blpop(get_key("replies"), 0)
+
+
+# Failures without a race.
+
+@scenario("script_error", "NameError", quick=True)
+def misspelled_name():
+    check(True)
+    if A:
+        prnt("done")  # noqa: F821
+
+
+@scenario("error", "ECONNREFUSED", quick=True)
+def refused_connection():
+    check(True)
+    if A:
+        with hide_errors():
+            socket.create_connection(os.environ["REFUSED_ADDRESS"].split(":"), 5)
+
+
+@scenario("error", "500")
+def server_error():
+    check(not A or call_api("GET", "broken").ok)
+
+
+@scenario("error", "400")
+def invalid_request():
+    if not SETUP:
+        step(1 if A else 0)
+        call_api("POST", "links/", json={"name": f"link-{ROLE}", "mtu": 9999 if A else 1500}).raise_for_status()
+
+
+@scenario("error", "syntax error")
+def invalid_statement():
+    if A:
+        with hide_errors():
+            run_sql("selec 1")
+
+
+@scenario("error", "duplicate key")
+def existing_row():
+    if SETUP:
+        return run_sql("create table vlans(id int primary key, name text); insert into vlans values (10, 'old')")
+    step(1 if A else 0)
+    run_sql("insert into vlans(id, name) values (%s, 'new')", 10 if A else 11)
+
+
+@scenario("error", "ENOENT")
+def missing_file():
+    check(True)
+    if A:
+        read_file("absent")
+
+
+@scenario("error", "Invalid input")
+def invalid_command():
+    if not SETUP:
+        step(1 if A else 0)
+        check(send_command(f"{'sett' if A else 'set'} {NAME} ge-0/0/{ROLE} up") == "ok")
+
+
+@scenario("error", "closed the connection")
+def dropped_connection():
+    if A and not send_command("crash now"):
+        sys.exit("no answer")
+
+
+@scenario("|unexpected_value", confidence=".*", quick=True)
+def wrong_argument():
+    check(len(sys.argv) > 3)
+
+
+@scenario("|unexpected_value", confidence=".*")
+def wrong_setting():
+    if SETUP:
+        return get_redis().set(get_key("mtu"), 1400)
+    check(int(get_redis().get(get_key("mtu"))) >= 1500)
+
+
+@scenario("|error", confidence="|unconfirmed")
+def handled_errors():
+    if A:
+        with contextlib.suppress(OSError):
+            socket.create_connection(os.environ["REFUSED_ADDRESS"].split(":"), 5).close()
+        call_api("GET", "broken")
+        {}["region"]
+
+
+@scenario("|unexpected_value", confidence=".*")
+def locked_updates():
+    if not SETUP:
+        step(1 if A else 0)
+        with get_redis().lock(get_key("mutex"), timeout=60):
+            get_redis().set(get_key("total"), int(get_redis().get(get_key("total")) or 0) + 1)
+        check(get_redis().get(get_key("total")) == "7")
+
+
+@scenario("|unexpected_value", confidence=".*")
+def other_interfaces():
+    if not SETUP:
+        race_on(lambda: send_command(f"show {NAME} ge-0/0/{ROLE}"), lambda _: send_command(f"set {NAME} ge-0/0/{ROLE} mtu 9000"))
+        check(False)
+
+
+def run_harmless_race():
+    """Both scripts count their runs without a lock, in the steps before 0."""
+    for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):
+        step(number)
+        if number < -2:
+            count = int(get_redis().get(get_key("runs")) or 0)
+        else:
+            get_redis().set(get_key("runs"), count + 1)
+    end_step()
+
+
+if NAME == "--list":
+    print(json.dumps([description for _, description in SCENARIOS.values()]))
+else:
+    if not SETUP:
+        run_harmless_race()
+    SCENARIOS[NAME][0]()

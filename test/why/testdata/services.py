@@ -1,0 +1,152 @@
+"""The services that the scenarios need besides Redis and PostgreSQL. Prints their ports as JSON, and runs until stdin closes."""
+
+import json
+import socket
+import socketserver
+import sys
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, urlparse
+
+BLOCKING_STEP_SECONDS = 0.7
+condition = threading.Condition()
+finished_steps = set()
+documents = {}
+versions = {}
+settings = {}
+device_lock = threading.Lock()
+
+
+def finish_step(step):
+    with condition:
+        finished_steps.add(step)
+        condition.notify_all()
+
+
+class Sequencer(socketserver.StreamRequestHandler):
+    """A line "SCENARIO STEP IS_BLOCKING" ends the client's previous step, and is answered when all earlier steps have ended."""
+
+    def handle(self):
+        step = None
+        try:
+            for line in self.rfile:
+                finish_step(step)
+                scenario, number, is_blocking = map(int, line.split())
+                step = (scenario, number)
+                with condition:
+                    condition.wait_for(lambda: number == 0 or (scenario, number - 1) in finished_steps)
+                if is_blocking:
+                    threading.Timer(BLOCKING_STEP_SECONDS, finish_step, [step]).start()
+                self.wfile.write(b"1\n")
+        finally:
+            finish_step(step)
+
+
+class API(BaseHTTPRequestHandler):
+    """JSON documents with entity tags, and collections of them whose names are unique."""
+
+    protocol_version = "HTTP/1.1"
+
+    def log_message(self, *arguments):
+        pass
+
+    def send_json(self, status, value, path=None):
+        body = json.dumps(value).encode()
+        self.send_response(status)
+        if path:
+            self.send_header("ETag", f'"{versions[path]}"')
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def store_document(self, path, value, status=200):
+        documents[path], versions[path] = value, versions.get(path, 0) + 1
+        if "slow" in path and versions[path] == 1 and path.endswith("/1"):
+            time.sleep(2)
+        self.send_json(status, value, path)
+
+    def read_json(self):
+        return json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+
+    def list_collection(self, path):
+        return [value for key, value in sorted(documents.items()) if key.startswith(path)]
+
+    def do_GET(self):
+        url = urlparse(self.path)
+        if "broken" in url.path:
+            self.send_json(500, {"error": "internal server error"})
+        elif url.path.endswith("/"):
+            offset = int(parse_qs(url.query).get("offset", [0])[0])
+            self.send_json(200, self.list_collection(url.path)[offset:offset + 2 if url.query else None])
+        elif url.path in documents:
+            self.send_json(200, documents[url.path], url.path)
+        else:
+            self.send_json(404, {"detail": "not found"})
+
+    def do_PUT(self):
+        value = self.read_json()
+        if self.headers["If-Match"] not in (None, f'"{versions.get(self.path)}"'):
+            return self.send_json(412, {"detail": "precondition failed"})
+        self.store_document(self.path, value)
+
+    def do_PATCH(self):
+        value = self.read_json()
+        if self.path not in documents:
+            return self.send_json(404, {"detail": "not found"})
+        self.store_document(self.path, {**documents[self.path], **value})
+
+    def do_POST(self):
+        value, elements = self.read_json(), self.list_collection(self.path)
+        if value.get("mtu", 0) > 9216:
+            return self.send_json(400, {"mtu": "must be at most 9216"})
+        if "name" in value and any(element.get("name") == value["name"] for element in elements):
+            return self.send_json(409, {"detail": "that name is taken"})
+        self.store_document(f"{self.path}{len(elements) + 1}", {"id": len(elements) + 1, **value}, 201)
+
+    def do_DELETE(self):
+        self.send_json(200 if documents.pop(self.path, None) else 404, {})
+
+
+class Device(socketserver.StreamRequestHandler):
+    """A command line that executes one command at a time."""
+
+    def handle(self):
+        for line in self.rfile:
+            verb, *words = line.decode().split()
+            with device_lock if words[0].startswith("timeout_busy") else threading.Lock():
+                self.wfile.write(self.execute_command(verb, words).encode() + b"\n")
+
+    def execute_command(self, verb, words):
+        if verb == "backup":
+            time.sleep(3)
+        elif verb == "show":
+            return " ".join(f"{key[-1]} {value}" for key, value in settings.items() if list(key[:len(words)]) == words) or "none"
+        elif verb == "reserve":
+            if settings.setdefault(("reserved", words[0]), words[1]) != words[1]:
+                return "ERROR resource busy"
+        elif verb == "crash":
+            self.connection.shutdown(socket.SHUT_RDWR)
+        elif verb in ("set", "mtu"):
+            settings[tuple(words[:-1])] = words[-1]
+        else:
+            return "% Invalid input detected"
+        return "ok"
+
+
+def main():
+    socketserver.ThreadingTCPServer.daemon_threads = True
+    socketserver.TCPServer.request_queue_size = 128
+    socketserver.BaseServer.handle_error = lambda *arguments: None
+    servers = {
+        "SEQUENCER_PORT": socketserver.ThreadingTCPServer(("127.0.0.1", 0), Sequencer),
+        "API_PORT": ThreadingHTTPServer(("127.0.0.1", 0), API),
+        "DEVICE_PORT": socketserver.ThreadingTCPServer(("127.0.0.1", 0), Device),
+    }
+    for server in servers.values():
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+    print(json.dumps([f"{name}={server.server_address[1]}" for name, server in servers.items()]), flush=True)
+    sys.stdin.read()
+
+
+main()
