@@ -41,7 +41,7 @@ func (f *replayFlags) newCoordinator(opened *recording.Recording, index *causal.
 	}
 	opened.AddCleanup(stores.Close)
 	return worker.NewCoordinator(worker.Options{
-		Replay: *options, Recording: opened, Index: index, UsesInferred: !f.omitsInferred, Until: f.untilAccess, Identity: identity, IsRevoked: stores.IsRevoked,
+		Replay: *options, Recording: opened, RecordingID: opened.ID, Index: index, UsesInferred: !f.omitsInferred, Until: f.untilAccess, Identity: identity, IsRevoked: stores.IsRevoked,
 		Addresses: f.workerAddresses, UsesAllWorkers: f.usesAllWorkers, Notify: printNotice,
 	}), nil
 }

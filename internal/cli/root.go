@@ -1,4 +1,9 @@
 // Package cli implements the reprise command line, one file per command.
+//
+// A file registers its command from init, parses flags, calls one package and prints the result. Logic
+// that a second front end could need belongs in that package. open.go gives every command its
+// configuration, store client and catalog. An error that carries an exit status is an exitError. This is
+// also the only place that chooses settings of the whole process, such as those of the garbage collector.
 package cli
 
 import (

@@ -1,5 +1,11 @@
 // Package launch describes the command that `reprise record` is about to become, and executes it
 // in the process state that record inherited.
+//
+// record must be invisible to the command, but the Go runtime changes signal actions, the signal mask
+// and closed descriptors as it starts, and crashes under low resource limits. So the binary's entry
+// point (entry.go) runs first: it saves that state and raises the soft limits, or executes the command
+// unrecorded if a hard limit is too low. Exec restores the state just before execve (inherited.go).
+// recordable.go tells in advance whether the shim can enter a command.
 package launch
 
 import (

@@ -1,5 +1,10 @@
 // Package shim embeds the two executables that are built from client/, and starts a
 // command under the recording one.
+//
+// The executables are never installed, so they cannot disagree with the Go code about a layout. record
+// copies the recording one to a memory file and executes that in place of the command, with the ring's
+// descriptor and the command's path in one added environment variable. The shim removes the variable,
+// loads the command into its own process and from then on sees each system call.
 package shim
 
 import (

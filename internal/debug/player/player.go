@@ -1,4 +1,10 @@
 // Package player drives a replay from stop to stop, forward and backward, and inspects Python at a stop.
+//
+// A stop is a limit on each process of a real replay, whose gates stay in force, so every stop is a state
+// that could have existed (player.go). A move sets new limits and runs until all processes are held
+// (moves.go). Breakpoints are resolved to accesses before the replay reaches them (breakpoints.go), which
+// makes them work in both directions. Going back continues an earlier replay or starts one (rewind.go).
+// Python is inspected in a copy of the process, so an expression cannot disturb the replay (python.go).
 package player
 
 import (

@@ -1,4 +1,8 @@
 // Package timeline returns the accesses of processes by time, at a level of detail that fits a window.
+//
+// A process is read once into a lane: its marks in chunks, each with a time range and a count
+// (lane_build.go). Lanes are cached. A window decodes only the chunks that it overlaps, and for a lane
+// with more marks than fit it returns counts for each bin, so its cost does not follow the run's size.
 package timeline
 
 import (

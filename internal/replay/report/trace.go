@@ -1,4 +1,8 @@
 // Package report writes what a replay shows its user: the scripts' output, the trace and the summary.
+//
+// Scripts write concurrently and their bytes are untrusted, so the console (output.go) masks and escapes
+// what reaches a terminal. The summary (summary.go) is built once from the replay's result, and is then
+// written as text or as JSON, so that the two cannot disagree.
 package report
 
 import (

@@ -20,17 +20,24 @@ import (
 	"reprise/internal/fleet/transport"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
-	"reprise/internal/recording"
 	"reprise/internal/replay"
 )
+
+// SeekableLog is the part of a recording.Recording from which the coordinator samples the cost of a replay.
+type SeekableLog interface {
+	ListProcesses() []event.Process
+	OpenEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error)
+}
 
 // Options configure a Coordinator.
 type Options struct {
 	// Replay supplies Selected, StreamGates, RunsAhead, Observe and WriteOutput. The events that
 	// Observe receives have only their Kind and Access.
 	Replay    replay.Options
-	Recording *recording.Recording
-	Index     *causal.Index
+	Recording SeekableLog
+	// RecordingID is what the workers pass to Server.OpenLog.
+	RecordingID event.Hash
+	Index       *causal.Index
 	// UsesInferred is what Replay.StreamGates passes to Index.
 	UsesInferred bool
 	Until        *replay.Until
@@ -164,7 +171,7 @@ func (c *Coordinator) forEachWorker(ctx context.Context, run func(ctx context.Co
 func (c *Coordinator) startWorker(ctx context.Context, ordinal int) error {
 	local := &c.options.Replay
 	spec := jobSpec{
-		Recording: c.options.Recording.ID, Ordinal: ordinal, Selected: c.workers[ordinal].share, MessageInterval: c.messageInterval,
+		Recording: c.options.RecordingID, Ordinal: ordinal, Selected: c.workers[ordinal].share, MessageInterval: c.messageInterval,
 		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil,
 	}
 	for _, remote := range c.workers {

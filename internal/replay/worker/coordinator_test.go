@@ -1,0 +1,158 @@
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/fleet/pki"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+	"reprise/internal/replay"
+)
+
+func TestMain(m *testing.M) { shimtest.RunMain(m) }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// scriptLogs is a recording with one process for each element.
+type scriptLogs []*shimtest.Log
+
+func recordScripts(t *testing.T, outputs ...string) (logs scriptLogs) {
+	for _, output := range outputs {
+		log, _ := shimtest.Record(t, "/bin/echo", output)
+		logs = append(logs, log)
+	}
+	return logs
+}
+
+func (l scriptLogs) ListProcesses() (processes []event.Process) {
+	for index, log := range l {
+		processes = append(processes, log.ListProcesses()[0])
+		processes[index].Key.Script[0] = byte(index)
+	}
+	return processes
+}
+
+func (l scriptLogs) ListClockSamples(string) []event.ClockSample { return nil }
+
+func (l scriptLogs) OpenEvents(ctx context.Context, processIndex int) (event.Reader, error) {
+	return l[processIndex].OpenEvents(ctx, 0)
+}
+
+func (l scriptLogs) OpenEventsAt(ctx context.Context, processIndex int, _ uint64) (event.Reader, error) {
+	return l.OpenEvents(ctx, processIndex)
+}
+
+func (l scriptLogs) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
+	return l[0].ReadBlob(ctx, hash) // the scripts have the same code
+}
+
+// testFleet is two workers, and the options of a replay of two scripts on them.
+type testFleet struct {
+	Options
+	authority *pki.Authority
+	mutex     sync.Mutex
+	output    strings.Builder
+	// observed has the process index of each observed event.
+	observed []int
+}
+
+func (f *testFleet) issueIdentity(t *testing.T, name string, role pki.Role) *pki.Identity {
+	identity, err := f.authority.Issue(name, role, filepath.Join(t.TempDir(), "identity.pem"))
+	requireNoError(t, err)
+	return identity
+}
+
+// startFleet makes script 0 wait at its first access until script 1 has entered its last.
+func startFleet(t *testing.T, logs scriptLogs) *testFleet {
+	fleet := &testFleet{}
+	var err error
+	fleet.authority, err = pki.CreateAuthority(t.TempDir())
+	requireNoError(t, err)
+	index, err := causal.Open(t.Context(), logs, causal.Options{})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, index.Close()) })
+	fleet.Options = Options{Recording: logs, Index: index, Identity: fleet.issueIdentity(t, "reader", pki.RoleReader), UsesAllWorkers: true,
+		IsRevoked: func(context.Context, string) (bool, error) { return false, nil }, Notify: func(string) {}}
+	gate := causal.Gate{Access: 1, Phase: causal.PhaseExit, Process: 1, EnteredAccess: uint32(logs.ListProcesses()[1].AccessCount)}
+	fleet.Replay = replay.Options{Selected: []int{0, 1},
+		StreamGates: func(_ context.Context, deliver func([]causal.GateUpdate) error) error {
+			return deliver([]causal.GateUpdate{{Process: 0, Gates: []causal.Gate{gate}, CoveredCount: math.MaxUint32}, {Process: 1, CoveredCount: math.MaxUint32}})
+		},
+		WriteOutput: func(_ int, _ descriptor.Stream, content []byte) error {
+			fleet.mutex.Lock()
+			defer fleet.mutex.Unlock()
+			fleet.output.Write(content)
+			return nil
+		},
+		Observe: func(processIndex int, observed *event.Event) error {
+			fleet.mutex.Lock()
+			defer fleet.mutex.Unlock()
+			if observed.Kind == event.KindEntry && observed.Access > 1 {
+				fleet.observed = append(fleet.observed, processIndex)
+			}
+			return nil
+		}}
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	for _, name := range []string{"worker1", "worker2"} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+		server := &Server{Identity: fleet.issueIdentity(t, name, pki.RoleWorker), Logger: slog.New(slog.DiscardHandler), CoreCount: 1, IsRevoked: fleet.IsRevoked,
+			OpenLog: func(context.Context, event.Hash) (event.Log, func() error, error) {
+				return logs, func() error { return nil }, nil
+			}}
+		serving.Go(func() { server.Serve(t.Context(), listener) })
+		fleet.Addresses = append(fleet.Addresses, listener.Addr().String())
+	}
+	return fleet
+}
+
+func TestGateHoldsAScriptOnAnotherWorker(t *testing.T) {
+	fleet := startFleet(t, recordScripts(t, "second", "first"))
+	result, err := NewCoordinator(fleet.Options).Run(t.Context())
+	requireNoError(t, err)
+	if result.Status != replay.StatusReproduced || fleet.output.String() != "first\nsecond\n" {
+		t.Errorf("the status is %v and the output %q", result.Status, fleet.output.String())
+	}
+	if actual := slices.Compact(fleet.observed); !slices.Equal(actual, []int{1, 0}) {
+		t.Errorf("the scripts ran in the order %v, expected [1 0]", actual)
+	}
+}
+
+func TestDivergenceKeepsTheGateOfAnotherWorkerClosed(t *testing.T) {
+	logs := recordScripts(t, "second", "first")
+	events := logs[1].Events[0]
+	write := &events[slices.IndexFunc(events, func(e event.Event) bool { return e.Kind == event.KindEntry && e.Call == unix.SYS_WRITE })]
+	write.Buffers.Find(event.RolePayload)[0] = 'X'
+	fleet := startFleet(t, logs)
+	result, err := NewCoordinator(fleet.Options).Run(t.Context())
+	requireNoError(t, err)
+	if result.Status != replay.StatusDiverged || result.Divergence.Process != 1 || result.Divergence.Access != write.Access || fleet.output.Len() > 0 {
+		t.Errorf("the result is %+v and the output %q, expected a divergence at 1:%d and no output", result, fleet.output.String(), write.Access)
+	}
+}
+
+func TestAgentMayNotStartAReplay(t *testing.T) {
+	fleet := startFleet(t, recordScripts(t, "second", "first"))
+	fleet.Identity = fleet.issueIdentity(t, "host", pki.RoleAgent)
+	if _, err := NewCoordinator(fleet.Options).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "may not start a replay") {
+		t.Errorf("the error is %v, expected a refusal", err)
+	}
+}
