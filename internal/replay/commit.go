@@ -66,38 +66,38 @@ func (q *commitQueue) addEvent(e *event.Event, outputTime int64, result *outcome
 }
 
 // committer makes verified events take effect as their gates open. It has no thread: a
-// poller that finds it free and with news runs it. A chain of hand-offs is then a loop in one
+// poller that finds it free and with pending processes runs it. A chain of hand-offs is then a loop in one
 // thread, and does not need several threads to be on their cores at the same time.
 type committer struct {
 	session *Session
 
-	newsMutex sync.Mutex
-	news      []int // processes with more verified events or, if they run elsewhere, a higher counter
-	hasNews   atomic.Bool
+	pendingMutex     sync.Mutex
+	pendingProcesses []int // processes with more verified events or, if they run elsewhere, a higher counter
+	hasPending       atomic.Bool
 	// shouldRetry says that gates have been planned, or that Options.Control may decide otherwise.
 	shouldRetry atomic.Bool
 	// isDelayed says that an event waits for one of those.
 	isDelayed atomic.Bool
 
-	mutex     sync.Mutex
-	spareNews []int
-	ready     []*process
-	waiters   [][]*process // by the process whose counter they wait for
-	retries   []*process
+	mutex         sync.Mutex
+	pendingBuffer []int
+	ready         []*process
+	waiters       [][]*process // by the process whose counter they wait for
+	retries       []*process
 }
 
-func (c *committer) addNews(processIndex int) {
-	c.newsMutex.Lock()
-	defer c.newsMutex.Unlock()
-	c.news = append(c.news, processIndex)
-	c.hasNews.Store(true)
+func (c *committer) enqueueProcess(processIndex int) {
+	c.pendingMutex.Lock()
+	defer c.pendingMutex.Unlock()
+	c.pendingProcesses = append(c.pendingProcesses, processIndex)
+	c.hasPending.Store(true)
 }
 
 // submitVerified hands the events that were added since the last call to the committer.
 func (p *process) submitVerified() {
 	if p.commits.addedCount > p.commits.verifiedCount.Load() {
 		p.commits.verifiedCount.Store(p.commits.addedCount)
-		p.session.committer.addNews(p.index)
+		p.session.committer.enqueueProcess(p.index)
 	}
 }
 
@@ -117,15 +117,15 @@ func (p *process) deferDivergence(err error) bool {
 
 // commitAvailable returns false at once if another poller is committing. That one will call it again.
 func (c *committer) commitAvailable() (hasProgress bool) {
-	if !c.hasNews.Load() && !c.shouldRetry.Load() || !c.mutex.TryLock() {
+	if !c.hasPending.Load() && !c.shouldRetry.Load() || !c.mutex.TryLock() {
 		return false
 	}
 	defer c.mutex.Unlock()
-	c.newsMutex.Lock()
-	c.news, c.spareNews = c.spareNews[:0], c.news
-	c.hasNews.Store(false)
-	c.newsMutex.Unlock()
-	for _, index := range c.spareNews {
+	c.pendingMutex.Lock()
+	c.pendingProcesses, c.pendingBuffer = c.pendingBuffer[:0], c.pendingProcesses
+	c.hasPending.Store(false)
+	c.pendingMutex.Unlock()
+	for _, index := range c.pendingBuffer {
 		if source := c.session.processes[index]; source == nil {
 			c.releaseWaiters(index)
 		} else if source.commits.state == StateNotStarted {
@@ -169,7 +169,7 @@ func (c *committer) commitProcess(p *process) {
 		}
 		if err := p.applyOutcome(next); err != nil {
 			queue.state = StateFailed
-			c.session.fail(err)
+			c.session.recordFailure(err)
 			break
 		}
 		if next.phase == causal.PhaseEntry {

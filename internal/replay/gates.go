@@ -69,7 +69,7 @@ func (s *Session) SetCounter(processIndex int, enteredCount uint64) {
 		}
 	}
 	if s.options.RunsAhead {
-		s.committer.addNews(processIndex)
+		s.committer.enqueueProcess(processIndex)
 		s.wakeOnePoller()
 	}
 }
@@ -129,7 +129,7 @@ func (s *Session) startGateStream() {
 			return nil
 		})
 		if err != nil {
-			s.fail(fmt.Errorf("plan the replay: %w", err))
+			s.recordFailure(fmt.Errorf("plan the replay: %w", err))
 			return
 		}
 		s.isGateListComplete.Store(true)

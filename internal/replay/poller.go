@@ -180,7 +180,7 @@ func (p *poller) sleep(idleTime time.Duration) (hasProgress bool) {
 	}
 	mayEnd := !p.session.options.IsPartial || idleTime >= partialIdleTime || p.session.liveCount.Load() == 0
 	if mayEnd && !p.session.committer.isDelayed.Load() && !slices.ContainsFunc(p.watches, func(current watch) bool { return current.process.isBusy() }) && p.setIdle(true) {
-		p.session.stop()
+		p.session.requestStop()
 	}
 	p.doorbell.Wait(timeout)
 	p.setIdle(false)

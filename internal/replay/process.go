@@ -163,7 +163,7 @@ func (p *process) getWatch() watch {
 func (p *process) fail(err error) {
 	p.state, p.checks = StateFailed, checkQueue{}
 	if !p.session.options.RunsAhead || !p.deferDivergence(err) {
-		p.session.fail(err)
+		p.session.recordFailure(err)
 	}
 }
 

@@ -70,7 +70,7 @@ func (s *scheduler) runPollers(ctx context.Context) {
 			s.session.restartIdleLoops()
 			continue
 		}
-		s.session.stop()
+		s.session.requestStop()
 		<-stopped
 		s.reserveCores(coreCount)
 		stopped = s.startPollers(ctx)
@@ -83,7 +83,7 @@ func (s *scheduler) runPollers(ctx context.Context) {
 func (s *scheduler) startPollers(ctx context.Context) <-chan struct{} {
 	session := s.session
 	if session.isStopping.Store(false); session.hasFailed.Load() {
-		session.stop()
+		session.requestStop()
 	}
 	session.committer.shouldRetry.Store(true)
 	var running sync.WaitGroup

@@ -221,7 +221,7 @@ func (s *Session) Wake() {
 	}
 }
 
-// wakeOnePoller is enough for news to the committer, which any poller runs before it sleeps.
+// wakeOnePoller is enough for new work of the committer, which any poller runs before it sleeps.
 func (s *Session) wakeOnePoller() {
 	if index := slices.IndexFunc(s.pollers, func(p *poller) bool { return p.doorbell.IsArmed() }); index >= 0 {
 		s.pollers[index].doorbell.Ring()
@@ -234,20 +234,20 @@ func (s *Session) wakeAllPollers() {
 	}
 }
 
-func (s *Session) stop() {
+func (s *Session) requestStop() {
 	s.isStopping.Store(true)
 	s.wakeAllPollers()
 }
 
-// fail halts the replay. The first failure is the one that is reported.
-func (s *Session) fail(err error) {
+// recordFailure halts the replay. The first failure is the one that is reported.
+func (s *Session) recordFailure(err error) {
 	s.mutex.Lock()
 	if s.failure == nil {
 		s.failure = err
 	}
 	s.mutex.Unlock()
 	s.hasFailed.Store(true)
-	s.stop()
+	s.requestStop()
 }
 
 func (s *Session) getFailure() error {

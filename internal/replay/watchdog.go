@@ -42,7 +42,7 @@ func (t *stallTimer) advance(interval time.Duration, readUsage func() cpu.Usage)
 
 func (p *poller) runWatchdog(ctx context.Context, interval time.Duration) {
 	if ctx.Err() != nil {
-		p.session.stop()
+		p.session.requestStop()
 	}
 	p.session.scheduler.stallCount.Add(p.stallCount)
 	p.stallCount = 0

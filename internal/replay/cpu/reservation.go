@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// unreservedFraction is the part of the cores, one in so many, that replays leave to other threads.
-const unreservedFraction = 8
+// At least coreCount/unreservedCoreDivisor cores stay unreserved.
+const unreservedCoreDivisor = 8
 
 // Reservation is the set of cores that one replay keeps for itself. Only other reservations and
 // this process's own threads respect it; the kernel moves further tasks away as long as other
@@ -37,7 +37,7 @@ func (r *Reservation) GetCoreLimit() int {
 		return 0
 	}
 	coreCount := min(r.CoreCount, len(ListAllowedCores())) // the claimants may share one CPU quota
-	return (coreCount - max(1, coreCount/unreservedFraction)) / r.claims.countClaimants()
+	return (coreCount - max(1, coreCount/unreservedCoreDivisor)) / r.claims.countClaimants()
 }
 
 // ListCores returns the reserved cores. The caller must not change them.
