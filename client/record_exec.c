@@ -79,9 +79,8 @@ static bool is_recordable(int descriptor, const struct stat *status) {
     return false;
   for (const Elf64_Phdr *segment = program.segments;
        segment < program.segments + program.header.e_phnum; segment++)
-    if ((segment->p_type == PT_LOAD && segment->p_flags & PF_W &&
-         program.header.e_type == ET_EXEC && is_reprise(descriptor, segment)) ||
-        (segment->p_type == PT_GNU_STACK && segment->p_flags & PF_X))
+    if (segment->p_type == PT_LOAD && segment->p_flags & PF_W && program.header.e_type == ET_EXEC &&
+        is_reprise(descriptor, segment))
       return false;
   return true;
 }

@@ -118,13 +118,21 @@ static _Noreturn void start_program(int descriptor, const char *path, uint64_t *
       name = path + 1;
   INVOKE(SYS_prctl, PR_SET_NAME, name);
 
+  int stack_permission = 0;
+  for (int index = 0; index < program.header.e_phnum; index++)
+    if (program.segments[index].p_type == PT_GNU_STACK && program.segments[index].p_flags & PF_X)
+      stack_permission = PROT_EXEC;
+  if (stack_permission)
+    INVOKE(SYS_mprotect, ROUND_DOWN((uint64_t)stack, PAGE_SIZE), PAGE_SIZE,
+           PROT_READ | PROT_WRITE | PROT_EXEC | PROT_GROWSDOWN);
+
   struct rlimit stack_limit;
   INVOKE(SYS_getrlimit, RLIMIT_STACK, &stack_limit);
 
   begin_record(
       &first_thread, KIND_INPUT, CALL_IMAGE, 6,
-      ARGUMENTS(entry, stack, INVOKE(SYS_brk, 0), stack_limit.rlim_cur, stub_area, features), 0,
-      true);
+      ARGUMENTS(entry, stack, INVOKE(SYS_brk, 0), stack_limit.rlim_cur, stub_area, features),
+      stack_permission, true);
   write_buffer(&first_thread.base, ROLE_STRUCT, stack, stack_end - (uint64_t)stack);
   write_buffer(&first_thread.base, ROLE_PATH, executable_path, measure_string(executable_path));
   end_record(&first_thread);

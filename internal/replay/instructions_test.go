@@ -172,3 +172,15 @@ int main(void) {
 		}
 	})
 }
+
+func TestExecutableStackIsReproduced(t *testing.T) {
+	t.Parallel()
+	log, outcome := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -zexecstack -o "$0" -`, `
+#include <stdio.h>
+int main(void) {
+  char code[] = "\x48\x89\xe0\xc3"; // mov %rsp, %rax; ret
+  printf("%p\n", ((void *(*)(void))code)());
+}`))
+	requireSuccessWithoutGap(t, log, outcome)
+	requireReproduced(t, log, outcome)
+}

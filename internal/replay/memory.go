@@ -141,7 +141,7 @@ func (p *process) startImage(image *event.Event) error {
 	entry, stackPointer, programBreak, stackLimit, stubArea := image.Arguments[0], image.Arguments[1], image.Arguments[2], image.Arguments[3], image.Arguments[4]
 	content := image.Buffers.Find(event.RoleStruct)
 	stackEnd, stackSize := roundUpToPage(stackPointer+uint64(len(content))), roundUpToPage(min(max(stackLimit, minStackSize), maxStackSize))
-	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite, unix.MAP_FIXED_NOREPLACE)
+	p.mapAnonymous(image, stackEnd-stackSize, stackSize, readWrite|uint64(image.Result)&unix.PROT_EXEC, unix.MAP_FIXED_NOREPLACE)
 	p.memory.stackStart, p.memory.stackEnd = stackEnd-stackSize, stackEnd
 	p.channel.Send(shm.CommandWrite, content, stackPointer)
 	if err := p.startEmulation(image); err != nil {

@@ -193,7 +193,7 @@ def measure_frequency(seconds):
     start, _, end = read_pair(), time.sleep(seconds), read_pair()
     return (end[1] - start[1]) / (end[0] - start[0])
 print(0.9 < measure_frequency(0.02) / measure_frequency(0.2) < 1.1)`}},
-	{"static child", `^\d+\n$`, []string{"bash", "-c", `/sbin/ldconfig -p | wc -l`}},
+	{"static child", `^\d+\nldconfig `, []string{"bash", "-c", `/sbin/ldconfig -p | wc -l; /sbin/ldconfig --version`}},
 	{"perl", `^0\.\d+ `, []string{"perl", "-e", `my %h = map { $_ => 1 } 'a'..'z'; print rand(), " ", keys %h`}},
 }
 

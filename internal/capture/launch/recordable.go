@@ -110,14 +110,8 @@ func checkExecutable(file *os.File) error {
 	if err != nil {
 		return fmt.Errorf("invalid ELF file: %w", err)
 	}
-	hasSegment := func(kind elf.ProgType, flags elf.ProgFlag) bool {
-		return slices.ContainsFunc(executable.Progs, func(segment *elf.Prog) bool { return segment.Type == kind && segment.Flags&flags == flags })
-	}
-	switch {
-	case executable.Class != elf.ELFCLASS64 || executable.Machine != elf.EM_X86_64:
+	if executable.Class != elf.ELFCLASS64 || executable.Machine != elf.EM_X86_64 {
 		return fmt.Errorf("it is not an x86-64 program (%v, %v), so %w", executable.Class, executable.Machine, ErrUnrecordable)
-	case hasSegment(elf.PT_GNU_STACK, elf.PF_X):
-		return fmt.Errorf("it needs an executable stack, so %w", ErrUnrecordable)
 	}
 	if build, err := buildinfo.Read(file); err == nil && build.Path == MainPackage {
 		return fmt.Errorf("it is Reprise itself, so %w", ErrUnrecordable)

@@ -15,7 +15,7 @@ const (
 	CallSignal Call = 512 + iota
 	// CallImage is an input: a program starts. Arguments: entry point, stack pointer,
 	// program break, stack size, address of the patch stubs, Features. RoleStruct is the initial stack, with argv, the
-	// environment and the auxiliary vector; RolePath is the executable.
+	// environment and the auxiliary vector; RolePath is the executable. The result is PROT_EXEC if the stack is executable.
 	CallImage
 	// CallUnrecordedExec is an input between the Entry and Exit of an execve of a program
 	// that the shim cannot enter. If no Exit follows, the process became a hidden component.

@@ -1,6 +1,7 @@
 # services: redis
 # A Celery worker with a pool of processes, and its client.
 import os
+import signal
 import subprocess
 import sys
 
@@ -22,6 +23,6 @@ def add_stamp(index):
 if len(sys.argv) > 1:
     application.worker_main(["--quiet", "worker", "--concurrency=2", "--without-gossip", "--without-mingle", "--without-heartbeat"])
 else:
-    with subprocess.Popen([sys.executable, __file__, "worker"], stderr=subprocess.DEVNULL) as worker:
+    with subprocess.Popen([sys.executable, __file__, "worker"], stderr=subprocess.DEVNULL, start_new_session=True) as worker:
         print([result.get(timeout=100) for result in [add_stamp.delay(index) for index in range(4)]])
-        worker.terminate()
+        os.killpg(worker.pid, signal.SIGKILL)  # Celery's own shutdown sometimes hangs
