@@ -102,8 +102,7 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   if ((is_new || !status.st_nlink || !S_ISREG(status.st_mode)) && protection & PROT_READ &&
       size <= MAX_INLINE_SIZE)
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
-  if (HAS_FEATURE(FEATURE_INSTRUCTIONS))
-    add_sites(thread, call, &status);
+  add_sites(thread, call, &status);
   if ((!offset || HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && flags & MAP_DENYWRITE &&
       is_hooked_library(last_path))
     hook_library((char *)call->result, length, offset);

@@ -97,7 +97,8 @@ OUT_OF_LINE void add_sites(struct thread *thread, const struct call *call,
       (!is_code && !(flags & MAP_FIXED && protection & PROT_WRITE)))
     return;
   const struct table_entry *entry = find_entry(status);
-  if (!entry && is_code && ring->scan_timeout && !has_seccomp_filter) {
+  if (!entry && is_code && HAS_FEATURE(FEATURE_INSTRUCTIONS) && ring->scan_timeout &&
+      !has_seccomp_filter) {
     request_scan(call->arguments[4]);
     entry = find_entry(status);
   }

@@ -141,14 +141,16 @@ func TestBaselineReplaysOnSmallerProcessor(t *testing.T) {
 
 func TestUnscannedCodeIsGapIfItMatters(t *testing.T) {
 	t.Parallel()
-	options := shimtest.Options{Ring: ring.DefaultParameters}
-	options.Ring.ScannerPath = filepath.Join(t.TempDir(), "absent")
-	log, outcome := shimtest.RecordWith(t, options, "date", "+%N")
-	requireReproduced(t, log, outcome)
+	stoppedAgent, earlierAgent := ring.DefaultParameters, ring.DefaultParameters
+	stoppedAgent.ScannerPath, earlierAgent.Features = filepath.Join(t.TempDir(), "absent"), 0
+	for _, options := range []shimtest.Options{{Ring: stoppedAgent}, {Ring: earlierAgent}} {
+		log, outcome := shimtest.RecordWith(t, options, "date", "+%N")
+		requireReproduced(t, log, outcome)
 
-	log, _ = shimtest.RecordWith(t, options, compileInstructions(t), "operands")
-	if gap := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap).Divergence.Gap; !strings.Contains(gap.Detail, "rdtsc") {
-		t.Errorf("the gap is %+v, expected one about rdtsc", gap)
+		log, _ = shimtest.RecordWith(t, options, compileInstructions(t), "operands")
+		if gap := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap).Divergence.Gap; !strings.Contains(gap.Detail, "rdtsc") {
+			t.Errorf("the gap is %+v, expected one about rdtsc", gap)
+		}
 	}
 }
 
