@@ -46,9 +46,13 @@ func appendTokens(tokens []Digest, content []byte) []Digest {
 // and one for each other token in its reply.
 func (o *Operation) EmitTokens(label uint64, request *protocol.Request, emit func(Operation)) {
 	var storage [2 * maxTokenCount]Digest
-	tokens := appendTokens(storage[:0], request.Send.Bytes)
+	sent, reply := request.Send.Bytes, request.Reply.Bytes
+	if request.FormatStandalone != nil {
+		sent, reply = request.FormatStandalone()
+	}
+	tokens := appendTokens(storage[:0], sent)
 	sentCount := len(tokens)
-	for index, token := range appendTokens(tokens, request.Reply.Bytes) {
+	for index, token := range appendTokens(tokens, reply) {
 		emit(o.convertToToken(label, token, index < sentCount))
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"reprise/internal/analysis/protocol/redis"
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/testbed/services"
 )
@@ -191,4 +192,34 @@ func TestListingsAndNumbersDecideOverlaps(t *testing.T) {
 			fmt.Sprintf("HTTP/1.1 201 Created\r\nContent-Length: 8\r\n\r\n"+`{"id":%d}`, 8-index))
 	}
 	requireReproduced(t, newOptions(t, log, server.Listener.Addr().String(), 0), 8)
+}
+
+func TestPlaintextOfTLSIsForwarded(t *testing.T) {
+	log := eventtest.NewLog()
+	client := addClient(log, "client").SendPayload(socketDescriptor, "\x16\x03\x01hello").ReceivePayload(socketDescriptor, "\x16\x03\x03hello")
+	addPlaintext := func(call event.Call, content string) {
+		client.AddInput(call, len(content), eventtest.NewBuffers(event.RolePayload, content), 1, socketDescriptor)
+	}
+	client.SendPayload(socketDescriptor, "\x17ciphertext")
+	addPlaintext(event.CallTLSWrite, encodeCommand("INCR n"))
+	client.ReceivePayload(socketDescriptor, "\x17ciphertext")
+	addPlaintext(event.CallTLSRead, ":1\r\n")
+	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0), 1)
+}
+
+func TestReplacementPrecedesTheDeletionThatItOverlaps(t *testing.T) {
+	var exists atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isPut := request.Method == http.MethodPut; !exists.Swap(isPut) && isPut {
+			writer.WriteHeader(http.StatusCreated)
+		}
+	}))
+	defer server.Close()
+	log := eventtest.NewLog()
+	for index, exchange := range [][2]string{{"PUT", "201"}, {"DELETE", "200"}, {"PUT", "200"}} {
+		start := 1000*time.Second + []time.Duration{0, 10, 15}[index]*time.Millisecond
+		addClient(log, fmt.Sprint("client", index)).SendPayload(socketDescriptor, exchange[0]+" /a HTTP/1.1\r\nHost: a\r\n\r\n").SetInterval(start, start+1).
+			ReceivePayload(socketDescriptor, "HTTP/1.1 "+exchange[1]+" -\r\nContent-Length: 0\r\n\r\n").SetInterval(start+2, start+9*time.Millisecond)
+	}
+	requireReproduced(t, newOptions(t, log, server.Listener.Addr().String(), 0), 3)
 }
