@@ -66,3 +66,30 @@ Looking for other ways to get that reply found two real ordering faults:
 
 Rereading the loader found a third. Each process got its own scratch connection, also for a socket that it shared across fork, so a subshell lost its parent's `SELECT` or open
 transaction. The parts of such a connection are now joined by stream offset.
+
+## Choices of the service
+
+Live replay diverged on expiry, `SPOP`, `NOSCRIPT` and etcd revisions although the order was right. Each is a choice that the service made, and the recorded reply shows it, so an
+adapter per protocol now rewrites the request, as Redis itself does for its replicas.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| Expiry | Replay at the recorded pace, which is slow and still a race. Track deadlines in Go, which repeats Redis's rules and misses scripts. Postpone each deadline by 200 years on the server | The last. A key is deleted only if its recorded deadline had passed, so an unrecorded `DEL` still diverges |
+| `WATCH` | Forward it, which needs its order against an overlapping write that no reply shows. Take the outcome from the recording | The last, so a failed `EXEC` is not checked |
+| etcd revisions | Order all writes of the store, which also needs a scratch store at the same revision. Learn a mapping from the pairs of replies | The mapping |
+| Stale reads | Send each early, on a connection of its own. Count a difference instead of stopping | Counting. It is the weaker check, so the count is printed |
+| HTTP/2 | Forward frames, which share header compression state. Encode each request anew | Encoding anew, through net/http |
+
+Four redis-py clients with locks, rate limiters and keys that lived 15 to 40 ms, `SPOP` and a replica reproduced in 7 of 8 recordings. The eighth was a fault of the script decoder, and reproduced after the fix.
+
+## What a reply leaves out
+
+With those fixed, saturated REST and Redis recordings still diverged on listings. A listing that lacks a key orders itself against an overlapping write, but inference uses only the values that were returned.
+
+Retrying a read after each overlapping write was rejected on paper: a listing can need one write applied and another not, and nothing orders two writes of different keys. `listing.go` adds dependencies instead.
+
+- Wrong guess: that they should outrank every guess. They are safe choices and not necessary ones, so they displaced guesses that values needed, and both REST recordings then diverged on plain reads.
+  They now outrank only a guess between the listing and a write that it does not show.
+- A new object that the filter excludes needs no dependency. Giving it one closed a cycle with the order of the objects' numbers.
+- A dropped edge still gates the scripts. One recording stalled for that reason, and linking the request before each edge was not enough, because gates chain. Sends are now nodes of the cycle check.
+- Access numbers do not say which reply preceded a send, since a thread's receive is entered long before it returns. That made false cycles, which dropped edges between threads. Times are used now.

@@ -122,3 +122,44 @@ of BER that SNMP allows. `snmp_special_values.capture` is Debian's snmpd with ne
 | The requests of a watch stream are answered in order | etcd's `watch.go`: a cancellation of an unknown watch gets no response, and compaction cancels unasked | **Wrong.** A response now answers only a request of its kind |
 
 Treating every integer `SET` as unknown would have covered each `TestAndIncr`, but VLAN numbers and MTUs are what most scripts set, and their edges would have rested on timing alone.
+
+## Footprints, HTTP/2, scripts and gaps
+
+Scored against real services, 0.1.0 found 24% of the write-to-read orderings of a GET with a query, 58% of POST then query, 60% of Lua with undeclared keys and 3% of curl over
+HTTP/2. In each case the decoder named one key with confidence where it knew less, and so removed the ordering by time that an opaque peer gets.
+
+**REST is one package for both versions of HTTP.** `http1` and `http2` only frame. gRPC became one kind of HTTP/2 stream, chosen by content type, so one connection can carry both.
+
+**How a path relates to the paths below it.** Three designs were considered.
+
+| Design | Result |
+|---|---|
+| Every request also touches each ancestor, with the rest of the path as a field | One operation per level, and a write of the parent could not explain a changed child. Not built |
+| Every request also has a prefix footprint `p/` | Built first. A GET and a PUT of the same `p` then conflicted twice, once without values: a reversed guess beside a proven edge, and a cycle |
+| The same, but two such footprints never overlap (`ExtentDescendants`) | Kept. If one path contains the other, the exact operation of one lies in the footprint of the other |
+
+**A write of unknown value is worse than it looks.** `PATCH /ports/0?force=1` first wrote its values to the key with the query, and an unknown value to the path. The search
+then let that write explain any later read. On an idle recording without a cache, 2,466 edges were guesses, 70% of write-to-read orderings were found without them, and the live replay diverged.
+With the values on the path there were 96 guesses and 99.9%.
+
+**The ETag became a field.** As a key in a namespace of its own it was not covered by a write that returned no tag, nor by a wide one.
+
+**What a status proves.** A PUT with 201 found its resource absent. RFC 9110 says the converse of 200, but many servers never answer 201, and two racing creators would then each claim to follow
+the other. A POST with 201 does not claim absence, because one test server answers so to an upsert. Consecutive numbers of created objects are an uncertain counter, which raised write-to-write
+orderings on three saturated recordings from 97.5% to 99.8%. Members named `version` are compared as values, never as revisions, since nothing says that they grow.
+
+**Lua.** Treating every script as a write of everything is right, but removes all proofs from a server whose locks use a script. Matching `redis.call` in the text cannot tell whether a
+branch ran. `redis/lua` executes the syntax tree of gopher-lua with the real arguments, forks at each condition on a result, and keeps the paths that fit the reply. The case with
+undeclared keys went from 60% to 1,359 of 1,359. A first version kept `n ~= 1` as a possible path for the reply 1, so a rate limiter's counter had no value and its expiry was missed in a live replay.
+Clients send a script's text only after `NOSCRIPT`, so most processes never do. The first unknown hash triggers one search of the start of every process, and SHA-1 makes a false match harmless.
+
+`RENAME` still writes an unknown value. The value that the same connection had just staged is nearly always right, but wrong in exactly the race that someone would be debugging.
+
+**After a gap.** Resuming at the first send that looks like a request can pair every later reply with the wrong request, silently. A whole turn must therefore decode exactly on a trial
+decoder, and a client that ever sent while replies were outstanding stays undecoded. Two assumptions remain: the descriptor was not closed and reopened to another server inside the gap,
+and a Redis client that had kept one database did not change it there.
+
+**etcd's cluster ID** identifies a store across addresses, except that every server started with the default name and peer URL has the same one. That value is ignored.
+
+**`TestAndIncr`.** A second, uncertain write of n + 1 for every integer would cover it, but `SET 1` would then explain a read of 2 for every enumeration. The decoder instead drops the value when the
+manager sets the integer that it has just read, and inference must not trust a value that was already observed before its only write.
