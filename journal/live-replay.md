@@ -91,5 +91,6 @@ Retrying a read after each overlapping write was rejected on paper: a listing ca
 - Wrong guess: that they should outrank every guess. They are safe choices and not necessary ones, so they displaced guesses that values needed, and both REST recordings then diverged on plain reads.
   They now outrank only a guess between the listing and a write that it does not show.
 - A new object that the filter excludes needs no dependency. Giving it one closed a cycle with the order of the objects' numbers.
+- The index leaves out an edge that a path implies, so dropping a guess also unordered the requests on either side of it. They are now linked again where their times are disjoint.
 - A dropped edge still gates the scripts. One recording stalled for that reason, and linking the request before each edge was not enough, because gates chain. Sends are now nodes of the cycle check.
 - Access numbers do not say which reply preceded a send, since a thread's receive is entered long before it returns. That made false cycles, which dropped edges between threads. Times are used now.

@@ -78,8 +78,11 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 			}
 		}
 	}
-	inferred = append(inferred, further...)
-	breakCycles(slices.Concat(implied, inferred))
+	breakCycles(slices.Concat(implied, inferred, further))
+	bridges := bridgeDroppedEdges(inferred)
+	if inferred = slices.Concat(inferred, further, bridges); len(bridges) > 0 {
+		breakCycles(slices.Concat(implied, inferred))
+	}
 	for _, kept := range inferred {
 		if !kept.isDropped {
 			kept.from.addSuccessor(kept.to)
@@ -87,6 +90,43 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 		}
 	}
 	return nil
+}
+
+// bridgeDroppedEdges restores what the dropped edges implied, since the index leaves out an edge that
+// a path implies. It links each end to the nearest requests beyond the other end that did not overlap it.
+func bridgeDroppedEdges(edges []*dependency) (bridges []*dependency) {
+	predecessors, successors := map[*effect][]*effect{}, map[*effect][]*effect{}
+	for _, edge := range edges {
+		predecessors[edge.to], successors[edge.from] = append(predecessors[edge.to], edge.from), append(successors[edge.from], edge.to)
+	}
+	listDisjoint := func(start, end *effect, neighbors map[*effect][]*effect) (disjoint []*effect) {
+		for visited, index := []*effect{start}, 0; index < min(len(visited), maxNeighborCount); index++ {
+			for _, next := range neighbors[visited[index]] {
+				if !next.overlapsEffect(end) {
+					disjoint = append(disjoint, next)
+				} else if !slices.Contains(visited, next) {
+					visited = append(visited, next)
+				}
+			}
+		}
+		return disjoint
+	}
+	for _, edge := range edges {
+		if !edge.isDropped {
+			continue
+		}
+		for _, earlier := range listDisjoint(edge.from, edge.to, predecessors) {
+			if earlier.SendTime.Before(edge.to.SendTime) {
+				bridges = append(bridges, &dependency{from: earlier, to: edge.to, strength: strengthDeduction})
+			}
+		}
+		for _, later := range listDisjoint(edge.to, edge.from, successors) {
+			if edge.from.SendTime.Before(later.SendTime) {
+				bridges = append(bridges, &dependency{from: edge.from, to: later, strength: strengthDeduction})
+			}
+		}
+	}
+	return bridges
 }
 
 // listImpliedDependencies takes the effects of one process. Each follows the previous one of
