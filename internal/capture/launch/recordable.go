@@ -113,6 +113,9 @@ func checkExecutable(file *os.File) error {
 	if executable.Class != elf.ELFCLASS64 || executable.Machine != elf.EM_X86_64 {
 		return fmt.Errorf("it is not an x86-64 program (%v, %v), so %w", executable.Class, executable.Machine, ErrUnrecordable)
 	}
+	if executable.Section(".go.buildinfo") == nil { // Read would search all of its data
+		return nil
+	}
 	if build, err := buildinfo.Read(file); err == nil && build.Path == MainPackage {
 		return fmt.Errorf("it is Reprise itself, so %w", ErrUnrecordable)
 	}

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
@@ -22,10 +24,10 @@ const (
 	// TablePattern matches the names of table files.
 	TablePattern = "sites-*"
 
-	// maxRequestCount bounds the requests in progress, each of which holds two descriptors and a block of a file.
-	maxRequestCount = 32
-	requestTimeout  = time.Second
-	acceptDelay     = 100 * time.Millisecond
+	// A request holds a descriptor of the agent, and a scan a few megabytes.
+	maxRequestsPerUser, maxScansPerUser = 4096, 8
+	requestTimeout                      = time.Second
+	acceptDelay                         = 100 * time.Millisecond
 )
 
 // Server scans the files that shims send it. A request is one message with a descriptor. The
@@ -68,8 +70,11 @@ func (s *Server) Close() error {
 	return errors.Join(s.listener.Close(), s.table.close())
 }
 
+// userQueue keeps one user's requests, which may hang in a file system, from delaying those of others.
+type userQueue struct{ accepted, running *semaphore.Weighted }
+
 func (s *Server) acceptConnections() {
-	for slots := make(chan struct{}, maxRequestCount); ; {
+	for queues := map[uint32]userQueue{}; ; {
 		connection, err := s.listener.AcceptUnix()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -78,15 +83,40 @@ func (s *Server) acceptConnections() {
 			time.Sleep(acceptDelay)
 			continue
 		}
-		slots <- struct{}{}
+		uid, err := readPeerUID(connection)
+		queue, isKnown := queues[uid]
+		if !isKnown {
+			queue = userQueue{semaphore.NewWeighted(maxRequestsPerUser), semaphore.NewWeighted(maxScansPerUser)}
+			queues[uid] = queue
+		}
+		if err != nil || !queue.accepted.TryAcquire(1) {
+			_ = connection.Close() // the shim finds no entry, and goes on
+			continue
+		}
 		go func() {
-			defer func() { <-slots }()
+			defer queue.accepted.Release(1)
 			defer connection.Close()
+			_ = queue.running.Acquire(context.Background(), 1) // that context never ends
+			defer queue.running.Release(1)
 			if err := s.serveRequest(connection); err != nil {
-				s.logger.Debug("cannot scan a file for instruction sites", "error", err)
+				s.logger.Debug("cannot scan a file for instruction sites", "uid", uid, "error", err)
 			}
 		}()
 	}
+}
+
+func readPeerUID(connection *net.UnixConn) (uid uint32, err error) {
+	socket, err := connection.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlError := socket.Control(func(descriptor uintptr) {
+		var credentials *unix.Ucred
+		if credentials, err = unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+			uid = credentials.Uid
+		}
+	})
+	return uid, errors.Join(controlError, err)
 }
 
 func (s *Server) serveRequest(connection *net.UnixConn) error {
