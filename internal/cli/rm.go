@@ -17,7 +17,8 @@ func newRmCommand() *cobra.Command {
 		Long: `Rm removes runs from all stores, and from this host's cache. Given a recording ID, it removes
 the run of that recording. Given the name of a combination, it removes that name and its
 recordings, and the runs can expire again. So can the runs that were kept because they
-overlapped a removed one. Code that other runs use stays. The removal cannot be undone.`,
+overlapped a removed one. Code that other runs use stays. What a running script does later
+is removed after it has ended. The removal cannot be undone.`,
 		Example: "  reprise rm nightly",
 	}
 	force := command.Flags().BoolP("force", "f", false, "also remove pinned runs, and all runs of a combined recording")

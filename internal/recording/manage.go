@@ -114,13 +114,5 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 			c.cache.RemoveRecording(event.Hash(summary.Recording))
 		}
 	}
-	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error {
-		run := found.runs[index]
-		status, statusErr := c.SummarizeRun(ctx, run)
-		err := c.client.Remove(ctx, run.Name, aliasPrefix)
-		if err == nil && statusErr == nil && status.IsRunning {
-			c.notify("a script of run %q is still running: what it does from now on is saved under that name again, after a gap", run.Name)
-		}
-		return err
-	})
+	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error { return c.removeStoredRun(ctx, found.runs[index]) })
 }

@@ -12,6 +12,7 @@ package recording
 // The links of version 0.1.0 have no label. Their names are hashes of the same owners.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -149,8 +150,9 @@ func (c *Catalog) SelectGarbage(ctx context.Context, run *quorum.Run, getState f
 		garbage = append(garbage, slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { return !isAliasRecord(listed) })...)
 	}
 	checkpoints := listCheckpoints(run)
+	stray, strayErr := c.selectStrayLinks(ctx, run)
 	superseded, err := c.selectSuperseded(ctx, run)
-	return slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], superseded), err
+	return slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded), cmp.Or(strayErr, err)
 }
 
 // isAliasNeeded reports whether run has the name of a combination that is pinned or still has all its runs.

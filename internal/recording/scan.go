@@ -67,12 +67,17 @@ func newStreamScan(key StreamKey) *streamScan {
 	}
 }
 
+// undecodableError is a fault of a segment's writer, which no retry corrects.
+type undecodableError struct{ error }
+
+func (e undecodableError) Unwrap() error { return e.error }
+
 // addSegment adds the segment that ends at end. It needs the Data only if there is no Metadata.
 func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) error {
 	s.decoder.Reset()
 	header, _, err := splitSegment(&s.decoder, stored)
 	if err != nil {
-		return s.Stream.wrapError(fmt.Errorf("segment %d: %w", end.Length-1, err))
+		return s.Stream.wrapError(undecodableError{fmt.Errorf("segment %d: %w", end.Length-1, err)})
 	}
 	s.Stream.SegmentCount, s.Stream.ByteCount, s.Stream.Head = end.Length, end.Size, Hash(end.Head)
 	s.Stream.LastTime = header.Time

@@ -116,8 +116,9 @@ func (m *sealedManifest) computeSummary() Summary {
 		if process.Parent == event.NoParent && process.WaitStatus != 0 {
 			summary.HasSucceeded = false
 		}
-		// A script that was refused has a gap instead.
-		if !process.Recorded && (process.Parent != event.NoParent || len(process.Gaps) == 0) {
+		// A script that was refused has a gap instead, and lost events may not have had any child.
+		isRealChild := process.Parent != event.NoParent && (process.Key.Number != 0 || slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapOverflow }))
+		if !process.Recorded && (isRealChild || len(process.Gaps) == 0) {
 			summary.UnrecordedCount++
 		}
 		for _, gap := range process.Gaps {

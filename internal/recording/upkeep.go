@@ -39,6 +39,7 @@ type Start struct {
 	Summary
 	StreamNames []string
 	Scripts     []ScriptKey
+	ScriptIDs   []event.ScriptID
 	// Age is how long two stores have had all its segments.
 	Age time.Duration
 }
@@ -67,6 +68,7 @@ func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) (starts []Sta
 			start.StreamNames, start.Age = append(start.StreamNames, stream.Name), min(start.Age, ages[stream.Name])
 		}
 		for _, script := range manifest.Scripts {
+			start.ScriptIDs = append(start.ScriptIDs, script.ID)
 			start.Scripts = append(start.Scripts, ScriptKey{script.Host, script.Name, strings.Join(script.Argv, "\x00")})
 		}
 		starts = append(starts, start)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,7 +66,7 @@ var encoderPool = sync.Pool{New: func() any { return new(segment.RangeEncoder) }
 
 func (a *Agent) getRun(name string) *run {
 	r := a.runs[name]
-	if r == nil {
+	if r == nil || len(r.scripts) == 0 && len(r.refusals) == 0 && r.closeIfIdle(time.Now()) {
 		r = &run{name: name, scripts: map[*script]bool{}, lastFlushTime: time.Now(), creationTime: time.Now()}
 		r.forgetBlobs()
 		// A stream is reopened when its run was removed, and the run's blobs went with it.
@@ -179,16 +180,19 @@ func (a *Agent) writeHeartbeats(now time.Time) {
 
 // removeIdleRuns closes the streams of the runs that have ended on this host.
 func (a *Agent) removeIdleRuns(now time.Time) {
+	maps.DeleteFunc(a.runs, func(_ string, r *run) bool { return r.closeIfIdle(now) })
+}
+
+func (r *run) closeIfIdle(now time.Time) (isClosed bool) {
+	r.closeSavedRefusals()
 	isBusy := func(s *stream) bool { return !s.isIdle() }
-	for name, r := range a.runs {
-		r.closeSavedRefusals()
-		if len(r.scripts) == 0 && !r.isPending && now.Sub(r.creationTime) > runLinger && !slices.ContainsFunc(r.listStreams(), isBusy) {
-			for _, s := range r.listStreams() {
-				s.stop()
-			}
-			delete(a.runs, name)
-		}
+	if len(r.scripts) != 0 || r.isPending || now.Sub(r.creationTime) <= runLinger || slices.ContainsFunc(r.listStreams(), isBusy) {
+		return false
 	}
+	for _, s := range r.listStreams() {
+		s.stop()
+	}
+	return true
 }
 
 // flushRun hands the run's batch, which is a heartbeat if it is empty, to its event stream.

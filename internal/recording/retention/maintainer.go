@@ -281,6 +281,11 @@ func (m *Maintainer) collectGarbage(ctx context.Context, previous *index, run *q
 	if len(garbage) > 0 {
 		return m.classifyError(notes, m.client.RemoveGarbage(ctx, run.Name, garbage))
 	}
+	if remainders, err := m.catalog.SelectRemainders(ctx, run); err != nil {
+		return err
+	} else if len(remainders) > 0 {
+		return m.classifyError(notes, m.client.Expire(ctx, run, remainders))
+	}
 	if err = m.catalog.SaveDeltas(ctx, run); err == nil && (len(run.Streams) > 0 || isAlias) {
 		notes.cleanState = state
 	}

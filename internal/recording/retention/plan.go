@@ -115,6 +115,7 @@ func (m *Maintainer) CheckRemoval(ctx context.Context, name string, removals []o
 	for _, plan := range []func() ([]quorum.Object, error){
 		func() ([]quorum.Object, error) { return m.planExpiry(ctx, current, run) },
 		func() ([]quorum.Object, error) { return m.planGarbage(ctx, current, run) },
+		func() ([]quorum.Object, error) { return m.catalog.SelectRemainders(ctx, run) },
 		func() ([]quorum.Object, error) {
 			remains, _, err := m.client.SelectRemains(ctx, run)
 			return remains, err

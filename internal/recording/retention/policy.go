@@ -45,24 +45,34 @@ func (s *start) listLifetimes() []recording.Interval {
 	return addCorrected([]recording.Interval{{Start: s.StartTime, End: s.EndTime}}, s.savedTime.Sub(s.EndTime))
 }
 
+// isWithin reports whether two starts were at most margin apart. Those of one host share its clock, which then needs no correction.
+func (s *start) isWithin(other *start, margin time.Duration) bool {
+	own, others := s.listLifetimes(), other.listLifetimes()
+	if len(s.Hosts) == 1 && slices.Equal(s.Hosts, other.Hosts) {
+		own, others = own[:1], others[:1]
+	}
+	return overlaps(own, others, margin)
+}
+
 // selectExpired returns those of a run's starts that expire, of the ones saved before deadline. failures are those that keep the run as a neighbor.
 //
 // Once a failure keeps a part of a run, the rest may be the other steps of the same job.
 // Only a start that repeats another then expires, and only if it is not close to the failure.
 func (p policy) selectExpired(starts []start, deadline time.Time, failures []*failure) (expired []recording.Start) {
-	var kept []recording.Interval
+	var kept []start
 	var hasFailure bool
 	for _, next := range starts {
 		isNeighbor := slices.ContainsFunc(failures, func(other *failure) bool {
 			return overlaps(next.listLifetimes(), other.intervals, p.getOverlapMargin()) && other.sharesPeer(next.Peers)
 		})
 		if !isClean(&next.Summary) || isNeighbor {
-			kept, hasFailure = append(kept, next.listLifetimes()...), hasFailure || isNeighbor || !next.IsRunning || next.HasFailed
+			kept, hasFailure = append(kept, next), hasFailure || isNeighbor || !next.IsRunning || next.HasFailed
 		}
 	}
 	isRepetition := p.findRepetitions(starts)
 	for index, next := range starts {
-		if isClean(&next.Summary) && next.savedTime.Before(deadline) && (!hasFailure || isRepetition[index]) && !overlaps(next.listLifetimes(), kept, p.getStep()) {
+		isClose := func(other start) bool { return next.isWithin(&other, p.getStep()) }
+		if isClean(&next.Summary) && next.savedTime.Before(deadline) && (!hasFailure || isRepetition[index]) && !slices.ContainsFunc(kept, isClose) {
 			expired = append(expired, next.Start)
 		}
 	}

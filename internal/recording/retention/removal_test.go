@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
@@ -142,4 +144,18 @@ func TestLinkOfAnAgentThatRacesARemovalIsCollected(t *testing.T) {
 	requireNoError(t, f.NewClient(pki.RoleAgent).SaveBlobs(f.ctx, "run", "stream/", []quorum.Blob{blob}))
 	f.runMaintenance()
 	f.WaitUntil("the payload is deleted", func() bool { return errors.Is(f.client.ReadBlob(f.ctx, blob.Hash, io.Discard), quorum.ErrNotFound) })
+}
+
+func TestRestOfARemovedScriptIsRemovedWhenItEnds(t *testing.T) {
+	f := startFixture(t)
+	for _, run := range []string{"removed", "reused"} {
+		script := recordingtest.NewScript(eventtest.NewLog(), "script", 8, 0)
+		f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script).AddEvents(script, 0, 10, 10))
+		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, run, false))
+		f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, 10, len(script.Events), 10))
+	}
+	f.saveScript("reused", "later", 1, 0)
+	f.runMaintenance()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{"reused": 4})
+	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), []string{"later"})
 }

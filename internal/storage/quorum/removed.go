@@ -83,3 +83,13 @@ func (c *Client) saveTombstone(ctx context.Context, groups []*group, data []byte
 	}
 	return nil
 }
+
+// RemoveRecords saves a tombstone for records of run that need not exist. SelectRemoved then finds them.
+func (c *Client) RemoveRecords(ctx context.Context, run string, names []string) error {
+	objects := make([]Object, len(names))
+	for index, name := range names {
+		key := object.Key{Run: run, Kind: object.KindRecord, Name: name}
+		objects[index] = Object{Info: object.Info{Key: key}, group: c.selectGroup(key)}
+	}
+	return c.RemoveObjects(ctx, objects)
+}

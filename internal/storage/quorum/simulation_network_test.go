@@ -106,9 +106,15 @@ func (c simulatedConnection) Send(request *storerpc.Request, onResponse func(*st
 		unfenced := *request
 		unfenced.Intent, request = object.Key{}, &unfenced
 	}
+	if c.simulation.copyStarted != nil && request.Key.Kind == object.KindRecord && request.Key.Generation > 0 {
+		c.simulation.markCopyStarted()
+	}
 	if delay := c.simulation.tombstoneDelay; delay > 0 && request.Key.Kind == object.KindTombstone && c.caller.Name == expirerName {
 		c.simulation.tasks.Go(func() {
-			time.Sleep(delay)
+			select {
+			case <-c.simulation.copyStarted:
+			case <-time.After(delay):
+			}
 			c.sendNow(request, onResponse)
 		})
 	} else {

@@ -64,7 +64,20 @@ const (
 )
 
 // racingWrites select, by the name of an object of removedRun, the write that rm overtakes.
-var racingWrites = []string{"/manifest/", "seal1/", "/pack/", "pack1/", "derived1/", "late/"}
+var racingWrites = []string{"/manifest/", "seal1/", "/pack/", "pack1/", "derived1/", quorum.GetLinkName("first/late", []quorum.Hash{lateBlob.Hash})}
+
+var lateBlob = newBlob([]byte("a payload that the agent saves late"))
+
+// sequel is what follows rm.
+type sequel int
+
+const (
+	sequelNone sequel = iota
+	sequelScriptContinues
+	sequelNameIsReused
+	sequelWitnessIsLost // one store has missed the removal, and another is rolled back
+	sequelCount
+)
 
 type retentionSimulation struct {
 	*simulation
@@ -73,6 +86,7 @@ type retentionSimulation struct {
 	faulty      *simulatedStore
 	jumpTime    time.Time
 	racingWrite string
+	sequel      sequel
 	oldDisk     *storetest.MemoryDisk // of the first store, before rm
 	// writeStarted is closed by the racing write, which then waits for removalEnded.
 	writeStarted, removalEnded chan struct{}
@@ -81,6 +95,8 @@ type retentionSimulation struct {
 	// simulation.mutex protects the remaining fields.
 	startTimes map[string]time.Time // of the first write to each run that has been saved
 	isRemoved  bool
+	// checkNames is set by the actor of simulation_names_test.go, when it ends.
+	checkNames func(*quorum.Client) error
 }
 
 func (s *retentionSimulation) getClockOffset(storeName string) time.Duration {
@@ -144,7 +160,11 @@ func (s *retentionSimulation) startMaintainer(ctx context.Context, options *stor
 			return os.WriteFile(filepath.Join(directory, "derived", "index"), id[:], 0o600)
 		}},
 	})
-	if options.EpochLength = simulatedEpochLength; isFaulty && s.fault == faultClockAhead {
+	options.EpochLength = simulatedEpochLength
+	if s.sequel == sequelScriptContinues || s.sequel == sequelNameIsReused { // the tombstones have to outlast the faults
+		options.EpochLength *= 4
+	}
+	if isFaulty && s.fault == faultClockAhead {
 		options.EpochLength = time.Second
 	}
 	options.CheckRemoval, options.ScrubInterval = maintainer.CheckRemoval, 20*time.Second
@@ -167,22 +187,32 @@ func removeEverything(ctx context.Context, client *quorum.Client) {
 	}
 }
 
-// saveRun saves one script as an agent does: the stream comes before its link. The host's clock is 26 years off.
-func (s *retentionSimulation) saveRun(a actor, name string, exitCode int, peer string) bool {
-	script := eventtest.NewLog().AddScript(name, "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", peer).ExitProcess(exitCode)
-	stream, startTime := &recordingtest.StreamBuilder{Name: "first"}, time.Now()
-	if name == passedRun {
-		script.Script.StartTime, stream.Time = startTime.Add(-clockJump), startTime.Add(-clockJump)
-	}
-	stream.AddScript(script).AddEvents(script, 0, len(script.Events), len(script.Events))
-	isSaved := a.retry(func() error {
-		writer, _ := a.client.OpenUniqueStream(name, stream.Name)
+func newSimulatedScript(name string, exitCode int, peer string) *eventtest.Process {
+	return eventtest.NewLog().AddScript(name, "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", peer).ExitProcess(exitCode)
+}
+
+// saveEvents saves script.Events[first:next] as an agent does: the stream comes before its link, which names code.
+func saveEvents(a actor, run string, stream *recordingtest.StreamBuilder, script *eventtest.Process, first, next int, code string) bool {
+	stream.AddScript(script).AddEvents(script, first, next, next)
+	return a.retry(func() error {
+		writer, _ := a.client.OpenUniqueStream(run, stream.Name)
 		defer writer.Close()
 		for _, segment := range stream.Segments {
 			_, _ = writer.Append(segment) // WaitUntilSaved reports an error
 		}
 		return writer.WaitUntilSaved(a.ctx, uint64(len(stream.Segments)))
-	}) && a.retry(func() error { return a.client.SaveBlobs(a.ctx, name, "first/", []quorum.Blob{newBlob([]byte(name))}) })
+	}, quorum.ErrRemoved) && a.retry(func() error {
+		return a.client.SaveBlobs(a.ctx, run, stream.Name+"/", []quorum.Blob{newBlob([]byte(code))})
+	})
+}
+
+// saveRun saves one script. The clock of its host is days behind for passedRun, and otherwise years ahead.
+func (s *retentionSimulation) saveRun(a actor, name string, exitCode int, peer string) bool {
+	script, stream, startTime := newSimulatedScript(name, exitCode, peer), &recordingtest.StreamBuilder{Name: "first"}, time.Now()
+	if name == passedRun {
+		script.Script.StartTime, stream.Time = startTime.Add(-clockJump), startTime.Add(-clockJump)
+	}
+	isSaved := saveEvents(a, name, stream, script, 0, len(script.Events), name)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.startTimes[name] = startTime
@@ -203,28 +233,62 @@ func (s *retentionSimulation) saveKeptRuns(a actor) {
 	})
 }
 
+// runInScheduler calls action between two steps, when it may touch the stores.
+func (s *retentionSimulation) runInScheduler(description string, action func()) {
+	done := make(chan struct{})
+	s.addEvent(description, "", func(bool) {
+		action()
+		close(done)
+	})
+	<-done
+}
+
 func (s *retentionSimulation) removeDuringWrite(a actor) {
-	defer close(s.removalEnded)
-	if !s.saveRun(a, removedRun, 1, "10.0.0.7:22") {
+	markRemovalEnded := sync.OnceFunc(func() { close(s.removalEnded) })
+	defer markRemovalEnded()
+	script := newSimulatedScript(removedRun, 1, "10.0.0.7:22")
+	savedCount := len(script.Events)
+	if s.sequel == sequelScriptContinues {
+		savedCount /= 2
+	}
+	if !saveEvents(a, removedRun, &recordingtest.StreamBuilder{Name: "first"}, script, 0, savedCount, removedRun) {
 		return
 	}
 	writer := s.newCatalog(pki.Principal{Name: "writer", Role: pki.RoleReader}, 0)
 	s.startActor(func() {
 		_, _ = writer.SealRun(a.ctx, removedRun)
-		_ = writer.GetOptions().Client.SaveBlobs(a.ctx, removedRun, "late/", []quorum.Blob{newBlob([]byte(removedRun))})
+		_ = writer.GetOptions().Client.SaveBlobs(a.ctx, removedRun, "first/late", []quorum.Blob{lateBlob})
 	})
-	backupEnded := make(chan struct{})
 	select {
 	case <-s.writeStarted:
 	case <-time.After(time.Minute):
 	}
-	s.addEvent("backup", "", func(bool) { s.oldDisk = s.stores[0].disk.Clone(); close(backupEnded) })
-	<-backupEnded
+	s.runInScheduler("backup", func() {
+		if s.oldDisk = s.stores[0].disk.Clone(); s.sequel == sequelWitnessIsLost {
+			s.killStore(s.stores[1], "crash", s.stores[1].disk.Clone())
+		}
+	})
 	remover := s.newCatalog(pki.Principal{Name: "remover", Role: pki.RoleAdmin}, 0)
 	isRemoved := a.retry(func() error { return remover.RemoveRun(a.ctx, removedRun, false) }, recording.ErrNotFound)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.isRemoved = isRemoved
+	s.mutex.Unlock()
+	markRemovalEnded()
+	switch second := (&recordingtest.StreamBuilder{Name: "second"}); s.sequel {
+	case sequelScriptContinues:
+		saveEvents(a, removedRun, second, script, savedCount, len(script.Events), removedRun)
+	case sequelNameIsReused:
+		later := newSimulatedScript("later", 1, "10.0.0.7:22")
+		saveEvents(a, removedRun, second, later, 0, len(later.Events), "later")
+	case sequelWitnessIsLost:
+		s.runInScheduler("rollback", func() {
+			if s.lossyStore == nil {
+				s.lossyStore = s.stores[0]
+				s.killStore(s.stores[0], "rollback", s.oldDisk.Clone())
+			}
+		})
+	default:
+	}
 }
 
 // checkSafety holds every verified listing that is possible now against the promises.
@@ -239,14 +303,19 @@ func (s *retentionSimulation) checkSafety() error {
 		if err != nil || !isVerified {
 			continue
 		}
+		hasFirstStream := func(name string) bool {
+			return slices.ContainsFunc(runs, func(run *quorum.Run) bool {
+				return run.Name == name && len(run.Streams) > 0 && run.Streams[0].Name == "first"
+			})
+		}
+		if isRemoved && hasFirstStream(removedRun) {
+			return errors.New("a removed run came back")
+		}
 		for name, startTime := range startTimes {
-			hasStream := slices.ContainsFunc(runs, func(run *quorum.Run) bool { return run.Name == name && len(run.Streams) > 0 })
 			switch {
-			case name == removedRun && hasStream && isRemoved:
-				return errors.New("a removed run came back")
-			case name == removedRun, name == passedRun && time.Since(startTime) >= simulatedRetention:
+			case name == passedRun && time.Since(startTime) >= simulatedRetention:
 			case name == neighborRun && s.fault == faultHasWrongTombstone && excluded != s.faulty: // that store hides it
-			case !hasStream || errors.Is(checker.ReadBlob(s.ctx, newBlob([]byte(name)).Hash, io.Discard), quorum.ErrNotFound):
+			case !hasFirstStream(name) || errors.Is(checker.ReadBlob(s.ctx, newBlob([]byte(name)).Hash, io.Discard), quorum.ErrNotFound):
 				return fmt.Errorf("%w: run %q or its code is absent after %v", errDataLoss, name, time.Since(startTime))
 			}
 		}
@@ -261,12 +330,24 @@ func (s *retentionSimulation) checkCollected() error {
 	}
 	for _, node := range s.stores {
 		checker, _ := s.newChecker(nil).WithStore(node.name)
+		if err := s.checkNames(checker); err != nil {
+			return fmt.Errorf("store %s: %w", node.name, err)
+		}
 		for _, name := range []string{passedRun, removedRun} {
 			run, err := checker.GetRun(s.ctx, name)
 			if err != nil {
 				return err
 			}
-			if objects := run.ListObjects(); len(objects) > 0 {
+			objects, status := run.ListObjects(), recording.DescribeRun(run)
+			if name == removedRun && s.sequel == sequelNameIsReused {
+				if !status.IsSealed || status.ScriptCount != 1 || status.GapCount > 0 {
+					return fmt.Errorf("store %s has %+v, expected only the later script", node.name, status)
+				}
+				objects = slices.DeleteFunc(objects, func(listed quorum.Object) bool {
+					return strings.HasPrefix(listed.Name, "second") || strings.Contains(listed.Name, status.Recording.String())
+				})
+			}
+			if len(objects) > 0 {
 				return fmt.Errorf("store %s still has %s", node.name, objects[0].Key)
 			}
 			if checker.ReadBlob(s.ctx, newBlob([]byte(name)).Hash, io.Discard) == nil {
@@ -296,7 +377,7 @@ func runRetentionSchedule(seed int, directory string) (err error) {
 	s := &retentionSimulation{
 		simulation: base, directory: directory, fault: storeFault(seed) % storeFaultCount, faulty: base.stores[base.random.IntN(len(base.stores))],
 		jumpTime: time.Now().Add(time.Duration(base.random.Int64N(int64(simulatedRetention / 2)))), racingWrite: racingWrites[(seed+seed/int(storeFaultCount))%len(racingWrites)],
-		writeStarted: make(chan struct{}), removalEnded: make(chan struct{}), startTimes: map[string]time.Time{},
+		sequel: sequel(base.random.IntN(int(sequelCount))), writeStarted: make(chan struct{}), removalEnded: make(chan struct{}), startTimes: map[string]time.Time{},
 	}
 	s.markWriteStarted, s.configureStore, s.isIsolating = sync.OnceFunc(func() { close(s.writeStarted) }), s.startMaintainer, false
 	if s.fault == faultHasWrongTombstone { // it has lost a copy, so no other store may
@@ -305,7 +386,7 @@ func runRetentionSchedule(seed int, directory string) (err error) {
 	for _, node := range s.stores {
 		s.startStore(node)
 	}
-	for index, run := range []func(actor){s.saveKeptRuns, s.removeDuringWrite} {
+	for index, run := range []func(actor){s.saveKeptRuns, s.removeDuringWrite, []func(actor){s.combineAndRelease, s.reuseName, s.sealRepeatedly}[base.random.IntN(3)]} {
 		started := s.newActor(index)
 		s.startActor(func() { run(started) })
 	}
@@ -341,6 +422,10 @@ func runRetentionSchedule(seed int, directory string) (err error) {
 		s.runStep(true)
 		if err := s.checkSafety(); err != nil {
 			return err
+		}
+		restored, _ := s.newChecker(nil).WithStore(s.stores[0].name)
+		if run, err := restored.GetRun(s.ctx, removedRun); err == nil && len(run.Streams) > 0 && run.Streams[0].Name == "first" {
+			return errors.New("the restored store lists a run whose tombstone is forgotten")
 		}
 	}
 	return s.runUntilPassed(func() error {

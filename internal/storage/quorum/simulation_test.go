@@ -50,6 +50,9 @@ type simulation struct {
 	failureProbability float64
 	directSyncSize     int
 	tombstoneDelay     time.Duration // of the client that expires oldRun
+	// copyStarted, unless it is nil, holds back those tombstones until a pin's copy of oldRun has begun.
+	copyStarted     chan struct{}
+	markCopyStarted func()
 	// isUnfenced makes the stores accept every tombstone, since no promise may depend on a refusal.
 	isUnfenced bool
 	// configureStore, if set, adjusts the options of a store that runs until ctx ends.
@@ -214,6 +217,10 @@ func runSchedule(seed int, weakened mutation) (err error) {
 	s, finish := newSimulation(seed, weakened)
 	defer finish(&err)
 	random := s.random
+	if seed%5 == 0 {
+		s.copyStarted, s.tombstoneDelay = make(chan struct{}), 3*time.Second
+		s.markCopyStarted = sync.OnceFunc(func() { close(s.copyStarted) })
+	}
 	for _, node := range s.stores {
 		s.startStore(node)
 	}

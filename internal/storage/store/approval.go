@@ -77,7 +77,7 @@ func (p *peer) acceptTombstone(item *backlogItem, operation appendOperation) (bo
 	if len(unapproved) == 0 {
 		return true, nil
 	}
-	confirmed, err := e.peers[1-p.index].findRemoved(unapproved)
+	confirmed, err := e.peers[1-p.index].confirmRemovals(unapproved)
 	if err == nil && len(selectUncovered(confirmed, unapproved)) == 0 {
 		return true, nil
 	}
@@ -103,11 +103,39 @@ func (p *peer) acceptTombstone(item *backlogItem, operation appendOperation) (bo
 	return false, e.saveTombstone(data)
 }
 
-// findRemoved returns those of the encoded candidates that the peer has removed.
-func (p *peer) findRemoved(candidates []byte) (object.Removals, error) {
+// confirmRemovals returns those of the encoded removals that the peer has made, and those whose object neither
+// it nor this store has. A store of version 0.1.0 leaves one of the latter for each intent that was refused.
+func (p *peer) confirmRemovals(encoded []byte) (object.Removals, error) {
+	confirmed, err := p.findRemoved(encoded, 0)
+	var absent []byte
+	for _, removal := range selectUncovered(confirmed, encoded) {
+		if !p.engine.hasFile(removal.Fingerprint) {
+			absent = object.AppendRemoval(absent, removal)
+		}
+	}
+	if err != nil || len(absent) == 0 {
+		return confirmed, err
+	}
+	harmless, err := p.findRemoved(absent, storerpc.IncludeAbsent)
+	for fingerprint, length := range harmless {
+		if !p.engine.hasFile(fingerprint) { // it may have been copied meanwhile
+			confirmed.Add(object.Removal{Fingerprint: fingerprint, Length: length})
+		}
+	}
+	return confirmed, err
+}
+
+func (e *engine) hasFile(fingerprint object.Fingerprint) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.filesByFingerprint[fingerprint] != nil
+}
+
+// findRemoved returns those of the encoded candidates that the peer has removed. limit is 0 or storerpc.IncludeAbsent.
+func (p *peer) findRemoved(candidates []byte, limit uint64) (object.Removals, error) {
 	ctx, cancel := stall.WithTimeout(p.engine.ctx, disputeTimeout)
 	defer cancel()
-	response, err := storerpc.Call(ctx, p.engine.connections[p.index], &storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}})
+	response, err := storerpc.Call(ctx, p.engine.connections[p.index], &storerpc.Request{Method: storerpc.MethodFindRemoved, Limit: limit, Payload: [][]byte{candidates}})
 	if err != nil {
 		return nil, err
 	}

@@ -217,7 +217,7 @@ func (e *engine) listReplicatedTombstones() (names []string) {
 		data, err := e.readData(file, ends[file])
 		isReplicated := err == nil
 		for _, peer := range e.peers {
-			removed, err := peer.findRemoved(data)
+			removed, err := peer.findRemoved(data, 0)
 			if err != nil {
 				return names // the next epoch takes the rest
 			}

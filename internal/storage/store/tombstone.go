@@ -96,7 +96,8 @@ func (e *engine) findRemoved(request *storerpc.Request, response *storerpc.Respo
 	for batch := range slices.Chunk(candidates, removalBatchSize) {
 		e.mutex.Lock()
 		for _, candidate := range batch {
-			if e.removals.Covers(candidate.Fingerprint, uint64(candidate.Length)) {
+			isAbsent := request.Limit == storerpc.IncludeAbsent && response.IsCaughtUp && e.filesByFingerprint[candidate.Fingerprint] == nil
+			if isAbsent || e.removals.Covers(candidate.Fingerprint, uint64(candidate.Length)) {
 				response.Payload = object.AppendRemoval(response.Payload, candidate)
 			}
 		}
@@ -134,8 +135,8 @@ func (e *engine) mergeTombstones() error {
 				candidates = append(candidates, object.AppendRemoval(tombstone.Removals, object.NewRemoval(object.Info{Key: due[0].key})))
 			}
 		}
-		first, firstErr := e.peers[0].findRemoved(queried)
-		second, secondErr := e.peers[1].findRemoved(queried)
+		first, firstErr := e.peers[0].findRemoved(queried, 0)
+		second, secondErr := e.peers[1].findRemoved(queried, 0)
 		if firstErr != nil || secondErr != nil {
 			return nil // anti-entropy reports a peer that is down
 		}
