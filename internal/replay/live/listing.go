@@ -42,13 +42,16 @@ func (e *effect) addListings(request *protocol.Request) {
 			e.listing = &listing{footprint: operation.Clone(), foundKeys: map[string]bool{}}
 		}
 	}
-	for index := 0; e.listing != nil && index < len(request.Operations); index++ {
-		key := string(request.Operations[index].Key)
-		if e.listing.foundKeys[key] = true; index == 0 && e.listing.footprint.Extent == protocol.ExtentSubtree {
-			if parsed, err := url.Parse(key); err == nil {
-				e.listing.filters = parsed.Query()
-			}
+	if e.listing == nil {
+		return
+	}
+	for index := range request.Operations {
+		if operation := &request.Operations[index]; !operation.IsWide() {
+			e.listing.foundKeys[string(operation.Key)] = true
 		}
+	}
+	if parsed, err := url.Parse(string(request.Operations[0].Key)); err == nil && e.listing.footprint.Extent == protocol.ExtentSubtree {
+		e.listing.filters = parsed.Query()
 	}
 }
 
@@ -86,7 +89,10 @@ func (l *listing) findOrder(writer *effect) (order int) {
 
 // omitsWrites reports whether there is a listing, and it shows none of the keys that writer wrote.
 func (l *listing) omitsWrites(writer *effect) bool {
-	return l != nil && len(writer.writes) > 0 && !slices.ContainsFunc(writer.writes, func(write protocol.Operation) bool { return l.foundKeys[string(write.Key)] })
+	return l != nil && len(writer.writes) > 0 && !slices.ContainsFunc(writer.writes, func(write protocol.Operation) bool {
+		isNumbering := write.Kind == protocol.KindCounter && writer.isCreation() // on the collection's own key
+		return l.foundKeys[string(write.Key)] && !isNumbering
+	})
 }
 
 // orderListings takes the effects of one route. It includes the writes that did not overlap a
@@ -98,6 +104,10 @@ func orderListings(effects []*effect) (dependencies []*dependency) {
 		if reader.listing == nil || reader.mayBeStale {
 			continue
 		}
+		preference := strengthPreference
+		if len(reader.listing.footprint.Key) == 0 { // it hardly depends on every key
+			preference = strengthWeakPreference
+		}
 		middle, _ := slices.BinarySearchFunc(writers, reader.SendTime, func(writer *effect, time time.Time) int { return writer.SendTime.Compare(time) })
 		for _, writer := range writers[max(middle-maxNeighborCount, 0):min(middle+maxNeighborCount, len(writers))] {
 			switch order := reader.listing.findOrder(writer); {
@@ -107,9 +117,9 @@ func orderListings(effects []*effect) (dependencies []*dependency) {
 			case reader.getReplyTime().Before(writer.SendTime):
 				dependencies = append(dependencies, &dependency{from: reader, to: writer, strength: strengthDeduction})
 			case order > 0:
-				dependencies = append(dependencies, &dependency{from: writer, to: reader, strength: strengthPreference})
+				dependencies = append(dependencies, &dependency{from: writer, to: reader, strength: preference})
 			default:
-				dependencies = append(dependencies, &dependency{from: reader, to: writer, strength: strengthPreference})
+				dependencies = append(dependencies, &dependency{from: reader, to: writer, strength: preference})
 			}
 		}
 	}

@@ -17,6 +17,7 @@ const (
 	strengthTieBreak strength = iota
 	// strengthBlindGuess is that of a guess between a listing and a write that it does not show.
 	strengthBlindGuess
+	strengthWeakPreference
 	strengthPreference
 	strengthGuess
 	strengthDeduction
@@ -78,7 +79,7 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 			}
 		}
 	}
-	breakCycles(slices.Concat(implied, inferred, further))
+	selectDependencies(slices.Concat(implied, inferred, further))
 	bridges := bridgeDroppedEdges(inferred)
 	if inferred = slices.Concat(inferred, further, bridges); len(bridges) > 0 {
 		breakCycles(slices.Concat(implied, inferred))
@@ -90,6 +91,26 @@ func (s *StandIn) loadEdges(further []*dependency) error {
 		}
 	}
 	return nil
+}
+
+// selectDependencies breaks all cycles, and keeps a preference whose cycle another choice has opened.
+func selectDependencies(dependencies []*dependency) {
+	isPreference := func(current *dependency) bool {
+		return current.strength == strengthPreference || current.strength == strengthWeakPreference
+	}
+	if slices.ContainsFunc(dependencies, isPreference) {
+		breakCycles(slices.DeleteFunc(slices.Clone(dependencies), isPreference))
+	}
+	breakCycles(dependencies)
+	hasRetry := false
+	for _, current := range dependencies {
+		if current.isDropped && current.strength == strengthPreference {
+			current.isDropped, current.strength, hasRetry = false, strengthWeakPreference, true
+		}
+	}
+	if hasRetry {
+		breakCycles(dependencies)
+	}
 }
 
 // bridgeDroppedEdges restores what the dropped edges implied, since the index leaves out an edge that
