@@ -44,16 +44,16 @@ func (t *addressTable) internAddress(id uint64, channel *traffic.Channel) *addre
 type addressUsage struct {
 	protocol, localHost string
 	server              protocol.Server
-	hasOperations       bool
+	operationCount      int
 	hasWrites           bool
-	// isCoupled means that a request or a pipeline used several keys.
-	isCoupled bool
+	// hasBatches means that a request or a pipeline used several keys.
+	hasWideFootprints, hasBatches bool
 }
 
 func (u *addressUsage) addUsage(added *addressUsage) {
 	u.protocol, u.localHost, u.server.ID = cmp.Or(u.protocol, added.protocol), added.localHost, cmp.Or(u.server.ID, added.server.ID)
-	u.server.IsReplica, u.hasOperations = u.server.IsReplica || added.server.IsReplica, u.hasOperations || added.hasOperations
-	u.hasWrites, u.isCoupled = u.hasWrites || added.hasWrites, u.isCoupled || added.isCoupled
+	u.server.IsReplica, u.operationCount = u.server.IsReplica || added.server.IsReplica, u.operationCount+added.operationCount
+	u.hasWrites, u.hasWideFootprints, u.hasBatches = u.hasWrites || added.hasWrites, u.hasWideFootprints || added.hasWideFootprints, u.hasBatches || added.hasBatches
 }
 
 // hasDerivedState reports whether the servers of a protocol may compute one key from others, as
@@ -86,24 +86,27 @@ func (i *inference) describeAddresses() {
 	}
 }
 
-// listCoupledComponents numbers the components whose keys cannot be ordered one by one, by their IDs.
+// maxBatchedOperationCount is the size of a component up to which batches alone make it coupled. One search
+// uses one core, and without it the keys of a batch only risk guesses that are rejected for a cycle.
+const maxBatchedOperationCount = 100_000
+
+// listCoupledComponents numbers the components whose keys are ordered in one search, by their IDs.
 func (i *inference) listCoupledComponents(fed map[uint64][]uint64) map[uint64]int {
-	hasOperations, isCoupled := map[uint64]bool{}, map[uint64]bool{}
+	operationCounts, hasBatches, hasOverlaps := map[uint64]int{}, map[uint64]bool{}, map[uint64]bool{}
 	for index, address := range i.context.Addresses {
-		usage := &i.addresses.addresses[index].usage
-		hasOperations[address.ComponentID] = hasOperations[address.ComponentID] || usage.hasOperations
-		if isOpaque := !usage.hasOperations; isOpaque || usage.isCoupled || address.HasDerivedState {
-			isCoupled[address.ComponentID] = true
-		}
+		usage, id := &i.addresses.addresses[index].usage, address.ComponentID
+		isOpaque := usage.operationCount == 0
+		operationCounts[id] += usage.operationCount
+		hasBatches[id], hasOverlaps[id] = hasBatches[id] || usage.hasBatches, hasOverlaps[id] || isOpaque || usage.hasWideFootprints || address.HasDerivedState
 	}
 	for _, targets := range fed {
 		for _, id := range targets {
-			isCoupled[id] = true
+			hasOverlaps[id] = true
 		}
 	}
 	numbers := map[uint64]int{}
-	for _, id := range slices.Sorted(maps.Keys(isCoupled)) {
-		if hasOperations[id] {
+	for _, id := range slices.Sorted(maps.Keys(operationCounts)) {
+		if count := operationCounts[id]; count > 0 && (hasOverlaps[id] || hasBatches[id] && count <= maxBatchedOperationCount) {
 			numbers[id] = len(numbers)
 		}
 	}

@@ -139,7 +139,10 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	}
 	for _, current := range []*pass{
 		{partitions: i.keys, routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
-		{partitions: components, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), emitsTokens: true, order: (*infer.Orderer).OrderComponent},
+		{
+			partitions: components, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), emitsTokens: true,
+			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderComponent(group, hints) },
+		},
 		{
 			partitions: i.tokens, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), keyMask: wholeKeyMask,
 			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) },

@@ -71,3 +71,16 @@ func TestRowSelectedByDifferentColumns(t *testing.T) {
 		s.requireEdges(t, append(expected, "initial -> update read_write likely")...)
 	}
 }
+
+// The device keeps its settings in the store. The value that changed without a write shows that.
+func TestRaceThroughTwoComponents(t *testing.T) {
+	s := newScenario()
+	p, q, r := s.addClients()
+	q.addCommand("direct", 0, 10, "SET device:mtu 1500", okReply)
+	s.addClient("d", "10.0.0.1", "10.0.0.200:23").addExchange("device", 20, 30, "set mtu 9000\n", "ok\n")
+	p.addCommand("other-key", -10, -5, "GET device:speed", absentReply)
+	s.requireEdges(t)
+	r.addCommand("read", 40, 50, "GET device:mtu", encodeBulk("9000"))
+	s.requireEdges(t, "direct -> device two_hops guess", "other-key -> device two_hops guess", "device -> read two_hops guess",
+		"direct -> read write_read likely")
+}

@@ -128,9 +128,10 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	}
 	s.addOperationLabel(s.worker, operation.GetLabel(connection.Channel.ID), connection.Channel, source)
 	usage := connection.usage
-	usage.hasOperations, usage.hasWrites = true, usage.hasWrites || operation.IsMutation() && !source.IsUncertain && request.Outcome == protocol.OutcomeAcknowledged
+	usage.operationCount, usage.hasWideFootprints = usage.operationCount+1, usage.hasWideFootprints || source.IsWide()
+	usage.hasWrites = usage.hasWrites || operation.IsMutation() && !source.IsUncertain && request.Outcome == protocol.OutcomeAcknowledged
 	if !request.IsNotification {
-		usage.isCoupled = usage.isCoupled || source.IsWide() || source.IsSnapshotRead || operation.Key != connection.lastKey && operation.Start < connection.lastEnd
+		usage.hasBatches = usage.hasBatches || operation.Key != connection.lastKey && operation.Start < connection.lastEnd
 		connection.lastKey, connection.lastEnd = operation.Key, operation.End
 	}
 	if source.IsSnapshotRead {

@@ -69,7 +69,7 @@ func (o *Orderer) OrderKey(operations []Operation) {
 }
 
 // OrderComponent orders all operations of a component in one search. It reorders the slice.
-func (o *Orderer) OrderComponent(operations []Operation) {
+func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	o.divideGroup(operations)
 	own := o.findOwnAddress()
 	if own == nil {
@@ -89,7 +89,7 @@ func (o *Orderer) OrderComponent(operations []Operation) {
 	if own.HasDerivedState {
 		o.coverDerivedRegions(found.derived)
 	}
-	o.orderRegions()
+	hints.addEffects(operations, o.orderRegions())
 }
 
 // findOwnAddress returns an address of the current group's component, or nil. Opaque requests may be those of a feeder.
@@ -154,7 +154,8 @@ func (o *Orderer) selectRegion(index int) {
 	o.operations, o.history.entries, o.history.region = o.group.getOperations(current), o.group.entries[current.start:current.end], current
 }
 
-func (o *Orderer) orderRegions() {
+// orderRegions returns the linearization, unless revisions made it needless.
+func (o *Orderer) orderRegions() []int32 {
 	g := &o.group
 	if len(g.sides) > 0 {
 		o.edges, g.isHoldingEdges = o.EmitEdges(o.edges)[:0], true
@@ -164,13 +165,13 @@ func (o *Orderer) orderRegions() {
 		o.analyzeRegion(index)
 	}
 	if len(g.regions) == 1 && g.regions[0].hasRevisions {
-		return
+		return nil
 	}
 	o.estimateByRevision()
 	order := o.findLinearization()
 	if len(g.regions) == 1 {
 		o.emitLinearization(order)
-		return
+		return order
 	}
 	o.emitCrossings(order)
 	regionOrders, sizes := g.indexBuffer.Resize(len(g.operations)), make([]int32, len(g.regions))
@@ -186,6 +187,7 @@ func (o *Orderer) orderRegions() {
 			o.emitLinearization(regionOrders[o.history.start:][:size])
 		}
 	}
+	return order
 }
 
 // analyzeRegion fills in the entries of a region, and emits the edges that need no search.

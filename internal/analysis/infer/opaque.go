@@ -1,6 +1,9 @@
 package infer
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // maxTimingEdgeCount bounds the timing edges into one request. The chain of estimated
 // effects implies the others.
@@ -14,7 +17,7 @@ func (o *Orderer) OrderOpaque(operations []Operation, hints *Hints) {
 	o.learnEffectModel()
 	estimates := make([]int64, len(operations))
 	for index := range operations {
-		estimates[index] = operations[index].estimateEffect()
+		estimates[index] = cmp.Or(hints.effects[operations[index].Node], operations[index].estimateEffect())
 		if minEffect, isBounded := hints.minEffects[operations[index].Node]; isBounded {
 			estimates[index] = min(max(estimates[index], minEffect+1), operations[index].End)
 		}

@@ -253,9 +253,13 @@ func (o *Operation) SetOpaque(request *protocol.Request) {
 
 // ConvertToWide returns an undecoded request as what it is to the decoded ones of its component: a
 // possible write of everything. If isIndirect, it returns any request as that to a component which it feeds.
+// Revision holds the value that it seems to write, which guides the search and is no evidence.
 func (o *Operation) ConvertToWide(isIndirect bool) Operation {
 	converted := *o
-	converted.Key, converted.Field, converted.Observed, converted.Installed, converted.Revision = 0, 0, digestUnknown, digestUnknown, 0
+	converted.Key, converted.Field, converted.Observed, converted.Installed, converted.Revision = 0, 0, digestUnknown, digestUnknown, int64(digestAbsent)
+	if o.IsMutation() {
+		converted.Revision = int64(o.Installed)
+	}
 	if converted.Kind, converted.flags = protocol.KindWrite, flagOpaque|flagWide|flagUncertain; isIndirect {
 		converted.Key, converted.flags = 1, converted.flags|flagIndirect
 	}

@@ -143,7 +143,7 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 		}
 	default:
 	}
-	if graded.rule == RuleContent || graded.rule == RuleTwoHops {
+	if graded.basis == BasisToken {
 		edge.Label = to.Field
 	}
 	if o.group.isHoldingEdges {

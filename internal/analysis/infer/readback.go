@@ -14,18 +14,39 @@ import (
 // This file orders overlapping opaque commands by the values that were read back. It changes
 // only the estimated effects, so every edge that follows from it is a guess.
 
-// Hints is what OrderToken found out for OrderOpaque. It is safe for concurrent use.
+// Hints is what OrderComponent and OrderToken found out for OrderOpaque. It is safe for concurrent use.
 type Hints struct {
 	mutex sync.Mutex
 	// minEffects holds lower bounds on the estimated effects of requests that overlap the sender of their token.
 	minEffects map[Node]int64
+	// effects holds estimated effects that agree with the order of a decoded component.
+	effects map[Node]int64
 	// mirroredReads holds, by address, the reads at other components that returned the value of a command.
 	mirroredReads map[uint32][]Operation
 }
 
 // NewHints returns empty Hints.
 func NewHints() *Hints {
-	return &Hints{minEffects: map[Node]int64{}, mirroredReads: map[uint32][]Operation{}}
+	return &Hints{effects: map[Node]int64{}, minEffects: map[Node]int64{}, mirroredReads: map[uint32][]Operation{}}
+}
+
+// addEffects gives the opaque requests of a linearization ascending times. If several components have one, the earliest counts.
+func (h *Hints) addEffects(operations []Operation, order []int32) {
+	if !slices.ContainsFunc(operations, func(operation Operation) bool { return operation.IsOpaque() }) {
+		return
+	}
+	keys, estimates := make([]sortKey, len(order)), make([]int64, len(operations))
+	for position, index := range order {
+		keys[position].index, estimates[index] = index, operations[index].estimateEffect()
+	}
+	fitEstimates(operations, keys, estimates)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, index := range order {
+		if known, isKnown := h.effects[operations[index].Node]; operations[index].IsOpaque() && (!isKnown || estimates[index] < known) {
+			h.effects[operations[index].Node] = estimates[index]
+		}
+	}
 }
 
 func (h *Hints) addOverlap(sender, receiver *Operation) {

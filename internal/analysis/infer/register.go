@@ -25,6 +25,8 @@ type register struct {
 	firstPending int32
 	// isObserved is true once a read has found state.
 	isObserved bool
+	// isForced is true once a step has replaced a value that was still awaited.
+	isForced bool
 }
 
 // progress is the part of a region that the search maintains.
@@ -48,6 +50,8 @@ type sideProgress struct {
 	taken [3][]int32
 	hash  uint64
 	mark  uint32
+	// lastMutation is that of the step which set mark.
+	lastMutation *Operation
 }
 
 const (
@@ -125,20 +129,22 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 	isMatch, isReplaced := o.matchState(current, &next, operation, analysis), operation.IsMutation()
 	switch {
 	case isMatch:
-	case analysis.source == sourceUnknown && (mode != modeExact || !next.isObserved || o.hasTakenCover(current, operation, &next)),
-		analysis.hasRival && mode != modeExact && o.hasTakenCover(current, operation, &next):
+	case analysis.source == sourceUnknown && (mode != modeExact || !next.isObserved && !analysis.hasRival || o.hasTakenCover(current, operation, &next, mode)),
+		analysis.hasRival && mode != modeExact && o.hasTakenCover(current, operation, &next, mode):
 		isReplaced = true
-	case mode != modeExact && analysis.source == sourceAmbiguous && next.orderSize == 0 && !current.isInitialObserved && !current.isQueue:
+	case mode != modeExact && analysis.source == sourceAmbiguous && next.orderSize == 0 && !current.isInitialObserved && !current.isQueue &&
+		(s.level >= levelInitial || s.hasLongUnits): // it shows the initial value
 		isMatch = true
 	case mode == modeExact || mode == modeExcused && !operation.hasFlag(flagMayBeStale):
 		return false
 	}
+	isLastObserver := next.awaitedCount <= 0 || next.awaitedCount == 1 && analysis.source == next.owner
 	if isReplaced && mode != modeForced && (mode == modeExact || !current.mayBeStale) {
-		isLastObserver := next.awaitedCount <= 0 || next.awaitedCount == 1 && analysis.source == next.owner
 		if !isLastObserver || analysis.observerCount > 0 && o.isDeadEnd(current, &next, index-current.start) || len(s.values) > 0 && o.isValueNeeded(current, &next, index) {
 			return false
 		}
 	}
+	next.isForced = next.isForced || isReplaced && !isLastObserver
 	s.saved, s.order, analysis.isTaken = append(s.saved, current.register), append(s.order, index), true
 	if next.hash += mixBits(uint64(index) + 1); isMatch || isReplaced {
 		o.updateState(current, &next, index, isReplaced)
@@ -168,7 +174,9 @@ func (s *side) classifyMutation(mutation *Operation) int {
 func (o *Orderer) matchState(current *region, state *register, operation *Operation, analysis *entry) bool {
 	switch {
 	case analysis.source >= 0 || analysis.source == sourceInitial:
-		return analysis.source == state.owner
+		// After a forced step has replaced a value, waiting for it is useless.
+		isLost := state.isForced && (analysis.source == sourceInitial || o.group.entries[current.start+analysis.source].isTaken)
+		return analysis.source == state.owner || isLost
 	case analysis.source == sourceIgnored:
 		return true
 	case o.search.isFIFO && operation.Kind == protocol.KindPop:
@@ -197,7 +205,7 @@ func (o *Orderer) updateState(current *region, next *register, index int32, isRe
 		if analysis.source == next.owner {
 			next.awaitedCount--
 		}
-		if !operation.Observed.isDefinite() {
+		if !operation.Observed.isDefinite() || analysis.source >= 0 && analysis.source != next.owner {
 			return
 		}
 		next.state, next.isObserved = operation.Observed, true
@@ -241,7 +249,7 @@ func (o *Orderer) applyCovers(current *region, observer *Operation, state *regis
 }
 
 // hasTakenCover reports whether an uncertain mutation of an overlapping region, since the state was set, may have produced what observer found.
-func (o *Orderer) hasTakenCover(current *region, observer *Operation, state *register) bool {
+func (o *Orderer) hasTakenCover(current *region, observer *Operation, state *register, mode applyMode) bool {
 	g := &o.group
 	for _, sideIndex := range current.sides {
 		for kind, taken := range g.sides[sideIndex^1].taken {
@@ -249,7 +257,12 @@ func (o *Orderer) hasTakenCover(current *region, observer *Operation, state *reg
 				if position < state.orderSize || kind == takenSpeculative && !current.acceptsIndirect {
 					break
 				}
-				if len(taken)-count > maxScanCount || matchDigests(g.getCoverValue(sideIndex^1, &g.operations[o.search.order[position]], observer), observer.Observed) {
+				mutation := &g.operations[o.search.order[position]]
+				value := g.getCoverValue(sideIndex^1, mutation, observer)
+				if mode == modeExact && mutation.hasFlag(flagOpaque) {
+					value = Digest(mutation.Revision)
+				}
+				if len(taken)-count > maxScanCount || matchDigests(value, observer.Observed) {
 					return true
 				}
 			}

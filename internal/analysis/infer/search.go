@@ -32,9 +32,13 @@ const (
 const (
 	levelStrict      = iota
 	levelInterleaved // the requests of a pipeline may be arbitrarily interleaved with others
-	levelRelaxed     // so may the operations of a request, and times may be off by the clock error
+	levelInitial     // a read of a written value may have found the initial one instead
+	levelRelaxed     // the operations of a request may be interleaved too, and times may be off by the clock error
 	levelCount
 )
+
+// workLimits leaves each level a part of maxWork.
+var workLimits = [levelCount]int{maxWork / 8, maxWork * 5 / 8, maxWork * 7 / 8, maxWork}
 
 // unit is the operations that one send started and one receive completed.
 type unit struct {
@@ -89,7 +93,11 @@ type search struct {
 	deepestSize, commonCount int
 	undone                   []run
 	// level is one of the constants above. It falls when the order reaches levelSize.
-	level, levelSize, baseLevel, failureCount int
+	level, levelSize int
+	// failureCount counts the dead ends at levelStrict. The more there are, the longer the next level lasts.
+	failureCount int
+	// hasLongUnits means that some unit has so many reads that one of them is likely to find an initial value.
+	hasLongUnits bool
 	// isFIFO requires each pop to return the oldest element.
 	isFIFO bool
 	// mark identifies the regions, sides and units that the current step has marked.
@@ -133,7 +141,7 @@ func (o *Orderer) runSearch() (forcedCount int) {
 	o.resetSearch()
 	for len(s.order) < len(s.sequence) {
 		if len(s.order) >= s.levelSize {
-			s.level = s.baseLevel
+			s.level = levelStrict
 		}
 		if o.admitUnits(); o.takeWholeUnit() || o.takeBlockedUnit() {
 			continue
@@ -142,7 +150,7 @@ func (o *Orderer) runSearch() (forcedCount int) {
 			s.work = max(s.work-progress*workPerStep, 0)
 			s.deepestSize, s.commonCount, s.undone = len(s.order), len(s.runs), s.undone[:0]
 		}
-		if s.work < []int{maxWork / 8, maxWork * 7 / 8, maxWork}[s.level] && o.undoCulprit() {
+		if s.work < workLimits[s.level] && o.undoCulprit() {
 			continue
 		}
 		o.restoreDeepest()
@@ -166,6 +174,7 @@ func (o *Orderer) resetSearch() {
 	s.sequence, s.order, s.units = s.sequenceBuffer.Resize(len(g.operations))[:0], s.orderBuffer.Resize(len(g.operations))[:0], s.unitBuffer.Resize(len(g.operations))[:0]
 	s.active, s.runs, s.saved, s.undone, s.refutations = s.active[:0], s.runs[:0], s.saved[:0], s.undone[:0], nil
 	s.admittedCount, s.deadline, s.work, s.deepestSize, s.commonCount, s.levelSize, s.failureCount = 0, NoEnd, 0, 0, 0, 0, 0
+	s.hasLongUnits = false
 	o.resetRegisters()
 	o.startPass()
 	var last *Operation
@@ -179,7 +188,8 @@ func (o *Orderer) resetSearch() {
 		if last == nil || operation.Start != last.Start || operation.End != last.End || !isSameConnection(last, operation) {
 			s.units = append(s.units, unit{first: position, next: position, previous: o.linkUnit(operation), successor: -1})
 		}
-		s.units[len(s.units)-1].end, last = position+1, operation
+		added := &s.units[len(s.units)-1]
+		added.end, last, s.hasLongUnits = position+1, operation, s.hasLongUnits || position-added.first > maxScanCount && !isSameRequest(last, operation)
 	}
 }
 

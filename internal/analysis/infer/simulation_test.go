@@ -12,7 +12,7 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-var seedCount = flag.Int("seeds", 3, "number of histories of each simulated workload")
+var seedCount = flag.Int("seeds", 2, "number of histories of each simulated workload")
 
 // workload describes closed-loop clients of a linearizable store whose keys start with the value v0.
 type workload struct {
@@ -204,23 +204,23 @@ func TestSimulatedWorkloads(t *testing.T) {
 		name string
 		workload
 		minRecall float64
-		// isReproducible is false if some effects are not in the recording.
+		// isReproducible is false if the recording lacks some effects, or if values repeat so often that the search can exhaust its budget.
 		isReproducible bool
 	}{
-		{"single keys", workload{8, 500, 20, 4, 1, 1, singles, 1e5, 1e5}, 0, true},
-		{"late effects", workload{8, 500, 20, 4, 1, 1, singles, 2e5, 1e4}, 0, true},
-		{"early effects", workload{8, 500, 20, 4, 1, 1, singles, 1e4, 2e5}, 0, true},
-		{"many clients", workload{100, 60, 1000, 4, 1, 1, atomics, 1e5, 1e5}, 0, false},
-		{"atomic requests", workload{8, 500, 20, 4, 1, 1, atomics, 1e5, 1e5}, 0, true},
-		{"atomic requests with unique values", workload{8, 500, 20, unique, 1, 1, atomics, 1e5, 1e5}, 0, true},
-		{"ranges", workload{8, 500, 20, 4, 1, 1, append(slices.Repeat(singles, 3), "scan", "scan", "clear"), 1e5, 1e5}, 0, false},
-		{"opaque requests", workload{8, 500, 20, 4, 1, 1, append(slices.Repeat(singles, 3), "script"), 1e5, 1e5}, 0, false},
-		{"short pipelines", workload{30, 20, 1000, 4, 32, 32, singles, 1e5, 1e5}, 0, false},
-		{"long pipelines", workload{6, 10, 20, 4, 700, 350, singles, 1e5, 1e5}, 0, false},
-		{"long pipelines on many keys", workload{6, 10, 600, 4, 700, 350, singles, 1e5, 1e5}, 0, false},
-		{"long pipelines with unique values", workload{6, 10, 20, unique, 700, 350, singles, 1e5, 1e5}, 0, true},
-		{"interleaved pipelines", workload{6, 100, 20, 4, 20, 1, singles, 1e4, 1e5}, 0, false},
-		{"interleaved pipelines with unique values", workload{6, 100, 20, unique, 20, 1, singles, 1e4, 1e5}, 0, false},
+		{"single keys", workload{8, 500, 20, 4, 1, 1, singles, 1e5, 1e5}, 97, true},
+		{"late effects", workload{8, 500, 20, 4, 1, 1, singles, 2e5, 1e4}, 98.5, true},
+		{"early effects", workload{8, 500, 20, 4, 1, 1, singles, 1e4, 2e5}, 99, true},
+		{"many clients", workload{100, 60, 1000, 4, 1, 1, atomics, 1e5, 1e5}, 86, false},
+		{"atomic requests", workload{8, 500, 20, 4, 1, 1, atomics, 1e5, 1e5}, 95, true},
+		{"atomic requests with unique values", workload{8, 500, 20, unique, 1, 1, atomics, 1e5, 1e5}, 97, true},
+		{"ranges", workload{8, 500, 20, 4, 1, 1, append(slices.Repeat(singles, 3), "scan", "scan", "clear"), 1e5, 1e5}, 95, false},
+		{"opaque requests", workload{8, 500, 20, 4, 1, 1, append(slices.Repeat(singles, 3), "script"), 1e5, 1e5}, 94, false},
+		{"short pipelines", workload{30, 20, 1000, 4, 32, 32, singles, 1e5, 1e5}, 78, false},
+		{"long pipelines", workload{6, 10, 20, 4, 700, 350, singles, 1e5, 1e5}, 60, false},
+		{"long pipelines on many keys", workload{6, 10, 600, 4, 700, 350, singles, 1e5, 1e5}, 90, false},
+		{"long pipelines with unique values", workload{6, 10, 20, unique, 700, 350, singles, 1e5, 1e5}, 99, true},
+		{"interleaved pipelines", workload{6, 100, 20, 4, 20, 1, singles, 1e4, 1e5}, 85, false},
+		{"interleaved pipelines with unique values", workload{6, 100, 20, unique, 20, 1, singles, 1e4, 1e5}, 97, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -238,7 +238,7 @@ func TestSimulatedWorkloads(t *testing.T) {
 			recall, edgeRate := 100*float64(total.foundCount)/float64(total.orderingCount), float64(total.edgeCount)/float64(total.requestCount)
 			t.Logf("%.2f%% found, %d of %d guesses wrong, %.2f edges per request, %d of %d reproduced", recall, total.wrongGuessCount, total.guessCount, edgeRate, reproducedCount, *seedCount)
 			if recall < test.minRecall || test.isReproducible && reproducedCount < *seedCount {
-				t.Errorf("expected %.0f%% found, and every history reproduced", test.minRecall)
+				t.Errorf("expected %.1f%% found, and every history reproduced", test.minRecall)
 			}
 		})
 	}

@@ -51,6 +51,8 @@ type entry struct {
 	isProven bool
 	// isUnique means that no other write of the key than uniqueWrite has the observed value.
 	isUnique bool
+	// hasTwin means that something other than this write has produced its value too.
+	hasTwin bool
 	// isUnexplained means that no write has it.
 	isUnexplained bool
 	uniqueWrite   int32
@@ -178,7 +180,7 @@ func (o *Orderer) selectSource(index int32) {
 		operation.markStale()
 	}
 	h.mayBeStale = h.mayBeStale || operation.hasFlag(flagMayBeStale)
-	if h.isInitialObserved && operation.Observed == h.initial {
+	if h.isInitialObserved && operation.Observed == h.initial || current.isUnique && h.entries[current.uniqueWrite].hasTwin {
 		current.isUnique = false
 	}
 	found := current.candidates
@@ -187,7 +189,8 @@ func (o *Orderer) selectSource(index int32) {
 		current.source = o.findConflictingWrite(operation)
 	} else if found.count == 1 && !current.hasRival && !mayHaveExpired && !o.hasUncertainRival(operation) &&
 		(!found.canBeInitial || h.isInitialObserved && !matchDigests(h.initial, operation.Observed)) {
-		current.source = found.write
+		// A writer that the recording lacks may repeat any value that the recorded ones repeat.
+		current.source, current.isPresumed = found.write, h.hasUnknownSource && !current.isUnique
 	} else if found.count > 1 && !current.hasRival && !found.canBeInitial && operation.hasFlag(flagToken) && operation.Observed.isContent() {
 		// The other candidates wrote unknown values, which are unlikely to equal a long one.
 		if writes := h.values.listWrites(operation.Observed); len(writes) == 1 && o.isCandidate(writes[0].index, index) {
@@ -308,7 +311,7 @@ func (o *Orderer) findUniqueCandidate(index int32) candidates {
 	case o.history.entries[current.uniqueWrite].isExcluded:
 		return candidates{overwrite: -1}
 	default:
-		return candidates{write: current.uniqueWrite, count: 1, overwrite: -1, canBeInitial: true}
+		return candidates{write: current.uniqueWrite, count: 1, overwrite: -1, canBeInitial: !isBefore(&o.operations[o.history.writes[0]], &o.operations[index])}
 	}
 }
 
@@ -363,6 +366,9 @@ func (o *Orderer) explainObservation(index int32) {
 		if h.hasUnknownSource = true; mayBeInitial && o.context.getAddress(operation).Protocol != "" {
 			h.suspect = operation.Observed
 		}
+	}
+	if current.isUnique {
+		h.entries[current.uniqueWrite].hasTwin = true
 	}
 	o.emitValueToken(operation, operation.Observed, false)
 }

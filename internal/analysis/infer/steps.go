@@ -85,20 +85,33 @@ func (o *Orderer) listInvalidatedReads(count int32) bool {
 	s, g := &o.search, &o.group
 	s.mark++
 	s.blocked = s.blocked[:0]
+	hasCovers := false
 	for offset := 1; offset <= int(count); offset++ {
 		if index := s.order[len(s.order)-offset]; g.operations[index].IsMutation() {
 			written := &g.regions[g.entries[index].region]
 			written.mark, written.replacedState = s.mark, s.saved[len(s.saved)-offset].state
+			for _, sideIndex := range written.sides {
+				if mutation := &g.operations[index]; mutation.IsOpaque() {
+					g.sides[sideIndex].mark, g.sides[sideIndex].lastMutation, hasCovers = s.mark, mutation, true
+				}
+			}
 		}
 	}
 	isInvalidated := func(index int32) bool {
-		written, observed := &g.regions[g.entries[index].region], g.operations[index].Observed
-		return written.mark == s.mark && matchDigests(written.replacedState, observed) && !matchDigests(written.state, observed) ||
-			written.mark == s.mark && observed == written.replacedState && observed.isDefinite() && !written.state.isDefinite()
+		current, read := &g.regions[g.entries[index].region], &g.operations[index]
+		if current.mark == s.mark {
+			return matchDigests(current.replacedState, read.Observed) && (!matchDigests(current.state, read.Observed) || read.Observed.isDefinite() && !current.state.isDefinite())
+		}
+		// An undecoded request that may have changed the key follows the reads that saw no change.
+		return hasCovers && read.Observed == current.state && read.Observed.isDefinite() && slices.ContainsFunc(current.sides, func(sideIndex int32) bool {
+			cover := &g.sides[sideIndex^1]
+			return cover.mark == s.mark && (!cover.lastMutation.isSpeculative() || current.acceptsIndirect) &&
+				Digest(cover.lastMutation.Revision) != read.Observed
+		})
 	}
 	for position := range s.active {
 		read := &s.active[position]
-		if read.region == regionOfMutation || read.region >= 0 && g.regions[read.region].mark != s.mark || read.start > s.deadline {
+		if read.region == regionOfMutation || read.region >= 0 && !hasCovers && g.regions[read.region].mark != s.mark || read.start > s.deadline {
 			continue
 		}
 		if pending := &s.units[read.unit]; slices.ContainsFunc(s.sequence[pending.next:pending.end], isInvalidated) {
@@ -116,7 +129,9 @@ func (o *Orderer) takeBlockedUnit() bool {
 	if o.takeRemainder(earliest.unit, modeExcused) {
 		return true
 	}
-	o.markConflict(earliest)
+	if s.blocked = append(s.blocked[:0], earliest); s.work < maxWork {
+		o.markConflict(earliest)
+	}
 	var best run
 	for _, current := range s.blocked {
 		if !o.isMinimal(&current) {

@@ -110,7 +110,8 @@ func (r *recording) inferEdges() (edges []infer.Edge) {
 		return operation.Key + r.context.Addresses[operation.Address].ComponentID
 	}, func(group []infer.Operation) { orderer.ReviewKey(group, survey) })
 	survey.Apply(func(uint64) bool { return true })
-	forEachGroup(r.operations, func(operation *infer.Operation) uint64 { return r.context.Addresses[operation.Address].ComponentID }, orderer.OrderComponent)
+	forEachGroup(r.operations, func(operation *infer.Operation) uint64 { return r.context.Addresses[operation.Address].ComponentID },
+		func(group []infer.Operation) { orderer.OrderComponent(group, infer.NewHints()) })
 	orderer.Flush()
 	return edges
 }

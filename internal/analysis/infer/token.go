@@ -118,7 +118,7 @@ func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 		case end == 0:
 			isNative[receiver.Address] = receiver.hasFlag(flagOpaque)
 		case operations[candidates[end-1]].Field != receiver.Field:
-			if len(candidates) == 1 || !o.context.getAddress(receiver).isFed { // otherwise OrderComponent knows better
+			if !o.context.getAddress(receiver).isFed || len(candidates) == 1 && !isBefore(&operations[candidates[0]], receiver) { // otherwise OrderComponent knows better
 				o.addEdgeTo(candidates[end-1], index, grade{RuleTwoHops, Guess, BasisToken, 0})
 			}
 			if isSetting {
