@@ -176,3 +176,5 @@ listing which lacks an object proves a *saved* removal. A second attempt to expi
 
 The intent therefore lists exact keys, with their generations. `TestIntentOutlastsATombstoneThatOnlyOneStoreHas` fails on both paths without the change.
 The cost: while the only store with the tombstone is down, the pin waits and then fails.
+
+Later decisions on removal, which replace those on tombstones above, are in [removal](removal.md) and [retention](retention.md).

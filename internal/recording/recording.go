@@ -14,8 +14,8 @@
 // is kept, published beside the stores, from where a reader fetches only the chunks of the
 // processes that it opens.
 //
-// A Catalog resolves names, and lists, exports, imports and expires recordings.
-// docs/recordings.md gives the formats.
+// A Catalog resolves names, and lists, exports, imports and removes recordings. It also says which objects are
+// garbage (ownership.go); package retention decides what expires. docs/internals/recordings.md gives the formats.
 package recording
 
 import (

@@ -20,6 +20,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"reprise/internal/storage/object"
@@ -59,7 +60,7 @@ func getEpochPath(number uint64) string { return fmt.Sprintf("%s/%020d", epochDi
 // loadEpoch follows the recovery of the objects. A disk of version 0.1.0 has no epoch file, and is in epoch 1 of unknown age.
 func (e *engine) loadEpoch() error {
 	names, err := e.disk.ListDirectory(epochDirectory)
-	if err != nil {
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) { // a full disk may lack the directory
 		return err
 	}
 	state := &e.epoch
@@ -86,6 +87,9 @@ func (e *engine) loadEpoch() error {
 
 func (e *engine) saveEpoch(number uint64, tombstoneNames []string) error {
 	path := getEpochPath(number)
+	if _, err := e.disk.ListDirectory(epochDirectory); err != nil {
+		return err
+	}
 	if err := e.disk.WriteAt(path, []byte(strings.Join(tombstoneNames, "\n")), 0); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ const (
 	MethodGetStreamAges
 )
 
-// IncludeAbsent, as the Limit of MethodFindRemoved, also selects the objects that a caught-up store does not have.
+// IncludeAbsent is the Limit with which MethodFindRemoved also selects the objects that a caught-up store does not have.
 const IncludeAbsent = 1
 
 // IntentCopySuffix ends the name of the copy of an expiry's intent.

@@ -1,0 +1,56 @@
+# Retention: what is kept, and in which units
+
+## Problem
+
+Scripts are separate runs by default, so the passing script that caused a failure was gone after 72 hours. In the other direction, a failed combination kept its runs after `rm`,
+one `concurrent_threads` gap kept every passing Java run, and a name that cron reuses never expired and grew quadratically.
+
+## The other side of a race
+
+| Option | Result |
+|---|---|
+| Seal a combination for each failure | A manifest of the neighbors in each of them, which has to be found and removed again. A failure that comes later than its neighbor's seal needs it anyway |
+| A record in each neighbor that names the failed run | Needs a writer that cannot be late, and a cleanup |
+| **Compute it from the listing at each pass** | Chosen. Nothing is saved, so `rm` releases at once, and each store decides by itself |
+
+Without a bound, one failure on the shared database keeps everything that ran with it: up to 3,000 runs for 1 failure in 2,000, which is all of them. The bound is 64, first by the
+rarity of the shared peer and then by the distance from the failure's end. The number is a judgment, not a measurement. DNS and libc's sockets are no peers, or any two scripts would share one.
+A running run keeps its neighbors too, since it may fail after they are due. If a host's clock is more than a minute from the stores', both its own and the corrected interval count:
+a late upload after an outage looks the same as a slow clock.
+
+Not found: races on a shared file, because segment headers list only socket peers, and a server that the failed script connected to, because headers lack listening addresses.
+
+A failed combination keeps its runs for as long as one of them is failed. Releasing them when any member goes was simpler, but then removing one innocent member releases the culprit.
+
+## Which gaps keep a run
+
+A gap keeps a run if it can hide a failure or shows a loss of saved data. `overflow` is the doubtful case, since events are missing. The exit status is still known, and a burst
+that overflows rings is just when the stores cannot afford to keep every run, so it does not.
+
+## A name that cron reuses
+
+Each seal wrote a manifest of all starts so far. These are the bytes on one store after `record --run cron -- /bin/true` and `seal cron` in a loop, 25 s after the last start (one run each):
+
+| Starts | Release 0.1.0 | Its segments | Now | Its segments |
+|---|---|---|---|---|
+| 150 | 13.0 MB | 0.8 MB | 5.2 MB | 1.0 MB |
+| 300 | 43.3 MB | 1.6 MB | 8.2 MB | 2.0 MB |
+
+About 2.2 MB of each figure is code. Without it, doubling the starts multiplies the old size by 3.8 and the new one by 2.0.
+
+| Option | Result |
+|---|---|
+| Give each start a run of its own in `record` | A name is how scripts on many hosts join one run, and an agent cannot read to tell the two uses apart |
+| Delete superseded manifests | Linear, but an ID that `seal` printed stops working |
+| Recompute an old manifest from the streams, cut by time | Fails for several hosts, and whenever a release changes sealing |
+| Deduplicate chunks of the JSON | Streams have random names and spans refer to them by index, so every start changes the whole text (not measured) |
+| **Replace it by a verified structural difference from the next one** | Chosen. Every ID still opens: four of the 300 took 0.41 s together with an empty cache, against 0.20 s |
+
+Expiry works on starts, the connected components of streams and scripts, because a stream cannot be cut. Links had random names, so they now carry their stream's. An agent kept a run's streams for 3 s
+after each use, so a name that was used every second had one stream for ever. Closing idle streams in the periodic cleanup was not enough, since a script was often present just then: 15 starts
+shared a stream. They are now also replaced when the next script arrives.
+
+The hard part is to tell cron from a job of many steps whose last step fails. Names alone would delete the early devices of a loop over `push.py DEVICE`, and command lines alone would never
+expire a job with a date argument. A start of a failed run therefore expires only if it repeats another, where the command line counts unless the name has been in use for longer than the retention period.
+
+Still open: starts that always overlap on a host share their streams, and never expire.
