@@ -2,24 +2,17 @@ package live
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
 	"net/url"
 	"path"
 	"slices"
-	"strconv"
 	"time"
 
 	"reprise/internal/analysis/protocol"
 )
 
-// Inference orders requests by the values that they return. A reply can also depend on what it
-// leaves out, and on a counter that no key holds. Where requests overlapped, this file chooses an
-// order that gives the recorded reply, in place of a guess:
-//
-//   - A listing that lacks a key follows a write that takes the key out of it, and precedes one that may put it in.
-//   - Objects that an HTTP server numbered are created in the order of their numbers.
-//   - If a server answers 201 to a PUT that creates, any other PUT precedes a DELETE of its key.
+// Inference orders requests by the values that they return, but a listing also depends on what it
+// leaves out. In place of a guess, one that lacks a key follows an overlapping write that takes the
+// key out of it, and precedes one that may put it in.
 
 // maxNeighborCount bounds the writes that are examined on each side of a listing.
 const maxNeighborCount = 64
@@ -56,12 +49,6 @@ func (e *effect) addListings(request *protocol.Request) {
 }
 
 func (e *effect) getReplyTime() time.Time { return e.SendTime.Add(e.recordedDuration) }
-
-// isCreation reports whether the effect is an HTTP request that was answered with 201.
-func (e *effect) isCreation() bool {
-	const statusOffset = len("HTTP/1.1 ")
-	return len(e.writes) > 0 && bytes.HasPrefix(e.Reply, []byte("HTTP/1.")) && bytes.HasPrefix(e.Reply[min(statusOffset, len(e.Reply)):], []byte("201"))
-}
 
 // findOrder returns -1 if the listing should precede the writes of one request, 1 if it should follow them, and 0 if they make no difference.
 func (l *listing) findOrder(writer *effect) (order int) {
@@ -120,67 +107,6 @@ func orderListings(effects []*effect) (dependencies []*dependency) {
 				dependencies = append(dependencies, &dependency{from: writer, to: reader, strength: preference})
 			default:
 				dependencies = append(dependencies, &dependency{from: reader, to: writer, strength: preference})
-			}
-		}
-	}
-	return dependencies
-}
-
-// orderCreations takes the effects of one route.
-func orderCreations(effects []*effect) (dependencies []*dependency) {
-	type creation struct {
-		*effect
-		collection string
-		number     uint64
-	}
-	var creations []creation
-	for _, current := range effects {
-		if !current.isCreation() || !bytes.HasPrefix(current.Sent, []byte("POST ")) {
-			continue
-		}
-		collection, name := path.Split(current.writes[0].FormatTarget())
-		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
-			creations = append(creations, creation{current, collection, number})
-		}
-	}
-	slices.SortStableFunc(creations, func(first, second creation) int {
-		return cmp.Or(cmp.Compare(first.collection, second.collection), cmp.Compare(first.number, second.number))
-	})
-	for index := 1; index < len(creations); index++ {
-		if first, second := creations[index-1], creations[index]; first.collection == second.collection && !second.getReplyTime().Before(first.SendTime) {
-			dependencies = append(dependencies, &dependency{from: first.effect, to: second.effect, strength: strengthDeduction})
-		}
-	}
-	return dependencies
-}
-
-// orderReplacements takes the effects of one route. It leaves a key that was created anew meanwhile to the edges.
-func orderReplacements(effects []*effect) (dependencies []*dependency) {
-	isPut := func(current *effect) bool { return bytes.HasPrefix(current.Sent, []byte("PUT ")) }
-	if !slices.ContainsFunc(effects, func(current *effect) bool { return isPut(current) && current.isCreation() }) {
-		return nil
-	}
-	writers := map[string][]*effect{}
-	for _, current := range effects {
-		if len(current.writes) > 0 && current.hasReply {
-			writers[string(current.writes[0].Key)] = append(writers[string(current.writes[0].Key)], current)
-		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(writers)) {
-		ofKey := writers[key]
-		slices.SortStableFunc(ofKey, func(first, second *effect) int { return first.SendTime.Compare(second.SendTime) })
-		for index, deletion := range ofKey {
-			if deletion.writes[0].Kind != protocol.KindDelete {
-				continue
-			}
-			neighbors := ofKey[max(index-maxNeighborCount, 0):min(index+maxNeighborCount, len(ofKey))]
-			for _, put := range neighbors {
-				isBetween := func(other *effect) bool {
-					return other.isCreation() && !other.getReplyTime().Before(deletion.SendTime) && !put.getReplyTime().Before(other.SendTime)
-				}
-				if isPut(put) && !put.isCreation() && put.overlapsEffect(deletion) && !slices.ContainsFunc(neighbors, isBetween) {
-					dependencies = append(dependencies, &dependency{from: put, to: deletion, strength: strengthDeduction})
-				}
 			}
 		}
 	}

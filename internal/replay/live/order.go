@@ -15,7 +15,7 @@ type strength uint8
 
 const (
 	strengthTieBreak strength = iota
-	// strengthBlindGuess is that of a guess between a listing and a write that it does not show.
+	// strengthBlindGuess is that of a guess between a write and a request that does not show its result.
 	strengthBlindGuess
 	strengthWeakPreference
 	strengthPreference
@@ -41,7 +41,7 @@ func newEdgeDependency(from, to *effect, confidence infer.Confidence) *dependenc
 	switch {
 	case confidence == infer.Likely:
 		added.strength = strengthLikely
-	case confidence == infer.Guess && (from.listing.omitsWrites(to) || to.listing.omitsWrites(from)):
+	case confidence == infer.Guess && (from.listing.omitsWrites(to) || to.listing.omitsWrites(from) || to.precedesUnknownVersion(from)):
 		added.strength = strengthBlindGuess
 	case confidence == infer.Guess:
 		added.strength = strengthGuess
