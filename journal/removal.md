@@ -70,7 +70,7 @@ brings back the unsaved tail of a removed run, and so does a script that runs th
 |---|---|
 | 41 | A wrong tombstone on one store hid a stream, a second store lagged, and the run's links were collected as orphans. One store that has a stream now vetoes that |
 | 1100 | A backup was taken before the empty disk had adopted an epoch. Restored later, it adopted the present one and revived a run |
-| 2108 | `rm` ignored a failed scan, and saved no tombstone for the running script |
+| 2108 | A script's remainder stayed. Reading showed that `rm` ignored a failed scan; I did not trace the seed, so its cause may have been that of seed 61 |
 | 15 | Starts that a store had copied together had the same age, so all counted as close to a failure. Starts of one host are now compared by its clock alone |
 | 61 | Not a fault of the design: with epochs of 6 s a script's tombstone was forgotten during an outage. Those schedules now have epochs of 24 s |
 
@@ -79,7 +79,7 @@ Reading found that two empty disks would adopt epoch 1 from each other and be ig
 ## Mutants
 
 Each mutant replaces one or two expressions through `go test -overlay`, and runs up to 120 schedules of `TestRetentionSimulation` and then 1,200 of `TestSimulation`.
-The first time, six of those that ran survived both, and one of them also the unit tests. The simulation then gained a store that misses `rm` while another is rolled back, reused names,
+The first time, eight survived both, and one of them also the unit tests. The simulation then gained a store that misses `rm` while another is rolled back, reused names,
 combinations, a tombstone that waits for a pin's copy, and a look at the restored store itself. All 20 now fail.
 
 | Mutant | First failure |

@@ -1,8 +1,10 @@
 package recording
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/gob"
 	"errors"
 
 	"golang.org/x/sync/errgroup"
@@ -66,4 +68,14 @@ func (r *Recording) fetchAnnouncedValue(ctx context.Context, recordPrefix string
 		return err
 	}
 	return decodeGob(encoded, value)
+}
+
+func encodeGob(value any) ([]byte, error) {
+	var buffer bytes.Buffer
+	err := gob.NewEncoder(&buffer).Encode(value)
+	return buffer.Bytes(), err
+}
+
+func decodeGob(encoded []byte, value any) error {
+	return gob.NewDecoder(bytes.NewReader(encoded)).Decode(value)
 }

@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/recording/cache"
+	"reprise/internal/recording/pack"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -183,7 +184,7 @@ func (a *archive) locateSections(header *archiveHeader, fileSize int64) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := readVerified(a.content, start, int(header.ManifestSize), header.ID)
+	encoded, err := pack.ReadVerified(a.content, start, int(header.ManifestSize), header.ID)
 	if err != nil {
 		return fmt.Errorf("manifest: %w", err)
 	}
@@ -257,7 +258,7 @@ func readEntry(reader *bufio.Reader, remainingSize uint64) ([]byte, error) {
 
 func (a *archive) readBlob(_ context.Context, hash event.Hash) ([]byte, error) {
 	location := a.blobs[hash]
-	content, err := readVerified(a.content, location.offset, location.size, hash)
+	content, err := pack.ReadVerified(a.content, location.offset, location.size, hash)
 	if err != nil {
 		return nil, a.wrapError(fmt.Errorf("blob %s: %w", hash, err))
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording/pack"
 )
 
 const (
@@ -90,12 +91,8 @@ type ProcessEntry struct {
 	Gaps        []GapEntry `json:"gaps,omitempty"`
 }
 
-// Span names the stream that supplies the events [FirstIndex, NextIndex) of a process.
-type Span struct {
-	Stream     int    `json:"stream"` // an index into Manifest.Streams
-	FirstIndex uint64 `json:"first_index"`
-	NextIndex  uint64 `json:"next_index"`
-}
+// Span names the stream, by its index in Manifest.Streams, that supplies a range of a process's events.
+type Span = pack.Span
 
 // GapEntry is a gap and the number of event indexes that it stands for, which is 0 for a
 // tail and for a gap that a saved event implies.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
 
@@ -35,20 +36,20 @@ func (r *Recording) requestPublishedPack(ctx context.Context) {
 }
 
 // fetchPublishedPack fetches only the index.
-func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack, error) {
-	var published pack
-	if err := r.fetchAnnouncedValue(ctx, getPackRecordPrefix(r.ID), &published.packIndex); err != nil {
+func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack.Pack, error) {
+	var published pack.Pack
+	if err := r.fetchAnnouncedValue(ctx, getPackRecordPrefix(r.ID), &published.Index); err != nil {
 		return nil, err
 	}
-	return &published, published.validate(len(r.processes))
+	return &published, validatePack(&published.Index, len(r.processes))
 }
 
-// validate checks the bounds on which readers rely.
-func (p *packIndex) validate(processCount int) error {
-	isInvalid := func(block packedBlock) bool {
+// validatePack checks the bounds on which readers rely.
+func validatePack(p *pack.Index, processCount int) error {
+	isInvalid := func(block pack.StoredBlock) bool {
 		return block.Chunk < 0 || block.Chunk >= len(p.Chunks) || block.Offset < 0 || block.Size < 0 || block.Size > maxBlobSize
 	}
-	if len(p.Blocks) != processCount || slices.ContainsFunc(p.Blocks, func(blocks []packedBlock) bool { return slices.ContainsFunc(blocks, isInvalid) }) {
+	if len(p.Blocks) != processCount || slices.ContainsFunc(p.Blocks, func(blocks []pack.StoredBlock) bool { return slices.ContainsFunc(blocks, isInvalid) }) {
 		return errors.New("the published pack does not match the manifest")
 	}
 	return nil
@@ -76,7 +77,7 @@ func (r *Recording) publishPack(ctx context.Context) (err error) {
 
 // divideIntoChunks returns the index of the published pack, and the local blocks of each chunk.
 // They are in process order, so a chunk belongs to one script and a reader needs consecutive chunks.
-func (r *Recording) divideIntoChunks(local *pack) (index packIndex, chunks [][]*packedBlock) {
+func (r *Recording) divideIntoChunks(local *pack.Pack) (index pack.Index, chunks [][]*pack.StoredBlock) {
 	index.ClockSamples = local.ClockSamples
 	size := 0
 	for processIndex, localBlocks := range local.Blocks {

@@ -1,13 +1,18 @@
 package recording
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"slices"
 	"sort"
 	"sync"
 
+	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/recording/pack"
 )
 
 // OpenEvents implements event.Log.
@@ -91,7 +96,7 @@ func (c *eventCursor) readBatch(ctx context.Context) ([]event.Event, error) {
 	return events, nil
 }
 
-func (c *eventCursor) readFromPack(ctx context.Context, source *pack) ([]event.Event, error) {
+func (c *eventCursor) readFromPack(ctx context.Context, source *pack.Pack) ([]event.Event, error) {
 	blocks := source.Blocks[c.processIndex]
 	index := sort.Search(len(blocks), func(index int) bool { return blocks[index].NextIndex > c.index })
 	if index == len(blocks) || blocks[index].FirstIndex > c.index {
@@ -102,7 +107,11 @@ func (c *eventCursor) readFromPack(ctx context.Context, source *pack) ([]event.E
 		memory = new(blockMemory)
 	}
 	memory.decoder.Reset()
-	events, err := c.recording.readBlock(ctx, source, &blocks[index], memory)
+	memory.encoded = slices.Grow(memory.encoded[:0], blocks[index].Size)[:blocks[index].Size]
+	if err := c.recording.readEncodedBlock(ctx, source, &blocks[index], memory.encoded); err != nil {
+		return nil, err
+	}
+	events, err := blocks[index].Decode(&memory.decoder, memory.encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -159,4 +168,29 @@ func (r *eventReader) Close() error {
 		idleBlockMemory.Put(memory)
 	}
 	return nil
+}
+
+// blockMemory is what reading a block needs. The events belong to the decoder.
+type blockMemory struct {
+	decoder segment.Decoder
+	encoded []byte
+}
+
+// readEncodedBlock fills encoded, which has the size of the block.
+func (r *Recording) readEncodedBlock(ctx context.Context, source *pack.Pack, block *pack.StoredBlock, encoded []byte) error {
+	if source.File != nil {
+		return pack.FillVerified(encoded, source.File, block.Offset, block.Hash)
+	}
+	chunkHash := source.Chunks[block.Chunk]
+	if file, err := os.Open(r.catalog.cache.GetBlobPath(chunkHash)); err == nil {
+		defer file.Close()
+		if pack.FillVerified(encoded, file, block.Offset, block.Hash) == nil {
+			return nil
+		}
+	}
+	chunk, err := r.catalog.fetchBlob(ctx, chunkHash)
+	if err != nil {
+		return err
+	}
+	return pack.FillVerified(encoded, bytes.NewReader(chunk), block.Offset, block.Hash)
 }

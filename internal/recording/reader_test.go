@@ -12,14 +12,15 @@ import (
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording/pack"
 	"reprise/internal/recording/recordingtest"
 )
 
 // newLongScript returns a script of several blocks with an overflow gap in the middle.
 func newLongScript(log *eventtest.Log, name string) *eventtest.Process {
 	script := log.AddScript(name, "10.0.0.1")
-	for index := range 3 * blockEventCount {
-		if script.WritePayload(1, name); index == blockEventCount {
+	for index := range 3 * pack.BlockEventCount {
+		if script.WritePayload(1, name); index == pack.BlockEventCount {
 			script.AddGap(event.GapOverflow, 100)
 		}
 	}
@@ -39,7 +40,7 @@ func TestSeekStartsWithinOneBlockBeforeItsTarget(t *testing.T) {
 		events, err := drainReader(reader)
 		requireNoError(t, err)
 		first := len(script.Events) - len(events)
-		if first > target || target-first > blockEventCount+1 {
+		if first > target || target-first > pack.BlockEventCount+1 {
 			t.Fatalf("a seek to event %d started at event %d", target, first)
 		}
 		requireSameEvents(t, events, script.Events[first:])
@@ -59,14 +60,14 @@ func TestSeekIntoAGapReturnsTheGap(t *testing.T) {
 }
 
 func TestPackHasBlocksOfBoundedSizeAndSortedClockSamples(t *testing.T) {
-	script := eventtest.NewLog().AddScript("script", "10.0.0.1").ReadPayload(0, strings.Repeat("x", blockByteCount))
+	script := eventtest.NewLog().AddScript("script", "10.0.0.1").ReadPayload(0, strings.Repeat("x", pack.BlockByteCount))
 	script.ReadPayload(0, "").ReadPayload(0, "").ExitProcess(0)
 	stream := recordingtest.NewStream("a", script).AddSegment(segment.Metadata{ClockSamples: []event.ClockSample{{Monotonic: 9}, {Monotonic: 4}}})
 	opened := openStreams(t, newLocalCatalog(t), stream)
 	blocks := opened.pack.Load().Blocks[0]
 	requireEqual(t, "block count", len(blocks), 2)
-	requireEqual(t, "first block", blocks[0].Block, Block{FirstIndex: 0, NextIndex: 5, FirstAccess: 1})
-	requireEqual(t, "second block", blocks[1].Block, Block{FirstIndex: 5, NextIndex: 11, FirstAccess: 3})
+	requireEqual(t, "first block", blocks[0].Block, pack.Block{FirstIndex: 0, NextIndex: 5, FirstAccess: 1})
+	requireEqual(t, "second block", blocks[1].Block, pack.Block{FirstIndex: 5, NextIndex: 11, FirstAccess: 3})
 	requireEqual(t, "clock samples", opened.ListClockSamples("10.0.0.1"), []event.ClockSample{{Monotonic: 4}, {Monotonic: 9}})
 }
 
@@ -89,8 +90,8 @@ func TestDamagedPackIsRebuilt(t *testing.T) {
 	for name, getOffset := range map[string]func(size int) int{
 		"first block":  func(int) int { return 0 },
 		"middle block": func(size int) int { return size / 3 },
-		"index":        func(size int) int { return size - packTrailerSize - 1 },
-		"index size":   func(size int) int { return size - packTrailerSize + 7 },
+		"index":        func(size int) int { return size - pack.TrailerSize - 1 },
+		"index size":   func(size int) int { return size - pack.TrailerSize + 7 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			catalog := newLocalCatalog(t)
@@ -131,7 +132,7 @@ func TestConcurrentCommandsShareACache(t *testing.T) {
 }
 
 func TestTransientEventsEqualPersistentEvents(t *testing.T) {
-	script := recordingtest.NewScript(eventtest.NewLog(), "script", 3*blockEventCount, 0)
+	script := recordingtest.NewScript(eventtest.NewLog(), "script", 3*pack.BlockEventCount, 0)
 	opened := openStreams(t, newLocalCatalog(t), recordingtest.NewStream("first", script))
 	for range 2 { // the second reader gets the memory of the first
 		reader, err := opened.OpenTransientEvents(t.Context(), 0)

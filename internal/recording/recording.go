@@ -9,8 +9,8 @@
 // and it holds the hash of every stream and blob, so the ID determines every byte.
 //
 // Streams interleave all processes of a host in millions of small segments. Readers
-// therefore use a pack, which regroups the events by process into indexed blocks (repack.go,
-// pack.go). A pack is derived data: it is built in the local cache or, for a large run that
+// therefore use a pack, which regroups the events by process into indexed blocks (package
+// pack). A pack is derived data: it is built in the local cache or, for a large run that
 // is kept, published beside the stores, from where a reader fetches only the chunks of the
 // processes that it opens.
 //
@@ -32,6 +32,7 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/recording/cache"
+	"reprise/internal/recording/pack"
 )
 
 // Recording is an open recording. It is safe for concurrent use.
@@ -46,7 +47,7 @@ type Recording struct {
 	processes []event.Process
 	// directory is the recording's locked directory in the cache.
 	directory *os.File
-	pack      atomic.Pointer[pack]
+	pack      atomic.Pointer[pack.Pack]
 
 	mutex sync.Mutex
 	// cleanups run in Close. They close every pack, since a reader may still use a replaced one.
@@ -87,11 +88,11 @@ func (c *Catalog) openResolved(ctx context.Context, found *resolved) (_ *Recordi
 	return opened, nil
 }
 
-func (r *Recording) getPackPath() string { return filepath.Join(r.directory.Name(), packVersion) }
+func (r *Recording) getPackPath() string { return filepath.Join(r.directory.Name(), pack.Version) }
 
 // loadPack prefers the pack in the cache to a published one, and that to building one.
 func (r *Recording) loadPack(ctx context.Context) error {
-	loaded, err := openLocalPack(r.getPackPath())
+	loaded, err := pack.OpenFile(r.getPackPath())
 	if err != nil {
 		loaded, err = r.fetchPublishedPack(ctx)
 	}
@@ -104,21 +105,21 @@ func (r *Recording) loadPack(ctx context.Context) error {
 	return err
 }
 
-func (r *Recording) usePack(loaded *pack) {
+func (r *Recording) usePack(loaded *pack.Pack) {
 	r.pack.Store(loaded)
-	if loaded.file != nil {
-		r.cleanups = append(r.cleanups, func() { _ = loaded.file.Close() })
+	if loaded.File != nil {
+		r.cleanups = append(r.cleanups, func() { _ = loaded.File.Close() })
 	}
 }
 
 // replacePack returns a pack that was built from the segments after damaged failed.
-func (r *Recording) replacePack(ctx context.Context, damaged *pack) (*pack, error) {
+func (r *Recording) replacePack(ctx context.Context, damaged *pack.Pack) (*pack.Pack, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if current := r.pack.Load(); current != damaged {
 		return current, nil
 	}
-	rebuilt, err := r.buildPack(ctx, damaged.file)
+	rebuilt, err := r.buildPack(ctx, damaged.File)
 	if err == nil {
 		r.usePack(rebuilt)
 	}
@@ -127,7 +128,7 @@ func (r *Recording) replacePack(ctx context.Context, damaged *pack) (*pack, erro
 
 // buildPack writes the local pack, unless another command does so meanwhile. The file
 // damaged, if not nil, does not count as such a pack.
-func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, error) {
+func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack.Pack, error) {
 	path := r.getPackPath()
 	lock, err := cache.LockPath(path+".lock", os.O_RDONLY|os.O_CREATE, unix.LOCK_EX)
 	if err != nil {
@@ -135,7 +136,7 @@ func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, err
 	}
 	defer lock.Close()
 	if !cache.IsFileAt(damaged, path) {
-		if existing, err := openLocalPack(path); err == nil {
+		if existing, err := pack.OpenFile(path); err == nil {
 			return existing, nil
 		}
 	}
@@ -149,7 +150,7 @@ func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, err
 		return nil, err
 	}
 	defer os.Remove(partial.Name())
-	size, err := repack(ctx, r.manifest.Manifest, r.source, partial, r.catalog.repackCoreCount, &r.catalog.repackedSize)
+	size, err := pack.Build(ctx, r.manifest.describePack(r.source), partial, r.catalog.repackCoreCount, &r.catalog.repackedSize)
 	if err = errors.Join(err, partial.Close()); err == nil {
 		err = os.Rename(partial.Name(), path)
 	}
@@ -157,7 +158,7 @@ func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack, err
 		return nil, err
 	}
 	r.catalog.cache.CountAddedBytes(size)
-	return openLocalPack(path)
+	return pack.OpenFile(path)
 }
 
 // ListProcesses implements event.Log.

@@ -5,6 +5,7 @@ import (
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
 
@@ -75,7 +76,7 @@ func (e undecodableError) Unwrap() error { return e.error }
 // addSegment adds the segment that ends at end. It needs the Data only if there is no Metadata.
 func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) error {
 	s.decoder.Reset()
-	header, _, err := splitSegment(&s.decoder, stored)
+	header, _, err := pack.SplitSegment(&s.decoder, stored)
 	if err != nil {
 		return s.Stream.wrapError(undecodableError{fmt.Errorf("segment %d: %w", end.Length-1, err)})
 	}

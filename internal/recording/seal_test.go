@@ -223,7 +223,7 @@ func TestReaderOfAPublishedPackFetchesOnlyItsOwnScript(t *testing.T) {
 		publisher := NewPublisher(f.newCatalog(), nil, slog.New(slog.DiscardHandler))
 		publisher.catalog.largeRunSize = 0
 		requireNoError(t, f.sealAndPublish(publisher, run, eventtest.StartTime))
-		requireEqual(t, "whether the pack of "+run+" is published", f.openRecording(f.newCatalog(), run).pack.Load().file == nil, expected)
+		requireEqual(t, "whether the pack of "+run+" is published", f.openRecording(f.newCatalog(), run).pack.Load().File == nil, expected)
 	}
 
 	catalog = f.newCatalog()

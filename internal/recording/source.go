@@ -12,6 +12,7 @@ import (
 	"reprise/internal/base/stall"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
 )
@@ -26,19 +27,6 @@ type segmentVisitor func(quorum.Segment, quorum.Position) error
 type source interface {
 	readStream(ctx context.Context, streamIndex int, visit segmentVisitor) error
 	readBlob(ctx context.Context, hash event.Hash) ([]byte, error)
-}
-
-// splitSegment returns the header of a segment and its body, which is empty if only the metadata
-// was read. Agents store the header as metadata where it fits.
-func splitSegment(decoder *segment.Decoder, stored quorum.Segment) (header *segment.Header, body []byte, err error) {
-	if len(stored.Metadata) == 0 {
-		return decoder.DecodeHeader(stored.Data)
-	}
-	header, body, err = decoder.DecodeHeader(stored.Metadata)
-	if len(body) != 0 {
-		return nil, nil, fmt.Errorf("%w: %d bytes follow the header in the metadata", segment.ErrMalformed, len(body))
-	}
-	return header, stored.Data, err
 }
 
 // wrapError names the stream in an error of reading it, and the remedy if its agent wrote what cannot be decoded.
@@ -158,4 +146,22 @@ func (s *storeSource) retryRead(ctx context.Context, read func() error) error {
 		}
 	}
 	return err
+}
+
+// describePack returns what the pack of the manifest is built from.
+func (m *Manifest) describePack(from source) *pack.Input {
+	input := &pack.Input{}
+	for index, stream := range m.Streams {
+		input.Streams = append(input.Streams, pack.Stream{
+			BootID: stream.BootID, WrapError: stream.wrapError,
+			ReadSegments: func(ctx context.Context, visit func(quorum.Segment, quorum.Position) error) error {
+				return from.readStream(ctx, index, visit)
+			},
+		})
+	}
+	for _, process := range m.Processes {
+		key := event.ProcessKey{Script: m.Scripts[process.Script].ID, Number: process.Number}
+		input.Processes = append(input.Processes, pack.Process{Name: process.Name, Key: key, Spans: process.Spans})
+	}
+	return input
 }

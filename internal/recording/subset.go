@@ -8,10 +8,12 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/recording/pack"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -29,6 +31,8 @@ type subsetWriter struct {
 	output  *bufio.Writer
 	decoder segment.Decoder
 }
+
+var rangeEncoders = sync.Pool{New: func() any { return new(segment.RangeEncoder) }}
 
 // subsetSource reads streams from an unlinked file, and blobs from the original recording.
 type subsetSource struct {
@@ -131,7 +135,7 @@ func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (Stream
 // filterSegment returns nil if nothing of the segment is kept.
 func (w *subsetWriter) filterSegment(stored quorum.Segment) ([]byte, error) {
 	w.decoder.Reset()
-	header, body, err := splitSegment(&w.decoder, stored)
+	header, body, err := pack.SplitSegment(&w.decoder, stored)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
 
@@ -26,7 +27,7 @@ const (
 	// repackPrefix and an ID ask the stores to publish the pack of a recording.
 	repackPrefix = "repack/"
 	// packPrefix, an ID, "/" and the hash of an index blob announce a published pack.
-	packPrefix = packVersion + "/"
+	packPrefix = pack.Version + "/"
 )
 
 const (

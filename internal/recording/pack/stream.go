@@ -1,8 +1,9 @@
-package recording
+package pack
 
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sort"
 
 	"golang.org/x/sync/errgroup"
@@ -56,9 +57,9 @@ type decodedRange struct {
 	events  []event.Event
 }
 
-func (s *streamRepacker) repackStream(ctx context.Context, from source, streamIndex int) error {
+func (s *streamRepacker) repackStream(ctx context.Context) error {
 	s.batch = s.idleBatches.Get().(*segmentBatch)
-	err := from.readStream(ctx, streamIndex, func(stored quorum.Segment, end quorum.Position) error {
+	err := s.stream.ReadSegments(ctx, func(stored quorum.Segment, end quorum.Position) error {
 		s.endOffset = end.Size
 		return s.addSegment(ctx, stored)
 	})
@@ -66,7 +67,7 @@ func (s *streamRepacker) repackStream(ctx context.Context, from source, streamIn
 		err = s.startBatch(ctx)
 	}
 	if err = cmp.Or(err, s.writer.Wait()); err != nil {
-		return s.stream.wrapError(err)
+		return s.stream.WrapError(err)
 	}
 	s.idleBatches.Put(s.batch)
 	return nil
@@ -74,7 +75,7 @@ func (s *streamRepacker) repackStream(ctx context.Context, from source, streamIn
 
 func (s *streamRepacker) addSegment(ctx context.Context, stored quorum.Segment) error {
 	batch := s.batch
-	header, body, err := splitSegment(&batch.decoders[0], stored)
+	header, body, err := SplitSegment(&batch.decoders[0], stored)
 	if err != nil {
 		return err
 	}
@@ -156,4 +157,17 @@ func (s *streamRepacker) writeRoute(route *processRoute) error {
 	clear(route.pending)
 	route.pending = route.pending[:0]
 	return nil
+}
+
+// SplitSegment returns the header of a segment and its body, which is empty if only the metadata
+// was read. Agents store the header as metadata where it fits.
+func SplitSegment(decoder *segment.Decoder, stored quorum.Segment) (header *segment.Header, body []byte, err error) {
+	if len(stored.Metadata) == 0 {
+		return decoder.DecodeHeader(stored.Data)
+	}
+	header, body, err = decoder.DecodeHeader(stored.Metadata)
+	if len(body) != 0 {
+		return nil, nil, fmt.Errorf("%w: %d bytes follow the header in the metadata", segment.ErrMalformed, len(body))
+	}
+	return header, stored.Data, err
 }

@@ -1,8 +1,10 @@
-package recording
+package pack
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/gob"
 	"fmt"
 	"os"
 	"slices"
@@ -14,6 +16,7 @@ import (
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 const (
@@ -23,10 +26,39 @@ const (
 	bufferedMemoryLimit = 512 << 20
 )
 
+// Input is the streams of a recording, and which of them supplies each event.
+type Input struct {
+	Streams   []Stream
+	Processes []Process
+}
+
+// Stream is the segments that one agent wrote.
+type Stream struct {
+	BootID string
+	// ReadSegments calls visit with each segment in order and the position after it.
+	ReadSegments func(ctx context.Context, visit func(quorum.Segment, quorum.Position) error) error
+	// WrapError names the stream in an error.
+	WrapError func(error) error
+}
+
+// Process is where the saved events of one process are.
+type Process struct {
+	Name  string
+	Key   event.ProcessKey
+	Spans []Span
+}
+
+// Span names the stream that supplies the events [FirstIndex, NextIndex) of a process.
+type Span struct {
+	Stream     int    `json:"stream"` // an index into Input.Streams
+	FirstIndex uint64 `json:"first_index"`
+	NextIndex  uint64 `json:"next_index"`
+}
+
 // repacker writes a local pack. It reads each stream once, in order, and many streams in parallel.
 type repacker struct {
-	manifest *Manifest
-	// spans has a writer for each Span of the manifest, by process index.
+	input *Input
+	// spans has a writer for each Span of the input, by process index.
 	spans [][]*spanWriter
 	// cores limits the goroutines that decode or encode.
 	cores         chan struct{}
@@ -46,22 +78,22 @@ type repacker struct {
 	clockSamples map[string][]event.ClockSample
 }
 
-// repack writes the pack of manifest to file, and returns the size of its blocks. It adds the
+// Build writes the pack of input to file, and returns the size of its blocks. It adds the
 // sizes of the segments to readSize as it reads them.
-func repack(ctx context.Context, manifest *Manifest, from source, file *os.File, coreCount int, readSize *atomic.Uint64) (int64, error) {
-	packer := &repacker{manifest: manifest, file: file, readSize: readSize, spans: make([][]*spanWriter, len(manifest.Processes)),
+func Build(ctx context.Context, input *Input, file *os.File, coreCount int, readSize *atomic.Uint64) (int64, error) {
+	packer := &repacker{input: input, file: file, readSize: readSize, spans: make([][]*spanWriter, len(input.Processes)),
 		cores: make(chan struct{}, coreCount), decodedMemory: semaphore.NewWeighted(decodedMemoryLimit),
 		clockSamples: map[string][]event.ClockSample{}}
 	packer.idleBatches.New = func() any { return &segmentBatch{decoders: make([]segment.Decoder, coreCount)} }
-	packer.openStreamCount.Store(int64(len(manifest.Streams)))
+	packer.openStreamCount.Store(int64(len(input.Streams)))
 	routes := packer.createRoutes()
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(coreCount)
-	for index := range manifest.Streams {
+	for index := range input.Streams {
 		group.Go(func() error {
 			defer packer.openStreamCount.Add(-1)
-			stream := streamRepacker{repacker: packer, stream: &manifest.Streams[index], routes: routes[index]}
-			return stream.repackStream(groupContext, from, index)
+			stream := streamRepacker{repacker: packer, stream: &input.Streams[index], routes: routes[index]}
+			return stream.repackStream(groupContext)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -72,9 +104,9 @@ func repack(ctx context.Context, manifest *Manifest, from source, file *os.File,
 
 // createRoutes creates the span writers, and returns the routes to them by stream index.
 func (p *repacker) createRoutes() []map[event.ProcessKey]*processRoute {
-	routes := make([]map[event.ProcessKey]*processRoute, len(p.manifest.Streams))
-	for index, process := range p.manifest.Processes {
-		key := event.ProcessKey{Script: p.manifest.Scripts[process.Script].ID, Number: process.Number}
+	routes := make([]map[event.ProcessKey]*processRoute, len(p.input.Streams))
+	for index, process := range p.input.Processes {
+		key := process.Key
 		for _, span := range process.Spans {
 			writer := &spanWriter{Span: span, key: key, cursor: span.FirstIndex}
 			p.spans[index] = append(p.spans[index], writer)
@@ -136,11 +168,11 @@ func (p *repacker) addClockSamples(bootID string, samples []event.ClockSample) {
 }
 
 func (p *repacker) writeIndex() error {
-	index := packIndex{Blocks: make([][]packedBlock, len(p.spans)), ClockSamples: p.clockSamples}
+	index := Index{Blocks: make([][]StoredBlock, len(p.spans)), ClockSamples: p.clockSamples}
 	for processIndex, writers := range p.spans {
 		for _, writer := range writers {
 			if writer.cursor != writer.NextIndex {
-				return fmt.Errorf("event %d of process %s is not in the stream that the manifest names", writer.cursor, p.manifest.Processes[processIndex].Name)
+				return fmt.Errorf("event %d of process %s is not in the stream that the manifest names", writer.cursor, p.input.Processes[processIndex].Name)
 			}
 			index.Blocks[processIndex] = append(index.Blocks[processIndex], writer.blocks...)
 		}
@@ -150,10 +182,10 @@ func (p *repacker) writeIndex() error {
 			return cmp.Or(cmp.Compare(a.Monotonic, b.Monotonic), cmp.Compare(a.Reference, b.Reference), cmp.Compare(a.Offset, b.Offset))
 		})
 	}
-	encoded, err := encodeGob(&index)
-	if err != nil {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(&index); err != nil {
 		return err
 	}
-	_, err = p.file.WriteAt(appendPackTrailer(encoded), p.fileSize)
+	_, err := p.file.WriteAt(appendPackTrailer(encoded.Bytes()), p.fileSize)
 	return err
 }

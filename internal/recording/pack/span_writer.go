@@ -1,4 +1,4 @@
-package recording
+package pack
 
 import (
 	"crypto/sha256"
@@ -10,8 +10,8 @@ import (
 
 // A block ends at either limit. Decoded, it takes under 1 MB, so hundreds of readers fit in memory.
 const (
-	blockEventCount = 4096
-	blockByteCount  = 512 << 10
+	BlockEventCount = 4096
+	BlockByteCount  = 512 << 10
 )
 
 var rangeEncoders = sync.Pool{New: func() any { return new(segment.RangeEncoder) }}
@@ -25,7 +25,7 @@ type spanWriter struct {
 	// bufferedSize is the part of repacker.bufferedSize that the encoder accounts for.
 	bufferedSize int
 	current      Block
-	blocks       []packedBlock
+	blocks       []StoredBlock
 }
 
 // appendRange takes the events at the cursor, and skips duplicates and gap events.
@@ -35,12 +35,12 @@ func (w *spanWriter) appendRange(packer *repacker, source decodedRange) error {
 		e := &source.events[index]
 		if e.Kind == event.KindGap {
 			gap, _ := event.FindGap(e, accessCount)
-			accessCount = max(accessCount, getGapEnd(segment.Gap{Gap: gap}).AccessCount)
+			accessCount = max(accessCount, max(gap.FirstAccess, 1)-1+uint64(max(gap.AccessCount, 0)))
 			continue
 		}
 		if e.Index == w.cursor && w.cursor < w.NextIndex {
 			w.appendEvent(e, accessCount)
-			if w.cursor == w.NextIndex || w.cursor-w.current.FirstIndex == blockEventCount || w.encoder.GetSize() >= blockByteCount {
+			if w.cursor == w.NextIndex || w.cursor-w.current.FirstIndex == BlockEventCount || w.encoder.GetSize() >= BlockByteCount {
 				if err := w.writeBlock(packer); err != nil {
 					return err
 				}
@@ -87,6 +87,6 @@ func (w *spanWriter) writeBlock(packer *repacker) error {
 		return err
 	}
 	offset, err := packer.appendToFile(encoded)
-	w.blocks = append(w.blocks, packedBlock{Block: w.current, Offset: offset, Size: len(encoded), Hash: sha256.Sum256(encoded)})
+	w.blocks = append(w.blocks, StoredBlock{Block: w.current, Offset: offset, Size: len(encoded), Hash: sha256.Sum256(encoded)})
 	return err
 }
