@@ -33,7 +33,8 @@ void decode_call(const struct frame *frame, struct call *call) {
     call->number = CALL_THREAD_CREATE;
   if (is_known)
     call->spec = find_spec(call->number, arguments);
-  if (!is_known || call->spec->flags & FLAG_UNSUPPORTED) {
+  if (!is_known || call->spec->flags & FLAG_UNSUPPORTED ||
+      (call->spec->flags & FLAG_FUTEX_WRITE && !HAS_FEATURE(FEATURE_FUTEX_WRITES))) {
     *call = (struct call){&call_specs[CALL_UNSUPPORTED],
                           CALL_UNSUPPORTED,
                           {call->number, arguments[0], arguments[1]},

@@ -57,6 +57,25 @@ LABEL(return_from_signal)
   syscall
   ud2
 
+// void invoke_list(calls, count): makes system calls, each a number and six arguments. It can be copied.
+LABEL(invoke_list)
+  push %rsi
+  push %rdi
+1:
+  mov (%rsp), %rcx
+  offset = 0
+  .irp register, rax, rdi, rsi, rdx, r10, r8, r9
+  mov offset(%rcx), %\register
+  offset = offset + 8
+  .endr
+  syscall
+  addq $offset, (%rsp)
+  decq 8(%rsp)
+  jnz 1b
+  add $16, %rsp
+  ret
+LABEL(invoke_list_end)
+
 // A fault between copy_checked and checked_failure continues at the latter.
 LABEL(copy_checked)
   xor %eax, %eax

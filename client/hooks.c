@@ -78,6 +78,17 @@ typedef long function(long, long, long, long);
 #define DEFINE_RANDOM_HOOK(name, buffer, size)                                                     \
   DEFINE_RESULT_HOOK(name, buffer, size, 0, size, CALL_RANDOM_BYTES)
 
+// Other threads run during a long function that allocates nothing and touches only its arguments.
+#define DEFINE_PARALLEL_HOOK(name, input_size)                                                     \
+  static int hook_##name(long a, long b, long c) {                                                 \
+    if ((size_t)(input_size) < MIN_PARALLEL_SIZE)                                                  \
+      return original_##name(a, b, c, 0);                                                          \
+    issue_pseudo_call(PARALLEL_FUNCTION, 0, 0, 0, CALL_PARALLEL);                                  \
+    int result = original_##name(a, b, c, 0);                                                      \
+    issue_pseudo_call(PARALLEL_NONE, 0, 0, 0, CALL_PARALLEL);                                      \
+    return result;                                                                                 \
+  }
+
 // Some libraries set the key again for each packet, so recent keys are not reported.
 static void report_key(long context, long key, long iv, function *size_key, function *size_iv) {
   static uint64_t recent_keys[8], key_count;

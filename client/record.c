@@ -12,6 +12,8 @@ static void record_call(struct record_thread *thread) {
   decode_call(&thread->base.frame, &call);
   const struct call_spec *spec = call.spec;
   bool is_access = spec->flags & FLAG_ACCESS;
+  if (mapping_count && spec->flags & FLAG_BLOCKING)
+    record_changes(thread, false);
   thread->is_sending = spec->flags & FLAG_SEND;
   if (is_access) {
     begin_record(thread, KIND_ENTRY, call.number, spec->argument_count, call.arguments, 0, true);
@@ -36,9 +38,16 @@ static void record_call(struct record_thread *thread) {
   visit_buffers(&thread->base, &call, get_output_directions(&call), write_piece);
   if (has_payload_rest(&call))
     write_payload_rest(&thread->base, &call);
+  bool is_memory_call = call.number == SYS_mmap || call.number == SYS_munmap ||
+                        call.number == SYS_mremap || call.number == SYS_mprotect ||
+                        call.number == SYS_madvise || call.number == SYS_msync;
+  if (mapping_count && is_memory_call && !is_error(call.result))
+    update_mappings(&call);
   annotate_call(thread, &call);
   end_record(thread);
   thread->is_sending = false;
+  if (mapping_count && (is_memory_call || spec->flags & (FLAG_ACCESS | FLAG_BLOCKING)))
+    record_changes(thread, true);
   finish_call(&thread->base, &call);
 }
 
@@ -53,7 +62,12 @@ long record_own_call(struct record_thread *thread, uint64_t number, const uint64
 
 __attribute__((used, flatten)) void handle_call(struct thread *base) {
   struct record_thread *thread = (struct record_thread *)base;
-  if (base->frame.state & FRAME_TRAPPED)
+  bool is_parallel_function = false;
+  if (thread->is_parallel)
+    end_parallel(thread);
+  // A parallel thread could execute a site while it is written.
+  if (base->frame.state & FRAME_TRAPPED &&
+      (!ring->are_threads_parallel || thread->process->thread_count == 1))
     count_trap(&base->frame);
   do {
     // These two must be the next event, so that replay knows that no call precedes them.
@@ -61,19 +75,23 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
     bool is_interruption = number == CALL_PREEMPT || number == CALL_FAULT;
     if (thread->process->is_handoff_requested && !is_interruption)
       yield_run_lock(thread);
-    if (thread->pending_signal && !is_interruption && number != CALL_INSTRUCTION)
+    if (thread->pending_signal && !is_interruption && number != CALL_INSTRUCTION) {
       deliver_signal(thread, false);
-    else
+    } else {
+      is_parallel_function = number == CALL_PARALLEL && base->frame.arguments[0];
       record_call(thread);
+    }
     // Other threads run between the two events.
     if (number == CALL_PREEMPT) {
       base->frame.accumulator = PSEUDO_CALL(CALL_RESUME);
       base->frame.state |= FRAME_PENDING;
     }
     base->step_count = thread->has_overrun = 0;
-    while (thread->pending_signal)
+    for (; thread->pending_signal; is_parallel_function = false)
       deliver_signal(thread, true);
   } while (base->frame.state & FRAME_PENDING);
+  if (thread->process->thread_count > 1)
+    begin_parallel(thread, is_parallel_function);
   leave_shim(base);
 }
 
@@ -81,5 +99,7 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
 void run_script(struct record_thread *thread) {
   while (thread->pending_signal)
     deliver_signal(thread, true);
+  if (thread->process->thread_count > 1)
+    begin_parallel(thread, false);
   RESUME_SCRIPT();
 }

@@ -9,6 +9,8 @@
   ((struct timespec){(nanoseconds) / NANOSECONDS, (nanoseconds) % NANOSECONDS})
 #define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
 #define SELF_EXECUTABLE "/proc/self/exe"
+#define MAPPED_FILES "/proc/self/map_files/"
+#define KEPT_DESCRIPTOR_BIT (1u << 31) // in the parameter that has the ring's descriptor
 
 // A vfork child shares memory with its parent, so nothing that differs between
 // processes is a global variable.
@@ -23,6 +25,7 @@ struct process {
   uint32_t acquire_count, waiter_count, is_handoff_requested;
   struct record_thread *running_thread;
   uint32_t thread_count, last_thread_number;
+  int64_t vfork_time; // when the holder of the run lock began to wait for its child, or 0
 
   uint64_t known_descriptors; // the valid elements of stream_indexes; see record_output.c
   uint8_t stream_indexes[64];
@@ -30,6 +33,7 @@ struct process {
   // A child inherits the remaining fields.
   uint64_t handled_signals;
   struct action actions[SIGNAL_COUNT]; // as the script set them
+  int kept_descriptor;                 // the first of two, or 0; see record_isolation.c
 };
 
 struct record_thread {
@@ -54,6 +58,7 @@ struct record_thread {
   volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
   volatile bool has_caught_signal, is_sigsys_postponed;
   bool has_overrun;  // it has had a PREEMPT_SIGNAL since its last call
+  bool is_parallel;  // it executes the script without the run lock
   bool is_strict;    // in seccomp's strict mode
   int preempt_timer; // its ID plus 1 while a signal is deferred, and otherwise 0
 
@@ -99,6 +104,31 @@ void map_site_table(void);
 void add_sites(struct thread *thread, const struct call *call, const struct stat *status);
 long execute_instruction(const uint64_t *arguments);
 
+// record_mappings.c
+extern int mapping_count;
+extern bool has_sqlite_lock;
+bool is_in_shared_mapping(uint64_t address);
+bool is_mapping_refused(const uint64_t *arguments);
+bool watch_mapping(const struct call *call, size_t content_size);
+void update_mappings(const struct call *call);
+void record_changes(struct record_thread *thread, bool is_after_call);
+long execute_lazy_free(const uint64_t *arguments);
+
+// record_futex.c
+long execute_inheritance_futex(struct record_thread *thread, const uint64_t *arguments);
+
+// record_identity.c
+const char *get_shim_path(void);
+void replace_executable_link(int program, uint64_t *stack, const char *parameters);
+
+// record_isolation.c
+extern bool has_foreign_root;
+void check_root(void);
+void keep_descriptors(struct process *process);
+void set_kept_descriptor_flags(const struct process *process, int flags);
+long execute_isolation(struct record_thread *thread, const struct call *call);
+long execute_close(struct record_thread *thread, const struct call *call);
+
 // record_ring.c
 struct chunk_header *get_chunk(uint32_t index);
 struct chunk_header *map_pages(struct chunk_header *chunk);
@@ -124,6 +154,8 @@ void request_preemption(int thread_id);
 void acquire_run_lock(struct record_thread *thread);
 void release_run_lock(struct process *process);
 void yield_run_lock(struct record_thread *thread);
+void begin_parallel(struct record_thread *thread, bool is_function);
+void end_parallel(struct record_thread *thread);
 
 // record_clone.c
 void initialize_process(struct record_thread *thread, struct process *process,

@@ -99,8 +99,13 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   bool is_new =
       status.st_ctime + NEW_FILE_AGE_SECONDS > read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS &&
       size <= NEW_FILE_MAX_SIZE;
-  if ((is_new || !status.st_nlink || !S_ISREG(status.st_mode)) && protection & PROT_READ &&
-      size <= MAX_INLINE_SIZE)
+  bool may_change = flags & MAP_SHARED ? !has_prefix(last_path, CONSTANT_FILE_PREFIX)
+                                       : is_new && !(flags & (MAP_DENYWRITE | MAP_FIXED));
+  if (may_change && S_ISREG(status.st_mode) && !(protection & PROT_EXEC) &&
+      watch_mapping(call, size))
+    write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
+  else if ((is_new || has_foreign_root || !status.st_nlink || !S_ISREG(status.st_mode)) &&
+           protection & PROT_READ && size <= MAX_INLINE_SIZE)
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
   add_sites(thread, call, &status);
   if ((!offset || HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && flags & MAP_DENYWRITE &&
@@ -143,6 +148,8 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
     add_received_files(&thread->base, (const struct msghdr *)call->arguments[1]);
   if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS))
     add_mapped_file(&thread->base, call);
+  else if (call->number == SYS_mmap && call->arguments[3] & MAP_SHARED)
+    watch_mapping(call, call->arguments[1]);
   if (thread->child_number) {
     write_buffer(&thread->base, ROLE_CHILD, &thread->child_number, sizeof thread->child_number);
     thread->child_number = 0;

@@ -116,6 +116,11 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arg
   }
   if (flags & CLONE_NEWPID)
     write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, flags), 0);
+  if (flags & (CLONE_NEWNS | CLONE_NEWUSER))
+    keep_descriptors(thread->process);
+  if (flags & CLONE_THREAD && ring->are_threads_parallel && thread->process->thread_count == 1)
+    write_event(thread, KIND_INPUT, CALL_PARALLEL, 1, ARGUMENTS(PARALLEL_ALWAYS), 0);
+  bool is_counted = false;
   struct chunk_header *chunk = flags & CLONE_THREAD ? NULL : claim_child_chunk(thread);
   if (chunk && !(flags & (CLONE_PARENT_SETTID | CLONE_PIDFD))) {
     flags |= CLONE_PARENT_SETTID;
@@ -124,8 +129,14 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arg
 
   if (child != thread) {
     prepare_child(thread, child, arguments, chunk);
+    int64_t start =
+        flags & CLONE_VFORK && thread->process->thread_count > 1 ? read_clock(CLOCK_MONOTONIC) : 0;
+    STORE(thread->process->vfork_time, start);
     result = invoke_clone(flags, &child->base, parent_id, (long)&child->is_in_use, arguments[4],
                           start_child);
+    is_counted = start && !__sync_bool_compare_and_swap(&thread->process->vfork_time, start, 0);
+    if (is_counted) // by the thread that took the run lock
+      acquire_run_lock(thread);
     if (is_error(result))
       child->is_in_use = false;
   } else if (!(result = INVOKE(SYS_clone, flags, 0, parent_id, 0, arguments[4]))) {
@@ -138,7 +149,7 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arg
   } else if (!is_error(result) && flags & CLONE_THREAD) {
     thread->process->last_thread_number++;
     thread->process->thread_count++;
-  } else if (!is_error(result)) {
+  } else if (!is_error(result) && !is_counted) {
     thread->process->chunk->child_count++;
   }
   set_signal_mask(thread, thread->mask);

@@ -175,12 +175,14 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
     return report_gap(plan, -ENOMEM);
   // access ignores the capabilities that a process keeps after a change of user, and loses at the
   // exec.
-  long ring_descriptor =
+  int kept = thread->process->kept_descriptor;
+  long ring_descriptor = kept ? INVOKE(SYS_faccessat2, kept, "", W_OK, AT_EMPTY_PATH) ?: kept :
       INVOKE(SYS_access, ring->path, W_OK) ?: INVOKE(SYS_open, ring->path, O_RDWR);
   if (ring_descriptor < 0)
     return report_gap(plan, ring_descriptor);
   memcpy(parameters, PARAMETER_PREFIX, sizeof PARAMETER_PREFIX);
-  char *cursor = append_number(parameters + sizeof PARAMETER_PREFIX - 1, ring_descriptor);
+  char *cursor = append_number(parameters + sizeof PARAMETER_PREFIX - 1,
+                               ring_descriptor | (kept ? KEPT_DESCRIPTOR_BIT : 0));
   cursor = append_number(cursor, program);
   cursor = append_number(cursor, get_chunk_index(thread->process->chunk));
   cursor = append_number(cursor, mapped_chunk_count);
@@ -197,8 +199,13 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   memcpy(slot, environment, variable_count * sizeof *slot);
   slot[variable_count] = parameters;
   slot[variable_count + 1] = NULL;
-  long result = invoke_exec(thread, SYS_execve, ARGUMENTS(SELF_EXECUTABLE, new_argv, slot));
-  INVOKE(SYS_close, ring_descriptor);
+  set_kept_descriptor_flags(thread->process, 0);
+  long result = kept ? invoke_exec(thread, SYS_execveat,
+                                   ARGUMENTS(kept + 1, "", new_argv, slot, AT_EMPTY_PATH))
+                     : invoke_exec(thread, SYS_execve, ARGUMENTS(get_shim_path(), new_argv, slot));
+  set_kept_descriptor_flags(thread->process, FD_CLOEXEC);
+  if (!kept)
+    INVOKE(SYS_close, ring_descriptor);
   if (result == -ERRNO_RESTART)
     return result;
   return result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(plan, result);

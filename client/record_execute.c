@@ -100,7 +100,7 @@ static long execute_with_path(struct record_thread *thread, struct call *call) {
   uint64_t *arguments = call->arguments, path = arguments[index];
   bool is_exec = call->number == SYS_execve || call->number == SYS_execveat;
   bool is_link_status = call->number == SYS_newfstatat && arguments[3] & AT_SYMLINK_NOFOLLOW;
-  if (!is_link_status && is_self_executable(path)) {
+  if (!is_link_status && *executable_path && is_self_executable(path)) {
     if (call->number == SYS_readlink || call->number == SYS_readlinkat)
       return read_executable_link(arguments[index + 1], arguments[index + 2]);
     arguments[index] = (uint64_t)executable_path;
@@ -211,6 +211,31 @@ long execute_call(struct record_thread *thread, struct call *call) {
   case SYS_dup2:
   case SYS_dup3:
     thread->process->known_descriptors = 0;
+    if (thread->process->kept_descriptor)
+      return execute_close(thread, call);
+    break;
+  case SYS_unshare:
+  case SYS_setns:
+  case SYS_chroot:
+  case SYS_pivot_root:
+  case SYS_capset:
+    return execute_isolation(thread, call);
+
+  case SYS_fcntl:
+    if ((int)arguments[1] == F_SETLK || (int)arguments[1] == F_OFD_SETLK)
+      has_sqlite_lock |= READ_FIELD(struct flock, arguments[2], l_start) == SQLITE_LOCK_OFFSET;
+    break;
+  case SYS_mmap:
+    if (is_mapping_refused(arguments))
+      return -ENODEV;
+    break;
+  case SYS_madvise:
+    if ((int)arguments[2] == MADV_FREE && HAS_FEATURE(FEATURE_MAPPED_CHANGES))
+      return execute_lazy_free(arguments);
+    break;
+  case SYS_futex:
+    if (call->spec->flags & FLAG_FUTEX_WRITE && (arguments[1] & FUTEX_CMD_MASK) != FUTEX_WAKE_OP)
+      return execute_inheritance_futex(thread, arguments);
     break;
 
   case SYS_seccomp:
@@ -273,6 +298,7 @@ long execute_call(struct record_thread *thread, struct call *call) {
     return thread->base.step_count & INT64_MAX;
   case CALL_RESUME:
   case CALL_FAULT:
+  case CALL_PARALLEL:
   case CALL_TLS_READ:
   case CALL_TLS_WRITE:
   case CALL_RANDOM_BYTES:

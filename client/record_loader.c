@@ -169,9 +169,13 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
     INVOKE(SYS_exit_group, 126);
   const char *parameters = *slot + sizeof PARAMETER_PREFIX - 1;
   uint32_t ring_descriptor = parse_number(&parameters);
+  bool is_kept = ring_descriptor & KEPT_DESCRIPTOR_BIT;
+  ring_descriptor &= ~KEPT_DESCRIPTOR_BIT;
   uint32_t program = parse_number(&parameters);
   uint32_t chunk_index = parse_number(&parameters);
   mapped_chunk_count = parse_number(&parameters);
+  if (program != NO_PROGRAM)
+    replace_executable_link(program, stack, *slot);
   struct rlimit limit;
   if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit))
     execute_address_space_limit(ARGUMENTS(0, RLIMIT_AS, &limit));
@@ -188,7 +192,9 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
                                       MAP_SHARED, ring_descriptor, 0));
   INVOKE(SYS_madvise, ring, RING_MAPPING_SIZE,
          MADV_DONTDUMP); // a core dump would allocate every page
-  INVOKE(SYS_close, ring_descriptor);
+  if (!is_kept)
+    INVOKE(SYS_close, ring_descriptor);
+  check_root();
   features = ring->features & ALL_FEATURES;
 
   struct record_thread *thread = &first_thread;
@@ -197,6 +203,8 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   thread->base.output = &process->output;
   thread->id = INVOKE(SYS_gettid, 0);
   initialize_process(thread, process, map_pages(get_chunk(chunk_index)));
+  process->kept_descriptor = is_kept ? ring_descriptor : 0;
+  set_kept_descriptor_flags(process, FD_CLOEXEC);
   activate_thread(&thread->base);
   initialize_signals(thread);
   if (program == NO_PROGRAM)

@@ -4,7 +4,7 @@
 // The run lock is a barging futex lock. A thread that has waited for the ring's time_slice
 // asks for a handoff at the running thread's next call. If that thread makes none, it is preempted
 // at its next step (hooks.c) after another time_slice of CPU time, and anywhere after
-// preempt_after.
+// preempt_after. A vfork keeps the lock for that long, as its child uses the same memory.
 #include "record.h"
 
 enum { LOCK_FREE, LOCK_HELD, LOCK_CONTENDED };
@@ -12,6 +12,16 @@ enum { LOCK_FREE, LOCK_HELD, LOCK_CONTENDED };
 // The kernel's encoding of another thread's CPU clock.
 static int64_t read_thread_clock(int thread_id) {
   return read_clock(~(unsigned)thread_id << 3 | 6);
+}
+
+// The child of the vfork may be waiting for this thread.
+static bool take_lock_from_vfork(struct process *process) {
+  int64_t start = LOAD(process->vfork_time);
+  if (!start || read_clock(CLOCK_MONOTONIC) - start < ring->preempt_after ||
+      !__sync_bool_compare_and_swap(&process->vfork_time, start, 0))
+    return false;
+  process->chunk->child_count++;
+  return true;
 }
 
 static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
@@ -22,6 +32,8 @@ static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
     if (INVOKE(SYS_futex, &process->run_lock, FUTEX_WAIT_PRIVATE, LOCK_CONTENDED,
                &TIMESPEC(ring->time_slice)) != -ETIMEDOUT)
       continue;
+    if (take_lock_from_vfork(process))
+      break;
     STORE(process->is_handoff_requested, true);
     uint32_t acquire_count = LOAD(process->acquire_count);
     struct record_thread *running = LOAD(process->running_thread);
@@ -59,4 +71,24 @@ OUT_OF_LINE void yield_run_lock(struct record_thread *thread) {
   while (LOAD(process->acquire_count) == acquire_count && LOAD(process->waiter_count))
     INVOKE(SYS_sched_yield, 0);
   acquire_run_lock(thread);
+}
+
+// Lets other threads run while this one executes the script, if that is safe or was asked for.
+void begin_parallel(struct record_thread *thread, bool is_function) {
+  if (!is_function && !ring->are_threads_parallel)
+    return;
+  thread->is_parallel = true;
+  release_run_lock(thread->process);
+}
+
+// Replay executes a parallel function in one piece, so a preemption inside one has no effect.
+OUT_OF_LINE void end_parallel(struct record_thread *thread) {
+  struct thread *base = &thread->base;
+  if (base->frame.accumulator == PSEUDO_CALL(CALL_PREEMPT) && !ring->are_threads_parallel) {
+    base->frame.state &= ~FRAME_PENDING;
+    base->step_count = 0;
+    leave_shim(base);
+  }
+  acquire_run_lock(thread);
+  thread->is_parallel = false;
 }

@@ -19,6 +19,8 @@ func (p *process) prepareFault(fault *event.Event) {
 	address, start := fault.Arguments[accessedAddress], p.memory.stackStart
 	if unix.Signal(fault.Arguments[signalNumber]) == unix.SIGSEGV && p.editor == nil && address >= start && address < p.memory.stackEnd {
 		p.sendSystemCall(fault, 0, unix.SYS_MPROTECT, start, roundUpToPage(address+1)-start, unix.PROT_NONE)
+	} else if unix.Signal(fault.Arguments[signalNumber]) == unix.SIGBUS && p.editor == nil && address != 0 {
+		p.raiseBusError(fault, address)
 	}
 }
 

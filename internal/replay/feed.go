@@ -86,7 +86,19 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if int(e.Thread) >= len(p.threads) {
 		return false, p.describeDamage(e, fmt.Sprintf("thread %d was never created", e.Thread))
 	}
+	if p.isForking { // the child copies the process as it is at the Entry
+		return false, nil
+	}
 	owner := p.threads[e.Thread]
+	if len(p.vforkChildren) > 0 && p.vforkChildren[owner] == nil && p.findPassedGap(nil) == nil {
+		p.passGap(event.Gap{Kind: event.GapConcurrentThreads, EventIndex: e.Index, FirstAccess: p.fedCount + 1, Detail: "threads ran beside the child of a vfork"})
+	}
+	if e.Call == event.CallMappedChange {
+		return true, p.feedMappedChange(e)
+	}
+	if e.Call == event.CallParallel && event.ParallelScope(e.Arguments[0]) == event.ParallelAlways {
+		return true, nil
+	}
 	if e.Call == event.CallPreempt {
 		return p.feedPreemption(owner, e)
 	}
@@ -179,6 +191,7 @@ func (p *process) feedEntry(owner *thread, e *event.Event) bool {
 	owner.fedEntry, p.fedCount = e, e.Access
 	p.queueComparison(owner, e)
 	if child != nil {
+		p.isForking = true
 		p.checks.push(check{kind: checkFork, thread: owner, event: e})
 	}
 	return true
@@ -193,7 +206,7 @@ func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error
 	switch {
 	case entry == nil || entry.Access != e.Access || entry.Call != e.Call && (!isExec || entry.Call != unix.SYS_EXECVEAT): // the new program says execve
 		return false, p.describeDamage(e, "it has no Entry")
-	case p.children[e.Access] != nil && !p.isForkComplete(e):
+	case p.children[e.Access] != nil && !p.isForkComplete(owner, e):
 		return false, nil
 	case isExec:
 		return p.feedExec(owner, e)
@@ -220,7 +233,7 @@ func (p *process) feedInput(owner *thread, e *event.Event) (isFed bool, err erro
 		return p.endPreemption(owner), nil
 	}
 	p.queueComparison(owner, e)
-	if e.GetErrno() == 0 {
+	if e.GetErrno() == 0 || e.Call == unix.SYS_MADVISE {
 		if err := p.applyInput(owner, e); err != nil {
 			return false, err
 		}

@@ -88,13 +88,12 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 
 	flags := sandbox.ForkFlags
 	if entry.Call == unix.SYS_VFORK || arguments[cloneFlags]&unix.CLONE_VFORK != 0 && arguments[cloneFlags]&unix.CLONE_VM != 0 {
-		flags, p.vforkChild = sandbox.VforkFlags, child
+		flags, p.vforkChildren[owner] = sandbox.VforkFlags, child
 	}
 	p.switchTo(owner)
 	p.channel.Send(shm.CommandClone, nil, flags, child.channel.GetAddress())
-	if p.vforkChild == nil {
-		p.checks.push(check{kind: checkSuccess, event: entry})
-	}
+	p.checks.push(check{kind: checkSuccess, event: entry})
+	p.isForking = false
 	if arguments[cloneFlags]&unix.CLONE_PARENT_SETTID != 0 {
 		p.writeUint32(arguments[cloneParentID], child.summary.PID)
 	}
@@ -103,18 +102,17 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 }
 
 // isForkComplete reports whether the Exit of a fork may be fed.
-func (p *process) isForkComplete(exit *event.Event) bool {
+func (p *process) isForkComplete(owner *thread, exit *event.Event) bool {
 	if !p.isSettled() {
 		return false
 	}
-	if child := p.vforkChild; child != nil {
+	if child := p.vforkChildren[owner]; child != nil {
 		if child.counter.watch(p.poller); !child.hasLeftImage.Load() {
 			p.state, p.gates.closed = StateWaiting, causal.Gate{Access: uint32(exit.Access), Phase: causal.PhaseExit, Process: int32(child.index), EnteredAccess: uint32(child.counter.enteredCount.Load() + 1)}
 			p.advanceOutputTime(exit.Time)
 			return false
 		}
-		p.vforkChild = nil
-		p.checks.push(check{kind: checkSuccess, event: exit})
+		delete(p.vforkChildren, owner)
 	}
 	return true
 }

@@ -34,6 +34,8 @@ type addressSpace struct {
 	// isLayoutChanged is set once an edited script has kept memory that the recorded one released.
 	isLayoutChanged bool
 	objects         []mappedObject // shared with forked children, so never appended to in place
+	regions         regions        // shared mappings, and files whose content is inline
+	locked          regions
 }
 
 // mappedObject is the start of a mapped file, which may be a program or a library.
@@ -46,23 +48,26 @@ type mappedObject struct {
 // was recorded. call is what the script asked for, which is e unless sources are edited.
 func (p *process) applyMemoryCall(call, e *event.Event) error {
 	address, length, result := call.Arguments[0], call.Arguments[1], uint64(e.Result)
+	end := roundUpToPage(address + length)
 	switch e.Call {
 	case unix.SYS_MMAP:
 		return p.mapMemory(call, e)
 	case unix.SYS_MUNMAP:
 		p.sendSystemCall(e, 0, unix.SYS_MUNMAP, address, length)
+		p.forgetRange(address, end)
 	case unix.SYS_MPROTECT:
 		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, address, length, call.Arguments[2]&^unix.PROT_GROWSDOWN)
+		p.memory.regions = p.memory.regions.protect(address, end, call.Arguments[2])
 	case unix.SYS_MREMAP:
-		flags := uint64(0)
-		if result != address {
-			flags = unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED
-		}
-		p.sendSystemCall(e, result, unix.SYS_MREMAP, address, length, call.Arguments[2], flags, result)
+		p.remapMemory(call, e)
 	case unix.SYS_MADVISE:
-		if advice := call.Arguments[2]; slices.Contains(sandbox.AllowedAdvice, uint32(advice)) {
-			p.sendSystemCall(e, 0, unix.SYS_MADVISE, address, length, advice)
-		}
+		p.adviseMemory(call, e)
+	case unix.SYS_MLOCK, unix.SYS_MLOCK2:
+		p.memory.locked = p.memory.locked.replace(address&^(pageSize-1), end, region{start: address &^ (pageSize - 1), end: end})
+	case unix.SYS_MUNLOCK:
+		p.memory.locked = p.memory.locked.replace(address&^(pageSize-1), end)
+	case unix.SYS_MLOCKALL, unix.SYS_MUNLOCKALL: // an madvise that then fails has discarded nothing
+		p.memory.locked = nil
 	case unix.SYS_BRK:
 		p.moveBreak(e, result)
 	case event.CallZeroMemory:
@@ -105,6 +110,7 @@ func (p *process) mapMemory(call, e *event.Event) error {
 	} else {
 		p.mapAnonymous(e, address, length, protection, placement)
 	}
+	p.trackMapping(call, e)
 	if err := p.patchSites(e, address, length, protection, offset); err != nil {
 		return err
 	}

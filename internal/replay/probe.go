@@ -41,7 +41,7 @@ type Probe struct {
 // next event runs in the copy. One probe may be open at a time; the caller closes it.
 func (s *Session) OpenProbe(processIndex int) (*Probe, error) {
 	original := s.processes[processIndex]
-	if original == nil || original.channel == nil || original.isLoading || original.vforkChild != nil || !original.checks.isEmpty() {
+	if original == nil || original.channel == nil || original.isLoading || len(original.vforkChildren) > 0 || !original.checks.isEmpty() {
 		return nil, errors.New("the process is not stopped inside a program")
 	}
 	probe := &Probe{doorbell: s.sandbox.Arena.GetDoorbell(probeDoorbell)}

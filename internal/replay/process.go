@@ -37,22 +37,23 @@ type process struct {
 	placement placement
 
 	// The feeder.
-	events       <-chan batch
-	batch        []event.Event
-	fedCount     uint64       // entries
-	needsResume  bool         // the running thread's call is finished
-	isLoading    bool         // between an exec and its image
-	passedGaps   []event.Gap  // of the current program
-	rawClockRead *event.Event // the finished call, if it read CLOCK_MONOTONIC_RAW
-	thread       *thread      // the one whose registers are in the shim's frame
-	threads      []*thread
-	memory       addressSpace
-	vforkChild   *process
-	isExitSent   bool
-	isQueueFull  bool          // until half of the checks have run
-	timestamp    uint64        // the last result of rdtsc for an edited script
-	editor       *edit.Process // nil unless sources are edited
-	alignment    alignment     // of the editor
+	events        <-chan batch
+	batch         []event.Event
+	fedCount      uint64       // entries
+	needsResume   bool         // the running thread's call is finished
+	isLoading     bool         // between an exec and its image
+	passedGaps    []event.Gap  // of the current program
+	rawClockRead  *event.Event // the finished call, if it read CLOCK_MONOTONIC_RAW
+	thread        *thread      // the one whose registers are in the shim's frame
+	threads       []*thread
+	memory        addressSpace
+	isForking     bool                 // the Entry of a fork is fed and not yet verified
+	vforkChildren map[*thread]*process // by the thread that waits for each
+	isExitSent    bool
+	isQueueFull   bool          // until half of the checks have run
+	timestamp     uint64        // the last result of rdtsc for an edited script
+	editor        *edit.Process // nil unless sources are edited
+	alignment     alignment     // of the editor
 
 	// The verifier.
 	checks          checkQueue
@@ -96,7 +97,7 @@ func newProcess(session *Session, index int, summary *event.Process) *process {
 
 func (p *process) resetThreads() {
 	p.thread = &thread{}
-	p.threads = []*thread{p.thread}
+	p.threads, p.vforkChildren = []*thread{p.thread}, map[*thread]*process{}
 }
 
 // setPoller must not be called while pollers run.
@@ -149,7 +150,7 @@ func (p *process) step() (hasProgress bool, err error) {
 
 // getWatch returns what a process waits for after a step without progress.
 func (p *process) getWatch() watch {
-	if p.state != StateWaiting || p.vforkChild != nil || p.channel == nil || p.channel.GetUnsentSize() > 0 {
+	if p.state != StateWaiting || len(p.vforkChildren) > 0 || p.channel == nil || p.channel.GetUnsentSize() > 0 {
 		return watch{process: p}
 	}
 	next := watch{process: p, counter: &p.session.counters[p.gates.closed.Process], awaitedCount: uint64(p.gates.closed.EnteredAccess)}

@@ -88,12 +88,16 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	if err := unix.Fallocate(int(file.Fd()), 0, 0, HeaderSize+ChunkSize); err != nil {
 		return nil, fmt.Errorf("allocate the first chunk: %w", err)
 	}
+	var root unix.Stat_t
+	if err := unix.Stat("/", &root); err != nil {
+		return nil, fmt.Errorf("identify the root directory: %w", err)
+	}
 	mapping, err := mapFile(file)
 	if err != nil {
 		return nil, err
 	}
 	*mapping.GetHeader() = Header{
-		Magic: Magic, Version: Version, ChunkLimit: uint32(min(parameters.ChunkLimit, ChunkCount)),
+		Magic: Magic, Version: Version, RootDevice: root.Dev, RootInode: root.Ino, ChunkLimit: uint32(min(parameters.ChunkLimit, ChunkCount)),
 		MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
 		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
 		Features: uint64(parameters.Features), ScanTimeout: int64(parameters.ScanTimeout), TickScale: getTickScale(), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},

@@ -78,6 +78,11 @@ type Header struct {
 	// SiteTablePath and ScannerPath locate the table and the socket of a sites.Server. A zero byte ends each.
 	SiteTablePath [1024]byte
 	ScannerPath   [112]byte
+	// RootDevice and RootInode identify the agent's root directory. A process with another one
+	// writes the content of its mapped files to the ring.
+	RootDevice, RootInode uint64
+	// AreThreadsParallel is 1 after SetParallelThreads.
+	AreThreadsParallel uint64
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

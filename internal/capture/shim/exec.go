@@ -17,6 +17,11 @@ const NoProgram = 0xffffffff
 // ParameterPrefix starts the last environment variable of the shim, which client/record_exec.c describes.
 const ParameterPrefix = "REPRISE_SHIM="
 
+// ThreadsVariable, with the value "parallel", lets a script's threads run at the same time, so that they have
+// their native speed and data races. It is off because replay then usually halts where two threads first
+// interact. Turn it on to catch a failure that disappears under recording. See journal/threads.md.
+const ThreadsVariable = "REPRISE_THREADS"
+
 // ExecRecorded replaces the calling process by the program at path, which records
 // into the ring file at ringPath. image is the open RecordImage. It returns only on failure.
 func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
@@ -26,6 +31,9 @@ func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
 	}
 	if err = ring.CheckFile(ringDescriptor); err == nil {
 		err = ring.SetOutputStreams(ringDescriptor)
+	}
+	if err == nil && os.Getenv(ThreadsVariable) == "parallel" {
+		err = ring.SetParallelThreads(ringDescriptor)
 	}
 	if err != nil {
 		return errors.Join(err, unix.Close(ringDescriptor))

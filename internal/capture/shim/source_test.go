@@ -22,7 +22,7 @@ func TestGeneratedHeaderIsCurrent(t *testing.T) {
 }
 
 func TestShimStaysThin(t *testing.T) {
-	const maxLineCount = 3800
+	const maxLineCount = 4200
 	paths, err := filepath.Glob(filepath.Join(clientDirectory, "*.[chS]"))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %v, error %v", paths, err)
@@ -56,6 +56,10 @@ func TestImagesNeedNoRelocation(t *testing.T) {
 		}
 		if section := parsed.SectionByType(elf.SHT_RELA); section != nil && section.Size > 0 {
 			t.Errorf("the %s image has %d bytes of relocations", image, section.Size)
+		}
+		// client/record_identity.c overwrites the first page of the second segment.
+		if data, bss := parsed.Section(".data"), parsed.Section(".bss"); image == shim.RecordImage && (data != nil || bss.Addr/4096 == parsed.Progs[1].Vaddr/4096) {
+			t.Errorf("the %s image has variables in the page of its dynamic section", image)
 		}
 		if address := parsed.Progs[0].Vaddr; image == shim.ReplayImage && address != shm.ShimAddress {
 			t.Errorf("the replay image is linked at %#x, expected %#x", address, shm.ShimAddress)

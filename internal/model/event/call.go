@@ -63,9 +63,24 @@ const (
 	// CallSSHRead and CallSSHWrite are never recorded. They display the data of an SSH channel, which is their RolePayload.
 	CallSSHRead
 	CallSSHWrite
+	// CallMappedChange is an input: mapped memory has new content, which is RoleStruct. Arguments: its
+	// address, 1 if it changed during the previous call and 0 if before the next.
+	CallMappedChange
+	// CallParallel is an input whose argument is a ParallelScope: the thread runs beside the others for that long.
+	CallParallel
 
 	// CallCount bounds the call numbers.
 	CallCount
+)
+
+// ParallelScope says for how long a thread gives up the run lock while it executes the script.
+type ParallelScope uint64
+
+// The arguments of CallParallel.
+const (
+	ParallelNone     ParallelScope = iota // a library function has returned
+	ParallelFunction                      // a library function starts that touches only its arguments
+	ParallelAlways                        // from now on, all threads of the program, between all calls
 )
 
 // String returns the system call's name.

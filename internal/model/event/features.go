@@ -19,6 +19,12 @@ const (
 	FeatureBundledLibraries
 	// FeatureCipherKeys says that the shim records CallCipherKey.
 	FeatureCipherKeys
+	// FeatureMappedChanges says that the shim records CallMappedChange, and discards the pages of MADV_FREE at once.
+	FeatureMappedChanges
+	// FeatureFutexWrites says that the shim records the calls with FlagFutexWrite.
+	FeatureFutexWrites
+	// FeatureParallelCalls says that the shim records CallParallel.
+	FeatureParallelCalls
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1
@@ -39,7 +45,7 @@ type HookedLibrary struct {
 // HookedLibraries are the libraries that the shim hooks.
 var HookedLibraries = []HookedLibrary{
 	{"libc.so.", 0}, {"libpthread", 0}, {"libssl.so.", 0}, {"libcrypto.so.", 0},
-	{"libssl-", FeatureBundledLibraries}, {"libcrypto-", FeatureBundledLibraries},
+	{"libssl-", FeatureBundledLibraries}, {"libcrypto-", FeatureBundledLibraries}, {"libz.so.", FeatureParallelCalls},
 }
 
 // IsHookedLibrary reports whether a shim with features f hooks the library at libraryPath.

@@ -116,6 +116,8 @@ func classifyInput(e *Event) (GapKind, string) {
 	switch {
 	case e.Call == CallPreempt && e.Arguments[0] == 0:
 		return GapConcurrentThreads, fmt.Sprintf("thread %d was preempted between calls", e.Thread)
+	case e.Call == CallParallel && ParallelScope(e.Arguments[0]) == ParallelAlways:
+		return GapConcurrentThreads, "the threads ran in parallel"
 	case e.GetErrno() != 0:
 		return 0, "" // a failed call has no effect to capture
 	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
@@ -128,6 +130,8 @@ func classifyInput(e *Event) (GapKind, string) {
 		e.Call == unix.SYS_SETNS && (e.Arguments[1] == 0 || e.Arguments[1]&unix.CLONE_NEWPID != 0):
 		// The agent could not tell which of the descendants are alive.
 		return GapUnsupportedCall, fmt.Sprintf("%v may enter another PID namespace", e.Call)
+	case e.Call == unix.SYS_MREMAP && e.Arguments[1] == 0:
+		return GapUnsupportedCall, "mremap mapped shared memory a second time"
 	case e.Call == unix.SYS_MMAP:
 		if detail := checkMapping(e); detail != "" {
 			return GapUnsupportedCall, detail
@@ -152,10 +156,10 @@ func lacksMappedContent(e *Event) bool {
 }
 
 // IsGapApproximated reports whether replay continues past the gap that e implies: a
-// preemption; shared writable memory, which it makes private; or an exec by a user who may not
+// preemption or parallel threads; shared writable memory, which it makes private; or an exec by a user who may not
 // open the ring, whose program is hidden as a setuid one is. If what is missing affects any
 // call, that call is a divergence.
 func IsGapApproximated(e *Event) bool {
-	return e.Kind == KindInput && (e.Call == CallPreempt || e.Call == unix.SYS_MMAP && !lacksMappedContent(e) ||
+	return e.Kind == KindInput && (e.Call == CallPreempt || e.Call == CallParallel || e.Call == unix.SYS_MMAP && !lacksMappedContent(e) ||
 		e.Call == CallUnrecordedExec && e.Arguments[0] == uint64(unix.EACCES))
 }

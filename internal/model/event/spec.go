@@ -15,6 +15,7 @@ const (
 	FlagAddConnection                     // the shim adds the addresses and credentials of the returned socket
 	FlagAddFileStatus                     // the shim adds RoleFileStatus and RoleFilePath of the returned descriptor
 	FlagUnsupported                       // recorded as CallUnsupported, unless a variant applies
+	FlagFutexWrite                        // changes a futex word; FlagUnsupported without FeatureFutexWrites
 )
 
 // Direction says when a buffer is captured.

@@ -48,18 +48,26 @@ func defineThreads() {
 		futexWake           = 1
 		futexRequeue        = 3
 		futexCompareRequeue = 4
+		futexWakeOperation  = 5
+		futexLock           = 6
+		futexUnlock         = 7
+		futexTryLock        = 8
 		futexWaitBitset     = 9
 		futexWakeBitset     = 10
+		futexLockWithClock  = 13
 	)
-	// The other futex operations change memory in the kernel.
 	defineMultiplexed(unix.SYS_FUTEX, "futex", 1, futexCommandMask)
 	defineVariants(unix.SYS_FUTEX, []uint32{futexWake, futexWakeBitset, futexRequeue, futexCompareRequeue}, "ai", 0)
 	defineVariants(unix.SYS_FUTEX, []uint32{futexWait, futexWaitBitset}, "ai", FlagBlocking)
+	// client/record_futex.c implements priority inheritance, and lets other threads run where it waits.
+	defineVariants(unix.SYS_FUTEX, []uint32{futexLock, futexUnlock, futexTryLock, futexLockWithClock}, "pi", FlagFutexWrite, describeFailureOutput(0, sizeInt))
+	defineVariants(unix.SYS_FUTEX, []uint32{futexWakeOperation}, "ai__p", FlagFutexWrite, describeOutput(4, sizeInt))
 	specs[unix.SYS_SCHED_YIELD] = newSpec("sched_yield", "", FlagBlocking)
 
 	defineInput(CallThreadCreate, "thread_create", "laaaa")
 	defineInput(CallThreadStart, "thread_start", "")
 	defineInput(CallPreempt, "preempt", "ia")
+	defineInput(CallParallel, "parallel", "i")
 	specs[CallResume] = newSpec("resume", "", FlagBlocking)
 	defineInput(unix.SYS_EXIT, "exit", "i") // the shim adds the address of each AbandonedFutex as RoleStruct
 	defineInput(unix.SYS_SET_TID_ADDRESS, "set_tid_address", "a")
@@ -123,12 +131,19 @@ func defineClocks() {
 	defineInput(unix.SYS_GETRANDOM, "getrandom", "pli", describeResult(RoleStruct, 0, 1))
 }
 
+// ConstantFilePrefix starts the paths of files that are assumed not to change while they are mapped.
+const ConstantFilePrefix = "/usr/"
+
 func defineMemory() {
 	defineInput(unix.SYS_MMAP, "mmap", "aliidl")
 	defineInput(unix.SYS_MUNMAP, "munmap", "al")
 	defineInput(unix.SYS_MREMAP, "mremap", "alli")
 	defineInput(unix.SYS_MPROTECT, "mprotect", "ali")
 	defineInput(unix.SYS_MADVISE, "madvise", "ali")
+	const adviceArgument, softOffline, installGuard, removeGuard = 2, 101, 102, 103
+	setSelector(unix.SYS_MADVISE, adviceArgument, ^uint32(0))
+	disableVariants(unix.SYS_MADVISE, []uint32{unix.MADV_HWPOISON, softOffline, installGuard, removeGuard}, "ali", unix.EINVAL)
+	defineInput(CallMappedChange, "mapped_change", "ai")
 	defineInput(unix.SYS_BRK, "brk", "a")
 	defineInput(unix.SYS_MSYNC, "msync", "ali")
 	defineInput(unix.SYS_MLOCK, "mlock", "al")

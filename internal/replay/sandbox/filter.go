@@ -9,7 +9,7 @@ import (
 // The clone flags that replay uses. Every process is a child of the template, which reaps it.
 const (
 	ForkFlags  = unix.CLONE_PARENT | uint64(unix.SIGCHLD)
-	VforkFlags = ForkFlags | unix.CLONE_VM | unix.CLONE_VFORK
+	VforkFlags = ForkFlags | unix.CLONE_VM // the worker holds the calling thread, and the others may run
 )
 
 // AllowedAdvice lists the values of madvise that change what a process or its children read.

@@ -43,6 +43,8 @@ var copiedLibraries = [][]hookedFunction{{
 	{"CIPHER", "EVP_CipherInit_ex", "d && e, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
 	{"CIPHER", "EVP_EncryptInit_ex", "d, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
 	{"CIPHER", "EVP_DecryptInit_ex", "d, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
+	// The size of the input.
+	{"PARALLEL", "EVP_DigestUpdate", "c", event.FeatureParallelCalls},
 	// The buffer and its size.
 	{"RANDOM", "RAND_bytes_ex", "b, c", 0},
 	{"RANDOM", "RAND_priv_bytes_ex", "b, c", 0},
@@ -60,6 +62,7 @@ var libcFunctions = []hookedFunction{
 	{"SEMAPHORE", "sem_post", "CALL_SEMAPHORE_POST, 0, 0", 0},
 	{"CUSTOM", "sem_getvalue", "", 0},
 	{"CUSTOM", "getenv", "", 0},
+	{"PARALLEL", "deflate", "a ? ((uint32_t *)a)[2] : 0", event.FeatureParallelCalls}, // avail_in of zlib's z_stream
 
 	{"CUSTOM", "memcpy", "", 0},
 	{"STEP", "malloc", "", 0},

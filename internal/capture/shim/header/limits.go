@@ -11,6 +11,8 @@ const preemptSignal = unix.SIGSTKFLT
 
 const stubSize, maxStubCount = 32, 2048
 
+const sqliteHeader = "SQLite format 3"
+
 // limits are the shim's limits and policies that do not depend on the configuration.
 var limits = []constant{
 	{"STACK_SIZE", 45 << 10},
@@ -35,6 +37,14 @@ var limits = []constant{
 	{"NEW_FILE_MAX_SIZE", 4 << 20},
 	{"MAX_INLINE_SIZE", 1 << 30},
 	{"STALL_SLEEP", uint64(50 * time.Microsecond)}, // timer slack makes it about twice as long
+
+	// Comparing a mapping with its shadow copy takes about 50 µs per MiB at each call.
+	{"MAX_WATCHED_SIZE", 1 << 20},
+	{"WATCHED_MAPPING_COUNT", 32},
+	{"SQLITE_LOCK_OFFSET", 0x40000000}, // PENDING_BYTE, which SQLite locks before it reads a database
+	{"NSCD_HEADER", 120<<32 | 2},       // the version and the header size of a database
+	{"MIN_PARALLEL_SIZE", 64 << 10},    // of an input that takes longer to process than a thread takes to wake
+	{"KEPT_DESCRIPTOR_LIMIT", 1024},    // a higher number would enlarge the descriptor table that each fork copies
 
 	{"TRAPS_BEFORE_PATCH", 8},
 	{"STUB_SIZE", stubSize},

@@ -1,0 +1,54 @@
+// Implements priority-inheritance futexes on ordinary ones.
+//
+// The kernel would write the futex word while another thread runs the script. Here it changes only
+// under the run lock, and each change is the output of a call. A thread first sets FUTEX_WAITERS
+// in a call that stays pending, and waits when it makes that call again.
+#include "record.h"
+
+static long wait_for_owner(struct record_thread *thread, uint32_t *futex, uint32_t value,
+                           const uint64_t *arguments) {
+  bool is_realtime =
+      (arguments[1] & FUTEX_CMD_MASK) == FUTEX_LOCK_PI || arguments[1] & FUTEX_CLOCK_REALTIME;
+  release_run_lock(thread->process);
+  long result = invoke_for_script(
+      thread, SYS_futex,
+      ARGUMENTS(futex, FUTEX_WAIT_BITSET | (is_realtime ? FUTEX_CLOCK_REALTIME : 0), value,
+                arguments[3], 0, FUTEX_BITSET_MATCH_ANY));
+  acquire_run_lock(thread);
+  return result;
+}
+
+OUT_OF_LINE long execute_inheritance_futex(struct record_thread *thread,
+                                           const uint64_t *arguments) {
+  uint32_t *futex = (uint32_t *)arguments[0], value, command = arguments[1] & FUTEX_CMD_MASK;
+  if (is_in_shared_mapping(arguments[0])) { // the other process may use the kernel's
+    write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_futex, futex, command), 0);
+    release_run_lock(thread->process);
+    long result = invoke_for_script(thread, SYS_futex, arguments);
+    acquire_run_lock(thread);
+    return result;
+  }
+  if (copy_checked(&value, futex, sizeof value) < 0)
+    return -EFAULT;
+  bool is_owner = (value & FUTEX_TID_MASK) == (uint32_t)thread->id;
+  if (command == FUTEX_UNLOCK_PI) {
+    if (!is_owner)
+      return -EPERM;
+    STORE(*futex, 0);
+    INVOKE(SYS_futex, futex, FUTEX_WAKE, INT32_MAX);
+    return 0;
+  }
+  if (is_owner)
+    return -EDEADLK;
+  long result = command == FUTEX_TRYLOCK_PI ? -EAGAIN : -ERRNO_RESTART;
+  if (command != FUTEX_TRYLOCK_PI && value & FUTEX_TID_MASK && value & FUTEX_WAITERS) {
+    long wait_result = wait_for_owner(thread, futex, value, arguments);
+    if (wait_result && wait_result != -EAGAIN && wait_result != -EINTR)
+      result = wait_result;
+    value = LOAD(*futex);
+  }
+  uint32_t new_owner = value & FUTEX_TID_MASK ? 0 : thread->id;
+  if (!__sync_bool_compare_and_swap(futex, value, value | new_owner | FUTEX_WAITERS))
+    return -ERRNO_RESTART;
+  return new_owner ? 0 : result;
+}

@@ -1,0 +1,134 @@
+// Records changes of mapped memory that the script's own stores do not explain: those of a write
+// to the file, of another mapping and of another process.
+//
+// A small mapping has a shadow copy of what replay holds there. The two are compared around each
+// call through which the script can learn of a change, and each difference is a
+// CALL_MAPPED_CHANGE.
+#include "record.h"
+
+struct mapping {
+  uint64_t address, size;
+  char *shadow; // MAX_WATCHED_SIZE bytes, or NULL if the mapping is not compared
+  bool is_shared, is_writable;
+  bool is_stale; // what replay holds is unknown
+};
+
+static struct mapping mappings[WATCHED_MAPPING_COUNT];
+int mapping_count;
+bool has_sqlite_lock;
+
+bool is_in_shared_mapping(uint64_t address) {
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
+    if (mapping->is_shared && address - mapping->address < mapping->size)
+      return true;
+  return false;
+}
+
+// SQLite and glibc's client of nscd make ordinary calls if they cannot map their file. Those are
+// exact at any size and with any other writer, and inference sees them.
+OUT_OF_LINE bool is_mapping_refused(const uint64_t *arguments) {
+  char header[sizeof SQLITE_HEADER] = {0};
+  if (arguments[2] != PROT_READ || arguments[3] != MAP_SHARED || has_seccomp_filter ||
+      INVOKE(SYS_pread64, arguments[4], header, sizeof header, 0) != sizeof header)
+    return false;
+  return *(uint64_t *)header == NSCD_HEADER ||
+         (has_sqlite_lock && !memcmp(header, SQLITE_HEADER, sizeof header));
+}
+
+// Adds a range that is like model, and returns whether it is compared.
+static bool add_mapping(struct mapping model, uint64_t start, uint64_t end, bool is_compared) {
+  if (mapping_count == WATCHED_MAPPING_COUNT || start >= end)
+    return false;
+  long shadow = is_compared ? INVOKE(SYS_mmap, 0, MAX_WATCHED_SIZE, PROT_READ | PROT_WRITE,
+                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)
+                            : -EFBIG;
+  model.address = start;
+  model.size = ROUND_UP(end - start, PAGE_SIZE);
+  model.shadow = is_error(shadow) ? NULL : (char *)shadow;
+  mappings[mapping_count++] = model;
+  return model.shadow;
+}
+
+// Returns whether the content of the mapping that call made will follow as changes.
+OUT_OF_LINE bool watch_mapping(const struct call *call, size_t content_size) {
+  struct mapping model = {.is_shared = call->arguments[3] & MAP_SHARED,
+                          .is_writable = call->arguments[2] & PROT_WRITE};
+  return HAS_FEATURE(FEATURE_MAPPED_CHANGES) && call->arguments[1] != SEMAPHORE_SIZE &&
+         add_mapping(model, call->result, call->result + call->arguments[1],
+                     content_size <= MAX_WATCHED_SIZE);
+}
+
+// Replaces a mapping by what remains of it after a call that unmapped or moved [start, end).
+static void split_mapping(struct mapping *mapping, const struct call *call, uint64_t start,
+                          uint64_t end) {
+  struct mapping old = *mapping;
+  *mapping = mappings[--mapping_count];
+  if (old.shadow)
+    INVOKE(SYS_munmap, old.shadow, MAX_WATCHED_SIZE);
+  old.is_stale = true;
+  if (call->number == SYS_mremap) {
+    add_mapping(old, call->result, call->result + call->arguments[2], old.shadow);
+    if (call->arguments[3] & MREMAP_DONTUNMAP)
+      start = end = old.address;
+  }
+  add_mapping(old, old.address, start, old.shadow);
+  add_mapping(old, end, old.address + old.size, old.shadow);
+}
+
+// Follows a call that succeeded in changing the address space.
+OUT_OF_LINE void update_mappings(const struct call *call) {
+  uint64_t start = call->number == SYS_mmap ? (uint64_t)call->result : call->arguments[0];
+  uint64_t end = start + ROUND_UP(call->arguments[1], PAGE_SIZE);
+  for (struct mapping *mapping = mappings + mapping_count; mapping-- > mappings;) {
+    if (end <= mapping->address || start >= mapping->address + mapping->size)
+      continue;
+    if (call->number == SYS_mprotect)
+      mapping->is_writable |= call->arguments[2] & PROT_WRITE;
+    else if (call->number == SYS_madvise)
+      mapping->is_stale |= !mapping->is_shared || call->arguments[2] == MADV_REMOVE;
+    else if (call->number != SYS_msync)
+      split_mapping(mapping, call, start, end);
+  }
+}
+
+// Returns false if the page is unreadable, as it is beyond the end of the file.
+static bool record_page(struct record_thread *thread, const struct mapping *mapping, size_t offset,
+                        bool is_after_call) {
+  uint64_t page[PAGE_SIZE / 8], *shadow = (uint64_t *)(mapping->shadow + offset);
+  size_t first = 0, end = PAGE_SIZE / 8;
+  if (copy_checked(page, (char *)mapping->address + offset, PAGE_SIZE) < 0)
+    return false;
+  while (!mapping->is_stale && first < end && page[first] == shadow[first])
+    first++;
+  if (first == end)
+    return true;
+  while (!mapping->is_stale && page[end - 1] == shadow[end - 1])
+    end--;
+  memcpy(shadow, page, PAGE_SIZE);
+  begin_record(thread, KIND_INPUT, CALL_MAPPED_CHANGE, 2,
+               ARGUMENTS(mapping->address + offset + first * 8, is_after_call), 0, false);
+  write_buffer(&thread->base, ROLE_STRUCT, page + first, (end - first) * 8);
+  end_record(thread);
+  return true;
+}
+
+// The comparison before a call takes in the script's own stores, which another process may undo
+// during the call.
+OUT_OF_LINE void record_changes(struct record_thread *thread, bool is_after_call) {
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
+    if (!mapping->shadow || (!is_after_call && !mapping->is_writable))
+      continue;
+    for (size_t offset = 0; offset < MIN(mapping->size, MAX_WATCHED_SIZE); offset += PAGE_SIZE)
+      if (!record_page(thread, mapping, offset, is_after_call))
+        break;
+    mapping->is_stale = false;
+  }
+}
+
+// The kernel may discard the pages of MADV_FREE at any time. Doing so at once is repeatable.
+OUT_OF_LINE long execute_lazy_free(const uint64_t *arguments) {
+  long result = INVOKE(SYS_madvise, arguments[0], arguments[1], MADV_FREE);
+  if (!result || result == -ENOMEM)
+    INVOKE(SYS_madvise, arguments[0], arguments[1], MADV_DONTNEED);
+  return result;
+}

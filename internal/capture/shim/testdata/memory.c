@@ -1,0 +1,155 @@
+// Mappings whose content changes by other means than the process's stores.
+#include "cases.h"
+#include <fcntl.h>
+#include <sys/mman.h>
+
+enum { PAGE = 4096, LARGE_SIZE = 2 << 20, READ_WRITE = PROT_READ | PROT_WRITE, MAP_TYPE_DROPPABLE = 8, ADVICE_DONTNEED_LOCKED = 24 };
+
+static int file;
+
+static char *map_anonymous(size_t size, int type) { return mmap(NULL, size, READ_WRITE, type | MAP_ANONYMOUS, -1, 0); }
+
+// Maps size bytes of a new file that has file_size bytes and starts with "file".
+static char *map_file(size_t file_size, size_t size, int protection, int type) {
+  file = fileno(tmpfile());
+  write(file, "file", 4);
+  ftruncate(file, file_size);
+  return mmap(NULL, size, protection, type, file, 0);
+}
+
+static void run_in_child(char *target, const char *text) {
+  if (!fork()) {
+    strcpy(target, text);
+    _exit(0);
+  }
+  wait(NULL);
+}
+
+CASE(own_write_reaches_mapping) {
+  for (int type = MAP_SHARED; type <= MAP_PRIVATE; type++) {
+    char *pages = map_file(PAGE, PAGE, PROT_READ, type);
+    puts(pages);
+    write(file, " write", 6);
+    puts(pages);
+    pwrite(file, "F", 1, 0);
+    puts(pages);
+  }
+}
+
+CASE(file_grows_and_shrinks_under_mapping) {
+  char *pages = map_file(4, 64 << 20, PROT_READ, MAP_SHARED);
+  pwrite(file, "later", 5, 3 * PAGE);
+  puts(pages + 3 * PAGE);
+  ftruncate(file, 2);
+  puts(pages);
+}
+
+CASE(second_mapping_of_file) {
+  char *reader = map_file(8 * PAGE, 8 * PAGE, PROT_READ, MAP_SHARED), *writer = mmap(NULL, 8 * PAGE, READ_WRITE, MAP_SHARED, file, 0);
+  strcpy(writer, "stored");
+  msync(writer, PAGE, MS_SYNC);
+  puts(reader);
+}
+
+CASE(other_process_writes_and_undoes_store) {
+  char *pages = map_anonymous(32 * PAGE, MAP_SHARED) + 20 * PAGE;
+  run_in_child(pages, "child");
+  puts(pages);
+  strcpy(pages, "owner");
+  run_in_child(pages, "child");
+  puts(pages);
+}
+
+CASE(dontneed_keeps_shared_memory) {
+  char *mappings[] = {map_anonymous(PAGE, MAP_SHARED), map_anonymous(LARGE_SIZE, MAP_SHARED), map_file(PAGE, PAGE, READ_WRITE, MAP_SHARED)};
+  for (int index = 0; index < 3; index++) {
+    strcpy(mappings[index], "kept");
+    madvise(mappings[index], PAGE, MADV_DONTNEED);
+    puts(mappings[index]);
+  }
+}
+
+CASE(dontneed_reverts_to_file) {
+  char *mappings[] = {map_file(PAGE, PAGE, READ_WRITE, MAP_PRIVATE), map_file(LARGE_SIZE, LARGE_SIZE, READ_WRITE, MAP_PRIVATE),
+                      mmap(NULL, PAGE, READ_WRITE, MAP_PRIVATE, open("/etc/passwd", O_RDONLY), 0)};
+  for (int index = 0; index < 3; index++) {
+    strcpy(mappings[index], "lost");
+    mprotect(mappings[index], PAGE, PROT_READ);
+    madvise(mappings[index], PAGE, MADV_DONTNEED);
+    printf("%.4s\n", mappings[index]);
+  }
+}
+
+CASE(remove_clears_shared_memory) {
+  for (size_t size = PAGE; size <= LARGE_SIZE; size *= LARGE_SIZE / PAGE) {
+    char *pages = strcpy(map_anonymous(size, MAP_SHARED), "lost");
+    madvise(pages, PAGE, MADV_REMOVE);
+    printf("[%s]\n", pages);
+  }
+}
+
+CASE(failed_dontneed_has_partial_effect) {
+  char *pages = memset(map_anonymous(3 * PAGE, MAP_PRIVATE), 1, 3 * PAGE);
+  mlock(pages + PAGE, PAGE);
+  int result = madvise(pages, 3 * PAGE, MADV_DONTNEED);
+  printf("%d %d %d %d\n", result, pages[0], pages[PAGE], pages[2 * PAGE]);
+  result = madvise(pages + PAGE, PAGE, ADVICE_DONTNEED_LOCKED);
+  printf("%d %d\n", result, pages[PAGE]);
+  pages[0] = 1;
+  munmap(pages + PAGE, PAGE);
+  result = madvise(pages, 3 * PAGE, MADV_DONTNEED);
+  printf("%d %d %d\n", result, pages[0], pages[2 * PAGE]);
+}
+
+CASE(lazy_free) {
+  char *pages = strcpy(map_anonymous(PAGE, MAP_PRIVATE), "lost");
+  madvise(pages, PAGE, MADV_FREE);
+  // Either content is valid, and replay must have the recorded one to make the same call.
+  write(open("/dev/null", O_WRONLY), pages, 4);
+}
+
+CASE(mremap_keeps_source) {
+  char *mappings[] = {map_anonymous(PAGE, MAP_PRIVATE), map_file(PAGE, PAGE, READ_WRITE, MAP_PRIVATE), map_anonymous(PAGE, MAP_SHARED)};
+  for (int index = 0; index < 3; index++) {
+    char *target = mremap(strcpy(mappings[index], "moved"), PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, NULL);
+    printf("[%s] [%s]\n", mappings[index], target == MAP_FAILED ? "failed" : target);
+  }
+}
+
+CASE(mremap_extends_file_mapping) {
+  char *pages = map_file(100 * PAGE, PAGE, PROT_READ, MAP_SHARED);
+  pwrite(file, "far", 3, 90 * PAGE);
+  pages = mremap(pages, PAGE, 100 * PAGE, MREMAP_MAYMOVE);
+  printf("%s %s\n", pages, pages + 90 * PAGE);
+  pages = mremap(pages, 100 * PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, map_anonymous(PAGE, MAP_PRIVATE));
+  pwrite(file, "F", 1, 0);
+  puts(pages);
+}
+
+CASE(partial_unmap_keeps_rest_current) {
+  char *pages = map_file(5 * PAGE, 5 * PAGE, PROT_READ, MAP_SHARED);
+  munmap(pages, PAGE);
+  munmap(pages + 2 * PAGE, PAGE);
+  pwrite(file, "one", 3, PAGE);
+  pwrite(file, "four", 4, 4 * PAGE);
+  printf("%s %s\n", pages + PAGE, pages + 4 * PAGE);
+}
+
+CASE(droppable_is_cleared_in_child) {
+  char *pages = map_anonymous(PAGE, MAP_TYPE_DROPPABLE);
+  if (pages == MAP_FAILED) return; // before Linux 6.11
+  pages[0] = 1;
+  if (fork()) wait(NULL);
+  else printf("%d\n", pages[0]);
+}
+
+static void extend_file(int number) {
+  puts("SIGBUS");
+  pwrite(file, "extended", 8, 2 * PAGE);
+}
+
+CASE(access_beyond_end_of_file) {
+  signal(SIGBUS, extend_file);
+  volatile char *pages = map_file(4, 3 * PAGE, PROT_READ, MAP_SHARED);
+  printf("%c\n", pages[2 * PAGE]);
+}
