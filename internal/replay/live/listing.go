@@ -50,18 +50,55 @@ func (e *effect) addListings(request *protocol.Request) {
 
 func (e *effect) getReplyTime() time.Time { return e.SendTime.Add(e.recordedDuration) }
 
+func formatParameter(value protocol.Value) string { return string(bytes.Trim(value.Bytes, `"`)) }
+
+// fieldHistories has, by key and field, the values that writers set or found. It has nil where one may be missing.
+type fieldHistories map[[2]string]map[string]bool
+
+// collectHistories takes the writers in order of time.
+func collectHistories(writers []*effect) fieldHistories {
+	histories := fieldHistories{}
+	for _, writer := range writers {
+		for _, operation := range writer.writes {
+			name := [2]string{string(operation.Key), string(operation.Field)}
+			if _, isSeen := histories[name]; !isSeen && (operation.Kind == protocol.KindRead || writer.isCreation()) {
+				histories[name] = map[string]bool{}
+			} else if !isSeen {
+				histories[name] = nil // it had a value before
+			}
+			if operation.Value.State != protocol.StateKnown {
+				histories[name] = nil
+			} else if histories[name] != nil && len(operation.Field) > 0 {
+				histories[name][formatParameter(operation.Value)] = true
+			}
+		}
+	}
+	return histories
+}
+
+// excludesKey reports whether a filter rules out the key at all times, so that no write of it matters.
+func (l *listing) excludesKey(key string, histories fieldHistories) bool {
+	for field, accepted := range l.filters {
+		values := histories[[2]string{key, field}]
+		if field == "id" && !slices.Contains(accepted, path.Base(key)) || values != nil && !slices.ContainsFunc(accepted, func(value string) bool { return values[value] }) {
+			return true
+		}
+	}
+	return false
+}
+
 // findOrder returns -1 if the listing should precede the writes of one request, 1 if it should follow them, and 0 if they make no difference.
-func (l *listing) findOrder(writer *effect) (order int) {
+func (l *listing) findOrder(writer *effect, histories fieldHistories) (order int) {
 	for index := range writer.writes {
 		write := &writer.writes[index]
-		if ids := l.filters["id"]; ids != nil && !slices.Contains(ids, path.Base(string(write.Key))) || l.foundKeys[string(write.Key)] || !protocol.MayOverlap(&l.footprint, write) {
+		if l.foundKeys[string(write.Key)] || !protocol.MayOverlap(&l.footprint, write) || l.excludesKey(string(write.Key), histories) {
 			continue
 		}
 		accepted, isFiltered := l.filters[string(write.Field)]
 		switch {
 		case write.Kind == protocol.KindDelete && len(write.Field) == 0:
 			return 1
-		case isFiltered && write.Value.State == protocol.StateKnown && !slices.Contains(accepted, string(bytes.Trim(write.Value.Bytes, `"`))):
+		case isFiltered && write.Value.State == protocol.StateKnown && !slices.Contains(accepted, formatParameter(write.Value)):
 			if write.Kind == protocol.KindRead || writer.isCreation() { // the key was not in the listing before either
 				return 0
 			}
@@ -87,6 +124,7 @@ func (l *listing) omitsWrites(writer *effect) bool {
 func orderListings(effects []*effect) (dependencies []*dependency) {
 	writers := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return len(current.writes) == 0 || !current.hasReply })
 	slices.SortStableFunc(writers, func(first, second *effect) int { return first.SendTime.Compare(second.SendTime) })
+	histories := collectHistories(writers)
 	for _, reader := range effects {
 		if reader.listing == nil || reader.mayBeStale {
 			continue
@@ -97,7 +135,7 @@ func orderListings(effects []*effect) (dependencies []*dependency) {
 		}
 		middle, _ := slices.BinarySearchFunc(writers, reader.SendTime, func(writer *effect, time time.Time) int { return writer.SendTime.Compare(time) })
 		for _, writer := range writers[max(middle-maxNeighborCount, 0):min(middle+maxNeighborCount, len(writers))] {
-			switch order := reader.listing.findOrder(writer); {
+			switch order := reader.listing.findOrder(writer, histories); {
 			case order == 0 || writer == reader:
 			case writer.getReplyTime().Before(reader.SendTime):
 				dependencies = append(dependencies, &dependency{from: writer, to: reader, strength: strengthDeduction})
