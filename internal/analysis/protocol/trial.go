@@ -12,8 +12,14 @@ type Trials struct {
 	FailAtLock, WaitAtLock string
 	// Rollback ends a transaction.
 	Rollback string
+	// TakeSnapshot fixes the snapshot of a transaction, as any statement does before it waits for a lock. It is empty if only queries take it.
+	TakeSnapshot string
 	// DisableSerializationChecks, before the first query of a serializable transaction, leaves it a snapshot. It may be empty.
 	DisableSerializationChecks string
+
+	// CountWaiters returns a row for each session that waits for a lock, and CountRows counts them. They go with WaitAtLock.
+	CountWaiters string
+	CountRows    func(reply []byte) int
 
 	EncodeStatement func(text string) []byte
 	// IsLockFailure reports whether a reply is the error that FailAtLock causes.

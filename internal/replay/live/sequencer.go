@@ -3,8 +3,6 @@ package live
 import (
 	"cmp"
 	"errors"
-	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -22,30 +20,12 @@ import (
 //
 // So only requests that overlapped in the recording can change their order. A commit is never undone.
 
-const (
-	// lockWaitDelay is the time that a statement gets to reach a lock, and wakeDelay the time to finish once the lock may be free.
-	lockWaitDelay, wakeDelay = 20 * time.Millisecond, 2 * time.Millisecond
-	// maxRestartSize bounds the requests that are repeated or tried in advance for the sake of one snapshot.
-	maxRestartSize = 64
-)
+// pollInterval separates the checks of whether statements have reached their locks, and slowDelay is how long
+// a statement of which that cannot be checked holds up the others.
+const pollInterval, slowDelay = 500 * time.Microsecond, 20 * time.Millisecond
 
 // errInjected is the result of a request whose recorded abort was imposed on the scratch service.
 var errInjected = errors.New("the recorded abort was injected")
-
-// step is the state of one request in a sequencer.
-type step struct {
-	*effect
-	previous     *step // of its connection
-	predecessors []*step
-	// If the request takes a snapshot, transactionStart holds the earlier requests of its transaction, laterQueries those that
-	// can be tried in advance, and uncheckedReads what the others read in the snapshot.
-	transactionStart, laterQueries []*effect
-	uncheckedReads                 []protocol.Operation
-	// isEager means that it is tried whatever its predecessors, and isWaiting that it is in progress and probably waits for a lock.
-	isEager, isAdmitted, isWaiting, isDone bool
-	// triedVersion is the sequencer's version at the last trial.
-	triedVersion int
-}
 
 type trialResult struct {
 	*step
@@ -62,115 +42,23 @@ type sequencer struct {
 	admitted                []*step // that are not done, by the time of their replies
 	// version counts the requests that may have changed the state of the service, from 1.
 	version int
-	// results receives those of the waitingCount steps that have isWaiting.
-	results      chan trialResult
-	waitingCount int
+	// results receives those of the waitingCount steps that have isWaiting, of which waitingTrialCount can be undone.
+	results                         chan trialResult
+	waitingCount, waitingTrialCount int
+	monitor                         *trial // for countWaiters
 }
 
 func compareReplyTimes(first, second *step) int {
 	return first.getReplyTime().Compare(second.getReplyTime())
 }
 
-// createSequencers creates one for each scratch database. Several routes may lead to the same.
-func (s *StandIn) createSequencers(routes map[uint64]*route) {
-	byScratch := map[netip.AddrPort][]*effect{}
-	for _, id := range slices.Sorted(maps.Keys(routes)) {
-		byScratch[routes[id].scratch[0]] = append(byScratch[routes[id].scratch[0]], routes[id].effects...)
-	}
-	for _, effects := range byScratch {
-		if created := newSequencer(s, effects); created != nil {
-			s.sequencers = append(s.sequencers, created)
-		}
-	}
-}
-
-// newSequencer returns nil unless the effects all use one protocol that has trials. It takes over their dependencies.
-func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
-	if len(effects) == 0 || slices.ContainsFunc(effects, func(current *effect) bool { return current.connection.protocol.Trials == nil }) {
-		return nil
-	}
-	created := &sequencer{standIn: standIn, statements: effects[0].connection.protocol.Trials, version: 1, results: make(chan trialResult)}
-	steps, byConnection := map[*effect]*step{}, map[*scratchConnection][]*step{}
-	for _, current := range effects {
-		added, earlier := &step{effect: current}, byConnection[current.connection]
-		if len(earlier) > 0 {
-			added.previous = earlier[len(earlier)-1]
-		}
-		steps[current], byConnection[current.connection], current.isSequenced = added, append(earlier, added), true
-		if created.bySendTime = append(created.bySendTime, added); current.hasReply {
-			created.byReplyTime = append(created.byReplyTime, added)
-		}
-	}
-	for _, ofConnection := range byConnection {
-		for index := range ofConnection {
-			created.classifyStep(ofConnection, index)
-		}
-	}
-	for _, current := range created.bySendTime {
-		for _, edge := range current.dependencies {
-			if earlier := steps[edge.from]; earlier != nil && (edge.strength > strengthGuess || isGuessNeeded(earlier, current)) {
-				current.predecessors = append(current.predecessors, earlier)
-			}
-		}
-	}
-	slices.SortStableFunc(created.bySendTime, func(first, second *step) int { return first.SendTime.Compare(second.SendTime) })
-	slices.SortStableFunc(created.byReplyTime, compareReplyTimes)
-	return created
-}
-
-// isGuessNeeded reports whether no trial can tell the order of two requests.
-func isGuessNeeded(earlier, later *step) bool {
-	if !later.statement.transaction.TakesSnapshot || !later.statement.isUndoable || !later.statement.isObserver {
-		return !earlier.isEager
-	}
-	return mayOverlap(later.uncheckedReads, earlier.statement.writes)
-}
-
-func mayOverlap(reads, writes []protocol.Operation) bool {
-	return slices.ContainsFunc(reads, func(read protocol.Operation) bool {
-		return slices.ContainsFunc(writes, func(write protocol.Operation) bool { return protocol.MayOverlap(&read, &write) })
-	})
-}
-
-// classifyStep decides whether the step at index can be undone, and whether it is tried as early as possible.
-func (q *sequencer) classifyStep(ofConnection []*step, index int) {
-	current := ofConnection[index]
-	info := &current.statement
-	keepsLocks := q.statements.WaitAtLock == "" && current.isBlocking && info.transaction.ID != 0 && !info.isFailed
-	info.isObserver = info.isObserver && !keepsLocks
-	if current.isEager = info.isObserver && len(info.snapshotReads) == 0; !info.transaction.TakesSnapshot {
-		return
-	}
-	for earlier := current.previous; earlier != nil && earlier.statement.transaction.ID == info.transaction.ID; earlier = earlier.previous {
-		current.transactionStart = slices.Insert(current.transactionStart, 0, earlier.effect)
-		if earlier.statement.usesSequence || !earlier.statement.isUndoable && earlier.isBlocking || len(current.transactionStart) > maxRestartSize {
-			info.isUndoable = false
-			break
-		}
-	}
-	var locked []protocol.Operation
-	rest := ofConnection[index+1:]
-	if end := slices.IndexFunc(rest, func(later *step) bool { return later.statement.transaction.ID != info.transaction.ID }); end >= 0 {
-		rest = rest[:end]
-	}
-	mayCascade := len(rest) > 0 && slices.ContainsFunc(rest[len(rest)-1].statement.writes, func(write protocol.Operation) bool { return write.Extent == protocol.ExtentComponent })
-	for _, later := range rest {
-		// A query can be tried without the statements before it, unless they may have changed its rows.
-		if later.statement.isObserver && !later.isBlocking && !later.statement.isFailed && !info.isFailed && len(later.statement.snapshotReads) > 0 &&
-			len(current.laterQueries) < maxRestartSize && !mayOverlap(later.statement.snapshotReads, locked) {
-			current.laterQueries = append(current.laterQueries, later.effect)
-			continue
-		}
-		current.uncheckedReads, locked = append(current.uncheckedReads, later.statement.snapshotReads...), append(locked, later.statement.writes...)
-		if !later.statement.isUndoable || later.isBlocking && mayCascade || len(locked) > maxRestartSize {
-			locked = []protocol.Operation{{Extent: protocol.ExtentComponent}}
-		}
-	}
-	current.isEager = info.isUndoable && info.isObserver && len(current.uncheckedReads) == 0
-}
-
 // forwardAll requires that the caller has counted it in activeCount.
 func (q *sequencer) forwardAll() error {
+	defer func() {
+		if q.monitor != nil {
+			q.monitor.connection.closeSocket()
+		}
+	}()
 	for q.admitSteps(); len(q.admitted) > 0; q.admitSteps() {
 		var err error
 		if next, isLastResort := q.selectStep(); isLastResort && q.waitingCount > 0 && (next.isWaiting || !next.statement.mayBeVictim()) {
@@ -222,7 +110,7 @@ func (q *sequencer) selectStep() (next *step, isLastResort bool) {
 		case current.triedVersion == q.version, current.isWaiting:
 		case current.isEager, current.statement.isObserver && current.statement.transaction.TakesSnapshot && q.isReady(current):
 			return current, false
-		case ready == nil && q.isReady(current):
+		case ready == nil && (victim == nil || !current.statement.mayWait) && q.isReady(current):
 			ready = current
 		default:
 			unready = cmp.Or(unready, current)
@@ -232,14 +120,23 @@ func (q *sequencer) selectStep() (next *step, isLastResort bool) {
 }
 
 // isReady reports whether each predecessor is done, or has failed its trial where inference put it.
+// A snapshot also waits for the commits of rows that its transaction locks.
 func (q *sequencer) isReady(current *step) bool {
+	if len(current.lockedRows) > 0 && slices.ContainsFunc(q.admitted, func(commit *step) bool {
+		return commit.statement.transaction.IsCommitted && commit.connection != current.connection && !commit.isDone && commit.previous != nil && commit.previous.isDone &&
+			slices.ContainsFunc(commit.statement.writes, func(write protocol.Operation) bool {
+				return write.Kind != protocol.KindUnlock && current.lockedRows[formatRow(write)]
+			})
+	}) {
+		return false
+	}
 	return !slices.ContainsFunc(current.predecessors, func(earlier *step) bool {
 		return !earlier.isDone && (earlier.triedVersion != q.version && !earlier.isWaiting || !q.isReady(earlier))
 	})
 }
 
 func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
-	attempt, info := &trial{current, q.standIn.lifetime, q.standIn.options.ReplyTimeout, q.statements}, &current.statement
+	attempt, info := q.newTrial(current), &current.statement
 	switch {
 	case info.isUndoable && current.hasReply && !isLastResort:
 		err = attempt.runTrial(q.statements.FailAtLock)
@@ -257,11 +154,47 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 	default:
 		err = q.finishStep(trialResult{current, attempt.forwardOnce(), true})
 	}
-	// The step may have released a lock.
-	for timeout, count := time.After(wakeDelay), q.waitingCount; err == nil && count > 0 && q.waitingCount == count; count-- {
-		err = q.collectResult(timeout)
+	if err != nil {
+		return err
 	}
-	return err
+	return q.settleTrials() // the step may have released a lock
+}
+
+// settleTrials returns when each waiting trial has either ended or reached a lock.
+func (q *sequencer) settleTrials() error {
+	for q.waitingTrialCount > 0 {
+		waiterCount, err := q.countWaiters()
+		if err != nil || waiterCount >= q.waitingTrialCount {
+			return err
+		}
+		if err := q.collectResult(time.After(pollInterval)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// countWaiters asks the service on a connection of its own.
+func (q *sequencer) countWaiters() (int, error) {
+	if q.monitor == nil {
+		opening := q.admitted[slices.IndexFunc(q.admitted, func(current *step) bool { return current.isWaiting })]
+		for opening.previous != nil && opening.Sent[0] != 0 { // the last message without a type is the startup message
+			opening = opening.previous
+		}
+		connection := &scratchConnection{route: opening.connection.route, protocol: opening.connection.protocol}
+		q.monitor = q.newTrial(&step{effect: &effect{connection: connection, summary: q.statements.CountWaiters}})
+		if err := q.monitor.forwardCopy(opening.effect); err != nil {
+			return 0, q.monitor.describeFailure(err)
+		}
+	}
+	if err := q.monitor.runStatements([]string{q.statements.CountWaiters}); err != nil {
+		return 0, err
+	}
+	return q.statements.CountRows(q.monitor.connection.replies[0].content), nil
+}
+
+func (q *sequencer) newTrial(current *step) *trial {
+	return &trial{current, q.standIn.lifetime, q.standIn.options.ReplyTimeout, q.statements}
 }
 
 // startWaiting runs forward while other steps go on, unless it ends at once.
@@ -274,7 +207,11 @@ func (q *sequencer) startWaiting(current *step, isFinal bool, forward func() err
 		case <-q.standIn.lifetime.Done():
 		}
 	})
-	for timeout, count := time.After(lockWaitDelay), q.waitingCount; err == nil && current.isWaiting && q.waitingCount == count; count-- {
+	if !isFinal {
+		q.waitingTrialCount++
+		return q.settleTrials()
+	}
+	for timeout, count := time.After(slowDelay), q.waitingCount; err == nil && current.isWaiting && q.waitingCount == count; count-- {
 		err = q.collectResult(timeout)
 	}
 	return err
@@ -285,7 +222,9 @@ func (q *sequencer) collectResult(timeout <-chan time.Time) error {
 	select {
 	case result := <-q.results:
 		result.isWaiting = false
-		q.waitingCount--
+		if q.waitingCount--; !result.isFinal {
+			q.waitingTrialCount--
+		}
 		err := q.finishStep(result)
 		if !errors.Is(result.err, errWouldWait) { // it may have held a lock at which another trial failed
 			q.version++
@@ -305,6 +244,9 @@ func (q *sequencer) finishStep(result trialResult) error {
 	}
 	if result.isDone = true; !result.statement.isObserver || result.statement.isFailed {
 		q.version++
+	}
+	if result.isSnapshot {
+		return result.err
 	}
 	if result.closesConnection {
 		result.connection.closeSocket()

@@ -46,6 +46,11 @@ func newStatementInfo(request *protocol.Request) statementInfo {
 	return info
 }
 
+// holdsLocks reports whether the request takes locks that a later one releases.
+func (i *statementInfo) holdsLocks() bool {
+	return i.mayWait && i.isUndoable && !i.isObserver && i.transaction.ID != 0
+}
+
 // mayBeVictim reports whether the server aborted the request's transaction because of what others did at that moment.
 func (i *statementInfo) mayBeVictim() bool {
 	return i.isFailed && (i.rejection == protocol.RejectionDeadlock || i.rejection == protocol.RejectionSerialization && i.transaction.Isolation == protocol.IsolationSerializable)
@@ -82,6 +87,9 @@ func (t *trial) forwardOnce() error {
 	if err := t.prepareSnapshot(); err != nil {
 		return err
 	}
+	if t.isSnapshot {
+		return t.runStatements([]string{t.statements.TakeSnapshot})
+	}
 	return t.connection.forwardRequest(t.lifetime, t.effect, t.replyTimeout)
 }
 
@@ -103,7 +111,12 @@ func (t *trial) runTrial(lockStatement string) error {
 	if err := t.runStatements(append(slices.Clip(steps.Start), lockStatement)); err != nil {
 		return err
 	}
-	err := t.forwardCopy(t.effect)
+	var err error
+	if t.isSnapshot {
+		err = t.runStatements([]string{t.statements.TakeSnapshot})
+	} else {
+		err = t.forwardCopy(t.effect)
+	}
 	mismatch, isMismatch := errors.AsType[*mismatchError](err)
 	if err != nil && (!isMismatch || !mismatch.hasReply) {
 		return t.describeFailure(err)

@@ -21,13 +21,23 @@ var trials = protocol.Trials{
 		Keep: []string{"RESET lock_timeout; RELEASE reprise"}, KeepFailure: []string{abortAfterTrial}, Abort: []string{abortAfterTrial},
 	},
 	FailAtLock: "SET LOCAL lock_timeout = 1", WaitAtLock: "SET LOCAL lock_timeout = 1000", Rollback: "ROLLBACK",
-	DisableSerializationChecks: "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
-	EncodeStatement:            encodeStatement, IsLockFailure: isLockFailure,
+	TakeSnapshot: "SELECT", DisableSerializationChecks: "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+	CountWaiters: "SELECT DISTINCT pid FROM pg_locks WHERE NOT granted", CountRows: countRows,
+	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure,
 }
 
 func encodeStatement(text string) []byte {
 	encoded, _ := (&pgproto3.Query{String: text}).Encode(nil) // only a message of gigabytes fails
 	return encoded
+}
+
+func countRows(reply []byte) (rowCount int) {
+	for _, message := range filterReply(reply) {
+		if bytes.HasPrefix(message, []byte("D")) {
+			rowCount++
+		}
+	}
+	return rowCount
 }
 
 func isLockFailure(reply []byte) bool { return bytes.Contains(reply, []byte("\x00C55P03\x00")) }

@@ -73,9 +73,14 @@ func (a *access) findDuplicateKey(proposed []insertedRow) footprint {
 	for index, column := range columns {
 		values = append(values, cell{column: column, datum: Datum{failure.Values[index], ClassUntyped}})
 	}
-	// The error may show a part or a function of the value, or name an index instead of its column.
-	key := a.selectKey(values, columns...)
-	if !slices.ContainsFunc(proposed, func(inserted insertedRow) bool { return a.selectKey(inserted.proposed, columns...).hasSameKey(key) }) {
+	// The error may show a part or a function of the value, or name an index instead of its column. Two proposed rows may also conflict with each other.
+	key, matchCount := a.selectKey(values, columns...), 0
+	for _, inserted := range proposed {
+		if other := a.selectKey(inserted.proposed, columns...); other.hasSameKey(key) || other.key == nil && len(proposed) > 1 {
+			matchCount++
+		}
+	}
+	if matchCount != 1 {
 		return footprint{}
 	}
 	return key

@@ -12,8 +12,6 @@ import (
 type returnedRow struct {
 	footprint
 	values row
-	// isAlias marks a second key of a row that is also listed under its first.
-	isAlias bool
 }
 
 // isOnlyRow reports whether the reply shows that exactly one row has the only key.
@@ -41,7 +39,8 @@ func (a *access) listKeyColumns(rows []row) (columns []string) {
 	return columns
 }
 
-// identifyRows names the returned rows. isComplete means that it has named all that the statement used.
+// identifyRows names the returned rows. One that both the conditions and its own columns name is listed twice.
+// isComplete means that it has named all that the statement used.
 func (a *access) identifyRows(rows []row) (identified []returnedRow, isComplete bool) {
 	if len(rows) == 0 {
 		return nil, false
@@ -55,7 +54,7 @@ func (a *access) identifyRows(rows []row) (identified []returnedRow, isComplete 
 		}
 		switch index, isRepeated := indexes[string(key.key)]; {
 		case key.key == nil: // unless it is the NULLs of an outer join
-			isComplete = isComplete && !values.hasValue()
+			isComplete = isComplete && a.table.IsFiltered && !values.hasValue()
 		case !isRepeated:
 			indexes[string(key.key)], identified = len(identified), append(identified, returnedRow{footprint: key, values: values})
 		case !a.table.IsFiltered || !slices.Equal(identified[index].values, values): // only a join repeats a row, so the key is not unique
@@ -67,9 +66,7 @@ func (a *access) identifyRows(rows []row) (identified []returnedRow, isComplete 
 	case len(identified) == 0:
 		return []returnedRow{{footprint: a.keys[0], values: rows[0]}}, true
 	case !identified[0].hasSameKey(a.keys[0]):
-		first := &identified[0]
-		first.footprint = first.addConstraints(a.keys[0].constraints)
-		return append(identified, returnedRow{a.keys[0].addConstraints(first.constraints), rows[0], true}), true
+		return append(identified, returnedRow{a.keys[0], rows[0]}), true
 	default:
 		isComplete = true
 	}
@@ -110,7 +107,7 @@ func (a *access) addRowReads(returned returnedRow, usesOtherColumns bool) {
 	}
 	// Without an identity column, a write to a column of the key changes which rows have the key.
 	for _, constraint := range returned.constraints {
-		if !a.hasIdentity && a.isOnlyRow() && findConstraint(a.constraints, constraint.Column) != nil && returned.isKeyColumn(constraint.Column) {
+		if !a.hasIdentity && a.isOnlyRow() && returned.hasSameKey(a.keys[0]) {
 			a.addRead(a.newOperation(protocol.KindRead, returned.footprint, constraint.Column))
 		}
 	}

@@ -1,0 +1,167 @@
+package live
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// maxRestartSize bounds the requests that are repeated or tried in advance for the sake of one snapshot.
+const maxRestartSize = 64
+
+// step is the state of one request in a sequencer.
+type step struct {
+	*effect
+	previous     *step // of its connection
+	predecessors []*step
+	// If the request takes a snapshot, transactionStart holds the earlier requests of its transaction, laterQueries those that
+	// can be tried in advance, and uncheckedReads what the others read in the snapshot.
+	transactionStart, laterQueries []*effect
+	uncheckedReads                 []protocol.Operation
+	// lockedRows has the rows that the transaction locks later, if the server requires that they have not changed since the snapshot.
+	lockedRows map[string]bool
+	// isEager means that it is tried whatever its predecessors, and isWaiting that it is in progress and probably waits for a lock.
+	isEager, isAdmitted, isWaiting, isDone bool
+	// isSnapshot marks a step that only takes the snapshot for the next one. Its effect is a copy.
+	isSnapshot bool
+	// triedVersion is the sequencer's version at the last trial.
+	triedVersion int
+}
+
+// createSequencers creates one for each scratch database. Several routes may lead to the same.
+func (s *StandIn) createSequencers(routes map[uint64]*route) {
+	byScratch := map[netip.AddrPort][]*effect{}
+	for _, id := range slices.Sorted(maps.Keys(routes)) {
+		byScratch[routes[id].scratch[0]] = append(byScratch[routes[id].scratch[0]], routes[id].effects...)
+	}
+	for _, effects := range byScratch {
+		if created := newSequencer(s, effects); created != nil {
+			s.sequencers = append(s.sequencers, created)
+		}
+	}
+}
+
+// newSequencer returns nil unless the effects all use one protocol that has trials. It takes over their dependencies.
+func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
+	if len(effects) == 0 || slices.ContainsFunc(effects, func(current *effect) bool { return current.connection.protocol.Trials == nil }) {
+		return nil
+	}
+	created := &sequencer{standIn: standIn, statements: effects[0].connection.protocol.Trials, version: 1, results: make(chan trialResult)}
+	steps, byConnection := map[*effect]*step{}, map[*scratchConnection][]*step{}
+	addStep := func(added *step) {
+		earlier := byConnection[added.connection]
+		if len(earlier) > 0 {
+			added.previous = earlier[len(earlier)-1]
+		}
+		steps[added.effect], byConnection[added.connection], added.isSequenced = added, append(earlier, added), true
+		if created.bySendTime = append(created.bySendTime, added); added.hasReply {
+			created.byReplyTime = append(created.byReplyTime, added)
+		}
+	}
+	for _, current := range effects {
+		if transaction := current.statement.transaction; transaction.TakesSnapshot && !transaction.IsFirst && current.statement.isUndoable &&
+			current.isBlocking && current.hasReply && created.statements.TakeSnapshot != "" {
+			addStep(splitSnapshot(current))
+		}
+		addStep(&step{effect: current})
+	}
+	for _, ofConnection := range byConnection {
+		for index := range ofConnection {
+			created.classifyStep(ofConnection, index)
+		}
+	}
+	for _, current := range created.bySendTime {
+		for _, edge := range current.dependencies {
+			if earlier := steps[edge.from]; earlier != nil && !standIn.contradictsClock(edge) && isEdgeNeeded(earlier, current, edge.strength <= strengthGuess) {
+				current.predecessors = append(current.predecessors, earlier)
+			}
+		}
+	}
+	slices.SortStableFunc(created.bySendTime, func(first, second *step) int { return first.SendTime.Compare(second.SendTime) })
+	slices.SortStableFunc(created.byReplyTime, compareReplyTimes)
+	return created
+}
+
+// splitSnapshot returns a step that takes the snapshot of a statement, which may get its locks much later.
+func splitSnapshot(statement *effect) *step {
+	snapshot := &effect{Recorded: statement.Recorded, id: statement.id, connection: statement.connection, summary: statement.summary,
+		recordedDuration: statement.recordedDuration, hasReply: true, dependencies: statement.dependencies,
+		statement: statementInfo{transaction: statement.statement.transaction, isUndoable: true, isObserver: true}}
+	statement.statement.transaction.TakesSnapshot = false
+	return &step{effect: snapshot, isSnapshot: true}
+}
+
+// contradictsClock reports whether an edge leads from a request to one that the same host saw answered before it was sent.
+func (s *StandIn) contradictsClock(edge *dependency) bool {
+	return s.summaries[edge.from.id.Process].Script.BootID == s.summaries[edge.to.id.Process].Script.BootID && edge.to.hasReply && edge.from.SendTime.After(edge.to.getReplyTime())
+}
+
+// isEdgeNeeded reports whether an inferred edge says more about two requests than their trials and the times of their replies.
+func isEdgeNeeded(earlier, later *step, isGuess bool) bool {
+	switch info := &later.statement; {
+	case later.isSnapshot, isGuess && info.transaction.TakesSnapshot && info.isUndoable && info.isObserver:
+		if later.isSnapshot && earlier.SendTime.After(later.SendTime) { // a statement takes it when it arrives
+			return false
+		}
+		return !earlier.statement.holdsLocks() && mayOverlap(later.uncheckedReads, earlier.statement.writes)
+	case earlier.statement.holdsLocks() && info.holdsLocks() && !(earlier.statement.usesSequence && info.usesSequence): // a transaction has its locks when it gets the reply
+		return compareReplyTimes(earlier, later) < 0
+	default:
+		return !isGuess || !earlier.isEager
+	}
+}
+
+func mayOverlap(reads, writes []protocol.Operation) bool {
+	return slices.ContainsFunc(reads, func(read protocol.Operation) bool {
+		return slices.ContainsFunc(writes, func(write protocol.Operation) bool { return protocol.MayOverlap(&read, &write) })
+	})
+}
+
+// classifyStep decides whether the step at index can be undone, and whether it is tried as early as possible.
+func (q *sequencer) classifyStep(ofConnection []*step, index int) {
+	current := ofConnection[index]
+	info := &current.statement
+	keepsLocks := q.statements.WaitAtLock == "" && current.isBlocking && info.transaction.ID != 0 && !info.isFailed
+	info.isObserver = info.isObserver && !keepsLocks
+	if current.isEager = info.isObserver && len(info.snapshotReads) == 0; !info.transaction.TakesSnapshot {
+		return
+	}
+	for earlier := current.previous; earlier != nil && earlier.statement.transaction.ID == info.transaction.ID; earlier = earlier.previous {
+		current.transactionStart = slices.Insert(current.transactionStart, 0, earlier.effect)
+		if earlier.statement.usesSequence || !earlier.statement.isUndoable && earlier.isBlocking || len(current.transactionStart) > maxRestartSize {
+			info.isUndoable = false
+			break
+		}
+	}
+	var locked []protocol.Operation
+	current.lockedRows = map[string]bool{}
+	rest := ofConnection[index+1:]
+	if end := slices.IndexFunc(rest, func(later *step) bool { return later.statement.transaction.ID != info.transaction.ID }); end >= 0 {
+		rest = rest[:end]
+	}
+	mayCascade := len(rest) > 0 && slices.ContainsFunc(rest[len(rest)-1].statement.writes, func(write protocol.Operation) bool { return write.Extent == protocol.ExtentComponent })
+	for _, later := range rest {
+		for _, lock := range later.statement.writes {
+			if lock.Kind == protocol.KindLock && !lock.IsUncertain && q.statements.TakeSnapshot != "" {
+				current.lockedRows[formatRow(lock)] = true
+			}
+		}
+		// A query can be tried without the statements before it, unless they may have changed its rows.
+		if later.statement.isObserver && !later.isBlocking && !later.statement.isFailed && !info.isFailed && len(later.statement.snapshotReads) > 0 &&
+			len(current.laterQueries) < maxRestartSize && !mayOverlap(later.statement.snapshotReads, locked) {
+			current.laterQueries = append(current.laterQueries, later.effect)
+			continue
+		}
+		current.uncheckedReads, locked = append(current.uncheckedReads, later.statement.snapshotReads...), append(locked, later.statement.writes...)
+		if !later.statement.isUndoable || later.isBlocking && mayCascade || len(locked) > maxRestartSize {
+			locked = []protocol.Operation{{Extent: protocol.ExtentComponent}}
+		}
+	}
+	current.isEager = info.isUndoable && info.isObserver && len(current.uncheckedReads) == 0 && len(current.lockedRows) == 0
+}
+
+func formatRow(operation protocol.Operation) string {
+	return string(operation.Namespace) + ":" + string(operation.Key)
+}
