@@ -3,6 +3,7 @@ package causal
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -45,9 +46,10 @@ func (s *scanner) selectConnection(connection *traffic.Connection) {
 	if s.connection = s.connections[connection]; s.connection != nil {
 		return
 	}
-	id := infer.CombineHashes(connection.Channel.ID, xxhash.Sum64String(connection.Endpoint.Scope+connection.Endpoint.Address.String()))
+	name := connection.Endpoint.Address.String()
+	id := infer.CombineHashes(connection.Channel.ID, xxhash.Sum64String(connection.Endpoint.Scope+name))
 	if s.addressUsages[id] == nil {
-		s.addressUsages[id] = &addressUsage{localHost: connection.Endpoint.Scope}
+		s.addressUsages[id] = &addressUsage{localHost: connection.Endpoint.Scope, isDeclared: !strings.HasPrefix(connection.Channel.Name, name)}
 	}
 	s.connection = &connectionState{Connection: connection, addressID: id, usage: s.addressUsages[id], lastEnd: -infer.NoEnd}
 	s.connections[connection] = s.connection

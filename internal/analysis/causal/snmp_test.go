@@ -23,9 +23,9 @@ func TestSpinLockOfAnotherMIBIsNoProof(t *testing.T) {
 		}
 		return string(content)
 	}
-	addRequest := func(name string, start, end time.Duration, kind gosnmp.PDUType, value int) {
+	addRequest := func(name string, startMilliseconds, endMilliseconds int, kind gosnmp.PDUType, value int) {
 		process := s.AddScript(name, "10.0.0.1").ConnectDatagramSocket(socket, "10.0.0.1:40000", "10.0.0.100:161")
-		start, end = time.Second+start*time.Millisecond, time.Second+end*time.Millisecond
+		start, end := time.Second+time.Duration(startMilliseconds)*time.Millisecond, time.Second+time.Duration(endMilliseconds)*time.Millisecond
 		s.nameAccess(name, process.SendPayload(socket, encodePacket(kind, value)).SetInterval(start, start+1))
 		process.ReceivePayload(socket, encodePacket(gosnmp.GetResponse, value)).SetInterval(start+2, end)
 	}

@@ -36,10 +36,12 @@ func (o *Orderer) listChanges(operations []Operation, indexes []int32) iter.Seq2
 			if earlier == nil || !earlier.hasPlainValues() || matchDigests(earlier.getState(), observer.Observed) {
 				continue
 			}
-			if !isIndexed {
-				writes = newMutationList(operations, slices.DeleteFunc(slices.Clone(indexes), func(index int32) bool { return !operations[index].changesValue() }))
-				isIndexed = true
+			for position := 0; !isIndexed && position < len(indexes); position++ {
+				if write := &operations[indexes[position]]; write.changesValue() {
+					writes.addMutation(indexes[position], write)
+				}
 			}
+			isIndexed = true
 			mayExplain := func(write *Operation) bool {
 				return !write.hasPlainValues() || matchDigests(write.Installed, observer.Observed)
 			}
@@ -73,6 +75,7 @@ type review struct {
 // reviewChanges also sets region.acceptsIndirect.
 func (o *Orderer) reviewChanges() (found review) {
 	g := &o.group
+	g.listMutations()
 	var indexes []int32
 	for regionIndex := range int32(len(g.regions)) {
 		current := &g.regions[regionIndex]

@@ -19,8 +19,8 @@ func (o *Orderer) hashRegions(regions []int32) (hash uint64) {
 			regionHash += o.group.sides[sideIndex^1].hash
 		}
 		hash += mixBits(regionHash + uint64(index)<<32)
+		o.search.work += 1 + len(current.sides)/4
 	}
-	o.search.work += len(regions)
 	return hash
 }
 

@@ -31,6 +31,8 @@ type Address struct {
 	// LocalHost is the only host from which the address can be reached, or empty.
 	LocalHost string
 	Server    protocol.Server
+	// IsDeclared is true if the configuration lists the addresses of the server.
+	IsDeclared bool
 	// HasWrites is true if the address acknowledged a mutation.
 	HasWrites bool
 	// HasDerivedState is true if a write may change what other keys read, as through a view or a trigger.
@@ -48,7 +50,7 @@ type Address struct {
 // mayBeSameServer reports whether nothing shows that the addresses of two components reach different data.
 func mayBeSameServer(first, second *Address) bool {
 	differ := func(first, second string) bool { return first != "" && second != "" && first != second }
-	return first.ComponentID != second.ComponentID && first.Protocol != "" && first.Protocol == second.Protocol &&
+	return first.ComponentID != second.ComponentID && first.Protocol != "" && first.Protocol == second.Protocol && !first.IsDeclared && !second.IsDeclared &&
 		!differ(first.LocalHost, second.LocalHost) && !differ(first.Server.ID, second.Server.ID)
 }
 

@@ -35,20 +35,28 @@ func (g *group) addCover(first, second []int32, isPassive bool) *side {
 	for position, regions := range [][]int32{first, second} {
 		added := side{isPassive: isPassive && position == 0}
 		added.hasMutation = !added.isPassive && slices.ContainsFunc(regions, hasMutation)
-		var mutations []int32
-		for _, regionIndex := range regions {
-			current := &g.regions[regionIndex]
-			current.sides = append(current.sides, int32(len(g.sides)))
-			for index := current.start; current.hasMutation && !added.isPassive && index < current.end; index++ {
-				if g.operations[index].changesValue() {
-					mutations = append(mutations, index)
-				}
-			}
+		for _, index := range regions {
+			g.regions[index].sides = append(g.regions[index].sides, int32(len(g.sides)))
 		}
-		added.mutations = newMutationList(g.operations, mutations)
 		g.sides = append(g.sides, added)
 	}
 	return &g.sides[len(g.sides)-2]
+}
+
+// listMutations fills in side.mutations for the covers that were added since its last call.
+func (g *group) listMutations() {
+	first := int32(g.listedSideCount)
+	for rank := 0; int(first) < len(g.sides) && rank < len(g.operations); rank++ {
+		index := g.getIndex(rank)
+		if operation := &g.operations[index]; operation.changesValue() {
+			for _, sideIndex := range g.regions[g.regionsByStart[rank]].sides {
+				if own := &g.sides[sideIndex]; sideIndex >= first && !own.isPassive {
+					own.mutations.addMutation(index, operation)
+				}
+			}
+		}
+	}
+	g.listedSideCount = len(g.sides)
 }
 
 func (g *group) getFirst(regionIndex int32) *Operation {

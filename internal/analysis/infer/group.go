@@ -26,11 +26,12 @@ type group struct {
 	// operations are by region, and by Start within one. entries is indexed likewise.
 	operations []Operation
 	entries    []entry
-	// byStart lists the operations by Start. It is empty if there is one region.
-	byStart []int32
-	regions []region
+	// byStart lists the operations by Start, and regionsByStart their regions. They are empty if there is one region.
+	byStart, regionsByStart []int32
+	regions                 []region
 	// sides holds the two sides of each cover, at an even index and the next.
-	sides []side
+	sides           []side
+	listedSideCount int
 	// estimates replaces Operation.estimateEffect, unless it is empty.
 	estimates []int64
 
@@ -39,13 +40,13 @@ type group struct {
 	edgeKeys       []uint64
 
 	// capacity is the size of the largest group since the buffers were freed.
-	capacity                   int
-	entryBuffer                spill.Buffer[entry]
-	byStartBuffer, indexBuffer spill.Buffer[int32]
+	capacity                                 int
+	entryBuffer                              spill.Buffer[entry]
+	byStartBuffer, regionBuffer, indexBuffer spill.Buffer[int32]
 }
 
 func (g *group) freeBuffers() {
-	spill.FreeBuffers(&g.entryBuffer, &g.byStartBuffer, &g.indexBuffer)
+	spill.FreeBuffers(&g.entryBuffer, &g.byStartBuffer, &g.regionBuffer, &g.indexBuffer)
 	*g = group{}
 }
 
@@ -105,7 +106,7 @@ func (o *Orderer) divideGroup(operations []Operation) {
 	o.setGroup(operations)
 	g := &o.group
 	g.operations, g.entries, g.capacity = operations, g.entryBuffer.Resize(len(operations)), max(g.capacity, len(operations))
-	g.byStart, g.sides, g.estimates = nil, g.sides[:0], g.estimates[:0]
+	g.byStart, g.sides, g.listedSideCount, g.estimates = nil, g.sides[:0], 0, g.estimates[:0]
 	g.regions = append(g.regions[:0], region{end: int32(len(operations))})
 	for index := range operations {
 		if operations[index].Key != operations[0].Key || operations[index].Field != operations[0].Field {
@@ -118,14 +119,14 @@ func (o *Orderer) divideGroup(operations []Operation) {
 // sortIntoRegions is a stable counting sort in place.
 func (g *group) sortIntoRegions() {
 	indexes := map[uint64]int32{}
-	g.regions, g.byStart = g.regions[:0], g.byStartBuffer.Resize(len(g.operations))
+	g.regions, g.byStart, g.regionsByStart = g.regions[:0], g.byStartBuffer.Resize(len(g.operations)), g.regionBuffer.Resize(len(g.operations))
 	for rank := range g.operations {
 		hash := g.operations[rank].Key + g.operations[rank].Field
 		index, isKnown := indexes[hash]
 		if !isKnown {
 			index, indexes[hash], g.regions = int32(len(g.regions)), int32(len(g.regions)), append(g.regions, region{})
 		}
-		g.byStart[rank] = index
+		g.regionsByStart[rank] = index
 		g.regions[index].end++
 		g.regions[index].hasMutation = g.regions[index].hasMutation || g.operations[rank].IsMutation()
 	}
@@ -134,7 +135,7 @@ func (g *group) sortIntoRegions() {
 		current := &g.regions[index]
 		current.start, current.end, total = total, total, total+current.end
 	}
-	for rank, index := range g.byStart {
+	for rank, index := range g.regionsByStart {
 		g.byStart[rank] = g.regions[index].end
 		g.regions[index].end++
 	}
@@ -157,7 +158,7 @@ func (o *Orderer) selectRegion(index int) {
 // orderRegions returns the linearization, unless revisions made it needless.
 func (o *Orderer) orderRegions() []int32 {
 	g := &o.group
-	if len(g.sides) > 0 {
+	if g.listMutations(); len(g.sides) > 0 {
 		o.edges, g.isHoldingEdges = o.EmitEdges(o.edges)[:0], true
 		defer o.releaseEdges()
 	}

@@ -21,26 +21,19 @@ type intervalList struct {
 // isSpeculative reports whether a mutation stands only for what a trigger or cascade might do.
 func (o *Operation) isSpeculative() bool { return o.hasFlag(flagIndirect) && o.hasFlag(flagUncertain) }
 
-func newMutationList(operations []Operation, indexes []int32) (list mutationList) {
-	slices.SortFunc(indexes, func(first, second int32) int { return compareStarts(&operations[first], &operations[second]) })
-	for _, index := range indexes {
-		intervals, end := &list.direct, min(operations[index].End, operations[index].Start+maxEffectDelay(&operations[index]))
-		if operations[index].isSpeculative() {
-			intervals = &list.indirect
-		}
-		if count := len(intervals.indexes); count > 0 {
-			end = max(end, intervals.prefixEnds[count-1])
-		}
-		intervals.indexes, intervals.prefixEnds = append(intervals.indexes, index), append(intervals.prefixEnds, end)
+// addMutation takes the mutations by Start.
+func (l *mutationList) addMutation(index int32, mutation *Operation) {
+	intervals, end := &l.direct, mutation.End
+	if mutation.isSpeculative() {
+		intervals = &l.indirect
 	}
-	return list
-}
-
-func maxEffectDelay(operation *Operation) int64 {
-	if operation.End == NoEnd {
-		return lateEffectHorizon
+	if end == NoEnd {
+		end = mutation.Start + lateEffectHorizon
 	}
-	return operation.End - operation.Start
+	if count := len(intervals.indexes); count > 0 {
+		end = max(end, intervals.prefixEnds[count-1])
+	}
+	intervals.indexes, intervals.prefixEnds = append(intervals.indexes, index), append(intervals.prefixEnds, end)
 }
 
 // hasMutationBetween reports whether a mutation of the list that mayExplain accepts can have taken

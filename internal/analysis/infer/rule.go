@@ -84,7 +84,7 @@ const (
 	BasisToken               // nothing: the two share a token
 	BasisUnknownSource       // nothing: no recorded write explains the value
 	BasisReadBack            // nothing: a value that was read reverses the estimated order
-	BasisOtherAddress        // nothing: another address received a write of the value
+	BasisOtherAddress        // nothing: the two addresses may be one server
 	BasisStaleRead           // nothing: the read may have observed an earlier state
 	BasisFeeder              // nothing: values that one component received appeared in the other
 	BasisRejection           // nothing: the write caused the refusal of the other
@@ -132,7 +132,7 @@ func (e Evidence) String() string {
 	case BasisReadBack:
 		text = "the requests overlap, and this order explains the values that were read"
 	case BasisOtherAddress:
-		text = "the value was written through another address, which may be the same server"
+		text = "the two requests used the same key at two addresses, which may be one server"
 	case BasisStaleRead:
 		text = "the write came first in time, but a cache, replica or snapshot may have served the read"
 	case BasisFeeder:

@@ -211,6 +211,7 @@ func TestAddressesAreMergedByEvidence(t *testing.T) {
 	}{
 		{"one server", "new", [2]string{}, []string{"before -> write read_write likely", "write -> after write_read proven"}},
 		{"two servers", "old", [2]string{}, nil},
+		{"no evidence", unknown, [2]string{}, []string{"before -> write read_write guess", "write -> after write_read guess"}},
 		{"loopback of two hosts", "new", [2]string{"east", "west"}, nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {

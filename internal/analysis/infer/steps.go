@@ -100,7 +100,8 @@ func (o *Orderer) listInvalidatedReads(count int32) bool {
 	isInvalidated := func(index int32) bool {
 		current, read := &g.regions[g.entries[index].region], &g.operations[index]
 		if current.mark == s.mark {
-			return matchDigests(current.replacedState, read.Observed) && (!matchDigests(current.state, read.Observed) || read.Observed.isDefinite() && !current.state.isDefinite())
+			isExact := read.Observed == current.replacedState && read.Observed.isDefinite()
+			return isExact && !current.state.isDefinite() || matchDigests(current.replacedState, read.Observed) && !matchDigests(current.state, read.Observed)
 		}
 		// An undecoded request that may have changed the key follows the reads that saw no change.
 		return hasCovers && read.Observed == current.state && read.Observed.isDefinite() && slices.ContainsFunc(current.sides, func(sideIndex int32) bool {

@@ -17,25 +17,32 @@ const maxReplicationLag = int64(10 * time.Second)
 // Survey collects evidence about addresses from all keys, before any key is ordered. The methods
 // of Orderer that take one may run concurrently. They leave the Context unchanged until it is applied.
 type Survey struct {
-	context *Context
-	mutex   sync.Mutex
+	context       *Context
+	mutex         sync.Mutex
+	addressCounts map[string]int // by protocol
 	// changeCounts counts, by component, the changes of a value that none of its own writes explains.
 	// explainedCounts counts those that a write to another component explains, which explainers lists.
 	changeCounts, explainedCounts map[uint64]int
 	explainers                    map[[2]uint64]struct{}
-	contested                     map[uint64]struct{}
-	stale                         map[*Address]bool
-	tallies                       map[uint64]*effectTally // by component
-	changes                       map[Digest][]*change
-	fed                           map[uint64][]uint64
+	// isDistinct has the pairs of components of which one showed a key unchanged after the other had changed it.
+	isDistinct map[[2]uint64]bool
+	contested  map[uint64]struct{}
+	stale      map[*Address]bool
+	tallies    map[uint64]*effectTally // by component
+	changes    map[Digest][]*change
+	fed        map[uint64][]uint64
 }
 
 // NewSurvey merges the components whose servers reported the same identity.
 func NewSurvey(context *Context) *Survey {
 	s := &Survey{
 		context: context, changeCounts: map[uint64]int{}, explainedCounts: map[uint64]int{},
-		explainers: map[[2]uint64]struct{}{}, contested: map[uint64]struct{}{},
+		explainers: map[[2]uint64]struct{}{}, contested: map[uint64]struct{}{}, isDistinct: map[[2]uint64]bool{},
 		stale: map[*Address]bool{}, tallies: map[uint64]*effectTally{}, changes: map[Digest][]*change{},
+	}
+	s.addressCounts = map[string]int{}
+	for _, address := range context.Addresses {
+		s.addressCounts[address.Protocol]++
 	}
 	for _, same := range groupBy(s.context.Addresses, func(address *Address) [2]string { return [2]string{address.Protocol, address.Server.ID} }) {
 		for _, address := range same {
@@ -102,6 +109,12 @@ func (o *Orderer) findForeignWrite(writes []*Operation, observer *Operation) *Op
 // changes at one address that only writes to another explain.
 func (o *Orderer) CompareAddresses(operations []Operation, survey *Survey) {
 	o.forEachForeignField(operations, func(indexes []int32, writes map[Digest][]*Operation) {
+		for earlier, observer := range o.listChanges(operations, indexes) {
+			first, second := o.context.getAddress(earlier).ComponentID, o.context.getAddress(observer).ComponentID
+			survey.mutex.Lock()
+			survey.isDistinct[[2]uint64{first, second}], survey.isDistinct[[2]uint64{second, first}] = true, true
+			survey.mutex.Unlock()
+		}
 		for _, own := range groupBy(indexes, func(index int32) uint64 { return o.context.getAddress(&operations[index]).ComponentID }) {
 			component := o.context.getAddress(&operations[own[0]]).ComponentID
 			for earlier, observer := range o.listChanges(operations, own) {
@@ -156,17 +169,50 @@ func (o *Orderer) ContestValues(operations []Operation, survey *Survey) {
 			if write != nil || o.findForeignWrite(writes[digestUnknown], observer) != nil {
 				contested = append(contested, hash)
 			}
-			if link := [2]uint64{hash, uint64(observer.Process)}; write != nil && observer.Observed.isContent() && !isWritten[hash] && !isLinked[link] {
+			if link := [2]uint64{hash, uint64(observer.Process)}; write != nil && observer.Observed.isContent() && !isWritten[hash] && !isLinked[link] &&
+				!(isBefore(write, observer) && survey.isPlausiblePair(o.context.getAddress(write), o.context.getAddress(observer))) {
 				isLinked[link] = true
 				o.addEdge(write, observer, grade{selectRule(write, observer), Guess, BasisOtherAddress, 0})
 			}
 		}
+		o.orderAcrossAddresses(operations, indexes, survey)
 		survey.mutex.Lock()
 		defer survey.mutex.Unlock()
 		for _, hash := range contested {
 			survey.contested[hash] = struct{}{}
 		}
 	})
+}
+
+// maxPlausibleCount is the number of addresses of one protocol up to which they are more likely one server than a fleet.
+const maxPlausibleCount = 3
+
+func (s *Survey) isPlausiblePair(first, second *Address) bool {
+	return mayBeSameServer(first, second) && s.addressCounts[first.Protocol] <= maxPlausibleCount && !s.isDistinct[[2]uint64{first.ComponentID, second.ComponentID}]
+}
+
+// orderAcrossAddresses guesses that the operations on one key conflict, where the values show neither
+// one server nor two. It orders only those that do not overlap, so that it closes no cycle.
+func (o *Orderer) orderAcrossAddresses(operations []Operation, indexes []int32, survey *Survey) {
+	addGuess := func(from, to *Operation) {
+		if isBefore(from, to) && survey.isPlausiblePair(o.context.getAddress(from), o.context.getAddress(to)) {
+			o.addEdge(from, to, grade{selectRule(from, to), Guess, BasisOtherAddress, 0})
+		}
+	}
+	var lastWrite *Operation
+	firstRead := 0
+	for position, index := range indexes {
+		operation := &operations[index]
+		if lastWrite != nil {
+			addGuess(lastWrite, operation)
+		}
+		if operation.IsMutation() {
+			for _, read := range indexes[firstRead:position] {
+				addGuess(&operations[read], operation)
+			}
+			lastWrite, firstRead = operation, position+1
+		}
+	}
 }
 
 // ReviewKey takes the operations of one key of a component. It notes the addresses that served an
