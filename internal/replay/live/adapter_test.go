@@ -217,7 +217,7 @@ func TestReplacementPrecedesTheDeletionThatItOverlaps(t *testing.T) {
 	defer server.Close()
 	log := eventtest.NewLog()
 	for index, exchange := range [][2]string{{"PUT", "201"}, {"DELETE", "200"}, {"PUT", "200"}} {
-		start := 1000*time.Second + []time.Duration{0, 10, 15}[index]*time.Millisecond
+		start := 1000*time.Second + time.Duration([]int{0, 10, 15}[index])*time.Millisecond
 		addClient(log, fmt.Sprint("client", index)).SendPayload(socketDescriptor, exchange[0]+" /a HTTP/1.1\r\nHost: a\r\n\r\n").SetInterval(start, start+1).
 			ReceivePayload(socketDescriptor, "HTTP/1.1 "+exchange[1]+" -\r\nContent-Length: 0\r\n\r\n").SetInterval(start+2, start+9*time.Millisecond)
 	}
