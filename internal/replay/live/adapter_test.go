@@ -223,3 +223,14 @@ func TestReplacementPrecedesTheDeletionThatItOverlaps(t *testing.T) {
 	}
 	requireReproduced(t, newOptions(t, log, server.Listener.Addr().String(), 0), 3)
 }
+
+func TestFirstReadOfAKeyFollowsTheWriteOfItsValue(t *testing.T) {
+	const base = 1000 * time.Second
+	log := eventtest.NewLog()
+	reader, writer := addClient(log, "reader"), addClient(log, "writer")
+	reader.SendPayload(socketDescriptor, strings.Repeat(encodeCommand("GET other"), 100)+encodeCommand("GET k")).SetInterval(base, base+1)
+	reader.ReceivePayload(socketDescriptor, strings.Repeat("$-1\r\n", 100)+encodeBulk("v")+"\r\n").SetInterval(base+2, base+time.Second)
+	writer.SendPayload(socketDescriptor, encodeCommand("SET k v")+encodeCommand("SET other w")).SetInterval(base+time.Second/2, base+time.Second/2+1)
+	writer.ReceivePayload(socketDescriptor, "+OK\r\n+OK\r\n").SetInterval(base+time.Second/2+2, base+time.Second)
+	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0, 1), 103)
+}
