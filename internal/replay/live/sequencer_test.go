@@ -13,7 +13,7 @@ import (
 type timedStatement struct {
 	client     int
 	text       string
-	start, end time.Duration
+	start, end int
 	// waits means that the next statement is executed while this one waits for a lock.
 	waits bool
 }
@@ -56,9 +56,9 @@ var databaseCases = []databaseCase{
 
 const resetPorts = "DROP TABLE IF EXISTS ports; CREATE TABLE ports (id int PRIMARY KEY, vlan int); INSERT INTO ports VALUES (1, 1), (2, 2)"
 
-func addTimedExchange(client *eventtest.Process, exchange sqltest.Exchange, start, end time.Duration) {
+func addTimedExchange(client *eventtest.Process, exchange sqltest.Exchange, startMilliseconds, endMilliseconds int) {
 	const base = 1000 * time.Second
-	start, end = base+start*time.Millisecond, base+end*time.Millisecond
+	start, end := base+time.Duration(startMilliseconds)*time.Millisecond, base+time.Duration(endMilliseconds)*time.Millisecond
 	if exchange.Greeting != nil {
 		client.ReceivePayload(socketDescriptor, string(exchange.Greeting)).SetInterval(start-2, start-1)
 	}

@@ -106,7 +106,7 @@ func isEdgeNeeded(earlier, later *step, isGuess bool) bool {
 			return false
 		}
 		return !earlier.statement.holdsLocks() && mayOverlap(later.uncheckedReads, earlier.statement.writes)
-	case earlier.statement.holdsLocks() && info.holdsLocks() && !(earlier.statement.usesSequence && info.usesSequence): // a transaction has its locks when it gets the reply
+	case earlier.statement.holdsLocks() && info.holdsLocks() && (!earlier.statement.usesSequence || !info.usesSequence): // a transaction has its locks when it gets the reply
 		return compareReplyTimes(earlier, later) < 0
 	default:
 		return !isGuess || !earlier.isEager

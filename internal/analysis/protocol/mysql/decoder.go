@@ -154,8 +154,8 @@ func (d *decoder) scanRequest() error {
 		case d.phase == phaseHandshake:
 			err = d.applyHandshakeResponse(payload)
 		case d.phase == phaseAuthentication:
-		case len(payload) == 0:
-			err = errors.New("a MySQL command is empty")
+		case len(payload) == 0 || d.conversation.Sent.GetBytes()[d.requestSize+headerSize-1] != 0:
+			err = errors.New("a MySQL command is empty, or its sequence number is not 0")
 		default:
 			err = d.startCommand(payload)
 		}

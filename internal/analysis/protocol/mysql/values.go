@@ -76,7 +76,7 @@ func (t valueType) isReformatted() bool {
 
 // takeBinaryValue reads a value of the binary protocol. It returns the text of all but dates and times.
 func (t valueType) takeBinaryValue(fields *reader) string {
-	size := uint64(0)
+	var size uint64
 	switch t.code {
 	case typeNull:
 		return ""

@@ -320,9 +320,10 @@ func (s *Session) applyCommand(e *Execution) {
 	case syntax.KindSavepoint, syntax.KindReleaseSavepoint, syntax.KindRollbackToSavepoint:
 		s.applySavepointStatement(e.Statement)
 	case syntax.KindDiscard:
-		if e.Name == "all" {
+		switch e.Name {
+		case "all":
 			s.Reset()
-		} else if e.Name == "temp" {
+		case "temp":
 			s.changeTemporaryTables(func(tables map[string]bool) { clear(tables) })
 		}
 	case syntax.KindUse:

@@ -207,7 +207,8 @@ func (a *access) deferRead(read protocol.Operation) {
 // addRead adds a read of the table, and says which state it saw.
 func (a *access) addRead(read protocol.Operation) {
 	mayBeWritten, isWritten := a.findOwnWrite(&read)
-	if isWritten && read.Value.State == protocol.StateKnown && a.table.Action == syntax.ActionRead {
+	// InnoDB goes on showing the snapshot's version of a row that an UPDATE left as it was.
+	if isWritten && read.Value.State == protocol.StateKnown && a.table.Action == syntax.ActionRead && (!a.Dialect.IsMySQL || !a.usesSnapshot()) {
 		// The row is locked, so this is the value at the commit unless the transaction writes it again.
 		read.Kind, read.IsIndirect = protocol.KindWrite, true
 		a.addUncommitted(read)

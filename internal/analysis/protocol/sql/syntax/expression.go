@@ -11,7 +11,7 @@ func (p *parser) scanExpression(t tokens) {
 		case next.isWord("next") && t.getAt(index+1).isWord("value") && t.getAt(index+2).isWord("for"):
 			p.addSequenceCall(t[index+3:])
 		case next.kind != tokenGroup:
-		case startsQuery(next.children) && !(p.isMySQL && next.children[0].isWord("values") && next.children.getAt(1).isParenthesized()):
+		case startsQuery(next.children) && (!p.isMySQL || !next.children[0].isWord("values")):
 			p.parseQuery(next.children, false)
 		default:
 			p.scanExpression(next.children)

@@ -102,7 +102,7 @@ func (l *lexer) cutNumber() (tokenKind, string) {
 	switch {
 	case end == size:
 		return tokenNumber, l.cutText(size)
-	case strings.IndexByte("eExXbBoO_", l.text[size]) >= 0 && !(l.IsMySQL && l.text[size] == '_'):
+	case strings.IndexByte("eExXbBoO_", l.text[size]) >= 0 && (!l.IsMySQL || l.text[size] != '_'):
 		return tokenOpaque, l.cutText(end)
 	case l.IsMySQL: // a name may start with digits
 		return tokenWord, l.cutText(end)

@@ -1,0 +1,40 @@
+# Live replay of a SQL database
+
+## Problem
+
+With the new footprints, inference found 98 to 100% of the true orderings on the order check's SQL workloads, and a live replay still reproduced 1 of 18 recordings. A recording has 3,000 to 8,000 requests, and one wrong
+guess ends it. Some orders cannot be inferred at all: whether `count(*) WHERE vlan = 10` saw an overlapping update depends on rows that nobody recorded. Others are not data: a failed `INSERT` waits for a lock, and
+serialization failures depend on page-level predicate locks.
+
+## Options
+
+- **Count a mismatch next to a guess as harmless.** That would report replays as reproduced that were not.
+- **Evaluate the statements ourselves.** That is a database, and needs the initial rows.
+- **Search with backtracking.** A commit cannot be undone, and we cannot reload the user's scratch database.
+- **Chosen: a greedy search with the scratch database as the judge.** Requests that change nothing are tried early and again after each change. Writes go as late as possible, each in a savepoint with a lock timeout of 1 ms.
+
+## Steps
+
+The same 18 recordings, 9 idle and 9 saturated, with 6 scripts of 400 operations on 100 Zipf keys:
+
+| Change | Reproduced |
+|---|---|
+| Inferred edges only | 1 |
+| Serial forwarding in real-time order, with trials | 7 |
+| Refused statements really wait; guesses out of retried reads are ignored; SERIALIZABLE runs as REPEATABLE READ | 9 |
+| MySQL statements that match no row are not tried early; an abort is injected before later steps run; later queries check a snapshot | 11, all the idle ones |
+
+Those were tuned on the recordings that they were measured on. On 18 new idle ones, 12 were reproduced. Their traces led to three more rules: PostgreSQL's snapshot is a step of its own, since a statement takes it before it waits;
+statements that hold locks go in the order of their replies; and an edge that contradicts one host's clock is ignored.
+
+## What failed
+
+- Ignoring the guesses between writes and using only the times of replies changed nothing: 2 of 9 saturated recordings either way.
+- InnoDB keeps the locks of a statement that is rolled back to a savepoint, so an early trial that matched a row blocked the rightful owner.
+- Ordering lock holders by reply time also reordered inserts, and each retry used up an ID. Edges between users of a sequence are kept.
+- A sleep of 20 ms let a statement reach its lock, unless the machine was busy. A second connection now asks `pg_locks`.
+
+## What remains
+
+Two overlapping commits in the wrong order are discovered only by a later read, too late. A statement that waited and then changed some but not all of its rows, because others were deleted and inserted again, is not
+reproduced: only statements without an effect wait for real. Both need a way back, such as a file system snapshot of the scratch database.
