@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -12,6 +13,7 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/counterfactual"
+	"reprise/internal/replay/shm"
 )
 
 // maxTrialCallCount ends a trial in which the copy polls for something that never comes.
@@ -41,8 +43,12 @@ func NewTrialRunner(log event.Log) *TrialRunner {
 // RunTrial replays the process up to the start of the trial, and runs a copy of it from there.
 func (r *TrialRunner) RunTrial(ctx context.Context, trial *counterfactual.Trial) (*counterfactual.Result, error) {
 	stop, err := r.runToAccess(ctx, trial.Process, trial.StartAccess)
+	childTails := make([]*counterfactual.Tail, len(trial.Descendants))
+	for index := 0; index < len(childTails) && err == nil; index++ {
+		childTails[index], err = counterfactual.LoadTail(ctx, r.log, r.source, trial.Descendants[index], 1)
+	}
 	if err == nil {
-		kernel := counterfactual.NewKernel(stop.tail, trial)
+		kernel := counterfactual.NewKernel(stop.tail, childTails, trial)
 		if err = stop.session.runCopy(ctx, trial.Process, kernel); err == nil {
 			return kernel.GetResult(), nil
 		}
@@ -188,6 +194,14 @@ func (p *Probe) serveThread(ctx context.Context, owner *thread, kernel *counterf
 			}
 		}
 		copied.finishCall(owner, answer.Result, answer.Buffers)
+		if answer.StackPointer != 0 {
+			copied.writeUint64(copied.channel.GetFrameAddress()+uint64(unsafe.Offsetof(shm.Frame{}.StackPointer)), answer.StackPointer)
+		}
+		for _, other := range copied.threads {
+			if answer.IsChild && other != owner {
+				other.call, other.exitFutex = event.Event{Kind: event.KindEntry, Call: unix.SYS_EXIT}, 0
+			}
+		}
 	}
 	if err != nil {
 		return false, err

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -10,6 +11,9 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
+
+// removalCalls fail with ENOENT if their first path is absent. A rename also does if the directory of its second one is.
+var removalCalls = []event.Call{unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
 
 // fileState turns file accesses into requests. The key is the path, and content is not compared.
 type fileState struct {
@@ -47,6 +51,8 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 		}
 	case made.GetErrno() == unix.EEXIST && (call == unix.SYS_MKDIR || call == unix.SYS_MKDIRAT):
 		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
+	case made.GetErrno() == unix.ENOENT && slices.Contains(removalCalls, call):
+		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateAbsent)
 	case made.GetErrno() != 0:
 	case isFile && made.IsReceive():
 		files.addOperation(protocol.KindRead, "", description.Path, protocol.StateUnknown)

@@ -56,6 +56,14 @@ func (e *Explainer) areSequential(first int, firstTime time.Time, second int, se
 	return spans[0][1].Before(spans[1][0]) || spans[1][1].Before(spans[0][0])
 }
 
+// isInSubtree reports whether a process is root or one of its descendants.
+func (e *Explainer) isInSubtree(processIndex, root int) bool {
+	for processIndex > root {
+		processIndex = e.Processes[processIndex].Parent
+	}
+	return processIndex == root
+}
+
 // isPipedInto reports whether a request was made by a sibling that only read, and had ended when the other was sent, as in `get | edit | put`.
 func (g *conflictGraph) isPipedInto(source, target *request) bool {
 	parent := g.Processes[source.id.Process].Parent

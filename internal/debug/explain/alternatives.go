@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"maps"
 	"reflect"
@@ -164,6 +165,8 @@ func (g *conflictGraph) getAlternativeValue(other alternative) protocol.Value {
 	}
 }
 
+var removalPattern = regexp.MustCompile(`^(unlink|rmdir|rename)`)
+
 func (g *conflictGraph) listFileChanges(subject *operation, other alternative) []counterfactual.Changes {
 	value := g.getAlternativeValue(other)
 	switch {
@@ -171,6 +174,8 @@ func (g *conflictGraph) listFileChanges(subject *operation, other alternative) [
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.access}}}
 	case subject.IsWide():
 		return nil
+	case subject.Value.State == protocol.StateAbsent && removalPattern.MatchString(subject.summary):
+		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.access}}}
 	case other.value != nil:
 	case other.restored != nil && other.restored.Kind == protocol.KindAppend:
 		value = protocol.NewValue(slices.Concat(subject.Value.Bytes, value.Bytes))
@@ -188,7 +193,14 @@ func (g *conflictGraph) listFileChanges(subject *operation, other alternative) [
 func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]byte {
 	format := reply.FindFormat(g.getProtocol(subject.request))
 	if other.isSuccess {
-		return [][]byte{g.findReply(subject.channelID, subject.sent), format.NewSuccess(subject.sent, subject.received), g.findSimilarReply(subject.request)}
+		replies := [][]byte{g.findReply(subject.channelID, subject.sent), format.NewSuccess(subject.sent, subject.received)}
+		if !subject.isFailed() && subject.replyAccess != 0 { // a function such as pg_try_advisory_lock
+			replies = append(replies, format.ReplaceValue(subject.received, "", []byte("f"), []byte("t")), format.ReplaceValue(subject.received, "", []byte("0"), []byte("1")))
+		}
+		if subject.isOpaque || !queryPattern.MatchString(subject.summary) {
+			replies = append(replies, g.findSimilarReply(subject.request))
+		}
+		return replies
 	}
 	var replies [][]byte
 	if other.value == nil {
@@ -312,7 +324,7 @@ func (g *conflictGraph) findSimilarReply(subject *request) []byte {
 func (g *conflictGraph) answerRequest(peerAddress string, sent []byte) []byte {
 	index := slices.IndexFunc(g.requests, func(known *request) bool { return known.address == peerAddress && known.replyAccess != 0 })
 	if index < 0 {
-		return nil
+		return reply.FindFormat("").NewSuccess(sent, nil)
 	}
 	known := g.requests[index]
 	if recorded := g.findReply(known.channelID, sent); recorded != nil {
@@ -324,31 +336,11 @@ func (g *conflictGraph) answerRequest(peerAddress string, sent []byte) []byte {
 	return g.findSimilarReply(&request{channelID: known.channelID, sent: sent})
 }
 
-// listProbes returns changes of a reply that no order suggests. If one of them ends the failure, the failure depends on that reply.
-func (i *investigation) listProbes(subject *operation) (changes []counterfactual.Changes) {
-	const maxWordCount = 6
-	var numbers []int64
-	var words [][]byte
-	for _, token := range slices.Backward(listTokens([]byte(i.failure.summary))) {
-		if number, err := strconv.ParseInt(token, 10, 64); err == nil && len(numbers) < maxWordCount/2 {
-			numbers = append(numbers, number)
-		} else if len(words) < maxWordCount && subject.Value.State == protocol.StateKnown && containsWord(i.failure.summary, string(subject.Value.Bytes)) {
-			words = append(words, []byte(token))
-		}
+// isKnown reports whether the reply with an alternative can be written down. The value before the first recorded write cannot.
+func (g *conflictGraph) isKnown(subject *operation, other alternative) bool {
+	if other.isSuccess {
+		return true
 	}
-	format, received := reply.FindFormat(i.getProtocol(subject.request)), subject.received
-	replies := format.ListNumberChanges(received, numbers)
-	for _, word := range words {
-		replies = append(replies, format.ReplaceValue(received, string(subject.Field), subject.Value.Bytes, word))
-	}
-	for _, rewritten := range replies {
-		switch {
-		case rewritten == nil || subject.isTLS:
-		case subject.isFile:
-			changes = append(changes, counterfactual.Changes{Files: []counterfactual.FileChange{{Path: subject.target, Content: rewritten}}})
-		default:
-			changes = append(changes, newReplyChange(subject.request, received, rewritten))
-		}
-	}
-	return changes
+	write := cmp.Or(other.restored, other.undone)
+	return isFaithful(subject) && (g.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.isInsert())
 }

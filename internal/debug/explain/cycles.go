@@ -2,7 +2,9 @@ package explain
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
@@ -24,9 +26,13 @@ func (g *conflictGraph) findCycle(ctx context.Context, last *operation) *finding
 // findOwnPrevious returns the previous operation of the same actor on the footprint, and the test for the operations of other actors.
 func (g *conflictGraph) findOwnPrevious(last *operation, before []*operation) (own *operation, isForeign func(*operation) bool) {
 	findRelated := func(limit relation) *operation {
-		return findLast(before, func(other *operation) bool {
+		isRelated := func(other *operation) bool {
 			return (other.isWrite() || other.isRead() && !other.isImplicitRead()) && !other.isOnLock() && g.getRelation(other.request, last.request) <= limit
-		})
+		}
+		// A check that a file exists, which mv makes, does not refresh its content.
+		return cmp.Or(findLast(before, func(other *operation) bool {
+			return isRelated(other) && !(other.isFile && other.isRead() && other.Value.State == protocol.StateExists && last.isWrite() && last.Kind != protocol.KindDelete)
+		}), findLast(before, isRelated))
 	}
 	limit := sequentialProcesses
 	// The tasks of an event loop share a thread, and each has its connection.
@@ -86,7 +92,8 @@ func (g *conflictGraph) newUpdateCycle(read, other, write *operation) *finding {
 		if !write.isRejected() && !g.haveCommonValue(write.request, other.request) && write.KeyColumns == "" {
 			return nil
 		}
-		found = g.newCycle(CheckThenInsert, other, "%s checked %s and then inserted, but %s inserted %s in between.", name, g.formatTarget(read), otherName, g.formatKey(other))
+		row := cmp.Or(findFirst(other.operations, func(own *operation) bool { return own.isWrite() && len(own.Field) == 0 && mayOverlap(own, other) }), other)
+		found = g.newCycle(CheckThenInsert, row, "%s checked %s and then inserted, but %s inserted %s in between.", name, g.formatTarget(read), otherName, g.formatKey(row))
 		found.addNote(other, "inserts first").addNote(write, "inserts too")
 	case write.isRejected() && other.Kind != protocol.KindDelete:
 		found = g.newCycle(WriteConflict, other, "%s changed %s after %s had read it, so %s's write was rejected.", otherName, g.formatKey(other), name, name)
@@ -133,6 +140,9 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 func (g *conflictGraph) newOverwriteCycle(own, other, read *operation) *finding {
 	name, otherName := g.getActorName(read.request, other.request), g.getActorName(other.request, read.request)
 	found := g.newCycle(OverwrittenWrite, own, "%s overwrote %s's %s before %s read it back.", otherName, name, g.formatKey(own), name)
+	if other.Kind == protocol.KindDelete {
+		found.description = fmt.Sprintf("%s deleted %s's %s before %s used it again.", otherName, name, g.formatKey(own), name)
+	}
 	if read.channelID != own.channelID {
 		found.description += " The value reached " + name + " through two hidden components, as " + g.formatKey(read) + "."
 	}
@@ -199,8 +209,11 @@ func (g *conflictGraph) newCrossCycle(first, other, second, last *operation) *fi
 	default:
 		return nil
 	}
-	if found.isAcrossFootprints = true; first.isRead() && last.isWrite() {
-		found.stale, found.lost, found.final = first, other, last
+	if found.isAcrossFootprints = true; first.isRead() {
+		found.stale, found.lost = first, other
+	}
+	if first.isRead() && last.isWrite() {
+		found.final = last
 	}
 	if second != nil {
 		found.addNote(second, "")

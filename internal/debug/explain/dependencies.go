@@ -196,11 +196,11 @@ func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *fi
 	} else if next != nil {
 		if cycle := g.findCycleOnOneFootprint(ctx, next); cycle != nil {
 			found = cycle
-			found.stale = nil
+			found.final = nil
 		} else if next.IsUncertain {
 			return nil // a server-side script has read the key again
 		}
-	} else if _, later := g.listActorRequests(read.request, maxSpanLength); read.Value.State != protocol.StateAbsent && len(later) > 0 && later[len(later)-1].position > write.position {
+	} else if read.Value.State != protocol.StateAbsent && !g.hasEndedBefore(g.GetScriptIndex(read.id.Process), write.sendTime) && g.describeAttempts(read.request) == "" {
 		found = g.newFinding(CheckThenAct, read, "%s read %s, %s then changed it, and %s went on with the old value.", reader, g.formatKey(read), writer, reader)
 		found.addNote(read, "stale read").addNote(write, "changes it")
 	}

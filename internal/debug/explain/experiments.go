@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/analysis/protocol"
 	"reprise/internal/replay/counterfactual"
 )
 
@@ -32,15 +31,34 @@ func (f *finding) getTrialStart() causal.AccessID {
 	}
 }
 
-// runExperiments tests the findings. It goes in order of access, so that one replay of each process serves them all.
+// runExperiments tests the findings, which are in order of rank. It takes them in order of access, so that one replay of each
+// process serves them all. In a long script it tests only the first few, in their order and from one common access.
 func (i *investigation) runExperiments(ctx context.Context, findings []*finding) {
+	const maxLongTestCount = 4
 	findings = slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool { return found.getTrialStart().Number == 0 })
-	slices.SortStableFunc(findings, func(first, second *finding) int {
-		return cmp.Compare(first.getTrialStart().Number, second.getTrialStart().Number)
+	isLong := slices.ContainsFunc(findings, func(found *finding) bool {
+		return i.Processes[found.getTrialStart().Process].EventCount > maxQuickEventCount
 	})
+	if isLong {
+		findings = findings[:min(len(findings), maxLongTestCount)]
+		for _, found := range findings {
+			start := found.getTrialStart()
+			i.commonStarts[start.Process] = min(start.Number, cmp.Or(i.commonStarts[start.Process], start.Number))
+		}
+	} else {
+		slices.SortStableFunc(findings, func(first, second *finding) int {
+			return cmp.Compare(first.getTrialStart().Number, second.getTrialStart().Number)
+		})
+	}
 	for index, found := range findings {
 		i.reportProgress(fmt.Sprintf("testing suspect %d of %d by replay", index+1, len(findings)))
-		i.testFinding(ctx, found)
+		if i.testFinding(ctx, found); isLong && found.effect >= effectMessage {
+			return
+		}
+	}
+	// A cycle is tested at its stale read and at the read of its result. The second sees what a stand-in hides from the first.
+	for _, found := range findings {
+		found.isRefuted = found.isRefuted || found.effect == effectUnknown && slices.ContainsFunc(findings, func(other *finding) bool { return other.isRefuted && other.description == found.description })
 	}
 	// A failure can need two races, each of which would cause it alone.
 	var joint counterfactual.Changes
@@ -72,13 +90,13 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		}) || outcome.effect == effectAvoided && found.subject == nil {
 			outcome.effect = effectUnknown // it did not get as far as the failure
 		}
-		if outcome.effect == effectNone && !isInformative {
+		if outcome.effect == effectNone && (!isInformative || found.fault != nil && found.subject != nil && found.subject.isOpaque) {
 			outcome.effect = effectUnknown
 		}
 		if outcome.effect > found.effect {
 			found.effect, found.skipped, found.bestChanges = outcome.effect, outcome.skipped, &changes
 		}
-		found.changed = append(found.changed, outcome.changed...)
+		found.writes = append(found.writes, outcome.writes...)
 		found.isRefuted = found.effect <= effectMessage && (found.isRefuted || isExact && outcome.effect == effectNone)
 		found.isDerived = found.effect == effectPassed
 		return found.effect == effectPassed
@@ -88,7 +106,11 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		return
 	}
 	alternatives := found.alternatives
-	if found.stale != nil && found.fault == nil {
+	if found.kind == ReadSkew && !i.dependsOnFirstRead(ctx, found) {
+		found.isDissolved, found.isRefuted = true, true
+		return
+	}
+	if found.final != nil && found.fault == nil {
 		serial, isDissolved := i.findSerialResult(ctx, found)
 		if found.isDissolved, found.isRefuted = isDissolved, isDissolved; isDissolved {
 			return
@@ -99,20 +121,26 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	for _, other := range alternatives {
 		for index, changes := range i.listChanges(found.subject, other) {
 			isRepeated := slices.ContainsFunc(tried, func(earlier counterfactual.Changes) bool { return fmt.Sprint(earlier) == fmt.Sprint(changes) })
-			if tried = append(tried, changes); !isRepeated && try(changes, other.isExact && index == 0 && (other.isSuccess || isFaithful(found.subject))) {
+			if tried = append(tried, changes); !isRepeated && try(changes, other.isExact && index == 0 && i.isKnown(found.subject, other)) {
 				return
 			}
 		}
 	}
-	if found.fault == nil && (len(tried) == 0 || found.isCycle && !found.isRefuted) {
+	if found.fault == nil && !found.isRefuted && found.effect < effectAvoided {
 		isInformative = false
-		for _, changes := range i.listProbes(found.subject) {
+		for _, changes := range i.listProbes(ctx, found.subject) {
 			if try(changes, false) {
 				found.isDerived = false
 				return
 			}
 		}
 	}
+}
+
+// dependsOnFirstRead reports whether the earlier of the two reads of a read skew may matter too.
+func (i *investigation) dependsOnFirstRead(ctx context.Context, found *finding) bool {
+	changes := i.listChanges(found.stale, alternative{restored: found.lost})
+	return len(changes) == 0 || !isFaithful(found.stale) || i.followChange(ctx, found.stale.getStart(), changes[0]).effect > effectNone
 }
 
 // findSerialResult replays the writer of a cycle with the write that it missed. What it then writes is the result of the serial order.
@@ -123,32 +151,28 @@ func (i *investigation) findSerialResult(ctx context.Context, found *finding) (a
 	if len(changes) == 0 {
 		return nil, false
 	}
-	start := stale.getStart()
-	compared := i.runWithControl(ctx, counterfactual.Trial{Process: start.Process, StartAccess: start.Number, Changes: changes[0]})
-	if compared == nil {
-		return nil, false
-	}
+	outcome := i.followChange(ctx, stale.getStart(), changes[0])
 	// After another write, or another cycle, the read would have seen more than this one's result.
 	before, _ := splitAt(i.listVersions(found.subject), found.subject.getStatePosition())
 	isExact := !slices.ContainsFunc(before, func(other *operation) bool {
 		return other.isWrite() && other.request != final.request && (other.position > final.position && !other.isFile || i.findCycleOnOneFootprint(ctx, other) != nil)
 	})
-	written, writes := i.findFinalWrite(final).Value.Bytes, compared.listChangedWrites()
-	for _, write := range writes {
-		if value := rewriteValue(written, write); value != nil && (final.isFile || write.Accesses[0] <= final.access || stale.id.Process != final.id.Process) {
+	written := i.findFinalWrite(final)
+	isBefore := func(id causal.AccessID) bool {
+		return id.Process == written.id.Process && id.Number <= written.access
+	}
+	isChanged := false
+	for _, write := range outcome.writes {
+		isSource := write.Path != "" || write.Accesses == nil || isBefore(causal.AccessID{Process: write.process, Number: write.Accesses[0]})
+		if value := rewriteValue(written.Value.Bytes, write.Write); value != nil && isSource {
 			return []alternative{{value: value, restored: final, isExact: isExact}}, false
 		}
+		isChanged = isChanged || isSource
 	}
-	isWhole := isFaithful(stale) && stale.id.Process == final.id.Process && !compared.result.HasForked && compared.result.HasExited == compared.control.HasExited
-	isBefore := func(number uint64) bool { return number <= final.access }
-	switch {
-	case slices.ContainsFunc(compared.listSkipped(), isBefore):
-		return []alternative{{undone: final, isExact: isExact && isWhole && len(compared.result.Stderr) <= len(compared.control.Stderr)}}, false
-	default:
-		return nil, isWhole && !slices.ContainsFunc(writes, func(write counterfactual.Write) bool {
-			return write.Path != "" || slices.ContainsFunc(write.Accesses, isBefore)
-		})
+	if slices.ContainsFunc(outcome.skipped, isBefore) {
+		return []alternative{{undone: final, isExact: isExact && isFaithful(stale) && outcome.isComplete && !outcome.hasFailedAnew}}, false
 	}
+	return nil, !isChanged && outcome.isComplete && isFaithful(stale)
 }
 
 // rewriteValue returns what a changed write has in the place of value, or nil. The write may be a request that
@@ -181,40 +205,4 @@ func rewriteValue(value []byte, write counterfactual.Write) []byte {
 		return write.New[start:end]
 	}
 	return nil
-}
-
-// probeReplies returns the finding for a reply of the failing script on which the failure depends although no other actor influenced it, or nil.
-func (i *investigation) probeReplies(ctx context.Context) *finding {
-	const maxProbedCount = 3
-	probedCount := 0
-	for _, observed := range i.observations {
-		read := findLast(observed.operations, (*operation).isRead)
-		if observed.isOpaque {
-			read = getMainOperation(observed)
-		}
-		if read == nil || !i.isSubstantial(observed) || observed.isFailed() {
-			continue
-		}
-		if probedCount++; probedCount > maxProbedCount {
-			break
-		}
-		found := i.newFinding(UnexpectedValue, read, "The failure depends on the reply %s from %s. %s", observed.summary, i.Formatter.FormatText(observed.channel), i.describeSource(read))
-		found.subject = read
-		if read.Value.State == protocol.StateAbsent {
-			found.alternatives = []alternative{{restored: read, value: []byte("1")}}
-		}
-		if i.testFinding(ctx, found); found.effect >= effectMessage {
-			found.isDerived = false
-			return found.addNote(read, "decides the failure")
-		}
-	}
-	return nil
-}
-
-func (g *conflictGraph) describeSource(read *operation) string {
-	before, _ := g.listNeighbors(read)
-	if write := findLast(before, (*operation).isWrite); write != nil {
-		return fmt.Sprintf("The last recorded write before it is %s.", g.FormatAccess(write.id.Process, write.access))
-	}
-	return "No recorded request wrote that state."
 }

@@ -49,6 +49,8 @@ type trace struct {
 	unfinished []*inspect.Record
 	// activityCount counts the accesses that neither load code nor print.
 	activityCount int
+	// threadCount counts the threads that the process created.
+	threadCount int
 }
 
 // failedCall is a record for which IsError is true.
@@ -110,6 +112,9 @@ func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, 
 	var output inspect.OutputCollector
 	err := e.VisitRecords(ctx, id.Process, func(record *inspect.Record) (bool, error) {
 		made := record.Access
+		if record.Event != nil && record.Event.Call == event.CallThreadCreate && record.Event.GetErrno() == 0 {
+			found.threadCount++
+		}
 		if made == nil && record.GetErrno() == 0 || record.AccessNumber > id.Number {
 			return true, nil
 		}

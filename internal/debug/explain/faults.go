@@ -55,10 +55,16 @@ func (i *investigation) isSubstantial(subject *request) bool {
 	})
 }
 
-// isFollowedByWork reports whether the script made a request other than clean-up after a time, and that request succeeded.
+// isFollowedByWork reports whether the script went on after a time: it read something, or made more changes than the report of a failure takes.
 func (i *investigation) isFollowedByWork(processIndex int, instant time.Time) bool {
+	const maxReportCount = 2
+	changeCount := 0
 	return slices.ContainsFunc(i.observations, func(later *request) bool {
-		return later.sendTime.After(instant) && i.GetScriptIndex(later.id.Process) == i.GetScriptIndex(processIndex) && !later.isFile && !later.isFailed() && i.isSubstantial(later)
+		if !later.sendTime.After(instant) || i.GetScriptIndex(later.id.Process) != i.GetScriptIndex(processIndex) || later.isFile || later.isFailed() || !i.isSubstantial(later) {
+			return false
+		}
+		changeCount++
+		return !later.hasMutation() && !later.isBlocking || changeCount > maxReportCount
 	})
 }
 
@@ -66,8 +72,12 @@ func (i *investigation) isFollowedByWork(processIndex int, instant time.Time) bo
 func (i *investigation) listFaults(ctx context.Context) []*finding {
 	const maxFaultCount, maxRequestDistance = 6, 16
 	var findings []*finding
-	for index, observed := range i.observations {
-		if !i.isOwn(observed.id.Process) || index >= maxRequestDistance && !(observed.isFailed() && quotesReply(i.failure.full, observed)) {
+	distance := 0
+	for _, observed := range i.observations {
+		if !observed.isFile {
+			distance++
+		}
+		if !i.isOwn(observed.id.Process) || distance > maxRequestDistance && !(observed.isFailed() && quotesReply(i.failure.full, observed)) {
 			continue
 		}
 		if found := i.explainRequestFault(ctx, observed); found != nil {
@@ -166,7 +176,7 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 			found.accessSteps = append(found.accessSteps, i.newErrorStep(call))
 		}
 	}
-	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !isIncomplete && !queryPattern.MatchString(subject.summary)}}
+	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !queryPattern.MatchString(subject.summary)}}
 	return found
 }
 
@@ -194,7 +204,7 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 			description: fmt.Sprintf("%s answered %s with an error: %s", display.Escape(subject.channel), name, subject.summary)}
 		i.addPartialChange(found, rejected)
 	}
-	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !queryPattern.MatchString(subject.summary)}}
+	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !queryPattern.MatchString(subject.summary) && !subject.isOpaque}}
 	found.isNamed = subject.isFailed() && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
 		return call.AccessNumber == subject.access && quotesErrno(i.failure.full, call.errno)
 	})
@@ -273,7 +283,7 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 		return quotesErrno(text, call.errno) && (!isOnPath || strings.Contains(text, path.Base(target)) || call.errno != unix.ENOENT && call.errno != unix.EEXIST)
 	}
 	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH, unix.ENOSYS, unix.EINVAL}, call.errno)
-	isInChain := slices.Contains(i.failure.chain, source) && (source.last == nil || call.thread == source.last.Access.Entry.Thread || call.errno != 0 && call.errno != unix.EAGAIN)
+	isInChain := (slices.Contains(i.failure.chain, source) || i.Processes[call.Process].WaitStatus > 0) && (source.last == nil || call.thread == source.last.Access.Entry.Thread || call.errno != 0 && call.errno != unix.EAGAIN)
 	isRecent := distance <= maxErrorDistance && (call.errno != unix.ENOENT || distance <= maxMissingFileDistance)
 	isNamed, isFollowed := isQuotedIn(i.failure.full), i.isFollowedByWork(call.Process, call.GetTime())
 	isWait := call.errno == 0 || call.errno == unix.EAGAIN

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
 )
 
@@ -119,6 +120,9 @@ func (f *finding) listRequests() []*request {
 }
 
 func (e *Explainer) formatTarget(subject *operation) string {
+	if name, isLock := strings.CutPrefix(subject.target, protocol.LockNamespace+":"); isLock && subject.isOnLock() {
+		return "the lock of " + e.Formatter.FormatText(name)
+	}
 	return e.Formatter.FormatText(subject.target)
 }
 

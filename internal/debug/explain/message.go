@@ -24,6 +24,7 @@ type message struct {
 
 var (
 	timeoutPattern = regexp.MustCompile(`(?i)time[d ]?[ -]?out|deadline|never detected|no response|not respond|no reply|gave up|giving up`)
+	errorPattern   = regexp.MustCompile(`(?i)error|fail|fatal`)
 	// defectPattern matches the exceptions that no input should cause.
 	defectPattern = regexp.MustCompile(`(?m)^(NameError|SyntaxError|IndentationError|ImportError|ModuleNotFoundError|ReferenceError|AttributeError: module|` +
 		`TypeError: [\w.<>]+\(\) (takes|missing|got an))\b|: command not found$|: unbound variable$|: syntax error|^Undefined subroutine|^invalid command name`)
@@ -54,6 +55,12 @@ func (e *Explainer) addMessage(failure *Failure, source *trace) {
 		start = slices.IndexFunc(lines, func(line inspect.OutputLine) bool { return line.Access == lines[end-1].Access })
 		if exception, shown = start, lines[end-1:]; isOnStderr(lines[0]) {
 			shown = lines[max(end-maxMessageLineCount, 0):]
+		}
+		// A tool such as Ansible ends with a report, of which the last line says little.
+		if recent := lines[max(end-2*maxRecentCount, 0):]; !isOnStderr(lines[0]) || end-start > maxMessageLineCount {
+			if errors := slices.DeleteFunc(slices.Clone(recent), func(line inspect.OutputLine) bool { return !errorPattern.Match(line.Payload) }); len(errors) > 0 {
+				shown = errors[max(len(errors)-maxMessageLineCount, 0):]
+			}
 		}
 	}
 	var texts []string

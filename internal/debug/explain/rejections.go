@@ -3,6 +3,7 @@ package explain
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"regexp"
 	"slices"
 
@@ -114,7 +115,8 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		if rejected.isInsert() && write.Kind != protocol.KindDelete {
 			found.kind = CheckThenInsert
 		}
-		found.description = name + " checked first and acted later. In between, " + found.description
+		found.description = fmt.Sprintf("%s checked with %s, but %s changed %s before %s acted. Its request was rejected: %s.",
+			name, earlier[checkIndex].formatSent(), writer, g.formatKey(write), name, rejected.summary)
 		found.notes[earlier[checkIndex]] = "stale read"
 	case !g.haveOverlapped(write.request, rejected.request) || g.isRecordedBefore(ctx, write.request, rejected.request):
 		found.kind, found.description = KindError, found.description+" The write was certain to come first, so this is no race."

@@ -55,7 +55,9 @@ func (e *Explainer) listAncestors(failure *Failure) ([]*ancestor, error) {
 	ancestors, eventCount := []*ancestor{{id: failure.ID}}, uint64(0)
 	addAncestor := func(added *ancestor) {
 		size := e.Processes[added.id.Process].EventCount
-		if !slices.ContainsFunc(ancestors, func(known *ancestor) bool { return known.id.Process == added.id.Process }) && (eventCount+size <= maxAncestorEvents || added.path == nil) {
+		if index := slices.IndexFunc(ancestors, func(known *ancestor) bool { return known.id.Process == added.id.Process }); index > 0 {
+			ancestors[index].id.Number = max(ancestors[index].id.Number, added.id.Number)
+		} else if index < 0 && (eventCount+size <= maxAncestorEvents || added.path == nil) {
 			ancestors, eventCount = append(ancestors, added), eventCount+size
 		}
 	}
@@ -66,7 +68,7 @@ func (e *Explainer) listAncestors(failure *Failure) ([]*ancestor, error) {
 		}
 		for _, edge := range edges {
 			if id := edge.From; len(ancestors) < maxAncestorCount {
-				if e.Processes[id.Process].Parent == ancestors[index].id.Process && e.hasEndedBefore(id.Process, failure.Time) {
+				if e.GetScriptIndex(id.Process) == e.GetScriptIndex(failure.ID.Process) && e.hasEndedBefore(id.Process, failure.Time) {
 					id.Number = recording.GetLastAccess(&e.Processes[id.Process])
 				}
 				addAncestor(&ancestor{id, append([]causal.Edge{edge}, ancestors[index].path...)})
@@ -104,7 +106,9 @@ func (e *Explainer) loadObservations(ctx context.Context, failure *Failure, ance
 		if seen[observed.summary]++; seen[observed.summary] > maxRepetitionCount && !observed.isFile {
 			return true
 		}
-		keptCount++
+		if !observed.isFile || observed.operations[0].Value.State != protocol.StateAbsent { // a search along PATH
+			keptCount++
+		}
 		return keptCount > maxObservationCount && (keptCount > 16*maxObservationCount || !slices.ContainsFunc(observed.operations, func(own *operation) bool { return isNamed(own.Operation) }))
 	}), err
 }

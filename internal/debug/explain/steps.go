@@ -44,7 +44,10 @@ func (i *investigation) addSteps(ctx context.Context, explanation *Explanation) 
 	var err error
 	if found.subject != nil {
 		index := slices.IndexFunc(i.ancestors, func(source *ancestor) bool { return source.id.Process == found.subject.id.Process })
-		err = i.addPathSteps(ctx, explanation, i.ancestors[index].path)
+		// How a value passes between the processes of one script says little.
+		err = i.addPathSteps(ctx, explanation, slices.DeleteFunc(slices.Clone(i.ancestors[index].path), func(edge causal.Edge) bool {
+			return i.GetScriptIndex(edge.From.Process) == i.GetScriptIndex(edge.To.Process)
+		}))
 	} else {
 		err = i.addRecentSteps(ctx, explanation)
 	}
@@ -109,7 +112,9 @@ func (i *investigation) addRecentSteps(ctx context.Context, explanation *Explana
 	const maxEdgeCount, maxAccessDistance = 3, 256
 	var path []causal.Edge
 	for id := i.failure.ID; len(path) < maxEdgeCount; id = path[0].From {
-		edges, err := i.listRecentEdges(id, maxAccessDistance, func(edge *causal.Edge) bool { return explanation.Cause == nil || edge.FromRequest.Number == 0 })
+		edges, err := i.listRecentEdges(id, maxAccessDistance, func(edge *causal.Edge) bool {
+			return explanation.Cause == nil || slices.ContainsFunc(i.failure.chain, func(link *trace) bool { return link.id.Process == edge.From.Process })
+		})
 		if err != nil {
 			return err
 		}

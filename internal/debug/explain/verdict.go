@@ -42,9 +42,10 @@ type evidence struct {
 	feeds *finding
 
 	// effect is the strongest of the trials, and bestChanges what caused it.
-	effect           effect
-	bestChanges      *counterfactual.Changes
-	skipped, changed []causal.AccessID
+	effect      effect
+	bestChanges *counterfactual.Changes
+	skipped     []causal.AccessID
+	writes      []changedWrite
 	// isDerived means that the trial which passed had the result of another order, and isJoint that it changed other replies too.
 	isDerived, isJoint bool
 	// isDissolved means that the writer of a cycle did not use its stale read.
@@ -63,14 +64,16 @@ type investigation struct {
 	readCount    int
 
 	runner   TrialRunner
-	controls map[causal.AccessID]*counterfactual.Result
+	controls map[string]*counterfactual.Result
+	// commonStarts holds, for a long process, the access from which all its trials start.
+	commonStarts map[int]uint64
 	// trialProblem says why a trial could not run.
 	trialProblem string
 }
 
 // startInvestigation reads what a failure may depend on.
 func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) (i *investigation, err error) {
-	i = &investigation{controls: map[causal.AccessID]*counterfactual.Result{}}
+	i = &investigation{commonStarts: map[int]uint64{}, controls: map[string]*counterfactual.Result{}}
 	e.reportProgress("reading the failed script")
 	if i.failure, err = e.readFailure(ctx, id); err != nil {
 		return nil, err
@@ -143,7 +146,7 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 			}
 		}
 		isLast = isLast && !(i.isSubstantial(observed) && (observed.isOpaque && !observed.hasMutation() || slices.ContainsFunc(observed.operations, func(subject *operation) bool {
-			return subject.isRead() && !subject.isImplicitRead() || subject.Kind == protocol.KindPop
+			return subject.isRead() && !subject.isImplicitRead() && (!subject.isFile || subject.Value.State == protocol.StateKnown || len(own) > 0) || subject.Kind == protocol.KindPop
 		})))
 	}
 	return findings
@@ -213,8 +216,11 @@ func linkFaults(found *finding, faults []*finding) {
 			continue
 		}
 		value := string(found.subject.Value.Bytes)
+		isChanged := slices.ContainsFunc(found.writes, func(write changedWrite) bool {
+			return write.process == failed.fault.id.Process && (slices.Contains(write.Accesses, failed.fault.id.Number) || write.Accesses == nil)
+		})
 		isCopied := len(value) >= minValueSize && containsWord(failed.fault.text, value) && found.subject.sendTime.Before(failed.fault.time)
-		if (isCopied || slices.Contains(found.changed, failed.fault.id)) && failed.kind == KindError && (found.isCycle || found.kind != EarlyRead) {
+		if (isCopied || isChanged) && failed.kind == KindError && (found.isCycle || found.kind != EarlyRead) {
 			found.feeds = failed
 		} else if slices.Contains(found.skipped, failed.fault.id) || slices.Contains(found.skipped, causal.AccessID{Process: failed.fault.id.Process, Number: failed.fault.socketAccess}) {
 			found.effect = effectNone // leaving early avoids any later error
@@ -305,7 +311,7 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Description += " The value went into a request that failed. " + found.feeds.description
 		cause.Evidence = "The request that failed was made from that value."
 	case tier == tierRefuted && found.isDissolved:
-		cause.Confidence, cause.Evidence = Refuted, "Replayed with a fresh read, the writer makes the same write."
+		cause.Confidence, cause.Evidence = Refuted, "Replayed with a fresh read, the script that made it does the same."
 	case tier == tierRefuted:
 		cause.Confidence, cause.Evidence = Refuted, fmt.Sprintf("Replayed with %s, %s fails in the same way.", replaced, name)
 	case found.effect == effectPassed && found.isDerived && tier <= tierQuotedError:

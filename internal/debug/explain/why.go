@@ -157,11 +157,11 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 	if len(findings) > 0 && findings[0].getTier() <= tierPreceding {
 		explanation.finding, explanation.Cause, findings = findings[0], i.newCause(findings[0]), findings[1:]
 	}
-	isCertain := explanation.Cause != nil && explanation.Cause.Confidence == Confirmed
+	isSupported := explanation.Cause != nil && explanation.Cause.Confidence != Unconfirmed
 	for _, found := range findings {
 		isPart := explanation.finding != nil && (found == explanation.finding.feeds || found.subject != nil && explanation.finding.notes[found.subject.request] != "")
 		isRepeated := slices.ContainsFunc(explanation.Suspects, func(listed *Cause) bool { return listed.Key == found.key && listed.Channel == found.channel })
-		if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isCycle && found.getGenerality() <= 1 || !isCertain && found.fault == nil && !found.isRefuted) {
+		if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
 			suspect := i.newCause(found)
 			if suspect.Confidence == Confirmed {
 				suspect.Confidence = Consistent

@@ -22,6 +22,9 @@ type Answer struct {
 	Mapping *event.Event
 	// IsBlocked means that the thread waits. The caller asks again later.
 	IsBlocked bool
+	// IsChild means that the thread returns from a fork as the child, in which no other thread runs. StackPointer is 0 unless it gets a new stack.
+	IsChild      bool
+	StackPointer uint64
 }
 
 func newFailure(errno unix.Errno) Answer { return Answer{Result: -int64(errno)} }
@@ -41,11 +44,12 @@ type openFile struct {
 
 // Kernel serves the copy of a process in one trial.
 type Kernel struct {
-	tail    *Tail
-	trial   *Trial
-	result  Result
-	queries *edit.Process
-	clock   *access.Clock
+	tail       *Tail
+	childTails []*Tail
+	trial      *Trial
+	result     Result
+	queries    *edit.Process
+	clock      *access.Clock
 
 	files map[int]*openFile
 	// opened also holds the files that have been closed.
@@ -54,16 +58,15 @@ type Kernel struct {
 	usedCounts       map[string]int
 	connectionCounts map[descriptor.Address]int
 	changedFiles     []FileChange
-	forkCount        int
 	unreaped         []*recordedCall
 	scheduler
 }
 
-// NewKernel returns the state at the start of a trial.
-func NewKernel(tail *Tail, trial *Trial) *Kernel {
-	kernel := &Kernel{tail: tail, trial: trial, queries: new(edit.Sources).NewProcess(tail.process.PID), clock: access.NewClock(tail.log, tail.process.Script),
-		files: map[int]*openFile{}, usedCounts: map[string]int{}, connectionCounts: map[descriptor.Address]int{},
-		changedFiles: slices.Clone(trial.Files), unreaped: slices.Clone(tail.waits), scheduler: newScheduler(tail.startTime)}
+// NewKernel returns the state at the start of a trial. childTails are those of Trial.Descendants.
+func NewKernel(tail *Tail, childTails []*Tail, trial *Trial) *Kernel {
+	kernel := &Kernel{trial: trial, childTails: childTails, clock: access.NewClock(tail.log, tail.process.Script),
+		files: map[int]*openFile{}, changedFiles: slices.Clone(trial.Files), scheduler: newScheduler(tail.startTime)}
+	kernel.startProcess(tail)
 	byID := map[descriptor.ID]*openFile{}
 	for number, description := range tail.table.All() {
 		if byID[description.ID] == nil {
@@ -72,6 +75,11 @@ func NewKernel(tail *Tail, trial *Trial) *Kernel {
 		kernel.files[number] = byID[description.ID]
 	}
 	return kernel
+}
+
+func (k *Kernel) startProcess(tail *Tail) {
+	k.tail, k.queries, k.result = tail, new(edit.Sources).NewProcess(tail.process.PID), Result{}
+	k.usedCounts, k.connectionCounts, k.unreaped = map[string]int{}, map[descriptor.Address]int{}, slices.Clone(tail.waits)
 }
 
 func (k *Kernel) newOpenFile(description *descriptor.Description) *openFile {
@@ -111,6 +119,9 @@ func (k *Kernel) StopTrial(format string, arguments ...any) Answer {
 // GetResult returns what the copy has done.
 func (k *Kernel) GetResult() *Result {
 	result := k.result
+	if len(k.childTails) > 0 {
+		return &Result{StopReason: "it did not start the child"}
+	}
 	isMade := map[uint64]bool{}
 	for _, file := range k.opened {
 		result.Writes = append(result.Writes, file.listWrites()...)
@@ -160,14 +171,21 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 	case number == unix.SYS_EXIT_GROUP:
 		k.result.HasExited, k.result.ExitCode = true, int(uint8(call.Arguments[0]))
 		return Answer{IsBlocked: true}
-	case number == unix.SYS_EXECVE, number == unix.SYS_EXECVEAT, number == event.CallFault, number == unix.SYS_TGKILL, number == unix.SYS_PAUSE, number == unix.SYS_RT_SIGSUSPEND:
+	case number == unix.SYS_EXECVE:
+		for role, content := range call.Buffers.All() {
+			if role == event.RoleArgument {
+				k.result.Arguments = append(k.result.Arguments, string(content))
+			}
+		}
+		return k.StopTrial("it executed a program")
+	case number == unix.SYS_EXECVEAT, number == event.CallFault, number == unix.SYS_TGKILL, number == unix.SYS_PAUSE, number == unix.SYS_RT_SIGSUSPEND:
 		return k.StopTrial("it called %s", number)
 	case call.GetSpec().Flags&event.FlagDisabled != 0:
 		return newFailure(unix.Errno(call.GetSpec().Errno))
 	case number == event.CallTLSRead, number == event.CallTLSWrite:
 		return Answer{}
 	case isFork(number):
-		return k.serveFork()
+		return k.serveFork(call)
 	case number == unix.SYS_WAIT4:
 		return k.reapChild(call)
 	case edit.IsQuery(call):
@@ -183,19 +201,31 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 	return k.serveProcessCall(call)
 }
 
-func (k *Kernel) serveFork() Answer {
-	if k.forkCount == len(k.tail.forks) {
+func (k *Kernel) serveFork(call *event.Event) Answer {
+	const stackArgument = 1
+	if len(k.result.Forks) == len(k.tail.forks) {
 		return k.StopTrial("it started a further process")
 	}
-	k.forkCount++
-	k.result.HasForked = true
-	return newRecordedAnswer(k.tail.forks[k.forkCount-1])
+	recorded := k.tail.forks[len(k.result.Forks)]
+	k.result.Forks = append(k.result.Forks, recorded.entry.Access)
+	if len(k.childTails) == 0 || k.childTails[0].process.ForkAccess != recorded.entry.Access {
+		return newRecordedAnswer(recorded)
+	}
+	k.startProcess(k.childTails[0])
+	k.childTails, k.opened, k.trial = k.childTails[1:], nil, &Trial{Respond: k.trial.Respond}
+	for _, file := range k.files {
+		if !slices.Contains(k.opened, file) {
+			k.bindFile(file, file.Description)
+			k.opened = append(k.opened, file)
+		}
+	}
+	return Answer{IsChild: true, StackPointer: call.Arguments[stackArgument]}
 }
 
 // reapChild returns a child that has been started, since every child ends as recorded.
 func (k *Kernel) reapChild(call *event.Event) Answer {
 	index := slices.IndexFunc(k.unreaped, func(wait *recordedCall) bool {
-		isStarted := !slices.ContainsFunc(k.tail.forks[k.forkCount:], func(fork *recordedCall) bool { return fork.exit.Result == wait.exit.Result })
+		isStarted := !slices.ContainsFunc(k.tail.forks[len(k.result.Forks):], func(fork *recordedCall) bool { return fork.exit.Result == wait.exit.Result })
 		return isStarted && (int64(call.Arguments[0]) <= 0 || int64(call.Arguments[0]) == wait.exit.Result)
 	})
 	if index < 0 {

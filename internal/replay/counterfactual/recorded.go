@@ -55,7 +55,7 @@ type Tail struct {
 	isNonBlocking map[descriptor.ID]bool
 }
 
-// LoadTail reads a process from the Entry of startAccess on.
+// LoadTail reads a process from the Entry of startAccess to its end or its next exec.
 func LoadTail(ctx context.Context, log event.Log, source *access.Source, processIndex int, startAccess uint64) (*Tail, error) {
 	reader, err := source.OpenTransient(ctx, processIndex)
 	if err != nil {
@@ -75,6 +75,8 @@ func LoadTail(ctx context.Context, log event.Log, source *access.Source, process
 			return nil, fmt.Errorf("read access %d of %s: %w", startAccess, tail.process.Name, err)
 		case current.Kind == event.KindEntry && current.Access == startAccess:
 			tail.table, tail.startTime = reader.GetTable().Fork(processIndex, tail.process.PID), current.Time
+		case current.Kind == event.KindExit && current.Call == unix.SYS_EXECVE && current.Result == 0 && tail.table != nil:
+			return tail, nil
 		case current.Kind != event.KindInput && (current.Kind != event.KindExit || made == nil):
 		case tail.table == nil:
 			tail.addEarlierCall(current, made)

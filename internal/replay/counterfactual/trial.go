@@ -16,6 +16,9 @@ type Trial struct {
 	// StartAccess is the access at whose Entry the process leaves the recording.
 	StartAccess uint64
 	Changes
+	// Descendants makes the copy continue as a child at the fork that creates the first of these processes,
+	// and so on for the others. The result is then that of the last one, up to its exit or its exec.
+	Descendants []int
 	// Respond returns the reply of a peer to a request that the recording lacks, or nil.
 	Respond func(peerAddress string, request []byte) []byte
 }
@@ -67,6 +70,8 @@ type Result struct {
 	// Skipped holds, in increasing order, the recorded sends on sockets and to files that it did not make,
 	// and the accesses that created the sockets which it did not connect.
 	Skipped []uint64
-	// HasForked says that it started a child. That child did not run, and ended as recorded.
-	HasForked bool
+	// Forks holds the recorded accesses at which it started a child. Such a child did not run, and ended as recorded.
+	Forks []uint64
+	// Arguments holds those of its execve, if the trial ended there.
+	Arguments []string
 }

@@ -747,6 +747,312 @@ def other_interfaces():
         check(False)
 
 
+# Other clients and languages, and failures whose cause lies further back.
+
+def run_shell(code):
+    """Continues as a shell script, in which R is redis-cli, P is psql, U is the URL of the API and K is a prefix of keys."""
+    os.environ.update(R=f"redis-cli -u redis://{os.environ['REDIS']}", P=f"psql -XAtq {os.environ['POSTGRES_URL']}", K=NAME,
+                      U=f"http://127.0.0.1:{os.environ['API_PORT']}/{NAME}", PGOPTIONS=f"-c search_path={NAME}", F=get_path("file"))
+    os.execvp("bash", ["bash", "-c", code])
+
+
+@scenario("lost_update", "/acl", "b's")
+def shell_curl_pipeline():
+    if SETUP:
+        return call_api("PUT", "acl", json={"rules": []})
+    race_on(lambda: call_api("GET", "acl").json(), lambda value: call_api("PUT", "acl", json={"rules": value["rules"] + [ROLE]}))
+    if A:
+        run_shell('set -e; count=$(curl -s $U/acl | jq ".rules | length"); $R incr $K:checks; test "$count" = 2')
+
+
+@scenario("early_read", "plans", "b ")
+def shell_psql():
+    if SETUP:
+        run_sql("create table plans(id int primary key, state text)")
+    elif B:
+        step(1)
+        run_sql("insert into plans(id, state) values (1, 'approved')")
+    else:
+        step(0)
+        os.set_inheritable(local.sequencer.fileno(), True)
+        run_shell('state=$($P -c "select state from plans where id = 1"); echo "$state" | grep -q approved || { echo "cannot go on" >&2; exit 3; }')
+
+
+@scenario("error", "ECONNREFUSED")
+def shell_curl_refused():
+    if A:
+        run_shell('$R get $K:runs; curl -sf http://$REFUSED_ADDRESS/ || { $R set $K:state failed; echo "push failed" >&2; exit 1; }')
+
+
+@scenario("timeout", "BLPOP")
+def shell_timeout():
+    if A:
+        run_shell("timeout 0.5 $R blpop $K:never 0 || exit 1")
+
+
+@scenario("|unexpected_value", confidence=".*")
+def shell_wrong_argument():
+    if A:
+        run_shell('runs=$($R get $K:runs); echo "run $runs" | tee $F; grep -q enabled $F || { echo "not enabled" >&2; exit 1; }')
+
+
+@scenario("overwritten_write", "leader", "b ")
+def perl_leader():
+    if not SETUP:
+        step(0 if A else 1)
+        get_redis().set(get_key("leader"), f"node-{ROLE}")
+    if A:
+        step(2)
+        os.execvp("perl", ["perl", "-MIO::Socket::INET", "-e", f"""$s = IO::Socket::INET->new("{os.environ['REDIS']}");
+            print $s "GET {get_key('leader')}\\r\\n"; <$s>; die "demoted\\n" unless <$s> =~ /node-a/"""])
+
+
+@scenario("lost_update", "total", "b's")
+def many_lost_updates():
+    key = get_key("total")
+    if not SETUP:
+        for index in range(4):
+            step(3 * index + (0 if A else 1))
+            value = int(get_redis().get(key) or 0)
+            if A:
+                step(3 * index + 2)
+            get_redis().set(key, value + 5)
+        check(get_redis().get(key) == "40")
+
+
+@scenario("lost_update", "members", "b's")
+def later_updates():
+    key = get_key("members")
+
+    def add_member(value, member=ROLE):
+        get_redis().set(key, json.dumps(value + [member]))
+    if not SETUP:
+        race_on(lambda: json.loads(get_redis().get(key) or "[]"), add_member)
+    if A:
+        add_member(json.loads(get_redis().get(key)), "c")
+        members = json.loads(get_redis().get(key))
+        for index in range(100):
+            get_redis().set(get_key(f"log{index}"), get_redis().get(get_key(f"other{index}")) or "none")
+        check(sorted(members) == ["a", "b", "c"])
+
+
+@scenario("check_then_act|stale_write", "address", "b ")
+def moved_endpoint():
+    key = get_key("address")
+    if SETUP:
+        get_redis().set(key, os.environ["REFUSED_ADDRESS"])
+    elif B:
+        step(1)
+        get_redis().set(key, f"127.0.0.1:{os.environ['DEVICE_PORT']}")
+    else:
+        step(0)
+        address = get_redis().get(key)
+        step(2)
+        with hide_errors():
+            socket.create_connection(address.split(":"), 5)
+
+
+@scenario("lost_update|check_then_insert", "next_id", "b ")
+def duplicate_identifier():
+    """The identifiers come from Redis, and PostgreSQL rejects the second."""
+    key, identifiers = get_key("next_id"), []
+    if SETUP:
+        get_redis().set(key, 4100)
+        return run_sql("create table circuits(id int primary key, owner text)")
+    race_on(lambda: int(get_redis().get(key)), lambda value: (get_redis().set(key, value + 1), identifiers.append(value)))
+    with hide_errors():
+        run_sql("insert into circuits(id, owner) values (%s, %s)", identifiers[0], ROLE)
+
+
+@scenario("write_cycle|overwritten_write", "primary", "b ")
+def interleaved_writes():
+    if not SETUP:
+        step(0 if A else 1)
+        get_redis().set(get_key("primary"), f"site-{ROLE}")
+        if A:
+            step(2)
+        get_redis().set(get_key("secondary"), f"site-{ROLE}")
+        check(len(set(get_redis().mget(get_key("primary"), get_key("secondary")))) == 1)
+
+
+@scenario("lost_update", "stock", "b's")
+def orm_update():
+    import sqlalchemy
+    import sqlalchemy.orm
+    if SETUP:
+        return run_sql("create table stock(id int primary key, amount int); insert into stock values (1, 10)")
+
+    class Stock(sqlalchemy.orm.declarative_base()):
+        __tablename__, __table_args__ = "stock", {"schema": NAME}
+        id, amount = sqlalchemy.Column(sqlalchemy.Integer, primary_key=True), sqlalchemy.Column(sqlalchemy.Integer)
+    session = sqlalchemy.orm.Session(sqlalchemy.create_engine(os.environ["POSTGRES_URL"].replace("postgres://", "postgresql://")))
+    race_on(lambda: session.get(Stock, 1), lambda row: (setattr(row, "amount", row.amount - 3), session.commit()))
+    check(session.get(Stock, 1).amount == 4)
+
+
+@scenario("check_then_act|write_conflict|overwritten_write|lost_update", "tasks", "b")
+def sql_job_claimed_twice():
+    if SETUP:
+        return run_sql("create table tasks(id int primary key, state text, runs int); insert into tasks values (1, 'new', 0)")
+    race_on(lambda: run_sql("select id from tasks where state = 'new' limit 1"),
+            lambda rows: rows and run_sql("update tasks set state = 'taken', runs = runs + 1 where id = %s", rows[0][0]))
+    check(run_sql("select runs from tasks where id = 1") == [(1,)])
+
+
+@scenario("check_then_act|non_repeatable_read|write_conflict", "devices", "b ")
+def sql_row_deleted():
+    if SETUP:
+        run_sql("create table devices(id int primary key, state text); insert into devices values (1, 'up')")
+    elif B:
+        step(1)
+        run_sql("delete from devices where id = 1")
+    else:
+        step(0)
+        for (identifier,) in run_sql("select id from devices"):
+            step(2)
+            check(run_sql("update devices set state = 'down' where id = %s", identifier) == 1)
+
+
+@scenario("lock_wait", "b held")
+def sql_advisory_lock():
+    if B:
+        step(0)
+        run_sql("select pg_advisory_lock(7101)")
+        step(2)
+    elif A:
+        step(1)
+        check(run_sql("select pg_try_advisory_lock(7101)")[0][0])
+
+
+@scenario("check_then_act|write_conflict", "staging", "b ")
+def sql_table_dropped():
+    if SETUP:
+        run_sql("create table staging(id int primary key)")
+    elif B:
+        step(1)
+        run_sql("drop table staging")
+    else:
+        step(0)
+        run_sql("insert into staging(id) values (1)")
+        step(2)
+        with hide_errors():
+            run_sql("select id from staging")
+
+
+@scenario("deadlock", "b held")
+def redis_lock_order():
+    if not SETUP:
+        locks = [get_redis().lock(get_key(name), timeout=60, sleep=0.05) for name in ("first", "second")][::1 if A else -1]
+        step(0 if A else 1)
+        locks[0].acquire()
+        step(3 if A else 2, is_blocking=True)
+        try:
+            check(locks[1].acquire(blocking_timeout=0.3 if A else 30))
+        finally:
+            locks[0].release()
+
+
+@scenario("expired_lock", "mutex", "balance")
+def lock_expiry_loses_update():
+    key = get_key("balance")
+    if not SETUP:
+        race_on(lambda: (get_redis().lock(get_key("mutex"), timeout=0.2, sleep=0.05).acquire(), int(get_redis().get(key) or 0))[1],
+                lambda value: get_redis().set(key, value + 10))
+        check(get_redis().get(key) == "20")
+
+
+@scenario("check_then_insert|lost_update|overwritten_write", "pid", "b")
+def file_as_lock():
+    if not SETUP:
+        race_on(lambda: os.path.exists(get_path("pid")), lambda exists: exists or write_file("pid", ROLE))
+    if B:
+        step(3)
+        os.remove(get_path("pid"))
+    elif A:
+        step(4)
+        with hide_errors():
+            os.remove(get_path("pid"))
+
+
+@scenario("half_applied|error", "ECONNREFUSED")
+def second_device_down():
+    if A:
+        send_command(f"set {NAME} mtu 9000")
+        with hide_errors():
+            socket.create_connection(os.environ["REFUSED_ADDRESS"].split(":"), 5)
+
+
+@scenario("unknown_outcome|timeout", "timed out")
+def pool_thread_timeout():
+    import concurrent.futures
+
+    def push_setting():
+        with socket.create_connection(os.environ["SILENT_DEVICE"].split(":"), 0.3) as connection:
+            connection.sendall(b"set mtu 9000\n")
+            return connection.recv(100)
+    if A:
+        future = concurrent.futures.ThreadPoolExecutor().submit(push_setting)
+        check(future.exception() is None)
+
+
+@scenario("|unexpected_value", confidence=".*")
+def harmless_poll():
+    """a reads a key that b writes later, and an earlier value of another, and fails for its own reason."""
+    if B:
+        step(0)
+        get_redis().set(get_key("progress"), "started")
+        step(2)
+        get_redis().mset({get_key("progress"): "finished", get_key("report"): "written"})
+    elif A:
+        step(1)
+        print(get_redis().get(get_key("progress")), get_redis().get(get_key("report")))
+        raise ValueError("no such interface")
+
+
+@scenario("|unexpected_value", confidence=".*")
+def harmless_listing():
+    if SETUP:
+        run_sql("create table audit(id serial primary key, author text)")
+    else:
+        race_on(lambda: run_sql("select count(*) from audit"), lambda _: run_sql("insert into audit(author) values (%s)", ROLE))
+        print(len(run_sql("select author from audit")), len(call_api("GET", "notes/").json()))
+        if A:
+            int("ten")
+
+
+@scenario("|unexpected_value", confidence=".*")
+def harmless_conflict():
+    """a loses a race for a lock and for a directory, handles both, and fails for its own reason."""
+    if not SETUP:
+        step(1 if A else 0)
+        os.makedirs(get_path("cache"), exist_ok=True)
+        if get_redis().set(get_key("cleanup"), ROLE, nx=True, ex=60):
+            get_redis().delete(get_key("old"))
+        if A:
+            sys.exit("the change window is closed")
+
+
+@scenario("observed_write", "mtu", "b ")
+def wrong_value_of_other_script():
+    if not SETUP:
+        step(1 if A else 0)
+        if B:
+            get_redis().set(get_key("mtu"), "jumbo")
+        else:
+            int(get_redis().get(get_key("mtu")) or 1500)
+
+
+@scenario("observed_write", "mode", "b ")
+def changed_before_read():
+    """The value that a expects was written before the recording."""
+    if SETUP:
+        return get_redis().set(get_key("mode"), "normal")
+    step(1 if A else 0)
+    if B:
+        get_redis().set(get_key("mode"), "maintenance")
+    check(get_redis().get(get_key("mode")) == "normal")
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):

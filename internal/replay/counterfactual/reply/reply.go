@@ -40,12 +40,26 @@ func FindFormat(protocolName string) Format {
 	case "http":
 		return Format{parseHTTPTable, newHTTPSuccess}
 	default:
-		return Format{parseTextTable, func(_, _ []byte) []byte { return nil }}
+		return Format{parseTextTable, newTextSuccess}
 	}
 }
 
 func parseTextTable(reply []byte) *table {
 	return &table{rows: [][][]byte{{reply}}, encode: func(rows [][][]byte) []byte { return bytes.Join(slices.Concat(rows...), nil) }}
+}
+
+// newTextSuccess guesses the protocol of a peer that never answered.
+func newTextSuccess(request, _ []byte) []byte {
+	switch {
+	case bytes.Contains(request, []byte(" HTTP/1.")):
+		return newHTTPSuccess(request, request)
+	case bytes.HasPrefix(request, []byte("*")):
+		return newRedisSuccess(request, nil)
+	case bytes.HasSuffix(request, []byte("\n")):
+		return []byte("ok\n")
+	default:
+		return nil
+	}
 }
 
 // NewSuccess returns a reply that accepts a request. rejection is the recorded reply, or nil if there is none.

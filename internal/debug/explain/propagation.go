@@ -1,0 +1,246 @@
+package explain
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/recording"
+	"reprise/internal/replay/counterfactual"
+)
+
+// propagation follows one change from process to process: through pipes, sockets and files, exit statuses, and the memory that a child inherits.
+type propagation struct {
+	*investigation
+	trialOutcome
+	// injected holds the bytes that the change introduced.
+	injected []byte
+	// trials holds the changes of each process so far, and isPending marks those that have not run with all of them.
+	trials    map[int]*counterfactual.Trial
+	isPending map[int]bool
+	// effects holds that of the last trial of each process that failed.
+	effects    map[int]effect
+	trialCount int
+}
+
+// followChange runs a process with changes, and then each process to which something different is passed.
+func (i *investigation) followChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes) trialOutcome {
+	const maxTrialCount = 48
+	p := &propagation{investigation: i, trialOutcome: trialOutcome{isComplete: true}, isPending: map[int]bool{start.Process: true}, effects: map[int]effect{},
+		trials: map[int]*counterfactual.Trial{start.Process: {Process: start.Process, StartAccess: start.Number, Changes: changes}}}
+	for _, change := range changes.Streams {
+		p.injected = append(append(p.injected, ' '), change.New...)
+		for _, made := range i.byScript[i.GetScriptIndex(start.Process)] {
+			if made.getAccessID() == (causal.AccessID{Process: start.Process, Number: change.Access}) && bytes.Equal(made.received, change.Old) && !made.hasMutation() {
+				p.trials[start.Process].Respond = i.newRepeatingResponder(made, change.New)
+			}
+		}
+	}
+	for _, change := range changes.Files {
+		p.injected = append(append(p.injected, ' '), change.Content...)
+	}
+	for len(p.isPending) > 0 && p.effects[i.failure.ID.Process] != effectPassed && p.trialCount < maxTrialCount {
+		processIndex := slices.MinFunc(slices.Collect(maps.Keys(p.isPending)), p.compareEnds)
+		delete(p.isPending, processIndex)
+		p.runProcess(ctx, *p.trials[processIndex], maxTrialCount)
+	}
+	// A failed child may pass without its parent doing so. The failure is then gone all the same, or was not that child's.
+	p.isComplete, p.effect = p.isComplete && len(p.isPending) == 0, effectNone
+	for _, link := range i.failure.chain {
+		if found, hasRun := p.effects[link.id.Process]; hasRun && found != effectNone && (found != effectPassed || link.id == i.failure.ID) {
+			p.effect = found
+			return p.trialOutcome
+		}
+	}
+	if !p.isComplete {
+		p.effect = effectUnknown
+	}
+	return p.trialOutcome
+}
+
+// newRepeatingResponder gives a script that polls the changed reply again, until it is clear that it would go on waiting.
+func (i *investigation) newRepeatingResponder(changed *request, reply []byte) func(string, []byte) []byte {
+	const maxRepetitionCount = 200
+	repetitionCount := 0
+	return func(peerAddress string, sent []byte) []byte {
+		if peerAddress != changed.address || !bytes.Equal(sent, changed.sent) {
+			return i.answerRequest(peerAddress, sent)
+		} else if repetitionCount++; repetitionCount > maxRepetitionCount {
+			return nil
+		}
+		return reply
+	}
+}
+
+// compareEnds puts processes in the order of their ends, and so a child before its parent.
+func (p *propagation) compareEnds(first, second int) int {
+	_, firstEnd := p.GetTimeSpan(first)
+	_, secondEnd := p.GetTimeSpan(second)
+	return cmp.Or(firstEnd.Compare(secondEnd), second-first)
+}
+
+// runProcess runs one trial and then, for each child that it starts, one in which the copy continues as that child.
+func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial, maxTrialCount int) {
+	processIndex := getLastProcess(&trial)
+	var compared *comparison
+	if p.trialCount++; p.trialCount <= maxTrialCount {
+		compared = p.runWithControl(ctx, trial)
+	}
+	if compared == nil {
+		p.isComplete = false
+		return
+	}
+	control, result := compared.control, compared.result
+	if control.Arguments != nil {
+		p.compareArguments(processIndex, control.Arguments, result.Arguments)
+	} else if p.effects[processIndex] = compared.getEffect(p.injected); control.HasExited != result.HasExited {
+		p.isComplete = false
+	}
+	for _, number := range compared.listSkipped() {
+		p.skipped = append(p.skipped, causal.AccessID{Process: processIndex, Number: number})
+	}
+	for _, write := range compared.listChangedWrites() {
+		p.writes = append(p.writes, changedWrite{write, processIndex})
+		p.passWrite(processIndex, write)
+	}
+	if result.HasExited && control.HasExited && result.ExitCode != control.ExitCode {
+		p.hasFailedAnew = p.hasFailedAnew || control.ExitCode == 0
+		p.passExitCode(processIndex, result.ExitCode)
+	}
+	for index := processIndex + 1; index < len(p.Processes) && p.effects[p.failure.ID.Process] != effectPassed; index++ {
+		if child := &p.Processes[index]; child.Parent == processIndex && slices.Contains(control.Forks, child.ForkAccess) {
+			if !slices.Contains(result.Forks, child.ForkAccess) {
+				p.skipChild(index)
+			} else if p.trials[index] == nil {
+				childTrial := trial
+				childTrial.Descendants = append(slices.Clone(trial.Descendants), index)
+				p.runProcess(ctx, childTrial, maxTrialCount)
+			}
+		}
+	}
+}
+
+func (p *propagation) skipChild(processIndex int) {
+	for _, made := range p.byScript[p.GetScriptIndex(processIndex)] {
+		if p.isInSubtree(made.id.Process, processIndex) {
+			p.skipped = append(p.skipped, made.getAccessID())
+		}
+	}
+}
+
+// compareArguments notes the arguments that differ. The program cannot run with them, which matters if anything depends on its result.
+func (p *propagation) compareArguments(processIndex int, expected, actual []string) {
+	if slices.Equal(expected, actual) {
+		return
+	}
+	for index := range min(len(expected), len(actual)) {
+		if expected[index] != actual[index] {
+			p.writes = append(p.writes, changedWrite{counterfactual.Write{Old: []byte(expected[index]), New: []byte(actual[index])}, processIndex})
+		}
+	}
+	p.isComplete = p.isComplete && p.Processes[processIndex].WaitStatus == 0 && len(p.listEdgesFrom(processIndex, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleSendReceive })) == 0 &&
+		!p.isReadBack(processIndex, nil)
+}
+
+// listEdgesFrom returns the recorded edges from a process to the others of its script and to the ancestors of the failure, in order of access.
+func (p *propagation) listEdgesFrom(sender int, isSelected func(*causal.Edge) bool) (edges []causal.Edge) {
+	const maxAccessDistance = 100_000
+	start, _ := p.GetTimeSpan(sender)
+	for index := range p.Processes {
+		isAncestor := slices.ContainsFunc(p.ancestors, func(known *ancestor) bool { return known.id.Process == index })
+		if index == sender || !isAncestor && p.GetScriptIndex(index) != p.GetScriptIndex(sender) || p.hasEndedBefore(index, start) || p.Index.CountEdgesTo(index)[sender] == 0 {
+			continue
+		}
+		found, err := p.listRecentEdges(causal.AccessID{Process: index, Number: recording.GetLastAccess(&p.Processes[index])}, maxAccessDistance, func(edge *causal.Edge) bool {
+			return edge.From.Process == sender && isSelected(edge)
+		})
+		slices.Reverse(found)
+		edges, p.isComplete = append(edges, found...), p.isComplete && err == nil
+	}
+	return edges
+}
+
+// changeTrial edits the trial of a process, which starts at the latest at an access. It becomes pending if that adds anything.
+func (p *propagation) changeTrial(id causal.AccessID, change func(*counterfactual.Trial)) {
+	trial := cmp.Or(p.trials[id.Process], &counterfactual.Trial{Process: id.Process, StartAccess: id.Number})
+	previous := fmt.Sprint(trial.Changes)
+	p.trials[id.Process], trial.StartAccess = trial, min(trial.StartAccess, id.Number)
+	if change(trial); fmt.Sprint(trial.Changes) != previous {
+		p.isPending[id.Process] = true
+	}
+}
+
+func (p *propagation) passExitCode(sender, exitCode int) {
+	for _, edge := range p.listEdgesFrom(sender, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleExitWait }) {
+		p.changeTrial(edge.To, func(trial *counterfactual.Trial) {
+			if trial.WaitStatuses == nil {
+				trial.WaitStatuses = map[uint32]int64{}
+			}
+			trial.WaitStatuses[p.Processes[sender].PID] = int64(exitCode) << 8
+		})
+	}
+}
+
+// passWrite changes the input of the process that receives a write.
+func (p *propagation) passWrite(sender int, write counterfactual.Write) {
+	if write.Path != "" {
+		p.passFile(sender, write)
+		return
+	}
+	edges := p.listEdgesFrom(sender, func(edge *causal.Edge) bool {
+		return edge.Rule == infer.RuleSendReceive && slices.Contains(write.Accesses, edge.From.Number) || edge.Rule == infer.RuleCloseEOF && len(write.Old) == 0
+	})
+	if len(edges) == 0 {
+		p.isComplete = p.isComplete && len(write.Old) > 0 && !p.isReadBack(sender, write.Accesses)
+		return
+	}
+	p.changeTrial(edges[0].To, func(trial *counterfactual.Trial) {
+		added := counterfactual.StreamChange{Access: edges[0].To.Number, Old: write.Old, New: write.New}
+		trial.Streams = append(slices.DeleteFunc(slices.Clone(trial.Streams), func(known counterfactual.StreamChange) bool { return known.Access == added.Access }), added)
+	})
+}
+
+// passFile changes the next read of a file by another process of the failure.
+func (p *propagation) passFile(sender int, write counterfactual.Write) {
+	start, _ := p.GetTimeSpan(sender)
+	for _, observed := range slices.Backward(p.observations) {
+		read := findFirst(observed.operations, func(own *operation) bool {
+			return own.isFile && own.isRead() && own.target == write.Path && own.Value.State != protocol.StateExists
+		})
+		if read == nil || observed.sendTime.Before(start) || observed.id.Process == sender && (len(write.Accesses) == 0 || observed.access < write.Accesses[0]) {
+			continue
+		}
+		if observed.id.Process == sender || !bytes.Contains(read.Value.Bytes, write.Old) {
+			p.isComplete = false
+			return
+		}
+		p.changeTrial(observed.getStart(), func(trial *counterfactual.Trial) {
+			trial.Files = []counterfactual.FileChange{{Path: write.Path, Content: bytes.Replace(read.Value.Bytes, write.Old, write.New, 1)}}
+		})
+	}
+}
+
+// isReadBack reports whether the failure later read what a process wrote to a service by one of the accesses or, if they are nil, what it or a descendant wrote.
+// A stand-in answers that read as recorded, so the trial cannot show the consequence.
+func (p *propagation) isReadBack(sender int, accesses []uint64) bool {
+	for _, made := range p.byScript[p.GetScriptIndex(sender)] {
+		// The writes of a transaction belong to its commit.
+		if !p.isInSubtree(made.id.Process, sender) || accesses != nil && !slices.Contains(accesses, made.access) && (!made.transaction.IsCommitted || made.access < accesses[0]) {
+			continue
+		}
+		for _, write := range made.operations {
+			if _, after := p.listNeighbors(write); write.isWrite() && slices.ContainsFunc(after, func(read *operation) bool {
+				return read.isRead() && slices.Contains(p.observations, read.request)
+			}) {
+				return true
+			}
+		}
+	}
+	return false
+}
