@@ -25,6 +25,8 @@ require (
 
 require github.com/yuin/gopher-lua v1.1.2
 
+require golang.org/x/crypto v0.62.0
+
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/chromedp/cdproto v0.162.7 // indirect

@@ -73,8 +73,12 @@ func fuzzProtocol(f *testing.F, name, capturePattern string) {
 			}
 		}
 	}
+	fuzzTransfers(f, selected)
+}
+
+func fuzzTransfers(f *testing.F, selected *protocol.Protocol) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		input := capture{options: Options{IsDatagram: name == "snmp"}}
+		input := capture{options: Options{IsDatagram: selected.Name == "snmp"}}
 		for len(encoded) > 2 {
 			word := binary.BigEndian.Uint16(encoded)
 			end := min(2+int(word/2), len(encoded))

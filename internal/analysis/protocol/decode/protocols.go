@@ -5,7 +5,9 @@ import (
 	"strings"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/device"
 	"reprise/internal/analysis/protocol/mysql"
+	"reprise/internal/analysis/protocol/netconf"
 	"reprise/internal/analysis/protocol/opaque"
 	"reprise/internal/analysis/protocol/postgres"
 	"reprise/internal/analysis/protocol/redis"
@@ -13,7 +15,7 @@ import (
 )
 
 // protocols is in order of detection: the more specific protocol comes first.
-var protocols = []*protocol.Protocol{&snmp.Protocol, &mysql.Protocol, &postgres.Protocol, &etcdProtocol, &httpProtocol, &redis.Protocol, &opaque.Protocol}
+var protocols = []*protocol.Protocol{&snmp.Protocol, &mysql.Protocol, &postgres.Protocol, &etcdProtocol, &httpProtocol, &netconf.Protocol, &device.Protocol, &redis.Protocol, &opaque.Protocol}
 
 // ListProtocolNames returns the names that FindProtocol accepts.
 func ListProtocolNames() []string {

@@ -1,0 +1,187 @@
+package device
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// globalMode is the mode of the top level of the configuration.
+const globalMode = "config"
+
+// command is one line and the output between its echo and the next prompt.
+type command struct {
+	line, output string
+	// next is zero if there is no prompt, and then the mode that follows is predicted.
+	next       prompt
+	isComplete bool
+	// rejection is the error that output reports.
+	rejection protocol.Rejection
+}
+
+// result is the meaning of a command.
+type result struct {
+	operations []protocol.Operation
+	// isUnknown is true if the command may have had further effects.
+	isUnknown bool
+	isFailed  bool
+}
+
+func newResult(operations ...protocol.Operation) result { return result{operations: operations} }
+
+// dialect holds the state of one session. It changes it only for a command without a rejection.
+type dialect interface {
+	executeWords(typed *command, words []string) result
+	// applyMode takes the mode of every prompt, also after a line that was not understood.
+	applyMode(mode string)
+}
+
+// interpreter selects the dialect by the first prompt, and applies what dialects have in common.
+type interpreter struct{ dialect dialect }
+
+func (i *interpreter) applyPrompt(shown *prompt) {
+	if i.dialect == nil && shown.isJunos() {
+		i.dialect = &junosDialect{}
+	} else if i.dialect == nil { // the prompt of IOS XR starts with the route processor, as in RP/0/RP0/CPU0:edge#
+		i.dialect = &iosDialect{hasCandidate: strings.Contains(shown.name, "/CPU")}
+	}
+	i.dialect.applyMode(shown.mode)
+}
+
+var wordPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|\S+`)
+
+func splitWords(line string) []string {
+	if !strings.Contains(line, `"`) {
+		return strings.Fields(line)
+	}
+	return wordPattern.FindAllString(line, -1)
+}
+
+func (i *interpreter) executeCommand(typed *command) result {
+	if i.dialect == nil {
+		i.dialect = &iosDialect{}
+	}
+	words := splitWords(typed.line)
+	if len(words) == 0 || words[0][0] == '!' || words[0][0] == '#' {
+		return result{}
+	}
+	typed.rejection = findRejection(typed.output)
+	executed := i.dialect.executeWords(typed, words)
+	switch {
+	case !typed.isComplete:
+		executed.operations = slices.DeleteFunc(executed.operations, func(operation protocol.Operation) bool { return !operation.Kind.IsMutation() })
+	case typed.rejection != protocol.RejectionNone && !executed.isUnknown:
+		executed = result{operations: Reject(executed.operations, typed.rejection), isFailed: true}
+		if !syntaxErrorPattern.MatchString(typed.output) && typed.rejection == protocol.RejectionConstraint && len(executed.operations) > 0 {
+			// Any setting may be the cause, as in "overlaps with Vlan10".
+			executed.operations = append(executed.operations, protocol.Operation{Kind: protocol.KindRead, Rejection: typed.rejection})
+		}
+	case typed.next.kind == promptConfirmation:
+		for index := range executed.operations {
+			executed.operations[index].IsUncertain = executed.operations[index].Kind.IsMutation()
+		}
+	}
+	return executed
+}
+
+var (
+	syntaxErrorPattern = regexp.MustCompile(`(?im)^(?:% ?(?:invalid (?:input|command)|incomplete|ambiguous|unrecognized|unknown command)|syntax error|unknown command|missing argument)`)
+	errorPattern       = regexp.MustCompile(`(?im)^(?:% ?(?:error|invalid|bad|authorization|permission|access denied|failed|cannot|can't|unable|not |.*overlaps with|.*already|.*locked)|` +
+		`command (?:rejected|authorization failed)|error:|invalid value|configuration mode .*locked)`)
+)
+
+// findRejection reads the start of an output, since the rest of a long one may quote any text.
+func findRejection(output string) protocol.Rejection {
+	const maxErrorOffset = 512
+	start := output[:min(len(output), maxErrorOffset)]
+	if strings.TrimSpace(start) == "" || !syntaxErrorPattern.MatchString(start) && !errorPattern.MatchString(start) {
+		return protocol.RejectionNone
+	}
+	switch start = strings.ToLower(start); {
+	case strings.Contains(start, " locked"):
+		return protocol.RejectionLocked
+	case strings.Contains(start, "already"):
+		return protocol.RejectionDuplicate
+	default:
+		return protocol.RejectionConstraint
+	}
+}
+
+// noisePattern matches the lines that a summary leaves out.
+var noisePattern = regexp.MustCompile(`(?m)^(?:Building configuration.*|Current configuration.*|## Last .*|\[edit.*\]|\{\w+(?::\d+)?\}.*|!.*|end|[ ^]*)(?:\n|\z)`)
+
+func emitResult(conversation *protocol.Conversation, request *protocol.Request, typed *command, executed result) {
+	request.Operations = executed.operations
+	if executed.isFailed {
+		request.Outcome = protocol.OutcomeFailed
+	} else if typed.isComplete {
+		request.Outcome = protocol.OutcomeAcknowledged
+	}
+	request.Summarize = func(request *protocol.Request) string {
+		const maxExaminedSize = 4096
+		output := strings.TrimSpace(noisePattern.ReplaceAllString(typed.output[:min(len(typed.output), maxExaminedSize)], ""))
+		if output == "" && !typed.isComplete {
+			output = "(no prompt)"
+		} else if output == "" {
+			output = "ok"
+		}
+		return protocol.FormatSummary(request, typed.line, output)
+	}
+	conversation.EmitPartlyDecoded(request, executed.isUnknown)
+}
+
+// isAbbreviation reports whether a device could read word as keyword.
+func isAbbreviation(word, keyword string) bool {
+	return len(word) >= min(len(keyword), 2) && len(word) <= len(keyword) && strings.EqualFold(word, keyword[:len(word)])
+}
+
+// findKeyword returns the first of the space-separated keywords that word abbreviates, or "".
+func findKeyword(word, keywords string) string {
+	for keyword := range strings.FieldsSeq(keywords) {
+		if isAbbreviation(word, keyword) {
+			return keyword
+		}
+	}
+	return ""
+}
+
+// cutFilter separates a command from the words after its first "|".
+func cutFilter(words []string) (operands, filter []string) {
+	if index := slices.Index(words, "|"); index >= 0 {
+		return words[:index], words[index+1:]
+	}
+	return words, nil
+}
+
+func joinPath(path string, words ...string) string {
+	return strings.TrimPrefix(path+" "+strings.Join(words, " "), " ")
+}
+
+func newKeyOperation(kind protocol.Kind, key string, value protocol.Value) protocol.Operation {
+	return protocol.Operation{Kind: kind, Key: []byte(key), Value: value}
+}
+
+// newPrefixOperation covers the keys that start with prefix. A write is uncertain, and a delete removes them all.
+func newPrefixOperation(kind protocol.Kind, prefix string) protocol.Operation {
+	operation := protocol.Operation{Kind: kind, Key: []byte(prefix), IsUncertain: kind == protocol.KindWrite}
+	if strings.TrimSpace(prefix) == "" {
+		operation.Key = nil
+	} else {
+		operation.Extent = protocol.ExtentPrefix
+	}
+	if kind == protocol.KindDelete {
+		operation.Value = protocol.NewExistence(false)
+	}
+	return operation
+}
+
+// newShowResult reads the settings below each of paths, and those that NETCONF names differently.
+func newShowResult(paths ...string) (shown result) {
+	for _, path := range paths {
+		shown.operations = append(shown.operations, newPrefixOperation(protocol.KindRead, path))
+	}
+	shown.operations = append(shown.operations, protocol.Operation{Kind: protocol.KindRead, Namespace: []byte(RunningNamespace)})
+	return shown
+}
