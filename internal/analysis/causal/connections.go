@@ -127,7 +127,7 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 
 // pairSockets joins each connect to its accept.
 func (b *builder) pairSockets(sides map[descriptor.ID]side) []connection {
-	groups := map[connectionKey]*connectionCandidates{}
+	groups, links := map[connectionKey]*connectionCandidates{}, b.mergeSocketLinks()
 	add := func(key connectionKey, isServer bool, added ...side) {
 		if groups[key] == nil {
 			groups[key] = &connectionCandidates{}
@@ -140,7 +140,7 @@ func (b *builder) pairSockets(sides map[descriptor.ID]side) []connection {
 	}
 	for _, candidate := range sides {
 		if opener := candidate.getOpener(); opener != nil {
-			add(b.getConnectionKey(opener), opener.description.IsAccepted, candidate)
+			add(links.resolveKey(b.getConnectionKey(opener)), opener.description.IsAccepted, candidate)
 		}
 	}
 	// Without credentials, or across PID namespaces, a Unix socket is known only by its path.

@@ -27,6 +27,7 @@ type processScan struct {
 	gaps          []infer.Interval
 	endpoints     []*endpoint
 	listeners     []traffic.Endpoint
+	socketLinks   socketLinks
 	lifecycle     lifecycle
 	usages        map[*traffic.Channel]*channelUsage
 	addressUsages map[uint64]*addressUsage
@@ -161,6 +162,9 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 		}
 		if !made.Description.IsSocket() {
 			s.lifecycle.addAccess(s.process, made)
+			if len(s.listeners) > 0 {
+				s.addSocketLink(made)
+			}
 		}
 		return s.addTransfers(ctx, made)
 	}
