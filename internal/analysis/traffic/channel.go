@@ -63,6 +63,7 @@ func GetHostScope(script *event.Script) string { return script.Host + "/" + scri
 // Resolver maps addresses to channels, and holds what the processes of a script share. It is safe for concurrent use.
 type Resolver struct {
 	source          *access.Source
+	sshSource       *SSHSource
 	families        []*family // by process
 	services        []Service
 	hasSeveralHosts bool
@@ -74,7 +75,7 @@ type Resolver struct {
 func NewResolver(source *access.Source, services []Service) *Resolver {
 	processes := source.ListProcesses()
 	hasSeveralHosts := slices.ContainsFunc(processes, func(process event.Process) bool { return process.Script.Host != processes[0].Script.Host })
-	return &Resolver{source: source, families: listFamilies(processes), services: services, hasSeveralHosts: hasSeveralHosts}
+	return &Resolver{source: source, sshSource: NewSSHSource(source), families: listFamilies(processes), services: services, hasSeveralHosts: hasSeveralHosts}
 }
 
 // ResolveEndpoint returns the channel that script reaches at endpoint.

@@ -1,5 +1,5 @@
 // Package traffic turns the accesses of one process into requests to its peers. It feeds
-// each outgoing connection, or its TLS plaintext, to a protocol decoder, and presents
+// each outgoing connection, its TLS plaintext or its SSH channels to a protocol decoder, and presents
 // operations on files and file locks as requests to the host's file system. A connection
 // or lock that processes share across fork is first read from all of them; see family.
 package traffic
@@ -14,6 +14,8 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/opaque"
+	"reprise/internal/analysis/protocol/ssh"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -76,10 +78,13 @@ type Connection struct {
 	Local    descriptor.Address
 	// IsTLS is true if the requests are the plaintext of a TLS session.
 	IsTLS bool
+	// IsSSH is true if they are the data of an SSH channel.
+	IsSSH bool
 	// SharedID is that of the socket if several processes transferred bytes on it, and otherwise zero.
 	// The offsets of their messages are then those of one stream.
 	SharedID descriptor.ID
 	// IsSecondary is true if processes share the socket, and another one reports it and its Statistics.
+	// It is also true for an SSH channel, which has Statistics of its own.
 	IsSecondary bool
 	// RequestCount and Statistics are final when Handler.OnClose is called.
 	RequestCount int64
@@ -87,6 +92,7 @@ type Connection struct {
 
 	decoder *decode.Connection
 	tls     *tlsState // set if the connection began with a TLS handshake
+	ssh     *sshState
 }
 
 // Handler receives the output of a Decoder. OnClose may be nil.
@@ -125,17 +131,20 @@ type Decoder struct {
 	findScript  func(hash string) []byte
 	scriptError error
 
-	sessions tlsSessions
-	files    fileState
+	sessions  tlsSessions
+	sshReader *SSHReader
+	files     fileState
 }
 
 // NewDecoder returns a Decoder at the start of a process.
 func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, handler Handler) *Decoder {
-	return &Decoder{
+	decoder := &Decoder{
 		processIndex: processIndex, script: script, resolver: resolver, handler: handler,
 		sockets: map[descriptor.ID]*socket{}, request: Request{ID: RequestID{Process: processIndex}},
 		family: resolver.families[processIndex], sharedCursors: map[descriptor.ID]*sharedCursor{},
 	}
+	decoder.sshReader = resolver.sshSource.NewReader(processIndex, decoder.addSSHMessage)
+	return decoder
 }
 
 // AddEvent decodes one result of access.Reader.ReadEvent. table is the reader's table.
@@ -152,6 +161,7 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 		d.emitStatusChecks(current)
 	}
 	d.lastTime = max(d.lastTime, current.Time)
+	d.sshReader.noteEvent(current, made)
 	switch {
 	case made != nil && current.Kind == event.KindExit:
 		return d.addAccess(ctx, made, table)
@@ -173,6 +183,7 @@ func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.
 	d.releaseLocks(description, lastEntry)
 	d.closeShared(description.ID)
 	if released := d.sockets[description.ID]; released != nil {
+		d.sshReader.Release(description)
 		delete(d.sockets, description.ID)
 		d.closeConnections(slices.Collect(maps.Values(released.connections)))
 	}
@@ -219,8 +230,12 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		if len(message.Payload) == 0 {
 			continue
 		}
-		switch connection := d.getConnection(made.Description, message, isSend, table); {
+		switch connection, err := d.getConnection(ctx, made.Description, message, isSend, table); {
+		case err != nil:
+			return err
 		case connection == nil:
+		case connection.ssh != nil:
+			d.addSSHCiphertext(connection, chunk{message.Payload, tag, isSend})
 		case connection.tls != nil:
 			d.addCiphertext(connection, chunk{message.Payload, tag, isSend})
 		default:
@@ -261,17 +276,17 @@ func (c *Connection) addChunk(added chunk) {
 }
 
 // getConnection returns nil if the process is not the client: the socket has no named
-// peer, or a datagram came from an address to which the socket has sent nothing.
-func (d *Decoder) getConnection(description *descriptor.Description, message access.Message, isSend bool, table *descriptor.Table) *Connection {
+// peer, or a datagram came from an address to which the socket has sent nothing. So it does after the close of SSH.
+func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Description, message access.Message, isSend bool, table *descriptor.Table) (*Connection, error) {
 	if description == d.lastDescription {
-		return d.lastConnection
+		return d.lastConnection, nil
 	}
 	peer, isDatagram := description.Remote, description.IsDatagram()
 	if isDatagram && len(message.Address) > 0 {
 		peer = table.ResolveAddress(message.Address)
 	}
-	if peer.IsZero() {
-		return nil
+	if peer.IsZero() || d.sshReader.released[description.ID] {
+		return nil, nil
 	}
 	owner := d.sockets[description.ID]
 	if owner == nil {
@@ -285,16 +300,31 @@ func (d *Decoder) getConnection(description *descriptor.Description, message acc
 		owner.connections[peer] = nil
 	default:
 		connection = d.newConnection(description, peer)
-		d.startDecoder(connection, connection.Channel.protocol)
-		if isSend && !isDatagram && isTLSHandshake(message.Payload) {
-			connection.tls = &tlsState{}
-		}
 		owner.connections[peer] = connection
+		if err := d.startConnection(ctx, connection, description, chunk{content: message.Payload, isSent: isSend}); err != nil {
+			return nil, err
+		}
 	}
 	if !isDatagram {
 		d.lastDescription, d.lastConnection = description, connection
 	}
-	return connection
+	return connection, nil
+}
+
+// startConnection recognizes TLS and SSH by the first chunk.
+func (d *Decoder) startConnection(ctx context.Context, connection *Connection, description *descriptor.Description, first chunk) error {
+	d.startDecoder(connection, connection.Channel.protocol)
+	if connection.Endpoint.IsDatagram {
+		return nil
+	}
+	socket, err := d.sshReader.openSocket(ctx, description, first.content)
+	if socket != nil {
+		connection.ssh = &sshState{socket: socket, channels: map[*ssh.Channel]*Connection{}}
+		d.startDecoder(connection, &opaque.Protocol)
+	} else if first.isSent && isTLSHandshake(first.content) {
+		connection.tls = &tlsState{}
+	}
+	return err
 }
 
 func (d *Decoder) newConnection(description *descriptor.Description, peer descriptor.Address) *Connection {
@@ -338,7 +368,11 @@ func (d *Decoder) closeConnections(connections []*Connection) {
 		if connection.tls != nil {
 			d.closeSession(connection)
 		}
-		connection.Statistics = connection.decoder.Close()
+		if connection.ssh != nil {
+			d.closeSSH(connection)
+		} else {
+			connection.Statistics = connection.decoder.Close()
+		}
 		connection.Statistics.IsEncrypted = connection.Statistics.IsEncrypted || connection.IsTLS
 		if d.handler.OnClose != nil {
 			d.handler.OnClose(connection)

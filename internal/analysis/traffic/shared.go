@@ -7,6 +7,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/ssh"
 	"reprise/internal/model/descriptor"
 )
 
@@ -31,7 +32,7 @@ func decodeShared(users []*usage, channel *Channel, findScript func(hash string)
 		chunks, userCount = append(chunks, used.chunks...), userCount+min(used.size, 1)
 	}
 	slices.SortStableFunc(chunks, func(first, second chunk) int { return cmp.Compare(first.tag.Time, second.tag.Time) })
-	if userCount < 2 || isTLSHandshake(chunks[0].content) {
+	if userCount < 2 || isTLSHandshake(chunks[0].content) || ssh.IsVersionLine(chunks[0].content) {
 		return nil
 	}
 	shared := &sharedConnection{requests: map[int][]*protocol.Request{}, firstProcess: int(chunks[0].tag.Process)}

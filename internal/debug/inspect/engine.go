@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -24,6 +25,7 @@ type Engine struct {
 	Log       event.Log
 	Processes []event.Process
 	source    *access.Source
+	sshSource *traffic.SSHSource
 	// scriptSecrets is indexed like Processes. It is nil if no further secrets are to be learned.
 	scriptSecrets []*scriptSecrets
 }
@@ -31,6 +33,7 @@ type Engine struct {
 // NewEngine returns an engine that formats recorded data as formatter does.
 func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) (*Engine, error) {
 	engine := &Engine{Formatter: formatter, Log: log, Processes: log.ListProcesses(), source: access.NewSource(log)}
+	engine.sshSource = traffic.NewSSHSource(engine.source)
 	return engine, engine.learnEarlySecrets(ctx)
 }
 

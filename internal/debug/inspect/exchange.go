@@ -11,10 +11,11 @@ import (
 // exchange is the end of the last payload in each direction of one description.
 type exchange struct{ sent, received []byte }
 
-// exchangeKey separates the TLS plaintext of a description from its ciphertext.
+// exchangeKey separates the TLS plaintext and the SSH channels of a description from its ciphertext.
 type exchangeKey struct {
-	id    descriptor.ID
-	isTLS bool
+	id          descriptor.ID
+	isPlaintext bool
+	sshChannel  int
 }
 
 // exchangeTable links each payload of a process to the one that it answers.
@@ -43,12 +44,12 @@ func (t *exchangeTable) addRecord(record *Record) {
 	if record.Description == nil || record.Description.Kind == descriptor.KindFile {
 		return
 	}
-	key, payload := exchangeKey{record.Description.ID, record.Access == nil}, record.GetPlaintext()
+	key, payload := exchangeKey{record.Description.ID, record.Access == nil, record.sshChannel}, record.GetPlaintext()
 	switch recorded := record.Access; {
 	case recorded == nil:
 	case recorded.Entry.Call == unix.SYS_CLOSE:
 		delete(t.byKey, key)
-		delete(t.byKey, exchangeKey{key.id, true})
+		delete(t.byKey, exchangeKey{key.id, true, 0})
 		t.last = nil
 	case recorded.IsSend():
 		payload = recorded.Entry.Buffers.Find(event.RolePayload)
@@ -66,7 +67,7 @@ func (t *exchangeTable) addRecord(record *Record) {
 }
 
 func (r *Record) isSend() bool {
-	return r.GetCall() == event.CallTLSWrite || r.Access != nil && r.Access.IsSend()
+	return r.GetCall() == event.CallTLSWrite || r.GetCall() == event.CallSSHWrite || r.Access != nil && r.Access.IsSend()
 }
 
 // isSecret reports whether the payload answers a password prompt, or a query for a secret.

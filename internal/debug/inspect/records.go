@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol/ssh"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -29,6 +31,8 @@ type Record struct {
 	// Description is what the access or input operated on, or nil.
 	Description *descriptor.Description
 
+	// sshChannel is the number of the SSH channel whose data the record is, or 0.
+	sshChannel int
 	// answered is the end of the last payload in the opposite direction of the description.
 	answered  []byte
 	monotonic int64
@@ -60,9 +64,9 @@ func (r *Record) CloneRecord() *Record {
 	return &cloned
 }
 
-// GetPlaintext returns the payload of a TLS read or write, and nil for other records.
+// GetPlaintext returns the payload of a TLS or SSH read or write, and nil for other records.
 func (r *Record) GetPlaintext() []byte {
-	if r.Event != nil && r.Event.Kind == event.KindInput && (r.Event.Call == event.CallTLSRead || r.Event.Call == event.CallTLSWrite) {
+	if r.Event != nil && r.Event.Kind == event.KindInput && (r.Event.Call == event.CallTLSRead || r.Event.Call == event.CallTLSWrite || r.sshChannel != 0) {
 		return r.Event.Buffers.Find(event.RolePayload)
 	}
 	return nil
@@ -79,6 +83,7 @@ type recordReader struct {
 	queue        []Record
 	queueOffset  int
 	exchanges    exchangeTable
+	ssh          *traffic.SSHReader
 	// classified is the last description for which isCodeFile was computed.
 	classified         *descriptor.Description
 	isCodeFile         bool
@@ -91,17 +96,36 @@ func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordRead
 		return nil, err
 	}
 	script := e.Processes[processIndex].Script
-	return &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}, nil
+	records := &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}
+	records.ssh = e.sshSource.NewReader(processIndex, records.enqueueChannelData)
+	reader.GetTable().OnRelease = records.ssh.Release
+	return records, nil
+}
+
+// enqueueChannelData adds a record for decrypted data. It follows the access that completed the packet.
+func (r *recordReader) enqueueChannelData(description *descriptor.Description, message *ssh.Message) {
+	if message.Kind != ssh.KindData {
+		return
+	}
+	input := &event.Event{Kind: event.KindInput, Call: event.CallSSHRead, Thread: message.Tag.Thread, Buffers: event.Buffers{}.Append(event.RolePayload, message.Content)}
+	if message.IsSent {
+		input.Call = event.CallSSHWrite
+	}
+	r.queue = append(r.queue, Record{Process: r.processIndex, AccessNumber: message.Tag.Access, Event: input,
+		Description: description, sshChannel: message.Channel.Number, monotonic: r.monotonic, reader: r})
 }
 
 // readRecord returns the next record, which is valid until the next call, or io.EOF.
-func (r *recordReader) readRecord() (*Record, error) {
+func (r *recordReader) readRecord(ctx context.Context) (*Record, error) {
 	for r.queueOffset == len(r.queue) {
 		r.queue, r.queueOffset = r.queue[:0], 0
 		current, currentAccess, err := r.reader.ReadEvent()
 		switch {
 		case err == nil:
 			r.applyEvent(current, currentAccess)
+			if err := r.ssh.AddEvent(ctx, current, currentAccess); err != nil {
+				return nil, err
+			}
 		case errors.Is(err, io.EOF) && len(r.pending) > 0:
 			r.enqueuePending(func(*access.Access) bool { return true })
 		default:
@@ -192,7 +216,7 @@ func (e *Engine) readRecords(ctx context.Context, processIndex int, visit record
 	}
 	defer records.reader.Close()
 	for {
-		record, err := records.readRecord()
+		record, err := records.readRecord(ctx)
 		if err != nil {
 			if errors.Is(err, io.EOF) {
 				return ctx.Err()

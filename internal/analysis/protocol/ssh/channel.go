@@ -1,0 +1,120 @@
+package ssh
+
+import "reprise/internal/analysis/protocol"
+
+const maxChannelCount = 1 << 16
+
+// Channel is a session channel or a forwarded TCP connection.
+type Channel struct {
+	// Number counts the channels of the connection from 1.
+	Number int
+	// Program is "shell", "exec" or "subsystem" once a session has started, and otherwise empty.
+	Program string
+	// Subsystem is a name such as "netconf".
+	Subsystem string
+
+	// isHidden marks agent and X11 forwarding, which carry credentials.
+	isHidden bool
+	// isOutputUnreliable is set once the end of the output no longer shows that the program has run.
+	isOutputUnreliable bool
+}
+
+// MessageKind is the type of a Message.
+type MessageKind uint8
+
+const (
+	// KindData carries bytes, also those of standard error. The first of an exec channel are its command and a newline.
+	KindData MessageKind = iota
+	// KindEnd says that the program has ended its output.
+	KindEnd
+	// KindClose is the last message of a channel that has no KindEnd.
+	KindClose
+)
+
+// Message is an event of a Channel. It is valid during the call of Session.Emit.
+type Message struct {
+	Channel *Channel
+	Content []byte
+	// Tag is that of the access that transferred the last byte of the packet.
+	Tag    protocol.Tag
+	Kind   MessageKind
+	IsSent bool
+}
+
+// channelTable finds channels by the number that each side gave them.
+type channelTable struct {
+	byNumber [2]map[uint32]*Channel
+	count    int
+	message  Message
+}
+
+// applyMessage returns what a message of the connection protocol emits, or nil.
+func (t *channelTable) applyMessage(sender side, payload []byte) *Message {
+	reader := fieldReader{rest: payload[1:]}
+	if payload[0] == messageChannelOpen {
+		kind := string(reader.readString())
+		t.count++
+		t.byNumber[sender][reader.readNumber()] = &Channel{Number: t.count, isHidden: kind != "session" && kind != "direct-tcpip" && kind != "forwarded-tcpip"}
+		return nil
+	}
+	number := reader.readNumber()
+	channel := t.byNumber[1-sender][number]
+	if channel == nil {
+		return nil
+	}
+	switch t.message = (Message{Channel: channel}); payload[0] {
+	case messageChannelConfirmation:
+		t.byNumber[sender][reader.readNumber()] = channel
+	case messageChannelOpenFailure:
+		delete(t.byNumber[1-sender], number)
+	case messageChannelExtendedData:
+		reader.readNumber()
+		t.message.Content = reader.readString()
+	case messageChannelData:
+		t.message.Content = reader.readString()
+	case messageChannelRequest:
+		if sender == client {
+			t.message.Content = channel.startProgram(&reader)
+		}
+	case messageChannelFailure:
+		channel.isOutputUnreliable = channel.isOutputUnreliable || sender == server && channel.Program == "exec"
+	case messageChannelClose:
+		delete(t.byNumber[1-sender], number)
+		channel.isOutputUnreliable = channel.isOutputUnreliable || sender == client
+		t.message.Kind = channel.endOutput(sender)
+	case messageChannelEOF:
+		t.message.Kind = channel.endOutput(sender)
+	}
+	if channel.isHidden || t.message.Kind == KindData && len(t.message.Content) == 0 {
+		return nil
+	}
+	return &t.message
+}
+
+// startProgram applies a channel request, and returns the command of an exec.
+func (c *Channel) startProgram(request *fieldReader) []byte {
+	kind := string(request.readString())
+	request.readBytes(1)
+	switch argument := string(request.readString()); kind {
+	case "shell":
+		c.Program = kind
+	case "subsystem":
+		c.Program, c.Subsystem = kind, argument
+	case "exec":
+		c.Program = kind
+		return []byte(argument + "\n")
+	}
+	return nil
+}
+
+// endOutput returns KindData for the client's side. The server's side may end twice: by EOF and by the close.
+func (c *Channel) endOutput(sender side) MessageKind {
+	switch {
+	case sender == client:
+		return KindData
+	case c.isOutputUnreliable:
+		return KindClose
+	default:
+		return KindEnd
+	}
+}

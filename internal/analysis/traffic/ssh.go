@@ -1,0 +1,114 @@
+package traffic
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/device"
+	"reprise/internal/analysis/protocol/netconf"
+	"reprise/internal/analysis/protocol/opaque"
+	"reprise/internal/analysis/protocol/ssh"
+	"reprise/internal/model/descriptor"
+)
+
+// sshState makes a Connection of each channel of an SSH connection. The Connection of the
+// socket itself gets only the ciphertext that could not be decrypted.
+type sshState struct {
+	socket *sshSocket
+	// held is ciphertext that is discarded once a key decrypts it.
+	held []chunk
+	// channels has a nil element for a channel that has ended.
+	channels map[*ssh.Channel]*Connection
+}
+
+func (d *Decoder) addSSHCiphertext(connection *Connection, added chunk) {
+	state := connection.ssh
+	state.socket.addChunk(added)
+	switch session := state.socket.session; {
+	case state.socket.err != nil:
+		d.endSSH(connection)
+		connection.addChunk(added)
+	case session.IsDecrypting() && !session.LacksKey():
+		state.held = nil
+	default:
+		added.content = bytes.Clone(added.content)
+		state.held = append(state.held, added)
+	}
+}
+
+// endSSH closes the channels, and leaves the connection to the opaque decoder.
+func (d *Decoder) endSSH(connection *Connection) {
+	state := connection.ssh
+	for _, channel := range sortConnections(slices.Collect(maps.Values(state.channels))) {
+		d.closeChannel(channel)
+	}
+	for _, held := range state.held {
+		connection.addChunk(held)
+	}
+	state.channels, state.held = nil, nil
+}
+
+// closeSSH sets the statistics of the socket's own Connection.
+func (d *Decoder) closeSSH(connection *Connection) {
+	socket := connection.ssh.socket
+	d.endSSH(connection)
+	connection.Statistics = connection.decoder.Close()
+	connection.Statistics.Protocol, connection.Statistics.IsEncrypted = ssh.Name, true
+	if socket.err == nil && socket.session.LacksKey() {
+		socket.err = ssh.ErrNoKey
+	}
+	if socket.err != nil {
+		connection.Statistics.FallbackReason = socket.err.Error()
+	}
+}
+
+func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ssh.Message) {
+	parent := d.sockets[description.ID].connections[description.Remote]
+	connection, isKnown := parent.ssh.channels[message.Channel]
+	if !isKnown && message.Kind == ssh.KindData {
+		connection = d.newConnection(description, description.Remote)
+		connection.IsSSH, connection.IsSecondary = true, true
+		d.startDecoder(connection, selectChannelProtocol(message, parent.Channel.protocol))
+		parent.ssh.channels[message.Channel] = connection
+	}
+	switch {
+	case connection == nil:
+		return
+	case message.Kind == ssh.KindData:
+		connection.addChunk(chunk{message.Content, message.Tag, message.IsSent})
+		return
+	case message.Kind == ssh.KindEnd && message.Channel.Program == "exec":
+		// A command has run when its output ends, even if that is empty.
+		connection.addChunk(chunk{[]byte("\n"), message.Tag, false})
+		connection.decoder.MarkEndOfStream()
+	}
+	d.closeChannel(connection)
+	parent.ssh.channels[message.Channel] = nil
+}
+
+// selectChannelProtocol takes the first message of a channel in this process. A forwarded connection
+// stays opaque, because its keys would be mixed with those of other servers behind the same peer.
+func selectChannelProtocol(first *ssh.Message, configured *protocol.Protocol) *protocol.Protocol {
+	switch channel := first.Channel; {
+	case configured == &opaque.Protocol:
+		return configured
+	case channel.Subsystem == "netconf":
+		return &netconf.Protocol
+	case channel.Program == "exec" && first.IsSent:
+		return &device.ExecProtocol
+	case channel.Program == "shell":
+		return cmp.Or(configured, &device.Protocol)
+	default:
+		return &opaque.Protocol
+	}
+}
+
+func (d *Decoder) closeChannel(connection *Connection) {
+	connection.Statistics = connection.decoder.Close()
+	if connection.Statistics.IsEncrypted = true; d.handler.OnClose != nil {
+		d.handler.OnClose(connection)
+	}
+}

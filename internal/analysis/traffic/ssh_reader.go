@@ -1,0 +1,220 @@
+package traffic
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/protocol/ssh"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// SSHSource opens the SSHReaders of one recording. It is safe for concurrent use.
+type SSHSource struct {
+	source *access.Source
+	mutex  sync.Mutex
+	// started has the descriptions on which a process began SSH. A process is read when a descendant asks.
+	started map[int]map[descriptor.ID]bool
+}
+
+// NewSSHSource returns the SSHSource of a recording.
+func NewSSHSource(source *access.Source) *SSHSource {
+	return &SSHSource{source: source, started: map[int]map[descriptor.ID]bool{}}
+}
+
+// SSHReader decrypts the SSH connections of which one process is the client. A connection can continue in
+// a forked descendant, as that of OpenSSH's ControlPersist does. The reader then first decrypts the ancestors' part.
+type SSHReader struct {
+	source       *SSHSource
+	processIndex int
+	keys         ssh.Keys
+	emit         func(*descriptor.Description, *ssh.Message)
+	// sockets has a nil element for a description that does not carry SSH.
+	sockets map[descriptor.ID]*sshSocket
+	// released has the SSH connections that the process has closed. Another thread's transfer can still end after that.
+	released map[descriptor.ID]bool
+	// active are the elements that have not failed, in the order of their start.
+	active []*sshSocket
+}
+
+// sshSocket is one connection. session is not used after err is set.
+type sshSocket struct {
+	session *ssh.Session
+	err     error
+	// A reply can reach one thread before the send of another has returned. deferred
+	// holds what is received while isSending, so that the request is decoded first.
+	isSending bool
+	deferred  []chunk
+}
+
+var errSSHGap = errors.New("the recording has a gap")
+
+// NewReader returns a reader at the start of a process.
+func (s *SSHSource) NewReader(processIndex int, emit func(*descriptor.Description, *ssh.Message)) *SSHReader {
+	return &SSHReader{source: s, processIndex: processIndex, emit: emit, sockets: map[descriptor.ID]*sshSocket{}, released: map[descriptor.ID]bool{}}
+}
+
+// AddEvent decodes one result of access.Reader.ReadEvent.
+func (r *SSHReader) AddEvent(ctx context.Context, current *event.Event, made *access.Access) error {
+	if r.noteEvent(current, made); current.Kind != event.KindExit {
+		return nil
+	}
+	if made == nil || !made.Description.IsSocket() || !made.IsSend() && (!made.IsReceive() || made.IsPeek()) {
+		return nil
+	}
+	socket, isKnown := r.sockets[made.Description.ID]
+	if isKnown && socket == nil || !isShareable(made.Description) {
+		return nil
+	}
+	payload, err := made.ReadPayload(ctx)
+	if err == nil && !isKnown && len(payload) > 0 {
+		socket, err = r.openSocket(ctx, made.Description, payload)
+	}
+	if socket != nil {
+		socket.addChunk(chunk{payload, newTag(made), made.IsSend()})
+	}
+	return err
+}
+
+// Release forgets a description. Call it from Table.OnRelease.
+func (r *SSHReader) Release(description *descriptor.Description) {
+	if !description.IsSocket() {
+		return
+	}
+	if released := r.sockets[description.ID]; released != nil {
+		released.addChunk(chunk{isSent: true})
+		r.released[description.ID] = true
+		r.active = slices.DeleteFunc(r.active, func(socket *sshSocket) bool { return socket == released })
+	}
+	delete(r.sockets, description.ID)
+}
+
+// noteEvent takes keys, gaps, and the start and the failure of sends.
+func (r *SSHReader) noteEvent(current *event.Event, made *access.Access) {
+	switch {
+	case len(r.active) == 0:
+	case made != nil && made.Description != nil && made.IsSend() && r.sockets[made.Description.ID] != nil:
+		socket := r.sockets[made.Description.ID]
+		if socket.isSending = current.Kind == event.KindEntry; !socket.isSending && current.Result <= 0 {
+			socket.addChunk(chunk{isSent: true})
+		}
+	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
+		for _, socket := range r.active {
+			socket.err = errSSHGap
+		}
+		r.active = nil
+	case current.Kind != event.KindInput:
+	case current.Call == event.CallRandomBytes || current.Call == unix.SYS_GETRANDOM:
+		r.keys.AddRandomInput(current.Buffers.Find(event.RoleStruct))
+	case current.Call == event.CallCipherKey:
+		r.keys.AddCipherKey(event.SplitCipherKey(current))
+		for _, socket := range r.active {
+			if socket.err == nil {
+				socket.err = socket.session.RetryKeys()
+			}
+		}
+	}
+}
+
+func (s *sshSocket) addChunk(added chunk) {
+	if s.err == nil && s.isSending && !added.isSent {
+		added.content = bytes.Clone(added.content)
+		s.deferred = append(s.deferred, added)
+		return
+	}
+	for _, next := range append([]chunk{added}, s.deferred...) {
+		if s.err == nil {
+			s.err = s.session.AddChunk(next.content, next.tag, next.isSent)
+		}
+	}
+	s.deferred = nil
+}
+
+// openSocket returns nil unless the description, whose first transfer in this process is payload, carries SSH.
+func (r *SSHReader) openSocket(ctx context.Context, description *descriptor.Description, payload []byte) (socket *sshSocket, err error) {
+	if ssh.IsVersionLine(payload) {
+		socket = &sshSocket{session: ssh.NewSession()}
+	} else if int(description.ID.Process) != r.processIndex {
+		socket, err = r.source.readInherited(ctx, r.processIndex, description.ID)
+	}
+	r.adoptSocket(description, socket)
+	return socket, err
+}
+
+func (r *SSHReader) adoptSocket(description *descriptor.Description, socket *sshSocket) {
+	if r.sockets[description.ID] = socket; socket != nil {
+		socket.session.Keys, socket.session.Emit = &r.keys, func(message *ssh.Message) { r.emit(description, message) }
+		r.active = append(r.active, socket)
+	}
+}
+
+// readInherited returns the connection as the parent of a process left it, or nil if no ancestor began SSH on it.
+func (s *SSHSource) readInherited(ctx context.Context, processIndex int, id descriptor.ID) (socket *sshSocket, err error) {
+	parent := s.source.ListProcesses()[processIndex].Parent
+	if parent < int(id.Process) || parent < 0 || parent >= processIndex {
+		return nil, nil
+	}
+	reader := s.NewReader(parent, func(*descriptor.Description, *ssh.Message) {})
+	if isStarter, err := s.hasStarted(ctx, parent, id); err != nil {
+		return nil, err
+	} else if !isStarter {
+		if socket, err = s.readInherited(ctx, parent, id); socket == nil {
+			return nil, err
+		}
+		reader.adoptSocket(&descriptor.Description{ID: id}, socket)
+	}
+	err = s.readEvents(ctx, parent, id, func(current *event.Event, made *access.Access) error {
+		if made != nil && (made.Description == nil || made.Description.ID != id) {
+			return nil
+		}
+		return reader.AddEvent(ctx, current, made)
+	})
+	return reader.sockets[id], err
+}
+
+func (s *SSHSource) hasStarted(ctx context.Context, processIndex int, id descriptor.ID) (bool, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.started[processIndex] == nil {
+		started := map[descriptor.ID]bool{}
+		err := s.readEvents(ctx, processIndex, descriptor.ID{Process: -1}, func(current *event.Event, made *access.Access) error {
+			if made != nil && made.Description.IsSocket() && ssh.IsVersionLine(current.Buffers.Find(event.RolePayload)) {
+				started[made.Description.ID] = true
+			}
+			return nil
+		})
+		if err != nil {
+			return false, err
+		}
+		s.started[processIndex] = started
+	}
+	return s.started[processIndex][id], nil
+}
+
+// readEvents reads a process until it releases the description lastID.
+func (s *SSHSource) readEvents(ctx context.Context, processIndex int, lastID descriptor.ID, visit func(*event.Event, *access.Access) error) error {
+	reader, err := s.source.OpenTransient(ctx, processIndex)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	isReleased := false
+	reader.GetTable().OnRelease = func(description *descriptor.Description) { isReleased = isReleased || description.ID == lastID }
+	for !isReleased && err == nil {
+		current, made, readErr := reader.ReadEvent()
+		if errors.Is(readErr, io.EOF) {
+			break
+		}
+		if err = readErr; err == nil {
+			err = visit(current, made)
+		}
+	}
+	return err
+}
