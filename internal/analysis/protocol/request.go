@@ -96,6 +96,9 @@ type Request struct {
 	// IsOpaque marks a request that no decoder understood. It has no Operations, its
 	// boundaries are a guess, and it may take effect as early as the entry of Send.First.
 	IsOpaque bool
+	// IsVerbatim marks a reply whose end only heuristics find, such as the output before a prompt.
+	// A live replay expects exactly its bytes, as it does for an opaque request.
+	IsVerbatim bool
 	// HasUnknownEffects marks a request that may have written more than its Operations say, such
 	// as a transaction with one unknown command. Like an opaque request, it may conflict with every other.
 	HasUnknownEffects bool

@@ -83,8 +83,9 @@ type connectionLoader struct {
 }
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
+	isOpaque := request.IsOpaque || request.IsVerbatim
 	if request.IsNotification || request.AnswersChallenge {
-		if request.IsOpaque && !request.Connection.Endpoint.IsDatagram {
+		if isOpaque && !request.Connection.Endpoint.IsDatagram {
 			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)
 		}
 		return
@@ -93,7 +94,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		Recorded: protocol.Recorded{Sent: bytes.Clone(request.Send.Bytes), Queued: bytes.Clone(request.Queued), Reply: append(l.unsolicited, request.Reply.Bytes...),
 			IsQueued: request.IsQueued, SendTime: l.getTime(request.Send.Last.Time)},
 		id: request.ID, summary: request.GetSummary(), streamOffset: request.Send.Start,
-		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: request.IsOpaque, isBlocking: request.IsBlocking,
+		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: isOpaque, isBlocking: request.IsBlocking,
 	}
 	if added.isMultiplexed = request.FormatStandalone != nil; added.isMultiplexed {
 		added.Sent, added.Reply = request.FormatStandalone()

@@ -113,7 +113,7 @@ func findRejection(output string) protocol.Rejection {
 var noisePattern = regexp.MustCompile(`(?m)^(?:Building configuration.*|Current configuration.*|## Last .*|\[edit.*\]|\{\w+(?::\d+)?\}.*|!.*|end|[ ^]*)(?:\n|\z)`)
 
 func emitResult(conversation *protocol.Conversation, request *protocol.Request, typed *command, executed result) {
-	request.Operations = executed.operations
+	request.Operations, request.IsVerbatim = executed.operations, true
 	if executed.isFailed {
 		request.Outcome = protocol.OutcomeFailed
 	} else if typed.isComplete {

@@ -6,12 +6,13 @@ import (
 	"strings"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/opaque"
 )
 
 // ExecProtocol decodes an SSH exec channel. The client's first chunk is the command, which may be several
 // that are separated by newlines or semicolons. The reply is complete at the end of the stream.
 var ExecProtocol = protocol.Protocol{
-	Name: Name, Detect: func(*protocol.Conversation) protocol.Match { return protocol.MatchNo }, CompareReplies: compareReplies,
+	Name: Name, Detect: func(*protocol.Conversation) protocol.Match { return protocol.MatchNo }, CompareReplies: opaque.Protocol.CompareReplies,
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder { return execDecoder{conversation} },
 }
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/opaque"
 )
 
 // Name is the name of both protocols.
@@ -19,7 +20,7 @@ const Name = "device"
 
 // Protocol decodes an interactive command line.
 var Protocol = protocol.Protocol{
-	Name: Name, Detect: detectShell, CompareReplies: compareReplies,
+	Name: Name, Detect: detectShell, CompareReplies: opaque.Protocol.CompareReplies,
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
 		return &shellDecoder{conversation: conversation}
 	},
@@ -34,21 +35,15 @@ const (
 
 var errNoPrompt = errors.New("the peer shows no prompt of a network device")
 
-func compareReplies(_, recorded, actual []byte) bool {
-	return renderText(recorded) == renderText(actual)
-}
-
 func detectShell(conversation *protocol.Conversation) protocol.Match {
 	sent, received := conversation.Sent.GetBytes(), conversation.Received.GetBytes()
 	if conversation.IsDatagram || isBinary(sent) || isBinary(received) || bytes.HasPrefix(sent, []byte("*")) {
 		return protocol.MatchNo
 	}
 	first := parseTypedLine(sent, false)
-	for line := range bytes.Lines(received) {
-		line = line[skipControls(line):]
-		if found, size := parsePrompt(line); found.kind == promptCommand && isFirstPrompt(line[size:], first.text) {
-			return protocol.MatchYes
-		}
+	promptCount := countPrompts(received)
+	if promptCount > 1 { // a greeting may look like one prompt
+		return protocol.MatchYes
 	}
 	if len(sent) == 0 || len(received) == 0 {
 		return protocol.MatchUndecided
@@ -56,12 +51,27 @@ func detectShell(conversation *protocol.Conversation) protocol.Match {
 	// A client that does not wait for the prompt receives it, a blank line or a telnet option first. Any other client may log in.
 	isRuledOut := max(bytes.Count(sent, []byte("\n")), bytes.Count(sent, []byte("\r"))) > maxLoginLineCount
 	if first.text != "" && conversation.Sent.GetChunks()[0].Sequence < conversation.Received.GetChunks()[0].Sequence {
-		isRuledOut = received[0] > '\r' && received[0] != telnetCommand
+		isRuledOut = promptCount == 0 && received[0] > '\r' && received[0] != telnetCommand
 	}
 	if isRuledOut {
 		return protocol.MatchNo
 	}
 	return protocol.MatchUndecided
+}
+
+// countPrompts counts the first command prompt, and those of the same device after it.
+func countPrompts(received []byte) (count int) {
+	var name string
+	for line := range bytes.Lines(received) {
+		for line = line[skipControls(line):]; ; count++ {
+			found, size := parsePrompt(line)
+			if line = line[size:]; found.kind != promptCommand || count > 0 && !found.hasName(name) {
+				break
+			}
+			name = found.name
+		}
+	}
+	return count
 }
 
 func isBinary(content []byte) bool {
@@ -159,7 +169,7 @@ func (d *shellDecoder) findPrompt(line []byte, isLast, isFinal bool) (prompt, in
 			isAccepted = found.hasName(d.name) || found.mode != "" || isLast && len(rest) == 0 && (isFinal || d.isAnswered())
 		}
 	case promptUser, promptPassword:
-		isAccepted = d.name == "" || found.kind == promptPassword && isLast && len(rest) == 0
+		isAccepted = d.name == "" || found.kind == promptPassword && strings.TrimSpace(renderText(rest)) == ""
 	default:
 		if !isLast || d.name == "" || len(line) > maxPromptSize {
 			break
@@ -246,7 +256,7 @@ func (d *shellDecoder) emitNotification(size int) {
 	if size == 0 {
 		return
 	}
-	request := protocol.Request{IsNotification: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) string {
+	request := protocol.Request{IsNotification: true, IsVerbatim: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) string {
 		return protocol.FormatSummary(request, "", strings.TrimSpace(renderText(request.Reply.Bytes)))
 	}}
 	d.conversation.Received.Consume(size, &request.Reply)
