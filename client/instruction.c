@@ -93,6 +93,52 @@ static void enter_vsyscall(uint64_t *registers) {
   registers[REG_RIP] = (uint64_t)enter_shim;
 }
 
+// Follows the first field of a tls.Conn of Go, through any wrappers, to the descriptor in its
+// net.netFD.
+static int find_go_descriptor(uint64_t object) {
+  const uint64_t heap_radius = 1ul << 34, min_table_address = 1 << 22;
+  for (int depth = 0; depth < 8; depth++) {
+    uint64_t word = read_integer(object, sizeof word);
+    if (word < min_table_address) // the state of a mutex
+      return read_integer(object + 2 * sizeof word, sizeof(int));
+    bool is_interface = word - object + heap_radius > 2 * heap_radius;
+    object = is_interface ? read_integer(object + sizeof word, sizeof word) : word;
+  }
+  return -1;
+}
+
+// The session is odd; see event.PrecedesCiphertext.
+static _Noreturn void report_plaintext(struct signal_frame *context, int call, uint64_t connection,
+                                       uint64_t buffer, uint64_t size) {
+  struct thread *thread = get_thread();
+  suspend_script(context, thread->instruction_top, call);
+  memcpy(thread->frame.arguments,
+         ARGUMENTS(connection | 1, find_go_descriptor(connection), buffer, size),
+         sizeof thread->frame.arguments);
+  handle_frame();
+}
+
+// Go passes arguments in rax, rbx, rcx and rdi. internal/capture/sites/golang.go places the two
+// opcodes.
+static bool handle_go_tls(struct signal_frame *context) {
+  enum { APPLICATION_DATA = 23 };
+  uint64_t *registers = context->registers;
+  const uint64_t *stack = (uint64_t *)registers[REG_RSP];
+  uint8_t opcode = *(uint8_t *)registers[REG_RIP];
+  if (opcode == TLS_WRITE_OPCODE) { // writeRecordLocked(type, data) begins
+    registers[REG_RIP]++;
+    if ((uint8_t)registers[REG_RBX] == APPLICATION_DATA)
+      report_plaintext(context, CALL_TLS_WRITE, registers[REG_RAX], registers[REG_RCX],
+                       registers[REG_RDI]);
+  } else if (opcode == TLS_READ_OPCODE) { // Read(buffer) returns a size
+    registers[REG_RIP] = stack[0];
+    registers[REG_RSP] += sizeof *stack;
+    if (registers[REG_RAX])
+      report_plaintext(context, CALL_TLS_READ, stack[1], stack[2], registers[REG_RAX]);
+  }
+  return opcode == TLS_WRITE_OPCODE || opcode == TLS_READ_OPCODE;
+}
+
 // Returns false if the script's SIGSEGV has another cause.
 bool handle_instruction(struct signal_frame *context) {
   uint64_t *registers = context->registers;
@@ -102,6 +148,9 @@ bool handle_instruction(struct signal_frame *context) {
   }
   if (context->info.si_code != SI_KERNEL)
     return false;
+
+  if (handle_go_tls(context))
+    return true;
 
   struct instruction decoded = decode_instruction(registers[REG_RIP]);
   bool is_cpuid = decoded.kind == INSTRUCTION_CPUID;

@@ -73,9 +73,11 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
     // These two must be the next event, so that replay knows that no call precedes them.
     uint32_t number = base->frame.accumulator;
     bool is_interruption = number == CALL_PREEMPT || number == CALL_FAULT;
+    // The call of a patched instruction could not be restarted after a handler.
+    bool is_at_site = base->frame.state & FRAME_INTERRUPTED && number != CALL_RESUME;
     if (thread->process->is_handoff_requested && !is_interruption)
       yield_run_lock(thread);
-    if (thread->pending_signal && !is_interruption && number != CALL_INSTRUCTION) {
+    if (thread->pending_signal && !is_interruption && !is_at_site) {
       deliver_signal(thread, false);
     } else {
       is_parallel_function = number == CALL_PARALLEL && base->frame.arguments[0];

@@ -63,6 +63,16 @@ CPU time: the request for a step and its deadline both passed within one fault. 
 What remains is a loop that runs for 100 ms without allocating or copying while other goroutines compute. A test with three such goroutines halted at its gap in 3 of 3 recordings.
 Matching the registers at replay would find that point exactly, but takes a trap per iteration.
 
+## Go's TLS
+
+`etcdctl` over TLS replayed, but its requests were ciphertext and gave no edges. The same stubs now record the plaintext of `crypto/tls`: at each `ret` of `Read`, and at the entry of `writeRecordLocked`.
+The descriptor is found by following the connection's first field through any wrappers.
+
+- The first version trusted the compiler to keep the receiver in the word that the caller reserves for it. `Write` does not, and its plaintext was attributed to standard input. A stub now saves it.
+- The second recorded a write when it returned, as for OpenSSL. In Go another goroutine may have read the reply by then, so it is recorded before its ciphertext is sent.
+
+With 4,000 requests each over HTTP/1.1, HTTPS and HTTP/2 on a busy machine, every request was paired with its own reply.
+
 ## Leaving out Reprise itself
 
 `reprise` is a static Go program, and reads the private keys of its host. Comparing inodes would miss another release, so the shim reads the main package from the build information.

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
@@ -184,5 +186,22 @@ int main(void) {
   printf("%p\n", ((void *(*)(void))code)());
 }`))
 	requireSuccessWithoutGap(t, log, outcome)
+	requireReproduced(t, log, outcome)
+}
+
+func TestGoPlaintextIsRecorded(t *testing.T) {
+	t.Parallel()
+	log, outcome := shimtest.Record(t, runCompiler(t, `CGO_ENABLED=0 go build -ldflags=-s -o "$0" ./testdata/gotls`))
+	requireSuccessWithoutGap(t, log, outcome)
+	clientDescriptor := log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_CONNECT)].Arguments[0]
+	var plaintext []byte
+	for _, e := range log.Events[0] {
+		if (e.Call == event.CallTLSRead || e.Call == event.CallTLSWrite) && e.Arguments[1] == clientDescriptor {
+			plaintext = append(plaintext, e.Buffers.Find(event.RolePayload)...)
+		}
+	}
+	if string(plaintext) != outcome.Stdout {
+		t.Errorf("the client's plaintext is %q, expected %q", plaintext, outcome.Stdout)
+	}
 	requireReproduced(t, log, outcome)
 }

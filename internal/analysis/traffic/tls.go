@@ -21,7 +21,7 @@ type tlsState struct {
 	lastSend, lastReceive protocol.Tag
 	// unclaimedSize is the ciphertext sent since the last plaintext or receive.
 	unclaimedSize int
-	// unsent is plaintext that was written to a memory BIO and awaits the next send.
+	// unsent is plaintext that was written to a memory BIO, or by Go, and awaits the next send.
 	unsent [][]byte
 }
 
@@ -90,7 +90,7 @@ func (d *Decoder) addPlaintext(input *event.Event, table *descriptor.Table) {
 	switch {
 	case input.Call == event.CallTLSRead:
 		connection.addChunk(chunk{plaintext, state.lastReceive, false})
-	case hasDescriptor || state.unclaimedSize > len(plaintext):
+	case !event.PrecedesCiphertext(input) && (hasDescriptor || state.unclaimedSize > len(plaintext)):
 		connection.addChunk(chunk{plaintext, state.lastSend, true})
 		state.unclaimedSize = 0
 	default:

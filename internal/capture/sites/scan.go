@@ -5,7 +5,7 @@
 // in it, the shim passes the file's descriptor to the Server and waits for the new entry. It then
 // overwrites one byte of each site so that the instruction faults (client/instruction.c), and lists
 // the sites in the event of the mapping, from which replay patches the same ones. Go programs
-// have further sites, at which their threads can be preempted (steps.go).
+// have further sites, at which their threads can be preempted and their TLS plaintext is recorded (golang.go).
 //
 // Patching data would corrupt a script, and libraries such as OpenSSL keep tables among their code. So
 // bytes count as an instruction only if the code around them decodes without a doubt; see isInstruction.
@@ -81,7 +81,7 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 			return nil, errors.New("the file verifies its own code")
 		}
 	}
-	s.sites = append(s.sites, findSteps(file, content)...)
+	s.sites = append(s.sites, findGoSites(file, content)...)
 	slices.SortFunc(s.sites, func(a, b event.Site) int { return cmp.Compare(a.Offset, b.Offset) })
 	return s.sites, err
 }

@@ -29,6 +29,16 @@ const (
 	IdentityOpcode = 0xfa // cli: the result comes from the processor's identity, without an event
 )
 
+// The privileged opcodes at which Go's crypto/tls returns from a read, and begins to write a record.
+const (
+	TLSReadOpcode  = 0x6c // insb
+	TLSWriteOpcode = 0x6e // outsb
+)
+
+// PrecedesCiphertext reports whether a CallTLSWrite is that of a Go program, whose session identifiers are odd. It is
+// recorded before the send, because another goroutine may read the reply before the write returns.
+func PrecedesCiphertext(write *Event) bool { return write.Arguments[0]&1 != 0 }
+
 // StepOpcode follows RecordedOpcode in the stub of a step, where it stands for a CallPreempt.
 const StepOpcode = 0x90
 

@@ -83,6 +83,8 @@ var constants = []constant{
 	{"INSTRUCTION_CPUID", uint64(event.InstructionCPUID)},
 	{"INSTRUCTION_XGETBV", uint64(event.InstructionXGETBV)},
 	{"INSTRUCTION_STEP", uint64(event.InstructionStep)},
+	{"TLS_READ_OPCODE", event.TLSReadOpcode},
+	{"TLS_WRITE_OPCODE", event.TLSWriteOpcode},
 	{"STEP_OPCODE", event.StepOpcode},
 	{"RECORDED_OPCODE", event.RecordedOpcode},
 	{"IDENTITY_OPCODE", event.IdentityOpcode},
