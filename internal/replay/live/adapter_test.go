@@ -234,3 +234,14 @@ func TestFirstReadOfAKeyFollowsTheWriteOfItsValue(t *testing.T) {
 	writer.ReceivePayload(socketDescriptor, "+OK\r\n+OK\r\n").SetInterval(base+time.Second/2+2, base+time.Second)
 	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0, 1), 103)
 }
+
+func TestReadOfAnotherValuePrecedesTheRenameThatItOverlaps(t *testing.T) {
+	log := eventtest.NewLog()
+	writer, reader := addClient(log, "writer"), addClient(log, "reader")
+	addTimedCommand(writer, 1000, "SET k up", "+OK")
+	addTimedCommand(writer, 1001, "SET staged down", "+OK")
+	const start = 1002 * time.Second
+	writer.SendPayload(socketDescriptor, encodeCommand("RENAME staged k")).SetInterval(start, start+1).ReceivePayload(socketDescriptor, "+OK\r\n").SetInterval(start+2, start+2*time.Second)
+	addTimedCommand(reader, 1003, "GET k", encodeBulk("up"))
+	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0, 1), 4)
+}

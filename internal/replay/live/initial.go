@@ -2,7 +2,6 @@ package live
 
 import (
 	"bytes"
-	"slices"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -17,7 +16,7 @@ func orderFirstReads(effects []*effect) (dependencies []*dependency) {
 		value protocol.Value
 	}
 	writes := map[string][]write{} // the first two of each target
-	for _, writer := range slices.SortedStableFunc(slices.Values(effects), func(first, second *effect) int { return first.SendTime.Compare(second.SendTime) }) {
+	for _, writer := range sortByTime(effects) {
 		for _, operation := range writer.writes {
 			if target := operation.FormatTarget(); operation.Kind.IsMutation() && len(writes[target]) < 2 {
 				writes[target] = append(writes[target], write{writer, operation.Value})

@@ -122,8 +122,7 @@ func (l *listing) omitsWrites(writer *effect) bool {
 // orderListings takes the effects of one route. It includes the writes that did not overlap a
 // listing, since the guess that it replaces may be all that orders them.
 func orderListings(effects []*effect) (dependencies []*dependency) {
-	writers := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return len(current.writes) == 0 || !current.hasReply })
-	slices.SortStableFunc(writers, func(first, second *effect) int { return first.SendTime.Compare(second.SendTime) })
+	writers := slices.DeleteFunc(sortByTime(effects), func(current *effect) bool { return len(current.writes) == 0 || !current.hasReply })
 	histories := collectHistories(writers)
 	for _, reader := range effects {
 		if reader.listing == nil || reader.mayBeStale {
@@ -133,8 +132,7 @@ func orderListings(effects []*effect) (dependencies []*dependency) {
 		if len(reader.listing.footprint.Key) == 0 { // it hardly depends on every key
 			preference = strengthWeakPreference
 		}
-		middle, _ := slices.BinarySearchFunc(writers, reader.SendTime, func(writer *effect, time time.Time) int { return writer.SendTime.Compare(time) })
-		for _, writer := range writers[max(middle-maxNeighborCount, 0):min(middle+maxNeighborCount, len(writers))] {
+		for _, writer := range listNeighbors(writers, reader) {
 			switch order := reader.listing.findOrder(writer, histories); {
 			case order == 0 || writer == reader:
 			case writer.getReplyTime().Before(reader.SendTime):
@@ -153,4 +151,15 @@ func orderListings(effects []*effect) (dependencies []*dependency) {
 
 func (e *effect) overlapsEffect(other *effect) bool {
 	return !e.getReplyTime().Before(other.SendTime) && !other.getReplyTime().Before(e.SendTime)
+}
+
+// sortByTime returns a copy of effects in the order of their sends.
+func sortByTime(effects []*effect) []*effect {
+	return slices.SortedStableFunc(slices.Values(effects), func(first, second *effect) int { return first.SendTime.Compare(second.SendTime) })
+}
+
+// listNeighbors returns those of the sorted effects that were sent closest to center.
+func listNeighbors(sorted []*effect, center *effect) []*effect {
+	middle, _ := slices.BinarySearchFunc(sorted, center.SendTime, func(other *effect, time time.Time) int { return other.SendTime.Compare(time) })
+	return sorted[max(middle-maxNeighborCount, 0):min(middle+maxNeighborCount, len(sorted))]
 }

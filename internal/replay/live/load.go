@@ -57,6 +57,7 @@ type effect struct {
 	// read is the operation of a request that only reads the value of one key. See initial.go.
 	read           *protocol.Operation
 	presumedSource *effect
+	unseenWrites   []*effect
 	// receivers are the processes that wait for the effect.
 	receivers []*process
 

@@ -41,7 +41,8 @@ func newEdgeDependency(from, to *effect, confidence infer.Confidence) *dependenc
 	switch {
 	case confidence == infer.Likely:
 		added.strength = strengthLikely
-	case confidence == infer.Guess && (from.listing.omitsWrites(to) || to.listing.omitsWrites(from) || to.precedesUnknownVersion(from) || from.presumedSource == to):
+	case confidence == infer.Guess && (from.listing.omitsWrites(to) || to.listing.omitsWrites(from) || to.precedesUnknownVersion(from) ||
+		from.presumedSource == to || slices.Contains(to.unseenWrites, from)):
 		added.strength = strengthBlindGuess
 	case confidence == infer.Guess:
 		added.strength = strengthGuess

@@ -129,7 +129,7 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
 		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
 	})
-	further = slices.Concat(further, addExpirations(effects), orderListings(effects), orderFirstReads(effects))
+	further = slices.Concat(further, addExpirations(effects), orderListings(effects), orderFirstReads(effects), orderRenames(effects))
 	if !options.UseInferred {
 		return s, nil
 	}

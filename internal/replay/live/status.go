@@ -71,10 +71,9 @@ func orderReplacements(effects []*effect) (dependencies []*dependency) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(writers)) {
-		ofKey := writers[key]
-		slices.SortStableFunc(ofKey, func(first, second *effect) int { return first.SendTime.Compare(second.SendTime) })
-		for index, second := range ofKey {
-			neighbors := ofKey[max(index-maxNeighborCount, 0):min(index+maxNeighborCount, len(ofKey))]
+		ofKey := sortByTime(writers[key])
+		for _, second := range ofKey {
+			neighbors := listNeighbors(ofKey, second)
 			for _, first := range neighbors {
 				mayLieBetween := func(other *effect) bool { // the key may have been created anew
 					return other.isCreation() && !other.getReplyTime().Before(second.SendTime) && !first.getReplyTime().Before(other.SendTime)
