@@ -78,10 +78,11 @@ func isBinary(content []byte) bool {
 	return len(content) > 0 && content[0] != telnetCommand && (content[0] > '~' || content[0] < ' ' && !bytes.ContainsAny(content[:1], "\r\n\t\x1b"))
 }
 
-// isFirstPrompt reports whether rest, which follows text in the form of a prompt, is nothing, the echo of typed, or a further prompt.
-func isFirstPrompt(rest []byte, typed string) bool {
+// isFirstPrompt reports whether rest, which follows text in the form of a prompt, is nothing, an echo, or a further prompt.
+func isFirstPrompt(rest, sent []byte) bool {
+	const maxExaminedSize = 4096
 	next, _ := parsePrompt(rest)
-	return strings.HasPrefix(typed, strings.TrimSpace(renderText(rest))) || next.kind == promptCommand
+	return next.kind == promptCommand || bytes.Contains(sent[:min(len(sent), maxExaminedSize)], []byte(strings.TrimSpace(renderText(rest))))
 }
 
 // shellDecoder pairs each typed line with the output between two prompts. Clients type ahead, and devices
@@ -164,7 +165,7 @@ func (d *shellDecoder) findPrompt(line []byte, isLast, isFinal bool) (prompt, in
 	switch found.kind {
 	case promptCommand:
 		if d.name == "" {
-			isAccepted = isFirstPrompt(rest, d.peekLine().text)
+			isAccepted = isFirstPrompt(rest, d.conversation.Sent.GetBytes())
 		} else { // any client may change the host name
 			isAccepted = found.hasName(d.name) || found.mode != "" || isLast && len(rest) == 0 && (isFinal || d.isAnswered())
 		}
@@ -216,7 +217,7 @@ func (d *shellDecoder) emitReply(size int, next prompt) {
 			isReply = false
 		case echoed != "" && echoed == d.lastLine && !d.hasEcho: // that line was paired with a repeated prompt
 			isReply, d.hasEcho = false, true
-		case d.hasEcho:
+		case echoed != "":
 			d.skipToEcho(echoed)
 			line = d.peekLine()
 		}
@@ -241,6 +242,7 @@ func (d *shellDecoder) skipToEcho(echoed string) {
 			return
 		}
 		if line.text == echoed {
+			d.hasEcho = true
 			for range count {
 				skipped := d.peekLine()
 				skipped.isEdited = skipped.text != ""
