@@ -81,6 +81,8 @@ func TestRaceThroughTwoComponents(t *testing.T) {
 	p.addCommand("other-key", -10, -5, "GET device:speed", absentReply)
 	s.requireEdges(t)
 	r.addCommand("read", 40, 50, "GET device:mtu", encodeBulk("9000"))
-	s.requireEdges(t, "direct -> device two_hops guess", "other-key -> device two_hops guess", "device -> read two_hops guess",
-		"direct -> read write_read likely")
+	s.requireEdges(t, "direct -> device two_hops guess", "device -> read two_hops guess")
+	// A command that names no key may have changed any.
+	s.addClient("e", "10.0.0.1", "10.0.0.200:23").addExchange("reset", 60, 70, "reset\n", "ok\n")
+	s.findEdge(t, "other-key", "reset")
 }

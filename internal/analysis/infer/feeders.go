@@ -1,9 +1,12 @@
 package infer
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
+
+	"reprise/internal/analysis/protocol"
 )
 
 // One component feeds another if it passes requests on to it, as a device that keeps its settings
@@ -64,4 +67,50 @@ func (s *Survey) ListFedComponents() map[uint64][]uint64 {
 	}
 	s.fed = fed
 	return fed
+}
+
+// relayCommands turns a feeder's command into an operation on the key that it names, as `set mtu 9000` names
+// device:mtu. That needs one key with that name, and a read of it that returned a value of such a command.
+func (o *Orderer) relayCommands(operations []Operation) {
+	isCommand := func(operation Operation) bool { return operation.IsOpaque() && operation.Field != 0 }
+	if !slices.ContainsFunc(operations, isCommand) {
+		return
+	}
+	type observation struct {
+		name  uint64
+		value Digest
+	}
+	names, targets, isObserved := map[uint64]uint64{}, map[uint64][]Operation{}, map[observation]bool{}
+	for index := range operations {
+		if operation := &operations[index]; !operation.hasFlag(flagWide) {
+			if names[operation.Key+operation.Field] == 0 {
+				footprint := o.context.GetFootprint(o.context.getLabel(operation))
+				name := footprint.Field
+				if len(name) == 0 {
+					name = footprint.Key[bytes.LastIndexAny(footprint.Key, ":/=")+1:]
+				}
+				names[operation.Key+operation.Field], targets[hashCommandKey(name)] = hashCommandKey(name), append(targets[hashCommandKey(name)], *operation)
+			}
+			isObserved[observation{names[operation.Key+operation.Field], operation.Observed}] = true
+		}
+	}
+	isRelayed := map[[2]uint64]bool{} // by the address of the feeder and the name
+	for _, command := range operations {
+		if isCommand(command) && len(targets[command.Field]) == 1 && command.Installed.isContent() && isObserved[observation{command.Field, command.Installed}] {
+			isRelayed[[2]uint64{uint64(command.Address), command.Field}] = true
+		}
+	}
+	for index := range operations {
+		switch command := &operations[index]; {
+		case !isCommand(*command):
+		case isRelayed[[2]uint64{uint64(command.Address), command.Field}]:
+			target := &targets[command.Field][0]
+			if Digest(command.Revision) == digestAbsent {
+				command.Kind, command.Installed = protocol.KindRead, digestUnknown // the reply may decorate the value
+			}
+			command.Key, command.Field, command.Address, command.Revision, command.flags = target.Key, target.Field, target.Address, 0, flagRelayed
+		default:
+			command.Field, command.Installed = 0, digestUnknown
+		}
+	}
 }

@@ -71,6 +71,7 @@ func (o *Orderer) OrderKey(operations []Operation) {
 
 // OrderComponent orders all operations of a component in one search. It reorders the slice.
 func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
+	o.relayCommands(operations)
 	o.divideGroup(operations)
 	own := o.findOwnAddress()
 	if own == nil {

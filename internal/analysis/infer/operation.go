@@ -107,6 +107,7 @@ const (
 	flagAssumed       // the mutation has no reply, and is only the most plausible source of a value
 	flagWide          // the footprint may cover several keys
 	flagDescendants   // the footprint does not overlap itself
+	flagRelayed       // the request went to a feeder, and only seems to use this key
 	flagListed        // the request returned the key as a result of a wide read
 	flagIndirect      // the request may have caused the mutation through a trigger or a cascade
 	flagRejected      // the read stands for a refused write
@@ -253,7 +254,8 @@ func (o *Operation) SetOpaque(request *protocol.Request) {
 
 // ConvertToWide returns an undecoded request as what it is to the decoded ones of its component: a
 // possible write of everything. If isIndirect, it returns any request as that to a component which it feeds.
-// Revision holds the value that it seems to write, which guides the search and is no evidence.
+// Revision holds the value that it seems to write, which guides the search and is no evidence. The key and the value of a
+// command stay in Field and Installed until relayCommands has used them.
 func (o *Operation) ConvertToWide(isIndirect bool) Operation {
 	converted := *o
 	converted.Key, converted.Field, converted.Observed, converted.Installed, converted.Revision = 0, 0, digestUnknown, digestUnknown, int64(digestAbsent)
@@ -262,6 +264,9 @@ func (o *Operation) ConvertToWide(isIndirect bool) Operation {
 	}
 	if converted.Kind, converted.flags = protocol.KindWrite, flagOpaque|flagWide|flagUncertain; isIndirect {
 		converted.Key, converted.flags = 1, converted.flags|flagIndirect
+	}
+	if isIndirect && o.IsOpaque() {
+		converted.Field, converted.Installed = uint64(o.Revision), o.Installed
 	}
 	return converted
 }

@@ -125,6 +125,11 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	if from.hasFlag(flagAssumed) {
 		graded.confidence = Guess
 	}
+	if from.hasFlag(flagRelayed) && to.hasFlag(flagRelayed) {
+		return // OrderOpaque orders them
+	} else if (from.flags|to.flags)&flagRelayed != 0 {
+		graded = grade{RuleTwoHops, Guess, BasisFeeder, 0}
+	}
 	if len(o.edges) >= edgeBatchSize && !o.group.isHoldingEdges {
 		o.edges = o.EmitEdges(o.edges)[:0]
 	}

@@ -32,7 +32,7 @@ func NewHints() *Hints {
 
 // addEffects gives the opaque requests of a linearization ascending times. If several components have one, the earliest counts.
 func (h *Hints) addEffects(operations []Operation, order []int32) {
-	if !slices.ContainsFunc(operations, func(operation Operation) bool { return operation.IsOpaque() }) {
+	if !slices.ContainsFunc(operations, func(operation Operation) bool { return operation.hasFlag(flagOpaque | flagRelayed) }) {
 		return
 	}
 	keys, estimates := make([]sortKey, len(order)), make([]int64, len(operations))
@@ -43,7 +43,7 @@ func (h *Hints) addEffects(operations []Operation, order []int32) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, index := range order {
-		if known, isKnown := h.effects[operations[index].Node]; operations[index].IsOpaque() && (!isKnown || estimates[index] < known) {
+		if known, isKnown := h.effects[operations[index].Node]; operations[index].hasFlag(flagOpaque|flagRelayed) && (!isKnown || estimates[index] < known) {
 			h.effects[operations[index].Node] = estimates[index]
 		}
 	}
@@ -65,6 +65,8 @@ func (h *Hints) addMirroredRead(command, receiver *Operation) {
 	h.mirroredReads[read.Address] = append(h.mirroredReads[read.Address], read)
 }
 
+func hashCommandKey(key []byte) uint64 { return xxhash.Sum64(key) | 1 }
+
 // setCommand guesses the key and value of an opaque request. Revision holds the hash of the key.
 // Replies decorate a value, as in "mtu is 9000", so only the last word is compared.
 func (o *Operation) setCommand(request *protocol.Request) {
@@ -72,7 +74,7 @@ func (o *Operation) setCommand(request *protocol.Request) {
 	if !opaque.GuessOperation(request, &command) {
 		return
 	}
-	o.Revision, o.Kind = int64(xxhash.Sum64(command.Key)|1), command.Kind
+	o.Revision, o.Kind = int64(hashCommandKey(command.Key)), command.Kind
 	if value := command.Value.Bytes; len(value) > 0 {
 		o.Installed = digestContent(value[bytes.LastIndexAny(value, " \t\n=:")+1:])
 	}

@@ -10,7 +10,8 @@ import (
 
 // register is the state of a region after the operations in search.order.
 type register struct {
-	state Digest
+	// previous is the state that owner replaced.
+	state, previous Digest
 	// hash identifies the set of taken operations, and the order of a queue's elements.
 	hash uint64
 	// owner is the mutation that installed state, or a negative source constant.
@@ -181,6 +182,9 @@ func (o *Orderer) matchState(current *region, state *register, operation *Operat
 		return true
 	case o.search.isFIFO && operation.Kind == protocol.KindPop:
 		return state.poppedCount < state.pushedCount && matchDigests(current.pushed[state.poppedCount], Digest(operation.Revision))
+	case !state.state.isDefinite() && state.owner >= 0 && operation.Observed == state.previous && operation.Observed.isContent() && o.search.level < levelInitial:
+		// A write of unknown content is unlikely to have repeated the value.
+		return o.group.operations[current.start+state.owner].hasFlag(flagUncertain)
 	default:
 		return matchDigests(state.state, operation.Observed)
 	}
@@ -198,6 +202,7 @@ func (o *Orderer) updateState(current *region, next *register, index int32, isRe
 		current.pushed = append(current.pushed[:next.pushedCount], Digest(operation.Revision))
 		next.state, next.owner, next.pushedCount = operation.Installed, own, next.pushedCount+1
 	case operation.IsMutation():
+		next.previous = next.state
 		next.state, next.owner, next.awaitedCount, next.poppedCount, next.isObserved = operation.Installed, own, analysis.observerCount, next.pushedCount, false
 	case isReplaced:
 		next.state, next.owner, next.awaitedCount, next.isObserved = operation.Observed, sourceUnknown, 0, true

@@ -32,7 +32,7 @@ const (
 const (
 	levelStrict      = iota
 	levelInterleaved // the requests of a pipeline may be arbitrarily interleaved with others
-	levelInitial     // a read of a written value may have found the initial one instead
+	levelInitial     // a read of a written value may have found the initial one, or an unknown one, instead
 	levelRelaxed     // the operations of a request may be interleaved too, and times may be off by the clock error
 	levelCount
 )
@@ -98,6 +98,9 @@ type search struct {
 	failureCount int
 	// hasLongUnits means that some unit has so many reads that one of them is likely to find an initial value.
 	hasLongUnits bool
+	// isInterleaved makes each request of a pipeline a unit. shortRunCount counts the parts of pipelines that suggest so.
+	isInterleaved bool
+	shortRunCount int
 	// isFIFO requires each pop to return the oldest element.
 	isFIFO bool
 	// mark identifies the regions, sides and units that the current step has marked.
@@ -126,12 +129,37 @@ func (o *Orderer) findLinearization() []int32 {
 			queueSize += int(current.end - current.start)
 		}
 	}
-	o.search.isFIFO = queueSize > 0
+	o.search.isFIFO, o.search.isInterleaved = queueSize > 0, false
 	if forcedCount := o.runSearch(); o.search.isFIFO && forcedCount*maxForcedShare > queueSize {
 		o.search.isFIFO = false
 		o.runSearch()
 	}
+	if o.spreadPipelines() {
+		o.runSearch()
+	}
 	return o.search.order
+}
+
+// spreadPipelines reports whether the last search had to cut many pipelines into short parts. The server then
+// interleaves their requests, so it spreads their estimated effects over their round trips.
+func (o *Orderer) spreadPipelines() bool {
+	const unitsPerShortRun = 32
+	s, g := &o.search, &o.group
+	if s.shortRunCount < minRunSize || s.shortRunCount*unitsPerShortRun < len(s.units) || len(g.estimates) > 0 || s.hasLongUnits {
+		return false
+	}
+	s.isInterleaved, g.estimates = true, make([]int64, len(g.operations))
+	for _, pipeline := range s.units {
+		indexes := s.sequence[pipeline.first:pipeline.end]
+		isSingle := isSameRequest(&g.operations[indexes[0]], &g.operations[indexes[len(indexes)-1]])
+		for position, index := range indexes {
+			operation := &g.operations[index]
+			if g.estimates[index] = operation.estimateEffect(); !isSingle && operation.End != NoEnd {
+				g.estimates[index] = operation.Start + (operation.End-operation.Start)*int64(position+1)/int64(len(indexes))
+			}
+		}
+	}
+	return true
 }
 
 // runSearch fills search.order. Where no order explains the values it takes the request
@@ -174,7 +202,7 @@ func (o *Orderer) resetSearch() {
 	s.sequence, s.order, s.units = s.sequenceBuffer.Resize(len(g.operations))[:0], s.orderBuffer.Resize(len(g.operations))[:0], s.unitBuffer.Resize(len(g.operations))[:0]
 	s.active, s.runs, s.saved, s.undone, s.refutations = s.active[:0], s.runs[:0], s.saved[:0], s.undone[:0], nil
 	s.admittedCount, s.deadline, s.work, s.deepestSize, s.commonCount, s.levelSize, s.failureCount = 0, NoEnd, 0, 0, 0, 0, 0
-	s.hasLongUnits = false
+	s.hasLongUnits, s.shortRunCount = false, 0
 	o.resetRegisters()
 	o.startPass()
 	var last *Operation
@@ -185,7 +213,7 @@ func (o *Orderer) resetSearch() {
 			continue
 		}
 		s.sequence = append(s.sequence, index)
-		if last == nil || operation.Start != last.Start || operation.End != last.End || !isSameConnection(last, operation) {
+		if last == nil || operation.Start != last.Start || operation.End != last.End || !isSameConnection(last, operation) || s.isInterleaved && !isSameRequest(last, operation) {
 			s.units = append(s.units, unit{first: position, next: position, previous: o.linkUnit(operation), successor: -1})
 		}
 		added := &s.units[len(s.units)-1]

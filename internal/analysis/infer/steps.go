@@ -148,6 +148,9 @@ func (o *Orderer) takeBlockedUnit() bool {
 		}
 	}
 	if best.count > 0 {
+		if best.count < minRunSize {
+			s.shortRunCount++
+		}
 		o.applyUnit(best.unit, best.count, modeExcused)
 		o.commitRun(best.unit, best.count)
 	}
