@@ -252,7 +252,7 @@ static bool emulate_timestamp(uint64_t *registers) {
     registers[REG_RIP] += 3;
   else
     return false;
-  get_thread()->timestamp += 1000;
+  get_thread()->timestamp = (get_thread()->timestamp + 1000) | 1; // see HasEmulatedTimestamp
   registers[REG_RAX] = (uint32_t)get_thread()->timestamp;
   registers[REG_RDX] = get_thread()->timestamp >> 32;
   return true;

@@ -39,3 +39,6 @@ It is for fleets whose programs print, or compute differently with, the features
 
 Replay goes on past a missing feature, a preemption and shared memory, and most such replays succeed. One that did not used to report `diverged` with a hint, which blames the script or the engineer's edit for
 a limit of the recording. It now reports `gap`, with both calls. With `--source` it still reports a divergence, since the edit is the more likely cause.
+
+Generated code has no patched sites. On QEMU's Haswell, Java's own `cpuid` made its replay differ, and the report blamed its shared memory. Replay now notes executable memory without a file. It then names
+the missing `ARCH_SET_CPUID`, and makes `rdtsc` fault so that it can name that too.

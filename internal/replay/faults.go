@@ -45,12 +45,14 @@ func isRawClockRead(e *event.Event) bool {
 
 // resumeAfterRawClock makes rdtsc return the time of clockRead until the thread's next call.
 //
-// The time-stamp counter is not recorded. Abseil, and so V8 and gRPC, measures its frequency
+// Release 0.1.0 did not record the time-stamp counter, nor is it recorded in unscanned code. Abseil, and so V8 and gRPC, measures its frequency
 // against this clock and repeats that until two results agree, which in virtual time they never would.
 func (p *process) resumeAfterRawClock(clockRead *event.Event) {
 	content, order := clockRead.Buffers.Find(event.RoleStruct), binary.LittleEndian
-	p.writeUint64(p.channel.GetFrameAddress()+shm.TimestampOffset, order.Uint64(content)*uint64(time.Second)+order.Uint64(content[8:]))
+	p.writeUint64(p.channel.GetFrameAddress()+shm.TimestampOffset, (order.Uint64(content)*uint64(time.Second)+order.Uint64(content[8:]))&^1)
 	p.sendSystemCall(clockRead, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
 	p.resume()
-	p.sendSystemCall(clockRead, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_ENABLE)
+	if !p.memory.hasGeneratedCode {
+		p.sendSystemCall(clockRead, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_ENABLE)
+	}
 }

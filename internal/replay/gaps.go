@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/model/event"
 )
 
@@ -19,6 +21,16 @@ func (p *process) passUnscannedCode(e *event.Event) {
 	if e.Buffers.Find(event.RoleUnscanned) != nil {
 		p.passGap(event.Gap{Kind: event.GapUnsupportedCall, EventIndex: e.Index, FirstAccess: p.fedCount + 1,
 			Detail: fmt.Sprintf("any rdtsc, rdrand or cpuid in %q is not recorded", e.Buffers.Find(event.RoleFilePath))})
+	}
+}
+
+// watchGeneratedCode makes rdtsc fault once a program has executable memory without a file, in which no
+// site is patched. That cannot reproduce the instruction's result, but shows whether it was executed.
+func (p *process) watchGeneratedCode(call, e *event.Event) {
+	isGenerated := e.Call == unix.SYS_MPROTECT || e.Call == unix.SYS_MMAP && call.Arguments[3]&(unix.MAP_ANONYMOUS|unix.MAP_SHARED) != 0
+	if isGenerated && call.Arguments[2]&unix.PROT_EXEC != 0 && !p.memory.hasGeneratedCode && p.memory.features.Has(event.FeatureInstructions) {
+		p.memory.hasGeneratedCode = true
+		p.sendSystemCall(e, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
 	}
 }
 
@@ -41,11 +53,18 @@ func (p *process) findPassedGap(e *event.Event) *event.Gap {
 
 // findLikelyCause returns the gap that explains why the process did not make the expected call, or nil.
 func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
+	newGap := func(detail string) *event.Gap {
+		return &event.Gap{Kind: event.GapUnsupportedCall, FirstAccess: 1, Detail: detail}
+	}
 	switch {
 	case p.editor != nil: // the edit is the more likely cause
 		return nil
 	case p.emulation != nil && len(p.emulation.MissingFeatures) > 0:
-		return &event.Gap{Kind: event.GapUnsupportedCall, FirstAccess: 1, Detail: p.emulation.DescribeMissingFeatures()}
+		return newGap(p.emulation.DescribeMissingFeatures())
+	case p.memory.hasGeneratedCode && p.channel != nil && p.channel.HasEmulatedTimestamp():
+		return newGap("code that the program generated executed rdtsc, which is not recorded there")
+	case p.memory.hasGeneratedCode && p.memory.lacksCPUIDFaults:
+		return newGap("this processor cannot make cpuid fault, so code that the program generated saw it instead of the recorded one")
 	default:
 		return p.findPassedGap(expected)
 	}

@@ -103,6 +103,17 @@ func TestGeneratedCodeSeesTheRecordedProcessor(t *testing.T) {
 		t.Fatalf("the vendor is %q on both processors", outcome.Stdout)
 	}
 	requireReproduced(t, log, outcome)
+	if gap := startReplay(t, log, replay.Options{AvoidsCPUIDFaults: true}).requireStatus(t, replay.StatusGap).Divergence.Gap; !strings.Contains(gap.Detail, "cpuid") {
+		t.Errorf("the gap is %+v, expected one about cpuid", gap)
+	}
+}
+
+func TestGeneratedRDTSCIsGap(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, compileInstructions(t), "generated rdtsc")
+	if gap := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap).Divergence.Gap; !strings.Contains(gap.Detail, "generated executed rdtsc") {
+		t.Errorf("the gap is %+v, expected one about generated code", gap)
+	}
 }
 
 func TestMissingFeatureIsNamed(t *testing.T) {

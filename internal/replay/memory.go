@@ -26,11 +26,12 @@ func roundUpToPage(size uint64) uint64 { return (size + pageSize - 1) &^ (pageSi
 
 // addressSpace is what replay must remember of a process's memory layout.
 type addressSpace struct {
-	features             event.Features // of the shim that recorded the program
-	glibcFeatures        uint64         // the address of what withholdFeatures has yet to change, or 0
-	programBreak         uint64
-	stackStart, stackEnd uint64 // of the first thread
-	scratchSize          uint64 // the used part of the area at channel.ScratchAddress
+	features                           event.Features // of the shim that recorded the program
+	hasGeneratedCode, lacksCPUIDFaults bool
+	glibcFeatures                      uint64 // the address of what withholdFeatures has yet to change, or 0
+	programBreak                       uint64
+	stackStart, stackEnd               uint64 // of the first thread
+	scratchSize                        uint64 // the used part of the area at channel.ScratchAddress
 	// isLayoutChanged is set once an edited script has kept memory that the recorded one released.
 	isLayoutChanged bool
 	objects         []mappedObject // shared with forked children, so never appended to in place
@@ -49,6 +50,7 @@ type mappedObject struct {
 func (p *process) applyMemoryCall(call, e *event.Event) error {
 	address, length, result := call.Arguments[0], call.Arguments[1], uint64(e.Result)
 	end := roundUpToPage(address + length)
+	p.watchGeneratedCode(call, e)
 	switch e.Call {
 	case unix.SYS_MMAP:
 		return p.mapMemory(call, e)

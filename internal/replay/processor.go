@@ -82,10 +82,10 @@ func (p *process) startEmulation(image *event.Event) error {
 	}
 	p.writeIdentity(identity)
 	// The patched sites suffice without this, except for code that is generated at run time, as by Java.
-	if !p.session.options.AvoidsCPUIDFaults {
+	if p.memory.lacksCPUIDFaults = p.session.options.AvoidsCPUIDFaults; !p.memory.lacksCPUIDFaults {
 		const setCPUID = 0x1012
 		p.channel.SendSystemCall(unix.SYS_ARCH_PRCTL, setCPUID, 0)
-		p.checks.push(check{kind: checkReply, event: image})
+		p.checks.push(check{kind: checkCPUIDFaults, event: image})
 	}
 	return nil
 }

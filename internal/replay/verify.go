@@ -15,6 +15,7 @@ const (
 	checkResult                       // a system call for event returned result
 	checkSuccess                      // a system call for event did not fail
 	checkReply                        // a system call for event returned anything
+	checkCPUIDFaults                  // ARCH_SET_CPUID has returned, and may have failed
 	checkPayloadRest                  // the script sent the RolePayloadRest of event
 
 	// These need no record.
@@ -110,6 +111,8 @@ func (p *process) runCheck(next *check) error {
 				next.event.Call, next.event.Index, p.summary.Name, p.record.Result, p.record.GetErrno().Error())
 		}
 	case checkReply:
+	case checkCPUIDFaults:
+		p.memory.lacksCPUIDFaults = p.record.Result != 0
 	case checkPayloadRest:
 		if !bytes.Equal(p.record.Buffers.Find(event.RolePayloadRest), next.event.Buffers.Find(event.RolePayloadRest)) {
 			return p.newDivergence(appendPayloadRest(next.thread.verifiedEntry, next.event), appendPayloadRest(&next.thread.call, &p.record), "the call differs")

@@ -47,14 +47,9 @@ func TestDivergenceOnWorkerIsReported(t *testing.T) {
 	f := startFixture(t).startFleet(t)
 	binary := filepath.Join(t.TempDir(), "timestamp")
 	compile := f.NewProgramCommand("gcc", "-xc", "-o", binary, "-")
-	// The rdtsc is in code that the program generates, which is not patched.
+	// The program prints the address of the shim's entry point, which differs during replay.
 	compile.Stdin = strings.NewReader(`#include <stdio.h>
-#include <string.h>
-#include <sys/mman.h>
-int main(void) {
-  void *page = mmap(0, 4096, PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  printf("%u\n", ((unsigned (*)(void))memcpy(page, "\x0f\x31\xc3", 3))());
-}`)
+int main(void) { printf("%lx\n", *(const long __seg_gs *)128); }`)
 	testcluster.RequireOutput(t, compile)
 	f.RequireSuccess("record", "--required", "--run", "diverging", "--name", "other", "--", "/bin/true")
 	f.RequireSuccess("record", "--required", "--run", "diverging", "--name", "timestamp", "--", binary)

@@ -2,6 +2,7 @@ package display
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -84,7 +85,7 @@ func (f *Formatter) FormatInvocation(call Call) string {
 			}
 		}
 	}
-	return call.Entry.Call.String() + "(" + strings.Join(arguments, ", ") + ")"
+	return cmp.Or(spec.Name, call.Entry.Call.String()) + "(" + strings.Join(arguments, ", ") + ")"
 }
 
 // FormatMismatch formats two calls that should have been equal, without their results.

@@ -266,6 +266,11 @@ func defineLibraryCalls() {
 	defineInput(CallCipherKey, "cipher_key", "plpl",
 		describeArray(DirectionOut, ShapeCounted, RoleStruct, 0, 1, 1), describeArray(DirectionOut, ShapeCounted, RoleStruct, 2, 3, 1))
 	defineInput(CallInstruction, "instruction", "iiap", describeOutput(3, 4*sizeInt))
+	setSelector(CallInstruction, 0, ^uint32(0))
+	for index, name := range []string{"rdtsc", "rdtscp", "rdrand", "rdseed", "rdpid", "cpuid"} {
+		variant := Variant{uint32(InstructionRDTSC) + uint32(index), newSpec(name, "iiap", 0, specs[CallInstruction].Buffers...)}
+		specs[CallInstruction].Variants = append(specs[CallInstruction].Variants, variant)
+	}
 	defineInput(CallRandomBytes, "random_bytes", "pl", describeResult(RoleStruct, 0, 1))
 	// The arguments of sem_wait: semaphore, clock (-1 to fail instead of waiting), deadline.
 	defineAccess(CallSemaphoreWait, "sem_wait", "aip", 0)

@@ -40,6 +40,11 @@ func (c *Channel) GetAddress() uint64 { return ArenaAddress + uint64(c.offset) }
 // GetFrameAddress returns the address of the running thread's Frame in the sandbox.
 func (c *Channel) GetFrameAddress() uint64 { return c.GetAddress() + ThreadOffset }
 
+// HasEmulatedTimestamp reports whether the shim has answered an rdtsc from Thread.Timestamp, which it leaves odd.
+func (c *Channel) HasEmulatedTimestamp() bool {
+	return atomic.LoadUint64((*uint64)(unsafe.Add(unsafe.Pointer(c.control), ThreadOffset+TimestampOffset)))&1 != 0
+}
+
 // SetSpinCount sets Control.SpinCount.
 func (c *Channel) SetSpinCount(spinCount uint32) {
 	if atomic.LoadUint32(&c.control.SpinCount) != spinCount {

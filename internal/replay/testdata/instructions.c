@@ -79,16 +79,22 @@ static void print_active_features(void) {
   printf("avx %d avx2 %d %d\n", CPU_FEATURE_ACTIVE(AVX), CPU_FEATURE_ACTIVE(AVX2), !!__builtin_cpu_supports("avx2"));
 }
 
-static void run_generated_code(void) {
-  static const char code[] = "\x53\x31\xc0\x0f\xa2\x89\xd8\x5b\xc3"; // returns the ebx of leaf 0
+static unsigned run_code(const char *code) {
   void *page = mmap(NULL, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  unsigned vendor = ((unsigned (*)(void))memcpy(page, code, sizeof code))();
+  return ((unsigned (*)(void))strcpy(page, code))();
+}
+
+static void generate_cpuid(void) {
+  unsigned vendor = run_code("\x53\x31\xc0\x0f\xa2\x89\xd8\x5b\xc3"); // returns the ebx of leaf 0
   printf("%.4s\n", (char *)&vendor);
 }
 
+static void generate_rdtsc(void) { printf("%u\n", run_code("\x0f\x31\xc3")); }
+
 int main(int argument_count, char **arguments) {
   static const struct { const char *name; void (*run)(void); } cases[] = {{"operands", check_operands}, {"threads", interleave_threads},
-      {"vsyscall", call_vsyscall}, {"identity", print_identity}, {"active", print_active_features}, {"generated", run_generated_code}};
+      {"vsyscall", call_vsyscall}, {"identity", print_identity}, {"active", print_active_features}, {"generated", generate_cpuid},
+      {"generated rdtsc", generate_rdtsc}};
   for (size_t index = 0; index < sizeof cases / sizeof *cases; index++)
     if (argument_count > 1 && !strcmp(arguments[1], cases[index].name))
       cases[index].run();
