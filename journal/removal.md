@@ -64,7 +64,7 @@ brings back the unsaved tail of a removed run, and so does a script that runs th
 
 ## What the simulation found
 
-`TestRetentionSimulation` runs the real maintainers, seals and publishers on the simulated stores, with a retention of 30 s and epochs of 6 s. A schedule takes about 0.15 s of one core.
+`TestRetentionSimulation` runs the real maintainers, seals and publishers on the simulated stores, with a retention of 30 s and epochs of 6 s. A schedule takes about 0.35 s of one core on a busy machine.
 
 | Seed | Fault |
 |---|---|

@@ -1,9 +1,12 @@
 package recording
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
@@ -88,4 +91,27 @@ func TestCombinedRuns(t *testing.T) {
 	requireError(t, err, `its run "cron-1" has expired or been removed`)
 	requireNoError(t, catalog.RemoveRun(f.ctx, "incident", false))
 	requireEqual(t, "runs", f.listRunNames(catalog, Filter{}), []string{"cron-2", "manual"})
+}
+
+func TestListingCompletesASummaryOfVersion0(t *testing.T) {
+	f := startFixture(t)
+	script := eventtest.NewLog().AddScript("script", "10.0.0.1")
+	child := script.ForkChild()
+	child.EnterAccess(unix.SYS_EXECVE, nil).AddInput(event.CallUnrecordedExec, 0, nil).EndProcess(0)
+	f.SaveStream("run", recordingtest.NewStream("first", script.AddGap(event.GapDataLoss, 1).ExitProcess(0), child))
+	current, err := f.newCatalog().SealRun(f.ctx, "run")
+	requireNoError(t, err)
+	requireEqual(t, "unrecorded count and incompleteness", []any{current.UnrecordedCount, current.IsIncomplete}, []any{1, true})
+
+	old := current
+	old.Version, old.UnrecordedCount, old.IsIncomplete = 0, 0, false
+	encoded, err := json.Marshal(old)
+	requireNoError(t, err)
+	run, err := f.client.GetRun(f.ctx, "run")
+	requireNoError(t, err)
+	requireNoError(t, f.client.RemoveObjects(f.ctx, run.Records))
+	requireNoError(t, f.client.PutRecord(f.ctx, "run", summaryPrefix+old.Recording.String(), encoded))
+	statuses, err := f.newCatalog().ListRuns(f.ctx, Filter{})
+	requireNoError(t, err)
+	requireEqual(t, "summary", statuses[0].Summary, current)
 }

@@ -258,7 +258,7 @@ func (s *simulation) waitForTasks() {
 	for !isDone.Load() {
 		s.runStep(false)
 	}
-	time.Sleep(time.Second) // virtual; ends the backoff of abandoned retries
+	time.Sleep(time.Minute) // virtual; ends the backoff of abandoned retries, and downloads that outlive their caller
 }
 
 // findViolation runs schedules concurrently until one breaks a promise. A weakened protocol
