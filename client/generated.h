@@ -161,6 +161,7 @@
 #define SQLITE_LOCK_OFFSET 0x40000000
 #define NSCD_HEADER 0x7800000002
 #define MIN_PARALLEL_SIZE 0x10000
+#define RACE_TIME_SLICE 0x186a0
 #define KEPT_DESCRIPTOR_LIMIT 0x400
 #define TRAPS_BEFORE_PATCH 0x8
 #define STUB_SIZE 0x20
@@ -195,6 +196,7 @@
 #define THREAD_STACK_TOP 144
 #define THREAD_OUTPUT 152
 #define THREAD_IS_IN_SCRIPT 160
+#define THREAD_HAS_DATA_RACES 161
 #define THREAD_STEP_COUNT 168
 #define THREAD_TIMESTAMP 176
 #define THREAD_ALTERNATE_TOP 184
@@ -328,6 +330,7 @@ struct thread {
   char * stack_top;
   struct output * output;
   volatile uint8_t is_in_script;
+  volatile uint8_t has_data_races;
   int64_t step_count;
   uint64_t timestamp;
   uint64_t alternate_top;

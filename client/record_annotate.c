@@ -81,6 +81,19 @@ static bool is_hooked_library(const char *path) {
   return HOOKED_LIBRARIES(MATCH_LIBRARY) false;
 }
 
+// Reports whether the file that call mapped, which is at last_path, may be written while it is
+// mapped.
+static bool may_change(const struct call *call, bool is_new) {
+  uint64_t flags = call->arguments[3];
+  if (call->arguments[2] & PROT_EXEC || has_prefix(last_path, CONSTANT_FILE_PREFIX))
+    return false;
+  if (flags & MAP_SHARED)
+    return true;
+  return !(flags & (MAP_DENYWRITE | MAP_FIXED)) &&
+         (is_new ||
+          (!has_seccomp_filter && INVOKE(SYS_fcntl, call->arguments[4], F_GETFL) & O_RDWR));
+}
+
 static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call *call) {
   uint64_t length = call->arguments[1], protection = call->arguments[2];
   uint64_t flags = call->arguments[3], offset = call->arguments[5];
@@ -99,12 +112,13 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   bool is_new =
       status.st_ctime + NEW_FILE_AGE_SECONDS > read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS &&
       size <= NEW_FILE_MAX_SIZE;
-  bool may_change = flags & MAP_SHARED ? !has_prefix(last_path, CONSTANT_FILE_PREFIX)
-                                       : is_new && !(flags & (MAP_DENYWRITE | MAP_FIXED));
-  if (may_change && S_ISREG(status.st_mode) && !(protection & PROT_EXEC) &&
-      watch_mapping(call, size))
+  // The agent may lack a file system that was mounted in the script's own namespace.
+  bool is_foreign =
+      has_foreign_root || (((struct record_thread *)thread)->process->kept_descriptor &&
+                           status.st_dev != ring->root_device);
+  if (S_ISREG(status.st_mode) && may_change(call, is_new) && watch_mapping(call, size))
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
-  else if ((is_new || has_foreign_root || !status.st_nlink || !S_ISREG(status.st_mode)) &&
+  else if ((is_new || is_foreign || !status.st_nlink || !S_ISREG(status.st_mode)) &&
            protection & PROT_READ && size <= MAX_INLINE_SIZE)
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
   add_sites(thread, call, &status);

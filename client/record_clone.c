@@ -84,6 +84,7 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
   child->start_id = arguments[0] & CLONE_CHILD_SETTID ? (uint32_t *)arguments[3] : NULL;
   child->exit_futex = arguments[0] & CLONE_CHILD_CLEARTID ? (uint32_t *)arguments[3] : NULL;
   memset(&child->access, 0, (char *)&child->next - (char *)&child->access);
+  child->base.has_data_races = parent->base.has_data_races;
   child->mask = parent->mask;
   child->alternate_stack = (arguments[0] & (CLONE_VM | CLONE_VFORK)) == CLONE_VM
                                ? (stack_t){0}

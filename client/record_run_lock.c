@@ -29,8 +29,12 @@ static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
   int64_t observed_cpu_time = 0;
   ADD(process->waiter_count, 1);
   while (EXCHANGE(process->run_lock, LOCK_CONTENDED) != LOCK_FREE) {
+    bool has_data_races = LOAD(process->running_thread)->base.has_data_races;
+    int64_t timeout = has_data_races
+                          ? MIN(RACE_TIME_SLICE * LOAD(process->waiter_count), ring->time_slice)
+                          : ring->time_slice;
     if (INVOKE(SYS_futex, &process->run_lock, FUTEX_WAIT_PRIVATE, LOCK_CONTENDED,
-               &TIMESPEC(ring->time_slice)) != -ETIMEDOUT)
+               &TIMESPEC(timeout)) != -ETIMEDOUT)
       continue;
     if (take_lock_from_vfork(process))
       break;
@@ -42,7 +46,7 @@ static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
       observed_acquire_count = acquire_count;
       observed_cpu_time = cpu_time;
     }
-    if (cpu_time - observed_cpu_time >= ring->time_slice)
+    if (has_data_races || cpu_time - observed_cpu_time >= ring->time_slice)
       REQUEST_STEP_PREEMPTION(running);
     if (cpu_time - observed_cpu_time >= ring->preempt_after)
       request_preemption(running->id);

@@ -1,9 +1,9 @@
 package replay
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -11,6 +11,9 @@ import (
 	"reprise/internal/replay/sandbox"
 	"reprise/internal/replay/shm"
 )
+
+// ldconfig replaces this file and never writes it.
+const loaderCachePath = "/etc/ld.so.cache"
 
 // trackMapping notes what later calls need to know of the mapping that call made in e.
 func (p *process) trackMapping(call, e *event.Event) {
@@ -27,10 +30,10 @@ func (p *process) trackMapping(call, e *event.Event) {
 	if flags&unix.MAP_TYPE == unix.MAP_DROPPABLE {
 		p.sendSystemCall(e, 0, unix.SYS_MADVISE, mapped.start, mapped.end-mapped.start, unix.MADV_WIPEONFORK)
 	}
-	// The shim compares small mappings at calls only, and large ones never.
-	path := e.Buffers.Find(event.RoleFilePath)
-	if mapped.isFile && (mapped.isShared || mapped.content != nil && len(mapped.content) == 0) && mapped.protection&unix.PROT_WRITE == 0 &&
-		!bytes.HasPrefix(path, []byte(event.ConstantFilePrefix)) {
+	// The shim compares small mappings at calls only, and large ones never. Shared writable memory is a gap already.
+	path := string(e.Buffers.Find(event.RoleFilePath))
+	isConstant := !mapped.isShared && flags&(unix.MAP_DENYWRITE|unix.MAP_FIXED) != 0 || strings.HasPrefix(path, event.ConstantFilePrefix) || path == loaderCachePath
+	if mapped.isFile && !isConstant && (!mapped.isShared || mapped.protection&unix.PROT_WRITE == 0) {
 		p.passMemoryGap(e, fmt.Sprintf("the mapped file %q may have changed between two calls", path))
 	}
 }

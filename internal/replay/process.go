@@ -37,23 +37,24 @@ type process struct {
 	placement placement
 
 	// The feeder.
-	events        <-chan batch
-	batch         []event.Event
-	fedCount      uint64       // entries
-	needsResume   bool         // the running thread's call is finished
-	isLoading     bool         // between an exec and its image
-	passedGaps    []event.Gap  // of the current program
-	rawClockRead  *event.Event // the finished call, if it read CLOCK_MONOTONIC_RAW
-	thread        *thread      // the one whose registers are in the shim's frame
-	threads       []*thread
-	memory        addressSpace
-	isForking     bool                 // the Entry of a fork is fed and not yet verified
-	vforkChildren map[*thread]*process // by the thread that waits for each
-	isExitSent    bool
-	isQueueFull   bool          // until half of the checks have run
-	timestamp     uint64        // the last result of rdtsc for an edited script
-	editor        *edit.Process // nil unless sources are edited
-	alignment     alignment     // of the editor
+	events              <-chan batch
+	batch               []event.Event
+	fedCount            uint64       // entries
+	needsResume         bool         // the running thread's call is finished
+	isLoading           bool         // between an exec and its image
+	passedGaps          []event.Gap  // of the current program
+	rawClockRead        *event.Event // the finished call, if it read CLOCK_MONOTONIC_RAW
+	thread              *thread      // the one whose registers are in the shim's frame
+	threads             []*thread
+	memory              addressSpace
+	isForking           bool                 // the Entry of a fork is fed and not yet verified
+	vforkChildren       map[*thread]*process // by the thread that waits for each
+	hasCompetingThreads bool
+	isExitSent          bool
+	isQueueFull         bool          // until half of the checks have run
+	timestamp           uint64        // the last result of rdtsc for an edited script
+	editor              *edit.Process // nil unless sources are edited
+	alignment           alignment     // of the editor
 
 	// The verifier.
 	checks          checkQueue
@@ -180,7 +181,8 @@ func (p *process) isBusy() bool {
 func (p *process) isSettled() bool { return p.checks.isEmpty() && p.commits.isEmpty() }
 
 func (p *process) getStatus() ProcessStatus {
-	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.counter.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits()}
+	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.counter.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits(),
+		HasCompetingThreads: p.hasCompetingThreads}
 	if queue := &p.commits; queue.committedCount < queue.addedCount {
 		status.State, status.Next = max(queue.state, StateRunning), queue.getEvent(queue.committedCount).event
 	} else if p.state == StateWaiting || p.state == StateHeld {

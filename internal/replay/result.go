@@ -66,6 +66,8 @@ type ProcessStatus struct {
 	// WaitStatus is that of an ended process, and otherwise event.UnknownStatus.
 	WaitStatus int64
 	Output     OutputLimits
+	// HasCompetingThreads says that a thread was preempted so that another could run, where natively both would have run at once.
+	HasCompetingThreads bool
 }
 
 // Result is the state of a replay when Run returns.

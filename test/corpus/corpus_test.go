@@ -142,6 +142,8 @@ func runTrials(t *testing.T, trials []*trial, step func(context.Context, *trial)
 var buildCommands = []string{
 	`CGO_ENABLED=0 go build -o "$PROGRAMS" ./staticprobe ./programs/goworkers`,
 	`g++ -O1 -o "$PROGRAMS/random_device" programs/random_device.cc`,
+	`gcc -w -o "$PROGRAMS/memory" ../../internal/capture/shim/testdata/memory.c`,
+	`gcc -w -pthread -o "$PROGRAMS/waits" ../../internal/capture/shim/testdata/waits.c`,
 	`musl-gcc -O1 -o "$PROGRAMS/musl_dynamic" programs/musl_threads.c`,
 	`musl-gcc -O1 -static -o "$PROGRAMS/musl_static" programs/musl_threads.c`,
 }

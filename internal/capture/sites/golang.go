@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"reprise/internal/model/event"
-	"reprise/internal/replay/shm"
 )
 
 var order = binary.LittleEndian
@@ -34,12 +33,8 @@ func findGoSites(file *elf.File, content io.ReaderAt) []event.Site {
 		return nil
 	}
 	functions, writer := findGoFunctions(file, file.Progs[index], content), newStubWriter(file, file.Progs[index], content)
-	// The trap is first, so that the step begins again when the thread continues.
-	trap := []byte{event.RecordedOpcode, event.StepOpcode}
-	countStep := order.AppendUint32(append(trap, 0x65, 0x48, 0xff, 0x04, 0x25), uint32(shm.StepCountOffset)) // incq %gs:StepCount
-	countStep = append(countStep, 0x78, byte(-len(countStep)-2))                                             // js trap
 	for _, name := range stepFunctions {
-		writer.addStub(functions[name], countStep, uint64(len(trap)))
+		writer.addStub(functions[name], buildStepCounter(), stepEntryOffset)
 	}
 	// The caller reserves these words for the receiver and the buffer, and the compiler does not always fill them.
 	saveArguments := []byte("\x48\x89\x44\x24\x08\x48\x89\x5c\x24\x10") // mov %rax, 8(%rsp); mov %rbx, 16(%rsp)

@@ -20,7 +20,7 @@ import (
 
 const (
 	// tableVersion changes with the layout of a table and with the rules of Scan.
-	tableVersion = 5
+	tableVersion = 6
 	// TablePattern matches the names of table files.
 	TablePattern = "sites-*"
 

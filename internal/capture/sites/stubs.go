@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"reprise/internal/model/event"
+	"reprise/internal/replay/shm"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 	stubSize = 32
 )
 
-// stubWriter makes functions of a Go program start with other code, which it puts in unused bytes of the program's pages.
+// stubWriter makes functions of a program start with other code, which it puts in unused bytes of the program's pages.
 type stubWriter struct {
 	file    *elf.File
 	text    *elf.Prog
@@ -26,18 +27,18 @@ type stubWriter struct {
 func newStubWriter(file *elf.File, text *elf.Prog, content io.ReaderAt) *stubWriter {
 	// Go's own linker leaves most of the first page unused, and any linker the rest of the last.
 	writer := &stubWriter{file: file, text: text, content: content, offset: pageSize / 2}
-	if !writer.hasRoom() {
+	if !writer.hasRoom(stubSize) {
 		writer.offset = text.Off + text.Filesz
 	}
 	return writer
 }
 
-// hasRoom reports whether the next stub is in the pages of the text, and in no section. The padding
+// hasRoom reports whether a next stub of size bytes is in the pages of the text, and in no section. The padding
 // between functions will not do, since Go's signal handler aborts at an address that its tables omit.
-func (w *stubWriter) hasRoom() bool {
-	end := w.offset + stubSize
+func (w *stubWriter) hasRoom(size int) bool {
+	end := w.offset + uint64(size)
 	isMapped := w.offset >= w.text.Off && end <= min((w.text.Off+w.text.Filesz+pageSize-1)/pageSize*pageSize, event.MaxSiteOffset)
-	return isMapped && bytes.Equal(readBytes(w.content, w.offset, stubSize), make([]byte, stubSize)) &&
+	return isMapped && bytes.Equal(readBytes(w.content, w.offset, size), make([]byte, size)) &&
 		!slices.ContainsFunc(w.file.Sections, func(section *elf.Section) bool {
 			return section.Type != elf.SHT_NOBITS && section.Offset < end && w.offset < section.Offset+section.FileSize
 		})
@@ -46,7 +47,7 @@ func (w *stubWriter) hasRoom() bool {
 // addStub makes target run code[start:] first, which may change the flags. It fails without room, or if the prologue is not one that Go writes.
 func (w *stubWriter) addStub(target function, code []byte, start uint64) (isAdded bool) {
 	const compareStack, compareFrame, jumpOpcode = "\x49\x3b\x66\x10", "\x4d\x3b\x66\x10", 0xe9
-	if target.size == 0 || !w.hasRoom() {
+	if target.size == 0 || !w.hasRoom(stubSize) {
 		return false
 	}
 	prologue, stub := readBytes(w.content, target.offset, 12), slices.Clone(code)
@@ -71,6 +72,14 @@ func (w *stubWriter) addStub(target function, code []byte, start uint64) (isAdde
 	w.addPatch(target.offset, appendTarget([]byte{jumpOpcode}, target.offset, w.offset+start)...)
 	w.offset += stubSize
 	return true
+}
+
+// stepEntryOffset is where the code of buildStepCounter starts. Its trap is first, so that the step begins again when the thread continues.
+const stepEntryOffset = 2
+
+func buildStepCounter() []byte {
+	code := order.AppendUint32([]byte{event.RecordedOpcode, event.StepOpcode, 0x65, 0x48, 0xff, 0x04, 0x25}, uint32(shm.StepCountOffset)) // incq %gs:StepCount
+	return append(code, 0x78, byte(-len(code)-2))                                                                                         // js trap
 }
 
 // appendTarget completes the jump at the end of code, which starts at codeOffset.

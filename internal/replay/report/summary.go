@@ -25,6 +25,8 @@ type Summary struct {
 	Gaps []Gap `json:"gaps"`
 	// UnrecordedProcesses names the processes of the replayed scripts that were not recorded.
 	UnrecordedProcesses []string `json:"unrecorded_processes,omitempty"`
+	// SerializedProcesses names the processes whose threads computed in turns, where natively they may have raced.
+	SerializedProcesses []string `json:"serialized_processes,omitempty"`
 	// RejectedCycles has, for each inferred edge that is not enforced, the edges of the
 	// cycle that it would close, itself first.
 	RejectedCycles [][]string `json:"rejected_cycles,omitempty"`
@@ -94,6 +96,9 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 			haltingGaps[status.Process] = status.Gap
 			summary.addGap(process, status.Gap, true)
 		default:
+		}
+		if status.HasCompetingThreads {
+			summary.SerializedProcesses = append(summary.SerializedProcesses, process.Name)
 		}
 		added.OutputLimits = describeOutputLimits(status.Output)
 		summary.IsOutputExact = summary.IsOutputExact && len(added.OutputLimits) == 0
@@ -175,6 +180,10 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if names := s.UnrecordedProcesses; len(names) > 0 {
 		fmt.Fprintf(&text, "reprise: not recorded and not run, so any requests are missing: %s (%s); see 'reprise ps'\n",
 			display.FormatCount(len(names), "process", "processes"), display.Escape(strings.Join(names[:min(len(names), maxListedCount)], ", ")))
+	}
+	if names := s.SerializedProcesses; len(names) > 0 {
+		fmt.Fprintf(&text, "reprise: the threads of %s computed in turns, which can hide a data race; to catch one, record with REPRISE_THREADS=parallel\n",
+			display.Escape(strings.Join(names[:min(len(names), maxListedCount)], ", ")))
 	}
 	s.writeOutputLimits(&text)
 	for index, gap := range s.Gaps {

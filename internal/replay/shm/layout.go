@@ -131,6 +131,8 @@ type Thread struct {
 	StackTop   uint64 `c:"char *"`
 	Output     uint64 `c:"struct output *"`
 	IsInScript uint8  `c:"volatile uint8_t"` // the selector of Syscall User Dispatch
+	// HasDataRaces is set by the steps of a program whose threads race between steps. Waiting threads then preempt it more often.
+	HasDataRaces uint8 `c:"volatile uint8_t"`
 	// StepCount is what the hooks of client/hooks.c have counted since the last call. The thread
 	// is preempted when an increment leaves its sign bit set.
 	StepCount int64
@@ -145,6 +147,7 @@ type Thread struct {
 // Offsets in a Thread, and so from its Frame.
 const (
 	StepCountOffset    = uint64(unsafe.Offsetof(Thread{}.StepCount))
+	HasDataRacesOffset = uint64(unsafe.Offsetof(Thread{}.HasDataRaces))
 	TimestampOffset    = uint64(unsafe.Offsetof(Thread{}.Timestamp))
 	AlternateTopOffset = uint64(unsafe.Offsetof(Thread{}.AlternateTop))
 )

@@ -41,10 +41,11 @@ var limits = []constant{
 	// Comparing a mapping with its shadow copy takes about 50 µs per MiB at each call.
 	{"MAX_WATCHED_SIZE", 1 << 20},
 	{"WATCHED_MAPPING_COUNT", 32},
-	{"SQLITE_LOCK_OFFSET", 0x40000000}, // PENDING_BYTE, which SQLite locks before it reads a database
-	{"NSCD_HEADER", 120<<32 | 2},       // the version and the header size of a database
-	{"MIN_PARALLEL_SIZE", 64 << 10},    // of an input that takes longer to process than a thread takes to wake
-	{"KEPT_DESCRIPTOR_LIMIT", 1024},    // a higher number would enlarge the descriptor table that each fork copies
+	{"SQLITE_LOCK_OFFSET", 0x40000000},                  // PENDING_BYTE, which SQLite locks before it reads a database
+	{"NSCD_HEADER", 120<<32 | 2},                        // the version and the header size of a database
+	{"MIN_PARALLEL_SIZE", 64 << 10},                     // of an input that takes longer to process than a thread takes to wake
+	{"RACE_TIME_SLICE", uint64(100 * time.Microsecond)}, // for each waiting thread, if the running one has data races
+	{"KEPT_DESCRIPTOR_LIMIT", 1024},                     // a higher number would enlarge the descriptor table that each fork copies
 
 	{"TRAPS_BEFORE_PATCH", 8},
 	{"STUB_SIZE", stubSize},

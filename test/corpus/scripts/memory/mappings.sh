@@ -1,0 +1,3 @@
+# madvise, mremap, and writes to files that are mapped.
+set -e
+for name in $("$PROGRAMS/memory"); do "$PROGRAMS/memory" "$name"; done

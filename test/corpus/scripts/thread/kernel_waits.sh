@@ -1,0 +1,3 @@
+# Priority-inheritance mutexes, and vfork children that wait for a thread of their parent.
+set -e
+for name in $("$PROGRAMS/waits"); do "$PROGRAMS/waits" "$name"; done
