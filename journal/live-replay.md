@@ -94,3 +94,8 @@ Retrying a read after each overlapping write was rejected on paper: a listing ca
 - The index leaves out an edge that a path implies, so dropping a guess also unordered the requests on either side of it. They are now linked again where their times are disjoint.
 - A dropped edge still gates the scripts. One recording stalled for that reason, and linking the request before each edge was not enough, because gates chain. Sends are now nodes of the cycle check.
 - Access numbers do not say which reply preceded a send, since a thread's receive is entered long before it returns. That made false cycles, which dropped edges between threads. Times are used now.
+
+`status.go`, `initial.go` and `rename.go` do the same for a write that returns no `ETag`, for the first read of a key, and for `RENAME`, whose value the decoder does not know. On 15 saturated REST
+recordings the first, with the exclusion of writes that a filter never admits, raised 11 reproduced to 14. The second fixed two kept pipeline recordings, and the third raised another six from 1 to 3.
+Each was tuned on those recordings. On new seeds, saturated pipelines and threads reproduce 5 of 7, so the goal of 99% is missed there. In two examined pipeline recordings a `likely` edge lay on a cycle of
+whole requests. These rules belong in the search of inference, where they could not conflict with its other choices.
