@@ -198,7 +198,7 @@ func TestPlaintextOfTLSIsForwarded(t *testing.T) {
 	log := eventtest.NewLog()
 	client := addClient(log, "client").SendPayload(socketDescriptor, "\x16\x03\x01hello").ReceivePayload(socketDescriptor, "\x16\x03\x03hello")
 	addPlaintext := func(call event.Call, content string) {
-		client.AddInput(call, len(content), eventtest.NewBuffers(event.RolePayload, content), 1, socketDescriptor)
+		client.AddInput(call, len(content), eventtest.NewBuffers(event.RolePayload, content), 0x1000, socketDescriptor)
 	}
 	client.SendPayload(socketDescriptor, "\x17ciphertext")
 	addPlaintext(event.CallTLSWrite, encodeCommand("INCR n"))
