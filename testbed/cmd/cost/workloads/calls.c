@@ -14,10 +14,10 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <time.h>
 #include <unistd.h>
-#include <x86intrin.h>
 
 enum { SOCKET_CALL_COUNT = 5, BATCH_SIZE = 2000, SAMPLED_CALL_COUNT = 100000, MESSAGE_SIZE = 64, MAX_TICK_COUNT = 600000000 };
 
@@ -66,16 +66,20 @@ int main(int argc, char **argv) {
   long batch_size = is_tail ? 1 : BATCH_SIZE, call_count = 0, sample_count = 0;
   pin_process();
   memset(samples, 1, sizeof samples);
-  // The time stamp counter is not a recorded call. It counts at about 3 GHz, which bounds each loop to about 0.2 s.
-  double start_time = read_clock(), start_ticks = __rdtsc();
-  while (strcmp(argv[1], "cold") && __rdtsc() - start_ticks < MAX_TICK_COUNT) make_call(call_count++);
-  for (double loop_start = __rdtsc(); sample_count * batch_size < SAMPLED_CALL_COUNT && __rdtsc() - loop_start < MAX_TICK_COUNT;) {
-    double batch_start = __rdtsc();
+  // In generated code, rdtsc is not recorded and so does not trap.
+  static const char code[] = "\x0f\x31\x48\xc1\xe2\x20\x48\x09\xd0\xc3"; // rdtsc; shl $32, %rdx; or %rdx, %rax; ret
+  void *page = mmap(NULL, sizeof code, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  unsigned long (*read_ticks)(void) = memcpy(page, code, sizeof code);
+  // The time stamp counter counts at about 3 GHz, which bounds each loop to about 0.2 s.
+  double start_time = read_clock(), start_ticks = read_ticks();
+  while (strcmp(argv[1], "cold") && read_ticks() - start_ticks < MAX_TICK_COUNT) make_call(call_count++);
+  for (double loop_start = read_ticks(); sample_count * batch_size < SAMPLED_CALL_COUNT && read_ticks() - loop_start < MAX_TICK_COUNT;) {
+    double batch_start = read_ticks();
     for (long index = 0; index < batch_size; index++)
       if (make_call(call_count++) != MESSAGE_SIZE) abort();
-    samples[sample_count++] = (__rdtsc() - batch_start) / batch_size;
+    samples[sample_count++] = (read_ticks() - batch_start) / batch_size;
   }
-  double tick_duration = (read_clock() - start_time) / (__rdtsc() - start_ticks);
+  double tick_duration = (read_clock() - start_time) / (read_ticks() - start_ticks);
   qsort(samples, sample_count, sizeof *samples, compare);
   printf("%f\n", samples[(long)(sample_count * (is_tail ? 0.999 : 0.5))] * tick_duration);
 }
