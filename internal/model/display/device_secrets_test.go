@@ -101,7 +101,7 @@ func TestListPayloadSecrets(t *testing.T) {
 		{"Authorization: Basic b3BzOmh1bnRlcjI=\r\n", false, []string{"Basic b3BzOmh1bnRlcjI=", "hunter2", "b3BzOmh1bnRlcjI="}},
 		{"user=ops&password=p%40ssw0rd", false, []string{"p%40ssw0rd", "p@ssw0rd"}},
 		{"password: cisco\n", false, []string{"cisco"}},
-		{"fencing_token=1001 password=${PASSWORD} secret: true token=token", false, nil},
+		{"fencing_token=1001 password=${PASSWORD} secret: true token=token\nlocal token = redis.call('GET', KEYS[1])", false, nil},
 		{"connect(password=value, token=read_token(), secret=os.environ['S'])\nPASSWORD = 'cisco'", true, []string{"cisco"}},
 	} {
 		if actual := ListPayloadSecrets([]byte(testCase.content), testCase.isCode); !slices.Equal(actual, testCase.expected) {

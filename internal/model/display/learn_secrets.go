@@ -14,7 +14,7 @@ func ListPayloadSecrets(content []byte, isCode bool) (secrets []string) {
 	for _, span := range matchSecretPatterns(content) {
 		value := string(content[span[0]:span[1]])
 		if isQuoted := span[0] > 0 && bytes.ContainsAny(content[span[0]-1:span[0]], `"'`); !isQuoted {
-			if value = strings.TrimRight(value, `',;)]`); isCode && isExpression(value) {
+			if value = strings.TrimRight(value, `',;)]`); isCall(value) || isCode && isExpression(value) {
 				continue
 			}
 		}
@@ -23,6 +23,12 @@ func ListPayloadSecrets(content []byte, isCode bool) (secrets []string) {
 		}
 	}
 	return secrets
+}
+
+// isCall recognizes code that is sent as data, such as token = redis.call( in a Lua script.
+func isCall(value string) bool {
+	name, _, hasArguments := strings.Cut(value, "(")
+	return hasArguments && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz._:") == ""
 }
 
 // isExpression reports whether an unquoted value looks like a variable, a call or a subscript.
