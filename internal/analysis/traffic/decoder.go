@@ -14,6 +14,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/mysql"
 	"reprise/internal/analysis/protocol/opaque"
 	"reprise/internal/analysis/protocol/ssh"
 	"reprise/internal/model/access"
@@ -237,6 +238,9 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		case connection.ssh != nil:
 			d.addSSHCiphertext(connection, chunk{message.Payload, tag, isSend})
 		case connection.tls != nil:
+			d.addCiphertext(connection, chunk{message.Payload, tag, isSend})
+		case isSend && mysql.IsTLSRequest(message.Payload): // the server has greeted in plaintext
+			connection.tls = &tlsState{}
 			d.addCiphertext(connection, chunk{message.Payload, tag, isSend})
 		default:
 			connection.addChunk(chunk{message.Payload, tag, isSend})

@@ -224,7 +224,8 @@ func findComponent(components []causal.Component, name string) (*causal.Componen
 		return nil, newRefusal("the recording has no hidden component %q; 'reprise peers' lists them", name)
 	case len(matches) > 1:
 		return nil, newRefusal("%q names %d peers, among them %q and %q; give one as 'reprise peers' prints it", name, len(matches), matches[0].Name, matches[1].Name)
-	case matches[0].Statistics.IsEncrypted && !slices.Contains(keyValueProtocols, matches[0].Statistics.Protocol):
+	case matches[0].Statistics.IsEncrypted && !slices.Contains(keyValueProtocols, matches[0].Statistics.Protocol) &&
+		matches[0].Statistics.Protocol != "postgres" && matches[0].Statistics.Protocol != "mysql":
 		return nil, newRefusal("the traffic with %q is encrypted, so it cannot be sent to another server", name)
 	default:
 		return &matches[0], nil

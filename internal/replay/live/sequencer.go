@@ -141,8 +141,11 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 	case info.isUndoable && current.hasReply && !isLastResort:
 		err = attempt.runTrial(q.statements.FailAtLock)
 		// A statement that waits does not see the rows that commits add in the meantime, so it must wait here too.
-		if errors.Is(err, errWouldWait) && info.isObserver && q.statements.WaitAtLock != "" {
+		if errors.Is(err, errWouldWait) && (info.isObserver || current.isEager) && q.statements.WaitAtLock != "" {
 			return q.startWaiting(current, false, func() error { return attempt.runTrial(q.statements.WaitAtLock) })
+		}
+		if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch && info.usesSequence && info.mayBeVictim() { // another trial would use up another ID
+			err = cmp.Or(attempt.injectAbort(), errInjected)
 		}
 		if err = q.finishStep(trialResult{current, err, false}); !current.isDone || !info.isFailed {
 			return err

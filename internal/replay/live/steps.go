@@ -125,7 +125,7 @@ func (q *sequencer) classifyStep(ofConnection []*step, index int) {
 	info := &current.statement
 	keepsLocks := q.statements.WaitAtLock == "" && current.isBlocking && info.transaction.ID != 0 && !info.isFailed
 	info.isObserver = info.isObserver && !keepsLocks
-	if current.isEager = info.isObserver && len(info.snapshotReads) == 0; !info.transaction.TakesSnapshot {
+	if current.isEager = (info.isObserver || info.isPartial && q.statements.WaitAtLock != "") && len(info.snapshotReads) == 0; !info.transaction.TakesSnapshot {
 		return
 	}
 	for earlier := current.previous; earlier != nil && earlier.statement.transaction.ID == info.transaction.ID; earlier = earlier.previous {

@@ -17,7 +17,9 @@ type statementInfo struct {
 	isUndoable  bool
 	isFailed    bool
 	// isObserver marks a request that changes nothing that others can see, and takes no lock.
-	isObserver   bool
+	isObserver bool
+	// isPartial marks a statement that has changed only some of the rows that it names.
+	isPartial    bool
 	usesSequence bool
 	mayWait      bool // for a lock
 	rejection    protocol.Rejection
@@ -27,11 +29,17 @@ type statementInfo struct {
 
 func newStatementInfo(request *protocol.Request) statementInfo {
 	info := statementInfo{transaction: request.Transaction, isUndoable: request.IsUndoable, isFailed: request.Outcome == protocol.OutcomeFailed, isObserver: request.IsUndoable}
+	var hasAbsentRow, hasUnknownRow, hasUncertainRow bool
 	for index := range request.Operations {
 		operation := &request.Operations[index]
 		info.usesSequence = info.usesSequence || bytes.HasPrefix(operation.Namespace, []byte(protocol.SequenceNamespace+":"))
 		info.isObserver = info.isObserver && (operation.Kind == protocol.KindRead || operation.Kind == protocol.KindUnlock)
 		info.rejection = max(info.rejection, operation.Rejection)
+		if !operation.IsWide() && operation.Kind != protocol.KindRead {
+			hasUncertainRow = hasUncertainRow || operation.IsUncertain && !operation.IsIndirect
+		} else if !operation.IsWide() && len(operation.Field) == 0 && !bytes.HasPrefix(operation.Namespace, []byte(protocol.LockNamespace+":")) {
+			hasAbsentRow, hasUnknownRow = hasAbsentRow || operation.Value.State == protocol.StateAbsent, hasUnknownRow || operation.Value.State == protocol.StateUnknown
+		}
 		if operation.IsSnapshotRead {
 			info.snapshotReads = append(info.snapshotReads, operation.Clone())
 		} else if operation.Kind.IsMutation() && (request.IsUndoable || request.Transaction.IsCommitted) {
@@ -42,7 +50,8 @@ func newStatementInfo(request *protocol.Request) statementInfo {
 	}
 	info.mayWait = request.IsBlocking || request.HasUnknownEffects && !request.Transaction.IsCommitted
 	// Inside a transaction, a write to a row that is already locked has no operations.
-	info.isObserver = info.isObserver && !info.usesSequence && (!request.IsBlocking || request.Transaction.ID == 0 || info.rejection != protocol.RejectionNone)
+	info.isObserver = info.isObserver && !info.usesSequence && (!request.IsBlocking || request.Transaction.ID == 0 || info.rejection != protocol.RejectionNone || hasAbsentRow)
+	info.isPartial = hasUnknownRow && hasUncertainRow && request.IsUndoable && !info.usesSequence
 	return info
 }
 

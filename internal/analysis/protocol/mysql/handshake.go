@@ -68,6 +68,11 @@ func matchResponseInTLS(sent []byte) protocol.Match {
 	return min(match, protocol.MatchPrefix(sent[min(len(sent), headerSize+responseFillerOffset):], strings.Repeat("\x00", responseFillerSize)))
 }
 
+// IsTLSRequest reports whether content is the packet after which a client starts TLS.
+func IsTLSRequest(content []byte) bool {
+	return len(content) == headerSize+responseHeaderSize && string(content[:headerSize]) == "\x20\x00\x00\x01" && content[headerSize+1]&(capabilityTLS>>8) != 0
+}
+
 // parseGreeting returns the server's version and capabilities.
 func parseGreeting(payload []byte) (version string, capabilities uint64) {
 	const connectionIDAndScrambleSize, characterSetAndStatusSize, scrambleSizeAndFillerSize = 13, 3, 7
