@@ -211,7 +211,8 @@ func (a *access) addUpsert(inserted insertedRow, isCertain bool) {
 		// The row that conflicted on the first key may have another ID than the proposed one.
 		isKeyCertain := isCertain && (index == 0 && a.isArbiter(key, inserted) || key.isKeyColumn(a.findIdentityColumn(inserted.returned)))
 		rowWrite := a.newOperation(protocol.KindWrite, key, "")
-		rowWrite.Value, rowWrite.IsUncertain = protocol.NewExistence(true), true
+		// The columns that it does not name change only if the row is new.
+		rowWrite.Value, rowWrite.IsUncertain, rowWrite.IsIndirect = protocol.NewExistence(true), true, key.key != nil && isKeyCertain
 		writes := []protocol.Operation{rowWrite}
 		if key.key != nil {
 			writes = append(writes, a.listUpsertWrites(key, inserted, isKeyCertain)...)
