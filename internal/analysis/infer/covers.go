@@ -283,7 +283,7 @@ func (o *Orderer) coverDerivedRegions(changed []int32) {
 		if isLock || g.getFirst(index).hasFlag(flagDescendants) || families[index].namespace == protocol.ChannelNamespace {
 			continue
 		}
-		if _, hasChanged := slices.BinarySearch(changed, index); hasChanged || !isWritten[families[index]] && !g.hasDirectCover(current) && !g.getFirst(index).hasFlag(flagListed) {
+		if _, hasChanged := slices.BinarySearch(changed, index); hasChanged || !isWritten[families[index]] && !o.hasDirectCover(current) && !g.getFirst(index).hasFlag(flagListed) {
 			derived, current.acceptsIndirect = append(derived, index), true
 		}
 		if current.hasMutation {
@@ -294,9 +294,12 @@ func (o *Orderer) coverDerivedRegions(changed []int32) {
 }
 
 // hasDirectCover reports whether a decoded mutation of another region says that it may write this one.
-func (g *group) hasDirectCover(current *region) bool {
+// One of the whole component, such as the call of an unknown function, says nothing about which tables are views.
+func (o *Orderer) hasDirectCover(current *region) bool {
+	g := &o.group
 	return slices.ContainsFunc(current.sides, func(sideIndex int32) bool {
 		mutations := g.sides[sideIndex^1].mutations.direct.indexes
-		return len(mutations) > 0 && !g.operations[mutations[0]].hasFlag(flagOpaque)
+		return len(mutations) > 0 && !g.operations[mutations[0]].hasFlag(flagOpaque) &&
+			o.context.GetFootprint(o.context.getLabel(&g.operations[mutations[0]])).Extent != protocol.ExtentComponent
 	})
 }

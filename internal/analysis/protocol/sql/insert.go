@@ -240,8 +240,8 @@ func (a *access) listUpsertWrites(key footprint, inserted insertedRow, isCertain
 		switch {
 		case inserted.returned.findCell(current.column) != nil:
 			write.IsIndirect = assignment == nil
-		case assignment == nil: // it has the value only if the row is new
-			write.IsUncertain = true
+		case assignment == nil: // it is written only if the row is new, which the write of the row covers
+			continue
 		case assignment.DeltaSign != 0 || assignment.Operand.Kind != syntax.OperandInserted && a.execution.evaluateOperand(assignment.Operand) != current.datum:
 			write.Value = protocol.Value{}
 		}
