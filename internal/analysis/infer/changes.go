@@ -110,7 +110,7 @@ func (o *Orderer) reviewChanges() (found review) {
 			}
 			current.acceptsIndirect = true
 			// A server may store a written value in another form, as when it adds members to a document.
-			isTransformed := earlier.IsMutation() && observer.Observed.isContent()
+			isTransformed := earlier.IsMutation() && observer.Observed.isContent() && observer.Field == 0
 			isDerived = isDerived || !isTransformed && !o.hasCoverBetween(current, earlier, observer)
 		}
 		if isDerived {
