@@ -103,7 +103,7 @@ type search struct {
 	shortRunCount int
 	// isFIFO requires each pop to return the oldest element.
 	isFIFO bool
-	// mark identifies the regions, sides and units that the current step has marked.
+	// mark identifies the regions and sides that the current step has marked.
 	mark    uint32
 	blocked []candidate
 	// conflict lists the marked regions.
@@ -140,28 +140,6 @@ func (o *Orderer) findLinearization() []int32 {
 	return o.search.order
 }
 
-// spreadPipelines reports whether the last search had to cut many pipelines into short parts. The server then
-// interleaves their requests, so it spreads their estimated effects over their round trips.
-func (o *Orderer) spreadPipelines() bool {
-	const unitsPerShortRun = 32
-	s, g := &o.search, &o.group
-	if s.shortRunCount < minRunSize || s.shortRunCount*unitsPerShortRun < len(s.units) || len(g.estimates) > 0 || s.hasLongUnits {
-		return false
-	}
-	s.isInterleaved, g.estimates = true, make([]int64, len(g.operations))
-	for _, pipeline := range s.units {
-		indexes := s.sequence[pipeline.first:pipeline.end]
-		isSingle := isSameRequest(&g.operations[indexes[0]], &g.operations[indexes[len(indexes)-1]])
-		for position, index := range indexes {
-			operation := &g.operations[index]
-			if g.estimates[index] = operation.estimateEffect(); !isSingle && operation.End != NoEnd {
-				g.estimates[index] = operation.Start + (operation.End-operation.Start)*int64(position+1)/int64(len(indexes))
-			}
-		}
-	}
-	return true
-}
-
 // runSearch fills search.order. Where no order explains the values it takes the request
 // that ended first, and it returns the number of such steps.
 func (o *Orderer) runSearch() (forcedCount int) {
@@ -172,12 +150,13 @@ func (o *Orderer) runSearch() (forcedCount int) {
 			s.level = levelStrict
 		}
 		if o.admitUnits(); o.takeWholeUnit() || o.takeBlockedUnit() {
+			if len(s.runs) > 4*maxBacktrackDistance && len(s.order) > s.deepestSize {
+				s.forgetRuns(len(s.runs) - maxBacktrackDistance)
+				s.saveDeepest()
+			}
 			continue
 		}
-		if progress := len(s.order) - s.deepestSize; progress > 0 {
-			s.work = max(s.work-progress*workPerStep, 0)
-			s.deepestSize, s.commonCount, s.undone = len(s.order), len(s.runs), s.undone[:0]
-		}
+		s.saveDeepest()
 		if s.work < workLimits[s.level] && o.undoCulprit() {
 			continue
 		}
@@ -197,123 +176,9 @@ func (o *Orderer) runSearch() (forcedCount int) {
 	return forcedCount
 }
 
-func (o *Orderer) resetSearch() {
-	s, g := &o.search, &o.group
-	s.sequence, s.order, s.units = s.sequenceBuffer.Resize(len(g.operations))[:0], s.orderBuffer.Resize(len(g.operations))[:0], s.unitBuffer.Resize(len(g.operations))[:0]
-	s.active, s.runs, s.saved, s.undone, s.refutations = s.active[:0], s.runs[:0], s.saved[:0], s.undone[:0], nil
-	s.admittedCount, s.deadline, s.work, s.deepestSize, s.commonCount, s.levelSize, s.failureCount = 0, NoEnd, 0, 0, 0, 0, 0
-	s.hasLongUnits, s.shortRunCount = false, 0
-	o.resetRegisters()
-	o.startPass()
-	var last *Operation
-	for rank := range g.operations {
-		index := g.getIndex(rank)
-		operation, position := &g.operations[index], int32(len(s.sequence))
-		if g.entries[index].isTaken = false; g.entries[index].isExcluded {
-			continue
-		}
-		s.sequence = append(s.sequence, index)
-		if last == nil || operation.Start != last.Start || operation.End != last.End || !isSameConnection(last, operation) || s.isInterleaved && !isSameRequest(last, operation) {
-			s.units = append(s.units, unit{first: position, next: position, previous: o.linkUnit(operation), successor: -1})
-		}
-		added := &s.units[len(s.units)-1]
-		added.end, last, s.hasLongUnits = position+1, operation, s.hasLongUnits || position-added.first > maxScanCount && !isSameRequest(last, operation)
-	}
-}
-
-func isSameConnection(first, second *Operation) bool {
-	return isSameRequest(first, second) || first.Process == second.Process && first.Connection != 0 && first.Connection == second.Connection
-}
-
-// linkUnit returns the previous unit for the one that operation starts.
-func (o *Orderer) linkUnit(operation *Operation) (previous int32) {
-	s, state, added := &o.search, &o.processes[operation.Process], int32(len(o.search.units))
-	if state.visitEpoch != o.epoch {
-		state.visitEpoch, state.openUnits = o.epoch, state.openUnits[:0]
-	}
-	previous, kept := -1, state.openUnits[:0]
-	for _, open := range state.openUnits {
-		switch {
-		case open.end < operation.Start:
-		case open.request == operation.Request || open.connection == operation.Connection && open.connection != 0:
-			previous, s.units[open.unit].successor = open.unit, added
-		case open.connection != 0 || open.start == operation.Start:
-			kept = append(kept, open)
-		}
-	}
-	state.openUnits = append(kept, openUnit{operation.Start, operation.End, added, operation.Request, operation.Connection})
-	return previous
-}
-
-type openUnit struct {
-	start, end          int64
-	unit                int32
-	request, connection uint32
-}
-
-func (s *search) isFinished(unitIndex int32) bool {
-	return unitIndex < 0 || s.units[unitIndex].next == s.units[unitIndex].end
-}
-
-// getSearchSlack returns the clock error that the search may use.
-func (o *Orderer) getSearchSlack() int64 {
-	if o.search.level == levelRelaxed {
-		return o.slack
-	}
-	return 0
-}
-
-// admitUnits adds the units that started before every active one had ended.
-func (o *Orderer) admitUnits() {
-	s, slack := &o.search, o.getSearchSlack()
-	for ; int(s.admittedCount) < len(s.units); s.admittedCount++ {
-		next := &s.units[s.admittedCount]
-		if o.group.operations[s.sequence[next.first]].Start > s.deadline+slack {
-			return
-		}
-		if s.isFinished(next.previous) {
-			o.activateUnit(s.admittedCount)
-		}
-	}
-}
-
-func (o *Orderer) activateUnit(unitIndex int32) {
-	s, g := &o.search, &o.group
-	indexes := s.sequence[s.units[unitIndex].first:s.units[unitIndex].end]
-	first := &g.operations[indexes[0]]
-	added := candidate{first.Start, first.Start, first.End, unitIndex, g.entries[indexes[0]].region}
-	if first.End == NoEnd {
-		added.end = first.Start
-	}
-	for position, index := range indexes {
-		if len(g.estimates) > 0 {
-			added.estimate = max(added.estimate, g.estimates[index])
-		} else if position == 0 || isSameRequest(first, &g.operations[index]) {
-			added.estimate = max(added.estimate, g.operations[index].estimateEffect())
-		}
-		if g.operations[index].IsMutation() {
-			added.region = regionOfMutation
-		} else if position > 0 && added.region != regionOfMutation {
-			added.region = regionOfReads
-		}
-	}
-	position := len(s.active)
-	for s.active = append(s.active, added); position > 0 && added.isEarlier(&s.active[position-1]); position-- {
-		s.active[position] = s.active[position-1]
-	}
-	s.active[position], s.deadline = added, min(s.deadline, added.end)
-}
-
-func (c *candidate) isEarlier(other *candidate) bool {
-	return c.estimate < other.estimate || c.estimate == other.estimate && c.unit < other.unit
-}
-
 // commitRun makes a step of the last count operations of the order, which are of the given unit.
 func (o *Orderer) commitRun(unitIndex, count int32) {
 	s, taken := &o.search, &o.search.units[unitIndex]
-	if len(s.runs) > 4*maxBacktrackDistance && len(s.order) > s.deepestSize+int(count) {
-		s.forgetRuns(len(s.runs) - maxBacktrackDistance)
-	}
 	s.runs = append(s.runs, run{unitIndex, count, s.admittedCount})
 	if taken.next += count; taken.next < taken.end {
 		return
@@ -346,7 +211,15 @@ func (s *search) forgetRuns(count int) {
 		operationCount += int(forgotten.count)
 	}
 	s.runs, s.saved = slices.Delete(s.runs, 0, count), slices.Delete(s.saved, 0, operationCount)
-	s.deepestSize, s.commonCount, s.undone, s.refutations = 0, 0, s.undone[:0], nil
+	s.refutations = nil
+}
+
+// saveDeepest notes the current order if it is the longest so far.
+func (s *search) saveDeepest() {
+	if progress := len(s.order) - s.deepestSize; progress > 0 {
+		s.work = max(s.work-progress*workPerStep, 0)
+		s.deepestSize, s.commonCount, s.undone = len(s.order), len(s.runs), s.undone[:0]
+	}
 }
 
 // undoRuns returns to the state before runs[count].

@@ -243,3 +243,54 @@ func TestSimulatedWorkloads(t *testing.T) {
 		})
 	}
 }
+
+// drawOperation returns an operation of any kind and footprint, whatever the state.
+func drawOperation(random *rand.Rand) protocol.Operation {
+	values := []string{absent, unknown, "0", "1", "long-value"}
+	targets := []string{"a", "b", "a.x", "a.y", "", "t:id=1.x", "t:name=n.x", "t:", "/p/1", "/p?q"}
+	operation := newOperation(protocol.Kind(1+random.IntN(int(protocol.KindUnsubscribe))), targets[random.IntN(len(targets))], values[random.IntN(len(values))])
+	if random.IntN(2) == 0 {
+		operation.Kind = protocol.KindRead + protocol.Kind(random.IntN(2))
+	}
+	isRare := func() bool { return random.IntN(12) == 0 }
+	if isRare() {
+		operation.Extent = protocol.Extent(random.IntN(int(protocol.ExtentDescendants) + 1))
+	}
+	if isRare() {
+		operation.Revision, operation.StoreRevision, operation.Length = random.Int64N(9), random.Int64N(9), random.Int64N(3)
+	}
+	operation.IsUncertain, operation.IsIndirect, operation.MayBeStale, operation.Expires = isRare(), isRare(), isRare(), isRare()
+	return operation
+}
+
+// No order explains these histories. The search must still end, and contradict no times.
+func TestContradictoryHistories(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100 * *seedCount) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r := newRecording(infer.Address{Protocol: "store", HasDerivedState: seed%2 == 0}, infer.Address{Protocol: "store"})
+		for process := range 4 {
+			var start, end int64
+			for range 8 {
+				if end == infer.NoEnd {
+					break
+				} else if random.IntN(3) > 0 { // otherwise it continues a pipeline
+					start = end + 1 + random.Int64N(20)
+				}
+				if end = max(start, end) + random.Int64N(50); random.IntN(30) == 0 {
+					end = infer.NoEnd
+				}
+				added := &request{process: process, start: start, end: end, address: random.IntN(8) / 7, isOpaque: random.IntN(20) == 0}
+				for count := random.IntN(3); count >= 0 && !added.isOpaque; count-- {
+					added.operations = append(added.operations, drawOperation(random))
+				}
+				r.addRequest(added)
+			}
+		}
+		for _, edge := range r.inferEdges() {
+			if from, to := r.getRequest(edge.From), r.getRequest(edge.To); to.end < from.start || from == to {
+				t.Fatalf("seed %d: edge %+v runs backward", seed, edge)
+			}
+		}
+	}
+}
