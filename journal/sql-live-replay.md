@@ -26,6 +26,10 @@ The same 18 recordings, 9 idle and 9 saturated, with 6 scripts of 400 operations
 
 Those were tuned on the recordings that they were measured on. On 18 new idle ones, 12 were reproduced. Their traces led to three more rules: PostgreSQL's snapshot is a step of its own, since a statement takes it before it waits;
 statements that hold locks go in the order of their replies; and an edge that contradicts one host's clock is ignored.
+On 54 further recordings, 16 of 27 idle and 9 of 27 saturated ones were reproduced. The largest group of failures was an `UPDATE ... IN` that had waited and then missed rows that were deleted and inserted again. Letting
+such statements wait too, and trying a refused `INSERT` only once, took nine other idle recordings from 4 to 7.
+
+The last measurement, on recordings that nothing was tuned on (`-seed 401 -recordings 3`), is 21 of 27 idle and 12 of 27 saturated. The target of 99% is missed.
 
 ## What failed
 
@@ -36,5 +40,5 @@ statements that hold locks go in the order of their replies; and an edge that co
 
 ## What remains
 
-Two overlapping commits in the wrong order are discovered only by a later read, too late. A statement that waited and then changed some but not all of its rows, because others were deleted and inserted again, is not
-reproduced: only statements without an effect wait for real. Both need a way back, such as a file system snapshot of the scratch database.
+Two overlapping commits in the wrong order, or a snapshot on the wrong side of one, are discovered only by a later read, too late. That needs a way back, such as a file system snapshot of the
+scratch database. Not every remaining divergence was traced to this cause.

@@ -19,7 +19,7 @@ lean towards the unusual, and are not a sample of real traffic. Start-up is the 
 | `wasilibs/go-pgquery` (PostgreSQL's grammar, in WebAssembly) | MIT | 36 | 15 | +8.9 MB | 7.2 ms | 1.9 to 2.4 s, 280 MB | 150 to 170 µs |
 | `pingcap/tidb/pkg/parser`, April 2026, MariaDB mode | Apache-2.0 | 11 | 27 | +16 MB | 8.0 ms | 0.3 ms | 12 µs |
 | `vitess.io/vitess` 0.24.4 | Apache-2.0 | 9 | 25 | +6.0 MB | 7.2 ms | 0.2 ms | 7 µs |
-| package `syntax` | | 35 | 33 | see below | no initialization | | 1.4 µs cached, 22 µs not |
+| package `syntax` | | 35 | 33 | about 0.1 MB of code | no initialization | | 1.4 µs cached, 22 µs not |
 
 Part of each library's start-up is packages that `reprise` has anyway, such as protobuf. Their own packages take about 1.2 ms (go-pgquery), 1.3 ms (TiDB) and 0.5 ms or more (Vitess), by
 `GODEBUG=inittrace=1`. The figures of `syntax` were taken later, on a busier machine. Its four misses are `DO`, `CALL` and `EXECUTE IMMEDIATE`, whose effects no parser can know, and `FOR SYSTEM_TIME`.
@@ -37,5 +37,5 @@ Anything left over makes the statement unknown, which conflicts with everything.
 
 ## Checks
 
-- go-pgquery served as a reference once. Of the 235 distinct queries and modifications in its test files, none lacked a table that PostgreSQL's parser found. One was unknown, a bulk `INSERT` of the same rows repeated.
+- go-pgquery served as a reference once. Of the 235 distinct queries and modifications in its test files, none lacked a table that PostgreSQL's parser found. One was unknown, a bulk `INSERT` past the size limit.
 - `TestFootprintsAgreeWithServers` is the lasting check; see [sql-footprints.md](sql-footprints.md).

@@ -141,6 +141,7 @@ func (s *replyScanner) addPacket(payload []byte) error {
 		const fastAuthentication = "\x01\x03" // caching_sha2_password, which OK follows
 		if marker == markerOK && len(payload) > 0 {
 			s.finishResult(s.addResult(), &fields)
+			s.state = stateComplete
 		} else if string(payload) != fastAuthentication {
 			s.state, s.isChallenged = stateComplete, true
 		}
