@@ -17,7 +17,7 @@ import (
 )
 
 // maxTrialCallCount ends a trial in which the copy polls for something that never comes.
-const maxTrialCallCount = 400_000
+const maxTrialCallCount = 100_000
 
 // TrialRunner runs counterfactual trials. It keeps each process stopped at the start of its last
 // trial, so trials in increasing order of access cost one replay together. It is not safe for concurrent use.

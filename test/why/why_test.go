@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/services"
 )
@@ -37,7 +38,11 @@ type explanation struct {
 
 // startServices returns the variables by which the scenarios find the services.
 func startServices(t *testing.T, cluster *testcluster.Cluster) []string {
-	set, err := services.Start(t.Context(), services.Redis, services.PostgreSQL, services.Faults)
+	names, variables := []string{services.Redis, services.PostgreSQL, services.Faults}, []string{"WORK_DIRECTORY=" + t.TempDir(), "PYTHONDONTWRITEBYTECODE=1"}
+	if *runsAll {
+		names, variables = append(names, services.Etcd), append(variables, "MYSQL_URL=mysql://fleet@"+sqltest.StartServer(t, sqltest.MySQL).Address+"/fleet")
+	}
+	set, err := services.Start(t.Context(), names...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,11 +54,11 @@ func startServices(t *testing.T, cluster *testcluster.Cluster) []string {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = server.Wait() })
-	var variables []string
-	if err := json.NewDecoder(bufio.NewReader(output)).Decode(&variables); err != nil {
+	var ports []string
+	if err := json.NewDecoder(bufio.NewReader(output)).Decode(&ports); err != nil {
 		t.Fatal(err)
 	}
-	return slices.Concat(cluster.GetEnvironment(), variables, set.GetEnvironment(), []string{"WORK_DIRECTORY=" + t.TempDir(), "PYTHONDONTWRITEBYTECODE=1"})
+	return slices.Concat(cluster.GetEnvironment(), variables, ports, set.GetEnvironment())
 }
 
 func recordScenario(t *testing.T, cluster *testcluster.Cluster, environment []string, current scenario) {

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"maps"
 	"reflect"
-	"regexp"
 	"slices"
 	"strconv"
 
@@ -24,6 +23,8 @@ type alternative struct {
 	value []byte
 	// isSuccess stands for a reply that accepts the request.
 	isSuccess bool
+	// isSwap means that the values of restored and undone change places.
+	isSwap bool
 	// isExact means that it is the result of the other order, and not merely a value that occurred. Only then does an unchanged failure refute the finding.
 	isExact bool
 }
@@ -137,12 +138,12 @@ func (g *conflictGraph) listChanges(subject *operation, other alternative) (chan
 		return g.listFileChanges(subject, other)
 	}
 	for _, rewritten := range g.listReplies(subject, other) {
-		if len(rewritten) > 0 && !bytes.Equal(rewritten, subject.received) && !subject.isTLS && (subject.received != nil || subject.replyAccess == 0) {
+		if len(rewritten) > 0 && !bytes.Equal(rewritten, subject.received) && !subject.isEncrypted && (subject.received != nil || subject.replyAccess == 0) {
 			changes = append(changes, newReplyChange(subject.request, subject.received, rewritten))
 		}
 	}
 	// Any framing allows a value of the same size.
-	if value := g.getAlternativeValue(other); subject.received == nil && !subject.isTLS && len(value.Bytes) > 0 && len(value.Bytes) == len(subject.Value.Bytes) {
+	if value := g.getAlternativeValue(other); subject.received == nil && !subject.isEncrypted && len(value.Bytes) > 0 && len(value.Bytes) == len(subject.Value.Bytes) {
 		changes = append(changes, newReplyChange(subject.request, subject.Value.Bytes, value.Bytes))
 	}
 	return changes
@@ -165,16 +166,19 @@ func (g *conflictGraph) getAlternativeValue(other alternative) protocol.Value {
 	}
 }
 
-var removalPattern = regexp.MustCompile(`^(unlink|rmdir|rename)`)
+var getRemovalPattern = compileLazily(`^(unlink|rmdir|rename)`)
 
 func (g *conflictGraph) listFileChanges(subject *operation, other alternative) []counterfactual.Changes {
 	value := g.getAlternativeValue(other)
 	switch {
 	case other.isSuccess:
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.access}}}
-	case subject.IsWide():
-		return nil
-	case subject.Value.State == protocol.StateAbsent && removalPattern.MatchString(subject.summary):
+	case subject.IsWide(): // a listing
+		write := cmp.Or(other.restored, other.undone)
+		return []counterfactual.Changes{{Files: []counterfactual.FileChange{{Path: write.target, Content: value.Bytes, IsAbsent: (other.restored == nil) != (write.Kind == protocol.KindDelete)}}}}
+	case other.isSwap:
+		value = protocol.NewValue(reply.FindFormat("").SwapValues(subject.Value.Bytes, other.restored.Value.Bytes, other.undone.Value.Bytes))
+	case subject.Value.State == protocol.StateAbsent && getRemovalPattern().MatchString(subject.summary):
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.access}}}
 	case other.value != nil:
 	case other.restored != nil && other.restored.Kind == protocol.KindAppend:
@@ -197,10 +201,13 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 		if !subject.isFailed() && subject.replyAccess != 0 { // a function such as pg_try_advisory_lock
 			replies = append(replies, format.ReplaceValue(subject.received, "", []byte("f"), []byte("t")), format.ReplaceValue(subject.received, "", []byte("0"), []byte("1")))
 		}
-		if subject.isOpaque || !queryPattern.MatchString(subject.summary) {
+		if subject.isOpaque || !getQueryPattern().MatchString(subject.summary) {
 			replies = append(replies, g.findSimilarReply(subject.request))
 		}
 		return replies
+	}
+	if other.isSwap {
+		return [][]byte{format.SwapValues(subject.received, other.restored.Value.Bytes, other.undone.Value.Bytes)}
 	}
 	var replies [][]byte
 	if other.value == nil {
@@ -243,10 +250,10 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 	return replies
 }
 
-var aggregatePattern = regexp.MustCompile(`(?i)\b(count|sum|min|max|avg)\s*\(|^(LLEN|SCARD|ZCARD|HLEN|DBSIZE)\b`)
+var getAggregatePattern = compileLazily(`(?i)\b(count|sum|min|max|avg)\s*\(|^(LLEN|SCARD|ZCARD|HLEN|DBSIZE)\b`)
 
 // isAggregate reports whether the reply of a read is a number that the peer computed from its footprint.
-func isAggregate(read *operation) bool { return aggregatePattern.MatchString(read.formatSent()) }
+func isAggregate(read *operation) bool { return getAggregatePattern().MatchString(read.formatSent()) }
 
 // isFaithful reports whether a reply can be rewritten to just what the peer would have sent. Where a row goes in a list, or how it changes a sum, is not known.
 func isFaithful(read *operation) bool { return !read.IsWide() && !isAggregate(read) }

@@ -31,7 +31,8 @@ func (g *conflictGraph) findOwnPrevious(last *operation, before []*operation) (o
 		}
 		// A check that a file exists, which mv makes, does not refresh its content.
 		return cmp.Or(findLast(before, func(other *operation) bool {
-			return isRelated(other) && !(other.isFile && other.isRead() && other.Value.State == protocol.StateExists && last.isWrite() && last.Kind != protocol.KindDelete)
+			isExistenceCheck := other.isFile && other.isRead() && other.Value.State == protocol.StateExists
+			return isRelated(other) && (!isExistenceCheck || !last.isWrite() || last.Kind == protocol.KindDelete)
 		}), findLast(before, isRelated))
 	}
 	limit := sequentialProcesses
@@ -64,7 +65,8 @@ func (g *conflictGraph) findCycleOnOneFootprint(ctx context.Context, last *opera
 		})
 	}
 	other := findLast(between, func(other *operation) bool {
-		return other.isWrite() && isForeign(other) && findMissing(other) != nil && !(first.isRead() && first.Value.State == protocol.StateKnown && first.hasObserved(other))
+		wasSeen := first.isRead() && first.Value.State == protocol.StateKnown && first.hasObserved(other)
+		return other.isWrite() && isForeign(other) && findMissing(other) != nil && !wasSeen
 	})
 	if other != nil {
 		first = findMissing(other)

@@ -188,7 +188,7 @@ func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *fi
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
 	found := g.newFinding(EarlyRead, read, "%s read %s%s before %s wrote it, and nothing makes it wait for that write.",
 		reader, g.formatKey(read), g.describeAttempts(read.request), writer)
-	found.addNote(read, "early read").addNote(write, "late write")
+	found.addNote(read, "early read").addNote(write, "late write").lost = write
 	if next := findFirst(after, func(other *operation) bool {
 		return g.isSameActor(other.request, read.request) && !other.isImplicitRead()
 	}); next != nil && next.isRead() {
@@ -200,9 +200,11 @@ func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *fi
 		} else if next.IsUncertain {
 			return nil // a server-side script has read the key again
 		}
-	} else if read.Value.State != protocol.StateAbsent && !g.hasEndedBefore(g.GetScriptIndex(read.id.Process), write.sendTime) && g.describeAttempts(read.request) == "" {
-		found = g.newFinding(CheckThenAct, read, "%s read %s, %s then changed it, and %s went on with the old value.", reader, g.formatKey(read), writer, reader)
-		found.addNote(read, "stale read").addNote(write, "changes it")
+	} else if _, later := g.listActorRequests(read.request, maxSpanLength); read.Value.State == protocol.StateKnown && g.describeAttempts(read.request) == "" &&
+		slices.ContainsFunc(later, func(action *request) bool {
+			return action.position > write.position && isCopiedInto(read, getMainOperation(action))
+		}) {
+		g.markAsActedOn(found, read, write)
 	}
 	found.addAlternative(read, alternative{restored: g.findFinalWrite(write), isExact: true})
 	// The awaited state may be the last of several that the writer passes through.
@@ -210,6 +212,13 @@ func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *fi
 		found.addAlternative(read, alternative{restored: final})
 	}
 	return found
+}
+
+// markAsActedOn turns an early read into a check-then-act race, since its value was used after the write.
+func (e *Explainer) markAsActedOn(found *finding, read, write *operation) {
+	reader := e.getActorName(read.request, write.request)
+	found.kind, found.notes[read.request], found.notes[write.request] = CheckThenAct, "stale read", "changes it"
+	found.description = fmt.Sprintf("%s read %s, %s then changed it, and %s went on with the old value.", reader, e.formatKey(read), e.getActorName(write.request, read.request), reader)
 }
 
 // describeAttempts returns a text such as " 12 times in 3s" if a request ends a loop of equal ones, or "".
@@ -248,6 +257,18 @@ func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation)
 	if receive.Kind == protocol.KindPop && receive.Value.State == protocol.StateKnown {
 		if found := g.findReordering(ctx, receive, slices.Concat(before, after)); found != nil {
 			return found
+		}
+	}
+	isAddition := func(own *operation) bool {
+		return (own.Kind == protocol.KindPush || own.Kind == protocol.KindAppend) && len(own.Value.Bytes) > 0 && bytes.Contains(receive.received, own.Value.Bytes)
+	}
+	if second := findLast(before, isAddition); second != nil && receive.isRead() {
+		if first := findLast(before, func(other *operation) bool {
+			return isAddition(other) && !g.isSameActor(other.request, second.request) && !bytes.Equal(other.Value.Bytes, second.Value.Bytes)
+		}); first != nil && !g.isRecordedBefore(ctx, first.request, second.request) {
+			found := g.newFinding(Reordering, receive, "%s added to %s before %s did, and nothing orders the two.",
+				g.getActorName(first.request, second.request), g.formatKey(receive), g.getActorName(second.request, first.request))
+			return found.addAlternative(receive, alternative{restored: second, undone: first, isSwap: true, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
 		}
 	}
 	if taken := findLast(before, isForeign(protocol.KindPop)); taken != nil && (receive.Kind == protocol.KindPop || receive.isRead()) && g.haveOverlapped(taken.request, receive.request) {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/replay/counterfactual"
@@ -90,6 +92,9 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		}) || outcome.effect == effectAvoided && found.subject == nil {
 			outcome.effect = effectUnknown // it did not get as far as the failure
 		}
+		if found.subject != nil {
+			i.effects[found.subject.request] = max(i.effects[found.subject.request], outcome.effect)
+		}
 		if outcome.effect == effectNone && (!isInformative || found.fault != nil && found.subject != nil && found.subject.isOpaque) {
 			outcome.effect = effectUnknown
 		}
@@ -126,7 +131,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 			}
 		}
 	}
-	if found.fault == nil && !found.isRefuted && found.effect < effectAvoided {
+	if found.fault == nil && (!found.isRefuted || found.final != nil) && found.effect < effectAvoided {
 		isInformative = false
 		for _, changes := range i.listProbes(ctx, found.subject) {
 			if try(changes, false) {
@@ -161,7 +166,7 @@ func (i *investigation) findSerialResult(ctx context.Context, found *finding) (a
 	isBefore := func(id causal.AccessID) bool {
 		return id.Process == written.id.Process && id.Number <= written.access
 	}
-	isChanged := false
+	isChanged := outcome.hasTakenNewPath
 	for _, write := range outcome.writes {
 		isSource := write.Path != "" || write.Accesses == nil || isBefore(causal.AccessID{Process: write.process, Number: write.Accesses[0]})
 		if value := rewriteValue(written.Value.Bytes, write.Write); value != nil && isSource {
@@ -170,7 +175,7 @@ func (i *investigation) findSerialResult(ctx context.Context, found *finding) (a
 		isChanged = isChanged || isSource
 	}
 	if slices.ContainsFunc(outcome.skipped, isBefore) {
-		return []alternative{{undone: final, isExact: isExact && isFaithful(stale) && outcome.isComplete && !outcome.hasFailedAnew}}, false
+		return []alternative{{undone: final, isExact: isExact && isFaithful(stale) && outcome.isComplete && !outcome.hasTakenNewPath}}, false
 	}
 	return nil, !isChanged && outcome.isComplete && isFaithful(stale)
 }
@@ -184,6 +189,11 @@ func rewriteValue(value []byte, write counterfactual.Write) []byte {
 		return bytes.Replace(value, write.Old, write.New, 1)
 	} else if body := getBody(write.New); len(body) < len(write.New) || write.Old[0] == '{' && value[0] == '{' {
 		return bytes.TrimSpace(body) // a decoder has normalized the JSON
+	}
+	if number, err := strconv.ParseInt(string(value), 10, 32); err == nil && len(write.Old) == len(write.New) && !bytes.Contains(write.Old, value) {
+		if index := bytes.LastIndex(write.Old, binary.BigEndian.AppendUint32(nil, uint32(number))); index >= 0 { // a parameter in binary format
+			return strconv.AppendInt(nil, int64(int32(binary.BigEndian.Uint32(write.New[index:]))), 10)
+		}
 	}
 	suffixSize := 0
 	for suffixSize < min(len(write.Old), len(write.New)) && write.Old[len(write.Old)-1-suffixSize] == write.New[len(write.New)-1-suffixSize] {

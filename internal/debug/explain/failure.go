@@ -47,6 +47,9 @@ type trace struct {
 	// last is the last access, if it is near id, and unfinished holds the calls that never returned.
 	last       *inspect.Record
 	unfinished []*inspect.Record
+	// listings holds the last reads of directories, and failedLock the last attempt at a file lock that no success followed.
+	listings   []*inspect.Record
+	failedLock *inspect.Record
 	// activityCount counts the accesses that neither load code nor print.
 	activityCount int
 	// threadCount counts the threads that the process created.
@@ -107,13 +110,16 @@ func appendBounded[T any](elements []T, added T, limit int) []T {
 
 // readTrace reads a process up to an access.
 func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, error) {
-	const maxErrorCount, maxWaitCount, maxLastDistance = 16, 4096, 24
+	const maxErrorCount, maxWaitCount, maxListingCount, maxLastDistance = 16, 4096, 4, 24
 	found := &trace{id: id}
 	var output inspect.OutputCollector
 	err := e.VisitRecords(ctx, id.Process, func(record *inspect.Record) (bool, error) {
 		made := record.Access
 		if record.Event != nil && record.Event.Call == event.CallThreadCreate && record.Event.GetErrno() == 0 {
 			found.threadCount++
+		}
+		if made == nil && record.GetCall() == unix.SYS_GETDENTS64 && record.Event.Result > 0 && record.Description != nil && !inspect.IsLibraryPath(record.Description.Path+"/") {
+			found.listings = appendBounded(found.listings, record.CloneRecord(), maxListingCount)
 		}
 		if made == nil && record.GetErrno() == 0 || record.AccessNumber > id.Number {
 			return true, nil
@@ -132,6 +138,13 @@ func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, 
 			found.errors = appendBounded(found.errors, failedCall{record.CloneRecord(), record.GetErrno(), thread, found.activityCount}, maxErrorCount)
 		} else if !record.IsCodeLoading() && record.GetStreamName() == "" {
 			found.activityCount++
+		}
+		if lock, isLock := parseFileLock(record); isLock && lock.mode != unix.LOCK_UN && (made.Exit == nil || made.Exit.Result < 0) {
+			found.failedLock = record.CloneRecord()
+		} else if isLock && found.failedLock != nil && lock.mode != unix.LOCK_UN && made.Entry.Arguments == found.failedLock.Access.Entry.Arguments {
+			if failed, _ := parseFileLock(found.failedLock); failed == lock {
+				found.failedLock = nil
+			}
 		}
 		if record.IsWait() && (made.Exit == nil || made.Exit.Result <= 0) {
 			isClosed := made.Exit != nil && made.IsReceive() && (made.Exit.Result == 0 || made.GetErrno() == unix.ECONNRESET)

@@ -2,11 +2,11 @@ package explain
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -24,8 +24,8 @@ import (
 // noteUnfinished marks the access inside which a process was killed.
 const noteUnfinished = "never returns"
 
-// queryPattern matches the requests whose successful reply has data, which a trial can only guess.
-var queryPattern = regexp.MustCompile(`(?i)^\W*(select|with|show|\w*get\w*|b?[lr]pop)\b`)
+// getQueryPattern matches the requests whose successful reply has data, which a trial can only guess.
+var getQueryPattern = compileLazily(`(?i)^\W*(select|with|show|\w*get\w*|b?[lr]pop)\b`)
 
 // fault is an error that the failing script met: a failed call, a rejected or unanswered request, or a signal.
 type fault struct {
@@ -39,6 +39,9 @@ type fault struct {
 	// isIdleWait marks a wait that expired while no request was open.
 	isIdleWait bool
 }
+
+// getChannelID returns 0 for a call.
+func (f *fault) getChannelID() uint64 { return cmp.Or(f.request, &request{}).channelID }
 
 // isSubstantial reports whether a request did work whose result the script used. Clean-up does not:
 // the end of a transaction or a session, and the release of a lock.
@@ -77,7 +80,7 @@ func (i *investigation) listFaults(ctx context.Context) []*finding {
 		if !observed.isFile {
 			distance++
 		}
-		if !i.isOwn(observed.id.Process) || distance > maxRequestDistance && !(observed.isFailed() && quotesReply(i.failure.full, observed)) {
+		if !i.isOwn(observed.id.Process) || distance > maxRequestDistance && (!observed.isFailed() || !quotesReply(i.failure.full, observed)) {
 			continue
 		}
 		if found := i.explainRequestFault(ctx, observed); found != nil {
@@ -87,6 +90,11 @@ func (i *investigation) listFaults(ctx context.Context) []*finding {
 		}
 	}
 	for _, source := range i.traces {
+		if source.failedLock != nil && !slices.ContainsFunc(findings, func(found *finding) bool { return found.kind == LockWait || found.kind == Deadlock }) {
+			if found := i.explainFailedLock(ctx, source); found != nil {
+				findings = append(findings, found)
+			}
+		}
 		for _, call := range slices.Backward(source.errors) {
 			if found := i.explainFailedCall(ctx, source, call, findings); found != nil {
 				findings = append(findings, found)
@@ -119,7 +127,7 @@ func (i *investigation) findTrace(processIndex int) *trace {
 // findWait returns the last wait for the reply to a request, before its thread's next request.
 func (i *investigation) findWait(waiting *request) *wait {
 	source, nextAccess := i.findTrace(waiting.id.Process), uint64(math.MaxUint64)
-	isAnyThread := timeoutPattern.MatchString(i.failure.full) || i.failure.isKilled
+	isAnyThread := getTimeoutPattern().MatchString(i.failure.full) || i.failure.isKilled
 	for _, later := range i.observations {
 		// An event loop sends other requests while it waits.
 		if later.id.Process == waiting.id.Process && later.thread == waiting.thread && later.access > waiting.access && !later.isFile &&
@@ -144,8 +152,15 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 	if rejected := findFirst(subject.operations, (*operation).isRejected); rejected != nil || subject.isFailed() {
 		return i.explainFailedReply(ctx, subject, name)
 	}
+	if isMissing := bytes.HasPrefix(subject.received, []byte("HTTP/")) && getMainOperation(subject).Value.State == protocol.StateAbsent && !subject.hasMutation(); isMissing && quotesReply(i.failure.full, subject) {
+		if findings := i.listFindings(ctx, getMainOperation(subject)); len(findings) > 0 {
+			findings[0].isNamed = true
+			return findings[0]
+		}
+		return i.explainFailedReply(ctx, subject, name)
+	}
 	awaited := i.findWait(subject)
-	saysTimeout := timeoutPattern.MatchString(i.failure.full)
+	saysTimeout := getTimeoutPattern().MatchString(i.failure.full)
 	// A terminal echoes a command, and only the script knows whether the rest of its reply is complete.
 	isIncomplete := subject.isOpaque && subject.replyAccess != 0 && awaited != nil && awaited.access > subject.replyAccess && !awaited.isClosed &&
 		(bytes.Equal(bytes.TrimSpace(subject.received), bytes.TrimSpace(subject.sent)) || saysTimeout && !i.isFollowedByWork(subject.id.Process, subject.getEndTime()))
@@ -176,7 +191,7 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 			found.accessSteps = append(found.accessSteps, i.newErrorStep(call))
 		}
 	}
-	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !queryPattern.MatchString(subject.summary)}}
+	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !getQueryPattern().MatchString(subject.summary)}}
 	return found
 }
 
@@ -187,7 +202,7 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 		rejected = getMainOperation(subject)
 	}
 	var found *finding
-	if reply := subject.summary[len(subject.formatSent()):]; timeoutPattern.MatchString(reply) && subject.isFailed() {
+	if reply := subject.summary[len(subject.formatSent()):]; getTimeoutPattern().MatchString(reply) && subject.isFailed() {
 		found = i.explainTimeout(subject, fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime),
 			display.Escape(subject.channel), subject.summary), subject.replyTime)
 	}
@@ -204,8 +219,8 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 			description: fmt.Sprintf("%s answered %s with an error: %s", display.Escape(subject.channel), name, subject.summary)}
 		i.addPartialChange(found, rejected)
 	}
-	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !queryPattern.MatchString(subject.summary) && !subject.isOpaque}}
-	found.isNamed = subject.isFailed() && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
+	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !getQueryPattern().MatchString(subject.summary) && !subject.isOpaque}}
+	found.isNamed = (subject.isFailed() || getStatusPattern().Match(subject.received)) && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
 		return call.AccessNumber == subject.access && quotesErrno(i.failure.full, call.errno)
 	})
 	return found
@@ -278,7 +293,7 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 	isOnPath := !call.Description.IsSocket() && target != ""
 	isQuotedIn := func(text string) bool {
 		if call.errno == 0 || call.errno == unix.EAGAIN {
-			return timeoutPattern.MatchString(text)
+			return getTimeoutPattern().MatchString(text)
 		}
 		return quotesErrno(text, call.errno) && (!isOnPath || strings.Contains(text, path.Base(target)) || call.errno != unix.ENOENT && call.errno != unix.EEXIST)
 	}
@@ -287,10 +302,12 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 	isRecent := distance <= maxErrorDistance && (call.errno != unix.ENOENT || distance <= maxMissingFileDistance)
 	isNamed, isFollowed := isQuotedIn(i.failure.full), i.isFollowedByWork(call.Process, call.GetTime())
 	isWait := call.errno == 0 || call.errno == unix.EAGAIN
-	if call.Gap != nil || isWait && isFollowed || !isNamed && (isRoutine || !(isInChain && isRecent) && (isWait || isFollowed || !isQuotedIn(i.failure.recent))) ||
-		slices.ContainsFunc(known, func(found *finding) bool {
-			return found.fault.request != nil && found.fault.id.Process == call.Process && (found.fault.id.Number == call.AccessNumber || found.fault.id.Number < call.AccessNumber && (isWait || call.errno == unix.ECONNRESET))
-		}) {
+	isCandidate := isNamed || !isRoutine && (isInChain && isRecent || !isWait && !isFollowed && isQuotedIn(i.failure.recent))
+	isExplained := slices.ContainsFunc(known, func(found *finding) bool {
+		isOwnRequest := found.fault.request != nil && found.fault.id.Process == call.Process
+		return isOwnRequest && (found.fault.id.Number == call.AccessNumber || found.fault.id.Number < call.AccessNumber && (isWait || call.errno == unix.ECONNRESET))
+	})
+	if call.Gap != nil || isWait && isFollowed || !isCandidate || isExplained {
 		return nil
 	}
 	step := i.newErrorStep(call)
@@ -349,6 +366,8 @@ func (i *investigation) explainSignal() (*finding, error) {
 	} else if process.WaitStatus == event.UnknownStatus {
 		return nil, nil
 	}
+	// A process that crashes was not waiting for anything.
+	found.fault.isIdleWait = len(origin.unfinished) > 0
 	signals, err := i.listRecentEdges(origin.id, maxRecentEdgeCount, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleKillSignal })
 	if len(signals) > 0 {
 		found.description += fmt.Sprintf(" %s sent it a signal.", i.FormatAccess(signals[0].From.Process, signals[0].From.Number))

@@ -2,7 +2,6 @@ package explain
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -23,13 +22,15 @@ type message struct {
 }
 
 var (
-	timeoutPattern = regexp.MustCompile(`(?i)time[d ]?[ -]?out|deadline|never detected|no response|not respond|no reply|gave up|giving up`)
-	errorPattern   = regexp.MustCompile(`(?i)error|fail|fatal`)
-	// defectPattern matches the exceptions that no input should cause.
-	defectPattern = regexp.MustCompile(`(?m)^(NameError|SyntaxError|IndentationError|ImportError|ModuleNotFoundError|ReferenceError|AttributeError: module|` +
+	getTimeoutPattern   = compileLazily(`(?i)time[d ]?[ -]?out|deadline|never detected|no response|not respond|no reply|gave up|giving up`)
+	getLockErrorPattern = compileLazily(`(?i)is locked|(get|acquire|obtain)\w* (the |a )?lock|temporarily unavailable`)
+	getWarningPattern   = compileLazily(`(?i)warning`)
+	getErrorPattern     = compileLazily(`(?i)error|fail(ed|ure)?\b([^=]|$)|fatal`)
+	// getDefectPattern matches the exceptions that no input should cause.
+	getDefectPattern = compileLazily(`(?m)^(NameError|SyntaxError|IndentationError|ImportError|ModuleNotFoundError|ReferenceError|AttributeError: module|` +
 		`TypeError: [\w.<>]+\(\) (takes|missing|got an))\b|: command not found$|: unbound variable$|: syntax error|^Undefined subroutine|^invalid command name`)
-	// secondaryPattern matches the line before a traceback that did not end the script.
-	secondaryPattern = regexp.MustCompile(`^(Exception ignored|Exception in thread|Error in atexit|Task was destroyed|Fatal error on|future: )`)
+	// getSecondaryPattern matches the line before a traceback that did not end the script.
+	getSecondaryPattern = compileLazily(`^(Exception ignored|Exception in thread|Error in atexit|Task was destroyed|Fatal error on|future: )`)
 )
 
 // addMessage adds the message of a process to a failure. That of a child comes first.
@@ -37,7 +38,15 @@ func (e *Explainer) addMessage(failure *Failure, source *trace) {
 	const maxLineLength, maxRecentCount = 400, 16
 	lines := slices.DeleteFunc(slices.Clone(source.lines), func(line inspect.OutputLine) bool { return len(bytes.TrimSpace(line.Payload)) == 0 })
 	failure.recent = joinLines(lines[max(len(lines)-2*maxRecentCount, 0):]) + failure.recent
-	if slices.ContainsFunc(lines[max(len(lines)-maxRecentCount, 0):], isOnStderr) {
+	// Standard error has the message, unless it has only warnings and standard output then reports an error.
+	recent := lines[max(len(lines)-maxRecentCount, 0):]
+	isError := func(line inspect.OutputLine) bool { return getErrorPattern().Match(line.Payload) }
+	isWarning := func(line inspect.OutputLine) bool { return isOnStderr(line) && getWarningPattern().Match(line.Payload) }
+	isReportedOnStdout := slices.ContainsFunc(lines, isWarning) && len(recent) > 0 && !isOnStderr(recent[len(recent)-1]) &&
+		slices.ContainsFunc(recent, isError) && !slices.ContainsFunc(recent, func(line inspect.OutputLine) bool { return isOnStderr(line) && isError(line) })
+	if isReportedOnStdout {
+		lines = slices.DeleteFunc(lines, isOnStderr)
+	} else if slices.ContainsFunc(recent, isOnStderr) {
 		lines = slices.DeleteFunc(lines, func(line inspect.OutputLine) bool { return !isOnStderr(line) })
 	}
 	if len(lines) == 0 {
@@ -58,7 +67,7 @@ func (e *Explainer) addMessage(failure *Failure, source *trace) {
 		}
 		// A tool such as Ansible ends with a report, of which the last line says little.
 		if recent := lines[max(end-2*maxRecentCount, 0):]; !isOnStderr(lines[0]) || end-start > maxMessageLineCount {
-			if errors := slices.DeleteFunc(slices.Clone(recent), func(line inspect.OutputLine) bool { return !errorPattern.Match(line.Payload) }); len(errors) > 0 {
+			if errors := slices.DeleteFunc(slices.Clone(recent), func(line inspect.OutputLine) bool { return !isError(line) }); len(errors) > 0 {
 				shown = errors[max(len(errors)-maxMessageLineCount, 0):]
 			}
 		}
@@ -92,12 +101,12 @@ func findTraceback(lines []inspect.OutputLine) (start, exception, end int) {
 	for index, line := range lines {
 		text := string(line.Payload)
 		switch {
-		case secondaryPattern.MatchString(text):
+		case getSecondaryPattern().MatchString(text):
 			isSecondary, isInFrames = true, false
 		case strings.HasPrefix(text, "Traceback"):
 			isChained := index > 0 && bytes.HasSuffix(bytes.TrimSpace(lines[index-1].Payload), []byte(":")) && bytes.Contains(lines[index-1].Payload, []byte("above exception"))
 			if isInFrames = true; !isChained {
-				chainStart, isSecondary = index, index > 0 && secondaryPattern.Match(lines[index-1].Payload)
+				chainStart, isSecondary = index, index > 0 && getSecondaryPattern().Match(lines[index-1].Payload)
 			}
 		case strings.HasPrefix(text, `  File "`):
 			isInFrames = true
@@ -129,11 +138,11 @@ func quotesErrno(text string, errno syscall.Errno) bool {
 	return false
 }
 
-var statusPattern = regexp.MustCompile(`^HTTP/\S+ (\d\d\d)`)
+var getStatusPattern = compileLazily(`^HTTP/\S+ (\d\d\d)`)
 
 // quotesReply reports whether a text has the status of an error reply, or three consecutive words of it.
 func quotesReply(text string, rejected *request) bool {
-	if status := statusPattern.FindSubmatch(rejected.received); status != nil && containsWord(text, string(status[1])) {
+	if status := getStatusPattern().FindSubmatch(rejected.received); status != nil && containsWord(text, string(status[1])) {
 		return true
 	}
 	const phraseLength = 3

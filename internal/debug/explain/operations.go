@@ -7,9 +7,15 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"reprise/internal/analysis/protocol"
 )
+
+// compileLazily defers the compilation to the first use, since every command pays for the initialization of this package.
+func compileLazily(expression string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(expression) })
+}
 
 // getStatePosition returns the position of the state that the operation saw or changed.
 func (o *operation) getStatePosition() int {
@@ -71,18 +77,18 @@ func (o *operation) isCumulative() bool {
 }
 
 var (
-	insertPattern = regexp.MustCompile(`(?i)^(POST|INSERT|SADD|mkdir)\b`)
-	selectPattern = regexp.MustCompile(`(?i)^\W*(select|with)\b`)
+	getInsertPattern = compileLazily(`(?i)^(POST|INSERT|SADD|mkdir)\b`)
+	getSelectPattern = compileLazily(`(?i)^\W*(select|with)\b`)
 )
 
 // isInsert reports whether the operation creates a row or a resource, or tried to.
 func (o *operation) isInsert() bool {
-	return o.Rejection == protocol.RejectionDuplicate || o.isWrite() && o.Previous.State == protocol.StateAbsent && o.KeyColumns != "" || insertPattern.MatchString(o.summary)
+	return o.Rejection == protocol.RejectionDuplicate || o.isWrite() && o.Previous.State == protocol.StateAbsent && o.KeyColumns != "" || getInsertPattern().MatchString(o.summary)
 }
 
 // isImplicitRead reports whether the operation is the read that a statement makes of the row which it changes.
 func (o *operation) isImplicitRead() bool {
-	return o.isRead() && o.Rejection == protocol.RejectionNone && o.Value.State != protocol.StateAbsent && o.hasMutation() && !o.isFile && !selectPattern.MatchString(o.summary) &&
+	return o.isRead() && o.Rejection == protocol.RejectionNone && o.Value.State != protocol.StateAbsent && o.hasMutation() && !o.isFile && !getSelectPattern().MatchString(o.summary) &&
 		(o.KeyColumns != "" || len(o.Key) == 0)
 }
 
@@ -149,12 +155,12 @@ func containsWord(text, word string) bool {
 	return false
 }
 
-var tokenPattern = regexp.MustCompile(`[[:alnum:]_](?:[[:alnum:]_./:@-]*[[:alnum:]_])?`)
+var getTokenPattern = compileLazily(`[[:alnum:]_](?:[[:alnum:]_./:@-]*[[:alnum:]_])?`)
 
 // listTokens returns the words, numbers, addresses and paths of a text.
 func listTokens(text []byte) (tokens []string) {
 	const maxTokenCount = 512
-	for _, token := range tokenPattern.FindAll(text, maxTokenCount) {
+	for _, token := range getTokenPattern().FindAll(text, maxTokenCount) {
 		tokens = append(tokens, string(token))
 	}
 	return tokens

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +17,7 @@ import (
 // the script's code mentions. If one of them ends the failure, the failure depends on that reply.
 func (i *investigation) listProbes(ctx context.Context, subject *operation) (changes []counterfactual.Changes) {
 	const maxNumberCount, maxWordCount = 4, 10
-	if subject.isTLS || !subject.isRead() && subject.Kind != protocol.KindPop && subject.Kind != protocol.KindCounter {
+	if subject.isEncrypted || !subject.isRead() && subject.Kind != protocol.KindPop && subject.Kind != protocol.KindCounter {
 		return nil
 	}
 	var numbers []int64
@@ -51,8 +50,8 @@ func (i *investigation) listProbes(ctx context.Context, subject *operation) (cha
 	return changes
 }
 
-// comparisonPattern matches a literal with which code compares something.
-var comparisonPattern = regexp.MustCompile(`(?:[=!<>]=?|\b(?:eq|ne|in|ge|le|gt|lt))\s*[(\[]*\s*b?(?:"([^"\\$]{1,64})"|'([^'\\]{1,64})'|([0-9]{1,15})\b)`)
+// getComparisonPattern matches a literal with which code compares something.
+var getComparisonPattern = compileLazily(`(?:[=!<>]=?|\b(?:eq|ne|in|ge|le|gt|lt))\s*[(\[]*\s*b?(?:"([^"\\$]{1,64})"|'([^'\\]{1,64})'|([0-9]{1,15})\b)`)
 
 // listExpectedValues returns the tokens of a message that quotes the value of a read, and then the literals
 // that the script compares anything with, nearest first to a line that names the key.
@@ -77,7 +76,7 @@ func (i *investigation) listExpectedValues(ctx context.Context, read *operation)
 			if distance++; len(keyWords) > 0 && slices.Contains(splitLetterWords(line), keyWords[len(keyWords)-1]) {
 				distance = 0
 			}
-			for _, match := range comparisonPattern.FindAllStringSubmatch(line, -1) {
+			for _, match := range getComparisonPattern().FindAllStringSubmatch(line, -1) {
 				literals = append(literals, literal{match[1] + match[2] + match[3], distance})
 			}
 		}
@@ -89,32 +88,31 @@ func (i *investigation) listExpectedValues(ctx context.Context, read *operation)
 	return values
 }
 
-// probeReplies returns the finding for a reply of the failing script on which the failure depends although no other actor influenced it, or nil.
-func (i *investigation) probeReplies(ctx context.Context) *finding {
+// probeReplies returns the finding for the last reply of the failing script on which the failure depends although no other actor influenced it, or nil.
+func (i *investigation) probeReplies(ctx context.Context) (last *finding) {
 	const maxProbedCount = 3
-	probedCount := 0
+	var reads []*operation
 	for _, observed := range i.observations {
-		read := findLast(observed.operations, (*operation).isRead)
+		read := findLast(observed.operations, func(own *operation) bool {
+			return own.isRead() && !own.isBookkeeping() && own.Extent != protocol.ExtentDescendants
+		})
 		if observed.isOpaque {
 			read = getMainOperation(observed)
 		}
-		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || observed.isFile && read.Value.State != protocol.StateKnown {
-			continue
+		if read != nil && len(reads) < maxProbedCount && i.isSubstantial(observed) && !observed.isFailed() && (!observed.isFile || read.Value.State == protocol.StateKnown && !slices.ContainsFunc(reads, func(later *operation) bool { return later.isEncrypted })) {
+			reads = append(reads, read)
 		}
-		if probedCount++; probedCount > maxProbedCount {
-			break
-		}
-		found := i.newFinding(UnexpectedValue, read, "The failure depends on the reply %s from %s. %s", observed.summary, i.Formatter.FormatText(observed.channel), i.describeSource(read))
-		found.subject = read
-		if read.Value.State == protocol.StateAbsent {
+	}
+	for _, read := range slices.Backward(reads) { // in order of access
+		found := i.newFinding(UnexpectedValue, read, "The failure depends on the reply %s from %s. %s", read.summary, i.Formatter.FormatText(read.channel), i.describeSource(read))
+		if found.subject = read; read.Value.State == protocol.StateAbsent {
 			found.alternatives = []alternative{{restored: read, value: []byte("1")}}
 		}
 		if i.testFinding(ctx, found); found.effect >= effectMessage {
-			found.isDerived = false
-			return found.addNote(read, "decides the failure")
+			found.isDerived, last = false, found.addNote(read, "decides the failure")
 		}
 	}
-	return nil
+	return last
 }
 
 func (g *conflictGraph) describeSource(read *operation) string {

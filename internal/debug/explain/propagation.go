@@ -102,6 +102,7 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	} else if p.effects[processIndex] = compared.getEffect(p.injected); control.HasExited != result.HasExited {
 		p.isComplete = false
 	}
+	p.hasTakenNewPath = p.hasTakenNewPath || result.NewSendCount > control.NewSendCount
 	for _, number := range compared.listSkipped() {
 		p.skipped = append(p.skipped, causal.AccessID{Process: processIndex, Number: number})
 	}
@@ -110,7 +111,7 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 		p.passWrite(processIndex, write)
 	}
 	if result.HasExited && control.HasExited && result.ExitCode != control.ExitCode {
-		p.hasFailedAnew = p.hasFailedAnew || control.ExitCode == 0
+		p.hasTakenNewPath = p.hasTakenNewPath || control.ExitCode == 0
 		p.passExitCode(processIndex, result.ExitCode)
 	}
 	for index := processIndex + 1; index < len(p.Processes) && p.effects[p.failure.ID.Process] != effectPassed; index++ {

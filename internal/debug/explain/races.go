@@ -226,7 +226,8 @@ func isRacePossible(first, second *operation) bool {
 		return own.isOnLock() || own.Kind == protocol.KindLock || slices.ContainsFunc(own.locks, func(held *lockInterval) bool { return held.release == own })
 	}
 	isAtomic := func(own *operation) bool { return own.isCumulative() && !own.IsUncertain }
-	return !isLockUse(first) && !isLockUse(second) && !(isAtomic(first) && (isAtomic(second) || second.isImplicitRead())) && !first.isImplicitRead() && !second.isBookkeeping()
+	areAtomic := isAtomic(first) && (isAtomic(second) || second.isImplicitRead())
+	return !isLockUse(first) && !isLockUse(second) && !areAtomic && !first.isImplicitRead() && !second.isBookkeeping()
 }
 
 // getCommonKey returns the whole key if both requests have an operation on it, and otherwise the footprint of the later operation.

@@ -4,23 +4,22 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
 )
 
 var (
-	// conflictPattern matches the errors by which a peer says that its state did not allow a request.
-	conflictPattern = regexp.MustCompile(`(?i)duplicate|already|exists|conflict|taken|in use|stale|mismatch|precondition|serializ|deadlock|locked|lock wait|lock timeout|busy|` +
+	// getConflictPattern matches the errors by which a peer says that its state did not allow a request.
+	getConflictPattern = compileLazily(`(?i)duplicate|already|exists|conflict|taken|in use|stale|mismatch|precondition|serializ|deadlock|locked|lock wait|lock timeout|busy|` +
 		`wrongtype|not exist|not found|no such|foreign key|check constraint|exclusion constraint|exhausted|insufficient|quota|\b(409|412|423)\b`)
-	// textErrorPattern matches a line in which a peer without a decoder reports an error.
-	textErrorPattern = regexp.MustCompile(`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d\b)`)
+	// getTextErrorPattern matches a line in which a peer without a decoder reports an error.
+	getTextErrorPattern = compileLazily(`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d\b)`)
 )
 
 // isFailed reports whether the peer answered with an error.
 func (r *request) isFailed() bool {
-	return r.outcome == protocol.OutcomeFailed || r.outcome == protocol.OutcomeUnknown && r.replyAccess != 0 && !r.isOpaque || r.isOpaque && textErrorPattern.Match(r.received)
+	return r.outcome == protocol.OutcomeFailed || r.outcome == protocol.OutcomeUnknown && r.replyAccess != 0 && !r.isOpaque || r.isOpaque && getTextErrorPattern().Match(r.received)
 }
 
 // mayHaveWritten is hasMutation, and also true for a request whose meaning is unknown.
@@ -35,7 +34,7 @@ func (o *operation) isRejected() bool {
 
 // isConflict reports whether the peer refused a request because of its state, which another actor can have changed.
 func (r *request) isConflict() bool {
-	if conflictPattern.Match(getBody(r.received)) || conflictPattern.MatchString(r.summary[len(r.formatSent()):]) {
+	if getConflictPattern().Match(getBody(r.received)) || getConflictPattern().MatchString(r.summary[len(r.formatSent()):]) {
 		return r.isFailed() || slices.ContainsFunc(r.operations, (*operation).isRejected)
 	}
 	return !bytes.HasPrefix(r.received, []byte("HTTP/")) && slices.ContainsFunc(r.operations, func(own *operation) bool {
@@ -162,9 +161,9 @@ func (g *conflictGraph) listRareTokens(subject *request) []string {
 	})
 }
 
-var sqlKeywordPattern = regexp.MustCompile(`(?i)^(insert|into|values|update|set|where|delete|from|and|or|null|returning|select)$`)
+var getSQLKeywordPattern = compileLazily(`(?i)^(insert|into|values|update|set|where|delete|from|and|or|null|returning|select)$`)
 
-func isSQLKeyword(token string) bool { return sqlKeywordPattern.MatchString(token) }
+func isSQLKeyword(token string) bool { return getSQLKeywordPattern().MatchString(token) }
 
 // countTokens counts the tokens that a request sent or wrote.
 func countTokens(subject *request, tokens []string) (count int) {

@@ -33,7 +33,7 @@ type request struct {
 	outcome          protocol.Outcome
 	transaction      protocol.Transaction
 
-	isBlocking, isOpaque, isFile, isTLS, isNotification bool
+	isBlocking, isOpaque, isFile, isEncrypted, isNotification bool
 	// sent and received are raw. They are nil in a multiplexed protocol and above maxMessageSize.
 	sent, received []byte
 	operations     []*operation
@@ -98,7 +98,7 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 	kept := &request{id: decoded.ID, access: decoded.GetAccess(), firstAccess: decoded.Send.First.Access, sendTime: decoded.GetSendTime(),
 		thread: decoded.Send.First.Thread, connection: connection.Number, channelID: connection.Channel.ID, channel: connection.Channel.Name,
 		outcome: decoded.Outcome, transaction: decoded.Transaction, isBlocking: decoded.IsBlocking, isOpaque: decoded.IsOpaque,
-		isFile: connection.Channel.IsFile, isTLS: connection.IsTLS || connection.IsSSH, isNotification: decoded.IsNotification,
+		isFile: connection.Channel.IsFile, isEncrypted: connection.IsTLS || connection.IsSSH, isNotification: decoded.IsNotification,
 		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), summary: e.SummarizeRequest(decoded)}
 	if !kept.isFile {
 		kept.address = connection.Endpoint.Address.String()

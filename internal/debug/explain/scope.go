@@ -147,7 +147,7 @@ func (e *Explainer) selectProcesses(observations []*request) ([]int, error) {
 			queue = append(queue, visit{id: observed.getAccessID()})
 		}
 	}
-	for index := 0; index < min(len(queue), maxVisitCount); index++ {
+	for index := 0; index < len(queue) && index < maxVisitCount; index++ {
 		current := queue[index]
 		edges, err := e.listRecentEdges(current.id, maxDistance, func(edge *causal.Edge) bool {
 			return edge.IsInferred() && (edge.To == current.id || edge.Key == current.key)
@@ -184,6 +184,8 @@ type graphScope struct {
 	isRelevant func(*inspect.DecodedRequest) bool
 	// focus is the time around which all requests are kept.
 	focus time.Time
+	// traces supply the listings of directories, which are not requests of the causal index.
+	traces []*trace
 }
 
 // newFootprintSelector returns a test for the requests that may overlap those that are given.
@@ -243,7 +245,7 @@ func (e *Explainer) loadGraph(ctx context.Context, scope graphScope) (*conflictG
 	if err != nil {
 		return nil, err
 	}
-	return e.newConflictGraph(ctx, requests)
+	return e.newConflictGraph(ctx, e.addListings(requests, scope.traces))
 }
 
 // trimRequests keeps maxKeyedCount requests of each process on either side of a time.

@@ -3,7 +3,6 @@ package explain
 import (
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -70,7 +69,7 @@ func (c *Cause) formatSuspect() string {
 	return fmt.Sprintf("%s (%s): %s %s", prefix, c.Kind.FormatTitle(), c.Description, c.Evidence)
 }
 
-var sentenceEndPattern = regexp.MustCompile(`\. (\S)`)
+var getSentenceEndPattern = compileLazily(`\. (\S)`)
 
 // WriteText writes the explanation as human-readable text. run names the recording in commands.
 func (x *Explanation) WriteText(output io.Writer, run string) {
@@ -79,7 +78,7 @@ func (x *Explanation) WriteText(output io.Writer, run string) {
 		title = "Access"
 	}
 	writeFailure(output, title, x.Failure)
-	fmt.Fprintf(output, "\n%s\n  %s\n", x.FormatHeading(), sentenceEndPattern.ReplaceAllString(x.FormatDescription(), ".\n  $1"))
+	fmt.Fprintf(output, "\n%s\n  %s\n", x.FormatHeading(), getSentenceEndPattern().ReplaceAllString(x.FormatDescription(), ".\n  $1"))
 	x.writeSteps(output)
 	for _, other := range x.OtherFailures {
 		fmt.Fprintln(output)

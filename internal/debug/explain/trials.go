@@ -34,8 +34,8 @@ type trialOutcome struct {
 	effect effect
 	// isComplete means that every consequence was followed, so that what is not listed stayed as recorded.
 	isComplete bool
-	// hasFailedAnew means that a process that had succeeded failed, as it may on a reply that was rewritten badly.
-	hasFailedAnew bool
+	// hasTakenNewPath means that a process made a new request or failed anew, as it may on a reply that was rewritten badly.
+	hasTakenNewPath bool
 	// skipped holds the recorded accesses that were not made, and writes those that were made with other bytes.
 	skipped []causal.AccessID
 	writes  []changedWrite
@@ -72,7 +72,8 @@ func (i *investigation) runWithControl(ctx context.Context, trial counterfactual
 	if control == nil {
 		return nil
 	}
-	if result := i.runTrial(ctx, trial); result != nil {
+	isChangeRequired := len(trial.Streams)+len(trial.Files) > 0 && len(trial.WaitStatuses)+len(trial.Descendants) == 0
+	if result := i.runTrial(ctx, trial); result != nil && (result.AppliedCount > 0 || !isChangeRequired) {
 		return &comparison{control, result}
 	}
 	return nil

@@ -67,13 +67,15 @@ type investigation struct {
 	controls map[string]*counterfactual.Result
 	// commonStarts holds, for a long process, the access from which all its trials start.
 	commonStarts map[int]uint64
+	// effects holds the strongest effect of any change of each reply.
+	effects map[*request]effect
 	// trialProblem says why a trial could not run.
 	trialProblem string
 }
 
 // startInvestigation reads what a failure may depend on.
 func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) (i *investigation, err error) {
-	i = &investigation{commonStarts: map[int]uint64{}, controls: map[string]*counterfactual.Result{}}
+	i = &investigation{effects: map[*request]effect{}, commonStarts: map[int]uint64{}, controls: map[string]*counterfactual.Result{}}
 	e.reportProgress("reading the failed script")
 	if i.failure, err = e.readFailure(ctx, id); err != nil {
 		return nil, err
@@ -90,7 +92,10 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 		return nil, err
 	}
 	e.reportProgress(fmt.Sprintf("reading the requests of %d processes", len(processIndexes)))
-	scope := graphScope{processIndexes, newFootprintSelector(observations), i.failure.Time}
+	if i.traces, err = e.readTraces(ctx, i.failure, i.ancestors); err != nil {
+		return nil, err
+	}
+	scope := graphScope{processIndexes, newFootprintSelector(observations), i.failure.Time, i.traces}
 	if len(observations) > 0 {
 		scope.focus = observations[0].sendTime
 	}
@@ -98,6 +103,7 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 		return nil, err
 	}
 	i.readCount = len(processIndexes)
+	observations = append(observations, slices.DeleteFunc(slices.Clone(i.requests), func(other *request) bool { return other.id.Number < firstListingNumber })...)
 	for _, observed := range observations {
 		requests := i.byScript[e.GetScriptIndex(observed.id.Process)]
 		for _, candidate := range slices.Backward(requests) {
@@ -107,19 +113,26 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 			}
 		}
 	}
-	own := slices.DeleteFunc(slices.Clone(i.ancestors), func(current *ancestor) bool { return !i.isOwn(current.id.Process) })
-	i.traces, err = parallel.MapSlice(ctx, own, func(ctx context.Context, current *ancestor) (*trace, error) {
-		if index := slices.IndexFunc(i.failure.chain, func(link *trace) bool { return link.id.Process == current.id.Process }); index >= 0 {
-			return i.failure.chain[index], nil
+	slices.SortStableFunc(i.observations, func(first, second *request) int { return second.sendTime.Compare(first.sendTime) })
+	return i, nil
+}
+
+// readTraces returns the traces of the ancestors that belong to the failing script.
+func (e *Explainer) readTraces(ctx context.Context, failure *Failure, ancestors []*ancestor) ([]*trace, error) {
+	own := slices.DeleteFunc(slices.Clone(ancestors), func(current *ancestor) bool {
+		return e.GetScriptIndex(current.id.Process) != e.GetScriptIndex(failure.ID.Process)
+	})
+	return parallel.MapSlice(ctx, own, func(ctx context.Context, current *ancestor) (*trace, error) {
+		if index := slices.IndexFunc(failure.chain, func(link *trace) bool { return link.id.Process == current.id.Process }); index >= 0 {
+			return failure.chain[index], nil
 		}
 		return e.readTrace(ctx, current.id)
 	})
-	return i, err
 }
 
 // listValueFindings returns the findings for the values that the failing script and its sources read, latest first.
 func (i *investigation) listValueFindings(ctx context.Context, faults []*finding) (findings []*finding) {
-	words, isSeen, isLast := listMessageWords(i.failure.summary), map[string]bool{}, true
+	words, isSeen, isLast := listMessageWords(i.failure.summary), map[string]bool{}, !i.failure.isKilled
 	for _, observed := range i.observations {
 		if slices.ContainsFunc(faults, func(found *finding) bool { return found.subject != nil && found.subject.request == observed }) {
 			continue
@@ -161,12 +174,12 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 		faults = append(faults, signal)
 	}
 	findings := slices.Concat(faults, i.listValueFindings(ctx, faults))
-	if defectPattern.MatchString(i.failure.summary) {
+	if getDefectPattern().MatchString(i.failure.summary) {
 		exception, _, _ := strings.Cut(i.failure.summary, "\n")
 		findings = append(findings, &finding{kind: ScriptError, evidence: evidence{isNamed: true},
 			description: fmt.Sprintf("%s ended with %s", i.GetProcessName(i.failure.getOrigin().id.Process), i.Formatter.FormatText(exception))})
 	}
-	rankFindings(findings)
+	i.rankFindings(findings)
 	return findings, nil
 }
 
@@ -180,14 +193,30 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	trialContext, cancel := context.WithTimeout(ctx, experimentTimeout)
 	defer cancel()
 	i.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
-	rankFindings(findings)
+	i.rankFindings(findings)
 	if len(findings) == 0 || findings[0].getTier() >= tierNamed {
 		if found := i.probeReplies(trialContext); found != nil {
 			findings = append(findings, found)
-			rankFindings(findings)
 		}
+		i.discountIrrelevantReplies(findings)
+		i.rankFindings(findings)
 	}
 	return findings, cmp.Or(i.runner.Close(), ctx.Err())
+}
+
+// discountIrrelevantReplies lets an untested finding count as the last if no change of any later reply had an effect.
+func (i *investigation) discountIrrelevantReplies(findings []*finding) {
+	for _, found := range findings {
+		if found.effect != effectUnknown || found.isLast || found.fault == nil && (found.subject == nil || !found.isCycle || found.isAcrossFootprints) {
+			continue
+		}
+		isLater := func(other *request) bool {
+			return found.fault != nil && other.sendTime.After(found.fault.time) || found.fault == nil && other.sendTime.After(found.subject.sendTime)
+		}
+		found.isLast = !slices.ContainsFunc(i.observations, func(other *request) bool {
+			return isLater(other) && !other.isFile && i.isSubstantial(other) && (other.isFailed() || !other.hasMutation()) && i.effects[other] != effectNone
+		}) && (found.isCycle || !slices.ContainsFunc(i.observations, func(other *request) bool { return isLater(other) && other.channelID == found.fault.getChannelID() }))
+	}
 }
 
 // tier orders the kinds of evidence, from the strongest.
@@ -208,7 +237,7 @@ const (
 )
 
 // linkFaults notes which value became part of a request that failed, and which trials passed only by leaving out that request.
-func linkFaults(found *finding, faults []*finding) {
+func (i *investigation) linkFaults(found *finding, faults []*finding) {
 	const minValueSize = 3
 	found.feeds = nil
 	for _, failed := range faults {
@@ -220,8 +249,10 @@ func linkFaults(found *finding, faults []*finding) {
 			return write.process == failed.fault.id.Process && (slices.Contains(write.Accesses, failed.fault.id.Number) || write.Accesses == nil)
 		})
 		isCopied := len(value) >= minValueSize && containsWord(failed.fault.text, value) && found.subject.sendTime.Before(failed.fault.time)
-		if (isCopied || isChanged) && failed.kind == KindError && (found.isCycle || found.kind != EarlyRead) {
-			found.feeds = failed
+		if (isCopied || isChanged) && failed.kind == KindError && (found.kind != EarlyRead || found.lost.sendTime.Before(failed.fault.time)) && !found.isOrdered {
+			if found.feeds = failed; found.kind == EarlyRead {
+				i.markAsActedOn(found, found.subject, found.lost)
+			}
 		} else if slices.Contains(found.skipped, failed.fault.id) || slices.Contains(found.skipped, causal.AccessID{Process: failed.fault.id.Process, Number: failed.fault.socketAccess}) {
 			found.effect = effectNone // leaving early avoids any later error
 		}
@@ -288,10 +319,10 @@ func (f *finding) getGenerality() int {
 }
 
 // rankFindings sorts by the tier of evidence and then by generality. The order of time decides the rest.
-func rankFindings(findings []*finding) {
+func (i *investigation) rankFindings(findings []*finding) {
 	faults := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool { return found.fault == nil })
 	for _, found := range findings {
-		linkFaults(found, faults)
+		i.linkFaults(found, faults)
 	}
 	slices.SortStableFunc(findings, func(first, second *finding) int {
 		return cmp.Or(cmp.Compare(first.getTier(), second.getTier()), cmp.Compare(first.getGenerality(), second.getGenerality()))

@@ -160,7 +160,9 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 	isSupported := explanation.Cause != nil && explanation.Cause.Confidence != Unconfirmed
 	for _, found := range findings {
 		isPart := explanation.finding != nil && (found == explanation.finding.feeds || found.subject != nil && explanation.finding.notes[found.subject.request] != "")
-		isRepeated := slices.ContainsFunc(explanation.Suspects, func(listed *Cause) bool { return listed.Key == found.key && listed.Channel == found.channel })
+		isRepeated := slices.ContainsFunc(append([]*Cause{explanation.Cause}, explanation.Suspects...), func(listed *Cause) bool {
+			return listed != nil && listed.Key == found.key && listed.Channel == found.channel
+		})
 		if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
 			suspect := i.newCause(found)
 			if suspect.Confidence == Confirmed {

@@ -1,6 +1,9 @@
 package counterfactual
 
 import (
+	"bytes"
+	"encoding/binary"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +19,7 @@ func convertAnswer(answer edit.Answer) Answer {
 
 func (k *Kernel) findChangedFile(path string) *FileChange {
 	if index := slices.IndexFunc(k.changedFiles, func(change FileChange) bool { return change.Path == path }); index >= 0 && path != "" {
+		k.result.AppliedCount++
 		return new(k.changedFiles[index])
 	}
 	return nil
@@ -68,4 +72,32 @@ func serveChangedFile(call *event.Event, file *openFile) (answer Answer, isChang
 	}
 	answer = convertAnswer(edit.AnswerFileCall(call, file.replaced.Content, &file.offset))
 	return answer, answer.Result != -int64(unix.ENOTTY)
+}
+
+// changeListing adds the changed files of a directory to the first entries that it returns, or removes them.
+func (k *Kernel) changeListing(directory string, answer Answer) Answer {
+	const sizeOffset, nameOffset, alignment = 16, 19, 8 // in struct linux_dirent64
+	isChanged := func(name []byte) bool { return k.findChangedFile(filepath.Join(directory, string(name))) != nil }
+	var entries []byte
+	for rest := answer.Buffers.Find(event.RoleStruct); len(rest) > nameOffset; {
+		size := min(max(int(binary.LittleEndian.Uint16(rest[sizeOffset:])), nameOffset), len(rest))
+		if name, _, _ := bytes.Cut(rest[nameOffset:size], []byte{0}); !isChanged(name) {
+			entries = append(entries, rest[:size]...)
+		}
+		rest = rest[size:]
+	}
+	if len(entries) == 0 {
+		return answer
+	}
+	for _, change := range k.changedFiles {
+		if name := filepath.Base(change.Path); filepath.Dir(change.Path) == directory && !change.IsAbsent {
+			k.result.AppliedCount++
+			entry := make([]byte, (nameOffset+len(name)+alignment)/alignment*alignment)
+			entry[0], entry[nameOffset-1] = 1, unix.DT_REG // any inode but 0
+			binary.LittleEndian.PutUint16(entry[sizeOffset:], uint16(len(entry)))
+			copy(entry[nameOffset:], name)
+			entries = append(entries, entry...)
+		}
+	}
+	return Answer{Result: int64(len(entries)), Buffers: event.Buffers(nil).Append(event.RoleStruct, entries)}
 }

@@ -325,6 +325,10 @@ func (k *Kernel) serveDescriptorCall(call *event.Event, number int) Answer {
 	if answer, isChanged := serveChangedFile(call, file); isChanged {
 		return answer
 	}
+	if call.Call == unix.SYS_GETDENTS64 && file.offset == 0 {
+		file.offset++
+		return k.changeListing(file.Path, k.serveRecordedCall(call, file))
+	}
 	return k.serveRecordedCall(call, file)
 }
 

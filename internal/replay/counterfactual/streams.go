@@ -68,9 +68,14 @@ func (k *Kernel) deliverReceives(file *openFile) {
 		content = append(content, arrived[len(arrived)-1].payload...)
 	}
 	file.changes = slices.DeleteFunc(file.changes, func(change StreamChange) bool {
+		// The start of a reply that took several round trips has arrived before.
+		if size := len(change.Old) - len(content); size > 0 && len(content) > 0 && bytes.HasSuffix(change.Old, content) && bytes.HasPrefix(change.New, change.Old[:size]) {
+			change.Old, change.New = content, change.New[size:]
+		}
 		if !bytes.Contains(content, change.Old) {
 			return false
 		}
+		k.result.AppliedCount++
 		if len(change.Old) == 0 {
 			content = change.New
 		} else {
@@ -179,6 +184,7 @@ func (k *Kernel) sendRequest(file *openFile, payload []byte) Answer {
 	index := file.findSend(payload)
 	if index < 0 || len(file.unanswered) > 0 {
 		file.unanswered = append(file.unanswered, payload...)
+		k.result.NewSendCount++
 		if reply := k.trial.Respond(file.Remote.String(), file.unanswered); reply != nil {
 			file.available, file.unanswered = newReceives(reply, nil), nil
 		}
@@ -217,6 +223,9 @@ func (s *stream) findSend(payload []byte) int {
 // IsSimilar reports whether two payloads start with the same word, and share at least half the words
 // of the shorter one. Numbers are not words, so requests that differ only in a value are similar.
 func IsSimilar(first, second []byte) bool {
+	if bytes.IndexByte(first, 0) >= 0 && len(first) == len(second) && countDifferences(first, second) <= min(8, len(first)/8) {
+		return true // a number in binary format
+	}
 	firstWords, secondWords := splitWords(first), splitWords(second)
 	if len(firstWords) == 0 || len(secondWords) == 0 {
 		return len(firstWords) == len(secondWords)
@@ -236,6 +245,15 @@ func IsSimilar(first, second []byte) bool {
 		}
 	}
 	return 2*sharedCount >= min(len(firstWords), len(secondWords))-1 || sharedCount > 0 && min(len(firstWords), len(secondWords)) <= 4
+}
+
+func countDifferences(first, second []byte) (count int) {
+	for index := range first {
+		if first[index] != second[index] {
+			count++
+		}
+	}
+	return count
 }
 
 func splitWords(payload []byte) [][]byte {

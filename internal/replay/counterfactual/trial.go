@@ -70,6 +70,10 @@ type Result struct {
 	// Skipped holds, in increasing order, the recorded sends on sockets and to files that it did not make,
 	// and the accesses that created the sockets which it did not connect.
 	Skipped []uint64
+	// AppliedCount counts the changes of streams and files that reached it. A trial in which none did shows nothing.
+	AppliedCount int
+	// NewSendCount counts its sends to peers that stand for no recorded one.
+	NewSendCount int
 	// Forks holds the recorded accesses at which it started a child. Such a child did not run, and ended as recorded.
 	Forks []uint64
 	// Arguments holds those of its execve, if the trial ended there.

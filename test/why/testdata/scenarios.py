@@ -1053,6 +1053,284 @@ def changed_before_read():
     check(get_redis().get(get_key("mode")) == "normal")
 
 
+@functools.cache
+def get_mysql():
+    import pymysql
+    from urllib.parse import urlparse
+    url = urlparse(os.environ["MYSQL_URL"])
+    return pymysql.connect(host=url.hostname, port=url.port, user=url.username, password=url.password or "", database=url.path[1:], autocommit=True).cursor()
+
+
+def run_mysql(statement, *parameters):
+    get_mysql().execute(statement.replace("TABLE", NAME), parameters)
+    return get_mysql().fetchall() if get_mysql().description else get_mysql().rowcount
+
+
+def create_mysql_table():
+    run_mysql("create table TABLE(id int primary key, used int)")
+    run_mysql("insert into TABLE values (1, 7), (2, 7)")
+
+
+@scenario("lost_update", "mysql_lost_update", "b's")
+def mysql_lost_update():
+    if SETUP:
+        return create_mysql_table()
+    race_on(lambda: (run_mysql("begin"), run_mysql("select used from TABLE where id = 1")[0][0])[1],
+            lambda used: (run_mysql("update TABLE set used = %s where id = 1", used + (2 if A else 5)), run_mysql("commit")))
+    check(run_mysql("select used from TABLE where id = 1")[0][0] == 14)
+
+
+@scenario("lock_wait", "b held")
+def mysql_lock_timeout():
+    if SETUP:
+        return create_mysql_table()
+    run_mysql("set innodb_lock_wait_timeout = 1")
+    run_mysql("begin")
+    step(1 if A else 0)
+    with hide_errors():
+        run_mysql("update TABLE set used = used + 1 where id = 2")
+    step(2)
+
+
+@scenario("stale_read", "b's")
+def mysql_old_snapshot():
+    if SETUP:
+        create_mysql_table()
+    elif B:
+        step(1)
+        run_mysql("update TABLE set used = 8 where id = 2")
+    else:
+        step(0)
+        run_mysql("begin")
+        run_mysql("select used from TABLE where id = 1")
+        step(2)
+        check(run_mysql("select used from TABLE where id = 2")[0][0] == 8)
+
+
+def run_etcdctl(*arguments, **options):
+    return subprocess.run(["etcdctl", "--endpoints", os.environ["ETCD_URL"], *arguments], capture_output=True, text=True, check=True, **options).stdout.strip()
+
+
+@scenario("lost_update", "count", "b's")
+def etcd_counter():
+    key = get_key("count")
+    if not SETUP:
+        race_on(lambda: int(run_etcdctl("get", "--print-value-only", key) or 0), lambda value: run_etcdctl("put", key, str(value + 1)))
+        check(run_etcdctl("get", "--print-value-only", key) == "2")
+
+
+@scenario("write_conflict|check_then_insert", "leader", "b ")
+def etcd_comparison():
+    key = get_key("leader")
+    if SETUP:
+        return run_etcdctl("put", key, "nobody")
+    race_on(lambda: run_etcdctl("get", "--print-value-only", key),
+            lambda value: check("SUCCESS" in run_etcdctl("txn", input=f'value("{key}") = "{value}"\n\nput {key} {ROLE}\n\n\n')))
+
+
+@scenario("lost_update", "meters", "b's")
+def asyncpg_binary():
+    import asyncio
+    import asyncpg
+    if SETUP:
+        return run_sql("create table meters(id int primary key, total bigint); insert into meters values (1, 1000)")
+    run = asyncio.new_event_loop().run_until_complete
+    connection = run(asyncpg.connect(os.environ["POSTGRES_URL"], server_settings={"search_path": NAME}))
+    race_on(lambda: run(connection.fetchval("select total from meters where id = $1", 1)),
+            lambda total: run(connection.execute("update meters set total = $1 where id = $2", total * (2 if A else 3), 1)))
+    check(run(connection.fetchval("select total from meters where id = $1", 1)) == 6000)
+
+
+@scenario("lost_update", "sum", roles="a")
+def process_pool():
+    import multiprocessing
+    key = get_key("sum")
+
+    def add_one(read_step, write_step):
+        step(read_step)
+        value = int(get_redis().get(key) or 0)
+        step(write_step)
+        get_redis().set(key, value + 1)
+    if A:
+        workers = [multiprocessing.Process(target=add_one, args=steps) for steps in ((0, 3), (1, 2))]
+        [worker.start() for worker in workers]
+        [worker.join() for worker in workers]
+        check(get_redis().get(key) == "2")
+
+
+@scenario("overwritten_write", "token", "b ")
+def node_token():
+    if not SETUP:
+        step(0 if A else 1)
+        call_api("PUT", "token", json={"value": f"secret-of-{ROLE}"})
+    if A:
+        step(2)
+        os.execvp("node", ["node", "-e", f"""require('http').get('http://127.0.0.1:{os.environ['API_PORT']}/{NAME}/token', response =>
+            response.on('data', body => {{ if (!String(body).includes('of-a')) throw new Error('session invalid') }}))"""])
+
+
+@scenario("lock_wait", "b held")
+def sqlite_locked():
+    import sqlite3
+    database = sqlite3.connect(get_path("store"), isolation_level=None, timeout=0.2)
+    if SETUP:
+        return database.execute("create table t(v)")
+    step(1 if A else 0)
+    database.execute("begin immediate")
+    step(2)
+
+
+@scenario("lock_wait", "b held")
+def shell_flock():
+    if B:
+        step(0)
+        with open(get_path("file"), "w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            step(2)
+    elif A:
+        step(1)
+        os.set_inheritable(local.sequencer.fileno(), True)
+        run_shell('flock -w 0.3 $F true || { echo "try again later" >&2; exit 1; }')
+
+
+@scenario("early_read", "b ")
+def directory_listing():
+    if SETUP:
+        os.mkdir(get_path("inbox"))
+    elif B:
+        step(1)
+        write_file("inbox/report", "done")
+    else:
+        step(0)
+        check(os.listdir(get_path("inbox")))
+
+
+@scenario("reordering|write_cycle|observed_write|overwritten_write", "b")
+def appended_lines():
+    if not SETUP:
+        step(1 if A else 0)
+        with open(get_path("journal"), "a") as file:
+            file.write(f"{'open' if A else 'close'}\n")
+        check(read_file("journal") == "open\nclose\n")
+
+
+@scenario("reordering|observed_write", "b")
+def redis_list_order():
+    if not SETUP:
+        step(1 if A else 0)
+        get_redis().rpush(get_key("steps"), "open" if A else "close")
+        check(get_redis().lrange(get_key("steps"), 0, -1) == ["open", "close"])
+
+
+@scenario("unexpected_value", "expired")
+def expired_session():
+    if A:
+        get_redis().set(get_key("session"), "valid", px=50)
+        time.sleep(0.3)
+        check(get_redis().get(get_key("session")))
+
+
+@scenario("check_then_act|non_repeatable_read|observed_write", "b ")
+def redis_scan_then_get():
+    if SETUP:
+        get_redis().set(get_key("host:1"), "up")
+    elif B:
+        step(1)
+        get_redis().delete(get_key("host:1"))
+    else:
+        step(0)
+        for key in get_redis().keys(get_key("host:*")):
+            step(2)
+            get_redis().get(key).upper()
+
+
+@scenario("observed_write|check_then_act|overwritten_write", "slots", "b")
+def counter_limit():
+    """b's increment, which it then undoes, makes a see a full pool."""
+    key = get_key("slots")
+    if B:
+        step(0)
+        get_redis().incr(key)
+        step(2)
+        get_redis().decr(key)
+    elif A:
+        step(1)
+        check(get_redis().incr(key) <= 1)
+
+
+@scenario("timeout", "connect")
+def connect_timeout():
+    if A:
+        listener = socket.create_server(("127.0.0.1", 0), backlog=0)
+        with hide_errors():
+            [socket.create_connection(listener.getsockname(), 0.3) for _ in range(4)]
+
+
+@scenario("unknown_outcome|timeout", "POST", "timed out")
+def http_timeout():
+    if A:
+        with hide_errors():
+            call_api("POST", "slow/", json={"size": 5}, timeout=0.3)
+
+
+@scenario("killed", "SIGSEGV")
+def crashed_process():
+    import ctypes
+    check(True)
+    if A:
+        ctypes.string_at(0)
+
+
+@scenario("script_error", "not found")
+def shell_missing_command():
+    if A:
+        run_shell("set -e; $R get $K:runs; no-such-command --apply")
+
+
+@scenario("error", "ENOSPC")
+def full_disk():
+    check(True)
+    if A:
+        with hide_errors(), open("/dev/full", "w") as file:
+            file.write("report")
+
+
+@scenario("error", "no_such_user")
+def wrong_database_user():
+    if A:
+        import psycopg2
+        with hide_errors():
+            psycopg2.connect(os.environ["POSTGRES_URL"], user="no_such_user")
+
+
+@scenario("error|unexpected_value", "404")
+def http_missing_resource():
+    if not SETUP:
+        step(1 if A else 0)
+        if B:
+            call_api("POST", "nodes/", json={"name": "n1"})
+        else:
+            call_api("GET", "nodes/77").raise_for_status()
+
+
+@scenario("|unexpected_value", confidence=".*")
+def malformed_file():
+    if SETUP:
+        return write_file("settings", "{broken")
+    check(True)
+    if A:
+        json.loads(read_file("settings"))
+
+
+@scenario("|unexpected_value", confidence=".*")
+def recovered_timeout():
+    if A:
+        for timeout in (0.3, 30):
+            with contextlib.suppress(OSError):
+                call_api("PUT", "slow/1", json={"size": 5}, timeout=timeout)
+        sys.exit("the ticket has no approver")
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):

@@ -13,19 +13,20 @@ func parseHTTPTable(reply []byte) *table {
 	if err != nil {
 		return nil
 	}
-	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
+	response.Body.Close()
+	original := *response
 	isAbsent := response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusGone
 	if err != nil || response.Header.Get("Content-Encoding") != "" || !isAbsent && response.StatusCode >= http.StatusMultipleChoices {
 		return nil
 	}
 	parsed := &table{encode: func(rows [][][]byte) []byte {
 		if len(rows) == 0 {
-			return encodeHTTPResponse(response, http.StatusNotFound, []byte("{}"))
+			return encodeHTTPResponse(&original, http.StatusNotFound, []byte("{}"))
 		} else if isAbsent {
-			return encodeHTTPResponse(response, http.StatusOK, rows[0][0])
+			return encodeHTTPResponse(&original, http.StatusOK, rows[0][0])
 		}
-		return encodeHTTPResponse(response, response.StatusCode, rows[len(rows)-1][0])
+		return encodeHTTPResponse(&original, original.StatusCode, rows[len(rows)-1][0])
 	}}
 	if !isAbsent {
 		parsed.rows = [][][]byte{{body}}

@@ -36,7 +36,7 @@ func appendPostgresMessage(encoded []byte, message pgproto3.Message) []byte {
 func parsePostgresTable(reply []byte) *table {
 	messages := splitPostgresMessages(reply)
 	end := len(messages) - 1
-	for end >= 0 && messages[end][0] != 'C' {
+	for end >= 0 && messages[end][0] != 'C' && messages[end][0] != 's' {
 		end--
 	}
 	if end < 0 {
@@ -106,9 +106,10 @@ func newPostgresSuccess(request, rejection []byte) (encoded []byte) {
 		if tag == "" {
 			tag = verb
 		}
-		if verb == "SELECT" || verb == "WITH" {
+		switch verb {
+		case "SELECT", "WITH":
 			return nil
-		} else if verb == "COMMIT" || verb == "ROLLBACK" {
+		case "COMMIT", "ROLLBACK":
 			status = 'I'
 		}
 		for _, answer := range map[byte][]pgproto3.Message{

@@ -51,7 +51,7 @@ func parseRedisTable(reply []byte) *table {
 func isBoundedRESP(reply []byte) bool {
 	const maxArrayCount, maxDigitCount = 1000, 10
 	for line := range bytes.SplitSeq(reply, []byte("\r\n")) {
-		if len(line) > 1+maxDigitCount && (line[0] == '$' || line[0] == '*') && integerPattern.Match(line[1:1+maxDigitCount]) {
+		if len(line) > 1+maxDigitCount && (line[0] == '$' || line[0] == '*') && getIntegerPattern().Match(line[1:1+maxDigitCount]) {
 			return false
 		}
 	}
@@ -63,7 +63,7 @@ func encodeRedisScalar(valueType redcon.Type, rows [][][]byte) []byte {
 	switch last := len(rows) - 1; {
 	case valueType == redcon.Integer && last < 0:
 		return redcon.AppendInt(nil, 0)
-	case valueType == redcon.Integer && (last > 0 || !bytes.Equal(integerPattern.Find(rows[0][0]), rows[0][0])):
+	case valueType == redcon.Integer && (last > 0 || !bytes.Equal(getIntegerPattern().Find(rows[0][0]), rows[0][0])):
 		return redcon.AppendInt(nil, 1)
 	case last < 0:
 		return redcon.AppendNull(nil)

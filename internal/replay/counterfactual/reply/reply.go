@@ -13,6 +13,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 )
 
 // table holds the values of a reply. A reply that says "absent" has no rows, and a nil cell is a null.
@@ -102,6 +104,21 @@ func (f Format) ReplaceValue(reply []byte, field string, old, replacement []byte
 						row[index] = replaced
 						return parsed.rows
 					}
+				}
+			}
+		}
+		return parsed.rows
+	})
+}
+
+// SwapValues returns the reply with each of two values in the place of the other.
+func (f Format) SwapValues(reply, first, second []byte) []byte {
+	return f.editRows(reply, func(parsed *table) [][][]byte {
+		swapper := strings.NewReplacer(string(first), string(second), string(second), string(first))
+		for _, row := range parsed.rows {
+			for index, cell := range row {
+				if cell != nil {
+					row[index] = []byte(swapper.Replace(string(cell)))
 				}
 			}
 		}
@@ -234,7 +251,7 @@ func (f Format) AddValue(reply []byte, valuesByField map[string][]byte) []byte {
 	})
 }
 
-var integerPattern = regexp.MustCompile(`-?\b[0-9]{1,15}\b`)
+var getIntegerPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`-?\b[0-9]{1,15}\b`) })
 
 // ListNumberChanges returns copies of the reply in which one of its first numbers is one less, one more, or one of others.
 func (f Format) ListNumberChanges(reply []byte, others []int64) (changed [][]byte) {
@@ -245,7 +262,7 @@ func (f Format) ListNumberChanges(reply []byte, others []int64) (changed [][]byt
 	}
 	for _, row := range parsed.rows {
 		for index, cell := range row {
-			for _, span := range integerPattern.FindAllIndex(cell, maxNumberCount-numberCount) {
+			for _, span := range getIntegerPattern().FindAllIndex(cell, maxNumberCount-numberCount) {
 				number, _ := strconv.ParseInt(string(cell[span[0]:span[1]]), 10, 64) // the pattern bounds it
 				for _, other := range append([]int64{number - 1, number + 1}, others...) {
 					if row[index] = slices.Concat(cell[:span[0]], strconv.AppendInt(nil, other, 10), cell[span[1]:]); other != number {

@@ -1,0 +1,80 @@
+package reply
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+)
+
+const (
+	postgresHead = "T\x00\x00\x00\x1a\x00\x01v\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x17\x00\x04\xff\xff\xff\xff\x00\x00"
+	postgresTail = "Z\x00\x00\x00\x05I"
+	postgresRow  = postgresHead + "D\x00\x00\x00\x0b\x00\x01\x00\x00\x00\x017" + "C\x00\x00\x00\x0dSELECT 1\x00" + postgresTail
+	postgresNone = postgresHead + "C\x00\x00\x00\x0dSELECT 0\x00" + postgresTail
+	mysqlHead    = "\x01\x00\x00\x01\x01" + "\x09\x00\x00\x02\x03def\x00\x00\x00\x01v"
+	mysqlRow     = mysqlHead + "\x02\x00\x00\x03\x017" + "\x01\x00\x00\x04\xfe"
+	mysqlNone    = mysqlHead + "\x01\x00\x00\x03\xfe"
+)
+
+func formatResponse(status, body string) string {
+	return "HTTP/1.1 " + status + "\r\nContent-Length: " + string(rune('0'+len(body))) + "\r\n\r\n" + body
+}
+
+// Each protocol has a reply with the value 7, and one without a value.
+var examples = map[string]struct{ present, absent, changed string }{
+	"redis":    {"$1\r\n7\r\n", "$-1\r\n", "$2\r\n12\r\n"},
+	"postgres": {postgresRow, postgresNone, strings.Replace(postgresRow, "\x0b\x00\x01\x00\x00\x00\x017", "\x0c\x00\x01\x00\x00\x00\x0212", 1)},
+	"mysql":    {mysqlRow, mysqlNone, strings.Replace(mysqlRow, "\x02\x00\x00\x03\x017", "\x03\x00\x00\x03\x0212", 1)},
+	"http":     {formatResponse("200 OK", "7"), formatResponse("404 Not Found", "{}"), formatResponse("200 OK", "12")},
+}
+
+func TestEditsKeepTheFraming(t *testing.T) {
+	for name, example := range examples {
+		format, present := FindFormat(name), []byte(example.present)
+		for edit, replies := range map[string][2]string{
+			"ReplaceValue":      {string(format.ReplaceValue(present, "v", []byte("7"), []byte("12"))), example.changed},
+			"RemoveValue":       {string(format.RemoveValue(present)), example.absent},
+			"AddValue":          {string(format.AddValue([]byte(example.absent), map[string][]byte{"": []byte("7"), "v": []byte("7")})), example.present},
+			"ListNumberChanges": {string(format.ListNumberChanges(present, []int64{12})[2]), example.changed},
+		} {
+			if replies[0] != replies[1] {
+				t.Errorf("%s of %s returned %q, expected %q", edit, name, replies[0], replies[1])
+			}
+		}
+		if edited := format.ReplaceValue(present, "", []byte("other"), []byte("12")); edited != nil {
+			t.Errorf("%s replaced a value that the reply lacks: %q", name, edited)
+		}
+	}
+}
+
+func TestEditsOfLists(t *testing.T) {
+	redis, list := FindFormat("redis"), []byte("*2\r\n$4\r\nopen\r\n$5\r\nclose\r\n")
+	for expected, actual := range map[string][]byte{
+		"*2\r\n$5\r\nclose\r\n$4\r\nopen\r\n": redis.SwapValues(list, []byte("open"), []byte("close")),
+		"*1\r\n$4\r\nopen\r\n":                redis.RemoveValue(list, []byte("close")),
+		formatResponse("200 OK", "[1]"):       FindFormat("http").RemoveValue([]byte(formatResponse("200 OK", "[1,2]")), []byte("2")),
+	} {
+		if string(actual) != expected {
+			t.Errorf("the reply is %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func FuzzEdits(f *testing.F) {
+	for name, example := range examples {
+		f.Add(name, []byte(example.present), []byte("7"))
+		f.Add(name, []byte(example.absent), []byte("[1]"))
+	}
+	f.Fuzz(func(t *testing.T, name string, reply, value []byte) {
+		format, original := FindFormat(name), bytes.Clone(reply)
+		format.ReplaceValue(reply, "v", value, []byte("12"))
+		format.SwapValues(reply, value, []byte("12"))
+		format.RemoveValue(reply, value)
+		format.AddValue(reply, map[string][]byte{"": value})
+		format.ListNumberChanges(reply, nil)
+		format.NewSuccess(reply, value)
+		if !bytes.Equal(reply, original) {
+			t.Errorf("an edit changed its argument %q to %q", original, reply)
+		}
+	})
+}
