@@ -48,6 +48,8 @@ static void record_call(struct record_thread *thread) {
   thread->is_sending = false;
   if (mapping_count && (is_memory_call || spec->flags & (FLAG_ACCESS | FLAG_BLOCKING)))
     record_changes(thread, true);
+  if (mapping_count && spec->flags & FLAG_SEND && call.result > 0)
+    record_file_write(thread, &call);
   finish_call(&thread->base, &call);
 }
 

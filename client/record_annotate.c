@@ -116,7 +116,9 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   bool is_foreign =
       has_foreign_root || (((struct record_thread *)thread)->process->kept_descriptor &&
                            status.st_dev != ring->root_device);
-  if (S_ISREG(status.st_mode) && may_change(call, is_new) && watch_mapping(call, size))
+  bool is_changing = S_ISREG(status.st_mode) && may_change(call, is_new);
+  is_new |= is_changing && size <= NEW_FILE_MAX_SIZE;
+  if (is_changing && watch_mapping(call, &status, size))
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
   else if ((is_new || is_foreign || !status.st_nlink || !S_ISREG(status.st_mode)) &&
            protection & PROT_READ && size <= MAX_INLINE_SIZE)
@@ -163,7 +165,7 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS))
     add_mapped_file(&thread->base, call);
   else if (call->number == SYS_mmap && call->arguments[3] & MAP_SHARED)
-    watch_mapping(call, call->arguments[1]);
+    watch_mapping(call, &(struct stat){0}, call->arguments[1]);
   if (thread->child_number) {
     write_buffer(&thread->base, ROLE_CHILD, &thread->child_number, sizeof thread->child_number);
     thread->child_number = 0;

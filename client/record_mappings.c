@@ -3,11 +3,12 @@
 //
 // A small mapping has a shadow copy of what replay holds there. The two are compared around each
 // call through which the script can learn of a change, and each difference is a
-// CALL_MAPPED_CHANGE.
+// CALL_MAPPED_CHANGE. Of a large mapping, only what the process writes to the file is recorded.
 #include "record.h"
 
 struct mapping {
   uint64_t address, size;
+  uint64_t device, inode, file_start; // the last is where the file's first byte would be mapped
   char *shadow; // MAX_WATCHED_SIZE bytes, or NULL if the mapping is not compared
   bool is_shared, is_writable;
   bool is_stale; // what replay holds is unknown
@@ -50,8 +51,12 @@ static bool add_mapping(struct mapping model, uint64_t start, uint64_t end, bool
 }
 
 // Returns whether the content of the mapping that call made will follow as changes.
-OUT_OF_LINE bool watch_mapping(const struct call *call, size_t content_size) {
-  struct mapping model = {.is_shared = call->arguments[3] & MAP_SHARED,
+OUT_OF_LINE bool watch_mapping(const struct call *call, const struct stat *status,
+                               size_t content_size) {
+  struct mapping model = {.device = status->st_dev,
+                          .inode = status->st_ino,
+                          .file_start = call->result - call->arguments[5],
+                          .is_shared = call->arguments[3] & MAP_SHARED,
                           .is_writable = call->arguments[2] & PROT_WRITE};
   return HAS_FEATURE(FEATURE_MAPPED_CHANGES) && call->arguments[1] != SEMAPHORE_SIZE &&
          add_mapping(model, call->result, call->result + call->arguments[1],
@@ -67,7 +72,9 @@ static void split_mapping(struct mapping *mapping, const struct call *call, uint
     INVOKE(SYS_munmap, old.shadow, MAX_WATCHED_SIZE);
   old.is_stale = true;
   if (call->number == SYS_mremap) {
-    add_mapping(old, call->result, call->result + call->arguments[2], old.shadow);
+    struct mapping moved = old;
+    moved.file_start += call->result - start;
+    add_mapping(moved, call->result, call->result + call->arguments[2], old.shadow);
     if (call->arguments[3] & MREMAP_DONTUNMAP)
       start = end = old.address;
   }
@@ -91,6 +98,14 @@ OUT_OF_LINE void update_mappings(const struct call *call) {
   }
 }
 
+static void write_change(struct record_thread *thread, uint64_t address, const void *content,
+                         size_t size, bool is_after_call) {
+  begin_record(thread, KIND_INPUT, CALL_MAPPED_CHANGE, 2, ARGUMENTS(address, is_after_call), 0,
+               false);
+  write_buffer(&thread->base, ROLE_STRUCT, content, size);
+  end_record(thread);
+}
+
 // Returns false if the page is unreadable, as it is beyond the end of the file.
 static bool record_page(struct record_thread *thread, const struct mapping *mapping, size_t offset,
                         bool is_after_call) {
@@ -105,10 +120,8 @@ static bool record_page(struct record_thread *thread, const struct mapping *mapp
   while (!mapping->is_stale && page[end - 1] == shadow[end - 1])
     end--;
   memcpy(shadow, page, PAGE_SIZE);
-  begin_record(thread, KIND_INPUT, CALL_MAPPED_CHANGE, 2,
-               ARGUMENTS(mapping->address + offset + first * 8, is_after_call), 0, false);
-  write_buffer(&thread->base, ROLE_STRUCT, page + first, (end - first) * 8);
-  end_record(thread);
+  write_change(thread, mapping->address + offset + first * 8, page + first, (end - first) * 8,
+               is_after_call);
   return true;
 }
 
@@ -122,6 +135,25 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, bool is_after_call
       if (!record_page(thread, mapping, offset, is_after_call))
         break;
     mapping->is_stale = false;
+  }
+}
+
+// Follows a call that sent call->result bytes.
+OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct call *call) {
+  struct stat status;
+  bool has_offset = call->spec->argument_count > 3 && (long)call->arguments[3] >= 0;
+  for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
+    if (mapping->shadow || !mapping->inode || has_seccomp_filter ||
+        INVOKE(SYS_fstat, call->arguments[0], &status) || status.st_ino != mapping->inode ||
+        status.st_dev != mapping->device)
+      continue;
+    uint64_t start =
+        mapping->file_start +
+        (has_offset ? (long)call->arguments[3]
+                    : INVOKE(SYS_lseek, call->arguments[0], 0, SEEK_CUR) - call->result);
+    uint64_t end = MIN(start + call->result, mapping->address + mapping->size);
+    for (start = MAX(start, mapping->address); start < end; start += MAX_WATCHED_SIZE)
+      write_change(thread, start, (void *)start, MIN(end - start, MAX_WATCHED_SIZE), true);
   }
 }
 

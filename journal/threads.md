@@ -74,3 +74,37 @@ OpenMP loops, on 22 cores of a busy machine.
 | A default of 4 for `OPENBLAS_THREAD_TIMEOUT` (the same commits) | Debian's 0.3.21, which yields until `rdtsc` has advanced, went from diverging (2 of 2) to replaying (3 of 3). 0.3.34 spins inside the product without a call, and took 71 to 73 s with about 500 preemptions |
 | Defaults for `OPENBLAS_NUM_THREADS` and `GOMP_SPINCOUNT`, through a hook on `getenv` | Kept. Threads that take turns gain nothing from either. Setting the variables would have changed the environment of unrecorded children too |
 | Preempt a thread whose registers are equal at two samples | Not built. It would cut a wait from 100 ms to about 15, but signal running threads 20 times as often, and a signal that arrives late shortens a write |
+
+## Parallel threads and hidden races
+
+Turns made four hashing threads three to four times slower, and hid a lost update in free-threaded Python, which failed 29 of 30 times natively and
+0 of 30 recorded. Three designs were built, and all are kept, because each covers what the others cannot. The machine had a load of 45 to 85 on 32 cores.
+
+| Design | Result | Use |
+|---|---|---|
+| Release the run lock between all calls | A C counter and the Python counter each lost updates in 10 of 10 recordings, as natively. 0 of 20 replayed; all halted at the gap | Off by default: `REPRISE_THREADS=parallel` |
+| Release it inside `EVP_DigestUpdate` and `deflate`, for 64 KiB or more | Four threads that hash 240 MiB each: 0.21, 0.24 and 0.27 s natively; 0.90, 0.93 and 0.91 s with 0.1.0; 0.29, 0.27 and 0.30 s now. 5 of 5 replayed | Always |
+| Steps between a load and its store, and a turn of 100 µs for each waiting thread | `count += 1` on a global failed in 15 of 15 recordings, and on an attribute in 13 of 15; natively both 15 of 15. 30 of 30 replayed with the same count | For an interpreter that defines `_Py_DecRefShared` |
+
+A function may run in parallel only if it allocates nothing, since the order of allocations decides addresses. That excludes `inflate` and PBKDF2.
+Replay runs such a function in one piece, so a preemption inside it is dropped, and a signal handler waits for its end.
+
+Shorter turns alone could not expose the Python race: its loop calls none of `malloc`, `memcpy` and the mutex functions, so it has no step.
+Hooks through the symbol table do not work either, because the interpreter calls its own functions directly. Their entries are patched as Go's
+are. Specialized attribute stores are inlined in the interpreter's loop, so the step is in the addition. In conda-forge's build the exported
+`_PyLong_Add` is only a jump to the function that the loop calls, and the search follows it.
+
+A race in C that lies between two steps stays hidden by default. Preempting at any instruction would expose it, but there is no counter to find that point again.
+
+## A vfork child that waits for a thread
+
+The parent kept the run lock until the child's exec, so such a child hung. Releasing the lock at every vfork would let each `posix_spawn` of a threaded
+program run beside threads that share the shim's variables with it. Instead a waiting thread takes the lock once the vfork has lasted 100 ms. Replay creates
+the child with `CLONE_VM` alone and holds the calling thread itself, since its threads are contexts of one kernel thread.
+
+## Priority inheritance
+
+Recording the futex word after `FUTEX_LOCK_PI` is not enough. The kernel sets `FUTEX_WAITERS`, and hands the lock over, while another thread runs, so whether
+that thread's compare-and-swap succeeds is a race. Refusing the calls makes `pthread_mutex_init` fail. The shim therefore implements them on plain futexes,
+and changes the word only under the run lock. No priority is inherited, which the run lock had already prevented. A mutex in shared memory may have a user that is
+not recorded, so it stays with the kernel and is a gap.

@@ -17,7 +17,7 @@ const NoProgram = 0xffffffff
 // ParameterPrefix starts the last environment variable of the shim, which client/record_exec.c describes.
 const ParameterPrefix = "REPRISE_SHIM="
 
-// ThreadsVariable, with the value "parallel", lets a script's threads run at the same time, so that they have
+// ThreadsVariable is an environment variable whose value "parallel" lets a script's threads run at the same time, so that they have
 // their native speed and data races. It is off because replay then usually halts where two threads first
 // interact. Turn it on to catch a failure that disappears under recording. See journal/threads.md.
 const ThreadsVariable = "REPRISE_THREADS"

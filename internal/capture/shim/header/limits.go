@@ -38,7 +38,7 @@ var limits = []constant{
 	{"MAX_INLINE_SIZE", 1 << 30},
 	{"STALL_SLEEP", uint64(50 * time.Microsecond)}, // timer slack makes it about twice as long
 
-	// Comparing a mapping with its shadow copy takes about 50 µs per MiB at each call.
+	// Comparing a mapping with its shadow copy takes about 90 µs per MiB, up to twice for each access.
 	{"MAX_WATCHED_SIZE", 1 << 20},
 	{"WATCHED_MAPPING_COUNT", 32},
 	{"SQLITE_LOCK_OFFSET", 0x40000000},                  // PENDING_BYTE, which SQLite locks before it reads a database

@@ -36,6 +36,13 @@ CASE(own_write_reaches_mapping) {
   }
 }
 
+CASE(own_write_reaches_large_mapping) {
+  char *pages = map_file(LARGE_SIZE, LARGE_SIZE, PROT_READ, MAP_SHARED);
+  write(file, " write", 6);
+  pwrite(file, "last bytes", 10, LARGE_SIZE - 4);
+  printf("%s %.4s\n", pages, pages + LARGE_SIZE - 4);
+}
+
 CASE(file_grows_and_shrinks_under_mapping) {
   char *pages = map_file(4, 64 << 20, PROT_READ, MAP_SHARED);
   pwrite(file, "later", 5, 3 * PAGE);

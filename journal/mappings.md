@@ -1,0 +1,46 @@
+# Mapped memory, chroots and the executable link
+
+## Mappings that change
+
+Replay maps a private copy of each file, so it missed every later change. SQLite with `mmap_size` and the second lookup through nscd diverged
+without a gap. So did several uses of `madvise` and `mremap`, and an access beyond the end of a file.
+
+| Option | Result |
+|---|---|
+| Apply recorded writes to mappings at replay | Not built. It is free while recording, but covers one process, and replay tracks no file offsets |
+| Refuse the mapping where the caller has a fallback | Kept for SQLite and nscd. It is exact with any writer and size, and inference sees the reads. nscd stores an entry after it has replied, so comparing would race |
+| Compare with a shadow copy at each access | Kept up to 1 MiB. A write to `/dev/null` takes 0.3 µs, 4.2 µs with 32 KiB of writable shared memory, and 177 µs with 1 MiB. The estimate for that had been 50 µs |
+| Record the range of each of the process's own writes | Kept for larger mappings. It costs an `fstat` per write while one exists |
+| Soft-dirty bits or write protection | Not built. Both see only the process's own stores |
+
+SQLite is recognized by its header and by the process having taken SQLite's lock, so a script that maps a database to hash it is not refused.
+
+One comparison after each call is not enough. If the script stores B over A and another process restores A, the copy shows no change while replay still
+holds B. Writable mappings are therefore compared before the call too.
+
+A change between two calls is still missed. Two processes that insert into one WAL database at once replayed 6 of 12 times, against 0 of 12 with 0.1.0, and the
+rest halted at the gap. SQLite has no fallback for that mapping.
+
+`MADV_FREE` lets the kernel discard pages at any time. Ignoring it would be repeatable but could exhaust memory, so the shim discards them at once. For
+an `MADV_DONTNEED` that fails halfway, replay follows `mlock` to know where the kernel stopped. For `SIGBUS`, it maps a page beyond the end of its code file just before the recorded fault.
+
+## Chroots
+
+An exec needs the ring and the shim by path. A descriptor of their directory would let the script leave its chroot, so the shim keeps the two files open
+instead, and only from the first call that may hide them. The agent could look for mapped files under `/proc/PID/root`, but a short process has ended by then. The shim
+compares its root directory with the agent's, and copies the files into the ring if they differ. Comparing mount namespaces would do that for every script, as soon as systemd gives the agent one of its own.
+
+PID namespaces remain a gap. The agent could learn a process's outer ID from a lock on the ring, but the edges from kill and exit match processes by ID
+within a host, and would join those of different containers.
+
+## The executable link
+
+`pidof` and `start-stop-daemon` compare `/proc/PID/exe`. `PR_SET_MM_EXE_FILE` needs `CAP_SYS_RESOURCE`, and `PR_SET_MM_MAP`, the interface for restoring
+checkpoints, needs `CAP_CHECKPOINT_RESTORE`. Either fails while the old executable is mapped, and afterwards `/proc/self/exe` no longer leads to the shim.
+
+| Option | Result |
+|---|---|
+| Copy the shim to anonymous memory, and write a new file for each exec | Not built: two copies of 100 KiB per program |
+| Unmap the shim for the length of the call, and execute it through `/proc/self/map_files` | Kept. The median `posix_spawn` of `/bin/true` took 1.97 to 2.30 ms with all of these changes and 2.06 to 2.27 ms before, in five alternating runs; the median difference was 0.06 ms |
+| Change the link only when a program first waits | Not built. A daemon that blocks in `read` looks like any short command |
+| Get the capability from a temporary user namespace | Not built. Many hosts forbid those or alert on them. So the link of a script that root does not run still names the shim |
