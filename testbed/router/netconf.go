@@ -46,6 +46,9 @@ func (c *client) serveNETCONF(channel io.ReadWriter) {
 	}
 	for err == nil {
 		message, err = readUntil(input, delimiter)
+		if err != nil {
+			return
+		}
 		call := callPattern.FindStringSubmatch(chunkHeaderPattern.ReplaceAllString(message, ""))
 		var reply string
 		if call == nil || !c.applyCommand(call[2], "", "", func() { reply = cmp.Or(c.executeCall(call[2], message), "<ok/>") }) {

@@ -140,7 +140,7 @@ func TestDeviceCommandsConflictOnlyOnSharedSettings(t *testing.T) {
 		isConflict := false
 		for _, first := range operations[0] {
 			for _, second := range operations[1] {
-				isConflict = isConflict || (first.Kind.IsMutation() || second.Kind.IsMutation()) && !(first.IsIndirect && second.IsIndirect) && protocol.MayOverlap(&first, &second)
+				isConflict = isConflict || (first.Kind.IsMutation() || second.Kind.IsMutation()) && (!first.IsIndirect || !second.IsIndirect) && protocol.MayOverlap(&first, &second)
 			}
 		}
 		if isConflict != test.isConflict {

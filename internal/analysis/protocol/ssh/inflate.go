@@ -49,10 +49,11 @@ func newInflater() *inflater {
 	resume, stop := iter.Pull(func(yield func([]byte) bool) {
 		input.yield = yield
 		buffer, reader := make([]byte, bufferSize), flate.NewReaderOpts(input, flate.WithPartialBlock())
-		for size, err := io.ReadFull(input, buffer[:zlibHeaderSize]); err == nil; {
-			if size, err = reader.Read(buffer); err == nil && !yield(buffer[:size]) {
-				return
-			}
+		if _, err := io.ReadFull(input, buffer[:zlibHeaderSize]); err != nil {
+			return
+		}
+		for size, err := reader.Read(buffer); err == nil && yield(buffer[:size]); {
+			size, err = reader.Read(buffer)
 		}
 	})
 	created := &inflater{input, resume}
