@@ -38,7 +38,8 @@ func (f fixture) requireOutputParts(arguments []string, expectedParts ...string)
 func (f fixture) requireTrunkRace(run, logPath string) {
 	f.Helper()
 	const key = "interface GigabitEthernet0/9 switchport trunk allowed vlan"
-	f.Log(f.requireOutputParts([]string{"why", run}, "overwrote", key, "switchport trunk allowed vlan 1,10", "switchport trunk allowed vlan 1,20", "show running-config interface Gi0/9"))
+	// No experiment can change a reply inside SSH.
+	f.Log(f.requireOutputParts([]string{"why", run, "--experiments=false"}, "cause: lost update", "overwrote", key, "switchport trunk allowed vlan 1,10", "switchport trunk allowed vlan 1,20", "show running-config interface Gi0/9"))
 	f.requireOutputParts([]string{"history", run, "--key", key}, "switchport trunk allowed vlan 1,10", "switchport trunk allowed vlan 1,20")
 	score := f.scoreDeviceEdges(run, logPath)
 	f.Log(score)
@@ -76,18 +77,22 @@ func TestNetmikoScriptsRaceOnOneDevice(t *testing.T) {
 	if revealed := f.runCommand(f.client.NewCommand("grep", "--reveal", "login-password|ssh-connection", "trunk")).Stdout; strings.Contains(revealed, " ssh_") {
 		t.Errorf("grep shows a message of user authentication:\n%s", revealed)
 	}
-	t.Log(f.requireOutputParts([]string{"debug", "trunk", "-p", "vlan10", "--batch", "-e", "break payload description access", "-e", "continue"}, "description access 10"))
-	t.Log(f.requireOutputParts([]string{"debug", "trunk", "-p", "vlan10", "--batch", "-e", "watch *allowed vlan", "-e", "continue"}, "allowed vlan 1,10"))
+	if exported := f.requireSuccess(f.client.NewCommand("export", "trunk", "-o", filepath.Join(f.TempDir(), "trunk.reprise"))); !strings.Contains(exported.Stderr, "sent to 127.0.0.1:"+port) {
+		t.Errorf("export does not list the password of a new account:\n%s", exported.Stderr)
+	}
+	f.requireOutputParts([]string{"debug", "trunk", "-p", "vlan10", "--batch", "-e", "break payload description access", "-e", "continue", "-e", "watch *allowed vlan", "-e", "continue", "-e", "continue"},
+		"description access 10 -> ok", "allowed vlan 1,10 -> ok")
 }
 
 func TestAnsibleForksRaceOnOneDevice(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	for _, run := range []string{"ssh", "cli"} {
+	// With one user, both forks send their commands through one ControlMaster.
+	for run, test := range map[string]struct{ playbook, secondUser string }{"masters": {"ssh", "second"}, "shared-master": {"ssh", "first"}, "modules": {"cli", "second"}} {
 		f.runSubtest(run, func(f fixture) {
 			port, logPath := f.startRouter()
-			script := f.newScript(python, f.getTestdataPath("wait_for_descendants.py"), "ansible-playbook", "--forks", "2", "-i", "inventory", f.getTestdataPath("devices/add_vlan_"+run+".yml"))
-			inventory := fmt.Sprintf("[all]\nfirst ansible_user=first vlan=10\nsecond ansible_user=second vlan=20\n[all:vars]\nansible_host=127.0.0.1\nansible_port=%s\n", port)
+			script := f.newScript(python, f.getTestdataPath("wait_for_descendants.py"), "ansible-playbook", "--forks", "2", "-i", "inventory", f.getTestdataPath("devices/add_vlan_"+test.playbook+".yml"))
+			inventory := fmt.Sprintf("[all]\nfirst ansible_user=first vlan=10\nsecond ansible_user=%s vlan=20\n[all:vars]\nansible_host=127.0.0.1\nansible_port=%s\n", test.secondUser, port)
 			f.requireNoError(os.WriteFile(filepath.Join(script.Directory, "inventory"), []byte(inventory), 0o600))
 			script.Environment = append(script.Environment, "HOME="+script.Directory, "LC_ALL=C.UTF-8", "ANSIBLE_HOST_KEY_CHECKING=false", "ANSIBLE_PARAMIKO_LOOK_FOR_KEYS=false",
 				"ANSIBLE_SSH_ARGS=-F none -o UserKnownHostsFile=/dev/null -o IdentityAgent=none -o IdentityFile=none -o ControlMaster=auto -o ControlPersist=5s",

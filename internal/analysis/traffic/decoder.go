@@ -81,6 +81,8 @@ type Connection struct {
 	IsTLS bool
 	// IsSSH is true if they are the data of an SSH channel.
 	IsSSH bool
+	// ClientProcess is the ssh process for which a ControlMaster opened the channel, and otherwise nil.
+	ClientProcess *int
 	// SharedID is that of the socket if several processes transferred bytes on it, and otherwise zero.
 	// The offsets of their messages are then those of one stream.
 	SharedID descriptor.ID

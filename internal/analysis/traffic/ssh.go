@@ -70,7 +70,7 @@ func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ss
 	connection, isKnown := parent.ssh.channels[message.Channel]
 	if !isKnown && message.Kind == ssh.KindData {
 		connection = d.newConnection(description, description.Remote)
-		connection.IsSSH, connection.IsSecondary = true, true
+		connection.IsSSH, connection.IsSecondary, connection.ClientProcess = true, true, d.sshReader.findClient(message)
 		d.startDecoder(connection, selectChannelProtocol(message, parent.Channel.protocol))
 		parent.ssh.channels[message.Channel] = connection
 	}

@@ -40,6 +40,8 @@ type SSHReader struct {
 	sockets map[descriptor.ID]*sshSocket
 	// released has the SSH connections that the process has closed. Another thread's transfer can still end after that.
 	released map[descriptor.ID]bool
+	// sessionRequests are those that clients of a ControlMaster have sent it, and that have no channel yet.
+	sessionRequests []sessionRequest
 	// active are the elements that have not failed, in the order of their start.
 	active []*sshSocket
 }
@@ -105,6 +107,8 @@ func (r *SSHReader) noteEvent(current *event.Event, made *access.Access) {
 		if socket.isSending = current.Kind == event.KindEntry; !socket.isSending && current.Result <= 0 {
 			socket.addChunk(chunk{isSent: true})
 		}
+	case made != nil && current.Kind == event.KindExit && made.Description != nil && made.Description.IsAccepted:
+		r.noteSessionRequest(made)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
 		for _, socket := range r.active {
 			socket.err = errSSHGap

@@ -34,6 +34,7 @@ func listDevicePatterns() []secretPattern {
 		{"snmp-server host ", `\bsnmp-server host[ \t]+` + word + `(?:[ \t]+(?:vrf ` + word + `|traps?|informs?|version|v?[12]c?|community))*[ \t]+` + secret},
 		{"community ", `\bsnmp(?:-server|-agent)?[ \t]+community` + value},
 		{"community ", `(?m)^[ \t]*community[ \t]+` + secret + `[ \t]*\{`},
+		{"community>", `<(?:\w+:)?community>\s*<(?:\w+:)?name>([^<]+)`},
 		// Password hashes in the format of crypt(3), and Junos's reversible $9$.
 		{"$1$|$2a$|$2b$|$2y$|$5$|$6$|$8$|$9$|$y$|$14$|$sha1$", `(\$(?:[15689y]|2[aby]|14|sha1)\$[\w./$=+-]{8,})`},
 	}

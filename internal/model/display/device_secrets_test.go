@@ -14,6 +14,7 @@ radius-server host 192.0.2.1 auth-port 1812 acct-port 1813 key §
  server-private 192.0.2.1 key 7 §
  key 7 §
  key-string 7 §
+<snmp><nc:community><nc:name>§</nc:name></nc:community></snmp>
 crypto isakmp key § address 192.0.2.2
 crypto isakmp key 6 § address 192.0.2.2
  pre-shared-key §

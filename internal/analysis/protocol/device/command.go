@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -50,13 +51,18 @@ func (i *interpreter) applyPrompt(shown *prompt) {
 	i.dialect.applyMode(shown.mode)
 }
 
-var wordPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|\S+`)
+// compileLazily keeps the compilation out of the start of every recorded script.
+func compileLazily(expression string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(expression) })
+}
+
+var getWordPattern = compileLazily(`"(?:[^"\\]|\\.)*"|\S+`)
 
 func splitWords(line string) []string {
 	if !strings.Contains(line, `"`) {
 		return strings.Fields(line)
 	}
-	return wordPattern.FindAllString(line, -1)
+	return getWordPattern().FindAllString(line, -1)
 }
 
 func (i *interpreter) executeCommand(typed *command) result {
@@ -74,7 +80,7 @@ func (i *interpreter) executeCommand(typed *command) result {
 		executed.operations = slices.DeleteFunc(executed.operations, func(operation protocol.Operation) bool { return !operation.Kind.IsMutation() })
 	case typed.rejection != protocol.RejectionNone && !executed.isUnknown:
 		executed = result{operations: Reject(executed.operations, typed.rejection), isFailed: true}
-		if !syntaxErrorPattern.MatchString(typed.output) && typed.rejection == protocol.RejectionConstraint && len(executed.operations) > 0 {
+		if !getSyntaxErrorPattern().MatchString(typed.output) && typed.rejection == protocol.RejectionConstraint && len(executed.operations) > 0 {
 			// Any setting may be the cause, as in "overlaps with Vlan10".
 			executed.operations = append(executed.operations, protocol.Operation{Kind: protocol.KindRead, Rejection: typed.rejection})
 		}
@@ -87,8 +93,8 @@ func (i *interpreter) executeCommand(typed *command) result {
 }
 
 var (
-	syntaxErrorPattern = regexp.MustCompile(`(?im)^(?:% ?(?:invalid (?:input|command)|incomplete|ambiguous|unrecognized|unknown command)|syntax error|unknown command|missing argument)`)
-	errorPattern       = regexp.MustCompile(`(?im)^(?:% ?(?:error|invalid|bad|authorization|permission|access denied|failed|cannot|can't|unable|not |.*overlaps with|.*already|.*locked)|` +
+	getSyntaxErrorPattern = compileLazily(`(?im)^(?:% ?(?:invalid (?:input|command)|incomplete|ambiguous|unrecognized|unknown command)|syntax error|unknown command|missing argument)`)
+	getErrorPattern       = compileLazily(`(?im)^(?:% ?(?:error|invalid|bad|authorization|permission|access denied|failed|cannot|can't|unable|not |.*overlaps with|.*already|.*locked)|` +
 		`command (?:rejected|authorization failed)|error:|invalid value|configuration mode .*locked)`)
 )
 
@@ -96,7 +102,7 @@ var (
 func findRejection(output string) protocol.Rejection {
 	const maxErrorOffset = 512
 	start := output[:min(len(output), maxErrorOffset)]
-	if strings.TrimSpace(start) == "" || !syntaxErrorPattern.MatchString(start) && !errorPattern.MatchString(start) {
+	if strings.TrimSpace(start) == "" || !getSyntaxErrorPattern().MatchString(start) && !getErrorPattern().MatchString(start) {
 		return protocol.RejectionNone
 	}
 	switch start = strings.ToLower(start); {
@@ -109,8 +115,8 @@ func findRejection(output string) protocol.Rejection {
 	}
 }
 
-// noisePattern matches the lines that a summary leaves out.
-var noisePattern = regexp.MustCompile(`(?m)^(?:Building configuration.*|Current configuration.*|## Last .*|\[edit.*\]|\{\w+(?::\d+)?\}.*|!.*|end|[ ^]*)(?:\n|\z)`)
+// getNoisePattern matches the lines that a summary leaves out.
+var getNoisePattern = compileLazily(`(?m)^(?:Building configuration.*|Current configuration.*|## Last .*|\[edit.*\]|\{\w+(?::\d+)?\}.*|!.*|end|[ ^]*)(?:\n|\z)`)
 
 func emitResult(conversation *protocol.Conversation, request *protocol.Request, typed *command, executed result) {
 	request.Operations, request.IsVerbatim = executed.operations, true
@@ -121,7 +127,7 @@ func emitResult(conversation *protocol.Conversation, request *protocol.Request, 
 	}
 	request.Summarize = func(request *protocol.Request) string {
 		const maxExaminedSize = 4096
-		output := strings.TrimSpace(noisePattern.ReplaceAllString(typed.output[:min(len(typed.output), maxExaminedSize)], ""))
+		output := strings.TrimSpace(getNoisePattern().ReplaceAllString(typed.output[:min(len(typed.output), maxExaminedSize)], ""))
 		if output == "" && !typed.isComplete {
 			output = "(no prompt)"
 		} else if output == "" {

@@ -2,7 +2,6 @@ package device
 
 import (
 	"bytes"
-	"regexp"
 	"strings"
 
 	"reprise/internal/analysis/protocol"
@@ -17,8 +16,8 @@ var ExecProtocol = protocol.Protocol{
 }
 
 var (
-	statementPattern = regexp.MustCompile(`(?:[^;\r\n"]|"[^"\r\n]*"?)+`)
-	junosPattern     = regexp.MustCompile(`^show conf\w* \w|^(?:conf|edit)[^;\n]*[;\n]\s*(?:set|delete|edit|rollback|load) `)
+	getStatementPattern = compileLazily(`(?:[^;\r\n"]|"[^"\r\n]*"?)+`)
+	getJunosPattern     = compileLazily(`^show conf\w* \w|^(?:conf|edit)[^;\n]*[;\n]\s*(?:set|delete|edit|rollback|load) `)
 )
 
 type execDecoder struct{ conversation *protocol.Conversation }
@@ -44,10 +43,10 @@ func (d execDecoder) Finish() {
 // executeStatements predicts the modes, since there are no prompts. With several statements, it cannot tell whose the output is.
 func executeStatements(whole *command) (combined result) {
 	var state interpreter
-	if junosPattern.MatchString(whole.line) {
+	if getJunosPattern().MatchString(whole.line) {
 		state.dialect = &junosDialect{}
 	}
-	statements := statementPattern.FindAllString(whole.line, -1)
+	statements := getStatementPattern().FindAllString(whole.line, -1)
 	if len(statements) == 1 {
 		return state.executeCommand(whole)
 	}

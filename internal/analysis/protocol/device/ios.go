@@ -85,8 +85,8 @@ func (d *iosDialect) commitCandidate(typed *command) result {
 func (d *iosDialect) executeSetting(typed *command, words []string) []protocol.Operation {
 	depth, mode := len(d.sections)-1, typed.next.mode
 	current := d.sections[depth]
-	global, globalWords := matchStatement(globalStatements, words)
-	local, localWords := matchStatement(sectionStatements, words)
+	global, globalWords := matchStatement(getGlobalStatements(), words)
+	local, localWords := matchStatement(getSectionStatements(), words)
 	isPredicted := mode == "" || typed.rejection != protocol.RejectionNone
 	isNested := depth > 0 && (local != nil && local.kind == statementSection || strings.HasPrefix(mode, current.mode+"-") && !strings.HasPrefix(current.path, globalWords[0]+" "))
 	switch {

@@ -1,10 +1,10 @@
 package device
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -29,6 +29,10 @@ type statement struct {
 	kind     statementKind
 }
 
+func parseLazily(forms map[statementKind]string) func() []statement {
+	return sync.OnceValue(func() []statement { return parseStatements(forms) })
+}
+
 func parseStatements(forms map[statementKind]string) (statements []statement) {
 	for kind, list := range forms {
 		for form := range strings.SplitSeq(list, ",") {
@@ -40,7 +44,7 @@ func parseStatements(forms map[statementKind]string) (statements []statement) {
 }
 
 var (
-	globalStatements = parseStatements(map[statementKind]string{
+	getGlobalStatements = parseLazily(map[statementKind]string{
 		statementValue: `hostname, ip domain-name, ip domain name, snmp-server location, snmp-server contact, clock timezone, spanning-tree mode,
 			ip default-gateway, vtp mode, vtp domain, logging source-interface, ntp source`,
 		statementSecret: `enable secret, enable password`,
@@ -48,7 +52,7 @@ var (
 		statementSection: `interface *, vlan *, router *, line *, route-map *, ip access-list *, ipv6 access-list *, class-map *, policy-map *,
 			vrf definition *, vrf instance *, vrf context *, ip vrf *, ip dhcp pool *, key chain *, tacacs server *, radius server *, management *`,
 	})
-	sectionStatements = parseStatements(map[statementKind]string{
+	getSectionStatements = parseLazily(map[statementKind]string{
 		statementValue: `description, name, mtu, ip mtu, speed, duplex, bandwidth, encapsulation, channel-group, ip address, vrf forwarding,
 			switchport mode, switchport access vlan, switchport voice vlan, switchport trunk native vlan, switchport trunk allowed vlan,
 			ip ospf cost, router-id, bgp router-id, rd, exec-timeout, neighbor * remote-as, neighbor * description, neighbor * update-source`,
@@ -83,11 +87,11 @@ func matchStatement(statements []statement, words []string) (*statement, []strin
 const interfaceTypes = `Ethernet FastEthernet GigabitEthernet TenGigabitEthernet TwoGigabitEthernet TwentyFiveGigE FortyGigabitEthernet HundredGigE
 	Port-channel Loopback Vlan Vxlan Tunnel Serial Management Bundle-Ether`
 
-var interfacePattern = regexp.MustCompile(`^([[:alpha:]][[:alpha:]-]*) ?(\d[\d/.:]*)$`)
+var getInterfacePattern = compileLazily(`^([[:alpha:]][[:alpha:]-]*) ?(\d[\d/.:]*)$`)
 
 // parseInterface returns the full name of the one interface that words name, or "".
 func parseInterface(words []string) string {
-	match := interfacePattern.FindStringSubmatch(strings.Join(words, " "))
+	match := getInterfacePattern().FindStringSubmatch(strings.Join(words, " "))
 	if match == nil {
 		return ""
 	}
@@ -153,9 +157,9 @@ func (s section) newExistence(kind protocol.Kind) protocol.Operation {
 
 func (s section) listStatements() []statement {
 	if s.path == "" && !s.isWide {
-		return globalStatements
+		return getGlobalStatements()
 	}
-	return sectionStatements
+	return getSectionStatements()
 }
 
 // parseSetting returns the operation of a line of the section, which does not enter another.

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -20,7 +19,7 @@ var (
 	junosRoots = `interfaces system vlans protocols routing-options routing-instances policy-options firewall snmp chassis security groups
 		class-of-service forwarding-options services applications access bridge-domains switch-options event-options`
 
-	editPathPattern = regexp.MustCompile(`(?m)^(?:\{[\w:-]+\})?\[edit ?(.*)\]\s*\z`)
+	getEditPathPattern = compileLazily(`(?m)^(?:\{[\w:-]+\})?\[edit ?(.*)\]\s*\z`)
 )
 
 // IsScalar reports whether a leaf of this name is known to have one value, and not to be a list or the key of one.
@@ -46,7 +45,7 @@ func (d *junosDialect) executeWords(typed *command, words []string) (executed re
 		return d.executeOperational(typed, words)
 	}
 	executed = d.executeEdit(typed, d.path, words)
-	if match := editPathPattern.FindStringSubmatch(typed.output); match != nil {
+	if match := getEditPathPattern().FindStringSubmatch(typed.output); match != nil {
 		d.path = splitWords(match[1])
 	}
 	if hasLeft := !d.isConfiguring && typed.next.kind == promptNone || typed.next.kind == promptCommand && typed.next.mode == ""; hasLeft && d.holdsLock {

@@ -175,10 +175,10 @@ func (d *shellDecoder) findPrompt(line []byte, isLast, isFinal bool) (prompt, in
 		if !isLast || d.name == "" || len(line) > maxPromptSize {
 			break
 		}
-		if secretPattern.Match(line) {
+		if getSecretPattern().Match(line) {
 			return prompt{kind: promptPassword}, len(line)
 		}
-		if confirmationPattern.Match(line) {
+		if getConfirmationPattern().Match(line) {
 			return prompt{kind: promptConfirmation}, len(line)
 		}
 	}

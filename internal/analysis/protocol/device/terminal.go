@@ -2,7 +2,6 @@ package device
 
 import (
 	"bytes"
-	"regexp"
 	"strings"
 )
 
@@ -130,10 +129,10 @@ type prompt struct {
 const maxPromptSize = 256
 
 var (
-	commandPattern      = regexp.MustCompile(`^([[:alnum:]][\w.:/-]*|[\w.-]+@[\w.-]+)(?:\(([^()\s]+)\))?([#>]) ?`)
-	loginPattern        = regexp.MustCompile(`(?i)^(?:[\w.@'-]+ )?(?:(user ?name|login)|password): ?`)
-	secretPattern       = regexp.MustCompile(`(?i)^[\w @'.-]*(?:password|passphrase|secret)[\w @'.-]*: ?$`)
-	confirmationPattern = regexp.MustCompile(`(?i)(?:\[confirm\]|[\[(]y(?:es)?[/,]no?[\])][^\n]{0,16}|\]\?|\[(?:cancel|no|yes)\]:) ?$`)
+	getCommandPattern      = compileLazily(`^([[:alnum:]][\w.:/-]*|[\w.-]+@[\w.-]+)(?:\(([^()\s]+)\))?([#>]) ?`)
+	getLoginPattern        = compileLazily(`(?i)^(?:[\w.@'-]+ )?(?:(user ?name|login)|password): ?`)
+	getSecretPattern       = compileLazily(`(?i)^[\w @'.-]*(?:password|passphrase|secret)[\w @'.-]*: ?$`)
+	getConfirmationPattern = compileLazily(`(?i)(?:\[confirm\]|[\[(]y(?:es)?[/,]no?[\])][^\n]{0,16}|\]\?|\[(?:cancel|no|yes)\]:) ?$`)
 )
 
 // parsePrompt returns the command or login prompt at the start of line, and its size.
@@ -142,7 +141,7 @@ func parsePrompt(line []byte) (prompt, int) {
 	if !bytes.ContainsAny(line, "#>:") {
 		return prompt{}, 0
 	}
-	if match := commandPattern.FindSubmatch(line); match != nil {
+	if match := getCommandPattern().FindSubmatch(line); match != nil {
 		found := prompt{kind: promptCommand, text: string(bytes.TrimSpace(match[0])), name: string(match[1])}
 		if mode := string(match[2]); strings.HasPrefix(mode, "conf") || strings.HasPrefix(mode, "cfg") || strings.HasSuffix(mode, "config") {
 			found.mode = mode
@@ -151,7 +150,7 @@ func parsePrompt(line []byte) (prompt, int) {
 		}
 		return found, len(match[0])
 	}
-	switch match := loginPattern.FindSubmatch(line); {
+	switch match := getLoginPattern().FindSubmatch(line); {
 	case match == nil || bytes.HasPrefix(line, []byte("Last ")):
 		return prompt{}, 0
 	case match[1] != nil:

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"regexp"
 	"strconv"
+	"sync"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/device"
@@ -29,8 +30,10 @@ const (
 )
 
 var (
-	errChunk     = errors.New("a NETCONF chunk has an invalid header")
-	helloPattern = regexp.MustCompile(`(?s)^\s*(?:<\?xml.*?\?>\s*|<!--.*?-->\s*)*<(?:\w+:)?hello[\s/>]`)
+	errChunk        = errors.New("a NETCONF chunk has an invalid header")
+	getHelloPattern = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`(?s)^\s*(?:<\?xml.*?\?>\s*|<!--.*?-->\s*)*<(?:\w+:)?hello[\s/>]`)
+	})
 )
 
 func detectHello(conversation *protocol.Conversation) protocol.Match {
@@ -40,7 +43,7 @@ func detectHello(conversation *protocol.Conversation) protocol.Match {
 		content = conversation.Received.GetBytes()
 	}
 	switch start := content[:min(len(content), maxPrologSize)]; {
-	case helloPattern.Match(start):
+	case getHelloPattern().Match(start):
 		return protocol.MatchYes
 	case len(start) < maxPrologSize && protocol.MatchPrefix(start, "<") != protocol.MatchNo && !conversation.IsDatagram && conversation.Sent.GetSize()*conversation.Received.GetSize() == 0:
 		return protocol.MatchUndecided
