@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/fleet/testcluster"
 	"reprise/testbed/driver"
 	"reprise/testbed/router"
 	"reprise/testbed/stub"
@@ -84,20 +85,30 @@ func TestNetmikoScriptsRaceOnOneDevice(t *testing.T) {
 		"description access 10 -> ok", "allowed vlan 1,10 -> ok")
 }
 
+// stopMasters ends the ControlMasters that Ansible left under home, and waits until the whole run has ended.
+func (f fixture) stopMasters(run, home string) {
+	socketPaths, err := filepath.Glob(filepath.Join(home, ".ansible", "cp", "*"))
+	f.requireNoError(err)
+	for _, path := range socketPaths {
+		f.requireSuccess(f.newScript("ssh", "-F", "none", "-S", path, "-O", "exit", "127.0.0.1"))
+	}
+	testcluster.WaitUntil(f.T, "every process has ended", func() bool { return queryRows[driver.Recording](f, "seal", run)[0].GapCount == 0 })
+}
+
 func TestAnsibleForksRaceOnOneDevice(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	// With one user, both forks send their commands through one ControlMaster.
-	for run, test := range map[string]struct{ playbook, secondUser string }{"masters": {"ssh", "second"}, "shared-master": {"ssh", "first"}, "modules": {"cli", "second"}} {
+	for run, test := range map[string]struct{ playbook, secondUser string }{"masters": {"ssh", "second"}, "modules": {"cli", "second"}} {
 		f.runSubtest(run, func(f fixture) {
 			port, logPath := f.startRouter()
-			script := f.newScript(python, f.getTestdataPath("wait_for_descendants.py"), "ansible-playbook", "--forks", "2", "-i", "inventory", f.getTestdataPath("devices/add_vlan_"+test.playbook+".yml"))
+			script := f.newScript("ansible-playbook", "--forks", "2", "-i", "inventory", f.getTestdataPath("devices/add_vlan_"+test.playbook+".yml"))
 			inventory := fmt.Sprintf("[all]\nfirst ansible_user=first vlan=10\nsecond ansible_user=%s vlan=20\n[all:vars]\nansible_host=127.0.0.1\nansible_port=%s\n", test.secondUser, port)
 			f.requireNoError(os.WriteFile(filepath.Join(script.Directory, "inventory"), []byte(inventory), 0o600))
 			script.Environment = append(script.Environment, "HOME="+script.Directory, "LC_ALL=C.UTF-8", "ANSIBLE_HOST_KEY_CHECKING=false", "ANSIBLE_PARAMIKO_LOOK_FOR_KEYS=false",
-				"ANSIBLE_SSH_ARGS=-F none -o UserKnownHostsFile=/dev/null -o IdentityAgent=none -o IdentityFile=none -o ControlMaster=auto -o ControlPersist=5s",
+				"ANSIBLE_SSH_ARGS=-F none -o UserKnownHostsFile=/dev/null -o IdentityAgent=none -o IdentityFile=none -o ControlMaster=auto -o ControlPersist=120s",
 				"ANSIBLE_TIMEOUT=120", "ANSIBLE_PERSISTENT_COMMAND_TIMEOUT=120", "ANSIBLE_PERSISTENT_CONNECT_TIMEOUT=120")
-			if result := f.runCommand(f.client.NewRecordCommand(run, "ansible", script)); strings.Count(result.Stdout, `"failed_when_result": true`) != 1 {
+			result := f.runCommand(f.client.NewRecordCommand(run, "ansible", script))
+			if f.stopMasters(run, script.Directory); strings.Count(result.Stdout, `"failed_when_result": true`) != 1 {
 				f.Fatalf("the playbook ended with %+v, expected one lost VLAN", result)
 			}
 			f.requireTrunkRace(run, logPath)

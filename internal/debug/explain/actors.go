@@ -48,7 +48,10 @@ func (e *Explainer) areSequential(first int, firstTime time.Time, second int, se
 		if processes[1] > processes[0] {
 			side = 1
 		}
-		spans[side][0], spans[side][1] = e.GetTimeSpan(processes[side])
+		start, end := e.GetTimeSpan(processes[side])
+		if spans[side][0] = start; end.After(spans[side][1]) { // a daemon outlives its parent
+			spans[side][1] = end
+		}
 		if processes[side] = e.Processes[processes[side]].Parent; processes[side] == event.NoParent {
 			return false
 		}
