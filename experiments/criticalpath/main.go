@@ -20,6 +20,7 @@ import (
 
 	"reprise/experiments/home"
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/recording"
 	"reprise/internal/replay/worker/placement"
 )
@@ -64,7 +65,7 @@ func printTable(ctx context.Context, opened *recording.Recording, index *causal.
 	if err != nil {
 		return err
 	}
-	gates, _, err := index.SampleGates(ctx, selected, true, math.MaxInt)
+	gates, _, err := plan.SampleGates(ctx, index, selected, true, math.MaxInt)
 	if err != nil {
 		return err
 	}

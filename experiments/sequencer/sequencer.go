@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/recording"
 	"reprise/internal/replay"
 	"reprise/internal/replay/worker/placement"
@@ -24,7 +25,7 @@ func encodeBarrier(access uint64, phase causal.Phase) uint64 { return access<<1 
 
 type sequencer struct {
 	mutex         sync.Mutex
-	gates         [][]causal.Gate
+	gates         [][]plan.Gate
 	enteredCounts []uint32
 	waiters       [][]uint32 // by awaited process
 	links         []*link    // by process
@@ -56,7 +57,7 @@ func (s *sequencer) setCounter(process uint32, enteredCount uint64) {
 	}
 }
 
-func buildPlan(ctx context.Context, opened *recording.Recording, pattern string, workerCount int) (*causal.Plan, [][]int, error) {
+func buildPlan(ctx context.Context, opened *recording.Recording, pattern string, workerCount int) (*plan.Plan, [][]int, error) {
 	cacheDirectory, err := opened.GetCacheDirectory()
 	if err != nil {
 		return nil, nil, err
@@ -71,8 +72,8 @@ func buildPlan(ctx context.Context, opened *recording.Recording, pattern string,
 		return nil, nil, err
 	}
 	selected = replay.ExpandSelection(opened.ListProcesses(), selected)
-	plan, err := index.BuildPlan(ctx, selected, true)
-	return plan, placement.NewSequence(opened.ListProcesses(), selected, index.CountEdgesTo).DivideScripts(workerCount), err
+	gatePlan, err := plan.BuildPlan(ctx, index, selected, true)
+	return gatePlan, placement.NewSequence(opened.ListProcesses(), selected, index.CountEdgesTo).DivideScripts(workerCount), err
 }
 
 func runSequencer(ctx context.Context, opened *recording.Recording, pattern, address string, workerCount int, polls bool) error {
@@ -81,12 +82,12 @@ func runSequencer(ctx context.Context, opened *recording.Recording, pattern, add
 		return err
 	}
 	defer listener.Close()
-	plan, shares, err := buildPlan(ctx, opened, pattern, workerCount)
+	gatePlan, shares, err := buildPlan(ctx, opened, pattern, workerCount)
 	if err != nil {
 		return err
 	}
-	processCount := len(plan.Gates)
-	s := &sequencer{gates: plan.Gates, enteredCounts: make([]uint32, processCount), waiters: make([][]uint32, processCount), links: make([]*link, processCount)}
+	processCount := len(gatePlan.Gates)
+	s := &sequencer{gates: gatePlan.Gates, enteredCounts: make([]uint32, processCount), waiters: make([][]uint32, processCount), links: make([]*link, processCount)}
 	links := make([]*link, len(shares))
 	for ordinal := range shares {
 		connection, err := listener.Accept()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
@@ -34,7 +35,7 @@ func runWorker(ctx context.Context, log event.Log, address string, runsAhead, po
 		}()
 	}
 	options := replay.Options{
-		Log: log, Plan: &causal.Plan{Gates: make([][]causal.Gate, len(barriers))}, RunsAhead: runsAhead, CoreCount: runtime.GOMAXPROCS(0),
+		Log: log, Plan: &plan.Plan{Gates: make([][]plan.Gate, len(barriers))}, RunsAhead: runsAhead, CoreCount: runtime.GOMAXPROCS(0),
 		Advance: func(process int, enteredCount uint64) {
 			central.queueMessage(uint32(process), enteredCount)
 			select {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/display"
@@ -131,11 +132,11 @@ func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Record
 			return nil, newUsageError("%w", err)
 		}
 	}
-	if options.Plan, err = index.CountEdges(options.Selected, !f.omitsInferred); err != nil {
+	if options.Plan, err = plan.CountEdges(index, options.Selected, !f.omitsInferred); err != nil {
 		return nil, err
 	}
-	options.StreamGates = func(ctx context.Context, deliver func([]causal.GateUpdate) error) error {
-		return index.StreamGates(ctx, options.Selected, !f.omitsInferred, deliver)
+	options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
+		return plan.StreamGates(ctx, index, options.Selected, !f.omitsInferred, deliver)
 	}
 	if !f.omitsInferred {
 		if f.rejectedEdges, err = index.ListRejected(); err != nil {

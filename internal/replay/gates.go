@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 )
 
@@ -84,16 +85,16 @@ func (s *Session) GetProgress() (accessCount uint64) {
 
 // gateList holds the gates that a process has yet to pass.
 type gateList struct {
-	current      []causal.Gate
-	coveredCount uint64      // as causal.GateUpdate.CoveredCount, for current
-	closed       causal.Gate // where the process last waited
+	current      []plan.Gate
+	coveredCount uint64    // as plan.GateUpdate.CoveredCount, for current
+	closed       plan.Gate // where the process last waited
 
 	mutex      sync.Mutex
-	updates    []causal.GateUpdate
+	updates    []plan.GateUpdate
 	hasUpdates atomic.Bool
 }
 
-func (l *gateList) addUpdate(update causal.GateUpdate) {
+func (l *gateList) addUpdate(update plan.GateUpdate) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updates = append(l.updates, update)
@@ -108,7 +109,7 @@ func (l *gateList) takeUpdate() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.current, l.coveredCount = l.updates[0].Gates, uint64(l.updates[0].CoveredCount)
-	l.updates[0], l.updates = causal.GateUpdate{}, l.updates[1:]
+	l.updates[0], l.updates = plan.GateUpdate{}, l.updates[1:]
 	l.hasUpdates.Store(len(l.updates) > 0)
 	return true
 }
@@ -119,7 +120,7 @@ func (s *Session) startGateStream() {
 		return
 	}
 	s.prefetchers.Go(func() {
-		err := s.options.StreamGates(s.lifetime, func(updates []causal.GateUpdate) error {
+		err := s.options.StreamGates(s.lifetime, func(updates []plan.GateUpdate) error {
 			for _, update := range updates {
 				s.queuedGateCount.Add(int64(len(update.Gates)))
 				s.processes[update.Process].gates.addUpdate(update)
@@ -167,7 +168,7 @@ func (p *process) checkGates(next *verifiedEvent, enteredCount uint64, watcher *
 			if !isComplete {
 				return false, StateRunning
 			}
-			gates.coveredCount = causal.AllCovered
+			gates.coveredCount = plan.AllCovered
 			break
 		}
 		gate := &gates.current[0]

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -30,12 +30,12 @@ func recordTwoWriters(t *testing.T) (log *shimtest.Log, firstWrites [2]uint32) {
 
 func TestStreamedGatesAlternateTwoProcesses(t *testing.T) {
 	log, firstWrites := recordTwoWriters(t)
-	streamGates := func(_ context.Context, deliver func([]causal.GateUpdate) error) (err error) {
+	streamGates := func(_ context.Context, deliver func([]plan.GateUpdate) error) (err error) {
 		for count := uint32(0); count < writeCount && err == nil; count++ {
 			parent, child := firstWrites[0]+count, firstWrites[1]+count
-			err = deliver([]causal.GateUpdate{
-				{Process: 0, Gates: []causal.Gate{{Access: parent, Process: 1, EnteredAccess: child}}, CoveredCount: parent},
-				{Process: 1, Gates: []causal.Gate{{Access: child, Process: 0, EnteredAccess: parent - 1}}, CoveredCount: child},
+			err = deliver([]plan.GateUpdate{
+				{Process: 0, Gates: []plan.Gate{{Access: parent, Process: 1, EnteredAccess: child}}, CoveredCount: parent},
+				{Process: 1, Gates: []plan.Gate{{Access: child, Process: 0, EnteredAccess: parent - 1}}, CoveredCount: child},
 			})
 		}
 		return err
@@ -63,9 +63,9 @@ func TestDivergenceWaitsForItsGate(t *testing.T) {
 	log, firstWrites := recordTwoWriters(t)
 	log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WRITE)].Buffers.Find(event.RolePayload)[0] = 'y'
 	awaitedAccess := firstWrites[1] + writeCount - 1
-	plan := &causal.Plan{Gates: [][]causal.Gate{{{Access: firstWrites[0], Process: 1, EnteredAccess: awaitedAccess}}, nil}}
+	gatePlan := &plan.Plan{Gates: [][]plan.Gate{{{Access: firstWrites[0], Process: 1, EnteredAccess: awaitedAccess}}, nil}}
 	forEachMode(t, func(t *testing.T, options replay.Options) {
-		options.Plan = plan
+		options.Plan = gatePlan
 		result := startReplay(t, log, options).requireStatus(t, replay.StatusDiverged)
 		if count := result.Processes[1].EnteredCount; result.Divergence.Access != uint64(firstWrites[0]) || count < uint64(awaitedAccess) {
 			t.Errorf("diverged at access %d with the child at %d, expected %d and at least %d", result.Divergence.Access, count, firstWrites[0], awaitedAccess)
@@ -83,11 +83,11 @@ func TestDivergenceWaitsForItsGate(t *testing.T) {
 func TestThrottledGateStreamContinuesForAWaitingProcess(t *testing.T) {
 	const gateCount = 5 << 20 // more than the stream may be ahead
 	log, firstWrites := recordTwoWriters(t)
-	gate := causal.Gate{Access: firstWrites[0], Process: 1, EnteredAccess: firstWrites[1]}
-	streamGates := func(_ context.Context, deliver func([]causal.GateUpdate) error) error {
-		return deliver([]causal.GateUpdate{
-			{Process: 0, Gates: []causal.Gate{gate}, CoveredCount: gate.Access - 1},
-			{Process: 0, Gates: slices.Repeat([]causal.Gate{gate}, gateCount), CoveredCount: causal.AllCovered},
+	gate := plan.Gate{Access: firstWrites[0], Process: 1, EnteredAccess: firstWrites[1]}
+	streamGates := func(_ context.Context, deliver func([]plan.GateUpdate) error) error {
+		return deliver([]plan.GateUpdate{
+			{Process: 0, Gates: []plan.Gate{gate}, CoveredCount: gate.Access - 1},
+			{Process: 0, Gates: slices.Repeat([]plan.Gate{gate}, gateCount), CoveredCount: plan.AllCovered},
 		})
 	}
 	startReplay(t, log, replay.Options{StreamGates: streamGates}).requireStatus(t, replay.StatusReproduced)

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -66,11 +66,11 @@ func TestCyclicGatesAreReportedAsStall(t *testing.T) {
 	forEachMode(t, func(t *testing.T, options replay.Options) {
 		log, _ := shimtest.Record(t, "bash", "-c", "/bin/true; :")
 		parent, child := log.ListProcesses()[0], log.ListProcesses()[1]
-		plan := &causal.Plan{Gates: [][]causal.Gate{
+		gatePlan := &plan.Plan{Gates: [][]plan.Gate{
 			{{Access: uint32(parent.AccessCount - 1), Process: 1, EnteredAccess: uint32(child.AccessCount)}},
 			{{Access: 1, Process: 0, EnteredAccess: uint32(parent.AccessCount), IsInferred: true}},
 		}}
-		options.Plan = plan
+		options.Plan = gatePlan
 		_, err := startReplay(t, log, options).Run(t.Context())
 		if err == nil || !strings.Contains(err.Error(), "script/1:1 waits for script:") || !strings.Contains(err.Error(), "(inferred)") {
 			t.Errorf("error is %v, expected a report of who waits for what", err)

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/sandbox"
 	"reprise/internal/replay/shm"
@@ -108,7 +109,7 @@ func (p *process) isForkComplete(owner *thread, exit *event.Event) bool {
 	}
 	if child := p.vforkChildren[owner]; child != nil {
 		if child.counter.watch(p.poller); !child.hasLeftImage.Load() {
-			p.state, p.gates.closed = StateWaiting, causal.Gate{Access: uint32(exit.Access), Phase: causal.PhaseExit, Process: int32(child.index), EnteredAccess: uint32(child.counter.enteredCount.Load() + 1)}
+			p.state, p.gates.closed = StateWaiting, plan.Gate{Access: uint32(exit.Access), Phase: causal.PhaseExit, Process: int32(child.index), EnteredAccess: uint32(child.counter.enteredCount.Load() + 1)}
 			p.advanceOutputTime(exit.Time)
 			return false
 		}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 )
 
@@ -61,7 +61,7 @@ type ProcessStatus struct {
 	// Next is the event before which a waiting or held process stopped.
 	Next *event.Event
 	// Gate is what a waiting process waits for.
-	Gate causal.Gate
+	Gate plan.Gate
 	Gap  event.Gap
 	// WaitStatus is that of an ended process, and otherwise event.UnknownStatus.
 	WaitStatus int64

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -30,19 +30,19 @@ func TestGatesHoldWhileReservationsChange(t *testing.T) {
 	for child := 1; child <= childCount; child++ {
 		firstWrites[child] = uint32(log.Events[child][findEvent(t, log.Events[child], event.KindEntry, unix.SYS_WRITE)].Access)
 	}
-	plan, previous := &causal.Plan{Gates: make([][]causal.Gate, 1+childCount)}, causal.Gate{}
+	gatePlan, previous := &plan.Plan{Gates: make([][]plan.Gate, 1+childCount)}, plan.Gate{}
 	var writers, expectedWriters []int
 	for round := range uint32(roundCount) {
 		for child := childCount; child >= 1; child-- {
 			previous.Access = firstWrites[child] + round
-			plan.Gates[child], expectedWriters = append(plan.Gates[child], previous), append(expectedWriters, child)
-			previous = causal.Gate{Process: int32(child), EnteredAccess: previous.Access}
+			gatePlan.Gates[child], expectedWriters = append(gatePlan.Gates[child], previous), append(expectedWriters, child)
+			previous = plan.Gate{Process: int32(child), EnteredAccess: previous.Access}
 		}
 	}
 	runtime.LockOSThread() // a thread whose creation overlaps a change of the reservation may keep the earlier cores
 	defer runtime.UnlockOSThread()
 	var mutex sync.Mutex
-	session := startReplay(t, log, replay.Options{Plan: plan, Observe: func(process int, e *event.Event) error {
+	session := startReplay(t, log, replay.Options{Plan: gatePlan, Observe: func(process int, e *event.Event) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if e.Kind == event.KindEntry && e.Call == unix.SYS_WRITE {

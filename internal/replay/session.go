@@ -27,7 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
@@ -59,9 +59,9 @@ type Options struct {
 	Log event.Log
 	// Selected are the indexes of the processes to run, as ExpandSelection returns them.
 	Selected []int
-	Plan     *causal.Plan
+	Plan     *plan.Plan
 	// StreamGates, if not nil, supplies the gates during the replay, like causal.Index.StreamGates.
-	StreamGates func(ctx context.Context, deliver func([]causal.GateUpdate) error) error
+	StreamGates func(ctx context.Context, deliver func([]plan.GateUpdate) error) error
 	// RunsAhead lets a script compute past a closed gate or a Hold. Its calls still take effect
 	// only after the gate has opened, but a stopped process cannot be probed. Edited sources exclude it.
 	RunsAhead bool

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/display"
@@ -29,7 +29,7 @@ func startReplay(t *testing.T, log *shimtest.Log, options replay.Options) *repla
 	started := &replayer{log: log, streams: map[descriptor.Stream]*strings.Builder{descriptor.Stdout: {}, descriptor.Stderr: {}}}
 	options.Log, options.Selected = log, replay.ExpandSelection(log.ListProcesses(), []int{0})
 	if options.Plan == nil {
-		options.Plan = &causal.Plan{Gates: make([][]causal.Gate, len(options.Selected))}
+		options.Plan = &plan.Plan{Gates: make([][]plan.Gate, len(options.Selected))}
 	}
 	options.WriteOutput = func(_ int, stream descriptor.Stream, content []byte) error {
 		started.streams[stream].Write(content)

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/counterfactual"
@@ -111,7 +111,7 @@ func (r *TrialRunner) startStop(processIndex int) (stop *trialStop, err error) {
 		stop.limits[child.Parent] = child.ForkAccess + 1
 	}
 	stop.session, err = Start(Options{Log: r.log, Selected: ExpandSelection(processes, []int{processIndex}), CoreCount: 2,
-		Plan: &causal.Plan{Gates: make([][]causal.Gate, len(processes))},
+		Plan: &plan.Plan{Gates: make([][]plan.Gate, len(processes))},
 		Control: func(index int, next *event.Event) Decision {
 			// Any other child runs until its exec, which releases the parent of a vfork.
 			limit, isNeeded := stop.limits[index]

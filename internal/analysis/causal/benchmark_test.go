@@ -23,6 +23,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
@@ -188,16 +189,16 @@ func measurePlans(b *testing.B, index *causal.Index, processCount int) {
 	var timer stageTimer
 	for _, selectedCount := range []int{min(10, processCount), processCount} {
 		timer.startStage(fmt.Sprint("plan-", selectedCount))
-		plan, err := index.BuildPlan(b.Context(), rand.New(rand.NewPCG(1, 0)).Perm(processCount)[:selectedCount], true)
+		gatePlan, err := plan.BuildPlan(b.Context(), index, rand.New(rand.NewPCG(1, 0)).Perm(processCount)[:selectedCount], true)
 		if err != nil {
 			b.Fatal(err)
 		}
 		timer.startStage("")
 		gateCount := 0
-		for _, gates := range plan.Gates {
+		for _, gates := range gatePlan.Gates {
 			gateCount += len(gates)
 		}
-		fmt.Printf("%d gates, %d recorded and %d inferred edges\n", gateCount, plan.RecordedEdgeCount, plan.InferredEdgeCount)
+		fmt.Printf("%d gates, %d recorded and %d inferred edges\n", gateCount, gatePlan.RecordedEdgeCount, gatePlan.InferredEdgeCount)
 	}
 }
 
@@ -243,7 +244,7 @@ func BenchmarkTwoScripts(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		if _, err := index.BuildPlan(b.Context(), []int{0, 1}, true); err != nil {
+		if _, err := plan.BuildPlan(b.Context(), index, []int{0, 1}, true); err != nil {
 			b.Fatal(err)
 		}
 		_ = index.Close()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/base/spill"
 )
 
@@ -55,7 +56,7 @@ func (b *builder) compilePrograms(ctx context.Context) error {
 		}
 		return compilers[w.index].compilePartition(tasks[task-1])
 	})
-	forEachIndex(len(compilers), func(index int) { compilers[index].freeBuffers() })
+	parallel.RunForEach(len(compilers), func(index int) { compilers[index].freeBuffers() })
 	b.scans = nil
 	return cmp.Or(err, b.edgeStore.Close())
 }

@@ -9,7 +9,7 @@
 //  3. infer applies package infer to each key, in parallel.
 //  4. compile stores the edges of each process and lists its nodes in event order, in parallel.
 //  5. sweep sorts the nodes topologically, in parallel over windows of time, rejects the weakest edge
-//     of each cycle, and writes the order log, from which BuildPlan derives the gates of any subset of processes.
+//     of each cycle, and writes the order log, from which package plan derives the gates of any subset of processes.
 package causal
 
 import (

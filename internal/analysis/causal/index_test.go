@@ -14,6 +14,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
@@ -116,8 +117,8 @@ func FuzzMutatedEvents(f *testing.F) {
 		}
 		defer index.Close()
 		listEdges(t, index)
-		if plan, err := index.BuildPlan(t.Context(), []int{0, 1, 2}, true); err == nil && len(plan.Gates) != 3 {
-			t.Errorf("the plan has gates for %d processes", len(plan.Gates))
+		if gatePlan, err := plan.BuildPlan(t.Context(), index, []int{0, 1, 2}, true); err == nil && len(gatePlan.Gates) != 3 {
+			t.Errorf("the plan has gates for %d processes", len(gatePlan.Gates))
 		}
 	})
 }

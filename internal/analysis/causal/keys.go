@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"reprise/internal/analysis/infer"
+	"reprise/internal/base/parallel"
 	"reprise/internal/base/spill"
 )
 
@@ -110,7 +111,7 @@ func (i *inference) runPass(ctx context.Context, current *pass) error {
 		}
 		queue.pending = queue.pending[first:]
 	}
-	defer forEachIndex(len(i.workers), func(index int) { i.workers[index].operations.Free() })
+	defer parallel.RunForEach(len(i.workers), func(index int) { i.workers[index].operations.Free() })
 	return i.runParallel(ctx, len(queue.pending), func(w *worker, _ int) error {
 		partition := queue.takePartition()
 		defer queue.releasePartition(partition)

@@ -13,24 +13,26 @@ import (
 // keeps a vector clock for each process and for each slot. A slot holds the clock of a node
 // while edges from it remain. An instruction is three little-endian 32-bit words:
 //
-//	opcodeSave | process<<8   access        slot   slot = the process's clock at that Entry
-//	opcodeJoin                target slot   slot   an inferred edge into an open effect
-//	opcodeWait | process<<8   access        slot   an edge into an Entry or Exit
-//	opcodeEntered             count         slot   the next wait follows that many entries, not its own access
+//	OpcodeSave | process<<8   access        slot   slot = the process's clock at that Entry
+//	OpcodeJoin                target slot   slot   an inferred edge into an open effect
+//	OpcodeWait | process<<8   access        slot   an edge into an Entry or Exit
+//	OpcodeEntered             count         slot   the next wait follows that many entries, not its own access
 //
 // Fixed-width words take more space than varints, but let the reader load slots ahead.
 const (
-	opcodeSave = iota + 1
-	opcodeJoin
-	opcodeWait
-	opcodeEntered
-	opcodeMask = 7
+	OpcodeSave = iota + 1
+	OpcodeJoin
+	OpcodeWait
+	OpcodeEntered
+	OpcodeMask = 7
 
-	opcodeExitFlag     = 8
-	opcodeInferredFlag = 16
-	processShift       = 8
-	maxProcessCount    = 1 << (32 - processShift)
+	OpcodeExitFlag     = 8
+	OpcodeInferredFlag = 16
+	ProcessShift       = 8
+)
 
+const (
+	maxProcessCount = 1 << (32 - ProcessShift)
 	instructionSize = 12
 	// prefetchCount is the number of instructions whose operands are loaded together, so
 	// that their cache misses overlap.
@@ -118,7 +120,7 @@ func (w *orderWriter) addInstruction(header, operand uint32) (slotOffset int32) 
 
 // addAccessInstruction adds an instruction whose operand is an access of process.
 func (w *orderWriter) addAccessInstruction(opcode, process, accessNumber uint32, node nodeID, useChange int32) {
-	offset := w.addInstruction(process<<processShift|opcode, accessNumber)
+	offset := w.addInstruction(process<<ProcessShift|opcode, accessNumber)
 	w.requestSlot(node, useChange, offset)
 	if last := int(w.lastMarks[process]); last < len(w.marks) && w.marks[last].process == process && w.marks[last].block == offset/orderBlockSize {
 		w.marks[last].access = max(w.marks[last].access, accessNumber)
@@ -134,28 +136,28 @@ func (w *orderWriter) requestSlot(node nodeID, useChange, offset int32) {
 
 // writeSave creates a node with the clock of an Entry.
 func (w *orderWriter) writeSave(node nodeID, accessNumber, useCount uint32) {
-	w.addAccessInstruction(opcodeSave, node.process, accessNumber, node, int32(useCount))
+	w.addAccessInstruction(OpcodeSave, node.process, accessNumber, node, int32(useCount))
 }
 
 func (w *orderWriter) retainNode(node nodeID)  { w.requestSlot(node, 1, noOffset) }
 func (w *orderWriter) releaseNode(node nodeID) { w.requestSlot(node, -1, noOffset) }
 
 func (w *orderWriter) writeJoin(target, node nodeID) {
-	offset := w.addInstruction(target.process<<processShift|opcodeJoin, 0)
+	offset := w.addInstruction(target.process<<ProcessShift|OpcodeJoin, 0)
 	w.requestSlot(target, 0, offset-4)
 	w.requestSlot(node, 0, offset)
 }
 
 // writeWait makes the event of a step follow node. isUse counts one use of node.
 func (w *orderWriter) writeWait(process uint32, waiting *step, node nodeID, isInferred, isUse bool) {
-	opcode, useChange := uint32(opcodeWait), int32(0)
+	opcode, useChange := uint32(OpcodeWait), int32(0)
 	if waiting.kind != stepWaitEntry {
-		if opcode |= opcodeExitFlag; waiting.operand != waiting.access {
-			w.addInstruction(opcodeEntered, waiting.operand)
+		if opcode |= OpcodeExitFlag; waiting.operand != waiting.access {
+			w.addInstruction(OpcodeEntered, waiting.operand)
 		}
 	}
 	if isInferred {
-		opcode |= opcodeInferredFlag
+		opcode |= OpcodeInferredFlag
 	}
 	if isUse {
 		useChange = -1

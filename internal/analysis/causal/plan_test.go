@@ -12,6 +12,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
@@ -212,9 +213,9 @@ func (c *checker) checkRejections() (rejectedCount int) {
 }
 
 // runPlan executes the gates with a random scheduler and returns the position of each event.
-func (c *checker) runPlan(random *rand.Rand, plan *causal.Plan, selected []int) map[vertex]int {
+func (c *checker) runPlan(random *rand.Rand, gatePlan *plan.Plan, selected []int) map[vertex]int {
 	trace, entered, cursors := map[vertex]int{}, make([]uint64, len(c.events)), make([]int, len(c.events))
-	gates := slices.Clone(plan.Gates)
+	gates := slices.Clone(gatePlan.Gates)
 	advanceProcess := func(process int) bool {
 		if cursors[process] == len(c.events[process]) {
 			return false
@@ -247,34 +248,34 @@ func (c *checker) runPlan(random *rand.Rand, plan *causal.Plan, selected []int) 
 }
 
 func (c *checker) checkPlan(random *rand.Rand, index *causal.Index, selected []int, useInferred bool) {
-	plan, err := index.BuildPlan(c.t.Context(), selected, useInferred)
+	gatePlan, err := plan.BuildPlan(c.t.Context(), index, selected, useInferred)
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	c.checkGates(random, plan, selected, useInferred)
+	c.checkGates(random, gatePlan, selected, useInferred)
 
-	plan.Gates = make([][]causal.Gate, len(plan.Gates))
-	if err := index.StreamGates(c.t.Context(), selected, useInferred, func(updates []causal.GateUpdate) error {
+	gatePlan.Gates = make([][]plan.Gate, len(gatePlan.Gates))
+	if err := plan.StreamGates(c.t.Context(), index, selected, useInferred, func(updates []plan.GateUpdate) error {
 		for _, update := range updates {
-			plan.Gates[update.Process] = append(plan.Gates[update.Process], update.Gates...)
+			gatePlan.Gates[update.Process] = append(gatePlan.Gates[update.Process], update.Gates...)
 		}
 		return nil
 	}); err != nil {
 		c.t.Fatal(err)
 	}
-	c.checkGates(random, plan, selected, useInferred)
+	c.checkGates(random, gatePlan, selected, useInferred)
 }
 
-func (c *checker) checkGates(random *rand.Rand, plan *causal.Plan, selected []int, useInferred bool) {
+func (c *checker) checkGates(random *rand.Rand, gatePlan *plan.Plan, selected []int, useInferred bool) {
 	enforced := slices.DeleteFunc(slices.Clone(c.edges), func(edge causal.Edge) bool { return edge.IsRejected || edge.IsInferred() && !useInferred })
-	required, trace, edgeCount := c.newGraph(enforced), c.runPlan(random, plan, selected), 0
+	required, trace, edgeCount := c.newGraph(enforced), c.runPlan(random, gatePlan, selected), 0
 	for _, edge := range enforced {
 		if edge.From.Process != edge.To.Process && slices.Contains(selected, edge.From.Process) && slices.Contains(selected, edge.To.Process) {
 			edgeCount++
 		}
 	}
-	if plan.RecordedEdgeCount+plan.InferredEdgeCount != edgeCount {
-		c.t.Fatalf("the plan counts %d and %d edges, expected %d in all", plan.RecordedEdgeCount, plan.InferredEdgeCount, edgeCount)
+	if gatePlan.RecordedEdgeCount+gatePlan.InferredEdgeCount != edgeCount {
+		c.t.Fatalf("the plan counts %d and %d edges, expected %d in all", gatePlan.RecordedEdgeCount, gatePlan.InferredEdgeCount, edgeCount)
 	}
 	// latest[v] is the latest traced Entry from which a path leads to v.
 	latest := map[vertex]int{}
@@ -347,10 +348,10 @@ func TestImpliedGatesAreDropped(t *testing.T) {
 		selected []int
 		awaited  int32
 	}{{[]int{p.Index, q.Index, r.Index}, int32(q.Index)}, {[]int{p.Index, r.Index}, int32(p.Index)}} {
-		plan, err := index.BuildPlan(t.Context(), test.selected, true)
-		expected := []causal.Gate{{Access: send, Phase: causal.PhaseEntry, Process: test.awaited, EnteredAccess: send, IsInferred: true}}
-		if err != nil || !slices.Equal(plan.Gates[r.Index], expected) {
-			t.Errorf("selected %v: gates are %+v, %v; expected %+v", test.selected, plan.Gates[r.Index], err, expected)
+		gatePlan, err := plan.BuildPlan(t.Context(), index, test.selected, true)
+		expected := []plan.Gate{{Access: send, Phase: causal.PhaseEntry, Process: test.awaited, EnteredAccess: send, IsInferred: true}}
+		if err != nil || !slices.Equal(gatePlan.Gates[r.Index], expected) {
+			t.Errorf("selected %v: gates are %+v, %v; expected %+v", test.selected, gatePlan.Gates[r.Index], err, expected)
 		}
 	}
 }

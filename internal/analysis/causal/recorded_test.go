@@ -8,6 +8,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
@@ -288,7 +289,7 @@ func TestRecordedOrder(t *testing.T) {
 	send, laterSend := getID(client.SendPayload(3, "a")), getID(client.SendPayload(3, "b"))
 	read := getID(server.ReceivePayload(4, "a"))
 	inChild := getID(server.ForkChild().CloseDescriptor(4))
-	order := openIndex(t, s.Log, s.config).NewRecordedOrder()
+	order := plan.NewRecordedOrder(openIndex(t, s.Log, s.config))
 	for _, query := range []struct {
 		before, after causal.AccessID
 		expected      bool
@@ -312,13 +313,13 @@ func TestRecordedOrderInALongLog(t *testing.T) {
 		client.ReceivePayload(3, "b")
 	}
 	index, random := openIndex(t, s.Log, s.config), rand.New(rand.NewPCG(1, 1))
-	reused := index.NewRecordedOrder()
+	reused := plan.NewRecordedOrder(index)
 	for query := range queryCount {
 		send, reply := 1+random.IntN(roundCount-2), random.IntN(roundCount)
 		if query%2 == 0 {
 			reply = send - 1 + random.IntN(3)
 		}
-		for _, order := range []*causal.RecordedOrder{index.NewRecordedOrder(), reused} {
+		for _, order := range []*plan.RecordedOrder{plan.NewRecordedOrder(index), reused} {
 			isSendFirst, sendErr := order.IsOrdered(t.Context(), sends[send], replies[reply])
 			isReplyFirst, replyErr := order.IsOrdered(t.Context(), replies[reply], sends[send])
 			if sendErr != nil || replyErr != nil || isSendFirst != (send <= reply) || isReplyFirst != (reply < send) {

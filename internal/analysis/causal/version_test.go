@@ -19,6 +19,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/plan"
 )
 
 var shouldUpdate = flag.Bool("update", false, "add to the digests and the index file in testdata, or replace those of an earlier causal.Version")
@@ -144,11 +145,11 @@ func TestVersionCoversFileFormat(t *testing.T) {
 	}
 	options.OnStage = func(string) { t.Fatalf("the stored index is not accepted: %s", versionAdvice) }
 	describeIndex := func(index *causal.Index) []any {
-		plan, err := index.BuildPlan(t.Context(), []int{0, 2, 3, 5}, true)
+		gatePlan, err := plan.BuildPlan(t.Context(), index, []int{0, 2, 3, 5}, true)
 		if err != nil {
 			t.Fatal(err)
 		}
-		return []any{listEdges(t, index), index.ListComponents(), index.GetSpan(0), plan}
+		return []any{listEdges(t, index), index.ListComponents(), index.GetSpan(0), gatePlan}
 	}
 	if !reflect.DeepEqual(describeIndex(openIndexWithOptions(t, log, options)), describeIndex(openIndexWithOptions(t, log, causal.Options{}))) {
 		t.Errorf("the stored index differs from a new one: %s", versionAdvice)

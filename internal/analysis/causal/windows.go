@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/base/spill"
 )
 
@@ -228,7 +229,7 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 	for _, location := range log.locations {
 		b.metadata.Order = append(b.metadata.Order, *location)
 	}
-	forEachIndex(len(b.metadata.Processes), func(process int) { b.metadata.Processes[process].sortMovedGates() })
+	parallel.RunForEach(len(b.metadata.Processes), func(process int) { b.metadata.Processes[process].sortMovedGates() })
 	b.metadata.Progress, b.metadata.SlotCount = log.progress, int(log.allocator.slotCount.Load())
 	return cmp.Or(err, ctx.Err())
 }

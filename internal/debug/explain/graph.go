@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/parallel"
@@ -34,7 +35,7 @@ type conflictGraph struct {
 	namespaces   map[namespaceID]*namespaceIndex
 	overlapping  map[footprintID][]*operation
 	lockHolds    []*lockInterval
-	recorded     *causal.RecordedOrder
+	recorded     *plan.RecordedOrder
 }
 
 // namespaceID has no name for the operations that cover a whole component.
@@ -59,7 +60,7 @@ type namespaceIndex struct {
 // newConflictGraph takes requests that are sorted by process and access.
 func (e *Explainer) newConflictGraph(ctx context.Context, requests []*request) (*conflictGraph, error) {
 	graph := &conflictGraph{Explainer: e, edgesTo: map[traffic.RequestID][]causal.Edge{}, predecessors: map[*request][]*request{},
-		byScript: map[int][]*request{}, namespaces: map[namespaceID]*namespaceIndex{}, overlapping: map[footprintID][]*operation{}, recorded: e.Index.NewRecordedOrder()}
+		byScript: map[int][]*request{}, namespaces: map[namespaceID]*namespaceIndex{}, overlapping: map[footprintID][]*operation{}, recorded: plan.NewRecordedOrder(e.Index)}
 	if err := graph.orderRequests(ctx, requests); err != nil {
 		return nil, err
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -53,7 +53,7 @@ func (p *Player) startExecution(started *execution, cut []uint64) (err error) {
 			started.limits[processIndex].requiredAccess = cut[processIndex]
 		}
 	}
-	streamGates := func(ctx context.Context, deliver func([]causal.GateUpdate) error) error {
+	streamGates := func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
 		return p.gates.followGates(ctx, cut, deliver)
 	}
 	writeOutput := func(scriptIndex int, stream descriptor.Stream, content []byte) error {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 )
 
 // gateLog collects the gates of the selected processes in the background, so that a replay
@@ -15,7 +16,7 @@ type gateLog struct {
 
 	mutex sync.Mutex
 	// gates and coveredCounts are indexed by process, and only grow.
-	gates         [][]causal.Gate
+	gates         [][]plan.Gate
 	coveredCounts []uint32
 	isComplete    bool
 	err           error
@@ -24,7 +25,7 @@ type gateLog struct {
 }
 
 func newGateLog(processCount int, selected []int) *gateLog {
-	return &gateLog{selected: selected, gates: make([][]causal.Gate, processCount), coveredCounts: make([]uint32, processCount), changed: make(chan struct{})}
+	return &gateLog{selected: selected, gates: make([][]plan.Gate, processCount), coveredCounts: make([]uint32, processCount), changed: make(chan struct{})}
 }
 
 func (l *gateLog) applyChange(change func()) {
@@ -37,7 +38,7 @@ func (l *gateLog) applyChange(change func()) {
 
 // collectGates returns when it has all gates or ctx ends.
 func (l *gateLog) collectGates(ctx context.Context, index *causal.Index) {
-	err := index.StreamGates(ctx, l.selected, true, func(updates []causal.GateUpdate) error {
+	err := plan.StreamGates(ctx, index, l.selected, true, func(updates []plan.GateUpdate) error {
 		l.applyChange(func() {
 			for _, update := range updates {
 				l.gates[update.Process], l.coveredCounts[update.Process] = append(l.gates[update.Process], update.Gates...), update.CoveredCount
@@ -49,17 +50,17 @@ func (l *gateLog) collectGates(ctx context.Context, index *causal.Index) {
 }
 
 // listGates returns the gates so far, by process. They include every gate that a replay has passed.
-func (l *gateLog) listGates() [][]causal.Gate {
+func (l *gateLog) listGates() [][]plan.Gate {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Clone(l.gates)
 }
 
 // followGates is a replay.Options.StreamGates that leaves out the gates before cut, which may be nil.
-func (l *gateLog) followGates(ctx context.Context, cut []uint64, deliver func([]causal.GateUpdate) error) error {
+func (l *gateLog) followGates(ctx context.Context, cut []uint64, deliver func([]plan.GateUpdate) error) error {
 	gateCounts, coveredCounts := make([]int, len(l.gates)), make([]uint32, len(l.gates))
 	for {
-		var updates []causal.GateUpdate
+		var updates []plan.GateUpdate
 		l.mutex.Lock()
 		for _, processIndex := range l.selected {
 			gates, coveredCount := slices.Clip(l.gates[processIndex][gateCounts[processIndex]:]), l.coveredCounts[processIndex]
@@ -70,7 +71,7 @@ func (l *gateLog) followGates(ctx context.Context, cut []uint64, deliver func([]
 			for cut != nil && len(gates) > 0 && isGatePassed(gates[0], cut[processIndex]) {
 				gates = gates[1:]
 			}
-			updates = append(updates, causal.GateUpdate{Process: processIndex, Gates: gates, CoveredCount: coveredCount})
+			updates = append(updates, plan.GateUpdate{Process: processIndex, Gates: gates, CoveredCount: coveredCount})
 		}
 		isComplete, err, changed := l.isComplete, l.err, l.changed
 		l.mutex.Unlock()

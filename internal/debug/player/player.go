@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/timeline"
 	"reprise/internal/model/descriptor"
@@ -38,7 +39,7 @@ type Player struct {
 
 	selected []int
 	// plan has no gates.
-	plan  *causal.Plan
+	plan  *plan.Plan
 	gates *gateLog
 	// background ends after cancel.
 	background sync.WaitGroup
@@ -101,7 +102,7 @@ func New(ctx context.Context, lanes *timeline.Timeline, processIndexes []int) (*
 	created.stop.enteredCounts = make([]uint64, len(lanes.Processes))
 	created.stop.current, created.filesByProcess = created.selected[0], map[int][]*inspect.CodeFile{}
 	var err error
-	if created.plan, err = lanes.Index.CountEdges(created.selected, true); err != nil {
+	if created.plan, err = plan.CountEdges(lanes.Index, created.selected, true); err != nil {
 		return nil, err
 	}
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))

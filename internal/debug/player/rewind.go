@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/timeline"
 )
@@ -27,12 +28,12 @@ func (p *Player) rewindSession(ctx context.Context, enteredCounts []uint64) erro
 }
 
 // isGatePassed reports whether a gate may precede the Entry of the access enteredCount.
-func isGatePassed(gate causal.Gate, enteredCount uint64) bool {
+func isGatePassed(gate plan.Gate, enteredCount uint64) bool {
 	return uint64(gate.Access) < enteredCount || uint64(gate.Access) == enteredCount && gate.Phase == causal.PhaseEntry
 }
 
 // findConsistentCut lowers enteredCounts until every gate before the cut is open within it.
-func findConsistentCut(gates [][]causal.Gate, selected []int, enteredCounts []uint64) []uint64 {
+func findConsistentCut(gates [][]plan.Gate, selected []int, enteredCounts []uint64) []uint64 {
 	cut := slices.Clone(enteredCounts)
 	for isLowered := true; isLowered; {
 		isLowered = false

@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 )
 
 func TestFindConsistentCutLowersTransitively(t *testing.T) {
-	gates := [][]causal.Gate{
+	gates := [][]plan.Gate{
 		{{Access: 2, Phase: causal.PhaseEntry, Process: 1, EnteredAccess: 1}, {Access: 7, Phase: causal.PhaseEntry, Process: 1, EnteredAccess: 6}},
 		{{Access: 5, Phase: causal.PhaseExit, Process: 2, EnteredAccess: 4}},
 		nil,

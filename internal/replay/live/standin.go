@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -82,7 +83,7 @@ type process struct {
 	// processes, at the receive of a notification that they caused.
 	bySend, byReply map[uint64][]*effect
 	notifications   map[traffic.RequestID]bool
-	gates           []causal.Gate
+	gates           []plan.Gate
 	enteredCount    uint64
 	// watchers wait at a gate for enteredCount.
 	watchers []*process
@@ -158,12 +159,12 @@ func (s *StandIn) createProcesses(ctx context.Context, clientIndexes []int) erro
 	if len(indexes) == len(s.options.Selected) {
 		return nil // the replay's own gates are all there are
 	}
-	plan, err := s.options.Index.BuildPlan(ctx, indexes, s.options.UseInferred)
+	gatePlan, err := plan.BuildPlan(ctx, s.options.Index, indexes, s.options.UseInferred)
 	if err != nil {
 		return err
 	}
 	for _, index := range indexes {
-		s.processes[index].gates = plan.Gates[index]
+		s.processes[index].gates = gatePlan.Gates[index]
 	}
 	return nil
 }

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -30,7 +30,7 @@ func TestDivergenceNamesEarlierSharedMemory(t *testing.T) {
 		expected bool
 	}{{0, 4, false}, {0, 5, true}, {1, 9, false}, {2, 1, true}} {
 		result := &replay.Result{Status: replay.StatusDiverged, Divergence: &replay.Divergence{Process: testCase.process, Access: testCase.access}}
-		summary := report.NewSummary(log, &replay.Options{Plan: &causal.Plan{}}, result, &display.Formatter{})
+		summary := report.NewSummary(log, &replay.Options{Plan: &plan.Plan{}}, result, &display.Formatter{})
 		if actual := summary.Divergence.HasSharedMemory; actual != testCase.expected {
 			t.Errorf("HasSharedMemory is %v for %+v", actual, testCase)
 		}
@@ -52,7 +52,7 @@ func TestOutputIsExactOnlyIfNothingLimitsIt(t *testing.T) {
 		"gap":        {status: replay.StatusGap},
 	} {
 		result := &replay.Result{Status: testCase.status, Processes: []replay.ProcessStatus{{State: replay.StateEnded, Output: testCase.limits}}}
-		summary := report.NewSummary(log, &replay.Options{Plan: &causal.Plan{}, Sources: testCase.sources}, result, &display.Formatter{})
+		summary := report.NewSummary(log, &replay.Options{Plan: &plan.Plan{}, Sources: testCase.sources}, result, &display.Formatter{})
 		var text strings.Builder
 		err := summary.WriteText(&text)
 		if err != nil || summary.IsOutputExact != testCase.isExact || strings.Contains(text.String(), "may differ") != (name == "limited") {
@@ -63,7 +63,7 @@ func TestOutputIsExactOnlyIfNothingLimitsIt(t *testing.T) {
 
 func TestSummaryNamesUnrecordedChildren(t *testing.T) {
 	log := processLog{processes: []event.Process{{Name: "push", Parent: event.NoParent, Recorded: true}, {Name: "push/1"}, {Name: "other", Parent: event.NoParent}}}
-	summary := report.NewSummary(log, &replay.Options{Plan: &causal.Plan{}, Selected: []int{0, 1}}, &replay.Result{Status: replay.StatusReproduced}, &display.Formatter{})
+	summary := report.NewSummary(log, &replay.Options{Plan: &plan.Plan{}, Selected: []int{0, 1}}, &replay.Result{Status: replay.StatusReproduced}, &display.Formatter{})
 	var text strings.Builder
 	if err := summary.WriteText(&text); err != nil || !strings.Contains(text.String(), "not recorded and not run, so any requests are missing: 1 process (push/1)") {
 		t.Errorf("the text is %q and the error %v", text.String(), err)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/worker/placement"
 )
@@ -39,7 +40,7 @@ func (c *Coordinator) chooseWorkers(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.forEachWorker(groupContext, c.probeWorker) })
 	group.Go(func() (err error) {
-		model.SampleGates, model.SampleFraction, err = options.Index.SampleGates(groupContext, options.Replay.Selected, options.UsesInferred, sampleBlockCount)
+		model.SampleGates, model.SampleFraction, err = plan.SampleGates(groupContext, options.Index, options.Replay.Selected, options.UsesInferred, sampleBlockCount)
 		return err
 	})
 	group.Go(func() (err error) {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/descriptor"
@@ -90,10 +91,10 @@ func startFleet(t *testing.T, logs scriptLogs) *testFleet {
 	t.Cleanup(func() { requireNoError(t, index.Close()) })
 	fleet.Options = Options{Recording: logs, Index: index, Identity: fleet.issueIdentity(t, "reader", pki.RoleReader), UsesAllWorkers: true,
 		IsRevoked: func(context.Context, string) (bool, error) { return false, nil }, Notify: func(string) {}}
-	gate := causal.Gate{Access: 1, Phase: causal.PhaseExit, Process: 1, EnteredAccess: uint32(logs.ListProcesses()[1].AccessCount)}
+	gate := plan.Gate{Access: 1, Phase: causal.PhaseExit, Process: 1, EnteredAccess: uint32(logs.ListProcesses()[1].AccessCount)}
 	fleet.Replay = replay.Options{Selected: []int{0, 1},
-		StreamGates: func(_ context.Context, deliver func([]causal.GateUpdate) error) error {
-			return deliver([]causal.GateUpdate{{Process: 0, Gates: []causal.Gate{gate}, CoveredCount: math.MaxUint32}, {Process: 1, CoveredCount: math.MaxUint32}})
+		StreamGates: func(_ context.Context, deliver func([]plan.GateUpdate) error) error {
+			return deliver([]plan.GateUpdate{{Process: 0, Gates: []plan.Gate{gate}, CoveredCount: math.MaxUint32}, {Process: 1, CoveredCount: math.MaxUint32}})
 		},
 		WriteOutput: func(_ int, _ descriptor.Stream, content []byte) error {
 			fleet.mutex.Lock()

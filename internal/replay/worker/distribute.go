@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
+	"reprise/internal/analysis/plan"
 
-	"reprise/internal/analysis/causal"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -35,7 +35,7 @@ func (c *Coordinator) distributeGates(ctx context.Context) error {
 		return nil
 	}
 	group.Go(func() error {
-		if err := c.options.Replay.StreamGates(ctx, func(updates []causal.GateUpdate) error { return queueBatches(c.divideUpdates(updates)) }); err != nil {
+		if err := c.options.Replay.StreamGates(ctx, func(updates []plan.GateUpdate) error { return queueBatches(c.divideUpdates(updates)) }); err != nil {
 			return err
 		}
 		return queueBatches(slices.Repeat([]gateBatch{{IsLast: true}}, len(queues)))
@@ -64,7 +64,7 @@ func (c *Coordinator) sendBatches(ctx context.Context, ordinal int, queue <-chan
 	}
 }
 
-func (c *Coordinator) divideUpdates(updates []causal.GateUpdate) []gateBatch {
+func (c *Coordinator) divideUpdates(updates []plan.GateUpdate) []gateBatch {
 	batches := make([]gateBatch, len(c.workers))
 	for _, update := range updates {
 		waiting := c.ordinals[update.Process]
@@ -84,7 +84,7 @@ func splitBatch(whole gateBatch) (parts []gateBatch) {
 		parts = append(parts, gateBatch{Exports: exports})
 	}
 	length := 0
-	addUpdate := func(update causal.GateUpdate) {
+	addUpdate := func(update plan.GateUpdate) {
 		if len(parts) == 0 || length >= maxBatchLength {
 			parts, length = append(parts, gateBatch{}), 0
 		}
@@ -93,7 +93,7 @@ func splitBatch(whole gateBatch) (parts []gateBatch) {
 	}
 	for _, update := range whole.Updates {
 		for ; len(update.Gates) > maxBatchLength; update.Gates = update.Gates[maxBatchLength:] {
-			addUpdate(causal.GateUpdate{Process: update.Process, Gates: update.Gates[:maxBatchLength]})
+			addUpdate(plan.GateUpdate{Process: update.Process, Gates: update.Gates[:maxBatchLength]})
 		}
 		addUpdate(update)
 	}
@@ -125,8 +125,8 @@ func (j *job) receiveGates(body []byte) error {
 }
 
 // streamGates is a replay.Options.StreamGates.
-func (j *job) streamGates(ctx context.Context, deliver func([]causal.GateUpdate) error) error {
-	isUnknown := func(gate causal.Gate) bool { return gate.Process < 0 || int(gate.Process) >= j.processCount }
+func (j *job) streamGates(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
+	isUnknown := func(gate plan.Gate) bool { return gate.Process < 0 || int(gate.Process) >= j.processCount }
 	defer j.timeline.markStage("last_gates")
 	for isFirst := true; ; isFirst = false {
 		var batch gateBatch

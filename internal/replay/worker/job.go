@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/base/stall"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/descriptor"
@@ -103,7 +103,7 @@ func (j *job) runJob(server *Server) (err error) {
 
 func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 	options := replay.Options{
-		Log: log, Selected: j.spec.Selected, Plan: &causal.Plan{Gates: make([][]causal.Gate, j.processCount)}, StreamGates: j.streamGates,
+		Log: log, Selected: j.spec.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, j.processCount)}, StreamGates: j.streamGates,
 		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount,
 		Advance: func(process int, enteredCount uint64) {
 			j.exports[uint32(process)].advanceCounter(uint32(enteredCount), j.peers)

@@ -20,7 +20,7 @@ import (
 	"fmt"
 	"time"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/base/stall"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/transport"
@@ -99,7 +99,7 @@ type export struct {
 }
 
 type gateBatch struct {
-	Updates []causal.GateUpdate
+	Updates []plan.GateUpdate
 	Exports []export
 	IsLast  bool
 }

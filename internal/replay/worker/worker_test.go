@@ -9,7 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -92,7 +92,7 @@ func TestGatesWaitWhileTheSessionTakesNone(t *testing.T) {
 
 func TestSplitBatchCoversNoGateEarly(t *testing.T) {
 	const gateCount, coveredCount = 2*maxBatchLength + 1, 7
-	parts := splitBatch(gateBatch{Updates: []causal.GateUpdate{{Gates: make([]causal.Gate, gateCount), CoveredCount: coveredCount}}})
+	parts := splitBatch(gateBatch{Updates: []plan.GateUpdate{{Gates: make([]plan.Gate, gateCount), CoveredCount: coveredCount}}})
 	remainingCount := gateCount
 	for _, part := range parts {
 		for _, update := range part.Updates {

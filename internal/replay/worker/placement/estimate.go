@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 )
 
@@ -27,7 +27,7 @@ const (
 type Model struct {
 	Processes []event.Process
 	// SampleGates and SampleFraction are the results of causal.Index.SampleGates.
-	SampleGates    [][]causal.Gate
+	SampleGates    [][]plan.Gate
 	SampleFraction float64
 	// ScriptTime is the mean time that a script computes between two accesses.
 	ScriptTime time.Duration

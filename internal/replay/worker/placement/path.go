@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 )
 
 // PathCosts are the weights of a path through the gates.
@@ -22,12 +23,12 @@ type timeline struct {
 	entryTimes              []time.Duration // from firstAccess
 	// nextTime is the earliest time of the entry after entryTimes.
 	nextTime time.Duration
-	gates    []causal.Gate // those that remain
-	ordinal  int           // of its worker
+	gates    []plan.Gate // those that remain
+	ordinal  int         // of its worker
 }
 
 // MeasureCriticalPath returns the time that the gates, which are indexed by process, take on unlimited cores.
-func MeasureCriticalPath(gates [][]causal.Gate, shares Division, costs PathCosts) (longest time.Duration) {
+func MeasureCriticalPath(gates [][]plan.Gate, shares Division, costs PathCosts) (longest time.Duration) {
 	timelines := newTimelines(gates, shares)
 	for active := slices.Concat(shares...); len(active) > 0; {
 		hasProgress := false
@@ -45,7 +46,7 @@ func MeasureCriticalPath(gates [][]causal.Gate, shares Division, costs PathCosts
 	return longest
 }
 
-func newTimelines(gates [][]causal.Gate, shares Division) []timeline {
+func newTimelines(gates [][]plan.Gate, shares Division) []timeline {
 	timelines := slices.Repeat([]timeline{{firstAccess: math.MaxUint32}}, len(gates))
 	includeAccess := func(target *timeline, access uint32) {
 		target.firstAccess, target.lastAccess = min(target.firstAccess, access), max(target.lastAccess, access)

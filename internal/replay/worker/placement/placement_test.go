@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 )
 
@@ -64,11 +65,11 @@ func TestRingOfUnequalGroupsIsCutOncePerWorker(t *testing.T) {
 }
 
 // newAlternatingGates makes two processes take turns: each Exit waits for the other's next Entry.
-func newAlternatingGates(accessCount uint32) [][]causal.Gate {
-	gates := make([][]causal.Gate, 2)
+func newAlternatingGates(accessCount uint32) [][]plan.Gate {
+	gates := make([][]plan.Gate, 2)
 	for access := uint32(1); access < accessCount; access++ {
-		gates[0] = append(gates[0], causal.Gate{Access: access, Phase: causal.PhaseExit, Process: 1, EnteredAccess: access + 1})
-		gates[1] = append(gates[1], causal.Gate{Access: access, Phase: causal.PhaseExit, Process: 0, EnteredAccess: access})
+		gates[0] = append(gates[0], plan.Gate{Access: access, Phase: causal.PhaseExit, Process: 1, EnteredAccess: access + 1})
+		gates[1] = append(gates[1], plan.Gate{Access: access, Phase: causal.PhaseExit, Process: 0, EnteredAccess: access})
 	}
 	return gates
 }
@@ -82,7 +83,7 @@ func TestCriticalPathAddsAccessesAndHandOffs(t *testing.T) {
 }
 
 func TestCriticalPathEndsDespiteExitsOfThreads(t *testing.T) {
-	gates := [][]causal.Gate{
+	gates := [][]plan.Gate{
 		{{Access: 1, Phase: causal.PhaseExit, Process: 1, EnteredAccess: 1}}, // another thread has entered access 2 by then
 		{{Access: 1, Phase: causal.PhaseEntry, Process: 0, EnteredAccess: 2}},
 	}
@@ -95,7 +96,7 @@ func TestModelUsesWorkersOnlyIfTheyHelp(t *testing.T) {
 	processes, selected := newScripts(2, 1000)
 	sequence := NewSequence(processes, selected, func(int) map[int]int { return nil })
 	model := Model{Processes: processes, SampleFraction: 1, ScriptTime: 5 * time.Microsecond, Workers: slices.Repeat([]Worker{{CoreCount: 1, Speed: 1}}, 8), NetworkDelay: time.Millisecond}
-	for expectedCount, gates := range map[int][][]causal.Gate{1: newAlternatingGates(1000), 2: make([][]causal.Gate, 2)} {
+	for expectedCount, gates := range map[int][][]plan.Gate{1: newAlternatingGates(1000), 2: make([][]plan.Gate, 2)} {
 		model.SampleGates = gates
 		if shares := model.ChooseDivision(sequence, 1); len(shares) != expectedCount {
 			t.Errorf("the shares are %v, expected %d", shares, expectedCount)
@@ -105,7 +106,7 @@ func TestModelUsesWorkersOnlyIfTheyHelp(t *testing.T) {
 
 func TestFasterWorkerGetsMoreScripts(t *testing.T) {
 	processes, selected := newScripts(8, 1000)
-	model := Model{Processes: processes, SampleGates: make([][]causal.Gate, 8), SampleFraction: 1, Workers: []Worker{{2, 3}, {1, 1}, {1, 0.01}}}
+	model := Model{Processes: processes, SampleGates: make([][]plan.Gate, 8), SampleFraction: 1, Workers: []Worker{{2, 3}, {1, 1}, {1, 0.01}}}
 	shares := model.ChooseDivision(NewSequence(processes, selected, func(int) map[int]int { return nil }), 1)
 	if len(shares) != 2 || len(shares[0]) != 6 {
 		t.Errorf("the shares are %v, expected 6 and 2 scripts", shares)

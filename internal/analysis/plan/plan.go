@@ -1,16 +1,19 @@
-package causal
+// Package plan derives the gates of a replay from a causal index.
+//
+// The index has an order log, which lists the graph in topological order as instructions on vector
+// clocks. One pass over it follows 16 processes, and yields a gate wherever a selected process must wait
+// for one of them and no other gate implies that. If every source of an edge is selected, one pass without
+// clocks suffices. RecordedOrder runs the same instructions on a part of the log to answer a query.
+package plan
 
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
-	"unsafe"
 
+	"reprise/internal/analysis/causal"
+	"reprise/internal/base/parallel"
 	"reprise/internal/base/spill"
 )
 
@@ -21,7 +24,7 @@ type Gate struct {
 	// EnteredAccess is the access that Process must have entered.
 	EnteredAccess uint32
 	Process       int32
-	Phase         Phase
+	Phase         causal.Phase
 	// IsInferred is true if every path that the gate stands for has an inferred edge.
 	IsInferred bool
 }
@@ -34,6 +37,9 @@ type Plan struct {
 	// RecordedEdgeCount and InferredEdgeCount count the enforced edges between selected processes.
 	RecordedEdgeCount, InferredEdgeCount int
 }
+
+// orderLog adds the passes to a causal.OrderLog.
+type orderLog struct{ causal.OrderLog }
 
 // columnCount is the number of processes that one pass over the order log follows.
 // The components of a vector clock are independent, so passes run in parallel.
@@ -67,26 +73,26 @@ type projection struct {
 	ownColumns           []int8
 	waitCounts           []uint32
 	coveredCounts        []uint32 // as GateUpdate.CoveredCount
-	enteredCount         uint32   // the operand of a pending opcodeEntered, or 0
+	enteredCount         uint32   // the operand of a pending causal.OpcodeEntered, or 0
 	prefetchSum          uint32
 }
 
-func (i *Index) allocateClocks(p *projection) {
-	p.coveredCounts = make([]uint32, len(i.processes))
+func (l orderLog) allocateClocks(p *projection) {
+	p.coveredCounts = make([]uint32, len(l.HasOutgoing))
 	// Slots are read at random, and with small pages most of a pass is spent in TLB misses.
-	p.processClocks, p.slots = make([]clock, len(i.processes)), spill.MakeHugeSlice[clock](i.metadata.SlotCount+1)
-	p.ownColumns, p.waitCounts = slices.Repeat([]int8{-1}, len(i.processes)), make([]uint32, len(i.processes))
+	p.processClocks, p.slots = make([]clock, len(l.HasOutgoing)), spill.MakeHugeSlice[clock](l.SlotCount+1)
+	p.ownColumns, p.waitCounts = slices.Repeat([]int8{-1}, len(l.HasOutgoing)), make([]uint32, len(l.HasOutgoing))
 	for column, process := range p.columns {
 		p.ownColumns[process] = int8(column)
 	}
 }
 
-func (i *Index) runProjection(ctx context.Context, p *projection) error {
-	i.allocateClocks(p)
+func (l orderLog) runProjection(ctx context.Context, p *projection) error {
+	l.allocateClocks(p)
 	var content []byte
-	for _, location := range i.metadata.Order {
+	for block := range l.GetBlockCount() {
 		var err error
-		if content, err = i.readBlock(location, content); cmp.Or(err, ctx.Err()) != nil {
+		if content, err = l.ReadBlock(block, content); cmp.Or(err, ctx.Err()) != nil {
 			return cmp.Or(err, ctx.Err())
 		}
 		p.executeBlock(content)
@@ -97,15 +103,8 @@ func (i *Index) runProjection(ctx context.Context, p *projection) error {
 // projectionBatchSize is the number of instructions whose slots, 64 KiB, are loaded together.
 const projectionBatchSize = 1024
 
-// instruction is an instruction of the order log, in the byte order of x86-64.
-type instruction struct{ header, operand, slot uint32 }
-
-func listInstructions(block []byte) []instruction {
-	return unsafe.Slice((*instruction)(unsafe.Pointer(unsafe.SliceData(block))), len(block)/instructionSize)
-}
-
 func (p *projection) executeBlock(content []byte) {
-	for batch := range slices.Chunk(listInstructions(content), projectionBatchSize) {
+	for batch := range slices.Chunk(causal.ListInstructions(content), projectionBatchSize) {
 		p.prefetchSum += loadSlots(p.slots, batch)
 		p.executeBatch(batch)
 	}
@@ -114,32 +113,32 @@ func (p *projection) executeBlock(content []byte) {
 // loadSlots overlaps the cache misses of a batch. The shorter the loop, the more of them are in flight.
 //
 //go:noinline
-func loadSlots(slots []clock, batch []instruction) (sum uint32) {
+func loadSlots(slots []clock, batch []causal.Instruction) (sum uint32) {
 	for index := range batch {
-		sum += slots[batch[index].slot][0]
+		sum += slots[batch[index].Slot][0]
 	}
 	return sum
 }
 
-func (p *projection) executeBatch(batch []instruction) {
+func (p *projection) executeBatch(batch []causal.Instruction) {
 	for _, next := range batch {
-		header, operand, slot := next.header, next.operand, &p.slots[next.slot]
-		switch process := header >> processShift; header & opcodeMask {
-		case opcodeSave:
+		header, operand, slot := next.Header, next.Operand, &p.slots[next.Slot]
+		switch process := header >> causal.ProcessShift; header & causal.OpcodeMask {
+		case causal.OpcodeSave:
 			if *slot = p.processClocks[process]; p.isSelected[process] {
 				p.markEntry(slot, process, operand)
 			}
-		case opcodeJoin:
+		case causal.OpcodeJoin:
 			if p.useInferred {
 				p.joinClock(&p.slots[operand], slot, ^uint32(clockRecorded))
 			}
-		case opcodeEntered:
+		case causal.OpcodeEntered:
 			p.enteredCount = operand
 		default:
-			if isInferred := header&opcodeInferredFlag != 0; p.useInferred || !isInferred {
-				mask := ^(header / opcodeInferredFlag & clockRecorded)
+			if isInferred := header&causal.OpcodeInferredFlag != 0; p.useInferred || !isInferred {
+				mask := ^(header / causal.OpcodeInferredFlag & clockRecorded)
 				if p.isSelected[process] {
-					p.addGates(process, Gate{Access: operand, Phase: Phase(header / opcodeExitFlag & 1)}, slot, mask)
+					p.addGates(process, Gate{Access: operand, Phase: causal.Phase(header / causal.OpcodeExitFlag & 1)}, slot, mask)
 				}
 				p.joinClock(&p.processClocks[process], slot, mask)
 			}
@@ -203,8 +202,8 @@ type planPass struct {
 	gates [][]rankedGate // by process
 }
 
-func (i *Index) markProcesses(selected []int) []bool {
-	isSelected := make([]bool, len(i.processes))
+func (l orderLog) markProcesses(selected []int) []bool {
+	isSelected := make([]bool, len(l.HasOutgoing))
 	for _, process := range selected {
 		isSelected[process] = true
 	}
@@ -212,13 +211,13 @@ func (i *Index) markProcesses(selected []int) []bool {
 }
 
 // newPlanPasses divides the selected processes among passes, in ascending order.
-func (i *Index) newPlanPasses(selected []int, useInferred bool) (passes []*planPass) {
+func (l orderLog) newPlanPasses(selected []int, useInferred bool) (passes []*planPass) {
 	if len(selected) < 2 {
 		return nil
 	}
-	isSelected := i.markProcesses(selected)
+	isSelected := l.markProcesses(selected)
 	// A process that no edge starts from needs no column.
-	followed := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(selected))), func(process int) bool { return !i.hasOutgoing[process] })
+	followed := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(selected))), func(process int) bool { return !l.HasOutgoing[process] })
 	for columns := range slices.Chunk(followed, columnCount) {
 		pass := &planPass{projection: projection{isSelected: isSelected, columns: columns, useInferred: useInferred, impliedFlag: clockImplied}}
 		pass.addGate = func(process uint32, gate Gate, waitCount, _ uint32) {
@@ -238,24 +237,11 @@ func (p *planPass) takeGates() (gates [][]rankedGate) {
 	return gates
 }
 
-func forEachIndex(count int, run func(index int)) {
-	var next atomic.Int64
-	var running sync.WaitGroup
-	for range min(count, runtime.GOMAXPROCS(0)) {
-		running.Go(func() {
-			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
-				run(index)
-			}
-		})
-	}
-	running.Wait()
-}
-
 // mergeGates orders the gates of each process by their wait, and then by pass. It is a
 // counting sort, since the waits of a process are numbered densely.
 func mergeGates(byPass [][][]rankedGate, processCount int) [][]Gate {
 	merged := make([][]Gate, processCount)
-	forEachIndex(processCount, func(process int) {
+	parallel.RunForEach(processCount, func(process int) {
 		var lists [][]rankedGate
 		firstWait, lastWait := uint32(math.MaxUint32), uint32(0)
 		for _, gates := range byPass {
@@ -290,46 +276,24 @@ func mergeGates(byPass [][][]rankedGate, processCount int) [][]Gate {
 
 // BuildPlan projects the graph onto the selected processes. Order that passes through other
 // processes or through effects becomes a direct gate, and gates that others imply are dropped.
-func (i *Index) BuildPlan(ctx context.Context, selected []int, useInferred bool) (*Plan, error) {
-	plan, err := i.CountEdges(selected, useInferred)
+func BuildPlan(ctx context.Context, index *causal.Index, selected []int, useInferred bool) (*Plan, error) {
+	return orderLog{index.GetOrderLog()}.buildPlan(ctx, selected, useInferred)
+}
+
+func (l orderLog) buildPlan(ctx context.Context, selected []int, useInferred bool) (*Plan, error) {
+	plan, err := l.countEdges(selected, useInferred)
 	if err != nil {
 		return nil, err
 	}
-	passes := i.newPlanPasses(selected, useInferred)
+	passes := l.newPlanPasses(selected, useInferred)
 	gates, failures := make([][][]rankedGate, len(passes)), make([]error, len(passes))
-	forEachIndex(len(passes), func(index int) {
-		failures[index] = i.runProjection(ctx, &passes[index].projection)
+	parallel.RunForEach(len(passes), func(index int) {
+		failures[index] = l.runProjection(ctx, &passes[index].projection)
 		gates[index], passes[index] = passes[index].gates, nil
 	})
 	if err := cmp.Or(failures...); err != nil {
 		return nil, err
 	}
-	plan.Gates = mergeGates(gates, len(i.processes))
+	plan.Gates = mergeGates(gates, len(l.HasOutgoing))
 	return plan, nil
-}
-
-func (i *Index) countEdges(plan *Plan, isSelected []bool, useInferred bool) error {
-	for process := range i.metadata.Processes {
-		for _, count := range i.metadata.Processes[process].EdgeCounts {
-			if isSelected[process] && isSelected[count.From] && int(count.From) != process {
-				plan.RecordedEdgeCount += int(count.Recorded)
-				plan.InferredEdgeCount += int(count.Inferred)
-			}
-		}
-	}
-	for _, rejected := range i.metadata.Rejections {
-		to := rejected.Cycle[0].Process
-		if !isSelected[to] || !isSelected[rejected.From] || to == rejected.From {
-			continue
-		}
-		if rejected.IsRecorded {
-			return fmt.Errorf("recorded edges from %s to %s form a cycle, which is a bug in reprise; `reprise edges --rejected` lists it",
-				i.processes[rejected.From].Name, i.processes[to].Name)
-		}
-		plan.InferredEdgeCount--
-	}
-	if !useInferred {
-		plan.InferredEdgeCount = 0
-	}
-	return nil
 }

@@ -1,7 +1,9 @@
-package causal
+package plan
 
 import (
 	"slices"
+
+	"reprise/internal/analysis/causal"
 )
 
 // directPass finds the gates of a replay in which no order passes through a stand-in. Each edge
@@ -31,8 +33,8 @@ type directSlot struct {
 }
 
 // isClosed reports whether every process from which an edge starts is selected.
-func (i *Index) isClosed(isSelected []bool) bool {
-	for process, hasOutgoing := range i.hasOutgoing {
+func (l orderLog) isClosed(isSelected []bool) bool {
+	for process, hasOutgoing := range l.HasOutgoing {
 		if hasOutgoing && !isSelected[process] {
 			return false
 		}
@@ -40,9 +42,9 @@ func (i *Index) isClosed(isSelected []bool) bool {
 	return true
 }
 
-func (i *Index) newDirectPass(isSelected []bool, useInferred bool) *directPass {
+func (l orderLog) newDirectPass(isSelected []bool, useInferred bool) *directPass {
 	pass := &directPass{
-		isSelected: isSelected, useInferred: useInferred, slots: make([]directSlot, i.metadata.SlotCount+1), joined: map[uint32][]entryID{},
+		isSelected: isSelected, useInferred: useInferred, slots: make([]directSlot, l.SlotCount+1), joined: map[uint32][]entryID{},
 		coveredCounts: make([]uint32, len(isSelected)),
 	}
 	if len(isSelected) <= maxMatrixProcessCount {
@@ -58,8 +60,8 @@ func (p *directPass) projectBlocks(blocks [][]byte) projectedPart {
 		p.gates[process] = slices.Grow(p.gates[process], len(gates)+len(gates)/4)
 	}
 	for _, block := range blocks {
-		for _, next := range listInstructions(block) {
-			p.executeInstruction(next.header, next.operand, next.slot)
+		for _, next := range causal.ListInstructions(block) {
+			p.executeInstruction(next.Header, next.Operand, next.Slot)
 		}
 	}
 	gates := p.gates
@@ -67,23 +69,23 @@ func (p *directPass) projectBlocks(blocks [][]byte) projectedPart {
 }
 
 func (p *directPass) executeInstruction(header, operand, slotIndex uint32) {
-	process, slot, isInferred := header>>processShift, &p.slots[slotIndex], header&opcodeInferredFlag != 0
-	switch header & opcodeMask {
-	case opcodeSave:
+	process, slot, isInferred := header>>causal.ProcessShift, &p.slots[slotIndex], header&causal.OpcodeInferredFlag != 0
+	switch header & causal.OpcodeMask {
+	case causal.OpcodeSave:
 		*slot = directSlot{entryID: entryID{process, operand}}
 		if p.isSelected[process] {
 			p.coveredCounts[process] = operand
 		}
-	case opcodeJoin:
+	case causal.OpcodeJoin:
 		if p.useInferred {
 			p.joinSlot(operand, slotIndex)
 		}
-	case opcodeWait:
+	case causal.OpcodeWait:
 		if !p.isSelected[process] || isInferred && !p.useInferred {
 			return
 		}
 		p.coveredCounts[process] = max(p.coveredCounts[process]+1, operand) - 1
-		gate := Gate{Access: operand, Phase: Phase(header / opcodeExitFlag & 1), IsInferred: isInferred}
+		gate := Gate{Access: operand, Phase: causal.Phase(header / causal.OpcodeExitFlag & 1), IsInferred: isInferred}
 		p.addGate(process, gate, slot.entryID)
 		if gate.IsInferred = true; slot.isJoined {
 			for _, awaited := range p.joined[slotIndex] {

@@ -1,10 +1,13 @@
-package causal
+package plan
 
 import (
 	"context"
 	"math"
 	"slices"
 	"unsafe"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/base/parallel"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -28,45 +31,47 @@ type GateUpdate struct {
 }
 
 // CountEdges returns the Plan of the selected processes without its gates.
-func (i *Index) CountEdges(selected []int, useInferred bool) (*Plan, error) {
-	plan := &Plan{Gates: make([][]Gate, len(i.processes))}
-	return plan, i.countEdges(plan, i.markProcesses(selected), useInferred)
+func CountEdges(index *causal.Index, selected []int, useInferred bool) (*Plan, error) {
+	return orderLog{index.GetOrderLog()}.countEdges(selected, useInferred)
 }
 
-// CountEdgesTo returns the number of edges into a process, by the process in which they start.
-func (i *Index) CountEdgesTo(process int) map[int]int {
-	counts := map[int]int{}
-	for _, count := range i.metadata.Processes[process].EdgeCounts {
-		counts[int(count.From)] += int(count.Recorded) + int(count.Inferred)
+func (l orderLog) countEdges(selected []int, useInferred bool) (plan *Plan, err error) {
+	plan = &Plan{Gates: make([][]Gate, len(l.HasOutgoing))}
+	if plan.RecordedEdgeCount, plan.InferredEdgeCount, err = l.CountEdges(l.markProcesses(selected)); !useInferred {
+		plan.InferredEdgeCount = 0
 	}
-	return counts
+	return plan, err
 }
 
 // StreamGates passes gates that enforce the order of BuildPlan to deliver while it reads the
 // order log, so that a replay can start at once. When it returns nil, every gate has been delivered.
-func (i *Index) StreamGates(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
-	passes := i.newPlanPasses(selected, useInferred)
-	switch isSelected := i.markProcesses(selected); {
+func StreamGates(ctx context.Context, index *causal.Index, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
+	return orderLog{index.GetOrderLog()}.streamGates(ctx, selected, useInferred, deliver)
+}
+
+func (l orderLog) streamGates(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
+	passes := l.newPlanPasses(selected, useInferred)
+	switch isSelected := l.markProcesses(selected); {
 	case len(passes) == 0:
 		return nil
-	case i.isClosed(isSelected):
-		return i.streamParts(ctx, i.newDirectPass(isSelected, useInferred).projectBlocks, deliver)
-	case len(passes)*(i.metadata.SlotCount+len(i.processes))*int(unsafe.Sizeof(clock{})) > maxStreamMemory:
-		return i.deliverWholePlan(ctx, selected, useInferred, deliver)
+	case l.isClosed(isSelected):
+		return l.streamParts(ctx, l.newDirectPass(isSelected, useInferred).projectBlocks, deliver)
+	case len(passes)*(l.SlotCount+len(l.HasOutgoing))*int(unsafe.Sizeof(clock{})) > maxStreamMemory:
+		return l.deliverWholePlan(ctx, selected, useInferred, deliver)
 	}
 	for _, pass := range passes {
-		i.allocateClocks(&pass.projection)
+		l.allocateClocks(&pass.projection)
 	}
-	return i.streamParts(ctx, func(blocks [][]byte) projectedPart { return projectBlocks(passes, blocks) }, deliver)
+	return l.streamParts(ctx, func(blocks [][]byte) projectedPart { return projectBlocks(passes, blocks) }, deliver)
 }
 
 // streamParts overlaps reading, projecting and delivering.
-func (i *Index) streamParts(ctx context.Context, project func(blocks [][]byte) projectedPart, deliver func([]GateUpdate) error) error {
+func (l orderLog) streamParts(ctx context.Context, project func(blocks [][]byte) projectedPart, deliver func([]GateUpdate) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	read, spare := make(chan [][]byte, 1), make(chan [][]byte, 3)
 	group.Go(func() error {
 		defer close(read)
-		return i.readOrderBlocks(ctx, read, spare)
+		return l.readOrderBlocks(ctx, read, spare)
 	})
 	projected := make(chan projectedPart, 1)
 	group.Go(func() error {
@@ -81,7 +86,7 @@ func (i *Index) streamParts(ctx context.Context, project func(blocks [][]byte) p
 		return ctx.Err() // a part may have been dropped
 	})
 	group.Go(func() error {
-		deliveredCounts := make([]uint32, len(i.processes))
+		deliveredCounts := make([]uint32, len(l.HasOutgoing))
 		for part := range projected {
 			if err := deliver(part.listUpdates(deliveredCounts)); err != nil {
 				return err
@@ -92,8 +97,8 @@ func (i *Index) streamParts(ctx context.Context, project func(blocks [][]byte) p
 	return group.Wait()
 }
 
-func (i *Index) deliverWholePlan(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
-	plan, err := i.BuildPlan(ctx, selected, useInferred)
+func (l orderLog) deliverWholePlan(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
+	plan, err := l.buildPlan(ctx, selected, useInferred)
 	if err != nil {
 		return err
 	}
@@ -105,23 +110,24 @@ func (i *Index) deliverWholePlan(ctx context.Context, selected []int, useInferre
 }
 
 // readOrderBlocks reuses the buffers that come back through spare.
-func (i *Index) readOrderBlocks(ctx context.Context, read chan<- [][]byte, spare <-chan [][]byte) (err error) {
-	for locations := range slices.Chunk(i.metadata.Order, blocksPerUpdate) {
+func (l orderLog) readOrderBlocks(ctx context.Context, read chan<- [][]byte, spare <-chan [][]byte) (err error) {
+	for first := 0; first < l.GetBlockCount(); first += blocksPerUpdate {
+		blockCount := min(blocksPerUpdate, l.GetBlockCount()-first)
 		var blocks [][]byte
 		select {
 		case blocks = <-spare:
 		default:
 			blocks = make([][]byte, blocksPerUpdate)
 		}
-		for index, location := range locations {
-			if blocks[index], err = i.readBlock(location, blocks[index]); err != nil {
+		for index := range blockCount {
+			if blocks[index], err = l.ReadBlock(first+index, blocks[index]); err != nil {
 				return err
 			}
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		read <- blocks[:len(locations)]
+		read <- blocks[:blockCount]
 	}
 	return nil
 }
@@ -134,7 +140,7 @@ type projectedPart struct {
 
 func projectBlocks(passes []*planPass, blocks [][]byte) projectedPart {
 	gates, processCount := make([][][]rankedGate, len(passes)), len(passes[0].isSelected)
-	forEachIndex(len(passes), func(index int) {
+	parallel.RunForEach(len(passes), func(index int) {
 		for _, block := range blocks {
 			passes[index].executeBlock(block)
 		}

@@ -1,4 +1,4 @@
-package causal
+package plan
 
 import (
 	"cmp"
@@ -6,12 +6,14 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"reprise/internal/analysis/causal"
 )
 
 // RecordedOrder answers happens-before queries from recorded edges alone. A query reads the
 // part of the order log between its two accesses. It is safe for concurrent use.
 type RecordedOrder struct {
-	index  *Index
+	log    orderLog
 	mutex  sync.Mutex
 	passes map[int]*recordedPass // by group of columns
 }
@@ -32,26 +34,26 @@ type knowledge struct {
 }
 
 // NewRecordedOrder returns a RecordedOrder that has read nothing yet.
-func (i *Index) NewRecordedOrder() *RecordedOrder {
-	return &RecordedOrder{index: i, passes: map[int]*recordedPass{}}
+func NewRecordedOrder(index *causal.Index) *RecordedOrder {
+	return &RecordedOrder{log: orderLog{index.GetOrderLog()}, passes: map[int]*recordedPass{}}
 }
 
 // IsOrdered reports whether the Entry of before precedes the Entry of after.
-func (o *RecordedOrder) IsOrdered(ctx context.Context, before, after AccessID) (bool, error) {
+func (o *RecordedOrder) IsOrdered(ctx context.Context, before, after causal.AccessID) (bool, error) {
 	if before.Process == after.Process {
 		return before.Number < after.Number, nil
 	}
-	firstBlock, endBlock := o.index.metadata.Progress.findBlocks(before, after)
+	firstBlock, endBlock := o.log.FindBlocks(before, after)
 	if firstBlock >= endBlock {
 		return false, nil
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	pass, blocks := o.selectPass(before.Process/columnCount, firstBlock), o.index.metadata.Order
+	pass := o.selectPass(before.Process/columnCount, firstBlock)
 	var content []byte
-	for !pass.isKnownOrdered(before, after) && pass.endBlock < min(endBlock, len(blocks)) {
+	for !pass.isKnownOrdered(before, after) && pass.endBlock < min(endBlock, o.log.GetBlockCount()) {
 		var err error
-		if content, err = o.index.readBlock(blocks[pass.endBlock], content); cmp.Or(err, ctx.Err()) != nil {
+		if content, err = o.log.ReadBlock(pass.endBlock, content); cmp.Or(err, ctx.Err()) != nil {
 			return false, cmp.Or(err, ctx.Err())
 		}
 		pass.executeBlock(content)
@@ -61,7 +63,7 @@ func (o *RecordedOrder) IsOrdered(ctx context.Context, before, after AccessID) (
 	return pass.isKnownOrdered(before, after), nil
 }
 
-func (p *recordedPass) isKnownOrdered(before, after AccessID) bool {
+func (p *recordedPass) isKnownOrdered(before, after causal.AccessID) bool {
 	steps := p.steps[[2]int{before.Process, after.Process}]
 	next := sort.Search(len(steps), func(index int) bool { return uint64(steps[index].firstAccess) > after.Number })
 	return next > 0 && uint64(steps[next-1].enteredAccess) >= before.Number
@@ -72,14 +74,14 @@ func (p *recordedPass) isKnownOrdered(before, after AccessID) bool {
 // further queries, so any sequence of queries reads at most three times the log.
 func (o *RecordedOrder) selectPass(group, firstBlock int) *recordedPass {
 	previous := cmp.Or(o.passes[group], &recordedPass{firstBlock: -1, endBlock: -1})
-	if previous.readCount >= len(o.index.metadata.Order) {
+	if previous.readCount >= o.log.GetBlockCount() {
 		firstBlock = 0
 	}
 	if previous.firstBlock <= firstBlock && firstBlock <= previous.endBlock {
 		return previous
 	}
 	pass := &recordedPass{firstBlock: firstBlock, endBlock: firstBlock, readCount: previous.readCount, steps: map[[2]int][]knowledge{}}
-	processCount := len(o.index.processes)
+	processCount := len(o.log.HasOutgoing)
 	pass.isSelected = slices.Repeat([]bool{true}, processCount)
 	for process := group * columnCount; process < min((group+1)*columnCount, processCount); process++ {
 		pass.columns = append(pass.columns, process)
@@ -88,7 +90,7 @@ func (o *RecordedOrder) selectPass(group, firstBlock int) *recordedPass {
 		key := [2]int{int(gate.Process), int(process)}
 		pass.steps[key] = append(pass.steps[key], knowledge{enteredCount + uint32(gate.Phase), gate.EnteredAccess})
 	}
-	o.index.allocateClocks(&pass.projection)
+	o.log.allocateClocks(&pass.projection)
 	o.passes[group] = pass
 	return pass
 }

@@ -1,0 +1,83 @@
+package causal
+
+import (
+	"fmt"
+	"unsafe"
+)
+
+// OrderLog reads the order log of an index, whose format order.go describes.
+type OrderLog struct {
+	// SlotCount is the highest slot that an instruction names.
+	SlotCount int
+	// HasOutgoing is true for each process from which an edge starts.
+	HasOutgoing []bool
+
+	index  *Index
+	blocks []blockLocation
+}
+
+// GetOrderLog returns the whole log.
+func (i *Index) GetOrderLog() OrderLog {
+	return OrderLog{SlotCount: i.metadata.SlotCount, HasOutgoing: i.hasOutgoing, index: i, blocks: i.metadata.Order}
+}
+
+// GetBlockCount returns the number of blocks.
+func (l OrderLog) GetBlockCount() int { return len(l.blocks) }
+
+// SliceBlocks returns a log of count blocks from first on.
+func (l OrderLog) SliceBlocks(first, count int) OrderLog {
+	l.blocks = l.blocks[first:][:count]
+	return l
+}
+
+// ReadBlock returns the verified content of a block. It reuses buffer.
+func (l OrderLog) ReadBlock(block int, buffer []byte) ([]byte, error) {
+	return l.index.readBlock(l.blocks[block], buffer)
+}
+
+// FindBlocks returns the blocks [first, end) of the whole log that contain every path from the Entry of before to the Entry of after.
+func (l OrderLog) FindBlocks(before, after AccessID) (first, end int) {
+	return l.index.metadata.Progress.findBlocks(before, after)
+}
+
+// Instruction is an instruction of the order log, in the byte order of x86-64.
+type Instruction struct{ Header, Operand, Slot uint32 }
+
+// ListInstructions returns a view of a block.
+func ListInstructions(block []byte) []Instruction {
+	return unsafe.Slice((*Instruction)(unsafe.Pointer(unsafe.SliceData(block))), len(block)/instructionSize)
+}
+
+// CountEdges counts the enforced edges between selected processes. It fails if recorded ones form a cycle.
+func (l OrderLog) CountEdges(isSelected []bool) (recordedCount, inferredCount int, err error) {
+	i := l.index
+	for process := range i.metadata.Processes {
+		for _, count := range i.metadata.Processes[process].EdgeCounts {
+			if isSelected[process] && isSelected[count.From] && int(count.From) != process {
+				recordedCount += int(count.Recorded)
+				inferredCount += int(count.Inferred)
+			}
+		}
+	}
+	for _, rejected := range i.metadata.Rejections {
+		to := rejected.Cycle[0].Process
+		if !isSelected[to] || !isSelected[rejected.From] || to == rejected.From {
+			continue
+		}
+		if rejected.IsRecorded {
+			return 0, 0, fmt.Errorf("recorded edges from %s to %s form a cycle, which is a bug in reprise; `reprise edges --rejected` lists it",
+				i.processes[rejected.From].Name, i.processes[to].Name)
+		}
+		inferredCount--
+	}
+	return recordedCount, inferredCount, nil
+}
+
+// CountEdgesTo returns the number of edges into a process, by the process in which they start.
+func (i *Index) CountEdgesTo(process int) map[int]int {
+	counts := map[int]int{}
+	for _, count := range i.metadata.Processes[process].EdgeCounts {
+		counts[int(count.From)] += int(count.Recorded) + int(count.Inferred)
+	}
+	return counts
+}
