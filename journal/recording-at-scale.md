@@ -78,3 +78,12 @@ The order was 200 agents on one machine, 24 machines, 500, and then 1,000.
   cannot see each other's uploads in progress. This is not fixed.
 - With one run per script, a segment has about 14 accesses, and a store's cost is per segment. One stream per host for all its runs would remove that, and the
   agent's cost per run too, but removal, expiry and sealing all rely on a stream belonging to one run. It was not built.
+
+## Release 0.1.0 against the first working build
+
+Alternating with the baseline, commit 91ac98b, on an idle machine:
+
+| Scenario | Load | Accesses/s | Agent cores | Baseline's cores | Memory, MB | Delay p50, ms | p99 |
+|---|---|---|---|---|---|---|---|
+| `typical` | 400 typical scripts, one run | 131,000 | 0.14 to 0.16 | 0.30 | 71 to 77 | 26 | 48 to 49 |
+| `burst` | 400 burst scripts, one run | 2.00 to 2.02 million | 1.01 to 1.21 | 1.80 to 1.84 | 95 to 203 | 37 to 40 | 62 to 89 |

@@ -172,3 +172,22 @@ signal delivery 1.6% and `readlink` 0.7%; page faults, `clone` and `execve` grow
 
 The figures in this file are for glibc 2.36. With 2.41 every `read`, `write`, `recv` and `poll` goes through one of two shared sites, which no pattern matched, so each
 trapped. With two more patterns a recorded write to `/dev/null` takes 445 to 471 ns instead of 2,862 to 3,093, against 272 to 313 natively (three alternating runs, busy machine).
+
+## Release 0.1.0 against the first working build
+
+Runs alternated with `baseline`, commit 91ac98b.
+
+| Measure | Native | Recorded | `baseline` | Target |
+|---|---|---|---|---|
+| Added to a 64-byte `write` to `/dev/null` | 227 ns | 102, 101, 96 ns | 198, 192, 198 | 100 ns: at the limit |
+| Added to a clock read | 32 ns | 32, 18, 17 ns | 76, 74, 76 | 100 ns |
+| Added to a socket call | 1,020 ns | 307, 305, 165 ns | 281, 249, 251 | 100 ns: **missed** |
+| Added to that `write` while the ring's pages are new | 227 to 321 ns | 227, 203, 210 ns | 284, 294, 282 | 100 ns: **missed** |
+| 99.9th percentile of a whole socket call | 2.3 to 4.3 µs | 9.3, 5.7, 16.0 µs | 23.2, 22.4, 19.5 | 20 µs |
+| Unpaced redis-py, share of the native rate | 150 µs per request | 94.5, 95.4, 97.8% | 96.9, 94.6, 94.3 | 95%: **missed** in one of three |
+| Eight Python threads of redis-py ([why it is faster](threads.md)) | 290 µs per request | 187, 207, 195% | 197, 191, 192 | 80% |
+| Fork-heavy bash: four forks and two execs per iteration | 4.3 ms | 70.7, 72.0, 71.0% | 57.7, 55.4, 55.3 | 80%: **missed** |
+| Added to the start of `/bin/true` | 1.3 ms | 10.0, 10.3, 9.6 ms | 11.3, 12.7, 10.6 | |
+| Added to the start of a script that imports netmiko | 150 to 170 ms | 28, 28, 25 ms | 17, 25, 29 | 20 ms: **missed** |
+
+The socket, redis-py, thread and netmiko rows do not differ from `baseline` by more than their noise.

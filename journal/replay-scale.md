@@ -207,3 +207,15 @@ the whole `replay` command. Five times the polling sequencer would be faster tha
   which no gate delays, and each evaluate all gates locally. That needs the whole plan on every worker, and commits on different
   workers would no longer happen in causal order, so the trace would be a reconstruction.
 - A subset's plan is one sequential pass over the whole order log, about as long as the longest path of ten scripts at full size.
+
+## Release 0.1.0 against the first working build
+
+On a run a twenty-fifth as long (`bin/load -processes 400 -requests 8930 -keys 100000 -cpu 5us -fail`), alternating with the `baseline` commit, 91ac98b, which recorded its own:
+
+| | `baseline` | 0.1.0 |
+|---|---|---|
+| `ten` | 0.97 s (0.95–0.97) | 0.41 s (0.39–0.42) |
+| `five` | 2.40 s (2.30–2.54) | 0.84 s (0.79–0.84) |
+| `all` | 9.6 s (9.5–10.5) | 5.0 s (4.9–5.1) |
+
+Before the stores had published, an earlier build took up to 54 s for ten scripts of the typical run, shortly after heavy use of the machine.

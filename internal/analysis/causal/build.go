@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/bits"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 
@@ -94,8 +93,8 @@ func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *
 	}
 	b := newBuilder(log, options, resolver, file)
 	defer func() { err = errors.Join(err, b.freeStores()) }()
-	if b.isLarge {
-		defer tightenCollector()()
+	if b.isLarge && options.OnLargeBuild != nil {
+		defer options.OnLargeBuild()()
 	}
 	for _, stage := range []struct {
 		name string
@@ -120,14 +119,6 @@ func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *
 func (b *builder) freeStores() error {
 	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.datagrams, b.edges, b.sources)
 	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
-}
-
-// tightenCollector makes collections frequent. That costs little, since the heap is
-// mostly large arrays without pointers.
-func tightenCollector() (restore func()) {
-	const gcPercent = 50
-	previous := debug.SetGCPercent(gcPercent)
-	return func() { debug.SetGCPercent(previous) }
 }
 
 func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) *builder {

@@ -35,6 +35,8 @@ import (
 
 // Options configure Open.
 type Options struct {
+	// OnLargeBuild, if set, is called before a build that may fill its memory budget, and its result afterwards.
+	OnLargeBuild func() (finish func())
 	// CacheDirectory holds the index of this recording. If it is empty, nothing is cached.
 	CacheDirectory string
 	Config         infer.Config

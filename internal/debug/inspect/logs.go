@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/display"
 )
 
@@ -27,7 +28,7 @@ type OutputLine struct {
 
 // ListOutput returns the output of the processes, merged by time, with their gaps marked.
 func (e *Engine) ListOutput(ctx context.Context, processIndexes []int) ([]OutputLine, error) {
-	linesByProcess, err := MapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]OutputLine, error) {
+	linesByProcess, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]OutputLine, error) {
 		return LoadCachedForProcess(ctx, e, "output", processIndex, e.readOutput)
 	})
 	lines := slices.Concat(linesByProcess...)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
@@ -52,7 +53,7 @@ func (m *Match) FormatText() string {
 // SearchPayloads returns the matches in order of time. It skips the loading of code.
 func (e *Engine) SearchPayloads(ctx context.Context, options SearchOptions) ([]Match, error) {
 	var matchCount atomic.Int64
-	matchesByProcess, err := MapInParallel(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
+	matchesByProcess, err := parallel.MapSlice(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
 		err = e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) {
 			content, err := record.FindMatch(ctx, options.Pattern)
 			if content == nil {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
@@ -186,7 +187,7 @@ func (e *Engine) WriteCodeFiles(ctx context.Context, processIndexes []int, inclu
 	for position, processIndex := range processIndexes {
 		if len(filesByProcess) == 0 {
 			batch := processIndexes[position:min(position+runtime.GOMAXPROCS(0), len(processIndexes))]
-			if filesByProcess, err = MapInParallel(ctx, batch, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
+			if filesByProcess, err = parallel.MapSlice(ctx, batch, func(ctx context.Context, processIndex int) ([]*CodeFile, error) {
 				return e.ListCodeFiles(ctx, processIndex, includeRuntime)
 			}); err != nil {
 				return written, err

@@ -10,6 +10,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -146,7 +147,7 @@ func (p *Player) findMatchingHits(ctx context.Context, processIndexes []int, par
 	if err != nil {
 		return nil, err
 	}
-	hitsByProcess, err := inspect.MapInParallel(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]target, error) {
+	hitsByProcess, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]target, error) {
 		if isMatch == nil {
 			return p.findKeyHits(ctx, processIndex, parsed)
 		}

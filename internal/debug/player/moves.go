@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/debug/inspect"
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/timeline"
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
@@ -165,7 +165,7 @@ func (p *Player) StepFleet(ctx context.Context) error {
 
 // findAdjacentTarget returns the first access of any process after instant, or the last before it, or nil.
 func (p *Player) findAdjacentTarget(ctx context.Context, instant time.Time, isBackward bool) (best *target, err error) {
-	marks, err := inspect.MapInParallel(ctx, p.selected, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
+	marks, err := parallel.MapSlice(ctx, p.selected, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
 		return p.findAdjacentMark(ctx, processIndex, instant, isBackward)
 	})
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
-	"reprise/internal/debug/inspect"
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/timeline"
 )
 
@@ -63,7 +63,7 @@ func (p *Player) listEnteredCounts() []uint64 {
 // rewindBefore returns the replay to a cut that precedes the targets.
 func (p *Player) rewindBefore(ctx context.Context, earliest target, targets []target) error {
 	enteredCounts := p.listEnteredCounts()
-	_, err := inspect.MapInParallel(ctx, p.selected, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
+	_, err := parallel.MapSlice(ctx, p.selected, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
 		if enteredCounts[processIndex] == 0 {
 			return nil, nil
 		}

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 
 	"github.com/cespare/xxhash/v2"
@@ -141,7 +142,7 @@ func (t *Timeline) GetLane(ctx context.Context, processIndex int) (*Lane, error)
 
 // LoadLanes builds the lanes of the processes, so that a later window or step finds them ready.
 func (t *Timeline) LoadLanes(ctx context.Context, processIndexes []int) error {
-	_, err := inspect.MapInParallel(ctx, processIndexes, t.GetLane)
+	_, err := parallel.MapSlice(ctx, processIndexes, t.GetLane)
 	return err
 }
 

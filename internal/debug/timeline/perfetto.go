@@ -8,7 +8,7 @@ import (
 	"io"
 	"time"
 
-	"reprise/internal/debug/inspect"
+	"reprise/internal/base/parallel"
 	"reprise/internal/model/display"
 )
 
@@ -74,7 +74,7 @@ func (b *traceBuilder) addEdge(edge *WindowEdge) {
 
 // WritePerfettoTrace writes a window in the Chrome trace event format, which Perfetto opens.
 func (t *Timeline) WritePerfettoTrace(ctx context.Context, output io.Writer, processIndexes []int, start, end time.Time) error {
-	lanes, err := inspect.MapInParallel(ctx, processIndexes, t.GetLane)
+	lanes, err := parallel.MapSlice(ctx, processIndexes, t.GetLane)
 	if err != nil {
 		return err
 	}

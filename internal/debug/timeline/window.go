@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -66,7 +67,7 @@ type WindowEdge struct {
 
 // ReadWindow returns the marks, gaps and edges of some processes between two times.
 func (t *Timeline) ReadWindow(ctx context.Context, options WindowOptions) (*Window, error) {
-	lanes, err := inspect.MapInParallel(ctx, options.Processes, func(ctx context.Context, processIndex int) (WindowLane, error) {
+	lanes, err := parallel.MapSlice(ctx, options.Processes, func(ctx context.Context, processIndex int) (WindowLane, error) {
 		current, err := t.readWindowLane(ctx, processIndex, &options)
 		if err == nil && current.Bins != nil {
 			current.Marks, err = t.findPinnedMarks(ctx, processIndex, options.Pinned)
@@ -80,7 +81,7 @@ func (t *Timeline) ReadWindow(ctx context.Context, options WindowOptions) (*Wind
 	for _, current := range lanes {
 		marksByProcess[current.Process] = current.Marks
 	}
-	edges, err := inspect.MapInParallel(ctx, options.Processes, func(ctx context.Context, processIndex int) ([]WindowEdge, error) {
+	edges, err := parallel.MapSlice(ctx, options.Processes, func(ctx context.Context, processIndex int) ([]WindowEdge, error) {
 		return t.readWindowEdges(ctx, processIndex, marksByProcess)
 	})
 	window.Edges = slices.Concat(edges...)

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/fleet/pki"
 )
@@ -28,7 +29,6 @@ const (
 )
 
 const (
-	acceptRetryDelay = 50 * time.Millisecond
 	// handshakeTimeout is long because only the client can tell whether a slow handshake is still of use.
 	handshakeTimeout = time.Minute
 )
@@ -65,7 +65,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 		}
 		if err != nil { // for example EMFILE, which passes
 			s.Logger.Warn("accept failed", "error", err)
-			time.Sleep(acceptRetryDelay)
+			time.Sleep(retry.MaxDelay)
 			continue
 		}
 		connections.Go(func() {

@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/fleet/transport"
 )
-
-const retryDelay = 100 * time.Millisecond
 
 // peer sends counters to another worker. Counters only grow, so a message may be repeated.
 type peer struct {
@@ -96,7 +95,7 @@ func (p *peer) endMessage(message *counterMessage, err error) {
 	for _, counter := range message.counters {
 		p.unsent[counter.process] = max(p.unsent[counter.process], counter.enteredCount)
 	}
-	time.AfterFunc(retryDelay, p.hasUnsent.notify)
+	time.AfterFunc(retry.MaxDelay, p.hasUnsent.notify)
 }
 
 // exportList holds the values of one process's counter that other workers wait for.

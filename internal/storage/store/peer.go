@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -20,7 +21,6 @@ const (
 	// antiEntropyInterval is also how long a difference lasts before it is pulled:
 	// most are writes that are about to arrive directly.
 	antiEntropyInterval = 250 * time.Millisecond
-	minPeerRetryDelay   = 5 * time.Millisecond
 	// Of pullConcurrency pulls, transferConcurrency may hold more than maxSmallPullSize bytes. The
 	// others wait for a sync, which they share: small objects are copied at that many for each sync.
 	pullConcurrency     = 512
@@ -65,10 +65,10 @@ func (p *peer) callPeer(request *storerpc.Request) (*storerpc.Response, error) {
 // repeatStep runs step until the incarnation ends: after interval, after a
 // wakeup, or with backoff while step returns false.
 func (e *engine) repeatStep(interval time.Duration, wakeup signal, step func() (isDone bool)) {
-	for retryDelay := minPeerRetryDelay; e.ctx.Err() == nil; {
+	for retryDelay := retry.MinDelay; e.ctx.Err() == nil; {
 		delay := interval
 		if step() {
-			retryDelay = minPeerRetryDelay
+			retryDelay = retry.MinDelay
 		} else {
 			delay, retryDelay = retryDelay, min(2*retryDelay, interval)
 		}

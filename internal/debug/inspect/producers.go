@@ -4,23 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 )
-
-// MapInParallel calls compute for each input, usually a process index, and returns the results in order.
-func MapInParallel[I, T any](ctx context.Context, inputs []I, compute func(context.Context, I) (T, error)) ([]T, error) {
-	results := make([]T, len(inputs))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for position, input := range inputs {
-		group.Go(func() (err error) {
-			results[position], err = compute(ctx, input)
-			return err
-		})
-	}
-	return results, group.Wait()
-}
 
 // producerGroup runs producers that each work a bounded distance ahead of one consumer.
 type producerGroup struct {
