@@ -86,3 +86,13 @@ func TestRaceThroughTwoComponents(t *testing.T) {
 	s.addClient("e", "10.0.0.1", "10.0.0.200:23").addExchange("reset", 60, 70, "reset\n", "ok\n")
 	s.findEdge(t, "other-key", "reset")
 }
+
+// An initial value that is also written to another key says nothing about that write.
+func TestEqualValuesOfTwoKeysAreUnrelated(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	s.addClient("d", "10.0.0.1", "10.0.0.200:23").addExchange("other-component", 0, 5, "a\n", "b\n")
+	p.addCommand("set", 0, 10, "SET first spare", okReply)
+	q.addCommand("get", 20, 30, "GET second", encodeBulk("spare"))
+	s.requireEdges(t)
+}

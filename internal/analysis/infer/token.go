@@ -79,7 +79,7 @@ func (o *Orderer) emitValueToken(operation *Operation, value Digest, isSent bool
 }
 
 // OrderToken links the requests that received one token to those that sent it. Within one
-// opaque component that needs a single sender. From another component or key it is a guess.
+// opaque component that needs a single sender. From another component it is a guess.
 func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 	o.setGroup(operations)
 	var senders []int32
@@ -117,7 +117,7 @@ func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 		case isDirect: // the timing rule covers repeated tokens
 		case end == 0:
 			isNative[receiver.Address] = receiver.hasFlag(flagOpaque)
-		case operations[candidates[end-1]].Field != receiver.Field:
+		case o.context.getAddress(&operations[candidates[end-1]]).ComponentID != o.context.getAddress(receiver).ComponentID:
 			if !o.context.getAddress(receiver).isFed || len(candidates) == 1 && !isBefore(&operations[candidates[0]], receiver) { // otherwise OrderComponent knows better
 				o.addEdgeTo(candidates[end-1], index, grade{RuleTwoHops, Guess, BasisToken, 0})
 			}
