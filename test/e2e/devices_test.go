@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -35,20 +36,30 @@ func (f fixture) requireOutputParts(arguments []string, expectedParts ...string)
 	return output
 }
 
-// requireTrunkRace checks a run in which two clients added the VLANs 10 and 20 to one trunk, and one was lost.
+// requireTrunkRace checks a run in which two clients added the VLANs 10 and 20 to one trunk, and the first write was lost.
 func (f fixture) requireTrunkRace(run, logPath string) {
 	f.Helper()
 	const key = "interface GigabitEthernet0/9 switchport trunk allowed vlan"
+	entries, err := stub.ReadOrderLog(logPath)
+	f.requireNoError(err)
+	writes := slices.DeleteFunc(entries, func(entry stub.OrderEntry) bool { return !strings.HasPrefix(entry.Arguments[0], "switchport") })
+	lost, kept := writes[0].Arguments[0], writes[1].Arguments[0]
 	// No experiment can change a reply inside SSH.
-	f.Log(f.requireOutputParts([]string{"why", run, "--experiments=false"}, "cause: lost update", "overwrote", key, "switchport trunk allowed vlan 1,10", "switchport trunk allowed vlan 1,20", "show running-config interface Gi0/9"))
-	f.requireOutputParts([]string{"history", run, "--key", key}, "switchport trunk allowed vlan 1,10", "switchport trunk allowed vlan 1,20")
-	score := f.scoreDeviceEdges(run, logPath)
-	f.Log(score)
-	if score.wrongCounts["proven"]+score.wrongCounts["likely"] > 0 || score.foundCount < score.orderingCount || score.orderingCount == 0 {
-		f.Errorf("the edges score %s, expected every ordering and no wrong edge but guesses", score)
+	explanation := f.requireOutputParts([]string{"why", run, "--experiments=false"}, "cause: lost update", key, "show running-config")
+	if f.Log(explanation); !regexp.MustCompile(lost + `.*<== lost write(?s:.*)` + kept + `.*<== overwrites it`).MatchString(explanation) {
+		f.Errorf("why does not show that %q overwrote %q", kept, lost)
 	}
+	f.requireOutputParts([]string{"history", run, "--key", key}, lost, kept)
 	if report := f.replayRun(run).Report; report.Status != "reproduced" {
 		f.Errorf("the replay ended with %+v", report)
+	}
+}
+
+func (f fixture) requireEveryOrdering(run, logPath string) {
+	f.Helper()
+	score := f.scoreDeviceEdges(run, logPath)
+	if f.Log(score); score.wrongCounts["proven"]+score.wrongCounts["likely"] > 0 || score.foundCount < score.orderingCount || score.orderingCount == 0 {
+		f.Errorf("the edges score %s, expected every ordering and no wrong edge but guesses", score)
 	}
 }
 
@@ -65,6 +76,7 @@ func TestNetmikoScriptsRaceOnOneDevice(t *testing.T) {
 		t.Fatalf("the scripts ended with %+v and %+v, expected one lost VLAN", first, second)
 	}
 	f.requireTrunkRace("trunk", logPath)
+	f.requireEveryOrdering("trunk", logPath)
 
 	f.requireOutputParts([]string{"peers", "trunk"}, "device")
 	if races := f.requireOutputParts([]string{"races", "trunk"}, "allowed vlan"); strings.Contains(races, "description") {
@@ -98,7 +110,8 @@ func (f fixture) stopMasters(run, home string) {
 func TestAnsibleForksRaceOnOneDevice(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	for run, test := range map[string]struct{ playbook, secondUser string }{"masters": {"ssh", "second"}, "modules": {"cli", "second"}} {
+	// With one user, both forks send their commands through one ControlMaster.
+	for run, test := range map[string]struct{ playbook, secondUser string }{"masters": {"ssh", "second"}, "shared-master": {"ssh", "first"}, "modules": {"cli", "second"}} {
 		f.runSubtest(run, func(f fixture) {
 			port, logPath := f.startRouter()
 			script := f.newScript("ansible-playbook", "--forks", "2", "-i", "inventory", f.getTestdataPath("devices/add_vlan_"+test.playbook+".yml"))
@@ -111,7 +124,9 @@ func TestAnsibleForksRaceOnOneDevice(t *testing.T) {
 			if f.stopMasters(run, script.Directory); strings.Count(result.Stdout, `"failed_when_result": true`) != 1 {
 				f.Fatalf("the playbook ended with %+v, expected one lost VLAN", result)
 			}
-			f.requireTrunkRace(run, logPath)
+			if f.requireTrunkRace(run, logPath); test.secondUser != "first" { // one process has no edges to itself
+				f.requireEveryOrdering(run, logPath)
+			}
 		})
 	}
 }

@@ -19,10 +19,18 @@ const (
 	differentActors
 )
 
+// getProcesses returns the processes that tell the makers of two requests apart. Those of one ControlMaster differ by its clients.
+func getProcesses(first, second *request) (firstProcess, secondProcess int) {
+	if first.id.Process == second.id.Process && first.clientProcess != nil && second.clientProcess != nil {
+		return *first.clientProcess, *second.clientProcess
+	}
+	return first.id.Process, second.id.Process
+}
+
 func (e *Explainer) getRelation(first, second *request) relation {
-	switch {
-	case first.id.Process != second.id.Process:
-		if e.areSequential(first.id.Process, first.sendTime, second.id.Process, second.sendTime) {
+	switch firstProcess, secondProcess := getProcesses(first, second); {
+	case firstProcess != secondProcess:
+		if e.areSequential(firstProcess, first.sendTime, secondProcess, second.sendTime) {
 			return sequentialProcesses
 		}
 		return differentActors
@@ -96,11 +104,12 @@ func (g *conflictGraph) listActorRequests(subject *request, count int) (before, 
 
 // getActorName returns the shortest name that tells the maker of a request from that of other.
 func (e *Explainer) getActorName(subject, other *request) string {
-	name := e.GetProcessName(subject.id.Process)
-	switch script := e.GetScriptIndex(subject.id.Process); {
-	case script != e.GetScriptIndex(other.id.Process) || subject == other:
+	process, otherProcess := getProcesses(subject, other)
+	name := e.GetProcessName(process)
+	switch script := e.GetScriptIndex(process); {
+	case script != e.GetScriptIndex(otherProcess) || subject == other:
 		return e.GetProcessName(script)
-	case subject.id.Process != other.id.Process:
+	case process != otherProcess:
 		return name
 	case subject.thread != other.thread:
 		return fmt.Sprintf("%s (thread %d)", name, subject.thread)

@@ -27,7 +27,9 @@ type request struct {
 	// replyTime is zero without a reply.
 	sendTime, replyTime time.Time
 	thread, connection  uint32
-	channelID           uint64
+	// clientProcess is traffic.Connection.ClientProcess.
+	clientProcess *int
+	channelID     uint64
 	// channel is the raw name of the component, and address that of the socket's peer.
 	channel, address string
 	outcome          protocol.Outcome
@@ -96,7 +98,7 @@ func cloneMessage(content []byte) []byte {
 func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 	connection := decoded.Connection
 	kept := &request{id: decoded.ID, access: decoded.GetAccess(), firstAccess: decoded.Send.First.Access, sendTime: decoded.GetSendTime(),
-		thread: decoded.Send.First.Thread, connection: connection.Number, channelID: connection.Channel.ID, channel: connection.Channel.Name,
+		thread: decoded.Send.First.Thread, connection: connection.Number, clientProcess: connection.ClientProcess, channelID: connection.Channel.ID, channel: connection.Channel.Name,
 		outcome: decoded.Outcome, transaction: decoded.Transaction, isBlocking: decoded.IsBlocking, isOpaque: decoded.IsOpaque,
 		isFile: connection.Channel.IsFile, isEncrypted: connection.IsTLS || connection.IsSSH, isNotification: decoded.IsNotification,
 		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), summary: e.SummarizeRequest(decoded)}
