@@ -29,6 +29,8 @@ var Protocol = protocol.Protocol{
 const (
 	// maxLoginLineCount bounds the lines that a client sends before the first command prompt.
 	maxLoginLineCount = 6
+	// maxTypeAheadSize bounds what a client sends before it receives anything. Detection rescans that for each chunk.
+	maxTypeAheadSize = 512
 	// maxSkippedLineCount bounds the lines that one command reads without a prompt, such as those of a banner.
 	maxSkippedLineCount = 1024
 )
@@ -37,7 +39,8 @@ var errNoPrompt = errors.New("the peer shows no prompt of a network device")
 
 func detectShell(conversation *protocol.Conversation) protocol.Match {
 	sent, received := conversation.Sent.GetBytes(), conversation.Received.GetBytes()
-	if conversation.IsDatagram || isBinary(sent) || isBinary(received) || bytes.HasPrefix(sent, []byte("*")) {
+	isOneWay := len(received) == 0 && len(sent) > maxTypeAheadSize
+	if conversation.IsDatagram || isOneWay || isBinary(sent) || isBinary(received) || bytes.HasPrefix(sent, []byte("*")) {
 		return protocol.MatchNo
 	}
 	first := parseTypedLine(sent, false)
