@@ -10,7 +10,7 @@ DEMO_PACKAGES := python3
 LINT_PACKAGES := flake8 mypy shellcheck
 
 SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts test/formats) -name '*.sh')
-PYTHON_SCRIPTS = $(shell find examples testbed/ordercheck -name '*.py')
+PYTHON_SCRIPTS = $(shell find examples testbed/ordercheck testbed/whycheck -name '*.py')
 
 VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/base/version/version.go)
 INSTALL_DIRECTORY = $(DESTDIR)$(PREFIX)

@@ -1,0 +1,161 @@
+"""Record planted failures, run `reprise why` on each, and compare its answer with the true cause.
+
+    /usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'first_*'
+
+DIR receives a cluster home, and for each scenario NAME.run with the name of its run and NAME.txt with the text of
+`why`. A scenario that has a run is not recorded again. The printed verdict compares only the kind of the cause, so
+read the text before you count it. It needs root, to start PostgreSQL as the user postgres.
+"""
+import argparse
+import concurrent.futures
+import contextlib
+import importlib
+import json
+import os
+import pathlib
+import re
+import shlex
+import subprocess
+import sys
+import time
+import zlib
+from typing import Any
+
+import services
+from scenario import SHELL_PRELUDE, Scenario
+
+SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parent
+STARTUP_SECONDS = 4
+ATTEMPT_COUNT = 3
+# The headings of `why` that are not the words of their kind.
+KINDS_BY_HEADING = {"a retry that was applied twice": "duplicate_retry", "an error in the script": "script_error",
+                    "another script's write": "observed_write", "a write by an unrecorded client": "external_write"}
+
+
+class Checker:
+    def __init__(self, binary: pathlib.Path, output_directory: pathlib.Path) -> None:
+        self.binary = str(binary.resolve())
+        self.output_directory = output_directory.resolve()
+        self.environment = {"PATH": "/usr/bin:/bin", "LANG": "C.UTF-8", "PYTHONDONTWRITEBYTECODE": "1",
+                            "REPRISE_HOME": str(self.output_directory / "home")}
+
+    def run_reprise(self, *arguments: str, check: bool = True) -> str:
+        return subprocess.run([self.binary, *arguments], env=self.environment, capture_output=True, text=True,
+                              check=check).stdout
+
+    def get_path(self, scenario: Scenario, suffix: str) -> pathlib.Path:
+        return self.output_directory / (type(scenario).__name__ + suffix)
+
+    def record_scenario(self, scenario: Scenario) -> None:
+        """Record until `main` fails as planted and every other script passes."""
+        for _ in range(ATTEMPT_COUNT):
+            run = f"r{os.urandom(4).hex()}"
+            with contextlib.ExitStack() as stack:
+                results = self.run_scripts(scenario, run, services.start_backend(stack, scenario))
+            status, error = results["main"]
+            others_passed = not any(result[0] for name, result in results.items() if name != "main")
+            if status and re.search(scenario.error, error) and others_passed:
+                self.get_path(scenario, ".run").write_text(run)
+                return
+        raise RuntimeError(f"did not fail as planted: {results}")
+
+    def run_scripts(self, scenario: Scenario, run: str, variables: dict[str, str]) -> dict[str, tuple[int, str]]:
+        """Return the exit status and the end of the standard error of each script."""
+        name = type(scenario).__name__
+        directory = self.output_directory / "work" / run
+        directory.mkdir(parents=True)
+        environment = {**self.environment, **variables, "PGDATABASE": run, "PREFIX": "/" + run,
+                       "HEARTBEAT": str(zlib.crc32(name.encode()) % 2)}
+        create_state(scenario, directory, environment)
+        commands = {method[4:]: [sys.executable, str(SOURCE_DIRECTORY / "scenario.py"), scenario.__module__, name,
+                                 method[4:]] for method in dir(scenario) if method.startswith("run_")}
+        for script, text in {**scenario.shell, "monitor": ""}.items():
+            (directory / f"{script}.sh").write_text(SHELL_PRELUDE + text)
+            commands[script] = ["bash", f"{script}.sh"]
+        environment["START_MICROSECONDS"] = str(int((time.time() + STARTUP_SECONDS) * 1e6))
+        processes = {}
+        for script, command in commands.items():
+            if script not in scenario.unrecorded:
+                script_run = run + "-other" if script in scenario.other_run else run
+                command = [self.binary, "record", "--required", "--run", script_run, "--name", script, "--", *command]
+            with open(directory / f"{script}.stderr", "w") as error_file:
+                processes[script] = subprocess.Popen(command, env=environment, cwd=directory, stderr=error_file,
+                                                     stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+        return {script: (process.wait(), (directory / f"{script}.stderr").read_text()[-600:])
+                for script, process in processes.items()}
+
+    def check_scenario(self, scenario: Scenario) -> str:
+        name = type(scenario).__name__
+        if not self.get_path(scenario, ".run").exists():
+            try:
+                self.record_scenario(scenario)
+            except (RuntimeError, subprocess.CalledProcessError) as error:
+                return f"{name}: NOT RECORDED: {error} {getattr(error, 'stderr', '')}"
+        run = self.get_path(scenario, ".run").read_text()
+        start_time = time.monotonic()
+        text = self.run_reprise("why", run, check=False)
+        duration = time.monotonic() - start_time
+        match = re.search(r"^\w+ cause: (.*) \((\w+)\)$", text, re.MULTILINE)
+        kind, confidence = (match[1], match[2]) if match else ("none", "unconfirmed")
+        kind = KINDS_BY_HEADING.get(kind, re.sub("[ -]", "_", kind))
+        if confidence == "unconfirmed":
+            verdict = "unsure"
+        else:
+            verdict = "right" if kind in scenario.kinds.split() else "wrong"
+        summary = f"{name}: {verdict}: {kind} ({confidence}), {duration:.1f} s, replay {self.check_replay(text)}"
+        self.get_path(scenario, ".txt").write_text(f"{summary}\nTrue cause: {scenario.__doc__}\n\n{text}")
+        return summary
+
+    def check_replay(self, text: str) -> str:
+        """Run the replay command that `text` suggests, and report whether `main` fails in it."""
+        match = re.search(r"^Replay it: +reprise (.*)$", text, re.MULTILINE)
+        if not match:
+            return "NOT SUGGESTED"
+        report = json.loads(self.run_reprise(*shlex.split(match[1]), "--json", check=False) or "{}")
+        has_failed = any(process["process"] == "main" and process.get("exit_status") != 0
+                         for process in report.get("processes", []))
+        return "reaches the failure" if has_failed and report["status"] == "reproduced" else "MISSES THE FAILURE"
+
+
+def create_state(scenario: Scenario, directory: pathlib.Path, environment: dict[str, str]) -> None:
+    database = environment["PGDATABASE"]
+    commands = [["redis-cli", "-p", environment["REDIS_PORT"], "set", *item] for item in scenario.redis_values.items()]
+    commands += [["etcdctl", "put", f"/{database}/{key}", value] for key, value in scenario.etcd_values.items()]
+    if scenario.postgres:
+        commands += [["psql", "-d", "postgres", "-c", f"CREATE DATABASE {database}"], ["psql", "-c", scenario.postgres]]
+    if scenario.mysql:
+        commands += [["mariadb", "-e", f"CREATE DATABASE {database}; USE {database}; {scenario.mysql}"]]
+    for command in commands:
+        subprocess.run(command, env=environment, check=True, capture_output=True)
+    for path, content in scenario.files.items():
+        (directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (directory / path).write_text(content)
+
+
+def load_scenarios(module_glob: str, name_pattern: str) -> list[Any]:
+    modules = [importlib.import_module(path.stem) for path in sorted(SOURCE_DIRECTORY.glob(module_glob + ".py"))]
+    return [value() for module in modules for name, value in vars(module).items()
+            if isinstance(value, type) and Scenario in value.__bases__ and re.search(name_pattern, name)]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("modules", help="a glob of the modules that hold the scenarios")
+    parser.add_argument("--only", default="", help="a regular expression that selects scenarios by name")
+    parser.add_argument("--reprise", type=pathlib.Path, default=pathlib.Path("bin/reprise"))
+    parser.add_argument("--output-directory", type=pathlib.Path, required=True)
+    parser.add_argument("--jobs", type=int, default=4)
+    arguments = parser.parse_args()
+    scenarios = load_scenarios(arguments.modules, arguments.only)
+    checker = Checker(arguments.reprise, arguments.output_directory)
+    with contextlib.ExitStack() as stack:
+        checker.run_reprise("cluster", "up")
+        stack.callback(checker.run_reprise, "cluster", "down")
+        checker.environment.update(services.start_databases(stack))
+        with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
+            for summary in executor.map(checker.check_scenario, scenarios):
+                print(summary, flush=True)
+
+
+if __name__ == "__main__":
+    main()
