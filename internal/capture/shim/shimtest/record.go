@@ -77,6 +77,7 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	requireSuccess(t, err)
 	defer func() { requireSuccess(t, siteServer.Close()) }()
 	options.Ring.SiteTablePath, options.Ring.ScannerPath = siteServer.TablePath, cmp.Or(options.Ring.ScannerPath, siteServer.SocketPath)
+	options.Ring.ScanTimeout = time.Minute // the race detector and a busy machine slow the scan down
 	ringPath := filepath.Join(directory, "ring")
 	mapping, err := ring.Create(ringPath, ring.Owner{UID: uint32(os.Getuid())}, options.Ring)
 	requireSuccess(t, err)

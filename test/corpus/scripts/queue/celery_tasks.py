@@ -21,8 +21,10 @@ def add_stamp(index):
 
 
 if len(sys.argv) > 1:
-    application.worker_main(["--quiet", "worker", "--concurrency=2", "--without-gossip", "--without-mingle", "--without-heartbeat"])
+    options = ["--concurrency=2", "--without-gossip", "--without-mingle", "--without-heartbeat"]
+    application.worker_main(["--quiet", "worker", *options])
 else:
-    with subprocess.Popen([sys.executable, __file__, "worker"], stderr=subprocess.DEVNULL, start_new_session=True) as worker:
+    command = [sys.executable, __file__, "worker"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True) as worker:
         print([result.get(timeout=100) for result in [add_stamp.delay(index) for index in range(4)]])
         os.killpg(worker.pid, signal.SIGKILL)  # Celery's own shutdown sometimes hangs
