@@ -44,8 +44,7 @@ func detectShell(conversation *protocol.Conversation) protocol.Match {
 		return protocol.MatchNo
 	}
 	first := parseTypedLine(sent, false)
-	promptCount := countPrompts(received)
-	if promptCount > 1 { // a greeting may look like one prompt
+	if hasNewPromptEnd(&conversation.Received) && len(sent) > 0 && countPrompts(received) > 1 { // a greeting may look like one prompt
 		return protocol.MatchYes
 	}
 	if len(sent) == 0 || len(received) == 0 {
@@ -54,12 +53,22 @@ func detectShell(conversation *protocol.Conversation) protocol.Match {
 	// A client that does not wait for the prompt receives it, a blank line or a telnet option first. Any other client may log in.
 	isRuledOut := max(bytes.Count(sent, []byte("\n")), bytes.Count(sent, []byte("\r"))) > maxLoginLineCount
 	if first.text != "" && conversation.Sent.GetChunks()[0].Sequence < conversation.Received.GetChunks()[0].Sequence {
-		isRuledOut = promptCount == 0 && received[0] > '\r' && received[0] != telnetCommand
+		start, _ := parsePrompt(received)
+		isRuledOut = start.kind != promptCommand && received[0] > '\r' && received[0] != telnetCommand
 	}
 	if isRuledOut {
 		return protocol.MatchNo
 	}
 	return protocol.MatchUndecided
+}
+
+// hasNewPromptEnd reports whether the last chunk can complete a prompt, so that detection need not scan the stream after every chunk.
+func hasNewPromptEnd(received *protocol.Stream) bool {
+	content, chunks := received.GetBytes(), received.GetChunks()
+	if len(chunks) > 1 {
+		content = content[chunks[len(chunks)-2].End-received.GetOffset():]
+	}
+	return bytes.ContainsAny(content, "#>")
 }
 
 // countPrompts counts the first command prompt, and those of the same device after it.
