@@ -1,5 +1,7 @@
 # Inferring order when values repeat
 
+The search has since been extended to several keys; see [footprints.md](footprints.md).
+
 **Problem.** Checkers such as Elle choose their workload so that each value has one write. Scripts write `up`, `down` and `1` again and
 again, a lost update writes the same value twice, and the initial value is not recorded. In the scored workload (four values), a value
 that only one write produced explains 1,568 of 43,963 edges. Live replay needs more than the edges that are certain: it needs one complete
