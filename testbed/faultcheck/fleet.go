@@ -19,7 +19,8 @@ const runName = "faultcheck"
 // Fleet is groups of three stores, an agent and any workers on this machine, each with the home that a separate machine would have.
 type Fleet struct {
 	Admin         driver.Client
-	directory     string
+	options       FleetOptions
+	address       string // of the loopback interface, for all nodes
 	ringDirectory string
 	stores        []*node
 	agent         *node
@@ -30,6 +31,7 @@ type Fleet struct {
 // FleetOptions configures a Fleet.
 type FleetOptions struct {
 	Binary, Directory            string // absolute paths
+	OldBinary                    string // unless empty, every home runs this binary until its upgrade
 	AgentSettings                string // lines of the [agent] table
 	StoreSettings                string // lines of the [store] table
 	ExtraGroupCount, WorkerCount int
@@ -39,28 +41,26 @@ type FleetOptions struct {
 
 // StartFleet returns when every node is ready. The caller must Close the fleet, also after an error.
 func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
-	f := &Fleet{Admin: driver.Client{Binary: options.Binary, Home: filepath.Join(options.Directory, "admin")}, directory: options.Directory}
 	address := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
-	arguments := []string{"cluster", "init"}
-	for number := 1; number <= 3*(1+options.ExtraGroupCount); number++ {
-		name := fmt.Sprintf("store%d", number)
-		store := &node{name: name, address: fmt.Sprintf("%s:%d", address, 17400+number), arguments: []string{"store", "--name", name}}
-		arguments, f.stores = append(arguments, name+"="+store.address), append(f.stores, store)
+	f := &Fleet{options: options, address: address}
+	var err error
+	if f.Admin, err = f.newClient("admin"); err != nil {
+		return f, err
 	}
+	arguments := append([]string{"cluster", "init"}, f.appendStores(3*(1+options.ExtraGroupCount))...)
 	for number := 1; number <= options.WorkerCount; number++ {
 		worker := &node{name: fmt.Sprintf("worker%d", number), address: fmt.Sprintf("%s:%d", address, 17450+number), metricsAddress: fmt.Sprintf("%s:%d", address, 17460+number)}
 		worker.arguments = []string{"worker", "--listen", worker.address, "--metrics", worker.metricsAddress}
 		f.workers = append(f.workers, worker)
 	}
-	f.agent = &node{name: "agent", arguments: []string{"agent"}}
-	_, err := f.Admin.NewCommand(arguments...).RunSuccessfully(ctx)
-	if err != nil {
+	f.agent = &node{name: "agent", metricsAddress: address + ":17470", arguments: []string{"agent"}}
+	if _, err := f.Admin.NewCommand(arguments...).RunSuccessfully(ctx); err != nil {
 		return f, err
 	}
 	if f.ringDirectory, err = os.MkdirTemp("/dev/shm", "reprise-faultcheck-"); err != nil {
 		return f, err
 	}
-	for index, node := range f.listNodes() {
+	for _, node := range f.listNodes() {
 		role := node.arguments[0]
 		if node.Client, err = f.IssueHome(ctx, role, node.name); err != nil {
 			return f, err
@@ -68,15 +68,7 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 		if role == "worker" {
 			continue
 		}
-		node.metricsAddress = fmt.Sprintf("%s:%d", address, 17410+index)
-		err = errors.Join(os.Mkdir(node.getDataDirectory(), 0o755), appendSettings(node.Client, "[%s]\nmetrics_address = %q", role, node.metricsAddress))
-		if err == nil && role == "store" {
-			err = appendSettings(node.Client, "%s", options.StoreSettings)
-		}
-		if err == nil && options.DiskSize > 0 {
-			err = f.mountSmallDisk(node.getDataDirectory(), options.DiskSize)
-		}
-		if err != nil {
+		if err := f.configureNode(node); err != nil {
 			return f, err
 		}
 	}
@@ -91,10 +83,55 @@ func StartFleet(ctx context.Context, options FleetOptions) (*Fleet, error) {
 	return f, f.restartNodes(ctx)
 }
 
+// appendStores adds storeCount stores that have no home yet, and returns their NAME=ADDRESS arguments.
+func (f *Fleet) appendStores(storeCount int) (arguments []string) {
+	for range storeCount {
+		number := len(f.stores) + 1
+		name := fmt.Sprintf("store%d", number)
+		store := &node{name: name, address: fmt.Sprintf("%s:%d", f.address, 17400+number),
+			metricsAddress: fmt.Sprintf("%s:%d", f.address, 17420+number), arguments: []string{"store", "--name", name}}
+		arguments, f.stores = append(arguments, name+"="+store.address), append(f.stores, store)
+	}
+	return arguments
+}
+
+func (f *Fleet) listStoreNames() (names []string) {
+	for _, store := range f.stores {
+		names = append(names, store.name)
+	}
+	return names
+}
+
+// configureNode completes the new home of a store or the agent.
+func (f *Fleet) configureNode(n *node) error {
+	role := n.arguments[0]
+	err := errors.Join(os.Mkdir(n.getDataDirectory(), 0o755), appendSettings(n.Client, "[%s]\nmetrics_address = %q", role, n.metricsAddress))
+	if err == nil && role == "store" {
+		err = appendSettings(n.Client, "%s", f.options.StoreSettings)
+	}
+	if err == nil && f.options.DiskSize > 0 {
+		err = f.mountSmallDisk(n.getDataDirectory(), f.options.DiskSize)
+	}
+	return err
+}
+
+// newClient returns the client of home name. With an OldBinary its binary is a symbolic link, which installBinary replaces.
+func (f *Fleet) newClient(name string) (driver.Client, error) {
+	client := driver.Client{Binary: f.options.Binary, Home: filepath.Join(f.options.Directory, name)}
+	if f.options.OldBinary == "" {
+		return client, nil
+	}
+	client.Binary = client.Home + ".binary"
+	target, err := filepath.Abs(f.options.OldBinary)
+	return client, errors.Join(err, os.Symlink(target, client.Binary))
+}
+
 // IssueHome returns a client with a new identity.
 func (f *Fleet) IssueHome(ctx context.Context, role, name string) (driver.Client, error) {
-	client := driver.Client{Binary: f.Admin.Binary, Home: filepath.Join(f.directory, name)}
-	_, err := f.Admin.NewCommand("cluster", "issue", role, name, "-o", client.Home).RunSuccessfully(ctx)
+	client, err := f.newClient(name)
+	if err == nil {
+		_, err = f.Admin.NewCommand("cluster", "issue", role, name, "-o", client.Home).RunSuccessfully(ctx)
+	}
 	return client, err
 }
 
@@ -156,7 +193,7 @@ func (f *Fleet) saveEvidence(ctx context.Context) error {
 	if f.ringDirectory == "" {
 		return nil
 	}
-	return errors.Join(applyToNodes(f.listNodes(), (*node).dumpGoroutines), copyDirectory(ctx, f.ringDirectory, filepath.Join(f.directory, "rings")))
+	return errors.Join(applyToNodes(f.listNodes(), (*node).dumpGoroutines), copyDirectory(ctx, f.ringDirectory, filepath.Join(f.options.Directory, "rings")))
 }
 
 func applyToNodes(nodes []*node, action func(*node) error) (err error) {

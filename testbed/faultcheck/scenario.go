@@ -13,10 +13,11 @@ type Scenario struct {
 	Name        string
 	Expectation Expectation
 	NeedsRoot   bool
+	IsUpgrade   bool // the fleet starts with Trial.OldBinary
 
 	agentSettings                string
 	extraGroupCount, workerCount int
-	checksRetention              bool
+	smallRuns                    *SmallRuns // nil leaves out the retention verdict
 	listFaults                   func(*injector) []fault
 }
 
@@ -31,6 +32,8 @@ func newFault(description string, steps ...step) fault { return fault{descriptio
 
 func permitGaps(kinds ...string) Expectation { return Expectation{PermittedGaps: kinds} }
 
+var expiringRuns = &SmallRuns{IsExpiring: true, hasNeighbors: true}
+
 // Scenarios are the faults that one machine can inject.
 var Scenarios = []Scenario{
 	{Name: "store", listFaults: listStoreFaults},
@@ -44,7 +47,13 @@ var Scenarios = []Scenario{
 	{Name: "lost-spool", Expectation: permitGaps(gapRefused, gapDataLoss, gapLostTail), listFaults: listLostSpoolFaults},
 	{Name: "lost-host", Expectation: Expectation{LostHosts: map[string]time.Duration{localHost: 250 * time.Millisecond}}, listFaults: listLostHostFaults},
 	{Name: "two-groups", Expectation: permitGaps(gapRefused), extraGroupCount: 1, workerCount: 3, listFaults: listTwoGroupFaults},
-	{Name: "retention", Expectation: permitGaps(gapRefused), checksRetention: true, listFaults: listRetentionFaults},
+	{Name: "retention", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, listFaults: listRetentionFaults},
+	{Name: "add-group", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, listFaults: listAddGroupFaults},
+	{Name: "edit-groups", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, listFaults: listEditGroupFaults},
+	{Name: "early-expiry", smallRuns: &SmallRuns{}, listFaults: listEarlyExpiryFaults},
+	{Name: "removal", listFaults: listRemovalFaults},
+	{Name: "upgrade", Expectation: permitGaps(gapRefused), IsUpgrade: true, smallRuns: &SmallRuns{}, listFaults: listUpgradeFaults},
+	{Name: "upgrade-expiring", Expectation: permitGaps(gapRefused), IsUpgrade: true, extraGroupCount: 1, smallRuns: &SmallRuns{IsExpiring: true}, listFaults: listUpgradeFaults},
 }
 
 func listStoreFaults(i *injector) (faults []fault) {
@@ -174,16 +183,17 @@ func listTwoGroupFaults(i *injector) (faults []fault) {
 
 // listRetentionFaults keeps a store away for long enough that it misses removals and expiries.
 func listRetentionFaults(i *injector) (faults []fault) {
-	waitForExpiry := func() error { return runSteps(slices.Repeat([]step{i.wait}, 5)) }
 	for _, store := range i.stores {
 		faults = append(faults,
-			newFault("roll back "+store.name, store.kill, i.backUpDisk(store), i.recoverNodes, waitForExpiry, store.kill, i.restoreDisk(store)),
-			newFault("freeze "+store.name, store.freeze, waitForExpiry, store.resume),
+			newFault("roll back "+store.name, store.kill, i.backUpDisk(store), i.recoverNodes, i.waitForExpiry, store.kill, i.restoreDisk(store)),
+			newFault("freeze "+store.name, store.freeze, i.waitForExpiry, store.resume),
 			newFault("wipe "+store.name, store.kill, i.eraseDisk(store)),
 			newFault("kill all stores", i.killStores, i.waitBriefly))
 	}
-	return append(faults, newFault("restore an old spool", i.killStores, i.wait, i.agent.kill, i.backUpDisk(i.agent), i.recoverNodes, waitForExpiry, i.agent.kill, i.addBackup(i.agent)))
+	return append(faults, newFault("restore an old spool", i.killStores, i.wait, i.agent.kill, i.backUpDisk(i.agent), i.recoverNodes, i.waitForExpiry, i.agent.kill, i.addBackup(i.agent)))
 }
+
+func (i *injector) waitForExpiry() error { return runSteps(slices.Repeat([]step{i.wait}, 5)) }
 
 func (i *injector) killStores() error { return applyToNodes(i.stores, (*node).kill) }
 

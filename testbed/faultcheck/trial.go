@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"time"
@@ -22,6 +23,8 @@ const (
 // Trial is one run of a Scenario on a new Fleet.
 type Trial struct {
 	Binary, Directory string // absolute paths; the directory must be empty
+	OldBinary         string // the release with which an upgrade scenario starts
+	IsPython          bool   // see SmallRuns
 	Load              Load
 	Seed              uint64
 	// FaultCount limits the number of faults. Zero injects every fault of the scenario once.
@@ -42,6 +45,7 @@ type injector struct {
 	random      *rand.Rand
 	duration    time.Duration
 	killScripts func()
+	removals    *removalLoad
 }
 
 // Run injects the scenario's faults under load, in an order that the seed determines, and judges the result.
@@ -51,8 +55,13 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 	if scenario.NeedsRoot {
 		options.DiskSize = baseDiskSize + t.Load.estimateFillerBytes(30*t.FaultDuration)
 	}
-	if scenario.checksRetention {
+	if scenario.smallRuns != nil && scenario.smallRuns.IsExpiring {
 		options.StoreSettings = fmt.Sprintf("retention = %q", retentionPeriod)
+	}
+	if scenario.IsUpgrade {
+		if options.OldBinary, err = exec.LookPath(t.OldBinary); err != nil {
+			return nil, fmt.Errorf("the scenario needs the binary of an earlier release: %w", err)
+		}
 	}
 	fleet, err := StartFleet(ctx, options)
 	defer func() {
@@ -68,21 +77,22 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 	if reader.Client, err = fleet.IssueHome(ctx, "reader", "reader"); err != nil {
 		return nil, err
 	}
-	for _, store := range fleet.stores {
-		reader.StoreNames = append(reader.StoreNames, store.name)
-	}
+	reader.StoreNames = fleet.listStoreNames()
 	var workerAddresses []string
 	for _, worker := range fleet.workers {
 		workerAddresses = append(workerAddresses, worker.address)
 	}
 	reader.Workers = strings.Join(workerAddresses, ",")
 	var retention *retentionLoad
-	if scenario.checksRetention {
-		retention = &retentionLoad{host: fleet.GetHost(), admin: fleet.Admin, seed: t.Seed}
+	if scenario.smallRuns != nil {
+		retention = &retentionLoad{SmallRuns: *scenario.smallRuns, host: fleet.GetHost(), admin: fleet.Admin, seed: t.Seed}
+		retention.IsPython = t.IsPython
 	}
-	if err := t.runLoad(ctx, scenario, fleet, reader, retention); err != nil {
+	removals := &removalLoad{Fleet: fleet}
+	if err := t.runLoad(ctx, scenario, removals, reader, retention); err != nil {
 		return nil, err
 	}
+	reader.StoreNames = fleet.listStoreNames() // a fault may have added a group
 	if err := fleet.WaitUntilSaved(ctx); err != nil {
 		return nil, err
 	}
@@ -90,13 +100,17 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 	if t.IsTimingJudged {
 		expectation.AdmissionTimeout = t.AdmissionTimeout
 	}
-	if verdict, err = reader.Judge(ctx, expectation); err != nil || retention == nil {
+	if verdict, err = reader.Judge(ctx, expectation); err != nil {
+		return nil, err
+	}
+	if err := removals.checkRemovedRuns(ctx, verdict); err != nil || retention == nil {
 		return verdict, err
 	}
 	return verdict, retention.checkRuns(ctx, verdict, reader)
 }
 
-func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, reader Reader, retention *retentionLoad) error {
+func (t Trial) runLoad(ctx context.Context, scenario Scenario, removals *removalLoad, reader Reader, retention *retentionLoad) error {
+	fleet := removals.Fleet
 	programDirectory, err := BuildPrograms(ctx, t.Directory)
 	if err != nil {
 		return err
@@ -130,12 +144,14 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, fleet *Fleet, rea
 		err = errors.Join(reader.waitUntilGreetingsSaved(ctx, t.Load.ScriptCount), reader.waitUntilMessagesSaved(ctx, t.Load.listRacerNames()))
 	}
 	if err == nil && retention != nil {
-		_, err = fleet.Admin.NewCommand("pin", runName).RunSuccessfully(ctx)
+		if retention.IsExpiring {
+			_, err = fleet.Admin.NewCommand("pin", runName).RunSuccessfully(ctx)
+		}
 		tasks.Go(func() error { retention.runUntilDone(ctx, runContext); return nil })
 	}
 	if err == nil {
 		tasks.Go(func() error { return reader.Observe(runContext, t.FaultDuration/2) })
-		err = t.injectFaults(scenario, &injector{fleet, ctx, rand.New(rand.NewPCG(t.Seed, 0)), t.FaultDuration, killScripts})
+		err = t.injectFaults(scenario, &injector{fleet, ctx, rand.New(rand.NewPCG(t.Seed, 0)), t.FaultDuration, killScripts, removals})
 	}
 	if err != nil {
 		killScripts()

@@ -29,9 +29,10 @@ const (
 	Replay     Promise = "replay"     // a replay reproduces the script or halts at its gap
 	Order      Promise = "order"      // edges are true and labeled, and a replay honors them
 	Retention  Promise = "retention"  // a run that must be kept stays, and one that was removed or has expired does not return
+	Removal    Promise = "removal"    // nothing of a removed run stays on any store's disk, whoever was writing it
 )
 
-var promises = []Promise{Durability, Accounting, NoLoss, Tail, Delay, Identical, Replay, Order, Retention}
+var promises = []Promise{Durability, Accounting, NoLoss, Tail, Delay, Identical, Replay, Order, Retention, Removal}
 
 const maxPrintedViolations = 4
 

@@ -85,13 +85,16 @@ func runJudge(ctx context.Context, flags *flag.FlagSet) error {
 func runRetention(ctx context.Context, flags *flag.FlagSet) error {
 	duration := flags.Duration("duration", time.Minute, "duration of the load; the faults must end earlier")
 	adminHome := flags.String("admin", "", "absolute path of an administrator's home")
+	var runs faultcheck.SmallRuns
+	flags.BoolVar(&runs.IsExpiring, "expiring", true, "store.retention is 3s; if false, it outlasts the check and no run may expire")
+	flags.BoolVar(&runs.IsPython, "python", false, "record Python scripts instead of shell scripts")
 	reader, err := parseReaderFlags(flags)
 	if err != nil {
 		return err
 	}
 	host := reader.Client
 	reader.Client.Home = *adminHome
-	return printVerdict(reader.CheckRetention(ctx, host, *duration))
+	return printVerdict(reader.CheckRetention(ctx, host, runs, *duration))
 }
 
 func printVerdict(verdict *faultcheck.Verdict, err error) error {

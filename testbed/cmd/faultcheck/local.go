@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"reprise/testbed/faultcheck"
@@ -17,6 +18,8 @@ func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
 	var trial faultcheck.Trial
 	trial.Load.RegisterFlags(flags)
 	flags.StringVar(&trial.Binary, "reprise", "bin/reprise", "the binary to check")
+	flags.StringVar(&trial.OldBinary, "old-reprise", "", "the binary of an earlier release, without which the upgrade scenarios are left out")
+	flags.BoolVar(&trial.IsPython, "python", false, "make the small runs Python scripts instead of shell scripts")
 	flags.Uint64Var(&trial.Seed, "seed", 1, "determines the order and the durations of the faults")
 	flags.DurationVar(&trial.FaultDuration, "fault-duration", 2*time.Second, "longest duration of a fault")
 	flags.DurationVar(&trial.AdmissionTimeout, "admission-timeout", time.Second, "the agent's setting")
@@ -28,7 +31,9 @@ func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
 	if trial.Binary, err = filepath.Abs(trial.Binary); err != nil {
 		return err
 	}
-	scenarios := faultcheck.Scenarios
+	scenarios := slices.DeleteFunc(slices.Clone(faultcheck.Scenarios), func(scenario faultcheck.Scenario) bool {
+		return scenario.IsUpgrade && trial.OldBinary == ""
+	})
 	if flags.NArg() > 0 {
 		scenarios = nil
 		for _, name := range flags.Args() {

@@ -1,0 +1,228 @@
+package faultcheck
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/testbed/driver"
+)
+
+const (
+	smallPayloadSize = 256 << 10
+	largePayloadSize = 34 << 20 // a store publishes the pack of a run of over 32 MiB
+	// markerInterval puts a marker in every compressed block. The rest of a payload is random, so the first one is stored as it is.
+	markerInterval = 4096
+)
+
+// removalLoad removes failed runs while something writes them, and then searches the stores' disks for their payloads.
+type removalLoad struct {
+	*Fleet
+	mutex   sync.Mutex
+	markers map[string][]byte // of the runs whose rm was confirmed
+}
+
+// listRemovalFaults races rm with every writer, while all stores are up and while one is away.
+func listRemovalFaults(i *injector) []fault {
+	race := func(suffix string) step {
+		delay := time.Duration(i.random.Int64N(int64(50 * time.Millisecond)))
+		return func() error { return i.removals.raceWriters(i.ctx, suffix, delay) }
+	}
+	first, second := i.stores[0], i.stores[1]
+	return []fault{
+		newFault("remove runs", race("up")),
+		newFault("remove runs and kill a store", race("kill"), first.kill, i.wait),
+		newFault("remove runs and restore a disk from that time", second.kill, i.backUpDisk(second), i.recoverNodes, race("back"), second.kill, i.restoreDisk(second)),
+	}
+}
+
+// raceWriters removes each run delay after its writer has started.
+func (l *removalLoad) raceWriters(ctx context.Context, suffix string, delay time.Duration) error {
+	var races errgroup.Group
+	for index := range 4 {
+		races.Go(func() error { return l.raceScript(ctx, fmt.Sprint("script-", suffix, index)) })
+		races.Go(func() error { return l.raceSeal(ctx, fmt.Sprint("seal-", suffix, index), time.Duration(index)*delay/4) })
+	}
+	races.Go(func() error {
+		run := "pack-" + suffix
+		return l.racePublication(ctx, run, delay, func(store *node, recording string) bool {
+			paths, _ := filepath.Glob(filepath.Join(store.getDataDirectory(), "*", "repack", "recordings", recording, "pack?"))
+			return len(paths) > 0 || hasPublishedPack(store, recording)
+		})
+	})
+	races.Go(func() error { return l.racePublication(ctx, "index-"+suffix, delay, hasPublishedPack) })
+	return races.Wait()
+}
+
+// hasPublishedPack reports whether store has logged the upload of the recording's pack, which that of its index follows.
+func hasPublishedPack(store *node, recording string) bool {
+	log, _ := os.ReadFile(filepath.Join(store.Home, "node.log"))
+	return slices.ContainsFunc(bytes.Split(log, []byte("\n")), func(line []byte) bool {
+		return bytes.Contains(line, []byte("pack published")) && bytes.Contains(line, []byte(recording[:12]))
+	})
+}
+
+// recordPayload records script, which gets the path of a file of size bytes as $0, and returns the marker in that file.
+func (l *removalLoad) recordPayload(ctx context.Context, run, script string, marker []byte, size int) error {
+	payload, path := make([]byte, size), l.getPayloadPath(run)
+	_, _ = rand.Read(payload) // it never fails
+	for block := range slices.Chunk(payload, markerInterval) {
+		copy(block[markerInterval/2:], marker)
+	}
+	if err := os.WriteFile(path, payload, 0o600); err != nil {
+		return err
+	}
+	result, err := l.GetHost().NewRecordCommand(run, "script", driver.Command{Arguments: []string{"sh", "-c", script + "; exit 1", path}}).Run(ctx)
+	if err == nil && result.ExitStatus != 1 {
+		err = fmt.Errorf("run %s exited with %d, expected 1: %s", run, result.ExitStatus, result.Stderr)
+	}
+	return errors.Join(err, os.Remove(path))
+}
+
+func (l *removalLoad) getPayloadPath(run string) string {
+	return filepath.Join(l.options.Directory, run+".payload")
+}
+
+const readPayload = `dd if="$0" of=/dev/null bs=32k status=none`
+
+func newMarker() []byte { return []byte(rand.Text()) }
+
+// waitUntilStored shows that findMarkers can find marker.
+func (l *removalLoad) waitUntilStored(ctx context.Context, run string, marker []byte) error {
+	return waitUntilSuccess(ctx, func(context.Context) error {
+		if len(l.findMarkers(map[string][]byte{run: marker})) == 0 {
+			return fmt.Errorf("no store has the payload of run %s", run)
+		}
+		return nil
+	})
+}
+
+// raceScript removes a run whose script reads its payload again afterwards.
+func (l *removalLoad) raceScript(ctx context.Context, run string) error {
+	marker := newMarker()
+	var script errgroup.Group
+	script.Go(func() error {
+		return l.recordPayload(ctx, run, readPayload+`; until [ -e "$0.stop" ]; do sleep 0.2; done; `+readPayload, marker, smallPayloadSize)
+	})
+	err := l.waitUntilStored(ctx, run, marker)
+	if err == nil {
+		err = l.removeRun(ctx, run, marker)
+	}
+	return errors.Join(err, os.WriteFile(l.getPayloadPath(run)+".stop", nil, 0o600), script.Wait())
+}
+
+func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Duration) error {
+	marker := newMarker()
+	if err := l.recordPayload(ctx, run, readPayload, marker, smallPayloadSize); err != nil {
+		return err
+	}
+	// A listing on the host returns once the agent has saved the script's end.
+	if _, err := l.GetHost().NewCommand("ls").Run(ctx); err != nil {
+		return err
+	}
+	if err := l.waitUntilStored(ctx, run, marker); err != nil {
+		return err
+	}
+	var seals sync.WaitGroup
+	defer seals.Wait()
+	seals.Go(func() { _, _ = l.Admin.Seal(ctx, run) }) // it may find the run removed
+	seals.Go(func() { _, _ = l.Admin.NewCommand("seal", "all-"+run, "--runs", run).Run(ctx) })
+	time.Sleep(delay)
+	return l.removeRun(ctx, run, marker)
+}
+
+// racePublication removes a large run delay after hasStarted is true of some store.
+func (l *removalLoad) racePublication(ctx context.Context, run string, delay time.Duration, hasStarted func(store *node, recording string) bool) error {
+	marker := newMarker()
+	if err := l.recordPayload(ctx, run, readPayload, marker, largePayloadSize); err != nil {
+		return err
+	}
+	var recording driver.Recording
+	err := waitUntilSuccess(ctx, func(ctx context.Context) (err error) {
+		if recording.ID == "" || recording.GapCount > 0 {
+			recording, err = l.Admin.Seal(ctx, run)
+		}
+		if err == nil && !slices.ContainsFunc(l.stores, func(store *node) bool { return hasStarted(store, recording.ID) }) {
+			err = fmt.Errorf("no store publishes recording %s of run %s", recording.ID, run)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	time.Sleep(delay)
+	return l.removeRun(ctx, run, marker)
+}
+
+func (l *removalLoad) removeRun(ctx context.Context, run string, marker []byte) error {
+	if _, err := l.Admin.NewCommand("rm", run).RunSuccessfully(ctx); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.markers == nil {
+		l.markers = map[string][]byte{}
+	}
+	l.markers[run] = marker
+	return nil
+}
+
+// findMarkers returns, for each run whose marker is in some store's data directory, one file that has it.
+func (l *removalLoad) findMarkers(markers map[string][]byte) map[string]string {
+	paths := map[string]string{}
+	for _, store := range l.stores {
+		// The store deletes files meanwhile, so errors are ignored.
+		_ = filepath.WalkDir(store.getDataDirectory(), func(path string, _ fs.DirEntry, _ error) error {
+			contents, _ := os.ReadFile(path)
+			for run, marker := range markers {
+				if bytes.Contains(contents, marker) {
+					paths[run] = path
+				}
+			}
+			if len(paths) == len(markers) {
+				return fs.SkipAll
+			}
+			return nil
+		})
+	}
+	return paths
+}
+
+// checkRemovedRuns requires that ls lists no removed run and that no store has a payload of one, within recoveryTimeout.
+func (l *removalLoad) checkRemovedRuns(ctx context.Context, verdict *Verdict) error {
+	if len(l.markers) == 0 {
+		return nil
+	}
+	var remains map[string]string
+	for deadline := time.Now().Add(recoveryTimeout); ; sleepUnlessDone(ctx, time.Second) {
+		listed, err := driver.Query[listedRun](ctx, l.Admin, "ls")
+		if err != nil {
+			return err
+		}
+		remains = l.findMarkers(l.markers)
+		for _, run := range listed {
+			if l.markers[run.Name] != nil {
+				remains[run.Name] = "the output of ls"
+			}
+		}
+		if len(remains) == 0 || time.Now().After(deadline) {
+			break
+		}
+	}
+	for _, run := range slices.Sorted(maps.Keys(remains)) {
+		verdict.addViolation(Removal, "run %s was removed, and is still in %s", run, remains[run])
+	}
+	verdict.setEvidence(Removal, "%d runs", len(l.markers))
+	return nil
+}
