@@ -61,7 +61,7 @@ func listEditGroupFaults(i *injector) []fault {
 	return []fault{newFault("add a group by hand", i.waitForExpiry, i.addGroupByHand, i.waitForExpiry, i.waitForExpiry, i.killStores, i.recoverNodes, i.waitForExpiry)}
 }
 
-// addGroupByHand gives the new table to the new stores, and once they are ready to the administrator and the agent.
+// addGroupByHand gives the new table to the administrator and the new stores, and once those are ready to the agent.
 func (i *injector) addGroupByHand() (err error) {
 	i.appendStores(3)
 	stores := i.stores[len(i.stores)-3:]
@@ -70,18 +70,21 @@ func (i *injector) addGroupByHand() (err error) {
 		table += fmt.Sprintf("{name = %q, address = %q},\n", store.name, store.address)
 	}
 	addTable := func(client driver.Client) error { return appendSettings(client, "%s]", table) }
+	if err := addTable(i.Admin); err != nil { // the homes that it issues get its file
+		return err
+	}
 	for _, store := range stores {
 		if store.Client, err = i.IssueHome(i.ctx, "store", store.name); err != nil {
 			return err
 		}
-		if err := errors.Join(addTable(store.Client), i.configureNode(store)); err != nil {
+		if err := i.configureNode(store); err != nil {
 			return err
 		}
 	}
 	if err := i.recoverNodes(); err != nil {
 		return err
 	}
-	return errors.Join(addTable(i.Admin), addTable(i.agent.Client), i.agent.kill(), i.recoverNodes())
+	return errors.Join(addTable(i.agent.Client), i.agent.kill(), i.recoverNodes())
 }
 
 // listEarlyExpiryFaults makes one store at a time consider every run expired. No clock of this machine may change,
