@@ -293,3 +293,26 @@ func TestRemovedRunCanBeRecordedAgain(t *testing.T) {
 		t.Errorf("the new run has %+v, expected one script and clock samples", saved.metadata)
 	}
 }
+
+// The stores remove whole streams, so the remainder of a removed script can go only if no later script is in its streams.
+func TestLaterScriptSharesNoStreamWithARemovedOne(t *testing.T) {
+	h := startHarness(t)
+	removed := h.admitScript("run")
+	removed.writeRequests(10)
+	h.flushRun("run")
+	h.requireNoError(h.stores.Remove(t.Context(), "run"))
+	removed.writeRequests(10)
+	h.flushRun("run")
+	later := h.admitScript("run")
+	firstIndex := len(removed.written)
+	removed.writeRequests(10)
+	h.checkScript(h.finishScript(later), removed, firstIndex)
+
+	listing, err := h.stores.GetRun(t.Context(), "run")
+	h.requireNoError(err)
+	for _, stream := range listing.Streams {
+		if scripts := h.readStreams(stream).scripts; len(scripts) != 1 {
+			t.Errorf("stream %q has %d scripts, expected 1", stream.Name, len(scripts))
+		}
+	}
+}

@@ -52,8 +52,8 @@ func (a *Agent) serveFlushRequests() {
 
 func (a *Agent) tryFlush(request *flushRequest) (isDone bool) {
 	var runs []*run
-	for name, r := range a.runs {
-		if isMatch, _ := path.Match(request.pattern, name); isMatch || name == request.pattern {
+	for _, r := range a.runs {
+		if isMatch, _ := path.Match(request.pattern, r.name); isMatch || r.name == request.pattern {
 			if !r.isDrainedAfter(request.pass) {
 				return false
 			}

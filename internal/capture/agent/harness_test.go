@@ -174,10 +174,15 @@ type savedRun struct {
 
 func (h *harness) readRun(name string) *savedRun {
 	h.t.Helper()
-	saved := &savedRun{scripts: map[event.ScriptID]event.Script{}, events: map[event.ProcessKey]map[uint64]event.Event{}}
 	listing, err := h.stores.GetRun(h.t.Context(), name)
 	h.requireNoError(err)
-	for _, stream := range listing.Streams {
+	return h.readStreams(listing.Streams...)
+}
+
+func (h *harness) readStreams(streams ...quorum.Object) *savedRun {
+	h.t.Helper()
+	saved := &savedRun{scripts: map[event.ScriptID]event.Script{}, events: map[event.ProcessKey]map[uint64]event.Event{}}
+	for _, stream := range streams {
 		isRegistered := map[event.ScriptID]bool{}
 		h.requireNoError(h.stores.ReadStream(h.t.Context(), stream.GetRange(), func(stored quorum.Segment, _ quorum.Position) error {
 			decoded, err := segment.Decode(append(bytes.Clone(stored.Metadata), stored.Data...))

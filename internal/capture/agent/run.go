@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -27,9 +28,12 @@ const (
 	// default each script is a run, and every open run costs memory and a share of each pass. Scripts that
 	// share a stream can only expire together, so a name that is used again and again has to get new streams.
 	runLinger = 3 * time.Second
+	// maxSharingAge is how long after their creation the streams of a run take new scripts while others are running.
+	// Without it, a name whose starts always overlap would have one start that never ends.
+	maxSharingAge = 10 * time.Minute
 )
 
-// run is the part of a run that executes on this host.
+// run is the scripts of one run on this host that share streams.
 type run struct {
 	name string
 	// events holds the run's events. admissions holds registrations, which
@@ -41,6 +45,7 @@ type run struct {
 	refusals           []*stream // one for each refusal that is not saved
 	scripts            map[*script]bool
 	hasUnlistedScripts bool // some script was in no upload of the current event stream
+	wasReset           bool // its scripts may have been removed, so a later one must not share their streams
 	batch              batch
 	isPending          bool                // it is in Agent.pendingRuns
 	blobs              map[event.Hash]bool // what earlier batches have linked to the run
@@ -64,8 +69,18 @@ type batch struct {
 
 var encoderPool = sync.Pool{New: func() any { return new(segment.RangeEncoder) }}
 
+// acceptsScripts reports whether a script that starts at now may share the streams of r.
+func (r *run) acceptsScripts(now time.Time) bool {
+	return !r.wasReset && now.Sub(r.creationTime) <= maxSharingAge
+}
+
+// getRun returns the run that takes the new scripts of name.
 func (a *Agent) getRun(name string) *run {
 	r := a.runs[name]
+	if r != nil && !r.acceptsScripts(time.Now()) {
+		// It goes on until it is idle, under a key that is no run's name.
+		a.runs[fmt.Sprintf("\x00%p", r)], r = r, nil
+	}
 	if r == nil || len(r.scripts) == 0 && len(r.refusals) == 0 && r.closeIfIdle(time.Now()) {
 		r = &run{name: name, scripts: map[*script]bool{}, lastFlushTime: time.Now(), creationTime: time.Now()}
 		r.forgetBlobs()
@@ -73,7 +88,7 @@ func (a *Agent) getRun(name string) *run {
 		origin, onReset := new(atomic.Pointer[string]), func() {
 			a.submitTask(func() {
 				r.forgetBlobs()
-				r.hasUnlistedScripts = true
+				r.hasUnlistedScripts, r.wasReset = true, true
 			})
 		}
 		r.events, r.admissions = a.uploader.startStream(name, origin, onReset), a.uploader.startStream(name, origin, onReset)
