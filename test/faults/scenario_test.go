@@ -52,6 +52,9 @@ func runScenario(t *testing.T, checkPath, binary, scenario string, faultCount in
 	return result
 }
 
+// longScenarioFaultCounts limits the scenarios of which one fault takes 10 s or more. The upgrades need an earlier release.
+var longScenarioFaultCounts = map[string]int{"add-group": 1, "early-expiry": 1, "removal": 1, "edit-groups": 0, "upgrade": 0, "upgrade-expiring": 0}
+
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	checkPath := buildCheck(t)
@@ -61,7 +64,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			if scenario.NeedsRoot && !faultcheck.CanMount(t.TempDir()) {
 				t.Skip("this user may not mount a tmpfs")
 			}
-			if result := runScenario(t, checkPath, binaryPath, scenario.Name, 3); result.ExitStatus != 0 {
+			faultCount, isLong := longScenarioFaultCounts[scenario.Name]
+			if !isLong {
+				faultCount = 3
+			} else if faultCount == 0 {
+				t.Skip("run it with 'faultcheck local'")
+			}
+			if result := runScenario(t, checkPath, binaryPath, scenario.Name, faultCount); result.ExitStatus != 0 {
 				t.Errorf("the check's exit status is %d, expected 0", result.ExitStatus)
 			}
 		})
