@@ -38,7 +38,7 @@ type explanation struct {
 
 // startServices returns the variables by which the scenarios find the services.
 func startServices(t *testing.T, cluster *testcluster.Cluster) []string {
-	names, variables := []string{services.Redis, services.PostgreSQL, services.Faults}, []string{"WORK_DIRECTORY=" + t.TempDir(), "PYTHONDONTWRITEBYTECODE=1"}
+	names, variables := []string{services.Redis, services.PostgreSQL, services.Faults, services.Store}, []string{"WORK_DIRECTORY=" + t.TempDir(), "PYTHONDONTWRITEBYTECODE=1"}
 	if *runsAll {
 		names, variables = append(names, services.Etcd), append(variables, "MYSQL_URL=mysql://fleet@"+sqltest.StartServer(t, sqltest.MySQL).Address+"/fleet")
 	}

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -87,19 +88,26 @@ func (g *conflictGraph) isPipedInto(source, target *request) bool {
 	})
 }
 
+// splitRequests returns the requests before and after one of them. They are in order of effect.
+func splitRequests(requests []*request, subject *request) (before, after []*request) {
+	index, _ := slices.BinarySearchFunc(requests, subject.position, func(other *request, position int) int { return other.position - position })
+	return requests[:index], requests[min(index+1, len(requests)):]
+}
+
 // listActorRequests returns up to count requests of the same actor on each side of one, nearest first.
 func (g *conflictGraph) listActorRequests(subject *request, count int) (before, after []*request) {
-	requests := g.byScript[g.GetScriptIndex(subject.id.Process)]
-	start, _ := slices.BinarySearchFunc(requests, subject.position, func(other *request, position int) int { return other.position - position })
-	collect := func(step int) (found []*request) {
-		for index := start + step; index >= max(start-maxSearchDistance, 0) && index < min(start+maxSearchDistance, len(requests)) && len(found) < count; index += step {
-			if other := requests[index]; len(other.operations) > 0 && g.isSameActor(other, subject) {
+	earlier, later := splitRequests(g.byScript[g.GetScriptIndex(subject.id.Process)], subject)
+	collect := func(requests iter.Seq2[int, *request]) (found []*request) {
+		for _, other := range requests {
+			if len(found) == count {
+				break
+			} else if len(other.operations) > 0 && g.isSameActor(other, subject) {
 				found = append(found, other)
 			}
 		}
 		return found
 	}
-	return collect(-1), collect(1)
+	return collect(slices.Backward(earlier[max(len(earlier)-maxSearchDistance, 0):])), collect(slices.All(later[:min(len(later), maxSearchDistance)]))
 }
 
 // getActorName returns the shortest name that tells the maker of a request from that of other.

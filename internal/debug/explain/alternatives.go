@@ -247,6 +247,13 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 	default:
 		replies = append(replies, format.RemoveValue(subject.received))
 	}
+	if subject.KeyColumns != write.KeyColumns || subject.IsWide() { // a row may enter or leave the result of a condition
+		values := listFieldValues(write, write.Value)
+		replies = append(replies, format.AddValue(subject.received, values), format.RemoveValue(subject.received, slices.Collect(maps.Values(values))...))
+	}
+	if subject.isBlocking && other.restored != nil && other.restored.Kind == protocol.KindPop {
+		replies = append(replies, other.restored.received)
+	}
 	return replies
 }
 
@@ -349,5 +356,5 @@ func (g *conflictGraph) isKnown(subject *operation, other alternative) bool {
 		return true
 	}
 	write := cmp.Or(other.restored, other.undone)
-	return isFaithful(subject) && (g.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.isInsert())
+	return isFaithful(subject) && subject.KeyColumns == write.KeyColumns && (g.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.isInsert())
 }

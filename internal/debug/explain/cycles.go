@@ -13,15 +13,9 @@ import (
 // maxSpanLength is the number of an actor's requests that count as one unit of work.
 const maxSpanLength = 12
 
-// findCycle returns a cycle of the conflict graph that last closes, or nil. The actor of last made an earlier
-// operation, and another actor comes after that one and before last. So no serial order of the two
-// actors' work gives the same history. The kinds of the operations then give the cycle its name.
-func (g *conflictGraph) findCycle(ctx context.Context, last *operation) *finding {
-	if found := g.findCycleOnOneFootprint(ctx, last); found != nil {
-		return found
-	}
-	return g.findCycleAcrossFootprints(last)
-}
+// A cycle of the conflict graph closes at an operation last if its actor made an earlier operation, and another
+// actor comes after that one and before last. No serial order of the two actors' work then gives the same
+// history. The kinds of the operations give the cycle its name.
 
 // findOwnPrevious returns the previous operation of the same actor on the footprint, and the test for the operations of other actors.
 func (g *conflictGraph) findOwnPrevious(last *operation, before []*operation) (own *operation, isForeign func(*operation) bool) {
@@ -152,8 +146,11 @@ func (g *conflictGraph) newOverwriteCycle(own, other, read *operation) *finding 
 	return found.addNote(own, "lost write").addNote(other, "overwrites it").addNote(read, "reads "+otherName+"'s value")
 }
 
-// findCycleAcrossFootprints matches: A uses y, B then writes y, and B uses x before A's last operation on x.
-func (g *conflictGraph) findCycleAcrossFootprints(last *operation) *finding {
+// listCyclesAcrossFootprints matches: A uses y, B then writes y, and B uses x before A's last operation on x.
+// Scripts that share several keys make many such cycles by accident, so those with y near x come first.
+func (g *conflictGraph) listCyclesAcrossFootprints(last *operation) (cycles []*finding) {
+	const maxCycleCount = 3
+	distances := map[*finding]int{}
 	earlier, _ := g.listActorRequests(last.request, maxSpanLength)
 	beforeLast, _ := g.listNeighbors(last)
 	for _, ownRequest := range earlier {
@@ -174,12 +171,25 @@ func (g *conflictGraph) findCycleAcrossFootprints(last *operation) *finding {
 			second := findLast(beforeLast, func(candidate *operation) bool {
 				return (candidate.isWrite() || last.isWrite() && candidate.isRead() && !candidate.isImplicitRead() && candidate.position < other.position) && slices.Contains(span, candidate.request)
 			})
-			if found := g.newCrossCycle(first, other, second, last); found != nil {
-				return found
+			if found := g.newCrossCycle(first, other, second, last); found != nil && !slices.ContainsFunc(cycles, func(known *finding) bool { return known.description == found.description }) {
+				cycles, distances[found] = append(cycles, found), getFootprintDistance(first, last)
 			}
 		}
 	}
-	return nil
+	slices.SortStableFunc(cycles, func(first, second *finding) int { return distances[first] - distances[second] })
+	return cycles[:min(len(cycles), maxCycleCount)]
+}
+
+// getFootprintDistance is lower for footprints of one component, of one namespace, and with a longer common prefix.
+func getFootprintDistance(first, second *operation) int {
+	if first.channelID != second.channelID {
+		return 1
+	}
+	size := 0
+	for size < min(len(first.target), len(second.target)) && first.target[size] == second.target[size] {
+		size++
+	}
+	return -size
 }
 
 // newCrossCycle takes A's operations first and last, B's write after first, and B's operation before last or nil.
@@ -193,7 +203,7 @@ func (g *conflictGraph) newCrossCycle(first, other, second, last *operation) *fi
 		found.addNote(first, "stale read").addNote(other, "changes it").addNote(last, "writes the old value")
 	case second == nil:
 		return nil
-	case first.isRead() && last.isWrite() && second.isRead():
+	case first.isRead() && last.isWrite() && second.isRead() && (first.channelID == last.channelID || !g.isReadModifyWrite(other)):
 		found = g.newCycle(WriteSkew, last, "%s read %s and wrote %s, while %s read %s and wrote %s. Neither saw the other's write.",
 			name, g.formatTarget(first), g.formatKey(last), otherName, g.formatTarget(second), g.formatTarget(other))
 		if last.isInsert() && other.isInsert() && bytes.Equal(last.Namespace, other.Namespace) {
@@ -221,6 +231,13 @@ func (g *conflictGraph) newCrossCycle(first, other, second, last *operation) *fi
 		found.addNote(second, "")
 	}
 	return found
+}
+
+// isReadModifyWrite reports whether the actor of a write had just read its footprint, as for a counter of its progress.
+func (g *conflictGraph) isReadModifyWrite(write *operation) bool {
+	before, _ := g.listNeighbors(write)
+	own, _ := g.findOwnPrevious(write, before)
+	return own != nil && own.isRead()
 }
 
 // areAdjacent reports whether two operations of one actor are close enough to be one logical read or write.

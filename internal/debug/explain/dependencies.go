@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
 
@@ -29,15 +28,20 @@ func (g *conflictGraph) listVersions(subject *operation) []*operation {
 	return versions
 }
 
-// listCopies returns the recent writes at other components of the key of subject, or of that key without a prefix.
+// listCopies returns the earlier writes at other components of the key of subject, or of that key without a prefix.
 func (g *conflictGraph) listCopies(subject *operation) (copies []*operation) {
-	for _, earlier := range g.requests[max(subject.position-maxSearchDistance, 0):subject.position] {
-		for _, write := range earlier.operations {
-			if earlier.channelID != subject.channelID && !earlier.isFile && write.isWrite() && inspect.IsRelatedKey(write.target, subject.target) {
-				copies = append(copies, write)
+	const minKeySize = 4
+	for offset := range len(subject.target) {
+		if offset > 0 && (subject.target[offset-1] != ':' && subject.target[offset-1] != '/' || len(subject.target)-offset < minKeySize) {
+			continue
+		}
+		for channelID, writes := range g.writesByTarget[subject.target[offset:]] {
+			if before, _ := splitAt(writes, subject.position); channelID != subject.channelID {
+				copies = append(copies, before...)
 			}
 		}
 	}
+	sortOperations(copies)
 	return copies
 }
 
@@ -51,9 +55,11 @@ func (g *conflictGraph) listFindings(ctx context.Context, observed *operation) [
 	}
 	findings := []*finding{g.findLostLock(observed), g.findMessageRace(ctx, observed)}
 	if !observed.isOnLock() && (observed.isRead() || observed.Kind == protocol.KindCounter) && observed.outcome == protocol.OutcomeAcknowledged {
-		findings = append(findings, g.findVisibleAnomaly(ctx, observed))
-		if observed.isRead() {
-			findings = append(findings, g.findCycle(ctx, observed))
+		findings = append(findings, g.listVisibleAnomalies(ctx, observed)...)
+		if cycle := g.findCycleOnOneFootprint(ctx, observed); cycle != nil && observed.isRead() {
+			findings = append(findings, cycle)
+		} else if observed.isRead() {
+			findings = append(findings, g.listCyclesAcrossFootprints(observed)...)
 		}
 		findings = append(findings, g.findObservedWrite(ctx, observed), g.findMissedWrite(observed), g.findLaterWrite(ctx, observed))
 	}
@@ -66,12 +72,11 @@ func (g *conflictGraph) listFindings(ctx context.Context, observed *operation) [
 	return findings
 }
 
-// findVisibleAnomaly returns the latest anomaly among the writes that made the state which a read saw.
+// listVisibleAnomalies returns the latest anomalies among the writes that made the state which a read saw.
 // A write that replaces the value without having read it erases whatever came before.
-func (g *conflictGraph) findVisibleAnomaly(ctx context.Context, read *operation) *finding {
+func (g *conflictGraph) listVisibleAnomalies(ctx context.Context, read *operation) (anomalies []*finding) {
 	const maxWriteCount = 200
 	before, _ := splitAt(g.listVersions(read), read.getStatePosition())
-	var weakest *finding
 	writeCount := 0
 	for _, write := range slices.Backward(before) {
 		if !write.isWrite() {
@@ -81,25 +86,25 @@ func (g *conflictGraph) findVisibleAnomaly(ctx context.Context, read *operation)
 			break
 		}
 		if found := g.findDuplicateRetry(write); found != nil {
-			return found.addAlternative(read, alternative{undone: write, isExact: true})
+			return append(anomalies, found.addAlternative(read, alternative{undone: write, isExact: true}))
 		}
 		if found := g.findUnknownOutcome(write, ""); found != nil {
-			return found.addAlternative(read, alternative{undone: write}).addAlternative(read, alternative{restored: write})
+			return append(anomalies, found.addAlternative(read, alternative{undone: write}).addAlternative(read, alternative{restored: write}))
 		}
 		if found := g.findCycleOnOneFootprint(ctx, write); found != nil {
-			return g.addSerialAlternatives(found, read, write)
+			return append(anomalies, g.addSerialAlternatives(found, read, write))
 		}
-		if weakest == nil && writeCount <= maxSpanLength {
-			if weakest = g.findCycleAcrossFootprints(write); weakest != nil {
-				g.addSerialAlternatives(weakest, read, write)
+		if len(anomalies) == 0 && writeCount <= maxSpanLength {
+			for _, found := range g.listCyclesAcrossFootprints(write) {
+				anomalies = append(anomalies, g.addSerialAlternatives(found, read, write))
 			}
 		}
 		earlier, _ := g.listNeighbors(write)
-		if own, _ := g.findOwnPrevious(write, earlier); write.isBlindWrite() && !read.IsWide() && bytes.Equal(read.Field, write.Field) && (own == nil || !own.isRead() && !write.isContinuationOf(own)) {
+		if own, _ := g.findOwnPrevious(write, earlier); write.isBlindWrite() && read.target == write.target && (own == nil || !own.isRead() && !write.isContinuationOf(own)) {
 			break
 		}
 	}
-	return weakest
+	return anomalies
 }
 
 // findObservedWrite matches a write-read dependency: B writes, and A reads that state.
@@ -151,7 +156,7 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 	previous := findLast(before, func(other *operation) bool {
 		return other.isWrite() || other.isRead() && other.target == read.target && !other.isRejected()
 	})
-	if !slices.ContainsFunc(before, (*operation).isWrite) && !read.isGuessed && !read.isFile {
+	if !slices.ContainsFunc(before, (*operation).isWrite) && !read.isGuessed && !read.isFile && !g.isWritten[read.channelID] {
 		if source := findLast(g.listCopies(read), func(write *operation) bool {
 			return write.target == read.target && g.getProtocol(write.request) == g.getProtocol(read.request)
 		}); source != nil {
@@ -182,7 +187,8 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *finding {
 	_, after := g.listNeighbors(read)
 	write := findFirst(after, (*operation).isWrite)
-	if !read.isRead() || write == nil || g.isSameActor(write.request, read.request) || read.hasObserved(write) || g.isRecordedBefore(ctx, read.request, write.request) {
+	if !read.isRead() || write == nil || g.isSameActor(write.request, read.request) || read.hasObserved(write) || read.isBlocking && write.getEndTime().Before(read.replyTime) ||
+		g.isRecordedBefore(ctx, read.request, write.request) {
 		return nil
 	}
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
@@ -223,10 +229,12 @@ func (e *Explainer) markAsActedOn(found *finding, read, write *operation) {
 
 // describeAttempts returns a text such as " 12 times in 3s" if a request ends a loop of equal ones, or "".
 func (g *conflictGraph) describeAttempts(last *request) string {
-	earlier, _ := g.listActorRequests(last, maxSearchDistance)
+	earlier, _ := g.listActorRequests(last, maxObservationCount)
 	first, count := last, 1
 	for _, previous := range earlier {
-		if previous.summary != last.summary || first.sendTime.Sub(previous.sendTime) > maxPollInterval {
+		if previous.channelID != last.channelID || previous.formatSent() != last.formatSent() {
+			continue
+		} else if previous.summary != last.summary || first.sendTime.Sub(previous.sendTime) > maxPollInterval {
 			break
 		}
 		first, count = previous, count+1
@@ -271,9 +279,17 @@ func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation)
 			return found.addAlternative(receive, alternative{restored: second, undone: first, isSwap: true, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
 		}
 	}
-	if taken := findLast(before, isForeign(protocol.KindPop)); taken != nil && (receive.Kind == protocol.KindPop || receive.isRead()) && g.haveOverlapped(taken.request, receive.request) {
+	taken := findLast(slices.Concat(before, after), func(other *operation) bool {
+		return isForeign(protocol.KindPop)(other) && other.replyAccess != 0 && (other.position < receive.position || receive.isBlocking && (receive.replyAccess == 0 || other.replyTime.Before(receive.replyTime)))
+	})
+	if taken != nil && (receive.Kind == protocol.KindPop || receive.isRead()) && g.haveOverlapped(taken.request, receive.request) {
 		found := g.newFinding(MissedMessage, receive, "%s took an element of %s before %s could.", g.getActorName(taken.request, receive.request), g.formatKey(receive), name)
-		return found.addAlternative(receive, alternative{restored: taken, isExact: true}).addNote(taken, "takes the element")
+		if push := findLast(slices.Concat(before, after), func(other *operation) bool {
+			return other.Kind == protocol.KindPush && bytes.Equal(other.Value.Bytes, taken.Value.Bytes)
+		}); push != nil {
+			found.addNote(push, "adds the element")
+		}
+		return found.addAlternative(receive, alternative{restored: taken, isExact: !receive.isBlocking}).addNote(taken, "takes the element")
 	}
 	return nil
 }

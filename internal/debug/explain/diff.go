@@ -164,8 +164,8 @@ func (g *conflictGraph) listGroupKeys(subject *request) (keys []string) {
 	}
 	for _, own := range subject.operations {
 		key := own.target
-		if original := findFirst(g.listVersions(own), func(other *operation) bool { return other.channelID != own.channelID }); original != nil {
-			key = original.target
+		if own.isRead() && len(g.writesByTarget[key][own.channelID]) == 0 {
+			key = cmp.Or(findLast(g.listCopies(own), own.hasObserved), own).target
 		}
 		if own.Extent != protocol.ExtentDescendants && !own.IsIndirect && !own.isBookkeeping() && !slices.Contains(keys, key) {
 			keys = append(keys, key)

@@ -92,10 +92,12 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		}) || outcome.effect == effectAvoided && found.subject == nil {
 			outcome.effect = effectUnknown // it did not get as far as the failure
 		}
+		// If the true result of the other order does anything but repeat the failure, that some other value repeats it means nothing.
+		isInformative = isInformative && (!isExact || outcome.effect != effectUnknown)
 		if found.subject != nil {
 			i.effects[found.subject.request] = max(i.effects[found.subject.request], outcome.effect)
 		}
-		if outcome.effect == effectNone && (!isInformative || found.fault != nil && found.subject != nil && found.subject.isOpaque) {
+		if outcome.effect == effectNone && (!isInformative || found.fault != nil && found.subject != nil && (found.subject.isOpaque || !isExact && len(outcome.writes) > 0)) {
 			outcome.effect = effectUnknown
 		}
 		if outcome.effect > found.effect {
@@ -118,6 +120,14 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	if found.final != nil && found.fault == nil {
 		serial, isDissolved := i.findSerialResult(ctx, found)
 		if found.isDissolved, found.isRefuted = isDissolved, isDissolved; isDissolved {
+			// The sum or the union of the writes can still show that an update was lost.
+			for _, other := range alternatives {
+				if changes := i.listChanges(found.subject, other); other.value != nil && len(changes) > 0 && try(changes[0], false) {
+					found.isDissolved = false
+					return
+				}
+			}
+			found.isRefuted = true
 			return
 		}
 		alternatives = slices.Concat(serial, alternatives)
@@ -163,18 +173,22 @@ func (i *investigation) findSerialResult(ctx context.Context, found *finding) (a
 		return other.isWrite() && other.request != final.request && (other.position > final.position && !other.isFile || i.findCycleOnOneFootprint(ctx, other) != nil)
 	})
 	written := i.findFinalWrite(final)
-	isBefore := func(id causal.AccessID) bool {
-		return id.Process == written.id.Process && id.Number <= written.access
+	// The write was sent by its own request, or by an earlier one of its transaction.
+	isPart := func(id causal.AccessID) bool {
+		return slices.ContainsFunc(i.byScript[i.GetScriptIndex(id.Process)], func(sent *request) bool {
+			isInTransaction := written.transaction.ID != 0 && sent.id.Process == written.id.Process && sent.connection == written.connection && sent.transaction.ID == written.transaction.ID
+			return sent.id.Process == id.Process && id.Number >= sent.firstAccess && id.Number <= sent.lastSendAccess && (sent == written.request || sent == final.request || isInTransaction)
+		})
 	}
 	isChanged := outcome.hasTakenNewPath
 	for _, write := range outcome.writes {
-		isSource := write.Path != "" || write.Accesses == nil || isBefore(causal.AccessID{Process: write.process, Number: write.Accesses[0]})
+		isSource := write.Path != "" || write.Accesses == nil || isPart(causal.AccessID{Process: write.process, Number: write.Accesses[0]})
 		if value := rewriteValue(written.Value.Bytes, write.Write); value != nil && isSource {
 			return []alternative{{value: value, restored: final, isExact: isExact}}, false
 		}
 		isChanged = isChanged || isSource
 	}
-	if slices.ContainsFunc(outcome.skipped, isBefore) {
+	if slices.ContainsFunc(outcome.skipped, isPart) {
 		return []alternative{{undone: final, isExact: isExact && isFaithful(stale) && outcome.isComplete && !outcome.hasTakenNewPath}}, false
 	}
 	return nil, !isChanged && outcome.isComplete && isFaithful(stale)

@@ -63,7 +63,7 @@ func (i *investigation) isFollowedByWork(processIndex int, instant time.Time) bo
 	const maxReportCount = 2
 	changeCount := 0
 	return slices.ContainsFunc(i.observations, func(later *request) bool {
-		if !later.sendTime.After(instant) || i.GetScriptIndex(later.id.Process) != i.GetScriptIndex(processIndex) || later.isFile || later.isFailed() || !i.isSubstantial(later) {
+		if !later.getEndTime().After(instant) || i.GetScriptIndex(later.id.Process) != i.GetScriptIndex(processIndex) || later.isFile || later.isFailed() || !i.isSubstantial(later) {
 			return false
 		}
 		changeCount++
@@ -149,6 +149,9 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 	}); found != nil {
 		return found
 	}
+	if found := i.findMergedRequests(subject); found != nil {
+		return found
+	}
 	if rejected := findFirst(subject.operations, (*operation).isRejected); rejected != nil || subject.isFailed() {
 		return i.explainFailedReply(ctx, subject, name)
 	}
@@ -183,7 +186,7 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 			found = &finding{kind: KindError, channel: subject.channel, description: waited, notes: map[*request]string{subject: "gets no reply"}}
 		}
 	} else {
-		found = i.explainTimeout(subject, waited, end)
+		found = i.explainTimeout(ctx, subject, waited, end)
 		found.isNamed = saysTimeout || awaited == nil || awaited.end.IsZero()
 	}
 	for _, call := range i.findTrace(subject.id.Process).errors {
@@ -195,6 +198,24 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 	return found
 }
 
+// findMergedRequests matches a command without a decoder that timed out, after which the script sent another on the
+// connection and read a reply. The fallback decoder takes the two for one request.
+func (i *investigation) findMergedRequests(subject *request) *finding {
+	abandoned, next, _ := bytes.Cut(bytes.TrimSpace(subject.sent), []byte("\n"))
+	if !subject.isOpaque || subject.replyAccess == 0 || len(next) == 0 || bytes.Equal(bytes.TrimSpace(abandoned), next) {
+		return nil
+	}
+	for _, call := range i.findTrace(subject.id.Process).errors {
+		if call.AccessNumber > subject.firstAccess && call.AccessNumber < subject.lastSendAccess && call.thread == subject.thread && (call.errno == 0 || call.errno == unix.EAGAIN) {
+			found := i.newCycle(MisattributedReply, getMainOperation(subject), "%s timed out waiting for the reply to %s from %s and used the connection again. It then took that reply for the reply to %s.",
+				i.getScriptName(subject), i.Formatter.FormatText(string(bytes.TrimSpace(abandoned))), display.Escape(subject.channel), i.Formatter.FormatText(string(next)))
+			found.notes[subject], found.accessSteps = "two requests, and the reply to the first", []*Step{i.newErrorStep(call)}
+			return found
+		}
+	}
+	return nil
+}
+
 // explainFailedReply returns the finding for a request that its peer refused.
 func (i *investigation) explainFailedReply(ctx context.Context, subject *request, name string) *finding {
 	rejected := findFirst(subject.operations, func(own *operation) bool { return own.isRejected() && !own.isBookkeeping() })
@@ -203,7 +224,7 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 	}
 	var found *finding
 	if reply := subject.summary[len(subject.formatSent()):]; getTimeoutPattern().MatchString(reply) && subject.isFailed() {
-		found = i.explainTimeout(subject, fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime),
+		found = i.explainTimeout(ctx, subject, fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime),
 			display.Escape(subject.channel), subject.summary), subject.replyTime)
 	}
 	for _, own := range append([]*operation{rejected}, subject.operations...) {
@@ -237,16 +258,38 @@ func (i *investigation) addPartialChange(found *finding, failed *operation) {
 	}
 }
 
+// waitsForMessage reports whether a request is a blocking pop, which takes long without loading its peer.
+func (r *request) waitsForMessage() bool {
+	return r.isBlocking && slices.ContainsFunc(r.operations, func(own *operation) bool {
+		return own.Kind == protocol.KindPop || !own.isOnLock() && own.isRead() && own.Value.State == protocol.StateAbsent && own.KeyColumns == ""
+	})
+}
+
 // explainTimeout names what a request waited for until end: a lock, or a peer that was busy.
-func (g *conflictGraph) explainTimeout(waiter *request, waited string, end time.Time) *finding {
+func (g *conflictGraph) explainTimeout(ctx context.Context, waiter *request, waited string, end time.Time) *finding {
 	if found := g.findLockWait(waiter, waited); found != nil {
 		return found
 	}
 	subject := getMainOperation(waiter)
+	if found := g.findAwaitedKey(waiter); found != nil {
+		return found
+	} else if found := g.findMessageRace(ctx, subject); found != nil && subject.Kind != protocol.KindPush {
+		found.description = waited + " " + found.description
+		return found.addNote(subject, "times out")
+	}
 	found := g.findUnknownOutcome(subject, waited)
 	if found == nil {
-		found = g.newFinding(Timeout, subject, "%s", waited).addNote(subject, "gets no reply")
+		found = g.newFinding(Timeout, subject, "%s", waited).addNote(subject, "times out")
 	}
+	if getLockErrorPattern().MatchString(waiter.summary) {
+		found.description += " No recorded request is known to have held that lock."
+	}
+	g.addBusyRequests(found, waiter, end)
+	return found
+}
+
+// addBusyRequests says what else the peer of a request did until end.
+func (g *conflictGraph) addBusyRequests(found *finding, waiter *request, end time.Time) {
 	var longest *request
 	answeredCount, pendingCount, middle := 0, 0, waiter.sendTime.Add(end.Sub(waiter.sendTime)/2)
 	for _, other := range g.requests {
@@ -254,7 +297,7 @@ func (g *conflictGraph) explainTimeout(waiter *request, waited string, end time.
 		case other.channelID != waiter.channelID || other.isNotification || g.getRelation(other, waiter) == sameConnection || g.isRetryOf(waiter, other) || other.sendTime.After(end):
 		case other.replyAccess != 0 && other.sendTime.After(waiter.sendTime) && other.replyTime.Before(middle):
 			answeredCount++
-		case other.sendTime.Before(waiter.sendTime) && other.replyTime.After(middle) && (!other.isBlocking || other.operations[0].Kind != protocol.KindPop && other.operations[0].Value.State != protocol.StateAbsent):
+		case other.sendTime.Before(waiter.sendTime) && other.replyTime.After(middle) && !other.waitsForMessage():
 			if pendingCount++; longest == nil || other.sendTime.Before(longest.sendTime) {
 				longest = other
 			}
@@ -273,7 +316,6 @@ func (g *conflictGraph) explainTimeout(waiter *request, waited string, end time.
 	case answeredCount > 0:
 		found.description += " The service answered " + display.FormatCount(answeredCount, "other request", "other requests") + " meanwhile."
 	}
-	return found
 }
 
 func (i *investigation) newErrorStep(call failedCall) *Step {

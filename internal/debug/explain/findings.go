@@ -59,7 +59,7 @@ const (
 // FormatTitle returns the kind as a heading, such as "lost update".
 func (k Kind) FormatTitle() string {
 	titles := map[Kind]string{HalfApplied: "half-applied change", ObservedWrite: "another script's write", NonRepeatableRead: "non-repeatable read",
-		DuplicateRetry: "a retry that was applied twice", ExternalWrite: "a write by an unrecorded client", ScriptError: "an error in the script"}
+		DuplicateRetry: "a retry of a change that had taken effect", ExternalWrite: "a write by an unrecorded client", ScriptError: "an error in the script"}
 	if title, isSpecial := titles[k]; isSpecial {
 		return title
 	}

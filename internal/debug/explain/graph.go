@@ -34,8 +34,11 @@ type conflictGraph struct {
 	byScript     map[int][]*request
 	namespaces   map[namespaceID]*namespaceIndex
 	overlapping  map[footprintID][]*operation
-	lockHolds    []*lockInterval
-	recorded     *plan.RecordedOrder
+	// writesByTarget holds the writes to peers, by target and channel.
+	writesByTarget map[string]map[uint64][]*operation
+	isWritten      map[uint64]bool // by channel
+	lockHolds      []*lockInterval
+	recorded       *plan.RecordedOrder
 }
 
 // namespaceID has no name for the operations that cover a whole component.
@@ -60,7 +63,8 @@ type namespaceIndex struct {
 // newConflictGraph takes requests that are sorted by process and access.
 func (e *Explainer) newConflictGraph(ctx context.Context, requests []*request) (*conflictGraph, error) {
 	graph := &conflictGraph{Explainer: e, edgesTo: map[traffic.RequestID][]causal.Edge{}, predecessors: map[*request][]*request{},
-		byScript: map[int][]*request{}, namespaces: map[namespaceID]*namespaceIndex{}, overlapping: map[footprintID][]*operation{}, recorded: plan.NewRecordedOrder(e.Index)}
+		byScript: map[int][]*request{}, namespaces: map[namespaceID]*namespaceIndex{}, overlapping: map[footprintID][]*operation{},
+		writesByTarget: map[string]map[uint64][]*operation{}, isWritten: map[uint64]bool{}, recorded: plan.NewRecordedOrder(e.Index)}
 	if err := graph.orderRequests(ctx, requests); err != nil {
 		return nil, err
 	}
@@ -137,6 +141,12 @@ func (g *conflictGraph) orderRequests(ctx context.Context, requests []*request) 
 func (g *conflictGraph) indexOperation(added *operation) {
 	if added.findWhole() != nil || added.IsUncertain && added.Extent == protocol.ExtentDescendants || added.IsIndirect && (added.IsUncertain || added.IsWide()) {
 		return
+	}
+	if added.isWrite() && !added.isFile {
+		if g.isWritten[added.channelID] = true; g.writesByTarget[added.target] == nil {
+			g.writesByTarget[added.target] = map[uint64][]*operation{}
+		}
+		g.writesByTarget[added.target][added.channelID] = append(g.writesByTarget[added.target][added.channelID], added)
 	}
 	id := namespaceID{channelID: added.channelID, isComponent: true}
 	if added.Extent != protocol.ExtentComponent {

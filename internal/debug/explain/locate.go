@@ -70,7 +70,7 @@ func (e *Explainer) readStepStacks(ctx context.Context, steps []*Step) error {
 	for index, frames := range stacks {
 		steps[index].Stack, steps[index].Code = frames, chooseFrame(inspect.SelectScriptFrames(frames), steps[index].request)
 	}
-	if !slices.ContainsFunc(steps, func(step *Step) bool { return step.request != nil && step.Stack == nil }) {
+	if !slices.ContainsFunc(steps, func(step *Step) bool { return step.request != nil && !step.request.isFile && step.Stack == nil }) {
 		return nil // the other steps include starts and ends of processes, which have no stack
 	}
 	return err

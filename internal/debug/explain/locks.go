@@ -1,6 +1,8 @@
 package explain
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -230,7 +232,7 @@ func (g *conflictGraph) findLockWait(waiter *request, waited string) *finding {
 	}
 	interval := g.findLockHolder(waiter)
 	if interval == nil {
-		return nil
+		return g.findOpenTransaction(waiter, waited)
 	}
 	held, holder := interval.acquisition, g.getActorName(interval.acquisition.request, waiter)
 	if waited == "" {
@@ -243,4 +245,58 @@ func (g *conflictGraph) findLockWait(waiter *request, waited string) *finding {
 	}
 	found.description += " for " + display.FormatDuration(interval.release.sendTime.Sub(held.sendTime)) + "."
 	return found.addNote(interval.release, "releases it")
+}
+
+// findOpenTransaction matches a wait for a lock that no request names: that of a table which another transaction has used and not yet ended.
+func (g *conflictGraph) findOpenTransaction(waiter *request, waited string) *finding {
+	if waited == "" && !getLockErrorPattern().MatchString(waiter.summary) {
+		return nil
+	}
+	for _, user := range slices.Backward(g.requests) {
+		if user.channelID != waiter.channelID || user.transaction.ID == 0 || !user.getEndTime().Before(waiter.sendTime) || g.getRelation(user, waiter) == sameConnection {
+			continue
+		}
+		used := findFirst(user.operations, func(own *operation) bool {
+			table := string(own.Namespace[bytes.LastIndexAny(own.Namespace, ".:")+1:])
+			return !own.IsIndirect && containsWord(waiter.formatSent(), table) && (own.isOnLock() || own.Kind.IsMutation() || getDefinitionPattern().MatchString(waiter.summary))
+		})
+		if used == nil {
+			continue
+		}
+		_, later := splitRequests(g.byScript[g.GetScriptIndex(user.id.Process)], user)
+		endIndex := slices.IndexFunc(later, func(other *request) bool {
+			return g.getRelation(other, user) == sameConnection && (other.transaction.IsCommitted || other.transaction.IsAborted || other.transaction.ID != user.transaction.ID)
+		})
+		if user.transaction.IsCommitted || user.transaction.IsAborted || endIndex >= 0 && later[endIndex].sendTime.Before(waiter.sendTime) {
+			continue
+		}
+		found := g.newFinding(LockWait, used, "%s %s held a lock on that table: it had used %s in a transaction that was still open.",
+			cmp.Or(waited, g.getScriptName(waiter)+" did not get a lock: "+waiter.summary+"."), g.getActorName(user, waiter), g.formatKey(used))
+		found.notes[user], found.notes[waiter] = "uses the table", "waits for it"
+		if endIndex >= 0 {
+			found.notes[later[endIndex]] = "ends the transaction"
+		}
+		return found
+	}
+	return nil
+}
+
+var getDefinitionPattern = compileLazily(`(?i)^\W*(alter|drop|truncate|rename|lock|vacuum|reindex|cluster|create\s+(unique\s+)?index)\b`)
+
+// findAwaitedKey matches a lock that is built from a watch, as that of etcd is: the waiter watches a key that another actor holds under a lease.
+func (g *conflictGraph) findAwaitedKey(waiter *request) *finding {
+	own, _ := splitRequests(g.byScript[g.GetScriptIndex(waiter.id.Process)], waiter)
+	for _, recent := range slices.Concat([]*request{waiter}, own[max(len(own)-maxSpanLength, 0):]) {
+		for _, watch := range recent.operations {
+			if watch.Kind != protocol.KindSubscribe || recent.id.Process != waiter.id.Process {
+				continue
+			}
+			before, _ := g.listNeighbors(watch)
+			if held := findLast(before, (*operation).isWrite); held != nil && held.Expires && held.id.Process != waiter.id.Process {
+				found := g.newFinding(LockWait, held, "%s timed out while it watched %s, which %s held under a lease.", g.getActorName(waiter, held.request), g.formatKey(held), g.getActorName(held.request, waiter))
+				return found.addNote(held, "takes the lock").addNote(watch, "waits for its removal")
+			}
+		}
+	}
+	return nil
 }

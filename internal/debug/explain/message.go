@@ -23,7 +23,7 @@ type message struct {
 
 var (
 	getTimeoutPattern   = compileLazily(`(?i)time[d ]?[ -]?out|deadline|never detected|no response|not respond|no reply|gave up|giving up`)
-	getLockErrorPattern = compileLazily(`(?i)is locked|(get|acquire|obtain)\w* (the |a )?lock|temporarily unavailable`)
+	getLockErrorPattern = compileLazily(`(?i)is locked|lock wait|lock timeout|(get|acquire|obtain)\w* (the |a )?lock|temporarily unavailable`)
 	getWarningPattern   = compileLazily(`(?i)warning`)
 	getErrorPattern     = compileLazily(`(?i)error|fail(ed|ure)?\b([^=]|$)|fatal`)
 	// getDefectPattern matches the exceptions that no input should cause.

@@ -83,7 +83,12 @@ var (
 
 // isInsert reports whether the operation creates a row or a resource, or tried to.
 func (o *operation) isInsert() bool {
-	return o.Rejection == protocol.RejectionDuplicate || o.isWrite() && o.Previous.State == protocol.StateAbsent && o.KeyColumns != "" || getInsertPattern().MatchString(o.summary)
+	return o.Rejection == protocol.RejectionDuplicate || o.isWrite() && o.KeyColumns != "" && slices.ContainsFunc(o.operations, o.isRowCreation) || getInsertPattern().MatchString(o.summary)
+}
+
+// isRowCreation reports whether row writes the whole row of which the operation may write one column. An update writes only columns.
+func (o *operation) isRowCreation(row *operation) bool {
+	return row.isBlindWrite() && row.Kind == protocol.KindWrite && len(row.Field) == 0 && bytes.Equal(row.Key, o.Key) && bytes.Equal(row.Namespace, o.Namespace)
 }
 
 // isImplicitRead reports whether the operation is the read that a statement makes of the row which it changes.
@@ -122,7 +127,7 @@ func hasMembers(whole, part []byte) bool {
 // hasMissed reports whether the operation is a read that certainly did not return what write installed.
 func (o *operation) hasMissed(write *operation) bool {
 	read, written := o.Value.State, write.Value.State
-	if !o.isRead() || write.isCumulative() || read == protocol.StateUnknown || written == protocol.StateUnknown ||
+	if !o.isRead() || o.KeyColumns != write.KeyColumns || write.isCumulative() || read == protocol.StateUnknown || written == protocol.StateUnknown ||
 		write.isGuessed && len(write.Value.Bytes) == 0 { // such as "delete KEY"
 		return false
 	}

@@ -45,7 +45,7 @@ func (i *investigation) explainWithOtherRuns(ctx context.Context, own *Explanati
 	}
 	isForeign := func(step *Step) bool { return step.ID.Process >= len(i.Processes) }
 	runs := display.Escape(strings.Join(combined.Runs, ", "))
-	if wider == nil || wider.Cause == nil || !slices.ContainsFunc(wider.Steps, isForeign) || wider.Cause.Confidence == Unconfirmed && own.Cause != nil {
+	if wider == nil || wider.Cause == nil || !slices.ContainsFunc(wider.Steps, isForeign) || !isBetterExplanation(wider, own) {
 		if own.Cause == nil || own.Cause.Confidence != Confirmed {
 			own.Caveats = append(own.Caveats, "These overlapping runs were also searched: "+runs+".")
 		}
@@ -56,8 +56,20 @@ func (i *investigation) explainWithOtherRuns(ctx context.Context, own *Explanati
 	wider.Scripts = slices.DeleteFunc(wider.Scripts, func(name string) bool {
 		return !slices.ContainsFunc(i.ListProcessIndexes(), func(index int) bool { return i.Processes[index].Name == name })
 	})
+	wider.Caveats = slices.DeleteFunc(wider.Caveats, func(caveat string) bool {
+		return strings.Contains(caveat, " may hide requests") && !slices.Contains(own.Caveats, caveat)
+	})
 	wider.Caveats = append(wider.Caveats, fmt.Sprintf("The cause involves another run, found among %s. NAME@RUN is a script of that run, and seal --runs combines the runs for a replay of both.", runs))
 	return wider, nil
+}
+
+// isBetterExplanation reports whether the cause in other runs has stronger evidence. On a busy peer something
+// always precedes the failure there, so that alone counts only if experiments were impossible and the run itself has no cause.
+func isBetterExplanation(wider, own *Explanation) bool {
+	if tier := wider.finding.getTier(); tier >= tierLast {
+		return tier == tierLast && (own.Cause == nil || own.Cause.Kind == ExternalWrite) && wider.finding.subject != nil && (wider.finding.subject.isEncrypted || wider.graph.Tools.NewTrialRunner == nil)
+	}
+	return own.Cause == nil || wider.finding.getTier() <= own.finding.getTier() || wider.finding.fault != nil || own.Cause.Kind == ExternalWrite
 }
 
 // explainInCombination returns nil unless a finding has a request of another run.
@@ -67,10 +79,16 @@ func (i *investigation) explainInCombination(ctx context.Context, combined *insp
 		return nil, err
 	}
 	findings, err := search.listCandidates(ctx)
-	if err != nil || !slices.ContainsFunc(findings, func(found *finding) bool {
-		return slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) })
-	}) {
+	findings = slices.DeleteFunc(findings, func(found *finding) bool {
+		// A reply on which the failure does not depend stays irrelevant, whoever influenced it.
+		isIrrelevant := found.fault == nil && found.subject != nil && slices.ContainsFunc(i.observations, func(own *request) bool {
+			return own.id == found.subject.id && i.effects[own] == effectNone && i.hasOtherWriter(getMainOperation(own))
+		})
+		return isIrrelevant || !slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) })
+	})
+	if err != nil || len(findings) == 0 {
 		return nil, err
 	}
+	search.deadline, search.isCombined = i.deadline, true
 	return search.explainFindings(ctx, findings)
 }

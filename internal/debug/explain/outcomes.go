@@ -40,6 +40,7 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	}
 	found := g.newCycle(DuplicateRetry, change, format, g.getScriptName(attempt), attempt.formatSent(), display.Escape(attempt.channel), display.FormatDuration(retry.sendTime.Sub(attempt.sendTime)))
 	found.notes[attempt], found.notes[retry] = "times out, outcome unknown", note
+	g.addBusyRequests(found, attempt, retry.sendTime)
 	return found
 }
 
@@ -74,6 +75,11 @@ func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *fi
 		found.description += " A later read did not see it."
 	}
 	g.compareTargets(found, isApplied, change)
+	if earlier, later := g.listActorRequests(change.request, 1); found.kind != HalfApplied && len(earlier) > 0 && len(later) == 0 && earlier[0].channelID == change.channelID &&
+		earlier[0].hasMutation() && earlier[0].outcome == protocol.OutcomeAcknowledged && len(change.Value.Bytes) > 0 && getMainOperation(earlier[0]).target != change.target && bytes.Equal(getMainOperation(earlier[0]).Value.Bytes, change.Value.Bytes) {
+		found.kind, found.notes[earlier[0]] = HalfApplied, "acknowledged"
+		found.description += fmt.Sprintf(" The change is half applied: %s had made it to %s, and made no further request.", g.getScriptName(change.request), g.formatTarget(getMainOperation(earlier[0])))
+	}
 	return found
 }
 

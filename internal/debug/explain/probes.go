@@ -91,20 +91,8 @@ func (i *investigation) listExpectedValues(ctx context.Context, read *operation)
 // probeReplies returns the finding for the last reply of the failing script on which the failure depends although no other actor influenced it, or nil.
 func (i *investigation) probeReplies(ctx context.Context) (last *finding) {
 	const maxProbedCount = 3
-	var reads []*operation
-	for _, observed := range i.observations {
-		read := findLast(observed.operations, func(own *operation) bool {
-			return own.isRead() && !own.isBookkeeping() && own.Extent != protocol.ExtentDescendants
-		})
-		if observed.isOpaque {
-			read = getMainOperation(observed)
-		}
-		if read != nil && len(reads) < maxProbedCount && i.isSubstantial(observed) && !observed.isFailed() && (!observed.isFile || read.Value.State == protocol.StateKnown && !slices.ContainsFunc(reads, func(later *operation) bool { return later.isEncrypted })) {
-			reads = append(reads, read)
-		}
-	}
-	for _, read := range slices.Backward(reads) { // in order of access
-		found := i.newFinding(UnexpectedValue, read, "The failure depends on the reply %s from %s. %s", read.summary, i.Formatter.FormatText(read.channel), i.describeSource(read))
+	for _, read := range slices.Backward(i.listInputs(maxProbedCount)) { // in order of access
+		found := i.newFinding(UnexpectedValue, read, "The failure depends on %s. %s", i.describeInput(read), i.describeSource(read))
 		if found.subject = read; read.Value.State == protocol.StateAbsent {
 			found.alternatives = []alternative{{restored: read, value: []byte("1")}}
 		}

@@ -97,6 +97,8 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 		return
 	}
 	control, result := compared.control, compared.result
+	// A control that makes other requests than the recording, as threads that share connections may, proves no absence of an effect.
+	p.isComplete = p.isComplete && len(control.Skipped) == 0 && control.NewSendCount == 0
 	if control.Arguments != nil {
 		p.compareArguments(processIndex, control.Arguments, result.Arguments)
 	} else if p.effects[processIndex] = compared.getEffect(p.injected); control.HasExited != result.HasExited {
@@ -146,7 +148,7 @@ func (p *propagation) compareArguments(processIndex int, expected, actual []stri
 		}
 	}
 	p.isComplete = p.isComplete && p.Processes[processIndex].WaitStatus == 0 && len(p.listEdgesFrom(processIndex, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleSendReceive })) == 0 &&
-		!p.isReadBack(processIndex, nil)
+		len(p.listReadsBack(processIndex, nil)) == 0
 }
 
 // listEdgesFrom returns the recorded edges from a process to the others of its script and to the ancestors of the failure, in order of access.
@@ -198,12 +200,36 @@ func (p *propagation) passWrite(sender int, write counterfactual.Write) {
 		return edge.Rule == infer.RuleSendReceive && slices.Contains(write.Accesses, edge.From.Number) || edge.Rule == infer.RuleCloseEOF && len(write.Old) == 0
 	})
 	if len(edges) == 0 {
-		p.isComplete = p.isComplete && len(write.Old) > 0 && !p.isReadBack(sender, write.Accesses)
+		p.isComplete = p.passThroughService(sender, write) && p.isComplete && len(write.Old) > 0
 		return
 	}
-	p.changeTrial(edges[0].To, func(trial *counterfactual.Trial) {
-		added := counterfactual.StreamChange{Access: edges[0].To.Number, Old: write.Old, New: write.New}
-		trial.Streams = append(slices.DeleteFunc(slices.Clone(trial.Streams), func(known counterfactual.StreamChange) bool { return known.Access == added.Access }), added)
+	p.changeStream(edges[0].To, write.Old, write.New)
+}
+
+// passThroughService changes the later replies that returned the value of a request, and reports whether it could change them all.
+func (p *propagation) passThroughService(sender int, write counterfactual.Write) (isPassed bool) {
+	isPassed = true
+	for _, pair := range p.listReadsBack(sender, write.Accesses) {
+		written, read := pair[0], pair[1]
+		var changes []counterfactual.Changes
+		if value := rewriteValue(written.Value.Bytes, write); value != nil && read.hasObserved(written) && !read.isFile {
+			changes = p.listChanges(read, alternative{value: value, restored: written, undone: written})
+		}
+		if isPassed = isPassed && len(changes) > 0; len(changes) > 0 {
+			p.changeStream(read.getAccessID(), changes[0].Streams[0].Old, changes[0].Streams[0].New)
+		}
+	}
+	return isPassed
+}
+
+func (p *propagation) changeStream(id causal.AccessID, old, replacement []byte) {
+	p.changeTrial(id, func(trial *counterfactual.Trial) {
+		added := counterfactual.StreamChange{Access: id.Number, Old: old, New: replacement}
+		if index := slices.IndexFunc(trial.Streams, func(known counterfactual.StreamChange) bool { return known.Access == added.Access }); index >= 0 {
+			trial.Streams = slices.Replace(slices.Clone(trial.Streams), index, index+1, added)
+		} else {
+			trial.Streams = append(slices.Clip(trial.Streams), added)
+		}
 	})
 }
 
@@ -227,21 +253,30 @@ func (p *propagation) passFile(sender int, write counterfactual.Write) {
 	}
 }
 
-// isReadBack reports whether the failure later read what a process wrote to a service by one of the accesses or, if they are nil, what it or a descendant wrote.
-// A stand-in answers that read as recorded, so the trial cannot show the consequence.
-func (p *propagation) isReadBack(sender int, accesses []uint64) bool {
+// listReadsBack returns pairs of a write to a service and a later read of it by the failure, which a stand-in answers
+// as recorded. The write is made by one of the accesses of a process or, if they are nil, by any of it or a descendant.
+func (p *propagation) listReadsBack(sender int, accesses []uint64) (pairs [][2]*operation) {
 	for _, made := range p.byScript[p.GetScriptIndex(sender)] {
-		// The writes of a transaction belong to its commit.
-		if !p.isInSubtree(made.id.Process, sender) || accesses != nil && !slices.Contains(accesses, made.access) && (!made.transaction.IsCommitted || made.access < accesses[0]) {
+		isSent := func(number uint64) bool {
+			// The writes of a transaction belong to its commit.
+			return made.id.Process == sender && number <= made.lastSendAccess && (number >= made.firstAccess || made.transaction.IsCommitted)
+		}
+		if !p.isInSubtree(made.id.Process, sender) || accesses != nil && !slices.ContainsFunc(accesses, isSent) {
 			continue
 		}
 		for _, write := range made.operations {
-			if _, after := p.listNeighbors(write); write.isWrite() && slices.ContainsFunc(after, func(read *operation) bool {
-				return read.isRead() && slices.Contains(p.observations, read.request)
-			}) {
-				return true
+			if !write.isWrite() || write.isBookkeeping() || write.Extent == protocol.ExtentDescendants {
+				continue
+			}
+			_, after := p.listNeighbors(write)
+			for _, later := range after {
+				if later.isBlindWrite() && later.target == write.target && !p.isReadModifyWrite(later) {
+					break
+				} else if later.isRead() && !later.isImplicitRead() && slices.Contains(p.observations, later.request) {
+					pairs = append(pairs, [2]*operation{write, later})
+				}
 			}
 		}
 	}
-	return false
+	return pairs
 }

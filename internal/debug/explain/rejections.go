@@ -13,6 +13,7 @@ var (
 	// getConflictPattern matches the errors by which a peer says that its state did not allow a request.
 	getConflictPattern = compileLazily(`(?i)duplicate|already|exists|conflict|taken|in use|stale|mismatch|precondition|serializ|deadlock|locked|lock wait|lock timeout|busy|` +
 		`wrongtype|not exist|not found|no such|foreign key|check constraint|exclusion constraint|exhausted|insufficient|quota|\b(409|412|423)\b`)
+	getLockNamePattern = compileLazily(`(?i)(^|[^a-z])(lock|mutex|exclusive)([^a-z]|$)`)
 	// getTextErrorPattern matches a line in which a peer without a decoder reports an error.
 	getTextErrorPattern = compileLazily(`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d\b)`)
 )
@@ -108,7 +109,13 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 				return containsWord(string(getBody(own.received)), value) && countTokens(write.request, []string{value}) > 0
 			}))
 	})
+	// A request that another actor got through, and that is then refused again and again or names a lock, is one.
+	attempts := g.describeAttempts(rejected.request)
+	isLock := (write.formatSent() == rejected.formatSent() || rejected.isFile) && (attempts != "" || getLockNamePattern().MatchString(rejected.formatSent()))
 	switch {
+	case isLock:
+		found.kind, found.description = LockWait, fmt.Sprintf("%s did not get a lock%s: %s. %s held it: it had taken %s, and had not released it.", name, attempts, rejected.summary, writer, g.formatKey(write))
+		return found.addNote(write, "takes the lock").addNote(rejected, "waits for it")
 	case checkIndex >= 0:
 		found.kind, found.isCycle = CheckThenAct, true
 		if rejected.isInsert() && write.Kind != protocol.KindDelete {
@@ -141,7 +148,7 @@ func (g *conflictGraph) listRareTokens(subject *request) []string {
 	const minTokenSize, sampleSize = 2, 64
 	var sample []*request
 	for _, earlier := range slices.Backward(g.requests[:subject.position]) {
-		if earlier.channelID == subject.channelID && len(sample) < sampleSize {
+		if earlier.channelID == subject.channelID && !g.isSameActor(earlier, subject) && len(sample) < sampleSize {
 			sample = append(sample, earlier)
 		}
 	}

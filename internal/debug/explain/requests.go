@@ -22,8 +22,8 @@ const maxMessageSize = 64 << 10
 // request is one request to a peer or to the file system, with its reply.
 type request struct {
 	id traffic.RequestID
-	// access completed the request, which firstAccess began. replyAccess completed the reply, or is 0.
-	access, firstAccess, replyAccess uint64
+	// Edges name the request by access. firstAccess and lastSendAccess sent it, and replyAccess completed the reply, or is 0.
+	access, firstAccess, lastSendAccess, replyAccess uint64
 	// replyTime is zero without a reply.
 	sendTime, replyTime time.Time
 	thread, connection  uint32
@@ -97,7 +97,7 @@ func cloneMessage(content []byte) []byte {
 // keepRequest copies a request out of its visit.
 func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 	connection := decoded.Connection
-	kept := &request{id: decoded.ID, access: decoded.GetAccess(), firstAccess: decoded.Send.First.Access, sendTime: decoded.GetSendTime(),
+	kept := &request{id: decoded.ID, access: decoded.GetAccess(), firstAccess: decoded.Send.First.Access, lastSendAccess: decoded.Send.Last.Access, sendTime: decoded.GetSendTime(),
 		thread: decoded.Send.First.Thread, connection: connection.Number, clientProcess: connection.ClientProcess, channelID: connection.Channel.ID, channel: connection.Channel.Name,
 		outcome: decoded.Outcome, transaction: decoded.Transaction, isBlocking: decoded.IsBlocking, isOpaque: decoded.IsOpaque,
 		isFile: connection.Channel.IsFile, isEncrypted: connection.IsTLS || connection.IsSSH, isNotification: decoded.IsNotification,

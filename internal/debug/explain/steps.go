@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
@@ -29,8 +30,8 @@ func (e *Explainer) readAccessStep(ctx context.Context, id causal.AccessID) (*St
 	return e.newAccessStep(record), err
 }
 
-// addSteps lists the requests of the cause and the path from them to the failure. If the cause has
-// no request, it lists the chain of latest edges that leads to the failure, and the last request.
+// addSteps lists the requests of the cause and the path from them to the failure. Without
+// a cause it lists the last inputs of the script, and the messages that led to the failure.
 func (i *investigation) addSteps(ctx context.Context, explanation *Explanation) error {
 	found := explanation.finding
 	if found == nil {
@@ -89,14 +90,7 @@ func (i *investigation) addPathSteps(ctx context.Context, explanation *Explanati
 			}
 		}
 	}
-	steps, err := parallel.MapSlice(ctx, ids, func(ctx context.Context, id causal.AccessID) (*Step, error) {
-		for _, known := range i.byScript[i.GetScriptIndex(id.Process)] {
-			if known.getAccessID() == id && slices.ContainsFunc(path, func(edge causal.Edge) bool { return edge.FromRequest == known.id || edge.ToRequest == known.id }) {
-				return i.newRequestStep(known, ""), nil
-			}
-		}
-		return i.readAccessStep(ctx, id)
-	})
+	steps, err := parallel.MapSlice(ctx, ids, i.readAccessStep)
 	if err != nil {
 		return err
 	}
@@ -109,29 +103,31 @@ func (i *investigation) addPathSteps(ctx context.Context, explanation *Explanati
 }
 
 func (i *investigation) addRecentSteps(ctx context.Context, explanation *Explanation) error {
-	const maxEdgeCount, maxAccessDistance = 3, 256
+	const maxEdgeCount, maxAccessDistance, maxInputCount = 3, 256, 3
 	var path []causal.Edge
 	for id := i.failure.ID; len(path) < maxEdgeCount; id = path[0].From {
 		edges, err := i.listRecentEdges(id, maxAccessDistance, func(edge *causal.Edge) bool {
-			return explanation.Cause == nil || slices.ContainsFunc(i.failure.chain, func(link *trace) bool { return link.id.Process == edge.From.Process })
+			return i.isInChain(edge.From.Process) && (edge.Rule == infer.RuleExitWait || edge.Rule == infer.RuleForkStart) || explanation.Cause == nil && edge.Rule == infer.RuleSendReceive && !i.isOwn(edge.From.Process)
 		})
 		if err != nil {
 			return err
 		}
-		if len(edges) == 0 {
+		if len(edges) == 0 || explanation.finding != nil && explanation.finding.kind != KindError {
 			break
 		}
 		path = append([]causal.Edge{edges[0]}, path...)
 	}
-	err := i.addPathSteps(ctx, explanation, path)
-	if last := i.findLastRequest(); last != nil && explanation.Cause == nil {
-		step := i.newRequestStep(last, "")
-		if !last.hasMutation() && len(last.operations) > 0 && last.operations[0].Value.State == protocol.StateAbsent {
-			step.Note = "finds nothing"
+	if explanation.Cause == nil {
+		for _, read := range slices.Backward(i.listInputs(maxInputCount)) {
+			before, _ := i.listNeighbors(read)
+			step := i.newRequestStep(read.request, map[bool]string{true: "finds nothing"}[read.Value.State == protocol.StateAbsent])
+			if write := findLast(before, (*operation).isWrite); write != nil && !i.isSameActor(write.request, read.request) {
+				explanation.Steps, step.After = append(explanation.Steps, i.newRequestStep(write.request, "")), []inspect.Link{i.linkRequests(ctx, write.request, read.request)}
+			}
+			explanation.Steps = append(explanation.Steps, step)
 		}
-		insertStep(explanation, step)
 	}
-	return err
+	return i.addPathSteps(ctx, explanation, path)
 }
 
 // findLastRequest returns the failing script's last request to a peer other than clean-up, or nil.

@@ -119,15 +119,26 @@ func getLastLine(result *counterfactual.Result) []byte {
 	return output[bytes.LastIndexByte(output, '\n')+1:]
 }
 
+// hasPrinted reports whether the trial printed a line that resembles the given one. An empty one is a silent failure, which any other resembles.
+func (c *comparison) hasPrinted(expected []byte) bool {
+	for line := range bytes.Lines(slices.Concat(c.result.Stderr, c.result.Stdout)) {
+		if len(expected) > 0 && counterfactual.IsSimilar(expected, line) {
+			return true
+		}
+	}
+	return len(expected) == 0 && c.result.HasExited
+}
+
 // getEffect compares the ends of a process that failed. injected holds the bytes that the change introduced.
 func (c *comparison) getEffect(injected []byte) effect {
 	expected, actual := getLastLine(c.control), getLastLine(c.result)
+	lacksModule := bytes.HasPrefix(actual, []byte("ModuleNotFoundError")) // the recording has only those that were imported
 	switch {
 	case c.result.HasExited && c.result.ExitCode == 0:
 		return effectPassed
 	case !c.control.HasExited:
 		return effectUnknown
-	case !c.result.HasExited && len(c.result.Stderr) == 0:
+	case (!c.result.HasExited || c.result.NewSendCount > c.control.NewSendCount || lacksModule) && !c.hasPrinted(expected):
 		return effectAvoided
 	case !c.result.HasExited || c.result.ExitCode != c.control.ExitCode || !counterfactual.IsSimilar(expected, actual):
 		return effectUnknown

@@ -30,7 +30,7 @@ const (
 )
 
 // experimentTimeout bounds the replays of one explanation.
-const experimentTimeout = 11 * time.Second
+const experimentTimeout = 10 * time.Second
 
 // evidence links a finding to the failure.
 type evidence struct {
@@ -69,6 +69,10 @@ type investigation struct {
 	commonStarts map[int]uint64
 	// effects holds the strongest effect of any change of each reply.
 	effects map[*request]effect
+	// deadline ends the experiments. It is zero before the first.
+	deadline time.Time
+	// isCombined means that only the findings with a request of another run are considered.
+	isCombined bool
 	// trialProblem says why a trial could not run.
 	trialProblem string
 }
@@ -173,7 +177,7 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	} else if signal != nil {
 		faults = append(faults, signal)
 	}
-	findings := slices.Concat(faults, i.listValueFindings(ctx, faults))
+	findings := slices.Concat(faults, i.listValueFindings(ctx, faults), i.listInputFindings())
 	if getDefectPattern().MatchString(i.failure.summary) {
 		exception, _, _ := strings.Cut(i.failure.summary, "\n")
 		findings = append(findings, &finding{kind: ScriptError, evidence: evidence{isNamed: true},
@@ -190,15 +194,21 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 		return findings, nil
 	}
 	i.runner = i.Tools.NewTrialRunner(i.Analyzer)
-	trialContext, cancel := context.WithTimeout(ctx, experimentTimeout)
+	if i.deadline.IsZero() {
+		i.deadline = time.Now().Add(experimentTimeout)
+	}
+	trialContext, cancel := context.WithDeadline(ctx, i.deadline)
 	defer cancel()
 	i.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
 	i.rankFindings(findings)
-	if len(findings) == 0 || findings[0].getTier() >= tierNamed {
+	if !i.isCombined && (len(findings) == 0 || findings[0].getTier() >= tierNamed) {
 		if found := i.probeReplies(trialContext); found != nil {
 			findings = append(findings, found)
 		}
 		i.discountIrrelevantReplies(findings)
+		if found := i.explainByElimination(findings); found != nil {
+			findings = append(findings, found)
+		}
 		i.rankFindings(findings)
 	}
 	return findings, cmp.Or(i.runner.Close(), ctx.Err())
@@ -231,6 +241,7 @@ const (
 	tierNamed
 	tierLast
 	tierIdleWait
+	tierRemaining // every other finding was refuted
 	tierPreceding // a cycle or an error that nothing links to the failure
 	tierSuspect   // a single dependency that nothing links to the failure
 	tierRefuted
@@ -264,8 +275,10 @@ func (f *finding) getTier() tier {
 	switch {
 	case f.feeds != nil:
 		return tierPassed
-	case f.kind == ScriptError:
+	case f.kind == ScriptError && f.isNamed:
 		return tierQuotedError
+	case f.kind == ScriptError:
+		return tierRemaining
 	case f.fault != nil && f.fault.isIdleWait:
 		return tierIdleWait
 	case f.fault != nil && f.isNamed && (f.isLast || !f.isRefuted):
@@ -278,7 +291,7 @@ func (f *finding) getTier() tier {
 		return tierLastError
 	case f.fault != nil:
 		return tierPreceding
-	case f.kind == UnexpectedValue && len(f.notes) == 1:
+	case f.kind == UnexpectedValue && len(f.notes) == 1 && f.effect >= effectMessage:
 		return tierDependent
 	case f.effect == effectPassed:
 		return tierPassed
@@ -288,7 +301,7 @@ func (f *finding) getTier() tier {
 		return tierDependent
 	case f.isNamed && (isUntested || f.isCycle):
 		return tierNamed
-	case f.isLast && isUntested && f.kind != ObservedWrite:
+	case f.isLast && isUntested && f.kind != ObservedWrite, f.kind == UnknownOutcome, f.kind == HalfApplied:
 		return tierLast
 	case f.isCycle && (!f.isAcrossFootprints || f.isLast):
 		return tierPreceding
@@ -353,8 +366,12 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = fmt.Sprintf("Replayed with another value in that reply, %s exits with 0.", name)
 	case tier == tierQuotedError && found.kind == ScriptError:
 		cause.Evidence = "Such an error comes from the code, and no other order of the requests was found to avoid it."
+	case tier == tierQuotedError && i.failure.isKilled || tier == tierQuotedError && isSignaled(&i.Processes[found.fault.id.Process]):
+		cause.Confidence, cause.Evidence = Confirmed, "The process was ended while it waited for this."
 	case tier == tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
+	case tier == tierRemaining:
+		cause.Evidence = "No error preceded it, and replays showed no recorded conflict to matter."
 	case tier == tierAvoided:
 		cause.Evidence = fmt.Sprintf("Replayed with %s, %s gets past the failure, to work that the recording lacks.", replaced, name)
 	case tier == tierDependent:
@@ -368,7 +385,9 @@ func (i *investigation) newCause(found *finding) *Cause {
 	default:
 		cause.Confidence, cause.Evidence = Unconfirmed, "It precedes the failure, but nothing shows that the failure depends on it."
 	}
-	if cause.Confidence == Confirmed && found.isGuess {
+	if cause.Confidence == Confirmed && found.kind == ExternalWrite {
+		cause.Confidence = Consistent
+	} else if cause.Confidence == Confirmed && found.isGuess {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" The other request was matched by its text, not by a decoded key."
 	}
 	return cause

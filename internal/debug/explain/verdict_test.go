@@ -57,7 +57,7 @@ func TestOnlyAPassingTrialWithAFailingControlConfirms(t *testing.T) {
 			}
 			explanation := inspecttest.RequireValue(explainer.ExplainFailure(t.Context()))
 			role, found := "cause", explanation.Cause
-			if found == nil {
+			if found == nil || found.Kind == ScriptError {
 				role, found = "suspect", explanation.Suspects[0]
 			}
 			inspecttest.RequireLines(t, []string{string(found.Kind), role + " " + string(found.Confidence)}, string(OverwrittenWrite), test.expected)

@@ -161,7 +161,7 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 	for _, found := range findings {
 		isPart := explanation.finding != nil && (found == explanation.finding.feeds || found.subject != nil && explanation.finding.notes[found.subject.request] != "")
 		isRepeated := slices.ContainsFunc(append([]*Cause{explanation.Cause}, explanation.Suspects...), func(listed *Cause) bool {
-			return listed != nil && listed.Key == found.key && listed.Channel == found.channel
+			return listed != nil && listed.Channel == found.channel && (listed.Key == found.key || listed.Kind == found.kind && found.isAcrossFootprints)
 		})
 		if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
 			suspect := i.newCause(found)
@@ -184,5 +184,5 @@ func (x *Explanation) involvesOtherActor() bool {
 		return false
 	}
 	requests := x.finding.listRequests()
-	return x.finding.isCycle || x.Cause.Kind == ScriptError || slices.ContainsFunc(requests, func(other *request) bool { return !x.graph.isSameActor(other, requests[0]) })
+	return x.finding.isCycle || x.Cause.Kind == ScriptError && x.finding.isNamed || slices.ContainsFunc(requests, func(other *request) bool { return !x.graph.isSameActor(other, requests[0]) })
 }

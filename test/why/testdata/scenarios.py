@@ -710,19 +710,19 @@ def dropped_connection():
         sys.exit("no answer")
 
 
-@scenario("|unexpected_value", confidence=".*", quick=True)
+@scenario("script_error|unexpected_value", quick=True)
 def wrong_argument():
     check(len(sys.argv) > 3)
 
 
-@scenario("|unexpected_value", confidence=".*")
+@scenario("script_error|unexpected_value")
 def wrong_setting():
     if SETUP:
         return get_redis().set(get_key("mtu"), 1400)
     check(int(get_redis().get(get_key("mtu"))) >= 1500)
 
 
-@scenario("|error", confidence="|unconfirmed")
+@scenario("|error|script_error", confidence=".*")
 def handled_errors():
     if A:
         with contextlib.suppress(OSError):
@@ -731,7 +731,7 @@ def handled_errors():
         {}["region"]
 
 
-@scenario("|unexpected_value", confidence=".*")
+@scenario("script_error|unexpected_value")
 def locked_updates():
     if not SETUP:
         step(1 if A else 0)
@@ -740,7 +740,7 @@ def locked_updates():
         check(get_redis().get(get_key("total")) == "7")
 
 
-@scenario("|unexpected_value", confidence=".*")
+@scenario("script_error|unexpected_value")
 def other_interfaces():
     if not SETUP:
         race_on(lambda: send_command(f"show {NAME} ge-0/0/{ROLE}"), lambda _: send_command(f"set {NAME} ge-0/0/{ROLE} mtu 9000"))
@@ -790,7 +790,7 @@ def shell_timeout():
         run_shell("timeout 0.5 $R blpop $K:never 0 || exit 1")
 
 
-@scenario("|unexpected_value", confidence=".*")
+@scenario("script_error|unexpected_value")
 def shell_wrong_argument():
     if A:
         run_shell('runs=$($R get $K:runs); echo "run $runs" | tee $F; grep -q enabled $F || { echo "not enabled" >&2; exit 1; }')
@@ -995,7 +995,7 @@ def pool_thread_timeout():
         check(future.exception() is None)
 
 
-@scenario("|unexpected_value", confidence=".*")
+@scenario("script_error|unexpected_value")
 def harmless_poll():
     """a reads a key that b writes later, and an earlier value of another, and fails for its own reason."""
     if B:
@@ -1009,7 +1009,7 @@ def harmless_poll():
         raise ValueError("no such interface")
 
 
-@scenario("|unexpected_value", confidence=".*")
+@scenario("|script_error", confidence=".*")
 def harmless_listing():
     if SETUP:
         run_sql("create table audit(id serial primary key, author text)")
@@ -1020,7 +1020,7 @@ def harmless_listing():
             int("ten")
 
 
-@scenario("|unexpected_value", confidence=".*")
+@scenario("script_error|unexpected_value")
 def harmless_conflict():
     """a loses a race for a lock and for a directory, handles both, and fails for its own reason."""
     if not SETUP:
@@ -1313,7 +1313,7 @@ def http_missing_resource():
             call_api("GET", "nodes/77").raise_for_status()
 
 
-@scenario("|unexpected_value", confidence=".*")
+@scenario("script_error|unexpected_value")
 def malformed_file():
     if SETUP:
         return write_file("settings", "{broken")
@@ -1322,13 +1322,152 @@ def malformed_file():
         json.loads(read_file("settings"))
 
 
-@scenario("|unexpected_value", confidence=".*")
+@scenario("script_error|unexpected_value")
 def recovered_timeout():
     if A:
         for timeout in (0.3, 30):
             with contextlib.suppress(OSError):
                 call_api("PUT", "slow/1", json={"size": 5}, timeout=timeout)
         sys.exit("the ticket has no approver")
+
+
+@scenario("stale_read", "replica")
+def lagging_replica():
+    if A:
+        import redis
+        get_redis().set(get_key("route"), "via-core-2")
+        host, port = os.environ["STORE"].split(":")
+        check(redis.Redis(host, int(port)).get(get_key("route")) == b"via-core-2")
+
+
+@scenario("lost_update", "ledger", "overwrote")
+def audit_of_other_scripts():
+    """Two children of b race, and a audits the result and would go on to further work."""
+    import logging
+    key = get_key("ledger")
+    if B:
+        for read_step, write_step in ((0, 3), (1, 2)):
+            if os.fork() == 0:
+                step(read_step)
+                value = connect_redis().get(key) or "start"
+                step(write_step)
+                connect_redis().set(key, f"{value};entry{read_step}")
+                os._exit(0)
+        os.wait(), os.wait()
+    elif A:
+        logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+        step(4)
+        entries = get_redis().get(key).split(";")
+        logging.info("audit started")
+        if len(entries) != 3:
+            logging.error("the audit did not pass")
+            sys.exit(2)
+        call_api("GET", "reports/latest").json()["summary"]
+
+
+@scenario("timeout", "timed out")
+def slow_statement():
+    if A:
+        run_sql("set statement_timeout = 200")
+        run_sql("select pg_sleep(5)")
+
+
+@scenario("duplicate_retry", "POST")
+def retry_is_rejected():
+    if A:
+        for timeout in (0.5, 30):
+            with contextlib.suppress(OSError):
+                response = call_api("POST", "slow/", json={"name": "core-9"}, timeout=timeout)
+        check(response.ok)
+
+
+@scenario("broken_lock", "mutex", "b removed")
+def lock_removed():
+    key = get_key("mutex")
+    if not SETUP:
+        step(0 if A else 1)
+        if not get_redis().set(key, ROLE, nx=True, ex=60):
+            get_redis().delete(key)
+            get_redis().set(key, ROLE, nx=True, ex=60)
+    if A:
+        step(2)
+        check(get_redis().get(key) == "a")
+
+
+@scenario("lost_update", "file", "b's")
+def shell_sed():
+    if SETUP:
+        return write_file("file", "ntp=old\ndns=old\n")
+    os.environ["F"] = get_path("file")
+    race_on(lambda: subprocess.run(f"sed s/{'ntp' if A else 'dns'}=old/{'ntp' if A else 'dns'}=new/ $F > $F.{ROLE}", shell=True),
+            lambda _: subprocess.run(f"mv $F.{ROLE} $F", shell=True))
+    if A:
+        run_shell('if grep -q old $F; then echo "incomplete" >&2; exit 1; fi')
+
+
+@scenario("overwritten_write", "scratch", "b ")
+def shared_temporary_file():
+    if not SETUP:
+        step(0 if A else 1)
+        write_file("scratch", f"hostname edge-{ROLE}\n")
+    if A:
+        step(2)
+        send_command(f"set {NAME} " + read_file("scratch").strip())
+        check(send_command(f"show {NAME} hostname") == "hostname edge-a")
+
+
+@scenario("check_then_insert|write_skew|check_then_act", "pool", "b")
+def redis_set_limit():
+    key = get_key("pool")
+    if not SETUP:
+        race_on(lambda: get_redis().scard(key), lambda size: size < 1 and get_redis().sadd(key, f"member-{ROLE}"))
+        check(len(get_redis().smembers(key)) == 1)
+
+
+@scenario("check_then_act|write_conflict", "budget", "b ")
+def sql_check_constraint():
+    if SETUP:
+        return run_sql("create table budget(id int primary key, free int check (free >= 0)); insert into budget values (1, 10)")
+    with hide_errors():
+        race_on(lambda: run_sql("select free from budget where id = 1")[0][0], lambda free: free >= 8 and run_sql("update budget set free = free - 8 where id = 1"))
+
+
+@scenario("early_read|intermediate_read|read_skew", "payload", "b ")
+def flag_before_data():
+    if B:
+        step(0)
+        get_redis().set(get_key("ready"), 1)
+        step(2)
+        get_redis().hset(get_key("payload"), mapping={"vlan": 12, "port": "eth3"})
+    elif A:
+        step(1)
+        if get_redis().get(get_key("ready")):
+            get_redis().hgetall(get_key("payload"))["vlan"]
+
+
+@scenario("overwritten_write|non_repeatable_read", "/port", "b ")
+def http_patch_reverted():
+    if SETUP:
+        return call_api("PUT", "port", json={"state": "down", "speed": 10})
+    step(0 if A else 1)
+    call_api("PATCH", "port", json={"state": "up" if A else "down"})
+    if A:
+        step(2)
+        check(call_api("GET", "port").json()["state"] == "up")
+
+
+@scenario("script_error|unexpected_value")
+def harmless_retry_after_conflict():
+    if SETUP:
+        return call_api("PUT", "acl", json={"count": 0})
+    step(0 if A else 1)
+    tag = call_api("GET", "acl").headers["ETag"]
+    if A:
+        step(2)
+    while not call_api("PUT", "acl", json={"count": 1}, headers={"If-Match": tag}).ok:
+        tag = call_api("GET", "acl").headers["ETag"]
+    if A:
+        [][0]
 
 
 def run_harmless_race():

@@ -1,0 +1,100 @@
+package explain
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/model/display"
+)
+
+var getQuotationPattern = compileLazily(`'([^'\n]{2,80})'|"([^"\n]{2,80})"`)
+
+// listInputs returns the last reads of the failing script, latest first. Each has another footprint.
+func (i *investigation) listInputs(count int) (reads []*operation) {
+	for _, observed := range i.observations {
+		read := findLast(observed.operations, func(own *operation) bool {
+			return own.isRead() && !own.isBookkeeping() && own.Extent != protocol.ExtentDescendants
+		})
+		if observed.isOpaque && !observed.hasMutation() {
+			read = getMainOperation(observed)
+		}
+		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || observed.isFile && (read.Value.State != protocol.StateKnown || strings.HasPrefix(read.target, "/etc/") && len(reads) > 0) ||
+			slices.ContainsFunc(reads, func(later *operation) bool { return later.target == read.target && later.channelID == read.channelID }) {
+			continue
+		}
+		if reads = append(reads, read); len(reads) == count {
+			break
+		}
+	}
+	return reads
+}
+
+func (i *investigation) describeInput(read *operation) string {
+	if read.isFile {
+		return "the content of " + i.formatTarget(read)
+	}
+	return fmt.Sprintf("the reply %s from %s", read.summary, display.Escape(read.channel))
+}
+
+// hasOtherWriter reports whether another actor wrote the footprint of a read at any time.
+func (g *conflictGraph) hasOtherWriter(read *operation) bool {
+	return slices.ContainsFunc(g.listOverlapping(read), func(other *operation) bool { return other.isWrite() && !g.isSameActor(other.request, read.request) })
+}
+
+// listInputFindings returns the inputs that no other actor wrote, and that were polled in vain or hold what an exception quotes.
+func (i *investigation) listInputFindings() (findings []*finding) {
+	const maxInputCount = 8
+	for index, read := range i.listInputs(maxInputCount) {
+		if i.hasOtherWriter(read) {
+			continue
+		}
+		if attempts := i.describeAttempts(read.request); attempts != "" {
+			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s. No recorded script changed it.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
+			found.isNamed, found.isLast = getTimeoutPattern().MatchString(i.failure.full), index == 0
+			findings = append(findings, found.addNote(read, "last attempt"))
+		}
+		for _, match := range getQuotationPattern().FindAllStringSubmatch(i.failure.summary, -1) {
+			if quoted := match[1] + match[2]; len(i.failure.tracebackAccesses) > 0 && containsWord(string(getBody(read.received)), quoted) && !containsWord(string(read.sent), quoted) {
+				found := i.newFinding(UnexpectedValue, read, "The value %s that the exception quotes is in %s. %s", i.Formatter.FormatText(quoted), i.describeInput(read), i.describeSource(read))
+				found.isNamed = true
+				findings = append(findings, found.addNote(read, "has the value"))
+				break
+			}
+		}
+	}
+	return findings
+}
+
+// explainByElimination blames the script's own code or input, if the replays have cleared every finding and no traffic that it shared was hidden. Otherwise it returns nil.
+func (i *investigation) explainByElimination(findings []*finding) *finding {
+	const maxInputCount = 3
+	isOpen := func(found *finding) bool {
+		isCleared := found.isRefuted || found.fault == nil && found.final == nil && slices.ContainsFunc(findings, func(other *finding) bool {
+			return other.isRefuted && !other.isDissolved && other.subject != nil && found.subject != nil && other.subject.request == found.subject.request && found.effect <= effectNone
+		})
+		// A value that was tested without result may still be the cause. So may one that could not be tested, if it was read late.
+		isRecent := found.subject != nil && slices.ContainsFunc(i.listInputs(maxSpanLength), func(read *operation) bool { return read.request == found.subject.request })
+		return !isCleared && !found.isOrdered && (found.getTier() <= tierPreceding || isRecent)
+	}
+	isHidden := func(observed *request) bool {
+		return observed.isOpaque && len(observed.operations) == 0 && i.effects[observed] != effectNone && slices.ContainsFunc(i.requests, func(other *request) bool {
+			return other.channelID == observed.channelID && !i.isOwn(other.id.Process)
+		})
+	}
+	if len(i.failure.Output) == 0 || slices.ContainsFunc(findings, isOpen) || slices.ContainsFunc(i.observations[:min(len(i.observations), maxInputCount)], isHidden) ||
+		len(i.listUnrecordedPrograms()) > 0 || i.readCount < len(i.Processes) || i.failure.getOrigin().threadCount > 0 {
+		return nil
+	}
+	message, _, _ := strings.Cut(i.failure.summary, "\n")
+	found := &finding{kind: ScriptError, notes: map[*request]string{},
+		description: fmt.Sprintf("%s failed because of its own code or input, with: %s.", i.GetProcessName(i.failure.ID.Process), strings.TrimRight(i.Formatter.FormatText(message), "."))}
+	for _, read := range i.listInputs(maxSpanLength) {
+		if !i.hasOtherWriter(read) && len(found.notes) < maxInputCount {
+			found.description += fmt.Sprintf(" It had read %s.", i.describeInput(read))
+			found.addNote(read, "input")
+		}
+	}
+	return found
+}
