@@ -207,6 +207,11 @@ func TestGoPlaintextIsRecorded(t *testing.T) {
 	clientDescriptor := log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_CONNECT)].Arguments[0]
 	var plaintext []byte
 	for _, e := range log.Events[0] {
+		for role := range e.Buffers.All() {
+			if role == event.RoleUnscanned {
+				t.Errorf("event %d maps a file that was not scanned", e.Index)
+			}
+		}
 		if (e.Call == event.CallTLSRead || e.Call == event.CallTLSWrite) && e.Arguments[1] == clientDescriptor {
 			plaintext = append(plaintext, e.Buffers.Find(event.RolePayload)...)
 		}

@@ -150,7 +150,7 @@ func TestDeviceEdgesMatchItsLog(t *testing.T) {
 	port, logPath := f.startRouter()
 	scripts := map[string]driver.Command{}
 	for seed := range *deviceScriptCount {
-		scripts[fmt.Sprint("script", seed)] = f.newScript(python, "-W", "ignore", f.getTestdataPath("devices/workload.py"), port, strconv.Itoa(seed), strconv.Itoa(*deviceOperationCount))
+		scripts[fmt.Sprint("script", seed)] = f.newScript(python, "-B", "-W", "ignore", f.getTestdataPath("devices/workload.py"), port, strconv.Itoa(seed), strconv.Itoa(*deviceOperationCount))
 	}
 	f.recordScripts("workload", scripts)
 	score := f.scoreDeviceEdges("workload", logPath)

@@ -69,7 +69,7 @@ func TestNetmikoScriptsRaceOnOneDevice(t *testing.T) {
 	port, logPath := f.startRouter()
 	var waitFunctions []func() driver.Result
 	for _, vlan := range []string{"10", "20"} {
-		script := f.newScript(python, "-W", "ignore", f.getTestdataPath("devices/add_vlan.py"), port, vlan)
+		script := f.newScript(python, "-B", "-W", "ignore", f.getTestdataPath("devices/add_vlan.py"), port, vlan)
 		waitFunctions = append(waitFunctions, f.startCommand(f.client.NewRecordCommand("trunk", "vlan"+vlan, script)))
 	}
 	if first, second := waitFunctions[0](), waitFunctions[1](); strings.Count(first.Stderr+second.Stderr, "is missing from the trunk") != 1 {

@@ -26,8 +26,9 @@ const (
 
 	// A request holds a descriptor of the agent, and a scan a few megabytes.
 	maxRequestsPerUser, maxScansPerUser = 4096, 8
-	requestTimeout                      = time.Second
-	acceptDelay                         = 100 * time.Millisecond
+	// requestTimeout only ends idle connections. A starved shim or agent must not exceed it, or the file stays unscanned.
+	requestTimeout = time.Minute
+	acceptDelay    = 100 * time.Millisecond
 )
 
 // Server scans the files that shims send it. A request is one message with a descriptor. The

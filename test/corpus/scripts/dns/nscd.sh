@@ -1,5 +1,6 @@
 # programs: nscd
 # The second lookup of a name would read nscd's cache through a mapping. Only this mount namespace has the daemon.
+date +%N
 [ "$(id -u)" = 0 ] || exit 0
 exec unshare --mount bash -ec '
 mount -t tmpfs none /run

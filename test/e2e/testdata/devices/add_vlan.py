@@ -2,7 +2,7 @@
 import re
 import sys
 
-import netmiko
+from switch_session import SwitchSession
 
 port, vlan = sys.argv[1:]
 
@@ -12,8 +12,7 @@ def read_vlans(switch):
     return match[1].split(',') if match else []
 
 
-with netmiko.ConnectHandler(device_type='cisco_ios', host='127.0.0.1', port=int(port), username='operator',
-                            password='login-password', fast_cli=True, timeout=120, session_timeout=120) as switch:
+with SwitchSession(int(port)) as switch:
     vlans = read_vlans(switch)
     switch.send_command('ping barrier', max_loops=10000)
     switch.send_config_set([f'username robot{vlan} secret 0 Tr0ub4dor-{vlan}', f'interface Gi0/{vlan}', f'description access {vlan}',

@@ -2,7 +2,7 @@
 import random
 import sys
 
-import netmiko
+from switch_session import SwitchSession
 
 port, seed, count = map(int, sys.argv[1:])
 generator = random.Random(seed)
@@ -13,8 +13,7 @@ def send_line(switch, line):
     switch.read_until_pattern('#')
 
 
-with netmiko.ConnectHandler(device_type='cisco_ios', host='127.0.0.1', port=port, username='operator',
-                            password='login-password', fast_cli=True, timeout=120) as switch:
+with SwitchSession(port) as switch:
     send_line(switch, 'ping barrier')
     for index in range(count):
         name = 'Gi0/%d' % generator.choices(range(1, 13), [1 / rank for rank in range(1, 13)])[0]
