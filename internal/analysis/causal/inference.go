@@ -53,6 +53,7 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	}
 	state := &inference{builder: b, isRecorded: b.classifyChannels()}
 	state.context = &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps(), GetFootprint: b.labels.getFootprint}
+	state.context.GetPlacement = func(process uint32, index int64) infer.Placement { return b.scans[process].placements[index] }
 	state.describeAddresses()
 	for index := range b.workers {
 		w := &b.workers[index]

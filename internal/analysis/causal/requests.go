@@ -34,6 +34,8 @@ type connectionState struct {
 	lastEnd    int64
 	// snapshot has the node and the times of the latest request that took a snapshot.
 	snapshot *infer.Operation
+	// snapshotTransactionID is the transaction of that request.
+	snapshotTransactionID uint32
 }
 
 func (s *scanner) selectConnection(connection *traffic.Connection) {
@@ -67,7 +69,8 @@ var unknownEffect = protocol.Operation{Kind: protocol.KindWrite, Extent: protoco
 
 // addRequest turns a request into operations, one effect each.
 func (s *scanner) addRequest(request *traffic.Request) {
-	hasEffect := len(request.Operations) > 0 || request.IsOpaque || request.HasUnknownEffects || request.Transaction.TakesSnapshot
+	takesSnapshot := request.Transaction.TakesSnapshot || request.Transaction.MayTakeSnapshot
+	hasEffect := len(request.Operations) > 0 || request.IsOpaque || request.HasUnknownEffects || takesSnapshot
 	if request.GetAccess() == 0 || !hasEffect && request.Server == nil {
 		return
 	}
@@ -87,9 +90,9 @@ func (s *scanner) addRequest(request *traffic.Request) {
 	if request.IsOpaque {
 		previous = s.addEffect(request, previous)
 		s.addOpaqueRequest(request)
-	} else if request.Transaction.TakesSnapshot {
+	} else if takesSnapshot {
 		previous = s.addEffect(request, previous)
-		connection.snapshot = new(*operation)
+		connection.snapshot, connection.snapshotTransactionID = new(*operation), request.Transaction.ID
 	}
 	s.hasWideRead = false
 	for index := 0; len(request.Operations) > 1 && index < len(request.Operations); index++ {
@@ -136,6 +139,9 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 		usage.hasBatches = usage.hasBatches || operation.Key != connection.lastKey && operation.Start < connection.lastEnd
 		connection.lastKey, connection.lastEnd = operation.Key, operation.End
 	}
+	if s.dependsOnUnknownLevel(request, source) {
+		previous = s.addOtherPlacement(request, source, previous)
+	}
 	if source.IsSnapshotRead {
 		read := *operation
 		read.MoveToSnapshot(connection.snapshot)
@@ -150,6 +156,30 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	}
 	previous = s.addEffect(request, previous)
 	s.keys.addOperation(s.worker, operation)
+	return previous
+}
+
+// dependsOnUnknownLevel reports whether only the server's default isolation level decides if a read saw the snapshot.
+func (s *scanner) dependsOnUnknownLevel(request *traffic.Request, source *protocol.Operation) bool {
+	transaction, snapshot := &request.Transaction, s.connection.snapshot
+	return snapshot != nil && transaction.ID == s.connection.snapshotTransactionID && snapshot.Request != request.ID.Number &&
+		transaction.Isolation == protocol.IsolationUnknown && !transaction.IsCommitted && !request.IsBlocking &&
+		source.Kind == protocol.KindRead && source.Rejection == protocol.RejectionNone && !source.IsIndirect && !source.MayBeStale
+}
+
+// addOtherPlacement notes where the current read took effect if the assumed level is wrong. It returns the latest effect of the request.
+func (s *scanner) addOtherPlacement(request *traffic.Request, source *protocol.Operation, previous uint32) uint32 {
+	other := s.connection.snapshot
+	if source.IsSnapshotRead {
+		other = &s.operation
+	}
+	if count := len(s.placements); count == 0 || s.placements[count-1].Request != other.Request {
+		if source.IsSnapshotRead {
+			previous = s.addEffect(request, previous)
+		}
+		s.placements = append(s.placements, other.GetPlacement())
+	}
+	s.operation.SetOtherPlacement(len(s.placements) - 1)
 	return previous
 }
 

@@ -31,6 +31,8 @@ type processScan struct {
 	lifecycle     lifecycle
 	usages        map[*traffic.Channel]*channelUsage
 	addressUsages map[uint64]*addressUsage
+	// placements are those of the reads in transactions of an unknown isolation level.
+	placements []infer.Placement
 }
 
 // effectRecord places an effect between two events of its process.

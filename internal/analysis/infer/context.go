@@ -15,6 +15,8 @@ type Context struct {
 	Addresses []*Address
 	// GetFootprint returns the footprint that has the given Operation.GetLabel.
 	GetFootprint func(label uint64) protocol.Operation
+	// GetPlacement returns what Operation.SetOtherPlacement has numbered.
+	GetPlacement func(process uint32, index int64) Placement
 
 	// hasFindings is true once applyFindings has anything to do.
 	hasFindings bool

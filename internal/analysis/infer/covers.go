@@ -3,7 +3,6 @@ package infer
 import (
 	"bytes"
 	"cmp"
-	"path"
 	"slices"
 	"sort"
 
@@ -267,20 +266,16 @@ func isPastEnd(wide *target, key []byte) bool {
 // changed without one, and of those that may be a view: no write touches their table or collection.
 func (o *Orderer) coverDerivedRegions(changed []int32) {
 	g := &o.group
-	type family struct{ namespace, parent string }
 	families, isWritten := make([]family, len(g.regions)), map[family]bool{}
 	for index := range g.regions {
 		footprint := o.context.GetFootprint(o.context.getLabel(g.getFirst(int32(index))))
-		if families[index].namespace = string(footprint.Namespace); isPath(&footprint) {
-			families[index].parent = path.Dir(string(footprint.Key))
-		}
+		families[index] = getFamily(&footprint)
 		isWritten[families[index]] = isWritten[families[index]] || g.regions[index].hasMutation
 	}
 	var derived, written []int32
 	for index := range int32(len(g.regions)) {
 		current := &g.regions[index]
-		isLock := families[index].namespace == protocol.LockNamespace || bytes.HasPrefix([]byte(families[index].namespace), []byte(protocol.LockNamespace+":"))
-		if isLock || g.getFirst(index).hasFlag(flagDescendants) || families[index].namespace == protocol.ChannelNamespace {
+		if first := g.getFirst(index); !families[index].hasData() || first.hasFlag(flagDescendants) || !current.hasMutation && isReferenceCheck(g.getOperations(current)) {
 			continue
 		}
 		if _, hasChanged := slices.BinarySearch(changed, index); hasChanged || !isWritten[families[index]] && !o.hasDirectCover(current) && !g.getFirst(index).hasFlag(flagListed) {
@@ -291,6 +286,11 @@ func (o *Orderer) coverDerivedRegions(changed []int32) {
 		}
 	}
 	g.addCover(derived, written, true)
+}
+
+// isReferenceCheck reports whether the operations only stand for checks that the server may have made. Their key need not exist.
+func isReferenceCheck(operations []Operation) bool {
+	return !slices.ContainsFunc(operations, func(read Operation) bool { return !read.hasFlag(flagIndirect) || read.hasFlag(flagWide) })
 }
 
 // hasDirectCover reports whether a decoded mutation of another region says that it may write this one.

@@ -79,6 +79,11 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	}
 	o.coverFields()
 	o.coverFootprints(own.HasDerivedState)
+	if o.correctPlacements() {
+		o.divideGroup(operations)
+		o.coverFields()
+		o.coverFootprints(own.HasDerivedState)
+	}
 	found := o.reviewChanges()
 	for _, address := range found.stale {
 		address.HasStaleReads = true
@@ -90,6 +95,7 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	}
 	if own.HasDerivedState {
 		o.coverDerivedRegions(found.derived)
+		o.coverAliases()
 	}
 	hints.addEffects(operations, o.orderRegions())
 }
@@ -164,6 +170,7 @@ func (o *Orderer) orderRegions() []int32 {
 		defer o.releaseEdges()
 	}
 	for index := range g.regions {
+		o.orderKeyEvents(&g.regions[index])
 		o.analyzeRegion(index)
 	}
 	if len(g.regions) == 1 && g.regions[0].hasRevisions {

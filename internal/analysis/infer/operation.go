@@ -112,6 +112,7 @@ const (
 	flagIndirect      // the request may have caused the mutation through a trigger or a cascade
 	flagRejected      // the read stands for a refused write
 	flagWriteConflict // the write was refused because of one that took effect after the time Revision
+	flagAssumedLevel  // the isolation level is unknown, and Revision is the index of the read's other Placement
 	flagContested     // another address, which may be the same server, received a write of the observed value
 )
 

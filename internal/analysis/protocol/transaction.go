@@ -27,6 +27,8 @@ type Transaction struct {
 	// TakesSnapshot marks the request during which the server fixed the state that the connection's
 	// operations with IsSnapshotRead observe, from this request on. It need not have operations.
 	TakesSnapshot bool
+	// MayTakeSnapshot marks the request that would have TakesSnapshot if the Isolation, which is unknown, were not the usual default.
+	MayTakeSnapshot bool
 }
 
 // Rejection is the reason for which a component refused a write. The write is then a KindRead of

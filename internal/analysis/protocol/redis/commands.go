@@ -69,6 +69,8 @@ func findCommand(name []byte) command {
 		return command{interpretFlush, 1, classPlain}
 	case "FLUSHALL":
 		return command{interpretFlushAll, 1, classPlain}
+	case "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME":
+		return command{interpretLifetimeRead, 2, classPlain}
 	case "PERSIST":
 		return command{interpretPersist, 2, classPlain}
 	default:
@@ -129,7 +131,7 @@ func findCollectionCommand(name []byte) command {
 
 func findUnmodeledCommand(name []byte) command {
 	switch string(name) {
-	case "STRLEN", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "TYPE", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "DUMP",
+	case "STRLEN", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "TYPE", "DUMP",
 		"HLEN", "HSTRLEN", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD", "LLEN", "LRANGE", "LINDEX", "LPOS", "SCARD", "SSCAN", "SRANDMEMBER",
 		"ZCARD", "ZCOUNT", "ZLEXCOUNT", "ZRANK", "ZREVRANK",
 		"ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZSCAN", "ZRANDMEMBER", "XLEN", "XRANGE", "XREVRANGE", "XPENDING", "GEODIST", "GEOHASH", "GEOPOS", "GEOSEARCH":

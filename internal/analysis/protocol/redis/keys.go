@@ -2,6 +2,7 @@ package redis
 
 import (
 	"bytes"
+	"slices"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -188,6 +189,7 @@ func interpretExpire(s *session, arguments [][]byte, reply value) {
 	switch hasCondition := len(arguments) > 3; {
 	case reply.getInteger() == 0 && hasCondition:
 		convertToRead(operation, protocol.Value{})
+		s.addLifetimeOperation(protocol.KindRead, arguments[1])
 	case reply.getInteger() == 0:
 		convertToRead(operation, protocol.NewExistence(false))
 	case isValid && expiry <= 0: // a time in the past deletes the key at once
@@ -195,12 +197,31 @@ func interpretExpire(s *session, arguments [][]byte, reply value) {
 		applyDeletion(operation, getCommonState(reply.getInteger(), 1))
 	default:
 		operation.Expires = true
+		s.addLifetimeOperation(protocol.KindWrite, arguments[1])
 	}
+}
+
+// addLifetimeOperation adds a use of the time to live of a key. That has its own namespace, because a change of it leaves the value as it is.
+func (s *session) addLifetimeOperation(kind protocol.Kind, key []byte) {
+	operation := s.addOperation(kind, key)
+	if operation.Namespace, operation.IsIndirect, operation.IsUncertain = lifetimeNamespace, true, kind.IsMutation(); s.namespace != nil {
+		operation.Namespace = slices.Concat(lifetimeNamespace, []byte(":"), s.namespace)
+	}
+}
+
+var lifetimeNamespace = []byte("ttl")
+
+func interpretLifetimeRead(s *session, arguments [][]byte, _ value) {
+	s.addOperation(protocol.KindRead, arguments[1])
+	s.addLifetimeOperation(protocol.KindRead, arguments[1])
 }
 
 func interpretPersist(s *session, arguments [][]byte, reply value) {
 	if operation := s.addOperation(protocol.KindExpire, arguments[1]); reply.getInteger() == 0 { // no key, or no time to live
 		convertToRead(operation, protocol.Value{})
+		s.addLifetimeOperation(protocol.KindRead, arguments[1])
+	} else {
+		s.addLifetimeOperation(protocol.KindWrite, arguments[1])
 	}
 }
 

@@ -76,10 +76,35 @@ func (d *decoder) emitNotification(frame value, size int) {
 		}
 		channel, payload := children.takeChild(), children.takeChild()
 		d.addChannelOperation(protocol.KindDeliver, channel.content).Value = payload.getKeyValue()
+		d.addKeyEvent(channel.content, payload)
+	case string(kind) == "invalidate":
+		d.addInvalidations(children.takeChild())
 	}
 	request.Operations, request.Queued, request.Outcome = d.operations, nil, protocol.OutcomeAcknowledged
 	request.IsNotification, request.IsBlocking, request.IsOpaque = true, false, false
 	d.conversation.Emit(request)
+}
+
+// addKeyEvent adds the delivery of a change of a key, if the server itself published the message.
+func (s *session) addKeyEvent(channel []byte, payload value) {
+	prefix, suffix, _ := bytes.Cut(channel, []byte("__:"))
+	kind, database, _ := bytes.Cut(prefix, []byte("@"))
+	databaseIndex, _ := parseInteger(database)
+	switch string(kind) {
+	case "__keyspace":
+		s.addOperation(protocol.KindDeliver, suffix).Namespace = getNamespace(databaseIndex)
+	case "__keyevent":
+		s.addOperation(protocol.KindDeliver, payload.content).Namespace = getNamespace(databaseIndex)
+	case "__redis":
+		s.addInvalidations(payload)
+	}
+}
+
+// addInvalidations takes the keys that CLIENT TRACKING reports as changed.
+func (s *session) addInvalidations(keys value) {
+	for keys.childCount > 0 {
+		s.addOperation(protocol.KindDeliver, keys.takeChild().content)
+	}
 }
 
 var channelNamespace = []byte(protocol.ChannelNamespace)

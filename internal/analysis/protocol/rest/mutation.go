@@ -2,7 +2,9 @@ package rest
 
 import (
 	"bytes"
+	"encoding/json"
 	"net/http"
+	"net/url"
 	"path"
 	"regexp"
 	"slices"
@@ -152,6 +154,7 @@ func (i *interpreter) interpretPost() {
 	if len(keys) > 0 {
 		i.addNumbering(keys[0], &sent)
 	}
+	i.addReferenceReads(&sent)
 	if !slices.ContainsFunc(keys, func(key string) bool { return strings.HasPrefix(key+"/", i.path+"/") }) {
 		i.addWideOperation(protocol.ExtentSubtree, i.path, possibleWrite)
 	}
@@ -163,6 +166,54 @@ func (i *interpreter) addNumbering(key string, sent *document) {
 		i.addOperation(getParent(key), protocol.Operation{Kind: protocol.KindCounter, Field: []byte(lastNumberField), Delta: 1, IsUncertain: true,
 			Value: protocol.NewValue(strconv.AppendUint(nil, number, 10)), Previous: protocol.NewValue(strconv.AppendUint(nil, number-1, 10))})
 	}
+}
+
+// addReferenceReads adds the objects that a new one may refer to, and which then had to exist: the
+// target of a link, and /devices/3 for the member "device" or "device_id" of an object of /ports.
+func (i *interpreter) addReferenceReads(sent *document) {
+	for _, name := range listFields(sent.members) {
+		collection, isSuffixed := strings.CutSuffix(strings.ToLower(name), "id")
+		if !isSuffixed {
+			collection = name
+		}
+		key, collection := "", getParent(i.path)+"/"+escapeSegment(strings.TrimSuffix(collection, "_"))+"s/"
+		switch member := sent.members[name].(type) {
+		case json.Number:
+			key = collection + member.String()
+		case string:
+			if isSuffixed {
+				key = collection + escapeSegment(member)
+			} else if strings.HasPrefix(member, "/") || strings.Contains(member, "://") {
+				key, _ = i.resolveLink(member)
+			}
+		}
+		if key != "" && !slices.Contains(identifierMembers, name) {
+			i.addOperation(key, protocol.Operation{Kind: protocol.KindRead, IsIndirect: true})
+		}
+	}
+}
+
+var (
+	// actionParameters select the operation in an API that takes every request as a GET.
+	actionParameters = []string{"action", "cmd", "command", "op", "operation", "method", "type"}
+	// actionVerbs leaves out words that are as often the noun of a resource, such as lock, commit and release.
+	actionVerbs = []string{"set", "put", "add", "create", "insert", "update", "edit", "modify", "delete", "del", "remove", "rename", "move", "allocate", "reserve",
+		"assign", "acquire", "unlock", "incr", "increment", "decrement", "enable", "disable", "toggle", "start", "stop", "restart", "reboot", "reload", "reset", "clear", "apply"}
+	getVerbPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(?:[A-Z]?[a-z]+|[A-Z]+)`) })
+)
+
+// namesAction reports whether a URL asks for a change, as /api?action=set, /ports/1/enable and /next-id do.
+func namesAction(target *url.URL) bool {
+	startsWithVerb := func(text string) bool {
+		return slices.Contains(actionVerbs, strings.ToLower(getVerbPattern().FindString(text)))
+	}
+	for name, values := range target.Query() {
+		if slices.Contains(actionParameters, strings.ToLower(name)) && slices.ContainsFunc(values, startsWithVerb) {
+			return true
+		}
+	}
+	segment := path.Base(target.Path)
+	return startsWithVerb(segment) || segment != "next" && getVerbPattern().FindString(segment) == "next"
 }
 
 // searchNames are the last segments of the paths to which APIs conventionally post a query.
@@ -216,6 +267,11 @@ func (i *interpreter) interpretRejection() {
 		i.addOperation(i.path+i.query, tagRead)
 	}
 	switch {
+	case i.getStatus() == http.StatusConflict && read.Rejection == protocol.RejectionCondition: // any object may refer to this one, or hold a value that it needs
+		i.addWideOperation(protocol.ExtentKey, "", protocol.Operation{Kind: protocol.KindRead, IsIndirect: true})
+		if i.Request.Method == http.MethodDelete {
+			i.addDescendants(i.path, protocol.KindRead)
+		}
 	case i.Request.Method == http.MethodDelete: // as of a collection that is not empty
 		i.addDescendants(i.path, protocol.KindRead)
 	case read.Rejection == protocol.RejectionDuplicate && read.Value.State == protocol.StateUnknown: // a sibling has the unique value

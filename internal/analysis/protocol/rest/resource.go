@@ -47,6 +47,8 @@ func (resourceAPI) InterpretExchange(exchange *Exchange, request *protocol.Reque
 		i.query = "?" + query
 	}
 	switch {
+	case method == http.MethodGet && request.Outcome != protocol.OutcomeFailed && namesAction(target):
+		i.addWideOperation(protocol.ExtentKey, "", protocol.Operation{Kind: protocol.KindWrite, IsUncertain: true})
 	case isSafeMethod(method):
 		i.isStale = exchange.mayBeStale()
 		i.interpretRead()

@@ -308,10 +308,16 @@ func (s *Session) applyCommand(e *Execution) {
 		s.BeginTransaction()
 	case syntax.KindCommit, syntax.KindRollback:
 		isolation := s.isolation
+		if e.Kind == syntax.KindRollback && e.HasWarnings { // MySQL could not undo the writes to a table without transactions, such as MyISAM
+			s.MarkWritesUncertain()
+			s.request.Operations = append(s.request.Operations, s.uncommitted...)
+		}
 		if s.EndTransaction(e.Kind == syntax.KindCommit); e.IsChained {
 			s.BeginTransaction()
 			s.isolation = isolation
 		}
+	case syntax.KindShowSchema:
+		s.addReferenceCheck()
 	case syntax.KindPrepareTransaction: // any session may commit it later, or none
 		s.request.Outcome = protocol.OutcomeUnknown
 		s.EndTransaction(true)

@@ -20,6 +20,8 @@ func parseReply(text string) Execution {
 	execution := Execution{RowCount: -1}
 	if count, err := strconv.Atoi(parts[0]); err == nil {
 		execution.RowCount = count
+	} else if text == "warning" {
+		execution.HasWarnings = true
 	} else if text != "" {
 		execution.Failure = &Failure{InvolvesTransaction: strings.HasSuffix(text, " transaction")}
 		for rejection := protocol.RejectionDuplicate; rejection <= protocol.RejectionConstraint; rejection++ {

@@ -32,6 +32,7 @@ type transaction struct {
 	// hasSnapshot means that a request had TakesSnapshot, and mayHaveSnapshot that an unknown statement may have taken it.
 	hasSnapshot, mayHaveSnapshot bool
 	hasUnknownEffects            bool
+	hasPossibleSnapshot          bool // a request had MayTakeSnapshot
 	hasGap                       bool // its start may be missing from the recording
 
 	uncommitted     []protocol.Operation
@@ -141,6 +142,9 @@ func (s *Session) usesSnapshot() bool {
 
 // takeSnapshot marks the request if it is the first of its transaction to need one.
 func (s *Session) takeSnapshot() {
+	if s.isOpen && !s.Dialect.IsMySQL && s.getIsolation() == protocol.IsolationUnknown && !s.hasPossibleSnapshot {
+		s.hasPossibleSnapshot, s.request.Transaction.MayTakeSnapshot = true, true
+	}
 	if !s.usesSnapshot() || s.hasSnapshot || s.mayHaveSnapshot {
 		return
 	}
@@ -215,6 +219,11 @@ func (a *access) addRead(read protocol.Operation) {
 		return
 	}
 	isDirty := a.getEffectiveIsolation() == protocol.IsolationReadUncommitted && !a.isLockingRead()
+	if isDirty { // it sees a write from the time at which that takes its lock
+		lockRead := a.newLock(protocol.KindRead, footprint{read.Key, read.KeyColumns, read.Constraints})
+		lockRead.IsIndirect = true
+		a.addOperation(lockRead)
+	}
 	if mayBeWritten || isDirty { // the value need not be one that a commit has published
 		read.Value, read.Previous = protocol.Value{}, protocol.Value{}
 	}

@@ -101,6 +101,11 @@ func (p *parser) parseSessionCommand(keyword string, t tokens) bool {
 		if p.Kind, p.ShownSetting = KindNoEffect, t.getAt(0).text; t.hasWords("transaction", "isolation") || p.ShownSetting == SettingIsolation {
 			p.ShownSetting = SettingIsolation
 		}
+		if t.skipWords("full", "extended"); t.getAt(0).isWord("tables", "table", "databases", "schemas", "columns", "fields", "index", "indexes", "keys", "create", "triggers", "grants") {
+			p.Kind = KindShowSchema
+		}
+	case "describe", "desc":
+		p.Kind = KindShowSchema
 	case "discard":
 		p.Kind, p.Name = KindDiscard, strings.TrimSuffix(t.getAt(0).text, "orary")
 	case "use":
@@ -125,7 +130,7 @@ func (p *parser) parseSessionCommand(keyword string, t tokens) bool {
 			p.Kind = KindData
 			p.scanExpression(t)
 		}
-	case "unlisten", "deallocate", "close", "fetch", "move", "vacuum", "checkpoint", "describe", "desc", "help":
+	case "unlisten", "deallocate", "close", "fetch", "move", "vacuum", "checkpoint", "help":
 		p.Kind = KindNoEffect
 	default:
 		return false

@@ -16,6 +16,7 @@ type Kind uint8
 const (
 	KindUnknown    Kind = iota // it may read and write anything
 	KindNoEffect               // it touches nothing that sessions share
+	KindShowSchema             // SHOW TABLES, DESCRIBE and the like
 	KindData                   // a query or a modification of Tables, with Calls
 	KindDefinition             // it changes the schema, and perhaps Tables
 	KindBegin

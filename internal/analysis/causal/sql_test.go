@@ -1,0 +1,107 @@
+package causal_test
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+)
+
+const postgresAddress = "10.0.0.100:5432"
+
+func encodePostgresMessage(kind, body string) string {
+	return kind + string(binary.BigEndian.AppendUint32(nil, uint32(len(body)+4))) + body
+}
+
+// sqlClient is a script that is connected to PostgreSQL.
+type sqlClient struct {
+	client
+	status string
+}
+
+func (s *scenario) addSQLClient(name string) *sqlClient {
+	added := &sqlClient{s.addClient(name, "10.0.0.1", postgresAddress), "I"}
+	added.addExchange("startup", -20, -10, encodePostgresMessage("", "\x00\x03\x00\x00user\x00db\x00\x00"),
+		encodePostgresMessage("R", "\x00\x00\x00\x00")+encodePostgresMessage("Z", "I"))
+	return added
+}
+
+// addStatement adds a statement that lasts 5 ms. It returns one row with one column if value is not empty, and otherwise changes one row.
+func (c *sqlClient) addStatement(name string, start int, text, value string) {
+	verb, _, _ := strings.Cut(text, " ")
+	var reply string
+	if value != "" {
+		reply = encodePostgresMessage("T", "\x00\x01v\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x17\x00\x04\xff\xff\xff\xff\x00\x00") +
+			encodePostgresMessage("D", "\x00\x01"+string(binary.BigEndian.AppendUint32(nil, uint32(len(value))))+value)
+	}
+	if verb == "BEGIN" {
+		c.status = "T"
+	} else {
+		verb += " 1"
+	}
+	c.addExchange(name, start, start+5, encodePostgresMessage("Q", text+"\x00"), reply+encodePostgresMessage("C", verb+"\x00")+encodePostgresMessage("Z", c.status))
+}
+
+// addTransactionAroundWrites makes the second read of a row in one transaction return secondValue, after a write of 5.
+func addTransactionAroundWrites(secondValue string) *scenario {
+	s := newScenario()
+	reader, writer := s.addSQLClient("reader"), s.addSQLClient("writer")
+	reader.addStatement("begin", 0, "BEGIN", "")
+	reader.addStatement("first", 10, "SELECT v FROM t WHERE id = 1", "0")
+	writer.addStatement("update", 20, "UPDATE t SET v = 5 WHERE id = 1", "")
+	writer.addStatement("other", 30, "UPDATE u SET w = 6 WHERE id = 2", "")
+	if secondValue != "" {
+		reader.addStatement("second", 40, "SELECT v FROM t WHERE id = 1", secondValue)
+	}
+	reader.addStatement("sum", 50, "SELECT sum(w) FROM u", "9")
+	return s
+}
+
+func TestDefaultIsolationLevelIsLearnedFromValues(t *testing.T) {
+	addTransactionAroundWrites("0").requireEdges(t, "first -> update read_write likely") // it implies "first -> other"
+	addTransactionAroundWrites("5").requireEdges(t, "first -> update read_write likely", "update -> second write_read proven", "other -> sum write_read likely")
+	addTransactionAroundWrites("").requireEdges(t, "first -> update read_write likely", "other -> sum write_read guess")
+}
+
+func TestTablesThatShareRowsAreOrdered(t *testing.T) {
+	for _, test := range []struct {
+		table, value string
+		isAlias      bool
+	}{{"active", "5", true}, {"active", "6", false}, {"ports_2027", "", true}, {"v_ports", "", true}, {"ports_2027", "6", false}, {"devices", "", false}} {
+		s := newScenario()
+		p, q := s.addSQLClient("p"), s.addSQLClient("q")
+		p.addStatement("base", 0, "UPDATE ports SET v = 5 WHERE id = 1", "")
+		if test.value != "" {
+			q.addStatement("read", 10, "SELECT v FROM "+test.table+" WHERE id = 1", test.value)
+		}
+		q.addStatement("through", 20, "UPDATE "+test.table+" SET v = 7 WHERE id = 2", "")
+		p.addStatement("sum", 30, "SELECT sum(v) FROM ports", "12")
+		expected := []string{"through -> sum write_read likely", "base -> through write_write likely"}
+		if test.value != "" {
+			expected[1] = "base -> read write_read likely"
+		}
+		if !test.isAlias {
+			expected = nil
+		}
+		s.requireEdges(t, expected...)
+	}
+}
+
+func TestTimeToLiveIsOrderedApartFromTheValue(t *testing.T) {
+	s := newScenario()
+	p, q, r := s.addClients()
+	p.addCommand("expire", 0, 5, "EXPIRE k 100", ":1\r\n")
+	r.addCommand("get", 6, 8, "GET k", encodeBulk("v"))
+	q.addCommand("ttl", 10, 15, "TTL k", ":100\r\n")
+	p.addCommand("persist", 20, 25, "PERSIST k", ":1\r\n")
+	s.requireEdges(t, "expire -> ttl write_read likely", "ttl -> persist read_write likely")
+}
+
+func TestKeyspaceNotificationFollowsItsWrite(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	const channel = "__keyspace@0__:h"
+	q.addCommand("subscribe", 0, 5, "SUBSCRIBE "+channel, "*3\r\n"+encodeBulk("subscribe")+encodeBulk(channel)+":1\r\n")
+	p.addCommand("set", 10, 15, "HSET h f 1", ":1\r\n")
+	s.nameAccess("event", q.ReceivePayload(storeSocket, "*3\r\n"+encodeBulk("message")+encodeBulk(channel)+encodeBulk("hset")))
+	s.requireEdges(t, "set -> event message guess")
+}

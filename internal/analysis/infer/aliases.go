@@ -1,0 +1,145 @@
+package infer
+
+import (
+	"cmp"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// Two tables or collections can hold the same rows: a view and its base table, a partition and its
+// parent, or two URLs of one resource. If scripts write to both, neither looks derived. They are aliases if
+// their names say so, or if the first read of a row in one finds what was last written to that row in the other.
+
+// family is a table, or the paths that have one parent.
+type family struct{ namespace, parent string }
+
+func getFamily(footprint *protocol.Operation) family {
+	if isPath(footprint) {
+		return family{string(footprint.Namespace), path.Dir(string(footprint.Key))}
+	}
+	return family{namespace: string(footprint.Namespace)}
+}
+
+// hasData reports whether the family holds values rather than locks or messages.
+func (f family) hasData() bool {
+	kind, _, _ := strings.Cut(f.namespace, ":")
+	return kind != protocol.LockNamespace && kind != protocol.ChannelNamespace
+}
+
+// cellName names a field of a row or resource within its family.
+type cellName struct {
+	row   string
+	field uint64
+}
+
+// familyMember is a region of the current group.
+type familyMember struct {
+	cellName
+	family, region int32
+}
+
+// maxAliasCount is the number of families that write one cellName, past which they are parallel collections and no aliases.
+const maxAliasCount = 8
+
+// getAliasPattern matches the usual name of a view or a partition, and captures the database and the base table.
+var getAliasPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^([^.]*\.)(?:(?:v|vw|view)_(.+)|(.+)_(?:v|vw|view|default)|(.+?)(?:_[a-z]*)?\d[a-z\d_]*)$`)
+})
+
+// coverAliases makes each mutation of a family a possible write of its aliases.
+func (o *Orderer) coverAliases() {
+	g, numbers := &o.group, map[family]int32{}
+	var members []familyMember
+	var regions, written [][]int32 // by family
+	for index := range int32(len(g.regions)) {
+		first := g.getFirst(index)
+		footprint := o.context.GetFootprint(o.context.getLabel(first))
+		own := getFamily(&footprint)
+		if !own.hasData() || first.hasFlag(flagDescendants|flagOpaque) || footprint.Extent == protocol.ExtentComponent || strings.HasPrefix(own.namespace, protocol.SequenceNamespace+":") {
+			continue
+		}
+		number, isKnown := numbers[own]
+		if !isKnown {
+			number, numbers[own], regions, written = int32(len(regions)), int32(len(regions)), append(regions, nil), append(written, nil)
+		}
+		if regions[number] = append(regions[number], index); g.regions[index].hasMutation {
+			written[number] = append(written[number], index)
+		}
+		if row := string(footprint.Key); !footprint.IsWide() {
+			if isPath(&footprint) {
+				row = strings.TrimSuffix(path.Base(row), ".json")
+			}
+			members = append(members, familyMember{cellName{row, first.Field}, number, index})
+		}
+	}
+	if len(numbers) < 2 {
+		return
+	}
+	scores := o.scoreAliases(members)
+	for own, number := range numbers {
+		if parts := getAliasPattern().FindStringSubmatch(own.namespace); parts != nil && own.parent == "" {
+			if base, isUsed := numbers[family{namespace: strings.Join(parts[1:], "")}]; isUsed {
+				scores[newFamilyPair(number, base)]++
+			}
+		}
+	}
+	for _, pair := range slices.SortedFunc(maps.Keys(scores), func(first, second [2]int32) int {
+		return cmp.Or(cmp.Compare(first[0], second[0]), cmp.Compare(first[1], second[1]))
+	}) {
+		// A family that nothing writes is derived from all the others already.
+		if scores[pair] > 0 && len(written[pair[0]]) > 0 && len(written[pair[1]]) > 0 {
+			g.addCover(regions[pair[0]], written[pair[1]], true)
+			g.addCover(regions[pair[1]], written[pair[0]], true)
+		}
+	}
+}
+
+func newFamilyPair(first, second int32) [2]int32 {
+	return [2]int32{min(first, second), max(first, second)}
+}
+
+// scoreAliases compares the first read of each cell with the latest write of that cell in other families.
+// Values can be equal by chance, so a difference weighs more.
+func (o *Orderer) scoreAliases(members []familyMember) map[[2]int32]int {
+	const differenceWeight = 2
+	g, scores, written := &o.group, map[[2]int32]int{}, map[cellName][]familyMember{}
+	for _, member := range members {
+		if g.regions[member.region].hasMutation {
+			written[member.cellName] = append(written[member.cellName], member)
+		}
+	}
+	for _, member := range members {
+		read := g.getFirst(member.region)
+		if !read.Observed.isContent() || len(written[member.cellName]) > maxAliasCount {
+			continue
+		}
+		for _, other := range written[member.cellName] {
+			// A whole document may have other members under another URL.
+			if write := o.findLastWrite(&g.regions[other.region], read); other.family == member.family || write == nil || !write.Installed.isContent() {
+				continue
+			} else if write.Installed == read.Observed {
+				scores[newFamilyPair(member.family, other.family)]++
+			} else if read.Field != 0 {
+				scores[newFamilyPair(member.family, other.family)] -= differenceWeight
+			}
+		}
+	}
+	return scores
+}
+
+// findLastWrite returns the latest write of a region that was sent before read ended, or nil.
+func (o *Orderer) findLastWrite(current *region, read *Operation) *Operation {
+	earlier := o.listEarlier(current, read)
+	for position := range slices.Backward(earlier) {
+		if earlier[position].changesValue() {
+			return &earlier[position]
+		}
+	}
+	return nil
+}
