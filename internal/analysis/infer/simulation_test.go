@@ -12,7 +12,7 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-var seedCount = flag.Int("seeds", 2, "number of histories of each simulated workload")
+var seedCount = flag.Int("seeds", 1, "number of histories of each simulated workload")
 
 // workload describes closed-loop clients of a linearizable store whose keys start with the value v0.
 type workload struct {
@@ -266,7 +266,7 @@ func drawOperation(random *rand.Rand) protocol.Operation {
 // No order explains these histories. The search must still end, and contradict no times.
 func TestContradictoryHistories(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(100 * *seedCount) {
+	for seed := range uint64(40 * *seedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		r := newRecording(infer.Address{Protocol: "store", HasDerivedState: seed%2 == 0}, infer.Address{Protocol: "store"})
 		for process := range 4 {

@@ -170,7 +170,7 @@ func (o *Orderer) ContestValues(operations []Operation, survey *Survey) {
 				contested = append(contested, hash)
 			}
 			if link := [2]uint64{hash, uint64(observer.Process)}; write != nil && observer.Observed.isContent() && !isWritten[hash] && !isLinked[link] &&
-				!(isBefore(write, observer) && survey.isPlausiblePair(o.context.getAddress(write), o.context.getAddress(observer))) {
+				(!isBefore(write, observer) || !survey.isPlausiblePair(o.context.getAddress(write), o.context.getAddress(observer))) {
 				isLinked[link] = true
 				o.addEdge(write, observer, grade{selectRule(write, observer), Guess, BasisOtherAddress, 0})
 			}
