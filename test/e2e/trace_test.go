@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -36,6 +37,7 @@ type traceVerdict struct {
 // checkTrace requires entry(from) before exit(to) for every edge that is not
 // rejected, and for every path of edges whose inner processes are not in the trace.
 // It also requires entry(from) before the gate that the edge names, which may be earlier.
+// A request that overtook an earlier one of its own process was sent after exit(to), so that edge must name a gate instead.
 func checkTrace(trace []traceLine, edges []driver.Edge) traceVerdict {
 	var verdict traceVerdict
 	positions, previousLines := map[traceLine]int{}, map[string]traceLine{}
@@ -64,7 +66,11 @@ func checkTrace(trace []traceLine, edges []driver.Edge) traceVerdict {
 		if !isReplayed(from) {
 			continue
 		}
-		for index, to := range collectReachableExits(parseEndpoint(first.To, "exit"), edges, isReplayed) {
+		end := parseEndpoint(first.To, "exit")
+		if first.Origin == "inferred" && end.Process == from.Process && end.Access < from.Access {
+			end = parseEndpoint(cmp.Or(first.Gate, first.To), cmp.Or(first.GatePhase, "exit"))
+		}
+		for index, to := range collectReachableExits(end, edges, isReplayed) {
 			if !isReplayed(to) {
 				continue
 			}

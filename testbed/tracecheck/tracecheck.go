@@ -3,7 +3,8 @@
 //
 // Every edge that is not rejected, and every path of edges whose inner processes are not in
 // the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
-// it names. Scripts must be single-threaded, and replayed to their end.
+// it names, which alone counts for a request that overtook an earlier one of its own process.
+// Scripts must be single-threaded, and replayed to their end.
 package tracecheck
 
 import (
@@ -150,8 +151,11 @@ func (c *checker) addEdge(line []byte) error {
 	}
 	c.DirectCount++
 	fromLine := from.findLine(fromAccess, false)
-	c.requireOrder(fromLine, to, toAccess, true)
-	if gate := findField(line, `"gate":"`); len(gate) > 0 {
+	gate := findField(line, `"gate":"`)
+	if hasOvertaken := fromIndex == toIndex && fromAccess > toAccess; !hasOvertaken || len(gate) == 0 {
+		c.requireOrder(fromLine, to, toAccess, true)
+	}
+	if len(gate) > 0 {
 		_, gateAccess, gateErr := c.parseAccess(gate)
 		c.requireOrder(fromLine, to, gateAccess, string(findField(line, `"gate_phase":"`)) == "exit")
 		return cmp.Or(fromErr, toErr, gateErr)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 )
 
@@ -95,4 +96,20 @@ func TestEqualValuesOfTwoKeysAreUnrelated(t *testing.T) {
 	p.addCommand("set", 0, 10, "SET first spare", okReply)
 	q.addCommand("get", 20, 30, "GET second", encodeBulk("spare"))
 	s.requireEdges(t)
+}
+
+// One script has two connections. Its second request takes effect first, so only the reply to the first can wait for it.
+func TestOvertakenRequestIsGatedAtItsReply(t *testing.T) {
+	const secondSocket = storeSocket + 1
+	s := newScenario()
+	p := s.addClient("p", "10.0.0.1", storeAddress)
+	p.ConnectSocket(secondSocket, "10.0.0.1:50000", storeAddress)
+	p.addCommand("initial", 0, 5, "GET k", absentReply)
+	p.addCommand("get", 10, 0, "GET k", "")
+	s.nameAccess("set", p.SendPayload(secondSocket, encodeCommands("SET k v")))
+	p.ReceivePayload(secondSocket, okReply).ReceivePayload(storeSocket, encodeBulk("v"))
+	s.requireEdges(t, "set -> get write_read proven")
+	if edge := s.findEdge(t, "set", "get"); edge.GateAccess != p.GetLastAccess() || edge.GatePhase != causal.PhaseExit {
+		t.Errorf("the gate is the %s of access %d, expected the Exit of the reply", edge.GatePhase, edge.GateAccess)
+	}
 }
