@@ -105,27 +105,45 @@ func (c *Client) ResolveIntents(ctx context.Context, run *Run) error {
 	return nil
 }
 
-// SelectRemains returns the copies that CancelExpiry made of a run before the expiry won, and the intents that keep a pin from being confirmed on them.
+// SelectRemains returns what an expiry that has won has left of a run, and the intents that keep a pin from being confirmed on that.
+// It is the copies that CancelExpiry had made, or the part in an upgraded group, which refuses the unsigned tombstone of version 0.1.0.
 func (c *Client) SelectRemains(ctx context.Context, run *Run) (remains, intents []Object, err error) {
 	for _, intent := range run.selectObjects(object.KindExpiry) {
-		if !isIntentCopy(intent) {
-			continue
-		}
 		data, err := c.readData(ctx, intent.Key)
 		if err != nil {
 			return nil, nil, err
 		}
 		entries, _ := object.DecodeRemovals(data) // the stores have checked it
-		if run.countPresent(entries, getLastGeneration(intent), 0) == len(entries) {
+		isUnsigned := len(data) == len(entries)*object.RemovalSize
+		if !isIntentCopy(intent) && !isUnsigned || run.countPresent(entries, getLastGeneration(intent), 0) == len(entries) {
 			continue
 		}
-		if isSaved, err := c.confirmRemoval(ctx, data); err != nil {
-			return nil, nil, err
-		} else if isSaved {
-			remains, intents = append(remains, selectNamed(run.selectObjects(copiedKinds...), entries, getLastGeneration(intent))...), append(intents, intent)
+		named := selectNamed(run.selectObjects(copiedKinds...), entries, getLastGeneration(intent))
+		hasWon := isUnsigned && c.isRemovedInOneGroup(ctx, data, named)
+		if !hasWon && isIntentCopy(intent) {
+			if hasWon, err = c.confirmRemoval(ctx, data); err != nil {
+				return nil, nil, err
+			}
+		}
+		if hasWon {
+			remains, intents = append(remains, named...), append(intents, intent)
 		}
 	}
 	return remains, intents, nil
+}
+
+// isRemovedInOneGroup reports whether some group has removed its part of the entries in data, of which remaining still exist.
+// Version 0.1.0 gives each group a tombstone of that part only.
+func (c *Client) isRemovedInOneGroup(ctx context.Context, data []byte, remaining []Object) bool {
+	return slices.ContainsFunc(c.getGroups(), func(group *group) bool {
+		witnessCount := 0
+		for _, member := range group.members {
+			if found, _ := c.findRemoved(ctx, member, data, 0); len(found) > 0 { // a store that fails is no witness
+				witnessCount++
+			}
+		}
+		return witnessCount >= 2 && !slices.Contains(listGroupsOf(remaining), group)
+	})
 }
 
 // selectNamed returns those of objects that entries remove, and their copies in later generations.
