@@ -25,6 +25,12 @@ static const struct call_spec *find_spec(uint64_t number, const uint64_t *argume
   return spec;
 }
 
+static bool is_supported(const struct call_spec *spec) {
+  return !(spec->flags & (FLAG_UNSUPPORTED | FLAG_FUTEX_WRITE | FLAG_ADDED)) ||
+         (spec->flags & FLAG_FUTEX_WRITE && HAS_FEATURE(FEATURE_FUTEX_WRITES)) ||
+         (spec->flags & FLAG_ADDED && HAS_FEATURE(FEATURE_ADDED_CALLS));
+}
+
 void decode_call(const struct frame *frame, struct call *call) {
   const uint64_t *arguments = frame->arguments;
   bool is_known = frame->accumulator < CALL_SIGNAL || frame->accumulator >> PSEUDO_CALL_BIT;
@@ -33,8 +39,7 @@ void decode_call(const struct frame *frame, struct call *call) {
     call->number = CALL_THREAD_CREATE;
   if (is_known)
     call->spec = find_spec(call->number, arguments);
-  if (!is_known || call->spec->flags & FLAG_UNSUPPORTED ||
-      (call->spec->flags & FLAG_FUTEX_WRITE && !HAS_FEATURE(FEATURE_FUTEX_WRITES))) {
+  if (!is_known || !is_supported(call->spec)) {
     *call = (struct call){&call_specs[CALL_UNSUPPORTED],
                           CALL_UNSUPPORTED,
                           {call->number, arguments[0], arguments[1]},
@@ -44,6 +49,10 @@ void decode_call(const struct frame *frame, struct call *call) {
   }
   for (int index = 0; index < 6; index++)
     call->arguments[index] = arguments[index];
+  if (call->number == SYS_openat2 && HAS_FEATURE(FEATURE_ADDED_CALLS)) {
+    call->spec = &call_specs[call->number = SYS_openat];
+    call->arguments[2] = read_integer(arguments[2], sizeof(int)); // the flags of struct open_how
+  }
   for (int index = 0; index < call->spec->buffer_count; index++) {
     const struct buffer_spec *buffer = &call->spec->buffers[index];
     if (buffer->shape == SHAPE_LENGTH_POINTER)

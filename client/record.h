@@ -10,6 +10,7 @@
 #define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
 #define SELF_EXECUTABLE "/proc/self/exe"
 #define MAPPED_FILES "/proc/self/map_files/"
+#define PARAMETER_HEADER_SIZE (sizeof PARAMETER_PREFIX - 1 + 4 * 8) // see record_exec.c
 #define KEPT_DESCRIPTOR_BIT (1u << 31) // in the parameter that has the ring's descriptor
 
 // A vfork child shares memory with its parent, so nothing that differs between
@@ -120,6 +121,7 @@ long execute_inheritance_futex(struct record_thread *thread, const uint64_t *arg
 
 // record_identity.c
 const char *get_shim_path(void);
+void replace_auxiliary_vector(uint64_t *stack, const char *parameters);
 void replace_executable_link(int program, uint64_t *stack, const char *parameters);
 
 // record_isolation.c

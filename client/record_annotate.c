@@ -53,6 +53,8 @@ void remember_file(int descriptor, const char *path) {
 
 static OUT_OF_LINE void add_opened_file(struct thread *thread, const struct call *call) {
   const char *path = (char *)call->arguments[call->spec->buffers[0].argument];
+  if (thread->frame.accumulator == SYS_openat2)
+    path = ""; // with RESOLVE_IN_ROOT an absolute one is relative too
   remember_file(call->result, path);
   if (last_status.st_mode)
     write_buffer(thread, ROLE_FILE_STATUS, &last_status, sizeof last_status);
@@ -109,9 +111,11 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   size_t size = (uint64_t)status.st_size > offset
                     ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset)
                     : 0;
+  size_t max_size = flags & MAP_SHARED ? SHARED_FILE_MAX_SIZE : NEW_FILE_MAX_SIZE;
   bool is_new =
-      status.st_ctime + NEW_FILE_AGE_SECONDS > read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS &&
-      size <= NEW_FILE_MAX_SIZE;
+      (status.st_ctime + NEW_FILE_AGE_SECONDS > read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS ||
+       (flags & MAP_SHARED && protection & PROT_WRITE)) &&
+      size <= max_size;
   // The agent may lack a file system that was mounted in the script's own namespace.
   bool is_foreign =
       has_foreign_root || (((struct record_thread *)thread)->process->kept_descriptor &&
@@ -160,6 +164,9 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
     add_connection(&thread->base, call->result);
   if (flags & FLAG_ADD_FILE_STATUS)
     add_opened_file(&thread->base, call);
+  if ((call->number == SYS_unshare || call->number == SYS_setns) &&
+      HAS_FEATURE(FEATURE_PID_NAMESPACES))
+    write_buffer(&thread->base, ROLE_WATCHED_NAMESPACE, NULL, 0);
   if (call->number == SYS_recvmsg)
     add_received_files(&thread->base, (const struct msghdr *)call->arguments[1]);
   if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS))

@@ -31,14 +31,27 @@ void initialize_process(struct record_thread *thread, struct process *process,
   attach_chunk(process, chunk ? chunk : &process->private_chunk);
 }
 
+// The agent knows the processes of a PID namespace by the outer ID of the first, which the kernel
+// has written to its chunk unless the script asked for it. One that joins a namespace is a gap.
+static void start_process(struct record_thread *thread) {
+  struct chunk_header *chunk = thread->process->chunk;
+  uint32_t outer_id = chunk->pid;
+  bool has_new_namespace =
+      outer_id ? outer_id != (uint32_t)thread->id : !has_seccomp_filter && !INVOKE(SYS_getppid, 0);
+  if (has_new_namespace && !chunk->init_pid)
+    chunk->init_pid = outer_id;
+  STORE(chunk->pid, thread->start_arguments[2] = thread->id);
+  write_event(thread, KIND_START, 0, START_ARGUMENT_COUNT, thread->start_arguments, 0);
+  if (has_new_namespace && (thread->id != 1 || !outer_id || !HAS_FEATURE(FEATURE_PID_NAMESPACES)))
+    write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, CLONE_NEWPID), 0);
+}
+
 static void start_child(struct thread *base) {
   struct record_thread *thread = (struct record_thread *)base;
-  struct process *process = thread->process;
   activate_thread(base);
   thread->id = INVOKE(SYS_gettid, 0);
   if (!thread->number) {
-    process->chunk->pid = thread->start_arguments[2] = thread->id;
-    write_event(thread, KIND_START, 0, START_ARGUMENT_COUNT, thread->start_arguments, 0);
+    start_process(thread);
   } else {
     acquire_run_lock(thread);
     write_event(thread, KIND_INPUT, CALL_THREAD_START, 0, NULL, 0);
@@ -66,6 +79,7 @@ static struct chunk_header *claim_child_chunk(struct record_thread *parent) {
   parent->child_number = number;
   *chunk = (struct chunk_header){.process = number,
                                  .parent_process = parent_chunk->process,
+                                 .init_pid = parent_chunk->init_pid,
                                  .first_record_offset = NO_RECORD,
                                  .exit_status = -1};
   STORE(chunk->state, CHUNK_OPEN);
@@ -115,8 +129,6 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arg
     set_signal_mask(thread, thread->mask);
     return -ENOMEM;
   }
-  if (flags & CLONE_NEWPID)
-    write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, flags), 0);
   if (flags & (CLONE_NEWNS | CLONE_NEWUSER))
     keep_descriptors(thread->process);
   if (flags & CLONE_THREAD && ring->are_threads_parallel && thread->process->thread_count == 1)

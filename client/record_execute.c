@@ -96,6 +96,8 @@ static long read_auxiliary_vector(uint64_t buffer, size_t capacity) {
 
 // To the kernel the executable is the shim. The script gets the program that the shim loaded.
 static long execute_with_path(struct record_thread *thread, struct call *call) {
+  if (thread->base.frame.accumulator == SYS_openat2)
+    return invoke_for_script(thread, SYS_openat2, thread->base.frame.arguments);
   int index = call->spec->buffers[0].argument;
   uint64_t *arguments = call->arguments, path = arguments[index];
   bool is_exec = call->number == SYS_execve || call->number == SYS_execveat;

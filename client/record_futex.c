@@ -9,11 +9,13 @@ static long wait_for_owner(struct record_thread *thread, uint32_t *futex, uint32
                            const uint64_t *arguments) {
   bool is_realtime =
       (arguments[1] & FUTEX_CMD_MASK) == FUTEX_LOCK_PI || arguments[1] & FUTEX_CLOCK_REALTIME;
+  // musl wakes the waiters of an abandoned mutex itself, with the same FUTEX_PRIVATE_FLAG.
+  int operation = FUTEX_WAIT_BITSET | (arguments[1] & FUTEX_PRIVATE_FLAG) |
+                  (is_realtime ? FUTEX_CLOCK_REALTIME : 0);
   release_run_lock(thread->process);
   long result = invoke_for_script(
       thread, SYS_futex,
-      ARGUMENTS(futex, FUTEX_WAIT_BITSET | (is_realtime ? FUTEX_CLOCK_REALTIME : 0), value,
-                arguments[3], 0, FUTEX_BITSET_MATCH_ANY));
+      ARGUMENTS(futex, operation, value, arguments[3], 0, FUTEX_BITSET_MATCH_ANY));
   acquire_run_lock(thread);
   return result;
 }
@@ -35,7 +37,7 @@ OUT_OF_LINE long execute_inheritance_futex(struct record_thread *thread,
     if (!is_owner)
       return -EPERM;
     STORE(*futex, 0);
-    INVOKE(SYS_futex, futex, FUTEX_WAKE, INT32_MAX);
+    INVOKE(SYS_futex, futex, FUTEX_WAKE | (arguments[1] & FUTEX_PRIVATE_FLAG), INT32_MAX);
     return 0;
   }
   if (is_owner)

@@ -34,6 +34,17 @@ static struct prctl_mm_map describe_process(int program, uint64_t *stack, const 
                                .exe_fd = program};
 }
 
+// Makes /proc/PID/auxv and /proc/PID/environ those of the program, which needs no capability. A
+// runtime that found the vDSO there would read the clock unrecorded.
+void replace_auxiliary_vector(uint64_t *stack, const char *parameters) {
+  if (!stack[0])
+    return;
+  struct prctl_mm_map description = describe_process(-1, stack, parameters);
+  description.auxv = (__u64 *)auxiliary_start;
+  description.auxv_size = auxiliary_end - auxiliary_start;
+  INVOKE(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, &description, sizeof description);
+}
+
 // No signal handler may be installed yet. The only page of the shim's second segment that its file
 // backs holds the dynamic section, which nothing reads.
 void replace_executable_link(int program, uint64_t *stack, const char *parameters) {

@@ -113,6 +113,7 @@ static _Noreturn void start_program(int descriptor, const char *path, uint64_t *
     find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_type = AT_IGNORE;
   auxiliary_start = (char *)auxiliary;
   auxiliary_end = (char *)(find_auxiliary(auxiliary, AT_NULL) + 1);
+  replace_auxiliary_vector(stack, path - PARAMETER_HEADER_SIZE);
   for (; *path; path++)
     if (*path == '/')
       name = path + 1;

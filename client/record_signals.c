@@ -114,7 +114,7 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
                      CALL_FAULT, number);
   } else if (!is_blocked && handler == DEFAULT_ACTION &&
              (!thread->is_sending || bit & NONFATAL_SIGNALS)) {
-    if (!(bit & NONFATAL_SIGNALS))
+    if (!(bit & NONFATAL_SIGNALS) && thread->process->chunk->pid != 1) // which ignores them
       terminate_by_signal(thread, number, context);
   } else if (is_blocked || handler != IGNORE_ACTION) {
     if (is_blocked || thread->pending_signal)

@@ -30,8 +30,27 @@ An exec needs the ring and the shim by path. A descriptor of their directory wou
 instead, and only from the first call that may hide them. The agent could look for mapped files under `/proc/PID/root`, but a short process has ended by then. The shim
 compares its root directory with the agent's, and copies the files into the ring if they differ. Comparing mount namespaces would do that for every script, as soon as systemd gives the agent one of its own.
 
-PID namespaces remain a gap. The agent could learn a process's outer ID from a lock on the ring, but the edges from kill and exit match processes by ID
-within a host, and would join those of different containers.
+## PID namespaces
+
+The agent watches each process by its ID, and inside a new namespace a process knows only the inner one.
+
+| Option | Result |
+|---|---|
+| Learn the outer ID from a lock on the ring | Not built. Each process would have to keep a descriptor open |
+| Search `/proc` for the inner ID | Not built. It reads a file per process of the host, and two namespaces have the same IDs |
+| Watch the namespace's first process in place of all others | Kept. Its parent knows its outer ID, and its end kills the rest. Only a process that cannot record its own end gets a late one |
+
+That fails for a process that joins a namespace, whose children may outlive it, so it reports a gap. The edges of kill and exit now match IDs within a namespace,
+which begins at each child with the ID 1. That process also ignores signals without a handler, which the shim had recorded as its end.
+
+## Faults that a second tester found
+
+| Program | Fault | Change |
+|---|---|---|
+| `bwrap` | It failed when recorded, as it has no fallback for `openat2` | The call is recorded as an `openat`, so no reader of events had to change |
+| musl's robust mutex with priority inheritance | The waiter hung: musl woke it with a private futex call, and the shim waited with a shared one | The shim keeps the script's flag |
+| `numpy.memmap`, LMDB with `writemap` | Files of 8 and 10 MB had changed when the agent read them | Shared mappings of up to 16 MiB go through the ring |
+| GDBM with 3,000 growing records | It maps its file again at each extension, and the copies overflow the ring, as with 0.1.0 | None. Replay would have to keep unmapped pages |
 
 ## The executable link
 

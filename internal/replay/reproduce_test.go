@@ -118,6 +118,30 @@ socket.send_fds(a, [b"m"], [w])
 message, descriptors, _, _ = socket.recv_fds(b, 10, 1)
 os.write(descriptors[0], b"through")
 print(message, os.read(r, 10))`}},
+	{"PID namespace", `^1 137\n1\n\d+\n3\n$`, []string{"bash", "-c", `
+unshare --map-root-user --pid --fork bash -c '
+sleep 100 & kill -KILL $!; wait $! 2>/dev/null; echo $$ $?
+kill -TERM 1; unshare --pid --fork sh -c "echo \$\$"
+sleep 100 & date +%N; exit 3'
+echo $?`}},
+	{"openat2", `^True\n$`, []string{python, "-c", `
+import ctypes, mmap, os
+SYS_OPENAT2, RESOLVE_IN_ROOT = 437, 0x10
+how = (ctypes.c_uint64 * 3)(os.O_RDONLY, 0, RESOLVE_IN_ROOT)
+descriptor = ctypes.CDLL(None).syscall(SYS_OPENAT2, os.open("/usr/bin", os.O_PATH), b"/env", how, ctypes.c_size_t(24))
+print(mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)[1:4] == b"ELF")`}},
+	{"auxiliary vector in /proc", `^b'ELF' False\n$`, []string{python, "-c", `
+import ctypes, struct
+AT_BASE, AT_SYSINFO_EHDR = 7, 33
+entries = dict(struct.iter_unpack("QQ", open("/proc/self/auxv", "rb").read()))
+print(ctypes.string_at(entries[AT_BASE] + 1, 3), AT_SYSINFO_EHDR in entries)`}},
+	{"large mapped file that changes", `^\d+\n$`, []string{python, "-c", `
+import mmap, os, tempfile
+with tempfile.NamedTemporaryFile() as file:
+    os.pwrite(file.fileno(), os.urandom(8), 5 << 20)
+    memory = mmap.mmap(file.fileno(), 0)
+    memory[0] = 1
+    print(int.from_bytes(memory[-8:], "little"))`}},
 	{"shared writable memory", `^wal\n-?\d+\n`, []string{python, "-c", `
 import mmap, os, sqlite3, tempfile
 with tempfile.TemporaryDirectory() as directory:

@@ -46,6 +46,8 @@ type lifecycle struct {
 	waits []processMessage
 	// descriptorPIDs has the argument of each pidfd_open, by access number.
 	descriptorPIDs map[uint64]uint64
+	// childPIDs has the result of each fork, by access number.
+	childPIDs map[uint64]int32
 }
 
 // addKill ignores signal 0, which is not delivered. A pid that is not positive matches any process.
@@ -67,6 +69,11 @@ func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 	case call == unix.SYS_PIDFD_SEND_SIGNAL && made.Description != nil:
 		l.addKill(message, l.descriptorPIDs[made.Description.ID.Access], entry.Arguments[1])
 	case exit == nil:
+	case call == unix.SYS_CLONE || call == unix.SYS_FORK || call == unix.SYS_VFORK:
+		if l.childPIDs == nil {
+			l.childPIDs = map[uint64]int32{}
+		}
+		l.childPIDs[entry.Access] = int32(exit.Result)
 	case call == unix.SYS_PIDFD_OPEN:
 		if l.descriptorPIDs == nil {
 			l.descriptorPIDs = map[uint64]uint64{}
@@ -104,26 +111,32 @@ func (l *lifecycle) addSignalInfo(message processMessage, content []byte, pidOff
 	}
 }
 
-type hostPID struct {
-	bootID string
-	pid    int32
+// pidNamespace is that of a host's agent if initIndex is 0, and otherwise the one that this process began.
+type pidNamespace struct {
+	bootID    string
+	initIndex int
+}
+
+type scopedPID struct {
+	namespace pidNamespace
+	pid       int32
 }
 
 // lifecycleMatcher adds the edges from fork to start, exit to wait and kill to signal.
 type lifecycleMatcher struct {
 	*builder
-	worker *worker
-	label  uint64
-	byPID  map[hostPID][]uint32
+	worker     *worker
+	label      uint64
+	byPID      map[scopedPID][]uint32
+	namespaces []pidNamespace // by process
 	// kills holds, by target process, the kills that name its PID.
 	kills map[uint32][]processMessage
 }
 
 func (b *builder) matchLifecycles(w *worker) {
-	m := lifecycleMatcher{b, w, b.labels.addChannel("process"), map[hostPID][]uint32{}, map[uint32][]processMessage{}}
+	m := lifecycleMatcher{b, w, b.labels.addChannel("process"), map[scopedPID][]uint32{}, nil, map[uint32][]processMessage{}}
 	for index, process := range b.processes {
-		key := hostPID{process.Script.BootID, int32(process.PID)}
-		m.byPID[key] = append(m.byPID[key], uint32(index))
+		m.addPIDs(index)
 		if process.Parent >= 0 && b.scans[index].lastEntry.access > 0 && process.ForkAccess <= uint64(b.scans[process.Parent].lastEntry.access) {
 			fork, start := accessTime{process: uint32(process.Parent), access: uint32(process.ForkAccess)}, accessTime{process: uint32(index), access: 1}
 			m.addMatch(infer.RuleForkStart, fork, start, 1)
@@ -142,6 +155,23 @@ func (b *builder) matchLifecycles(w *worker) {
 	}
 }
 
+// addPIDs indexes the next process. The first of a PID namespace also has an ID in its parent's.
+func (m *lifecycleMatcher) addPIDs(index int) {
+	process := &m.processes[index]
+	key := scopedPID{pidNamespace{bootID: process.Script.BootID}, int32(process.PID)}
+	if process.Parent >= 0 {
+		key.namespace = m.namespaces[process.Parent]
+		if process.PID == 1 {
+			if pid, isKnown := m.scans[process.Parent].lifecycle.childPIDs[process.ForkAccess]; isKnown {
+				outer := scopedPID{key.namespace, pid}
+				m.byPID[outer] = append(m.byPID[outer], uint32(index))
+			}
+			key.namespace.initIndex = index
+		}
+	}
+	m.namespaces, m.byPID[key] = append(m.namespaces, key.namespace), append(m.byPID[key], uint32(index))
+}
+
 // addMatch adds an edge, which is inferred if from is one of several candidates.
 func (m *lifecycleMatcher) addMatch(rule infer.Rule, from, to accessTime, candidateCount int) {
 	edge := infer.Edge{Label: m.label, Rule: rule, Confidence: infer.Recorded}
@@ -153,7 +183,7 @@ func (m *lifecycleMatcher) addMatch(rule infer.Rule, from, to accessTime, candid
 
 // findProcess returns the process that had the PID of a message last before it.
 func (m *lifecycleMatcher) findProcess(message processMessage) (found uint32, isFound bool) {
-	for _, candidate := range m.byPID[hostPID{m.processes[message.process].Script.BootID, message.pid}] {
+	for _, candidate := range m.byPID[scopedPID{m.namespaces[message.process], message.pid}] {
 		if start := m.metadata.Processes[candidate].Span.FirstTime; start <= message.time && (!isFound || start > m.metadata.Processes[found].Span.FirstTime) {
 			found, isFound = candidate, true
 		}

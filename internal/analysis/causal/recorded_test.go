@@ -2,6 +2,7 @@ package causal_test
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -95,6 +96,30 @@ func TestPipeAcrossFork(t *testing.T) {
 	s.nameAccess("wait", parent.WaitChild(child))
 	s.requireEdges(t, "fork -> start fork_start recorded", "write -> read send_receive recorded",
 		"exit -> eof close_eof recorded", "exit -> wait exit_wait recorded")
+}
+
+func TestPIDsAreMatchedWithinTheirNamespace(t *testing.T) {
+	s := newScenario()
+	var inits, workers []*eventtest.Process
+	var expected []string
+	parent := s.AddScript("parent", "10.0.0.1")
+	for index, name := range []string{"a", "b"} {
+		first := parent.ForkChildWithPID(1, uint32(5000+index))
+		s.nameAccess("fork-init-"+name, parent)
+		inits, workers = append(inits, first), append(workers, first.ForkChildWithPID(2, 2))
+		s.nameAccess("fork-worker-"+name, first)
+	}
+	for index, name := range []string{"a", "b"} {
+		s.nameAccess("exit-worker-"+name, workers[index].ExitProcess(0))
+		s.nameAccess("wait-worker-"+name, inits[index].WaitChild(workers[index]))
+		s.nameAccess("exit-init-"+name, inits[index].ExitProcess(0))
+		s.nameAccess("wait-init-"+name, parent.EnterAccess(unix.SYS_WAIT4, nil, -1, 0).ExitAccess(5000+index, nil))
+		for _, edge := range []string{"fork-init-# -> fork-worker-# fork_start", "fork-worker-# -> exit-worker-# fork_start",
+			"exit-worker-# -> wait-worker-# exit_wait", "exit-init-# -> wait-init-# exit_wait"} {
+			expected = append(expected, strings.ReplaceAll(edge, "#", name)+" recorded")
+		}
+	}
+	s.requireEdges(t, expected...)
 }
 
 func TestPipeWithSeveralWritersIsInferred(t *testing.T) {

@@ -177,7 +177,7 @@ func isUrgent(e *event.Event) bool {
 
 // watchProcess runs after the first visit, so a short-lived process needs no pidfd.
 func (a *Agent) watchProcess(p *process) {
-	pid, latestStart := p.source.PID, int64(0)
+	pid, latestStart := p.source.GetWatchedPID(), int64(0)
 	if p.source.Number == event.RootProcess {
 		pid, latestStart = p.script.Script.PID, p.script.AdmissionTime
 	} else if age := ring.GetMonotonicTime() - p.source.StartTime; p.source.StartTime != 0 && age > int64(minPIDReuseTime) {

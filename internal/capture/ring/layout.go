@@ -129,6 +129,10 @@ type ChunkHeader struct {
 	// dropped; otherwise -1. The last chunk of a process stays open: the agent frees it.
 	ExitStatus int32
 	ChildCount uint32
+	// InitPID is 0 in the agent's PID namespace. In one that the script created it is the agent's ID
+	// of the first process, whose end kills all others. It is stored before PID.
+	InitPID uint32
+	_       uint32
 }
 
 // RecordHeader starts each record. The fields are those of event.Event; the Index is

@@ -12,8 +12,8 @@ import (
 // Process reads the events of one process of a ring.
 type Process struct {
 	Number uint32
-	// Parent and PID are copies from the ring, which ReadEvent updates. PID is 0 before the fork.
-	Parent, PID uint32
+	// Parent, PID and InitPID are copies from the ring, which ReadEvent updates. PID is 0 before the fork.
+	Parent, PID, InitPID uint32
 	// StartTime is the Time of the KindStart event, also if an earlier Reader released it, or 0 until it is read.
 	StartTime int64
 	// ReadSize is the size of the records that ReadEvent has parsed.
@@ -40,6 +40,7 @@ func newProcess(reader *Reader, key chunkKey, chunk int) *Process {
 	reader.mapping.catchFault(func() {
 		header := reader.mapping.GetChunkHeader(chunk)
 		p.Parent, p.PID, p.StartTime = header.ParentProcess, header.PID, *reader.mapping.getStartTime(chunk)
+		p.InitPID = header.InitPID
 		if checkpoint := *reader.mapping.getCheckpoint(chunk); checkpoint.EventCount != 0 {
 			p.delivered = checkpoint
 		} else if key.sequence != 0 && header.FirstRecordOffset != NoRecord {
@@ -56,6 +57,14 @@ func newProcess(reader *Reader, key chunkKey, chunk int) *Process {
 // GetPosition returns the position after the events that ReadEvent has returned.
 func (p *Process) GetPosition() Position { return p.delivered }
 
+// GetWatchedPID returns the ID, in the reader's PID namespace, of a process that ends no earlier than p. It is 0 before the fork.
+func (p *Process) GetWatchedPID() uint32 {
+	if p.PID != 0 && p.InitPID != 0 {
+		return p.InitPID
+	}
+	return p.PID
+}
+
 // HasEnded reports whether ReadEvent has returned its last event.
 func (p *Process) HasEnded() bool { return p.hasEnded }
 
@@ -65,7 +74,12 @@ func (p *Process) IsReleased() bool { return p.isReleased }
 // MarkExited says that the process no longer runs. waitStatus is event.UnknownStatus if the
 // kernel did not tell. After the remaining records ReadEvent adds what they lack: a gap for
 // the events dropped last, and KindEnd.
-func (p *Process) MarkExited(waitStatus int64) { p.hasExited, p.observedStatus = true, waitStatus }
+func (p *Process) MarkExited(waitStatus int64) {
+	if p.GetWatchedPID() != p.PID && p.PID != 1 { // the status is that of another process
+		waitStatus = event.UnknownStatus
+	}
+	p.hasExited, p.observedStatus = true, waitStatus
+}
 
 // ReadEvent returns the next event, normalized, or nil if there is none at present. The
 // event is private memory that the caller may modify, and is valid until the next call.

@@ -136,6 +136,7 @@ func (p *Process) loadChunkState() {
 	if p.PID == 0 {
 		p.PID = atomic.LoadUint32(&header.PID)
 	}
+	p.InitPID = atomic.LoadUint32(&header.InitPID)
 }
 
 func (p *Process) copyBytes(committed int) {

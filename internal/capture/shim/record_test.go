@@ -147,12 +147,34 @@ func TestOverflowIsCountedExactly(t *testing.T) {
 func TestUncapturedEffectsAreGaps(t *testing.T) {
 	for detail, script := range map[string]string{
 		"shared writable memory": `import mmap; mmap.mmap(-1, 4096)`,
-		"PID namespace":          `import ctypes; assert ctypes.CDLL(None).unshare(0x30000000) == 0`,
 		"is not supported":       `import ctypes; ctypes.CDLL(None).mincore(0, 0, 0)`,
 	} {
 		log, _ := shimtest.Record(t, python, "-c", script)
 		if gaps := log.ListProcesses()[0].Gaps; len(gaps) != 1 || gaps[0].Kind != event.GapUnsupportedCall || !strings.Contains(gaps[0].Detail, detail) {
 			t.Errorf("%s has gaps %+v, expected one with %q", script, gaps, detail)
+		}
+	}
+}
+
+func TestUnwatchedPIDNamespaceIsGap(t *testing.T) {
+	const script = `
+import ctypes, os, signal
+assert ctypes.CDLL(None).unshare(0x30000000) == 0
+source, sink = os.pipe()
+first = os.fork() or os.write(sink, b"x") and signal.pause()
+os.read(source, 1)
+os.waitpid(os.fork() or os._exit(0), 0)
+os.kill(first, signal.SIGKILL)
+os.wait()`
+	// Only the second child joins a namespace, but an earlier agent watches neither.
+	for features, expected := range map[event.Features][3]int{event.AllFeatures: {0, 0, 1}, event.FeaturePIDNamespaces - 1: {1, 1, 1}} {
+		options := shimtest.Options{Ring: ring.DefaultParameters}
+		options.Ring.Features = features
+		log, _ := shimtest.RecordWith(t, options, python, "-c", script)
+		for index, process := range log.ListProcesses() {
+			if gaps := process.Gaps; len(gaps) != expected[index] || len(gaps) > 0 && !strings.Contains(gaps[0].Detail, "PID namespace") {
+				t.Errorf("with features %#x, %s has gaps %+v, expected %d", features, process.Name, gaps, expected[index])
+			}
 		}
 	}
 }

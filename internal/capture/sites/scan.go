@@ -54,8 +54,8 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if file.Machine != elf.EM_X86_64 || len(file.Sections) == 0 {
-		return nil, errors.New("the file has no section headers of x86-64 code")
+	if file.Machine != elf.EM_X86_64 {
+		return nil, errors.New("the file has no x86-64 code")
 	}
 	names, _ := file.DynString(elf.DT_SONAME) // a static program has no dynamic section
 	s := &scanner{isLoader: slices.Contains(names, "ld-linux-x86-64.so.2"), isLibc: slices.Contains(names, "libc.so.6"),
@@ -64,7 +64,7 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 		versions, _ := file.DynamicVersions() // without them it counts as old
 		s.isRecentLibc = slices.ContainsFunc(versions, func(version elf.DynamicVersion) bool { return version.Name == "GLIBC_2.30" })
 	}
-	for _, section := range file.Sections {
+	for _, section := range listSections(file) {
 		if section.Type == elf.SHT_PROGBITS && section.Flags&elf.SHF_EXECINSTR != 0 {
 			err = s.visitBlocks(content, section, s.findInstructions)
 		} else if section.Name == ".noptrdata" {
@@ -74,16 +74,40 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 			return nil, err
 		}
 	}
-	if section := file.Section(".rodata"); section != nil && len(s.sites) > 0 {
+	for _, section := range listSections(file) {
+		if len(s.sites) == 0 || section.Name != ".rodata" {
+			continue
+		}
 		hasSelfTest := false
 		err = s.visitBlocks(content, section, func(b block) { hasSelfTest = hasSelfTest || bytes.Contains(b.content, []byte(selfTestMessage)) })
+		if err != nil {
+			return nil, err
+		}
 		if hasSelfTest {
 			return nil, errors.New("the file verifies its own code")
 		}
 	}
 	s.sites = slices.Concat(s.sites, findGoSites(file, content), findPythonSteps(file, content))
 	slices.SortFunc(s.sites, func(a, b event.Site) int { return cmp.Compare(a.Offset, b.Offset) })
-	return s.sites, err
+	return s.sites, nil
+}
+
+// listSections returns the sections of file. If it has none, as after sstrip, each read-only segment stands for one with code and constants.
+func listSections(file *elf.File) (sections []*elf.Section) {
+	if len(file.Sections) > 0 {
+		return file.Sections
+	}
+	for _, segment := range file.Progs {
+		if segment.Type != elf.PT_LOAD || segment.Flags&elf.PF_W != 0 {
+			continue
+		}
+		header := elf.SectionHeader{Name: ".rodata", Type: elf.SHT_PROGBITS, Offset: segment.Off, FileSize: segment.Filesz}
+		if segment.Flags&elf.PF_X != 0 {
+			header.Flags = elf.SHF_EXECINSTR
+		}
+		sections = append(sections, &elf.Section{SectionHeader: header})
+	}
+	return sections
 }
 
 // block is the part content[start:end] of a section, with the bytes around it.

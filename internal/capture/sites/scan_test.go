@@ -83,6 +83,18 @@ func TestScanFindsInstructions(t *testing.T) {
 	}
 }
 
+func TestScanNeedsNoSectionHeaders(t *testing.T) {
+	t.Parallel()
+	const tableOffsetField, sectionCountField = 0x28, 0x3c // e_shoff; e_shnum and e_shstrndx
+	content := assemble(t, "rdtsc", ".section .rodata\nrdtsc")
+	expected, _ := Scan(bytes.NewReader(content))
+	clear(content[tableOffsetField:][:8])
+	clear(content[sectionCountField:][:4])
+	if sites, err := Scan(bytes.NewReader(content)); err != nil || len(sites) != 1 || !slices.Equal(sites, expected) {
+		t.Errorf("found %v with error %v, expected %v", sites, err, expected)
+	}
+}
+
 func TestScanLeavesOperandsAndTablesAlone(t *testing.T) {
 	t.Parallel()
 	parts := []string{"mov $0x310f, %eax", "movabs $0xa20f9090909090, %rax", "cmpxchg16b (%rax)", "mov $0xffffffffff600000, %rax\ncmp %rax, %rcx",

@@ -18,7 +18,7 @@ var shells = []string{"sh", "dash", "bash", "zsh", "ksh"}
 
 // unreplayableFunctions make calls that are recorded as a gap, at which a replay halts.
 var unreplayableFunctions = map[string]string{
-	"shmat": "System V shared memory", "mq_open": "POSIX message queues", "io_uring_queue_init": "io_uring",
+	"shmat": "System V shared memory", "io_uring_queue_init": "io_uring",
 	"pcap_activate": "packet capture", "pcap_open_live": "packet capture",
 }
 

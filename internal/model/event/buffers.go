@@ -42,7 +42,7 @@ const (
 	// and of each descriptor that recvmsg received.
 	RoleFileStatus
 	// RoleFilePath is the absolute path of the descriptor that mmap mapped, or that open
-	// returned for a relative path.
+	// returned for a relative path, or openat2 for any.
 	RoleFilePath
 	// RoleFileContent is what a file mapping holds. The shim supplies the mapped range
 	// itself if the file may soon change. Otherwise the agent adds a reference to the whole file.
@@ -61,6 +61,8 @@ const (
 	RoleSites
 	// RoleUnscanned is empty, and says that the sites of the code that mmap mapped are unknown or could not be patched.
 	RoleUnscanned
+	// RoleWatchedNamespace is empty, and says that an unshare or setns was made with FeaturePIDNamespaces.
+	RoleWatchedNamespace
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80

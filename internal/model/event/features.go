@@ -25,6 +25,10 @@ const (
 	FeatureFutexWrites
 	// FeatureParallelCalls says that the shim records CallParallel.
 	FeatureParallelCalls
+	// FeatureAddedCalls says that the shim records the calls with FlagAdded, and openat2 as an openat.
+	FeatureAddedCalls
+	// FeaturePIDNamespaces says that the agent watches the processes of a new PID namespace, which is then no gap.
+	FeaturePIDNamespaces
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

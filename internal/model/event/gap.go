@@ -122,10 +122,14 @@ func classifyInput(e *Event) (GapKind, string) {
 		return 0, "" // a failed call has no effect to capture
 	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
 		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[0]))
-	case e.Call == CallUnsupported:
-		return GapUnsupportedCall, fmt.Sprintf("%s(%#x, %#x) is not supported", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
 	case isUnknownEthtoolCommand(e):
 		return GapUnsupportedCall, "a command of SIOCETHTOOL is not supported"
+	case (e.Call == unix.SYS_UNSHARE || e.Call == unix.SYS_SETNS) && e.Buffers.Find(RoleWatchedNamespace) != nil:
+		return 0, "" // a child that the agent cannot watch reports that itself
+	case e.Call == CallUnsupported && e.Arguments[0] == unix.SYS_CLONE:
+		return GapUnsupportedCall, "the process entered a PID namespace in which the agent cannot watch it"
+	case e.Call == CallUnsupported:
+		return GapUnsupportedCall, fmt.Sprintf("%s(%#x, %#x) is not supported", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
 	case e.Call == unix.SYS_UNSHARE && e.Arguments[0]&unix.CLONE_NEWPID != 0,
 		e.Call == unix.SYS_SETNS && (e.Arguments[1] == 0 || e.Arguments[1]&unix.CLONE_NEWPID != 0):
 		// The agent could not tell which of the descendants are alive.

@@ -16,6 +16,7 @@ const (
 	FlagAddFileStatus                     // the shim adds RoleFileStatus and RoleFilePath of the returned descriptor
 	FlagUnsupported                       // recorded as CallUnsupported, unless a variant applies
 	FlagFutexWrite                        // changes a futex word; FlagUnsupported without FeatureFutexWrites
+	FlagAdded                             // FlagUnsupported without FeatureAddedCalls
 )
 
 // Direction says when a buffer is captured.

@@ -14,7 +14,7 @@ func defineFileChanges() {
 	defineAccess(unix.SYS_OPENAT, "openat", "dpi", FlagAddFileStatus, second)
 	defineAccess(unix.SYS_CREAT, "creat", "pi", FlagAddFileStatus, first)
 	defineAccess(unix.SYS_OPEN_BY_HANDLE_AT, "open_by_handle_at", "dpi", 0)
-	defineDisabled(unix.SYS_OPENAT2, "openat2", unix.ENOSYS)
+	defineDisabled(unix.SYS_OPENAT2, "openat2", unix.ENOSYS) // only without FeatureAddedCalls
 	defineAccess(unix.SYS_FLOCK, "flock", "di", 0)
 	defineAccess(unix.SYS_FSYNC, "fsync", "d", 0)
 	defineAccess(unix.SYS_FDATASYNC, "fdatasync", "d", 0)

@@ -22,6 +22,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/sem.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
@@ -316,6 +317,16 @@ static void probe_queues(void) {
   PROBE(semctl, 0, 0, IPC_INFO, OUTPUT(0));
   PROBE(semctl, 0, 0, SEM_INFO, OUTPUT(0));
   PROBE(msgsnd, queue, INPUT(0, struct msgbuf, 7, "a"), 5, 0);
+  int segment = REQUIRE(shmget(IPC_PRIVATE, 1, 0600));
+  PROBE(shmctl, segment, IPC_STAT, OUTPUT(0));
+  PROBE(shmctl, 0, SHM_STAT, OUTPUT(0));
+  PROBE(shmctl, 0, IPC_INFO, OUTPUT(0));
+  PROBE(shmctl, 0, SHM_INFO, OUTPUT(0));
+  PROBE(get_robust_list, 0, OUTPUT(0), OUTPUT(1));
+  int posix_queue = PROBE(mq_open, "queue", O_RDWR | O_CREAT, 0600, INPUT(0, long[8], 0, 1, 16));
+  PROBE(mq_timedsend, posix_queue, "text", 4, 3, NULL);
+  PROBE(mq_getsetattr, posix_queue, NULL, OUTPUT(0));
+  PROBE(mq_timedreceive, posix_queue, OUTPUT(0), 16, OUTPUT(1), NULL);
   PROBE(msgctl, queue, IPC_STAT, OUTPUT(0));
   PROBE(msgctl, 0, MSG_STAT, OUTPUT(0));
   PROBE(msgctl, 0, IPC_INFO, OUTPUT(0));

@@ -35,6 +35,7 @@ var limits = []constant{
 	// the agent reads it. Its content goes through the ring.
 	{"NEW_FILE_AGE_SECONDS", 10},
 	{"NEW_FILE_MAX_SIZE", 4 << 20},
+	{"SHARED_FILE_MAX_SIZE", 16 << 20}, // the same for a shared mapping, also of an older file if it is writable
 	{"MAX_INLINE_SIZE", 1 << 30},
 	{"STALL_SLEEP", uint64(50 * time.Microsecond)}, // timer slack makes it about twice as long
 

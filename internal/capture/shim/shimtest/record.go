@@ -113,7 +113,7 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 func drainRing(reader *ring.Reader, log *Log) {
 	for processes := reader.ListProcesses(); len(processes) > 0; processes = reader.ListProcesses() {
 		for _, process := range processes {
-			if process.PID != 0 && hasExited(int(process.PID)) {
+			if pid := process.GetWatchedPID(); pid != 0 && hasExited(int(pid)) {
 				process.MarkExited(int64(unix.SIGKILL))
 			}
 			for e := process.ReadEvent(); e != nil; e = process.ReadEvent() {

@@ -11,6 +11,7 @@
 package eventtest
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -73,7 +74,7 @@ func (l *Log) AddScript(name, hostAddress string, argv ...string) *Process {
 func (l *Log) getNextPID() uint32 { return firstPID + uint32(len(l.processes)) }
 
 func (l *Log) startProcess(summary event.Process, parentNumber uint32, ordinal int) *Process {
-	summary.PID, summary.Recorded, summary.WaitStatus = l.getNextPID(), true, event.UnknownStatus
+	summary.PID, summary.Recorded, summary.WaitStatus = cmp.Or(summary.PID, l.getNextPID()), true, event.UnknownStatus
 	process := &Process{Process: summary, Index: len(l.processes), log: l, localAddresses: map[int][]byte{}}
 	l.processes = append(l.processes, process)
 	return process.AppendEvent(event.Event{Kind: event.KindStart, Arguments: [event.MaxArgumentCount]uint64{

@@ -1,6 +1,7 @@
 package eventtest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -139,7 +140,10 @@ func (p *Process) ExecProgram(argv ...string) *Process {
 }
 
 // ForkChild adds a clone and returns the new process.
-func (p *Process) ForkChild() *Process {
+func (p *Process) ForkChild() *Process { return p.ForkChildWithPID(0, 0) }
+
+// ForkChildWithPID is ForkChild for a child that has the ID pid, and outerPID in the PID namespace of p. Both may be 0.
+func (p *Process) ForkChildWithPID(pid, outerPID uint32) *Process {
 	p.childCount++
 	p.EnterAccess(unix.SYS_CLONE, nil, int(unix.SIGCHLD))
 	key := p.Key
@@ -150,10 +154,10 @@ func (p *Process) ForkChild() *Process {
 	}
 	child := p.log.startProcess(event.Process{
 		Key: key, Name: fmt.Sprintf("%s/%d", p.Name, p.childCount), Script: p.Script,
-		Parent: p.Index, ForkAccess: p.lastAccess, Argv: slices.Clone(p.Argv),
+		PID: pid, Parent: p.Index, ForkAccess: p.lastAccess, Argv: slices.Clone(p.Argv),
 	}, p.Key.Number, p.childCount)
 	child.localAddresses = maps.Clone(p.localAddresses)
-	p.ExitAccess(int(child.PID), NewBuffers(event.RoleChild, encodeIntegers(int(key.Number))))
+	p.ExitAccess(int(cmp.Or(outerPID, child.PID)), NewBuffers(event.RoleChild, encodeIntegers(int(key.Number))))
 	return child
 }
 
