@@ -54,6 +54,10 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	state := &inference{builder: b, isRecorded: b.classifyChannels()}
 	state.context = &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps(), GetFootprint: b.labels.getFootprint}
 	state.context.GetPlacement = func(process uint32, index int64) infer.Placement { return b.scans[process].placements[index] }
+	for index := range b.scans {
+		state.context.Releases, b.scans[index].releases = append(state.context.Releases, b.scans[index].releases...), nil
+	}
+	slices.SortStableFunc(state.context.Releases, func(first, second infer.Release) int { return cmp.Compare(first.Start, second.Start) })
 	state.describeAddresses()
 	for index := range b.workers {
 		w := &b.workers[index]

@@ -67,7 +67,7 @@ func TestRowSelectedByDifferentColumns(t *testing.T) {
 		}
 		addSelect("initial", 0, 5, "down")
 		q.addExchange("other", 10, 15, encodeMessages(t, &pgproto3.Query{String: fmt.Sprintf("UPDATE ports SET state = 'up' WHERE %s", condition)}), updated)
-		addSelect("read", 20, 40, "up")
+		addSelect("read", 20, 60, "up")
 		p.addExchange("update", 30, 50, encodeMessages(t, &pgproto3.Query{String: "UPDATE ports SET state = 'up' WHERE id = 1"}), updated)
 		s.requireEdges(t, append(expected, "initial -> update read_write likely")...)
 	}

@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -36,6 +37,8 @@ type connectionState struct {
 	snapshot *infer.Operation
 	// snapshotTransactionID is the transaction of that request.
 	snapshotTransactionID uint32
+	// lockTime is the Start of the first request with operations in the open transaction, or 0.
+	lockTime int64
 }
 
 func (s *scanner) selectConnection(connection *traffic.Connection) {
@@ -71,7 +74,8 @@ var unknownEffect = protocol.Operation{Kind: protocol.KindWrite, Extent: protoco
 func (s *scanner) addRequest(request *traffic.Request) {
 	takesSnapshot := request.Transaction.TakesSnapshot || request.Transaction.MayTakeSnapshot
 	hasEffect := len(request.Operations) > 0 || request.IsOpaque || request.HasUnknownEffects || takesSnapshot
-	if request.GetAccess() == 0 || !hasEffect && request.Server == nil {
+	endsTransaction := request.Transaction.IsCommitted || request.Transaction.IsAborted
+	if request.GetAccess() == 0 || !hasEffect && !endsTransaction && request.Server == nil {
 		return
 	}
 	s.selectConnection(request.Connection)
@@ -79,7 +83,7 @@ func (s *scanner) addRequest(request *traffic.Request) {
 	if request.Server != nil {
 		connection.usage.addUsage(&addressUsage{localHost: connection.usage.localHost, server: *request.Server})
 	}
-	if !hasEffect {
+	if !hasEffect && (!endsTransaction || connection.lockTime == 0) {
 		return
 	}
 	s.setInterval(request)
@@ -107,6 +111,12 @@ func (s *scanner) addRequest(request *traffic.Request) {
 	}) {
 		previous = s.addOperation(request, &unknownEffect, previous)
 	}
+	if !hasEffect {
+		previous = s.addEffect(request, previous)
+	}
+	if request.IsBlocking || request.Transaction.ID != 0 || connection.lockTime != 0 {
+		s.followLocks(request, endsTransaction)
+	}
 	if request.IsOrdered() {
 		connection.lastEffect = previous
 	}
@@ -116,6 +126,23 @@ func (s *scanner) addRequest(request *traffic.Request) {
 			From: operation.Node, To: infer.Node{Process: uint32(reply.Process), Access: uint32(reply.Access)},
 			Label: s.labels.addChannel(connection.Channel.Name), Rule: infer.RuleRequestReply, Confidence: infer.Likely,
 		})
+	}
+}
+
+// followLocks notes the requests at which an SQL connection gives up its locks.
+func (s *scanner) followLocks(request *traffic.Request, endsTransaction bool) {
+	hasTableLock := func(kind protocol.Kind) bool {
+		return slices.ContainsFunc(request.Operations, func(source protocol.Operation) bool {
+			return source.Kind == kind && source.IsWide() && !source.IsUncertain && bytes.HasPrefix(source.Namespace, []byte(protocol.LockNamespace+":"))
+		})
+	}
+	connection, unlocksTable := s.connection, hasTableLock(protocol.KindUnlock)
+	switch {
+	case connection.lockTime != 0 && (endsTransaction || unlocksTable):
+		s.selectAddress(connection.addressID)
+		s.releases, connection.lockTime = append(s.releases, infer.NewRelease(&s.operation, connection.lockTime, unlocksTable)), 0
+	case connection.lockTime == 0 && !endsTransaction && (request.Transaction.ID != 0 || hasTableLock(protocol.KindLock)):
+		connection.lockTime = s.operation.Start
 	}
 }
 

@@ -33,6 +33,7 @@ type processScan struct {
 	addressUsages map[uint64]*addressUsage
 	// placements are those of the reads in transactions of an unknown isolation level.
 	placements []infer.Placement
+	releases   []infer.Release
 }
 
 // effectRecord places an effect between two events of its process.

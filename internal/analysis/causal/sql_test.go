@@ -2,6 +2,7 @@ package causal_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -15,17 +16,18 @@ func encodePostgresMessage(kind, body string) string {
 // sqlClient is a script that is connected to PostgreSQL.
 type sqlClient struct {
 	client
-	status string
+	status   string
+	duration int // of each statement, in milliseconds
 }
 
 func (s *scenario) addSQLClient(name string) *sqlClient {
-	added := &sqlClient{s.addClient(name, "10.0.0.1", postgresAddress), "I"}
+	added := &sqlClient{s.addClient(name, "10.0.0.1", postgresAddress), "I", 5}
 	added.addExchange("startup", -20, -10, encodePostgresMessage("", "\x00\x03\x00\x00user\x00db\x00\x00"),
 		encodePostgresMessage("R", "\x00\x00\x00\x00")+encodePostgresMessage("Z", "I"))
 	return added
 }
 
-// addStatement adds a statement that lasts 5 ms. It returns one row with one column if value is not empty, and otherwise changes one row.
+// addStatement adds a statement. It returns one row with one column if value is not empty, and otherwise changes one row.
 func (c *sqlClient) addStatement(name string, start int, text, value string) {
 	verb, _, _ := strings.Cut(text, " ")
 	var reply string
@@ -33,12 +35,15 @@ func (c *sqlClient) addStatement(name string, start int, text, value string) {
 		reply = encodePostgresMessage("T", "\x00\x01v\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x17\x00\x04\xff\xff\xff\xff\x00\x00") +
 			encodePostgresMessage("D", "\x00\x01"+string(binary.BigEndian.AppendUint32(nil, uint32(len(value))))+value)
 	}
-	if verb == "BEGIN" {
+	switch verb {
+	case "BEGIN":
 		c.status = "T"
-	} else {
+	case "COMMIT":
+		c.status = "I"
+	default:
 		verb += " 1"
 	}
-	c.addExchange(name, start, start+5, encodePostgresMessage("Q", text+"\x00"), reply+encodePostgresMessage("C", verb+"\x00")+encodePostgresMessage("Z", c.status))
+	c.addExchange(name, start, start+c.duration, encodePostgresMessage("Q", text+"\x00"), reply+encodePostgresMessage("C", verb+"\x00")+encodePostgresMessage("Z", c.status))
 }
 
 // addTransactionAroundWrites makes the second read of a row in one transaction return secondValue, after a write of 5.
@@ -104,4 +109,54 @@ func TestKeyspaceNotificationFollowsItsWrite(t *testing.T) {
 	p.addCommand("set", 10, 15, "HSET h f 1", ":1\r\n")
 	s.nameAccess("event", q.ReceivePayload(storeSocket, "*3\r\n"+encodeBulk("message")+encodeBulk(channel)+encodeBulk("hset")))
 	s.requireEdges(t, "set -> event message guess")
+}
+
+func TestValueOfAWaitingStatementProvesNothing(t *testing.T) {
+	s := newScenario()
+	reader, writer := s.addSQLClient("reader"), s.addSQLClient("writer")
+	reader.addStatement("initial", 0, "SELECT v FROM t WHERE id = 1", "0")
+	writer.duration = 50
+	writer.addStatement("update", 10, "UPDATE t SET v = 5 WHERE id = 1", "")
+	reader.addStatement("read", 20, "SELECT v FROM t WHERE id = 1", "5")
+	s.requireEdges(t, "initial -> update read_write likely", "update -> read write_read guess")
+}
+
+func TestSequenceDoesNotProveTheOrderOfOverlappingCalls(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	p.addStatement("early", 0, "SELECT nextval('s')", "100")
+	q.addStatement("late", 3, "SELECT nextval('s')", "99")
+	s.requireEdges(t, "late -> early chain guess")
+}
+
+func TestStatementThatWaitedFollowsTheEndOfTheTransaction(t *testing.T) {
+	for _, test := range []struct {
+		held, waiting, value string
+		duration             int
+		isOrdered            bool
+	}{
+		{"SELECT v FROM t WHERE id = 1 FOR SHARE", "UPDATE t SET v = 1 WHERE id = 1", "", 86, true},
+		{"SELECT v FROM t WHERE id = 1 FOR SHARE", "UPDATE t SET v = 1 WHERE id = 1", "", 500, false},
+		{"SELECT v FROM t WHERE id = 1 FOR SHARE", "SELECT sum(v) FROM t", "1", 86, false},
+		{"LOCK t", "SELECT sum(v) FROM t", "1", 86, true},
+	} {
+		s := newScenario()
+		holder, waiter := s.addSQLClient("holder"), s.addSQLClient("waiter")
+		holder.addStatement("begin", 0, "BEGIN", "")
+		holder.addStatement("hold", 10, test.held, map[bool]string{true: "0"}[strings.HasPrefix(test.held, "SELECT")])
+		waiter.duration = test.duration
+		waiter.addStatement("wait", 20, test.waiting, test.value)
+		holder.addStatement("commit", 100, "COMMIT", "")
+		if edges := s.describeEdges(t); slices.Contains(edges, "commit -> wait release_acquire guess") != test.isOrdered {
+			t.Errorf("%+v has the edges %q", test, edges)
+		}
+	}
+}
+
+func TestUnansweredWriteExplainsThatItsKeyExists(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	p.addCommand("set", 0, 0, "SET k v", "")
+	q.addCommand("exists", 10, 15, "EXISTS k", ":1\r\n")
+	s.requireEdges(t, "set -> exists write_read guess")
 }

@@ -17,6 +17,8 @@ type Context struct {
 	GetFootprint func(label uint64) protocol.Operation
 	// GetPlacement returns what Operation.SetOtherPlacement has numbered.
 	GetPlacement func(process uint32, index int64) Placement
+	// Releases are sorted by Start.
+	Releases []Release
 
 	// hasFindings is true once applyFindings has anything to do.
 	hasFindings bool

@@ -72,6 +72,7 @@ func (o *Orderer) OrderKey(operations []Operation) {
 // OrderComponent orders all operations of a component in one search. It reorders the slice.
 func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	o.relayCommands(operations)
+	releases := o.markWaits(operations)
 	o.divideGroup(operations)
 	own := o.findOwnAddress()
 	if own == nil {
@@ -97,7 +98,9 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 		o.coverDerivedRegions(found.derived)
 		o.coverAliases()
 	}
-	hints.addEffects(operations, o.orderRegions())
+	order := o.orderRegions()
+	o.emitWaits(order, releases)
+	hints.addEffects(operations, order)
 }
 
 // findOwnAddress returns an address of the current group's component, or nil. Opaque requests may be those of a feeder.

@@ -88,6 +88,7 @@ const (
 	BasisStaleRead           // nothing: the read may have observed an earlier state
 	BasisFeeder              // nothing: values that one component received appeared in the other
 	BasisRejection           // nothing: the write caused the refusal of the other
+	BasisWait                // the nanoseconds that the later request took
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -139,6 +140,8 @@ func (e Evidence) String() string {
 		text = "values that one component received appeared in the other, and the times suggest this order"
 	case BasisRejection:
 		text = "only this write can have caused the other to be rejected"
+	case BasisWait:
+		text = fmt.Sprintf("the request took %s and was answered right after this one released its locks", duration.Round(time.Microsecond))
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

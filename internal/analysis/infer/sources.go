@@ -184,13 +184,17 @@ func (o *Orderer) selectSource(index int32) {
 		current.isUnique = false
 	}
 	found := current.candidates
+	isDoubtful := found.count == 1 && o.isDoubtfulSource(&o.operations[found.write], operation)
+	if current.isUnique && o.isDoubtfulSource(&o.operations[current.uniqueWrite], operation) {
+		current.isUnique = false
+	}
 	mayHaveExpired := operation.Observed == digestAbsent && operation.End >= h.firstExpiry
 	if operation.hasFlag(flagWriteConflict) {
 		current.source = o.findConflictingWrite(operation)
 	} else if found.count == 1 && !current.hasRival && !mayHaveExpired && !o.hasUncertainRival(operation) &&
 		(!found.canBeInitial || h.isInitialObserved && !matchDigests(h.initial, operation.Observed)) {
 		// A writer that the recording lacks may repeat any value that the recorded ones repeat.
-		current.source, current.isPresumed = found.write, h.hasUnknownSource && !current.isUnique
+		current.source, current.isPresumed = found.write, isDoubtful || h.hasUnknownSource && !current.isUnique
 	} else if found.count > 1 && !current.hasRival && !found.canBeInitial && operation.hasFlag(flagToken) && operation.Observed.isContent() {
 		// The other candidates wrote unknown values, which are unlikely to equal a long one.
 		if writes := h.values.listWrites(operation.Observed); len(writes) == 1 && o.isCandidate(writes[0].index, index) {
@@ -198,6 +202,19 @@ func (o *Orderer) selectSource(index int32) {
 		}
 	}
 	o.addObserver(index)
+}
+
+// isDoubtfulSource reports whether the value of a write that overlaps observer shows nothing, because of a schema that the
+// traffic lacks. A statement that outlasts a query may be waiting for a lock, while a trigger, a cascade or a view has
+// stored its value. A sequence may count down, or give each session a range.
+func (o *Orderer) isDoubtfulSource(write, observer *Operation) bool {
+	if !write.hasFlag(flagBlocking|flagIndirect) || isBefore(write, observer) || !o.context.getAddress(write).HasDerivedState {
+		return false
+	}
+	if write.hasFlag(flagIndirect) && write.Kind == protocol.KindCounter {
+		return true
+	}
+	return write.hasFlag(flagBlocking) && observer.Observed.isContent() && !observer.IsMutation() && write.End > observer.End
 }
 
 // isCandidate reports whether the times allow a write to be the source of an operation that cannot have found the initial state.
@@ -322,7 +339,8 @@ func (o *Orderer) findUncertainWrite(operation *Operation, value Digest, isUnuse
 	end := sort.Search(len(uncertain), func(position int) bool { return o.operations[uncertain[position]].Start > operation.End+o.slack })
 	for _, index := range slices.Backward(uncertain[max(end-maxScanCount, 0):end]) {
 		write := &o.operations[index]
-		if write.Installed == value && write != operation && !isBefore(operation, write) && (!isUnused || o.history.entries[index].isExcluded) {
+		isMatch := write.Installed == value || value == digestExists && write.Installed.isContent()
+		if isMatch && write != operation && !isBefore(operation, write) && (!isUnused || o.history.entries[index].isExcluded) {
 			return index
 		}
 	}
@@ -389,7 +407,9 @@ func (o *Orderer) attributeToUncertainWrite(index int32, canBeInitial bool) bool
 	}
 	if write := &o.operations[source]; h.entries[source].isExcluded {
 		write.setFlag(flagAssumed, len(h.values.listWrites(operation.Observed)) != 1)
-		h.entries[source].isExcluded, write.Installed, write.Observed = false, operation.Observed, digestUnknown
+		if h.entries[source].isExcluded, write.Observed = false, digestUnknown; !write.Installed.isContent() {
+			write.Installed = operation.Observed
+		}
 		write.End, write.flags = max(operation.End+o.slack, write.Start), write.flags|flagWaits|flagUncertain
 	}
 	h.entries[index].source = source

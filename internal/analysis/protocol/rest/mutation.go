@@ -86,6 +86,9 @@ func (i *interpreter) interpretMutation() {
 		i.addReplacement(key, write, &written)
 		i.addEntityTagWrite(key, false)
 	}
+	if identifiers := listIdentifiers(written.members); isReturned && slices.Index(identifiers, path.Base(i.path)) > 0 { // /ports/p1 may be /ports/1 too
+		i.addOperation(getParent(i.path)+"/"+identifiers[0], protocol.Operation{Kind: protocol.KindWrite, IsUncertain: true, IsIndirect: true})
+	}
 	i.addDescendants(i.path, protocol.KindWrite)
 	switch parent, name := getParent(i.path), path.Base(i.path); {
 	case i.query != "": // it may be an option, or may select another resource than the path alone

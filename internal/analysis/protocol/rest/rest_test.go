@@ -108,6 +108,7 @@ func TestFootprintsConflict(t *testing.T) {
 		{"PUT /devices/4|x -> 201", `POST /ports|{"device":3} -> 201|Location: /ports/1`, false},
 		{"PUT /ports/1|x -> 204", "DELETE /devices/3 -> 409", true},
 		{"PUT /ports/1|x -> 204", "PUT /ports/2|x -> 409", true},
+		{"PUT /ports/1|x -> 204", `PATCH /ports/p1|{"v":8} -> 200|{"id":1,"name":"p1","v":8}`, true},
 		{"PUT /ports/1|x -> 204", "GET /ports/10 -> 200|x", false},
 		{"POST /ports|x -> 201|Location: /ports/9", "GET /ports/1 -> 200|x", false},
 		{"PUT /ports/1|x -> 412", "GET /ports/1 -> 200|x", false},

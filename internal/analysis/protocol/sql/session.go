@@ -293,6 +293,7 @@ func (s *Session) applySequenceCall(function string, name, result Datum, isFaile
 		step.IsUncertain = true
 	case function == "nextval":
 		step.Kind, step.Delta, step.Previous, step.Value = protocol.KindCounter, 1, formatInteger(number-1), formatInteger(number)
+		step.IsIndirect = true // the increment and the cache of the sequence are not known
 	}
 	s.addOperation(step)
 }
