@@ -25,6 +25,10 @@ tombstone that no other store could ever confirm. A removal is now also accepted
 With one old store and two new ones, the old one deleted its own copy before the others refused its tombstone, and one store's tombstone hides a run from listings. The new stores
 therefore refuse the intent already. With two old stores the old rule holds, and the new store expires nothing.
 
+One store's wrong tombstone was at first thought only to hide a run. A test showed that it deletes: both stores that approve an expiry list through the faulty one, so a hidden pin or failure let
+the pinned run and the neighbors expire on all three. A listing whose two stores disagree now waits up to 1 s for the third, and ignores a tombstone that two caught-up stores lack. Those two alone would
+be a verified listing. Asking the third only about the disputed objects would be cheaper, but could show a part of a run if the second store lags.
+
 ## Whose clock
 
 The age of a run was the time since its last segment by its host's clock, so a host that was days behind lost its runs at once. A record with each store's arrival time would have

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -165,6 +166,7 @@ func (c *Client) listGroup(ctx context.Context, group *group, request listReques
 }
 
 // collectListings returns as soon as two caught-up stores have answered, or else when every store has answered or failed.
+// If one of the two has removed an object that the other lists, it waits up to disputeTimeout for the third.
 func (c *Client) collectListings(ctx context.Context, group *group, request listRequest) ([]listing, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -182,24 +184,30 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 	}
 	var listings []listing
 	var failures []error
-	for range members {
-		if next := <-outcomes; next.err != nil {
+	addOutcome := func(next outcome) {
+		if next.err != nil {
 			failures = append(failures, next.err)
-		} else if listings = append(listings, next.listing); countCaughtUp(listings) >= 2 {
-			break
+		} else {
+			listings = append(listings, next.listing)
 		}
 	}
-	alignListings(listings)
-	var completed []listing
-	for _, answer := range listings {
-		var err error
-		answer.removals, err = c.findRemovals(ctx, &answer, listings)
-		if failures = append(failures, answer.member.wrapError(err)); err == nil {
-			completed = append(completed, answer)
+	for len(listings)+len(failures) < len(members) && countCaughtUp(listings) < 2 {
+		addOutcome(<-outcomes)
+	}
+	completed, removalFailures := c.addRemovals(ctx, listings)
+	if len(listings)+len(failures) < len(members) && slices.ContainsFunc(completed, func(answer listing) bool { return len(answer.removals) > 0 }) {
+		waiting, stopWaiting := stall.WithTimeout(ctx, disputeTimeout)
+		defer stopWaiting()
+		select {
+		case <-waiting.Done():
+		case next := <-outcomes:
+			if addOutcome(next); next.err == nil {
+				completed, removalFailures = c.addRemovals(ctx, listings)
+			}
 		}
 	}
 	if len(completed) == 0 {
-		return nil, joinErrors(failures)
+		return nil, joinErrors(append(failures, removalFailures...))
 	}
 	return completed, nil
 }

@@ -70,12 +70,7 @@ type reportedCopy struct {
 
 // mergeListings appends to merged the union of the listings of one group, sorted by key, without removed objects.
 func mergeListings(merged []Object, listings []listing, isQuorum func(first, second storerpc.View) bool) []Object {
-	removals := object.Removals{}
-	for _, source := range listings {
-		for _, removal := range source.removals {
-			removals.Add(removal)
-		}
-	}
+	removals := mergeRemovals(listings)
 	merged = slices.Grow(merged, len(listings[0].objects))
 	offsets := make([]int, len(listings))
 	var copies []reportedCopy

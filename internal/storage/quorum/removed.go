@@ -3,13 +3,54 @@ package quorum
 import (
 	"context"
 	"slices"
+	"time"
 
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
 
-// maxRemovalCount is the number of objects in one tombstone or one MethodFindRemoved.
-const maxRemovalCount = 1 << 14
+const (
+	// maxRemovalCount is the number of objects in one tombstone or one MethodFindRemoved.
+	maxRemovalCount = 1 << 14
+	// disputeTimeout bounds the wait for a third listing, whose store may be frozen.
+	disputeTimeout = time.Second
+)
+
+// addRemovals aligns listings, and returns those whose removals it could fetch, and the errors of the others.
+func (c *Client) addRemovals(ctx context.Context, listings []listing) (completed []listing, failures []error) {
+	alignListings(listings)
+	for _, answer := range listings {
+		var err error
+		answer.removals, err = c.findRemovals(ctx, &answer, listings)
+		if failures = append(failures, answer.member.wrapError(err)); err == nil {
+			completed = append(completed, answer)
+		}
+	}
+	return completed, failures
+}
+
+// mergeRemovals returns the removals that hide an object from the listings of one group. It omits those that two caught-up
+// stores lack: such a tombstone is not saved yet, or is wrong. A hidden pin or failure would let other data expire.
+func mergeRemovals(listings []listing) object.Removals {
+	merged, reported := object.Removals{}, make([]object.Removals, len(listings))
+	for index, source := range listings {
+		reported[index] = object.NewRemovals(source.removals)
+	}
+	for _, source := range listings {
+		for _, removal := range source.removals {
+			lackingCount := 0
+			for index, other := range listings {
+				if _, isReported := reported[index][removal.Fingerprint]; other.isCaughtUp && !isReported {
+					lackingCount++
+				}
+			}
+			if lackingCount < 2 {
+				merged.Add(removal)
+			}
+		}
+	}
+	return merged
+}
 
 // findRemovals asks the store of target about the objects that only other stores
 // listed. Those may have missed a removal, or have an old disk.
