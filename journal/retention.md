@@ -18,9 +18,15 @@ rarity of the shared peer and then by the distance from the failure's end. The n
 A running run keeps its neighbors too, since it may fail after they are due. If a host's clock is more than a minute from the stores', both its own and the corrected interval count:
 a late upload after an outage looks the same as a slow clock.
 
-Not found: races on a shared file, because segment headers list only socket peers, and a server that the failed script connected to, because headers lack listening addresses.
+A script that accepts a connection has its own address as a peer, so a server and its client find each other. Not found: races on a shared file, because segment headers list
+only sockets. Counting the host as a peer would find them, but every failure on a busy host would then keep 64 unrelated runs.
 
-A failed combination keeps its runs for as long as one of them is failed. Releasing them when any member goes was simpler, but then removing one innocent member releases the culprit.
+A review found four ways to lose a neighbor, each confirmed by a test. A summary holds only the last 16 failed or running starts, so the 17th released the neighbors of the first; the stores
+now read the manifest. All failures of a reused name shared one bound of 64. A reused name ranked by its last start, days from the failure, and so came last; such names now have a bound
+of their own. And a manifest that could not be read left the failed run with its first 64 peers for good. That is now retried, and delays all expiry by at most an hour: without
+that limit, one damaged run would fill the disks.
+
+A combination with a failed or lost script keeps its runs for as long as one of them is failed. Releasing them when any member goes was simpler, but then removing one innocent member releases the culprit.
 
 ## Which gaps keep a run
 
@@ -49,6 +55,9 @@ About 2.2 MB of each figure is code. Without it, doubling the starts multiplies 
 Expiry works on starts, the connected components of streams and scripts, because a stream cannot be cut. Links had random names, so they now carry their stream's. An agent kept a run's streams for 3 s
 after each use, so a name that was used every second had one stream for ever. Closing idle streams in the periodic cleanup was not enough, since a script was often present just then: 15 starts
 shared a stream. They are now also replaced when the next script arrives.
+
+Links of release 0.1.0 have no label, and at first went as soon as every remaining start had a labeled one. That deleted the code of a start which spanned its agent's upgrade and so had
+both kinds. An unlabeled link now stays while a remaining start uses one of its blobs and has no link of its own for it.
 
 The hard part is to tell cron from a job of many steps whose last step fails. Names alone would delete the early devices of a loop over `push.py DEVICE`, and command lines alone would never
 expire a job with a date argument. A start of a failed run therefore expires only if it repeats another, where the command line counts unless the name has been in use for longer than the retention period.

@@ -27,7 +27,7 @@ func addRunFilterFlags(command *cobra.Command) *runFilterFlags {
 	flags.StringVar(&values.since, "since", "", "only runs that were active at or after `TIME`")
 	flags.StringVar(&values.until, "until", "", "only runs that started at or before `TIME`")
 	flags.StringVar(&values.filter.HostPattern, "host", "", "only runs with a script on `HOST` (a name or glob)")
-	flags.StringVar(&values.peer, "peer", "", "only runs that connected or sent to `PEER` (HOST, HOST:PORT, :PORT, CIDR or socket path)")
+	flags.StringVar(&values.peer, "peer", "", "only runs that used or served `PEER` (HOST, HOST:PORT, :PORT, CIDR or socket path)")
 	flags.StringArrayVar(&values.filter.Labels, "label", nil, "only runs with a script that has the label `KEY[=VALUE]`; may be repeated")
 	return values
 }

@@ -21,7 +21,7 @@ overlapped a removed one. Code that other runs use stays. What a running script 
 is removed after it has ended. The removal cannot be undone.`,
 		Example: "  reprise rm nightly",
 	}
-	force := command.Flags().BoolP("force", "f", false, "also remove pinned runs, and all runs of a combined recording")
+	force := command.Flags().BoolP("force", "f", false, "also remove pinned runs and combinations, and all runs of a combined recording")
 	return applyToEachRun(func(catalog *recording.Catalog, ctx context.Context, name string) error {
 		return catalog.RemoveRun(ctx, name, *force)
 	}, command)

@@ -53,8 +53,8 @@ func (c *Catalog) confirmCombinationKept(ctx context.Context, summary *Summary, 
 	return forEach(ctx, len(runs), func(ctx context.Context, index int) error { return c.client.ConfirmKept(ctx, runs[index]) })
 }
 
-// IsFailedCombination reports whether the recording combines runs, in one of which a script failed.
-func (s Summary) IsFailedCombination() bool { return len(s.Runs) > 1 && s.HasFailed }
+// IsFailedCombination reports whether the recording combines runs, in one of which a script failed or lost its host.
+func (s Summary) IsFailedCombination() bool { return len(s.Runs) > 1 && (s.HasFailed || s.HasLostHost) }
 
 // selectRuns returns the sorted names of the runs to combine, and whether name is none of them.
 func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (runNames []string, isAlias bool, err error) {
@@ -92,6 +92,9 @@ func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (r
 // removeCombination removes the name of a combination, and before that its recordings, which are what keeps its runs.
 // They stay if another name stands for the same runs. The pins and the mark of a run with the same name stay too.
 func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) error {
+	if !named.IsVerified {
+		return fmt.Errorf("list run %q: %w", named.Name, quorum.ErrNoQuorum)
+	}
 	aliases := listSummaries(named, aliasPrefix)
 	err := c.client.ScanRuns(ctx, []string{aliasPrefix}, func(runs []*quorum.Run, _ bool) {
 		for _, run := range runs {
@@ -128,14 +131,11 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		}
 		return c.client.RemoveObjects(ctx, objects)
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case len(named.Streams) == 0:
-		return c.client.Remove(ctx, named.Name)
-	default:
-		return c.client.RemoveObjects(ctx, slices.DeleteFunc(named.ListObjects(), func(listed quorum.Object) bool { return !isAliasRecord(listed) }))
 	}
+	// It removes only what was listed, since a run may have been recorded under the name meanwhile.
+	return c.client.RemoveObjects(ctx, slices.DeleteFunc(named.ListObjects(), func(listed quorum.Object) bool { return len(named.Streams) > 0 && !isAliasRecord(listed) }))
 }
 
 func (s Summary) hasSameRuns(other Summary) bool { return slices.Equal(s.Runs, other.Runs) }

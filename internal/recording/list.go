@@ -151,32 +151,36 @@ func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFail
 		if err := c.summarizeUnsealed(ctx, run, &status, hasSaveFailed); err != nil {
 			return RunStatus{}, err
 		}
-	} else if status.Version < summaryVersion && (status.GapCount > 0 || status.ProcessCount > 1) {
-		c.completeSummary(ctx, &status.Summary)
+	} else if status.needsMigration() && c.completeSummary(ctx, &status.Summary) != nil {
+		status.IsIncomplete = status.GapCount > 0 // without the manifest, any gap may hide a failure
 	}
 	return status, nil
 }
 
-// SummarizeRun describes a run that has streams, with all its peers. It saves nothing.
-func (c *Catalog) SummarizeRun(ctx context.Context, run *quorum.Run) (RunStatus, error) {
+// needsMigration reports whether the summary is of version 0.1.0, and the fields that it lacks may not be zero.
+func (s *Summary) needsMigration() bool {
+	return s.Version < summaryVersion && (s.GapCount > 0 || s.ProcessCount > 1)
+}
+
+// SummarizeRun describes a run that has streams, with all its peers and failures. It saves nothing.
+func (c *Catalog) SummarizeRun(ctx context.Context, run *quorum.Run) (status RunStatus, err error) {
 	var isReadOnly atomic.Bool
 	isReadOnly.Store(true)
-	status, err := c.getRunStatus(ctx, run, &isReadOnly)
-	if len(status.Peers) < status.PeerCount {
-		c.completeSummary(ctx, &status.Summary)
+	if status = DescribeRun(run); !status.IsSealed {
+		err = c.summarizeUnsealed(ctx, run, &status, &isReadOnly)
+	} else if status.needsMigration() || status.isTruncated() {
+		err = c.completeSummary(ctx, &status.Summary)
 	}
 	return status, err
 }
 
-// completeSummary computes a saved summary again from its manifest, with all peers. Without the manifest, any gap may hide a failure.
-func (c *Catalog) completeSummary(ctx context.Context, summary *Summary) {
+// completeSummary computes a saved summary again from its manifest, with all peers and failures.
+func (c *Catalog) completeSummary(ctx context.Context, summary *Summary) error {
 	manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording))
-	if err != nil {
-		summary.IsIncomplete = summary.GapCount > 0
-		return
+	if err == nil {
+		*summary = manifest.computeFullSummary()
 	}
-	*summary = manifest.computeSummary()
-	summary.Peers = manifest.Peers
+	return err
 }
 
 // DescribeRun returns what the records of a run say. The Summary is zero unless the run is sealed.
@@ -217,7 +221,7 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 			manifest = sealer.buildManifest(newLivenessTest(ages))
 		}
 	}
-	status.Summary = manifest.summarizeWithAllPeers()
+	status.Summary = manifest.summarizeFully()
 	return nil
 }
 
@@ -226,10 +230,9 @@ func newLivenessTest(ages map[string]time.Duration) func(*Stream) bool {
 	return func(stream *Stream) bool { return ages[stream.Name] < silentStreamAge }
 }
 
-func (m *Manifest) summarizeWithAllPeers() Summary {
-	summary := (&sealedManifest{Manifest: m}).computeSummary()
-	summary.Peers = m.Peers
-	return summary
+// summarizeFully returns a summary with all peers and failures, and no Recording.
+func (m *Manifest) summarizeFully() Summary {
+	return (&sealedManifest{Manifest: m}).computeFullSummary()
 }
 
 // matchesGlob reports whether name is, or matches, pattern. The empty pattern matches

@@ -80,12 +80,14 @@ func (c *Catalog) markRun(ctx context.Context, name string) error {
 }
 
 // RemoveRun removes a run with all its recordings, an imported recording, or the name of a
-// combination. Unless force is set, it refuses a pinned run and a combination's ID.
+// combination. Unless force is set, it refuses what is pinned and a combination's ID.
 func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error {
 	if c.client != nil && name != "" {
 		// The name of a combination can be removed even after one of its runs has been, and so can the remains of an expiry.
 		switch run, err := c.client.GetRun(ctx, name); {
 		case err != nil:
+		case hasRecord(run, aliasPrefix) && run.IsPinned && !force:
+			return fmt.Errorf("combination %q is pinned; unpin it, or pass --force", name)
 		case hasRecord(run, aliasPrefix):
 			return c.removeCombination(ctx, run)
 		case force && len(run.Streams) == 0 && run.HasInterruptedExpiry():

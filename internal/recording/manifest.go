@@ -47,7 +47,7 @@ type Manifest struct {
 	Streams []Stream `json:"streams"`
 	// Blobs are the hashes of all RoleReference buffers, sorted.
 	Blobs []Hash `json:"blobs"`
-	// Peers are the addresses to which any process connected or sent, sorted.
+	// Peers are the addresses to which any process connected or sent, or at which it accepted a connection, sorted.
 	Peers     []string       `json:"peers"`
 	Scripts   []event.Script `json:"scripts"`
 	Processes []ProcessEntry `json:"processes"`

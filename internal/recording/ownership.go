@@ -216,9 +216,9 @@ func (c *Catalog) listRemovedRecordings(ctx context.Context, run *quorum.Run, ge
 
 // SelectStarts returns what goes when the starts expired, of all starts of run, do. That includes
 // every recording of the run, since each has some of their streams or will be sealed again.
-func SelectStarts(run *quorum.Run, starts, expired []Start) []quorum.Object {
+func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, expired []Start) ([]quorum.Object, error) {
 	if len(expired) == 0 {
-		return nil
+		return nil, nil
 	}
 	isExpired, isLabeled := map[string]bool{}, map[string]bool{}
 	for _, start := range expired {
@@ -232,14 +232,15 @@ func SelectStarts(run *quorum.Run, starts, expired []Start) []quorum.Object {
 	}
 	// An agent's links without a label stay for as long as a start that may have saved them.
 	needsUnlabeledLinks := map[string]bool{}
-	for _, start := range starts {
-		if !isExpired[start.StreamNames[0]] && !slices.ContainsFunc(start.StreamNames, func(name string) bool { return isLabeled[name] }) {
+	kept := slices.DeleteFunc(slices.Clone(starts), func(start Start) bool { return isExpired[start.StreamNames[0]] })
+	for _, start := range kept {
+		if !slices.ContainsFunc(start.StreamNames, func(name string) bool { return isLabeled[name] }) {
 			for _, name := range start.StreamNames {
 				needsUnlabeledLinks[storerpc.GetOwner(name)] = true
 			}
 		}
 	}
-	return slices.DeleteFunc(objects, func(listed quorum.Object) bool {
+	selected := slices.DeleteFunc(objects, func(listed quorum.Object) bool {
 		_, isOfRecording := getRecordingID(listed)
 		switch {
 		case isAliasRecord(listed) || listed.Kind == object.KindExpiry || listed.Kind == object.KindPin:
@@ -254,4 +255,43 @@ func SelectStarts(run *quorum.Run, starts, expired []Start) []quorum.Object {
 			return listed.Kind != object.KindLink || !isExpired[listed.GetLabel()]
 		}
 	})
+	return c.excludeNeededLinks(ctx, run, selected, kept)
+}
+
+// excludeNeededLinks returns selected without the unlabeled links on which a start in kept depends.
+// A start that was running or in the spool during the upgrade of its agent has links of both kinds.
+func (c *Catalog) excludeNeededLinks(ctx context.Context, run *quorum.Run, selected []quorum.Object, kept []Start) ([]quorum.Object, error) {
+	isUnlabeledLink := func(listed quorum.Object) bool { return listed.Kind == object.KindLink && listed.GetLabel() == "" }
+	if len(kept) == 0 || !slices.ContainsFunc(selected, isUnlabeledLink) {
+		return selected, nil
+	}
+	links := slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { return listed.Kind != object.KindLink })
+	contents := make([][]quorum.Hash, len(links))
+	err := forEach(ctx, len(links), func(ctx context.Context, index int) (err error) {
+		contents[index], err = c.client.ReadLink(ctx, links[index])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	type labeledBlob struct {
+		label string
+		hash  Hash
+	}
+	isLinked, hashesByKey := map[labeledBlob]bool{}, map[object.Key][]quorum.Hash{}
+	for index, link := range links {
+		hashesByKey[link.Key] = contents[index]
+		for _, hash := range contents[index] {
+			isLinked[labeledBlob{link.GetLabel(), Hash(hash)}] = true
+		}
+	}
+	isNeeded := map[Hash]bool{} // the link of another start does not count, since that may expire later
+	for _, start := range kept {
+		for _, hash := range start.Blobs {
+			isNeeded[hash] = isNeeded[hash] || !slices.ContainsFunc(start.StreamNames, func(name string) bool { return isLinked[labeledBlob{name, hash}] })
+		}
+	}
+	return slices.DeleteFunc(selected, func(listed quorum.Object) bool {
+		return isUnlabeledLink(listed) && slices.ContainsFunc(hashesByKey[listed.Key], func(hash quorum.Hash) bool { return isNeeded[Hash(hash)] })
+	}), nil
 }

@@ -79,11 +79,14 @@ func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run) ([]quor
 		return nil, err
 	}
 	starts, err := c.ScanStarts(ctx, run)
+	if err != nil {
+		return nil, err
+	}
 	isKept := func(id event.ScriptID) bool {
 		return !slices.ContainsFunc(removed, func(record object.Info) bool { return record.Name == getScriptRecordName(id) })
 	}
 	remainders := slices.DeleteFunc(slices.Clone(starts), func(start Start) bool { return slices.ContainsFunc(start.ScriptIDs, isKept) })
-	return SelectStarts(run, starts, remainders), err
+	return c.SelectStarts(ctx, run, starts, remainders)
 }
 
 // selectStrayLinks returns the links of a sealed run whose stream has been removed, and whose blobs no other stream uses.

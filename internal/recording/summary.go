@@ -34,7 +34,7 @@ const (
 	summaryVersion = 1
 	// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
 	maxSummaryPeerCount = 64
-	// maxFailureCount bounds Summary.Failures.
+	// maxFailureCount bounds Summary.Failures. Beyond it the stores read the manifest.
 	maxFailureCount = 16
 )
 
@@ -84,12 +84,26 @@ type Summary struct {
 	Failures []Interval `json:"failures,omitempty"`
 }
 
+// isTruncated reports whether the manifest may have more peers or failures than the summary.
+func (s *Summary) isTruncated() bool {
+	return len(s.Peers) < s.PeerCount || len(s.Failures) == maxFailureCount
+}
+
+// computeSummary returns the summary that is saved, whose size is bounded.
 func (m *sealedManifest) computeSummary() Summary {
+	summary := m.computeFullSummary()
+	summary.Peers = summary.Peers[:min(len(summary.Peers), maxSummaryPeerCount)]
+	summary.Failures = summary.Failures[max(len(summary.Failures)-maxFailureCount, 0):]
+	return summary
+}
+
+// computeFullSummary returns a summary with all peers and failures.
+func (m *sealedManifest) computeFullSummary() Summary {
 	processes := m.listProcesses()
 	summary := Summary{
 		Recording: Hash(m.id), Runs: m.Runs, Input: hashInput(m.Streams), ScriptCount: len(m.Scripts), ProcessCount: len(processes),
 		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, IsRunning: m.countGaps(event.GapStillRunning) > 0,
-		Peers: m.Peers[:min(len(m.Peers), maxSummaryPeerCount)], PeerCount: len(m.Peers), Version: summaryVersion,
+		Peers: m.Peers, PeerCount: len(m.Peers), Version: summaryVersion,
 	}
 	lastTime := int64(0)
 	for _, stream := range m.Streams {
@@ -154,7 +168,7 @@ func (m *Manifest) listFailures(processes []event.Process) (failures []Interval)
 		}
 		failures = append(failures, Interval{process.Script.StartTime.UTC(), time.Unix(0, lastTime).UTC()})
 	}
-	return failures[max(len(failures)-maxFailureCount, 0):]
+	return failures
 }
 
 func hashInput(streams []Stream) Hash {

@@ -38,6 +38,7 @@ type Start struct {
 	// Summary has all peers, and no Recording.
 	Summary
 	StreamNames []string
+	Blobs       []Hash
 	Scripts     []ScriptKey
 	ScriptIDs   []event.ScriptID
 	// Age is how long two stores have had all its segments.
@@ -62,7 +63,7 @@ func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) (starts []Sta
 	state := runState{name: run.Name, isVerified: run.IsVerified, loss: sealer.losses[0]}
 	for _, scans := range groupByScript(sealer.scanners[0].listScans()) {
 		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: newLivenessTest(ages)})
-		start := Start{Summary: manifest.summarizeWithAllPeers(), Age: math.MaxInt64}
+		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs, Age: math.MaxInt64}
 		start.HasSucceeded = start.HasSucceeded || start.ProcessCount == 0 // it has only heartbeats
 		for _, stream := range manifest.Streams {
 			start.StreamNames, start.Age = append(start.StreamNames, stream.Name), min(start.Age, ages[stream.Name])

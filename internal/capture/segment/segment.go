@@ -104,7 +104,7 @@ type Range struct {
 	Blobs []event.Hash
 	Forks []Fork
 	Waits []Wait
-	// Peers are the distinct sockaddrs to which the process connected or sent.
+	// Peers are the distinct sockaddrs to which the process connected or sent, or at which it accepted a connection.
 	Peers []string
 }
 

@@ -54,8 +54,8 @@ func (s *summarizer) addEntry(e *event.Event) {
 		s.addExecEntry(e)
 	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG:
 		for role, address := range e.Buffers.All() {
-			if role == event.RolePeerAddress && len(address) != 0 && len(address) <= unix.SizeofSockaddrAny && !s.peers[string(address)] {
-				s.addPeer(string(address))
+			if role == event.RolePeerAddress {
+				s.addPeer(address)
 			}
 		}
 	}
@@ -65,6 +65,8 @@ func (s *summarizer) addExit(e *event.Event) {
 	switch e.Call {
 	case unix.SYS_EXECVE, unix.SYS_EXECVEAT:
 		s.addExecExit(e)
+	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
+		s.addPeer(e.Buffers.Find(event.RoleLocalAddress)) // what the client has as its peer
 	case unix.SYS_CLONE, unix.SYS_FORK, unix.SYS_VFORK:
 		if e.Result > 0 {
 			fork := Fork{EventIndex: e.Index, Access: e.Access, PID: uint32(e.Result)}
@@ -111,10 +113,14 @@ func parseWait(e *event.Event) (wait Wait, isEnd bool) {
 	return wait, true
 }
 
-func (s *summarizer) addPeer(address string) {
+func (s *summarizer) addPeer(sockaddr []byte) {
+	if len(sockaddr) == 0 || len(sockaddr) > unix.SizeofSockaddrAny || s.peers[string(sockaddr)] {
+		return
+	}
 	if s.peers == nil {
 		s.peers = map[string]bool{}
 	}
+	address := string(sockaddr)
 	s.peers[address] = true
 	s.summary.Peers = append(s.summary.Peers, address)
 	s.summarySize += 1 + len(address)

@@ -68,7 +68,7 @@ type Member struct {
 
 // Store holds the settings that all stores share.
 type Store struct {
-	// Retention is how long a successful run without gaps is kept.
+	// Retention is how long a successful run is kept.
 	Retention Duration `toml:"retention"`
 	// DiskQuota bounds the data of one store. 0 means no bound.
 	DiskQuota      Size   `toml:"disk_quota"`

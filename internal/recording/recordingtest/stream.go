@@ -76,11 +76,16 @@ func NewStream(name string, processes ...*eventtest.Process) *StreamBuilder {
 	return builder
 }
 
+// MapFile adds to script the mapping of a file, whose content becomes a blob.
+func MapFile(log *eventtest.Log, script *eventtest.Process, content []byte) *eventtest.Process {
+	hash := log.AddBlob(content)
+	return script.AddInput(event.CallImage, 0, eventtest.NewBuffers(event.RoleFileContent|event.RoleReference, hash[:]))
+}
+
 // NewScript returns a script that makes requestCount requests, maps code and exits.
 func NewScript(log *eventtest.Log, name string, requestCount, exitCode int) *eventtest.Process {
 	script := log.AddScript(name, "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", "10.0.0.9:6379")
-	code := log.AddBlob([]byte(Code))
-	script.AddInput(event.CallImage, 0, eventtest.NewBuffers(event.RoleFileContent|event.RoleReference, code[:]))
+	MapFile(log, script, []byte(Code))
 	for index := range requestCount {
 		digest := sha256.Sum256([]byte{byte(index), byte(index >> 8), byte(index >> 16)})
 		script.SendPayload(3, "GET "+name).ReceivePayload(3, string(digest[:]))

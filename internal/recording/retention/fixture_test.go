@@ -12,15 +12,18 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
+	"reprise/internal/storage/storerpc"
 )
 
 const testRetention = 72 * time.Hour
@@ -56,6 +59,22 @@ type fixture struct {
 	retentions  []time.Duration
 	quota       uint64
 	maintainers []*Maintainer
+	// areBlobsUnreadable makes the maintainers' reads of blobs fail.
+	areBlobsUnreadable atomic.Bool
+}
+
+// blobReadBlocker fails the reads of blobs while isBlocking is set.
+type blobReadBlocker struct {
+	storerpc.Connection
+	isBlocking *atomic.Bool
+}
+
+func (c blobReadBlocker) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	if c.isBlocking.Load() && request.Method == storerpc.MethodRead && request.Key.Kind == object.KindBlob {
+		go onResponse(nil, errors.New("injected read error"))
+	} else {
+		c.Connection.Send(request, onResponse)
+	}
 }
 
 func startFixture(t *testing.T) *fixture { return startGroups(t, 1) }
@@ -66,7 +85,9 @@ func startGroups(t *testing.T, groupCount int) *fixture {
 	f := &fixture{t: t, ctx: t.Context(), retentions: slices.Repeat([]time.Duration{testRetention}, storeCount), maintainers: make([]*Maintainer, storeCount)}
 	cacheDirectory := t.TempDir()
 	f.Cluster = recordingtest.NewCluster(t, storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
-		client, err := quorum.NewClient(quorum.Config{Groups: options.Groups, Identity: options.Identity, Timeout: storetest.Timeout})
+		client, err := quorum.NewClient(quorum.Config{Groups: options.Groups, Identity: options.Identity, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+			return blobReadBlocker{storerpc.NewDialer(options.Identity, nil)(endpoint), &f.areBlobsUnreadable}
+		}})
 		requireNoError(t, err)
 		t.Cleanup(client.Close)
 		catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: filepath.Join(cacheDirectory, rand.Text()), Retention: f.retentions[index]})
@@ -87,8 +108,9 @@ func (f *fixture) advanceClocks(duration time.Duration, indexes ...int) {
 	}
 	for index := range f.maintainers {
 		paths, err := filepath.Glob(filepath.Join(f.GetDirectory(index), "objects-*", "*"))
-		requireNoError(f.t, err)
-		for _, path := range paths {
+		epochPaths, epochErr := filepath.Glob(filepath.Join(f.GetDirectory(index), "epochs", "*"))
+		requireNoError(f.t, errors.Join(err, epochErr))
+		for _, path := range append(paths, epochPaths...) {
 			status, err := os.Stat(path)
 			if requireNoError(f.t, err); len(indexes) == 0 || slices.Contains(indexes, index) {
 				requireNoError(f.t, os.Chtimes(path, time.Time{}, status.ModTime().Add(-duration)))

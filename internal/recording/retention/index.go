@@ -18,6 +18,8 @@ type index struct {
 	startTime time.Time // of the listing
 	entries   map[string]*entry
 	neighbors map[string][]*failure
+	// isIncomplete says that a run which could not be read may have failed, so that neighbors may lack runs.
+	isIncomplete bool
 }
 
 // entry is what a store knows of one run.
@@ -27,8 +29,10 @@ type entry struct {
 	hasSummary bool
 	// summaryTime is the time before which the run has done nothing that status lacks.
 	summaryTime time.Time
-	hasStreams  bool
-	input       recording.Hash
+	// errorTime is the start of the first listing in a row after which the run could not be summarized, or zero.
+	errorTime  time.Time
+	hasStreams bool
+	input      recording.Hash
 	// objects changes with the names of the run's objects.
 	objects uint64
 	// combinationTime is the start of the listing that first showed status.Combinations.
@@ -73,10 +77,11 @@ func (m *Maintainer) updateEntry(ctx context.Context, previous *index, run *quor
 	case described.IsSealed || startTime.Sub(next.summaryTime) > m.retention/4:
 		status, err := m.catalog.SummarizeRun(ctx, run)
 		if err != nil {
+			next.errorTime = cmp.Or(next.errorTime, startTime)
 			return &next, err
 		}
 		next.hasTimes = next.hasTimes && status.StartTime.Equal(next.status.StartTime) && !next.status.IsRunning
-		next.status, next.hasSummary, next.summaryTime = status, true, startTime
+		next.status, next.hasSummary, next.summaryTime, next.errorTime = status, true, startTime, time.Time{}
 	}
 	status := &next.status
 	isDoubtful := status.StartTime.Before(startTime.Add(-m.retention)) || status.EndTime.After(startTime.Add(maxClockError))
@@ -105,12 +110,16 @@ func hashObjects(run *quorum.Run) uint64 {
 
 func (p policy) newIndex(entries map[string]*entry, startTime time.Time) *index {
 	var subjects []subject
+	var isIncomplete bool
 	for _, known := range entries {
+		// A run that stays unreadable delays expiry for only one step, or it would fill the disks.
+		isBehind := startTime.Sub(known.summaryTime) > p.retention/2
+		isIncomplete = isIncomplete || isBehind && startTime.Sub(known.errorTime) <= p.getStep()
 		if known.hasSummary {
 			subjects = append(subjects, subject{&known.status, known.clockOffset})
 		}
 	}
-	return &index{startTime: startTime, entries: entries, neighbors: p.findNeighbors(subjects)}
+	return &index{startTime: startTime, entries: entries, neighbors: p.findNeighbors(subjects), isIncomplete: isIncomplete}
 }
 
 // getCombinationState describes a combination that includes the run name. One in which a script had failed keeps its runs for as long as any of them has
@@ -121,13 +130,13 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 	}
 	own := i.findEntry(name)
 	if !hasCombination(own) || !own.combinationTime.Before(i.startTime) {
-		return recording.CombinationState{KeepsRuns: combination.HasFailed}
+		return recording.CombinationState{KeepsRuns: combination.IsFailedCombination()}
 	}
 	for _, memberName := range combination.Runs {
 		member := i.entries[memberName]
 		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.status.StartTime.After(combination.EndTime)
 		mayHaveFailed := hasCombination(member) && (member.status.IsFailed() || member.summaryTime.Before(own.combinationTime))
-		state.KeepsRuns = state.KeepsRuns || combination.HasFailed && mayHaveFailed
+		state.KeepsRuns = state.KeepsRuns || combination.IsFailedCombination() && mayHaveFailed
 	}
 	return state
 }

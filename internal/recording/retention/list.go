@@ -50,7 +50,7 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 		}
 		for _, combination := range status.Combinations {
 			for _, name := range combination.Runs {
-				if combination.HasFailed && isFailed[name] {
+				if combination.IsFailedCombination() && isFailed[name] {
 					status.KeptFor = append(status.KeptFor, name)
 				}
 			}

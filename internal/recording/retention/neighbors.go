@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// maxNeighborCount bounds the runs that one failed run keeps. All scripts may share a database.
+	// maxNeighborCount bounds the runs that one failure keeps. All scripts may share a database. Reused names
+	// have a bound of their own: the listing does not say when their starts ran, so their rank means little.
 	maxNeighborCount = 64
 	// maxClockError is the difference between a host's clock and the stores' beyond which the host's is doubted.
 	maxClockError = time.Minute
@@ -33,7 +34,7 @@ type subject struct {
 	clockOffset time.Duration
 }
 
-// failure is a run that has failed or may still do so.
+// failure is a run, or one script of a reused name, that has failed or may still do so.
 type failure struct {
 	subject
 	intervals []recording.Interval
@@ -83,17 +84,20 @@ func (s subject) listLifetimes() []recording.Interval {
 	return addCorrected([]recording.Interval{{Start: s.StartTime, End: s.EndTime}}, s.clockOffset)
 }
 
-func newFailure(run subject) *failure {
-	created := &failure{subject: run, intervals: run.listLifetimes(), peerKeys: map[string]bool{}}
-	if len(run.Failures) > 0 && !run.IsMarked {
-		created.intervals = addCorrected(run.Failures, run.clockOffset)
-	}
+func listFailures(run subject) (failures []*failure) {
+	peerKeys := map[string]bool{}
 	for _, peer := range run.Peers {
 		if key := getPeerKey(peer); key != "" {
-			created.peerKeys[key] = true
+			peerKeys[key] = true
 		}
 	}
-	return created
+	for _, interval := range run.Failures {
+		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys})
+	}
+	if len(failures) == 0 || run.IsMarked {
+		failures = append(failures, &failure{run, run.listLifetimes(), peerKeys})
+	}
+	return failures
 }
 
 // findNeighbors returns, by the name of each neighbor among runs, the failures that keep it.
@@ -105,8 +109,10 @@ func (p policy) findNeighbors(runs []subject) map[string][]*failure {
 	}
 	var windows []window
 	for _, run := range runs {
-		if (run.IsFailed() || run.IsRunning) && len(run.Peers) > 0 {
-			added := newFailure(run)
+		if !run.IsFailed() && !run.IsRunning || len(run.Peers) == 0 {
+			continue
+		}
+		for _, added := range listFailures(run) {
 			for _, interval := range added.intervals {
 				windows = append(windows, window{Interval: interval, failure: added, latestEnd: interval.End})
 			}
@@ -136,7 +142,9 @@ func (p policy) findNeighbors(runs []subject) map[string][]*failure {
 	}
 	neighbors := map[string][]*failure{}
 	for other, runs := range candidates {
-		for _, run := range other.selectClosest(runs) {
+		reused := slices.DeleteFunc(slices.Clone(runs), func(run subject) bool { return !run.HasRepeatedScript })
+		single := slices.DeleteFunc(runs, func(run subject) bool { return run.HasRepeatedScript })
+		for _, run := range slices.Concat(other.selectClosest(single), other.selectClosest(reused)) {
 			neighbors[run.Name] = append(neighbors[run.Name], other)
 		}
 	}

@@ -52,7 +52,7 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 // mayExpire reports, without any I/O, whether a start of run may have been saved before deadline and be expirable.
 func (m *Maintainer) mayExpire(current *index, run *quorum.Run, deadline time.Time) bool {
 	known := current.findEntry(run.Name)
-	if m.retention == 0 || known == nil || !known.hasTimes || !known.oldestTime.Before(deadline) {
+	if m.retention == 0 || known == nil || current.isIncomplete || !known.hasTimes || !known.oldestTime.Before(deadline) {
 		return false
 	}
 	status := recording.DescribeRun(run)
@@ -89,7 +89,7 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if len(expired) > maxExpiredStartCount {
 		expired = expired[:maxExpiredStartCount]
 	}
-	return recording.SelectStarts(run, all, expired), nil
+	return m.catalog.SelectStarts(ctx, run, all, expired)
 }
 
 // maxExpiredStartCount keeps the tombstone of one expiry within the size of an object.

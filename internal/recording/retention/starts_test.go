@@ -72,7 +72,7 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 		"running start": {starts: []start{newStart("a", "", 0, true), newStart("b", "", 8, true), running}, expected: []string{"0"}},
 		"neighbor of a failure": {
 			starts:   []start{newStart("job", "", 0, true), newStart("job", "", 3, true), newStart("job", "", 6, true)},
-			failures: []*failure{newFailure(subject{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}})},
+			failures: listFailures(subject{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}}),
 			expected: []string{"0", "6"},
 		},
 	} {

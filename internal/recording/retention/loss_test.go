@@ -1,0 +1,185 @@
+package retention
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/storerpc"
+)
+
+// saveUnlabeledLink saves content as an agent of version 0.1.0 does, and returns its hash.
+func (f *fixture) saveUnlabeledLink(run string, content []byte) quorum.Hash {
+	f.t.Helper()
+	blob := quorum.Blob{Hash: sha256.Sum256(content), Open: quorum.NewBytesContent(content)}
+	requireNoError(f.t, f.client.SaveBlobs(f.ctx, run, "owner", []quorum.Blob{blob}))
+	return blob.Hash
+}
+
+func TestStartThatSpansTheUpgradeKeepsItsUnlabeledLinks(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("cron", "job", 0, -24*time.Hour)
+	unusedHash := f.saveUnlabeledLink("cron", []byte("code of the start that expires"))
+	f.advanceClocks(24 * time.Hour)
+
+	log, library := eventtest.NewLog(), []byte("library that was mapped before the upgrade")
+	script := recordingtest.MapFile(log, log.AddScript("job", "10.0.0.1"), library).ExitProcess(1)
+	usedHash := f.saveUnlabeledLink("cron", library)
+	f.SaveStream("cron", recordingtest.NewStream("spanning", script)) // with a labeled link
+	f.expireRuns()
+
+	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "cron"), []string{"job"})
+	f.WaitUntil("the unused blob is deleted", func() bool { return f.client.ReadBlob(f.ctx, unusedHash, io.Discard) != nil })
+	f.WaitUntilReplicated()
+	requireNoError(t, f.client.ReadBlob(f.ctx, usedHash, io.Discard))
+}
+
+func TestWrongTombstoneOfOneStoreReleasesNothing(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
+	f.saveScript("neighbor", "job", 0, 0, "10.0.0.9:6379")
+	f.saveScript("pinned", "job", 0, 0)
+	f.saveScript("passed", "job", 0, 0)
+	requireNoError(t, f.newCatalog().PinRun(f.ctx, "pinned"))
+	f.runMaintenance()
+	f.advanceClocks(2 * testRetention)
+
+	var data []byte
+	for name, kind := range map[string]object.Kind{"failed": object.KindStream, "pinned": object.KindPin} {
+		run, err := f.client.GetRun(f.ctx, name)
+		requireNoError(t, err)
+		for _, listed := range run.ListObjects() {
+			if listed.Kind == kind {
+				data = object.AppendRemoval(data, object.NewRemoval(listed.Info))
+			}
+		}
+	}
+	// An administrator's tombstone without a signature takes effect on one store, and does not replicate.
+	connection := storerpc.NewDialer(f.IssueIdentity("faulty", pki.RoleAdmin), nil)(f.Groups[0].Stores[0])
+	defer connection.Close()
+	entry, _ := object.EncodeEntry(quorum.Position{}, object.Entry{Data: data, IsFinal: true})
+	_, err := storerpc.Call(f.ctx, connection, &storerpc.Request{Method: storerpc.MethodAppend, Key: object.GetTombstoneKey(data), Payload: [][]byte{entry}})
+	requireNoError(t, err)
+
+	requireNoError(t, f.runPasses(f.maintainers))
+	for range 8 { // each listing takes the two stores that answer first
+		f.requireRuns("failed", "neighbor", "pinned")
+	}
+}
+
+func TestEveryFailedStartOfAReusedNameKeepsItsNeighbors(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("writer", "job", 0, 0, "10.0.0.9:6379")
+	f.saveScript("cron", "job", 1, 0, "10.0.0.9:6379")
+	f.advanceClocks(time.Hour)
+	for index := range 20 {
+		f.saveScript("cron", "job", 1, time.Hour+time.Duration(index)*time.Second, "10.0.0.9:6379")
+	}
+	f.runMaintenance()
+	f.expireRuns()
+	f.requireRuns("cron", "writer")
+}
+
+func TestNeighborLimitAppliesToEachFailedStartAndSparesReusedNames(t *testing.T) {
+	newRun := func(name string, startHour, endHour int) subject {
+		return subject{RunStatus: &recording.RunStatus{Name: name, Summary: recording.Summary{
+			StartTime: eventtest.StartTime.Add(time.Duration(startHour) * time.Hour), EndTime: eventtest.StartTime.Add(time.Duration(endHour) * time.Hour),
+			HasSucceeded: true, HasRepeatedScript: startHour != endHour, Peers: []string{"10.0.0.9:5432"},
+		}}}
+	}
+	failed := newRun("failed", 0, 10)
+	failed.HasSucceeded, failed.HasFailed = false, true
+	failed.Failures = []recording.Interval{{Start: failed.StartTime, End: failed.StartTime}, {Start: failed.EndTime, End: failed.EndTime}}
+	runs := []subject{failed, newRun("cron", -100, 100)}
+	for index := range maxNeighborCount {
+		runs = append(runs, newRun(fmt.Sprint("early", index), 0, 0), newRun(fmt.Sprint("late", index), 10, 10))
+	}
+	requireEqual(t, "neighbor count", len(policy{testRetention}.findNeighbors(runs)), len(runs)-1)
+}
+
+func TestServerAndClientScriptsAreNeighbors(t *testing.T) {
+	f := startFixture(t)
+	for index, name := range []string{"passed-server", "failed-server", "unrelated-server"} {
+		address := fmt.Sprint("127.0.0.1:", 8000+index)
+		server := eventtest.NewLog().AddScript("server", "10.0.0.1").ListenSocket(3, fmt.Sprint("0.0.0.0:", 8000+index))
+		f.SaveStream(name, recordingtest.NewStream("first", server.AcceptConnection(3, 4, address, "127.0.0.1:40000").ExitProcess(index%2)))
+	}
+	f.saveScript("failed-client", "client", 1, 0, "127.0.0.1:8000")
+	f.saveScript("passed-client", "client", 0, 0, "127.0.0.1:8001")
+	f.expireRuns()
+	f.requireRuns("failed-client", "failed-server", "passed-client", "passed-server")
+}
+
+func TestUnreadableFailedRunDelaysExpiry(t *testing.T) {
+	f := startFixture(t)
+	peers := []string{"10.9.0.1:22"} // it sorts last, so the summary lacks it
+	for index := range 100 {
+		peers = append(peers, fmt.Sprintf("10.1.0.%d:22", index))
+	}
+	f.saveScript("failed", "job", 1, 0, peers...)
+	f.saveScript("neighbor", "job", 0, 0, peers[0])
+	f.saveScript("passed", "job", 0, 0)
+	f.runMaintenance()
+	f.advanceClocks(2 * testRetention)
+	f.areBlobsUnreadable.Store(true)
+	failure := f.runPasses(f.maintainers)
+	f.areBlobsUnreadable.Store(false)
+	f.runMaintenance()
+	f.requireRuns("failed", "neighbor")
+	requireError(t, failure, "injected")
+}
+
+func TestCombinationWithALostRunKeepsItsRuns(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("job-passed", "job", 0, 0)
+	f.SaveStream("job-lost", recordingtest.NewStream("first", eventtest.NewLog().AddScript("lost", "10.0.0.1")))
+	f.combineRuns("incident", "job-*")
+	f.expireRuns()
+	f.requireRuns("incident", "job-lost", "job-passed")
+}
+
+func TestPinnedCombinationIsRemovedOnlyByForce(t *testing.T) {
+	f := startFixture(t)
+	catalog := f.newCatalog()
+	f.saveRuns(2, 0)
+	id := f.combineRuns("incident", "run*").Recording
+	requireNoError(t, catalog.PinRun(f.ctx, "incident"))
+	requireError(t, catalog.RemoveRun(f.ctx, "incident", false), "is pinned")
+	f.openRecording(f.newCatalog(), id.String())
+	requireNoError(t, catalog.RemoveRun(f.ctx, "incident", true))
+	f.requireRuns("run00", "run01")
+}
+
+func TestNoDiskIsEmptiedAfterLongOutagesOrClockJumps(t *testing.T) {
+	for name, indexes := range map[string][]int{"one store": {0}, "two stores": {0, 1}, "all stores": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
+			f.saveScript("neighbor", "job", 0, 0, "10.0.0.9:6379")
+			// Catch-up would restore the objects of an emptied disk, but not this file.
+			getMarkerPath := func(index int) string { return filepath.Join(f.GetDirectory(index), "objects-0", "marker") }
+			for index := range quorum.GroupSize {
+				requireNoError(t, os.WriteFile(getMarkerPath(index), nil, 0o600))
+			}
+			for range 6 {
+				f.advanceClocks(180*24*time.Hour, indexes...)
+			}
+			f.runMaintenance()
+			f.requireRuns("failed", "neighbor")
+			for index := range quorum.GroupSize {
+				_, err := os.Stat(getMarkerPath(index))
+				requireNoError(t, err)
+			}
+		})
+	}
+}
