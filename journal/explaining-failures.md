@@ -10,7 +10,7 @@ process again takes about 0.3 s.
 
 1. **Print the causal past of the failure.** Not built. In a busy run that is nearly every access, and it names no fault.
 2. **Index requests by key.** Not built, for its size. `history --key` pays for this with a full scan: 2.8 s for 22 million events.
-3. **Rank suspects, then match patterns in their keys' histories.** Chosen. Suspects are the last requests of the failing process and of its
+3. **Rank suspects, then match patterns in their keys' histories.** Chosen for 0.1.0, and since replaced by [a conflict graph](conflict-graph.md). Suspects are the last requests of the failing process and of its
    recorded senders, and those that the failure message names. In a large run the key's inferred edges say which processes to decode.
 
 Device protocols have no decoder, so their requests have no keys. Reading one-line requests as `VERB KEY VALUE` let the same patterns explain the

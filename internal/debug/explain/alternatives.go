@@ -197,6 +197,9 @@ func (g *conflictGraph) listFileChanges(subject *operation, other alternative) [
 func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]byte {
 	format := reply.FindFormat(g.getProtocol(subject.request))
 	if other.isSuccess {
+		if other.restored != nil { // what the holder of a lock got
+			return [][]byte{other.restored.received}
+		}
 		replies := [][]byte{g.findReply(subject.channelID, subject.sent), format.NewSuccess(subject.sent, subject.received)}
 		if !subject.isFailed() && subject.replyAccess != 0 { // a function such as pg_try_advisory_lock
 			replies = append(replies, format.ReplaceValue(subject.received, "", []byte("f"), []byte("t")), format.ReplaceValue(subject.received, "", []byte("0"), []byte("1")))
@@ -228,6 +231,9 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 		old = other.undone.Value
 	} else if previous := g.findPreviousValue(write); previous.State == protocol.StateKnown && subject.isGuessed && !bytes.Equal(previous.Bytes, value.Bytes) {
 		old = previous
+	}
+	if old.State == protocol.StateUnknown && !subject.IsWide() { // a value that the decoder does not compare, such as jsonb
+		old = g.findPreviousValue(subject)
 	}
 	switch {
 	case write.Kind == protocol.KindCounter && other.value == nil:
@@ -262,8 +268,11 @@ var getAggregatePattern = compileLazily(`(?i)\b(count|sum|min|max|avg)\s*\(|^(LL
 // isAggregate reports whether the reply of a read is a number that the peer computed from its footprint.
 func isAggregate(read *operation) bool { return getAggregatePattern().MatchString(read.formatSent()) }
 
-// isFaithful reports whether a reply can be rewritten to just what the peer would have sent. Where a row goes in a list, or how it changes a sum, is not known.
-func isFaithful(read *operation) bool { return !read.IsWide() && !isAggregate(read) }
+// isFaithful reports whether a reply can be rewritten to just what the peer would have sent. Where a row goes in a list, how it changes a sum,
+// or which bytes hold a value that was not decoded, is not known.
+func isFaithful(read *operation) bool {
+	return !read.IsWide() && !isAggregate(read) && (read.isFile || !read.isRead() || read.Value.State != protocol.StateUnknown)
+}
 
 // listFieldValues returns what a request says of the key of one of its operations, which has value.
 func listFieldValues(subject *operation, value protocol.Value) map[string][]byte {

@@ -53,7 +53,7 @@ func (g *conflictGraph) listFindings(ctx context.Context, observed *operation) [
 		}
 		return nil
 	}
-	findings := []*finding{g.findLostLock(observed), g.findMessageRace(ctx, observed)}
+	findings := []*finding{g.findLostLock(observed), g.findMessageRace(ctx, observed), g.findSkippedRow(observed)}
 	if !observed.isOnLock() && (observed.isRead() || observed.Kind == protocol.KindCounter) && observed.outcome == protocol.OutcomeAcknowledged {
 		findings = append(findings, g.listVisibleAnomalies(ctx, observed)...)
 		if cycle := g.findCycleOnOneFootprint(ctx, observed); cycle != nil && observed.isRead() {
@@ -116,7 +116,7 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	}
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
 	found := g.newFinding(ObservedWrite, write, "%s wrote %s, and %s read that state.", writer, g.formatKey(write), reader)
-	found.addAlternative(read, alternative{undone: write, isExact: true}).addNote(write, "sets the value").addNote(read, "reads "+writer+"'s value")
+	found.addAlternative(read, alternative{undone: write, isExact: true}).addNote(write, "sets the value").addNote(read, "reads "+writer+"'s value").lost = write
 	switch next := findFirst(after, (*operation).isWrite); {
 	case !g.haveOverlapped(write.request, read.request):
 		found.isOrdered = true
@@ -124,7 +124,7 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	case g.isRecordedBefore(ctx, write.request, read.request):
 		found.isOrdered = true
 		found.description += " The scripts' own messages order the two, so this is no race."
-	case next != nil && g.isSameActor(next.request, write.request) && !write.isCumulative() && !g.isProtected(write.request, read.request):
+	case next != nil && g.isSameActor(next.request, write.request) && (!write.isCumulative() || write.Kind == protocol.KindDelete) && !g.isProtected(write.request, read.request):
 		found = g.newCycle(IntermediateRead, write, "%s read %s in the middle of %s's update.", reader, g.formatKey(write), writer)
 		found.addAlternative(read, alternative{restored: g.findFinalWrite(next), isExact: true}).addAlternative(read, alternative{undone: write})
 		found.addNote(write, "begins the update").addNote(read, "reads the intermediate state").addNote(next, "continues the update")

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -171,6 +172,11 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 	if !isPendingLock && (subject.isFile || subject.isNotification || awaited == nil || subject.replyAccess != 0 && !isIncomplete || awaited.isClosed && len(subject.operations) == 0 && !subject.isOpaque) {
 		return nil
 	}
+	// Ciphertext does not show whether a reply was due, so only the script's own word makes it a timeout.
+	isCiphertext := subject.isOpaque && !utf8.Valid(subject.sent)
+	if isCiphertext && !saysTimeout && !i.failure.isKilled {
+		return nil
+	}
 	end := i.failure.Time
 	if awaited != nil && !awaited.end.IsZero() {
 		end = awaited.end
@@ -194,6 +200,7 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 			found.accessSteps = append(found.accessSteps, i.newErrorStep(call))
 		}
 	}
+	found.isGuess = isCiphertext
 	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !getQueryPattern().MatchString(subject.summary)}}
 	return found
 }
@@ -339,7 +346,8 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 		}
 		return quotesErrno(text, call.errno) && (!isOnPath || strings.Contains(text, path.Base(target)) || call.errno != unix.ENOENT && call.errno != unix.EEXIST)
 	}
-	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH, unix.ENOSYS, unix.EINVAL}, call.errno)
+	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH, unix.ENOSYS, unix.EINVAL}, call.errno) ||
+		call.GetCall() == unix.SYS_EXECVE && distance > 0 // a search along PATH
 	isInChain := (slices.Contains(i.failure.chain, source) || i.Processes[call.Process].WaitStatus > 0) && (source.last == nil || call.thread == source.last.Access.Entry.Thread || call.errno != 0 && call.errno != unix.EAGAIN)
 	isRecent := distance <= maxErrorDistance && (call.errno != unix.ENOENT || distance <= maxMissingFileDistance)
 	isNamed, isFollowed := isQuotedIn(i.failure.full), i.isFollowedByWork(call.Process, call.GetTime())
@@ -366,6 +374,9 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 			found.fault.socketAccess = call.Description.ID.Access
 		}
 	}
+	if call.errno == unix.ECONNREFUSED || call.errno == unix.EADDRINUSE {
+		i.addListener(ctx, found, call)
+	}
 	found.isNamed, found.isLast = isNamed, !isFollowed
 	return found
 }
@@ -387,6 +398,28 @@ func (i *investigation) explainFileError(ctx context.Context, call failedCall) *
 				findings[0].alternatives = append(findings[0].alternatives, findings[len(findings)-1].alternatives...)
 				return findings[0]
 			}
+			if call.errno == unix.ENOENT {
+				return i.findRemovedDirectory(observed.operations[0])
+			}
+		}
+	}
+	return nil
+}
+
+// findRemovedDirectory matches a path that was not found because another actor had removed a directory above it, or had not yet created it.
+func (g *conflictGraph) findRemovedDirectory(missing *operation) *finding {
+	for directory := path.Dir(missing.target); len(directory) > 1; directory = path.Dir(directory) {
+		parent := *missing
+		parent.Key, parent.target = []byte(directory), directory
+		before, after := g.listNeighbors(&parent)
+		if removal := findLast(before, (*operation).isWrite); removal != nil && removal.Kind == protocol.KindDelete && !g.isSameActor(removal.request, missing.request) {
+			found := g.newCycle(CheckThenAct, removal, "%s removed the directory %s before %s used %s.", g.getActorName(removal.request, missing.request), g.formatKey(removal),
+				g.getActorName(missing.request, removal.request), g.formatKey(missing))
+			return found.addNote(removal, "removes it").addNote(missing, "finds nothing")
+		} else if creation := findFirst(after, (*operation).isWrite); removal == nil && creation != nil && creation.Kind != protocol.KindDelete && !g.isSameActor(creation.request, missing.request) {
+			found := g.newFinding(EarlyRead, creation, "%s used %s before %s created its directory, and nothing makes it wait for that.", g.getActorName(missing.request, creation.request),
+				g.formatKey(missing), g.getActorName(creation.request, missing.request))
+			return found.addNote(missing, "finds nothing").addNote(creation, "creates it")
 		}
 	}
 	return nil

@@ -59,7 +59,7 @@ const (
 // FormatTitle returns the kind as a heading, such as "lost update".
 func (k Kind) FormatTitle() string {
 	titles := map[Kind]string{HalfApplied: "half-applied change", ObservedWrite: "another script's write", NonRepeatableRead: "non-repeatable read",
-		DuplicateRetry: "a retry of a change that had taken effect", ExternalWrite: "a write by an unrecorded client", ScriptError: "an error in the script"}
+		ExternalWrite: "a write by an unrecorded client", ScriptError: "an error in the script"}
 	if title, isSpecial := titles[k]; isSpecial {
 		return title
 	}
@@ -73,7 +73,7 @@ type finding struct {
 	isCycle, isAcrossFootprints bool
 	// isOrdered marks a dependency whose direction was fixed, so that it is no race.
 	isOrdered bool
-	// isGuess marks a finding whose requests only share a token.
+	// isGuess marks a finding that rests on undecoded bytes.
 	isGuess bool
 	// key and channel are raw.
 	key, channel string

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ func (i *investigation) listInputs(count int) (reads []*operation) {
 		if observed.isOpaque && !observed.hasMutation() {
 			read = getMainOperation(observed)
 		}
-		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || observed.isFile && (read.Value.State != protocol.StateKnown || strings.HasPrefix(read.target, "/etc/") && len(reads) > 0) ||
+		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || read.isOnLock() || observed.isFile && (read.Value.State != protocol.StateKnown || strings.HasPrefix(read.target, "/etc/") && len(reads) > 0) ||
 			slices.ContainsFunc(reads, func(later *operation) bool { return later.target == read.target && later.channelID == read.channelID }) {
 			continue
 		}
@@ -83,7 +84,16 @@ func (i *investigation) explainByElimination(findings []*finding) *finding {
 			return other.channelID == observed.channelID && !i.isOwn(other.id.Process)
 		})
 	}
-	if len(i.failure.Output) == 0 || slices.ContainsFunc(findings, isOpen) || slices.ContainsFunc(i.observations[:min(len(i.observations), maxInputCount)], isHidden) ||
+	// A table that others changed or locked can influence a query in ways that the footprints do not show.
+	isTableShared := func(read *operation) bool {
+		return len(read.Namespace) > 0 && i.effects[read.request] != effectNone && slices.ContainsFunc(i.requests, func(other *request) bool {
+			return other.channelID == read.channelID && !i.isOwn(other.id.Process) &&
+				slices.ContainsFunc(other.operations, func(own *operation) bool {
+					return own.Kind.IsMutation() && bytes.HasSuffix(own.Namespace, read.Namespace)
+				})
+		})
+	}
+	if len(i.failure.Output) == 0 || slices.ContainsFunc(i.listInputs(maxInputCount), isTableShared) || slices.ContainsFunc(findings, isOpen) || slices.ContainsFunc(i.observations[:min(len(i.observations), maxInputCount)], isHidden) ||
 		len(i.listUnrecordedPrograms()) > 0 || i.readCount < len(i.Processes) || i.failure.getOrigin().threadCount > 0 {
 		return nil
 	}

@@ -300,3 +300,19 @@ func (g *conflictGraph) findAwaitedKey(waiter *request) *finding {
 	}
 	return nil
 }
+
+var getSkipLockedPattern = compileLazily(`(?i)skip\s+locked`)
+
+// findSkippedRow matches a query that passed over rows which another transaction had locked.
+func (g *conflictGraph) findSkippedRow(read *operation) *finding {
+	if !read.isRead() || !getSkipLockedPattern().Match(read.sent) {
+		return nil
+	}
+	interval := g.findLockHolder(read.request)
+	if interval == nil {
+		return nil
+	}
+	held := interval.acquisition
+	found := g.newFinding(LockWait, held, "%s's query skipped locked rows, and %s held %s.", g.getActorName(read.request, held.request), g.getActorName(held.request, read.request), g.formatKey(held))
+	return found.addAlternative(read, alternative{isSuccess: true, restored: held}).addNote(held, "takes the lock").addNote(read, "skips the row")
+}

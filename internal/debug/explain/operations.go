@@ -58,7 +58,7 @@ func (o *operation) isWrite() bool {
 }
 
 func (o *operation) hasUnknownFootprint() bool {
-	return o.IsUncertain && len(o.Key) == 0 && len(o.Constraints) == 0 && o.isWrite()
+	return o.IsUncertain && len(o.Key) == 0 && len(o.Constraints) == 0 && o.isWrite() && o.Kind != protocol.KindDelete
 }
 
 // isBlindWrite reports whether the operation replaces the value whatever it is.

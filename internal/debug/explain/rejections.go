@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -13,7 +14,7 @@ var (
 	// getConflictPattern matches the errors by which a peer says that its state did not allow a request.
 	getConflictPattern = compileLazily(`(?i)duplicate|already|exists|conflict|taken|in use|stale|mismatch|precondition|serializ|deadlock|locked|lock wait|lock timeout|busy|` +
 		`wrongtype|not exist|not found|no such|foreign key|check constraint|exclusion constraint|exhausted|insufficient|quota|\b(409|412|423)\b`)
-	getLockNamePattern = compileLazily(`(?i)(^|[^a-z])(lock|mutex|exclusive)([^a-z]|$)`)
+	getLockNamePattern = compileLazily(`(?i)(^|[^a-z])(lock|lease|mutex|exclusive)s?([^a-z]|$)`)
 	// getTextErrorPattern matches a line in which a peer without a decoder reports an error.
 	getTextErrorPattern = compileLazily(`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d\b)`)
 )
@@ -111,7 +112,7 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 	})
 	// A request that another actor got through, and that is then refused again and again or names a lock, is one.
 	attempts := g.describeAttempts(rejected.request)
-	isLock := (write.formatSent() == rejected.formatSent() || rejected.isFile) && (attempts != "" || getLockNamePattern().MatchString(rejected.formatSent()))
+	isLock := (hasSameVerbAndOperand(write.request, rejected.request) || rejected.isFile) && (attempts != "" || getLockNamePattern().MatchString(rejected.formatSent()))
 	switch {
 	case isLock:
 		found.kind, found.description = LockWait, fmt.Sprintf("%s did not get a lock%s: %s. %s held it: it had taken %s, and had not released it.", name, attempts, rejected.summary, writer, g.formatKey(write))
@@ -129,6 +130,11 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 	}
 	found.isGuess = bestCount > 0 && !found.isCycle
 	return found.addNote(write, "comes first").addNote(rejected, "is rejected")
+}
+
+func hasSameVerbAndOperand(first, second *request) bool {
+	firstWords, secondWords := strings.Fields(first.formatSent()), strings.Fields(second.formatSent())
+	return len(firstWords) > 1 && len(secondWords) > 1 && slices.Equal(firstWords[:2], secondWords[:2]) && (first.isOpaque || bytes.HasPrefix(first.received, []byte("HTTP/")))
 }
 
 // getMainOperation returns the first write of a request. One without any gets an operation that is named by its text.
@@ -196,7 +202,11 @@ func (g *conflictGraph) haveCommonValue(first, second *request) bool {
 func (g *conflictGraph) findCopiedToken(observed *request) *finding {
 	const minTokenSize = 3
 	recent := slices.DeleteFunc(slices.Clone(g.requests[max(observed.position-maxSearchDistance, 0):observed.position+1]), func(earlier *request) bool { return earlier.channelID != observed.channelID })
-	tokens := slices.DeleteFunc(listTokens(getBody(observed.received)), func(token string) bool {
+	text := getBody(observed.received)
+	if decoded := findLast(observed.operations, func(own *operation) bool { return own.Value.State == protocol.StateKnown }); decoded != nil {
+		text = decoded.Value.Bytes
+	}
+	tokens := slices.DeleteFunc(listTokens(text), func(token string) bool {
 		return len(token) < minTokenSize || slices.ContainsFunc(recent, func(earlier *request) bool {
 			return g.isSameActor(earlier, observed) && countTokens(earlier, []string{token}) > 0
 		})

@@ -38,6 +38,8 @@ type evidence struct {
 	fault *fault
 	// isNamed means that the message quotes the error, the key or the value. isLast means that no other reply followed.
 	isNamed, isLast bool
+	// isHousekeeping means that only a trial which passes can link it to the failure.
+	isHousekeeping bool
 	// feeds is the error whose request has the value that was read, or nil.
 	feeds *finding
 
@@ -137,6 +139,7 @@ func (e *Explainer) readTraces(ctx context.Context, failure *Failure, ancestors 
 // listValueFindings returns the findings for the values that the failing script and its sources read, latest first.
 func (i *investigation) listValueFindings(ctx context.Context, faults []*finding) (findings []*finding) {
 	words, isSeen, isLast := listMessageWords(i.failure.summary), map[string]bool{}, !i.failure.isKilled
+	isShared := func(found *finding) bool { return !found.isHousekeeping }
 	for _, observed := range i.observations {
 		if slices.ContainsFunc(faults, func(found *finding) bool { return found.subject != nil && found.subject.request == observed }) {
 			continue
@@ -151,22 +154,33 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 				own = append(own, found)
 			}
 		}
-		if len(own) == 0 && !observed.isFile && observed.received != nil && !observed.hasMutation() && len(findings) < maxSpanLength && (observed.isOpaque || isLast) {
+		isVague := !slices.ContainsFunc(own, func(found *finding) bool {
+			return found.isCycle || found.lost == nil || !found.lost.hasUnknownFootprint()
+		})
+		if isVague && !observed.isFile && observed.received != nil && !observed.hasMutation() && len(findings) < maxSpanLength && (observed.isOpaque || isLast || len(own) > 0) {
 			if found := i.findCopiedToken(observed); found != nil {
 				own = append(own, found)
 			}
 		}
 		for _, found := range own {
 			if identity := fmt.Sprint(found.kind, found.description, observed.id); !isSeen[identity] {
-				isSeen[identity], found.isLast = true, isLast
+				isSeen[identity], found.isLast, found.isHousekeeping = true, isLast, i.isHousekeeping(found)
 				findings = append(findings, found)
 			}
 		}
 		isLast = isLast && !(i.isSubstantial(observed) && (observed.isOpaque && !observed.hasMutation() || slices.ContainsFunc(observed.operations, func(subject *operation) bool {
-			return subject.isRead() && !subject.isImplicitRead() && (!subject.isFile || subject.Value.State == protocol.StateKnown || len(own) > 0) || subject.Kind == protocol.KindPop
+			return subject.isRead() && !subject.isImplicitRead() && (!subject.isFile || subject.Value.State == protocol.StateKnown && len(own) == 0 || slices.ContainsFunc(own, isShared)) || subject.Kind == protocol.KindPop
 		})))
 	}
 	return findings
+}
+
+// isHousekeeping reports whether a finding is about files that only the failing script uses, as seen by a process of it that
+// did not fail. A tool with workers and daemons, such as Ansible, creates and removes such files at any time.
+func (i *investigation) isHousekeeping(found *finding) bool {
+	reader := found.subject.id.Process
+	return found.subject.isFile && !i.isInChain(reader) && i.Processes[reader].WaitStatus <= 0 &&
+		!slices.ContainsFunc(found.listRequests(), func(part *request) bool { return !i.isOwn(part.id.Process) })
 }
 
 // listCandidates returns the findings of a failure, ranked without experiments.
@@ -295,6 +309,8 @@ func (f *finding) getTier() tier {
 		return tierDependent
 	case f.effect == effectPassed:
 		return tierPassed
+	case f.isHousekeeping && !f.isNamed:
+		return tierSuspect
 	case f.effect == effectAvoided:
 		return tierAvoided
 	case f.effect == effectMessage:
@@ -388,7 +404,7 @@ func (i *investigation) newCause(found *finding) *Cause {
 	if cause.Confidence == Confirmed && found.kind == ExternalWrite {
 		cause.Confidence = Consistent
 	} else if cause.Confidence == Confirmed && found.isGuess {
-		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" The other request was matched by its text, not by a decoded key."
+		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" The traffic was not fully decoded, so the requests were matched by their form."
 	}
 	return cause
 }

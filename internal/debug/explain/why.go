@@ -184,5 +184,5 @@ func (x *Explanation) involvesOtherActor() bool {
 		return false
 	}
 	requests := x.finding.listRequests()
-	return x.finding.isCycle || x.Cause.Kind == ScriptError && x.finding.isNamed || slices.ContainsFunc(requests, func(other *request) bool { return !x.graph.isSameActor(other, requests[0]) })
+	return len(x.finding.accessSteps) > 1 && x.Cause.Kind != Timeout || x.finding.isCycle || x.Cause.Kind == ScriptError && x.finding.isNamed || slices.ContainsFunc(requests, func(other *request) bool { return !x.graph.isSameActor(other, requests[0]) })
 }

@@ -7,7 +7,7 @@
 // virtual time (waits.go) and can replace files (files.go). It touches nothing real.
 //
 // The simulation is approximate, so a result means something only beside a control: the same
-// trial without changes, which must end as the recording does. See journal/explaining-failures.md.
+// trial without changes, which must end as the recording does. See journal/conflict-graph.md.
 package counterfactual
 
 // Trial is one run of a process with changed inputs.

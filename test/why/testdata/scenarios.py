@@ -1470,6 +1470,92 @@ def harmless_retry_after_conflict():
         [][0]
 
 
+@scenario("early_read", "before b listened")
+def server_started_late():
+    if not SETUP:
+        step(0 if A else 1)
+        with socket.socket(socket.AF_UNIX) as endpoint:
+            address = f"\0{os.environ['SEQUENCER_PORT']}-late"
+            endpoint.connect(address) if A else (endpoint.bind(address), endpoint.listen())
+
+
+@scenario("check_then_act", "b removed")
+def directory_removed():
+    if not SETUP:
+        step(0 if A else 1)
+        os.mkdir(get_path("work")) if A else os.rmdir(get_path("work"))
+    if A:
+        step(2)
+        with hide_errors():
+            write_file("work/result", "done")
+
+
+@scenario("lock_wait", "b held")
+def http_lock():
+    if not SETUP:
+        step(1 if A else 0)
+        check(call_api("POST", "locks/", json={"name": "core-1", "owner": ROLE}).ok)
+
+
+@scenario("timeout|killed", "sleep")
+def child_too_slow():
+    if A:
+        with hide_errors():
+            subprocess.run(["sleep", "30"], timeout=0.3)
+
+
+@scenario("lock_wait|observed_write|missed_message", "b")
+def sql_skip_locked():
+    if SETUP:
+        return run_sql("create table queue(id int primary key, state text); insert into queue values (1, 'new')")
+    step(1 if A else 0)
+    rows = run_sql("begin; select id from queue where state = 'new' for update skip locked")
+    check(rows)
+    step(2)
+
+
+@scenario("missed_message|check_then_act|observed_write", "b")
+def file_claimed():
+    if SETUP:
+        os.mkdir(get_path("spool"))
+        return write_file("spool/job1", "x")
+    race_on(lambda: os.listdir(get_path("spool")), lambda names: os.rename(get_path(f"spool/{names[0]}"), get_path(f"taken-{ROLE}")))
+
+
+@scenario("lost_update", "document", "b's")
+def sql_json_column():
+    if SETUP:
+        return run_sql("create table document(id int primary key, body jsonb); insert into document values (1, '{\"vlans\": []}')")
+    race_on(lambda: run_sql("select body from document where id = 1")[0][0],
+            lambda body: run_sql("update document set body = %s where id = 1", json.dumps({"vlans": body["vlans"] + [10 + A]})))
+    check(len(run_sql("select body from document where id = 1")[0][0]["vlans"]) == 2)
+
+
+@scenario("intermediate_read", "b's")
+def sql_delete_then_insert():
+    if SETUP:
+        run_sql("create table neighbors(id int primary key, name text); insert into neighbors values (1, 'r1')")
+    elif B:
+        step(0)
+        run_sql("delete from neighbors")
+        step(2)
+        run_sql("insert into neighbors(id, name) values (1, 'r1')")
+    else:
+        step(1)
+        check(run_sql("select name from neighbors"))
+
+
+@scenario("overwritten_write", "b ")
+def sql_upsert():
+    if SETUP:
+        return run_sql("create table owners(device text primary key, owner text)")
+    step(0 if A else 1)
+    run_sql("insert into owners values ('r1', %s) on conflict (device) do update set owner = excluded.owner", f"team-{ROLE}")
+    if A:
+        step(2)
+        check(run_sql("select owner from owners where device = 'r1'") == [("team-a",)])
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):
