@@ -42,11 +42,11 @@ func (t *addressTable) internAddress(id uint64, channel *traffic.Channel) *addre
 
 // addressUsage sums the requests to one address.
 type addressUsage struct {
-	protocol, localHost string
-	server              protocol.Server
-	operationCount      int
-	isDeclared          bool
-	hasWrites           bool
+	protocol, localHost      string
+	server                   protocol.Server
+	operationCount           int
+	isDeclared, isSocketPath bool
+	hasWrites                bool
 	// hasBatches means that a request or a pipeline used several keys.
 	hasWideFootprints, hasBatches bool
 }
@@ -54,7 +54,7 @@ type addressUsage struct {
 func (u *addressUsage) addUsage(added *addressUsage) {
 	u.protocol, u.localHost, u.server.ID = cmp.Or(u.protocol, added.protocol), added.localHost, cmp.Or(u.server.ID, added.server.ID)
 	u.server.IsReplica, u.operationCount = u.server.IsReplica || added.server.IsReplica, u.operationCount+added.operationCount
-	u.isDeclared = u.isDeclared || added.isDeclared
+	u.isDeclared, u.isSocketPath = u.isDeclared || added.isDeclared, u.isSocketPath || added.isSocketPath
 	u.hasWrites, u.hasWideFootprints, u.hasBatches = u.hasWrites || added.hasWrites, u.hasWideFootprints || added.hasWideFootprints, u.hasBatches || added.hasBatches
 }
 
@@ -78,7 +78,7 @@ func (i *inference) describeAddresses() {
 	for _, current := range i.addresses.addresses {
 		described := &infer.Address{
 			ChannelID: current.channel.ID, ComponentID: current.channel.ID, LocalHost: current.usage.localHost, Server: current.usage.server,
-			IsDeclared: current.usage.isDeclared, HasWrites: current.usage.hasWrites, HasDerivedState: isDerived[current.channel],
+			IsDeclared: current.usage.isDeclared, IsSocketPath: current.usage.isSocketPath, HasWrites: current.usage.hasWrites, HasDerivedState: isDerived[current.channel],
 		}
 		if !current.channel.IsFile && !i.isRecorded[current.channel] {
 			described.Protocol = current.usage.protocol

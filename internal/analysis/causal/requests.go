@@ -54,7 +54,9 @@ func (s *scanner) selectConnection(connection *traffic.Connection) {
 	name := connection.Endpoint.Address.String()
 	id := infer.CombineHashes(connection.Channel.ID, xxhash.Sum64String(connection.Endpoint.Scope+name))
 	if s.addressUsages[id] == nil {
-		s.addressUsages[id] = &addressUsage{localHost: connection.Endpoint.Scope, isDeclared: !strings.HasPrefix(connection.Channel.Name, name)}
+		s.addressUsages[id] = &addressUsage{
+			localHost: connection.Endpoint.Scope, isDeclared: !strings.HasPrefix(connection.Channel.Name, name), isSocketPath: connection.Endpoint.Address.Path != "",
+		}
 	}
 	s.connection = &connectionState{Connection: connection, addressID: id, usage: s.addressUsages[id], lastEnd: -infer.NoEnd}
 	s.connections[connection] = s.connection

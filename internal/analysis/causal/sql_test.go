@@ -91,26 +91,6 @@ func TestTablesThatShareRowsAreOrdered(t *testing.T) {
 	}
 }
 
-func TestTimeToLiveIsOrderedApartFromTheValue(t *testing.T) {
-	s := newScenario()
-	p, q, r := s.addClients()
-	p.addCommand("expire", 0, 5, "EXPIRE k 100", ":1\r\n")
-	r.addCommand("get", 6, 8, "GET k", encodeBulk("v"))
-	q.addCommand("ttl", 10, 15, "TTL k", ":100\r\n")
-	p.addCommand("persist", 20, 25, "PERSIST k", ":1\r\n")
-	s.requireEdges(t, "expire -> ttl write_read likely", "ttl -> persist read_write likely")
-}
-
-func TestKeyspaceNotificationFollowsItsWrite(t *testing.T) {
-	s := newScenario()
-	p, q, _ := s.addClients()
-	const channel = "__keyspace@0__:h"
-	q.addCommand("subscribe", 0, 5, "SUBSCRIBE "+channel, "*3\r\n"+encodeBulk("subscribe")+encodeBulk(channel)+":1\r\n")
-	p.addCommand("set", 10, 15, "HSET h f 1", ":1\r\n")
-	s.nameAccess("event", q.ReceivePayload(storeSocket, "*3\r\n"+encodeBulk("message")+encodeBulk(channel)+encodeBulk("hset")))
-	s.requireEdges(t, "set -> event message guess")
-}
-
 func TestValueOfAWaitingStatementProvesNothing(t *testing.T) {
 	s := newScenario()
 	reader, writer := s.addSQLClient("reader"), s.addSQLClient("writer")
@@ -151,12 +131,4 @@ func TestStatementThatWaitedFollowsTheEndOfTheTransaction(t *testing.T) {
 			t.Errorf("%+v has the edges %q", test, edges)
 		}
 	}
-}
-
-func TestUnansweredWriteExplainsThatItsKeyExists(t *testing.T) {
-	s := newScenario()
-	p, q, _ := s.addClients()
-	p.addCommand("set", 0, 0, "SET k v", "")
-	q.addCommand("exists", 10, 15, "EXISTS k", ":1\r\n")
-	s.requireEdges(t, "set -> exists write_read guess")
 }

@@ -260,6 +260,7 @@ func TestBarrier(t *testing.T) {
 func TestBlockingPopThatWasSentBeforeItsPush(t *testing.T) {
 	s := newScenario()
 	parent := s.addClient("parent", "10.0.0.1", storeAddress)
+	parent.addCommand("empty", -10, -5, "LPOP jobs", absentReply)
 	parent.addCommand("pop", 0, 0, "BLPOP jobs 0", "")
 	child := client{parent.ForkChild(), s}
 	s.nameAccess("fork", parent.Process)
@@ -267,7 +268,7 @@ func TestBlockingPopThatWasSentBeforeItsPush(t *testing.T) {
 	child.connectTo(storeAddress)
 	child.addCommand("push", 20, 30, "RPUSH jobs job-1", ":1\r\n")
 	parent.ReceivePayload(storeSocket, "*2\r\n"+encodeBulk("jobs")+encodeBulk("job-1"))
-	s.requireEdges(t, "fork -> start fork_start recorded", "push -> pop message proven")
+	s.requireEdges(t, "fork -> start fork_start recorded", "empty -> push read_write likely", "push -> pop message proven")
 	if edge := s.findEdge(t, "push", "pop"); edge.GateAccess != parent.GetLastAccess() || edge.GatePhase != causal.PhaseExit {
 		t.Errorf("the gate is the %s of access %d, expected the Exit of the reply", edge.GatePhase, edge.GateAccess)
 	}
@@ -366,6 +367,7 @@ func TestTLSPlaintext(t *testing.T) {
 func TestMutationOfUnknownContentWithdrawsProof(t *testing.T) {
 	s := newScenario()
 	p, q, r := s.addClients()
+	q.addCommand("empty", -10, -5, "LPOP jobs", absentReply)
 	p.addCommand("push", 0, 9, "RPUSH jobs first", ":1\r\n")
 	q.addCommand("pop", 1, 8, "LPOP jobs", encodeBulk("first"))
 	r.addCommand("script", 20, 21, "EVAL script 1 jobs", okReply)

@@ -35,6 +35,8 @@ type Address struct {
 	// LocalHost is the only host from which the address can be reached, or empty.
 	LocalHost string
 	Server    protocol.Server
+	// IsSocketPath is true for a Unix socket.
+	IsSocketPath bool
 	// IsDeclared is true if the configuration lists the addresses of the server.
 	IsDeclared bool
 	// HasWrites is true if the address acknowledged a mutation.

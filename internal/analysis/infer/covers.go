@@ -96,7 +96,14 @@ func (o *Orderer) coverFields() {
 		fields[g.getFirst(index).Key] = append(fields[g.getFirst(index).Key], index)
 	}
 	for index := range int32(len(g.regions)) {
-		if first := g.getFirst(index); first.Field == 0 && g.addCover([]int32{index}, fields[first.Key], false) != nil {
+		first := g.getFirst(index)
+		if first.Field != 0 {
+			continue
+		}
+		for _, field := range fields[first.Key] {
+			g.regions[field].whole = &g.regions[index]
+		}
+		if g.addCover([]int32{index}, fields[first.Key], false) != nil {
 			g.sides[len(g.sides)-2].isCertain, g.sides[len(g.sides)-1].isCertain = true, true
 		}
 	}

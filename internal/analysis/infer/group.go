@@ -14,6 +14,10 @@ type region struct {
 	start, end int32
 	// sides are the sides of covers to which the region belongs.
 	sides []int32
+	// whole is the region of the whole key if this one is a field of it, or nil.
+	whole *region
+	// expiries are the operations after which the key may expire.
+	expiries []int32
 	// acceptsIndirect means that the region's value changed without a write that says so.
 	acceptsIndirect bool
 	hasMutation     bool
@@ -172,9 +176,11 @@ func (o *Orderer) orderRegions() []int32 {
 		o.edges, g.isHoldingEdges = o.EmitEdges(o.edges)[:0], true
 		defer o.releaseEdges()
 	}
+	g.listExpiries()
 	for index := range g.regions {
 		o.orderKeyEvents(&g.regions[index])
 		o.analyzeRegion(index)
+		o.orderExpiries()
 	}
 	if len(g.regions) == 1 && g.regions[0].hasRevisions {
 		return nil

@@ -26,7 +26,7 @@ func (o *Orderer) matchMessages() {
 		content Digest
 		process int64
 	}
-	consumedCounts := map[consumer]int{}
+	consumedCounts, emptyQueues := map[consumer]int{}, o.findEmptyQueues()
 	for _, index := range o.listConsumers() {
 		operation := &o.operations[index]
 		key, candidates := consumer{operation.Observed, -1}, producers[operation.Observed]
@@ -47,6 +47,11 @@ func (o *Orderer) matchMessages() {
 			continue // the linearization decides
 		case len(candidates) > 1:
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
+		case operation.Kind == protocol.KindPop && !isBeforeOnHost(producer, operation) && !isBeforeOnHost(emptyQueues[operation.Host], operation):
+			// The queue may have held an equal element from the start. A blocking pop would then have returned at once.
+			if graded.confidence = Likely; !operation.hasFlag(flagBlocking) && !isBefore(producer, operation) && !isAnyBefore(emptyQueues, operation) {
+				graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
+			}
 		case hasUnknownProducer || operation.hasFlag(flagContested):
 			graded.confidence = Likely
 		}
@@ -59,6 +64,33 @@ func (o *Orderer) matchMessages() {
 	for index := range o.operations {
 		o.replaceMessageByLength(int32(index))
 	}
+}
+
+// findEmptyQueues returns, for each host, the operation that first ended after it had found the queue empty or deleted it.
+func (o *Orderer) findEmptyQueues() map[uint16]*Operation {
+	firsts := map[uint16]*Operation{}
+	for index := range o.operations {
+		operation := &o.operations[index]
+		wasEmpty := operation.getState() == digestAbsent || operation.Kind == protocol.KindPush && operation.Revision == 1
+		if wasEmpty && !operation.hasFlag(flagMayBeStale) && (firsts[operation.Host] == nil || operation.End < firsts[operation.Host].End) {
+			firsts[operation.Host] = operation
+		}
+	}
+	return firsts
+}
+
+// isBeforeOnHost is isBefore without a comparison of two clocks. first may be nil.
+func isBeforeOnHost(first, second *Operation) bool {
+	return first != nil && first.Host == second.Host && isBefore(first, second)
+}
+
+func isAnyBefore(earlier map[uint16]*Operation, later *Operation) bool {
+	for _, operation := range earlier {
+		if isBefore(operation, later) {
+			return true
+		}
+	}
+	return false
 }
 
 // limitPublishEnd ends a publish at its delivery, which can long precede the receive of its reply.

@@ -266,3 +266,13 @@ func TestRevisionsOrderRangesAndKeys(t *testing.T) {
 	r.add("early", 2, 20, 100, atRevision(newWrite("a", "1"), 5))
 	r.requireEdges(t, "early -> scan revision proven", "scan -> late revision proven")
 }
+
+func TestSocketAndLoopbackPortAreOneServerUnlessValuesDiffer(t *testing.T) {
+	for value, expected := range map[string][]string{"1": {"write -> read write_read guess", "write -> scan write_read guess"}, "2": nil} {
+		r := newRecording(infer.Address{Protocol: "store", LocalHost: "a"}, infer.Address{Protocol: "store", LocalHost: "a", IsSocketPath: true})
+		r.add("write", 0, 0, 10, newWrite("k", "1"))
+		r.addRequest(&request{name: "read", process: 1, start: 20, end: 30, address: 1, operations: []protocol.Operation{newRead("k", value)}})
+		r.addRequest(&request{name: "scan", process: 2, start: 20, end: 30, address: 1, operations: []protocol.Operation{newRead("", unknown)}})
+		r.requireEdges(t, expected...)
+	}
+}

@@ -133,7 +133,8 @@ func (o *Orderer) CompareAddresses(operations []Operation, survey *Survey) {
 	})
 }
 
-// MergeAddresses makes one component of those whose writes explain most of each other's unexplained changes.
+// MergeAddresses makes one component of those whose writes explain most of each other's unexplained changes, and of
+// the only Unix socket and loopback port of a protocol on a host, unless their values differ.
 func (s *Survey) MergeAddresses() {
 	members := map[uint64]*Address{}
 	for _, address := range s.context.Addresses {
@@ -144,6 +145,12 @@ func (s *Survey) MergeAddresses() {
 	}) {
 		if 2*s.explainedCounts[pair[0]] > s.changeCounts[pair[0]] {
 			s.mergeComponents(members[pair[0]].ComponentID, members[pair[1]].ComponentID)
+		}
+	}
+	// A database usually listens on both a Unix socket and a loopback port. Two HTTP servers are seldom the same.
+	for _, local := range groupBy(s.context.Addresses, func(address *Address) [2]string { return [2]string{address.Protocol, address.LocalHost} }) {
+		if len(local) == 2 && local[0].LocalHost != "" && local[0].Protocol != "http" && local[0].IsSocketPath != local[1].IsSocketPath && s.isPlausiblePair(local[0], local[1]) {
+			s.mergeComponents(local[0].ComponentID, local[1].ComponentID)
 		}
 	}
 }

@@ -24,12 +24,14 @@ type valueSummary struct {
 func (o *Orderer) findUniqueValues() (values valueSummary) {
 	h := &o.history
 	h.firstExpiry = NoEnd + 1
+	for _, current := range [...]*region{h.region, h.whole} {
+		if current != nil && len(current.expiries) > 0 {
+			h.firstExpiry = min(h.firstExpiry, o.group.operations[current.expiries[0]].Start)
+		}
+	}
 	hasUnknownWrite, counterDirections := false, 0
 	for index := range o.operations {
 		operation := &o.operations[index]
-		if operation.hasFlag(flagExpires) {
-			h.firstExpiry = min(h.firstExpiry, operation.Start)
-		}
 		switch {
 		case !operation.IsMutation():
 			continue
