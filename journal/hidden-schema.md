@@ -1,0 +1,39 @@
+# What the traffic does not show of a server
+
+## Problem
+
+The rules met their targets on generated workloads. Those use one plain schema, so they cannot show what a view, a trigger, a server setting or the
+initial content does to an edge. We wrote small cases against real PostgreSQL, MariaDB, Redis and etcd, a scripted HTTP server and files. Each drives recorded
+scripts one request at a time, and holds a write with a row lock or `CLIENT PAUSE` where it needs an overlap, so the true order is known. A case fails if `proven`
+and `likely` edges imply the reverse order, or if no path implies a required one. The expected orders are model-labelled.
+
+The first 125 cases mostly ran one request after another, and 26 failed, two with a wrong edge. The next 50 aimed at overlaps, and 17 failed, seven with a wrong edge.
+Nearly every wrong `proven` edge had one form: something unseen had stored the value, while the only visible write of it was still in flight.
+
+## Decisions
+
+**A statement that outlasts the query is no source.** A trigger, a view, `ON DELETE SET NULL` and an unrecorded writer each gave a reversed `proven` edge.
+Withdrawing the grade only when another request wrote the same value would have left the last two. A threshold on the duration fails when the lock is released
+at once. So a statement that can block, and is answered after the query, makes a guess. Overlapping uses of a sequence do too: `CACHE 2` and `INCREMENT -1` both reversed
+a `proven` edge. On four saturated SQL recordings of the order check this cost 6 of 30,541 `likely` edges and none of 1,338 `proven` ones.
+
+**The default isolation level is put to a vote.** A query in a transaction of unknown level carries both of its possible positions. Each read that a write separates from
+its snapshot may refute one of them, and the majority places them all, counts included. The first idea, marking all such reads as stale, would have turned most edges of psycopg's implicit
+transactions into guesses. It remains for the reads that no vote decides. A first version took an `INSERT` without a column list as an explanation of an old value, and kept a wrong `likely` edge.
+
+**Aliases need evidence.** Ordering every request against every write would find all views, as an opaque service does, but then an edge would say nothing about tables.
+Two tables are linked if the first read of a row in one returns the last write of that row and column in the other, twice as often as it does not, or if their names follow the
+customs of views and partitions. Two blind writes through an arbitrarily named view stay unordered.
+
+**A stall is a wait.** Modelling the locks of foreign keys, unique indexes, gaps and DDL needs the schema. The times do not: the statement spans most of the time to another
+transaction's end and is answered right after it. The first version emitted that guess unconditionally, and 5 were rejected for cycles in two saturated recordings. Emitting it only
+where the linearization agrees left none, and the orderings found stayed the same to 0.01%.
+
+**A queue has initial content too.** A pop of an element that the list held from the start made a later push of an equal element its proven source. The proof now needs a
+request of the same host that saw the queue empty. Comparing across hosts made the set of `proven` edges depend on the clocks, which a test forbids.
+
+## Not solved
+
+- Files are identified by path. Hard links and renamed open files need the inode, and a listing as a wide read would put every Python import into one search.
+- `citext` keys, and MyISAM writes that others see before the commit, need the schema.
+- A cache without headers that repeats a count looks the same as a count that did not change.
