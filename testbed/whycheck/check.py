@@ -28,7 +28,7 @@ SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parent
 STARTUP_SECONDS = 4
 ATTEMPT_COUNT = 3
 # The headings of `why` that are not the words of their kind.
-KINDS_BY_HEADING = {"a retry that was applied twice": "duplicate_retry", "an error in the script": "script_error",
+KINDS_BY_HEADING = {"half-applied change": "half_applied", "an error in the script": "script_error",
                     "another script's write": "observed_write", "a write by an unrecorded client": "external_write"}
 
 
