@@ -90,8 +90,8 @@ class MaintenancePage(Scenario):
 class EtcdEndpointDown(Scenario):
     """Nothing listens at the endpoint that main gives to etcdctl."""
     kinds, error, has_race = "error timeout", "control plane", False
-    shell = {"main": 'wait_slot 0; etcdctl --endpoints "127.0.0.1:$CLOSED_PORT" --command-timeout 1s get x 2>/dev/null '
-                     '|| exit_with_error "control plane check failed"'}
+    shell = {"main": 'wait_slot 0; export ETCDCTL_ENDPOINTS="127.0.0.1:$CLOSED_PORT"\n'
+                     'etcdctl --command-timeout 1s get x 2>/dev/null || exit_with_error "control plane check failed"'}
 
 
 class DiskFull(Scenario):
@@ -132,3 +132,10 @@ class NoProducer(Scenario):
     def run_main(self) -> None:
         wait_slot(0)
         require_condition(connect_redis().brpop("approvals", 1), "no approval arrived")
+
+
+class EtcdFlagConflict(Scenario):
+    """etcdctl rejects --endpoints because ETCDCTL_ENDPOINTS is set, and main discards its message."""
+    kinds, error, has_race = "script_error error", "control plane", False
+    shell = {"main": 'wait_slot 0; etcdctl --endpoints "127.0.0.1:$CLOSED_PORT" --command-timeout 1s get x 2>/dev/null '
+                     '|| exit_with_error "control plane check failed"'}
