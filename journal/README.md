@@ -1,0 +1,81 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its numbers, and what failed. The files are not updated when the
+code moves on, so where one disagrees with [the manual](../README.md#documentation), the manual holds. [Architecture](../docs/architecture.md) is the map.
+
+## Capturing a script
+
+- [Interposition: the shim is the loader](interposition.md)
+- [What the shim assumes about the kernel and glibc](shim-assumptions.md)
+- [Changing the shim without breaking recordings](shim-features.md)
+- [The call table, the descriptor model and the sandbox against the kernel](call-table-assumptions.md)
+- [Threads and signals](threads.md)
+- [Instructions that make no system call, and Go programs](instructions.md)
+- [Mapped memory, chroots and the executable link](mappings.md)
+- [Replay on another processor](processor.md)
+- [What ordinary tools broke](fidelity.md)
+- [What recording costs a script](recording-cost.md)
+- [Starting under a low address space limit](low-limits.md)
+
+## The agent
+
+- [The agent's cost per event](agent-pipeline.md)
+- [Two million accesses a second on one core](agent-fast-path.md)
+- [Where an unsaved event lives](agent-durability.md)
+- [Making a refusal durable](agent-refusals.md)
+- [Segment encoding](segment-encoding.md)
+- [Recording at scale](recording-at-scale.md)
+
+## Stores
+
+- [Store replication: mutual recognition instead of ordered incarnations](store-protocol.md)
+- [Store layout: a file for each object, and a shared journal](store-layout.md)
+- [Timeouts on an overloaded host](store-timeouts.md)
+- [Our own RPC layer, or gRPC](rpc.md)
+- [The list of groups as replicated state](group-list.md)
+- [Removal: signed tombstones, garbage by ownership, and epochs](removal.md)
+- [Retention: what is kept, and in which units](retention.md)
+
+## Recordings
+
+- [Sealing from segment headers](sealing.md)
+- [Packs: regrouping events by process](packs.md)
+- [Masking secrets, and exporting part of a run](secrets.md)
+
+## Decoding and order
+
+- [Protocol decoders](protocol-decoders.md)
+- [The SQL parser](sql-parser.md)
+- [Footprints of SQL statements](sql-footprints.md)
+- [What the traffic does not show of a server](hidden-schema.md)
+- [Reading SSH, device command lines and NETCONF](ssh.md)
+- [Inferring order when values repeat](inference.md)
+- [Ordering footprints in one search](footprints.md)
+- [The causal index](causal-index.md)
+- [What the causal index and the Redis decoder assume](index-assumptions.md)
+- [Speeding up and publishing the causal index](index-speed.md)
+
+## Replay
+
+- [Gating and the replay engine](gating.md)
+- [Replay at scale](replay-scale.md)
+- [Replay on a busy machine](replay-load.md)
+- [Workers](workers.md)
+- [Live replay](live-replay.md)
+- [Live replay of a SQL database](sql-live-replay.md)
+
+## Debugging
+
+- [Explaining a failure](explaining-failures.md)
+- [One conflict graph, and experiments on it](conflict-graph.md)
+- [Stopping and going back](going-back.md)
+- [The timeline](timeline.md)
+- [Timing every command](inspection-speed.md)
+
+## Operation and testing
+
+- [The local cluster: addresses, process tracking and the first start](local-cluster.md)
+- [Running under systemd and on hardened hosts](roll-out.md)
+- [How to test a replay from outside](testbed.md)
+- [The independent fault check](fault-check.md)
+- [An independent check of inferred order](order-check.md)
