@@ -22,8 +22,9 @@ its snapshot may refute one of them, and the majority places them all, counts in
 transactions into guesses. It remains for the reads that no vote decides. A first version took an `INSERT` without a column list as an explanation of an old value, and kept a wrong `likely` edge.
 
 **Aliases need evidence.** Ordering every request against every write would find all views, as an opaque service does, but then an edge would say nothing about tables.
-Two tables are linked if the first read of a row in one returns the last write of that row and column in the other, twice as often as it does not, or if their names follow the
-customs of views and partitions. Two blind writes through an arbitrarily named view stay unordered.
+Two tables are linked if the first read of a row in one returns the last write of that row and column in the other, four times as often as a read misses it, or if their names follow the
+customs of views and partitions. The first version counted IDs and ETags, which equal rows of any two collections share. It linked `/jobs` with `/ports` in the
+order check, lost all 1,255 `proven` edges of a recording, tripled the wrong guesses and broke live replay. Two blind writes through an arbitrarily named view stay unordered.
 
 **A stall is a wait.** Modelling the locks of foreign keys, unique indexes, gaps and DDL needs the schema. The times do not: the statement spans most of the time to another
 transaction's end and is answered right after it. The first version emitted that guess unconditionally, and 5 were rejected for cycles in two saturated recordings. Emitting it only

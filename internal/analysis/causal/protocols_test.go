@@ -124,3 +124,15 @@ func TestDocumentIsOrderedAsAWhole(t *testing.T) {
 	p.addExchange("put", 20, 50, "PUT /port HTTP/1.1\r\n"+document, "HTTP/1.1 204 No Content\r\n\r\n")
 	s.requireEdges(t, "miss -> put read_write likely", "put -> get write_read proven")
 }
+
+func TestEqualIDsAndTagsDoNotLinkCollections(t *testing.T) {
+	s := newScenario()
+	p, q := s.addClient("p", "10.0.0.1", "10.0.0.100:80"), s.addClient("q", "10.0.0.1", "10.0.0.100:80")
+	formatReply := func(member string) string {
+		return "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 14\r\n\r\n" + `{"id":7,"` + member + `":1}`
+	}
+	p.addExchange("job", 0, 5, "PUT /jobs/7 HTTP/1.1\r\nContent-Length: 7\r\n\r\n"+`{"a":1}`, formatReply("a"))
+	q.addExchange("port", 10, 15, "GET /ports/7 HTTP/1.1\r\n\r\n", formatReply("b"))
+	q.addExchange("change", 20, 25, "PUT /ports/7 HTTP/1.1\r\nContent-Length: 7\r\n\r\n"+`{"b":1}`, formatReply("b"))
+	s.requireEdges(t)
+}

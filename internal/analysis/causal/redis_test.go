@@ -1,6 +1,10 @@
 package causal_test
 
-import "testing"
+import (
+	"testing"
+
+	"reprise/internal/analysis/infer"
+)
 
 func TestTimeToLiveIsOrderedApartFromTheValue(t *testing.T) {
 	s := newScenario()
@@ -47,4 +51,16 @@ func TestFieldExpiresWithItsKey(t *testing.T) {
 	q.addCommand("expire", 10, 15, "PEXPIRE h 1", ":1\r\n")
 	r.addCommand("get", 20, 25, "HGET h f", absentReply)
 	s.requireEdges(t, "set -> expire write_read likely", "set -> get write_read likely", "expire -> get write_read likely")
+}
+
+func TestRenamedQueueMayHoldThePushedElement(t *testing.T) {
+	s := newScenario()
+	p, q, r := s.addClients()
+	p.addCommand("empty", -10, -5, "LPOP jobs", absentReply)
+	r.addCommand("rename", 0, 5, "RENAME staged jobs", okReply)
+	p.addCommand("pop", 10, 40, "LPOP jobs", encodeBulk("backup"))
+	q.addCommand("push", 20, 30, "RPUSH jobs backup", ":1\r\n")
+	if edge := s.findEdge(t, "push", "pop"); edge.Confidence != infer.Guess {
+		t.Errorf("the element's edge is %s, expected guess", edge.Confidence)
+	}
 }

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"path"
@@ -71,7 +72,7 @@ func (o *Orderer) coverAliases() {
 		if regions[number] = append(regions[number], index); g.regions[index].hasMutation {
 			written[number] = append(written[number], index)
 		}
-		if row := string(footprint.Key); !footprint.IsWide() {
+		if row := string(footprint.Key); !footprint.IsWide() && !bytes.HasPrefix(footprint.Field, []byte("(")) { // an ETag or a counter is equal by chance
 			if isPath(&footprint) {
 				row = strings.TrimSuffix(path.Base(row), ".json")
 			}
@@ -104,10 +105,10 @@ func newFamilyPair(first, second int32) [2]int32 {
 	return [2]int32{min(first, second), max(first, second)}
 }
 
-// scoreAliases compares the first read of each cell with the latest write of that cell in other families.
-// Values can be equal by chance, so a difference weighs more.
+// scoreAliases compares the early reads of each cell with the writes of that cell in other families. A first read
+// that finds the other's value speaks for an alias. Values can be equal by chance, so a read that misses one weighs more.
 func (o *Orderer) scoreAliases(members []familyMember) map[[2]int32]int {
-	const differenceWeight = 2
+	const differenceWeight, maxComparedCount = 4, 16
 	g, scores, written := &o.group, map[[2]int32]int{}, map[cellName][]familyMember{}
 	for _, member := range members {
 		if g.regions[member.region].hasMutation {
@@ -115,22 +116,29 @@ func (o *Orderer) scoreAliases(members []familyMember) map[[2]int32]int {
 		}
 	}
 	for _, member := range members {
-		read := g.getFirst(member.region)
-		if !read.Observed.isContent() || len(written[member.cellName]) > maxAliasCount {
-			continue
-		}
-		for _, other := range written[member.cellName] {
-			// A whole document may have other members under another URL.
-			if write := o.findLastWrite(&g.regions[other.region], read); other.family == member.family || write == nil || !write.Installed.isContent() {
-				continue
-			} else if write.Installed == read.Observed {
-				scores[newFamilyPair(member.family, other.family)]++
-			} else if read.Field != 0 {
-				scores[newFamilyPair(member.family, other.family)] -= differenceWeight
+		others, own := written[member.cellName], &g.regions[member.region]
+		for _, other := range others {
+			for index := own.start; other.family != member.family && len(others) <= maxAliasCount && index < min(own.end, own.start+maxComparedCount); index++ {
+				read := &g.operations[index]
+				write := o.findLastWrite(&g.regions[other.region], read)
+				if !read.Observed.isContent() || write == nil || !write.Installed.isContent() || member.isRowName(read.Observed) {
+					continue
+				}
+				// A whole document may have other members under another URL.
+				if ownWrite := o.findLastWrite(own, read); write.Installed == read.Observed && index == own.start {
+					scores[newFamilyPair(member.family, other.family)]++
+				} else if write.Installed != read.Observed && read.Field != 0 && isBefore(write, read) && (ownWrite == nil || isBefore(ownWrite, write)) {
+					scores[newFamilyPair(member.family, other.family)] -= differenceWeight
+				}
 			}
 		}
 	}
 	return scores
+}
+
+// isRowName reports whether a value is the ID of the row, which equal rows of any two collections share.
+func (c cellName) isRowName(value Digest) bool {
+	return value == digestContent([]byte(c.row)) || value == digestContent([]byte(`"`+c.row+`"`))
 }
 
 // findLastWrite returns the latest write of a region that was sent before read ended, or nil.

@@ -52,6 +52,8 @@ func (o *Orderer) matchMessages() {
 			if graded.confidence = Likely; !operation.hasFlag(flagBlocking) && !isBefore(producer, operation) && !isAnyBefore(emptyQueues, operation) {
 				graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
 			}
+		case hasUnknownProducer && !isBefore(producer, operation) && o.mayHaveEarlierProducer(operation):
+			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
 		case hasUnknownProducer || operation.hasFlag(flagContested):
 			graded.confidence = Likely
 		}
@@ -64,6 +66,14 @@ func (o *Orderer) matchMessages() {
 	for index := range o.operations {
 		o.replaceMessageByLength(int32(index))
 	}
+}
+
+// mayHaveEarlierProducer reports whether a mutation of unknown content, such as a rename, may precede a consumer.
+func (o *Orderer) mayHaveEarlierProducer(consumer *Operation) bool {
+	earlier := o.listEarlier(o.history.region, consumer)
+	return o.hasCoverBetween(o.history.region, nil, consumer) || slices.ContainsFunc(earlier, func(write Operation) bool {
+		return write.changesValue() && write.Kind != protocol.KindPop && !write.Installed.isDefinite() && !isBefore(consumer, &write)
+	})
 }
 
 // findEmptyQueues returns, for each host, the operation that first ended after it had found the queue empty or deleted it.
