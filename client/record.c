@@ -13,7 +13,7 @@ static void record_call(struct record_thread *thread) {
   const struct call_spec *spec = call.spec;
   bool is_access = spec->flags & FLAG_ACCESS;
   if (mapping_count && spec->flags & FLAG_BLOCKING)
-    record_changes(thread, false);
+    record_changes(thread, false, false);
   thread->is_sending = spec->flags & FLAG_SEND;
   if (is_access) {
     begin_record(thread, KIND_ENTRY, call.number, spec->argument_count, call.arguments, 0, true);
@@ -47,7 +47,7 @@ static void record_call(struct record_thread *thread) {
   end_record(thread);
   thread->is_sending = false;
   if (mapping_count && (is_memory_call || spec->flags & (FLAG_ACCESS | FLAG_BLOCKING)))
-    record_changes(thread, true);
+    record_changes(thread, true, call.number == SYS_wait4 && call.result > 0);
   if (mapping_count && spec->flags & FLAG_SEND && call.result > 0)
     record_file_write(thread, &call);
   finish_call(&thread->base, &call);

@@ -113,7 +113,7 @@ bool is_mapping_refused(const uint64_t *arguments);
 bool watch_mapping(const struct call *call, const struct stat *status, size_t content_size);
 void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
-void record_changes(struct record_thread *thread, bool is_after_call);
+void record_changes(struct record_thread *thread, bool is_after_call, bool has_child_ended);
 long execute_lazy_free(const uint64_t *arguments);
 
 // record_futex.c

@@ -3,13 +3,16 @@
 //
 // A small mapping has a shadow copy of what replay holds there. The two are compared around each
 // call through which the script can learn of a change, and each difference is a
-// CALL_MAPPED_CHANGE. Of a large mapping, only what the process writes to the file is recorded.
+// CALL_MAPPED_CHANGE. Of a large mapping, what the process writes to the file is recorded, and a
+// shared one of up to SHARED_FILE_MAX_SIZE is compared when the process has waited for a child.
 #include "record.h"
 
 struct mapping {
   uint64_t address, size;
   uint64_t device, inode, file_start; // the last is where the file's first byte would be mapped
-  char *shadow; // MAX_WATCHED_SIZE bytes, or NULL if the mapping is not compared
+  uint64_t
+      shadow_size; // 0 if the mapping is not compared, and over MAX_WATCHED_SIZE if it is large
+  char *shadow;
   bool is_shared, is_writable;
   bool is_stale; // what replay holds is unknown
 };
@@ -36,18 +39,22 @@ OUT_OF_LINE bool is_mapping_refused(const uint64_t *arguments) {
          (has_sqlite_lock && !memcmp(header, SQLITE_HEADER, sizeof header));
 }
 
-// Adds a range that is like model, and returns whether it is compared.
-static bool add_mapping(struct mapping model, uint64_t start, uint64_t end, bool is_compared) {
+static bool is_small(const struct mapping *mapping) {
+  return mapping->shadow_size == MAX_WATCHED_SIZE;
+}
+
+// Adds a range that is like model, and returns whether it is compared at each access.
+static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
   if (mapping_count == WATCHED_MAPPING_COUNT || start >= end)
     return false;
-  long shadow = is_compared ? INVOKE(SYS_mmap, 0, MAX_WATCHED_SIZE, PROT_READ | PROT_WRITE,
-                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)
-                            : -EFBIG;
+  model.shadow = (char *)INVOKE(SYS_mmap, 0, model.shadow_size, PROT_READ | PROT_WRITE,
+                                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (is_error((long)model.shadow))
+    model.shadow_size = 0;
   model.address = start;
   model.size = ROUND_UP(end - start, PAGE_SIZE);
-  model.shadow = is_error(shadow) ? NULL : (char *)shadow;
   mappings[mapping_count++] = model;
-  return model.shadow;
+  return is_small(&model);
 }
 
 // Returns whether the content of the mapping that call made will follow as changes.
@@ -57,10 +64,12 @@ OUT_OF_LINE bool watch_mapping(const struct call *call, const struct stat *statu
                           .inode = status->st_ino,
                           .file_start = call->result - call->arguments[5],
                           .is_shared = call->arguments[3] & MAP_SHARED,
-                          .is_writable = call->arguments[2] & PROT_WRITE};
+                          .is_writable = call->arguments[2] & PROT_WRITE,
+                          .is_stale = status->st_ino && content_size > MAX_WATCHED_SIZE};
+  if (content_size <= (model.is_shared ? SHARED_FILE_MAX_SIZE : MAX_WATCHED_SIZE))
+    model.shadow_size = MAX(ROUND_UP(content_size, PAGE_SIZE), MAX_WATCHED_SIZE);
   return HAS_FEATURE(FEATURE_MAPPED_CHANGES) && call->arguments[1] != SEMAPHORE_SIZE &&
-         add_mapping(model, call->result, call->result + call->arguments[1],
-                     content_size <= MAX_WATCHED_SIZE);
+         add_mapping(model, call->result, call->result + call->arguments[1]);
 }
 
 // Replaces a mapping by what remains of it after a call that unmapped or moved [start, end).
@@ -68,18 +77,18 @@ static void split_mapping(struct mapping *mapping, const struct call *call, uint
                           uint64_t end) {
   struct mapping old = *mapping;
   *mapping = mappings[--mapping_count];
-  if (old.shadow)
-    INVOKE(SYS_munmap, old.shadow, MAX_WATCHED_SIZE);
+  if (old.shadow_size)
+    INVOKE(SYS_munmap, old.shadow, old.shadow_size);
   old.is_stale = true;
   if (call->number == SYS_mremap) {
     struct mapping moved = old;
     moved.file_start += call->result - start;
-    add_mapping(moved, call->result, call->result + call->arguments[2], old.shadow);
+    add_mapping(moved, call->result, call->result + call->arguments[2]);
     if (call->arguments[3] & MREMAP_DONTUNMAP)
       start = end = old.address;
   }
-  add_mapping(old, old.address, start, old.shadow);
-  add_mapping(old, end, old.address + old.size, old.shadow);
+  add_mapping(old, old.address, start);
+  add_mapping(old, end, old.address + old.size);
 }
 
 // Follows a call that succeeded in changing the address space.
@@ -127,11 +136,12 @@ static bool record_page(struct record_thread *thread, const struct mapping *mapp
 
 // The comparison before a call takes in the script's own stores, which another process may undo
 // during the call.
-OUT_OF_LINE void record_changes(struct record_thread *thread, bool is_after_call) {
+OUT_OF_LINE void record_changes(struct record_thread *thread, bool is_after_call,
+                                bool has_child_ended) {
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if (!mapping->shadow || (!is_after_call && !mapping->is_writable))
+    if (!(is_small(mapping) || has_child_ended) || (!is_after_call && !mapping->is_writable))
       continue;
-    for (size_t offset = 0; offset < MIN(mapping->size, MAX_WATCHED_SIZE); offset += PAGE_SIZE)
+    for (size_t offset = 0; offset < MIN(mapping->size, mapping->shadow_size); offset += PAGE_SIZE)
       if (!record_page(thread, mapping, offset, is_after_call))
         break;
     mapping->is_stale = false;
@@ -143,7 +153,7 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
   struct stat status;
   bool has_offset = call->spec->argument_count > 3 && (long)call->arguments[3] >= 0;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if (mapping->shadow || !mapping->inode || has_seccomp_filter ||
+    if (is_small(mapping) || !mapping->inode || has_seccomp_filter ||
         INVOKE(SYS_fstat, call->arguments[0], &status) || status.st_ino != mapping->inode ||
         status.st_dev != mapping->device)
       continue;

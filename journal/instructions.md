@@ -35,6 +35,10 @@ It was compared with `objdump` on 2,331 programs and libraries of Debian 12 and 
 | OpenTofu | 59 ms |
 | Node | 145 ms |
 
+A short table between two functions can be valid code: four bytes `0f 31 90 c3` after a `ret` were patched, and the program printed another number. So a site outside `.eh_frame`
+is now judged by the closest symbol or reference before it, and left alone if that is an object or a load. On 2,207 sites in the programs and libraries of Debian 12 and in a test program, that removed only the planted one.
+A `lea` is ambiguous. It counts as data only if a function there would have had a symbol or an unwind entry, so a stripped program's assembly code that takes the address of its own table is still patched.
+
 ## Getting the sites to the shim
 
 | Option | Result |

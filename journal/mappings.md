@@ -50,6 +50,8 @@ which begins at each child with the ID 1. That process also ignores signals with
 | `bwrap` | It failed when recorded, as it has no fallback for `openat2` | The call is recorded as an `openat`, so no reader of events had to change |
 | musl's robust mutex with priority inheritance | The waiter hung: musl woke it with a private futex call, and the shim waited with a shared one | The shim keeps the script's flag |
 | `numpy.memmap`, LMDB with `writemap` | Files of 8 and 10 MB had changed when the agent read them | Shared mappings of up to 16 MiB go through the ring |
+| `multiprocessing`'s `SharedMemory` of 4 MiB | The child's result was missed | Shared mappings of up to 16 MiB are compared after each `wait4` that returns a child. At each access that would cost milliseconds |
+| A child of `vfork` that reads a flag of another thread, and `clone` with `CLONE_VM` alone | Both diverged without a gap | Both are `concurrent_threads` gaps if a call differs |
 | GDBM with 3,000 growing records | It maps its file again at each extension, and the copies overflow the ring, as with 0.1.0 | None. Replay would have to keep unmapped pages |
 
 ## The executable link

@@ -76,6 +76,10 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	} else if isGap {
 		p.passGap(gap)
 	}
+	if isReservedMapping(e) {
+		return p.haltAtGap(event.Gap{Kind: event.GapUnsupportedCall, EventIndex: e.Index, FirstAccess: p.fedCount + 1,
+			Detail: fmt.Sprintf("the program mapped memory at %#x, as AddressSanitizer does, and replay needs that range", e.Result)}), nil
+	}
 	switch e.Kind {
 	case event.KindStart:
 		return true, nil

@@ -41,6 +41,21 @@ func (p *process) inheritGaps(parent *process, fork *event.Event) {
 	}
 }
 
+// passSharedAddressSpace notes a child that runs in the memory of p while a thread of p does. The order of their stores is not recorded.
+func (p *process) passSharedAddressSpace(child *process, fork *event.Event) {
+	flags := fork.Arguments[cloneFlags]
+	if fork.Call == unix.SYS_VFORK {
+		flags = unix.CLONE_VM | unix.CLONE_VFORK
+	}
+	if flags&unix.CLONE_VM == 0 || flags&unix.CLONE_VFORK != 0 && len(p.threads) <= 1 {
+		return
+	}
+	child.passGap(event.Gap{Kind: event.GapConcurrentThreads, FirstAccess: 1, Detail: "it ran in the memory of " + p.summary.Name + " at the same time as that process"})
+	if flags&unix.CLONE_VFORK == 0 {
+		p.passGap(event.Gap{Kind: event.GapConcurrentThreads, EventIndex: fork.Index, FirstAccess: fork.Access, Detail: child.summary.Name + " ran in its memory at the same time"})
+	}
+}
+
 // findPassedGap returns the last gap of the current program before e, or nil. The feeder may have passed later ones.
 func (p *process) findPassedGap(e *event.Event) *event.Gap {
 	for _, gap := range slices.Backward(p.passedGaps) {

@@ -41,6 +41,37 @@ func requireSuccessWithoutGap(t *testing.T, log *shimtest.Log, outcome shimtest.
 	}
 }
 
+func TestUnreproducibleMemoryHaltsAtGap(t *testing.T) {
+	t.Parallel()
+	const source = `
+#define _GNU_SOURCE
+#include <sched.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+static char stack[65536];
+static volatile long value;
+static int store_pid(void *unused) { return !(value = getpid()); }
+int main(void) { STATEMENTS; printf("%ld\n", value); }`
+	path := writeFile(t, filepath.Join(t.TempDir(), "program.c"), source)
+	for detail, statements := range map[string]string{
+		"replay needs that range": `mmap((void *)0x600000000000, 1 << 20, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)`,
+		"madvise discarded code":  `madvise((void *)((long)main & ~4095), 4096, MADV_DONTNEED); value = __builtin_ia32_rdtsc()`,
+		"ran in its memory":       `clone(store_pid, stack + sizeof stack, CLONE_VM | SIGCHLD, 0); wait(0)`,
+	} {
+		log, _ := shimtest.Record(t, runCompiler(t, `gcc -o "$0" "$@"`, "-DSTATEMENTS="+statements, path))
+		result := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusGap)
+		gap := result.Processes[0].Gap
+		if result.Divergence != nil {
+			gap = *result.Divergence.Gap
+		}
+		if !strings.Contains(gap.Detail, detail) {
+			t.Errorf("%s halted at %+v, expected a gap with %q", statements, gap, detail)
+		}
+	}
+}
+
 func TestInstructionsAreReproduced(t *testing.T) {
 	t.Parallel()
 	for _, flag := range []string{"-pie", "-static", "-static-pie"} {

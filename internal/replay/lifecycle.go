@@ -76,6 +76,7 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 	child.table = p.table.Fork(child.index, child.summary.PID)
 	child.memory = p.memory
 	child.inheritGaps(p, entry)
+	p.passSharedAddressSpace(child, entry)
 	if p.editor != nil {
 		child.editor = p.editor.Fork(child.summary.PID)
 	}

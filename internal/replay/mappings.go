@@ -15,6 +15,11 @@ import (
 // ldconfig replaces this file and never writes it.
 const loaderCachePath = "/etc/ld.so.cache"
 
+// isReservedMapping reports whether e mapped memory over the replay shim.
+func isReservedMapping(e *event.Event) bool {
+	return e.Call == unix.SYS_MMAP && e.Result > 0 && e.Result < shm.ReservedEnd && uint64(e.Result)+e.Arguments[1] > shm.ShimAddress
+}
+
 // trackMapping notes what later calls need to know of the mapping that call made in e.
 func (p *process) trackMapping(call, e *event.Event) {
 	flags := call.Arguments[3]
@@ -23,6 +28,9 @@ func (p *process) trackMapping(call, e *event.Event) {
 	p.forgetRange(mapped.start, mapped.end)
 	if mapped.isShared || mapped.content != nil {
 		p.memory.regions = p.memory.regions.replace(mapped.start, mapped.end, mapped)
+	}
+	if e.Buffers.Find(event.RoleSites) != nil {
+		p.memory.patched = p.memory.patched.replace(mapped.start, mapped.end, mapped)
 	}
 	if flags&unix.MAP_LOCKED != 0 {
 		p.memory.locked = p.memory.locked.replace(mapped.start, mapped.end, mapped)
@@ -44,6 +52,7 @@ func (p *process) passMemoryGap(e *event.Event, detail string) {
 
 func (p *process) forgetRange(start, end uint64) {
 	p.memory.regions, p.memory.locked = p.memory.regions.replace(start, end), p.memory.locked.replace(start, end)
+	p.memory.patched = p.memory.patched.replace(start, end)
 }
 
 func (p *process) remapMemory(call, e *event.Event) {
@@ -88,6 +97,9 @@ func (p *process) adviseMemory(call, e *event.Event) {
 
 // discardPages keeps the content of shared memory, and reverts a private mapping to its file.
 func (p *process) discardPages(e *event.Event, start, end uint64) {
+	if p.memory.patched.clip(start, end) != nil {
+		p.passMemoryGap(e, "madvise discarded code, whose rdtsc, rdrand and cpuid are no longer recorded")
+	}
 	parts := p.memory.regions.clip(start, end)
 	for _, part := range parts {
 		if part.isShared {

@@ -37,6 +37,7 @@ type addressSpace struct {
 	objects         []mappedObject // shared with forked children, so never appended to in place
 	regions         regions        // shared mappings, and files whose content is inline
 	locked          regions
+	patched         regions // mappings with sites
 }
 
 // mappedObject is the start of a mapped file, which may be a program or a library.

@@ -106,7 +106,7 @@ func TestPassedStreamIsReported(t *testing.T) {
 func TestLargeSharedMemoryThatAffectsCallHaltsAtItsGap(t *testing.T) {
 	log, _ := shimtest.Record(t, python, "-c", `
 import mmap, os
-memory = mmap.mmap(-1, 2 << 20)  # too large to be compared at each call
+memory = mmap.mmap(-1, 32 << 20)  # too large to be compared
 if not os.fork():
     memory.write(b"child")
     os._exit(0)

@@ -142,6 +142,14 @@ with tempfile.NamedTemporaryFile() as file:
     memory = mmap.mmap(file.fileno(), 0)
     memory[0] = 1
     print(int.from_bytes(memory[-8:], "little"))`}},
+	{"large shared memory that a child writes", `^\d+\n$`, []string{python, "-c", `
+import mmap, os
+memory = mmap.mmap(-1, 8 << 20)
+if not os.fork():
+    memory[-8:] = os.urandom(8)
+    os._exit(0)
+os.wait()
+print(int.from_bytes(memory[-8:], "little"))`}},
 	{"shared writable memory", `^wal\n-?\d+\n`, []string{python, "-c", `
 import mmap, os, sqlite3, tempfile
 with tempfile.TemporaryDirectory() as directory:

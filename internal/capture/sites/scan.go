@@ -8,7 +8,7 @@
 // have further sites, at which their threads can be preempted and their TLS plaintext is recorded (golang.go).
 //
 // Patching data would corrupt a script, and libraries such as OpenSSL keep tables among their code. So
-// bytes count as an instruction only if the code around them decodes without a doubt; see isInstruction.
+// bytes count as an instruction only if the code around them decodes without a doubt; see isInstruction and data.go.
 package sites
 
 import (
@@ -65,7 +65,7 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 		s.isRecentLibc = slices.ContainsFunc(versions, func(version elf.DynamicVersion) bool { return version.Name == "GLIBC_2.30" })
 	}
 	for _, section := range listSections(file) {
-		if section.Type == elf.SHT_PROGBITS && section.Flags&elf.SHF_EXECINSTR != 0 {
+		if isCode(section) {
 			err = s.visitBlocks(content, section, s.findInstructions)
 		} else if section.Name == ".noptrdata" {
 			err = s.visitBlocks(content, section, s.findVsyscallPointers)
@@ -73,6 +73,12 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	if len(s.sites) > maxSiteCount {
+		return nil, fmt.Errorf("the file has over %d sites", maxSiteCount)
+	}
+	if err := s.removeDataSites(file, content); err != nil {
+		return nil, err
 	}
 	for _, section := range listSections(file) {
 		if len(s.sites) == 0 || section.Name != ".rodata" {
@@ -92,6 +98,10 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 	return s.sites, nil
 }
 
+func isCode(section *elf.Section) bool {
+	return section.Type == elf.SHT_PROGBITS && section.Flags&elf.SHF_EXECINSTR != 0
+}
+
 // listSections returns the sections of file. If it has none, as after sstrip, each read-only segment stands for one with code and constants.
 func listSections(file *elf.File) (sections []*elf.Section) {
 	if len(file.Sections) > 0 {
@@ -101,7 +111,7 @@ func listSections(file *elf.File) (sections []*elf.Section) {
 		if segment.Type != elf.PT_LOAD || segment.Flags&elf.PF_W != 0 {
 			continue
 		}
-		header := elf.SectionHeader{Name: ".rodata", Type: elf.SHT_PROGBITS, Offset: segment.Off, FileSize: segment.Filesz}
+		header := elf.SectionHeader{Name: ".rodata", Type: elf.SHT_PROGBITS, Addr: segment.Vaddr, Offset: segment.Off, FileSize: segment.Filesz}
 		if segment.Flags&elf.PF_X != 0 {
 			header.Flags = elf.SHF_EXECINSTR
 		}
