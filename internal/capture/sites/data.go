@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+	"strings"
 
 	"reprise/internal/model/event"
 )
@@ -131,8 +132,17 @@ func findReferences(file *elf.File, b block, address uint64, functions []address
 				isDescribed := file.Section(".symtab") != nil || slices.ContainsFunc(functions, func(f addressRange) bool { return f.contains(source) && !f.contains(file.Entry) })
 				return isDescribed, isInstruction(b.content, index-1)
 			default:
-				return true, isInstruction(b.content, index-1) || b.content[index-2] == 0x0f && isInstruction(b.content, index-2)
+				return true, isModRM(b.content, index)
 			}
 		})
 	}
+}
+
+// isModRM reports whether code[index] is the ModRM byte of an instruction, and not part of an immediate.
+func isModRM(code []byte, index int) bool {
+	const forms = "mBZtT"
+	if code[index-2] == escapeOpcode && isInstruction(code, index-2) {
+		return strings.IndexByte(forms, twoByteMap[code[index-1]]) >= 0
+	}
+	return strings.IndexByte(forms, oneByteMap[code[index-1]]) >= 0 && isInstruction(code, index-1)
 }

@@ -38,6 +38,7 @@ const selfTestMessage = "FIPS integrity test"
 // scanner finds the sites of one file.
 type scanner struct {
 	isLoader, isLibc, isRecentLibc bool
+	hasUndecodableSite             bool
 	scannedSize                    uint64
 	buffer                         []byte
 	sites                          []event.Site
@@ -76,6 +77,9 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 	}
 	if len(s.sites) > maxSiteCount {
 		return nil, fmt.Errorf("the file has over %d sites", maxSiteCount)
+	}
+	if len(file.Sections) == 0 && s.hasUndecodableSite { // it may be code beside the padding between two sections
+		return nil, errors.New("the file has no section headers, and bytes that may be a site")
 	}
 	if err := s.removeDataSites(file, content); err != nil {
 		return nil, err
@@ -170,8 +174,11 @@ func (s *scanner) addSite(b block, index int, isIdentity bool) {
 
 func (s *scanner) findInstructions(b block) {
 	b.findAll("\x0f", func(index int) {
-		if isSite, isIdentity := s.classifySite(b.content[index+1:]); isSite && isInstruction(b.content, index) {
-			s.addSite(b, index, isIdentity)
+		if isSite, isIdentity := s.classifySite(b.content[index+1:]); isSite {
+			isFound, isDecodable := decodeAround(b.content, index)
+			if s.hasUndecodableSite = s.hasUndecodableSite || !isDecodable; isFound {
+				s.addSite(b, index, isIdentity)
+			}
 		}
 	})
 	// C libraries before glibc 2.23 load the address with a mov, and static ones call it at once.
@@ -229,19 +236,24 @@ func (s *scanner) classifySite(code []byte) (isSite, isIdentity bool) {
 // It needs no symbols or unwind tables, which static programs often lack. If the surroundings are code, an instruction starts
 // within any maxInstructionSize bytes. So it decodes from each such start, and all sequences that stay valid must agree.
 func isInstruction(code []byte, index int) bool {
+	isFound, _ := decodeAround(code, index)
+	return isFound
+}
+
+// decodeAround is isInstruction, and also reports whether any sequence was valid.
+func decodeAround(code []byte, index int) (isFound, isDecodable bool) {
 	first, startCount := index-precedingSize, maxInstructionSize
 	if first < 0 { // the section starts with an instruction
 		first, startCount = 0, 1
 	}
-	isFound := false
 	for start := first; start < first+startCount; start++ {
 		isValid, hasOpcode := decodeSequence(code, start, index)
 		if isValid && !hasOpcode {
-			return false
+			return false, true
 		}
 		isFound = isFound || isValid
 	}
-	return isFound
+	return isFound, isFound
 }
 
 // decodeSequence decodes from start to followingSize bytes after index, and reports whether an opcode starts at index.

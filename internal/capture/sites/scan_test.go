@@ -86,11 +86,17 @@ func TestScanFindsInstructions(t *testing.T) {
 func TestScanNeedsNoSectionHeaders(t *testing.T) {
 	t.Parallel()
 	const tableOffsetField, sectionCountField = 0x28, 0x3c // e_shoff; e_shnum and e_shstrndx
+	scanStripped := func(content []byte) ([]event.Site, error) {
+		clear(content[tableOffsetField:][:8])
+		clear(content[sectionCountField:][:4])
+		return Scan(bytes.NewReader(content))
+	}
+	if sites, err := scanStripped(assemble(t, "rdtsc\nret\n.quad 0")); err == nil {
+		t.Errorf("found %v beside padding, expected an error", sites)
+	}
 	content := assemble(t, "rdtsc", ".section .rodata\nrdtsc")
 	expected, _ := Scan(bytes.NewReader(content))
-	clear(content[tableOffsetField:][:8])
-	clear(content[sectionCountField:][:4])
-	if sites, err := Scan(bytes.NewReader(content)); err != nil || len(sites) != 1 || !slices.Equal(sites, expected) {
+	if sites, err := scanStripped(content); err != nil || len(sites) != 1 || !slices.Equal(sites, expected) {
 		t.Errorf("found %v with error %v, expected %v", sites, err, expected)
 	}
 }
@@ -119,6 +125,7 @@ func TestScanLeavesDataThatIsValidCodeAlone(t *testing.T) {
 		"mov 1f(%rip), %eax\nret\n1: nop\nrdtsc\nret":                               0,
 		".cfi_startproc\nlea 1f(%rip), %rax\nret\n.cfi_endproc\n1: ret\nrdtsc":      0,
 		".globl table\n.type table, @object\ntable: rdtsc":                          0,
+		"mov $0x0105, %eax\nadd %cl, %cl\nnop\nrdtsc":                               1, // the immediate resembles a relative operand
 		"lea 1f(%rip), %rax\nret\n1: rdtsc\nret":                                    1,
 		"mov 1f(%rip), %eax\ncall 2f\nret\n1: rdtsc\n2: rdtsc\nret":                 1,
 		"mov 1f(%rip), %eax\nret\n1: nop\n.cfi_startproc\nrdtsc\nret\n.cfi_endproc": 1,
