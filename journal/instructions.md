@@ -39,6 +39,8 @@ A short table between two functions can be valid code: four bytes `0f 31 90 c3` 
 is now judged by the closest symbol or reference before it, and left alone if that is an object or a load. On 2,207 sites in the programs and libraries of Debian 12 and in a test program, that removed only the planted one.
 A `lea` is ambiguous. It counts as data only if a function there would have had a symbol or an unwind entry, so a stripped program's assembly code that takes the address of its own table is still patched.
 
+The opposite fault was a function within 256 bytes of a table, whose site was dropped. It is now found by decoding that function from the start that `.eh_frame` gives.
+
 ## Getting the sites to the shim
 
 | Option | Result |

@@ -25,15 +25,20 @@ type candidate struct {
 	isData               bool
 }
 
-// removeDataSites removes the sites in data that happens to be valid code, such as a short table or a template
-// for generated code. A site is kept if it lies in a function of the unwind tables or the symbols. Otherwise the
+// separateData adds the sites of functions that lie beside data, and removes those in data that happens to be
+// valid code, such as a short table or a template for generated code. A site is kept if it lies in a function of the unwind tables or the symbols. Otherwise the
 // closest reference decides: a call or jump says that it is code, and a load says that it is data.
-func (s *scanner) removeDataSites(file *elf.File, content io.ReaderAt) error {
-	if len(s.sites) == 0 || file.Section(".noptrdata") != nil { // Go keeps no data among its code
+func (s *scanner) separateData(file *elf.File, content io.ReaderAt) error {
+	if len(s.sites)+len(s.undecodable) == 0 || file.Section(".noptrdata") != nil { // Go keeps no data among its code
 		return nil
 	}
 	functions := listUnwoundFunctions(file, content)
 	candidates := s.listCandidates(file, functions)
+	for _, site := range s.undecodable {
+		if isInFunction(content, site, findAddress(file, site), functions) {
+			s.sites = append(s.sites, site)
+		}
+	}
 	for _, section := range listSections(file) {
 		if len(candidates) == 0 || !isCode(section) {
 			continue
@@ -69,15 +74,38 @@ func listUnwoundFunctions(file *elf.File, content io.ReaderAt) (functions []addr
 	return functions
 }
 
+// findAddress returns the address of site, or 0 if no segment has it.
+func findAddress(file *elf.File, site event.Site) uint64 {
+	for _, segment := range file.Progs {
+		if segment.Type == elf.PT_LOAD && (addressRange{segment.Off, segment.Filesz}).contains(uint64(site.Offset)) {
+			return uint64(site.Offset) - segment.Off + segment.Vaddr
+		}
+	}
+	return 0
+}
+
+// isInFunction reports whether site, at address, is an opcode of a function that decodes from its start to its end.
+func isInFunction(content io.ReaderAt, site event.Site, address uint64, functions []addressRange) (isOpcode bool) {
+	index := slices.IndexFunc(functions, func(function addressRange) bool { return function.contains(address) })
+	if index < 0 || functions[index].size > windowSize {
+		return false
+	}
+	distance := int(address - functions[index].start)
+	code := readBytes(content, uint64(site.Offset)-uint64(distance), int(functions[index].size))
+	for position := 0; position < len(code); {
+		size, prefixSize := measureInstruction(code[position:])
+		if size == 0 {
+			return false
+		}
+		isOpcode = isOpcode || position+prefixSize == distance && areKnownPrefixes(code[position:distance])
+		position += size
+	}
+	return isOpcode
+}
+
 func (s *scanner) listCandidates(file *elf.File, functions []addressRange) (candidates []candidate) {
 	for _, site := range s.sites {
-		index := slices.IndexFunc(file.Progs, func(segment *elf.Prog) bool {
-			return segment.Type == elf.PT_LOAD && addressRange{segment.Off, segment.Filesz}.contains(uint64(site.Offset))
-		})
-		if index < 0 {
-			continue
-		}
-		address := uint64(site.Offset) - file.Progs[index].Off + file.Progs[index].Vaddr
+		address := findAddress(file, site)
 		added := candidate{offset: site.Offset, address: address, lowestStart: address - min(address, maxTableSize)}
 		for _, function := range functions {
 			if function.start <= address {

@@ -38,10 +38,10 @@ const selfTestMessage = "FIPS integrity test"
 // scanner finds the sites of one file.
 type scanner struct {
 	isLoader, isLibc, isRecentLibc bool
-	hasUndecodableSite             bool
 	scannedSize                    uint64
 	buffer                         []byte
 	sites                          []event.Site
+	undecodable                    []event.Site // the bytes of a site, near others that are not code
 }
 
 // Scan returns the sites of a program or library in ascending order, or an error if it must not be patched.
@@ -78,10 +78,10 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 	if len(s.sites) > maxSiteCount {
 		return nil, fmt.Errorf("the file has over %d sites", maxSiteCount)
 	}
-	if len(file.Sections) == 0 && s.hasUndecodableSite { // it may be code beside the padding between two sections
+	if len(file.Sections) == 0 && len(s.undecodable) > 0 { // it may be code beside the padding between two sections
 		return nil, errors.New("the file has no section headers, and bytes that may be a site")
 	}
-	if err := s.removeDataSites(file, content); err != nil {
+	if err := s.separateData(file, content); err != nil {
 		return nil, err
 	}
 	for _, section := range listSections(file) {
@@ -164,20 +164,22 @@ func (b block) findAll(pattern string, visit func(index int)) {
 	}
 }
 
-func (s *scanner) addSite(b block, index int, isIdentity bool) {
+func (b block) newSite(index int, isIdentity bool) event.Site {
 	site := event.Site{Offset: uint32(b.offset) + uint32(index), Value: event.RecordedOpcode, IsIdentity: isIdentity}
 	if isIdentity {
 		site.Value = event.IdentityOpcode
 	}
-	s.sites = append(s.sites, site)
+	return site
 }
 
 func (s *scanner) findInstructions(b block) {
 	b.findAll("\x0f", func(index int) {
 		if isSite, isIdentity := s.classifySite(b.content[index+1:]); isSite {
 			isFound, isDecodable := decodeAround(b.content, index)
-			if s.hasUndecodableSite = s.hasUndecodableSite || !isDecodable; isFound {
-				s.addSite(b, index, isIdentity)
+			if isFound {
+				s.sites = append(s.sites, b.newSite(index, isIdentity))
+			} else if !isDecodable && len(s.undecodable) < maxSiteCount {
+				s.undecodable = append(s.undecodable, b.newSite(index, isIdentity))
 			}
 		}
 	})
@@ -192,7 +194,7 @@ func (s *scanner) findInstructions(b block) {
 		isMove := code[0] == 0x48 && code[1] == 0xc7 && code[2]&0xf8 == 0xc0
 		isCalled := code[moveSize] == 0xff && code[moveSize+1] == 0xd0|code[2]&7
 		if address := int32(binary.LittleEndian.Uint32(code[addressOffset:])); isMove && (isCalled || s.isLibc) && isVsyscall(uint64(address)) && isInstruction(b.content, start+1) {
-			s.addSite(b, index, false)
+			s.sites = append(s.sites, b.newSite(index, false))
 		}
 	})
 }
@@ -201,7 +203,7 @@ func (s *scanner) findInstructions(b block) {
 func (s *scanner) findVsyscallPointers(b block) {
 	b.findAll("\x60\xff\xff\xff\xff\xff", func(index int) {
 		if start := index - 2; start >= 0 && (b.offset+uint64(start))%8 == 0 && isVsyscall(binary.LittleEndian.Uint64(b.content[start:])) {
-			s.addSite(b, index, false)
+			s.sites = append(s.sites, b.newSite(index, false))
 		}
 	})
 }
@@ -264,11 +266,15 @@ func decodeSequence(code []byte, start, index int) (isValid, hasOpcode bool) {
 			return false, false
 		}
 		if position+prefixSize == index {
-			hasOpcode = !slices.ContainsFunc(code[position:index], func(prefix byte) bool {
-				return prefix != operandSizePrefix && prefix != repeatPrefix && oneByteMap[prefix] != 'r'
-			})
+			hasOpcode = areKnownPrefixes(code[position:index])
 		}
 		position += size
 	}
 	return true, hasOpcode
+}
+
+func areKnownPrefixes(prefixes []byte) bool {
+	return !slices.ContainsFunc(prefixes, func(prefix byte) bool {
+		return prefix != operandSizePrefix && prefix != repeatPrefix && oneByteMap[prefix] != 'r'
+	})
 }

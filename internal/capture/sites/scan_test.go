@@ -119,16 +119,17 @@ func TestScanLeavesOperandsAndTablesAlone(t *testing.T) {
 	}
 }
 
-func TestScanLeavesDataThatIsValidCodeAlone(t *testing.T) {
+func TestScanSeparatesDataFromCode(t *testing.T) {
 	t.Parallel()
 	for source, expectedCount := range map[string]int{
-		"mov 1f(%rip), %eax\nret\n1: nop\nrdtsc\nret":                               0,
-		".cfi_startproc\nlea 1f(%rip), %rax\nret\n.cfi_endproc\n1: ret\nrdtsc":      0,
-		".globl table\n.type table, @object\ntable: rdtsc":                          0,
-		"mov $0x0105, %eax\nadd %cl, %cl\nnop\nrdtsc":                               1, // the immediate resembles a relative operand
-		"lea 1f(%rip), %rax\nret\n1: rdtsc\nret":                                    1,
-		"mov 1f(%rip), %eax\ncall 2f\nret\n1: rdtsc\n2: rdtsc\nret":                 1,
-		"mov 1f(%rip), %eax\nret\n1: nop\n.cfi_startproc\nrdtsc\nret\n.cfi_endproc": 1,
+		"mov 1f(%rip), %eax\nret\n1: nop\nrdtsc\nret":                                        0,
+		".cfi_startproc\nlea 1f(%rip), %rax\nret\n.cfi_endproc\n1: ret\nrdtsc":               0,
+		".globl table\n.type table, @object\ntable: rdtsc":                                   0,
+		"mov $0x0105, %eax\nadd %cl, %cl\nnop\nrdtsc":                                        1, // the immediate resembles a relative operand
+		".quad 0\n.cfi_startproc\nrdtsc\nmov $0x310f, %eax\nret\n.cfi_endproc\n.quad 0x310f": 1,
+		"lea 1f(%rip), %rax\nret\n1: rdtsc\nret":                                             1,
+		"mov 1f(%rip), %eax\ncall 2f\nret\n1: rdtsc\n2: rdtsc\nret":                          1,
+		"mov 1f(%rip), %eax\nret\n1: nop\n.cfi_startproc\nrdtsc\nret\n.cfi_endproc":          1,
 	} {
 		if sites, err := Scan(bytes.NewReader(assemble(t, source))); err != nil || len(sites) != expectedCount {
 			t.Errorf("found the sites %v with error %v in %q, expected %d", sites, err, source, expectedCount)
