@@ -237,3 +237,50 @@ passed at `9299ed6`, locally and with power loss, so its random timing does not 
 
 **Workers with `--all-workers` are still slow on this load.** The outage run's replay (16 million accesses, 9,761 processes) took 257 s on three workers of 4 vCPUs, close to
 the check's timeout of 5 minutes. The workers were over 80% idle in one sample, and the output kept growing. Another replay used the same workers for part of that time.
+
+## Groups, clocks, removal and upgrades
+
+**Problem.** The group list, expiry and `rm` were rewritten. The check had no scenario that changed a file, a setting or a binary. With a retention of 3 s it could not see an
+early expiry either, and it judged `rm` only by `ls`, which showed nothing of the payloads that a pack's upload left behind.
+
+| Need | Choice | Rejected |
+|---|---|---|
+| A clock jump on one machine | Move the times of a stopped store's files by 40 days, and shorten its retention. Real jumps are made on separate machines | A time namespace has no offset for the wall clock, and a static Go binary ignores a preloaded library |
+| Proof that a run's bytes are gone | A random marker in every 4 KiB of a random payload, and a search of all store files. The script and seal races first wait until the search finds it | The stored bytes metric, which the load changes too |
+| `rm` during an upload | Wait for the pack in `repack/`, or for the log line after which the index is built | Random timing: the upload is a small part of a run's life |
+| A rolling upgrade | Each home runs a symbolic link that is replaced before its node restarts, as a package does | |
+
+Release 0.1.0 is the control. It lost 4 runs in one fault of `early-expiry`, kept 5 of 10 removed runs in `removal` (the pack and the four running scripts), and had 254 violations of `retention` in `edit-groups`.
+It won the races with a seal and an index, so those two are not shown to be sharp. It has no `add-group` command.
+
+The quick subset runs one fault of `removal` (17 s) and of `add-group` (27 s). `early-expiry` took 62 s there and was left out. Most of that is two commands for each kept run: on separate machines,
+1,470 Python runs took 11 minutes.
+
+### What it found
+
+| Fault | How it showed | State |
+|---|---|---|
+| The remainder of a removed script stayed for ever if a later script of that name joined its streams | By hand: `rm`, then `record` with the same name. `replay` of the new run exited with 3 | `4bab18f` gives new streams once the agent has seen the removal. Starts after 1 and 2 s are now clean, and **starts after 0 and 0.3 s are not** |
+| A name whose starts always overlap never expired | A known limit with the same cause | The same commit gives new streams after 10 minutes. Only a unit test covers that |
+| In an upgrade, an old group applied an unsigned expiry and an upgraded one refused it. Half a run stayed as `lost` for ever, and three pins could never be confirmed | `upgrade-expiring` with `-scripts 2 -pause 20ms -fault-duration 1s`. The same binary passed with the default load | Fixed in `87d17b1` |
+| Two rejected guesses left reads unordered against a later write | `order` on separate machines, with 145,000 requests | Open. Adding an edge to the key's next write may fix it |
+
+The first fix for the upgrade passed its own test and did nothing on the failed run's disks. It assumed that release 0.1.0 sends the whole tombstone to every group, as this release does, but it sends each group its own part.
+The second fix removed all five leftover runs from those disks, and the scenario then passed with the same arguments.
+
+**The saturated host.** The first run on separate machines put 15 Python scripts per second on a host of 4 vCPUs, and started its agent in the session of that load, without the priority of its systemd unit.
+The agent did not answer for 27 s. That began just after the second group started, but the other host's agent had no overflow, and `schedstat` showed 672 s in the run queue against 36 s of CPU time. The run
+was not repeated. The second run has other faults, a larger host and the unit's priority, so it does not show which of the last two would have been enough.
+
+**Variants by hand** that were right: the neighbor of a failure over TCP and UDP, through a child, of an aborted, a marked and a lost run, and its release by `rm`; two overlapping combinations, one removed; a run that takes a
+combination's name; a reused name on two hosts, and with one failed start; a name that is recorded again after `rm`.
+
+### Review of the tests that the retention work replaced
+
+| Change | Finding |
+|---|---|
+| `c5f5cff`: a passing run with an `overflow` gap expires | A change of policy. The test is stricter: it keeps a `data_loss` run in that role, and adds `ls --failed`. Its margin before the expiry grew from 1 s to 1 hour, and after it to 1 minute, so it would miss a smaller error |
+| `b9bf943`: the merged-tombstone test restores an old disk | As strict, since all three stores must now have a tombstone before it is merged. The former scenario is a new test that uses `rm` in place of expiry |
+| `c5f5cff`: the lost-segments test deletes files | As strict, with the same assertions, and closer to a real loss |
+| `d6967ff`: the backdated stream of another agent | As strict for the clock: every host in the expiry test is far behind. No test still mixes a backdated and a current stream in one run, but hosts' times no longer decide an age |
+| `c5f5cff`: interrupted expiries, and the takeover from a stopped store | Stricter: a full expiry follows, and the count of objects replaces the listing |

@@ -73,7 +73,7 @@ func hasPublishedPack(store *node, recording string) bool {
 	})
 }
 
-// recordPayload records script, which gets the path of a file of size bytes as $0, and returns the marker in that file.
+// recordPayload records script, which gets as $0 the path of a file of size bytes that contains marker.
 func (l *removalLoad) recordPayload(ctx context.Context, run, script string, marker []byte, size int) error {
 	payload, path := make([]byte, size), l.getPayloadPath(run)
 	_, _ = rand.Read(payload) // it never fails
