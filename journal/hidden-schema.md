@@ -8,6 +8,7 @@ scripts one request at a time, and holds a write with a row lock or `CLIENT PAUS
 and `likely` edges imply the reverse order, or if no path implies a required one. The expected orders are model-labelled.
 
 The first 125 cases mostly ran one request after another, and 26 failed, two with a wrong edge. The next 50 aimed at overlaps, and 17 failed, seven with a wrong edge.
+Of 24 more, written after those were fixed, 7 failed, three with a wrong edge, so the list of kinds is not complete.
 Nearly every wrong `proven` edge had one form: something unseen had stored the value, while the only visible write of it was still in flight.
 
 ## Decisions
@@ -37,4 +38,6 @@ request of the same host that saw the queue empty. Comparing across hosts made t
 
 - Files are identified by path. Hard links and renamed open files need the inode, and a listing as a wide read would put every Python import into one search.
 - `citext` keys, and MyISAM writes that others see before the commit, need the schema.
+- A trigger or rule that changes a table which scripts also write is noticed only when a row's value changes. A count, or the first read of a row, shows nothing.
+- An unrecorded delete between a read and an append of the same length leaves no trace, and reverses a `proven` edge.
 - A cache without headers that repeats a count looks the same as a count that did not change.

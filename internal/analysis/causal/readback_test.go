@@ -47,9 +47,9 @@ func encodeMessages(t *testing.T, messages ...pgproto3.Message) string {
 
 // The read may have seen either write, since id 1 and name 'eth0' can be one row.
 func TestRowSelectedByDifferentColumns(t *testing.T) {
-	for condition, expected := range map[string][]string{
-		"id = 2":        {"update -> read write_read proven"},
-		"name = 'eth0'": {"initial -> other read_write likely", "other -> read write_read likely", "other -> update write_write likely", "update -> read write_read guess"},
+	for change, expected := range map[string][]string{
+		"'idle' WHERE id = 2":      {"update -> read write_read proven"},
+		"'up' WHERE name = 'eth0'": {"initial -> other read_write likely", "other -> read write_read likely", "other -> update write_write likely", "update -> read write_read guess"},
 	} {
 		s, ready := newScenario(), &pgproto3.ReadyForQuery{TxStatus: 'I'}
 		connect := func(name string) client {
@@ -66,7 +66,7 @@ func TestRowSelectedByDifferentColumns(t *testing.T) {
 				&pgproto3.DataRow{Values: [][]byte{[]byte(value)}}, &pgproto3.CommandComplete{CommandTag: []byte("SELECT 1")}, ready))
 		}
 		addSelect("initial", 0, 5, "down")
-		q.addExchange("other", 10, 15, encodeMessages(t, &pgproto3.Query{String: fmt.Sprintf("UPDATE ports SET state = 'up' WHERE %s", condition)}), updated)
+		q.addExchange("other", 10, 15, encodeMessages(t, &pgproto3.Query{String: fmt.Sprintf("UPDATE ports SET state = %s", change)}), updated)
 		addSelect("read", 20, 60, "up")
 		p.addExchange("update", 30, 50, encodeMessages(t, &pgproto3.Query{String: "UPDATE ports SET state = 'up' WHERE id = 1"}), updated)
 		s.requireEdges(t, append(expected, "initial -> update read_write likely")...)

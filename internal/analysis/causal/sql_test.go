@@ -132,3 +132,23 @@ func TestStatementThatWaitedFollowsTheEndOfTheTransaction(t *testing.T) {
 		}
 	}
 }
+
+func TestValueThatAnotherRowReceivedProvesNothing(t *testing.T) {
+	s := newScenario()
+	reader, writer := s.addSQLClient("reader"), s.addSQLClient("writer")
+	reader.addStatement("initial", 0, "SELECT v FROM t WHERE id = 1", "0")
+	writer.addStatement("twin", 10, "UPDATE t SET v = 5 WHERE id = 2", "")
+	reader.duration = 50
+	reader.addStatement("read", 20, "SELECT v FROM t WHERE id = 1", "5")
+	writer.addStatement("update", 30, "UPDATE t SET v = 5 WHERE id = 1", "")
+	s.requireEdges(t, "initial -> update read_write likely", "update -> read write_read guess")
+}
+
+func TestNotificationOfATriggerFollowsTheWrite(t *testing.T) {
+	s := newScenario()
+	listener, writer := s.addSQLClient("listener"), s.addSQLClient("writer")
+	listener.addStatement("listen", 0, "LISTEN changes", "")
+	writer.addStatement("update", 10, "UPDATE t SET v = 5 WHERE id = 1", "")
+	s.nameAccess("event", listener.ReceivePayload(storeSocket, encodePostgresMessage("A", "\x00\x00\x00\x01changes\x00t\x00")))
+	s.requireEdges(t, "update -> event message guess")
+}

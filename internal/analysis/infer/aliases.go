@@ -151,3 +151,28 @@ func (o *Orderer) findLastWrite(current *region, read *Operation) *Operation {
 	}
 	return nil
 }
+
+// fieldValue is a value of one field, in any key.
+type fieldValue struct {
+	field uint64
+	value Digest
+}
+
+// hasEarlierTwin reports whether another request may have stored the value of write in the same field of
+// another key before observer. A server with derived state may have copied it from there.
+func (o *Orderer) hasEarlierTwin(write, observer *Operation) bool {
+	g := &o.group
+	if isBefore(write, observer) || !o.context.getAddress(write).HasDerivedState {
+		return false
+	}
+	if g.firstWrites == nil {
+		g.firstWrites = map[fieldValue]*Operation{}
+		for rank := len(g.operations) - 1; rank >= 0; rank-- {
+			if other := &g.operations[g.getIndex(rank)]; other.changesValue() && other.Kind != protocol.KindCounter && other.Installed.isContent() {
+				g.firstWrites[fieldValue{other.Field, other.Installed}] = other
+			}
+		}
+	}
+	twin := g.firstWrites[fieldValue{write.Field, write.Installed}]
+	return twin != nil && write.Kind != protocol.KindCounter && !isSameRequest(twin, write) && !isBefore(observer, twin)
+}

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"slices"
 	"sort"
 
 	"reprise/internal/analysis/protocol"
@@ -12,6 +13,9 @@ func (o *Orderer) orderKeyEvents(current *region) {
 	g := &o.group
 	for index := current.start; index < current.end; index++ {
 		event := &g.operations[index]
+		if event.Kind == protocol.KindDeliver && o.context.getAddress(event).HasDerivedState {
+			o.orderTriggeredMessage(current, event)
+		}
 		if event.Kind != protocol.KindDeliver || event.Observed != digestUnknown || event.Revision != 0 {
 			continue
 		}
@@ -25,6 +29,21 @@ func (o *Orderer) orderKeyEvents(current *region) {
 		}
 		if cause != nil {
 			o.addEdge(cause, event, grade{RuleMessage, Guess, BasisEstimate, getDistance(cause.Start, event.End)})
+		}
+	}
+}
+
+// orderTriggeredMessage guesses that a message which no script published comes from a trigger of the latest write.
+func (o *Orderer) orderTriggeredMessage(channel *region, delivery *Operation) {
+	g := &o.group
+	if delivery.Revision != 0 && !delivery.hasFlag(flagLength) || slices.ContainsFunc(o.listEarlier(channel, delivery), func(other Operation) bool { return other.Kind == protocol.KindPublish }) {
+		return
+	}
+	end := sort.Search(len(g.operations), func(rank int) bool { return g.operations[g.getIndex(rank)].Start > delivery.End })
+	for rank := end - 1; rank >= max(end-maxScanCount, 0); rank-- {
+		if write := &g.operations[g.getIndex(rank)]; write.changesValue() && write.Kind != protocol.KindLock && write.Kind != protocol.KindUnlock {
+			o.addEdge(write, delivery, grade{RuleMessage, Guess, BasisUnknownSource, 0})
+			return
 		}
 	}
 }

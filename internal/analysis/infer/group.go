@@ -39,6 +39,9 @@ type group struct {
 	// estimates replaces Operation.estimateEffect, unless it is empty.
 	estimates []int64
 
+	// firstWrites is empty until hasEarlierTwin needs it.
+	firstWrites map[fieldValue]*Operation
+
 	// While isHoldingEdges, Orderer.edges is not emitted and edgeKeys has the Key of each edge.
 	isHoldingEdges bool
 	edgeKeys       []uint64
@@ -121,6 +124,7 @@ func (o *Orderer) divideGroup(operations []Operation) {
 	g := &o.group
 	g.operations, g.entries, g.capacity = operations, g.entryBuffer.Resize(len(operations)), max(g.capacity, len(operations))
 	g.byStart, g.sides, g.listedSideCount, g.estimates = nil, g.sides[:0], 0, g.estimates[:0]
+	g.firstWrites = nil
 	g.regions = append(g.regions[:0], region{end: int32(len(operations))})
 	for index := range operations {
 		if operations[index].Key != operations[0].Key || operations[index].Field != operations[0].Field {

@@ -185,8 +185,8 @@ func (o *Orderer) selectSource(index int32) {
 	}
 	found := current.candidates
 	isDoubtful := found.count == 1 && o.isDoubtfulSource(&o.operations[found.write], operation)
-	if current.isUnique && o.isDoubtfulSource(&o.operations[current.uniqueWrite], operation) {
-		current.isUnique = false
+	if unique := &o.operations[current.uniqueWrite]; current.isUnique && (o.isDoubtfulSource(unique, operation) || !operation.IsMutation() && o.hasEarlierTwin(unique, operation)) {
+		current.isUnique, isDoubtful = false, true
 	}
 	mayHaveExpired := operation.Observed == digestAbsent && operation.End >= h.firstExpiry
 	if operation.hasFlag(flagWriteConflict) {
