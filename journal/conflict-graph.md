@@ -35,8 +35,9 @@ For deciding whether an anomaly matters:
 | Batch 4 | 10 of 12 |
 | Batch 5 | 4 of 9 |
 | `testbed/whycheck`, first set, written without sight of the code | 46 of 60; 10 undecided; 4 wrong, 3 of them labeled `confirmed` |
+| `testbed/whycheck`, second set, after the fixes for the first | 26 of 43; 9 undecided or incomplete; 8 wrong, 3 of them labeled `confirmed` |
 
-All of these pass after the fixes, which says little about new failures. The first-attempt rates are the estimate for those.
+All but the second set pass after the fixes, which says little about new failures. The first-attempt rates are the estimate for those.
 
 ## Speed
 
@@ -61,3 +62,5 @@ All of these pass after the fixes, which says little about new failures. The fir
 - That the script is to blame once every suspect is refuted. That holds only if no input came from a shared table or an undecoded peer.
 - That a failed `rename` is the cause. `mv` first calls `stat`, and the race is on that read; a failed `unlink` or `rename` is now a read of an absent file.
 - That the last error before the exit matters. Libraries poll, search `PATH` and remove temporary files on the way out.
+- That a success in place of an error confirms who caused the error. It passes for any error, so a `CHECK` violation by literal values and a script's own duplicate now name no other actor.
+- That finding no conflict makes a value merely unexpected. Where recorded requests changed the peer in ways that the graph cannot show, that finding is `unconfirmed`.

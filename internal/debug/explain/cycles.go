@@ -214,7 +214,8 @@ func (g *conflictGraph) newCrossCycle(first, other, second, last *operation) *fi
 		found = g.newCycle(ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name, g.formatKey(first), otherName, g.formatTarget(last))
 		found.addAlternative(last, alternative{undone: second, isExact: true})
 		found.addNote(first, "reads the old state").addNote(other, "changes it").addNote(second, "changes it").addNote(last, "reads the new state")
-	case first.isBlindWrite() && last.isBlindWrite() && other.isBlindWrite() && second.isBlindWrite() && second != other && g.areAdjacent(first, last) && g.areAdjacent(other, second):
+	case first.isBlindWrite() && last.isBlindWrite() && other.isBlindWrite() && second.isBlindWrite() && second != other && g.areConsecutive(first, last) && g.areConsecutive(other, second) &&
+		(first.channelID == last.channelID || g.isReadModifyWrite(first) == g.isReadModifyWrite(last)):
 		found = g.newCycle(WriteCycle, last, "The writes of %s and %s interleaved: %s has %s's value, and %s has %s's.",
 			name, otherName, g.formatKey(last), name, g.formatKey(other), otherName)
 		found.addNote(first, "lost write").addNote(other, "overwrites it").addNote(second, "lost write").addNote(last, "overwrites it")
@@ -245,6 +246,15 @@ func (g *conflictGraph) areAdjacent(first, second *operation) bool {
 	const maxDistance = 2
 	before, after := g.listActorRequests(first.request, maxDistance)
 	return first.isFile == second.isFile && (first.request == second.request || slices.Contains(before, second.request) || slices.Contains(after, second.request))
+}
+
+// areConsecutive is areAdjacent, and also true if the actor sent the component of both operations nothing between them.
+func (g *conflictGraph) areConsecutive(first, second *operation) bool {
+	before, after := g.listActorRequests(first.request, maxSpanLength)
+	span := slices.Concat(before, after)
+	return g.areAdjacent(first, second) || !first.isFile && first.channelID == second.channelID && slices.Contains(span, second.request) && !slices.ContainsFunc(span, func(other *request) bool {
+		return other.channelID == first.channelID && min(first.position, second.position) < other.position && other.position < max(first.position, second.position)
+	})
 }
 
 // isCopiedInto reports whether the value of a write contains the one that was read, which is long enough to be no accident.

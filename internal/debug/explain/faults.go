@@ -348,6 +348,9 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 	}
 	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH, unix.ENOSYS, unix.EINVAL}, call.errno) ||
 		call.GetCall() == unix.SYS_EXECVE && distance > 0 // a search along PATH
+	if call.errno == unix.EINTR && (call.GetCall() == unix.SYS_FLOCK || call.GetCall() == unix.SYS_FCNTL) {
+		isRoutine = false // a timer ended the wait for a lock
+	}
 	isInChain := (slices.Contains(i.failure.chain, source) || i.Processes[call.Process].WaitStatus > 0) && (source.last == nil || call.thread == source.last.Access.Entry.Thread || call.errno != 0 && call.errno != unix.EAGAIN)
 	isRecent := distance <= maxErrorDistance && (call.errno != unix.ENOENT || distance <= maxMissingFileDistance)
 	isNamed, isFollowed := isQuotedIn(i.failure.full), i.isFollowedByWork(call.Process, call.GetTime())
@@ -365,7 +368,7 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 	if found == nil {
 		found = &finding{kind: KindError, description: step.FormatLocation() + ": " + step.Text, notes: map[*request]string{}, accessSteps: []*Step{step}}
 	}
-	found.fault = &fault{id: step.ID, time: call.GetTime(), text: target, isIdleWait: isWait}
+	found.fault = &fault{id: step.ID, time: call.GetTime(), text: target, isIdleWait: isWait || call.errno == unix.EINTR && !isNamed}
 	if isWait || call.errno == unix.ETIMEDOUT {
 		found.kind, found.description = Timeout, fmt.Sprintf("%s timed out%s: %s", i.GetProcessName(call.Process), i.describePendingConnect(ctx, call), step.Text)
 	}

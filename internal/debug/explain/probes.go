@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -108,5 +109,14 @@ func (g *conflictGraph) describeSource(read *operation) string {
 	if write := findLast(before, (*operation).isWrite); write != nil {
 		return fmt.Sprintf("The last recorded write before it is %s.", g.FormatAccess(write.id.Process, write.access))
 	}
-	return "No recorded request wrote that state."
+	return "No write of that state was identified."
+}
+
+// mayComeFromRecordedWrite reports whether a recorded request can have produced the value of a read, in a way that the graph does not show.
+func (g *conflictGraph) mayComeFromRecordedWrite(read *operation) bool {
+	isOtherTask := func(other *operation) bool { return g.getRelation(other.request, read.request) == sameThread } // of one event loop
+	return !read.isFile && slices.ContainsFunc(g.listOverlapping(read), isOtherTask) || !read.isFile && slices.ContainsFunc(g.requests, func(other *request) bool {
+		return other.channelID == read.channelID && other != read.request && other.mayHaveWritten() && (read.isOpaque || read.KeyColumns != "" &&
+			slices.ContainsFunc(other.operations, func(own *operation) bool { return bytes.Equal(own.Namespace, read.Namespace) }))
+	})
 }

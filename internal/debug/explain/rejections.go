@@ -14,7 +14,10 @@ var (
 	// getConflictPattern matches the errors by which a peer says that its state did not allow a request.
 	getConflictPattern = compileLazily(`(?i)duplicate|already|exists|conflict|taken|in use|stale|mismatch|precondition|serializ|deadlock|locked|lock wait|lock timeout|busy|` +
 		`wrongtype|not exist|not found|no such|foreign key|check constraint|exclusion constraint|exhausted|insufficient|quota|\b(409|412|423)\b`)
-	getLockNamePattern = compileLazily(`(?i)(^|[^a-z])(lock|lease|mutex|exclusive)s?([^a-z]|$)`)
+	getCheckViolationPattern = compileLazily(`(?i)check constraint|CONSTRAINT \S+ failed`)
+	// getComputedValuePattern matches an assignment from a column or a subquery, as in stock = stock - 1.
+	getComputedValuePattern = compileLazily("(?i)=\\s*\\(?[a-z_\"`][\\w.\"`]*\\s*[-+*/|(]|\\bselect\\b")
+	getLockNamePattern      = compileLazily(`(?i)(^|[^a-z])(lock|lease|mutex|exclusive)s?([^a-z]|$)`)
 	// getTextErrorPattern matches a line in which a peer without a decoder reports an error.
 	getTextErrorPattern = compileLazily(`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d\b)`)
 )
@@ -44,9 +47,14 @@ func (r *request) isConflict() bool {
 	})
 }
 
+// violatesCheckByItself reports whether a CHECK constraint refused a statement whose new values do not depend on the stored ones.
+func (r *request) violatesCheckByItself() bool {
+	return getCheckViolationPattern().Match(r.received) && !getComputedValuePattern().Match(r.sent)
+}
+
 // explainRejection returns the request of another actor that made the peer refuse one, or nil.
 func (g *conflictGraph) explainRejection(ctx context.Context, rejected *operation) *finding {
-	if !rejected.isConflict() {
+	if !rejected.isConflict() || rejected.violatesCheckByItself() {
 		return nil
 	}
 	found := g.findDuplicateRetry(rejected)
@@ -91,14 +99,14 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		values, isVague = append(values, slices.DeleteFunc(listTokens(rejected.received), isSQLKeyword)...), true
 	}
 	for _, earlier := range slices.Backward(g.requests[max(rejected.position-maxSearchDistance, 0):rejected.position]) {
-		if !isVague || earlier.channelID != rejected.channelID || g.isSameActor(earlier, rejected.request) || earlier.isFailed() || !earlier.mayHaveWritten() {
+		if !isVague || earlier.channelID != rejected.channelID || earlier.isFailed() || !earlier.mayHaveWritten() || g.isSameActor(earlier, rejected.request) && !bytes.Equal(earlier.sent, rejected.sent) {
 			continue
 		}
 		if count := countTokens(earlier, values); count > bestCount && (!earlier.isOpaque || earlier.formatCallName() == rejected.formatCallName() || earlier.hasMutation()) {
 			write, bestCount = getMainOperation(earlier), count
 		}
 	}
-	if write == nil {
+	if write == nil || g.isSameActor(write.request, rejected.request) {
 		return nil
 	}
 	name, writer := g.getActorName(rejected.request, write.request), g.getActorName(write.request, rejected.request)

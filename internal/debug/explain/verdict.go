@@ -401,7 +401,9 @@ func (i *investigation) newCause(found *finding) *Cause {
 	default:
 		cause.Confidence, cause.Evidence = Unconfirmed, "It precedes the failure, but nothing shows that the failure depends on it."
 	}
-	if cause.Confidence == Confirmed && found.kind == ExternalWrite {
+	if found.kind == UnexpectedValue && found.subject != nil && !found.isDerived && i.mayComeFromRecordedWrite(found.subject) {
+		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Recorded requests changed that peer, so a race or a retry may have produced the value."
+	} else if cause.Confidence == Confirmed && found.kind == ExternalWrite {
 		cause.Confidence = Consistent
 	} else if cause.Confidence == Confirmed && found.isGuess {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" The traffic was not fully decoded, so the requests were matched by their form."
