@@ -7,7 +7,7 @@ initial content does to an edge. We wrote small cases against real PostgreSQL, M
 scripts one request at a time, and holds a write with a row lock or `CLIENT PAUSE` where it needs an overlap, so the true order is known. A case fails if `proven`
 and `likely` edges imply the reverse order, or if no path implies a required one. The expected orders are model-labelled.
 
-The first 125 cases mostly ran one request after another, and 26 failed, two with a wrong edge. The next 50 aimed at overlaps, and 17 failed, seven with a wrong edge.
+The first 125 cases mostly ran one request after another, and 25 failed, two with a wrong edge. The next 50 aimed at overlaps, and 17 failed, seven with a wrong edge.
 Of 24 more, written after those were fixed, 7 failed, three with a wrong edge, so the list of kinds is not complete.
 Nearly every wrong `proven` edge had one form: something unseen had stored the value, while the only visible write of it was still in flight.
 
