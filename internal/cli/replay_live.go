@@ -14,9 +14,10 @@ import (
 
 // liveReplay is the part of the replay command behind --live.
 type liveReplay struct {
-	routes                                    []string
-	standIn                                   *live.StandIn // nil without routes
-	forwardedCount, staleCount, injectedCount int
+	routes         []string
+	standIn        *live.StandIn // nil without routes
+	forwardedCount int
+	counts         live.Counts
 }
 
 func (l *liveReplay) prepareStandIn(ctx context.Context, options *replay.Options, index *causal.Index, useInferred bool) error {
@@ -57,7 +58,7 @@ func (l *liveReplay) runSession(ctx context.Context, options replay.Options, for
 	l.standIn.Start(ctx, session.Wake)
 	result, runErr := session.Run(ctx)
 	l.forwardedCount, err = l.standIn.Finish(result)
-	l.staleCount, l.injectedCount = l.standIn.GetStaleCount(), l.standIn.GetInjectedCount()
+	l.counts = l.standIn.GetCounts()
 	if result != nil && result.Divergence != nil {
 		for _, text := range []*string{&result.Divergence.ExpectedText, &result.Divergence.Reason} {
 			*text = string(formatter.MaskBytes([]byte(*text)))

@@ -21,6 +21,12 @@ type Trials struct {
 	CountWaiters string
 	CountRows    func(reply []byte) int
 
+	// CreateCheckpoint copies the rows and sequences to storage of its session. RestoreCheckpoint, in the same
+	// session, puts them back or fails.
+	CreateCheckpoint, RestoreCheckpoint string
+	// ParseStartup reports whether a request opens a session, and which database a checkpoint of that session covers.
+	ParseStartup func(request []byte) (database string, isStartup bool)
+
 	EncodeStatement func(text string) []byte
 	// IsLockFailure reports whether a reply is the error that FailAtLock causes.
 	IsLockFailure func(reply []byte) bool

@@ -66,6 +66,7 @@ type effect struct {
 	successors        []*effect
 	dependencies      []*dependency // of inferred edges
 	isComplete        bool
+	outcome           outcome
 }
 
 func (e *effect) addSuccessor(successor *effect) {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise/internal/analysis/protocol"
@@ -53,8 +54,15 @@ type scratchConnection struct {
 }
 
 type scratchReply struct {
-	content []byte
-	summary string
+	content  []byte
+	summary  string
+	isFailed bool
+}
+
+// getResultText returns the part of the summary that describes the reply.
+func (r *scratchReply) getResultText() string {
+	_, result, _ := strings.Cut(r.summary, " -> ")
+	return result
 }
 
 func (c *scratchConnection) openSocket(ctx context.Context) (err error) {
@@ -69,7 +77,7 @@ func (c *scratchConnection) openSocket(ctx context.Context) (err error) {
 	c.stopCancel, c.buffer = context.AfterFunc(ctx, func() { socket.Close() }), make([]byte, readBufferSize)
 	c.decoder = decode.NewConnection(decode.Options{Protocol: c.protocol, IsDatagram: c.isDatagram}, func(request *protocol.Request) {
 		if request.Send.IsPresent() && request.Reply.IsPresent() {
-			c.replies = append(c.replies, scratchReply{bytes.Clone(request.Reply.Bytes), request.GetSummary()})
+			c.replies = append(c.replies, scratchReply{bytes.Clone(request.Reply.Bytes), request.GetSummary(), request.Outcome == protocol.OutcomeFailed})
 		}
 	})
 	return nil
@@ -158,7 +166,7 @@ func (c *scratchConnection) exchangeStreams(ctx context.Context, transport *http
 		if err != nil {
 			return err
 		}
-		c.replies = append(c.replies, scratchReply{reply, decode.SummarizeStandalone(request, reply)})
+		c.replies = append(c.replies, scratchReply{content: reply, summary: decode.SummarizeStandalone(request, reply)})
 	}
 	return nil
 }

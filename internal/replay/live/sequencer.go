@@ -18,11 +18,13 @@ import (
 //   - Of the others, the next is the earliest whose inferred predecessors are complete. If its reply
 //     differs it is undone, and another is tried.
 //
-// So only requests that overlapped in the recording can change their order. A commit is never undone.
+// So only requests that overlapped in the recording can change their order, and only against a guess. For commits, see backtrack.go.
 
 // pollInterval separates the checks of whether statements have reached their locks, and slowDelay is how long
 // a statement of which that cannot be checked holds up the others.
 const pollInterval, slowDelay = 500 * time.Microsecond, 20 * time.Millisecond
+
+const checkpointTimeout = 2 * time.Minute
 
 // errInjected is the result of a request whose recorded abort was imposed on the scratch service.
 var errInjected = errors.New("the recorded abort was injected")
@@ -37,47 +39,90 @@ type trialResult struct {
 type sequencer struct {
 	standIn    *StandIn
 	statements *protocol.Trials
+	steps      []*step          // by the time of their sends
+	monitor    *trial           // see askMonitor
+	results    chan trialResult // of the steps that have isWaiting
+	pass
+}
+
+// pass is the state of one attempt to forward all steps.
+type pass struct {
 	// bySendTime has the steps that time has not admitted, and byReplyTime starts at the first answered one that is not done.
 	bySendTime, byReplyTime []*step
 	admitted                []*step // that are not done, by the time of their replies
 	// version counts the requests that may have changed the state of the service, from 1.
 	version int
-	// results receives those of the waitingCount steps that have isWaiting, of which waitingTrialCount can be undone.
-	results                         chan trialResult
+	// waitingCount steps have isWaiting, of which waitingTrialCount can be undone.
 	waitingCount, waitingTrialCount int
-	monitor                         *trial // for countWaiters
+	doneCount                       int
+	actions                         []action
+	failedStep                      *step
 }
 
 func compareReplyTimes(first, second *step) int {
 	return first.getReplyTime().Compare(second.getReplyTime())
 }
 
-// forwardAll requires that the caller has counted it in activeCount.
-func (q *sequencer) forwardAll() error {
-	defer func() {
-		if q.monitor != nil {
-			q.monitor.connection.closeSocket()
+// runPass requires that the scratch database is in its initial state.
+func (q *sequencer) runPass(planned alternative) error {
+	q.pass = pass{bySendTime: q.steps, version: 1}
+	for _, current := range q.steps {
+		if current.passState = (passState{}); current.hasReply {
+			q.byReplyTime = append(q.byReplyTime, current)
 		}
-	}()
-	for q.admitSteps(); len(q.admitted) > 0; q.admitSteps() {
-		var err error
+	}
+	slices.SortStableFunc(q.byReplyTime, compareReplyTimes)
+	for _, pair := range planned.reversals {
+		pair.first.isAdvanced, pair.second.deferredTo = true, append(pair.second.deferredTo, pair.first)
+	}
+	err := q.repeatActions(planned.prefix)
+	for q.admitSteps(); err == nil && len(q.admitted) > 0; q.admitSteps() {
 		if next, isLastResort := q.selectStep(); isLastResort && q.waitingCount > 0 && (next.isWaiting || !next.statement.mayBeVictim()) {
 			err = q.collectResult(nil)
 		} else {
-			err = q.forwardStep(next, isLastResort)
+			err = q.runAction(action{step: next, isLastResort: isLastResort})
 		}
-		if err != nil {
+	}
+	return err
+}
+
+// repeatActions forwards and compares each request again. It stops at one that has to be undone this time.
+func (q *sequencer) repeatActions(actions []action) error {
+	for _, repeated := range actions {
+		for repeated.isWaiting || repeated.previous != nil && repeated.previous.isWaiting {
+			if err := q.collectResult(nil); err != nil {
+				return err
+			}
+		}
+		if repeated.previous != nil && !repeated.previous.isDone {
+			break
+		}
+		if repeated.isDone {
+			continue
+		}
+		if err := q.runAction(repeated); err != nil || !repeated.isDone && !repeated.isWaiting {
 			return err
 		}
 	}
-	q.standIn.mutex.Lock()
-	defer q.standIn.mutex.Unlock()
-	q.standIn.activeCount--
 	return nil
 }
 
+// runAction appends next to q.actions unless it is undone.
+func (q *sequencer) runAction(next action) (err error) {
+	if next.isPlain && q.waitingCount == 0 {
+		err = q.finishStep(trialResult{next.step, q.newTrial(next.step).forwardOnce(), true})
+	} else {
+		next.hasWaited = false
+		err = q.forwardStep(next.step, next.isLastResort)
+	}
+	if next.isDone || next.isWaiting {
+		next.isPlain = !next.hasWaited && !next.statement.isFailed
+		q.actions = append(q.actions, next)
+	}
+	return err
+}
+
 func (q *sequencer) admitSteps() {
-	q.admitted = slices.DeleteFunc(q.admitted, func(current *step) bool { return current.isDone })
 	for len(q.byReplyTime) > 0 && q.byReplyTime[0].isDone {
 		q.byReplyTime = q.byReplyTime[1:]
 	}
@@ -88,20 +133,25 @@ func (q *sequencer) admitSteps() {
 	// An edge outranks the times, which come from different clocks.
 	for len(pending) > 0 {
 		current := pending[len(pending)-1]
-		if pending = pending[:len(pending)-1]; current == nil || current.isAdmitted {
+		if pending = pending[:len(pending)-1]; current == nil || current.isAdmitted || current.isDone {
 			continue
 		}
 		index, _ := slices.BinarySearchFunc(q.admitted, current, compareReplyTimes)
 		current.isAdmitted, q.admitted = true, slices.Insert(q.admitted, index, current)
 		pending = append(append(pending, current.previous), current.predecessors...)
 	}
+	q.admitted = slices.DeleteFunc(q.admitted, func(current *step) bool { return current.isDone })
 }
 
 // selectStep returns the step to try next. isLastResort means that it has been tried on the current state, and that nothing better is left.
 func (q *sequencer) selectStep() (next *step, isLastResort bool) {
-	var first, ready, victim, unready *step
+	var first, ready, victim, unready, deferred *step
 	for _, current := range q.admitted {
-		if current.previous != nil && !current.previous.isDone {
+		if current.previous != nil && !current.previous.isDone || slices.ContainsFunc(current.required, func(earlier *step) bool { return !earlier.isDone }) {
+			continue
+		}
+		if slices.ContainsFunc(current.deferredTo, func(earlier *step) bool { return !earlier.isDone && !earlier.isWaiting }) {
+			deferred = cmp.Or(deferred, current)
 			continue
 		}
 		switch first = cmp.Or(first, current); {
@@ -115,6 +165,10 @@ func (q *sequencer) selectStep() (next *step, isLastResort bool) {
 		default:
 			unready = cmp.Or(unready, current)
 		}
+	}
+	if first == nil { // the reversals form a cycle
+		deferred.deferredTo = nil
+		return q.selectStep()
 	}
 	return cmp.Or(ready, victim, unready, first), ready == nil && (victim != nil || unready == nil)
 }
@@ -131,7 +185,7 @@ func (q *sequencer) isReady(current *step) bool {
 		return false
 	}
 	return !slices.ContainsFunc(current.predecessors, func(earlier *step) bool {
-		return !earlier.isDone && (earlier.triedVersion != q.version && !earlier.isWaiting || !q.isReady(earlier))
+		return !earlier.isDone && !slices.Contains(earlier.deferredTo, current) && (earlier.triedVersion != q.version && !earlier.isWaiting || !q.isReady(earlier))
 	})
 }
 
@@ -141,7 +195,7 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 	case info.isUndoable && current.hasReply && !isLastResort:
 		err = attempt.runTrial(q.statements.FailAtLock)
 		// A statement that waits does not see the rows that commits add in the meantime, so it must wait here too.
-		if errors.Is(err, errWouldWait) && (info.isObserver || current.isEager) && q.statements.WaitAtLock != "" {
+		if errors.Is(err, errWouldWait) && (info.isObserver || current.isEager || current.isAdvanced) && q.statements.WaitAtLock != "" {
 			return q.startWaiting(current, false, func() error { return attempt.runTrial(q.statements.WaitAtLock) })
 		}
 		if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch && info.usesSequence && info.mayBeVictim() { // another trial would use up another ID
@@ -152,6 +206,9 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 		}
 	case info.mayBeVictim():
 		err = q.finishStep(trialResult{current, cmp.Or(attempt.injectAbort(), errInjected), true})
+	case current.wouldWait: // only a session that has just been closed can still release the lock
+		time.Sleep(slowDelay)
+		err = q.finishStep(trialResult{current, attempt.runTrial(q.statements.FailAtLock), true})
 	case info.mayWait && !isLastResort:
 		return q.startWaiting(current, true, attempt.forwardOnce)
 	default:
@@ -166,8 +223,8 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 // settleTrials returns when each waiting trial has either ended or reached a lock.
 func (q *sequencer) settleTrials() error {
 	for q.waitingTrialCount > 0 {
-		waiterCount, err := q.countWaiters()
-		if err != nil || waiterCount >= q.waitingTrialCount {
+		waiters, err := q.askMonitor(q.statements.CountWaiters, q.standIn.options.ReplyTimeout)
+		if err != nil || q.statements.CountRows(waiters.content) >= q.waitingTrialCount {
 			return err
 		}
 		if err := q.collectResult(time.After(pollInterval)); err != nil {
@@ -177,23 +234,32 @@ func (q *sequencer) settleTrials() error {
 	return nil
 }
 
-// countWaiters asks the service on a connection of its own.
-func (q *sequencer) countWaiters() (int, error) {
+// askMonitor executes a statement in a session of the sequencer's own, which it opens like the first recorded one.
+func (q *sequencer) askMonitor(text string, timeout time.Duration) (*scratchReply, error) {
 	if q.monitor == nil {
-		opening := q.admitted[slices.IndexFunc(q.admitted, func(current *step) bool { return current.isWaiting })]
-		for opening.previous != nil && opening.Sent[0] != 0 { // the last message without a type is the startup message
-			opening = opening.previous
+		index := slices.IndexFunc(q.steps, func(current *step) bool { _, isStartup := q.statements.ParseStartup(current.Sent); return isStartup })
+		if index < 0 {
+			return nil, errors.New("the recording does not have the start of any session with the database")
 		}
-		connection := &scratchConnection{route: opening.connection.route, protocol: opening.connection.protocol}
-		q.monitor = q.newTrial(&step{effect: &effect{connection: connection, summary: q.statements.CountWaiters}})
+		opening := q.steps[index]
+		connection := &scratchConnection{route: opening.connection.route, protocol: opening.connection.protocol, adapter: opening.connection.adapter}
+		q.monitor = q.newTrial(&step{effect: &effect{connection: connection, summary: "a statement of the replay's own"}})
 		if err := q.monitor.forwardCopy(opening.effect); err != nil {
-			return 0, q.monitor.describeFailure(err)
+			return nil, q.monitor.describeFailure(err)
 		}
 	}
-	if err := q.monitor.runStatements([]string{q.statements.CountWaiters}); err != nil {
-		return 0, err
+	q.monitor.replyTimeout = timeout
+	if err := q.monitor.runStatements([]string{text}); err != nil {
+		return nil, err
 	}
-	return q.statements.CountRows(q.monitor.connection.replies[0].content), nil
+	return &q.monitor.connection.replies[0], nil
+}
+
+func (q *sequencer) closeMonitor() {
+	if q.monitor != nil {
+		q.monitor.connection.closeSocket()
+		q.monitor = nil
+	}
 }
 
 func (q *sequencer) newTrial(current *step) *trial {
@@ -202,7 +268,7 @@ func (q *sequencer) newTrial(current *step) *trial {
 
 // startWaiting runs forward while other steps go on, unless it ends at once.
 func (q *sequencer) startWaiting(current *step, isFinal bool, forward func() error) (err error) {
-	current.isWaiting = true
+	current.isWaiting, current.hasWaited = true, true
 	q.waitingCount++
 	q.standIn.running.Go(func() {
 		select {
@@ -242,17 +308,23 @@ func (q *sequencer) collectResult(timeout <-chan time.Time) error {
 
 func (q *sequencer) finishStep(result trialResult) error {
 	if _, isMismatch := errors.AsType[*mismatchError](result.err); isMismatch && !result.isFinal {
-		result.triedVersion = q.version
+		result.triedVersion, result.wouldWait = q.version, errors.Is(result.err, errWouldWait)
 		return nil
 	}
-	if result.isDone = true; !result.statement.isObserver || result.statement.isFailed {
+	err := result.err
+	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch || !result.isSnapshot {
+		if result.closesConnection {
+			result.connection.closeSocket()
+		}
+		err = q.standIn.completeEffect(result.effect, err)
+	}
+	if err != nil {
+		q.failedStep = result.step
+		return err
+	}
+	if q.doneCount++; !result.statement.isObserver || result.statement.isFailed {
 		q.version++
 	}
-	if result.isSnapshot {
-		return result.err
-	}
-	if result.closesConnection {
-		result.connection.closeSocket()
-	}
-	return q.standIn.completeEffect(result.effect, result.err)
+	result.isDone, result.doneIndex = true, q.doneCount
+	return nil
 }

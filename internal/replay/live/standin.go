@@ -52,6 +52,29 @@ type Options struct {
 	StallTimeout time.Duration
 }
 
+// outcome says how a complete effect ended.
+type outcome uint8
+
+const (
+	outcomeMatched outcome = iota
+	outcomeSkipped
+	outcomeStale
+	outcomeInjected
+	outcomeCount
+)
+
+// Counts says what a live replay did other than to get the recorded replies in the inferred order.
+type Counts struct {
+	// StaleCount reads got a different reply, but may have come from a cache or a replica.
+	StaleCount int
+	// InjectedCount deadlocks and serialization failures were imposed on the scratch service.
+	InjectedCount int
+	// ReorderedCount statements were executed before one that an inferred edge puts first.
+	ReorderedCount int
+	// RestartCount is how often a scratch database was restored to try another order.
+	RestartCount int
+}
+
 // StandIn answers for the routed components during one replay. Its Control and Observe
 // methods are those of replay.Options.
 type StandIn struct {
@@ -65,10 +88,9 @@ type StandIn struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 
-	mutex sync.Mutex
-	// forwardedCount counts the complete effects. It includes the skipped and the stale ones, which did not match a reply.
-	forwardedCount, skippedCount, staleCount int
-	injectedCount                            int // of the skipped ones
+	mutex                        sync.Mutex
+	outcomeCounts                [outcomeCount]int // of the complete effects
+	restartCount, reorderedCount int
 	// activeCount is the number of exchanges in progress, and stepCount grows at any progress.
 	activeCount, stepCount int
 	failure                error
@@ -181,7 +203,7 @@ func (s *StandIn) Start(ctx context.Context, wakeReplay func()) {
 	go s.watchForStall()
 	for _, current := range s.sequencers {
 		s.activeCount++
-		s.running.Go(func() { s.recordFailure(current.forwardAll()) })
+		s.running.Go(func() { s.recordFailure(current.searchOrder()) })
 	}
 	for _, client := range s.clients {
 		if client.isReplayed {
@@ -321,15 +343,24 @@ func (s *StandIn) completeEffect(current *effect, err error) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if current.isComplete = true; isStale {
-		s.staleCount++
-	} else if err != nil {
-		s.skippedCount++
+	wasComplete := current.isComplete // in an earlier pass of its sequencer
+	if wasComplete {
+		s.outcomeCounts[current.outcome]--
 	}
-	if errors.Is(err, errInjected) {
-		s.injectedCount++
+	switch current.isComplete = true; {
+	case isStale:
+		current.outcome = outcomeStale
+	case errors.Is(err, errInjected):
+		current.outcome = outcomeInjected
+	case err != nil:
+		current.outcome = outcomeSkipped
+	default:
+		current.outcome = outcomeMatched
 	}
-	if s.forwardedCount, s.stepCount = s.forwardedCount+1, s.stepCount+1; !current.isSequenced {
+	if s.outcomeCounts[current.outcome]++; wasComplete {
+		return nil
+	}
+	if s.stepCount++; !current.isSequenced {
 		s.activeCount--
 	}
 	for _, successor := range current.successors {
@@ -368,18 +399,24 @@ func (s *StandIn) closeConnections() {
 	closing.Wait()
 }
 
-// GetStaleCount returns the number of reads whose reply differed, but may have come from a cache or a replica.
-func (s *StandIn) GetStaleCount() int {
+func (s *StandIn) countRestart() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.staleCount
+	s.restartCount++
 }
 
-// GetInjectedCount returns the number of deadlocks and serialization failures that the scratch service was made to repeat.
-func (s *StandIn) GetInjectedCount() int {
+func (s *StandIn) finishSequencer(reorderedCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.injectedCount
+	s.activeCount--
+	s.reorderedCount += reorderedCount
+}
+
+// GetCounts is final after Finish.
+func (s *StandIn) GetCounts() Counts {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Counts{s.outcomeCounts[outcomeStale], s.outcomeCounts[outcomeInjected], s.reorderedCount, s.restartCount}
 }
 
 // Finish closes the scratch connections and returns the number of forwarded requests. If result
@@ -395,7 +432,7 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 	s.cancel()
 	s.mutex.Lock() // watchForStall may still be running
 	defer s.mutex.Unlock()
-	forwardedCount = s.forwardedCount - s.skippedCount - s.staleCount
+	forwardedCount = s.outcomeCounts[outcomeMatched]
 	if !isReproduced {
 		return forwardedCount, nil
 	}
@@ -403,12 +440,15 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 		result.Status = replay.StatusDiverged
 		return forwardedCount, nil
 	}
-	requestCount := 0
+	var requestCount, completeCount int
 	for _, client := range s.clients {
 		requestCount += len(client.effects)
 	}
-	if s.failure == nil && s.forwardedCount < requestCount {
-		return forwardedCount, fmt.Errorf("only %d of %d requests were forwarded to the scratch service", s.forwardedCount, requestCount)
+	for _, count := range s.outcomeCounts {
+		completeCount += count
+	}
+	if s.failure == nil && completeCount < requestCount {
+		return forwardedCount, fmt.Errorf("only %d of %d requests were forwarded to the scratch service", completeCount, requestCount)
 	}
 	return forwardedCount, s.failure
 }

@@ -14,20 +14,33 @@ const maxRestartSize = 64
 // step is the state of one request in a sequencer.
 type step struct {
 	*effect
-	previous     *step // of its connection
-	predecessors []*step
+	previous *step // of its connection
+	// required has those of the predecessors whose edges are not guesses. No search reverses them.
+	predecessors, required []*step
 	// If the request takes a snapshot, transactionStart holds the earlier requests of its transaction, laterQueries those that
 	// can be tried in advance, and uncheckedReads what the others read in the snapshot.
 	transactionStart, laterQueries []*effect
 	uncheckedReads                 []protocol.Operation
 	// lockedRows has the rows that the transaction locks later, if the server requires that they have not changed since the snapshot.
 	lockedRows map[string]bool
-	// isEager means that it is tried whatever its predecessors, and isWaiting that it is in progress and probably waits for a lock.
-	isEager, isAdmitted, isWaiting, isDone bool
+	// isEager means that it is tried whatever the guesses.
+	isEager bool
 	// isSnapshot marks a step that only takes the snapshot for the next one. Its effect is a copy.
 	isSnapshot bool
-	// triedVersion is the sequencer's version at the last trial.
+	passState
+}
+
+// passState is what a step loses when the database is restored.
+type passState struct {
+	// isWaiting means that it is in progress and probably waits for a lock.
+	isAdmitted, isWaiting, hasWaited, isDone bool
+	// triedVersion is the sequencer's version at the last trial, and wouldWait says that the trial met a lock.
 	triedVersion int
+	wouldWait    bool
+	doneIndex    int
+	// The pass puts the step after those of deferredTo. isAdvanced marks these.
+	deferredTo []*step
+	isAdvanced bool
 }
 
 // createSequencers creates one for each scratch database. Several routes may lead to the same.
@@ -48,7 +61,7 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 	if len(effects) == 0 || slices.ContainsFunc(effects, func(current *effect) bool { return current.connection.protocol.Trials == nil }) {
 		return nil
 	}
-	created := &sequencer{standIn: standIn, statements: effects[0].connection.protocol.Trials, version: 1, results: make(chan trialResult)}
+	created := &sequencer{standIn: standIn, statements: effects[0].connection.protocol.Trials, results: make(chan trialResult)}
 	steps, byConnection := map[*effect]*step{}, map[*scratchConnection][]*step{}
 	addStep := func(added *step) {
 		earlier := byConnection[added.connection]
@@ -56,9 +69,7 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 			added.previous = earlier[len(earlier)-1]
 		}
 		steps[added.effect], byConnection[added.connection], added.isSequenced = added, append(earlier, added), true
-		if created.bySendTime = append(created.bySendTime, added); added.hasReply {
-			created.byReplyTime = append(created.byReplyTime, added)
-		}
+		created.steps = append(created.steps, added)
 	}
 	for _, current := range effects {
 		if transaction := current.statement.transaction; transaction.TakesSnapshot && !transaction.IsFirst && current.statement.isUndoable &&
@@ -72,23 +83,31 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 			created.classifyStep(ofConnection, index)
 		}
 	}
-	for _, current := range created.bySendTime {
+	for _, current := range created.steps {
 		for _, edge := range current.dependencies {
-			if earlier := steps[edge.from]; earlier != nil && !standIn.contradictsClock(edge) && isEdgeNeeded(earlier, current, edge.strength <= strengthGuess) {
+			earlier := steps[edge.from]
+			if earlier == nil {
+				continue
+			}
+			// A statement that has waited for a lock began before the request that released it.
+			mayBeginEarlier := current.isSnapshot || current.isBlocking && created.statements.WaitAtLock != "" && earlier.overlapsEffect(current.effect) &&
+				(current.isEager || current.statement.isObserver)
+			if edge.strength >= strengthLikely && !mayBeginEarlier {
+				current.predecessors, current.required = append(current.predecessors, earlier), append(current.required, earlier)
+			} else if !standIn.contradictsClock(edge) && isEdgeNeeded(earlier, current, edge.strength <= strengthGuess) {
 				current.predecessors = append(current.predecessors, earlier)
 			}
 		}
 	}
-	slices.SortStableFunc(created.bySendTime, func(first, second *step) int { return first.SendTime.Compare(second.SendTime) })
-	slices.SortStableFunc(created.byReplyTime, compareReplyTimes)
+	slices.SortStableFunc(created.steps, func(first, second *step) int { return first.SendTime.Compare(second.SendTime) })
 	return created
 }
 
 // splitSnapshot returns a step that takes the snapshot of a statement, which may get its locks much later.
 func splitSnapshot(statement *effect) *step {
-	snapshot := &effect{Recorded: statement.Recorded, id: statement.id, connection: statement.connection, summary: statement.summary,
+	snapshot := &effect{Recorded: statement.Recorded, id: statement.id, replyAccess: statement.replyAccess, connection: statement.connection, summary: statement.summary,
 		recordedDuration: statement.recordedDuration, hasReply: true, dependencies: statement.dependencies,
-		statement: statementInfo{transaction: statement.statement.transaction, isUndoable: true, isObserver: true}}
+		statement: statementInfo{transaction: statement.statement.transaction, isUndoable: true, isObserver: true, footprints: statement.statement.footprints}}
 	statement.statement.transaction.TakesSnapshot = false
 	return &step{effect: snapshot, isSnapshot: true}
 }

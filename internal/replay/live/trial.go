@@ -25,6 +25,8 @@ type statementInfo struct {
 	rejection    protocol.Rejection
 	// snapshotReads and writes are the footprints that it reads in a snapshot, and that it changes or commits.
 	snapshotReads, writes []protocol.Operation
+	// footprints has all of its operations, with a lock in the namespace of its rows.
+	footprints []protocol.Operation
 }
 
 func newStatementInfo(request *protocol.Request) statementInfo {
@@ -40,12 +42,12 @@ func newStatementInfo(request *protocol.Request) statementInfo {
 		} else if !operation.IsWide() && len(operation.Field) == 0 && !bytes.HasPrefix(operation.Namespace, []byte(protocol.LockNamespace+":")) {
 			hasAbsentRow, hasUnknownRow = hasAbsentRow || operation.Value.State == protocol.StateAbsent, hasUnknownRow || operation.Value.State == protocol.StateUnknown
 		}
-		if operation.IsSnapshotRead {
-			info.snapshotReads = append(info.snapshotReads, operation.Clone())
+		footprint := operation.Clone()
+		footprint.Namespace = bytes.TrimPrefix(footprint.Namespace, []byte(protocol.LockNamespace+":"))
+		if info.footprints = append(info.footprints, footprint); operation.IsSnapshotRead {
+			info.snapshotReads = append(info.snapshotReads, footprint)
 		} else if operation.Kind.IsMutation() && (request.IsUndoable || request.Transaction.IsCommitted) {
-			written := operation.Clone()
-			written.Namespace = bytes.TrimPrefix(written.Namespace, []byte(protocol.LockNamespace+":"))
-			info.writes = append(info.writes, written)
+			info.writes = append(info.writes, footprint)
 		}
 	}
 	info.mayWait = request.IsBlocking || request.HasUnknownEffects && !request.Transaction.IsCommitted
@@ -58,6 +60,11 @@ func newStatementInfo(request *protocol.Request) statementInfo {
 // holdsLocks reports whether the request takes locks that a later one releases.
 func (i *statementInfo) holdsLocks() bool {
 	return i.mayWait && i.isUndoable && !i.isObserver && i.transaction.ID != 0
+}
+
+// isPublishing reports whether others can see the request's changes once it is complete.
+func (i *statementInfo) isPublishing() bool {
+	return i.transaction.IsCommitted || i.transaction.ID == 0
 }
 
 // mayBeVictim reports whether the server aborted the request's transaction because of what others did at that moment.

@@ -36,6 +36,10 @@ type Summary struct {
 	LiveStaleCount int `json:"live_stale_count,omitempty"`
 	// LiveInjectedCount is the number of deadlocks and serialization failures that a scratch database did not produce by itself.
 	LiveInjectedCount int `json:"live_injected_count,omitempty"`
+	// LiveReorderedCount is the number of statements that a scratch database executed against the inferred order, and
+	// LiveRestartCount how often the database was restored to try another order.
+	LiveReorderedCount int `json:"live_reordered_count,omitempty"`
+	LiveRestartCount   int `json:"live_restart_count,omitempty"`
 }
 
 // ProcessSummary is the state in which the replay left one process.
@@ -213,6 +217,12 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if s.LiveInjectedCount > 0 {
 		fmt.Fprintf(&text, "reprise: %s rolled back as recorded, without a check of the deadlock or serialization failure\n",
 			display.FormatCount(s.LiveInjectedCount, "transaction was", "transactions were"))
+	}
+	if s.LiveReorderedCount > 0 {
+		fmt.Fprintf(&text, "reprise: %s executed before an overlapping one that an inferred edge puts first\n", display.FormatCount(s.LiveReorderedCount, "statement was", "statements were"))
+	}
+	if s.LiveRestartCount > 0 {
+		fmt.Fprintf(&text, "reprise: the scratch database was restored %s, to try another order of overlapping statements\n", display.FormatCount(s.LiveRestartCount, "time", "times"))
 	}
 	if divergence := s.Divergence; divergence != nil {
 		headline := map[replay.Status]string{replay.StatusDiverged: "diverged", replay.StatusGap: "halted: after a gap, the replay differs"}[s.Status]

@@ -1,0 +1,263 @@
+package live
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/replay"
+)
+
+// Two commits in the wrong order show only at a later read, and a commit cannot be undone. So the sequencer takes a
+// checkpoint of the scratch database before the first request. After a divergence it restores that, repeats the pass up to
+// a pair of overlapping requests that bear on the divergence, and continues with that pair reversed. A replay is
+// reproduced only if one pass, from the checkpoint to the end, has got every reply.
+
+const (
+	// maxFailedPassCount bounds the passes in a row that get no further than an earlier one.
+	maxFailedPassCount = 32
+	// maxSuspectCount bounds the earlier steps that are examined after a divergence.
+	maxSuspectCount = 48
+	// staleAlternativeDistance is the progress, in requests, after which the alternatives of an earlier divergence are dropped.
+	staleAlternativeDistance = 100
+)
+
+// The costs of an alternative, in addition to 1 for each more recent suspect.
+const (
+	costUnsureOverlap  = 3 // for each pair of footprints that overlap only because nothing rules it out
+	costHiddenOverlap  = 5 // only a cascade, a trigger or a lock of a gap can make them overlap
+	costAgainstReplies = 3 // the reversed order is not that of the recorded replies
+	costFurtherPair    = 8 // it builds on a pass that made no progress
+)
+
+// action is a call of forwardStep that was not undone.
+type action struct {
+	*step
+	isLastResort bool
+	// isPlain means that the request matched at once, so that it can be repeated without a trial.
+	isPlain bool
+}
+
+// reversal says that first is forwarded before second.
+type reversal struct{ first, second *step }
+
+// alternative describes a pass.
+type alternative struct {
+	prefix    []action
+	reversals []reversal
+	cost      int
+	// remainingCount is the number of requests that the pass from which it derives left.
+	remainingCount int
+}
+
+// searchOrder requires that the caller has counted it in activeCount.
+func (q *sequencer) searchOrder() error {
+	defer q.closeMonitor()
+	checkpointErr := q.createCheckpoint()
+	var furthest *replay.Divergence
+	queue, leastRemainingCount := []alternative{{}}, len(q.steps)+1
+	for failedCount := 0; ; failedCount++ {
+		current := queue[0]
+		err := q.runPass(current)
+		divergence, isDivergence := errors.AsType[*replay.Divergence](err)
+		if err == nil {
+			q.standIn.finishSequencer(q.countReversedEdges())
+		}
+		if !isDivergence {
+			return err
+		}
+		if current.cost += costFurtherPair; len(q.byReplyTime) < leastRemainingCount {
+			furthest, leastRemainingCount, failedCount = divergence, len(q.byReplyTime), 0
+			current.cost -= 3 * costFurtherPair
+		}
+		queue = slices.DeleteFunc(append(queue[1:], q.listAlternatives(current)...), func(queued alternative) bool {
+			return queued.remainingCount > leastRemainingCount+staleAlternativeDistance
+		})
+		slices.SortStableFunc(queue, func(first, second alternative) int { return cmp.Compare(first.cost, second.cost) })
+		if len(queue) == 0 || failedCount == maxFailedPassCount {
+			return furthest
+		}
+		if checkpointErr == nil {
+			checkpointErr = q.restoreCheckpoint()
+		}
+		if checkpointErr != nil {
+			furthest.Reason += "; no other order was tried: " + checkpointErr.Error()
+			return furthest
+		}
+		q.standIn.countRestart()
+	}
+}
+
+func (q *sequencer) createCheckpoint() error {
+	databases := map[string]bool{}
+	for _, current := range q.steps {
+		if database, isStartup := q.statements.ParseStartup(current.Sent); isStartup {
+			databases[database] = true
+		}
+	}
+	if len(databases) != 1 {
+		return fmt.Errorf("the scripts connected to %d databases, and a checkpoint covers one", len(databases))
+	}
+	return q.runCheckpointStatement("copy", q.statements.CreateCheckpoint)
+}
+
+// restoreCheckpoint first ends all sessions. A statement that waits for a lock ends once the holder's session has.
+func (q *sequencer) restoreCheckpoint() error {
+	connections := map[*scratchConnection]bool{}
+	for _, current := range q.steps {
+		connections[current.connection] = connections[current.connection] || current.isWaiting
+	}
+	var closing sync.WaitGroup
+	defer closing.Wait()
+	closeConnection := func(connection *scratchConnection) {
+		closing.Go(func() { connection.awaitClose(q.standIn.options.ReplyTimeout) })
+	}
+	for connection, isWaiting := range connections {
+		if !isWaiting {
+			closeConnection(connection)
+		}
+	}
+	for ; q.waitingCount > 0; q.waitingCount-- {
+		select {
+		case result := <-q.results:
+			closeConnection(result.connection)
+		case <-q.standIn.lifetime.Done():
+			return q.standIn.lifetime.Err()
+		}
+	}
+	closing.Wait()
+	return q.runCheckpointStatement("restore", q.statements.RestoreCheckpoint)
+}
+
+func (q *sequencer) runCheckpointStatement(verb, text string) error {
+	reply, err := q.askMonitor(text, checkpointTimeout)
+	if err != nil {
+		q.closeMonitor()
+	} else if reply.isFailed {
+		err = errors.New(reply.getResultText())
+	}
+	if err != nil {
+		return fmt.Errorf("%s the scratch database: %w", verb, err)
+	}
+	return nil
+}
+
+// suspect is an action that may have caused a divergence.
+type suspect struct {
+	*step
+	actionIndex, cost int
+}
+
+// listSuspects returns the failed step, and then the latest steps that may have changed or locked what it uses.
+// snapshot is the step at which it read.
+func (q *sequencer) listSuspects() (suspects []suspect, snapshot *step) {
+	failed := q.failedStep
+	snapshot = failed
+	for earlier := failed; earlier != nil && !failed.wouldWait && earlier.statement.transaction.ID == failed.statement.transaction.ID; earlier = earlier.previous {
+		if earlier.statement.transaction.TakesSnapshot {
+			snapshot = earlier
+		}
+	}
+	if suspects = []suspect{{failed, len(q.actions), 0}}; snapshot != failed && (len(failed.statement.snapshotReads) > 0 || q.statements.TakeSnapshot != "") {
+		suspects[0].cost = 2 * costUnsureOverlap
+	}
+	hasEnded := map[*scratchConnection]bool{} // the transaction of the connection's current action has ended
+	for index, earlier := range slices.Backward(q.actions) {
+		info := &earlier.statement
+		hasEnded[earlier.connection] = hasEnded[earlier.connection] || info.transaction.IsCommitted || info.transaction.IsAborted || info.transaction.ID == 0
+		cost := rateOverlap(failed, earlier.step)
+		switch {
+		case earlier.step == failed:
+			suspects[0].actionIndex = index
+		case earlier.step == snapshot:
+			suspects = append(suspects, suspect{earlier.step, index, 0})
+		case info.isObserver && !info.isFailed, len(info.footprints) == 0, len(suspects) > maxSuspectCount:
+		case failed.wouldWait && !hasEnded[earlier.connection]: // it may hold the lock
+			suspects = append(suspects, suspect{earlier.step, index, cost/2 - costUnsureOverlap})
+		case cost < costHiddenOverlap, earlier.overlapsEffect(snapshot.effect):
+			suspects = append(suspects, suspect{earlier.step, index, cost})
+		}
+	}
+	return suspects, snapshot
+}
+
+// rateOverlap returns a cost of 0 if the steps name one row.
+func rateOverlap(first, second *step) int {
+	cost := costHiddenOverlap
+	for _, one := range first.statement.footprints {
+		for _, other := range second.statement.footprints {
+			if !protocol.MayOverlap(&one, &other) {
+				continue
+			}
+			if cost = costUnsureOverlap; !one.IsWide() && one.KeyColumns == other.KeyColumns && slices.Equal(one.Key, other.Key) {
+				return 0
+			}
+		}
+	}
+	return cost
+}
+
+// ratePair returns the cost of reversing two suspects, by how likely their order is to matter to the failed step.
+func (q *sequencer) ratePair(first, second suspect, snapshot *step) (cost int) {
+	if cost = first.cost + second.cost; compareReplyTimes(first.step, second.step) > 0 {
+		cost += costAgainstReplies
+	}
+	if second.step == snapshot {
+		first, second = second, first
+	}
+	switch {
+	case first.step == snapshot && (second.statement.isPublishing() || snapshot.wouldWait):
+		return cost - costAgainstReplies
+	case first.step == snapshot:
+		return cost + costHiddenOverlap
+	case first.step != q.failedStep && first.statement.isPublishing() != second.statement.isPublishing():
+		cost += costUnsureOverlap
+	}
+	return cost + rateOverlap(first.step, second.step)
+}
+
+// listAlternatives returns a pass for each pair of suspects that overlapped and that only a guess, if anything, orders.
+func (q *sequencer) listAlternatives(parent alternative) (alternatives []alternative) {
+	suspects, snapshot := q.listSuspects()
+	rank := 0
+	for index, later := range suspects {
+		previousCount := len(alternatives)
+		for _, earlier := range suspects[index+1:] {
+			first, second := later, earlier
+			if first.actionIndex < second.actionIndex { // the failed step had begun to wait
+				first, second = second, first
+			}
+			if first.connection == second.connection || !first.overlapsEffect(second.effect) || slices.Contains(first.required, second.step) ||
+				slices.Contains(parent.reversals, reversal{first.step, second.step}) || slices.Contains(parent.reversals, reversal{second.step, first.step}) {
+				continue
+			}
+			cost := parent.cost + q.ratePair(first, second, snapshot)
+			if first.step != snapshot && second.step != snapshot {
+				cost += rank
+			}
+			alternatives = append(alternatives, alternative{prefix: q.actions[:second.actionIndex], cost: cost,
+				reversals: append(slices.Clip(parent.reversals), reversal{first.step, second.step}), remainingCount: len(q.byReplyTime)})
+		}
+		if len(alternatives) > previousCount {
+			rank++
+		}
+	}
+	return alternatives
+}
+
+// countReversedEdges returns the number of requests that were complete before one that an inferred edge puts first.
+func (q *sequencer) countReversedEdges() (count int) {
+	doneIndexes := map[*effect]int{}
+	for _, current := range q.steps {
+		doneIndexes[current.effect] = current.doneIndex
+	}
+	for _, current := range q.steps {
+		if !current.isSnapshot && slices.ContainsFunc(current.dependencies, func(edge *dependency) bool { return doneIndexes[edge.from] > current.doneIndex }) {
+			count++
+		}
+	}
+	return count
+}
