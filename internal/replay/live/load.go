@@ -52,12 +52,8 @@ type effect struct {
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
 	closesConnection, leavesConnectionOpen bool
 
-	// send stands for the entry of sendAccess while cycles are sought.
-	send *effect
-	// read is the operation of a request that only reads the value of one key. See initial.go.
-	read           *protocol.Operation
-	presumedSource *effect
-	unseenWrites   []*effect
+	// send and reply stand for the entry of sendAccess and the exit of replyAccess while cycles are sought.
+	send, reply *effect
 	// receivers are the processes that wait for the effect.
 	receivers []*process
 
@@ -110,9 +106,6 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 			return operation.Kind != protocol.KindRead || operation.Rejection != protocol.RejectionNone
 		})
 	added.mayBeStale = added.isReadOnly && (l.hasStaleReads || slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool { return operation.MayBeStale }))
-	if added.isReadOnly && len(request.Operations) == 1 && request.Operations[0].Value.State == protocol.StateKnown {
-		added.read = new(request.Operations[0].Clone())
-	}
 	// A server may refuse a request before all of it has been sent.
 	if duration := request.Reply.Last.Time - request.Send.Last.Time; added.hasReply && duration >= 0 {
 		added.replyAccess, added.recordedDuration = request.GetReplyAccess(), time.Duration(duration)

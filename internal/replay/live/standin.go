@@ -149,14 +149,15 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	for _, id := range slices.Sorted(maps.Keys(routes)) {
 		further, effects = slices.Concat(further, orderCreations(routes[id].effects), orderReplacements(routes[id].effects)), append(effects, routes[id].effects...)
 	}
+	concurrent := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.connection.protocol.Trials != nil })
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
 		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
 	})
-	further = slices.Concat(further, addExpirations(effects), orderListings(effects), orderFirstReads(effects), orderRenames(effects))
+	further = slices.Concat(further, addExpirations(effects), orderListings(effects))
 	if !options.UseInferred {
 		return s, nil
 	}
-	if err := s.loadEdges(further); err != nil {
+	if err := s.loadEdges(concurrent, further); err != nil {
 		return nil, err
 	}
 	s.createSequencers(routes)
@@ -206,6 +207,12 @@ func (s *StandIn) Start(ctx context.Context, wakeReplay func()) {
 		s.running.Go(func() { s.recordFailure(current.searchOrder()) })
 	}
 	for _, client := range s.clients {
+		for _, current := range client.effects {
+			if current.prerequisiteCount == 0 { // see releaseGatedEffects
+				current.prerequisiteCount++
+				s.satisfyPrerequisite(current)
+			}
+		}
 		if client.isReplayed {
 			continue
 		}
