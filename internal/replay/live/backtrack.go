@@ -27,10 +27,10 @@ const (
 
 // The costs of an alternative, in addition to 1 for each more recent suspect.
 const (
-	costUnsureOverlap  = 3 // for each pair of footprints that overlap only because nothing rules it out
-	costHiddenOverlap  = 5 // only a cascade, a trigger or a lock of a gap can make them overlap
-	costAgainstReplies = 3 // the reversed order is not that of the recorded replies
-	costFurtherPair    = 8 // it builds on a pass that made no progress
+	costUnsureOverlap  = 3  // for each pair of footprints that overlap only because nothing rules it out
+	costHiddenOverlap  = 10 // only a cascade, a trigger or a lock of a gap can make them overlap
+	costAgainstReplies = 3  // the reversed order is not that of the recorded replies
+	costFurtherPair    = 12 // it builds on a pass that made no progress
 )
 
 // action is a call of forwardStep that was not undone.
@@ -156,7 +156,8 @@ type suspect struct {
 func (q *sequencer) listSuspects() (suspects []suspect, snapshot *step) {
 	failed := q.failedStep
 	snapshot = failed
-	for earlier := failed; earlier != nil && !failed.wouldWait && earlier.statement.transaction.ID == failed.statement.transaction.ID; earlier = earlier.previous {
+	isBlocked := failed.wouldWait && failed.statement.rejection != protocol.RejectionSerialization
+	for earlier := failed; earlier != nil && !isBlocked && earlier.statement.transaction.ID == failed.statement.transaction.ID; earlier = earlier.previous {
 		if earlier.statement.transaction.TakesSnapshot {
 			snapshot = earlier
 		}
@@ -175,8 +176,10 @@ func (q *sequencer) listSuspects() (suspects []suspect, snapshot *step) {
 		case earlier.step == snapshot:
 			suspects = append(suspects, suspect{earlier.step, index, 0})
 		case info.isObserver && !info.isFailed, len(info.footprints) == 0, len(suspects) > maxSuspectCount:
-		case failed.wouldWait && !hasEnded[earlier.connection]: // it may hold the lock
-			suspects = append(suspects, suspect{earlier.step, index, cost/2 - costUnsureOverlap})
+		case isBlocked && !hasEnded[earlier.connection]: // it may hold the lock
+			suspects = append(suspects, suspect{earlier.step, index, cost/2 - 2*costUnsureOverlap})
+		case failed.wouldWait && !hasEnded[earlier.connection] && cost < costHiddenOverlap:
+			suspects = append(suspects, suspect{earlier.step, index, cost - costUnsureOverlap})
 		case cost < costHiddenOverlap, earlier.overlapsEffect(snapshot.effect):
 			suspects = append(suspects, suspect{earlier.step, index, cost})
 		}
@@ -209,7 +212,7 @@ func (q *sequencer) ratePair(first, second suspect, snapshot *step) (cost int) {
 		first, second = second, first
 	}
 	switch {
-	case first.step == snapshot && (second.statement.isPublishing() || snapshot.wouldWait):
+	case first.step == snapshot && (second.statement.isPublishing() || snapshot.wouldWait), first.step == q.failedStep && first.wouldWait:
 		return cost - costAgainstReplies
 	case first.step == snapshot:
 		return cost + costHiddenOverlap
@@ -236,7 +239,7 @@ func (q *sequencer) listAlternatives(parent alternative) (alternatives []alterna
 			}
 			cost := parent.cost + q.ratePair(first, second, snapshot)
 			if first.step != snapshot && second.step != snapshot {
-				cost += rank
+				cost += rank / 2
 			}
 			alternatives = append(alternatives, alternative{prefix: q.actions[:second.actionIndex], cost: cost,
 				reversals: append(slices.Clip(parent.reversals), reversal{first.step, second.step}), remainingCount: len(q.byReplyTime)})

@@ -52,8 +52,6 @@ type effect struct {
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
 	closesConnection, leavesConnectionOpen bool
 
-	// send and reply stand for the entry of sendAccess and the exit of replyAccess while cycles are sought.
-	send, reply *effect
 	// receivers are the processes that wait for the effect.
 	receivers []*process
 

@@ -2,10 +2,10 @@ package live
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sort"
 
-	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
 )
@@ -54,12 +54,11 @@ func newEdgeDependency(from, to *effect, confidence infer.Confidence) *dependenc
 
 // loadEdges orders the effects by the inferred edges that were not rejected, and by further dependencies.
 // concurrent has those that no sequencer forwards, by connection.
-func (s *StandIn) loadEdges(concurrent []*effect, further []*dependency) error {
+func (s *StandIn) loadEdges(ctx context.Context, concurrent []*effect, further []*dependency) error {
 	effects := map[traffic.RequestID]*effect{}
-	var implied, gates, inferred []*dependency
+	var implied, inferred []*dependency
 	for _, owner := range s.clients {
-		ofRequests, ofAccesses := listImpliedDependencies(owner.effects)
-		implied, gates = append(implied, ofRequests...), append(gates, ofAccesses...)
+		implied = append(implied, listImpliedDependencies(owner.effects)...)
 		for _, current := range owner.effects {
 			effects[current.id] = current
 		}
@@ -75,12 +74,6 @@ func (s *StandIn) loadEdges(concurrent []*effect, further []*dependency) error {
 				owner.awaitEffect(edge.To.Number, from)
 			case to != nil:
 				inferred = append(inferred, newEdgeDependency(from, to, edge.Confidence))
-				// Even if the edge gives way here, the replay holds the second script until the first has sent its request.
-				gated := to.reply
-				if edge.GatePhase == causal.PhaseEntry && edge.GateAccess == to.sendAccess {
-					gated = to.send
-				}
-				gates = append(gates, &dependency{from: from.send, to: gated, strength: strengthImplied})
 			}
 		}
 	}
@@ -91,7 +84,11 @@ func (s *StandIn) loadEdges(concurrent []*effect, further []*dependency) error {
 		breakCycles(slices.Concat(implied, inferred))
 	}
 	inferred = append(inferred, repairOrder(concurrent, slices.Concat(implied, inferred))...)
-	s.releaseGatedEffects(gates, implied, inferred)
+	if len(concurrent) > 0 {
+		if err := s.releaseGatedEffects(ctx, implied, inferred); err != nil {
+			return err
+		}
+	}
 	isReordered := map[*effect]bool{}
 	for _, edge := range inferred[:edgeCount] {
 		if edge.isDropped {
@@ -106,26 +103,6 @@ func (s *StandIn) loadEdges(concurrent []*effect, further []*dependency) error {
 		}
 	}
 	return nil
-}
-
-// releaseGatedEffects lets a request be forwarded before its script has sent it, if the gate of an edge that gave
-// way holds the script until that request is complete. It still follows the earlier requests of its script.
-func (s *StandIn) releaseGatedEffects(gates, implied, inferred []*dependency) {
-	breakCycles(slices.Concat(gates, implied, inferred))
-	isReleased := map[*effect]bool{}
-	for _, gate := range gates {
-		if released := gate.to; gate.isDropped && gate.strength == strengthSend {
-			sends := s.processes[released.id.Process].bySend
-			sends[released.sendAccess] = slices.DeleteFunc(sends[released.sendAccess], func(sent *effect) bool { return sent == released })
-			released.prerequisiteCount--
-			isReleased[released] = true
-		}
-	}
-	for _, order := range implied {
-		if isReleased[order.to] {
-			order.from.addSuccessor(order.to)
-		}
-	}
 }
 
 // selectDependencies breaks all cycles, and keeps a preference whose cycle another choice has opened.
@@ -188,35 +165,18 @@ func bridgeDroppedEdges(edges []*dependency) (bridges []*dependency) {
 // listImpliedDependencies takes the effects of one process. Each follows the previous one of
 // its connection, and the last one that was answered before it was sent. Access numbers do not show
 // that, since one thread's receive is entered long before its reply while other threads continue.
-// ofAccesses has the same order with the sends and replies between the requests.
-func listImpliedDependencies(effects []*effect) (dependencies, ofAccesses []*dependency) {
+func listImpliedDependencies(effects []*effect) (dependencies []*dependency) {
 	answered := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.replyAccess < current.sendAccess })
 	slices.SortStableFunc(answered, func(first, second *effect) int { return first.getReplyTime().Compare(second.getReplyTime()) })
-	sends, replies := map[uint64]*effect{}, map[uint64]*effect{} // a pipeline has one for several requests
-	for _, current := range effects {
-		if current.send = sends[current.sendAccess]; current.send == nil {
-			current.send = new(effect)
-			sends[current.sendAccess] = current.send
-		}
-		if current.reply = replies[current.replyAccess]; current.reply == nil || current.replyAccess == 0 {
-			current.reply = new(effect)
-			replies[current.replyAccess] = current.reply
-		}
-		ofAccesses = append(ofAccesses, &dependency{from: current.send, to: current, strength: strengthSend}, &dependency{from: current, to: current.reply, strength: strengthImplied})
-	}
 	for _, current := range effects {
 		for _, successor := range current.successors {
-			if successor.id.Process == current.id.Process && successor.send != current.send { // a script that is held holds its later sends
-				ofAccesses = append(ofAccesses, &dependency{from: current.send, to: successor.send, strength: strengthImplied})
-			}
 			dependencies = append(dependencies, &dependency{from: current, to: successor, strength: strengthImplied})
 		}
 		if index := sort.Search(len(answered), func(index int) bool { return !answered[index].getReplyTime().Before(current.SendTime) }); index > 0 {
 			dependencies = append(dependencies, &dependency{from: answered[index-1], to: current, strength: strengthImplied})
-			ofAccesses = append(ofAccesses, &dependency{from: answered[index-1].reply, to: current.send, strength: strengthImplied})
 		}
 	}
-	return dependencies, ofAccesses
+	return dependencies
 }
 
 // breakCycles drops the weakest dependency of each cycle. The causal graph has none, but it

@@ -48,7 +48,7 @@ func (a *registerAccess) applyTo(current protocol.Value) (next protocol.Value, i
 
 func newRegisterAccess(owner *effect, operation *protocol.Operation) registerAccess {
 	access := registerAccess{effect: owner, found: operation.Previous, isWrite: operation.Kind.IsMutation(), zeroMayBeAbsent: operation.Kind == protocol.KindCounter}
-	access.mayRepeatValue = access.isWrite && len(operation.Field) > 0 && owner.connection.protocol.Name != "redis"
+	access.mayRepeatValue = access.isWrite && len(operation.Field) > 0 && owner.isHTTP()
 	switch kind := operation.Kind; {
 	case kind == protocol.KindRead:
 		access.found = operation.Value
@@ -62,10 +62,11 @@ func newRegisterAccess(owner *effect, operation *protocol.Operation) registerAcc
 	return access
 }
 
-// listRegisters takes the effects by connection. It leaves out what can change without an operation on it: a key that
-// expires or lies in a wide write, and a key that is written both as a whole and by field.
+// listRegisters takes the effects by connection. It leaves out a key that expires or lies in a range that was
+// deleted. Writes that only may have happened are ignored: if one did, no order fits, and none is imposed.
 func listRegisters(effects []*effect) (registers [][]registerAccess) {
 	byKey, isExcluded, wideWrites := map[keyName]map[string][]registerAccess{}, map[keyName]bool{}, map[string]*protocol.Operation{}
+	reportsCreations := hasCreatingPut(effects)
 	for effectIndex, current := range effects {
 		if current.mayBeStale {
 			continue
@@ -74,18 +75,21 @@ func listRegisters(effects []*effect) (registers [][]registerAccess) {
 			operation := &current.statement.footprints[index]
 			name := keyName{string(operation.Namespace), string(operation.Key)}
 			if operation.IsWide() {
-				if operation.Kind.IsMutation() {
+				if operation.Kind.IsMutation() && !operation.IsUncertain {
 					wideWrites[operation.FormatTarget()] = operation
 				}
 				continue
 			}
-			isExcluded[name] = isExcluded[name] || operation.Expires || operation.IsIndirect || operation.Revision != 0 || operation.Kind == protocol.KindDeliver || !current.hasReply
+			isExcluded[name] = isExcluded[name] || operation.Expires || operation.Revision != 0 || operation.Kind == protocol.KindDeliver || !current.hasReply
 			if byKey[name] == nil {
 				byKey[name] = map[string][]registerAccess{}
 			}
 			access := newRegisterAccess(current, operation)
 			if effectIndex > 0 && access.isWrite && access.left.State == protocol.StateExists {
 				access.left = findMovedValue(effects[effectIndex-1], current)
+			}
+			if access.isWrite && access.found.State == protocol.StateUnknown && len(current.writes) > 0 && bytes.Equal(current.writes[0].Key, operation.Key) {
+				access.found = current.getReplacedValue(reportsCreations)
 			}
 			byKey[name][string(operation.Field)] = append(byKey[name][string(operation.Field)], access)
 		}
@@ -98,16 +102,41 @@ func listRegisters(effects []*effect) (registers [][]registerAccess) {
 		for _, write := range wideWrites {
 			isExcluded[name] = isExcluded[name] || protocol.MayOverlap(write, key)
 		}
-		if isExcluded[name] || len(fields) > 1 && slices.ContainsFunc(fields[""], func(access registerAccess) bool { return access.isWrite }) {
+		if isExcluded[name] {
 			continue
 		}
 		for _, field := range slices.Sorted(maps.Keys(fields)) {
-			if field != "" || len(fields) == 1 {
-				registers = append(registers, addUndecodedAccesses(fields[field], cmp.Or(field, name.key), undecoded))
+			if accesses := fields[field]; field != "" {
+				registers = append(registers, addKeyAccesses(accesses, fields[""]))
+			} else if len(fields) == 1 {
+				registers = append(registers, addUndecodedAccesses(accesses, name.key, undecoded))
 			}
 		}
 	}
 	return registers
+}
+
+// addKeyAccesses adds to the accesses of a field what the requests that do not name it did to the whole key.
+func addKeyAccesses(ofField, ofKey []registerAccess) []registerAccess {
+	isListed := map[*effect]bool{}
+	for _, access := range ofField {
+		isListed[access.effect] = true
+	}
+	keepAbsence := func(value protocol.Value) protocol.Value {
+		if value.State == protocol.StateAbsent {
+			return value
+		}
+		return protocol.Value{}
+	}
+	for _, access := range ofKey {
+		if access.left = keepAbsence(access.left); !access.isWrite || !access.isHTTP() { // a hash exists without some of its fields
+			access.found = keepAbsence(access.found)
+		}
+		if !isListed[access.effect] && (access.isWrite || access.found.State == protocol.StateAbsent) {
+			ofField = append(ofField, access)
+		}
+	}
+	return ofField
 }
 
 // findMovedValue returns the value that rename moves, if the previous request of its connection has written it.

@@ -134,7 +134,9 @@ func searchRegister(accesses []registerAccess, initial protocol.Value, isForbidd
 				continue
 			}
 			if next, isPossible := access.applyTo(value); isPossible && (offset == 0 || !access.SendTime.After(deadline)) &&
-				!slices.ContainsFunc(skipped, func(earlier *effect) bool { return earlier.connection == access.connection || isForbidden[[2]*effect{access.effect, earlier}] }) {
+				!slices.ContainsFunc(skipped, func(earlier *effect) bool {
+					return earlier.connection == access.connection || isForbidden[[2]*effect{access.effect, earlier}]
+				}) {
 				if order = append(order, firstIndex+offset); extendOrder(firstIndex, doneMask|1<<offset, next) {
 					return true
 				}

@@ -157,7 +157,7 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	if !options.UseInferred {
 		return s, nil
 	}
-	if err := s.loadEdges(concurrent, further); err != nil {
+	if err := s.loadEdges(ctx, concurrent, further); err != nil {
 		return nil, err
 	}
 	s.createSequencers(routes)
@@ -222,8 +222,7 @@ func (s *StandIn) Start(ctx context.Context, wakeReplay func()) {
 	}
 }
 
-// watchForStall ends a replay whose requests wait for each other through the scripts' own
-// messages, which breakCycles does not see.
+// watchForStall ends a replay whose requests wait for each other in a way that releaseGatedEffects does not see.
 func (s *StandIn) watchForStall() {
 	timeout := cmp.Or(s.options.StallTimeout, defaultStallTimeout)
 	ticker := time.NewTicker(timeout)

@@ -15,19 +15,35 @@ import (
 // overlapped, this file uses it to choose an order that gives the recorded replies, in place of a guess:
 //
 //   - Objects that the server numbered are created in the order of their numbers.
-//   - If the server answers 201 to a PUT that creates, any other PUT precedes a DELETE of its key.
+//   - If the server answers 201 to a PUT that creates, any other PUT has found its key; see register.go.
 //   - A write whose If-Match held precedes a write that is not known to have made that tag.
+
+func (e *effect) isHTTP() bool { return bytes.HasPrefix(e.Reply, []byte("HTTP/1.")) }
+
+func (e *effect) isPut() bool { return bytes.HasPrefix(e.Sent, []byte("PUT ")) }
+
+func hasCreatingPut(effects []*effect) bool {
+	return slices.ContainsFunc(effects, func(current *effect) bool { return current.isPut() && current.isCreation() })
+}
+
+// getReplacedValue returns what the status of a write says about its key before it. reportsCreations is the result of hasCreatingPut.
+func (e *effect) getReplacedValue(reportsCreations bool) protocol.Value {
+	if reportsCreations && e.isHTTP() && (e.isPut() || e.writes[0].Kind == protocol.KindDelete) {
+		return protocol.NewExistence(!e.isCreation())
+	}
+	return protocol.Value{}
+}
 
 // isCreation reports whether the effect is an HTTP request that was answered with 201.
 func (e *effect) isCreation() bool {
 	const statusOffset = len("HTTP/1.1 ")
-	return len(e.writes) > 0 && bytes.HasPrefix(e.Reply, []byte("HTTP/1.")) && bytes.HasPrefix(e.Reply[min(statusOffset, len(e.Reply)):], []byte("201"))
+	return len(e.writes) > 0 && e.isHTTP() && bytes.HasPrefix(e.Reply[min(statusOffset, len(e.Reply)):], []byte("201"))
 }
 
 // precedesUnknownVersion reports whether the effect is a successful If-Match of a tag that other, a write, did not return.
 func (e *effect) precedesUnknownVersion(other *effect) bool {
 	index := slices.IndexFunc(e.writes, func(write protocol.Operation) bool { return write.Kind == protocol.KindCompareAndSet })
-	return index >= 0 && bytes.HasPrefix(e.Reply, []byte("HTTP/1.")) && len(other.writes) > 0 && !slices.ContainsFunc(other.writes, func(write protocol.Operation) bool {
+	return index >= 0 && e.isHTTP() && len(other.writes) > 0 && !slices.ContainsFunc(other.writes, func(write protocol.Operation) bool {
 		return bytes.Equal(write.Value.Bytes, e.writes[index].Previous.Bytes)
 	})
 }
@@ -62,28 +78,18 @@ func orderCreations(effects []*effect) (dependencies []*dependency) {
 
 // orderReplacements takes the effects of one route.
 func orderReplacements(effects []*effect) (dependencies []*dependency) {
-	isPut := func(current *effect) bool { return bytes.HasPrefix(current.Sent, []byte("PUT ")) }
-	reportsCreations := slices.ContainsFunc(effects, func(current *effect) bool { return isPut(current) && current.isCreation() })
 	writers := map[string][]*effect{}
 	for _, current := range effects {
-		if len(current.writes) > 0 && bytes.HasPrefix(current.Reply, []byte("HTTP/1.")) {
+		if len(current.writes) > 0 && current.isHTTP() {
 			writers[string(current.writes[0].Key)] = append(writers[string(current.writes[0].Key)], current)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(writers)) {
 		ofKey := sortByTime(writers[key])
 		for _, second := range ofKey {
-			neighbors := listNeighbors(ofKey, second)
-			for _, first := range neighbors {
-				mayLieBetween := func(other *effect) bool { // the key may have been created anew
-					return other.isCreation() && !other.getReplyTime().Before(second.SendTime) && !first.getReplyTime().Before(other.SendTime)
-				}
-				switch {
-				case first == second || !first.overlapsEffect(second):
-				case first.precedesUnknownVersion(second):
+			for _, first := range listNeighbors(ofKey, second) {
+				if first != second && first.overlapsEffect(second) && first.precedesUnknownVersion(second) {
 					dependencies = append(dependencies, &dependency{from: first, to: second, strength: strengthPreference})
-				case reportsCreations && isPut(first) && !first.isCreation() && second.writes[0].Kind == protocol.KindDelete && !slices.ContainsFunc(neighbors, mayLieBetween):
-					dependencies = append(dependencies, &dependency{from: first, to: second, strength: strengthDeduction})
 				}
 			}
 		}
