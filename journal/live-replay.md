@@ -99,3 +99,20 @@ Retrying a read after each overlapping write was rejected on paper: a listing ca
 recordings the first, with the exclusion of writes that a filter never admits, raised 11 reproduced to 14. The second fixed two kept pipeline recordings, and the third raised another six from 1 to 3.
 Each was tuned on those recordings. On new seeds, saturated pipelines and threads reproduce 5 of 7, so the goal of 99% is missed there. In two examined pipeline recordings a `likely` edge lay on a cycle of
 whole requests. These rules belong in the search of inference, where they could not conflict with its other choices.
+
+## A model of each key
+
+Of 24 new saturated recordings (six each of a device in front of Redis, pipelines, threads and REST), 20 were reproduced. In all four others the recorded values determined an order that the dependencies lacked: two device commands
+in the wrong order (2), a first read in an `MGET`, and a `RENAME` that nothing ordered after the edges of a cycle were dropped. `repair.go` replaces `initial.go` and `rename.go` with one search for each key.
+
+| Change | Result |
+|---|---|
+| Search each key, and add the reversed pairs as dependencies | The four were reproduced, but two pipeline recordings that had been now diverged |
+| Forbid a repair once it has lost in a cycle | No change. The cycles passed through the gates of wrong guesses |
+| Choose the order without the gates, and forward a request before its send where a gate would hold it | 8 of 8 pipeline recordings |
+| Model fields, and what 201 and 200 say about a `PUT` | REST 6 of 6, even on a build whose inference ignored its values by mistake |
+
+Deriving the gates from the edges left a stall in 1 of 42 random histories, because the plan had a gate that no edge showed. They now come from the plan.
+
+Sending Redis through the SQL sequencer was the alternative. It needs no model, but REST services cannot be restored, and blocking commands need concurrency.
+The search weakens the replay as a test of guesses, so the number of requests for which an edge gave way is printed.

@@ -10,7 +10,7 @@ serialization failures depend on page-level predicate locks.
 
 - **Count a mismatch next to a guess as harmless.** That would report replays as reproduced that were not.
 - **Evaluate the statements ourselves.** That is a database, and needs the initial rows.
-- **Search with backtracking.** A commit cannot be undone, and we cannot reload the user's scratch database.
+- **Search with backtracking.** Rejected at first, because a commit cannot be undone; but see [a way back](#a-way-back).
 - **Chosen: a greedy search with the scratch database as the judge.** Requests that change nothing are tried early and again after each change. Writes go as late as possible, each in a savepoint with a lock timeout of 1 ms.
 
 ## Steps
@@ -38,7 +38,33 @@ The last measurement, on recordings that nothing was tuned on (`-seed 401 -recor
 - Ordering lock holders by reply time also reordered inserts, and each retry used up an ID. Edges between users of a sequence are kept.
 - A sleep of 20 ms let a statement reach its lock, unless the machine was busy. A second connection now asks `pg_locks`.
 
+## A way back
+
+Of 18 new saturated recordings, 7 were reproduced. Their traces, set beside the true order, showed no single cause. Ten were examined:
+
+| Cause | Recordings |
+|---|---|
+| Two overlapping writes, or a write and an increment, in the wrong order | 4 |
+| A lock went to the statement that in fact got it second | 4 |
+| A read or a snapshot on the wrong side of a commit | 2 |
+
+Each could have had one more rule, as the steps above did, and each rule had fixed a few recordings. The wrong guess was that the scratch database cannot be reloaded. It holds its own
+initial state when the replay starts, and one session can copy that to temporary tables. The options were these:
+
+- **A file system snapshot, or `CREATE DATABASE ... TEMPLATE`.** The first needs access to the server's host, and the second does not exist in MariaDB.
+- **Checkpoints during the run.** Each attempt would be short, but open transactions and their snapshots cannot be restored, so no single execution would have given all replies. Not built.
+- **Chosen: one checkpoint at the start.** An attempt repeats the earlier one without savepoints, up to the pair that it reverses, and compares every reply again.
+
+| Change | Of those 18 | Most attempts |
+|---|---|---|
+| Restore, and reverse the latest pairs whose footprints overlap the failed statement; likely edges are never reversed | 17, and one ran out of 3 minutes | 35 |
+| Prefer the holder of the lock, or the commits around the snapshot; include statements whose footprints do not overlap, for cascades | All 8 that were run again, among them that one | 7 |
+
+On 16 further recordings, 15 were reproduced within 50 s. The other got further with nearly every attempt, but needed more than 13. An attempt costs 2 to 4 s for 5,000 statements, so time grows with the square of the length of a saturated run.
+
+Two faults were found only by the test of a changed schema. The MySQL decoder calls an error of a compound statement acknowledged, so a failed restore went unnoticed.
+That had hidden the second: MariaDB reduces `SELECT *` inside `EXISTS` to one column, so the check of the restored rows always failed.
+
 ## What remains
 
-Two overlapping commits in the wrong order, or a snapshot on the wrong side of one, are discovered only by a later read, too late. That needs a way back, such as a file system snapshot of the
-scratch database. Not every remaining divergence was traced to this cause.
+A run in which many pairs are wrong is slow, and a database that cannot be restored has only the greedy search. Snapshots of PostgreSQL that a locking statement takes cause most restores.

@@ -30,6 +30,7 @@ type Trials struct {
 	EncodeStatement func(text string) []byte
 	// IsLockFailure reports whether a reply is the error that FailAtLock causes.
 	IsLockFailure func(reply []byte) bool
+	IsError       func(reply []byte) bool
 }
 
 // TrialSteps are the statements around a request.

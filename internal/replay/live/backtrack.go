@@ -136,7 +136,7 @@ func (q *sequencer) runCheckpointStatement(verb, text string) error {
 	reply, err := q.askMonitor(text, checkpointTimeout)
 	if err != nil {
 		q.closeMonitor()
-	} else if reply.isFailed {
+	} else if q.statements.IsError(reply.content) {
 		err = errors.New(reply.getResultText())
 	}
 	if err != nil {

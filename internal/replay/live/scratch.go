@@ -54,9 +54,8 @@ type scratchConnection struct {
 }
 
 type scratchReply struct {
-	content  []byte
-	summary  string
-	isFailed bool
+	content []byte
+	summary string
 }
 
 // getResultText returns the part of the summary that describes the reply.
@@ -77,7 +76,7 @@ func (c *scratchConnection) openSocket(ctx context.Context) (err error) {
 	c.stopCancel, c.buffer = context.AfterFunc(ctx, func() { socket.Close() }), make([]byte, readBufferSize)
 	c.decoder = decode.NewConnection(decode.Options{Protocol: c.protocol, IsDatagram: c.isDatagram}, func(request *protocol.Request) {
 		if request.Send.IsPresent() && request.Reply.IsPresent() {
-			c.replies = append(c.replies, scratchReply{bytes.Clone(request.Reply.Bytes), request.GetSummary(), request.Outcome != protocol.OutcomeAcknowledged})
+			c.replies = append(c.replies, scratchReply{bytes.Clone(request.Reply.Bytes), request.GetSummary()})
 		}
 	})
 	return nil

@@ -4,7 +4,7 @@
 // A request is forwarded at its effect: once its send has been entered, and the scratch service
 // has answered both the previous request of its connection and every request that an inferred
 // edge puts before it. The access that receives the reply waits for the comparison. Requests that
-// nothing orders run concurrently, so the scratch service tests the inferred order and nothing else.
+// nothing orders run concurrently. A guess gives way where the recorded values contradict it; see repair.go.
 // The requests to a SQL database are an exception; see sequencer.go.
 //
 // A client that is not replayed is walked through its recorded accesses, under the same gates
@@ -69,7 +69,7 @@ type Counts struct {
 	StaleCount int
 	// InjectedCount deadlocks and serialization failures were imposed on the scratch service.
 	InjectedCount int
-	// ReorderedCount statements were executed before one that an inferred edge puts first.
+	// ReorderedCount requests did not wait for one that an inferred edge puts first.
 	ReorderedCount int
 	// RestartCount is how often a scratch database was restored to try another order.
 	RestartCount int

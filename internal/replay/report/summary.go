@@ -36,7 +36,7 @@ type Summary struct {
 	LiveStaleCount int `json:"live_stale_count,omitempty"`
 	// LiveInjectedCount is the number of deadlocks and serialization failures that a scratch database did not produce by itself.
 	LiveInjectedCount int `json:"live_injected_count,omitempty"`
-	// LiveReorderedCount is the number of statements that a scratch database executed against the inferred order, and
+	// LiveReorderedCount is the number of requests that were forwarded against an inferred edge, and
 	// LiveRestartCount how often the database was restored to try another order.
 	LiveReorderedCount int `json:"live_reordered_count,omitempty"`
 	LiveRestartCount   int `json:"live_restart_count,omitempty"`
@@ -219,7 +219,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 			display.FormatCount(s.LiveInjectedCount, "transaction was", "transactions were"))
 	}
 	if s.LiveReorderedCount > 0 {
-		fmt.Fprintf(&text, "reprise: %s executed before an overlapping one that an inferred edge puts first\n", display.FormatCount(s.LiveReorderedCount, "statement was", "statements were"))
+		fmt.Fprintf(&text, "reprise: %s forwarded without waiting for an overlapping one that an inferred edge puts first\n", display.FormatCount(s.LiveReorderedCount, "request was", "requests were"))
 	}
 	if s.LiveRestartCount > 0 {
 		fmt.Fprintf(&text, "reprise: the scratch database was restored %s, to try another order of overlapping statements\n", display.FormatCount(s.LiveRestartCount, "time", "times"))

@@ -37,7 +37,7 @@ const restoreCheckpoint = `BEGIN NOT ATOMIC
 	END FOR;
 	FOR t IN (SELECT * FROM reprise_checkpoint) DO
 		IF t.next_id IS NOT NULL THEN EXECUTE IMMEDIATE CONCAT('ALTER TABLE ', t.name, ' AUTO_INCREMENT = ', t.next_id); END IF;
-		EXECUTE IMMEDIATE CONCAT('SET @is_changed = EXISTS (SELECT ', t.column_list, ' FROM ', t.name, ' EXCEPT SELECT * FROM ', t.copy,
+		EXECUTE IMMEDIATE CONCAT('SET @is_changed = EXISTS (SELECT ', t.column_list, ' FROM ', t.name, ' EXCEPT SELECT ', t.column_list, ' FROM ', t.copy,
 			') OR (SELECT COUNT(*) FROM ', t.name, ') <> (SELECT COUNT(*) FROM ', t.copy, ')');
 		IF @is_changed THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'triggers changed the rows while they were being restored'; END IF;
 	END FOR;

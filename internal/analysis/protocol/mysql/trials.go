@@ -18,12 +18,16 @@ var trials = protocol.Trials{
 		Keep: []string{resetLockTimeout}, KeepFailure: []string{resetLockTimeout}, Abort: []string{"ROLLBACK", resetLockTimeout},
 	},
 	CreateCheckpoint: createCheckpoint, RestoreCheckpoint: restoreCheckpoint, ParseStartup: parseStartup,
-	FailAtLock: "SET innodb_lock_wait_timeout = 0", Rollback: "ROLLBACK", EncodeStatement: encodeStatement, IsLockFailure: isLockFailure,
+	FailAtLock: "SET innodb_lock_wait_timeout = 0", Rollback: "ROLLBACK", EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
 }
 
 // encodeStatement requires a connection without query attributes.
 func encodeStatement(text string) []byte {
 	return append(append(binary.LittleEndian.AppendUint32(nil, uint32(1+len(text))), commandQuery), text...)
+}
+
+func isErrorReply(reply []byte) bool {
+	return len(reply) > headerSize && reply[headerSize] == markerError
 }
 
 func isLockFailure(reply []byte) bool {

@@ -24,7 +24,7 @@ var trials = protocol.Trials{
 	TakeSnapshot: "SELECT", DisableSerializationChecks: "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
 	CountWaiters: "SELECT DISTINCT pid FROM pg_locks WHERE NOT granted", CountRows: countRows,
 	CreateCheckpoint: createCheckpoint, RestoreCheckpoint: restoreCheckpoint, ParseStartup: parseDatabaseName,
-	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure,
+	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
 }
 
 func encodeStatement(text string) []byte {
@@ -40,5 +40,7 @@ func countRows(reply []byte) (rowCount int) {
 	}
 	return rowCount
 }
+
+func isErrorReply(reply []byte) bool { return bytes.Contains(reply, []byte("\x00VERROR\x00")) }
 
 func isLockFailure(reply []byte) bool { return bytes.Contains(reply, []byte("\x00C55P03\x00")) }
