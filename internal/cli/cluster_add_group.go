@@ -8,9 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/tomlfile"
 	"reprise/internal/fleet/cluster"
 	"reprise/internal/fleet/config"
+	"reprise/internal/storage/quorum"
 )
 
 func newClusterAddGroupCommand() *cobra.Command {
@@ -47,7 +49,15 @@ func addGroup(command *cobra.Command, stores []config.Member, outputDirectory st
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
 	added, err := cluster.PrepareGroup(command.Context(), configuration, stores)
+	if errors.Is(err, quorum.ErrNoQuorum) { // a store may be restarting
+		printNotice(fmt.Sprintf("%v. Waiting up to %v.", err, timeout))
+	}
+	for errors.Is(err, quorum.ErrNoQuorum) && retry.SleepFor(ctx, retry.MaxDelay) == nil {
+		added, err = cluster.PrepareGroup(command.Context(), configuration, stores)
+	}
 	if mistake, isInvalid := errors.AsType[*tomlfile.Error](err); isInvalid {
 		return newUsageError("%s", mistake.Cause)
 	}
@@ -58,8 +68,6 @@ func addGroup(command *cobra.Command, stores []config.Member, outputDirectory st
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "The homes of the three stores are in %s. Install each on its machine and start the store. Waiting for them.\n", outputDirectory)
-	ctx, cancel := context.WithTimeout(command.Context(), timeout)
-	defer cancel()
 	list, err := added.WaitUntilJoined(ctx)
 	if err != nil {
 		return fmt.Errorf("start the three stores if they do not run, and repeat the command: %w", err)

@@ -105,8 +105,9 @@ func (c *client) serveChannel(channel ssh.Channel, requests <-chan *ssh.Request)
 		default:
 			c.serveNETCONF(channel)
 		}
-		_ = channel.CloseWrite()
+		// A client may close the channel at the end of the output, and the library then sends nothing more.
 		_, _ = channel.SendRequest("exit-status", false, binary.BigEndian.AppendUint32(nil, 0))
+		_ = channel.CloseWrite()
 		return
 	}
 }
