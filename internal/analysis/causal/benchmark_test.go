@@ -34,6 +34,7 @@ import (
 var (
 	benchmarkEventCount = flag.Int("events", 3_000_000, "number of generated events in BenchmarkBuild")
 	benchmarkRecording  = flag.String("recording", "", "export file, or run in REPRISE_HOME, that BenchmarkBuild indexes instead of generated events")
+	benchmarkLoad       = flag.String("load", "redis", "generated requests: redis, listing (the same with one KEYS) or sql")
 	shouldPlan          = flag.Bool("plan", false, "also time the plans for 10 and for all processes")
 	shouldDigest        = flag.Bool("digest", false, "also print a hash of all edges")
 )
@@ -45,7 +46,8 @@ func BenchmarkBuild(b *testing.B) {
 	if *benchmarkRecording != "" {
 		log, parentDirectory = openBenchmarkRecording(b)
 	} else {
-		log = generateLog(400, *benchmarkEventCount, 100_000, 10)
+		generated := generateLog(400, *benchmarkEventCount, 100_000, 10)
+		generated.hasListing, generated.isSQL, log = *benchmarkLoad == "listing", *benchmarkLoad == "sql", generated
 	}
 	for b.Loop() {
 		index := measureIndex(b, log, parentDirectory)

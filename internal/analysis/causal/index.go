@@ -45,6 +45,8 @@ type Options struct {
 	// MemoryBudget is the number of bytes that a stage keeps before it spills, unless the
 	// recording is very large. 0 selects a default.
 	MemoryBudget int64
+	// PartSize is the number of operations in one search of a large component. 0 selects the default. Tests lower it.
+	PartSize int
 	// WindowEventCount is the number of events that one worker sorts at a time. 0 selects a default.
 	WindowEventCount int
 	// OnStage, if set, is called with the name of each stage of a build as it starts.

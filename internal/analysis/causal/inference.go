@@ -45,6 +45,7 @@ const (
 	// surveySampleSize is the number of operations from which the behavior of the components is
 	// learned. A key outside the sample still withdraws its own grades.
 	surveySampleSize = 100_000
+	defaultPartSize  = 1 << 17
 )
 
 func (b *builder) inferEdges(ctx context.Context) error {
@@ -137,15 +138,18 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	coupled := i.listCoupledComponents(fed)
 	isCoupled := func(componentID uint64) bool { _, isListed := coupled[componentID]; return isListed }
 	survey.Apply(isCoupled)
-	components := operationPartitions{i.newOperations(len(coupled)), i.newOperations(len(coupled))}
+	if err != nil {
+		return err
+	}
+	components, parts, err := i.gatherComponents(ctx, coupled, fed)
 	defer spill.FreeBuffers(components.reads, components.writes)
-	if err = cmp.Or(err, i.gatherComponents(ctx, coupled, fed, components)); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, current := range []*pass{
 		{partitions: i.keys, routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
 		{
-			partitions: components, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), emitsTokens: true,
+			partitions: components, parts: parts, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), emitsTokens: true,
 			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderComponent(group, hints) },
 		},
 		{
@@ -186,36 +190,71 @@ func (i *inference) visitOperations(ctx context.Context, visit func(*worker, *in
 	})
 }
 
-// gatherComponents gives each coupled component a partition with its operations, its opaque requests and the mutations of its feeders.
-func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int, fed map[uint64][]uint64, components operationPartitions) error {
+// divideComponents returns the Division of each coupled component, by its number.
+func (i *inference) divideComponents(ctx context.Context, coupled map[uint64]int, routes []route) ([]infer.Division, error) {
+	partSize, samples := cmp.Or(i.options.PartSize, defaultPartSize), make([][]infer.ComponentSample, len(i.workers))
+	for index := range samples {
+		samples[index] = make([]infer.ComponentSample, len(coupled), len(coupled)+1) // the capacity separates cache lines
+	}
+	err := i.visitOperations(ctx, func(w *worker, operation *infer.Operation) {
+		if selected := routes[operation.Address]; selected.isSelected {
+			samples[w.index][selected.salt].AddOperation(operation, partSize)
+		}
+	}, i.keys.reads, i.keys.writes, i.opaqueRequests)
+	divisions := make([]infer.Division, len(coupled))
+	for componentID, number := range coupled {
+		var total infer.ComponentSample
+		for index := range samples {
+			total.AddSample(&samples[index][number])
+		}
+		divisions[number] = i.context.DivideComponent(componentID, &total, partSize)
+	}
+	return divisions, err
+}
+
+// gatherComponents gives each part of a coupled component a partition with its operations, its opaque requests and the mutations of its feeders.
+func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int, fed map[uint64][]uint64) (components operationPartitions, parts []infer.Part, err error) {
 	if len(coupled) == 0 {
-		return nil
+		return operationPartitions{i.newOperations(0), i.newOperations(0)}, []infer.Part{{}}, nil
 	}
 	routes := i.listRoutes(func(address *infer.Address) route {
 		number, isCoupled := coupled[address.ComponentID]
 		return route{uint64(number), isCoupled}
 	})
-	err := i.visitOperations(ctx, func(w *worker, operation *infer.Operation) {
+	divisions, err := i.divideComponents(ctx, coupled, routes)
+	firstParts := make([]int, len(divisions))
+	for number := range divisions {
+		firstParts[number], parts = len(parts), append(parts, divisions[number].Parts...)
+	}
+	components = operationPartitions{writes: i.newOperations(len(parts)), reads: i.newOperations(len(parts))}
+	addOperation := func(w *worker, number int, operation infer.Operation) {
+		divisions[number].AssignOperation(&operation, func(part int, assigned infer.Operation) {
+			target := components.reads
+			if assigned.IsMutation() || len(divisions[number].Parts) > 1 { // a window without a mutation still needs its barriers
+				target = components.writes
+			}
+			*target.AddRecord(w.index, uint32(firstParts[number]+part)) = assigned
+		})
+	}
+	err = cmp.Or(err, i.visitOperations(ctx, func(w *worker, operation *infer.Operation) {
 		switch selected := routes[operation.Address]; {
 		case !selected.isSelected:
 		case operation.IsOpaque():
-			components.writes.Append(w.index, uint32(selected.salt), new(operation.ConvertToWide(false)))
-		case operation.IsMutation():
-			components.writes.Append(w.index, uint32(selected.salt), operation)
+			addOperation(w, int(selected.salt), operation.ConvertToWide(false))
 		default:
-			components.reads.Append(w.index, uint32(selected.salt), operation)
+			addOperation(w, int(selected.salt), *operation)
 		}
 		if len(fed) > 0 && (operation.IsOpaque() || operation.IsMutation()) {
 			for _, target := range fed[i.context.Addresses[operation.Address].ComponentID] {
-				components.writes.Append(w.index, uint32(coupled[target]), new(operation.ConvertToWide(true)))
+				addOperation(w, coupled[target], operation.ConvertToWide(true))
 			}
 		}
-	}, i.keys.reads, i.keys.writes, i.opaqueRequests)
+	}, i.keys.reads, i.keys.writes, i.opaqueRequests))
 	for writer := range i.workers {
 		components.reads.Flush(writer)
 		components.writes.Flush(writer)
 	}
-	return err
+	return components, parts, err
 }
 
 // mergeGaps returns the disjoint intervals in which some process lost events.

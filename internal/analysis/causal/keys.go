@@ -21,6 +21,8 @@ const (
 	maxLoadedOperationCount = 13 << 20
 	// Each worker may hold a partition of up to maxSmallOperationCount operations besides, so that none is idle.
 	maxSmallOperationCount = 250_000
+	// An operation in the search of a component takes the memory of partWeight operations of one key.
+	partWeight = 4
 	// A large partition has one thread for every operationsPerLoader operations.
 	operationsPerLoader, minLoaderCount = 200_000, 4
 	// A key is loaded into one bucket of time for every writesPerBucket writes, so that a bucket is sorted within the cache.
@@ -38,11 +40,13 @@ type partitionQueue struct {
 	pending  []int // by descending size
 	// loadedCount is the size of the large partitions in use.
 	loadedCount int
+	// weight is the memory per operation, relative to that of a key.
+	weight int
 }
 
 func (q *partitionQueue) getLargeSize(partition int) int {
-	if q.sizes[partition] > maxSmallOperationCount {
-		return q.sizes[partition]
+	if size := q.sizes[partition] * q.weight; size > maxSmallOperationCount {
+		return size
 	}
 	return 0
 }
@@ -82,6 +86,8 @@ type pass struct {
 	sampleSize int
 	// emitsTokens makes tokens of the reads outside those groups, whose values may have arrived through another component.
 	emitsTokens bool
+	// parts is indexed by partition, or is nil if the groups are no components.
+	parts []infer.Part
 }
 
 type route struct {
@@ -99,7 +105,10 @@ func (i *inference) runPass(ctx context.Context, current *pass) error {
 		return nil
 	}
 	partitions := current.partitions
-	queue := &partitionQueue{sizes: make([]int, partitions.writes.GetPartitionCount())}
+	queue := &partitionQueue{sizes: make([]int, partitions.writes.GetPartitionCount()), weight: 1}
+	if current.parts != nil {
+		queue.weight = partWeight
+	}
 	for partition := range queue.sizes {
 		queue.sizes[partition] = partitions.writes.GetCount(partition) + partitions.reads.GetCount(partition)
 	}
@@ -120,7 +129,9 @@ func (i *inference) runPass(ctx context.Context, current *pass) error {
 			loader.threadCount = min(max(queue.sizes[partition]/operationsPerLoader, minLoaderCount), len(i.workers))
 			defer i.offloadEdges(w)()
 		}
-		w.orderer.ThreadCount = loader.threadCount
+		if w.orderer.ThreadCount, w.orderer.Part = loader.threadCount, (infer.Part{}); current.parts != nil {
+			w.orderer.Part = current.parts[partition]
+		}
 		defer w.orderer.Flush()
 		loader.findKeys()
 		operations := w.operations.Resize(loader.countOperations(w))

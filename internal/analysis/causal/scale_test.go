@@ -2,8 +2,10 @@ package causal_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -18,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/fleet/testcluster"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
@@ -32,6 +35,8 @@ type generatedLog struct {
 	keys        []uint32
 	values      []uint8
 	hasMessages bool
+	// hasListing makes an early read a KEYS. isSQL makes every request a PostgreSQL query.
+	hasListing, isSQL bool
 }
 
 const (
@@ -84,12 +89,13 @@ func (l *generatedLog) OpenEvents(_ context.Context, process int) (event.Reader,
 }
 
 type generatedReader struct {
-	log      *generatedLog
-	prologue []event.Event
-	request  int
-	last     event.Event
-	batch    []event.Event
-	buffers  event.Buffers
+	log         *generatedLog
+	prologue    []event.Event
+	request     int
+	last        event.Event
+	batch       []event.Event
+	buffers     event.Buffers
+	isConnected bool
 }
 
 func (*generatedReader) Close() error { return nil }
@@ -109,6 +115,14 @@ func (r *generatedReader) ReadBatch() ([]event.Event, error) {
 			for range 2 { // two sends, which the next process receives in the next round
 				r.addAccess([]event.Call{unix.SYS_WRITE, unix.SYS_READ}[phase], 5+uint64(phase), start, append(text[:0], "ping"...))
 			}
+			continue
+		}
+		if r.log.isSQL {
+			r.addQuery(start, r.log.keys[r.request], value)
+			continue
+		} else if r.log.hasListing && r.request == 2*processCount && value&writeFlag == 0 {
+			r.addAccess(unix.SYS_WRITE, 3, start, []byte("*2\r\n$4\r\nKEYS\r\n$2\r\n*x\r\n"))
+			r.addAccess(unix.SYS_READ, 3, start+roundTrip, []byte("*0\r\n"))
 			continue
 		}
 		if text = append(text[:0], "*2\r\n$3\r\nGET\r\n$7\r\n"...); value&writeFlag != 0 {
@@ -136,6 +150,27 @@ func (r *generatedReader) ReadBatch() ([]event.Event, error) {
 	return r.batch, nil
 }
 
+// addQuery reads or updates one row. The first query of a process follows its startup message.
+func (r *generatedReader) addQuery(start int64, key uint32, value uint8) {
+	frame := func(kind, body string) string {
+		return kind + string(binary.BigEndian.AppendUint32(nil, uint32(len(body)+4))) + body
+	}
+	ready, content := frame("Z", "I"), "value-"+string(rune('a'+value&^writeFlag))
+	if !r.isConnected {
+		r.isConnected = true
+		r.addAccess(unix.SYS_WRITE, 3, start, []byte(frame("", "\x00\x03\x00\x00user\x00test\x00\x00")))
+		r.addAccess(unix.SYS_READ, 3, start, []byte(frame("R", "\x00\x00\x00\x00")+ready))
+	}
+	query, reply := fmt.Sprintf("UPDATE ports SET state = '%s' WHERE id = %d", content, key), frame("C", "UPDATE 1\x00")
+	if value&writeFlag == 0 {
+		query = fmt.Sprint("SELECT state FROM ports WHERE id = ", key)
+		reply = frame("T", "\x00\x01state\x00\x00\x00\x40\x00\x00\x02\x00\x00\x00\x19\xff\xff\xff\xff\xff\xff\x00\x00") +
+			frame("D", "\x00\x01\x00\x00\x00\x07"+content) + frame("C", "SELECT 1\x00")
+	}
+	r.addAccess(unix.SYS_WRITE, 3, start, []byte(frame("Q", query+"\x00")))
+	r.addAccess(unix.SYS_READ, 3, start+roundTrip, []byte(reply+ready))
+}
+
 func (r *generatedReader) addAccess(call event.Call, descriptor uint64, now int64, payload []byte) {
 	start := len(r.buffers)
 	r.buffers = r.buffers.Append(event.RolePayload, payload)
@@ -147,6 +182,37 @@ func (r *generatedReader) addAccess(call event.Call, descriptor uint64, now int6
 		r.last.Buffers = r.buffers[start:]
 	}
 	r.batch = append(r.batch, entry, r.last)
+}
+
+// A store with one KEYS is divided into shards, and a database into windows, which timing edges join.
+func TestLargeComponentsAreDivided(t *testing.T) {
+	t.Parallel()
+	const processCount = 8
+	for _, isSQL := range []bool{false, true} {
+		log := generateLog(processCount, 40_000, 1000, 10)
+		log.hasListing, log.isSQL = true, isSQL
+		countEdges := func(partSize int) (counts map[infer.Rule]int) {
+			index, err := causal.Open(t.Context(), log, causal.Options{PartSize: partSize})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer index.Close()
+			counts = map[infer.Rule]int{}
+			for process := range processCount {
+				for edge, err := range index.ReadEdgesTo(process, 0, math.MaxUint64) {
+					if err != nil || edge.IsRejected && edge.Confidence > infer.Guess {
+						t.Fatalf("isSQL %t, partSize %d: edge %+v, error %v", isSQL, partSize, edge, err)
+					}
+					counts[edge.Rule]++
+				}
+			}
+			return counts
+		}
+		whole, divided := countEdges(0), countEdges(1000)
+		if hasBarriers := divided[infer.RuleTiming] > whole[infer.RuleTiming]; hasBarriers != isSQL || 2*divided[infer.RuleWriteRead] < whole[infer.RuleWriteRead] {
+			t.Errorf("isSQL %t: one search gives the edges %v, and parts give %v", isSQL, whole, divided)
+		}
+	}
 }
 
 // measureHeapGrowth returns the peak growth of the live heap while run runs.

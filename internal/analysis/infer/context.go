@@ -1,6 +1,10 @@
 package infer
 
-import "reprise/internal/analysis/protocol"
+import (
+	"sync"
+
+	"reprise/internal/analysis/protocol"
+)
 
 // Interval is a range of the common clock.
 type Interval struct {
@@ -24,6 +28,8 @@ type Context struct {
 	hasFindings bool
 	// contested has the hashObservation of each read that a write to another component may explain.
 	contested map[uint64]struct{}
+	// staleMutex guards Address.HasStaleReads while the parts of a component are ordered.
+	staleMutex sync.Mutex
 }
 
 // Address is one way of reaching a component.
@@ -61,6 +67,14 @@ func mayBeSameServer(first, second *Address) bool {
 }
 
 func (c *Context) getAddress(operation *Operation) *Address { return c.Addresses[operation.Address] }
+
+func (c *Context) reportStaleReads(addresses []*Address) {
+	c.staleMutex.Lock()
+	defer c.staleMutex.Unlock()
+	for _, address := range addresses {
+		address.HasStaleReads = true
+	}
+}
 
 func (c *Context) getLabel(operation *Operation) uint64 {
 	if operation.hasFlag(flagOpaque) {

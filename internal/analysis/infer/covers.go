@@ -214,9 +214,16 @@ func (g *group) listClasses(targets []*target) (classes []class, operationCount 
 	}
 	isNamespace := func(current *target) bool { return len(current.Key) == 0 && current.Extent == protocol.ExtentKey }
 	compareBools := func(first, second bool) int {
-		return cmp.Compare(map[bool]int{true: 1}[second], map[bool]int{true: 1}[first])
+		switch {
+		case first == second:
+			return 0
+		case first:
+			return -1
+		default:
+			return 1
+		}
 	}
-	slices.SortStableFunc(targets, func(first, second *target) int {
+	slices.SortFunc(targets, func(first, second *target) int {
 		if first.KeyColumns != second.KeyColumns || isNamespace(first) != isNamespace(second) {
 			return cmp.Or(compareBools(isNamespace(first), isNamespace(second)),
 				cmp.Compare(costs[first.KeyColumns], costs[second.KeyColumns]), cmp.Compare(first.KeyColumns, second.KeyColumns))
@@ -224,7 +231,7 @@ func (g *group) listClasses(targets []*target) (classes []class, operationCount 
 		if order := bytes.Compare(first.Key, second.Key); order != 0 {
 			return order
 		}
-		return compareBools(first.IsWide(), second.IsWide())
+		return cmp.Or(compareBools(first.IsWide(), second.IsWide()), cmp.Compare(first.region, second.region))
 	})
 	totals := make([]int, len(targets)+1)
 	for position, current := range targets {

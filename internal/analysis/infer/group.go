@@ -50,10 +50,13 @@ type group struct {
 	capacity                                 int
 	entryBuffer                              spill.Buffer[entry]
 	byStartBuffer, regionBuffer, indexBuffer spill.Buffer[int32]
+	edgeBuffer                               spill.Buffer[Edge]
+	edgeKeyBuffer                            spill.Buffer[uint64]
+	pairBuffer                               spill.Buffer[requestPair]
 }
 
 func (g *group) freeBuffers() {
-	spill.FreeBuffers(&g.entryBuffer, &g.byStartBuffer, &g.regionBuffer, &g.indexBuffer)
+	spill.FreeBuffers(&g.entryBuffer, &g.byStartBuffer, &g.regionBuffer, &g.indexBuffer, &g.edgeBuffer, &g.edgeKeyBuffer, &g.pairBuffer)
 	*g = group{}
 }
 
@@ -76,8 +79,11 @@ func (o *Orderer) OrderKey(operations []Operation) {
 	o.orderRegions()
 }
 
-// OrderComponent orders all operations of a component in one search. It reorders the slice.
+// OrderComponent orders all operations of Orderer.Part in one search. It reorders the slice.
 func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
+	if o.Part.isWindow {
+		o.emitBarriers(operations)
+	}
 	o.relayCommands(operations)
 	releases := o.markWaits(operations)
 	o.divideGroup(operations)
@@ -93,9 +99,7 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 		o.coverFootprints(own.HasDerivedState)
 	}
 	found := o.reviewChanges()
-	for _, address := range found.stale {
-		address.HasStaleReads = true
-	}
+	o.context.reportStaleReads(found.stale)
 	for index := 0; len(found.stale) > 0 && index < len(operations); index++ {
 		if operation := &operations[index]; slices.Contains(found.stale, o.context.getAddress(operation)) {
 			operation.markStale()
@@ -177,8 +181,10 @@ func (o *Orderer) selectRegion(index int) {
 func (o *Orderer) orderRegions() []int32 {
 	g := &o.group
 	if g.listMutations(); len(g.sides) > 0 {
-		o.edges, g.isHoldingEdges = o.EmitEdges(o.edges)[:0], true
-		defer o.releaseEdges()
+		const edgesPerOperation = 3 // more move to the heap
+		defer o.releaseEdges(o.edges)
+		o.edges, g.edgeKeys = g.edgeBuffer.Resize(edgesPerOperation * len(g.operations))[:0], g.edgeKeyBuffer.Resize(edgesPerOperation * len(g.operations))[:0]
+		g.isHoldingEdges = true
 	}
 	g.listExpiries()
 	for index := range g.regions {
@@ -240,15 +246,17 @@ func (o *Orderer) analyzeRegion(regionIndex int) {
 	}
 }
 
-// releaseEdges ends isHoldingEdges. Of the edges between two requests it keeps the strongest
+// requestPair is the sort key of the held edge at index.
+type requestPair struct {
+	to, from, key uint64
+	index         int32
+}
+
+// releaseEdges ends isHoldingEdges, and continues the batch kept. Of the edges between two requests it keeps the strongest
 // for each key, since the fields of a key and the footprints that cover it repeat one another.
-func (o *Orderer) releaseEdges() {
+func (o *Orderer) releaseEdges(kept []Edge) {
 	g, edges := &o.group, o.edges
-	type requestPair struct {
-		to, from, key uint64
-		index         int32
-	}
-	pairs := make([]requestPair, len(edges))
+	pairs := g.pairBuffer.Resize(len(edges))
 	for index := range edges {
 		from, to := &edges[index].From, &edges[index].To
 		pairs[index] = requestPair{uint64(to.Process)<<32 | uint64(to.Request), uint64(from.Process)<<32 | uint64(from.Request), g.edgeKeys[index], int32(index)}
@@ -259,16 +267,18 @@ func (o *Orderer) releaseEdges() {
 		}
 		return cmp.Or(cmp.Compare(first.from, second.from), cmp.Compare(first.key, second.key), cmp.Compare(first.index, second.index))
 	})
-	kept := make([]Edge, 0, len(edges)/2)
 	for position, pair := range pairs {
 		previous := pairs[max(position-1, 0)]
 		if position == 0 || pair.to != previous.to || pair.from != previous.from || pair.key != previous.key {
+			if len(kept) >= edgeBatchSize {
+				kept = o.EmitEdges(kept)[:0]
+			}
 			kept = append(kept, edges[pair.index])
 		} else if last := &kept[len(kept)-1]; isStronger(&edges[pair.index], last) {
 			*last = edges[pair.index]
 		}
 	}
-	o.edges, g.isHoldingEdges, g.edgeKeys = o.EmitEdges(kept)[:0], false, nil
+	o.edges, g.isHoldingEdges, g.edgeKeys = kept, false, nil
 }
 
 // isStronger prefers, at equal confidence, the later edge. That is the one of a field, or of a region rather than a cover.

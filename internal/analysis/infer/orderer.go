@@ -17,6 +17,8 @@ type Orderer struct {
 	EmitToken func(Operation)
 	// ThreadCount is the number of goroutines that may analyze a large group. 0 means 1.
 	ThreadCount int
+	// Part is the part of a component that the next groups belong to.
+	Part Part
 
 	// operations is the current region of the group, or the whole group until that is divided, by Start.
 	operations []Operation
@@ -120,6 +122,9 @@ func (o *Orderer) addEdge(from, to *Operation, graded grade) { o.addLabeledEdge(
 // addLabeledEdge emits an edge, unless the order of one actor implies it or the times contradict it.
 func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	if graded.confidence == 0 || from.Effect == 0 || isSameRequest(from, to) || isSameActor(from, to) && isBefore(from, to) || isBefore(to, from) {
+		return
+	}
+	if !o.Part.ownsEdge(from, to) {
 		return
 	}
 	if from.hasFlag(flagAssumed) {

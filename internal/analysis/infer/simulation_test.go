@@ -126,14 +126,15 @@ func (w workload) simulate(seed uint64) (*recording, []*simulatedRequest) {
 // result scores the edges of one history.
 type result struct {
 	requestCount, edgeCount, guessCount, wrongGuessCount int
-	orderingCount, foundCount                            int
+	orderingCount, foundCount, partCount                 int
 	// isReproduced is true if the edges have no cycle, and a random order that they allow gives every reply.
 	isReproduced bool
 }
 
-func (w workload) scoreHistory(t *testing.T, seed uint64) (scored result) {
+func (w workload) scoreHistory(t *testing.T, seed uint64, partSize int) (scored result) {
 	t.Helper()
 	recorded, requests := w.simulate(seed)
+	recorded.partSize = partSize
 	positions, predecessors, last := map[*request]int{}, make([][]int, len(requests)), map[int]int{}
 	for position, current := range requests {
 		if previous, hasPrevious := last[current.process]; hasPrevious {
@@ -154,7 +155,7 @@ func (w workload) scoreHistory(t *testing.T, seed uint64) (scored result) {
 	}
 	// clocks has, by request, the latest position of each process that precedes it.
 	clocks, isVisited, values := make([][]int, len(requests)), make([]bool, len(requests)), w.newValues()
-	scored.requestCount, scored.isReproduced = len(requests), true
+	scored.requestCount, scored.partCount, scored.isReproduced = len(requests), recorded.partCount, true
 	var visit func(position int)
 	visit = func(position int) {
 		if isVisited[position] {
@@ -227,7 +228,7 @@ func TestSimulatedWorkloads(t *testing.T) {
 			var total result
 			reproducedCount := 0
 			for seed := range uint64(*seedCount) {
-				scored := test.scoreHistory(t, seed)
+				scored := test.scoreHistory(t, seed, 0)
 				total.requestCount, total.edgeCount = total.requestCount+scored.requestCount, total.edgeCount+scored.edgeCount
 				total.guessCount, total.wrongGuessCount = total.guessCount+scored.guessCount, total.wrongGuessCount+scored.wrongGuessCount
 				total.orderingCount, total.foundCount = total.orderingCount+scored.orderingCount, total.foundCount+scored.foundCount
@@ -239,6 +240,30 @@ func TestSimulatedWorkloads(t *testing.T) {
 			t.Logf("%.2f%% found, %d of %d guesses wrong, %.2f edges per request, %d of %d reproduced", recall, total.wrongGuessCount, total.guessCount, edgeRate, reproducedCount, *seedCount)
 			if recall < test.minRecall || test.isReproducible && reproducedCount < *seedCount {
 				t.Errorf("expected %.1f%% found, and every history reproduced", test.minRecall)
+			}
+		})
+	}
+}
+
+// Dividing a component makes no wrong grade, and loses almost no ordering.
+func TestDividedComponents(t *testing.T) {
+	t.Parallel()
+	const partSize, maxLostShare = 1500, 0.002
+	singles := []string{"get", "get", "set"}
+	for name, current := range map[string]workload{
+		"windows":                    {8, 1200, 300, 4, 1, 1, append(slices.Repeat(singles, 3), "scan", "scan", "clear"), 1e5, 1e5},
+		"windows with unique values": {8, 1500, 3000, 1 << 40, 1, 1, append(slices.Repeat(singles, 3), "scan", "mset"), 1e5, 1e5},
+		"windows of opaque requests": {8, 1600, 300, 1 << 40, 1, 1, append(slices.Repeat(singles, 9), "script"), 1e5, 1e5},
+		"shards":                     {8, 1600, 300, 4, 1, 1, append(slices.Repeat(singles, 1000), "scan", "clear", "script"), 1e5, 1e5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := uint64(1); seed <= uint64(*seedCount); seed++ {
+				whole, divided := current.scoreHistory(t, seed, 0), current.scoreHistory(t, seed, partSize)
+				t.Logf("of %d orderings, one search found %d and %d parts found %d", whole.orderingCount, whole.foundCount, divided.partCount, divided.foundCount)
+				if divided.partCount < 2 || float64(whole.foundCount-divided.foundCount) > maxLostShare*float64(whole.orderingCount) {
+					t.Errorf("seed %d: expected several parts that lose at most %g of the orderings", seed, maxLostShare)
+				}
 			}
 		})
 	}

@@ -161,7 +161,7 @@ func (o *Orderer) findSources() {
 		}
 	}
 	if !h.hasUnknownSource && (values.isMonotonic || values.unexplainedCount <= 1) {
-		o.emitProvenEdges(values.isMonotonic || values.unexplainedCount == 1)
+		o.emitProvenEdges()
 	}
 }
 
@@ -181,6 +181,9 @@ func (o *Orderer) selectSource(index int32) {
 	}
 	h.mayBeStale = h.mayBeStale || operation.hasFlag(flagMayBeStale)
 	if h.isInitialObserved && operation.Observed == h.initial || current.isUnique && h.entries[current.uniqueWrite].hasTwin {
+		current.isUnique = false
+	}
+	if o.Part.isWindow && operation.hasFlag(flagMayBeStale) { // a write in an earlier window may have had the same value
 		current.isUnique = false
 	}
 	found := current.candidates

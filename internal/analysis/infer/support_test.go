@@ -1,6 +1,7 @@
 package infer_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,6 +35,8 @@ type recording struct {
 	requests   map[[2]uint32]*request // by process and number
 	// requestCounts and effectCounts are by process.
 	requestCounts, effectCounts map[int]uint32
+	// partSize divides large components if it is not 0. partCount is that of the last component.
+	partSize, partCount int
 }
 
 func newRecording(addresses ...infer.Address) *recording {
@@ -111,9 +114,28 @@ func (r *recording) inferEdges() (edges []infer.Edge) {
 	}, func(group []infer.Operation) { orderer.ReviewKey(group, survey) })
 	survey.Apply(func(uint64) bool { return true })
 	forEachGroup(r.operations, func(operation *infer.Operation) uint64 { return r.context.Addresses[operation.Address].ComponentID },
-		func(group []infer.Operation) { orderer.OrderComponent(group, infer.NewHints()) })
+		func(group []infer.Operation) { r.orderParts(orderer, group) })
 	orderer.Flush()
 	return edges
+}
+
+// orderParts divides a component, and orders each part.
+func (r *recording) orderParts(orderer *infer.Orderer, operations []infer.Operation) {
+	var sample infer.ComponentSample
+	partSize := cmp.Or(r.partSize, len(operations))
+	for index := range operations {
+		sample.AddOperation(&operations[index], partSize)
+	}
+	division := r.context.DivideComponent(r.context.Addresses[operations[0].Address].ComponentID, &sample, partSize)
+	groups := make([][]infer.Operation, len(division.Parts))
+	for index := range operations {
+		division.AssignOperation(&operations[index], func(part int, operation infer.Operation) { groups[part] = append(groups[part], operation) })
+	}
+	for part, group := range groups {
+		orderer.Part = division.Parts[part]
+		orderer.OrderComponent(group, infer.NewHints())
+	}
+	r.partCount = len(groups)
 }
 
 func (r *recording) getRequest(node infer.Node) *request {

@@ -73,7 +73,7 @@ func (o *Operation) GetObservedToken(label uint64) (Operation, bool) {
 }
 
 func (o *Orderer) emitValueToken(operation *Operation, value Digest, isSent bool) {
-	if o.EmitToken != nil && operation.hasFlag(flagToken) && value.isContent() && (isSent || value == operation.Installed) {
+	if o.EmitToken != nil && o.Part.ownsTime(operation.Start) && operation.hasFlag(flagToken) && value.isContent() && (isSent || value == operation.Installed) {
 		o.EmitToken(operation.convertToToken(o.context.getLabel(operation), value, isSent))
 	}
 }

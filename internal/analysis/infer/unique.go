@@ -70,13 +70,13 @@ func (o *Orderer) findUniqueValues() (values valueSummary) {
 }
 
 // emitProvenEdges emits the edges of unique values that cannot be the initial value.
-func (o *Orderer) emitProvenEdges(isInitialExcluded bool) {
+func (o *Orderer) emitProvenEdges() {
 	h := &o.history
 	o.startPass()
 	for index := range int32(len(o.operations)) {
 		operation := &o.operations[index]
 		var previous *Operation
-		if !isInitialExcluded {
+		if !h.isInitialExcluded {
 			state := &o.processes[operation.Process]
 			if state.visitEpoch == o.epoch {
 				previous = &o.operations[state.lastVisited]
@@ -89,7 +89,7 @@ func (o *Orderer) emitProvenEdges(isInitialExcluded bool) {
 		source := h.entries[index].uniqueWrite
 		write := &o.operations[source]
 		followsChange := write.Host == operation.Host && isBefore(write, operation) || hasSeenOtherValue(previous, operation)
-		if isInitialExcluded || followsChange && !operation.hasFlag(flagMayBeStale) {
+		if h.isInitialExcluded || followsChange && !operation.hasFlag(flagMayBeStale) {
 			h.entries[index].isProven = true
 			o.addEdgeTo(source, index, grade{selectRule(write, operation), Proven, BasisUniqueValue, 0})
 		}
