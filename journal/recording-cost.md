@@ -191,3 +191,18 @@ Runs alternated with `baseline`, commit 91ac98b.
 | Added to the start of a script that imports netmiko | 150 to 170 ms | 28, 28, 25 ms | 17, 25, 29 | 20 ms: **missed** |
 
 The socket, redis-py, thread and netmiko rows do not differ from `baseline` by more than their noise.
+
+## What the fidelity work cost
+
+Static programs, instruction sites, mappings and the process's identity were added after 0.1.0. Three alternating runs of `cost -rounds 9` on an idle 32-core machine:
+
+| Measure | 0.1.0 | After |
+|---|---|---|
+| Added to a `write` to `/dev/null`, ns | 103, 89, 97 | 88, 88, 104 |
+| Added to a socket call, ns | 1, 148, 168 | 177, 168, 150 |
+| Fork-heavy bash, % of native | 69.0, 70.3, 71.1 | 63.7, 67.7, 65.2 |
+| Added to the start of `/bin/true`, ms | 10.7, 12.3, 13.4 | 13.3, 10.9, 9.7 |
+| Added to the start with netmiko, ms | 22, 32, 32 | 35, 40, 25 |
+
+Only the bash row is outside the noise. The aim was no added cost, so that is a miss. An exec now looks up the sites of each file that it maps, and as root replaces
+the shim's mapping so that `/proc/PID/exe` names the program; which of the two costs more was not measured.

@@ -10,7 +10,7 @@ that builds without cgo, for PostgreSQL and for MariaDB.
 
 ## Candidates
 
-Each was linked into an otherwise empty program (1.7 MB stripped). Coverage is on two hand-written lists of 36 statements, which mix ORM output with each server's own syntax; they
+Each was linked into an otherwise empty program (1.7 MB stripped). Coverage is on two model-written lists of 36 statements, which mix ORM output with each server's own syntax; they
 lean towards the unusual, and are not a sample of real traffic. Start-up is the median of 300 alternating runs on a shared machine, where `reprise --version` of 0.1.0 took 9.3 ms.
 
 | Parser | Licence | PostgreSQL | MariaDB | Binary | Start-up | First parse | Each parse |

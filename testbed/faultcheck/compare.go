@@ -37,7 +37,7 @@ type Expectation struct {
 	AdmissionTimeout time.Duration
 }
 
-// comparison is the result of comparing one script's dump with its account.
+// comparison is the result of comparing one script's dump with its access log.
 type comparison struct {
 	savedCount, droppedCount int
 	gapKinds                 []string
@@ -79,18 +79,18 @@ func isSameAccess(row Row, expected Access) bool {
 	return *row.Result == expected.Result && row.Errno == "" && bytes.Equal(row.Payload, expected.Payload)
 }
 
-// compareRows requires rows to cover each access of account exactly once, as itself or in a gap.
-// greetingAccess is the access number of account.Accesses[0].
-func compareRows(verdict *Verdict, account *Account, rows []Row, greetingAccess int) (result comparison) {
-	nextAccess, lastAccess, hasUnknownEnd := 1, greetingAccess+len(account.Accesses)-1, false
+// compareRows requires rows to cover each access of access log exactly once, as itself or in a gap.
+// greetingAccess is the access number of access log.Accesses[0].
+func compareRows(verdict *Verdict, accessLog *AccessLog, rows []Row, greetingAccess int) (result comparison) {
+	nextAccess, lastAccess, hasUnknownEnd := 1, greetingAccess+len(accessLog.Accesses)-1, false
 	for position, row := range rows {
 		if hasUnknownEnd {
-			verdict.addViolation(Accounting, "%s: a row follows the gap of unknown size at access %d", account.Name, nextAccess)
+			verdict.addViolation(Accounting, "%s: a row follows the gap of unknown size at access %d", accessLog.Name, nextAccess)
 			return result
 		}
 		if row.Gap != "" {
 			if row.FirstAccess != nextAccess {
-				verdict.addViolation(Accounting, "%s: %s gap starts at access %d, expected %d", account.Name, row.Gap, row.FirstAccess, nextAccess)
+				verdict.addViolation(Accounting, "%s: %s gap starts at access %d, expected %d", accessLog.Name, row.Gap, row.FirstAccess, nextAccess)
 				return result
 			}
 			result.addGap(row)
@@ -100,14 +100,14 @@ func compareRows(verdict *Verdict, account *Account, rows []Row, greetingAccess 
 			continue
 		}
 		if row.Access != nextAccess {
-			verdict.addViolation(Accounting, "%s: access %d follows access %d with no gap", account.Name, row.Access, nextAccess-1)
+			verdict.addViolation(Accounting, "%s: access %d follows access %d with no gap", accessLog.Name, row.Access, nextAccess-1)
 			return result
 		}
 		if row.Result == nil && row.Call != "exit_group" && (position+1 == len(rows) || rows[position+1].Gap == "") {
 			verdict.addViolation(Accounting, "%s: %s has no result, and no gap follows", row.GetAccessName(), row.Call)
 		}
 		if row.Access >= greetingAccess && row.Access <= lastAccess {
-			if expected := account.Accesses[row.Access-greetingAccess]; !isSameAccess(row, expected) {
+			if expected := accessLog.Accesses[row.Access-greetingAccess]; !isSameAccess(row, expected) {
 				verdict.addViolation(Accounting, "%s is %s with errno %q and payload %x, expected %+v", row.GetAccessName(), row.Call, row.Errno, row.Payload, expected)
 				return result
 			}
@@ -115,33 +115,33 @@ func compareRows(verdict *Verdict, account *Account, rows []Row, greetingAccess 
 		nextAccess++
 		result.savedCount++
 	}
-	// A destroyed host may have saved accesses whose report had not reached the witness.
+	// A destroyed host may have saved accesses whose report had not reached the reference server.
 	switch {
 	case hasUnknownEnd && nextAccess <= lastAccess:
-		result.tail = account.measureTail(max(nextAccess-greetingAccess, 0))
+		result.tail = accessLog.measureTail(max(nextAccess-greetingAccess, 0))
 		result.droppedCount += lastAccess - nextAccess + 1
-	case nextAccess <= lastAccess, account.IsComplete && nextAccess > lastAccess+1:
-		verdict.addViolation(Accounting, "%s: saved accesses plus gaps are %d, expected %d", account.Name, nextAccess-1, lastAccess)
+	case nextAccess <= lastAccess, accessLog.IsComplete && nextAccess > lastAccess+1:
+		verdict.addViolation(Accounting, "%s: saved accesses plus gaps are %d, expected %d", accessLog.Name, nextAccess-1, lastAccess)
 	}
 	return result
 }
 
 // checkGaps compares a script's gaps with what the faults permit.
-func (e Expectation) checkGaps(verdict *Verdict, account *Account, result comparison) {
-	maxTail, isHostLost := e.LostHosts[account.GetHost()]
-	if !isHostLost && !account.IsComplete {
-		verdict.addViolation(NoLoss, "%s did not end normally", account.Name)
+func (e Expectation) checkGaps(verdict *Verdict, accessLog *AccessLog, result comparison) {
+	maxTail, isHostLost := e.LostHosts[accessLog.GetHost()]
+	if !isHostLost && !accessLog.IsComplete {
+		verdict.addViolation(NoLoss, "%s did not end normally", accessLog.Name)
 	}
 	for _, kind := range result.gapKinds {
 		if !slices.Contains(e.PermittedGaps, kind) && (kind != gapLostTail || !isHostLost) {
-			verdict.addViolation(NoLoss, "%s has a gap of kind %s; its first gap is at access %d", account.Name, kind, result.firstGap)
+			verdict.addViolation(NoLoss, "%s has a gap of kind %s; its first gap is at access %d", accessLog.Name, kind, result.firstGap)
 		}
 	}
 	hasLostTail := slices.Contains(result.gapKinds, gapLostTail)
-	if isHostLost && !account.IsComplete && !hasLostTail && !slices.Contains(result.gapKinds, gapRefused) {
-		verdict.addViolation(Tail, "%s was destroyed and has gaps %v, expected %s", account.Name, result.gapKinds, gapLostTail)
+	if isHostLost && !accessLog.IsComplete && !hasLostTail && !slices.Contains(result.gapKinds, gapRefused) {
+		verdict.addViolation(Tail, "%s was destroyed and has gaps %v, expected %s", accessLog.Name, result.gapKinds, gapLostTail)
 	}
 	if e.AdmissionTimeout > 0 && isHostLost && hasLostTail && result.tail > maxTail {
-		verdict.addViolation(Tail, "%s lost its last %v, expected at most %v", account.Name, result.tail, maxTail)
+		verdict.addViolation(Tail, "%s lost its last %v, expected at most %v", accessLog.Name, result.tail, maxTail)
 	}
 }

@@ -10,9 +10,9 @@ import (
 	"reprise/testbed/driver"
 )
 
-// newAccount returns a script of 100 iterations that are 10 ms apart.
-func newAccount(isComplete bool) *Account {
-	account := &Account{Name: "host.script", Accesses: []Access{{Call: "sendto", Result: greetingSize, Payload: make([]byte, greetingSize)}}}
+// newAccessLog returns a script of 100 iterations that are 10 ms apart.
+func newAccessLog(isComplete bool) *AccessLog {
+	accessLog := &AccessLog{Name: "host.script", Accesses: []Access{{Call: "sendto", Result: greetingSize, Payload: make([]byte, greetingSize)}}}
 	for iteration := range 100 {
 		decoded := message{Time: int64(iteration) * int64(10*time.Millisecond), ReceiveResult: -11}
 		copy(decoded.Schedstat[:], "1 0 1\n")
@@ -20,13 +20,13 @@ func newAccount(isComplete bool) *Account {
 			decoded.IsLast = 1
 		}
 		encoded, _ := binary.Append(nil, binary.LittleEndian, decoded)
-		account.addIteration(decoded, encoded)
+		accessLog.addIteration(decoded, encoded)
 	}
-	return account
+	return accessLog
 }
 
-func newFaithfulRows(account *Account) (rows []Row) {
-	for index, access := range account.Accesses {
+func newFaithfulRows(accessLog *AccessLog) (rows []Row) {
+	for index, access := range accessLog.Accesses {
 		row := Row{DumpRow: driver.DumpRow{Access: index + 1, Call: access.Call, Payload: slices.Clone(access.Payload)}, Result: new(access.Result)}
 		if access.Result < 0 {
 			row.Errno = "EAGAIN"
@@ -72,33 +72,33 @@ func TestComparisonFindsEachDefect(t *testing.T) {
 		if !test.isComplete {
 			expectation.LostHosts = map[string]time.Duration{"host": 250 * time.Millisecond}
 		}
-		account, verdict := newAccount(test.isComplete), newVerdict()
-		expectation.checkGaps(verdict, account, compareRows(verdict, account, test.change(newFaithfulRows(account)), 1))
+		accessLog, verdict := newAccessLog(test.isComplete), newVerdict()
+		expectation.checkGaps(verdict, accessLog, compareRows(verdict, accessLog, test.change(newFaithfulRows(accessLog)), 1))
 		if actual := slices.Sorted(maps.Keys(verdict.Violations)); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: violations are %v, expected those of %v", test.name, verdict.Violations, test.expected)
 		}
 	}
 }
 
-// newTree returns the accounts of a script and of its two children or threads.
-func newTree(kind scriptKind) (accounts []*Account) {
+// newTree returns the access logs of a script and of its two children or threads.
+func newTree(kind scriptKind) (accessLogs []*AccessLog) {
 	for _, name := range []string{"host.tree", "host.tree+16", "host.tree+18"} {
-		account := newAccount(true)
-		account.Name = name
-		copy(account.Accesses[0].Payload, name)
-		if kind == kindThreaded && len(accounts) > 0 {
-			account.Accesses = account.Accesses[:len(account.Accesses)-1] // only the main thread calls exit_group
+		accessLog := newAccessLog(true)
+		accessLog.Name = name
+		copy(accessLog.Accesses[0].Payload, name)
+		if kind == kindThreaded && len(accessLogs) > 0 {
+			accessLog.Accesses = accessLog.Accesses[:len(accessLog.Accesses)-1] // only the main thread calls exit_group
 		}
-		accounts = append(accounts, account)
+		accessLogs = append(accessLogs, accessLog)
 	}
-	return accounts
+	return accessLogs
 }
 
-// joinRows numbers the rows of accounts as one process, with a thread for each, after setupCount other accesses.
-func joinRows(process string, setupCount int, accounts ...*Account) []Row {
+// joinRows numbers the rows of access logs as one process, with a thread for each, after setupCount other accesses.
+func joinRows(process string, setupCount int, accessLogs ...*AccessLog) []Row {
 	rows := slices.Repeat([]Row{{Result: new(int64(0))}}, setupCount)
-	for thread, account := range accounts {
-		for _, row := range newFaithfulRows(account) {
+	for thread, accessLog := range accessLogs {
+		for _, row := range newFaithfulRows(accessLog) {
 			row.Thread = thread
 			rows = append(rows, row)
 		}
@@ -121,8 +121,8 @@ func TestThreadComparisonFindsEachDefect(t *testing.T) {
 		"other call":     {true, func(rows []Row) []Row { rows[400].Call = "read"; return rows }},
 		"another thread": {true, func(rows []Row) []Row { rows[400].Thread = 0; return rows }},
 	} {
-		accounts, verdict := newTree(kindThreaded), newVerdict()
-		compareThreads(verdict, accounts, test.change(joinRows("host.tree", extraThreadCount*setupAccessCount, accounts...)), 1)
+		accessLogs, verdict := newTree(kindThreaded), newVerdict()
+		compareThreads(verdict, accessLogs, test.change(joinRows("host.tree", extraThreadCount*setupAccessCount, accessLogs...)), 1)
 		if (len(verdict.Violations) > 0) != test.isDefect {
 			t.Errorf("%s: violations are %v, expected any: %t", name, verdict.Violations, test.isDefect)
 		}
@@ -130,13 +130,13 @@ func TestThreadComparisonFindsEachDefect(t *testing.T) {
 }
 
 func TestEveryChildMustBeSavedOrMarked(t *testing.T) {
-	accounts := newTree(kindForking)
+	accessLogs := newTree(kindForking)
 	newWholeGap := func(process string) []Row {
 		gap := newGap("overflow", 1, nil)
 		gap.Process = process
 		return []Row{gap}
 	}
-	secondChild := joinRows("host.tree/2", setupAccessCount, accounts[2])
+	secondChild := joinRows("host.tree/2", setupAccessCount, accessLogs[2])
 	for name, test := range map[string]struct {
 		isDefect bool
 		rows     []Row
@@ -148,7 +148,7 @@ func TestEveryChildMustBeSavedOrMarked(t *testing.T) {
 		"truncated": {true, secondChild[:100]},
 	} {
 		j := &judge{verdict: newVerdict(), expectation: permitGaps("overflow"), greetingAccess: 1, gapCounts: map[string]int{}}
-		j.checkChildren(accounts, slices.Concat(joinRows("host.tree", 0, accounts[0]), joinRows("host.tree/1", setupAccessCount, accounts[1]), test.rows))
+		j.checkChildren(accessLogs, slices.Concat(joinRows("host.tree", 0, accessLogs[0]), joinRows("host.tree/1", setupAccessCount, accessLogs[1]), test.rows))
 		if (len(j.verdict.Violations) > 0) != test.isDefect {
 			t.Errorf("%s: violations are %v, expected any: %t", name, j.verdict.Violations, test.isDefect)
 		}

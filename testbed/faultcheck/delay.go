@@ -107,7 +107,7 @@ func countSleeps(first, last int) int { return last/batchSize - first/batchSize 
 // getUnexplainedTime subtracts from the wall time between two messages the script's CPU time, its own
 // sleeps and its time in the kernel's run queue, which a busy machine causes with or without recording.
 // The script reads its counters before the clock, so only those of the next message cover the interval.
-func (a *Account) getUnexplainedTime(first, last int) time.Duration {
+func (a *AccessLog) getUnexplainedTime(first, last int) time.Duration {
 	start, end := a.messages[first], a.messages[last]
 	sleepTime := time.Duration(countSleeps(first, last)) * a.greeting.Pause
 	runQueueTime := a.messages[last+1].getRunQueueTime() - start.getRunQueueTime()
@@ -116,7 +116,7 @@ func (a *Account) getUnexplainedTime(first, last int) time.Duration {
 
 // measureDelays returns the unexplained time, less the part that the hypervisor took. That part needs two
 // proofs from the kernel: the script blocked only in its own sleep, and the host's steal time grew by as much.
-func (a *Account) measureDelays(steal stealLog) Delays {
+func (a *AccessLog) measureDelays(steal stealLog) Delays {
 	delays := Delays{Launch: time.Duration(a.greeting.StartTime - a.greeting.LaunchTime)}
 	if a.greeting.Kind != kindSingle { // it also waits for its children, or for its thread's turn
 		return delays

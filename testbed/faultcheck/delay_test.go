@@ -13,13 +13,13 @@ type stall struct {
 }
 
 // simulateStalls returns a script whose iterations stall at each multiple of period, and its host's steal time.
-func simulateStalls(period int, each stall) (*Account, stealLog) {
-	account := &Account{greeting: greeting{Pause: 10 * time.Millisecond}}
+func simulateStalls(period int, each stall) (*AccessLog, stealLog) {
+	accessLog := &AccessLog{greeting: greeting{Pause: 10 * time.Millisecond}}
 	var total stall
 	var steal stealLog
 	for iteration := range 1000 {
 		if iteration > 0 && iteration%batchSize == 0 {
-			total.duration += account.greeting.Pause
+			total.duration += accessLog.greeting.Pause
 			total.blockCount++
 		}
 		if iteration > 0 && iteration%period == 0 {
@@ -27,9 +27,9 @@ func simulateStalls(period int, each stall) (*Account, stealLog) {
 		}
 		decoded := message{Time: int64(total.duration), BlockCount: total.blockCount}
 		copy(decoded.Schedstat[:], fmt.Sprintf("1 %d 1\n", total.runQueueTime))
-		account.messages, steal = append(account.messages, decoded), append(steal, stealSample{decoded.Time, total.stealTime})
+		accessLog.messages, steal = append(accessLog.messages, decoded), append(steal, stealSample{decoded.Time, total.stealTime})
 	}
-	return account, steal
+	return accessLog, steal
 }
 
 func TestDelayExcludesOnlyTheRunQueueAndProvenStealTime(t *testing.T) {
@@ -52,9 +52,9 @@ func TestDelayExcludesOnlyTheRunQueueAndProvenStealTime(t *testing.T) {
 		"extended sleep":                   {true, onceInSleep, stall{duration: long}},
 		"extended sleep beyond steal time": {true, onceInSleep, stall{duration: long + short, stealTime: short}},
 	} {
-		account, steal := simulateStalls(test.period, test.stall)
+		accessLog, steal := simulateStalls(test.period, test.stall)
 		verdict := newVerdict()
-		Expectation{AdmissionTimeout: time.Second}.checkDelays(verdict, name, account.measureDelays(steal))
+		Expectation{AdmissionTimeout: time.Second}.checkDelays(verdict, name, accessLog.measureDelays(steal))
 		if (len(verdict.Violations) > 0) != test.isViolation {
 			t.Errorf("%s: violations are %v, expected any: %t", name, verdict.Violations, test.isViolation)
 		}

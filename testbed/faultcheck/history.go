@@ -11,7 +11,7 @@ import (
 
 const originRecorded, originInferred = "recorded", "inferred"
 
-// accessID is an access of a racer. The zero value stands for one that is not saved before that racer's first gap.
+// accessID is an access of a concurrent writer. The zero value stands for one that is not saved before that concurrent writer's first gap.
 type accessID struct {
 	process string
 	number  int
@@ -25,14 +25,14 @@ func parseAccessID(text string) accessID {
 	return accessID{process, number}
 }
 
-// ordering is a true order of two racers' accesses: the entry of from preceded the exit of completion.
+// ordering is a true order of two concurrent writers' accesses: the entry of from preceded the exit of completion.
 type ordering struct {
 	from, to, completion accessID // for a request, to is its send and completion the receive of its reply
 	origin               string   // of the edge that must state it; empty if a path of edges may
 }
 
-// racerRows is what a racer did before its first gap.
-type racerRows struct {
+// concurrentWriterRows is what a concurrent writer did before its first gap.
+type concurrentWriterRows struct {
 	gaps              comparison
 	requests, replies []Row
 	accesses          map[string][]accessID // the successful calls of each name, and under "handler" those for a neighbor's signal
@@ -47,11 +47,11 @@ type locatedRequest struct {
 
 // history is the service's log, with the access numbers that the recording gives it.
 type history struct {
-	requests []locatedRequest
-	racers   map[string]*racerRows
+	requests          []locatedRequest
+	concurrentWriters map[string]*concurrentWriterRows
 }
 
-func (r *racerRows) addRow(row Row) {
+func (r *concurrentWriterRows) addRow(row Row) {
 	if isGap(row) {
 		r.gaps.addGap(row)
 	}
@@ -74,34 +74,34 @@ func (r *racerRows) addRow(row Row) {
 	}
 }
 
-// findAccess returns the racer's successful call with that index.
-func (r *racerRows) findAccess(call string, index int) accessID {
+// findAccess returns the concurrent writer's successful call with that index.
+func (r *concurrentWriterRows) findAccess(call string, index int) accessID {
 	if index >= len(r.accesses[call]) {
 		return accessID{}
 	}
 	return r.accesses[call][index]
 }
 
-// newHistory requires each racer's rows to have its logged requests and replies, up to its first gap.
+// newHistory requires each concurrent writer's rows to have its logged requests and replies, up to its first gap.
 func newHistory(verdict *Verdict, requests []request, rows []Row) history {
-	h := history{racers: map[string]*racerRows{}}
+	h := history{concurrentWriters: map[string]*concurrentWriterRows{}}
 	for _, logged := range requests {
-		if h.racers[logged.Racer] == nil {
-			h.racers[logged.Racer] = &racerRows{accesses: map[string][]accessID{}, sent: map[string]accessID{}, received: map[string]accessID{}}
+		if h.concurrentWriters[logged.ConcurrentWriter] == nil {
+			h.concurrentWriters[logged.ConcurrentWriter] = &concurrentWriterRows{accesses: map[string][]accessID{}, sent: map[string]accessID{}, received: map[string]accessID{}}
 		}
 	}
 	for _, row := range rows {
-		if racer := h.racers[row.Process]; racer != nil {
-			racer.addRow(row)
+		if concurrentWriter := h.concurrentWriters[row.Process]; concurrentWriter != nil {
+			concurrentWriter.addRow(row)
 		}
 	}
 	counts := map[string]int{}
 	for _, logged := range requests {
-		located, racer, index := locatedRequest{request: logged}, h.racers[logged.Racer], counts[logged.Racer]
-		counts[logged.Racer]++
-		if index < len(racer.replies) {
-			send, reply := racer.requests[index], racer.replies[index]
-			isEndOfFile := len(reply.Payload) == 0 && index == len(racer.requests)-1
+		located, concurrentWriter, index := locatedRequest{request: logged}, h.concurrentWriters[logged.ConcurrentWriter], counts[logged.ConcurrentWriter]
+		counts[logged.ConcurrentWriter]++
+		if index < len(concurrentWriter.replies) {
+			send, reply := concurrentWriter.requests[index], concurrentWriter.replies[index]
+			isEndOfFile := len(reply.Payload) == 0 && index == len(concurrentWriter.requests)-1
 			if string(send.Payload) != logged.encode() || string(reply.Payload) != logged.encodeReply() && !isEndOfFile {
 				verdict.addViolation(Accounting, "%s is %q with the reply %q, expected %+v", send.GetAccessName(), send.Payload, reply.Payload, logged)
 			} else if !isEndOfFile {
@@ -110,9 +110,9 @@ func newHistory(verdict *Verdict, requests []request, rows []Row) history {
 		}
 		h.requests = append(h.requests, located)
 	}
-	for name, racer := range h.racers {
-		if racer.gaps.firstGap == 0 && len(racer.replies) != counts[name] {
-			verdict.addViolation(Accounting, "%s has %d requests and no gap, expected %d", name, len(racer.replies), counts[name])
+	for name, concurrentWriter := range h.concurrentWriters {
+		if concurrentWriter.gaps.firstGap == 0 && len(concurrentWriter.replies) != counts[name] {
+			verdict.addViolation(Accounting, "%s has %d requests and no gap, expected %d", name, len(concurrentWriter.replies), counts[name])
 		}
 	}
 	return h
@@ -124,32 +124,32 @@ func (h history) listOrderings() (orderings []ordering) {
 	addEffects := func(from, to locatedRequest, origin string) {
 		orderings = append(orderings, ordering{from.send, to.send, to.reply, origin})
 	}
-	successors := map[string]*racerRows{}
+	successors := map[string]*concurrentWriterRows{}
 	lastWrites := map[string]locatedRequest{} // by key
-	lastReads := map[string]locatedRequest{}  // by racer
+	lastReads := map[string]locatedRequest{}  // by concurrent writer
 	readers := map[string][]locatedRequest{}  // by value
 	for _, current := range h.requests {
-		racer, lastWrite := h.racers[current.Racer], lastWrites[current.Key]
+		concurrentWriter, lastWrite := h.concurrentWriters[current.ConcurrentWriter], lastWrites[current.Key]
 		switch {
 		case strings.HasPrefix(current.Key, messagePrefix):
-			addRecorded(h.racers[parseAccessID(current.Value).process].sent[current.Value], racer.received[current.Value])
+			addRecorded(h.concurrentWriters[parseAccessID(current.Value).process].sent[current.Value], concurrentWriter.received[current.Value])
 		case strings.HasPrefix(current.Key, signalPrefix):
 			count, _ := strconv.Atoi(current.Value)
-			addRecorded(successors[current.Racer].findAccess("pidfd_send_signal", count-1), racer.findAccess("handler", count-1))
-		case current.Command == "SET": // it follows every read of the value that its own racer read, which is the lost update
-			for _, read := range readers[lastReads[current.Racer].Previous] {
+			addRecorded(successors[current.ConcurrentWriter].findAccess("pidfd_send_signal", count-1), concurrentWriter.findAccess("handler", count-1))
+		case current.Command == "SET": // it follows every read of the value that its own concurrent writer read, which is the lost update
+			for _, read := range readers[lastReads[current.ConcurrentWriter].Previous] {
 				addEffects(read, current, "")
 			}
 		default:
 			addEffects(lastWrite, current, originInferred)
 		}
-		if current.Command == "GETSET" && lastWrite.Racer != "" {
-			successors[lastWrite.Racer] = racer
-			addRecorded(racer.findAccess("connect", 1), h.racers[lastWrite.Racer].findAccess("accept", 0))
+		if current.Command == "GETSET" && lastWrite.ConcurrentWriter != "" {
+			successors[lastWrite.ConcurrentWriter] = concurrentWriter
+			addRecorded(concurrentWriter.findAccess("connect", 1), h.concurrentWriters[lastWrite.ConcurrentWriter].findAccess("accept", 0))
 		}
 		if current.Command != "GET" {
 			lastWrites[current.Key] = current
-		} else if lastReads[current.Racer] = current; lastWrite.send.number != 0 && current.send.number != 0 {
+		} else if lastReads[current.ConcurrentWriter] = current; lastWrite.send.number != 0 && current.send.number != 0 {
 			readers[current.Previous] = append(readers[current.Previous], current)
 		}
 	}

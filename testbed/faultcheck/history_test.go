@@ -7,20 +7,20 @@ import (
 	"reprise/testbed/driver"
 )
 
-// newLostUpdate returns the log and the rows of two racers that read one value and then both overwrite it.
-// Each request is two accesses, so those of racer a start at 1, 3 and 5, and those of racer b at 1 and 3.
+// newLostUpdate returns the log and the rows of two concurrent writers that read one value and then both overwrite it.
+// Each request is two accesses, so those of concurrent writer a start at 1, 3 and 5, and those of concurrent writer b at 1 and 3.
 func newLostUpdate() (requests []request, rows []Row) {
 	var hidden service
 	counts := map[string]int{}
 	for _, next := range []request{
-		{Racer: "a", Command: "SET", Value: "a:1"}, {Racer: "b", Command: "GET"}, {Racer: "a", Command: "GET"},
-		{Racer: "b", Command: "SET", Value: "b:1"}, {Racer: "a", Command: "SET", Value: "a:2"},
+		{ConcurrentWriter: "a", Command: "SET", Value: "a:1"}, {ConcurrentWriter: "b", Command: "GET"}, {ConcurrentWriter: "a", Command: "GET"},
+		{ConcurrentWriter: "b", Command: "SET", Value: "b:1"}, {ConcurrentWriter: "a", Command: "SET", Value: "a:2"},
 	} {
 		next.Key = "key"
 		next = hidden.applyRequest(next)
 		for index, payload := range []string{next.encode(), next.encodeReply()} {
-			counts[next.Racer]++
-			row := driver.DumpRow{Process: next.Racer, Access: counts[next.Racer], Call: []string{"sendto", "recvfrom"}[index], Payload: []byte(payload)}
+			counts[next.ConcurrentWriter]++
+			row := driver.DumpRow{Process: next.ConcurrentWriter, Access: counts[next.ConcurrentWriter], Call: []string{"sendto", "recvfrom"}[index], Payload: []byte(payload)}
 			rows = append(rows, Row{DumpRow: row, Result: new(int64(len(payload)))})
 		}
 	}

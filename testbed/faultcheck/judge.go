@@ -25,7 +25,7 @@ type judge struct {
 	recording      string
 	greetingAccess int                 // the same in every script, since they run the same program
 	confirmed      map[string]int      // the accesses of each script that a snapshot held without a gap
-	memberNames    map[string][]string // the accounts of each script's children or threads
+	memberNames    map[string][]string // the access logs of each script's children or threads
 	stealLogs      map[string]stealLog // by host
 
 	mutex                    sync.Mutex
@@ -104,16 +104,16 @@ func (j *judge) checkScripts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	accountNames, err := listNames(getAccountPath(j.Directory, "*"))
+	accessLogNames, err := listNames(getAccessLogPath(j.Directory, "*"))
 	if err != nil {
 		return err
 	}
-	hasAccount := map[string]bool{}
-	for _, name := range accountNames {
+	hasAccessLog := map[string]bool{}
+	for _, name := range accessLogNames {
 		if script := getScriptName(name); script != name {
 			j.memberNames[script] = append(j.memberNames[script], name)
 		} else {
-			hasAccount[name] = true
+			hasAccessLog[name] = true
 		}
 	}
 	var names []string
@@ -122,14 +122,14 @@ func (j *judge) checkScripts(ctx context.Context) error {
 			continue
 		}
 		host, _, _ := strings.Cut(process.Name, ".")
-		if _, isHostLost := j.expectation.LostHosts[host]; hasAccount[process.Name] {
+		if _, isHostLost := j.expectation.LostHosts[host]; hasAccessLog[process.Name] {
 			names = append(names, process.Name)
-			delete(hasAccount, process.Name)
+			delete(hasAccessLog, process.Name)
 		} else if !isHostLost || process.GapCount == 0 {
 			j.verdict.addViolation(Accounting, "the recording has a process that never ran: %+v", process)
 		}
 	}
-	for name := range hasAccount {
+	for name := range hasAccessLog {
 		j.verdict.addViolation(Accounting, "%s ran, and the recording has neither its accesses nor a gap", name)
 	}
 	for index := len(names) - 1; index >= 0 && j.greetingAccess == 0; index-- {
@@ -154,7 +154,7 @@ func (j *judge) checkScripts(ctx context.Context) error {
 }
 
 func (j *judge) checkScript(ctx context.Context, name string) error {
-	account, err := ReadAccount(j.Directory, name)
+	accessLog, err := ReadAccessLog(j.Directory, name)
 	if err != nil {
 		return err
 	}
@@ -162,27 +162,27 @@ func (j *judge) checkScript(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	otherRows := checkLostProcess(j.verdict, account, rows)
-	if account.greeting.Kind != kindForking {
+	otherRows := checkLostProcess(j.verdict, accessLog, rows)
+	if accessLog.greeting.Kind != kindForking {
 		rows = otherRows
 	}
-	if account.greeting.Kind != kindSingle {
-		return j.checkTree(ctx, account, rows)
+	if accessLog.greeting.Kind != kindSingle {
+		return j.checkTree(ctx, accessLog, rows)
 	}
-	result := compareRows(j.verdict, account, rows, j.greetingAccess)
-	j.checkProcess(name, account, result)
+	result := compareRows(j.verdict, accessLog, rows, j.greetingAccess)
+	j.checkProcess(name, accessLog, result)
 	if result.firstGap != 0 {
-		return j.checkReplayToGap(ctx, account, result)
+		return j.checkReplayToGap(ctx, accessLog, result)
 	}
-	j.expectOutput(name, account.getOutput(len(account.Accesses)))
+	j.expectOutput(name, accessLog.getOutput(len(accessLog.Accesses)))
 	return nil
 }
 
 // checkProcess checks the gaps, the delays and the confirmed accesses of process name, and adds it to the totals.
-func (j *judge) checkProcess(name string, account *Account, result comparison) {
-	delays := account.measureDelays(j.stealLogs[account.GetHost()])
-	rawDelays := account.measureDelays(nil)
-	j.expectation.checkGaps(j.verdict, account, result)
+func (j *judge) checkProcess(name string, accessLog *AccessLog, result comparison) {
+	delays := accessLog.measureDelays(j.stealLogs[accessLog.GetHost()])
+	rawDelays := accessLog.measureDelays(nil)
+	j.expectation.checkGaps(j.verdict, accessLog, result)
 	j.expectation.checkDelays(j.verdict, name, delays)
 	if confirmed := j.confirmed[name]; result.savedCount < confirmed || result.firstGap != 0 && result.firstGap <= confirmed {
 		j.verdict.addViolation(Durability, "%s: %d accesses were confirmed; now %d are saved and the first gap is at %d", name, confirmed, result.savedCount, result.firstGap)
@@ -251,20 +251,20 @@ func (j *judge) checkCompleteReplay(ctx context.Context) error {
 }
 
 // checkReplayToGap requires a halt at the script's first gap, after exactly the output that precedes it.
-func (j *judge) checkReplayToGap(ctx context.Context, account *Account, result comparison) error {
-	replay, err := j.replayScripts(ctx, "", account.Name)
+func (j *judge) checkReplayToGap(ctx context.Context, accessLog *AccessLog, result comparison) error {
+	replay, err := j.replayScripts(ctx, "", accessLog.Name)
 	if err != nil {
 		return err
 	}
 	// A missing file is empty output.
-	contents, _ := os.ReadFile(filepath.Join(replay.OutputDirectory, account.Name+".stdout"))
-	// The last access before the gap may lack its exit. The witness may lack a destroyed script's last lines.
+	contents, _ := os.ReadFile(filepath.Join(replay.OutputDirectory, accessLog.Name+".stdout"))
+	// The last access before the gap may lack its exit. The reference server may lack a destroyed script's last lines.
 	accessCount := result.firstGap - j.greetingAccess
-	output, shortest, longest := string(contents), account.getOutput(accessCount-1), account.getOutput(accessCount)
-	isOutputCorrect := output == shortest || output == longest || accessCount > len(account.Accesses) && strings.HasPrefix(output, longest)
+	output, shortest, longest := string(contents), accessLog.getOutput(accessCount-1), accessLog.getOutput(accessCount)
+	isOutputCorrect := output == shortest || output == longest || accessCount > len(accessLog.Accesses) && strings.HasPrefix(output, longest)
 	if replay.ExitStatus != driver.ExitGap || replay.Report.Status != "gap" || !isOutputCorrect {
 		j.verdict.addViolation(Replay, "%s: exit status %d after %d bytes of output, expected a halt at access %d after %d bytes: %s",
-			account.Name, replay.ExitStatus, len(output), result.firstGap, len(longest), replay.Describe())
+			accessLog.Name, replay.ExitStatus, len(output), result.firstGap, len(longest), replay.Describe())
 	}
 	return nil
 }

@@ -29,18 +29,18 @@ type Load struct {
 	ScriptCount int
 	// TreeCount is the number of long forking scripts, and of long threaded ones. Unless it is 0, short ones start too.
 	TreeCount int
-	// RacerCount is the number of scripts that talk to each other and race on the witness's service.
-	RacerCount     int
-	Pause          time.Duration
-	FillerSize     int
-	LaunchInterval time.Duration
+	// ConcurrentWriterCount is the number of scripts that talk to each other and race on the reference server's service.
+	ConcurrentWriterCount int
+	Pause                 time.Duration
+	FillerSize            int
+	LaunchInterval        time.Duration
 }
 
 // RegisterFlags binds the fields of l, except Host, to command-line flags.
 func (l *Load) RegisterFlags(flags *flag.FlagSet) {
 	flags.IntVar(&l.ScriptCount, "scripts", 8, "number of scripts that last for the whole run")
 	flags.IntVar(&l.TreeCount, "trees", 1, "number of forking scripts, and of threaded scripts, that last for the whole run")
-	flags.IntVar(&l.RacerCount, "racers", 3, "number of scripts that talk to each other and race on a hidden service")
+	flags.IntVar(&l.ConcurrentWriterCount, "concurrent-writers", 3, "number of scripts that talk to each other and race on a hidden service")
 	flags.DurationVar(&l.Pause, "pause", 10*time.Millisecond, "sleep of a script after every 50 accesses")
 	flags.IntVar(&l.FillerSize, "filler", 40, "random bytes in each message")
 	flags.DurationVar(&l.LaunchInterval, "launch-interval", 400*time.Millisecond, "interval at which short scripts start")
@@ -51,13 +51,13 @@ func (l Load) estimateFillerBytes(duration time.Duration) int64 {
 	return int64(duration/max(l.Pause, time.Millisecond)) * int64(batchSize*(l.ScriptCount+(2+extraThreadCount)*l.TreeCount)*l.FillerSize)
 }
 
-// BuildPrograms compiles the script and the racer in a new subdirectory of directory, and returns that.
+// BuildPrograms compiles the script and the concurrent writer in a new subdirectory of directory, and returns that.
 func BuildPrograms(ctx context.Context, directory string) (string, error) {
 	directory, err := os.MkdirTemp(directory, "programs")
 	if err == nil {
 		err = os.CopyFS(directory, sources)
 	}
-	for _, name := range []string{"script", "racer"} {
+	for _, name := range []string{"script", "concurrent-writer"} {
 		if err == nil {
 			_, err = driver.Command{Directory: directory, Arguments: []string{"cc", "-O2", "-Wall", "-Werror", "-pthread", "-o", name, "source/" + name + ".c"}}.RunSuccessfully(ctx)
 		}
@@ -65,10 +65,10 @@ func BuildPrograms(ctx context.Context, directory string) (string, error) {
 	return directory, err
 }
 
-// Run records the scripts as run until the witness ends them. It returns an error if a script
+// Run records the scripts as run until the reference server ends them. It returns an error if a script
 // failed, which no fault of an agent or a store may cause.
-func (l Load) Run(ctx context.Context, client driver.Client, run, programDirectory, witnessAddress string) error {
-	connection, err := net.Dial("tcp4", witnessAddress)
+func (l Load) Run(ctx context.Context, client driver.Client, run, programDirectory, referenceServerAddress string) error {
+	connection, err := net.Dial("tcp4", referenceServerAddress)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, programDirecto
 			if err != nil || kind == kindSingle {
 				return err
 			}
-			return sendOutput(witnessAddress, name, result.Stdout)
+			return sendOutput(referenceServerAddress, name, result.Stdout)
 		})
 	}
 	for index := range l.ScriptCount {
@@ -95,14 +95,14 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, programDirecto
 		launchScript(fmt.Sprintf("forking%d", index), kindForking, 0)
 		launchScript(fmt.Sprintf("threaded%d", index), kindThreaded, 0)
 	}
-	for _, name := range l.listRacerNames() {
+	for _, name := range l.listConcurrentWriterNames() {
 		scripts.Go(func() error {
-			result, err := client.NewCommand("record", "--run", getRacerRun(run, name), "--name", name, "--", filepath.Join(programDirectory, "racer"), name,
+			result, err := client.NewCommand("record", "--run", getConcurrentWriterRun(run, name), "--name", name, "--", filepath.Join(programDirectory, "concurrent-writer"), name,
 				peer.IP.String(), strconv.Itoa(peer.Port), fmt.Sprint(l.Pause.Nanoseconds())).Run(ctx)
-			if err != nil || result.ExitStatus != racerExitStatus {
-				return errors.Join(err, fmt.Errorf("%s exited with %d, expected %d: %s", name, result.ExitStatus, racerExitStatus, result.Stderr))
+			if err != nil || result.ExitStatus != concurrentWriterExitStatus {
+				return errors.Join(err, fmt.Errorf("%s exited with %d, expected %d: %s", name, result.ExitStatus, concurrentWriterExitStatus, result.Stderr))
 			}
-			return sendOutput(witnessAddress, name, result.Stdout)
+			return sendOutput(referenceServerAddress, name, result.Stdout)
 		})
 	}
 	for index := 0; ctx.Err() == nil; index++ {
@@ -120,16 +120,16 @@ func (l Load) Run(ctx context.Context, client driver.Client, run, programDirecto
 	return errors.Join(ctx.Err(), scripts.Wait())
 }
 
-func (l Load) listRacerNames() (names []string) {
-	for index := range l.RacerCount {
-		names = append(names, fmt.Sprintf("%s.racer%d", l.Host, index))
+func (l Load) listConcurrentWriterNames() (names []string) {
+	for index := range l.ConcurrentWriterCount {
+		names = append(names, fmt.Sprintf("%s.concurrent-writer%d", l.Host, index))
 	}
 	return names
 }
 
-// sendOutput gives the witness the standard output of script name, whose order no single account determines.
-func sendOutput(witnessAddress, name, output string) error {
-	connection, err := net.Dial("tcp4", witnessAddress)
+// sendOutput gives the reference server the standard output of script name, whose order no single access log determines.
+func sendOutput(referenceServerAddress, name, output string) error {
+	connection, err := net.Dial("tcp4", referenceServerAddress)
 	if err != nil {
 		return err
 	}
@@ -139,6 +139,6 @@ func sendOutput(witnessAddress, name, output string) error {
 	}
 	_, err = io.WriteString(connection, output)
 	err = errors.Join(err, connection.(*net.TCPConn).CloseWrite())
-	_, readError := io.Copy(io.Discard, connection) // end of file shows that the witness has accepted the connection
+	_, readError := io.Copy(io.Discard, connection) // end of file shows that the reference server has accepted the connection
 	return errors.Join(err, readError)
 }

@@ -37,7 +37,7 @@ type Reader struct {
 	Client     driver.Client
 	Run        string
 	StoreNames []string
-	Directory  string // holds the accounts and the snapshots
+	Directory  string // holds the access logs and the snapshots
 	// Workers, unless empty, are the addresses of workers on which Judge repeats its replay.
 	Workers string
 }
@@ -104,11 +104,11 @@ func (r Reader) waitUntilGreetingsSaved(ctx context.Context, scriptCount int) er
 	})
 }
 
-// waitUntilMessagesSaved waits until each racer has a gap or a saved report of a message from a neighbor.
+// waitUntilMessagesSaved waits until each concurrent writer has a gap or a saved report of a message from a neighbor.
 func (r Reader) waitUntilMessagesSaved(ctx context.Context, names []string) error {
 	return waitUntilSuccess(ctx, func(ctx context.Context) error {
 		for ; len(names) > 0; names = names[1:] {
-			rows, err := driver.Query[Row](ctx, r.Client, "dump", getRacerRun(r.Run, names[0]))
+			rows, err := driver.Query[Row](ctx, r.Client, "dump", getConcurrentWriterRun(r.Run, names[0]))
 			if !slices.ContainsFunc(rows, func(row Row) bool { return isGap(row) || bytes.Contains(row.Payload, []byte(messagePrefix)) }) {
 				return errors.Join(fmt.Errorf("%s has no saved message", names[0]), err)
 			}

@@ -16,7 +16,7 @@ import (
 	"reprise/testbed/tracecheck"
 )
 
-// raceJudge checks the combination of the racers' runs against the service's log.
+// raceJudge checks the combination of the concurrent writers' runs against the service's log.
 type raceJudge struct {
 	*judge
 	recording string
@@ -29,7 +29,7 @@ func (j *judge) checkRace(ctx context.Context) error {
 	if err != nil || len(requests) == 0 {
 		return err
 	}
-	recordings, err := driver.Query[driver.Recording](ctx, j.Client, "seal", j.Run+"-race", "--runs", getRacerRun(j.Run, "*"))
+	recordings, err := driver.Query[driver.Recording](ctx, j.Client, "seal", j.Run+"-race", "--runs", getConcurrentWriterRun(j.Run, "*"))
 	if err != nil {
 		return err
 	}
@@ -40,24 +40,24 @@ func (j *judge) checkRace(ctx context.Context) error {
 		return err
 	}
 	history := newHistory(j.verdict, requests, rows)
-	r.names = slices.Sorted(maps.Keys(history.racers))
-	for name, racer := range history.racers {
-		account := &Account{Name: name}
-		_, isHostLost := j.expectation.LostHosts[account.GetHost()]
-		account.IsComplete = !isHostLost
-		j.expectation.checkGaps(j.verdict, account, racer.gaps)
+	r.names = slices.Sorted(maps.Keys(history.concurrentWriters))
+	for name, concurrentWriter := range history.concurrentWriters {
+		accessLog := &AccessLog{Name: name}
+		_, isHostLost := j.expectation.LostHosts[accessLog.GetHost()]
+		accessLog.IsComplete = !isHostLost
+		j.expectation.checkGaps(j.verdict, accessLog, concurrentWriter.gaps)
 	}
 	orderings := history.listOrderings()
 	checkListing(j.verdict, orderings, edges)
 	confidenceCounts := history.checkLabels(j.verdict, edges)
-	j.verdict.setEvidence(Order, "%d racers, %d requests, %d true orderings, edges %v", len(r.names), len(requests), len(orderings), confidenceCounts)
+	j.verdict.setEvidence(Order, "%d concurrent writers, %d requests, %d true orderings, edges %v", len(r.names), len(requests), len(orderings), confidenceCounts)
 	for _, ordering := range orderings {
 		edges = append(edges, driver.Edge{From: ordering.from.String(), To: ordering.completion.String()})
 	}
 	return r.checkReplays(ctx, edges)
 }
 
-// checkReplays replays all racers, also on any workers, and then every second one, whose order passes through stand-ins.
+// checkReplays replays all concurrent writers, also on any workers, and then every second one, whose order passes through stand-ins.
 func (r raceJudge) checkReplays(ctx context.Context, edges []driver.Edge) error {
 	err := r.checkReplay(ctx, edges, r.names)
 	if r.Workers != "" {
@@ -73,7 +73,7 @@ func (r raceJudge) checkReplays(ctx context.Context, edges []driver.Edge) error 
 	return errors.Join(err, r.checkReplay(ctx, edges, subset))
 }
 
-// checkReplay requires each racer's original output, or its start if there is a gap, and a trace that honors edges.
+// checkReplay requires each concurrent writer's original output, or its start if there is a gap, and a trace that honors edges.
 func (r raceJudge) checkReplay(ctx context.Context, edges []driver.Edge, names []string, flags ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
@@ -93,7 +93,7 @@ func (r raceJudge) checkReplay(ctx context.Context, edges []driver.Edge, names [
 		original, originalError := os.ReadFile(getOutputPath(r.Directory, name)) // that of a destroyed host is missing
 		output, _ := os.ReadFile(getOutputPath(directory, name))                 // a missing file is empty output
 		if !r.hasGap {
-			if err := replay.CheckScript(name, driver.Result{Stdout: string(original), ExitStatus: racerExitStatus}); err != nil {
+			if err := replay.CheckScript(name, driver.Result{Stdout: string(original), ExitStatus: concurrentWriterExitStatus}); err != nil {
 				r.verdict.addViolation(Replay, "%s: %v", description, err)
 			}
 		} else if originalError == nil && !bytes.HasPrefix(original, output) {

@@ -12,19 +12,19 @@ import (
 
 const requestsFile = "requests.json"
 
-// Values from source/racer.c.
+// Values from source/concurrent-writer.c.
 const (
-	racerExitStatus = 3
-	messagePrefix   = "message:" // of the key in which a racer reports each token that it receives
-	signalPrefix    = "signal:"  // of the key in which it counts the signals from its successor
+	concurrentWriterExitStatus = 3
+	messagePrefix              = "message:" // of the key in which a concurrent writer reports each token that it receives
+	signalPrefix               = "signal:"  // of the key in which it counts the signals from its successor
 )
 
-// getRacerRun gives each racer a run of its own, so that the judge must combine them.
-func getRacerRun(run, name string) string { return run + "-racer-" + name }
+// getConcurrentWriterRun gives each concurrent writer a run of its own, so that the judge must combine them.
+func getConcurrentWriterRun(run, name string) string { return run + "-concurrent-writer-" + name }
 
 // request is a request to the service.
 type request struct {
-	Racer               string
+	ConcurrentWriter    string
 	Command, Key, Value string
 	Previous            string // the key's value before the request
 }
@@ -76,7 +76,7 @@ func readRequest(reader *bufio.Reader) (request, error) {
 	return request{Command: words[0], Key: words[1], Value: words[2]}, err
 }
 
-// service is the hidden component on which racers race. It has GET, SET, GETSET and INCR of the Redis protocol.
+// service is the hidden component on which concurrent writers race. It has GET, SET, GETSET and INCR of the Redis protocol.
 type service struct {
 	mutex    sync.Mutex
 	values   map[string]string
@@ -94,12 +94,12 @@ func (s *service) applyRequest(next request) request {
 	return next
 }
 
-// serveRacer returns at the first error of reader. The value of a racer's first request starts with its name.
-func (s *service) serveRacer(reader *bufio.Reader, writer io.Writer) {
+// serveConcurrentWriter returns at the first error of reader. The value of a concurrent writer's first request starts with its name.
+func (s *service) serveConcurrentWriter(reader *bufio.Reader, writer io.Writer) {
 	next, err := readRequest(reader)
 	name, _, _ := strings.Cut(next.Value, " ")
 	for ; err == nil; next, err = readRequest(reader) {
-		next.Racer = name
+		next.ConcurrentWriter = name
 		_, _ = io.WriteString(writer, s.applyRequest(next).encodeReply()) // fails at the end of the run
 	}
 }

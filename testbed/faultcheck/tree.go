@@ -21,19 +21,19 @@ const setupAccessCount = 3
 const lostSuffix = "/lost"
 
 // checkTree checks a script that has children or threads. rows are those of all its processes.
-func (j *judge) checkTree(ctx context.Context, root *Account, rows []Row) error {
-	accounts := []*Account{root}
+func (j *judge) checkTree(ctx context.Context, root *AccessLog, rows []Row) error {
+	accessLogs := []*AccessLog{root}
 	for _, name := range j.memberNames[root.Name] {
-		account, err := ReadAccount(j.Directory, name)
+		accessLog, err := ReadAccessLog(j.Directory, name)
 		if err != nil {
 			return err
 		}
-		accounts = append(accounts, account)
+		accessLogs = append(accessLogs, accessLog)
 	}
 	if root.greeting.Kind == kindThreaded {
-		j.checkProcess(root.Name, root, compareThreads(j.verdict, accounts, rows, j.greetingAccess))
+		j.checkProcess(root.Name, root, compareThreads(j.verdict, accessLogs, rows, j.greetingAccess))
 	} else {
-		j.checkChildren(accounts, rows)
+		j.checkChildren(accessLogs, rows)
 	}
 	original, err := os.ReadFile(getOutputPath(j.Directory, root.Name))
 	if slices.ContainsFunc(rows, isGap) {
@@ -50,7 +50,7 @@ func isGap(row Row) bool { return row.Gap != "" }
 
 // checkLostProcess accepts the process NAME/lost only as a gap beside another gap of its kind that can hide a fork.
 // It returns the rows of the other processes.
-func checkLostProcess(verdict *Verdict, root *Account, rows []Row) []Row {
+func checkLostProcess(verdict *Verdict, root *AccessLog, rows []Row) []Row {
 	isLost := func(row Row) bool { return row.Process == root.Name+lostSuffix }
 	otherRows := slices.DeleteFunc(slices.Clone(rows), isLost)
 	for _, row := range rows {
@@ -62,19 +62,19 @@ func checkLostProcess(verdict *Verdict, root *Account, rows []Row) []Row {
 	return otherRows
 }
 
-// findAccount returns the index of the account whose greeting rows contain, or -1.
-func findAccount(accounts []*Account, rows []Row) int {
+// findAccessLog returns the index of the access log whose greeting rows contain, or -1.
+func findAccessLog(accessLogs []*AccessLog, rows []Row) int {
 	index := slices.IndexFunc(rows, func(row Row) bool { return row.Call == "sendto" && len(row.Payload) == greetingSize })
 	var first greeting
 	if index < 0 || binary.Read(bytes.NewReader(rows[index].Payload), binary.LittleEndian, &first) != nil {
 		return -1
 	}
-	return slices.IndexFunc(accounts, func(account *Account) bool { return account.Name == first.getName() })
+	return slices.IndexFunc(accessLogs, func(accessLog *AccessLog) bool { return accessLog.Name == first.getName() })
 }
 
 // checkChildren identifies each child by its greeting, because a fork inside a gap changes the names of later children.
-func (j *judge) checkChildren(accounts []*Account, rows []Row) {
-	root, children := accounts[0], slices.Clone(accounts[1:])
+func (j *judge) checkChildren(accessLogs []*AccessLog, rows []Row) {
+	root, children := accessLogs[0], slices.Clone(accessLogs[1:])
 	processRows := map[string][]Row{}
 	for _, row := range rows {
 		processRows[row.Process] = append(processRows[row.Process], row)
@@ -88,7 +88,7 @@ func (j *judge) checkChildren(accounts []*Account, rows []Row) {
 	})
 	unidentifiedCount := 0
 	for name, rows := range processRows {
-		index := findAccount(children, rows)
+		index := findAccessLog(children, rows)
 		if index < 0 {
 			unidentifiedCount++
 			j.checkUnidentifiedChild(root, name, rows)
@@ -107,8 +107,8 @@ func (j *judge) checkChildren(accounts []*Account, rows []Row) {
 	}
 }
 
-// checkUnidentifiedChild requires a permitted gap in a child whose greeting is not saved or did not reach the witness.
-func (j *judge) checkUnidentifiedChild(root *Account, name string, rows []Row) {
+// checkUnidentifiedChild requires a permitted gap in a child whose greeting is not saved or did not reach the reference server.
+func (j *judge) checkUnidentifiedChild(root *AccessLog, name string, rows []Row) {
 	var result comparison
 	for _, row := range rows {
 		if isGap(row) {
@@ -118,40 +118,40 @@ func (j *judge) checkUnidentifiedChild(root *Account, name string, rows []Row) {
 		}
 	}
 	if result.firstGap == 0 {
-		j.verdict.addViolation(Accounting, "%s has no gap, and matches no account", name)
+		j.verdict.addViolation(Accounting, "%s has no gap, and matches no access log", name)
 	}
-	j.checkProcess(name, &Account{Name: root.Name + "+unidentified", IsComplete: true}, result)
+	j.checkProcess(name, &AccessLog{Name: root.Name + "+unidentified", IsComplete: true}, result)
 }
 
-// threadCursor follows one thread through its account.
+// threadCursor follows one thread through its access log.
 type threadCursor struct {
-	account    *Account
-	next       int  // index in account.Accesses
+	accessLog  *AccessLog
+	next       int  // index in access log.Accesses
 	isAfterGap bool // next is only a lower bound, until the thread's next sendto
 }
 
 // advance reports whether row can be the thread's next access.
 func (c *threadCursor) advance(row Row) bool {
-	remaining := c.account.Accesses[c.next:]
+	remaining := c.accessLog.Accesses[c.next:]
 	if c.isAfterGap {
 		if row.Call != "sendto" || len(row.Payload) == 0 {
 			return true
 		}
 		index := slices.IndexFunc(remaining, func(access Access) bool { return isSameAccess(row, access) })
 		c.next, c.isAfterGap = c.next+index+1, index < 0
-		return index >= 0 || !c.account.IsComplete
+		return index >= 0 || !c.accessLog.IsComplete
 	}
-	if len(remaining) == 0 { // a destroyed host may have saved accesses whose report had not reached the witness
-		return !c.account.IsComplete
+	if len(remaining) == 0 { // a destroyed host may have saved accesses whose report had not reached the reference server
+		return !c.accessLog.IsComplete
 	}
 	c.next++
 	return isSameAccess(row, remaining[0])
 }
 
-// compareThreads requires each thread's rows to follow its account except across gaps, and
-// the rows and the gaps together to number all accesses of accounts.
-func compareThreads(verdict *Verdict, accounts []*Account, rows []Row, greetingAccess int) (result comparison) {
-	name, nextAccess, hasUnknownEnd := accounts[0].Name, 1, false
+// compareThreads requires each thread's rows to follow its access log except across gaps, and
+// the rows and the gaps together to number all accesses of access logs.
+func compareThreads(verdict *Verdict, accessLogs []*AccessLog, rows []Row, greetingAccess int) (result comparison) {
+	name, nextAccess, hasUnknownEnd := accessLogs[0].Name, 1, false
 	cursors := map[int]*threadCursor{}
 	for position, row := range rows {
 		if hasUnknownEnd || max(row.Access, row.FirstAccess) != nextAccess {
@@ -174,28 +174,28 @@ func compareThreads(verdict *Verdict, accounts []*Account, rows []Row, greetingA
 			verdict.addViolation(Accounting, "%s: %s has no result, and no gap follows", row.GetAccessName(), row.Call)
 		}
 		if cursors[row.Thread] == nil {
-			index := findAccount(accounts, rows[position:position+1])
+			index := findAccessLog(accessLogs, rows[position:position+1])
 			if index < 0 {
 				continue
 			}
-			cursors[row.Thread] = &threadCursor{account: accounts[index]}
+			cursors[row.Thread] = &threadCursor{accessLog: accessLogs[index]}
 		}
 		if cursor := cursors[row.Thread]; !cursor.advance(row) {
-			verdict.addViolation(Accounting, "%s is %s with errno %q and payload %x, expected access %d of account %s",
-				row.GetAccessName(), row.Call, row.Errno, row.Payload, cursor.next, cursor.account.Name)
+			verdict.addViolation(Accounting, "%s is %s with errno %q and payload %x, expected access %d of access log %s",
+				row.GetAccessName(), row.Call, row.Errno, row.Payload, cursor.next, cursor.accessLog.Name)
 			return result
 		}
 	}
 	expectedCount := greetingAccess - 1 + extraThreadCount*setupAccessCount
-	for _, account := range accounts {
-		expectedCount += len(account.Accesses)
+	for _, accessLog := range accessLogs {
+		expectedCount += len(accessLog.Accesses)
 	}
-	if !hasUnknownEnd && nextAccess-1 != expectedCount || result.firstGap == 0 && len(cursors) != len(accounts) {
-		verdict.addViolation(Accounting, "%s: saved accesses plus gaps are %d in %d threads, expected %d in %d", name, nextAccess-1, len(cursors), expectedCount, len(accounts))
+	if !hasUnknownEnd && nextAccess-1 != expectedCount || result.firstGap == 0 && len(cursors) != len(accessLogs) {
+		verdict.addViolation(Accounting, "%s: saved accesses plus gaps are %d in %d threads, expected %d in %d", name, nextAccess-1, len(cursors), expectedCount, len(accessLogs))
 	}
 	for _, cursor := range cursors {
 		if hasUnknownEnd && !cursor.isAfterGap {
-			result.tail = max(result.tail, cursor.account.measureTail(cursor.next))
+			result.tail = max(result.tail, cursor.accessLog.measureTail(cursor.next))
 		}
 	}
 	return result

@@ -73,7 +73,7 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 	if err != nil {
 		return nil, err
 	}
-	reader := Reader{Run: runName, Directory: filepath.Join(t.Directory, "witness")}
+	reader := Reader{Run: runName, Directory: filepath.Join(t.Directory, "reference-server")}
 	if reader.Client, err = fleet.IssueHome(ctx, "reader", "reader"); err != nil {
 		return nil, err
 	}
@@ -117,11 +117,11 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, removals *removal
 	}
 	runContext, endRun := context.WithCancel(ctx)
 	defer endRun()
-	options := WitnessOptions{Address: "127.0.0.1:0", Directory: reader.Directory, DrainTimeout: commandTimeout}
+	options := ReferenceServerOptions{Address: "127.0.0.1:0", Directory: reader.Directory, DrainTimeout: commandTimeout}
 	if !t.IsTimingJudged {
 		options.isThrottled = fleet.hasRingBacklog
 	}
-	witness, err := StartWitness(runContext, options)
+	referenceServer, err := StartReferenceServer(runContext, options)
 	if err != nil {
 		return err
 	}
@@ -133,15 +133,15 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, removals *removal
 	var tasks errgroup.Group
 	tasks.Go(func() error {
 		defer close(scriptsEnded)
-		err := t.Load.Run(scriptContext, fleet.GetHost(), runName, programDirectory, witness.GetAddress())
+		err := t.Load.Run(scriptContext, fleet.GetHost(), runName, programDirectory, referenceServer.GetAddress())
 		if scriptContext.Err() != nil {
 			return ctx.Err()
 		}
 		return err
 	})
 	// Each fault needs running scripts and saved accesses to act on.
-	if err = witness.WaitUntilConnected(ctx, t.Load.ScriptCount); err == nil {
-		err = errors.Join(reader.waitUntilGreetingsSaved(ctx, t.Load.ScriptCount), reader.waitUntilMessagesSaved(ctx, t.Load.listRacerNames()))
+	if err = referenceServer.WaitUntilConnected(ctx, t.Load.ScriptCount); err == nil {
+		err = errors.Join(reader.waitUntilGreetingsSaved(ctx, t.Load.ScriptCount), reader.waitUntilMessagesSaved(ctx, t.Load.listConcurrentWriterNames()))
 	}
 	if err == nil && retention != nil {
 		if retention.IsExpiring {
@@ -157,7 +157,7 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, removals *removal
 		killScripts()
 	}
 	endRun()
-	return errors.Join(err, tasks.Wait(), witness.Close())
+	return errors.Join(err, tasks.Wait(), referenceServer.Close())
 }
 
 func (t Trial) injectFaults(scenario Scenario, i *injector) error {

@@ -1,10 +1,10 @@
 // Package faultcheck checks Reprise's promises while its nodes fail. It knows the
 // command line and the documents, and nothing of the implementation.
 //
-// A Load records scripts that report each of their accesses to a Witness. Meanwhile
+// A Load records scripts that report each of their accesses to a Reference server. Meanwhile
 // Reader.Observe seals and exports the run again and again, and faults are injected: by a
 // Scenario on one machine, or by the caller on several. After the nodes have recovered,
-// Reader.Judge compares the recording with the accounts and the snapshots.
+// Reader.Judge compares the recording with the access logs and the snapshots.
 // docs/promises.md lists the promises.
 package faultcheck
 

@@ -11,21 +11,21 @@ import (
 	"reprise/testbed/faultcheck"
 )
 
-// launchGracePeriod keeps the witness listening for scripts that were launched just before the end.
+// launchGracePeriod keeps the reference server listening for scripts that were launched just before the end.
 const launchGracePeriod = 3 * time.Second
 
 // parseReaderFlags adds the flags that all these subcommands share, and parses the command line.
 func parseReaderFlags(flags *flag.FlagSet) (reader faultcheck.Reader, err error) {
 	flags.StringVar(&reader.Client.Binary, "reprise", "bin/reprise", "the binary to check")
 	flags.StringVar(&reader.Run, "run", "faultcheck", "the run name")
-	flags.StringVar(&reader.Directory, "directory", "faultcheck", "directory for the accounts, or for the compiled programs")
+	flags.StringVar(&reader.Directory, "directory", "faultcheck", "directory for the access logs, or for the compiled programs")
 	storeNames := flags.String("stores", "store1,store2,store3", "the store names")
 	err = flags.Parse(os.Args[2:])
 	reader.Client.Home, reader.StoreNames = os.Getenv("REPRISE_HOME"), strings.Split(*storeNames, ",")
 	return reader, errors.Join(err, os.MkdirAll(reader.Directory, 0o700))
 }
 
-func runWitness(ctx context.Context, flags *flag.FlagSet) error {
+func runReferenceServer(ctx context.Context, flags *flag.FlagSet) error {
 	address := flags.String("listen", "127.0.0.1:7500", "address for the scripts")
 	duration := flags.Duration("duration", time.Minute, "duration of the run")
 	interval := flags.Duration("seal-interval", 3*time.Second, "pause between snapshots")
@@ -35,21 +35,21 @@ func runWitness(ctx context.Context, flags *flag.FlagSet) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, *duration)
 	defer cancel()
-	witness, err := faultcheck.StartWitness(ctx, faultcheck.WitnessOptions{Address: *address, Directory: reader.Directory, DrainTimeout: 15 * time.Second})
+	referenceServer, err := faultcheck.StartReferenceServer(ctx, faultcheck.ReferenceServerOptions{Address: *address, Directory: reader.Directory, DrainTimeout: 15 * time.Second})
 	if err != nil {
 		return err
 	}
 	err = reader.Observe(ctx, *interval)
 	cancel()
 	time.Sleep(launchGracePeriod)
-	return errors.Join(err, witness.Close())
+	return errors.Join(err, referenceServer.Close())
 }
 
 func runLoad(ctx context.Context, flags *flag.FlagSet) error {
 	var load faultcheck.Load
 	load.RegisterFlags(flags)
 	flags.StringVar(&load.Host, "host", "host", "prefix of the script names, without a dot")
-	address := flags.String("witness", "127.0.0.1:7500", "address of the witness")
+	address := flags.String("reference-server", "127.0.0.1:7500", "address of the reference server")
 	reader, err := parseReaderFlags(flags)
 	if err != nil {
 		return err

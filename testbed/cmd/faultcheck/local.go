@@ -52,7 +52,7 @@ func runLocal(ctx context.Context, flags *flag.FlagSet) (err error) {
 	return err
 }
 
-// runScenario keeps the homes, logs and accounts of a scenario that fails.
+// runScenario keeps the homes, logs and access logs of a scenario that fails.
 func runScenario(ctx context.Context, trial faultcheck.Trial, scenario faultcheck.Scenario) (err error) {
 	if trial.Directory, err = os.MkdirTemp("", "faultcheck-"); err != nil {
 		return err

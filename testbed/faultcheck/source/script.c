@@ -1,12 +1,12 @@
-// The fault check's script. It reports everything that it does and sees to a witness,
-// so the bytes that the witness receives are an account of each of its accesses.
+// The fault check's script. It reports everything that it does and sees to a reference server,
+// so the bytes that the reference server receives are an access log of each of its accesses.
 //
 // Usage: script NAME IPV4_ADDRESS PORT ITERATION_COUNT PAUSE_NS FILLER_SIZE LAUNCH_TIME_NS KIND
 //
 // KIND selects one thread, a script that starts children, or one that starts threads. Each child
 // and each thread reports under its own name, over its own connection.
 //
-// account.go describes the same messages and the same sequence of calls.
+// access log.go describes the same messages and the same sequence of calls.
 #include "common.h"
 
 #include <fcntl.h>
@@ -22,7 +22,7 @@ struct greeting {
 	char name[47];
 	uint8_t kind;
 	int64_t launch_time, start_time, pause, filler_size;
-	int64_t iteration_count; // after which the witness ends the script; 0: at the end of the run
+	int64_t iteration_count; // after which the reference server ends the script; 0: at the end of the run
 };
 
 struct message {

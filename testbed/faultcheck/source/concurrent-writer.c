@@ -1,7 +1,7 @@
-// The fault check's racer. Racers lose each other's updates on a hidden Redis service, and form a chain in
-// which neighbors exchange messages and signals. A racer reports each one that it receives to that service.
+// The fault check's concurrent writer. Concurrent writers lose each other's updates on a hidden Redis service, and form a chain in
+// which neighbors exchange messages and signals. A concurrent writer reports each one that it receives to that service.
 //
-// Usage: racer NAME IPV4_ADDRESS PORT PAUSE_NS
+// Usage: concurrent-writer NAME IPV4_ADDRESS PORT PAUSE_NS
 //
 // service.go describes the same requests.
 #include "common.h"
@@ -76,7 +76,7 @@ int main(int argument_count, char **arguments) {
 	require(bind(listener, (struct sockaddr *)&local, local_size) == 0 && listen(listener, 1) == 0, "listen");
 	require(getsockname(listener, (struct sockaddr *)&local, &local_size) == 0, "getsockname");
 
-	// The last racer to join is this one's predecessor. Only one on the same host gets signals.
+	// The last concurrent writer to join is this one's predecessor. Only one on the same host gets signals.
 	char registration[128], address[16], port[8], message_key[64], signal_key[64];
 	snprintf(registration, sizeof registration, "%s %s %d %d", name, inet_ntoa(local.sin_addr), ntohs(local.sin_port), getpid());
 	int predecessor = -1, successor = -1, predecessor_process = -1, pid;

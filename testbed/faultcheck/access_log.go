@@ -48,7 +48,7 @@ type greeting struct {
 	IterationCount        int64
 }
 
-// writeHeader starts a connection that carries no account.
+// writeHeader starts a connection that carries no access log.
 func writeHeader(connection io.Writer, kind scriptKind, name string) error {
 	header := greeting{Kind: kind}
 	copy(header.Name[:], name)
@@ -79,7 +79,7 @@ func (m message) getRunQueueTime() time.Duration {
 
 func trimPadding(field []byte) string { return string(bytes.TrimRight(field, "\x00")) }
 
-// Access is one call that a script made, according to its own account.
+// Access is one call that a script made, according to its own access log.
 type Access struct {
 	Call    string
 	Result  int64 // minus errno for a failed call
@@ -87,8 +87,8 @@ type Access struct {
 	Time    int64 // of the iteration, on the script's clock
 }
 
-// Account is what one script told the witness.
-type Account struct {
+// AccessLog is what one script told the reference server.
+type AccessLog struct {
 	Name string
 	// Accesses starts with the greeting. The accesses of the program's start-up precede it.
 	Accesses []Access
@@ -100,44 +100,46 @@ type Account struct {
 }
 
 // GetHost returns the name of the Load that launched the script.
-func (a *Account) GetHost() string {
+func (a *AccessLog) GetHost() string {
 	host, _, _ := strings.Cut(a.Name, ".")
 	return host
 }
 
-func getAccountPath(directory, name string) string { return filepath.Join(directory, name+".account") }
+func getAccessLogPath(directory, name string) string {
+	return filepath.Join(directory, name+".access-log")
+}
 
 func getOutputPath(directory, name string) string { return filepath.Join(directory, name+".stdout") }
 
-// getScriptName returns the script of an account. Those of children and threads are named SCRIPT+NUMBER.
-func getScriptName(accountName string) string {
-	name, _, _ := strings.Cut(accountName, "+")
+// getScriptName returns the script of an access log. Those of children and threads are named SCRIPT+NUMBER.
+func getScriptName(accessLogName string) string {
+	name, _, _ := strings.Cut(accessLogName, "+")
 	return name
 }
 
-// ReadAccount derives every access of script name from the bytes that the witness received.
-func ReadAccount(directory, name string) (*Account, error) {
-	contents, err := os.ReadFile(getAccountPath(directory, name))
+// ReadAccessLog derives every access of script name from the bytes that the reference server received.
+func ReadAccessLog(directory, name string) (*AccessLog, error) {
+	contents, err := os.ReadFile(getAccessLogPath(directory, name))
 	if err != nil {
 		return nil, err
 	}
-	account := &Account{Name: name}
-	if _, err := binary.Decode(contents, binary.LittleEndian, &account.greeting); err != nil {
+	accessLog := &AccessLog{Name: name}
+	if _, err := binary.Decode(contents, binary.LittleEndian, &accessLog.greeting); err != nil {
 		return nil, fmt.Errorf("greeting of %s: %w", name, err)
 	}
-	account.Accesses = []Access{{"sendto", greetingSize, contents[:greetingSize], account.greeting.StartTime}}
-	size := account.greeting.getMessageSize()
+	accessLog.Accesses = []Access{{"sendto", greetingSize, contents[:greetingSize], accessLog.greeting.StartTime}}
+	size := accessLog.greeting.getMessageSize()
 	for contents = contents[greetingSize:]; len(contents) >= size; contents = contents[size:] {
 		var decoded message
 		if _, err := binary.Decode(contents, binary.LittleEndian, &decoded); err != nil {
-			return nil, fmt.Errorf("message %d of %s: %w", len(account.messages)+1, name, err)
+			return nil, fmt.Errorf("message %d of %s: %w", len(accessLog.messages)+1, name, err)
 		}
-		account.addIteration(decoded, contents[:size])
+		accessLog.addIteration(decoded, contents[:size])
 	}
-	return account, nil
+	return accessLog, nil
 }
 
-func (a *Account) addIteration(decoded message, encoded []byte) {
+func (a *AccessLog) addIteration(decoded message, encoded []byte) {
 	addAccess := func(call string, payload []byte) {
 		a.Accesses = append(a.Accesses, Access{call, int64(len(payload)), payload, decoded.Time})
 	}
@@ -161,7 +163,7 @@ func (a *Account) addIteration(decoded message, encoded []byte) {
 }
 
 // getOutput returns what the script wrote to standard output in its first accessCount accesses.
-func (a *Account) getOutput(accessCount int) string {
+func (a *AccessLog) getOutput(accessCount int) string {
 	var output strings.Builder
 	for _, access := range a.Accesses[:max(min(accessCount, len(a.Accesses)), 0)] {
 		if access.Call == "write" {
@@ -172,7 +174,7 @@ func (a *Account) getOutput(accessCount int) string {
 }
 
 // measureTail returns the time from Accesses[firstLost] to the last access, or 0 if none is lost.
-func (a *Account) measureTail(firstLost int) time.Duration {
+func (a *AccessLog) measureTail(firstLost int) time.Duration {
 	last := len(a.Accesses) - 1
 	return time.Duration(a.Accesses[last].Time - a.Accesses[min(firstLost, last)].Time)
 }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// queuedMessageCount absorbs stalls of the witness's disk, which would otherwise block a script's send and count as its delay.
+// queuedMessageCount absorbs stalls of the reference server's disk, which would otherwise block a script's send and count as its delay.
 const queuedMessageCount = 1 << 15
 
 // While the scripts are throttled, these bound what they can send before they block.
@@ -26,8 +26,8 @@ const (
 	throttleBufferSize = 128 << 10
 )
 
-// WitnessOptions configures a Witness.
-type WitnessOptions struct {
+// ReferenceServerOptions configures a Reference server.
+type ReferenceServerOptions struct {
 	Address, Directory string
 	// DrainTimeout bounds the wait for a script's last message, which a destroyed host never sends.
 	DrainTimeout time.Duration
@@ -35,17 +35,17 @@ type WitnessOptions struct {
 	isThrottled func() bool
 }
 
-// Witness is the scripts' only peer, and the racers' hidden service. It saves what each script sends as that script's account.
-type Witness struct {
-	WitnessOptions
+// ReferenceServer is the scripts' only peer, and the concurrent writers' hidden service. It saves what each script sends as that script's access log.
+type ReferenceServer struct {
+	ReferenceServerOptions
 	listener        *net.TCPListener
 	connections     errgroup.Group
 	longScriptCount atomic.Int64
 	service         service
 }
 
-// StartWitness listens and writes accounts. When ctx ends, it tells every script and every Load to end.
-func StartWitness(ctx context.Context, options WitnessOptions) (*Witness, error) {
+// StartReferenceServer listens and writes access logs. When ctx ends, it tells every script and every Load to end.
+func StartReferenceServer(ctx context.Context, options ReferenceServerOptions) (*ReferenceServer, error) {
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func StartWitness(ctx context.Context, options WitnessOptions) (*Witness, error)
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{listener: listener.(*net.TCPListener), WitnessOptions: options}
+	w := &ReferenceServer{listener: listener.(*net.TCPListener), ReferenceServerOptions: options}
 	w.connections.Go(func() error {
 		for {
 			connection, err := w.listener.AcceptTCP()
@@ -62,17 +62,17 @@ func StartWitness(ctx context.Context, options WitnessOptions) (*Witness, error)
 			} else if err != nil {
 				return err
 			}
-			w.connections.Go(func() error { w.receiveAccount(ctx, connection); return nil })
+			w.connections.Go(func() error { w.receiveAccessLog(ctx, connection); return nil })
 		}
 	})
 	return w, nil
 }
 
-// GetAddress returns the address on which the witness listens.
-func (w *Witness) GetAddress() string { return w.listener.Addr().String() }
+// GetAddress returns the address on which the reference server listens.
+func (w *ReferenceServer) GetAddress() string { return w.listener.Addr().String() }
 
 // WaitUntilConnected waits for scriptCount scripts that last for the whole run.
-func (w *Witness) WaitUntilConnected(ctx context.Context, scriptCount int) error {
+func (w *ReferenceServer) WaitUntilConnected(ctx context.Context, scriptCount int) error {
 	return waitUntilSuccess(ctx, func(context.Context) error {
 		if count := w.longScriptCount.Load(); count < int64(scriptCount) {
 			return fmt.Errorf("%d of %d scripts connected", count, scriptCount)
@@ -81,14 +81,14 @@ func (w *Witness) WaitUntilConnected(ctx context.Context, scriptCount int) error
 	})
 }
 
-// Close stops listening and waits until every account is written. The context of StartWitness must have ended.
-func (w *Witness) Close() error {
+// Close stops listening and waits until every access log is written. The context of StartReferenceServer must have ended.
+func (w *ReferenceServer) Close() error {
 	err := errors.Join(w.listener.Close(), w.connections.Wait())
 	return errors.Join(err, writeJSON(filepath.Join(w.Directory, requestsFile), w.service.requests))
 }
 
-// receiveAccount ignores errors of the connection: an account that ends early is incomplete.
-func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
+// receiveAccessLog ignores errors of the connection: an access log that ends early is incomplete.
+func (w *ReferenceServer) receiveAccessLog(ctx context.Context, connection *net.TCPConn) {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() {
 		_ = connection.CloseWrite()
@@ -96,7 +96,7 @@ func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 	})()
 	reader := bufio.NewReaderSize(connection, 1<<16)
 	if prefix, _ := reader.Peek(1); isRequest(prefix) {
-		w.service.serveRacer(reader, connection)
+		w.service.serveConcurrentWriter(reader, connection)
 		return
 	}
 	var first greeting
@@ -119,7 +119,7 @@ func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 		_ = connection.SetReadBuffer(throttleBufferSize)
 	}
 	messages := make(chan []byte, queuedMessageCount)
-	w.connections.Go(func() error { return w.writeAccount(first, messages) })
+	w.connections.Go(func() error { return w.writeAccessLog(first, messages) })
 	defer close(messages)
 	reply := make([]byte, len(message{}.Reply))
 	for count := int64(1); ; count++ {
@@ -140,9 +140,9 @@ func (w *Witness) receiveAccount(ctx context.Context, connection *net.TCPConn) {
 	}
 }
 
-// writeAccount consumes all messages, also after an error.
-func (w *Witness) writeAccount(first greeting, messages <-chan []byte) error {
-	file, err := os.Create(getAccountPath(w.Directory, filepath.Base(first.getName())))
+// writeAccessLog consumes all messages, also after an error.
+func (w *ReferenceServer) writeAccessLog(first greeting, messages <-chan []byte) error {
+	file, err := os.Create(getAccessLogPath(w.Directory, filepath.Base(first.getName())))
 	writer := bufio.NewWriterSize(file, 1<<20) // Flush returns its first error
 	_ = binary.Write(writer, binary.LittleEndian, first)
 	for encoded := range messages {
