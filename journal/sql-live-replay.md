@@ -67,4 +67,7 @@ That had hidden the second: MariaDB reduces `SELECT *` inside `EXISTS` to one co
 
 ## What remains
 
+Seeds 901 to 903, which nothing was tuned on, gave 25 of 27 idle and 25 of 27 saturated recordings. The first two seeds ran on the build before the two faults above were fixed. The target of 99% is missed.
+One divergence came from a pair about 300 steps back, probably beyond the 48 suspects, and one was a 23505 from concurrent upserts. A MariaDB lock wait and a replay that ran out of 3 minutes were not traced.
+
 A run in which many pairs are wrong is slow, and a database that cannot be restored has only the greedy search. Snapshots of PostgreSQL that a locking statement takes cause most restores.
