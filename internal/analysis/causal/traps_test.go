@@ -286,10 +286,11 @@ func TestCounterChainIgnoresTimes(t *testing.T) {
 func TestAppendChain(t *testing.T) {
 	s := newScenario()
 	p, q, r := s.addClients()
+	r.addCommand("initial", 0, 1, "GET log", "$-1\r\n")
 	p.addCommand("second", 0, 50, "APPEND log x", ":2\r\n")
 	q.addCommand("first", 5, 55, "APPEND log x", ":1\r\n")
 	r.addCommand("read", 2, 60, "GET log", encodeBulk("x"))
-	s.requireEdges(t, "first -> second chain proven", "first -> read chain proven", "read -> second read_write likely")
+	s.requireEdges(t, "initial -> first read_write likely", "first -> second chain proven", "first -> read chain proven", "read -> second read_write likely")
 }
 
 func TestLockHandOver(t *testing.T) {

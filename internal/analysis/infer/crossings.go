@@ -25,6 +25,8 @@ type crossingEmitter struct {
 	*Orderer
 	// lastEdges has the latest edge from one process to another.
 	lastEdges map[[2]uint32]crossingEdge
+	// firstResponses is the result of findRepeatedResponses.
+	firstResponses map[[2]uint32]*Operation
 }
 
 type crossingEdge struct {
@@ -39,7 +41,7 @@ func (o *Orderer) emitCrossings(order []int32) {
 	if len(g.sides) == 0 {
 		return
 	}
-	emitter, crossings := crossingEmitter{o, map[[2]uint32]crossingEdge{}}, make([]crossing, len(g.sides))
+	emitter, crossings := crossingEmitter{o, map[[2]uint32]crossingEdge{}, o.findRepeatedResponses()}, make([]crossing, len(g.sides))
 	for _, index := range order {
 		isMutation := g.operations[index].IsMutation()
 		for _, sideIndex := range g.regions[g.entries[index].region].sides {
@@ -59,6 +61,35 @@ func (o *Orderer) emitCrossings(order []int32) {
 			}
 		}
 	}
+}
+
+// findRepeatedResponses maps the process and number of each HTTP request whose response repeats
+// the previous one of its URL to the first read of that run. A cache need not reveal itself in a header.
+func (o *Orderer) findRepeatedResponses() map[[2]uint32]*Operation {
+	g, firstResponses := &o.group, map[[2]uint32]*Operation{}
+	for regionIndex := range g.regions {
+		operations := g.getOperations(&g.regions[regionIndex])
+		if len(operations) < 2 || operations[0].Field != 0 || o.context.getAddress(&operations[0]).Protocol != "http" {
+			continue
+		}
+		var first *Operation
+		for index := range operations {
+			switch operation := &operations[index]; {
+			case operation.IsMutation() || operation.hasFlag(flagRejected) || !operation.Observed.isDefinite():
+			case first != nil && first.Observed == operation.Observed:
+				firstResponses[[2]uint32{operation.Process, operation.Request}] = first
+			default:
+				first = operation
+			}
+		}
+	}
+	return firstResponses
+}
+
+// mayBeCached reports whether read repeats a response that was produced before write took effect.
+func (e *crossingEmitter) mayBeCached(write, read *Operation) bool {
+	first := e.firstResponses[[2]uint32{read.Process, read.Request}]
+	return first != nil && write.IsMutation() && !isBefore(write, first)
 }
 
 func (e *crossingEmitter) addOperation(target *crossing, side, index int32) {
@@ -98,6 +129,8 @@ func (e *crossingEmitter) addCrossingEdge(from, to *Operation, rule Rule) {
 	case from.hasFlag(flagOpaque) && from.hasFlag(flagIndirect), to.hasFlag(flagOpaque) && to.hasFlag(flagIndirect):
 		// The other component may pass a request on after it has replied.
 		graded = grade{RuleTwoHops, min(graded.confidence, Guess), BasisFeeder, 0}
+	case graded.confidence == Likely && e.mayBeCached(from, to):
+		graded = grade{rule, Guess, BasisStaleRead, 0}
 	case to.Kind == protocol.KindUnlock: // a release depends on nothing, so the edge serves only to imply others
 		graded.confidence = min(graded.confidence, Guess)
 	case rule == RuleTiming || from.hasFlag(flagOpaque) || to.hasFlag(flagOpaque):

@@ -11,6 +11,7 @@ import (
 func (o *Orderer) emitLinearization(order []int32) {
 	previous, lastLock, firstRead := int32(-1), int32(-1), 0
 	var lastWrites map[Digest]int32 // by value
+	var guessed []int32             // operations whose only edge to a later mutation is a guess
 	if o.history.mayBeStale {
 		lastWrites = map[Digest]int32{}
 	}
@@ -33,14 +34,18 @@ func (o *Orderer) emitLinearization(order []int32) {
 			continue
 		}
 		replacement := grade{}
+		guessed = o.emitFallbackEdges(guessed, operation)
 		if previous >= 0 {
 			replacement = o.gradeReplacement(previous, index, lastLock)
 			if !o.isProvenSource(previous, index) && o.history.entries[index].producer != previous {
 				o.addEdge(&o.operations[previous], operation, replacement)
+				guessed = appendGuessed(guessed, previous, replacement)
 			}
 		}
 		for _, read := range slices.Backward(order[firstRead:position]) {
-			o.addEdgeFrom(read, index, o.gradeOverwrite(read, index, previous, replacement.confidence))
+			graded := o.gradeOverwrite(read, index, previous, replacement.confidence)
+			o.addEdgeFrom(read, index, graded)
+			guessed = appendGuessed(guessed, read, graded)
 		}
 		o.startPass()
 		previous, firstRead = index, position+1
@@ -51,6 +56,35 @@ func (o *Orderer) emitLinearization(order []int32) {
 			lastLock = index
 		}
 	}
+}
+
+// appendGuessed adds index to guessed if the edge from it is a guess. It keeps the last maxScanCount.
+func appendGuessed(guessed []int32, index int32, graded grade) []int32 {
+	if graded.confidence != Guess {
+		return guessed
+	}
+	return append(guessed[max(len(guessed)-maxScanCount+1, 0):], index)
+}
+
+// emitFallbackEdges links each operation of guessed that the times or its value put before mutation, and returns
+// the others. The path through the guess implies that order only until a cycle rejects the guess.
+func (o *Orderer) emitFallbackEdges(guessed []int32, mutation *Operation) []int32 {
+	return slices.DeleteFunc(guessed, func(index int32) bool {
+		switch earlier, source := &o.operations[index], o.history.entries[index].source; {
+		case isBefore(earlier, mutation):
+			o.addEdge(earlier, mutation, gradeByTime(selectRule(earlier, mutation), earlier, mutation))
+		case !earlier.IsMutation() && source >= 0 && o.isCurrentRead(index) && isBefore(&o.operations[source], mutation) && !matchDigests(earlier.Observed, mutation.Installed):
+			o.addEdge(earlier, mutation, grade{RuleReadWrite, Likely, BasisReplacedValue, 0})
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// isCurrentRead reports whether the source of a read was the latest write when the read took effect.
+func (o *Orderer) isCurrentRead(read int32) bool {
+	return !o.history.entries[read].isPresumed && !o.operations[read].hasFlag(flagMayBeStale|flagWriteConflict)
 }
 
 func (o *Orderer) isProvenSource(write, observer int32) bool {
@@ -118,7 +152,7 @@ func (o *Orderer) gradeOverwrite(read, next, previous int32, replacement Confide
 	}
 	isForced := source == sourceInitial || source == previous && previous >= 0 && replacement >= Likely
 	switch {
-	case isForced && !o.history.entries[read].isPresumed && !from.hasFlag(flagMayBeStale|flagWriteConflict):
+	case isForced && o.isCurrentRead(read):
 		return grade{RuleReadWrite, Likely, BasisReplacedValue, 0}
 	case !matchDigests(from.Observed, to.Installed):
 		return grade{RuleReadWrite, Guess, BasisReplacedValue, 0}

@@ -140,6 +140,8 @@ type Operation struct {
 	Kind         protocol.Kind
 	// shareOffset moves the estimated effect from defaultShare.
 	shareOffset int8
+	// appendedSize is the size of what a KindAppend added, modulo 2¹⁶.
+	appendedSize uint16
 }
 
 const goldenRatio = 0x9e3779b97f4a7c15
@@ -198,7 +200,7 @@ func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, 
 	case protocol.KindLock:
 		o.Observed, o.Installed = digestAbsent, max(o.Installed, digestExists)
 	case protocol.KindAppend:
-		o.Installed, o.Revision = digestExists, source.Length
+		o.Installed, o.Revision, o.appendedSize = digestExists, source.Length, uint16(len(source.Value.Bytes))
 		o.flags |= flagLength
 	case protocol.KindPush:
 		o.Revision = source.Length

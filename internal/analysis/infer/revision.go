@@ -26,6 +26,9 @@ func (o *Orderer) orderByRevision() bool {
 			confidence = Likely
 		}
 	}
+	isInitialExcluded := !isLength || slices.ContainsFunc(o.operations, func(operation Operation) bool {
+		return !operation.IsMutation() && operation.hasFlag(flagLength) && operation.Revision < mutations[0].time
+	})
 	for index := 1; index < len(mutations); index++ {
 		o.addEdge(&o.operations[mutations[index-1].index], &o.operations[mutations[index].index], grade{rule, confidence, basis, mutations[index].time})
 	}
@@ -42,7 +45,11 @@ func (o *Orderer) orderByRevision() bool {
 		default:
 			next := sort.Search(len(mutations), func(position int) bool { return mutations[position].time > operation.Revision })
 			if next > 0 {
-				o.addEdgeTo(mutations[next-1].index, int32(index), grade{rule, confidence, basis, mutations[next-1].time})
+				source, graded := mutations[next-1].index, grade{rule, confidence, basis, mutations[next-1].time}
+				if !isInitialExcluded {
+					graded.confidence = min(confidence, max(gradeChange(&o.operations[mutations[0].index], operation), gradeChange(&o.operations[source], operation)))
+				}
+				o.addEdgeTo(source, int32(index), graded)
 			}
 			if next < len(mutations) && operation.Kind == protocol.KindRead {
 				nextMutations[index] = int32(next)
@@ -63,6 +70,18 @@ func (o *Orderer) orderByRevision() bool {
 		o.addEdgeFrom(int32(index), mutations[next].index, graded)
 	}
 	return true
+}
+
+// gradeChange returns the confidence that read followed mutation, and so did not observe an initial value of the same length.
+func gradeChange(mutation, read *Operation) Confidence {
+	switch {
+	case !isBefore(mutation, read) || read.hasFlag(flagMayBeStale):
+		return Guess
+	case mutation.Host == read.Host:
+		return Proven
+	default:
+		return Likely
+	}
 }
 
 // listRevisions returns the mutations in order of revision, which is in sortKey.time.
@@ -92,6 +111,9 @@ func (o *Orderer) listRevisions() (mutations []sortKey, isLength, hasRevisions b
 		previous, current := &o.operations[mutations[index-1].index], &o.operations[mutations[index].index]
 		if !isSameRequest(previous, current) && (previous.Revision == current.Revision || isBefore(current, previous)) {
 			return nil, false, false // the component was reset, or the key has several sequences
+		}
+		if current.Kind == protocol.KindAppend && !hasUnanswered && !o.hasCoverMutation() && uint16(current.Revision-previous.Revision) != current.appendedSize {
+			return nil, false, false // an unrecorded writer changed the length, and may have shortened the key
 		}
 	}
 	return mutations, isLength, true
