@@ -146,6 +146,16 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(parts) > max(len(coupled), 1) {
+		var review infer.PartReview
+		if err := i.runPass(ctx, &pass{
+			partitions: components, parts: parts, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), isSurvey: true,
+			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewPart(group, &review) },
+		}); err != nil {
+			return err
+		}
+		i.context.ApplyReview(&review)
+	}
 	for _, current := range []*pass{
 		{partitions: i.keys, routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
 		{

@@ -70,6 +70,8 @@ type review struct {
 	stale []*Address
 	// derived are the regions whose value changed although nothing that covers them was written.
 	derived []int32
+	// changed are those, and the regions of which an indirect write or the server explains a change.
+	changed []int32
 }
 
 // reviewChanges also sets region.acceptsIndirect.
@@ -79,7 +81,10 @@ func (o *Orderer) reviewChanges() (found review) {
 	var indexes []int32
 	for regionIndex := range int32(len(g.regions)) {
 		current := &g.regions[regionIndex]
-		if indexes = indexes[:0]; current.end-current.start < 2 {
+		isDerived, isChanged := o.context.changedRegions[o.context.hashRegion(g.getFirst(regionIndex))]
+		current.acceptsIndirect = current.acceptsIndirect || isChanged
+		current.hasUnknownWriter = isDerived && !o.context.getAddress(g.getFirst(regionIndex)).HasDerivedState
+		if indexes = indexes[:0]; current.end-current.start < 2 && !isChanged {
 			continue
 		}
 		for index := current.start; index < current.end; index++ {
@@ -88,7 +93,6 @@ func (o *Orderer) reviewChanges() (found review) {
 			current.acceptsIndirect = current.acceptsIndirect || g.operations[index].hasFlag(flagIndirect) && !g.operations[index].isSpeculative()
 		}
 		var uses valueUses
-		isDerived := false
 		for earlier, observer := range o.listChanges(g.operations, indexes) {
 			if observer.hasFlag(flagListed) && !current.hasMutation || o.hasCoverBetween(current, earlier, observer) {
 				continue
@@ -108,10 +112,13 @@ func (o *Orderer) reviewChanges() (found review) {
 				}
 				continue
 			}
-			current.acceptsIndirect = true
+			current.acceptsIndirect, isChanged = true, true
 			// A server may store a written value in another form, as when it adds members to a document.
 			isTransformed := earlier.IsMutation() && observer.Observed.isContent() && observer.Field == 0
 			isDerived = isDerived || !isTransformed && !o.hasCoverBetween(current, earlier, observer)
+		}
+		if isChanged {
+			found.changed = append(found.changed, regionIndex)
 		}
 		if isDerived {
 			found.derived = append(found.derived, regionIndex)

@@ -28,6 +28,8 @@ type Context struct {
 	hasFindings bool
 	// contested has the hashObservation of each read that a write to another component may explain.
 	contested map[uint64]struct{}
+	// changedRegions has the hashRegion of each review.changed of a divided component. The value is true for review.derived.
+	changedRegions map[uint64]bool
 	// staleMutex guards Address.HasStaleReads while the parts of a component are ordered.
 	staleMutex sync.Mutex
 }
@@ -83,8 +85,12 @@ func (c *Context) getLabel(operation *Operation) uint64 {
 	return operation.GetLabel(c.getAddress(operation).ChannelID)
 }
 
+func (c *Context) hashRegion(operation *Operation) uint64 {
+	return CombineHashes(c.getAddress(operation).ComponentID, operation.Key+operation.Field)
+}
+
 func (c *Context) hashObservation(operation *Operation) uint64 {
-	return CombineHashes(CombineHashes(c.getAddress(operation).ComponentID, operation.Key+operation.Field), uint64(operation.Observed))
+	return CombineHashes(c.hashRegion(operation), uint64(operation.Observed))
 }
 
 // applyFindings sets the fields that follow from the findings of the Survey.

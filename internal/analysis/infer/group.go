@@ -20,7 +20,9 @@ type region struct {
 	expiries []int32
 	// acceptsIndirect means that the region's value changed without a write that says so.
 	acceptsIndirect bool
-	hasMutation     bool
+	// hasUnknownWriter means that some part of the component showed a change that no write explains.
+	hasUnknownWriter bool
+	hasMutation      bool
 	summary
 	progress
 }
@@ -86,17 +88,9 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	}
 	o.relayCommands(operations)
 	releases := o.markWaits(operations)
-	o.divideGroup(operations)
-	own := o.findOwnAddress()
+	own := o.coverComponent(operations)
 	if own == nil {
 		return
-	}
-	o.coverFields()
-	o.coverFootprints(own.HasDerivedState)
-	if o.correctPlacements() {
-		o.divideGroup(operations)
-		o.coverFields()
-		o.coverFootprints(own.HasDerivedState)
 	}
 	found := o.reviewChanges()
 	o.context.reportStaleReads(found.stale)
@@ -112,6 +106,23 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	order := o.orderRegions()
 	o.emitWaits(order, releases)
 	hints.addEffects(operations, order)
+}
+
+// coverComponent divides operations into regions and adds their covers. It returns findOwnAddress.
+func (o *Orderer) coverComponent(operations []Operation) *Address {
+	o.divideGroup(operations)
+	own := o.findOwnAddress()
+	if own == nil {
+		return nil
+	}
+	o.coverFields()
+	o.coverFootprints(own.HasDerivedState)
+	if o.correctPlacements() {
+		o.divideGroup(operations)
+		o.coverFields()
+		o.coverFootprints(own.HasDerivedState)
+	}
+	return own
 }
 
 // findOwnAddress returns an address of the current group's component, or nil. Opaque requests may be those of a feeder.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 )
 
 // A large component is divided into parts, which are searched separately and in parallel.
@@ -14,6 +15,8 @@ import (
 //
 // Otherwise each part is a window of time with a margin on both sides, and is graded as a recording that
 // started and ended there. A barrier, which is one short operation, orders it after the earlier windows.
+//
+// A stale read or an unexplained change withdraws grades in every part, so all parts are reviewed first.
 
 const (
 	// samplesPerPart is the expected number of sampled operations in a part.
@@ -165,6 +168,40 @@ func (d *Division) getEffectBounds(operation *Operation) Interval {
 	return bounds
 }
 
+// PartReview collects what any part shows about its whole component.
+type PartReview struct {
+	mutex          sync.Mutex
+	stale          []*Address
+	changedRegions map[uint64]bool
+}
+
+// ReviewPart adds the findings of one part to review. It emits no edges, and may run concurrently.
+func (o *Orderer) ReviewPart(operations []Operation, review *PartReview) {
+	o.Part = Part{isWindow: true} // its core is empty
+	if o.relayCommands(operations); o.coverComponent(operations) == nil {
+		return
+	}
+	found := o.reviewChanges()
+	review.mutex.Lock()
+	defer review.mutex.Unlock()
+	if review.stale = append(review.stale, found.stale...); review.changedRegions == nil {
+		review.changedRegions = map[uint64]bool{}
+	}
+	for _, index := range found.changed {
+		_, isDerived := slices.BinarySearch(found.derived, index)
+		hash := o.context.hashRegion(o.group.getFirst(index))
+		review.changedRegions[hash] = review.changedRegions[hash] || isDerived
+	}
+}
+
+// ApplyReview makes OrderComponent follow the findings of all parts.
+func (c *Context) ApplyReview(review *PartReview) {
+	c.changedRegions = review.changedRegions
+	for _, address := range review.stale {
+		address.mayBeStale, address.HasStaleReads, c.hasFindings = true, true, true
+	}
+}
+
 func (p *Part) ownsTime(time int64) bool {
 	return !p.isWindow || time >= p.core.Start && time < p.core.End
 }
@@ -198,8 +235,12 @@ func (o *Orderer) emitBarriers(operations []Operation) {
 			linkOperation(o.Part.barrier, &operations[index], &operations[index])
 		}
 	}
-	clear(linked)
-	for index := len(operations) - 1; o.Part.nextBarrier != nil && index >= 0; index-- {
-		linkOperation(&operations[index], o.Part.nextBarrier, &operations[index])
+	if clear(linked); o.Part.nextBarrier == nil {
+		return
+	}
+	barrier := *o.Part.nextBarrier
+	o.context.applyFindings(&barrier)
+	for index := range slices.Backward(operations) {
+		linkOperation(&operations[index], &barrier, &operations[index])
 	}
 }

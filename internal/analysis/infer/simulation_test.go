@@ -269,6 +269,30 @@ func TestDividedComponents(t *testing.T) {
 	}
 }
 
+// One stale read, in the first window, shows a cache. No edge into a read of a later window may rest on times.
+func TestStaleReadWithdrawsGradesInAllWindows(t *testing.T) {
+	t.Parallel()
+	r := newRecording(infer.Address{Protocol: "store", HasDerivedState: true})
+	r.partSize = 100
+	for round := range int64(500) {
+		written, observed := fmt.Sprint("v", round%4), fmt.Sprint("v", round%4)
+		if round == 2 {
+			observed = "v1"
+		}
+		r.add("write", 0, 100*round, 100*round+10, newWrite("key", written))
+		r.add("read", 1, 100*round+50, 100*round+60, newRead("key", observed))
+	}
+	edges := slices.DeleteFunc(r.inferEdges(), func(edge infer.Edge) bool { return r.getRequest(edge.To).name != "read" })
+	if r.partCount < 2 || len(edges) < 400 {
+		t.Fatalf("%d parts have %d edges into reads, expected several parts and at least 400 edges", r.partCount, len(edges))
+	}
+	for _, edge := range edges {
+		if edge.Confidence != infer.Guess {
+			t.Fatalf("edge %+v is not a guess", edge)
+		}
+	}
+}
+
 // drawOperation returns an operation of any kind and footprint, whatever the state.
 func drawOperation(random *rand.Rand) protocol.Operation {
 	values := []string{absent, unknown, "0", "1", "long-value"}

@@ -154,6 +154,7 @@ func (o *Orderer) findSources() {
 			o.explainObservation(index)
 		}
 	}
+	h.hasUnknownSource = h.hasUnknownSource || h.hasUnknownWriter
 	h.isInitialExcluded = !h.hasUnknownSource && (values.isMonotonic || values.unexplainedCount == 1 && h.isInitialObserved)
 	for index := range int32(len(o.operations)) {
 		if !h.entries[index].isExcluded {
@@ -361,7 +362,8 @@ func (o *Orderer) hasUncertainRival(operation *Operation) bool {
 // explainObservation finds the source of a state that no certain write of the region can have left.
 func (o *Orderer) explainObservation(index int32) {
 	h, operation, current := &o.history, &o.operations[index], &o.history.entries[index]
-	canBeInitial := current.candidates.canBeInitial && !h.hasUnknownSource && !current.hasRival
+	// A stale read in a window may show any earlier state.
+	canBeInitial := current.candidates.canBeInitial && !h.hasUnknownSource && !current.hasRival && (!o.Part.isWindow || !operation.hasFlag(flagMayBeStale))
 	if canBeInitial && matchDigests(h.initial, operation.Observed) {
 		current.source, h.isInitialObserved = sourceInitial, h.isInitialObserved || operation.Observed.isDefinite()
 		o.emitValueToken(operation, operation.Observed, false)

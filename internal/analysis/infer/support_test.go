@@ -131,6 +131,13 @@ func (r *recording) orderParts(orderer *infer.Orderer, operations []infer.Operat
 	for index := range operations {
 		division.AssignOperation(&operations[index], func(part int, operation infer.Operation) { groups[part] = append(groups[part], operation) })
 	}
+	if len(groups) > 1 {
+		var review infer.PartReview
+		for _, group := range groups {
+			orderer.ReviewPart(slices.Clone(group), &review)
+		}
+		r.context.ApplyReview(&review)
+	}
 	for part, group := range groups {
 		orderer.Part = division.Parts[part]
 		orderer.OrderComponent(group, infer.NewHints())
