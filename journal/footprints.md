@@ -34,7 +34,7 @@ They find 80 to 88% of the orderings and have no wrong grade. Long pipelines on 
 
 **Size.** On `load -pipeline 16` with 100 clients and 1.5 million commands, one search took 12 s against 0.3 s key by key, and forced 123,000 steps. Accepting the readers of a
 value that a forced step had replaced cut that to 51,000, and no time. So batches alone couple a component only up to 100,000 operations. Wide footprints always do.
-On PostgreSQL, sorting the mutations of each cover took a quarter of the time; one pass in order of time now lists them.
+[Large components](large-components.md) are divided. On PostgreSQL, sorting the mutations of each cover took a quarter of the time; one pass in order of time now lists them.
 
 ## When in the round trip?
 
