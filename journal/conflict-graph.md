@@ -59,8 +59,9 @@ All but the second set pass after the fixes, which says little about new failure
 - That a copy needs no children. A shell forks for nearly every comparison, so a child now runs up to its `execve`.
 - That every cycle is a finding. A heartbeat key that every script touches closed cycles between unrelated requests.
 - That a condition on a column identifies a row, and that a blocking pop which returns late is an early read.
-- That the script is to blame once every suspect is refuted. That holds only if no input came from a shared table or an undecoded peer.
+- That the script is to blame once every suspect is refuted. A race that the graph misses looks the same, so that finding is `unconfirmed`.
 - That a failed `rename` is the cause. `mv` first calls `stat`, and the race is on that read; a failed `unlink` or `rename` is now a read of an absent file.
 - That the last error before the exit matters. Libraries poll, search `PATH` and remove temporary files on the way out.
 - That a success in place of an error confirms who caused the error. It passes for any error, so a `CHECK` violation by literal values and a script's own duplicate now name no other actor.
 - That finding no conflict makes a value merely unexpected. Where recorded requests changed the peer in ways that the graph cannot show, that finding is `unconfirmed`.
+- That a cycle matters if one of its edges does. A write cycle now counts only if the failing script read both footprints.

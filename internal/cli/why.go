@@ -63,11 +63,13 @@ as confirmed, consistent or unconfirmed. It also says what it could not see, and
 	return command
 }
 
-// addExperimentsFlag adds --experiments, and returns a constructor of explainers that obey it and show their progress.
+// addExperimentsFlag adds --experiments and --experiment-timeout, and returns a constructor of explainers that obey them and show their progress.
 func addExperimentsFlag(command *cobra.Command) func(*inspect.Analyzer) *explain.Explainer {
 	runsExperiments := command.Flags().Bool("experiments", true, "test the suspected causes of a failure by replay")
+	timeout := command.Flags().Duration("experiment-timeout", explain.DefaultExperimentTimeout, "stop the experiments after this time")
 	return func(analyzer *inspect.Analyzer) *explain.Explainer {
 		explainer := player.NewExplainer(analyzer)
+		explainer.ExperimentTimeout = *timeout
 		if !*runsExperiments {
 			explainer.Tools.NewTrialRunner = nil
 		}

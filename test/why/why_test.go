@@ -61,6 +61,9 @@ func startServices(t *testing.T, cluster *testcluster.Cluster) []string {
 	return slices.Concat(cluster.GetEnvironment(), variables, ports, set.GetEnvironment())
 }
 
+// experimentTimeoutFlag keeps the results independent of the machine's load.
+const experimentTimeoutFlag = "--experiment-timeout=5m"
+
 func recordScenario(t *testing.T, cluster *testcluster.Cluster, environment []string, current scenario) {
 	setup := cluster.NewProgramCommand(python, "testdata/scenarios.py", current.Name, "setup")
 	setup.Env = environment
@@ -92,12 +95,12 @@ func TestScenarios(t *testing.T) {
 		t.Run(current.Name, func(t *testing.T) {
 			t.Parallel()
 			recordScenario(t, cluster, environment, current)
-			found := testcluster.DecodeJSONLines[explanation](t, cluster.RequireSuccess("why", current.Name, "--json", "--stacks=false"))[0]
+			found := testcluster.DecodeJSONLines[explanation](t, cluster.RequireSuccess("why", current.Name, "--json", "--stacks=false", experimentTimeoutFlag))[0]
 			t.Logf("%s (%s): %s", found.Cause.Kind, found.Cause.Confidence, found.Cause.Description)
 			matchWhole := func(pattern, text string) bool { return regexp.MustCompile("^(" + pattern + ")$").MatchString(text) }
 			if !matchWhole(current.Kinds, found.Cause.Kind) || !matchWhole(current.Confidence, found.Cause.Confidence) ||
 				slices.ContainsFunc(current.Words, func(word string) bool { return !strings.Contains(found.Cause.Description, word) }) {
-				result := cluster.RunCommand("why", current.Name, "--stacks=false")
+				result := cluster.RunCommand("why", current.Name, "--stacks=false", experimentTimeoutFlag)
 				t.Fatalf("expected %s (%s) with %q, but:\n%s%s", current.Kinds, current.Confidence, current.Words, result.Stdout, result.Stderr)
 			}
 			if current.Quick {
@@ -109,7 +112,7 @@ func TestScenarios(t *testing.T) {
 
 // testOtherCommands checks that races agrees with why, and that the suggested replay reaches the failure.
 func testOtherCommands(t *testing.T, cluster *testcluster.Cluster, run string, found *explanation) {
-	for _, race := range testcluster.DecodeJSONLines[struct{ Key, Relevance, Anomaly string }](t, cluster.RequireSuccess("races", run, "--json")) {
+	for _, race := range testcluster.DecodeJSONLines[struct{ Key, Relevance, Anomaly string }](t, cluster.RequireSuccess("races", run, "--json", experimentTimeoutFlag)) {
 		if race.Relevance == "cause" && (race.Key != found.Cause.Key || race.Anomaly != found.Cause.Kind) {
 			t.Errorf("races calls %+v the cause, but why names %+v", race, found.Cause)
 		}

@@ -36,10 +36,30 @@ func (g *conflictGraph) findOwnPrevious(last *operation, before []*operation) (o
 			own, limit = read, sameConnection
 		}
 	}
+	if read, previous := g.findPooledRead(own, last, before), own; read != nil {
+		return read, func(other *operation) bool { return other.request == previous.request }
+	}
 	if own == nil {
 		own = findLast(before, func(other *operation) bool { return other.isRead() && g.isPipedInto(other.request, last.request) })
 	}
 	return own, func(other *operation) bool { return g.getRelation(other.request, last.request) > limit }
+}
+
+// findPooledRead returns the second of two reads that a thread made on different connections just before its writes previous and last, or nil.
+// With a connection pool, nothing else shows that they belong to two tasks.
+func (g *conflictGraph) findPooledRead(previous, last *operation, before []*operation) *operation {
+	if previous == nil || last.isFile || !previous.hasMutation() || !last.isBlindWrite() || previous.request == last.request || g.getRelation(previous.request, last.request) > sameThread {
+		return nil
+	}
+	second := findLast(before, func(other *operation) bool { return other.position < previous.position })
+	if second == nil || second.hasMutation() || g.getRelation(second.request, last.request) > sameThread {
+		return nil
+	}
+	first := findLast(before, func(other *operation) bool { return other.position < second.position })
+	if first == nil || first.hasMutation() || g.getRelation(first.request, second.request) != sameThread {
+		return nil
+	}
+	return second
 }
 
 func (g *conflictGraph) findCycleOnOneFootprint(ctx context.Context, last *operation) *finding {
@@ -210,7 +230,8 @@ func (g *conflictGraph) newCrossCycle(first, other, second, last *operation) *fi
 			found = g.newCycle(CheckThenInsert, last, "%s and %s each checked %s and then inserted. Neither saw the other's insert.", name, otherName, g.formatKey(first))
 		}
 		found.addNote(first, "misses "+otherName+"'s write").addNote(second, "misses "+name+"'s write").addNote(other, "writes").addNote(last, "writes")
-	case first.isRead() && last.isRead() && !last.isRejected() && !last.isCumulative() && second != other && !mayOverlap(first, last) && g.areAdjacent(first, last) && g.areAdjacent(other, second):
+	case first.isRead() && last.isRead() && !last.isRejected() && !last.isCumulative() && second != other && !mayOverlap(first, last) && g.areAdjacent(first, last) && g.areAdjacent(other, second) &&
+		(first.channelID == last.channelID || g.isReadModifyWrite(other) == g.isReadModifyWrite(second)):
 		found = g.newCycle(ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name, g.formatKey(first), otherName, g.formatTarget(last))
 		found.addAlternative(last, alternative{undone: second, isExact: true})
 		found.addNote(first, "reads the old state").addNote(other, "changes it").addNote(second, "changes it").addNote(last, "reads the new state")

@@ -79,7 +79,8 @@ func (g *conflictGraph) listVisibleAnomalies(ctx context.Context, read *operatio
 	before, _ := splitAt(g.listVersions(read), read.getStatePosition())
 	writeCount := 0
 	for _, write := range slices.Backward(before) {
-		if !write.isWrite() {
+		// Nothing ties a missing key to another actor's request whose footprint is unknown.
+		if !write.isWrite() || write.hasUnknownFootprint() && read.Value.State == protocol.StateAbsent && !g.isSameActor(write.request, read.request) {
 			continue
 		}
 		if writeCount++; writeCount > maxWriteCount {
@@ -94,6 +95,9 @@ func (g *conflictGraph) listVisibleAnomalies(ctx context.Context, read *operatio
 		if found := g.findCycleOnOneFootprint(ctx, write); found != nil {
 			return append(anomalies, g.addSerialAlternatives(found, read, write))
 		}
+		if found := g.findRepeatedAction(ctx, write, before); found != nil && writeCount <= maxSpanLength {
+			anomalies = append(anomalies, found.addAlternative(read, alternative{undone: write}))
+		}
 		if len(anomalies) == 0 && writeCount <= maxSpanLength {
 			for _, found := range g.listCyclesAcrossFootprints(write) {
 				anomalies = append(anomalies, g.addSerialAlternatives(found, read, write))
@@ -105,6 +109,36 @@ func (g *conflictGraph) listVisibleAnomalies(ctx context.Context, read *operatio
 		}
 	}
 	return anomalies
+}
+
+// findRepeatedAction matches two actors that both won a race on another footprint, and then both made the same addition: action, and one of earlier.
+func (g *conflictGraph) findRepeatedAction(ctx context.Context, action *operation, earlier []*operation) *finding {
+	const maxDistance = 3
+	if action.isFile || !action.isCumulative() && !action.isInsert() {
+		return nil
+	}
+	twin := findLast(earlier, func(other *operation) bool {
+		return other.position < action.position && !g.isSameActor(other.request, action.request) && other.formatSent() == action.formatSent() && bytes.Equal(getBody(other.sent), getBody(action.sent))
+	})
+	if twin == nil {
+		return nil
+	}
+	previous, _ := g.listActorRequests(action.request, maxSpanLength)
+	previous = slices.DeleteFunc(slices.Clone(previous), func(own *request) bool { return !own.hasMutation() })
+	for _, own := range previous[:min(len(previous), maxDistance)] {
+		claim := getMainOperation(own)
+		if found := g.findCycleOnOneFootprint(ctx, claim); found != nil && found.lost != nil && g.isSameActor(found.lost.request, twin.request) && g.haveCommonToken(own, action.request) {
+			found.description += fmt.Sprintf(" Both then sent %s.", action.formatSent())
+			found.final = nil
+			return found.addNote(twin, "acts on it").addNote(action, "acts on it again")
+		}
+	}
+	return nil
+}
+
+// haveCommonToken reports whether the body of action has a token that claim sent.
+func (g *conflictGraph) haveCommonToken(claim, action *request) bool {
+	return countTokens(claim, slices.DeleteFunc(listTokens(getBody(action.sent)), isSQLKeyword)) > 0
 }
 
 // findObservedWrite matches a write-read dependency: B writes, and A reads that state.
@@ -163,7 +197,10 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 			previous = source
 		}
 	}
-	if previous == nil || previous.outcome != protocol.OutcomeAcknowledged || !read.hasMissed(previous) || previous.isRead() && (read.isGuessed || read.isFile) {
+	// An insert without column names has no key, but its text has the one that was not found.
+	isAfterSnapshot := previous != nil && read.IsSnapshotRead && previous.position > read.getStatePosition() && previous.isInsert() && !g.isSameActor(previous.request, read.request) &&
+		read.Value.State == protocol.StateAbsent && countTokens(previous.request, listTokens(read.Key)) > 0
+	if previous == nil || previous.outcome != protocol.OutcomeAcknowledged || !read.hasMissed(previous) && !isAfterSnapshot || previous.isRead() && (read.isGuessed || read.isFile) {
 		return nil
 	}
 	reader := g.getActorName(read.request, previous.request)
@@ -188,7 +225,7 @@ func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *fi
 	_, after := g.listNeighbors(read)
 	write := findFirst(after, (*operation).isWrite)
 	if !read.isRead() || write == nil || g.isSameActor(write.request, read.request) || read.hasObserved(write) || read.isBlocking && write.getEndTime().Before(read.replyTime) ||
-		g.isRecordedBefore(ctx, read.request, write.request) {
+		write.hasUnknownFootprint() && write.outcome != protocol.OutcomeAcknowledged || g.isRecordedBefore(ctx, read.request, write.request) {
 		return nil
 	}
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)

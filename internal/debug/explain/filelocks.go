@@ -52,7 +52,24 @@ func (l fileLock) overlaps(other fileLock) bool {
 
 // explainFailedLock names the process that held a file lock which a trace did not get. It returns nil if there is none.
 func (i *investigation) explainFailedLock(ctx context.Context, source *trace) *finding {
-	attempt := source.failedLock
+	if found := i.findFileLockHolder(ctx, source.failedLock, false); found != nil {
+		return found
+	}
+	return i.findFileLockHolder(ctx, source.failedLock, true)
+}
+
+// findLivingChild returns a child of a process that was running at an instant, or -1.
+func (e *Explainer) findLivingChild(parent int, instant time.Time) int {
+	for index := parent + 1; index < len(e.Processes); index++ {
+		if e.Processes[index].Parent == parent && !e.hasEndedBefore(index, instant) {
+			return index
+		}
+	}
+	return -1
+}
+
+// findFileLockHolder searches the running processes, or with isInherited those that have ended and left a child running.
+func (i *investigation) findFileLockHolder(ctx context.Context, attempt *inspect.Record, isInherited bool) *finding {
 	needed, _ := parseFileLock(attempt)
 	waiter, start := i.newAccessStep(attempt), attempt.Access.GetEntryTime()
 	found := &finding{kind: LockWait, key: needed.path, notes: map[*request]string{}}
@@ -65,9 +82,12 @@ func (i *investigation) explainFailedLock(ctx context.Context, source *trace) *f
 			continue
 		}
 		examined = append(examined, holder)
+		if i.hasEndedBefore(holder, start) != isInherited || isInherited && i.findLivingChild(holder, start) < 0 {
+			continue
+		}
 		// The lock may have been taken by a child, as by flock(1), or be held by one.
 		for index := holder; index < len(i.Processes); index++ {
-			if index == attempt.Process || index != holder && i.Processes[index].Parent != holder || i.hasEndedBefore(holder, start) {
+			if index == attempt.Process || index != holder && i.Processes[index].Parent != holder {
 				continue
 			}
 			if taken := i.findAcquisition(ctx, index, needed, start); taken != nil {
@@ -75,6 +95,10 @@ func (i *investigation) explainFailedLock(ctx context.Context, source *trace) *f
 				step.Note, waiter.Note, found.accessSteps = "takes the lock", "does not get it", []*Step{step, waiter}
 				found.channel, found.description = use.channel, fmt.Sprintf("%s did not get the lock of %s. %s held it, since %s earlier.",
 					i.GetProcessName(i.GetScriptIndex(attempt.Process)), i.Formatter.FormatText(needed.path), i.GetProcessName(holder), i.describeDuration(taken.GetTime(), start))
+				if isInherited {
+					found.isUnattributed = true
+					found.description += fmt.Sprintf(" It had exited, but its child %s was still running and can have inherited the lock.", i.GetProcessName(i.findLivingChild(holder, start)))
+				}
 				if end := attempt.Access.GetExitTime(); attempt.GetErrno() != unix.EAGAIN && !end.IsZero() {
 					found.description += " The wait timed out after " + i.describeDuration(start, end) + "."
 				}

@@ -99,7 +99,7 @@ func (i *investigation) explainByElimination(findings []*finding) *finding {
 	}
 	message, _, _ := strings.Cut(i.failure.summary, "\n")
 	found := &finding{kind: ScriptError, notes: map[*request]string{},
-		description: fmt.Sprintf("%s failed because of its own code or input, with: %s.", i.GetProcessName(i.failure.ID.Process), strings.TrimRight(i.Formatter.FormatText(message), "."))}
+		description: fmt.Sprintf("%s may have failed because of its own code or input, with: %s.", i.GetProcessName(i.failure.ID.Process), strings.TrimRight(i.Formatter.FormatText(message), "."))}
 	for _, read := range i.listInputs(maxSpanLength) {
 		if !i.hasOtherWriter(read) && len(found.notes) < maxInputCount {
 			found.description += fmt.Sprintf(" It had read %s.", i.describeInput(read))

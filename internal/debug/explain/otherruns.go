@@ -74,7 +74,7 @@ func isBetterExplanation(wider, own *Explanation) bool {
 
 // explainInCombination returns nil unless a finding has a request of another run.
 func (i *investigation) explainInCombination(ctx context.Context, combined *inspect.Analyzer) (*Explanation, error) {
-	search, err := (&Explainer{combined, i.Tools, i.OnProgress}).startInvestigation(ctx, i.failure.ID)
+	search, err := (&Explainer{combined, i.Tools, i.ExperimentTimeout, i.OnProgress}).startInvestigation(ctx, i.failure.ID)
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,11 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	} else {
 		return nil
 	}
+	return g.newRetryCycle(change, attempt, retry)
+}
+
+// newRetryCycle describes two attempts of change.
+func (g *conflictGraph) newRetryCycle(change *operation, attempt, retry *request) *finding {
 	format, note := "%s got no conclusive reply to %s from %s, and sent it again after %s. The request is not idempotent, so it may have been applied twice.", "retry, applied again"
 	if change.isRejected() {
 		format, note = "%s got no conclusive reply to %s from %s, and sent it again after %s. The first attempt had taken effect, so the retry was rejected.", "retry, rejected"
@@ -42,6 +47,27 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	found.notes[attempt], found.notes[retry] = "times out, outcome unknown", note
 	g.addBusyRequests(found, attempt, retry.sendTime)
 	return found
+}
+
+var getCumulativeVerbPattern = compileLazily(`(?i)^\W*(add|append|incr\w*|decr\w*|insert|push|create|new|allocate)\b`)
+
+// findRepeatedCommand matches an undecoded query that shares a word with an earlier command which adds something, got no reply, and was sent again.
+func (g *conflictGraph) findRepeatedCommand(query *request) *finding {
+	if !query.isOpaque || query.hasMutation() || query.isFailed() || query.received == nil {
+		return nil
+	}
+	earlier, _ := g.listActorRequests(query, maxObservationCount)
+	for _, attempt := range earlier {
+		if attempt.channelID != query.channelID || attempt.outcome != protocol.OutcomeUnknown || !getCumulativeVerbPattern().Match(attempt.sent) || countTokens(attempt, listTokens(query.sent)) == 0 {
+			continue
+		}
+		if index := slices.IndexFunc(earlier, func(retry *request) bool { return g.isRetryOf(retry, attempt) && !retry.isFailed() }); index >= 0 {
+			found := g.newRetryCycle(getMainOperation(earlier[index]), attempt, earlier[index])
+			found.subject, found.isGuess = getMainOperation(query), true
+			return found.addNote(found.subject, "sees the result")
+		}
+	}
+	return nil
 }
 
 // findUnknownOutcome matches a change whose result the script did not learn, and adds what later reads

@@ -71,6 +71,10 @@ func (g *conflictGraph) explainRejection(ctx context.Context, rejected *operatio
 	}
 	if found != nil {
 		found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: true}}
+		if found.kind == LockWait && rejected.Rejection == protocol.RejectionDeadlock {
+			found.kind, found.description = Deadlock, found.description+" The service found that the holder also waited for this transaction, and aborted it."
+		}
+		found.isUnattributed = (found.kind == WriteConflict || found.kind == CheckThenAct) && (rejected.Rejection == protocol.RejectionConstraint || rejected.IsWide() && !found.isCycle)
 		g.blameBrokenLock(found)
 	}
 	return found

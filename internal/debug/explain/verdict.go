@@ -29,8 +29,8 @@ const (
 	Refuted Confidence = "refuted"
 )
 
-// experimentTimeout bounds the replays of one explanation.
-const experimentTimeout = 10 * time.Second
+// DefaultExperimentTimeout bounds the replays of one explanation.
+const DefaultExperimentTimeout = 10 * time.Second
 
 // evidence links a finding to the failure.
 type evidence struct {
@@ -40,6 +40,8 @@ type evidence struct {
 	isNamed, isLast bool
 	// isHousekeeping means that only a trial which passes can link it to the failure.
 	isHousekeeping bool
+	// isUnattributed means that the peer's error does not say that it refused a request because of another one.
+	isUnattributed bool
 	// feeds is the error whose request has the value that was read, or nil.
 	feeds *finding
 
@@ -150,6 +152,9 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 				continue
 			}
 			for _, found := range i.listFindings(ctx, subject) {
+				if found.kind == WriteCycle && !i.hasReadAllWrites(found) {
+					continue
+				}
 				found.isNamed = words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.key]
 				own = append(own, found)
 			}
@@ -162,6 +167,9 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 				own = append(own, found)
 			}
 		}
+		if found := i.findRepeatedCommand(observed); found != nil && !slices.ContainsFunc(own, func(known *finding) bool { return known.kind == DuplicateRetry }) {
+			own = append(own, found)
+		}
 		for _, found := range own {
 			if identity := fmt.Sprint(found.kind, found.description, observed.id); !isSeen[identity] {
 				isSeen[identity], found.isLast, found.isHousekeeping = true, isLast, i.isHousekeeping(found)
@@ -173,6 +181,17 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 		})))
 	}
 	return findings
+}
+
+// hasReadAllWrites reports whether the failure may depend on every footprint that the requests of a finding wrote.
+func (i *investigation) hasReadAllWrites(found *finding) bool {
+	return !slices.ContainsFunc(found.listRequests(), func(part *request) bool {
+		return part.hasMutation() && !slices.ContainsFunc(i.observations, func(observed *request) bool {
+			return slices.ContainsFunc(observed.operations, func(read *operation) bool {
+				return read.isRead() && slices.Contains(i.listVersions(read), getMainOperation(part))
+			})
+		})
+	})
 }
 
 // isHousekeeping reports whether a finding is about files that only the failing script uses, as seen by a process of it that
@@ -209,7 +228,7 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	}
 	i.runner = i.Tools.NewTrialRunner(i.Analyzer)
 	if i.deadline.IsZero() {
-		i.deadline = time.Now().Add(experimentTimeout)
+		i.deadline = time.Now().Add(cmp.Or(i.ExperimentTimeout, DefaultExperimentTimeout))
 	}
 	trialContext, cancel := context.WithDeadline(ctx, i.deadline)
 	defer cancel()
@@ -387,7 +406,7 @@ func (i *investigation) newCause(found *finding) *Cause {
 	case tier == tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
 	case tier == tierRemaining:
-		cause.Evidence = "No error preceded it, and replays showed no recorded conflict to matter."
+		cause.Confidence, cause.Evidence = Unconfirmed, "No error was found before it, and the conflicts that were found did not matter in replays."
 	case tier == tierAvoided:
 		cause.Evidence = fmt.Sprintf("Replayed with %s, %s gets past the failure, to work that the recording lacks.", replaced, name)
 	case tier == tierDependent:
@@ -405,6 +424,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Recorded requests changed that peer, so a race or a retry may have produced the value."
 	} else if cause.Confidence == Confirmed && found.kind == ExternalWrite {
 		cause.Confidence = Consistent
+	} else if cause.Confidence == Confirmed && found.isUnattributed {
+		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" That shows that the error ends the script, but not that the other request caused the error."
 	} else if cause.Confidence == Confirmed && found.isGuess {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" The traffic was not fully decoded, so the requests were matched by their form."
 	}

@@ -35,6 +35,8 @@ type Tools struct {
 type Explainer struct {
 	*inspect.Analyzer
 	Tools Tools
+	// ExperimentTimeout bounds the replays of one explanation. Zero means DefaultExperimentTimeout.
+	ExperimentTimeout time.Duration
 	// OnProgress, if not nil, receives the name of each stage as it starts.
 	OnProgress func(stage string)
 }

@@ -710,12 +710,12 @@ def dropped_connection():
         sys.exit("no answer")
 
 
-@scenario("script_error|unexpected_value", quick=True)
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed", quick=True)
 def wrong_argument():
     check(len(sys.argv) > 3)
 
 
-@scenario("script_error|unexpected_value")
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
 def wrong_setting():
     if SETUP:
         return get_redis().set(get_key("mtu"), 1400)
@@ -731,7 +731,7 @@ def handled_errors():
         {}["region"]
 
 
-@scenario("script_error|unexpected_value")
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
 def locked_updates():
     if not SETUP:
         step(1 if A else 0)
@@ -740,7 +740,7 @@ def locked_updates():
         check(get_redis().get(get_key("total")) == "7")
 
 
-@scenario("script_error|unexpected_value")
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
 def other_interfaces():
     if not SETUP:
         race_on(lambda: send_command(f"show {NAME} ge-0/0/{ROLE}"), lambda _: send_command(f"set {NAME} ge-0/0/{ROLE} mtu 9000"))
@@ -790,7 +790,7 @@ def shell_timeout():
         run_shell("timeout 0.5 $R blpop $K:never 0 || exit 1")
 
 
-@scenario("script_error|unexpected_value")
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
 def shell_wrong_argument():
     if A:
         run_shell('runs=$($R get $K:runs); echo "run $runs" | tee $F; grep -q enabled $F || { echo "not enabled" >&2; exit 1; }')
@@ -995,7 +995,7 @@ def pool_thread_timeout():
         check(future.exception() is None)
 
 
-@scenario("script_error|unexpected_value")
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
 def harmless_poll():
     """a reads a key that b writes later, and an earlier value of another, and fails for its own reason."""
     if B:
@@ -1020,7 +1020,7 @@ def harmless_listing():
             int("ten")
 
 
-@scenario("script_error|unexpected_value")
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
 def harmless_conflict():
     """a loses a race for a lock and for a directory, handles both, and fails for its own reason."""
     if not SETUP:
@@ -1313,7 +1313,7 @@ def http_missing_resource():
             call_api("GET", "nodes/77").raise_for_status()
 
 
-@scenario("script_error|unexpected_value")
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
 def malformed_file():
     if SETUP:
         return write_file("settings", "{broken")
@@ -1322,7 +1322,7 @@ def malformed_file():
         json.loads(read_file("settings"))
 
 
-@scenario("script_error|unexpected_value")
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
 def recovered_timeout():
     if A:
         for timeout in (0.3, 30):
@@ -1456,7 +1456,7 @@ def http_patch_reverted():
         check(call_api("GET", "port").json()["state"] == "up")
 
 
-@scenario("script_error|unexpected_value")
+@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
 def harmless_retry_after_conflict():
     if SETUP:
         return call_api("PUT", "acl", json={"count": 0})
@@ -1554,6 +1554,30 @@ def sql_upsert():
     if A:
         step(2)
         check(run_sql("select owner from owners where device = 'r1'") == [("team-a",)])
+
+
+@scenario("lost_update", "total")
+def asyncio_connection_pool():
+    import asyncio
+    import redis.asyncio
+
+    async def run_tasks():
+        host, port = os.environ["REDIS"].split(":")
+        client = redis.asyncio.Redis(host=host, port=int(port))
+        for value in await asyncio.gather(client.get(get_key("total")), client.get(get_key("total"))):
+            await client.set(get_key("total"), int(value or 0) + 1)
+        return await client.get(get_key("total"))
+    if A:
+        check(asyncio.run(run_tasks()) == b"2")
+
+
+@scenario("error", "check constraint")
+def sql_check_violated_by_literal():
+    if SETUP:
+        return run_sql("create table link(id int primary key, mtu int check (mtu < 9999), note text); insert into link values (1, 1500)")
+    with hide_errors():
+        race_on(lambda: run_sql("select * from link where id = 1"),
+                lambda _: run_sql("update link set " + ("mtu = 90000" if A else "note = 'spine'") + " where id = 1"))
 
 
 def run_harmless_race():
