@@ -12,7 +12,9 @@ static void record_call(struct record_thread *thread) {
   decode_call(&thread->base.frame, &call);
   const struct call_spec *spec = call.spec;
   bool is_access = spec->flags & FLAG_ACCESS;
-  if (mapping_count && spec->flags & FLAG_BLOCKING)
+  // A child can undo the script's stores before the fork has returned.
+  if (mapping_count &&
+      (spec->flags & FLAG_BLOCKING || call.number == SYS_clone || call.number == SYS_fork))
     record_changes(thread, false, false);
   thread->is_sending = spec->flags & FLAG_SEND;
   if (is_access) {

@@ -65,3 +65,9 @@ checkpoints, needs `CAP_CHECKPOINT_RESTORE`. Either fails while the old executab
 | Unmap the shim for the length of the call, and execute it through `/proc/self/map_files` | Kept. The median `posix_spawn` of `/bin/true` took 1.97 to 2.30 ms with all of these changes and 2.06 to 2.27 ms before, in five alternating runs; the median difference was 0.06 ms |
 | Change the link only when a program first waits | Not built. A daemon that blocks in `read` looks like any short command |
 | Get the capability from a temporary user namespace | Not built. Many hosts forbid those or alert on them. So the link of a script that root does not run still names the shim |
+
+## A store that the child undid
+
+In 10,100 recordings of the corpus on a busy machine, two halted, both in one case. The parent stores a value and forks, and the child stores the earlier value again.
+Mappings were compared before calls that can block, and a fork is not one. If the child ran before the parent's comparison after the fork, the memory equalled the
+shadow copy, and replay kept the parent's store. They are now compared before a fork too: 600 of 600, with 48 at a time.
