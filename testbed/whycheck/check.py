@@ -51,7 +51,7 @@ class Checker:
         for _ in range(ATTEMPT_COUNT):
             run = f"r{os.urandom(4).hex()}"
             with contextlib.ExitStack() as stack:
-                results = self.run_scripts(scenario, run, services.start_backend(stack, scenario))
+                results = self.run_scripts(stack, scenario, run, services.start_backend(stack, scenario))
             status, error = results["main"]
             others_passed = not any(result[0] for name, result in results.items() if name != "main")
             if status and re.search(scenario.error, error) and others_passed:
@@ -59,7 +59,8 @@ class Checker:
                 return
         raise RuntimeError(f"did not fail as planted: {results}")
 
-    def run_scripts(self, scenario: Scenario, run: str, variables: dict[str, str]) -> dict[str, tuple[int, str]]:
+    def run_scripts(self, stack: contextlib.ExitStack, scenario: Scenario, run: str,
+                    variables: dict[str, str]) -> dict[str, tuple[int, str]]:
         """Return the exit status and the end of the standard error of each script."""
         name = type(scenario).__name__
         directory = self.output_directory / "work" / run
@@ -67,6 +68,12 @@ class Checker:
         environment = {**self.environment, **variables, "PGDATABASE": run, "PREFIX": "/" + run,
                        "HEARTBEAT": str(zlib.crc32(name.encode()) % 2)}
         create_state(scenario, directory, environment)
+        if scenario.server:
+            with open(directory / "server.log", "w") as log_file:
+                server = subprocess.Popen(["bash", "-ec", scenario.server], env=environment, cwd=directory,
+                                          stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+            stack.callback(server.wait)
+            stack.callback(server.terminate)
         commands = {method[4:]: [sys.executable, str(SOURCE_DIRECTORY / "scenario.py"), scenario.__module__, name,
                                  method[4:]] for method in dir(scenario) if method.startswith("run_")}
         for script, text in {**scenario.shell, "monitor": ""}.items():
@@ -84,7 +91,7 @@ class Checker:
         return {script: (process.wait(), (directory / f"{script}.stderr").read_text()[-600:])
                 for script, process in processes.items()}
 
-    def check_scenario(self, scenario: Scenario) -> str:
+    def check_scenario(self, scenario: Scenario, record_only: bool) -> str:
         name = type(scenario).__name__
         if not self.get_path(scenario, ".run").exists():
             try:
@@ -92,6 +99,8 @@ class Checker:
             except (RuntimeError, subprocess.CalledProcessError) as error:
                 return f"{name}: NOT RECORDED: {error} {getattr(error, 'stderr', '')}"
         run = self.get_path(scenario, ".run").read_text()
+        if record_only:
+            return f"{name}: recorded as {run}"
         start_time = time.monotonic()
         text = self.run_reprise("why", run, check=False)
         duration = time.monotonic() - start_time
@@ -130,6 +139,7 @@ def create_state(scenario: Scenario, directory: pathlib.Path, environment: dict[
     for path, content in scenario.files.items():
         (directory / path).parent.mkdir(parents=True, exist_ok=True)
         (directory / path).write_text(content)
+    subprocess.run(["bash", "-ec", scenario.setup], env=environment, cwd=directory, check=True, capture_output=True)
 
 
 def load_scenarios(module_glob: str, name_pattern: str) -> list[Any]:
@@ -145,6 +155,7 @@ def main() -> None:
     parser.add_argument("--reprise", type=pathlib.Path, default=pathlib.Path("bin/reprise"))
     parser.add_argument("--output-directory", type=pathlib.Path, required=True)
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--record-only", action="store_true", help="plant the failures without running why")
     arguments = parser.parse_args()
     scenarios = load_scenarios(arguments.modules, arguments.only)
     checker = Checker(arguments.reprise, arguments.output_directory)
@@ -153,7 +164,7 @@ def main() -> None:
         stack.callback(checker.run_reprise, "cluster", "down")
         checker.environment.update(services.start_databases(stack))
         with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
-            for summary in executor.map(checker.check_scenario, scenarios):
+            for summary in executor.map(lambda item: checker.check_scenario(item, arguments.record_only), scenarios):
                 print(summary, flush=True)
 
 

@@ -50,6 +50,8 @@ class Scenario:
     redis_values: dict[str, str] = {}
     etcd_values: dict[str, str] = {}
     files: dict[str, str] = {}
+    setup = ""  # A bash script that runs unrecorded, after `files` are written.
+    server = ""  # A bash script that executes an unrecorded server on SERVER_PORT, after `setup`.
     documents: dict[str, Any] = {}  # The initial state of the HTTP service and of the device.
     delays: dict[str, list[float]] = {}  # Seconds between effect and reply, for successive requests with a prefix.
     is_serial = False  # Whether the HTTP service and the device handle one request at a time.

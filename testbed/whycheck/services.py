@@ -166,4 +166,4 @@ def start_backend(stack: contextlib.ExitStack, scenario: Scenario) -> dict[str, 
         stack.callback(server.shutdown)
         ports.append(server.server_address[1])
     return {"API": f"http://127.0.0.1:{ports[0]}", "DEVICE_PORT": str(ports[1]), "REDIS_PORT": start_redis(stack),
-            "CLOSED_PORT": reserve_port(stack)}
+            "CLOSED_PORT": reserve_port(stack), "SERVER_PORT": reserve_port(stack)}
