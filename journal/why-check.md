@@ -3,7 +3,7 @@
 ## The problem
 
 `why` had been scored on its author's examples, and then stated wrong causes with confidence on other failures. The target is 90% right on the first try,
-no wrong cause stated as confirmed or probable, and no denial of a real race. **Neither set below meets it.**
+no wrong cause stated as confirmed or probable, and no denial of a real race. **No set below meets it on the first try.**
 
 ## The method
 
@@ -15,6 +15,7 @@ user documentation, without reading the code of `why`. Each docstring states the
 make build
 /usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'first_*'     # about 3 minutes, as root
 /usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'second_*'
+/usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'third_*'
 ```
 
 It needs the Debian packages of those clients and servers, and it is not part of CI.
@@ -34,8 +35,9 @@ It needs the Debian packages of those clients and servers, and it is not part of
 | First, first try | 36d6d09 | 60 | 15 | 46 (77%) | 10 | 4 | 60 |
 | First, recorded again after fixes for it | 0dc7f24 | 60 | 15 | 60 | 0 | 0 | 60 |
 | Second, withheld until then | 0dc7f24 | 43 | 11 | 26 (60%) | 9 | 8 | 43 |
+| Third, withheld until after fixes for the second | 2b89c98 | 32 | 8 | 11 (34%) | 14 | 7 | 32 |
 
-The second row shows only that the reported misses were fixed. The third is the estimate for new failures. The second set avoids the mechanisms of the first,
+The second row shows only that the reported misses were fixed. The last two rows are the estimates for new failures. The second set avoids the mechanisms of the first,
 so it has more unusual ones, and its lower rate does not show a regression.
 
 | Unsure because | First try | Second set |
@@ -89,6 +91,35 @@ Judging by the output alone, seven of the eight wrong answers have one of three 
 Four answers were counted as right although a stricter reader might not: `MkdirLockLeftBehind` on the first try (the holder, as a write conflict),
 `FlockOrderInversion` (the holder, without the cycle), `ServerErrorAfterHandledTimeout` (the 500, as an unknown outcome) and `MaintenancePage` (the HTML reply, as
 input to an error in the script).
+
+### Misses of the third set
+
+The third set has failures of network management scripts, and adds real sshd, snmpd, dnsmasq, nginx, git and rsync. It avoids the mechanisms of both earlier
+sets, so its rate is not comparable with theirs. It was scored once, and the verdicts are model-labelled. Of its 17 timeouts, 6 were right, 9 unsure and 2 wrong.
+Of the 8 cases with no race, 2 were right, 5 unsure and 1 wrong. No wrong cause was marked confirmed. `why` took at most 9.5 s, at a load of 60 to 100.
+
+Before `why` ran, each `main` was run without its competitors as a control. It passed in 22 of the 24 races, failed in the two early reads, which need their
+writer, and failed in all 8 cases with no race. A 33rd scenario was removed at that stage, because snmpd rejected its SET even with no conflict.
+
+| Scenario | Verdict | What `why` printed |
+|---|---|---|
+| `EtcdPrefixDeleteTooWide` | Wrong, consistent, a denial | An unrecorded client, although it searched the run with the range delete |
+| `SharedCandidateDiscarded` | Wrong, consistent, a denial | An unrecorded client; the `discard` is recorded |
+| `PrefixListReadDuringRebuild` | Wrong, consistent, a denial | The device's correct reply, with the true cause under "Ruled out" |
+| `GitIndexLockedDuringHook` | Wrong, consistent, a denial | Polling of `.git/config`, which "no recorded script changed" |
+| `ReservedVlanRejected` | Wrong, consistent | An unrecorded client, with the rejected `set` as the last known value |
+| `InterfaceInsertWaitsForDeviceRow` | Wrong, consistent | ENOENT on `protocol.pyx`, which Python opened to print the traceback |
+| `SqliteDeviceRenamed` | Wrong, consistent | An ignored error reply to `show version` |
+| `ConsoleLineOccupied`, `FirmwareMirrorConnectionLimit`, `PollersExhaustConnectionLimit` | Unsure | The timeout or the error, with no holder |
+| `ConfirmTimerExpiresDuringLockWait` | Unsure | The rejected `confirm`, and not the lock wait before it |
+| `SecondLoginRevokesSession` | Unsure | The 401, and not the other login |
+| `DNSForwarderDown`, `PagerHidesPrompt`, `NotificationHeldByOpenTransaction` | Unsure | A `poll` or `pselect6` that timed out, with no request |
+| `ChildBlockedOnFullPipe`, `ReservationAppendedToReplacedFile` | Unsure | An error in the script, unconfirmed |
+| `LookupBeforeRegistration`, `RemoteLockHeldOverSSH`, `SSHKeyRetired`, `TemplateNeedsPrimaryAddress` | Unsure | No cause |
+
+Four of the seven wrong answers rest only on being "the last thing that the script learned". The other three cite a replay with another value in the last
+reply, which passes whatever caused that reply. Three answers were counted as right although a stricter reader might not: `GitPushBehindRemote` (the other push, as a
+phantom read of a lock file), `SlowPollOverwritesRepair` (the write, without its stale read) and `FirewallRuleIndexShifted` (the insert, without the DELETE).
 
 ## What went wrong in the check
 
