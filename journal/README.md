@@ -80,3 +80,4 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [How to test a replay from outside](testbed.md)
 - [The independent fault check](fault-check.md)
 - [An independent check of inferred order](order-check.md)
+- [Checking why on failures that it was not built around](why-check.md)

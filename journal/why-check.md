@@ -128,3 +128,8 @@ phantom read of a lock file), `SlowPollOverwritesRepair` (the write, without its
 - The expected message does not prove the planted cause. The first `EtcdEndpointDown` failed because etcdctl rejected a flag, before it connected. It stays in the rate
   as `EtcdFlagConflict`, whose cause was therefore written after `why` ran. The corrected scenario was scored once, on the same binary.
 - An export of every run took 2.7 GB for 60 scenarios, so the harness keeps the runs only in its cluster.
+
+## After the third set
+
+Three of its seven wrong answers named an unrecorded client as the probable cause, where a recorded request had made the change or nothing had changed. That finding
+rests on the absence of a decoded write, so it is now always unconfirmed. This was not scored again, and the causes of those three are still not found.

@@ -31,7 +31,7 @@ func (n *NextStep) FormatCommand(run string) string {
 // addBlindSpots names the scripts of an explanation and their gaps. Unless the cause is confirmed it also says what could not be seen.
 func (i *investigation) addBlindSpots(explanation *Explanation) {
 	i.addScripts(explanation)
-	if explanation.Cause != nil && explanation.Cause.Confidence == Confirmed && explanation.Cause.Kind != ExternalWrite {
+	if explanation.Cause != nil && explanation.Cause.Confidence == Confirmed {
 		return
 	}
 	addCaveat := func(format string, arguments ...any) {

@@ -422,8 +422,9 @@ func (i *investigation) newCause(found *finding) *Cause {
 	}
 	if found.kind == UnexpectedValue && found.subject != nil && !found.isDerived && i.mayComeFromRecordedWrite(found.subject) {
 		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Recorded requests changed that peer, so a race or a retry may have produced the value."
-	} else if cause.Confidence == Confirmed && found.kind == ExternalWrite {
-		cause.Confidence = Consistent
+	} else if cause.Confidence != Refuted && found.kind == ExternalWrite {
+		// A replay shows only that the value matters. That no recorded request wrote it rests on the decoders.
+		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" A recorded request whose effect was not decoded may also have changed it."
 	} else if cause.Confidence == Confirmed && found.isUnattributed {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" That shows that the error ends the script, but not that the other request caused the error."
 	} else if cause.Confidence == Confirmed && found.isGuess {

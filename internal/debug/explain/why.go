@@ -182,7 +182,7 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 
 // involvesOtherActor reports whether the cause is supported, and is a defect or has requests of several actors.
 func (x *Explanation) involvesOtherActor() bool {
-	if x.Cause == nil || x.Cause.Confidence == Unconfirmed || x.Cause.Kind == ExternalWrite {
+	if x.Cause == nil || x.Cause.Confidence == Unconfirmed {
 		return false
 	}
 	requests := x.finding.listRequests()

@@ -208,3 +208,16 @@ func TestWhyMentionsGapsAndNeedsAFailure(t *testing.T) {
 	script.AddGap(event.GapLostTail, event.UnknownCount)
 	inspecttest.RequireLines(t, inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Caveats, "a has a GAP lost_tail: nothing is recorded from access 4 on.")
 }
+
+// A decoder may have missed the recorded request that made the change, so its absence confirms nothing.
+func TestUnrecordedWriterIsOnlyAPossibleCause(t *testing.T) {
+	log := eventtest.NewLog()
+	script := inspecttest.AddClient(log, "a")
+	script.WriteKey("uplink", "ge-0/0/1")
+	script.ReadKey("uplink", "ge-0/0/7")
+	script.WritePayload(2, "uplink is ge-0/0/7\n").ExitProcess(1)
+	cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause
+	if cause == nil || cause.Kind != ExternalWrite || cause.Confidence != Unconfirmed {
+		t.Errorf("the cause is %+v, expected an unconfirmed %s", cause, ExternalWrite)
+	}
+}
