@@ -154,8 +154,13 @@ func (d *osDisk) ListDirectory(path string) ([]string, error) {
 	return names, err
 }
 
+// GetFreeBytes may run while the store closes, since a status can be requested at any time.
 func (d *osDisk) GetFreeBytes() (uint64, error) {
+	lock, err := d.lock.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
 	var statistics unix.Statfs_t
-	err := unix.Fstatfs(int(d.lock.Fd()), &statistics)
-	return statistics.Bavail * uint64(statistics.Frsize), err
+	controlErr := lock.Control(func(descriptor uintptr) { err = unix.Fstatfs(int(descriptor), &statistics) })
+	return statistics.Bavail * uint64(statistics.Frsize), errors.Join(controlErr, err)
 }
