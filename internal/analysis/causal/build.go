@@ -64,11 +64,14 @@ type builder struct {
 	scans          []processScan
 	keys, tokens   operationPartitions
 	opaqueRequests *spill.Partitions[infer.Operation]
-	datagrams      *spill.Partitions[datagram]
-	edges          *spill.Partitions[storedEdge] // by the process of To
-	sources        *spill.Partitions[sourceMark] // by the process of From
-	programs       []spill.List[step]            // by process
-	cuts           []cut
+	// sharedFiles and lookups are described in files.go.
+	sharedFiles operationPartitions
+	lookups     *spill.Partitions[infer.Operation]
+	datagrams   *spill.Partitions[datagram]
+	edges       *spill.Partitions[storedEdge] // by the process of To
+	sources     *spill.Partitions[sourceMark] // by the process of From
+	programs    []spill.List[step]            // by process
+	cuts        []cut
 }
 
 // worker is the state of one goroutine of a stage.
@@ -117,7 +120,8 @@ func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *
 }
 
 func (b *builder) freeStores() error {
-	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.datagrams, b.edges, b.sources)
+	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests,
+		b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.datagrams, b.edges, b.sources)
 	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
 }
 
@@ -151,6 +155,7 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	b.keys = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.tokens = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.opaqueRequests = b.newOperations(partitionCount)
+	b.sharedFiles, b.lookups = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}, b.newOperations(partitionCount)
 	b.datagrams = spill.NewPartitions[datagram](b.scanStore, workerCount, partitionCount)
 	edgePartitionCount := max(min(2*partitionCount, len(processes)), 1)
 	b.edges = spill.NewPartitions[storedEdge](b.edgeStore, workerCount, edgePartitionCount)

@@ -72,6 +72,9 @@ func (b *builder) inferEdges(ctx context.Context) error {
 			w.orderer.EmitToken = func(token infer.Operation) { b.tokens.addOperation(w, &token) }
 		}
 	}
+	if err := state.orderSharedFiles(ctx); err != nil {
+		return err
+	}
 	if err := state.orderOperations(ctx); err != nil {
 		return err
 	}

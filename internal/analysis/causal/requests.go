@@ -106,7 +106,9 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		s.hasWideRead = s.hasWideRead || source.Kind == protocol.KindRead && source.IsWide() && source.Extent != protocol.ExtentDescendants && !source.IsIndirect
 	}
 	for index := range request.Operations {
-		previous = s.addOperation(request, &request.Operations[index], previous)
+		if previous = s.addOperation(request, &request.Operations[index], previous); request.Connection.Channel.IsFile {
+			s.addSharedState(request, &request.Operations[index])
+		}
 	}
 	if request.HasUnknownEffects && !request.IsOpaque && !slices.ContainsFunc(request.Operations, func(source protocol.Operation) bool {
 		return source.Extent == protocol.ExtentComponent && source.Kind.IsMutation() && !source.IsIndirect

@@ -34,6 +34,7 @@ type processScan struct {
 	// placements are those of the reads in transactions of an unknown isolation level.
 	placements []infer.Placement
 	releases   []infer.Release
+	fileScan
 }
 
 // effectRecord places an effect between two events of its process.
@@ -92,7 +93,9 @@ func (b *builder) scanProcesses(ctx context.Context) error {
 	})
 	return cmp.Or(err, b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.flushLabels(&b.workers[writer])
-		for _, partitions := range []interface{ Flush(int) }{b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.datagrams} {
+		for _, partitions := range []interface{ Flush(int) }{
+			b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.datagrams,
+		} {
 			partitions.Flush(writer)
 		}
 		return nil

@@ -35,6 +35,8 @@ type Request struct {
 	*protocol.Request
 	ID         RequestID
 	Connection *Connection
+	// File is zero unless the channel is a file system.
+	File FileUse
 }
 
 // GetAccess returns the access by which edges name the request: the send that completed
@@ -349,7 +351,10 @@ func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protoc
 func (d *Decoder) emitRequest(connection *Connection, request *protocol.Request) {
 	connection.RequestCount++
 	d.request.ID.Number++
-	d.request.Request, d.request.Connection = request, connection
+	d.request.Request, d.request.Connection, d.request.File = request, connection, FileUse{}
+	if connection.Channel.IsFile {
+		d.request.File = d.files.use
+	}
 	d.handler.OnRequest(&d.request)
 }
 

@@ -199,7 +199,7 @@ func addUsage(ctx context.Context, open map[descriptor.ID]*usage, made *access.A
 	}
 	used := open[made.Description.ID]
 	if made.Entry.Call == unix.SYS_FLOCK && made.Exit != nil && made.GetErrno() == 0 {
-		_, used.lockMode = parseLockCall(made)
+		_, used.lockMode, _ = parseLockCall(made)
 		used.lockTime = made.Exit.Time
 	}
 	if !made.Description.IsSocket() || made.IsPeek() || used.size > maxSharedSize {

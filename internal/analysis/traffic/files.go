@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -15,12 +16,31 @@ import (
 // removalCalls fail with ENOENT if their first path is absent. A rename also does if the directory of its second one is.
 var removalCalls = []event.Call{unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
 
+// FileUse is what a request to a file system shows besides the paths of its operations.
+type FileUse struct {
+	// Device and Inode are those of the file whose content or locks the request used, or 0.
+	Device, Inode uint64
+	// LinkPath is the path that an open named, if it led through a symbolic link.
+	LinkPath string
+	// IsByName is true if the request looked its paths up, and did not use a descriptor of a file.
+	IsByName bool
+	// IsListing is true for a read of the entries of a directory.
+	IsListing bool
+	// MayCreate is true for an open with O_CREAT that found an empty file with one name.
+	MayCreate bool
+	// ChangesNames is true if each operation adds, replaces or removes a directory entry.
+	ChangesNames bool
+}
+
 // fileState turns file accesses into requests. The key is the path, and content is not compared.
 type fileState struct {
 	connection *Connection
 	request    protocol.Request
+	use        FileUse
 	// locks has LOCK_SH or LOCK_EX for each lock that this process alone can release.
-	locks        map[lockOwner]int
+	locks map[lockOwner]int
+	// rangeLocks has the locks on parts of files.
+	rangeLocks   map[lockOwner][]rangeLock
 	statusChecks []statusCheck
 	call         event.Call
 }
@@ -40,9 +60,11 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	}
 	// The script's own output is excluded: it would order every script that shares a log file.
 	isFile := description != nil && description.Kind == descriptor.KindFile && description.Stream <= descriptor.Stdin
+	files.use.IsByName = true
 	switch call := made.Entry.Call; {
 	case call == unix.SYS_FLOCK || call == unix.SYS_FCNTL:
 		if description != nil && description.Path != "" {
+			files.useInode(description)
 			d.addLockOperation(made)
 		}
 	case call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT:
@@ -55,13 +77,19 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateAbsent)
 	case made.GetErrno() != 0:
 	case isFile && made.IsReceive():
+		files.useInode(description)
 		files.addOperation(protocol.KindRead, "", description.Path, protocol.StateUnknown)
 	case isFile && (made.IsSend() || call == unix.SYS_SENDFILE || call == unix.SYS_FTRUNCATE || call == unix.SYS_FALLOCATE):
+		files.useInode(description)
 		files.addOperation(protocol.KindWrite, "", description.Path, protocol.StateExists)
 	default:
 		files.addNameOperations(made.Entry, table)
 	}
 	d.emitFileRequest(made.Entry.Call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+}
+
+func (f *fileState) useInode(description *descriptor.Description) {
+	f.use = FileUse{Device: description.Device, Inode: description.Inode}
 }
 
 // listPaths returns the absolute paths of a call, followed by two empty ones.
@@ -82,13 +110,21 @@ func listPaths(entry *event.Event, table *descriptor.Table) []string {
 }
 
 func (f *fileState) addOpenOperation(made *access.Access, table *descriptor.Table) {
+	requested := listPaths(made.Entry, table)[0]
+	if made.GetErrno() == 0 && requested != made.Description.Path {
+		f.use.LinkPath = requested
+	}
 	switch errno := made.GetErrno(); {
 	case errno == unix.ENOENT:
-		f.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateAbsent)
+		f.addOperation(protocol.KindRead, "", requested, protocol.StateAbsent)
 	case errno == unix.EEXIST:
-		f.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
+		f.addOperation(protocol.KindRead, "", requested, protocol.StateExists)
 	case errno != 0:
 	case made.Description.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0:
+		var status unix.Stat_t
+		_, _ = binary.Decode(made.Exit.Buffers.Find(event.RoleFileStatus), binary.LittleEndian, &status) // without a status, the file may be new
+		f.use.Device, f.use.Inode = made.Description.Device, made.Description.Inode
+		f.use.MayCreate = made.Description.OpenFlags&unix.O_CREAT != 0 && status.Size == 0 && status.Nlink <= 1
 		f.addOperation(protocol.KindWrite, "", made.Description.Path, protocol.StateExists)
 	default:
 		f.addOperation(protocol.KindRead, "", made.Description.Path, protocol.StateExists)
@@ -96,6 +132,7 @@ func (f *fileState) addOpenOperation(made *access.Access, table *descriptor.Tabl
 }
 
 func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Table) {
+	f.use.ChangesNames = entry.Call != unix.SYS_TRUNCATE
 	switch entry.Call {
 	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
 		paths := listPaths(entry, table)
@@ -118,7 +155,7 @@ func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Tabl
 func (d *Decoder) emitFileRequest(call event.Call, accessNumber uint64, entryTime, exitTime int64) {
 	files, request := &d.files, &d.files.request
 	if len(request.Operations) == 0 {
-		request.IsBlocking = false
+		request.IsBlocking, files.use = false, FileUse{}
 		return
 	}
 	if files.connection == nil {
@@ -132,5 +169,5 @@ func (d *Decoder) emitFileRequest(call event.Call, accessNumber uint64, entryTim
 	request.Send, request.Reply = protocol.Message{End: 1, First: sent, Last: sent}, protocol.Message{End: 1, First: replied, Last: replied}
 	request.Outcome, files.call = protocol.OutcomeAcknowledged, call
 	d.emitRequest(files.connection, request)
-	request.Operations, request.IsBlocking = request.Operations[:0], false
+	request.Operations, request.IsBlocking, files.use = request.Operations[:0], false, FileUse{}
 }

@@ -24,26 +24,38 @@ type lockOwner struct {
 	path string
 }
 
-// parseLockCall returns LOCK_SH, LOCK_EX or LOCK_UN for flock and for a record lock that reaches the end of the file, and otherwise 0.
-func parseLockCall(made *access.Access) (owner lockOwner, operation int) {
-	const lengthOffset = 16 // in struct flock
+// parseLockCall returns LOCK_SH, LOCK_EX or LOCK_UN for flock and for a record lock, and otherwise 0.
+// part is zero if the lock reaches the end of the file, or is relative to an offset that is not known.
+func parseLockCall(made *access.Access) (owner lockOwner, operation int, part byteRange) {
 	owner = lockOwner{made.Description.ID, made.Description.Path}
 	if made.Entry.Call == unix.SYS_FLOCK {
-		return owner, int(made.Entry.Arguments[1]) &^ unix.LOCK_NB
+		return owner, int(made.Entry.Arguments[1]) &^ unix.LOCK_NB, part
 	}
+	const whenceOffset, startOffset, lengthOffset = 2, 8, 16 // in struct flock
 	lock := made.Entry.Buffers.Find(event.RoleStruct)
-	if len(lock) < lengthOffset+8 || binary.LittleEndian.Uint64(lock[lengthOffset:]) != 0 {
-		return owner, 0
+	if len(lock) < lengthOffset+8 {
+		return owner, 0, part
+	}
+	start, length := int64(binary.LittleEndian.Uint64(lock[startOffset:])), int64(binary.LittleEndian.Uint64(lock[lengthOffset:]))
+	if length != 0 && lock[whenceOffset] == unix.SEEK_SET {
+		part = byteRange{min(start, start+length), max(start, start+length)}
 	}
 	if command := made.Entry.Arguments[1]; command == unix.F_SETLK || command == unix.F_SETLKW {
 		owner.id = descriptor.ID{}
 	}
-	return owner, [...]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}[min(lock[0], unix.F_UNLCK)]
+	return owner, [...]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}[min(lock[0], unix.F_UNLCK)], part
 }
 
 func (d *Decoder) addLockOperation(made *access.Access) {
 	files := &d.files
-	owner, operation := parseLockCall(made)
+	owner, operation, part := parseLockCall(made)
+	if part != (byteRange{}) {
+		files.addRangeLock(owner, rangeLock{part, operation}, made.GetErrno())
+		return
+	}
+	if operation == unix.LOCK_UN && made.GetErrno() == 0 && made.Entry.Call != unix.SYS_FLOCK && files.releaseRanges(owner, wholeFile) && files.locks[owner] == 0 {
+		return
+	}
 	// A flock of a description that other processes have outlives this one's descriptors, as in `exec 9>FILE; flock 9`.
 	_, isInherited := d.findLastHolder(owner.id)
 	isInherited = made.Entry.Call == unix.SYS_FLOCK && (isInherited || int(owner.id.Process) != d.processIndex)
@@ -93,9 +105,11 @@ func (d *Decoder) findLastHolder(id descriptor.ID) (holder lastHolder, isShared 
 // of the process, so the release is timed at its Entry, or after the previous request.
 func (d *Decoder) releaseLocks(description *descriptor.Description, lastEntry *event.Event) {
 	files := &d.files
+	files.useInode(description)
 	for _, owner := range [...]lockOwner{{description.ID, description.Path}, {path: description.Path}} {
 		files.addRelease(owner.path, files.locks[owner])
 		delete(files.locks, owner)
+		files.releaseRanges(owner, wholeFile)
 	}
 	if holder, _ := d.findLastHolder(description.ID); holder.process == d.processIndex {
 		files.addRelease(description.Path, holder.mode)

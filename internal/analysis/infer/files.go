@@ -1,0 +1,102 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// The requests to a file system are ordered by their paths, like keys. This file orders those that share state
+// under different paths, by time alone. In their Operations, Key names that state, and Key + Field is the path.
+
+// FileConflict says what the operations with one Key share.
+type FileConflict uint8
+
+const (
+	// ConflictDirectory has the listings of a directory as reads, and the changes of its entries as
+	// writes. Or it has the changes of a name, and the lookups through it. The writes do not conflict with one another.
+	ConflictDirectory FileConflict = iota + 1
+	// ConflictInode has the operations on the content of an inode, or those on its locks.
+	ConflictInode
+)
+
+// ConvertToShared returns o as an operation on the state that key names, with the same label.
+func (o *Operation) ConvertToShared(conflict FileConflict, key uint64) Operation {
+	converted := *o
+	converted.Key, converted.Field, converted.Revision = key, o.Key+o.Field-key, int64(conflict)
+	converted.flags &= flagBlocking | flagWaits
+	return converted
+}
+
+// MarkCreation says that an open may have created its file, whose inode number may then be that of a deleted one.
+func (o *Operation) MarkCreation() { o.flags |= flagUncertain }
+
+// OrderShared orders the results of ConvertToShared that have one key. mayOverlap compares two labels of a ConflictInode.
+func (o *Orderer) OrderShared(operations []Operation, mayOverlap func(first, second *protocol.Operation) bool) {
+	slices.SortFunc(operations, func(first, second Operation) int {
+		return cmp.Or(cmp.Compare(first.estimateEffect(), second.estimateEffect()), compareStarts(&first, &second))
+	})
+	o.group.operations = operations
+	emitter := crossingEmitter{Orderer: o, lastEdges: map[[2]uint32]crossingEdge{}}
+	if FileConflict(operations[0].Revision) == ConflictDirectory {
+		var blocks crossing
+		for index := range operations {
+			side := int32(0)
+			if operations[index].IsMutation() {
+				side = 1
+			}
+			emitter.addOperation(&blocks, side, int32(index))
+		}
+		return
+	}
+	for start, end := 0, 1; start < len(operations); start, end = end, end+1 {
+		for end < len(operations) && !operations[end].hasFlag(flagUncertain) {
+			end++
+		}
+		if o.hasOverlappingLabels(operations[start:end], mayOverlap) {
+			emitter.orderInode(operations[start:end])
+		}
+	}
+}
+
+// hasOverlappingLabels reports whether two different labels may name the same state.
+func (o *Orderer) hasOverlappingLabels(operations []Operation, mayOverlap func(first, second *protocol.Operation) bool) bool {
+	if !slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Field != operations[0].Field }) {
+		return false
+	}
+	var footprints []protocol.Operation
+	isSeen := map[uint64]bool{}
+	for index := range operations {
+		if operation := &operations[index]; !isSeen[operation.Field] {
+			added := o.context.GetFootprint(o.context.getLabel(operation))
+			if len(footprints) == maxWindowSize || slices.ContainsFunc(footprints, func(other protocol.Operation) bool { return mayOverlap(&other, &added) }) {
+				return true
+			}
+			isSeen[operation.Field], footprints = true, append(footprints, added)
+		}
+	}
+	return false
+}
+
+// orderInode orders operations as those of one key, and leaves out the edges within a label, which OrderKey emits.
+func (e *crossingEmitter) orderInode(operations []Operation) {
+	addEdge := func(from, to *Operation) {
+		if from.Field != to.Field {
+			e.addCrossingEdge(from, to, selectRule(from, to))
+		}
+	}
+	lastWrite := -1
+	for index := range operations {
+		operation := &operations[index]
+		if lastWrite >= 0 {
+			addEdge(&operations[lastWrite], operation)
+		}
+		if operation.IsMutation() {
+			for read := index - 1; read > lastWrite; read-- {
+				addEdge(&operations[read], operation)
+			}
+			lastWrite = index
+		}
+	}
+}
