@@ -25,8 +25,9 @@ The engine must know a value before it shows any text that may contain it.
 | Option | Result |
 |---|---|
 | Learn while formatting | Rejected. Processes are read in parallel, so the same command would mask differently each time, and `dump --from` would skip the login |
-| Read the whole recording first | Right, but `ps` on 300 million events would read them all |
-| Read everything up to 2 million events. Beyond that, read the start of every process, and all of a script before any of it is shown | Chosen. Results are cached for each process. The remaining hole is a value that one script of a large run first handles late and another shows without context |
+| Read the whole recording in every command | Right, but `ps` on 300 million events would read them all |
+| Read everything up to 2 million events. Beyond that, read the start of every process, and all of a script before any of it is shown | Built, and withdrawn. A value that one script of a large run first handled late was shown where another script printed it. `replay -p` had the same leak at any size, since it read only the selected scripts |
+| Read the whole recording once. The store that builds the index of a large kept run also publishes the list; otherwise the first command caches it | Chosen. The name of the published file has a hash of the patterns, so a client with other patterns finds the secrets itself. A replay that shows no recorded data skips it |
 
 Learned values can be wrong: `connect(password=value)` in a traceback would mask every `value`. So in code and in output only quoted strings and strings that
 cannot be variables are learned, and short values are masked only as whole words.

@@ -92,12 +92,8 @@ func listSecretSources(ctx context.Context, opened *recording.Recording) ([]secr
 	if err != nil {
 		return nil, err
 	}
-	secrets, err := inspect.ListSecrets(ctx, opened, engine.ListProcessIndexes())
-	if err != nil {
-		return nil, err
-	}
 	sources, isListed := []secretSource{}, map[secretSource]bool{}
-	for _, secret := range secrets {
+	for _, secret := range engine.Secrets {
 		source := secretSource{Script: engine.GetProcessName(engine.GetScriptIndex(secret.ProcessIndex)), Source: engine.Formatter.FormatText(secret.Source)}
 		if !isListed[source] {
 			isListed[source], source.FirstAccess = true, engine.FormatAccess(secret.ProcessIndex, max(secret.Access, 1))

@@ -10,9 +10,12 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/base/atomicfile"
+	"reprise/internal/debug/inspect"
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
@@ -34,16 +37,16 @@ func newStoreCatalog(configuration *config.Config, storeName string, client *quo
 // newStoreMaintainer returns what seals, repacks, indexes and expires runs beside one store.
 func newStoreMaintainer(configuration *config.Config, storeName string, client *quorum.Client, logger *slog.Logger) *retention.Maintainer {
 	deriver := &recording.Deriver{
-		GetName: func(runs []string) string {
+		ListNames: func(runs []string) []string {
 			inference, _ := loadInferenceConfig() // the child process reports an invalid file
-			return (&causal.Options{Config: inference, Runs: runs}).GetFileName()
+			return []string{(&causal.Options{Config: inference, Runs: runs}).GetFileName(), inspect.GetSecretsFileName()}
 		},
-		BuildFile: func(ctx context.Context, id event.Hash) error { return runIndexProcess(ctx, storeName, id) },
+		BuildFiles: func(ctx context.Context, id event.Hash) error { return runIndexProcess(ctx, storeName, id) },
 	}
 	return retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), retention.Options{StoreName: storeName, Logger: logger, Deriver: deriver})
 }
 
-// runIndexProcess builds an index in a child process of low priority. A build decodes what
+// runIndexProcess builds an index and the list of secrets in a child process of low priority. A build decodes what
 // scripts sent and needs gigabytes, so it must not be able to delay or crash the store.
 func runIndexProcess(ctx context.Context, storeName string, id event.Hash) error {
 	child := exec.CommandContext(ctx, "/proc/self/exe", "store", "--name", storeName, "--"+buildIndexFlag, id.String())
@@ -79,9 +82,22 @@ func buildStoreIndex(ctx context.Context, storeName, id string) error {
 	if err != nil {
 		return err
 	}
-	index, err := causal.Open(ctx, opened, options)
+	directory, err := opened.GetCacheDirectory()
 	if err != nil {
 		return err
 	}
-	return index.Close()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		return atomicfile.WriteWith(filepath.Join(directory, inspect.GetSecretsFileName()), 0o600, func(file *os.File) error {
+			return inspect.WriteSecrets(ctx, opened, file)
+		})
+	})
+	tasks.Go(func() error {
+		index, err := causal.Open(ctx, opened, options)
+		if err != nil {
+			return err
+		}
+		return index.Close()
+	})
+	return tasks.Wait()
 }

@@ -98,7 +98,17 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 	if err != nil {
 		return err
 	}
+	// Learning the secrets may read the whole recording, so a replay that shows no recorded data does without.
+	showsData := f.outputDirectory == "" && !f.isJSON || len(f.live.routes) > 0
+	if showsData {
+		if err := inspect.AddRecordedSecrets(ctx, &f.formatter, opened); err != nil {
+			return err
+		}
+	}
 	result, err := f.runWithReports(ctx, command, opened, index, options)
+	if err == nil && !showsData && result.Divergence != nil {
+		err = inspect.AddRecordedSecrets(ctx, &f.formatter, opened)
+	}
 	if err != nil {
 		return err
 	}
@@ -125,9 +135,6 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Recording, index *causal.Index, selected []int) (_ *replay.Options, err error) {
 	processes := opened.ListProcesses()
 	options := &replay.Options{Log: opened, Selected: replay.ExpandSelection(processes, selected), RunsAhead: f.runsAhead && len(f.live.routes) == 0}
-	if err := inspect.AddRecordedSecrets(ctx, &f.formatter, opened, options.Selected); err != nil {
-		return nil, err
-	}
 	if len(f.sources) > 0 {
 		if options.Sources, err = edit.ParseSources(f.sources, listWorkingDirectories(processes)); err != nil {
 			return nil, newUsageError("%w", err)

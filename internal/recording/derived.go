@@ -19,13 +19,13 @@ const (
 	readAheadCount = 16
 )
 
-// Deriver tells a Publisher how to compute the derived file of a recording.
+// Deriver tells a Publisher how to compute the derived files of a recording.
 type Deriver struct {
-	// GetName returns the name of the file, which must change with anything but the
-	// recording that its content depends on.
-	GetName func(runs []string) string
-	// BuildFile writes the file of that name in the recording's GetCacheDirectory.
-	BuildFile func(ctx context.Context, id event.Hash) error
+	// ListNames returns the names of the files. Each must change with anything but the
+	// recording that the file's content depends on.
+	ListNames func(runs []string) []string
+	// BuildFiles writes the files of those names in the recording's GetCacheDirectory.
+	BuildFiles func(ctx context.Context, id event.Hash) error
 }
 
 type chunkList struct {

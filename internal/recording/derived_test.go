@@ -24,8 +24,8 @@ func TestDerivedFileIsPublishedOnceAndFetchedByChunk(t *testing.T) {
 	catalog, buildCount, buildErr := f.newCatalog(), 0, errors.New("out of memory")
 	catalog.largeRunSize = 0
 	deriver := &Deriver{
-		GetName: func([]string) string { return "index" },
-		BuildFile: func(_ context.Context, id event.Hash) error {
+		ListNames: func([]string) []string { return []string{"index"} },
+		BuildFiles: func(_ context.Context, id event.Hash) error {
 			buildCount++
 			return errors.Join(buildErr, os.WriteFile(filepath.Join(catalog.cache.GetRecordingDirectory(id), "derived", "index"), content, 0o600))
 		},

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,7 +46,7 @@ func (p *Publisher) ListPublications(run *quorum.Run, status *RunStatus) (public
 	for _, summary := range listSummaries(run, summaryPrefix) {
 		candidate := Publication{summary, run}
 		isNeeded := summary.Recording == status.Recording && isKept || summary.IsFailedCombination() || hasRecord(run, repackPrefix+summary.Recording.String())
-		if isNeeded && summary.Runs[0] == run.Name && (p.catalog.needsPublishedPack(&summary, run) || p.needsDerivedFile(&candidate)) &&
+		if isNeeded && summary.Runs[0] == run.Name && (p.catalog.needsPublishedPack(&summary, run) || len(p.listMissingFiles(&candidate)) > 0) &&
 			hasManifest(run, summary.Recording) {
 			publications = append(publications, candidate)
 		}
@@ -52,10 +54,15 @@ func (p *Publisher) ListPublications(run *quorum.Run, status *RunStatus) (public
 	return publications
 }
 
-func (p *Publisher) needsDerivedFile(candidate *Publication) bool {
+// listMissingFiles returns the names of the derived files that are still to be published.
+func (p *Publisher) listMissingFiles(candidate *Publication) []string {
 	summary := &candidate.summary
-	return p.deriver != nil && p.catalog.isPublishable(summary) &&
-		!hasRecord(candidate.run, getDerivedRecordPrefix(event.Hash(summary.Recording), p.deriver.GetName(summary.Runs)))
+	if p.deriver == nil || !p.catalog.isPublishable(summary) {
+		return nil
+	}
+	return slices.DeleteFunc(p.deriver.ListNames(summary.Runs), func(name string) bool {
+		return hasRecord(candidate.run, getDerivedRecordPrefix(event.Hash(summary.Recording), name))
+	})
 }
 
 // PublishRecordings takes one recording at a time, since each uses many cores. It returns the first failure.
@@ -68,7 +75,8 @@ func (p *Publisher) PublishRecordings(ctx context.Context, publications []Public
 
 func (p *Publisher) publishRecording(ctx context.Context, target *Publication, now time.Time) error {
 	needsPack := p.catalog.needsPublishedPack(&target.summary, target.run)
-	needsFile := p.needsDerivedFile(target) && !now.Before(p.deriveRetryTimes[target.summary.Recording])
+	missingFiles := p.listMissingFiles(target)
+	needsFile := len(missingFiles) > 0 && !now.Before(p.deriveRetryTimes[target.summary.Recording])
 	if !needsPack && !needsFile {
 		return nil
 	}
@@ -83,24 +91,25 @@ func (p *Publisher) publishRecording(ctx context.Context, target *Publication, n
 		return err
 	}
 	defer opened.Close()
-	// The pack is uploaded while the derived file is built from it.
+	// The pack is uploaded while the derived files are built from it.
 	var tasks errgroup.Group
 	if needsPack {
 		tasks.Go(func() error { return p.saveInRun(ctx, opened, "pack published", startTime, opened.publishPack) })
 	}
 	if needsFile {
 		tasks.Go(func() error {
-			name := p.deriver.GetName(opened.Runs)
 			directory, err := opened.GetCacheDirectory()
 			if err == nil {
-				err = p.deriver.BuildFile(ctx, id)
+				err = p.deriver.BuildFiles(ctx, id)
 			}
 			if err != nil {
 				p.deriveRetryTimes[target.summary.Recording] = now.Add(deriveRetryInterval)
-				return fmt.Errorf("build %s of run %q: %w", name, target.run.Name, err)
+				return fmt.Errorf("build %s of run %q: %w", strings.Join(missingFiles, " and "), target.run.Name, err)
 			}
 			return p.saveInRun(ctx, opened, "index published", startTime, func(ctx context.Context) error {
-				return opened.publishFile(ctx, name, filepath.Join(directory, name))
+				return forEach(ctx, len(missingFiles), func(ctx context.Context, index int) error {
+					return opened.publishFile(ctx, missingFiles[index], filepath.Join(directory, missingFiles[index]))
+				})
 			})
 		})
 	}

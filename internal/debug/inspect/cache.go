@@ -14,17 +14,8 @@ type cacheOwner interface {
 	GetCacheDirectory() (string, error)
 }
 
-// LoadCachedForProcess is loadCached for a result of one process.
+// LoadCachedForProcess is loadCached for a result of one process. It does not cache that of a short process, which is read as quickly as a file.
 func LoadCachedForProcess[T any](ctx context.Context, engine *Engine, kind string, processIndex int, compute func(context.Context, int) (T, error)) (T, error) {
-	if err := engine.LearnSecrets(ctx, processIndex); err != nil {
-		var zero T
-		return zero, err
-	}
-	return loadCachedIfLong(ctx, engine, kind, processIndex, compute)
-}
-
-// loadCachedIfLong does not cache the result of a short process, which is read as quickly as a file.
-func loadCachedIfLong[T any](ctx context.Context, engine *Engine, kind string, processIndex int, compute func(context.Context, int) (T, error)) (T, error) {
 	const minEventCount = 2000
 	if engine.Processes[processIndex].EventCount < minEventCount {
 		return compute(ctx, processIndex)

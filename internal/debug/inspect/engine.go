@@ -21,20 +21,27 @@ import (
 type Engine struct {
 	// Formatter masks the secrets that the recording holds; see secrets.go.
 	Formatter display.Formatter
+	// Secrets are in the order of the processes. They are not listed if Formatter reveals them.
+	Secrets []Secret
 
 	Log       event.Log
 	Processes []event.Process
 	source    *access.Source
 	sshSource *traffic.SSHSource
-	// scriptSecrets is indexed like Processes. It is nil if no further secrets are to be learned.
-	scriptSecrets []*scriptSecrets
 }
 
 // NewEngine returns an engine that formats recorded data as formatter does.
 func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) (*Engine, error) {
-	engine := &Engine{Formatter: formatter, Log: log, Processes: log.ListProcesses(), source: access.NewSource(log)}
-	engine.sshSource = traffic.NewSSHSource(engine.source)
-	return engine, engine.learnEarlySecrets(ctx)
+	engine := newEngine(log)
+	if engine.Formatter = formatter; formatter.Reveal {
+		return engine, nil
+	}
+	return engine, engine.learnSecrets(ctx)
+}
+
+func newEngine(log event.Log) *Engine {
+	source := access.NewSource(log)
+	return &Engine{Log: log, Processes: log.ListProcesses(), source: source, sshSource: traffic.NewSSHSource(source)}
 }
 
 // ListProcessIndexes returns the index of every process.

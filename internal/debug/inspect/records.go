@@ -203,13 +203,6 @@ type recordVisitor func(*Record) (bool, error)
 
 // VisitRecords visits the records of one process.
 func (e *Engine) VisitRecords(ctx context.Context, processIndex int, visit recordVisitor) error {
-	if err := e.LearnSecrets(ctx, processIndex); err != nil {
-		return err
-	}
-	return e.readRecords(ctx, processIndex, visit)
-}
-
-func (e *Engine) readRecords(ctx context.Context, processIndex int, visit recordVisitor) error {
 	records, err := e.openRecords(ctx, processIndex)
 	if err != nil {
 		return err

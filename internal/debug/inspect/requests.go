@@ -65,9 +65,6 @@ func (a *Analyzer) VisitRequests(ctx context.Context, processIndex int, visit fu
 
 // VisitAllRequests is VisitRequests with the requests to recorded scripts too.
 func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit func(*DecodedRequest)) error {
-	if err := a.LearnSecrets(ctx, processIndex); err != nil {
-		return err
-	}
 	decoded := &DecodedRequest{clock: access.NewClock(a.Log, a.Processes[processIndex].Script)}
 	var guessed [1]protocol.Operation
 	isAtPrompt := map[uint32]bool{} // by connection

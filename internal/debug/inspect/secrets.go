@@ -3,12 +3,11 @@ package inspect
 import (
 	"bytes"
 	"context"
+	"encoding/gob"
 	"fmt"
-	"maps"
-	"math"
+	"io"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -17,129 +16,84 @@ import (
 	"reprise/internal/model/event"
 )
 
-// A pattern recognizes a secret only in its context, such as "AUTH" or "password=". To mask it
-// also where a server echoes it or a script prints it, the engine first learns the values from the
-// recording. A recording of up to earlyRecordBudget events is read whole. Of a larger one the engine
-// reads the start of every process, where scripts log in, and a whole script before it shows any of it.
-const (
-	earlyRecordBudget   = 2_000_000
-	minEarlyRecordCount = 1000
-	allRecords          = math.MaxInt
-)
+// A pattern recognizes a secret only in its context, such as "AUTH" or "password=". To mask it also
+// where a server echoes it or another script prints it, the engine must know every secret of the
+// recording before it shows any text. Finding them reads all events, so that is done once: the
+// stores publish the list beside the pack of a large recording, and otherwise it is cached.
+
+// secretRulesVersion must increase when the code finds other secrets in the same recording, unless a pattern has changed too.
+const secretRulesVersion = 1
 
 // Secret is a confidential value and its first occurrence in a process.
 type Secret struct {
-	Value        string `json:"-"`
-	ProcessIndex int    `json:"-"`
-	Access       uint64 `json:"access"`
+	Value        string
+	ProcessIndex int
+	Access       uint64
 	// Source is a raw text such as "environment variable DB_PASSWORD" or "sent to 10.0.0.1:6379".
-	Source string `json:"source"`
+	Source string
 }
 
-// scriptSecrets is shared by the processes of a script.
-type scriptSecrets struct {
-	processIndexes []int
-	mutex          sync.Mutex
-	isLearned      bool
+// publishedFileOwner is a log, such as a recording.Recording, for which the stores may have derived files.
+type publishedFileOwner interface {
+	OpenPublishedFile(ctx context.Context, name string) (*io.SectionReader, error)
 }
 
-// AddRecordedSecrets makes formatter mask the secrets that the processes handled.
-func AddRecordedSecrets(ctx context.Context, formatter *display.Formatter, log event.Log, processIndexes []int) error {
-	if formatter.Reveal {
-		return nil
+// GetSecretsFileName returns the name under which the stores publish what WriteSecrets writes.
+func GetSecretsFileName() string {
+	return fmt.Sprintf("secrets-%d-%08x", secretRulesVersion, display.HashSecretPatterns())
+}
+
+// WriteSecrets reads all of log, and writes its secrets to output.
+func WriteSecrets(ctx context.Context, log event.Log, output io.Writer) error {
+	secrets, err := newEngine(log).findAllSecrets(ctx)
+	if err != nil {
+		return err
 	}
-	secrets, err := ListSecrets(ctx, log, processIndexes)
-	formatter.AddSecrets(listSecretValues(secrets))
+	return gob.NewEncoder(output).Encode(secrets)
+}
+
+// AddRecordedSecrets makes formatter mask the secrets of log.
+func AddRecordedSecrets(ctx context.Context, formatter *display.Formatter, log event.Log) error {
+	engine, err := NewEngine(ctx, log, *formatter)
+	*formatter = engine.Formatter
 	return err
 }
 
-// ListSecrets returns the secrets that the processes handled, in the order of the processes.
-func ListSecrets(ctx context.Context, log event.Log, processIndexes []int) ([]Secret, error) {
-	engine, err := NewEngine(ctx, log, display.Formatter{Reveal: true})
-	if err != nil {
-		return nil, err
-	}
-	return engine.listAllSecrets(ctx, processIndexes)
-}
-
-func listSecretValues(secrets []Secret) []string {
-	values := map[string]bool{}
-	for _, secret := range secrets {
-		values[secret.Value] = true
-	}
-	return slices.Collect(maps.Keys(values))
-}
-
-func (e *Engine) learnEarlySecrets(ctx context.Context) error {
-	if e.Formatter.Reveal {
-		return nil
-	}
-	var eventCount uint64
-	for _, process := range e.Processes {
-		eventCount += process.EventCount
-	}
-	maxRecordCount := allRecords
-	if eventCount > earlyRecordBudget {
-		maxRecordCount = max(earlyRecordBudget/len(e.Processes), minEarlyRecordCount)
-		e.groupByScript()
-	}
-	values, err := loadCached(e, "secrets", func() ([]string, error) {
-		secretsByProcess, err := parallel.MapSlice(ctx, e.ListProcessIndexes(), func(ctx context.Context, processIndex int) ([]Secret, error) {
-			return e.findSecrets(ctx, processIndex, maxRecordCount)
-		})
-		return listSecretValues(slices.Concat(secretsByProcess...)), err
+func (e *Engine) learnSecrets(ctx context.Context) (err error) {
+	e.Secrets, err = loadCached(e, "secrets", func() ([]Secret, error) {
+		if secrets, isPublished := e.fetchPublishedSecrets(ctx); isPublished {
+			return secrets, nil
+		}
+		return e.findAllSecrets(ctx)
 	})
+	values := make([]string, len(e.Secrets))
+	for index, secret := range e.Secrets {
+		values[index] = secret.Value
+	}
 	e.Formatter.AddSecrets(values)
 	return err
 }
 
-func (e *Engine) groupByScript() {
-	e.scriptSecrets = make([]*scriptSecrets, len(e.Processes))
-	for index, process := range e.Processes {
-		script := &scriptSecrets{}
-		if process.Parent != event.NoParent {
-			script = e.scriptSecrets[process.Parent]
-		}
-		script.processIndexes, e.scriptSecrets[index] = append(script.processIndexes, index), script
+func (e *Engine) fetchPublishedSecrets(ctx context.Context) (secrets []Secret, isPublished bool) {
+	owner, isOwner := e.Log.(publishedFileOwner)
+	if !isOwner {
+		return nil, false
 	}
+	file, err := owner.OpenPublishedFile(ctx, GetSecretsFileName())
+	if err != nil || gob.NewDecoder(file).Decode(&secrets) != nil {
+		return nil, false
+	}
+	return secrets, !slices.ContainsFunc(secrets, func(secret Secret) bool { return uint(secret.ProcessIndex) >= uint(len(e.Processes)) })
 }
 
-// LearnSecrets makes Formatter mask every secret of the script that a process belongs to.
-// VisitRecords, VisitRequests and LoadCachedForProcess call it.
-func (e *Engine) LearnSecrets(ctx context.Context, processIndex int) error {
-	if e.scriptSecrets == nil {
-		return nil
-	}
-	script := e.scriptSecrets[processIndex]
-	script.mutex.Lock()
-	defer script.mutex.Unlock()
-	if script.isLearned {
-		return nil
-	}
-	secrets, err := e.listAllSecrets(ctx, script.processIndexes)
-	e.Formatter.AddSecrets(listSecretValues(secrets))
-	script.isLearned = err == nil
-	return err
-}
-
-func (e *Engine) listAllSecrets(ctx context.Context, processIndexes []int) ([]Secret, error) {
-	secretsByProcess, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]Secret, error) {
-		return loadCachedIfLong(ctx, e, "secrets", processIndex, func(ctx context.Context, processIndex int) ([]Secret, error) {
-			return e.findSecrets(ctx, processIndex, allRecords)
-		})
+func (e *Engine) findAllSecrets(ctx context.Context) ([]Secret, error) {
+	secretsByProcess, err := parallel.MapSlice(ctx, e.ListProcessIndexes(), func(ctx context.Context, processIndex int) ([]Secret, error) {
+		collector := secretCollector{processIndex: processIndex, isSeen: map[string]bool{}}
+		collector.addValues(0, "command line", display.ListArgvSecrets(e.Processes[processIndex].Argv))
+		err := e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.addRecord(ctx, record) })
+		return collector.secrets, err
 	})
 	return slices.Concat(secretsByProcess...), err
-}
-
-// findSecrets reads the first maxRecordCount records of a process.
-func (e *Engine) findSecrets(ctx context.Context, processIndex, maxRecordCount int) ([]Secret, error) {
-	collector := secretCollector{processIndex: processIndex, isSeen: map[string]bool{}}
-	collector.addValues(0, "command line", display.ListArgvSecrets(e.Processes[processIndex].Argv))
-	err := e.readRecords(ctx, processIndex, func(record *Record) (bool, error) {
-		maxRecordCount--
-		return maxRecordCount > 0, collector.addRecord(ctx, record)
-	})
-	return collector.secrets, err
 }
 
 // secretCollector lists the distinct secrets of one process.

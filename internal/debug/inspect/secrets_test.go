@@ -1,6 +1,10 @@
 package inspect_test
 
 import (
+	"bytes"
+	"context"
+	"io"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -48,7 +52,7 @@ func TestSecretIsMaskedWhereverItRecurs(t *testing.T) {
 	requireMaskedEcho(t, log, 1, "ops tried ***")
 }
 
-// largeLog claims more events than the engine reads when it starts.
+// largeLog claims more events than a command could read each time.
 type largeLog struct{ *eventtest.Log }
 
 func (l largeLog) ListProcesses() []event.Process {
@@ -57,7 +61,7 @@ func (l largeLog) ListProcesses() []event.Process {
 	return processes
 }
 
-func TestLateSecretOfALargeRecordingIsMaskedInItsScript(t *testing.T) {
+func TestLateSecretOfALargeRecordingIsMaskedInEveryScript(t *testing.T) {
 	log := eventtest.NewLog()
 	script := log.AddScript("push", "10.0.0.1", "push")
 	script.ForkChild().WritePayload(1, "child uses SECRET-file\n")
@@ -66,14 +70,49 @@ func TestLateSecretOfALargeRecordingIsMaskedInItsScript(t *testing.T) {
 		log.AddScript("other", "10.0.0.2", "other")
 	}
 	addLogins(script)
+	log.AddScript("audit", "10.0.0.3", "audit").WritePayload(1, "ops tried SECRET-prompt\n")
+	requireMaskedEcho(t, largeLog{log}, len(log.ListProcesses())-1, "ops tried ***")
 	requireMaskedEcho(t, largeLog{log}, slices.IndexFunc(log.ListProcesses(), func(process event.Process) bool { return process.Parent == 0 }), "child uses ***")
+}
+
+// publishedLog has a published list of secrets, and fails the test if its first process is read.
+type publishedLog struct {
+	event.Log
+	t       *testing.T
+	content []byte
+}
+
+func (l publishedLog) OpenPublishedFile(_ context.Context, name string) (*io.SectionReader, error) {
+	if name != inspect.GetSecretsFileName() {
+		return nil, fs.ErrNotExist
+	}
+	return io.NewSectionReader(bytes.NewReader(l.content), 0, int64(len(l.content))), nil
+}
+
+func (l publishedLog) OpenEvents(ctx context.Context, processIndex int) (event.Reader, error) {
+	if processIndex == 0 && l.t != nil {
+		l.t.Error("process 0 was read although the secrets are published")
+	}
+	return l.Log.OpenEvents(ctx, processIndex)
+}
+
+func TestPublishedSecretsReplaceReadingUnlessDamaged(t *testing.T) {
+	log := eventtest.NewLog()
+	addLogins(log.AddScript("push", "10.0.0.1", "push"))
+	log.AddScript("audit", "10.0.0.2", "audit").WritePayload(1, "ops tried SECRET-prompt\n")
+	var published bytes.Buffer
+	if err := inspect.WriteSecrets(t.Context(), log, &published); err != nil {
+		t.Fatal(err)
+	}
+	requireMaskedEcho(t, publishedLog{log, t, published.Bytes()}, 1, "ops tried ***")
+	requireMaskedEcho(t, publishedLog{log, nil, published.Bytes()[:published.Len()-1]}, 1, "ops tried ***")
 }
 
 func TestListSecretsNamesTheirSources(t *testing.T) {
 	log := eventtest.NewLog()
 	addLogins(log.AddScript("push", "10.0.0.1", "push", "--token", "SECRET-option"))
 	var lines []string
-	for _, secret := range inspecttest.RequireValue(inspect.ListSecrets(t.Context(), log, []int{0})) {
+	for _, secret := range inspecttest.RequireValue(inspect.NewEngine(t.Context(), log, display.Formatter{})).Secrets {
 		lines = append(lines, secret.Value+" "+secret.Source)
 	}
 	inspecttest.RequireLines(t, lines, "SECRET-option command line", "SECRET-file read from /etc/push.yaml", "SECRET-code read from /opt/push/settings.py",

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 )
 
 const (
@@ -19,13 +17,7 @@ const (
 	prefixFilterBits  = 16
 )
 
-// knownSecrets are values that are masked wherever they appear. Readers take no lock.
-type knownSecrets struct {
-	mutex   sync.Mutex
-	current atomic.Pointer[secretSet]
-}
-
-// secretSet is immutable. A search costs one filter probe per byte, however many values there are.
+// secretSet has values that are masked wherever they appear. It is immutable. A search costs one filter probe per byte, however many values there are.
 type secretSet struct {
 	values []string // sorted
 	// hasPrefix is indexed by hashSecretPrefix.
@@ -37,14 +29,8 @@ func hashSecretPrefix(content []byte) uint32 {
 	return binary.LittleEndian.Uint32(content) * multiplier >> (32 - prefixFilterBits)
 }
 
-// AddSecrets masks the values wherever they appear, also quoted or in a URL. After its first call
-// it may run concurrently with formatting, and copies of f share the secrets.
+// AddSecrets masks the values wherever they appear, also quoted or in a URL. It must not run concurrently with formatting.
 func (f *Formatter) AddSecrets(values []string) {
-	if f.known == nil {
-		f.known = &knownSecrets{}
-	}
-	f.known.mutex.Lock()
-	defer f.known.mutex.Unlock()
 	previous := f.listKnownSecrets()
 	var added []string
 	for _, value := range values {
@@ -60,21 +46,14 @@ func (f *Formatter) AddSecrets(values []string) {
 	for _, value := range next.values {
 		next.hasPrefix[hashSecretPrefix(viewBytes(value))] = true
 	}
-	f.known.current.Store(next)
-}
-
-func (f *Formatter) getSecretSet() *secretSet {
-	if f.known == nil {
-		return nil
-	}
-	return f.known.current.Load()
+	f.known = next
 }
 
 func (f *Formatter) listKnownSecrets() []string {
-	if set := f.getSecretSet(); set != nil {
-		return set.values
+	if f.known == nil {
+		return nil
 	}
-	return nil
+	return f.known.values
 }
 
 // findSpans returns the longest value at each offset of content. s may be nil.

@@ -17,7 +17,7 @@ type Formatter struct {
 	// PayloadLimit, if positive, is the number of bytes shown of each payload.
 	PayloadLimit int
 
-	known *knownSecrets
+	known *secretSet
 }
 
 // MaskBytes returns content with each secret replaced by Mask. It does not modify content.
@@ -25,7 +25,7 @@ func (f *Formatter) MaskBytes(content []byte) []byte {
 	if f.Reveal {
 		return content
 	}
-	spans := append(f.getSecretSet().findSpans(content), matchSecretPatterns(content)...)
+	spans := append(f.known.findSpans(content), matchSecretPatterns(content)...)
 	if len(spans) == 0 {
 		return content
 	}

@@ -2,6 +2,8 @@ package display
 
 import (
 	"bytes"
+	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strings"
@@ -52,6 +54,9 @@ func listSecretPatterns() []secretPattern {
 		{"\x02\x01\x00\x04|\x02\x01\x01\x04", `\A0(?s:.{1,3})\x02\x01[\x00\x01]\x04(?s:.)([ -~]+)`},
 	}...)
 }
+
+// HashSecretPatterns returns a value that changes with the patterns, for the names of files that depend on them.
+func HashSecretPatterns() uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, listSecretPatterns())) }
 
 // patternSet has one bit for each element of listSecretPatterns.
 type patternSet uint64

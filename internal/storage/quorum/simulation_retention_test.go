@@ -155,7 +155,7 @@ func (s *retentionSimulation) startMaintainer(ctx context.Context, options *stor
 	catalog := s.newCatalog(pki.Principal{Name: name, Role: pki.RoleStore}, retentionPeriod)
 	maintainer := retention.NewMaintainer(catalog, retention.Options{
 		StoreName: name, Logger: slog.New(slog.DiscardHandler), GetTime: func() time.Time { return time.Now().Add(s.getClockOffset(name)) },
-		Deriver: &recording.Deriver{GetName: func([]string) string { return "index" }, BuildFile: func(_ context.Context, id event.Hash) error {
+		Deriver: &recording.Deriver{ListNames: func([]string) []string { return []string{"index"} }, BuildFiles: func(_ context.Context, id event.Hash) error {
 			directory := cache.New(catalog.GetOptions().CacheDirectory, 0).GetRecordingDirectory(id)
 			return os.WriteFile(filepath.Join(directory, "derived", "index"), id[:], 0o600)
 		}},
