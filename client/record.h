@@ -50,13 +50,14 @@ struct record_thread {
   siginfo_t pending_info;
 
   // A child clears the fields from access to next.
-  uint64_t access;             // the number of the access in progress
-  uint32_t child_number;       // of the process that the access in progress created
-  int64_t output_interval[2];  // of the write in progress, if it is to a standard stream
-  uint64_t robust_list;        // the address of its head
-  uint64_t mask_change;        // what the temporary mask of the interrupted call inverted
-  volatile int pending_signal; // deferred until the next call boundary
-  volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
+  uint64_t access;                 // the number of the access in progress
+  uint32_t child_number;           // of the process that the access in progress created
+  int64_t output_interval[2];      // of the write in progress, if it is to a standard stream
+  long sent_end, sent_change_time; // of its source, if it is a sendfile
+  uint64_t robust_list;            // the address of its head
+  uint64_t mask_change;            // what the temporary mask of the interrupted call inverted
+  volatile int pending_signal;     // deferred until the next call boundary
+  volatile bool is_sending; // a fatal signal is deferred, so that the Exit says what was sent
   volatile bool has_caught_signal, is_sigsys_postponed;
   bool has_overrun;  // it has had a PREEMPT_SIGNAL since its last call
   bool is_parallel;  // it executes the script without the run lock
@@ -92,6 +93,7 @@ long execute_address_space_limit(const uint64_t *arguments);
 long execute_call(struct record_thread *thread, struct call *call);
 
 // record_output.c
+long read_change_time(int descriptor);
 long execute_write(struct record_thread *thread, const struct call *call);
 
 // record_annotate.c

@@ -103,6 +103,12 @@ ran; that is now an error.
 | Emulate it with `pread` and `write` | Exact, but it changes counts and errors, and needs a buffer and a loop in the shim |
 | Make the call, then map the range of the file and record it | Chosen: the call is the kernel's. A file that is overwritten between the two gives other bytes, as it does for the reader of a pipe |
 
+The shim first took the range from the file's position after the call. With another process seeking in the shared description, all of three replays had other bytes and claimed to be exact.
+It now reads the position, passes it to the call and then sets it, which is what the kernel does too, and no more atomically. A source whose change time differs after the copy makes `output_exact` false.
+
+A comparison of 23 kinds of output on a pipe, a socket, a file and an appended file found one more silent difference: a stream that is a regular file and is reopened, truncated, mapped or written at another
+position. Applying those calls to the output file would need the original position and flags, which are not recorded, so they are reported.
+
 Files of `/proc` cannot be mapped, so they stay a gap, which is right: a second read would differ.
 
 ## An operations team's programs

@@ -1,6 +1,8 @@
 package replay_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +54,16 @@ os.sendfile(2, source.fileno(), 4090, 10)
 source.seek(5000)
 os.write(1, b"start")
 while os.sendfile(1, source.fileno(), None, 1 << 30): os.write(1, b"part")`},
+		"sendfile from a position that another process moves": {python, "-c", `
+import os, tempfile
+source = tempfile.TemporaryFile(buffering=0)
+source.write(b"".join(b"%07d\n" % line for line in range(20000)))
+source.seek(0)
+if not os.fork():
+    for step in range(30000): source.seek(8 * (step * 7919 % 10000))
+    os._exit(0)
+for _ in range(2000): os.sendfile(1, source.fileno(), None, 8)
+os.wait()`},
 		"writers that a signal ends": {"bash", "-c", `for writer in {1..20}; do while :; do echo $writer; done & sleep 0.005; kill $!; wait; done`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -93,6 +105,51 @@ func TestWriteWithoutExitIsReported(t *testing.T) {
 	log.Events[0] = append(events[:findEvent(t, events, event.KindExit, unix.SYS_WRITE)], events[len(events)-1]) // as if it had been killed
 	if limits := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusReproduced).Processes[0].Output; !limits.HasUnfinishedWrite {
 		t.Errorf("the limits are %+v, expected an unfinished write", limits)
+	}
+}
+
+func TestSourceThatChangesDuringSendfileIsReported(t *testing.T) {
+	log, recorded := shimtest.Record(t, python, "-c", `
+import os, tempfile
+source = tempfile.TemporaryFile(buffering=0)
+source.write(b"initial\n")
+if not os.fork():
+    for step in range(20000): os.pwrite(source.fileno(), b"%07d\n" % step, 0)
+    os._exit(0)
+for _ in range(2000): os.sendfile(1, source.fileno(), 0, 8)
+os.wait()`)
+	session := startReplay(t, log, replay.Options{})
+	result := session.requireStatus(t, replay.StatusReproduced)
+	if session.getOutcome(result) != recorded && !result.Processes[0].Output.HasChangedSource {
+		t.Errorf("the output differs, but the limits are %+v", result.Processes[0].Output)
+	}
+}
+
+func TestRewrittenOutputFileIsReported(t *testing.T) {
+	for statement, expected := range map[string]bool{
+		`os.lseek(1, 0, os.SEEK_CUR); os.lseek(1, 0, os.SEEK_END); open("/dev/stdout")`: false,
+		`os.pwrite(1, b"x", 2)`:                     true,
+		`os.lseek(1, 2, os.SEEK_SET)`:               true,
+		`os.ftruncate(os.dup(1), 2)`:                true,
+		`os.truncate(os.readlink("/dev/fd/1"), 2)`:  true,
+		`open("/dev/stdout", "w")`:                  true,
+		`open(os.readlink("/proc/self/fd/1"), "a")`: true,
+	} {
+		stdout, err := os.Create(filepath.Join(t.TempDir(), "stdout"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stdout.Close()
+		log, _ := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Stdout: stdout}, python, "-c", `import os; os.write(1, b"first"); `+statement)
+		inherited := &log.ListProcesses()[0].Script.Descriptors[unix.Stdout] // shimtest describes a pipe
+		var status unix.Stat_t
+		if err := unix.Stat(stdout.Name(), &status); err != nil {
+			t.Fatal(err)
+		}
+		inherited.Mode, inherited.Device, inherited.Inode, inherited.Path = status.Mode, status.Dev, status.Ino, stdout.Name()
+		if limits := startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusReproduced).Processes[0].Output; limits.HasRewrittenFile != expected {
+			t.Errorf("after %s the limits are %+v, expected HasRewrittenFile to be %v", statement, limits, expected)
+		}
 	}
 }
 

@@ -57,17 +57,17 @@ type process struct {
 	alignment           alignment     // of the editor
 
 	// The verifier.
-	checks          checkQueue
-	enteredCount    uint64 // verified, and so ahead of counter
-	polledRound     uint64 // the poller's round in which the channel was last found empty
-	table           *descriptor.Table
-	record          event.Event
-	recordedTime    int64 // of the last verified event that has one
-	hasProgress     bool  // since the watchdog last looked
-	stall           stallTimer
-	waitStatus      int64
-	streamWrites    []streamWrite
-	hasPassedStream bool
+	checks       checkQueue
+	enteredCount uint64 // verified, and so ahead of counter
+	polledRound  uint64 // the poller's round in which the channel was last found empty
+	table        *descriptor.Table
+	record       event.Event
+	recordedTime int64 // of the last verified event that has one
+	hasProgress  bool  // since the watchdog last looked
+	stall        stallTimer
+	waitStatus   int64
+	streamWrites []streamWrite
+	outputLimits OutputLimits
 }
 
 // thread is one thread of the current program.

@@ -24,10 +24,15 @@ type OutputLimits struct {
 	HasPassedStream bool
 	// HasUnfinishedWrite is true if SIGKILL or another thread ended the process inside a write to a stream, whose result is unknown.
 	HasUnfinishedWrite bool
+	// HasChangedSource is true if a file changed while sendfile sent it to a stream and the shim read the same range.
+	HasChangedSource bool
+	// HasRewrittenFile is true if a stream is a regular file, and the process did something to it other than write at its position.
+	HasRewrittenFile bool
 }
 
 func (p *process) getOutputLimits() OutputLimits {
-	limits := OutputLimits{HasPassedStream: p.hasPassedStream, HasUnfinishedWrite: p.state == StateEnded && len(p.streamWrites) > 0}
+	limits := p.outputLimits
+	limits.HasUnfinishedWrite = p.state == StateEnded && len(p.streamWrites) > 0
 	if p.summary.Parent == event.NoParent {
 		p.output.mutex.Lock()
 		limits.OverlapCount = p.output.overlapCount
@@ -67,7 +72,7 @@ func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
 		return
 	}
 	if entry.Call == unix.SYS_SENDMSG && slices.ContainsFunc(descriptor.ListPassed(entry), func(number int) bool { return p.table.Get(number).GetOutput() != descriptor.NoStream }) {
-		p.hasPassedStream = true
+		p.outputLimits.HasPassedStream = true
 	}
 	if stream := p.table.Get(int(entry.Arguments[0])).GetOutput(); stream != descriptor.NoStream && !isReplaced {
 		p.streamWrites = append(p.streamWrites, streamWrite{entry, stream})
@@ -85,12 +90,50 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 	if exit.Result <= 0 {
 		return nil
 	}
+	for role := range exit.Buffers.All() { // the shim marks a changed source with an empty status
+		p.outputLimits.HasChangedSource = p.outputLimits.HasChangedSource || role == event.RoleFileStatus
+	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
 	chunk := outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)]}
 	if interval := exit.Buffers.Find(event.RoleOutputInterval); len(interval) == 16 {
 		chunk.time, chunk.endTime = int64(binary.LittleEndian.Uint64(interval)), int64(binary.LittleEndian.Uint64(interval[8:]))
 	}
 	return &outcome{chunk: chunk}
+}
+
+// noteRewrittenFile sets HasRewrittenFile. The descriptor table must include the call. entry and exit are the same for an input.
+func (p *process) noteRewrittenFile(entry, exit *event.Event) {
+	arguments, target := &entry.Arguments, entry.Arguments[0]
+	var mayRewrite bool
+	switch entry.Call {
+	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE:
+		mayRewrite = true
+	case unix.SYS_PWRITEV2:
+		mayRewrite = int64(arguments[3]) != -1
+	case unix.SYS_LSEEK:
+		mayRewrite = arguments[1] != 0 || arguments[2] == unix.SEEK_SET
+	case unix.SYS_MMAP:
+		mayRewrite, target = arguments[3]&(unix.MAP_SHARED|unix.MAP_ANONYMOUS) == unix.MAP_SHARED, arguments[4]
+	case unix.SYS_OPEN: // the new description has a position of its own
+		mayRewrite, target = arguments[1]&unix.O_ACCMODE != unix.O_RDONLY, uint64(exit.Result)
+	case unix.SYS_OPENAT:
+		mayRewrite, target = arguments[2]&unix.O_ACCMODE != unix.O_RDONLY, uint64(exit.Result)
+	case unix.SYS_CREAT, unix.SYS_OPENAT2:
+		mayRewrite, target = true, uint64(exit.Result)
+	case unix.SYS_TRUNCATE:
+		path := p.table.ResolvePath(unix.AT_FDCWD, string(entry.Buffers.Find(event.RolePath)))
+		for _, target = range []uint64{1, 2} {
+			if stream := p.table.Get(int(target)); stream != nil && stream.Path == path {
+				mayRewrite = true
+				break
+			}
+		}
+	}
+	if mayRewrite && exit.Result >= 0 {
+		if description := p.table.Get(int(target)); description.GetOutput() != descriptor.NoStream && description.Kind == descriptor.KindFile {
+			p.outputLimits.HasRewrittenFile = true
+		}
+	}
 }
 
 // limitOutputTime keeps time from passing a write that has not returned.

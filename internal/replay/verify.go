@@ -154,8 +154,10 @@ func (p *process) acceptEvent(verified *check) error {
 		}
 		accepted.outcome = p.endOutput(owner.verifiedEntry, e)
 		p.table.ApplyExit(owner.verifiedEntry, e)
+		p.noteRewrittenFile(owner.verifiedEntry, e)
 	default:
 		p.table.ApplyInput(e)
+		p.noteRewrittenFile(e, e)
 		return nil
 	}
 	if p.session.options.RunsAhead {

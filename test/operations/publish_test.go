@@ -13,7 +13,7 @@ import (
 func TestFailedRunIsIndexedBesideTheStores(t *testing.T) {
 	cluster := testcluster.Start(t)
 	// Random bytes do not compress, so the run is large. The pipe gives it edges.
-	const script = "head -c 40000000 /dev/urandom | cat > /dev/null; exit 1"
+	const script = "head -c 40000000 /dev/urandom | cat > /dev/null; echo password=hunter-$((1+1)); echo tried hunter-$((1+1)); exit 1"
 	cluster.RunCommand("record", "--run", "failed", "--", "sh", "-c", script)
 	testcluster.WaitUntil(t, "a store has published the index", func() bool {
 		paths, _ := filepath.Glob(filepath.Join(cluster.Home, "logs", "store*.log"))
@@ -32,6 +32,9 @@ func TestFailedRunIsIndexedBesideTheStores(t *testing.T) {
 			t.Errorf("the command built the indexes %v, expected %d", paths, expectedIndexCount)
 		}
 		return edges
+	}
+	if logs := cluster.RequireSuccess("logs", "failed"); !strings.Contains(logs, "tried ***") {
+		t.Errorf("the published secrets do not mask the password in:\n%s", logs)
 	}
 	fetched := listEdges(0)
 	if err := os.WriteFile(filepath.Join(cluster.Home, infer.ConfigFileName), []byte("[[veto]]\nchannel = \"unused\"\n"), 0o600); err != nil {

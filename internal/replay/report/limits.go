@@ -25,6 +25,12 @@ func describeOutputLimits(limits replay.OutputLimits) (descriptions []string) {
 	if limits.HasUnfinishedWrite {
 		descriptions = append(descriptions, "ended inside a write to stdout or stderr; whatever that wrote is absent")
 	}
+	if limits.HasChangedSource {
+		descriptions = append(descriptions, "sent a file to stdout or stderr with sendfile while the file changed; the stream may have received other bytes")
+	}
+	if limits.HasRewrittenFile {
+		descriptions = append(descriptions, "reopened, truncated or moved within the file that is stdout or stderr; the output has every write in order, which that file may not")
+	}
 	if limits.OverlapCount > 0 {
 		descriptions = append(descriptions, fmt.Sprintf("made %s to stdout or stderr during another; the kernel may have ordered them differently",
 			display.FormatCount(limits.OverlapCount, "write", "writes")))

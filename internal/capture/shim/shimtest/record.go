@@ -59,6 +59,8 @@ type Options struct {
 	IsDrainDelayed bool
 	// Processor, if not nil, is what the command sees instead of this machine's processor.
 	Processor processor.Identity
+	// Stdout, if not nil, receives the standard output instead of Outcome.
+	Stdout *os.File
 }
 
 // Record runs a command, and all that it starts, to the end.
@@ -86,7 +88,9 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(t.Context(), "/proc/self/exe", argv...)
 	command.Env = append(os.Environ(), ringVariable+"="+ringPath)
-	command.Stdout, command.Stderr = &stdout, &stderr
+	if command.Stdout, command.Stderr = &stdout, &stderr; options.Stdout != nil {
+		command.Stdout = options.Stdout
+	}
 	requireSuccess(t, command.Start())
 	mapping.GetChunkHeader(0).PID = uint32(command.Process.Pid)
 	exited := make(chan struct{})
