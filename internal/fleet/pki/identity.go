@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 )
 
 // Role selects what the holder of a certificate may do.
@@ -55,8 +56,9 @@ func GetPrincipal(certificate *x509.Certificate) Principal {
 // Identity is a certificate with its private key and its authority.
 type Identity struct {
 	Principal
-	certificate tls.Certificate
-	authority   *x509.CertPool
+	certificate        tls.Certificate
+	authority          *x509.CertPool
+	authorityStartTime time.Time
 }
 
 // LoadIdentity reads an identity file.
@@ -86,7 +88,7 @@ func ParseIdentity(encoded []byte) (*Identity, error) {
 		return nil, err
 	}
 	certificate.Certificate = certificate.Certificate[:1]
-	identity := &Identity{Principal: GetPrincipal(certificate.Leaf), certificate: certificate, authority: x509.NewCertPool()}
+	identity := &Identity{Principal: GetPrincipal(certificate.Leaf), certificate: certificate, authority: x509.NewCertPool(), authorityStartTime: authority.NotBefore}
 	identity.authority.AddCert(authority)
 	return identity, nil
 }
@@ -96,9 +98,11 @@ func (i *Identity) NewServerConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{i.certificate},
-		ClientAuth:             tls.RequireAndVerifyClientCert,
-		ClientCAs:              i.authority,
+		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return i.verifyPeer(state, x509.VerifyOptions{KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+		},
 	}
 }
 
@@ -106,13 +110,13 @@ func (i *Identity) NewServerConfig() *tls.Config {
 // the given role and, unless name is empty, the given name.
 func (i *Identity) NewClientConfig(role Role, name string) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{i.certificate},
-		RootCAs:      i.authority,
-		ServerName:   getServerName(role),
+		MinVersion:         tls.VersionTLS13,
+		Certificates:       []tls.Certificate{i.certificate},
+		ServerName:         getServerName(role),
+		InsecureSkipVerify: true, // VerifyConnection checks the chain
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 {
-				return errors.New("server sent no certificate")
+			if err := i.verifyPeer(state, x509.VerifyOptions{DNSName: getServerName(role)}); err != nil {
+				return err
 			}
 			if actual := GetPrincipal(state.PeerCertificates[0]).Name; name != "" && actual != name {
 				return fmt.Errorf("server is %s %q, expected %q", role, actual, name)
@@ -120,6 +124,20 @@ func (i *Identity) NewClientConfig(role Role, name string) *tls.Config {
 			return nil
 		},
 	}
+}
+
+// verifyPeer is the check of package tls, except that no certificate is too new. The authority never postdates
+// one, so that would only show a wrong clock, and cut off a node that has started without the time.
+func (i *Identity) verifyPeer(state tls.ConnectionState, options x509.VerifyOptions) error {
+	if len(state.PeerCertificates) == 0 {
+		return errors.New("peer sent no certificate")
+	}
+	leaf := state.PeerCertificates[0]
+	options.Roots, options.CurrentTime = i.authority, slices.MaxFunc([]time.Time{time.Now(), leaf.NotBefore, i.authorityStartTime}, time.Time.Compare)
+	if _, err := leaf.Verify(options); err != nil {
+		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+	}
+	return nil
 }
 
 // getServerName returns the DNS name, never resolved, that all servers of a role share.

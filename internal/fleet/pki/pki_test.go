@@ -1,12 +1,16 @@
 package pki
 
 import (
+	"crypto/tls"
 	"errors"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestIssueLoadAndRevoke(t *testing.T) {
@@ -53,4 +57,58 @@ func TestIssueLoadAndRevoke(t *testing.T) {
 			t.Errorf("invalid call %d succeeded", index)
 		}
 	}
+}
+
+func issueIdentities(t *testing.T) (store, agent *Identity) {
+	directory := t.TempDir()
+	authority, err := CreateAuthority(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	store, storeErr := authority.Issue("store", RoleStore, filepath.Join(directory, "store.pem"))
+	agent, agentErr := authority.Issue("agent", RoleAgent, filepath.Join(directory, "agent.pem"))
+	if err := errors.Join(storeErr, agentErr); err != nil {
+		t.Fatal(err)
+	}
+	return store, agent
+}
+
+func performHandshake(server *tls.Config, client *tls.Config) error {
+	serverEnd, clientEnd := net.Pipe()
+	defer serverEnd.Close()
+	results := make(chan error, 1)
+	go func() {
+		defer clientEnd.Close()
+		results <- tls.Client(clientEnd, client).Handshake()
+	}()
+	_ = serverEnd.SetDeadline(time.Now().Add(time.Minute)) // virtual; both ends may be writing after a failure
+	err := tls.Server(serverEnd, server).Handshake()
+	serverEnd.Close()
+	return errors.Join(err, <-results)
+}
+
+func TestClockBeforeTheIssueDateStillVerifiesEverythingElse(t *testing.T) {
+	store, agent := issueIdentities(t)
+	foreignStore, foreignAgent := issueIdentities(t)
+	foreignAgent.authority, foreignStore.authority = agent.authority, store.authority // they accept the others
+	synctest.Test(t, func(t *testing.T) {                                             // its clock starts in the year 2000
+		if err := performHandshake(store.NewServerConfig(), agent.NewClientConfig(RoleStore, "store")); err != nil {
+			t.Errorf("handshake at %v: %v", time.Now(), err)
+		}
+		for name, err := range map[string]error{
+			"a foreign client":      performHandshake(store.NewServerConfig(), foreignAgent.NewClientConfig(RoleStore, "store")),
+			"a foreign server":      performHandshake(foreignStore.NewServerConfig(), agent.NewClientConfig(RoleStore, "store")),
+			"another server name":   performHandshake(store.NewServerConfig(), agent.NewClientConfig(RoleStore, "other")),
+			"another role":          performHandshake(store.NewServerConfig(), agent.NewClientConfig(RoleWorker, "store")),
+			"an agent as the store": performHandshake(agent.NewServerConfig(), store.NewClientConfig(RoleStore, "")),
+		} {
+			if err == nil {
+				t.Errorf("handshake with %s succeeded", name)
+			}
+		}
+		time.Sleep(time.Until(store.certificate.Leaf.NotAfter) + time.Hour) // virtual
+		if performHandshake(store.NewServerConfig(), agent.NewClientConfig(RoleStore, "store")) == nil {
+			t.Error("handshake with expired certificates succeeded")
+		}
+	})
 }
