@@ -58,7 +58,14 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		a.logIfFailed("cannot remove a ring", s.remove())
 		return err
 	}
-	if err = a.waitForRegistration(ctx, saved); err == nil {
+	if err = a.waitForRegistration(ctx, saved); err == nil && s.run.wasReset.Load() {
+		// The registration has shown that the run was removed. The rest of its earlier scripts can go only if s has other streams.
+		if err = errStopping; a.runTask(func() { saved = a.moveScript(s) }) {
+			err = a.waitForRegistration(ctx, saved)
+		}
+	}
+	if err == nil {
+		a.submitTask(func() { s.isPending, s.run.hasUnlistedScripts = false, true })
 		err = s.saveOrigin(*s.run.admissions.origin.Load())
 	}
 	if err == nil {
@@ -95,10 +102,25 @@ func (a *Agent) registerScript(s *script) (saved <-chan struct{}, err error) {
 	if err := a.checkCapacity(); err != nil {
 		return nil, err
 	}
+	s.isPending = true
 	a.addScript(s)
 	a.drainScript(s) // opens a pidfd, which has the exit status however soon the script ends
+	return s.saveRegistration(), nil
+}
+
+// moveScript registers a pending script again, in the streams that its run's new scripts get.
+func (a *Agent) moveScript(s *script) (saved <-chan struct{}) {
+	if s.processes != nil { // otherwise it has ended meanwhile
+		s.run.removeScript(s)
+		s.run = a.getRun(s.Script.Run)
+		s.run.scripts[s] = true
+	}
+	return s.saveRegistration()
+}
+
+func (s *script) saveRegistration() (saved <-chan struct{}) {
 	s.run.admissions.addUpload(&upload{isRegistrationOnly: true, scripts: []*event.Script{&s.Script}})
-	return s.run.admissions.notifyWhenSaved(), nil
+	return s.run.admissions.notifyWhenSaved()
 }
 
 func listHostAddresses() (texts []string) {

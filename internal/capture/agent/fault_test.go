@@ -296,13 +296,20 @@ func TestRemovedRunCanBeRecordedAgain(t *testing.T) {
 
 // The stores remove whole streams, so the remainder of a removed script can go only if no later script is in its streams.
 func TestLaterScriptSharesNoStreamWithARemovedOne(t *testing.T) {
+	t.Run("after the agent has noticed", func(t *testing.T) { checkLaterScriptSharesNoStream(t, true) })
+	t.Run("at once", func(t *testing.T) { checkLaterScriptSharesNoStream(t, false) })
+}
+
+func checkLaterScriptSharesNoStream(t *testing.T, isRemovalNoticed bool) {
 	h := startHarness(t)
 	removed := h.admitScript("run")
 	removed.writeRequests(10)
 	h.flushRun("run")
 	h.requireNoError(h.stores.Remove(t.Context(), "run"))
-	removed.writeRequests(10)
-	h.flushRun("run")
+	if isRemovalNoticed {
+		removed.writeRequests(10)
+		h.flushRun("run")
+	}
 	later := h.admitScript("run")
 	firstIndex := len(removed.written)
 	removed.writeRequests(10)

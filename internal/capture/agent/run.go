@@ -44,8 +44,8 @@ type run struct {
 	recovered          *stream
 	refusals           []*stream // one for each refusal that is not saved
 	scripts            map[*script]bool
-	hasUnlistedScripts bool // some script was in no upload of the current event stream
-	wasReset           bool // its scripts may have been removed, so a later one must not share their streams
+	hasUnlistedScripts bool        // some script was in no upload of the current event stream
+	wasReset           atomic.Bool // its scripts may have been removed, so a later one must not share their streams
 	batch              batch
 	isPending          bool                // it is in Agent.pendingRuns
 	blobs              map[event.Hash]bool // what earlier batches have linked to the run
@@ -71,7 +71,7 @@ var encoderPool = sync.Pool{New: func() any { return new(segment.RangeEncoder) }
 
 // acceptsScripts reports whether a script that starts at now may share the streams of r.
 func (r *run) acceptsScripts(now time.Time) bool {
-	return !r.wasReset && now.Sub(r.creationTime) <= maxSharingAge
+	return !r.wasReset.Load() && now.Sub(r.creationTime) <= maxSharingAge
 }
 
 // getRun returns the run that takes the new scripts of name.
@@ -86,9 +86,10 @@ func (a *Agent) getRun(name string) *run {
 		r.forgetBlobs()
 		// A stream is reopened when its run was removed, and the run's blobs went with it.
 		origin, onReset := new(atomic.Pointer[string]), func() {
+			r.wasReset.Store(true) // before the stream confirms another registration
 			a.submitTask(func() {
 				r.forgetBlobs()
-				r.hasUnlistedScripts, r.wasReset = true, true
+				r.hasUnlistedScripts = true
 			})
 		}
 		r.events, r.admissions = a.uploader.startStream(name, origin, onReset), a.uploader.startStream(name, origin, onReset)
@@ -221,7 +222,9 @@ func (a *Agent) flushRun(r *run) {
 	}
 	if r.hasUnlistedScripts { // a heartbeat covers only the scripts that its stream has registered
 		for s := range r.scripts {
-			next.scripts = append(next.scripts, &s.Script)
+			if !s.isPending {
+				next.scripts = append(next.scripts, &s.Script)
+			}
 		}
 		r.hasUnlistedScripts = false
 	}

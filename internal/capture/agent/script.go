@@ -46,6 +46,9 @@ type script struct {
 	mapping    ring.Mapping
 	reader     *ring.Reader
 
+	// isPending says that its registration is not saved yet, so it may still move to other streams.
+	isPending bool
+
 	run       *run
 	processes map[*ring.Process]*process
 	counters  ring.Counters // as last reported
