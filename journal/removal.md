@@ -108,3 +108,23 @@ combinations, a tombstone that waits for a pin's copy, and a look at the restore
 | a run takes a combination's name | seed 2: store A: the name of the combination of ["member-bad" "member-good"] stood for another run |
 | only whole runs expire | seed 11: store A: run "cron" has 3 streams, expected ["start1"] |
 | no deltas | seed 3: store A: 16 starts have 15 manifests, expected at most 14 |
+
+## Three faults that the review left
+
+**A disk that returns to a rebuilt group** was emptied, because epoch numbers of unrelated groups were compared.
+
+| Option | Result |
+|---|---|
+| Move a stale disk's files aside | Never loses data, but every restored backup then keeps days of expired runs, secrets included, until someone notices |
+| Empty it only if the peers have some of its objects | After four weeks a healthy group has none of them either |
+| An ID that an empty disk adopts with its epoch | A disk that adopts it and then loses both peers before it has copied anything vouches for data that it never had |
+| **A set of histories, taken over only after a complete copy** | Chosen. Three empty stores may each found one at the same moment, so a disk relies on its own only once both peers have had it |
+
+The price is that a backup which is restored into a rebuilt group brings back what was removed after it was taken. That is what restoring a backup means.
+
+**One store's tombstone, with the third store down,** is either a saved `rm` that the second store missed, or wrong. The client cannot tell, but the second store can: it copies a signed
+tombstone within 250 ms. The listing waits for that, and otherwise shows the object and is not verified. Letting the first store say whether its tombstone was signed would need no wait, but takes
+the word of the store that is in doubt. An object that an expiry's intent names is still hidden, since two stores have signed that.
+
+**A script that started right after `rm`** joined the streams of the removed one, because the agent learns of a removal only from a rejected append. Its own registration is such an append, so the
+agent now moves it to new streams if that was rejected, and lists it in no event stream before then.

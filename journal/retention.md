@@ -18,8 +18,11 @@ rarity of the shared peer and then by the distance from the failure's end. The n
 A running run keeps its neighbors too, since it may fail after they are due. If a host's clock is more than a minute from the stores', both its own and the corrected interval count:
 a late upload after an outage looks the same as a slow clock.
 
-A script that accepts a connection has its own address as a peer, so a server and its client find each other. Not found: races on a shared file, because segment headers list
-only sockets. Counting the host as a peer would find them, but every failure on a busy host would then keep 64 unrelated runs.
+A script that accepts a connection has its own address as a peer, so a server and its client find each other.
+
+Races on files and datagrams were at first not found, because segment headers listed only peers. Counting the host as a peer would find them, but every failure on a busy host would then keep 64 unrelated runs.
+Reading the bodies of every run that overlaps a failure costs a decode on two stores. Headers now list 8 bytes for each file and bound port, disguised as a socket address so that release 0.1.0 skips them.
+Device and inode were the first idea for a file's name, but a failed `open`, a `rename` and NFS have none that match. The last two components of the path do, and a false match only keeps a run.
 
 A review found four ways to lose a neighbor, each confirmed by a test. A summary holds only the last 16 failed or running starts, so the 17th released the neighbors of the first; the stores
 now read the manifest. All failures of a reused name shared one bound of 64. A reused name ranked by its last start, days from the failure, and so came last; such names now have a bound
@@ -62,4 +65,5 @@ both kinds. An unlabeled link now stays while a remaining start uses one of its 
 The hard part is to tell cron from a job of many steps whose last step fails. Names alone would delete the early devices of a loop over `push.py DEVICE`, and command lines alone would never
 expire a job with a date argument. A start of a failed run therefore expires only if it repeats another, where the command line counts unless the name has been in use for longer than the retention period.
 
-Still open: starts that always overlap on a host share their streams, and never expire.
+A pin used to stop all expiry of its name, since any expiry changes the IDs of a run's recordings. A pin now lists the streams that it keeps, the recordings of only those streams stay, and no
+delta leads from one of them to a later one. Going by the pin's age would have needed no data, but a catch-up resets ages.

@@ -132,13 +132,15 @@ func formatExpiry(status *retention.Status) string {
 	switch {
 	case status.IsImported:
 		return "never (imported)"
+	case status.IsPinned && status.HasRepeatedScript && !status.IsAlias:
+		return "never (pinned; later repetitions do)"
 	case status.IsPinned:
 		return "never (pinned)"
 	case status.IsAlias:
 		return "with its runs"
 	case len(status.KeptFor) > 0:
 		return "with " + formatNames(status.KeptFor)
-	case status.ExpiryTime.IsZero() && status.HasRepeatedScript && !status.IsMarked:
+	case status.ExpiryTime.IsZero() && status.HasRepeatedScript:
 		return "never (old repetitions do)"
 	case status.ExpiryTime.IsZero():
 		return "never"

@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/resource"
 	"reprise/internal/storage/storerpc"
 )
 
@@ -36,10 +37,11 @@ type runState struct {
 // buildManifest is deterministic: it reads no clock, and iterates over no map in map order.
 func buildManifest(set *scanSet) *Manifest {
 	manifest := &Manifest{Version: manifestVersion}
-	blobs, peers := map[event.Hash]bool{}, map[string]bool{}
+	blobs, peers, resources := map[event.Hash]bool{}, map[string]bool{}, map[resource.Use]bool{}
 	for _, scan := range set.scans {
 		manifest.Streams = append(manifest.Streams, scan.Stream)
 		maps.Copy(blobs, scan.Blobs)
+		maps.Copy(resources, scan.Resources)
 		for sockaddr := range scan.Peers {
 			if address := descriptor.ParseAddress([]byte(sockaddr)); !address.IsZero() {
 				peers[address.String()] = true
@@ -50,7 +52,10 @@ func buildManifest(set *scanSet) *Manifest {
 		manifest.Blobs = append(manifest.Blobs, Hash(hash))
 	}
 	slices.SortFunc(manifest.Blobs, compareHashes)
-	manifest.Peers = slices.Sorted(maps.Keys(peers))
+	manifest.Peers, manifest.Resources = slices.Sorted(maps.Keys(peers)), slices.Sorted(maps.Keys(resources))
+	if len(resources) > resource.MaxCount {
+		manifest.Resources = []resource.Use{resource.Any}
+	}
 
 	trees := collectTrees(set)
 	for _, run := range set.runs {

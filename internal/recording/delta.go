@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"reprise/internal/model/event"
+	"reprise/internal/model/resource"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
@@ -26,8 +27,8 @@ const (
 	maxCompactionCount = 128
 )
 
-// manifestLists are a manifest's streams, blobs, peers and scripts, in a form in which no element depends on the index of another.
-type manifestLists [4][]json.RawMessage
+// manifestLists are a manifest's streams, blobs, peers, scripts and resources, in a form in which no element depends on the index of another.
+type manifestLists [5][]json.RawMessage
 
 // portableScript is a script and its processes. Their parents are indexes into Processes, and their spans index Streams.
 type portableScript struct {
@@ -39,7 +40,7 @@ type portableScript struct {
 // manifestDelta turns the lists of the manifest Base into those of another.
 type manifestDelta struct {
 	Base  Hash          `json:"base"`
-	Lists [4][]listEdit `json:"lists"`
+	Lists [5][]listEdit `json:"lists"`
 }
 
 // listEdit appends Value, or else Count elements of the base from Start on.
@@ -83,13 +84,14 @@ func (m *Manifest) convertToLists() manifestLists {
 		}
 		script.Processes = append(script.Processes, process)
 	}
-	return manifestLists{encodeList(m.Streams), encodeList(m.Blobs), encodeList(m.Peers), encodeList(scripts)}
+	return manifestLists{encodeList(m.Streams), encodeList(m.Blobs), encodeList(m.Peers), encodeList(scripts), encodeList(m.Resources)}
 }
 
 // convertToManifest is the inverse of convertToLists for a manifest of one run.
 func (l *manifestLists) convertToManifest(run string) (_ *sealedManifest, err error) {
 	manifest := &Manifest{
 		Version: manifestVersion, Runs: []string{run}, Streams: decodeList[Stream](l[0], &err), Blobs: decodeList[Hash](l[1], &err), Peers: decodeList[string](l[2], &err),
+		Resources: decodeList[resource.Use](l[4], &err),
 	}
 	streamIndexes := map[StreamKey]int{}
 	for index, stream := range manifest.Streams {
@@ -235,7 +237,17 @@ func compareRecordings(a, b Summary) int {
 // SelectGarbage then selects the manifest.
 func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
 	history, supersededCount := listHistory(run)
+	if supersededCount == 0 {
+		return nil
+	}
 	deltas := listDeltas(run)
+	coverage, err := c.GetCoverage(ctx, run, func(*Summary) bool { return false })
+	if err != nil {
+		return err
+	}
+	isCovered := func(manifest *sealedManifest) bool {
+		return !slices.ContainsFunc(manifest.Streams, func(stream Stream) bool { return !coverage.Includes(stream.Name) })
+	}
 	return forEach(ctx, supersededCount, func(ctx context.Context, index int) error {
 		id, baseID := history[index].Recording, history[index+1].Recording
 		if deltas[id] != nil || !hasManifest(run, id) {
@@ -249,7 +261,7 @@ func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
 		if errors.Is(err, quorum.ErrNotFound) {
 			base, err = c.rebuildManifest(ctx, run, deltas, baseID)
 		}
-		if err != nil {
+		if err != nil || isCovered(target) && !isCovered(base) { // a pinned recording must outlast those of later starts
 			return err
 		}
 		encoded, err := json.Marshal(computeDelta(target, base))

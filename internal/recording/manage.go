@@ -2,9 +2,11 @@ package recording
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/model/event"
@@ -69,7 +71,7 @@ func (c *Catalog) markRun(ctx context.Context, name string) error {
 	if err := c.client.Pin(ctx, name); err != nil {
 		return err
 	}
-	if err := c.client.PutRecord(ctx, name, markRecord, nil); err != nil || before.IsPinned {
+	if err := c.client.PutRecord(ctx, name, markRecord+"/"+rand.Text(), before.EncodeCoverage()); err != nil || before.IsPinned {
 		return err
 	}
 	// A reader may pin but not unpin, and the pin is harmless on a run that is kept anyway.
@@ -77,6 +79,33 @@ func (c *Catalog) markRun(ctx context.Context, name string) error {
 		return err
 	}
 	return nil
+}
+
+// GetCoverage returns the streams that the run's pins and marks keep, and those of its combinations for which keepsRuns holds.
+func (c *Catalog) GetCoverage(ctx context.Context, run *quorum.Run, keepsRuns func(*Summary) bool) (quorum.Coverage, error) {
+	coverage, err := c.client.GetPinCoverage(ctx, run)
+	for _, record := range run.Records {
+		if strings.HasPrefix(record.Name, markRecord) && err == nil {
+			var data []byte
+			data, err = c.client.GetRecord(ctx, run.Name, record.Name)
+			coverage.AddEncoded(data)
+		}
+	}
+	for _, combination := range DescribeRun(run).Combinations {
+		if !keepsRuns(&combination) || err != nil {
+			continue
+		}
+		var manifest *sealedManifest
+		if manifest, err = c.fetchManifest(ctx, event.Hash(combination.Recording)); errors.Is(err, quorum.ErrNotFound) { // one of its runs was removed
+			coverage.AddEncoded(nil)
+			err = nil
+		} else if err == nil {
+			for _, stream := range manifest.Streams {
+				coverage.AddStream(stream.Name)
+			}
+		}
+	}
+	return coverage, err
 }
 
 // RemoveRun removes a run with all its recordings, an imported recording, or the name of a

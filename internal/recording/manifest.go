@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"reprise/internal/model/event"
+	"reprise/internal/model/resource"
 	"reprise/internal/recording/pack"
 )
 
@@ -48,7 +49,9 @@ type Manifest struct {
 	// Blobs are the hashes of all RoleReference buffers, sorted.
 	Blobs []Hash `json:"blobs"`
 	// Peers are the addresses to which any process connected or sent, or at which it accepted a connection, sorted.
-	Peers     []string       `json:"peers"`
+	Peers []string `json:"peers"`
+	// Resources are the files that any process named and the addresses that it bound, sorted.
+	Resources []resource.Use `json:"resources,omitempty"`
 	Scripts   []event.Script `json:"scripts"`
 	Processes []ProcessEntry `json:"processes"`
 	// OmittedScriptCount is the number of scripts that an export of selected scripts left out.

@@ -176,7 +176,7 @@ func (c *Catalog) selectOrphans(ctx context.Context, run *quorum.Run, isAliasNee
 		return nil, err
 	}
 	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
-		return isAliasNeeded && (isAliasRecord(listed) || listed.Kind == object.KindPin || listed.Name == markRecord)
+		return isAliasNeeded && (isAliasRecord(listed) || listed.Kind == object.KindPin || strings.HasPrefix(listed.Name, markRecord))
 	}), nil
 }
 
@@ -215,8 +215,8 @@ func (c *Catalog) listRemovedRecordings(ctx context.Context, run *quorum.Run, ge
 }
 
 // SelectStarts returns what goes when the starts expired, of all starts of run, do. That includes
-// every recording of the run, since each has some of their streams or will be sealed again.
-func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, expired []Start) ([]quorum.Object, error) {
+// every recording of the run that has more than coverage, since each has some of their streams or will be sealed again.
+func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, expired []Start, coverage quorum.Coverage) ([]quorum.Object, error) {
 	if len(expired) == 0 {
 		return nil, nil
 	}
@@ -240,10 +240,13 @@ func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, exp
 			}
 		}
 	}
+	isCovered := findCoveredRecordings(run, coverage)
 	selected := slices.DeleteFunc(objects, func(listed quorum.Object) bool {
-		_, isOfRecording := getRecordingID(listed)
+		id, isOfRecording := getRecordingID(listed)
 		switch {
 		case isAliasRecord(listed) || listed.Kind == object.KindExpiry || listed.Kind == object.KindPin:
+			return true
+		case isOfRecording && isCovered[id] || isUnlabeledRecordingLink(listed) && !coverage.IsEmpty():
 			return true
 		case len(expired) == len(starts) || isOfRecording || listed.Kind == object.KindDerived:
 			return false
@@ -256,6 +259,21 @@ func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, exp
 		}
 	})
 	return c.excludeNeededLinks(ctx, run, selected, kept)
+}
+
+// findCoveredRecordings returns the recordings that may have only covered streams of run. SelectGarbage later finds those that had others.
+func findCoveredRecordings(run *quorum.Run, coverage quorum.Coverage) map[Hash]bool {
+	var segmentCount uint64
+	for _, stream := range run.Streams {
+		if coverage.Includes(stream.Name) {
+			segmentCount += stream.Length
+		}
+	}
+	isCovered := map[Hash]bool{}
+	for _, summary := range listSummaries(run, summaryPrefix) {
+		isCovered[summary.Recording] = segmentCount > 0 && (len(summary.Runs) > 1 || summary.SegmentCount <= segmentCount)
+	}
+	return isCovered
 }
 
 // excludeNeededLinks returns selected without the unlabeled links on which a start in kept depends.

@@ -86,7 +86,7 @@ func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run) ([]quor
 		return !slices.ContainsFunc(removed, func(record object.Info) bool { return record.Name == getScriptRecordName(id) })
 	}
 	remainders := slices.DeleteFunc(slices.Clone(starts), func(start Start) bool { return slices.ContainsFunc(start.ScriptIDs, isKept) })
-	return c.SelectStarts(ctx, run, starts, remainders)
+	return c.SelectStarts(ctx, run, starts, remainders, quorum.Coverage{})
 }
 
 // selectStrayLinks returns the links of a sealed run whose stream has been removed, and whose blobs no other stream uses.

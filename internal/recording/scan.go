@@ -5,6 +5,7 @@ import (
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/model/resource"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
@@ -25,7 +26,8 @@ type streamScan struct {
 	LostChildren map[event.ScriptID]uint32
 	Processes    map[event.ProcessKey]*processScan
 	Blobs        map[event.Hash]bool
-	Peers        map[string]bool // by sockaddr
+	Peers        map[string]bool       // by sockaddr
+	Resources    map[resource.Use]bool // at most one more than resource.MaxCount
 
 	decoder segment.Decoder
 }
@@ -103,10 +105,21 @@ func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) erro
 			s.Blobs[hash] = true
 		}
 		for _, peer := range summary.Peers {
-			s.Peers[peer] = true
+			s.addPeer(peer)
 		}
 	}
 	return nil
+}
+
+func (s *streamScan) addPeer(sockaddr string) {
+	switch use, isUse := resource.Decode([]byte(sockaddr)); {
+	case !isUse:
+		s.Peers[sockaddr] = true
+	case s.Resources == nil: // also in a checkpoint of version 0.1.0
+		s.Resources = map[resource.Use]bool{use: true}
+	case len(s.Resources) <= resource.MaxCount:
+		s.Resources[use] = true
+	}
 }
 
 // isImplied reports whether a gap is derived from an event that is present.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/model/event"
+	"reprise/internal/model/resource"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
@@ -22,7 +23,7 @@ const (
 	aliasPrefix = "alias1/"
 	// deltaPrefix and an ID name the manifestDelta that replaces the manifest of a superseded recording.
 	deltaPrefix = "delta1/"
-	// markRecord says that someone marked the run as failed.
+	// markRecord, "/" and a random name say that someone marked the run as failed. The data is its quorum.Coverage. Version 0.1.0 saved only the prefix.
 	markRecord = "mark/failed"
 	// repackPrefix and an ID ask the stores to publish the pack of a recording.
 	repackPrefix = "repack/"
@@ -82,17 +83,21 @@ type Summary struct {
 	HasRepeatedScript bool `json:"repeated,omitempty"`
 	// Failures are, if HasRepeatedScript is set, the lifetimes of the latest scripts that failed or have no end.
 	Failures []Interval `json:"failures,omitempty"`
+	// Resources are the first of the ResourceCount files and bound addresses that the scripts used or inherited.
+	Resources     []resource.Use `json:"resources,omitempty"`
+	ResourceCount int            `json:"resource_count,omitempty"`
 }
 
-// isTruncated reports whether the manifest may have more peers or failures than the summary.
+// isTruncated reports whether the manifest may have more peers, resources or failures than the summary.
 func (s *Summary) isTruncated() bool {
-	return len(s.Peers) < s.PeerCount || len(s.Failures) == maxFailureCount
+	return len(s.Peers) < s.PeerCount || len(s.Resources) < s.ResourceCount || len(s.Failures) == maxFailureCount
 }
 
 // computeSummary returns the summary that is saved, whose size is bounded.
 func (m *sealedManifest) computeSummary() Summary {
 	summary := m.computeFullSummary()
 	summary.Peers = summary.Peers[:min(len(summary.Peers), maxSummaryPeerCount)]
+	summary.Resources = summary.Resources[:min(len(summary.Resources), maxSummaryPeerCount)]
 	summary.Failures = summary.Failures[max(len(summary.Failures)-maxFailureCount, 0):]
 	return summary
 }
@@ -114,7 +119,11 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	summary.EndTime = time.Unix(0, lastTime).UTC()
 	summary.StartTime = summary.EndTime
 	hosts, labels := map[string]bool{}, map[string]bool{}
+	summary.Resources = slices.Clone(m.Resources)
 	for _, script := range m.Scripts {
+		if len(m.Resources) > 0 { // the summary of what version 0.1.0 recorded must not change
+			summary.Resources = append(summary.Resources, resource.ListInheritedUses(&script)...)
+		}
 		if !script.StartTime.IsZero() && script.StartTime.Before(summary.StartTime) {
 			summary.StartTime = script.StartTime.UTC()
 		}
@@ -123,6 +132,9 @@ func (m *sealedManifest) computeFullSummary() Summary {
 			labels[key+"="+value] = true
 		}
 	}
+	slices.Sort(summary.Resources)
+	summary.Resources = slices.Compact(summary.Resources)
+	summary.ResourceCount = len(summary.Resources)
 	delete(hosts, "")
 	summary.Hosts, summary.Labels = slices.Sorted(maps.Keys(hosts)), slices.Sorted(maps.Keys(labels))
 	for _, process := range processes {

@@ -104,7 +104,8 @@ type Range struct {
 	Blobs []event.Hash
 	Forks []Fork
 	Waits []Wait
-	// Peers are the distinct sockaddrs to which the process connected or sent, or at which it accepted a connection.
+	// Peers are the distinct sockaddrs to which the process connected or sent, or at which it accepted a connection,
+	// and the encoded resource.Use of each file that it named and each address that it bound.
 	Peers []string
 }
 

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
+	"reprise/internal/model/resource"
 )
 
 // MaxSummaryTextSize bounds an Exec's Argv and a Gap's Detail. The events hold the rest.
@@ -29,9 +30,11 @@ func (s *summarizer) addEvent(e *event.Event) {
 	case event.KindEntry:
 		summary.NextAccessCount = e.Access
 		s.addEntry(e)
+		s.addUses(e)
 	case event.KindExit:
 		s.addExit(e)
 	case event.KindInput, event.KindGap:
+		s.addUses(e)
 		if e.Call == event.CallUnrecordedExec {
 			s.addExec(Exec{EventIndex: e.Index, Phase: ExecUnrecorded})
 		}
@@ -124,6 +127,12 @@ func (s *summarizer) addPeer(sockaddr []byte) {
 	s.peers[address] = true
 	s.summary.Peers = append(s.summary.Peers, address)
 	s.summarySize += 1 + len(address)
+}
+
+func (s *summarizer) addUses(e *event.Event) {
+	for use := range resource.ListUses(e) {
+		s.addPeer([]byte(use.Encode()))
+	}
 }
 
 func (s *summarizer) addBlob(hash event.Hash) {

@@ -66,7 +66,7 @@ type Transcoder struct {
 // The result is that of ring.ParseRecord, event.Normalize and RangeEncoder.Append. r must hold the preceding event.
 //
 // A plain record is a complete Entry, Exit or Input of a call in isCallPlain. It has the predicted thread and
-// access number, no peer address, no reference, and no error other than EAGAIN.
+// access number, no peer address, no path, no reference, and no error other than EAGAIN.
 func (t *Transcoder) AppendPlainRecords(r *RangeEncoder, records []byte) (size int) {
 	t.EntryTimes, t.sizes = t.EntryTimes[:0], [columnCount]uint16{}
 	if r.predictor.lastEntry != r.summary.NextAccessCount {
@@ -105,10 +105,11 @@ func (t *Transcoder) putRecord(state *predictor, data []byte) (size int) {
 	start := ring.RecordHeaderSize + 8*argumentCount
 	end, bufferCount := start, 0
 	for ; end+event.BufferHeaderSize <= len(data) && data[end] != 0; bufferCount++ {
-		if role := event.Role(data[end]); role == event.RolePeerAddress || role&event.RoleReference != 0 {
+		role, length := event.Role(data[end]), int(binary.LittleEndian.Uint32(data[end+1:]))
+		if role == event.RolePeerAddress || role == event.RolePath && length > 0 || role&event.RoleReference != 0 {
 			return 0
 		}
-		end += event.BufferHeaderSize + int(binary.LittleEndian.Uint32(data[end+1:]))
+		end += event.BufferHeaderSize + length
 	}
 	if end >= len(data) || data[end] != 0 {
 		return 0

@@ -6,10 +6,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
@@ -44,6 +48,15 @@ func TestStartThatSpansTheUpgradeKeepsItsUnlabeledLinks(t *testing.T) {
 	requireNoError(t, f.client.ReadBlob(f.ctx, usedHash, io.Discard))
 }
 
+// saveWrongTombstone sends an administrator's tombstone without a signature, which takes effect on one store and does not replicate.
+func (f *fixture) saveWrongTombstone(data []byte) {
+	connection := storerpc.NewDialer(f.IssueIdentity("faulty", pki.RoleAdmin), nil)(f.Groups[0].Stores[0])
+	defer connection.Close()
+	entry, _ := object.EncodeEntry(quorum.Position{}, object.Entry{Data: data, IsFinal: true})
+	_, err := storerpc.Call(f.ctx, connection, &storerpc.Request{Method: storerpc.MethodAppend, Key: object.GetTombstoneKey(data), Payload: [][]byte{entry}})
+	requireNoError(f.t, err)
+}
+
 func TestWrongTombstoneOfOneStoreReleasesNothing(t *testing.T) {
 	f := startFixture(t)
 	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
@@ -64,12 +77,7 @@ func TestWrongTombstoneOfOneStoreReleasesNothing(t *testing.T) {
 			}
 		}
 	}
-	// An administrator's tombstone without a signature takes effect on one store, and does not replicate.
-	connection := storerpc.NewDialer(f.IssueIdentity("faulty", pki.RoleAdmin), nil)(f.Groups[0].Stores[0])
-	defer connection.Close()
-	entry, _ := object.EncodeEntry(quorum.Position{}, object.Entry{Data: data, IsFinal: true})
-	_, err := storerpc.Call(f.ctx, connection, &storerpc.Request{Method: storerpc.MethodAppend, Key: object.GetTombstoneKey(data), Payload: [][]byte{entry}})
-	requireNoError(t, err)
+	f.saveWrongTombstone(data)
 
 	requireNoError(t, f.runPasses(f.maintainers))
 	for range 8 { // each listing takes the two stores that answer first
@@ -182,4 +190,57 @@ func TestNoDiskIsEmptiedAfterLongOutagesOrClockJumps(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWrongTombstoneReleasesNothingWhileASecondStoreIsDown(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
+	f.saveScript("neighbor", "job", 0, 0, "10.0.0.9:6379")
+	f.runMaintenance()
+	f.advanceClocks(2 * testRetention)
+	run, err := f.client.GetRun(f.ctx, "failed")
+	requireNoError(t, err)
+	f.saveWrongTombstone(object.AppendRemoval(nil, object.NewRemoval(run.Streams[0].Info)))
+	f.StopStore(2)
+	for range 3 {
+		for _, maintainer := range f.maintainers[:2] {
+			_, _ = maintainer.runPass(f.ctx) // what matters is what it leaves
+		}
+	}
+	if runs, isVerified, err := f.client.ListRuns(f.ctx); err != nil || isVerified || len(runs) != 2 || len(runs[0].Streams) != 1 {
+		t.Errorf("listing has %d runs (verified %t, error %v), expected both and no verification", len(runs), isVerified, err)
+	}
+	f.StartStore(2)
+	f.WaitUntilCaughtUp()
+	f.requireRuns("failed", "neighbor")
+}
+
+func TestRunsThatShareAFileOrDatagramsAreNeighbors(t *testing.T) {
+	f := startFixture(t)
+	newScript := func() *eventtest.Process {
+		return eventtest.NewLog().AddScript("job", "10.0.0.1").OpenFile(9, "/etc/hosts", 0).OpenFile(8, "/dev/null", unix.O_WRONLY)
+	}
+	renamed := eventtest.NewBuffers(event.RolePath, "new.tmp").Append(event.RolePath, []byte("inventory.json"))
+	for name, script := range map[string]*eventtest.Process{
+		"failed-reader":      newScript().OpenFile(3, "/var/run/state", unix.O_RDONLY).OpenFile(4, "/srv/inventory.json", unix.O_RDONLY),
+		"passed-writer":      newScript().OpenFile(3, "/run/state", unix.O_WRONLY),
+		"passed-renamer":     newScript().EnterAccess(unix.SYS_RENAME, renamed).ExitAccess(0, nil),
+		"unrelated-reader":   newScript().OpenFile(3, "/run/state", unix.O_RDONLY),
+		"unrelated-writer":   newScript().OpenFile(3, "/srv/state", unix.O_WRONLY),
+		"failed-lister":      newScript().OpenFile(3, "/var/spool/jobs", unix.O_DIRECTORY),
+		"passed-creator":     newScript().OpenFile(3, "/var/spool/jobs/17", unix.O_WRONLY|unix.O_CREAT),
+		"failed-writer":      newScript().OpenFile(3, "/tmp/lock", unix.O_RDWR),
+		"passed-checker":     newScript().AddInput(unix.SYS_NEWFSTATAT, 0, eventtest.NewBuffers(event.RolePath, "/tmp/lock")),
+		"failed-receiver":    newScript().BindDatagramSocket(3, "0.0.0.0:514").ReceiveDatagram(3, "10.0.0.2:40000", "up"),
+		"passed-sender":      newScript().BindDatagramSocket(3, "0.0.0.0:0").SendDatagram(3, "10.0.0.1:514", "up"),
+		"unrelated-sender":   newScript().BindDatagramSocket(3, "0.0.0.0:0").SendDatagram(3, "10.0.0.1:162", "up"),
+		"failed-sender":      newScript().BindDatagramSocket(3, "0.0.0.0:0").SendDatagram(3, "10.0.0.3:9000", "up"),
+		"passed-receiver":    newScript().BindDatagramSocket(3, "10.0.0.3:9000"),
+		"unrelated-receiver": newScript().BindDatagramSocket(3, "10.0.0.3:9001"),
+	} {
+		f.SaveStream(name, recordingtest.NewStream("first", script.ExitProcess(strings.Count(name, "failed"))))
+	}
+	f.expireRuns()
+	f.requireRuns("failed-lister", "failed-reader", "failed-receiver", "failed-sender", "failed-writer",
+		"passed-checker", "passed-creator", "passed-receiver", "passed-renamer", "passed-sender", "passed-writer")
 }

@@ -125,7 +125,8 @@ func (m *Maintainer) runPass(ctx context.Context) (publications []recording.Publ
 	listingStartTime, listingDuration := time.Now(), time.Duration(0)
 	err := m.client.ScanRuns(ctx, recording.ListedPrefixes, func(runs []*quorum.Run, isVerified bool) {
 		listingDuration += time.Since(listingStartTime)
-		if isComplete = isComplete && isVerified; isVerified {
+		isComplete = isComplete && isVerified
+		if runs = slices.DeleteFunc(runs, func(run *quorum.Run) bool { return !run.IsVerified }); len(runs) > 0 {
 			_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
 				run := runs[index]
 				next, indexErr := m.updateEntry(ctx, previous, run, startTime)

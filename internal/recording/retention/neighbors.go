@@ -1,11 +1,12 @@
 package retention
 
 // A race has two sides, and by default each is its own run. A run is a neighbor of a failure if it was
-// active at the same time and used one of the same peers. It is kept for as long as the failed run exists.
+// active at the same time and used one of the same peers, files or bound addresses. It is kept for as long as the failed run exists.
 // Nothing is saved for that, so removing the failed run releases its neighbors.
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"net/netip"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise/internal/model/resource"
 	"reprise/internal/recording"
 )
 
@@ -39,6 +41,7 @@ type failure struct {
 	subject
 	intervals []recording.Interval
 	peerKeys  map[string]bool
+	resources resource.Set
 }
 
 // getPeerKey returns what two runs must have in common to share a peer, or "" if it does not count. A device
@@ -57,8 +60,30 @@ func getPeerKey(peer string) string {
 	}
 }
 
-func (f *failure) sharesPeer(peers []string) bool {
-	return slices.ContainsFunc(peers, func(peer string) bool { return f.peerKeys[getPeerKey(peer)] })
+// listUses returns the resources of a run, with the bound addresses that its peers stand for.
+func listUses(summary *recording.Summary) []resource.Use {
+	uses := slices.Clone(summary.Resources)
+	for _, peer := range summary.Peers {
+		if use, isCounted := resource.NewPeerUse(peer); isCounted {
+			uses = append(uses, use)
+		}
+	}
+	return uses
+}
+
+// listSharedKeys returns a key for each peer and resource through which a run may have raced with the failure.
+func (f *failure) listSharedKeys(summary *recording.Summary) (keys []string) {
+	for _, peer := range summary.Peers {
+		if key := getPeerKey(peer); f.peerKeys[key] {
+			keys = append(keys, key)
+		}
+	}
+	for _, use := range listUses(summary) {
+		if f.resources.Conflicts(use) {
+			keys = append(keys, fmt.Sprint(use.GetName()))
+		}
+	}
+	return keys
 }
 
 // addCorrected adds intervals as the stores' clocks would have shown them. Either version may be
@@ -85,17 +110,17 @@ func (s subject) listLifetimes() []recording.Interval {
 }
 
 func listFailures(run subject) (failures []*failure) {
-	peerKeys := map[string]bool{}
+	peerKeys, resources := map[string]bool{}, resource.NewSet(listUses(&run.Summary))
 	for _, peer := range run.Peers {
 		if key := getPeerKey(peer); key != "" {
 			peerKeys[key] = true
 		}
 	}
 	for _, interval := range run.Failures {
-		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys})
+		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources})
 	}
 	if len(failures) == 0 || run.IsMarked {
-		failures = append(failures, &failure{run, run.listLifetimes(), peerKeys})
+		failures = append(failures, &failure{run, run.listLifetimes(), peerKeys, resources})
 	}
 	return failures
 }
@@ -109,7 +134,7 @@ func (p policy) findNeighbors(runs []subject) map[string][]*failure {
 	}
 	var windows []window
 	for _, run := range runs {
-		if !run.IsFailed() && !run.IsRunning || len(run.Peers) == 0 {
+		if !run.IsFailed() && !run.IsRunning || len(run.Peers)+len(run.Resources) == 0 {
 			continue
 		}
 		for _, added := range listFailures(run) {
@@ -134,7 +159,7 @@ func (p policy) findNeighbors(runs []subject) map[string][]*failure {
 			for index := count - 1; index >= 0 && lifetime.Start.Sub(windows[index].latestEnd) <= margin; index-- {
 				other := windows[index].failure
 				isNew := other.Name != run.Name && (len(candidates[other]) == 0 || candidates[other][len(candidates[other])-1].Name != run.Name)
-				if isNew && lifetime.Start.Sub(windows[index].End) <= margin && other.sharesPeer(run.Peers) {
+				if isNew && lifetime.Start.Sub(windows[index].End) <= margin && len(other.listSharedKeys(&run.Summary)) > 0 {
 					candidates[other] = append(candidates[other], run)
 				}
 			}
@@ -164,16 +189,14 @@ func (f *failure) selectClosest(runs []subject) []subject {
 	}
 	userCounts, ranks := map[string]int{}, make([]rank, len(runs))
 	for _, run := range runs {
-		for _, peer := range run.Peers {
-			userCounts[getPeerKey(peer)]++
+		for _, key := range f.listSharedKeys(&run.Summary) {
+			userCounts[key]++
 		}
 	}
 	for index, run := range runs {
 		ranks[index] = rank{run, math.MaxInt, math.MaxInt64}
-		for _, peer := range run.Peers {
-			if key := getPeerKey(peer); f.peerKeys[key] {
-				ranks[index].userCount = min(ranks[index].userCount, userCounts[key])
-			}
+		for _, key := range f.listSharedKeys(&run.Summary) {
+			ranks[index].userCount = min(ranks[index].userCount, userCounts[key])
 		}
 		for _, lifetime := range run.listLifetimes() {
 			for _, interval := range f.intervals {

@@ -41,7 +41,7 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 			m.mutex.Unlock()
 		}
 		for _, next := range scanned {
-			result.starts = append(result.starts, start{next, m.getTime().Add(-next.Age)})
+			result.starts = append(result.starts, start{Start: next, savedTime: m.getTime().Add(-next.Age)})
 		}
 		close(result.done)
 	}
@@ -60,7 +60,7 @@ func (m *Maintainer) mayExpire(current *index, run *quorum.Run, deadline time.Ti
 	keepsRun := func(combination recording.Summary) bool {
 		return current.getCombinationState(run.Name, &combination).KeepsRuns
 	}
-	return !status.IsPinned && !status.IsMarked && (!isKept || known.status.HasRepeatedScript) && !slices.ContainsFunc(status.Combinations, keepsRun)
+	return known.status.HasRepeatedScript || !isKept && !status.IsPinned && !status.IsMarked && !slices.ContainsFunc(status.Combinations, keepsRun)
 }
 
 // planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.
@@ -77,9 +77,18 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if err != nil {
 		return nil, err
 	}
-	all := make([]recording.Start, len(starts))
+	coverage, err := m.catalog.GetCoverage(ctx, run, func(combination *recording.Summary) bool {
+		return current.getCombinationState(run.Name, combination).KeepsRuns
+	})
+	if err != nil {
+		return nil, err
+	}
+	all, starts := make([]recording.Start, len(starts)), slices.Clone(starts)
 	for index := range starts {
-		all[index] = starts[index].Start
+		all[index], starts[index].isCovered = starts[index].Start, slices.ContainsFunc(starts[index].StreamNames, coverage.Includes)
+	}
+	if !coverage.IsEmpty() && !slices.ContainsFunc(starts, func(next start) bool { return next.isCovered }) {
+		return nil, nil // what was pinned is missing, so the listing is no basis for a removal
 	}
 	if known := current.entries[run.Name]; known.status.Input == recording.HashRun(run) && isClean(&known.status.Summary) &&
 		slices.ContainsFunc(all, func(next recording.Start) bool { return !isClean(&next.Summary) }) {
@@ -89,7 +98,7 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if len(expired) > maxExpiredStartCount {
 		expired = expired[:maxExpiredStartCount]
 	}
-	return m.catalog.SelectStarts(ctx, run, all, expired)
+	return m.catalog.SelectStarts(ctx, run, all, expired, coverage)
 }
 
 // maxExpiredStartCount keeps the tombstone of one expiry within the size of an object.

@@ -39,6 +39,7 @@ func isClean(summary *recording.Summary) bool { return summary.HasSucceeded && !
 type start struct {
 	recording.Start
 	savedTime time.Time
+	isCovered bool // by a pin, a mark or a failed combination, which then keeps it as its own failure would
 }
 
 func (s *start) listLifetimes() []recording.Interval {
@@ -62,11 +63,11 @@ func (p policy) selectExpired(starts []start, deadline time.Time, failures []*fa
 	var kept []start
 	var hasFailure bool
 	for _, next := range starts {
-		isNeighbor := slices.ContainsFunc(failures, func(other *failure) bool {
-			return overlaps(next.listLifetimes(), other.intervals, p.getOverlapMargin()) && other.sharesPeer(next.Peers)
+		isNeeded := next.isCovered || slices.ContainsFunc(failures, func(other *failure) bool {
+			return overlaps(next.listLifetimes(), other.intervals, p.getOverlapMargin()) && len(other.listSharedKeys(&next.Summary)) > 0
 		})
-		if !isClean(&next.Summary) || isNeighbor {
-			kept, hasFailure = append(kept, next), hasFailure || isNeighbor || !next.IsRunning || next.HasFailed
+		if !isClean(&next.Summary) || isNeeded {
+			kept, hasFailure = append(kept, next), hasFailure || isNeeded || !next.IsRunning || next.HasFailed
 		}
 	}
 	isRepetition := p.findRepetitions(starts)

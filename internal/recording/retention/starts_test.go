@@ -133,3 +133,62 @@ func TestWrongDeltaReplacesNoManifest(t *testing.T) {
 		requireEqual(t, "whether the manifest is linked", run.HasLink(quorum.GetLinkName(ids[index]+"/manifest/", []quorum.Hash{hash})), expected)
 	}
 }
+
+func TestLaterStartsOfAKeptNameExpire(t *testing.T) {
+	for name, keepRun := range map[string]func(*fixture) error{
+		"pin":  func(f *fixture) error { return f.newCatalog().PinRun(f.ctx, "cron") },
+		"mark": func(f *fixture) error { return f.newCatalog().MarkFailed(f.ctx, "cron") },
+		"failed combination": func(f *fixture) error {
+			f.saveScript("cron-check", "check", 1, 0)
+			f.combineRuns("incident", "cron*")
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const keptCount, laterCount = 6, 10
+			f := startFixture(t)
+			catalog := f.newCatalog()
+			var ids []string
+			for index := range keptCount + laterCount {
+				if index == keptCount {
+					requireNoError(t, keepRun(f))
+					f.advanceClocks(24 * time.Hour)
+				}
+				f.saveScript("cron", "job", 0, time.Duration(index)*time.Second+time.Duration(min(index/keptCount, 1))*24*time.Hour)
+				summary, err := catalog.SealRun(f.ctx, "cron")
+				requireNoError(t, err)
+				ids = append(ids, summary.Recording.String())
+			}
+			if name == "failed combination" { // it keeps its own ID, not those of its runs
+				ids = nil
+			}
+			f.runMaintenance() // replaces manifests by deltas
+			f.expireRuns()
+			requireEqual(t, "script count", len(f.listScripts(f.newCatalog(), "cron")), keptCount)
+			for index, id := range ids[:min(len(ids), keptCount)] {
+				requireEqual(t, "script count", len(f.listScripts(f.newCatalog(), id)), index+1)
+			}
+			if ids == nil {
+				requireEqual(t, "script count", len(f.listScripts(f.newCatalog(), "incident")), keptCount+1)
+			}
+			f.requireCode("cron")
+		})
+	}
+}
+
+func TestPinKeepsLaterStepsOfAJobAndMarkOfTheFirstReleaseKeepsEverything(t *testing.T) {
+	f := startFixture(t)
+	for _, run := range []string{"job", "old"} {
+		f.saveScript(run, "backup", 0, 0)
+		f.saveScript(run, "backup", 0, 0)
+	}
+	requireNoError(t, f.newCatalog().PinRun(f.ctx, "job"))
+	requireNoError(t, f.client.PutRecord(f.ctx, "old", "mark/failed", nil))
+	f.advanceClocks(24 * time.Hour)
+	f.saveScript("job", "push", 0, 24*time.Hour)
+	f.saveScript("old", "backup", 0, 24*time.Hour)
+	f.expireRuns()
+	for _, run := range []string{"job", "old"} {
+		requireEqual(t, "script count of "+run, len(f.listScripts(f.newCatalog(), run)), 3)
+	}
+}

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -23,7 +23,9 @@ type Object struct {
 
 	hasData bool
 	isSaved bool // two stores reported this copy, with views that form a quorum
-	group   *group
+	// isDisputed says that one store has removed the object, and that it cannot be told whether rightly.
+	isDisputed bool
+	group      *group
 }
 
 // GetContentSize returns the size of the content of a record or derived object.
@@ -150,7 +152,9 @@ func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, 
 			}
 		}
 	}
+	objects = c.dropExpiring(ctx, objects)
 	batch.runs = buildRuns(objects, batch.isVerified)
+	batch.isVerified = batch.isVerified && !slices.ContainsFunc(objects, func(listed Object) bool { return listed.isDisputed })
 	return batch, nil
 }
 
@@ -166,7 +170,7 @@ func (c *Client) listGroup(ctx context.Context, group *group, request listReques
 }
 
 // collectListings returns as soon as two caught-up stores have answered, or else when every store has answered or failed.
-// If one of the two has removed an object that the other lists, it waits up to disputeTimeout for the third.
+// If one of the two has removed an object that the other lists, it waits up to disputeTimeout for the third, or for a second tombstone.
 func (c *Client) collectListings(ctx context.Context, group *group, request listRequest) ([]listing, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -194,17 +198,14 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 	for len(listings)+len(failures) < len(members) && countCaughtUp(listings) < 2 {
 		addOutcome(<-outcomes)
 	}
-	completed, removalFailures := c.addRemovals(ctx, listings)
-	if len(listings)+len(failures) < len(members) && slices.ContainsFunc(completed, func(answer listing) bool { return len(answer.removals) > 0 }) {
-		waiting, stopWaiting := stall.WithTimeout(ctx, disputeTimeout)
-		defer stopWaiting()
+	completed, removalFailures := c.addRemovals(ctx, listings, nil)
+	for deadline := time.Now().Add(disputeTimeout); hasDispute(completed) && time.Now().Before(deadline) && ctx.Err() == nil; {
 		select {
-		case <-waiting.Done():
+		case <-time.After(disputePollInterval): // a store copies a valid tombstone from its peer
 		case next := <-outcomes:
-			if addOutcome(next); next.err == nil {
-				completed, removalFailures = c.addRemovals(ctx, listings)
-			}
+			addOutcome(next)
 		}
+		completed, removalFailures = c.addRemovals(ctx, listings, completed)
 	}
 	if len(completed) == 0 {
 		return nil, joinErrors(append(failures, removalFailures...))

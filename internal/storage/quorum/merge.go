@@ -70,7 +70,7 @@ type reportedCopy struct {
 
 // mergeListings appends to merged the union of the listings of one group, sorted by key, without removed objects.
 func mergeListings(merged []Object, listings []listing, isQuorum func(first, second storerpc.View) bool) []Object {
-	removals := mergeRemovals(listings)
+	confirmed, disputed := mergeRemovals(listings)
 	merged = slices.Grow(merged, len(listings[0].objects))
 	offsets := make([]int, len(listings))
 	var copies []reportedCopy
@@ -95,7 +95,11 @@ func mergeListings(merged []Object, listings []listing, isQuorum func(first, sec
 				offsets[index]++
 			}
 		}
-		if next := mergeCopies(copies, isQuorum); len(removals) == 0 || !removals.Covers(next.GetFingerprint(), next.Length) {
+		next := mergeCopies(copies, isQuorum)
+		isCovered := func(removals object.Removals) bool {
+			return len(removals) > 0 && removals.Covers(next.GetFingerprint(), next.Length)
+		}
+		if next.isDisputed = isCovered(disputed); !isCovered(confirmed) && (!next.isDisputed || next.Kind.NeedsApproval()) {
 			merged = append(merged, next)
 		}
 	}
@@ -158,6 +162,7 @@ func (r *Run) addObject(listed Object) {
 		}
 		return append(objects, listed)
 	}
+	r.IsVerified = r.IsVerified && !listed.isDisputed
 	switch listed.Kind {
 	case object.KindStream:
 		r.Streams = appendLatest(r.Streams)

@@ -217,3 +217,49 @@ func TestExpiryThatStopsBetweenTwoGroupsIsFinished(t *testing.T) {
 		t.Errorf("%d expiries removed a part of the run, expected 1", partialCount)
 	}
 }
+
+func TestDiskThatReturnsToARebuiltGroupKeepsItsData(t *testing.T) {
+	t.Parallel()
+	for name, epochs := range map[string]struct{ old, rebuilt uint64 }{"behind the group": {1, 8}, "ahead of the group": {8, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var epochLength time.Duration
+			cluster := storetest.StartGroups(t, 1, func(_ int, options *store.Options) { options.EpochLength = epochLength })
+			client := cluster.NewClient(pki.RoleAdmin)
+			restartStores := func(length time.Duration) {
+				epochLength = length
+				for index := range quorum.GroupSize {
+					cluster.StopStore(index)
+					cluster.StartStore(index)
+				}
+				cluster.WaitUntilReplicated()
+			}
+			// saveRun returns the directory of a store that has the run and has reached epoch.
+			saveRun := func(run string, epoch uint64) string {
+				requireSuccess(t, client.PutRecord(t.Context(), run, "record", nil))
+				if epoch > 1 {
+					restartStores(20 * time.Millisecond)
+				}
+				cluster.WaitUntil("the stores have reached the epoch", func() bool { return cluster.GetStatus(2).Epoch >= epoch })
+				restartStores(time.Hour)
+				cluster.WaitUntil("the stores share a history", func() bool {
+					_, err := os.Stat(filepath.Join(cluster.GetDirectory(2), "histories", "shared"))
+					return err == nil
+				})
+				cluster.StopStore(2)
+				return cluster.GetDirectory(2)
+			}
+			oldDisk := filepath.Join(t.TempDir(), "old")
+			requireSuccess(t, os.Rename(saveRun("old", epochs.old), oldDisk))
+			cluster.EraseStore(0)
+			cluster.EraseStore(1)
+			restartStores(time.Hour)
+			directory := saveRun("rebuilt", epochs.rebuilt)
+			requireSuccess(t, errors.Join(os.RemoveAll(directory), os.Rename(oldDisk, directory)))
+			cluster.StartStore(2)
+			requireRunNames(t, cluster, client, "old", "rebuilt")
+			restartStores(time.Hour)
+			requireRunNames(t, cluster, client, "old", "rebuilt")
+		})
+	}
+}

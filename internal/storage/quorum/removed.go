@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,16 +13,22 @@ import (
 const (
 	// maxRemovalCount is the number of objects in one tombstone or one MethodFindRemoved.
 	maxRemovalCount = 1 << 14
-	// disputeTimeout bounds the wait for a third listing, whose store may be frozen.
-	disputeTimeout = time.Second
+	// disputeTimeout bounds the wait for a second store's tombstone or a third listing, whose store may be frozen.
+	disputeTimeout      = time.Second
+	disputePollInterval = 50 * time.Millisecond
 )
 
 // addRemovals aligns listings, and returns those whose removals it could fetch, and the errors of the others.
-func (c *Client) addRemovals(ctx context.Context, listings []listing) (completed []listing, failures []error) {
+// Each store is also asked about the removals in previous, the result of an earlier call.
+func (c *Client) addRemovals(ctx context.Context, listings, previous []listing) (completed []listing, failures []error) {
 	alignListings(listings)
+	var reported []byte
+	for removal := range countWitnesses(previous) {
+		reported = object.AppendRemoval(reported, removal)
+	}
 	for _, answer := range listings {
 		var err error
-		answer.removals, err = c.findRemovals(ctx, &answer, listings)
+		answer.removals, err = c.findRemovals(ctx, &answer, listings, reported)
 		if failures = append(failures, answer.member.wrapError(err)); err == nil {
 			completed = append(completed, answer)
 		}
@@ -29,33 +36,76 @@ func (c *Client) addRemovals(ctx context.Context, listings []listing) (completed
 	return completed, failures
 }
 
-// mergeRemovals returns the removals that hide an object from the listings of one group. It omits those that two caught-up
-// stores lack: such a tombstone is not saved yet, or is wrong. A hidden pin or failure would let other data expire.
-func mergeRemovals(listings []listing) object.Removals {
-	merged, reported := object.Removals{}, make([]object.Removals, len(listings))
+// countWitnesses returns how many stores have reported each removal.
+func countWitnesses(listings []listing) map[object.Removal]int {
+	counts := map[object.Removal]int{}
+	for _, answer := range listings {
+		for fingerprint, length := range object.NewRemovals(answer.removals) {
+			counts[object.Removal{Fingerprint: fingerprint, Length: length}]++
+		}
+	}
+	return counts
+}
+
+// mergeRemovals returns the removals that two stores of a group have reported, and those that only one has. It omits those that two
+// caught-up stores lack: such a tombstone is not saved yet, or is wrong. A hidden pin or failure would let other data expire.
+func mergeRemovals(listings []listing) (confirmed, disputed object.Removals) {
+	confirmed, disputed = object.Removals{}, object.Removals{}
+	reported := make([]object.Removals, len(listings))
 	for index, source := range listings {
 		reported[index] = object.NewRemovals(source.removals)
 	}
-	for _, source := range listings {
-		for _, removal := range source.removals {
-			lackingCount := 0
-			for index, other := range listings {
-				if _, isReported := reported[index][removal.Fingerprint]; other.isCaughtUp && !isReported {
-					lackingCount++
-				}
-			}
-			if lackingCount < 2 {
-				merged.Add(removal)
+	for removal := range countWitnesses(listings) {
+		var witnessCount, lackingCount int
+		for index, other := range listings {
+			if _, isReported := reported[index][removal.Fingerprint]; isReported {
+				witnessCount++
+			} else if other.isCaughtUp {
+				lackingCount++
 			}
 		}
+		if witnessCount >= 2 {
+			confirmed.Add(removal)
+		} else if lackingCount < 2 {
+			disputed.Add(removal)
+		}
 	}
-	return merged
+	return confirmed, disputed
+}
+
+func hasDispute(listings []listing) bool {
+	_, disputed := mergeRemovals(listings)
+	return len(disputed) > 0 && slices.ContainsFunc(listings, func(answer listing) bool {
+		return slices.ContainsFunc(answer.objects, func(listed storerpc.Listed) bool {
+			return listed.Kind.NeedsApproval() && disputed.Covers(listed.GetFingerprint(), listed.Length)
+		})
+	})
+}
+
+// dropExpiring omits the disputed objects that an intent of their run names, since two stores have signed that removal.
+func (c *Client) dropExpiring(ctx context.Context, objects []Object) []Object {
+	isDisputed, named := map[string]bool{}, object.Removals{}
+	for _, listed := range objects {
+		if listed.isDisputed {
+			isDisputed[listed.Run] = true
+		}
+	}
+	for _, listed := range objects {
+		if listed.Kind == object.KindExpiry && isDisputed[listed.Run] {
+			data, _ := c.readData(ctx, listed.Key) // without it they stay disputed
+			removals, _ := object.DecodeRemovals(data)
+			maps.Copy(named, object.NewRemovals(removals))
+		}
+	}
+	return slices.DeleteFunc(objects, func(listed Object) bool {
+		return listed.isDisputed && named.Covers(listed.GetFingerprint(), listed.Length)
+	})
 }
 
 // findRemovals asks the store of target about the objects that only other stores
 // listed. Those may have missed a removal, or have an old disk.
-func (c *Client) findRemovals(ctx context.Context, target *listing, listings []listing) ([]object.Removal, error) {
-	var candidates []byte
+func (c *Client) findRemovals(ctx context.Context, target *listing, listings []listing, candidates []byte) ([]object.Removal, error) {
+	candidates = slices.Clip(candidates)
 	for _, other := range listings {
 		if other.member == target.member {
 			continue

@@ -23,14 +23,14 @@ import (
 // pinPollInterval is how often Pin checks whether an expiry has ended or was cancelled.
 const pinPollInterval = 250 * time.Millisecond
 
-// Pin exempts a run from expiry. If an expiry is under way, Pin waits until it has ended or
+// Pin exempts the streams that a run has now from expiry. If an expiry is under way, Pin waits until it has ended or
 // CancelExpiry has run. After ErrExpiring the pin still stops later attempts.
 func (c *Client) Pin(ctx context.Context, name string) error {
 	before, err := c.getExistingRun(ctx, name)
 	if err != nil {
 		return err
 	}
-	if err := c.savePin(ctx, name); err != nil {
+	if err := c.savePin(ctx, before); err != nil {
 		return err
 	}
 	if err := c.repairData(ctx, before); err != nil {
@@ -47,7 +47,7 @@ func (c *Client) ConfirmKept(ctx context.Context, before *Run) error {
 	}
 	run, err := c.getVerifiedRun(ctx, before.Name)
 	if err == nil && run.HasExpiryIntent() {
-		err = c.savePin(ctx, before.Name)
+		err = c.savePin(ctx, before)
 	}
 	if err != nil {
 		return err
@@ -76,8 +76,9 @@ func (c *Client) checkNotExpired(ctx context.Context, before *Run) error {
 }
 
 // savePin returns once a listing that follows the pin shows no intent to expire.
-func (c *Client) savePin(ctx context.Context, name string) error {
-	if _, err := c.putIntent(ctx, name, object.KindPin, "", nil); err != nil {
+func (c *Client) savePin(ctx context.Context, before *Run) error {
+	name := before.Name
+	if _, err := c.putIntent(ctx, name, object.KindPin, "", before.EncodeCoverage()); err != nil {
 		return err
 	}
 	waiting, cancel := stall.WithTimeout(context.Background(), 2*c.timeout)
@@ -110,11 +111,16 @@ func (c *Client) Unpin(ctx context.Context, name string) error {
 // Expire removes selected, which are objects of the snapshot run on which the caller based its decision. It fails
 // with ErrPinned, with ErrNotApproved, or with ErrRunChanged if the run has other data by now.
 func (c *Client) Expire(ctx context.Context, run *Run, selected []Object) error {
+	if coverage, err := c.GetPinCoverage(ctx, run); err != nil {
+		return err
+	} else if !coverage.permitsExpiry(run, selected) {
+		return fmt.Errorf("expire run %q: %w", run.Name, ErrPinned)
+	}
 	check := func(current *Run) error { return checkExpirable(run, current, selected) }
 	return c.removeUnderIntent(ctx, run, selected, check, true)
 }
 
-// removeUnderIntent removes selected if check accepts a listing that follows the intent. If isFenced is set, stores that have a pin refuse.
+// removeUnderIntent removes selected if check accepts a listing that follows the intent. If isFenced is set, stores that have a later pin refuse.
 func (c *Client) removeUnderIntent(ctx context.Context, run *Run, selected []Object, check func(current *Run) error, isFenced bool) error {
 	if err := check(run); err != nil {
 		return err
@@ -210,7 +216,7 @@ func checkExpirable(decided, current *Run, selected []Object) error {
 	switch {
 	case !decided.IsVerified:
 		err = ErrNoQuorum
-	case current.IsPinned:
+	case !decided.includesObjects(current.selectObjects(object.KindPin)):
 		err = ErrPinned
 	case !decided.includesObjects(current.selectObjects(kinds...)):
 		err = ErrRunChanged

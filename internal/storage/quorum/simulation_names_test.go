@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -72,6 +73,27 @@ func (s *retentionSimulation) reuseName(a actor) {
 		saveStart(a, "cron", index, index%2)
 	}
 	s.setNameCheck(func(checker *quorum.Client) error { return checkStreams(s.ctx, checker, "cron", "start1") })
+}
+
+// pinBeforeLaterStarts pins a run after its first start, which then keeps its recording while two more expire.
+func (s *retentionSimulation) pinBeforeLaterStarts(a actor) {
+	catalog := s.newCatalog(pki.Principal{Name: "pinner", Role: pki.RoleReader}, 0)
+	var pinned recording.Summary
+	saveStart(a, "cron", 0, 0)
+	isPinned := a.retry(func() error { return catalog.PinRun(a.ctx, "cron") }, recording.ErrNotFound) && a.retry(func() (err error) {
+		if pinned, err = catalog.SealRun(a.ctx, "cron"); err == nil && pinned.GapCount > 0 {
+			return errors.New("the recording is not verified")
+		}
+		return err
+	})
+	saveStart(a, "cron", 1, 0)
+	saveStart(a, "cron", 2, 0)
+	s.setNameCheck(func(checker *quorum.Client) error {
+		if !isPinned { // the start had expired
+			return nil
+		}
+		return errors.Join(checkStreams(s.ctx, checker, "cron", "start0"), checker.ReadBlob(s.ctx, quorum.Hash(pinned.Recording), io.Discard))
+	})
 }
 
 // sealRepeatedly seals a pinned run after each start.

@@ -314,7 +314,6 @@ func (s *retentionSimulation) checkSafety() error {
 		for name, startTime := range startTimes {
 			switch {
 			case name == passedRun && time.Since(startTime) >= simulatedRetention:
-			case name == neighborRun && s.fault == faultHasWrongTombstone && excluded != s.faulty: // that store hides it
 			case !hasFirstStream(name) || errors.Is(checker.ReadBlob(s.ctx, newBlob([]byte(name)).Hash, io.Discard), quorum.ErrNotFound):
 				return fmt.Errorf("%w: run %q or its code is absent after %v", errDataLoss, name, time.Since(startTime))
 			}
@@ -371,7 +370,8 @@ func (s *retentionSimulation) runUntil(deadline time.Time, isDone func() bool) e
 	return nil
 }
 
-func runRetentionSchedule(seed int, directory string) (err error) {
+// runRetentionSchedule returns the first broken promise. If isPinning is set, pinBeforeLaterStarts is the actor that reuses a name.
+func runRetentionSchedule(seed int, directory string, isPinning bool) (err error) {
 	base, finish := newSimulation(seed, mutation{})
 	defer finish(&err)
 	s := &retentionSimulation{
@@ -386,7 +386,11 @@ func runRetentionSchedule(seed int, directory string) (err error) {
 	for _, node := range s.stores {
 		s.startStore(node)
 	}
-	for index, run := range []func(actor){s.saveKeptRuns, s.removeDuringWrite, []func(actor){s.combineAndRelease, s.reuseName, s.sealRepeatedly}[base.random.IntN(3)]} {
+	reuse := []func(actor){s.combineAndRelease, s.reuseName, s.sealRepeatedly}[base.random.IntN(3)]
+	if isPinning {
+		reuse = s.pinBeforeLaterStarts
+	}
+	for index, run := range []func(actor){s.saveKeptRuns, s.removeDuringWrite, reuse} {
 		started := s.newActor(index)
 		s.startActor(func() { run(started) })
 	}
@@ -454,5 +458,10 @@ func (s *retentionSimulation) checkForgotten() error {
 
 func TestRetentionSimulation(t *testing.T) {
 	directory := t.TempDir()
-	requireSuccess(t, runSchedules(t, *retentionScheduleCount, func(index int) error { return runRetentionSchedule(getSelectedSeed(index), directory) }))
+	requireSuccess(t, runSchedules(t, *retentionScheduleCount, func(index int) error { return runRetentionSchedule(getSelectedSeed(index), directory, false) }))
+}
+
+func TestPinnedNameSimulation(t *testing.T) {
+	directory := t.TempDir()
+	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error { return runRetentionSchedule(getSelectedSeed(index), directory, true) }))
 }

@@ -57,7 +57,7 @@ type backlogItem struct {
 // did not know this store's incarnation when it made it: until then the peer's
 // confirmations can still pair with those of the previous incarnation, and
 // catch-up would miss such writes.
-func (b *backlog) acceptPage(own storerpc.View, page *storerpc.Response, isCatchingUp bool, isLacking func(object.Info) bool) bool {
+func (b *backlog) acceptPage(own storerpc.View, page *storerpc.Response, isLacking func(object.Info) bool) bool {
 	if page.View.Own != b.incarnation {
 		wasAtStart := b.cursor == 0
 		*b = backlog{incarnation: page.View.Own, items: map[object.Key]*backlogItem{}}
@@ -71,7 +71,7 @@ func (b *backlog) acceptPage(own storerpc.View, page *storerpc.Response, isCatch
 	for _, listed := range page.Objects {
 		b.checkBlobs = b.checkBlobs || listed.Kind == object.KindLink || listed.Kind == object.KindBlob
 		if listed.Kind != object.KindBlob && isLacking(listed.Info) {
-			b.addItem(listed.Info, isCatchingUp && !b.isListed)
+			b.addItem(listed.Info, !b.isListed)
 		}
 	}
 	b.cursor, b.isListed = page.Cursor, b.isListed || !page.HasMore

@@ -14,7 +14,7 @@ func TestCatchUpNeedsTheTombstoneThatReplacedAListedOne(t *testing.T) {
 	var b backlog
 	listTombstone := func(data string) {
 		listed := storerpc.Listed{Info: object.Info{Key: object.GetTombstoneKey([]byte(data))}}
-		b.acceptPage(own, &storerpc.Response{View: peerView, Objects: []storerpc.Listed{listed}}, true, isLacking)
+		b.acceptPage(own, &storerpc.Response{View: peerView, Objects: []storerpc.Listed{listed}}, isLacking)
 	}
 	listTombstone("small")
 	items := b.takeDue(phaseRemovals, nil, time.Now())

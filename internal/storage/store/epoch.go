@@ -4,7 +4,8 @@ package store
 //
 // Each disk has an epoch number. A store enters the next epoch when its own clock says that it is time and both
 // peers have reached its present one. The three numbers therefore differ by at most one, no single clock moves them on,
-// and a store that is down stops them. A disk that both peers are two epochs ahead of was restored from a backup, and is emptied.
+// and a store that is down stops them. A disk that both peers are two epochs ahead of was restored from a backup, and is emptied
+// if they have had its data (history.go).
 //
 // On entering epoch n, a store writes the names of the tombstones that all three have to the file epochs/n. Every disk in a later
 // epoch has applied those. The store removes them on entering n+forgetDistance, when no other disk is admitted.
@@ -49,6 +50,7 @@ type epochState struct {
 	peerNumbers [2]uint64 // 0 is also a store of version 0.1.0
 	hasAnswered [2]bool
 	isConfirmed bool // by a peer that is not far ahead
+	historyState
 
 	// Only recovery and the checkpoint loop use the remaining fields.
 	savedNumber uint64
@@ -61,6 +63,9 @@ func getEpochPath(number uint64) string { return fmt.Sprintf("%s/%020d", epochDi
 func (e *engine) loadEpoch() error {
 	names, err := e.disk.ListDirectory(epochDirectory)
 	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) { // a full disk may lack the directory
+		return err
+	}
+	if err := e.loadHistories(len(names) == 0 && len(e.filesByFingerprint) > 0); err != nil {
 		return err
 	}
 	state := &e.epoch
@@ -113,11 +118,19 @@ func (e *engine) notePeerEpoch(peerIndex int, encodedStatus []byte) bool {
 	defer state.mutex.Unlock()
 	isChanged := !state.hasAnswered[peerIndex] || state.peerNumbers[peerIndex] != status.Epoch
 	state.peerNumbers[peerIndex], state.hasAnswered[peerIndex] = status.Epoch, true
+	state.peerHistories[peerIndex], state.peerIncarnations[peerIndex] = status.Histories, status.Incarnation
+	defer e.wakeForHistoriesLocked()
 	// Two empty disks wait for the third, which may be far ahead.
 	if (status.Epoch > 0 || state.hasAnswered[1-peerIndex]) && state.number.CompareAndSwap(0, max(status.Epoch, 1)) {
 		e.journal.checkpointWakeup.notify() // saves the epoch
 	}
 	own := state.number.Load()
+	// Two peers without any history are ahead only because they have adopted the epoch of a disk that is gone.
+	if isUnrelated := state.isForeign(peerIndex) || state.hasAnswered[1-peerIndex] && !state.hasSuccessor(); isUnrelated && status.Epoch > own && state.number.CompareAndSwap(own, status.Epoch) {
+		e.logger.Warn("a peer has data of another history; both will keep all of it", "peer", e.options.Peers[peerIndex].Name)
+		own = status.Epoch
+		e.journal.checkpointWakeup.notify()
+	}
 	switch {
 	case state.isConfirmed:
 	case own == 0 || status.Epoch < own+staleDistance:
@@ -148,7 +161,7 @@ func listDataDirectories() []string {
 
 // emptyDisk deletes what a stale disk holds. The peers have all of it that was not removed. The epoch goes last, so that a crash leaves the disk stale.
 func (s *Store) emptyDisk() error {
-	for _, directory := range append(listDataDirectories(), epochDirectory) {
+	for _, directory := range append(listDataDirectories(), historyDirectory, epochDirectory) {
 		names, err := s.disk.ListDirectory(directory)
 		for _, name := range names {
 			err = cmp.Or(err, s.disk.Remove(directory+"/"+name))
@@ -179,7 +192,12 @@ func (e *engine) writeCheckpointAndEpoch() error {
 		return err
 	}
 	if own != e.epoch.savedNumber {
-		return e.saveEpoch(own, nil)
+		if err := e.saveEpoch(own, nil); err != nil {
+			return err
+		}
+	}
+	if err := e.saveHistories(); err != nil {
+		return err
 	}
 	// A store that both peers are ahead of has been rolled back, and follows them at once.
 	if !e.isCaughtUp() || lower < own || lower == own && time.Since(e.epoch.startTime) < e.options.EpochLength {
@@ -197,7 +215,7 @@ func (e *engine) writeCheckpointAndEpoch() error {
 	if err := e.saveEpoch(own+1, names); err != nil {
 		return err
 	}
-	e.epoch.number.Store(own + 1)
+	e.epoch.number.CompareAndSwap(own, own+1)
 	return e.forgetTombstones(own + 1)
 }
 

@@ -151,3 +151,10 @@ func (f *objectFile) readData(disk Disk, end object.Position) ([]byte, error) {
 	}
 	return entry.Data, err
 }
+
+// getWriteTime returns when this incarnation last wrote to the object, or the zero Time.
+func (f *objectFile) getWriteTime() time.Time {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.writeTime
+}

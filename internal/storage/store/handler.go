@@ -191,7 +191,7 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 }
 
 func (e *engine) getStatus() storerpc.Status {
-	isJoining, report := e.checkJoined(0) != nil, e.getGroupReport()
+	isJoining, report, histories := e.checkJoined(0) != nil, e.getGroupReport(), e.getHistories()
 	isWritable := e.ctx.Err() == nil && !isJoining && e.checkFreeSpace(object.KindStream) == nil
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -200,6 +200,6 @@ func (e *engine) getStatus() storerpc.Status {
 	return storerpc.Status{
 		Name: e.options.Name, Incarnation: e.view.Load().Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
-		Epoch: e.epoch.number.Load(), WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
+		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
 	}
 }

@@ -120,8 +120,10 @@ func (p *peer) runAntiEntropy() {
 		if err == nil {
 			err = p.pullBacklog()
 		}
-		if err == nil && p.backlog.isComplete() && !p.isCaughtUp.Swap(true) {
-			e.logger.Info("caught up", "peer", name)
+		if err == nil && p.backlog.isComplete() {
+			if e.notePeerCopied(p.index, p.backlog.incarnation); !p.isCaughtUp.Swap(true) {
+				e.logger.Info("caught up", "peer", name)
+			}
 		}
 		if err != nil && !errors.Is(err, errPeerChanged) && e.ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
 			e.logger.Warn("replication failed and will be retried", "peer", name, "error", err)
@@ -144,7 +146,7 @@ func (p *peer) readChanges() error {
 			p.identifyWakeup.notify()
 			return errPeerChanged
 		}
-		if !p.backlog.acceptPage(own, response, !p.isCaughtUp.Load(), e.isLacking) {
+		if !p.backlog.acceptPage(own, response, e.isLacking) {
 			return errPeerChanged
 		}
 		if !response.HasMore {

@@ -31,25 +31,28 @@ func (e *engine) isRemovedLocked(kind object.Kind, fingerprint object.Fingerprin
 // a pin by now. A store that was paused with the expiry lacks that pin, so it goes by the age of the
 // intent. The copy is safe without this check, which only keeps it from being interrupted.
 func (e *engine) checkFence(intentKey, tombstoneKey object.Key) error {
-	var isPinned bool
+	var pins []*objectFile
 	e.mutex.Lock()
 	intent := e.runs[intentKey.Run][intentKey]
 	isAccepted := e.runs[tombstoneKey.Run][tombstoneKey] != nil || e.isRemovedLocked(tombstoneKey.Kind, tombstoneKey.GetFingerprint(), 0)
-	for key := range e.runs[intentKey.Run] {
-		isPinned = isPinned || key.Kind == object.KindPin
+	for key, file := range e.runs[intentKey.Run] {
+		if key.Kind == object.KindPin {
+			pins = append(pins, file)
+		}
 	}
 	e.mutex.Unlock()
 	switch {
 	case isAccepted:
 		return nil
-	case isPinned:
-		return storerpc.CodeFenced.Errorf("run %q has a pin", intentKey.Run)
 	case intent == nil:
 		return storerpc.CodeFenced.Errorf("%s is not here", intentKey)
 	}
-	intent.mutex.Lock()
-	defer intent.mutex.Unlock()
-	if time.Since(intent.writeTime) > e.options.ExpiryLease {
+	// The expiry has considered the pins that preceded its intent.
+	intentTime := intent.getWriteTime()
+	if slices.ContainsFunc(pins, func(pin *objectFile) bool { return !pin.getWriteTime().Before(intentTime) }) {
+		return storerpc.CodeFenced.Errorf("run %q has a pin", intentKey.Run)
+	}
+	if time.Since(intentTime) > e.options.ExpiryLease {
 		return storerpc.CodeFenced.Errorf("%s is older than %v", intentKey, e.options.ExpiryLease)
 	}
 	return nil

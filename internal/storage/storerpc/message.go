@@ -26,7 +26,7 @@ const (
 	// An empty Payload asks for a confirmation of Position. For a link, the
 	// response's Payload lists the blobs that the store lacks. The caller is to
 	// upload the first Cursor of them, at most Limit; others are uploading the rest.
-	// A new tombstone with an Intent is refused once that intent is old or its run has a pin.
+	// A new tombstone with an Intent is refused once that intent is old or its run has a later pin.
 	MethodAppend Method = iota + 1
 	// MethodRead returns whole entries of Key from offset Position.Size: at
 	// least one, if there is one, and otherwise at most Limit bytes.
@@ -129,6 +129,8 @@ type Status struct {
 	Retention time.Duration `json:"retention"`
 	// Epoch numbers the periods after which tombstones are forgotten. It is 0 from a store that is empty or of release 0.1.0.
 	Epoch uint64 `json:"epoch"`
+	// Histories name the sequences of epochs whose data the store has copied in full. Epochs compare only within one.
+	Histories []uint64 `json:"histories,omitempty"`
 	// IsJoining is set while the store refuses data because its group has not joined the others.
 	IsJoining bool `json:"joining"`
 	GroupReport

@@ -1,0 +1,201 @@
+// Package resource names, in 8 bytes each, the files and bound addresses that a process has used.
+//
+// Retention keeps a run that shared one with a failure, and has to decide that from segment headers.
+// A header is written without the process's working directory or its host's mounts, so a file is named by
+// hashes of the last two components of its path. Unrelated files can therefore match, which only keeps a run
+// longer, and a file matches itself through a relative path, a linked directory or another mount point.
+package resource
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"iter"
+	"net/netip"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// Use is one use of a resource. From the lowest bit: flagWrite, flagListing, 16 bits of the hash of the
+// parent directory's name or 0 if that is unknown, and the 32 bits of the hash of its own name.
+type Use uint64
+
+const (
+	flagWrite   Use = 1
+	flagListing Use = 2
+	// flagsRedirection is a write through an inherited descriptor. Two of those do not conflict, since many scripts log to one file.
+	flagsRedirection = flagWrite | flagListing
+
+	// Any stands for more than MaxCount uses.
+	Any Use = 0
+	// MaxCount bounds the uses that are listed for a stream or a recording.
+	MaxCount = 8192
+)
+
+// Reads of these are how programs start, so they would connect all scripts with one that installs software.
+var (
+	systemPrefixes = []string{"/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/", "/etc/ld.so.", "/etc/ssl/"}
+	codeSuffixes   = []string{".py", ".pyc", ".so"}
+	codeParts      = []string{"/site-packages", "/node_modules/", "/lib/python"}
+	// Neither reads nor writes of these count.
+	privatePrefixes = []string{"/proc/", "/sys/", "/dev/null", "/dev/zero", "/dev/tty", "/dev/pts/", "/dev/ptmx", "/dev/std", "/dev/fd/", "/dev/urandom", "/dev/random"}
+)
+
+func hashName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1 }
+
+func newUse(name, parent string, flags Use) Use {
+	use := Use(hashName(name))<<18 | flags
+	if parent != "" && parent != "." && parent != ".." {
+		use |= Use(uint16(hashName(parent))) << 2
+	}
+	return use
+}
+
+// GetName returns the hash of the resource's own name.
+func (u Use) GetName() uint32 { return uint32(u >> 18) }
+
+func (u Use) isListing() bool { return u&flagsRedirection == flagListing }
+
+func (u Use) getParent() uint16 { return uint16(u >> 2) }
+
+func newFileUse(name string, flags Use) (use Use, isCounted bool) {
+	matches := func(test func(string, string) bool, patterns []string) bool {
+		return slices.ContainsFunc(patterns, func(pattern string) bool { return test(name, pattern) })
+	}
+	isCode := flags&flagWrite == 0 && (matches(strings.HasPrefix, systemPrefixes) || matches(strings.HasSuffix, codeSuffixes) || matches(strings.Contains, codeParts))
+	if name == "" || isCode || matches(strings.HasPrefix, privatePrefixes) || strings.Contains(name, "__pycache__") {
+		return 0, false
+	}
+	name = path.Clean(name)
+	return newUse(path.Base(name), path.Base(path.Dir(name)), flags), true
+}
+
+// newAddressUse names a port on any interface, since a server usually binds all of them.
+func newAddressUse(address descriptor.Address, flags Use) (use Use, isCounted bool) {
+	if address.Path != "" {
+		return newFileUse(address.Path, flags)
+	}
+	return newUse("/"+strconv.Itoa(int(address.IP.Port())), "", flags), address.IP.Port() != 0
+}
+
+// NewPeerUse returns the use of a bound address that a peer, as descriptor.Address.String gives it, implies.
+func NewPeerUse(peer string) (use Use, isCounted bool) {
+	if address, err := netip.ParseAddrPort(peer); err == nil {
+		return newAddressUse(descriptor.Address{IP: address}, 0)
+	}
+	return newFileUse(peer, 0)
+}
+
+// getFlags returns how the call of an Entry or Input uses its paths.
+func getFlags(e *event.Event) (flags Use, isCounted bool) {
+	var openFlags uint64
+	switch e.Call {
+	case unix.SYS_OPEN:
+		openFlags = e.Arguments[1]
+	case unix.SYS_OPENAT:
+		openFlags = e.Arguments[2]
+	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_ACCESS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
+		unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_CHDIR, unix.SYS_EXECVE, unix.SYS_EXECVEAT:
+	case unix.SYS_CREAT, unix.SYS_OPENAT2, unix.SYS_TRUNCATE, unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINK, unix.SYS_LINKAT,
+		unix.SYS_SYMLINK, unix.SYS_SYMLINKAT, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_RMDIR, unix.SYS_MKNOD, unix.SYS_MKNODAT,
+		unix.SYS_CHMOD, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_CHOWN, unix.SYS_LCHOWN, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT:
+		return flagWrite, true
+	default:
+		return 0, false
+	}
+	switch {
+	case openFlags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0:
+		return flagWrite, true
+	case openFlags&unix.O_DIRECTORY != 0:
+		return flagListing, true
+	}
+	return 0, true
+}
+
+// ListUses returns the uses of an Entry or an Input. A call that fails counts too, since a race may be why it did.
+func ListUses(e *event.Event) iter.Seq[Use] {
+	return func(yield func(Use) bool) {
+		if e.Call == unix.SYS_BIND {
+			if use, isCounted := newAddressUse(descriptor.ParseAddress(e.Buffers.Find(event.RolePeerAddress)), flagWrite); isCounted {
+				yield(use)
+			}
+		} else if flags, isCounted := getFlags(e); isCounted {
+			for role, name := range e.Buffers.All() {
+				if role != event.RolePath {
+					continue
+				}
+				if use, isCounted := newFileUse(string(name), flags); isCounted && !yield(use) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ListInheritedUses returns the uses of the files that a script starts with, as after a shell's redirection.
+func ListInheritedUses(script *event.Script) (uses []Use) {
+	for _, inherited := range script.Descriptors {
+		flags := flagsRedirection
+		if inherited.Descriptor == unix.Stdin {
+			flags = 0
+		}
+		if use, isCounted := newFileUse(inherited.Path, flags); isCounted && inherited.Mode&unix.S_IFMT == unix.S_IFREG {
+			uses = append(uses, use)
+		}
+	}
+	return uses
+}
+
+// encodingPrefix is an address family that does not exist.
+const encodingPrefix = "\xff\xff"
+
+// Encode returns the use as a sockaddr, which is how a segment header lists it: release 0.1.0 skips an unknown family.
+func (u Use) Encode() string {
+	return string(binary.LittleEndian.AppendUint64([]byte(encodingPrefix), uint64(u)))
+}
+
+// Decode is the inverse of Encode. isUse is false for a real sockaddr.
+func Decode(sockaddr []byte) (use Use, isUse bool) {
+	if encoded, hasPrefix := bytes.CutPrefix(sockaddr, []byte(encodingPrefix)); hasPrefix && len(encoded) == 8 {
+		return Use(binary.LittleEndian.Uint64(encoded)), true
+	}
+	return 0, false
+}
+
+// Set holds the uses of one run.
+type Set struct {
+	byName map[uint32][]Use
+	// The hashes are those of a Use's parent.
+	isListed, hasWrittenChild map[uint16]bool
+}
+
+// NewSet returns the set of uses.
+func NewSet(uses []Use) Set {
+	set := Set{map[uint32][]Use{}, map[uint16]bool{}, map[uint16]bool{}}
+	for _, use := range uses {
+		set.byName[use.GetName()] = append(set.byName[use.GetName()], use)
+		if use.isListing() {
+			set.isListed[uint16(use.GetName())] = true
+		} else if use&flagWrite != 0 {
+			set.hasWrittenChild[use.getParent()] = true
+		}
+	}
+	return set
+}
+
+// Conflicts reports whether use and one in the set may be of the same resource, which at least one of them changes.
+func (s Set) Conflicts(use Use) bool {
+	return len(s.byName) > 0 && use == Any || s.byName[Any.GetName()] != nil ||
+		use&flagWrite != 0 && s.isListed[use.getParent()] || use.isListing() && s.hasWrittenChild[uint16(use.GetName())] ||
+		slices.ContainsFunc(s.byName[use.GetName()], func(other Use) bool {
+			return (use|other)&flagWrite != 0 && use&other&flagsRedirection != flagsRedirection &&
+				(use.getParent() == other.getParent() || use.getParent() == 0 || other.getParent() == 0)
+		})
+}

@@ -1,0 +1,69 @@
+package quorum
+
+import (
+	"context"
+	"slices"
+
+	"reprise/internal/storage/object"
+)
+
+// Coverage is the streams of a run that its pins, or other reasons to keep it, apply to: those that it had at the time.
+// Later starts of a reused name can then expire. The zero value covers nothing.
+type Coverage struct {
+	isTotal bool
+	names   map[string]bool
+}
+
+// EncodeCoverage returns the data that covers the streams of r. It is empty, which covers all, if they are too many.
+func (r *Run) EncodeCoverage() []byte {
+	var encoder object.Encoder
+	for _, stream := range r.Streams {
+		encoder.PutString(stream.Name)
+	}
+	if len(encoder.Buffer) > object.MaxDataSize {
+		return nil
+	}
+	return encoder.Buffer
+}
+
+// AddEncoded adds a result of EncodeCoverage. Malformed data covers all streams, and so does the empty data of version 0.1.0.
+func (c *Coverage) AddEncoded(data []byte) {
+	decoder := object.Decoder{Buffer: data}
+	for len(decoder.Buffer) > 0 {
+		c.AddStream(decoder.GetString())
+	}
+	c.isTotal = c.isTotal || len(data) == 0 || decoder.Err != nil
+}
+
+// AddStream adds one stream.
+func (c *Coverage) AddStream(name string) {
+	if c.names == nil {
+		c.names = map[string]bool{}
+	}
+	c.names[name] = true
+}
+
+// Includes reports whether the named stream is covered.
+func (c *Coverage) Includes(name string) bool { return c.isTotal || c.names[name] }
+
+// IsEmpty reports whether nothing has been added.
+func (c *Coverage) IsEmpty() bool { return !c.isTotal && len(c.names) == 0 }
+
+// GetPinCoverage returns what the pins of the snapshot run cover.
+func (c *Client) GetPinCoverage(ctx context.Context, run *Run) (coverage Coverage, err error) {
+	for _, pin := range run.selectObjects(object.KindPin) {
+		data, err := c.readData(ctx, pin.Key)
+		if err != nil {
+			return Coverage{}, err
+		}
+		coverage.AddEncoded(data)
+	}
+	return coverage, nil
+}
+
+// permitsExpiry reports whether pins with this coverage let selected go from run: it has to be streams that came later, and leave a covered one.
+func (c *Coverage) permitsExpiry(run *Run, selected []Object) bool {
+	streams := (&Run{objects: selected}).selectObjects(object.KindStream)
+	isCovered := func(stream Object) bool { return c.Includes(stream.Name) }
+	return c.IsEmpty() || len(streams) > 0 && !slices.ContainsFunc(streams, isCovered) && slices.ContainsFunc(run.Streams, isCovered)
+}
