@@ -92,6 +92,8 @@ func newEdgeLine(edge *causal.Edge, processes []event.Process) edgeLine {
 func (l *edgeLine) formatEvidence() string {
 	if !l.Rejected {
 		return l.Evidence
+	} else if len(l.Cycle) == 0 {
+		return "NOT ENFORCED, " + l.Evidence
 	}
 	var members []string
 	for _, member := range l.Cycle {

@@ -8,6 +8,8 @@ type graph struct {
 	truth      *Truth
 	accesses   map[Access]int32
 	successors [][]arc
+	// missedWrites and originals have, by read, the requests that its edges of staleReadRule and cachedCopyRule name.
+	missedWrites, originals map[int][]int
 }
 
 type arc struct {
@@ -16,7 +18,7 @@ type arc struct {
 }
 
 func newGraph(truth *Truth) *graph {
-	g := &graph{truth: truth, accesses: map[Access]int32{}, successors: make([][]arc, len(truth.Requests))}
+	g := &graph{truth: truth, accesses: map[Access]int32{}, successors: make([][]arc, len(truth.Requests)), missedWrites: map[int][]int{}, originals: map[int][]int{}}
 	previous := map[int]int32{}
 	for index, request := range truth.Requests {
 		node := int32(index)
@@ -62,6 +64,25 @@ func (g *graph) addInferredEdge(from, to Access, sources, targets []int, isGuess
 			}
 		}
 	}
+}
+
+func (g *graph) addStaleRead(rule string, sources, targets []int) {
+	for _, source := range sources {
+		for _, target := range targets {
+			if rule == staleReadRule {
+				g.missedWrites[source] = append(g.missedWrites[source], target)
+			} else if isCopy(&g.truth.Requests[source], &g.truth.Requests[target]) {
+				g.originals[target] = append(g.originals[target], source)
+			}
+		}
+	}
+}
+
+// statesMissedWrite reports whether an edge says that read missed write, or rightly names an original of its response that
+// precedes write. No path can lead from such a read itself, since the program order of the two often runs the other way.
+func (g *graph) statesMissedWrite(ordered paths, read, write int) bool {
+	return slices.Contains(g.missedWrites[read], write) ||
+		slices.ContainsFunc(g.originals[read], func(original int) bool { return ordered.isBefore(original, write) })
 }
 
 // addProcessOrder chains the accesses of each process. It follows the last call of getNode.

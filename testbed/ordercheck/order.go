@@ -80,7 +80,7 @@ const (
 	writeWrite
 	readWrite
 	// staleReadWrite is a read from a replica or a cache, and an earlier write that it missed. Together with
-	// program order these form cycles, so no graph can have them all.
+	// program order these form cycles, so graph.statesMissedWrite counts too.
 	staleReadWrite
 	orderingTypeCount
 )

@@ -9,14 +9,18 @@ import (
 	"text/tabwriter"
 )
 
-const countsHeader = "PROVEN\tLIKELY\tGUESS\tWRITE-READ\tWRITE-WRITE\tREAD-WRITE\tSTALE READ-WRITE"
+const countsHeader = "PROVEN\tLIKELY\tGUESS\tWRITE-READ\tWRITE-WRITE\tREAD-WRITE\tSTALE READ-WRITE\tALL"
 
 func (c *Counts) formatCells() string {
 	var cells []string
 	for _, count := range c.Edges {
 		cells = append(cells, fmt.Sprintf("%d/%d", count.Wrong, count.Total))
 	}
+	var all OrderingCounts
 	for _, count := range c.Orderings {
+		all = OrderingCounts{all.Total + count.Total, all.Found + count.Found, all.FoundWithoutGuesses + count.FoundWithoutGuesses}
+	}
+	for _, count := range append(c.Orderings[:], all) {
 		cell := "-"
 		if total := float64(count.Total); total > 0 {
 			cell = fmt.Sprintf("%.2f%% (%.1f%%) of %d", 100*float64(count.Found)/total, 100*float64(count.FoundWithoutGuesses)/total, count.Total)

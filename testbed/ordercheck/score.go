@@ -11,6 +11,9 @@ import (
 	"reprise/testbed/driver"
 )
 
+// An edge of staleReadRule says that a read missed a write. One of cachedCopyRule says that two requests got one response.
+const staleReadRule, cachedCopyRule = "stale_read", "cached_copy"
+
 var grades = []string{"proven", "likely", "guess"}
 
 // edge is a line of `edges --json`.
@@ -122,8 +125,11 @@ func (s *Score) addRecording(truth *Truth, edges []edge) error {
 		if err := s.addEdge(truth, edge, sources, targets, counted); err != nil {
 			return err
 		}
+		if edge.Rule == staleReadRule || edge.Rule == cachedCopyRule {
+			order.addStaleRead(edge.Rule, sources, targets)
+		}
 		if edge.IsRejected {
-			s.RejectedCount++
+			s.RejectedCount += countIf(edge.Rule != staleReadRule)
 			continue
 		}
 		order.addInferredEdge(from, to, sources, targets, edge.Confidence == "guess")
@@ -169,6 +175,11 @@ func (s *Score) addEdge(truth *Truth, edge edge, sources, targets []int, counted
 		}
 	}
 	result := cmp.Or(byConflict, byTicks, unknown)
+	if edge.Rule == cachedCopyRule && len(sources) > 0 && len(targets) > 0 {
+		if result = wrong; isCopy(&truth.Requests[sources[0]], &truth.Requests[targets[0]]) {
+			result = right
+		}
+	}
 	for _, counts := range s.listCounts(kinds...) {
 		count := &counts.Edges[grade]
 		count.Total++
@@ -186,6 +197,9 @@ func (s *Score) addEdge(truth *Truth, edge edge, sources, targets []int, counted
 	return nil
 }
 
+// isCopy reports whether a cache answered second with the response that first got.
+func isCopy(first, second *Request) bool { return second.IsFromCopy && first.First == second.First }
+
 func (s *Score) addOrderings(truth *Truth, order *graph) {
 	set := findOrderings(truth)
 	s.UnknownPairCount += len(set.unknownPairs)
@@ -193,14 +207,14 @@ func (s *Score) addOrderings(truth *Truth, order *graph) {
 	for _, pair := range slices.SortedFunc(maps.Keys(set.kinds), func(a, b ordering) int {
 		return cmp.Or(a.from-b.from, a.to-b.to, int(a.class-b.class))
 	}) {
-		isFound := withGuesses.isBefore(pair.from, pair.to)
+		isFound := withGuesses.isBefore(pair.from, pair.to) || pair.class == staleReadWrite && order.statesMissedWrite(withGuesses, pair.from, pair.to)
 		for _, counts := range s.listCounts(set.kinds[pair]) {
 			count := &counts.Orderings[pair.class]
 			count.Total++
 			count.Found += countIf(isFound)
 			count.FoundWithoutGuesses += countIf(withoutGuesses.isBefore(pair.from, pair.to))
 		}
-		if !isFound && pair.class != staleReadWrite {
+		if !isFound {
 			s.addExample("missed "+set.kinds[pair], orderingNames[pair.class], truth, pair.from, pair.to)
 		}
 	}

@@ -76,6 +76,35 @@ func generateHistory(seed uint64) (h history, conflicts [][2]int) {
 	return h, conflicts
 }
 
+func TestStaleReadIsFoundOnlyByTrueStatement(t *testing.T) {
+	var h history
+	row := Row{idColumn: "1"}
+	original := h.addRead(0, Interval{1, 1}, selectRow(keyTable, "1"))
+	other := h.addRead(3, Interval{2, 2}, selectRow(keyTable, "1"))
+	write := h.addWrite(1, 3, row, row)
+	stale := h.addRead(2, Interval{1, 1}, selectRow(keyTable, "1"))
+	h.Requests[stale].Last, h.Requests[stale].IsFromCopy = 4, true
+	newRuleEdge := func(from, to int, rule string) edge {
+		added := h.newEdge(from, to, "guess")
+		added.Rule, added.IsRejected = rule, rule == staleReadRule
+		return added
+	}
+	for _, test := range []struct {
+		stated                 edge
+		foundCount, wrongCount int
+	}{
+		{newRuleEdge(stale, write, staleReadRule), 1, 0},
+		{newRuleEdge(original, stale, cachedCopyRule), 1, 0},
+		{newRuleEdge(other, stale, cachedCopyRule), 0, 1},
+		{newRuleEdge(write, stale, "write_read"), 0, 1},
+	} {
+		score := h.scoreEdges(t, h.newEdge(original, write, "likely"), h.newEdge(other, write, "likely"), test.stated)
+		if count := score.Orderings[staleReadWrite]; count.Total != 1 || count.Found != test.foundCount || score.Edges[2].Wrong != test.wrongCount {
+			t.Errorf("%+v gives %+v and %d wrong guesses, expected %d found and %d wrong", test.stated, count, score.Edges[2].Wrong, test.foundCount, test.wrongCount)
+		}
+	}
+}
+
 func TestRandomHistories(t *testing.T) {
 	for seed := range uint64(20) {
 		h, conflicts := generateHistory(seed)

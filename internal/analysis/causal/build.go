@@ -224,6 +224,9 @@ func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 		w.lastLabel, w.lastLabelNumber = edge.Label, b.labels.numberLabel(edge.Label)
 	}
 	b.edges.AddRecord(w.index, edge.To.Process).setEdge(edge, w.lastLabelNumber)
+	if edge.Rule == infer.RuleStaleRead { // it is listed, but is no part of the graph
+		return
+	}
 	source := b.sources.AddRecord(w.index, edge.From.Process)
 	source.process, source.node = edge.From.Process, getNodeKey(edge.From.Access, edge.From.Effect)
 }

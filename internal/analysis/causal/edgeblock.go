@@ -96,6 +96,10 @@ func (c *compiler) writeEdges(process uint32, edges []storedEdge) error {
 func (c *compiler) countEdges(stored *processMetadata, edges []storedEdge) {
 	for index := range edges {
 		edge := &edges[index]
+		if edge.header.getRule() == infer.RuleStaleRead {
+			stored.HasStaleReadEdges = true
+			continue
+		}
 		counts := &c.edgeCounts[edge.fromProcess]
 		if *counts == [2]uint32{} {
 			stored.EdgeCounts = append(stored.EdgeCounts, edgeCount{From: edge.fromProcess})

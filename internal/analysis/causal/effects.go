@@ -60,6 +60,7 @@ func (s *sweep) retryEdges(cursor *processCursor, current *step) bool {
 			if awaited.isGated = true; result == waitSatisfied && !awaited.isRejected {
 				s.order.writeWait(cursor.index, current, awaited.source, true, false)
 				s.moveGate(awaited.edge, current.access)
+				awaited.isEnforced = true
 			}
 		}
 	}

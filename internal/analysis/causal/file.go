@@ -81,6 +81,8 @@ type processMetadata struct {
 	EdgeBlocks flatSlice[edgeBlock]
 	EdgeCounts flatSlice[edgeCount]
 	MovedGates flatSlice[storedGate] // by ordinal
+	// HasStaleReadEdges means that an edge of infer.RuleStaleRead ends in the process.
+	HasStaleReadEdges bool
 }
 
 func (m *processMetadata) findMovedGate(ordinal uint32) (accessNumber uint32, isMoved bool) {

@@ -144,22 +144,31 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	components, parts, err := i.gatherComponents(ctx, coupled, fed)
+	components, divisions, parts, err := i.gatherComponents(ctx, coupled, fed)
 	defer spill.FreeBuffers(components.reads, components.writes)
 	if err != nil {
 		return err
 	}
 	if len(parts) > max(len(coupled), 1) {
-		var review infer.PartReview
+		review := infer.NewPartReview()
 		if err := i.runPass(ctx, &pass{
 			partitions: components, parts: parts, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), isSurvey: true,
-			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewPart(group, &review) },
+			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewPart(group, review) },
 		}); err != nil {
 			return err
 		}
-		i.context.ApplyReview(&review)
+		i.context.ApplyReview(review)
 	}
 	for _, current := range []*pass{
+		{
+			partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true,
+			routes: i.listRoutes(func(address *infer.Address) route {
+				return route{address.ComponentID, isCoupled(address.ComponentID) && divisions[coupled[address.ComponentID]].HasWindows()}
+			}),
+			order: func(orderer *infer.Orderer, group []infer.Operation) {
+				orderer.OrderAcrossWindows(group, &divisions[coupled[i.context.Addresses[group[0].Address].ComponentID]])
+			},
+		},
 		{partitions: i.keys, routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
 		{
 			partitions: components, parts: parts, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), emitsTokens: true,
@@ -226,15 +235,15 @@ func (i *inference) divideComponents(ctx context.Context, coupled map[uint64]int
 }
 
 // gatherComponents gives each part of a coupled component a partition with its operations, its opaque requests and the mutations of its feeders.
-func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int, fed map[uint64][]uint64) (components operationPartitions, parts []infer.Part, err error) {
+func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int, fed map[uint64][]uint64) (components operationPartitions, divisions []infer.Division, parts []infer.Part, err error) {
 	if len(coupled) == 0 {
-		return operationPartitions{i.newOperations(0), i.newOperations(0)}, []infer.Part{{}}, nil
+		return operationPartitions{i.newOperations(0), i.newOperations(0)}, nil, []infer.Part{{}}, nil
 	}
 	routes := i.listRoutes(func(address *infer.Address) route {
 		number, isCoupled := coupled[address.ComponentID]
 		return route{uint64(number), isCoupled}
 	})
-	divisions, err := i.divideComponents(ctx, coupled, routes)
+	divisions, err = i.divideComponents(ctx, coupled, routes)
 	firstParts := make([]int, len(divisions))
 	for number := range divisions {
 		firstParts[number], parts = len(parts), append(parts, divisions[number].Parts...)
@@ -267,7 +276,7 @@ func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int
 		components.reads.Flush(writer)
 		components.writes.Flush(writer)
 	}
-	return components, parts, err
+	return components, divisions, parts, err
 }
 
 // mergeGaps returns the disjoint intervals in which some process lost events.

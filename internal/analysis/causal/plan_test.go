@@ -253,6 +253,7 @@ func (c *checker) checkPlan(random *rand.Rand, index *causal.Index, selected []i
 		c.t.Fatal(err)
 	}
 	c.checkGates(random, gatePlan, selected, useInferred)
+	c.requireListedGates(gatePlan)
 
 	gatePlan.Gates = make([][]plan.Gate, len(gatePlan.Gates))
 	if err := plan.StreamGates(c.t.Context(), index, selected, useInferred, func(updates []plan.GateUpdate) error {
@@ -264,6 +265,23 @@ func (c *checker) checkPlan(random *rand.Rand, index *causal.Index, selected []i
 		c.t.Fatal(err)
 	}
 	c.checkGates(random, gatePlan, selected, useInferred)
+}
+
+// requireListedGates requires a path of listed edges for each gate. A rejected edge contributes only its own gate.
+func (c *checker) requireListedGates(gatePlan *plan.Plan) {
+	listed := c.newGraph(slices.DeleteFunc(slices.Clone(c.edges), func(edge causal.Edge) bool { return edge.IsRejected }))
+	for _, edge := range c.edges {
+		if from, _ := getEnds(&edge); edge.GateAccess != 0 { // a gate also waits for what precedes the effect of From
+			listed.addArc(from, vertex{edge.To.Process, edge.GateAccess, edge.GatePhase})
+		}
+	}
+	for process, gates := range gatePlan.Gates {
+		for _, gate := range gates {
+			if !listed.findReachable(vertex{int(gate.Process), uint64(gate.EnteredAccess), causal.PhaseEntry})[vertex{process, uint64(gate.Access), gate.Phase}] {
+				c.t.Fatalf("no listed edge explains the gate %+v of process %d", gate, process)
+			}
+		}
+	}
 }
 
 func (c *checker) checkGates(random *rand.Rand, gatePlan *plan.Plan, selected []int, useInferred bool) {

@@ -127,8 +127,10 @@ func (w *programWriter) writeProgram(edges []storedEdge, declared []uint32) {
 		w.cuts.passCuts(number, w.program.GetCount())
 		hasRetry := false
 		for ; ordinal < len(edges) && edges[ordinal].toAccess == number; ordinal++ {
-			hasRetry = hasRetry || edges[ordinal].header&edgeToEffectFlag != 0
-			w.addEdge(&edges[ordinal], uint32(ordinal))
+			if edge := &edges[ordinal]; edge.header.getRule() != infer.RuleStaleRead {
+				hasRetry = hasRetry || edge.header&edgeToEffectFlag != 0
+				w.addEdge(edge, uint32(ordinal))
+			}
 		}
 		if count := w.entryCounts[number]; count > 0 {
 			w.addStep(stepSave, number).count = count

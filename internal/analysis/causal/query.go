@@ -103,7 +103,7 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 	return nil
 }
 
-// ListRejected returns the rejected edges.
+// ListRejected returns the edges that were rejected for a cycle.
 func (i *Index) ListRejected() ([]Edge, error) {
 	var edges []Edge
 	cycleBlocks := blockCache{}
@@ -122,6 +122,11 @@ func (i *Index) ListRejected() ([]Edge, error) {
 func (i *Index) ListRejectingProcesses() (processIndexes []int) {
 	for _, rejected := range i.metadata.Rejections {
 		processIndexes = append(processIndexes, int(rejected.Cycle[0].Process))
+	}
+	for processIndex := range i.metadata.Processes {
+		if i.metadata.Processes[processIndex].HasStaleReadEdges {
+			processIndexes = append(processIndexes, processIndex)
+		}
 	}
 	slices.Sort(processIndexes)
 	return slices.Compact(processIndexes)
@@ -191,8 +196,8 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
 		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
 	}
-	if moved, isMoved := i.metadata.Processes[id.Process].findMovedGate(id.Ordinal); edge.IsRejected {
-		edge.GateAccess = 0
+	if moved, isMoved := i.metadata.Processes[id.Process].findMovedGate(id.Ordinal); edge.Rule == infer.RuleStaleRead {
+		edge.GateAccess, edge.IsRejected = 0, true
 	} else if isMoved {
 		edge.GateAccess = uint64(moved)
 	} else if source.header&edgeToEffectFlag != 0 || edge.Rule == infer.RuleForkStart || edge.Rule == infer.RuleConfigured {

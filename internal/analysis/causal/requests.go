@@ -39,6 +39,8 @@ type connectionState struct {
 	snapshotTransactionID uint32
 	// lockTime is the Start of the first request with operations in the open transaction, or 0.
 	lockTime int64
+	// hasWritten means that the open transaction has made a request that may block.
+	hasWritten bool
 }
 
 func (s *scanner) selectConnection(connection *traffic.Connection) {
@@ -141,6 +143,7 @@ func (s *scanner) followLocks(request *traffic.Request, endsTransaction bool) {
 		})
 	}
 	connection, unlocksTable := s.connection, hasTableLock(protocol.KindUnlock)
+	connection.hasWritten = (connection.hasWritten || request.IsBlocking) && request.Transaction.ID != 0 && !endsTransaction
 	switch {
 	case connection.lockTime != 0 && (endsTransaction || unlocksTable):
 		s.selectAddress(connection.addressID)
@@ -177,10 +180,14 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 		read := *operation
 		read.MoveToSnapshot(connection.snapshot)
 		if connection.snapshot != nil {
-			s.keys.addOperation(s.worker, &read)
-			return previous
+			// A transaction that has written reads a mixture of its snapshot and of newer rows, so the time of the statement matters too.
+			if s.keys.addOperation(s.worker, &read); !connection.hasWritten || read.Request == operation.Request {
+				return previous
+			}
+			operation.MarkAfterSnapshot()
+		} else {
+			*operation = read
 		}
-		*operation = read
 	}
 	if source.Rejection == protocol.RejectionSerialization && connection.snapshot != nil && isWriteConflict(request) {
 		operation.SetWriteConflict(connection.snapshot.Start)

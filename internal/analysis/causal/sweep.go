@@ -35,6 +35,8 @@ type dependency struct {
 	strength     strength
 	// isGated means that the Entry or Exit of the send waits, or has been found unable to.
 	isGated, isRejected bool
+	// isEnforced means that the order log has that wait. It stays there if the edge is rejected later.
+	isEnforced bool
 }
 
 // waitFrame is an element of the stack.
@@ -264,7 +266,7 @@ func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *depende
 			cursor.deferred, cursor.retries = map[nodeKey][]dependency{}, map[uint32][]*openEffect{}
 		}
 		key := getEffectKey(current.operand)
-		awaited.isGated = result == waitSatisfied
+		awaited.isGated, awaited.isEnforced = result == waitSatisfied, result == waitSatisfied
 		cursor.deferred[key] = append(cursor.deferred[key], *awaited)
 	case result == waitBroken && current.hasFlag(stepHasExit): // a later step holds the Exit
 		s.moveGate(awaited.edge, current.access)
@@ -291,7 +293,9 @@ func (s *sweep) awaitDependency(awaited *dependency) waitResult {
 	result := s.popWait(s.advanceProcess(owner, awaited.sourceAccess) &&
 		(owner.isComplete(awaited.source.key) || s.completeEffect(owner.effects[awaited.source.key])))
 	if result == waitBroken {
-		awaited.isRejected = true
+		if awaited.isRejected = true; !awaited.isEnforced {
+			s.moveGate(awaited.edge, 0)
+		}
 		isRecorded := awaited.strength > strengthEdge+2*strength(infer.Proven)
 		s.rejections = append(s.rejections, rejection{slices.Clone(s.cycle), owner.index, isRecorded})
 	}

@@ -46,9 +46,9 @@ func TestStaleReplica(t *testing.T) {
 	p.addCommand("v1", 0, 10, "SET k v1", okReply)
 	q.addCommand("v2", 20, 30, "SET k v2", okReply)
 	r.addCommand("stale", 40, 50, "GET k", encodeBulk("v1"))
-	s.requireEdges(t, "v1 -> v2 write_write likely", "v1 -> stale write_read guess") // v1 may also be the initial value
+	s.requireEdges(t, "v1 -> v2 write_write likely", "v1 -> stale write_read guess", "stale -> v2 stale_read guess rejected") // v1 may also be the initial value
 	s.addClient("s", "10.0.0.1", storeAddress).addCommand("initial", -10, -5, "GET k", absentReply)
-	s.requireEdges(t, "initial -> v1 read_write likely", "v1 -> v2 write_write likely", "v1 -> stale write_read proven")
+	s.requireEdges(t, "initial -> v1 read_write likely", "v1 -> v2 write_write likely", "v1 -> stale write_read proven", "stale -> v2 stale_read guess rejected")
 }
 
 func TestTimedOutWriteLandsLate(t *testing.T) {
@@ -290,7 +290,7 @@ func TestAppendChain(t *testing.T) {
 	p.addCommand("second", 0, 50, "APPEND log x", ":2\r\n")
 	q.addCommand("first", 5, 55, "APPEND log x", ":1\r\n")
 	r.addCommand("read", 2, 60, "GET log", encodeBulk("x"))
-	s.requireEdges(t, "initial -> first read_write likely", "first -> second chain proven", "first -> read chain proven", "read -> second read_write likely")
+	s.requireEdges(t, "initial -> first read_write likely", "first -> second chain proven", "first -> read chain guess", "read -> second read_write likely")
 }
 
 func TestLockHandOver(t *testing.T) {

@@ -53,11 +53,31 @@ var getAliasPattern = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`^([^.]*\.)(?:(?:v|vw|view)_(.+)|(.+)_(?:v|vw|view|default)|(.+?)(?:_[a-z]*)?\d[a-z\d_]*)$`)
 })
 
-// coverAliases makes each mutation of a family a possible write of its aliases.
-func (o *Orderer) coverAliases() {
-	g, numbers := &o.group, map[family]int32{}
-	var members []familyMember
-	var regions, written [][]int32 // by family
+// familyTable divides the regions of a group that hold data into families.
+type familyTable struct {
+	families []family
+	numbers  map[family]int32
+	// regions and written are indexed like families.
+	regions, written [][]int32
+	members          []familyMember
+}
+
+// familyPair is in the order of compareFamilies.
+type familyPair [2]family
+
+func compareFamilies(first, second family) int {
+	return cmp.Or(cmp.Compare(first.namespace, second.namespace), cmp.Compare(first.parent, second.parent))
+}
+
+func newFamilyPair(first, second family) familyPair {
+	if compareFamilies(first, second) > 0 {
+		return familyPair{second, first}
+	}
+	return familyPair{first, second}
+}
+
+func (o *Orderer) listFamilies() *familyTable {
+	g, table := &o.group, &familyTable{numbers: map[family]int32{}}
 	for index := range int32(len(g.regions)) {
 		first := g.getFirst(index)
 		footprint := o.context.GetFootprint(o.context.getLabel(first))
@@ -65,51 +85,57 @@ func (o *Orderer) coverAliases() {
 		if !own.hasData() || first.hasFlag(flagDescendants|flagOpaque) || footprint.Extent == protocol.ExtentComponent || strings.HasPrefix(own.namespace, protocol.SequenceNamespace+":") {
 			continue
 		}
-		number, isKnown := numbers[own]
+		number, isKnown := table.numbers[own]
 		if !isKnown {
-			number, numbers[own], regions, written = int32(len(regions)), int32(len(regions)), append(regions, nil), append(written, nil)
+			number = int32(len(table.families))
+			table.numbers[own], table.families, table.regions, table.written = number, append(table.families, own), append(table.regions, nil), append(table.written, nil)
 		}
-		if regions[number] = append(regions[number], index); g.regions[index].hasMutation {
-			written[number] = append(written[number], index)
+		if table.regions[number] = append(table.regions[number], index); g.regions[index].hasMutation {
+			table.written[number] = append(table.written[number], index)
 		}
 		if row := string(footprint.Key); !footprint.IsWide() && !bytes.HasPrefix(footprint.Field, []byte("(")) { // an ETag or a counter is equal by chance
 			if isPath(&footprint) {
 				row = strings.TrimSuffix(path.Base(row), ".json")
 			}
-			members = append(members, familyMember{cellName{row, first.Field}, number, index})
+			table.members = append(table.members, familyMember{cellName{row, first.Field}, number, index})
 		}
 	}
-	if len(numbers) < 2 {
-		return
-	}
-	scores := o.scoreAliases(members)
-	for own, number := range numbers {
-		if parts := getAliasPattern().FindStringSubmatch(own.namespace); parts != nil && own.parent == "" {
-			if base, isUsed := numbers[family{namespace: strings.Join(parts[1:], "")}]; isUsed {
-				scores[newFamilyPair(number, base)]++
-			}
-		}
-	}
-	for _, pair := range slices.SortedFunc(maps.Keys(scores), func(first, second [2]int32) int {
-		return cmp.Or(cmp.Compare(first[0], second[0]), cmp.Compare(first[1], second[1]))
-	}) {
-		// A family that nothing writes is derived from all the others already.
-		if scores[pair] > 0 && len(written[pair[0]]) > 0 && len(written[pair[1]]) > 0 {
-			g.addCover(regions[pair[0]], written[pair[1]], true)
-			g.addCover(regions[pair[1]], written[pair[0]], true)
-		}
-	}
+	return table
 }
 
-func newFamilyPair(first, second int32) [2]int32 {
-	return [2]int32{min(first, second), max(first, second)}
+// coverAliases makes each mutation of a family a possible write of its aliases.
+func (o *Orderer) coverAliases(own *Address) {
+	table := o.listFamilies()
+	scores, isDivided := o.context.aliasScores[own.ComponentID]
+	if scores = maps.Clone(scores); !isDivided {
+		scores = o.scoreAliases(table)
+	}
+	for _, current := range table.families {
+		if parts := getAliasPattern().FindStringSubmatch(current.namespace); parts != nil && current.parent == "" {
+			scores[newFamilyPair(current, family{namespace: strings.Join(parts[1:], "")})]++
+		}
+	}
+	for _, pair := range slices.SortedFunc(maps.Keys(scores), func(first, second familyPair) int {
+		return cmp.Or(compareFamilies(first[0], second[0]), compareFamilies(first[1], second[1]))
+	}) {
+		first, hasFirst := table.numbers[pair[0]]
+		second, hasSecond := table.numbers[pair[1]]
+		// A family that nothing writes is derived from all the others already.
+		if scores[pair] > 0 && hasFirst && hasSecond && len(table.written[first]) > 0 && len(table.written[second]) > 0 {
+			o.group.addCover(table.regions[first], table.written[second], true)
+			o.group.addCover(table.regions[second], table.written[first], true)
+		}
+	}
 }
 
 // scoreAliases compares the early reads of each cell with the writes of that cell in other families. A first read
 // that finds the other's value speaks for an alias. Values can be equal by chance, so a read that misses one weighs more.
-func (o *Orderer) scoreAliases(members []familyMember) map[[2]int32]int {
+func (o *Orderer) scoreAliases(table *familyTable) map[familyPair]int {
 	const differenceWeight, maxComparedCount = 4, 16
-	g, scores, written := &o.group, map[[2]int32]int{}, map[cellName][]familyMember{}
+	g, scores, written, members := &o.group, map[familyPair]int{}, map[cellName][]familyMember{}, table.members
+	if len(table.families) < 2 {
+		return scores
+	}
 	for _, member := range members {
 		if g.regions[member.region].hasMutation {
 			written[member.cellName] = append(written[member.cellName], member)
@@ -126,9 +152,9 @@ func (o *Orderer) scoreAliases(members []familyMember) map[[2]int32]int {
 				}
 				// A whole document may have other members under another URL.
 				if ownWrite := o.findLastWrite(own, read); write.Installed == read.Observed && index == own.start {
-					scores[newFamilyPair(member.family, other.family)]++
+					scores[newFamilyPair(table.families[member.family], table.families[other.family])]++
 				} else if write.Installed != read.Observed && read.Field != 0 && isBefore(write, read) && (ownWrite == nil || isBefore(ownWrite, write)) {
-					scores[newFamilyPair(member.family, other.family)] -= differenceWeight
+					scores[newFamilyPair(table.families[member.family], table.families[other.family])] -= differenceWeight
 				}
 			}
 		}

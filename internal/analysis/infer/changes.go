@@ -68,6 +68,10 @@ type review struct {
 	changes []*change
 	// stale are the addresses that served an overwritten value.
 	stale []*Address
+	// staleRequests are the requests that returned one.
+	staleRequests map[requestName]bool
+	// foreignCount counts the contents that nothing recorded wrote, and that no view or trigger is likely to have derived.
+	foreignCount int
 	// derived are the regions whose value changed although nothing that covers them was written.
 	derived []int32
 	// changed are those, and the regions of which an indirect write or the server explains a change.
@@ -78,6 +82,7 @@ type review struct {
 func (o *Orderer) reviewChanges() (found review) {
 	g := &o.group
 	g.listMutations()
+	found.staleRequests = map[requestName]bool{}
 	var indexes []int32
 	for regionIndex := range int32(len(g.regions)) {
 		current := &g.regions[regionIndex]
@@ -93,8 +98,12 @@ func (o *Orderer) reviewChanges() (found review) {
 			current.acceptsIndirect = current.acceptsIndirect || g.operations[index].hasFlag(flagIndirect) && !g.operations[index].isSpeculative()
 		}
 		var uses valueUses
+		staleValue := digestUnknown
 		for earlier, observer := range o.listChanges(g.operations, indexes) {
 			if observer.hasFlag(flagListed) && !current.hasMutation || o.hasCoverBetween(current, earlier, observer) {
+				continue
+			}
+			if !earlier.IsMutation() && earlier.Observed == staleValue && uses.isWritten[observer.Observed] { // the copy has caught up
 				continue
 			}
 			address := o.context.getAddress(observer)
@@ -107,7 +116,7 @@ func (o *Orderer) reviewChanges() (found review) {
 				uses = findValueUses(g.getOperations(current))
 			}
 			if uses.isOverwritten(earlier, observer) && !address.isFed {
-				if !slices.Contains(found.stale, address) {
+				if staleValue, found.staleRequests[getRequestName(observer)] = observer.Observed, true; !slices.Contains(found.stale, address) {
 					found.stale = append(found.stale, address)
 				}
 				continue
@@ -115,7 +124,11 @@ func (o *Orderer) reviewChanges() (found review) {
 			current.acceptsIndirect, isChanged = true, true
 			// A server may store a written value in another form, as when it adds members to a document.
 			isTransformed := earlier.IsMutation() && observer.Observed.isContent() && observer.Field == 0
-			isDerived = isDerived || !isTransformed && !o.hasCoverBetween(current, earlier, observer)
+			if !isTransformed && !o.hasCoverBetween(current, earlier, observer) {
+				if isDerived = true; observer.Observed.isContent() && (current.hasMutation || !address.HasDerivedState) {
+					found.foreignCount++
+				}
+			}
 		}
 		if isChanged {
 			found.changed = append(found.changed, regionIndex)

@@ -30,6 +30,9 @@ type Context struct {
 	contested map[uint64]struct{}
 	// changedRegions has the hashRegion of each review.changed of a divided component. The value is true for review.derived.
 	changedRegions map[uint64]bool
+	// levelVotes and aliasScores are the sums over the parts of each divided component.
+	levelVotes  map[uint64]levelVotes
+	aliasScores map[uint64]map[familyPair]int
 	// staleMutex guards Address.HasStaleReads while the parts of a component are ordered.
 	staleMutex sync.Mutex
 }
@@ -56,6 +59,8 @@ type Address struct {
 
 	// mayBeStale is true if any read through the address may observe an earlier state.
 	mayBeStale bool
+	// hasUnknownWriter is true if a value of the component changed without a recorded write.
+	hasUnknownWriter bool
 	// isFed is true if requests to another component change this one.
 	isFed bool
 	model effectModel

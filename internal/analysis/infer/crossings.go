@@ -18,6 +18,10 @@ type crossing struct {
 	previous, current []int32
 	// first is the first operation of the current block, and side the set that it is from.
 	first, side int32
+	// detached holds the last reads that observed an earlier state, and so follow no block. The first linkedCount precede a mutation.
+	detached     []int32
+	linkedCount  int
+	detachedSide int32
 }
 
 // crossingEmitter emits the edges of all covers of a group.
@@ -25,8 +29,6 @@ type crossingEmitter struct {
 	*Orderer
 	// lastEdges has the latest edge from one process to another.
 	lastEdges map[[2]uint32]crossingEdge
-	// firstResponses is the result of findRepeatedResponses.
-	firstResponses map[[2]uint32]*Operation
 }
 
 type crossingEdge struct {
@@ -41,7 +43,7 @@ func (o *Orderer) emitCrossings(order []int32) {
 	if len(g.sides) == 0 {
 		return
 	}
-	emitter, crossings := crossingEmitter{o, map[[2]uint32]crossingEdge{}, o.findRepeatedResponses()}, make([]crossing, len(g.sides))
+	emitter, crossings := crossingEmitter{o, map[[2]uint32]crossingEdge{}}, make([]crossing, len(g.sides))
 	for _, index := range order {
 		isMutation := g.operations[index].IsMutation()
 		for _, sideIndex := range g.regions[g.entries[index].region].sides {
@@ -63,38 +65,14 @@ func (o *Orderer) emitCrossings(order []int32) {
 	}
 }
 
-// findRepeatedResponses maps the process and number of each HTTP request whose response repeats
-// the previous one of its URL to the first read of that run. A cache need not reveal itself in a header.
-func (o *Orderer) findRepeatedResponses() map[[2]uint32]*Operation {
-	g, firstResponses := &o.group, map[[2]uint32]*Operation{}
-	for regionIndex := range g.regions {
-		operations := g.getOperations(&g.regions[regionIndex])
-		if len(operations) < 2 || operations[0].Field != 0 || o.context.getAddress(&operations[0]).Protocol != "http" {
-			continue
-		}
-		var first *Operation
-		for index := range operations {
-			switch operation := &operations[index]; {
-			case operation.IsMutation() || operation.hasFlag(flagRejected) || !operation.Observed.isDefinite():
-			case first != nil && first.Observed == operation.Observed:
-				firstResponses[[2]uint32{operation.Process, operation.Request}] = first
-			default:
-				first = operation
-			}
-		}
-	}
-	return firstResponses
-}
-
-// mayBeCached reports whether read repeats a response that was produced before write took effect.
-func (e *crossingEmitter) mayBeCached(write, read *Operation) bool {
-	first := e.firstResponses[[2]uint32{read.Process, read.Request}]
-	return first != nil && write.IsMutation() && !isBefore(write, first)
-}
-
 func (e *crossingEmitter) addOperation(target *crossing, side, index int32) {
 	operations := e.group.operations
 	operation := &operations[index]
+	if operation.hasFlag(flagAfterSnapshot) || e.getOriginal(operation) != nil {
+		e.addDetachedRead(target, side, index)
+		return
+	}
+	e.linkDetachedReads(target, side, operation)
 	if side != target.side || len(target.current) == 0 {
 		target.previous, target.current, target.first, target.side = target.current, target.previous[:0], index, side
 	}
@@ -112,6 +90,30 @@ func (e *crossingEmitter) addOperation(target *crossing, side, index int32) {
 	for _, other := range target.previous {
 		e.addCrossingEdge(&operations[other], operation, selectRule(&operations[other], operation))
 	}
+}
+
+func (e *crossingEmitter) addDetachedRead(target *crossing, side, index int32) {
+	operations := e.group.operations
+	position := slices.IndexFunc(target.detached, func(other int32) bool { return isSameActor(&operations[other], &operations[index]) })
+	if position >= 0 || len(target.detached) == maxDirectCount {
+		if position = max(position, 0); position < target.linkedCount {
+			target.linkedCount--
+		}
+		target.detached = slices.Delete(target.detached, position, position+1)
+	}
+	target.detached, target.detachedSide = append(target.detached, index), side
+}
+
+// linkDetachedReads orders them before each mutation of the other side, up to the end of the first block of those.
+func (e *crossingEmitter) linkDetachedReads(target *crossing, side int32, operation *Operation) {
+	if side == target.detachedSide {
+		target.detached, target.linkedCount = slices.Delete(target.detached, 0, target.linkedCount), 0
+		return
+	}
+	for _, read := range target.detached {
+		e.addCrossingEdge(&e.group.operations[read], operation, RuleReadWrite)
+	}
+	target.linkedCount = len(target.detached)
 }
 
 func (e *crossingEmitter) addCrossingEdge(from, to *Operation, rule Rule) {

@@ -37,6 +37,71 @@ func TestRepeatedResponseMayBeCached(t *testing.T) {
 	}
 }
 
+// An unrecorded writer may have set a value of that length, and restored the shorter one before the append.
+func TestLengthDoesNotOrderOverlappingRead(t *testing.T) {
+	r := newRecording()
+	r.add("shorter", 0, 0, 10, newRead("k", "ab"))
+	r.add("append", 1, 20, 100, newAppend("cd", 4))
+	r.add("read", 0, 30, 40, newRead("k", "abXY"))
+	r.requireEdges(t, "shorter -> append read_write likely", "append -> read chain guess")
+}
+
+func TestUnrecordedWriterOfOneKeyLowersTheOverlapsOfAll(t *testing.T) {
+	for _, test := range []struct {
+		otherValue string
+		expected   []string
+	}{
+		{"1", []string{"up -> unique write_read proven", "down -> repeated write_read likely"}},
+		{"operator", []string{"up -> unique write_read likely", "down -> repeated write_read guess"}},
+	} {
+		r := newRecording()
+		r.add("initial", 0, 0, 10, newRead("k", "down"))
+		r.add("up", 1, 20, 50, newWrite("k", "up"))
+		r.add("unique", 0, 30, 40, newRead("k", "up"))
+		r.add("later", 2, 52, 58, newRead("k", "up"))
+		r.add("down", 1, 60, 90, newWrite("k", "down"))
+		r.add("repeated", 0, 70, 80, newRead("k", "down"))
+		r.add("", 3, 0, 10, newRead("other", "1"))
+		r.add("", 3, 20, 30, newRead("other", test.otherValue))
+		r.add("", 3, 40, 50, newWrite("other", "2"))
+		r.requireEdges(t, append(test.expected, "initial -> up read_write likely", "up -> later write_read proven", "unique -> down read_write likely", "later -> down read_write likely")...)
+	}
+}
+
+// A client that is not recorded may have filled a cache that sends no caching header.
+func TestFirstResponseMayBeCached(t *testing.T) {
+	subtree := protocol.Operation{Kind: protocol.KindRead, Extent: protocol.ExtentSubtree, Key: []byte("/ports")}
+	for _, test := range []struct {
+		name, written string
+		reads         []protocol.Operation
+		expected      string
+	}{
+		{"listing", "7", []protocol.Operation{newRead("/ports?vlan", `{"count":0}`), subtree}, "guess"},
+		{"listing without a body", "7", []protocol.Operation{subtree}, "guess"},
+		{"write of unknown content", unknown, []protocol.Operation{newRead("/ports/1", "7")}, "guess"},
+		{"written value", "7", []protocol.Operation{newRead("/ports/1", "7")}, "likely"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			r := newRecording(infer.Address{Protocol: "http", HasDerivedState: true})
+			r.add("put", 0, 20, 30, newWrite("/ports/1", test.written))
+			r.add("get", 1, 40, 50, test.reads...)
+			r.requireEdges(t, "put -> get write_read "+test.expected)
+		})
+	}
+}
+
+func TestCachedResponseNamesItsOriginalAndTheMissedWrite(t *testing.T) {
+	r := newRecording(infer.Address{Protocol: "http", HasDerivedState: true})
+	r.add("fill", 0, 0, 10, newRead("/ports/1", "old"))
+	r.add("put", 1, 20, 30, newWrite("/ports/1", "new"))
+	r.add("hit", 2, 40, 50, newRead("/ports/1", "old"))
+	r.add("refill", 2, 100, 110, newRead("/ports/1", "new"))
+	r.add("second-hit", 0, 120, 130, newRead("/ports/1", "new"))
+	r.add("expired", 3, 220, 230, newRead("/ports/1", "new"))
+	r.requireEdges(t, "fill -> put read_write likely", "fill -> hit cached_copy guess", "hit -> put stale_read guess", "refill -> second-hit cached_copy guess",
+		"put -> refill write_read proven", "put -> second-hit write_read proven", "put -> expired write_read proven")
+}
+
 // A cycle may reject any guess, so no order that the times or values show may depend on one.
 func TestTimeOrderDoesNotDependOnGuess(t *testing.T) {
 	t.Run("read", func(t *testing.T) {

@@ -10,25 +10,31 @@ import (
 // next mutation. A grade depends only on the evidence, never on the choices of the search.
 func (o *Orderer) emitLinearization(order []int32) {
 	previous, lastLock, firstRead := int32(-1), int32(-1), 0
-	var lastWrites map[Digest]int32 // by value
-	var guessed []int32             // operations whose only edge to a later mutation is a guess
+	var lastWrites, replacements map[Digest]int32 // by value, its last write and the write that replaced that
+	var guessed []int32                           // operations whose only edge to a later mutation is a guess
 	if o.history.mayBeStale {
-		lastWrites = map[Digest]int32{}
+		lastWrites, replacements = map[Digest]int32{}, map[Digest]int32{}
 	}
 	o.startPass()
 	for position, index := range order {
 		operation := &o.operations[index]
 		if !operation.IsMutation() {
+			if operation.hasFlag(flagAfterSnapshot) {
+				continue
+			}
 			source := previous
 			if operation.hasFlag(flagMayBeStale) && o.history.entries[index].source != sourceUnknown && previous >= 0 &&
 				!matchDigests(o.operations[previous].Installed, operation.Observed) {
+				if missed, isReplaced := replacements[operation.Observed]; isReplaced && !o.history.entries[index].hasRival && !o.history.hasUnknownSource {
+					o.addEdge(operation, &o.operations[missed], grade{RuleStaleRead, Guess, BasisMissedWrite, 0})
+				}
 				if earlier, isWritten := lastWrites[operation.Observed]; isWritten {
 					source = earlier
 				} else if !o.history.entries[index].hasRival {
 					continue
 				}
 			}
-			if source >= 0 && !o.isProvenSource(source, index) {
+			if source >= 0 && !o.isProvenSource(source, index) && !o.isMissedByCopy(&o.operations[source], operation) {
 				o.addEdgeTo(source, index, o.gradeObservation(source, index))
 			}
 			continue
@@ -48,10 +54,14 @@ func (o *Orderer) emitLinearization(order []int32) {
 			guessed = appendGuessed(guessed, read, graded)
 		}
 		o.startPass()
-		previous, firstRead = index, position+1
 		if lastWrites != nil {
-			lastWrites[operation.Installed] = index
+			replaced := o.history.initial
+			if previous >= 0 {
+				replaced = o.operations[previous].Installed
+			}
+			lastWrites[operation.Installed], replacements[replaced] = index, index
 		}
+		previous, firstRead = index, position+1
 		if operation.Kind == protocol.KindLock {
 			lastLock = index
 		}
@@ -104,6 +114,11 @@ func (o *Orderer) gradeObservation(write, observer int32) grade {
 			return grade{rule, Likely, BasisUniqueValue, 0}
 		} else if graded.basis != BasisStaleRead && to.Observed == from.Installed {
 			return grade{rule, Guess, BasisRepeatedValue, 0}
+		}
+	case o.mayBeCached(from, to) && (current.source != write || current.isPresumed || !to.Observed.isContent() || to.Observed != from.Installed || o.isRepeatedResponse(to) && !current.isUnique):
+		// Only a value that the cache cannot have held before shows that the response is later.
+		if graded.confidence == Likely {
+			return grade{rule, Guess, BasisStaleRead, 0}
 		}
 	case current.isPresumed:
 	case current.source == write && to.hasFlag(flagWriteConflict):

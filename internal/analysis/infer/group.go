@@ -43,6 +43,10 @@ type group struct {
 
 	// firstWrites is empty until hasEarlierTwin needs it.
 	firstWrites map[fieldValue]*Operation
+	// responses is nil unless the component is an HTTP server.
+	responses map[requestName]*response
+	// hasUnknownWriter is Address.hasUnknownWriter, or means that the group itself shows such a writer.
+	hasUnknownWriter bool
 
 	// While isHoldingEdges, Orderer.edges is not emitted and edgeKeys has the Key of each edge.
 	isHoldingEdges bool
@@ -88,7 +92,7 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	}
 	o.relayCommands(operations)
 	releases := o.markWaits(operations)
-	own := o.coverComponent(operations)
+	own := o.coverComponent(operations, nil)
 	if own == nil {
 		return
 	}
@@ -99,9 +103,13 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 			operation.markStale()
 		}
 	}
+	o.group.hasUnknownWriter = own.hasUnknownWriter || found.foreignCount > 0
 	if own.HasDerivedState {
 		o.coverDerivedRegions(found.derived)
-		o.coverAliases()
+		o.coverAliases(own)
+	}
+	if own.Protocol == "http" {
+		o.listResponses(&found)
 	}
 	order := o.orderRegions()
 	o.emitWaits(order, releases)
@@ -109,7 +117,8 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 }
 
 // coverComponent divides operations into regions and adds their covers. It returns findOwnAddress.
-func (o *Orderer) coverComponent(operations []Operation) *Address {
+// If review is not nil, it receives the votes on the isolation level.
+func (o *Orderer) coverComponent(operations []Operation, review *PartReview) *Address {
 	o.divideGroup(operations)
 	own := o.findOwnAddress()
 	if own == nil {
@@ -117,7 +126,13 @@ func (o *Orderer) coverComponent(operations []Operation) *Address {
 	}
 	o.coverFields()
 	o.coverFootprints(own.HasDerivedState)
-	if o.correctPlacements() {
+	votes := o.countLevelVotes()
+	if review != nil {
+		review.addLevelVotes(own, votes)
+	} else if total, isDivided := o.context.levelVotes[own.ComponentID]; isDivided {
+		votes = total
+	}
+	if o.correctPlacements(votes) {
 		o.divideGroup(operations)
 		o.coverFields()
 		o.coverFootprints(own.HasDerivedState)
@@ -139,13 +154,14 @@ func (o *Orderer) divideGroup(operations []Operation) {
 	g := &o.group
 	g.operations, g.entries, g.capacity = operations, g.entryBuffer.Resize(len(operations)), max(g.capacity, len(operations))
 	g.byStart, g.sides, g.listedSideCount, g.estimates = nil, g.sides[:0], 0, g.estimates[:0]
-	g.firstWrites = nil
+	g.firstWrites, g.hasUnknownWriter = nil, len(operations) > 0 && o.context.getAddress(&operations[0]).hasUnknownWriter
 	g.regions = append(g.regions[:0], region{end: int32(len(operations))})
 	for index := range operations {
 		if operations[index].Key != operations[0].Key || operations[index].Field != operations[0].Field {
 			g.sortIntoRegions()
 			return
 		}
+		g.regions[0].hasMutation = g.regions[0].hasMutation || operations[index].IsMutation()
 	}
 }
 

@@ -113,6 +113,7 @@ const (
 	flagRejected      // the read stands for a refused write
 	flagWriteConflict // the write was refused because of one that took effect after the time Revision
 	flagAssumedLevel  // the isolation level is unknown, and Revision is the index of the read's other Placement
+	flagAfterSnapshot // the statement of a snapshot read, which precedes later writes but follows none
 	flagContested     // another address, which may be the same server, received a write of the observed value
 )
 
@@ -246,6 +247,11 @@ func (o *Operation) MoveToSnapshot(request *Operation) {
 		return
 	}
 	o.Node, o.Start, o.End, o.ClockError, o.Thread = request.Node, request.Start, request.End, request.ClockError, request.Thread
+}
+
+// MarkAfterSnapshot makes a read stand for its statement only. A copy at the snapshot has its value.
+func (o *Operation) MarkAfterSnapshot() {
+	o.Observed, o.Installed, o.Revision, o.flags = digestUnknown, digestUnknown, 0, o.flags&^(flagLength|flagToken|flagAssumedLevel)|flagAfterSnapshot
 }
 
 // SetOpaque makes o an undecoded request.

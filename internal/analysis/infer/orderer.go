@@ -75,7 +75,7 @@ func (o *Orderer) forEachRange(visit func(start, end int32)) {
 
 // setGroup sorts operations in place and makes them the current group.
 func (o *Orderer) setGroup(operations []Operation) {
-	o.slack, o.kinds = 0, 0
+	o.slack, o.kinds, o.group.responses, o.group.hasUnknownWriter = 0, 0, nil, false
 	maxError, isSorted := uint32(0), true
 	for index := range operations {
 		operation := &operations[index]
@@ -121,14 +121,19 @@ func (o *Orderer) addEdge(from, to *Operation, graded grade) { o.addLabeledEdge(
 
 // addLabeledEdge emits an edge, unless the order of one actor implies it or the times contradict it.
 func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
-	if graded.confidence == 0 || from.Effect == 0 || isSameRequest(from, to) || isSameActor(from, to) && isBefore(from, to) || isBefore(to, from) {
+	isImplied := isInProgramOrder(from, to) && graded.rule != RuleCachedCopy
+	if graded.confidence == 0 || from.Effect == 0 || isSameRequest(from, to) || isImplied || isBefore(to, from) && graded.rule != RuleStaleRead {
 		return
 	}
-	if !o.Part.ownsEdge(from, to) {
+	if !o.Part.ownsEdge(from, to) || to.hasFlag(flagAfterSnapshot) && graded.rule != RuleTiming {
 		return
 	}
 	if from.hasFlag(flagAssumed) {
 		graded.confidence = Guess
+	}
+	// A writer that the recording lacks may have written this key too. Only revisions and the times of one host hold anyway.
+	if graded.confidence == Proven && o.group.hasUnknownWriter && graded.basis != BasisRevision && !isBeforeOnHost(from, to) {
+		graded.confidence = Likely
 	}
 	if from.hasFlag(flagRelayed) && to.hasFlag(flagRelayed) {
 		return // OrderOpaque orders them

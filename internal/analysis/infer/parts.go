@@ -16,7 +16,7 @@ import (
 // Otherwise each part is a window of time with a margin on both sides, and is graded as a recording that
 // started and ended there. A barrier, which is one short operation, orders it after the earlier windows.
 //
-// A stale read or an unexplained change withdraws grades in every part, so all parts are reviewed first.
+// A stale read, an unexplained change, an alias and the isolation level concern every part, so all parts are reviewed first.
 
 const (
 	// samplesPerPart is the expected number of sampled operations in a part.
@@ -107,7 +107,7 @@ func (c *Context) DivideComponent(componentID uint64, sample *ComponentSample, p
 
 func listWindows(samples []Operation, partCount int, clockError int64) []Part {
 	samples = slices.DeleteFunc(samples, func(sample Operation) bool {
-		return sample.Effect == 0 || sample.End == NoEnd || sample.hasFlag(flagAssumedLevel)
+		return sample.Effect == 0 || sample.End == NoEnd || sample.hasFlag(flagAssumedLevel|flagAfterSnapshot)
 	})
 	slices.SortFunc(samples, func(first, second Operation) int { return compareStarts(&first, &second) })
 	allTime := Interval{math.MinInt64, math.MaxInt64}
@@ -128,7 +128,7 @@ func listWindows(samples []Operation, partCount int, clockError int64) []Part {
 // AssignOperation calls add for each part that holds the operation. An operation that reaches
 // outside a window loses the values that may depend on the writes there.
 func (d *Division) AssignOperation(operation *Operation, add func(part int, operation Operation)) {
-	if !d.Parts[0].isWindow {
+	if !d.HasWindows() {
 		if !operation.hasFlag(flagWide) {
 			add(int(mixBits(operation.Key)%uint64(len(d.Parts))), *operation)
 			return
@@ -173,19 +173,46 @@ type PartReview struct {
 	mutex          sync.Mutex
 	stale          []*Address
 	changedRegions map[uint64]bool
+	// The other maps are by component.
+	hasUnknownWriter map[uint64]bool
+	levelVotes       map[uint64]levelVotes
+	aliasScores      map[uint64]map[familyPair]int
+}
+
+// NewPartReview returns a PartReview without findings.
+func NewPartReview() *PartReview {
+	return &PartReview{changedRegions: map[uint64]bool{}, hasUnknownWriter: map[uint64]bool{}, levelVotes: map[uint64]levelVotes{}, aliasScores: map[uint64]map[familyPair]int{}}
+}
+
+func (r *PartReview) addLevelVotes(own *Address, votes levelVotes) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	total := r.levelVotes[own.ComponentID]
+	r.levelVotes[own.ComponentID] = levelVotes{total.againstAssumed + votes.againstAssumed, total.againstOther + votes.againstOther}
 }
 
 // ReviewPart adds the findings of one part to review. It emits no edges, and may run concurrently.
 func (o *Orderer) ReviewPart(operations []Operation, review *PartReview) {
 	o.Part = Part{isWindow: true} // its core is empty
-	if o.relayCommands(operations); o.coverComponent(operations) == nil {
+	o.relayCommands(operations)
+	own := o.coverComponent(operations, review)
+	if own == nil {
 		return
 	}
 	found := o.reviewChanges()
+	var scores map[familyPair]int
+	if own.HasDerivedState {
+		scores = o.scoreAliases(o.listFamilies())
+	}
 	review.mutex.Lock()
 	defer review.mutex.Unlock()
-	if review.stale = append(review.stale, found.stale...); review.changedRegions == nil {
-		review.changedRegions = map[uint64]bool{}
+	review.stale = append(review.stale, found.stale...)
+	review.hasUnknownWriter[own.ComponentID] = review.hasUnknownWriter[own.ComponentID] || found.foreignCount > 0
+	if review.aliasScores[own.ComponentID] == nil {
+		review.aliasScores[own.ComponentID] = map[familyPair]int{}
+	}
+	for pair, score := range scores {
+		review.aliasScores[own.ComponentID][pair] += score
 	}
 	for _, index := range found.changed {
 		_, isDerived := slices.BinarySearch(found.derived, index)
@@ -196,9 +223,12 @@ func (o *Orderer) ReviewPart(operations []Operation, review *PartReview) {
 
 // ApplyReview makes OrderComponent follow the findings of all parts.
 func (c *Context) ApplyReview(review *PartReview) {
-	c.changedRegions = review.changedRegions
+	c.changedRegions, c.levelVotes, c.aliasScores = review.changedRegions, review.levelVotes, review.aliasScores
 	for _, address := range review.stale {
 		address.mayBeStale, address.HasStaleReads, c.hasFindings = true, true, true
+	}
+	for _, address := range c.Addresses {
+		address.hasUnknownWriter = address.hasUnknownWriter || review.hasUnknownWriter[address.ComponentID]
 	}
 }
 
@@ -223,7 +253,7 @@ func (o *Orderer) emitBarriers(operations []Operation) {
 			return
 		}
 		graded := gradeByTime(RuleTiming, from, to)
-		if operation.hasFlag(flagAssumedLevel) {
+		if operation.hasFlag(flagAssumedLevel) || operation == to && to.hasFlag(flagAfterSnapshot) {
 			graded.confidence = Guess
 		} else if other == nil || operation.End < other.End == (operation == to) {
 			linked[actor] = operation

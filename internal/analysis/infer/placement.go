@@ -97,11 +97,11 @@ func (o *Orderer) isRefutedAt(current *region, read *Operation) bool {
 	return false
 }
 
-// correctPlacements moves the reads to their other placements if the values refute the assumed ones more often, and
-// reports whether it did. If the values refute neither, it withdraws the grades that rest on the assumption.
-func (o *Orderer) correctPlacements() bool {
+// levelVotes counts the reads whose values refute their assumed placement, and those that refute the other.
+type levelVotes struct{ againstAssumed, againstOther int }
+
+func (o *Orderer) countLevelVotes() (votes levelVotes) {
 	o.group.listMutations()
-	var refutedCounts [2]int // of the assumed placements and of the others
 	o.forEachPlacedRead(func(read *placedRead) {
 		if !read.assumed.Observed.isDefinite() || o.findWriteBetween(read) == nil {
 			return
@@ -109,22 +109,31 @@ func (o *Orderer) correctPlacements() bool {
 		switch isSnapshotRefuted := o.isRefutedAt(read.region, &read.atSnapshot); {
 		case isSnapshotRefuted == o.isRefutedAt(read.region, &read.atStatement):
 		case isSnapshotRefuted == read.isSnapshotAssumed:
-			refutedCounts[0]++
+			votes.againstAssumed++
 		default:
-			refutedCounts[1]++
+			votes.againstOther++
 		}
 	})
-	isMoved := refutedCounts[0] > refutedCounts[1]
+	return votes
+}
+
+// correctPlacements moves the reads to their other placements if the values refute the assumed ones more often, and
+// reports whether it did. If the values refute neither, it withdraws the grades that rest on the assumption.
+func (o *Orderer) correctPlacements(votes levelVotes) bool {
 	o.forEachPlacedRead(func(read *placedRead) {
-		switch {
-		case isMoved:
-			read.assumed.setPlacement(o.context.GetPlacement(read.assumed.Process, read.assumed.Revision))
-		case refutedCounts[1] == 0:
+		if votes == (levelVotes{}) {
 			o.withdrawAssumption(read)
 		}
-		read.assumed.Revision, read.assumed.flags = 0, read.assumed.flags&^flagAssumedLevel
+		o.settlePlacement(read.assumed, votes)
 	})
-	return isMoved
+	return votes.againstAssumed > votes.againstOther
+}
+
+func (o *Orderer) settlePlacement(read *Operation, votes levelVotes) {
+	if votes.againstAssumed > votes.againstOther {
+		read.setPlacement(o.context.GetPlacement(read.Process, read.Revision))
+	}
+	read.Revision, read.flags = 0, read.flags&^flagAssumedLevel
 }
 
 // withdrawAssumption makes a guess of the order between a read and the writes that lie between its placements.

@@ -26,9 +26,6 @@ func (o *Orderer) orderByRevision() bool {
 			confidence = Likely
 		}
 	}
-	isInitialExcluded := !isLength || slices.ContainsFunc(o.operations, func(operation Operation) bool {
-		return !operation.IsMutation() && operation.hasFlag(flagLength) && operation.Revision < mutations[0].time
-	})
 	for index := 1; index < len(mutations); index++ {
 		o.addEdge(&o.operations[mutations[index-1].index], &o.operations[mutations[index].index], grade{rule, confidence, basis, mutations[index].time})
 	}
@@ -46,8 +43,8 @@ func (o *Orderer) orderByRevision() bool {
 			next := sort.Search(len(mutations), func(position int) bool { return mutations[position].time > operation.Revision })
 			if next > 0 {
 				source, graded := mutations[next-1].index, grade{rule, confidence, basis, mutations[next-1].time}
-				if !isInitialExcluded {
-					graded.confidence = min(confidence, max(gradeChange(&o.operations[mutations[0].index], operation), gradeChange(&o.operations[source], operation)))
+				if isLength {
+					graded.confidence = min(confidence, gradeChange(&o.operations[source], operation))
 				}
 				o.addEdgeTo(source, int32(index), graded)
 			}
@@ -72,7 +69,8 @@ func (o *Orderer) orderByRevision() bool {
 	return true
 }
 
-// gradeChange returns the confidence that read followed mutation, and so did not observe an initial value of the same length.
+// gradeChange returns the confidence that read followed mutation, from their times. An equal length
+// shows nothing, since the initial value or that of an unrecorded writer may have it too.
 func gradeChange(mutation, read *Operation) Confidence {
 	switch {
 	case !isBefore(mutation, read) || read.hasFlag(flagMayBeStale):

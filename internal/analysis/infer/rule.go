@@ -50,11 +50,13 @@ const (
 	RuleTwoHops                                         // a token passed from one component to another
 	RuleConfigured                                      // the configuration file added the edge
 	RuleRequestReply                                    // one process sent a request, and another received its reply
+	RuleCachedCopy                                      // a cache answered a request with the response to an earlier one
+	RuleStaleRead                                       // a read missed an earlier write; replay does not enforce it
 )
 
 var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",
 	"write_read", "read_write", "write_write", "revision", "chain", "release_acquire", "message", "timing", "overlap", "content",
-	"two_hops", "configured", "request_reply"}
+	"two_hops", "configured", "request_reply", "cached_copy", "stale_read"}
 
 func (r Rule) String() string {
 	if int(r) < len(ruleNames) {
@@ -89,6 +91,8 @@ const (
 	BasisFeeder              // nothing: values that one component received appeared in the other
 	BasisRejection           // nothing: the write caused the refusal of the other
 	BasisWait                // the nanoseconds that the later request took
+	BasisCachedCopy          // the nanoseconds between the two requests
+	BasisMissedWrite         // nothing: the read returned the value that the write had replaced
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -142,6 +146,10 @@ func (e Evidence) String() string {
 		text = "only this write can have caused the other to be rejected"
 	case BasisWait:
 		text = fmt.Sprintf("the request took %s and was answered right after this one released its locks", duration.Round(time.Microsecond))
+	case BasisCachedCopy:
+		text = fmt.Sprintf("a cache seems to have repeated the response to this request, %s later", duration.Round(time.Microsecond))
+	case BasisMissedWrite:
+		text = "a cache or replica returned a value that the write had already replaced"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

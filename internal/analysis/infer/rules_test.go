@@ -196,9 +196,9 @@ func TestStaleReadOfOneKeyWithdrawsTheGradesOfAll(t *testing.T) {
 	r.add("read", 1, 20, 30, newRead("k", "1"))
 	r.requireEdges(t, "write -> read write_read proven")
 	r.add("", 2, 0, 10, newWrite("cached", "1"))
-	r.add("", 2, 20, 30, newWrite("cached", "2"))
-	r.add("", 2, 40, 50, newRead("cached", "1"))
-	if r.requireEdges(t, "write -> read write_read guess"); !r.context.Addresses[0].HasStaleReads {
+	r.add("missed", 2, 20, 30, newWrite("cached", "2"))
+	r.add("stale", 2, 40, 50, newRead("cached", "1"))
+	if r.requireEdges(t, "write -> read write_read guess", "stale -> missed stale_read guess"); !r.context.Addresses[0].HasStaleReads {
 		t.Error("HasStaleReads is false")
 	}
 }

@@ -337,7 +337,7 @@ func TestContradictoryHistories(t *testing.T) {
 			}
 		}
 		for _, edge := range r.inferEdges() {
-			if from, to := r.getRequest(edge.From), r.getRequest(edge.To); to.end < from.start || from == to {
+			if from, to := r.getRequest(edge.From), r.getRequest(edge.To); to.end < from.start && edge.Rule != infer.RuleStaleRead || from == to {
 				t.Fatalf("seed %d: edge %+v runs backward", seed, edge)
 			}
 		}

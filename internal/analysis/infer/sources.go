@@ -80,6 +80,7 @@ type summary struct {
 	// isInitialExcluded means that no unique value is the initial one.
 	isInitialExcluded                 bool
 	isInitialObserved                 bool
+	hasUnknownSource                  bool
 	mayBeStale, isQueue, hasRevisions bool
 }
 
@@ -94,8 +95,7 @@ type history struct {
 	uncertainWrites []int32
 	values          valueIndex
 
-	hasUnknownSource bool
-	hasStaleRead     bool
+	hasStaleRead bool
 	// suspect is a state that no write explains and that may be the initial one, served late.
 	suspect Digest
 	// firstExpiry is the Start of the first operation after which the key may expire.
@@ -109,7 +109,7 @@ func (o *Orderer) resetHistory(regionIndex int32) {
 	h, operationCount := &o.history, len(o.operations)
 	h.writes, h.prefixEnds = h.writeBuffer.Resize(operationCount)[:0], h.prefixEndBuffer.Resize(operationCount)[:0]
 	h.uncertainWrites, h.summary, h.suspect = h.uncertainWrites[:0], summary{initial: digestAbsent}, digestUnknown
-	h.hasUnknownSource, h.hasStaleRead = false, false
+	h.hasStaleRead = false
 	o.forEachRange(func(start, end int32) {
 		for index := start; index < end; index++ {
 			operation, current := &o.operations[index], &h.entries[index]
@@ -198,7 +198,7 @@ func (o *Orderer) selectSource(index int32) {
 	} else if found.count == 1 && !current.hasRival && !mayHaveExpired && !o.hasUncertainRival(operation) &&
 		(!found.canBeInitial || h.isInitialObserved && !matchDigests(h.initial, operation.Observed)) {
 		// A writer that the recording lacks may repeat any value that the recorded ones repeat.
-		current.source, current.isPresumed = found.write, isDoubtful || h.hasUnknownSource && !current.isUnique
+		current.source, current.isPresumed = found.write, isDoubtful || (h.hasUnknownSource || o.group.hasUnknownWriter) && !current.isUnique
 	} else if found.count > 1 && !current.hasRival && !found.canBeInitial && operation.hasFlag(flagToken) && operation.Observed.isContent() {
 		// The other candidates wrote unknown values, which are unlikely to equal a long one.
 		if writes := h.values.listWrites(operation.Observed); len(writes) == 1 && o.isCandidate(writes[0].index, index) {
@@ -436,7 +436,7 @@ func (o *Orderer) addObserver(index int32) {
 		h.initialObserverCount++
 	case source >= 0:
 		write := &h.entries[source]
-		if write.observerCount++; o.operations[index].hasFlag(flagMayBeStale) || h.entries[index].isPresumed {
+		if write.observerCount++; o.operations[index].hasFlag(flagMayBeStale) || h.entries[index].isPresumed || o.isRepeatedResponse(&o.operations[index]) {
 			return
 		}
 		if o.operations[index].End < o.operations[write.earliestEnd].End {

@@ -132,11 +132,14 @@ func (r *recording) orderParts(orderer *infer.Orderer, operations []infer.Operat
 		division.AssignOperation(&operations[index], func(part int, operation infer.Operation) { groups[part] = append(groups[part], operation) })
 	}
 	if len(groups) > 1 {
-		var review infer.PartReview
+		review := infer.NewPartReview()
 		for _, group := range groups {
-			orderer.ReviewPart(slices.Clone(group), &review)
+			orderer.ReviewPart(slices.Clone(group), review)
 		}
-		r.context.ApplyReview(&review)
+		r.context.ApplyReview(review)
+	}
+	if orderer.Part = (infer.Part{}); division.HasWindows() {
+		forEachGroup(operations, func(operation *infer.Operation) uint64 { return operation.Key }, func(group []infer.Operation) { orderer.OrderAcrossWindows(group, &division) })
 	}
 	for part, group := range groups {
 		orderer.Part = division.Parts[part]

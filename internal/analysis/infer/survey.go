@@ -25,12 +25,13 @@ type Survey struct {
 	changeCounts, explainedCounts map[uint64]int
 	explainers                    map[[2]uint64]struct{}
 	// isDistinct has the pairs of components of which one showed a key unchanged after the other had changed it.
-	isDistinct map[[2]uint64]bool
-	contested  map[uint64]struct{}
-	stale      map[*Address]bool
-	tallies    map[uint64]*effectTally // by component
-	changes    map[Digest][]*change
-	fed        map[uint64][]uint64
+	isDistinct       map[[2]uint64]bool
+	contested        map[uint64]struct{}
+	stale            map[*Address]bool
+	hasUnknownWriter map[uint64]bool         // by component
+	tallies          map[uint64]*effectTally // by component
+	changes          map[Digest][]*change
+	fed              map[uint64][]uint64
 }
 
 // NewSurvey merges the components whose servers reported the same identity.
@@ -38,7 +39,7 @@ func NewSurvey(context *Context) *Survey {
 	s := &Survey{
 		context: context, changeCounts: map[uint64]int{}, explainedCounts: map[uint64]int{},
 		explainers: map[[2]uint64]struct{}{}, contested: map[uint64]struct{}{}, isDistinct: map[[2]uint64]bool{},
-		stale: map[*Address]bool{}, tallies: map[uint64]*effectTally{}, changes: map[Digest][]*change{},
+		stale: map[*Address]bool{}, hasUnknownWriter: map[uint64]bool{}, tallies: map[uint64]*effectTally{}, changes: map[Digest][]*change{},
 	}
 	s.addressCounts = map[string]int{}
 	for _, address := range context.Addresses {
@@ -240,6 +241,7 @@ func (o *Orderer) ReviewKey(operations []Operation, survey *Survey) {
 	component := o.context.getAddress(&operations[0]).ComponentID
 	survey.tallies[component] = cmp.Or(survey.tallies[component], &effectTally{})
 	survey.tallies[component].addTally(&tally)
+	survey.hasUnknownWriter[component] = survey.hasUnknownWriter[component] || found.foreignCount > 0
 	for _, address := range found.stale {
 		survey.stale[address] = true
 	}
@@ -262,7 +264,7 @@ func (s *Survey) selectModel(componentID uint64) effectModel {
 }
 
 // Apply makes the rules follow the findings. An address of a component that accepted no write, while
-// another did, may be a replica. OrderComponent finds the stale addresses of a coupled component by itself.
+// another did, may be a replica. OrderComponent finds the stale addresses and unknown writers of a coupled component by itself.
 func (s *Survey) Apply(isCoupled func(componentID uint64) bool) {
 	hasWrites := map[uint64]bool{}
 	for _, address := range s.context.Addresses {
@@ -272,6 +274,7 @@ func (s *Survey) Apply(isCoupled func(componentID uint64) bool) {
 	for _, address := range s.context.Addresses {
 		mayBeReplica := !address.HasWrites && hasWrites[address.ComponentID] && address.Protocol != ""
 		address.mayBeStale = address.Server.IsReplica || mayBeReplica || s.stale[address] && !isCoupled(address.ComponentID)
+		address.hasUnknownWriter = s.hasUnknownWriter[address.ComponentID] && !isCoupled(address.ComponentID)
 		address.HasStaleReads, address.model = address.mayBeStale, s.selectModel(address.ComponentID)
 		s.context.hasFindings = s.context.hasFindings || address.mayBeStale || address.model != effectModel{}
 	}

@@ -5,6 +5,7 @@ import "reprise/internal/analysis/protocol"
 // A value that only one write produced proves that the write preceded its observer, provided that:
 //
 //  1. Every writer is recorded. A value that no write explains, apart from one initial value, refutes that.
+//     If another key of the component has such a value, a proof also needs the times of one host.
 //  2. No request that may have written the key stored an unknown value, whether it is undecoded, has a
 //     wide footprint, selects the row by other columns or went to an address that may be the same server.
 //  3. The value is not the initial one. That takes an observation of another initial value, a counter
@@ -89,7 +90,7 @@ func (o *Orderer) emitProvenEdges() {
 		source := h.entries[index].uniqueWrite
 		write := &o.operations[source]
 		followsChange := write.Host == operation.Host && isBefore(write, operation) || hasSeenOtherValue(previous, operation)
-		if h.isInitialExcluded || followsChange && !operation.hasFlag(flagMayBeStale) {
+		if h.isInitialExcluded || followsChange && !operation.hasFlag(flagMayBeStale) && !o.mayBeCached(write, operation) {
 			h.entries[index].isProven = true
 			o.addEdgeTo(source, index, grade{selectRule(write, operation), Proven, BasisUniqueValue, 0})
 		}

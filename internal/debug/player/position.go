@@ -66,7 +66,7 @@ func (p *Player) ExplainWait(processIndex int) (inspect.Link, error) {
 		if err != nil {
 			return inspect.Link{}, err
 		}
-		if edge.From == awaited && !edge.IsRejected && edge.GateAccess == uint64(gate.Access) {
+		if edge.From == awaited && edge.GateAccess == uint64(gate.Access) {
 			return p.NewLink(&edge), nil
 		}
 	}
