@@ -25,6 +25,10 @@ It needs the Debian packages of those clients and servers, and it is not part of
 - **Noise.** Every script takes part in a harmless lost update, and every Python script handles a 404 and a refused connection. In about half of the scenarios each sleep of a Python
   script is inside another unlocked update of a heartbeat key, which the concurrent scenarios share.
 - **Planting.** A recording counts if `main` fails with the expected message and every other script passes.
+- **Control.** `--validate` records each scenario without running `why`, then runs `main` unrecorded and without its competitors. It must pass if the scenario
+  has a race, and fail with the same message if not. A scenario that needs its writer, such as an early read, keeps it and shifts its slots into the safe order.
+  `NAME.log` has the exit status and the end of the standard error of every script in every attempt.
+- **Grading.** `DIR/report.txt` has the true cause and the complete output of `why` for each scenario.
 - **Verdicts.** *Right* names the true cause as confirmed or consistent. *Wrong* states a false cause so, or denies the second actor. The rest is *unsure*:
   a true symptom without its cause (a timeout without the holder), the true cause marked unconfirmed or only listed, or no cause.
 

@@ -3,13 +3,15 @@
     /usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'first_*'
 
 DIR receives a cluster home, and for each scenario NAME.run with the name of its run and NAME.txt with the text of
-`why`. A scenario that has a run is not recorded again. The printed verdict compares only the kind of the cause, so
-read the text before you count it. It needs root, to start PostgreSQL as the user postgres.
+`why`. report.txt has the true cause and the complete text of `why` for every selected scenario. A scenario that has a
+run is not recorded again. The printed verdict compares only the kind of the cause, so read the text before you count
+it. `--validate` checks new scenarios without running `why`. It needs root, to start PostgreSQL as the user postgres.
 """
 import argparse
 import concurrent.futures
 import contextlib
 import importlib
+import inspect
 import json
 import os
 import pathlib
@@ -22,7 +24,7 @@ import zlib
 from typing import Any
 
 import services
-from scenario import SHELL_PRELUDE, Scenario
+from scenario import SLOT_SECONDS, Scenario
 
 SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parent
 STARTUP_SECONDS = 4
@@ -48,19 +50,26 @@ class Checker:
 
     def record_scenario(self, scenario: Scenario) -> None:
         """Record until `main` fails as planted and every other script passes."""
-        for _ in range(ATTEMPT_COUNT):
+        if not self.get_path(scenario, ".run").exists():
+            self.get_path(scenario, ".run").write_text(self.run_until_expected(scenario, is_control=False))
+
+    def run_until_expected(self, scenario: Scenario, is_control: bool) -> str:
+        """Return the name of a run with the expected results. In the control of a race, `main` must pass."""
+        for attempt in range(1, ATTEMPT_COUNT + 1):
             run = f"r{os.urandom(4).hex()}"
             with contextlib.ExitStack() as stack:
-                results = self.run_scripts(stack, scenario, run, services.start_backend(stack, scenario))
+                results = self.run_scripts(stack, scenario, run, services.start_backend(stack, scenario), is_control)
+            with open(self.get_path(scenario, ".log"), "a") as log_file:
+                print(json.dumps({"run": run, "control": is_control, "attempt": attempt, **results}), file=log_file)
             status, error = results["main"]
-            others_passed = not any(result[0] for name, result in results.items() if name != "main")
-            if status and re.search(scenario.error, error) and others_passed:
-                self.get_path(scenario, ".run").write_text(run)
-                return
-        raise RuntimeError(f"did not fail as planted: {results}")
+            must_pass = is_control and scenario.has_race
+            is_expected = not status if must_pass else status and re.search(scenario.error, error)
+            if is_expected and not any(result[0] for name, result in results.items() if name != "main"):
+                return run
+        raise RuntimeError(f"unexpected results of the {'control' if is_control else 'recording'}: {results}")
 
     def run_scripts(self, stack: contextlib.ExitStack, scenario: Scenario, run: str,
-                    variables: dict[str, str]) -> dict[str, tuple[int, str]]:
+                    variables: dict[str, str], is_control: bool) -> dict[str, tuple[int, str]]:
         """Return the exit status and the end of the standard error of each script."""
         name = type(scenario).__name__
         directory = self.output_directory / "work" / run
@@ -77,32 +86,39 @@ class Checker:
         commands = {method[4:]: [sys.executable, str(SOURCE_DIRECTORY / "scenario.py"), scenario.__module__, name,
                                  method[4:]] for method in dir(scenario) if method.startswith("run_")}
         for script, text in {**scenario.shell, "monitor": ""}.items():
-            (directory / f"{script}.sh").write_text(SHELL_PRELUDE + text)
+            (directory / f"{script}.sh").write_text(scenario.get_shell_prelude() + text)
             commands[script] = ["bash", f"{script}.sh"]
-        environment["START_MICROSECONDS"] = str(int((time.time() + STARTUP_SECONDS) * 1e6))
+        start_time = time.time() + STARTUP_SECONDS
         processes = {}
         for script, command in commands.items():
-            if script not in scenario.unrecorded:
+            if is_control and script not in ("main", "monitor", *scenario.bystanders, *scenario.control_slots):
+                continue
+            delay = scenario.control_slots.get(script, 0) * SLOT_SECONDS if is_control else 0
+            environment["START_MICROSECONDS"] = str(int((start_time + delay) * 1e6))
+            if not is_control and script not in scenario.unrecorded:
                 script_run = run + "-other" if script in scenario.other_run else run
                 command = [self.binary, "record", "--required", "--run", script_run, "--name", script, "--", *command]
             with open(directory / f"{script}.stderr", "w") as error_file:
                 processes[script] = subprocess.Popen(command, env=environment, cwd=directory, stderr=error_file,
                                                      stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
-        return {script: (process.wait(), (directory / f"{script}.stderr").read_text()[-600:])
+        return {script: (process.wait(), (directory / f"{script}.stderr").read_text()[-2000:])
                 for script, process in processes.items()}
 
-    def check_scenario(self, scenario: Scenario, record_only: bool) -> str:
+    def check_scenario(self, scenario: Scenario, arguments: argparse.Namespace) -> tuple[str, str]:
+        """Return a summary line and the text of `why`, which is empty if `why` did not run."""
         name = type(scenario).__name__
-        if not self.get_path(scenario, ".run").exists():
-            try:
-                self.record_scenario(scenario)
-            except (RuntimeError, subprocess.CalledProcessError) as error:
-                return f"{name}: NOT RECORDED: {error} {getattr(error, 'stderr', '')}"
+        try:
+            self.record_scenario(scenario)
+            if arguments.validate:
+                self.run_until_expected(scenario, is_control=True)
+        except (RuntimeError, subprocess.CalledProcessError) as error:
+            return f"{name}: NOT PLANTED: {error} {getattr(error, 'stderr', '')}", ""
         run = self.get_path(scenario, ".run").read_text()
-        if record_only:
-            return f"{name}: recorded as {run}"
+        if arguments.validate or arguments.record_only:
+            return f"{name}: recorded as {run}", ""
         start_time = time.monotonic()
-        text = self.run_reprise("why", run, check=False)
+        text = subprocess.run([self.binary, "why", run], env=self.environment, stdout=subprocess.PIPE,
+                              stderr=subprocess.STDOUT, text=True, errors="replace").stdout
         duration = time.monotonic() - start_time
         match = re.search(r"^\w+ cause: (.*) \((\w+)\)$", text, re.MULTILINE)
         kind, confidence = (match[1], match[2]) if match else ("none", "unconfirmed")
@@ -112,8 +128,8 @@ class Checker:
         else:
             verdict = "right" if kind in scenario.kinds.split() else "wrong"
         summary = f"{name}: {verdict}: {kind} ({confidence}), {duration:.1f} s, replay {self.check_replay(text)}"
-        self.get_path(scenario, ".txt").write_text(f"{summary}\nTrue cause: {scenario.__doc__}\n\n{text}")
-        return summary
+        self.get_path(scenario, ".txt").write_text(format_result(scenario, summary, text))
+        return summary, text
 
     def check_replay(self, text: str) -> str:
         """Run the replay command that `text` suggests, and report whether `main` fails in it."""
@@ -124,6 +140,11 @@ class Checker:
         has_failed = any(process["process"] == "main" and process.get("exit_status") != 0
                          for process in report.get("processes", []))
         return "reaches the failure" if has_failed and report["status"] == "reproduced" else "MISSES THE FAILURE"
+
+
+def format_result(scenario: Scenario, summary: str, text: str) -> str:
+    return (f"===== {summary}\nModule: {scenario.__module__}. Race: {'yes' if scenario.has_race else 'no'}.\n"
+            f"True cause: {inspect.getdoc(scenario)}\n\n{text}\n")
 
 
 def create_state(scenario: Scenario, directory: pathlib.Path, environment: dict[str, str]) -> None:
@@ -145,7 +166,8 @@ def create_state(scenario: Scenario, directory: pathlib.Path, environment: dict[
 def load_scenarios(module_glob: str, name_pattern: str) -> list[Any]:
     modules = [importlib.import_module(path.stem) for path in sorted(SOURCE_DIRECTORY.glob(module_glob + ".py"))]
     return [value() for module in modules for name, value in vars(module).items()
-            if isinstance(value, type) and Scenario in value.__bases__ and re.search(name_pattern, name)]
+            if isinstance(value, type) and issubclass(value, Scenario) and value.error
+            and re.search(name_pattern, name)]
 
 
 def main() -> None:
@@ -156,6 +178,7 @@ def main() -> None:
     parser.add_argument("--output-directory", type=pathlib.Path, required=True)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--record-only", action="store_true", help="plant the failures without running why")
+    parser.add_argument("--validate", action="store_true", help="like --record-only, and run each control too")
     arguments = parser.parse_args()
     scenarios = load_scenarios(arguments.modules, arguments.only)
     checker = Checker(arguments.reprise, arguments.output_directory)
@@ -163,9 +186,12 @@ def main() -> None:
         checker.run_reprise("cluster", "up")
         stack.callback(checker.run_reprise, "cluster", "down")
         checker.environment.update(services.start_databases(stack))
+        report_file = stack.enter_context(open(checker.output_directory / "report.txt", "w"))
         with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
-            for summary in executor.map(lambda item: checker.check_scenario(item, arguments.record_only), scenarios):
+            results = executor.map(lambda item: checker.check_scenario(item, arguments), scenarios)
+            for scenario, (summary, text) in zip(scenarios, results):
                 print(summary, flush=True)
+                print(format_result(scenario, summary, text), file=report_file, flush=True)
 
 
 if __name__ == "__main__":

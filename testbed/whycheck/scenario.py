@@ -45,6 +45,9 @@ class Scenario:
     shell: dict[str, str] = {}
     other_run: tuple[str, ...] = ()  # The scripts that are recorded in a second run.
     unrecorded: tuple[str, ...] = ()
+    # The control is an unrecorded run of `main` without its competitors. It passes if and only if has_race is True.
+    bystanders: tuple[str, ...] = ()  # The scripts that only add noise. They run in the control too.
+    control_slots: dict[str, int] = {}  # The other scripts that the control needs, with the delay of each in slots.
     postgres = ""  # The statements that create the initial state.
     mysql = ""
     redis_values: dict[str, str] = {}
@@ -55,6 +58,13 @@ class Scenario:
     documents: dict[str, Any] = {}  # The initial state of the HTTP service and of the device.
     delays: dict[str, list[float]] = {}  # Seconds between effect and reply, for successive requests with a prefix.
     is_serial = False  # Whether the HTTP service and the device handle one request at a time.
+
+    def get_shell_prelude(self) -> str:
+        return SHELL_PRELUDE
+
+    def execute_script(self, script: str) -> None:
+        make_noise()
+        getattr(self, "run_" + script)()
 
     def handle_http(self, state: dict[str, Any], method: str, path: str, body: Any) -> Optional[tuple[int, Any]]:
         """Return the status and body of the reply, or None for the default behavior."""
@@ -146,6 +156,4 @@ def make_noise() -> None:
 
 
 if __name__ == "__main__":
-    selected = getattr(importlib.import_module(sys.argv[1]), sys.argv[2])()
-    make_noise()
-    getattr(selected, "run_" + sys.argv[3])()
+    getattr(importlib.import_module(sys.argv[1]), sys.argv[2])().execute_script(sys.argv[3])
