@@ -21,9 +21,11 @@ type Trials struct {
 	CountWaiters string
 	CountRows    func(reply []byte) int
 
-	// CreateCheckpoint copies the rows and sequences to storage of its session. RestoreCheckpoint, in the same
-	// session, puts them back or fails.
-	CreateCheckpoint, RestoreCheckpoint string
+	// CreateCheckpoint copies the rows and sequences to storage of its session. The statement that FormatRestore returns, in the
+	// same session, puts them all back or changes no row. It fails if any client has been active since the
+	// checkpoint, other than the ownSessionCount sessions that the replay has opened and closed.
+	CreateCheckpoint string
+	FormatRestore    func(ownSessionCount int) string
 	// ParseStartup reports whether a request opens a session, and which database a checkpoint of that session covers.
 	ParseStartup func(request []byte) (database string, isStartup bool)
 

@@ -106,10 +106,14 @@ func (q *sequencer) createCheckpoint() error {
 
 // restoreCheckpoint first ends all sessions. A statement that waits for a lock ends once the holder's session has.
 func (q *sequencer) restoreCheckpoint() error {
-	connections := map[*scratchConnection]bool{}
+	connections, sessions := map[*scratchConnection]bool{}, map[*scratchConnection]bool{}
 	for _, current := range q.steps {
 		connections[current.connection] = connections[current.connection] || current.isWaiting
+		if _, isStartup := q.statements.ParseStartup(current.Sent); isStartup && current.isDone && !current.statement.isFailed {
+			sessions[current.connection] = true
+		}
 	}
+	q.sessionCount += len(sessions)
 	var closing sync.WaitGroup
 	defer closing.Wait()
 	closeConnection := func(connection *scratchConnection) {
@@ -129,7 +133,7 @@ func (q *sequencer) restoreCheckpoint() error {
 		}
 	}
 	closing.Wait()
-	return q.runCheckpointStatement("restore", q.statements.RestoreCheckpoint)
+	return q.runCheckpointStatement("restore", q.statements.FormatRestore(q.sessionCount))
 }
 
 func (q *sequencer) runCheckpointStatement(verb, text string) error {

@@ -4,6 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/replay"
 )
@@ -30,9 +34,14 @@ func runSequencer(t *testing.T, options Options, change func(steps []*step)) (*r
 	standIn, err := Prepare(t.Context(), options)
 	requireNoError(t, err)
 	change(standIn.sequencers[0].steps)
+	return finishStandIn(t, standIn)
+}
+
+func finishStandIn(t *testing.T, standIn *StandIn) (*replay.Divergence, Counts) {
+	t.Helper()
 	standIn.Start(t.Context(), func() {})
 	result := &replay.Result{Status: replay.StatusReproduced}
-	_, err = standIn.Finish(result)
+	_, err := standIn.Finish(result)
 	requireNoError(t, err)
 	return result.Divergence, standIn.GetCounts()
 }
@@ -70,6 +79,16 @@ func TestDatabaseIsRestoredToReverseCommits(t *testing.T) {
 					t.Errorf("divergence %+v and counts %+v, expected no restart because of the schema", divergence, counts)
 				}
 			})
+			t.Run("not on a server that refuses the checkpoint", func(t *testing.T) {
+				log := recordStatements(t, server, lateEvidence[1:4])
+				standIn, err := Prepare(t.Context(), newOptions(t, log, server.Address, 0, 1))
+				requireNoError(t, err)
+				statements := *standIn.sequencers[0].statements
+				statements.CreateCheckpoint, standIn.sequencers[0].statements = "BEGIN NOT SUPPORTED", &statements // as Oracle MySQL sees a compound statement
+				if divergence, counts := finishStandIn(t, standIn); divergence == nil || !strings.Contains(divergence.Reason, "copy the scratch database: error") || counts.RestartCount != 0 {
+					t.Errorf("divergence %+v and counts %+v, expected no restart because of the failed copy", divergence, counts)
+				}
+			})
 			t.Run("not against an edge that is more than a guess", func(t *testing.T) {
 				divergence, _ := replayStatements(t, lateEvidence, func(steps []*step) {
 					findStep(steps, "vlan * 10").required = []*step{findStep(steps, "vlan + 1 WHERE")}
@@ -94,5 +113,19 @@ func TestDatabaseIsRestoredToReverseCommits(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestNoCheckpointCoversSeveralDatabases(t *testing.T) {
+	selected, err := decode.FindProtocol(sqltest.PostgreSQL)
+	requireNoError(t, err)
+	created := &sequencer{statements: selected.Trials}
+	for _, database := range []string{"first", "second"} {
+		startup, err := (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "fleet", "database": database}}).Encode(nil)
+		requireNoError(t, err)
+		created.steps = append(created.steps, &step{effect: &effect{Recorded: protocol.Recorded{Sent: startup}}})
+	}
+	if err := created.createCheckpoint(); err == nil || !strings.Contains(err.Error(), "2 databases") {
+		t.Errorf("the error is %v, expected a refusal of 2 databases", err)
 	}
 }

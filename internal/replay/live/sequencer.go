@@ -42,6 +42,8 @@ type sequencer struct {
 	steps      []*step          // by the time of their sends
 	monitor    *trial           // see askMonitor
 	results    chan trialResult // of the steps that have isWaiting
+	// sessionCount is the number of sessions that the earlier passes opened.
+	sessionCount int
 	pass
 }
 

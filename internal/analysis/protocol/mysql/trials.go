@@ -17,7 +17,7 @@ var trials = protocol.Trials{
 		Start: []string{"SAVEPOINT reprise"}, Undo: []string{"ROLLBACK TO reprise", resetLockTimeout},
 		Keep: []string{resetLockTimeout}, KeepFailure: []string{resetLockTimeout}, Abort: []string{"ROLLBACK", resetLockTimeout},
 	},
-	CreateCheckpoint: createCheckpoint, RestoreCheckpoint: restoreCheckpoint, ParseStartup: parseStartup,
+	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseStartup,
 	FailAtLock: "SET innodb_lock_wait_timeout = 0", Rollback: "ROLLBACK", EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
 }
 

@@ -23,7 +23,7 @@ var trials = protocol.Trials{
 	FailAtLock: "SET LOCAL lock_timeout = 1", WaitAtLock: "SET LOCAL lock_timeout = 1000", Rollback: "ROLLBACK",
 	TakeSnapshot: "SELECT", DisableSerializationChecks: "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
 	CountWaiters: "SELECT DISTINCT pid FROM pg_locks WHERE NOT granted", CountRows: countRows,
-	CreateCheckpoint: createCheckpoint, RestoreCheckpoint: restoreCheckpoint, ParseStartup: parseDatabaseName,
+	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseDatabaseName,
 	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
 }
 

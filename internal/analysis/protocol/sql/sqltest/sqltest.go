@@ -4,7 +4,9 @@ package sqltest
 
 import (
 	"encoding/binary"
+	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -116,6 +118,23 @@ func (s *Server) Connect(t *testing.T) *Client {
 	client.SendBytes(startup)
 	client.Handshake = client.ReadReply()
 	return client
+}
+
+// Close ends the session, and returns once the server has closed the connection too.
+func (c *Client) Close() {
+	if stream, isStream := c.socket.(*net.TCPConn); isStream && stream.CloseWrite() == nil {
+		c.AwaitClose()
+	}
+	c.socket.Close()
+}
+
+// AwaitClose discards what the server sends until it closes the connection.
+func (c *Client) AwaitClose() {
+	c.t.Helper()
+	requireNoError(c.t, c.socket.SetReadDeadline(time.Now().Add(time.Minute)))
+	if _, err := io.Copy(io.Discard, c.socket); os.IsTimeout(err) {
+		c.t.Fatal(err)
+	}
 }
 
 // SendBytes sends a request without waiting for its reply.
