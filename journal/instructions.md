@@ -35,11 +35,30 @@ It was compared with `objdump` on 2,331 programs and libraries of Debian 12 and 
 | OpenTofu | 59 ms |
 | Node | 145 ms |
 
-A short table between two functions can be valid code: four bytes `0f 31 90 c3` after a `ret` were patched, and the program printed another number. So a site outside `.eh_frame`
-is now judged by the closest symbol or reference before it, and left alone if that is an object or a load. On 2,207 sites in the programs and libraries of Debian 12 and in a test program, that removed only the planted one.
-A `lea` is ambiguous. It counts as data only if a function there would have had a symbol or an unwind entry, so a stripped program's assembly code that takes the address of its own table is still patched.
+### Code or data
 
-The opposite fault was a function within 256 bytes of a table, whose site was dropped. It is now found by decoding that function from the start that `.eh_frame` gives.
+A short table between two functions can be valid code: four bytes `0f 31 90 c3` after a `ret` were patched, and the program printed another number. The first fix judged a site outside `.eh_frame`
+by the closest symbol or reference before it. A `lea` is ambiguous, so it still patched a table that only stripped assembly refers to, and left a function that only a pointer leads to unpatched without a gap.
+
+The fault of that model was that it had to answer yes or no. There are now three answers. The scanner follows the control flow within 4 KiB of each candidate, from unwind entries, function symbols and
+the targets of calls, and stops after a call if the next address is used as data. What it reaches is patched, as are the cases of a `switch`. What a load refers to is data. The rest is left alone and
+listed in the recording, so that a replay that differs halts at a gap with its offset.
+
+On 3,565 programs and libraries of Debian 12, conda-forge and the Google Cloud SDK, the two versions took 11.4 and 11.6 s, and agreed on all but about 90 of 2,650 sites:
+
+| Difference | Sites |
+|---|---|
+| The old version patched the middle of `mov (%rdi), %rcx; xor %eax, %eax` in the Spanner emulator. The linker had padded with one zero byte, from which all 15 decodings agreed on the wrong boundaries | 1 |
+| Newly found `cpuid` in Node and GnuTLS | 6 |
+| `cpuid` and `xgetbv` of Chromium, which has no unwind tables, are no longer patched | 55 |
+| Newly listed as unrecorded in `shellcheck`, whose compiler puts a table before each function | 18 |
+
+Execute-only pages would tell data from code exactly, but need protection keys, which this processor lacks. Hardware breakpoints need `perf_event_open`, which Debian forbids to users, and there are four.
+
+### Generated code
+
+`rdrand` cannot be made to fault. Calling every divergence of a program with generated code a gap would hide faults of Reprise in all of Node and Java. So after a divergence replay searches that code in the
+stopped process, and reports a gap if it finds such an instruction, or if some of the code has been unmapped.
 
 ## Getting the sites to the shim
 

@@ -154,3 +154,43 @@ func measureAddress(code []byte) int {
 	}
 	return size
 }
+
+// successorKind says what follows an instruction, apart from the target of a relative branch.
+type successorKind uint8
+
+const (
+	nextInstruction successorKind = iota
+	nextIfReturning               // after a call or a system call
+	computedSuccessor
+	noSuccessor
+)
+
+const callOpcode, jumpOpcode, returnOpcode = 0xe8, 0xe9, 0xc3
+
+// isLongConditionalJump examines the byte after an escape opcode.
+func isLongConditionalJump(opcode byte) bool { return opcode&0xf0 == 0x80 }
+
+// decodeSuccessors examines a valid instruction without its prefixes. distance leads from its end to the target of a relative branch.
+func decodeSuccessors(code []byte) (successor successorKind, distance int, isBranch bool) {
+	const shortJumpOpcode, returnAndPopOpcode, breakpointOpcode, groupOpcode, systemCallOpcode = 0xeb, 0xc2, 0xcc, 0xff, 0x05
+	const callExtension, jumpExtension = 2, 4
+	switch opcode := code[0]; {
+	case opcode == shortJumpOpcode:
+		return noSuccessor, int(int8(code[1])), true
+	case opcode&0xf0 == 0x70, opcode&0xfc == 0xe0: // jcc and loop
+		return nextInstruction, int(int8(code[1])), true
+	case opcode == jumpOpcode:
+		return noSuccessor, int(int32(order.Uint32(code[1:]))), true
+	case opcode == callOpcode:
+		return nextIfReturning, int(int32(order.Uint32(code[1:]))), true
+	case opcode == escapeOpcode && isLongConditionalJump(code[1]):
+		return nextInstruction, int(int32(order.Uint32(code[2:]))), true
+	case opcode == returnOpcode, opcode == returnAndPopOpcode, opcode == breakpointOpcode:
+		return noSuccessor, 0, false
+	case opcode == groupOpcode && code[1]>>3&7 == jumpExtension:
+		return computedSuccessor, 0, false
+	case opcode == groupOpcode && code[1]>>3&7 == callExtension, opcode == escapeOpcode && code[1] == systemCallOpcode:
+		return nextIfReturning, 0, false
+	}
+	return nextInstruction, 0, false
+}

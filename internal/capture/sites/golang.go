@@ -49,7 +49,6 @@ func findGoSites(file *elf.File, content io.ReaderAt) []event.Site {
 
 // findReturns returns the offset of each ret of a function.
 func findReturns(content io.ReaderAt, target function) (offsets []uint64) {
-	const returnOpcode = 0xc3
 	code := readBytes(content, target.offset, int(min(target.size, windowSize)))
 	for position := 0; position < len(code); {
 		size, _ := measureInstruction(code[position:])

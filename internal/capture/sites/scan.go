@@ -8,7 +8,7 @@
 // have further sites, at which their threads can be preempted and their TLS plaintext is recorded (golang.go).
 //
 // Patching data would corrupt a script, and libraries such as OpenSSL keep tables among their code. So
-// bytes count as an instruction only if the code around them decodes without a doubt; see isInstruction and data.go.
+// bytes are patched only if control flow leads to them from a function; see data.go and flow.go.
 package sites
 
 import (
@@ -41,7 +41,7 @@ type scanner struct {
 	scannedSize                    uint64
 	buffer                         []byte
 	sites                          []event.Site
-	undecodable                    []event.Site // the bytes of a site, near others that are not code
+	candidates                     []candidate // of the current section
 }
 
 // Scan returns the sites of a program or library in ascending order, or an error if it must not be patched.
@@ -67,7 +67,9 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 	}
 	for _, section := range listSections(file) {
 		if isCode(section) {
-			err = s.visitBlocks(content, section, s.findInstructions)
+			if err = s.visitBlocks(content, section, s.findInstructions); err == nil {
+				err = s.selectSites(file, content, section)
+			}
 		} else if section.Name == ".noptrdata" {
 			err = s.visitBlocks(content, section, s.findVsyscallPointers)
 		}
@@ -77,12 +79,6 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 	}
 	if len(s.sites) > maxSiteCount {
 		return nil, fmt.Errorf("the file has over %d sites", maxSiteCount)
-	}
-	if len(file.Sections) == 0 && len(s.undecodable) > 0 { // it may be code beside the padding between two sections
-		return nil, errors.New("the file has no section headers, and bytes that may be a site")
-	}
-	if err := s.separateData(file, content); err != nil {
-		return nil, err
 	}
 	for _, section := range listSections(file) {
 		if len(s.sites) == 0 || section.Name != ".rodata" {
@@ -139,7 +135,7 @@ func (s *scanner) visitBlocks(content io.ReaderAt, section *elf.Section, visit f
 		return fmt.Errorf("the sections have over %d bytes", maxScannedSize)
 	}
 	for position, size := 0, int(section.FileSize); position < size; position += blockSize {
-		if len(s.sites) > maxSiteCount {
+		if len(s.sites)+len(s.candidates) > maxSiteCount {
 			return fmt.Errorf("the file has over %d sites", maxSiteCount)
 		}
 		start := min(position, precedingSize)
@@ -174,12 +170,9 @@ func (b block) newSite(index int, isIdentity bool) event.Site {
 
 func (s *scanner) findInstructions(b block) {
 	b.findAll("\x0f", func(index int) {
-		if isSite, isIdentity := s.classifySite(b.content[index+1:]); isSite {
-			isFound, isDecodable := decodeAround(b.content, index)
-			if isFound {
-				s.sites = append(s.sites, b.newSite(index, isIdentity))
-			} else if !isDecodable && len(s.undecodable) < maxSiteCount {
-				s.undecodable = append(s.undecodable, b.newSite(index, isIdentity))
+		if site, isSite := s.classifySite(b, index); isSite {
+			if isFound, isDecodable := decodeAround(b.content, index); isFound || !isDecodable {
+				s.candidates = append(s.candidates, candidate{site, isFound})
 			}
 		}
 	})
@@ -213,24 +206,39 @@ func isVsyscall(address uint64) bool {
 	return offset%event.VsyscallSpacing == 0 && offset/event.VsyscallSpacing < uint64(len(event.Vsyscalls))
 }
 
-// classifySite examines the bytes after an escape opcode.
+const cpuidOpcode = 0xa2
+
+// classifySite examines the bytes after the escape opcode at index.
 //
 // Every process runs glibc's start-up code, so that gets no recorded site that it can do without: its cpuid
 // ignores the core that it runs on, and its rdtsc only serves LD_DEBUG=statistics and, since glibc 2.30, the spins of a mutex.
-func (s *scanner) classifySite(code []byte) (isSite, isIdentity bool) {
-	if len(code) < 2 {
-		return false, false
-	}
-	switch {
-	case code[0] == 0xa2: // cpuid
-		return true, s.isLoader || s.isLibc
+func (s *scanner) classifySite(b block, index int) (site event.Site, isSite bool) {
+	switch code := b.content[index+1:]; {
+	case len(code) < 2:
+		return site, false
+	case code[0] == cpuidOpcode:
+		return b.newSite(index, s.isLoader || s.isLibc), true
 	case code[0] == 0x01 && code[1] == 0xd0: // xgetbv
-		return true, true
+		return b.newSite(index, true), true
 	case code[0] == 0x31, code[0] == 0x01 && code[1] == 0xf9: // rdtsc and rdtscp
-		return !s.isLoader && !s.isRecentLibc, false
-	default: // rdrand, rdseed and rdpid
-		return code[0] == 0xc7 && code[1] >= 0xf0, false
+		return b.newSite(index, false), !s.isLoader && !s.isRecentLibc
+	case code[0] == 0xc7 && code[1] >= 0xf0: // rdrand, rdseed and rdpid
+		return b.newSite(index, false), true
+	case code[0] == 0x03 && code[1] >= 0xc0, code[0] == 0x01 && code[1] == 0xfd: // lsl, which reads the processor's number, and rdpru
+		return event.NewUnrecordedSite(uint32(b.offset) + uint32(index)), true
 	}
+	return site, false
+}
+
+// HasUnrecordedInstruction reports whether generated code may have an instruction whose result differs between executions.
+// cpuid does not count: every compiler has it, and it differs only in the number of the core.
+func HasUnrecordedInstruction(code []byte) (isFound bool) {
+	b := block{content: code, end: len(code)}
+	b.findAll("\x0f", func(index int) {
+		site, isSite := new(scanner).classifySite(b, index)
+		isFound = isFound || isSite && site.Value != event.IdentityOpcode && code[index+1] != cpuidOpcode && reachesReturn(code[index:])
+	})
+	return isFound
 }
 
 // isInstruction reports whether code[index] is the first opcode byte of an instruction, which has only prefixes that the shim knows.

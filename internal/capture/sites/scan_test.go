@@ -26,15 +26,15 @@ func requireOutput(t testing.TB, name string, arguments ...string) string {
 	return string(output)
 }
 
-// assemble returns a library in which each of parts lies between runs of ordinary code.
+// assemble returns a stripped library in which each of parts lies between runs of ordinary code. The first run starts its entry point.
 func assemble(t testing.TB, parts ...string) []byte {
 	t.Helper()
 	const code = "\n.text\n.rept 100\nadd %rcx, %rax\n.endr\n"
 	path := filepath.Join(t.TempDir(), "library")
-	if err := os.WriteFile(path+".s", []byte(code+strings.Join(parts, code)+code), 0o600); err != nil {
+	if err := os.WriteFile(path+".s", []byte(".globl _start\n_start:"+code+strings.Join(parts, code)+code), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	requireOutput(t, "gcc", "-shared", "-nostdlib", "-s", "-o", path, path+".s")
+	requireOutput(t, "gcc", "-shared", "-nostdlib", "-s", "-e", "_start", "-o", path, path+".s")
 	content, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
@@ -91,8 +91,8 @@ func TestScanNeedsNoSectionHeaders(t *testing.T) {
 		clear(content[sectionCountField:][:4])
 		return Scan(bytes.NewReader(content))
 	}
-	if sites, err := scanStripped(assemble(t, "rdtsc\nret\n.quad 0")); err == nil {
-		t.Errorf("found %v beside padding, expected an error", sites)
+	if sites, err := scanStripped(assemble(t, "rdtsc\nret\n.quad 0")); err != nil || describeSites(sites) != "patched" {
+		t.Errorf("found %v beside padding with error %v, expected one site", sites, err)
 	}
 	content := assemble(t, "rdtsc", ".section .rodata\nrdtsc")
 	expected, _ := Scan(bytes.NewReader(content))
@@ -104,7 +104,7 @@ func TestScanNeedsNoSectionHeaders(t *testing.T) {
 func TestScanLeavesOperandsAndTablesAlone(t *testing.T) {
 	t.Parallel()
 	parts := []string{"mov $0x310f, %eax", "movabs $0xa20f9090909090, %rax", "cmpxchg16b (%rax)", "mov $0xffffffffff600000, %rax\ncmp %rax, %rcx",
-		".long 0, 0, 0x310f, 0, 0", ".section .rodata\nrdtsc"}
+		"ret\n.long 0, 0, 0x310f, 0, 0", ".section .rodata\nrdtsc"}
 	random := rand.New(rand.NewPCG(1, 2))
 	for index := range 500 { // tables like those of OpenSSL, which have the bytes of rdtsc at every distance from the code
 		words := make([]string, 32)
@@ -114,25 +114,50 @@ func TestScanLeavesOperandsAndTablesAlone(t *testing.T) {
 		words[index%len(words)] = fmt.Sprint(random.Uint64()<<16 | 0x310f)
 		parts = append(parts, ".quad "+strings.Join(words, ", "))
 	}
-	if sites, err := Scan(bytes.NewReader(assemble(t, parts...))); err != nil || len(sites) > 0 {
-		t.Errorf("found the sites %v with error %v, expected none", sites, err)
+	if sites, err := Scan(bytes.NewReader(assemble(t, parts...))); err != nil || strings.Contains(describeSites(sites), "patched") {
+		t.Errorf("found the sites %v with error %v, expected none to patch", sites, err)
 	}
+}
+
+func describeSites(sites []event.Site) string {
+	var words []string
+	for _, site := range sites {
+		words = append(words, map[bool]string{false: "patched", true: "unrecorded"}[site.IsUnrecorded()])
+	}
+	return strings.Join(words, " ")
 }
 
 func TestScanSeparatesDataFromCode(t *testing.T) {
 	t.Parallel()
-	for source, expectedCount := range map[string]int{
-		"mov 1f(%rip), %eax\nret\n1: nop\nrdtsc\nret":                                        0,
-		".cfi_startproc\nlea 1f(%rip), %rax\nret\n.cfi_endproc\n1: ret\nrdtsc":               0,
-		".globl table\n.type table, @object\ntable: rdtsc":                                   0,
-		"mov $0x0105, %eax\nadd %cl, %cl\nnop\nrdtsc":                                        1, // the immediate resembles a relative operand
-		".quad 0\n.cfi_startproc\nrdtsc\nmov $0x310f, %eax\nret\n.cfi_endproc\n.quad 0x310f": 1,
-		"lea 1f(%rip), %rax\nret\n1: rdtsc\nret":                                             1,
-		"mov 1f(%rip), %eax\ncall 2f\nret\n1: rdtsc\n2: rdtsc\nret":                          1,
-		"mov 1f(%rip), %eax\nret\n1: nop\n.cfi_startproc\nrdtsc\nret\n.cfi_endproc":          1,
+	for source, expected := range map[string]string{
+		// Data.
+		"mov 1f(%rip), %eax\nret\n1: nop\nrdtsc\nret":                                "",
+		"ret\n.globl table\n.type table, @object\ntable: rdtsc":                      "",
+		".cfi_startproc\nmov 1f(%rip), %eax\njmp *%rdi\n1: rdtsc\nret\n.cfi_endproc": "",
+		"mov 1f(%rip), %eax\nsyscall\n1: rdtsc\nret":                                 "",
+		"jmp 1f\n.byte 0\n1: mov (%rdi), %rcx\nxor %eax, %eax\nret":                  "", // decodes as an rdtsc from the padding on
+
+		// Data or a function that only a pointer leads to.
+		"lea 1f(%rip), %rax\nret\n1: rdtsc\nret":                                     "unrecorded",
+		"lea 1f(%rip), %rbx\ncall abort@plt\n1: rdtsc\nret":                          "unrecorded",
+		".cfi_startproc\nlea 1f(%rip), %rax\nret\n.cfi_endproc\n1: ret\nrdtsc":       "unrecorded",
+		".cfi_startproc\nlea 1f(%rip), %rax\njmp *%rdi\n1: rdtsc\nret\n.cfi_endproc": "unrecorded",
+		".cfi_startproc\ncall abort@plt\n.cfi_endproc\nrdtsc\nret":                   "unrecorded",
+		"ret\n1: rdtsc\nret\n.data\n.quad 1b":                                        "unrecorded",
+		"ret\n.quad 0\n1: rdrand %eax\nret\n.quad 0\n.data\n.quad 1b":                "unrecorded",
+
+		// Code.
+		"lsl %eax, %eax": "unrecorded",
+		"mov $0x0105, %eax\nadd %cl, %cl\nnop\nrdtsc":                                             "patched", // the immediate resembles a relative operand
+		"ret\n.quad 0\n.cfi_startproc\nrdtsc\nmov $0x310f, %eax\nret\n.cfi_endproc\n.quad 0x310f": "patched",
+		"mov 1f(%rip), %eax\ncall 2f\nret\n1: rdtsc\n2: rdtsc\nret":                               "patched",
+		"mov 1f(%rip), %eax\nret\n1: nop\n.cfi_startproc\nrdtsc\nret\n.cfi_endproc":               "patched",
+		"jmp 2f\n.quad 0\n1: rdtsc\nret\n.quad 0\n2: jz 1b":                                       "patched",
+		"ret\n.cfi_startproc\njmp *%rdi\nrdtsc\nret\n.cfi_endproc":                                "patched",
+		"call untyped@plt\nret\n.globl untyped\nuntyped: cpuid\nret":                              "patched",
 	} {
-		if sites, err := Scan(bytes.NewReader(assemble(t, source))); err != nil || len(sites) != expectedCount {
-			t.Errorf("found the sites %v with error %v in %q, expected %d", sites, err, source, expectedCount)
+		if sites, err := Scan(bytes.NewReader(assemble(t, source))); err != nil || describeSites(sites) != expected {
+			t.Errorf("found the sites %v with error %v in %q, expected %q", sites, err, source, expected)
 		}
 	}
 }
@@ -140,7 +165,7 @@ func TestScanSeparatesDataFromCode(t *testing.T) {
 func TestScanCrossesBlocks(t *testing.T) {
 	t.Parallel()
 	const count = blockSize/4 + 100
-	content := assemble(t, fmt.Sprintf(".fill %d, 1, 0x90\n.rept 200\nrdtscp\n.endr\n.fill %d, 1, 0x90", blockSize-600, count))
+	content := assemble(t, fmt.Sprintf(".fill %d, 1, 0x90\n.cfi_startproc\n.cfi_endproc\n.rept 200\nrdtscp\n.endr\n.fill %d, 1, 0x90", blockSize-600, count))
 	if sites, err := Scan(bytes.NewReader(content)); err != nil || len(sites) != 200 {
 		t.Errorf("found %d sites with error %v, expected 200", len(sites), err)
 	}

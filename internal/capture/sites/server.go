@@ -20,7 +20,7 @@ import (
 
 const (
 	// tableVersion changes with the layout of a table and with the rules of Scan.
-	tableVersion = 6
+	tableVersion = 7
 	// TablePattern matches the names of table files.
 	TablePattern = "sites-*"
 

@@ -46,7 +46,7 @@ func (w *stubWriter) hasRoom(size int) bool {
 
 // addStub makes target run code[start:] first, which may change the flags. It fails without room, or if the prologue is not one that Go writes.
 func (w *stubWriter) addStub(target function, code []byte, start uint64) (isAdded bool) {
-	const compareStack, compareFrame, jumpOpcode = "\x49\x3b\x66\x10", "\x4d\x3b\x66\x10", 0xe9
+	const compareStack, compareFrame = "\x49\x3b\x66\x10", "\x4d\x3b\x66\x10"
 	if target.size == 0 || !w.hasRoom(stubSize) {
 		return false
 	}

@@ -62,6 +62,17 @@ type Site struct {
 	_          uint16
 }
 
+// escapeOpcode is the first opcode byte of the instructions that have sites.
+const escapeOpcode = 0x0f
+
+// NewUnrecordedSite marks bytes that may be an instruction whose result is not recorded. Patching it changes nothing.
+func NewUnrecordedSite(offset uint32) Site {
+	return Site{Offset: offset, Value: escapeOpcode, IsIdentity: true}
+}
+
+// IsUnrecorded reports whether s is from NewUnrecordedSite.
+func (s Site) IsUnrecorded() bool { return s == NewUnrecordedSite(s.Offset) }
+
 const (
 	// SiteSize is the encoded size of a Site.
 	SiteSize = 8
