@@ -25,7 +25,7 @@ export CGO_ENABLED := 0
 build: shim ## Build bin/reprise
 	go build -trimpath -ldflags=-E=reprise/internal/capture/launch.startProcess -o build/linked/ ./cmd/reprise
 	@mkdir -p bin
-	go run ./packaging/shrinkbss build/linked/reprise $(BINARY)
+	go run ./packaging/postlink build/linked/reprise $(BINARY)
 
 shim: ## Compile the C shim, which the binary embeds
 	@command -v go >/dev/null || { echo "Go 1.21 or later is required; it downloads the version in go.mod." >&2; exit 1; }

@@ -10,4 +10,10 @@ nothing said why. 32 MiB of that is one zero-initialized array, `crypto/internal
 | A stub as the only loaded segment, which maps the rest from `/proc/self/exe` | Would work under any limit. Rejected without a trial: every command would depend on `/proc`, and debuggers on our own segment table |
 | Shorten the zero-initialized segment after linking, and map the array in the entry point once the limits are checked | Chosen. The command now runs at `ulimit -v 20000` and `-d 4000` with an 18 MB binary |
 
-Below the size of the binary itself the kernel still kills the process. The build fails if a Go release moves or removes the array.
+The build fails if a Go release moves or removes the array.
+
+## Below the size of the binary
+
+That left a silent death below 23 MB. The rejected stub needs no `/proc` after all: `mremap` extends a mapping of a file without a descriptor. The kernel now maps one page of the text and one of the
+read-only data, and 40 instructions extend both. Under a hard limit that is too low for the runtime anyway, they install a handler that maps each page at its first use. The code that saves the refusal and runs the
+command unrecorded then works unchanged, where a fallback in assembly would have lost the run's gap. The price is that `strip` breaks the installed binary, and that debuggers need `build/linked/reprise`.

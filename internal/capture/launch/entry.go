@@ -11,7 +11,7 @@ import (
 // The code in this file, and all that it calls, runs before the Go runtime has started. It
 // must not allocate, panic, or read a variable that a package initializer sets.
 
-// startProcess is the entry point of the binary: the Makefile names it in the linker's -E flag.
+// startProcess is the entry point that the Makefile names in the linker's -E flag. loadSegments precedes it.
 func startProcess() //nolint:unused // see above
 
 func handleRuntimeCall() //nolint:unused // startProcess passes its address

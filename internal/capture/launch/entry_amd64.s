@@ -19,6 +19,8 @@
 
 // startProcess calls prepareProcess on a placeholder goroutine, and then starts the Go runtime.
 TEXT ·startProcess(SB), NOSPLIT|NOFRAME, $0-0
+	LEAQ ·loadSegments(SB), SI // keeps the linker from dropping these two
+	LEAQ ·mapMissingPage(SB), SI
 	LEAQ ·placeholderGoroutine(SB), SI
 	MOVQ SI, ·threadStorage(SB)
 	LEAQ ·threadStorage+8(SB), SI

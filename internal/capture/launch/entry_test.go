@@ -20,7 +20,7 @@ func runUnderLimit(t *testing.T, cluster *testcluster.Cluster, limit string, arg
 
 func TestCommandIsRecordedUnderLimits(t *testing.T) {
 	cluster := testcluster.Start(t)
-	for index, limit := range []string{"-v 240000", "-v 300000", "-v 1200000", "-v 8000000", "-Sv 40000", "-d 100000", "-Sd 4000", "-Sn 10"} {
+	for index, limit := range []string{"-v 240000", "-v 300000", "-v 1200000", "-v 8000000", "-Sv 40000", "-Sv 12000", "-d 100000", "-Sd 4000", "-Sn 10"} {
 		run := fmt.Sprint("run", index)
 		native := runUnderLimit(t, cluster, limit, "bash", "-c", printState)
 		if recorded := runUnderLimit(t, cluster, limit, cluster.Binary, "record", "--required", "--run", run, "bash", "-c", printState); recorded != native {
@@ -66,7 +66,7 @@ func TestScriptKeepsItsAddressSpace(t *testing.T) {
 
 func TestCommandBelowRuntimeLimitsLeavesGap(t *testing.T) {
 	cluster := testcluster.Start(t, "[recording]\nexclude = ['skipped']")
-	for index, limit := range []string{"-v 100000", "-d 40000", "-n 10"} {
+	for index, limit := range []string{"-v 100000", "-v 8000", "-d 40000", "-n 10"} {
 		run := fmt.Sprint("run \"", index)
 		runUnderLimit(t, cluster, limit, cluster.Binary, "record", "--run", run, "--name=skipped", "true")
 		runUnderLimit(t, cluster, limit, "env", "REPRISE_RUN="+run, cluster.Binary, "record", "--label", "a=b", "--", "echo", strings.Repeat("\\\n", 50_000), "last")
@@ -81,7 +81,7 @@ func TestCommandRunsUnrecordedBelowRuntimeLimits(t *testing.T) {
 	cluster := testcluster.New(t)
 	_, err := os.Stat("/dev/log")
 	hasSyslog := err == nil
-	for _, limit := range []string{"-v 100000", "-v 40000", "-d 40000", "-d 4000", "-n 10"} {
+	for _, limit := range []string{"-v 100000", "-v 40000", "-v 8000", "-d 40000", "-d 4000", "-n 10"} {
 		native := runUnderLimit(t, cluster, limit, "bash", "-c", printState)
 		for _, flags := range [][]string{{}, {"--"}, {"--run", "--required", "--name=a", "--name", "b", "--label", "c=d"}} {
 			result := runUnderLimit(t, cluster, limit, append(append([]string{cluster.Binary, "record"}, flags...), "bash", "-c", printState)...)

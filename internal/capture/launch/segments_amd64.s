@@ -1,0 +1,91 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+// The build copies these two functions, so they must not refer to symbols.
+
+#define SYS_open 2
+#define SYS_close 3
+#define SYS_mmap 9
+#define SYS_rt_sigaction 13
+#define SYS_rt_sigreturn 15
+#define SYS_mremap 25
+#define SYS_getrlimit 97
+#define SYS_setrlimit 160
+#define SYS_exit_group 231
+#define RLIMIT_AS 9
+#define SIGSEGV 11
+#define ACTION_FLAGS 0x04000004 // SA_RESTORER and SA_SIGINFO
+#define PROT_READ_EXEC 5
+#define MAP_PRIVATE_NOREPLACE 0x100002
+#define PAGE_SIZE 4096
+#define FAULT_ADDRESS 16 // in siginfo_t
+
+#define INVOKE(number) MOVL $number, AX; SYSCALL
+
+TEXT ·loadSegments(SB), NOSPLIT|NOFRAME, $0-0
+	MOVL $const_LoadParametersAddress, BX
+	LEAQ -32(SP), R12 // the inherited limits, and then the raised ones
+	MOVL $RLIMIT_AS, DI
+	MOVQ R12, SI
+	INVOKE(SYS_getrlimit)
+	MOVQ 8(R12), CX
+	CMPQ CX, $const_minLoadedAddressSpace
+	JCS  mapOnDemand
+	MOVQ CX, 16(R12)
+	MOVQ CX, 24(R12)
+	LEAQ 16(R12), SI
+	INVOKE(SYS_setrlimit)
+
+	MOVL $const_TextAddress, DI
+	MOVL $PAGE_SIZE, SI
+	MOVQ LoadParameters_TextSize(BX), DX
+	XORL R10, R10
+	INVOKE(SYS_mremap)
+	MOVQ LoadParameters_ConstantsAddress(BX), DI
+	MOVQ LoadParameters_ConstantsSize(BX), DX
+	INVOKE(SYS_mremap)
+
+	MOVL $RLIMIT_AS, DI
+	MOVQ R12, SI
+	INVOKE(SYS_setrlimit)
+	JMP  start
+
+mapOnDemand:
+	MOVQ $const_PageHandlerAddress, 0(R12) // a SignalAction
+	MOVQ $ACTION_FLAGS, 8(R12)
+	MOVQ $0, 24(R12)
+	MOVL $SIGSEGV, DI
+	MOVQ R12, SI
+	XORL DX, DX
+	MOVL $8, R10
+	INVOKE(SYS_rt_sigaction)
+
+start:
+	MOVQ LoadParameters_EntryAddress(BX), AX
+	JMP  AX
+
+// Offsets in the file equal those from TextAddress.
+TEXT ·mapMissingPage(SB), NOSPLIT|NOFRAME, $0-0
+	MOVQ FAULT_ADDRESS(SI), BX
+	ANDQ $-PAGE_SIZE, BX
+	MOVL $(const_LoadParametersAddress+LoadParameters_ExecutablePath), DI
+	XORL SI, SI
+	INVOKE(SYS_open)
+	MOVQ BX, DI
+	MOVL $PAGE_SIZE, SI
+	MOVL $PROT_READ_EXEC, DX
+	MOVL $MAP_PRIVATE_NOREPLACE, R10
+	MOVQ AX, R8
+	LEAQ -const_TextAddress(BX), R9
+	INVOKE(SYS_mmap)
+	CMPQ AX, BX
+	JNE  fail
+	MOVQ R8, DI
+	INVOKE(SYS_close)
+	ADDQ $8, SP
+	INVOKE(SYS_rt_sigreturn)
+
+fail:
+	MOVL $const_ExitNotRecorded, DI
+	INVOKE(SYS_exit_group)
+	UNDEF
