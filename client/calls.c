@@ -3,10 +3,6 @@
 
 static const struct call_spec call_specs[] = CALL_SPECS;
 static const struct ethtool_layout ethtool_layouts[] = ETHTOOL_LAYOUTS;
-// The last small mappings that other processes can write. Each call that may have waited for them
-// outputs their content.
-static struct iovec shared_mappings[SHARED_MAPPING_COUNT];
-static size_t shared_count;
 
 // Returns the bytes at address as a little-endian integer, or 0 if they are unreadable.
 OUT_OF_LINE uint64_t read_integer(uint64_t address, size_t size) {
@@ -70,14 +66,6 @@ void finish_call(struct thread *thread, const struct call *call) {
     return pop_signal_frame(&thread->frame);
   if (call->number == CALL_INSTRUCTION)
     finish_instruction((struct signal_frame *)thread->frame.stack_pointer);
-  if (call->number == SYS_mmap && !is_error(call->result) && call->arguments[2] & PROT_WRITE &&
-      call->arguments[3] & MAP_SHARED && call->arguments[1] != SEMAPHORE_SIZE &&
-      call->arguments[1] <= MAX_SHARED_MAPPING_SIZE)
-    shared_mappings[shared_count++ % SHARED_MAPPING_COUNT] =
-        (struct iovec){(void *)call->result, call->arguments[1]};
-  for (int index = 0; call->number == SYS_munmap && index < SHARED_MAPPING_COUNT; index++)
-    if ((uint64_t)shared_mappings[index].iov_base - call->arguments[0] < call->arguments[1])
-      shared_mappings[index].iov_len = 0;
   thread->frame.accumulator = call->result;
   thread->frame.state &= ~FRAME_PENDING;
 }
@@ -225,11 +213,6 @@ void visit_buffers(struct thread *thread, const struct call *call, int direction
        buffer < call->spec->buffers + call->spec->buffer_count; buffer++)
     if (buffer->direction & directions && call->arguments[buffer->argument])
       visit_buffer(thread, visit, call, buffer, directions != DIRECTION_IN);
-  if (shared_count && directions != DIRECTION_IN &&
-      (call->spec->flags & (FLAG_ACCESS | FLAG_BLOCKING | FLAG_SEND)) ==
-          (FLAG_ACCESS | FLAG_BLOCKING))
-    visit_vector(thread, visit, ROLE_SHARED_MEMORY, (uint64_t)shared_mappings, SHARED_MAPPING_COUNT,
-                 0, SIZE_MAX);
 }
 
 bool has_payload_rest(const struct call *call) {

@@ -26,9 +26,6 @@
 #define ROLE_WATCHED_NAMESPACE 0x15
 #define ROLE_CHILD 0xf
 #define ROLE_OUTPUT_INTERVAL 0x11
-#define ROLE_SHARED_MEMORY 0x12
-#define SHARED_MAPPING_COUNT 0x4
-#define MAX_SHARED_MAPPING_SIZE 0x4000
 #define ABANDONED_FUTEX 0xc0000000
 #define SEMAPHORE_SIZE 0x20
 #define ETHTOOL_LAYOUT_COUNT 0x80
@@ -98,6 +95,10 @@
 #define FLAG_UNSUPPORTED 0x200
 #define FLAG_ADDED 0x800
 #define FLAG_FUTEX_WRITE 0x400
+#define FLAG_DAEMON 0x1000
+#define FLAG_MEMORY 0x2000
+#define FLAG_FORK 0x4000
+#define FLAG_STRICT 0x8000
 #define DIRECTION_IN 0x1
 #define DIRECTION_OUT 0x2
 #define DIRECTION_OUT_ALWAYS 0x4
@@ -187,7 +188,8 @@
 #define ADVICE_POPULATE_WRITE 0x17
 #define RESTORER_FLAG 0x4000000
 #define SYSTEM_ARCHITECTURE 0xc000003e
-#define GET_AUXILIARY_VECTOR 0x41555856
+#define EXECUTABLE_MEMFD 0x10
+#define TRACE_ME 0x0
 #define DISPATCH_SIGNAL_CODE 0x2
 #define FRAME_ARGUMENTS 0
 #define FRAME_ACCUMULATOR 48
@@ -207,8 +209,9 @@
 #define THREAD_ALTERNATE_TOP 184
 #define THREAD_INSTRUCTION_TOP 192
 #define PARAMETER_PREFIX "REPRISE_SHIM="
-#define CONSTANT_FILE_PREFIX "/usr/"
+#define INSTALLED_FILE_PREFIX "/usr/"
 #define SQLITE_HEADER "SQLite format 3"
+#define SHIM_FILE_NAME "reprise-shim"
 #define OWN_BUILD_PATH "path\treprise/cmd/reprise\n"
 #define COMMON_FUNCTIONS "mmap\0__open64_nocancel\0__close_nocancel\0fstatat64\0write"
 #define COMMON_FUNCTION_COUNT 5
@@ -263,8 +266,9 @@ struct ring_header {
   uint64_t root_device;
   uint64_t root_inode;
   uint64_t are_threads_parallel;
+  uint64_t is_link_refused;
 };
-_Static_assert(sizeof(struct ring_header) == 3360, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 3368, "layout differs from Go");
 
 struct chunk_header {
   uint32_t state;
@@ -429,22 +433,22 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 #define VSYSCALLS {96, 201, 309}
 
 #define CALL_SPECS { \
-  [0] = {0x13, 3, 0, 1, 0, 0, 0, 0x0, {{2, 3, 1, 1, 2, 0, 1},}}, /* read */ \
-  [1] = {0xb, 3, 0, 1, 0, 0, 0, 0x0, {{1, 2, 1, 1, 2, 0, 1},}}, /* write */ \
+  [0] = {0x8013, 3, 0, 1, 0, 0, 0, 0x0, {{2, 3, 1, 1, 2, 0, 1},}}, /* read */ \
+  [1] = {0x800b, 3, 0, 1, 0, 0, 0, 0x0, {{1, 2, 1, 1, 2, 0, 1},}}, /* write */ \
   [2] = {0x103, 2, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},}}, /* open */ \
   [3] = {0x3, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* close */ \
   [4] = {0x0, 2, 0, 2, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},{2, 1, 5, 1, 0, 0, 144},}}, /* stat */ \
   [5] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 144},}}, /* fstat */ \
   [6] = {0x0, 2, 0, 2, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},{2, 1, 5, 1, 0, 0, 144},}}, /* lstat */ \
-  [7] = {0x3, 3, 0, 1, 0, 0, 0, 0x0, {{5, 2, 5, 0, 1, 0, 8},}}, /* poll */ \
+  [7] = {0x1003, 3, 0, 1, 0, 0, 0, 0x0, {{5, 2, 5, 0, 1, 0, 8},}}, /* poll */ \
   [8] = {0x0, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* lseek */ \
-  [9] = {0x0, 6, 0, 0, 0, 0, 0, 0x0, {}}, /* mmap */ \
-  [10] = {0x0, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* mprotect */ \
-  [11] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* munmap */ \
+  [9] = {0x2000, 6, 0, 0, 0, 0, 0, 0x0, {}}, /* mmap */ \
+  [10] = {0x2000, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* mprotect */ \
+  [11] = {0x2000, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* munmap */ \
   [12] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* brk */ \
   [13] = {0x0, 4, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 2, 0, 0, 32},}}, /* rt_sigaction */ \
   [14] = {0x0, 4, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 2, 0, 0, 8},}}, /* rt_sigprocmask */ \
-  [15] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* rt_sigreturn */ \
+  [15] = {0x8000, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* rt_sigreturn */ \
   [16] = {0x200, 0, 0, 0, 1, 117, 534, 0xffffffff, {}}, /* ioctl */ \
   [534] = {0x0, 2, 0, 0, 0, 0, 0, 0x5421, {}}, /* ioctl */ \
   [535] = {0x0, 2, 0, 0, 0, 0, 0, 0x5451, {}}, /* ioctl */ \
@@ -569,16 +573,16 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [20] = {0xb, 3, 0, 1, 0, 0, 0, 0x0, {{1, 10, 1, 1, 2, 0, 0},}}, /* writev */ \
   [21] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},}}, /* access */ \
   [22] = {0x1, 1, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 8},}}, /* pipe */ \
-  [23] = {0x3, 5, 0, 4, 0, 0, 0, 0x0, {{3, 7, 5, 1, 0, 0, 0},{3, 7, 5, 2, 0, 0, 0},{3, 7, 5, 3, 0, 0, 0},{5, 1, 5, 4, 0, 0, 16},}}, /* select */ \
+  [23] = {0x1003, 5, 0, 4, 0, 0, 0, 0x0, {{3, 7, 5, 1, 0, 0, 0},{3, 7, 5, 2, 0, 0, 0},{3, 7, 5, 3, 0, 0, 0},{5, 1, 5, 4, 0, 0, 16},}}, /* select */ \
   [24] = {0x2, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* sched_yield */ \
-  [25] = {0x0, 4, 0, 0, 0, 0, 0, 0x0, {}}, /* mremap */ \
-  [26] = {0x0, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* msync */ \
+  [25] = {0x2000, 4, 0, 0, 0, 0, 0, 0x0, {}}, /* mremap */ \
+  [26] = {0x2000, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* msync */ \
   [27] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* mincore */ \
-  [28] = {0x0, 3, 0, 0, 2, 4, 651, 0xffffffff, {}}, /* madvise */ \
-  [651] = {0x20, 3, 22, 0, 0, 0, 0, 0x64, {}}, /* madvise */ \
-  [652] = {0x20, 3, 22, 0, 0, 0, 0, 0x65, {}}, /* madvise */ \
-  [653] = {0x20, 3, 22, 0, 0, 0, 0, 0x66, {}}, /* madvise */ \
-  [654] = {0x20, 3, 22, 0, 0, 0, 0, 0x67, {}}, /* madvise */ \
+  [28] = {0x2000, 3, 0, 0, 2, 4, 651, 0xffffffff, {}}, /* madvise */ \
+  [651] = {0x2020, 3, 22, 0, 0, 0, 0, 0x64, {}}, /* madvise */ \
+  [652] = {0x2020, 3, 22, 0, 0, 0, 0, 0x65, {}}, /* madvise */ \
+  [653] = {0x2020, 3, 22, 0, 0, 0, 0, 0x66, {}}, /* madvise */ \
+  [654] = {0x2020, 3, 22, 0, 0, 0, 0, 0x67, {}}, /* madvise */ \
   [29] = {0x800, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* shmget */ \
   [30] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* shmat */ \
   [31] = {0x200, 0, 0, 0, 1, 6, 655, 0xff, {}}, /* shmctl */ \
@@ -590,8 +594,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [660] = {0x800, 3, 0, 1, 0, 0, 0, 0xe, {{2, 1, 5, 2, 0, 0, 48},}}, /* shmctl */ \
   [32] = {0x1, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* dup */ \
   [33] = {0x1, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* dup2 */ \
-  [34] = {0x3, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* pause */ \
-  [35] = {0x3, 2, 0, 2, 0, 0, 0, 0x0, {{1, 1, 5, 0, 0, 0, 16},{4, 1, 5, 1, 0, 0, 16},}}, /* nanosleep */ \
+  [34] = {0x1003, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* pause */ \
+  [35] = {0x1003, 2, 0, 2, 0, 0, 0, 0x0, {{1, 1, 5, 0, 0, 0, 16},{4, 1, 5, 1, 0, 0, 16},}}, /* nanosleep */ \
   [36] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 32},}}, /* getitimer */ \
   [37] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* alarm */ \
   [38] = {0x0, 3, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 2, 0, 0, 32},}}, /* setitimer */ \
@@ -599,25 +603,25 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [40] = {0x3, 4, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 2, 0, 0, 8},}}, /* sendfile */ \
   [41] = {0x1, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* socket */ \
   [42] = {0x43, 3, 0, 1, 0, 0, 0, 0x0, {{1, 2, 4, 1, 2, 0, 1},}}, /* connect */ \
-  [43] = {0x83, 3, 0, 1, 0, 0, 0, 0x0, {{2, 6, 4, 1, 2, 0, 0},}}, /* accept */ \
+  [43] = {0x1083, 3, 0, 1, 0, 0, 0, 0x0, {{2, 6, 4, 1, 2, 0, 0},}}, /* accept */ \
   [44] = {0x4b, 6, 0, 2, 0, 0, 0, 0x0, {{1, 2, 1, 1, 2, 0, 1},{1, 2, 4, 4, 5, 0, 1},}}, /* sendto */ \
-  [45] = {0x13, 6, 0, 2, 0, 0, 0, 0x0, {{2, 3, 1, 1, 2, 0, 1},{2, 6, 4, 4, 5, 0, 0},}}, /* recvfrom */ \
+  [45] = {0x1013, 6, 0, 2, 0, 0, 0, 0x0, {{2, 3, 1, 1, 2, 0, 1},{2, 6, 4, 4, 5, 0, 0},}}, /* recvfrom */ \
   [46] = {0x4b, 3, 0, 1, 0, 0, 0, 0x0, {{1, 11, 1, 1, 0, 0, 0},}}, /* sendmsg */ \
-  [47] = {0x13, 3, 0, 1, 0, 0, 0, 0x0, {{2, 11, 1, 1, 0, 0, 0},}}, /* recvmsg */ \
+  [47] = {0x1013, 3, 0, 1, 0, 0, 0, 0x0, {{2, 11, 1, 1, 0, 0, 0},}}, /* recvmsg */ \
   [48] = {0x1, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* shutdown */ \
   [49] = {0x41, 3, 0, 1, 0, 0, 0, 0x0, {{1, 2, 4, 1, 2, 0, 1},}}, /* bind */ \
-  [50] = {0x41, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* listen */ \
+  [50] = {0x1041, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* listen */ \
   [51] = {0x0, 3, 0, 2, 0, 0, 0, 0x0, {{4, 1, 7, 2, 0, 0, 4},{2, 6, 4, 1, 2, 0, 0},}}, /* getsockname */ \
   [52] = {0x0, 3, 0, 2, 0, 0, 0, 0x0, {{4, 1, 7, 2, 0, 0, 4},{2, 6, 4, 1, 2, 0, 0},}}, /* getpeername */ \
   [53] = {0x1, 4, 0, 1, 0, 0, 0, 0x0, {{4, 1, 5, 3, 0, 0, 8},}}, /* socketpair */ \
   [54] = {0x0, 5, 0, 0, 0, 0, 0, 0x0, {}}, /* setsockopt */ \
   [55] = {0x0, 5, 0, 2, 0, 0, 0, 0x0, {{4, 1, 7, 4, 0, 0, 4},{2, 6, 5, 3, 4, 0, 0},}}, /* getsockopt */ \
-  [56] = {0x1, 5, 0, 0, 0, 1, 661, 0x1000, {}}, /* clone */ \
-  [661] = {0x1, 5, 0, 1, 0, 0, 0, 0x1000, {{2, 1, 5, 2, 0, 0, 4},}}, /* clone */ \
-  [57] = {0x1, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* fork */ \
+  [56] = {0x4001, 5, 0, 0, 0, 1, 661, 0x1000, {}}, /* clone */ \
+  [661] = {0x4001, 5, 0, 1, 0, 0, 0, 0x1000, {{2, 1, 5, 2, 0, 0, 4},}}, /* clone */ \
+  [57] = {0x4001, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* fork */ \
   [58] = {0x1, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* vfork */ \
   [59] = {0x1, 3, 0, 3, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},{1, 5, 8, 1, 0, 0, 0},{1, 5, 16, 2, 0, 0, 0},}}, /* execve */ \
-  [60] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* exit */ \
+  [60] = {0x8000, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* exit */ \
   [61] = {0x3, 4, 0, 2, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 4},{2, 1, 5, 3, 0, 0, 144},}}, /* wait4 */ \
   [62] = {0x1, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* kill */ \
   [63] = {0x0, 1, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 390},}}, /* uname */ \
@@ -639,7 +643,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [67] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* shmdt */ \
   [68] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* msgget */ \
   [69] = {0x3, 4, 0, 2, 0, 0, 0, 0x0, {{1, 1, 5, 1, 0, 0, 8},{1, 2, 5, 1, 2, 8, 1},}}, /* msgsnd */ \
-  [70] = {0x3, 5, 0, 2, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 8},{2, 3, 5, 1, 2, 8, 1},}}, /* msgrcv */ \
+  [70] = {0x1003, 5, 0, 2, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 8},{2, 3, 5, 1, 2, 8, 1},}}, /* msgrcv */ \
   [71] = {0x200, 0, 0, 0, 1, 6, 674, 0xff, {}}, /* msgctl */ \
   [674] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* msgctl */ \
   [675] = {0x0, 2, 0, 0, 0, 0, 0, 0x1, {}}, /* msgctl */ \
@@ -700,7 +704,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [93] = {0x3, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* fchown */ \
   [94] = {0x3, 3, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},}}, /* lchown */ \
   [95] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* umask */ \
-  [96] = {0x0, 2, 0, 2, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 16},{2, 1, 5, 1, 0, 0, 8},}}, /* gettimeofday */ \
+  [96] = {0x8000, 2, 0, 2, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 16},{2, 1, 5, 1, 0, 0, 8},}}, /* gettimeofday */ \
   [97] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 16},}}, /* getrlimit */ \
   [98] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 144},}}, /* getrusage */ \
   [99] = {0x0, 1, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 112},}}, /* sysinfo */ \
@@ -720,7 +724,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [109] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* setpgid */ \
   [110] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* getppid */ \
   [111] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* getpgrp */ \
-  [112] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* setsid */ \
+  [112] = {0x1000, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* setsid */ \
   [113] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* setreuid */ \
   [114] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* setregid */ \
   [115] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 1, 0, 0, 4},}}, /* getgroups */ \
@@ -736,9 +740,9 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [125] = {0x0, 2, 0, 2, 0, 0, 0, 0x0, {{4, 1, 5, 0, 0, 0, 4},{2, 1, 5, 1, 0, 0, 24},}}, /* capget */ \
   [126] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{4, 1, 5, 0, 0, 0, 4},}}, /* capset */ \
   [127] = {0x0, 1, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 8},}}, /* rt_sigpending */ \
-  [128] = {0x3, 3, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 128},}}, /* rt_sigtimedwait */ \
+  [128] = {0x1003, 3, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 128},}}, /* rt_sigtimedwait */ \
   [129] = {0x1, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* rt_sigqueueinfo */ \
-  [130] = {0x3, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* rt_sigsuspend */ \
+  [130] = {0x1003, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* rt_sigsuspend */ \
   [131] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 24},}}, /* sigaltstack */ \
   [132] = {0x3, 2, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},}}, /* utime */ \
   [133] = {0x3, 3, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},}}, /* mknod */ \
@@ -855,7 +859,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [198] = {0x3, 2, 0, 2, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},{1, 4, 3, 1, 0, 0, 0},}}, /* lremovexattr */ \
   [199] = {0x3, 2, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* fremovexattr */ \
   [200] = {0x1, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* tkill */ \
-  [201] = {0x0, 1, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 8},}}, /* time */ \
+  [201] = {0x8000, 1, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 0, 0, 0, 8},}}, /* time */ \
   [202] = {0x200, 0, 0, 0, 1, 11, 759, 0x7f, {}}, /* futex */ \
   [759] = {0x0, 2, 0, 0, 0, 0, 0, 0x1, {}}, /* futex */ \
   [760] = {0x0, 2, 0, 0, 0, 0, 0, 0xa, {}}, /* futex */ \
@@ -893,11 +897,11 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [225] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* timer_getoverrun */ \
   [226] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* timer_delete */ \
   [227] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* clock_settime */ \
-  [228] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 16},}}, /* clock_gettime */ \
+  [228] = {0x8000, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 16},}}, /* clock_gettime */ \
   [229] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 16},}}, /* clock_getres */ \
-  [230] = {0x3, 4, 0, 2, 0, 0, 0, 0x0, {{1, 1, 5, 2, 0, 0, 16},{4, 1, 5, 3, 0, 0, 16},}}, /* clock_nanosleep */ \
+  [230] = {0x1003, 4, 0, 2, 0, 0, 0, 0x0, {{1, 1, 5, 2, 0, 0, 16},{4, 1, 5, 3, 0, 0, 16},}}, /* clock_nanosleep */ \
   [231] = {0x1, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* exit_group */ \
-  [232] = {0x3, 4, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 1, 2, 0, 12},}}, /* epoll_wait */ \
+  [232] = {0x1003, 4, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 1, 2, 0, 12},}}, /* epoll_wait */ \
   [233] = {0x1, 4, 0, 1, 0, 0, 0, 0x0, {{1, 1, 5, 3, 0, 0, 12},}}, /* epoll_ctl */ \
   [234] = {0x1, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* tgkill */ \
   [235] = {0x3, 2, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},}}, /* utimes */ \
@@ -935,7 +939,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [251] = {0x0, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* ioprio_set */ \
   [252] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* ioprio_get */ \
   [253] = {0x1, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* inotify_init */ \
-  [254] = {0x0, 3, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* inotify_add_watch */ \
+  [254] = {0x1000, 3, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* inotify_add_watch */ \
   [255] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* inotify_rm_watch */ \
   [256] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* migrate_pages */ \
   [257] = {0x103, 3, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* openat */ \
@@ -951,8 +955,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [267] = {0x0, 4, 0, 2, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},{2, 3, 5, 2, 3, 0, 1},}}, /* readlinkat */ \
   [268] = {0x3, 3, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* fchmodat */ \
   [269] = {0x0, 3, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* faccessat */ \
-  [270] = {0x3, 5, 0, 4, 0, 0, 0, 0x0, {{3, 7, 5, 1, 0, 0, 0},{3, 7, 5, 2, 0, 0, 0},{3, 7, 5, 3, 0, 0, 0},{5, 1, 5, 4, 0, 0, 16},}}, /* pselect6 */ \
-  [271] = {0x3, 4, 0, 2, 0, 0, 0, 0x0, {{5, 2, 5, 0, 1, 0, 8},{5, 1, 5, 2, 0, 0, 16},}}, /* ppoll */ \
+  [270] = {0x1003, 5, 0, 4, 0, 0, 0, 0x0, {{3, 7, 5, 1, 0, 0, 0},{3, 7, 5, 2, 0, 0, 0},{3, 7, 5, 3, 0, 0, 0},{5, 1, 5, 4, 0, 0, 16},}}, /* pselect6 */ \
+  [271] = {0x1003, 4, 0, 2, 0, 0, 0, 0x0, {{5, 2, 5, 0, 1, 0, 8},{5, 1, 5, 2, 0, 0, 16},}}, /* ppoll */ \
   [272] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* unshare */ \
   [273] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* set_robust_list */ \
   [274] = {0x800, 3, 0, 2, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 8},{2, 1, 5, 2, 0, 0, 8},}}, /* get_robust_list */ \
@@ -964,14 +968,14 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [278] = {0x20, 0, 38, 0, 0, 0, 0, 0x0, {}}, /* vmsplice */ \
   [279] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* move_pages */ \
   [280] = {0x3, 4, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* utimensat */ \
-  [281] = {0x3, 4, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 1, 2, 0, 12},}}, /* epoll_pwait */ \
+  [281] = {0x1003, 4, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 1, 2, 0, 12},}}, /* epoll_pwait */ \
   [282] = {0x1, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* signalfd */ \
   [283] = {0x1, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* timerfd_create */ \
   [284] = {0x1, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* eventfd */ \
   [285] = {0x3, 4, 0, 0, 0, 0, 0, 0x0, {}}, /* fallocate */ \
   [286] = {0x0, 4, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 3, 0, 0, 32},}}, /* timerfd_settime */ \
   [287] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 32},}}, /* timerfd_gettime */ \
-  [288] = {0x83, 4, 0, 1, 0, 0, 0, 0x0, {{2, 6, 4, 1, 2, 0, 0},}}, /* accept4 */ \
+  [288] = {0x1083, 4, 0, 1, 0, 0, 0, 0x0, {{2, 6, 4, 1, 2, 0, 0},}}, /* accept4 */ \
   [289] = {0x1, 4, 0, 0, 0, 0, 0, 0x0, {}}, /* signalfd4 */ \
   [290] = {0x1, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* eventfd2 */ \
   [291] = {0x1, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* epoll_create1 */ \
@@ -982,7 +986,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [296] = {0xb, 4, 0, 1, 0, 0, 0, 0x0, {{1, 10, 1, 1, 2, 0, 0},}}, /* pwritev */ \
   [297] = {0x1, 4, 0, 0, 0, 0, 0, 0x0, {}}, /* rt_tgsigqueueinfo */ \
   [298] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* perf_event_open */ \
-  [299] = {0x13, 5, 0, 2, 0, 0, 0, 0x0, {{2, 12, 1, 1, 2, 0, 0},{2, 1, 5, 4, 0, 0, 16},}}, /* recvmmsg */ \
+  [299] = {0x1013, 5, 0, 2, 0, 0, 0, 0x0, {{2, 12, 1, 1, 2, 0, 0},{2, 1, 5, 4, 0, 0, 16},}}, /* recvmmsg */ \
   [300] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* fanotify_init */ \
   [301] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* fanotify_mark */ \
   [302] = {0x0, 4, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 3, 0, 0, 16},}}, /* prlimit64 */ \
@@ -1129,7 +1133,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [438] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* pidfd_getfd */ \
   [439] = {0x0, 4, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* faccessat2 */ \
   [440] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* process_madvise */ \
-  [441] = {0x3, 4, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 1, 2, 0, 12},}}, /* epoll_pwait2 */ \
+  [441] = {0x1003, 4, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 1, 2, 0, 12},}}, /* epoll_pwait2 */ \
   [442] = {0x20, 0, 38, 0, 0, 0, 0, 0x0, {}}, /* mount_setattr */ \
   [443] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* quotactl_fd */ \
   [444] = {0x0, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* landlock_create_ruleset */ \
@@ -1229,6 +1233,93 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [532] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* mapped_change */ \
   [533] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* parallel */ \
 }
+
+#define CALL_HANDLERS \
+  call_handler execute_clock; \
+  call_handler execute_with_path; \
+  call_handler execute_write; \
+  call_handler execute_close; \
+  call_handler execute_isolation; \
+  call_handler execute_file_lock; \
+  call_handler execute_shared_mmap; \
+  call_handler execute_lazy_free; \
+  call_handler execute_futex; \
+  call_handler read_auxiliary_vector; \
+  call_handler enter_strict_mode; \
+  call_handler install_filter; \
+  call_handler execute_address_space_limit; \
+  call_handler execute_sigaction; \
+  call_handler execute_sigprocmask; \
+  call_handler execute_sigreturn; \
+  call_handler execute_sigaltstack; \
+  call_handler execute_masked_wait; \
+  call_handler execute_clone; \
+  call_handler execute_thread_setting; \
+  call_handler execute_exit; \
+  call_handler get_reported_result; \
+  call_handler execute_instruction; \
+  call_handler execute_semaphore;
+
+#define HANDLER_CASES \
+  case 1: /* write */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
+  case 2: /* open */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
+  case 3: /* close */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
+  case 4: /* stat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
+  case 9: /* mmap */ if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 1 && (int)call->arguments[3] == 1) return execute_shared_mmap(thread, call); break; \
+  case 13: /* rt_sigaction */ if (HAS_FEATURE(0x0)) return execute_sigaction(thread, call); break; \
+  case 14: /* rt_sigprocmask */ if (HAS_FEATURE(0x0)) return execute_sigprocmask(thread, call); break; \
+  case 15: /* rt_sigreturn */ if (HAS_FEATURE(0x0)) return execute_sigreturn(thread, call); break; \
+  case 20: /* writev */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
+  case 28: /* madvise */ if (HAS_FEATURE(0x8) && (int)call->arguments[2] == 8) return execute_lazy_free(thread, call); break; \
+  case 33: /* dup2 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
+  case 40: /* sendfile */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
+  case 56: /* clone */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
+  case 57: /* fork */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
+  case 58: /* vfork */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
+  case 59: /* execve */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
+  case 60: /* exit */ if (HAS_FEATURE(0x0)) return execute_exit(thread, call); break; \
+  case 72: /* fcntl */ if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 6) return execute_file_lock(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 37) return execute_file_lock(thread, call); break; \
+  case 89: /* readlink */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
+  case 96: /* gettimeofday */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
+  case 126: /* capset */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
+  case 130: /* rt_sigsuspend */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
+  case 131: /* sigaltstack */ if (HAS_FEATURE(0x0)) return execute_sigaltstack(thread, call); break; \
+  case 155: /* pivot_root */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
+  case 157: /* prctl */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1096112214) return read_auxiliary_vector(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 1) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 2) return install_filter(thread, call); break; \
+  case 161: /* chroot */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
+  case 201: /* time */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
+  case 202: /* futex */ if (HAS_FEATURE(0x0)) return execute_futex(thread, call); break; \
+  case 218: /* set_tid_address */ if (HAS_FEATURE(0x0)) return execute_thread_setting(thread, call); break; \
+  case 228: /* clock_gettime */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
+  case 231: /* exit_group */ if (HAS_FEATURE(0x0)) return execute_exit(thread, call); break; \
+  case 257: /* openat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
+  case 262: /* newfstatat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
+  case 267: /* readlinkat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
+  case 270: /* pselect6 */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
+  case 271: /* ppoll */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
+  case 272: /* unshare */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
+  case 273: /* set_robust_list */ if (HAS_FEATURE(0x0)) return execute_thread_setting(thread, call); break; \
+  case 281: /* epoll_pwait */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
+  case 292: /* dup3 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
+  case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) return execute_address_space_limit(thread, call); break; \
+  case 308: /* setns */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
+  case 317: /* seccomp */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 0 && (int)call->arguments[2] == 0) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1) return install_filter(thread, call); break; \
+  case 322: /* execveat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
+  case 436: /* close_range */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
+  case 441: /* epoll_pwait2 */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
+  case 515: /* thread_create */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
+  case 517: /* preempt */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
+  case 518: /* fault */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
+  case 520: /* tls_read */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
+  case 521: /* tls_write */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
+  case 522: /* random_bytes */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
+  case 523: /* sem_wait */ if (HAS_FEATURE(0x0)) return execute_semaphore(thread, call); break; \
+  case 524: /* sem_post */ if (HAS_FEATURE(0x0)) return execute_semaphore(thread, call); break; \
+  case 525: /* sem_getvalue */ if (HAS_FEATURE(0x0)) return execute_semaphore(thread, call); break; \
+  case 527: /* resume */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
+  case 528: /* instruction */ if (HAS_FEATURE(0x0)) return execute_instruction(thread, call); break; \
+  case 529: /* cipher_key */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
+  case 533: /* parallel */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break;
 
 #define HOOKED_FUNCTIONS(X) \
   X(LOOKUP, SSL_get_fd_3, "SSL_get_fd", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), ) \

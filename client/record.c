@@ -13,9 +13,10 @@ static void record_call(struct record_thread *thread) {
   const struct call_spec *spec = call.spec;
   bool is_access = spec->flags & FLAG_ACCESS;
   // A child can undo the script's stores before the fork has returned.
-  if (mapping_count &&
-      (spec->flags & FLAG_BLOCKING || call.number == SYS_clone || call.number == SYS_fork))
+  if (mapping_count && spec->flags & (FLAG_BLOCKING | FLAG_FORK))
     record_changes(thread, false, false);
+  if (spec->flags & FLAG_DAEMON && !is_link_final)
+    replace_link_in_child();
   thread->is_sending = spec->flags & FLAG_SEND;
   if (is_access) {
     begin_record(thread, KIND_ENTRY, call.number, spec->argument_count, call.arguments, 0, true);
@@ -40,18 +41,18 @@ static void record_call(struct record_thread *thread) {
   visit_buffers(&thread->base, &call, get_output_directions(&call), write_piece);
   if (has_payload_rest(&call))
     write_payload_rest(&thread->base, &call);
-  bool is_memory_call = call.number == SYS_mmap || call.number == SYS_munmap ||
-                        call.number == SYS_mremap || call.number == SYS_mprotect ||
-                        call.number == SYS_madvise || call.number == SYS_msync;
-  if (mapping_count && is_memory_call && !is_error(call.result))
+  if (mapping_count && spec->flags & FLAG_MEMORY && !is_error(call.result))
     update_mappings(&call);
   annotate_call(thread, &call);
   end_record(thread);
   thread->is_sending = false;
-  if (mapping_count && (is_memory_call || spec->flags & (FLAG_ACCESS | FLAG_BLOCKING)))
+  if (mapping_count && spec->flags & (FLAG_MEMORY | FLAG_ACCESS | FLAG_BLOCKING))
     record_changes(thread, true, call.number == SYS_wait4 && call.result > 0);
   if (mapping_count && spec->flags & FLAG_SEND && call.result > 0)
     record_file_write(thread, &call);
+  if (call.number == CALL_UNSUPPORTED && call.arguments[0] == SYS_ptrace &&
+      call.arguments[1] == TRACE_ME && !call.result)
+    stop_recording(thread);
   finish_call(&thread->base, &call);
 }
 

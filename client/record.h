@@ -10,7 +10,6 @@
 #define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
 #define SELF_EXECUTABLE "/proc/self/exe"
 #define MAPPED_FILES "/proc/self/map_files/"
-#define PARAMETER_HEADER_SIZE (sizeof PARAMETER_PREFIX - 1 + 4 * 8) // see record_exec.c
 #define KEPT_DESCRIPTOR_BIT (1u << 31) // in the parameter that has the ring's descriptor
 
 // A vfork child shares memory with its parent, so nothing that differs between
@@ -79,6 +78,9 @@ extern struct ring_header *ring;
 extern uint32_t mapped_chunk_count;
 extern char executable_path[MAX_PATH_SIZE], *auxiliary_start, *auxiliary_end;
 
+typedef long call_handler(struct record_thread *thread, struct call *call);
+CALL_HANDLERS
+
 // record.c
 long record_own_call(struct record_thread *thread, uint64_t number, const uint64_t *arguments);
 void write_event(struct record_thread *thread, int kind, int call, int argument_count,
@@ -89,12 +91,11 @@ _Noreturn void run_script(struct record_thread *thread);
 void find_clocks(char *vdso);
 int64_t read_clock(clockid_t clock);
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments);
-long execute_address_space_limit(const uint64_t *arguments);
+long invoke_call(struct record_thread *thread);
 long execute_call(struct record_thread *thread, struct call *call);
 
 // record_output.c
 long read_change_time(int descriptor);
-long execute_write(struct record_thread *thread, const struct call *call);
 
 // record_annotate.c
 long read_descriptor_path(int descriptor, char *path);
@@ -102,37 +103,34 @@ void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
 
 // record_sites.c
-extern bool has_seccomp_filter;
 void map_site_table(void);
 void add_sites(struct thread *thread, const struct call *call, const struct stat *status);
-long execute_instruction(const uint64_t *arguments);
 
 // record_mappings.c
 extern int mapping_count;
-extern bool has_sqlite_lock;
 bool is_in_shared_mapping(uint64_t address);
-bool is_mapping_refused(const uint64_t *arguments);
 bool watch_mapping(const struct call *call, const struct stat *status, size_t content_size);
 void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
 void record_changes(struct record_thread *thread, bool is_after_call, bool has_child_ended);
-long execute_lazy_free(const uint64_t *arguments);
 
-// record_futex.c
-long execute_inheritance_futex(struct record_thread *thread, const uint64_t *arguments);
+// record_seccomp.c
+extern bool has_seccomp_filter;
+void kill_strict_thread(struct record_thread *thread);
 
 // record_identity.c
+extern bool is_link_final, needs_shim_copy;
 const char *get_shim_path(void);
-void replace_auxiliary_vector(uint64_t *stack, const char *parameters);
-void replace_executable_link(int program, uint64_t *stack, const char *parameters);
+long open_shim(void);
+void initialize_identity(int program, uint64_t *stack, const char *parameters);
+void replace_auxiliary_vector(void);
+void replace_link_in_child(void);
 
 // record_isolation.c
 extern bool has_foreign_root;
 void check_root(void);
 void keep_descriptors(struct process *process);
 void set_kept_descriptor_flags(const struct process *process, int flags);
-long execute_isolation(struct record_thread *thread, const struct call *call);
-long execute_close(struct record_thread *thread, const struct call *call);
 
 // record_ring.c
 struct chunk_header *get_chunk(uint32_t index);
@@ -148,12 +146,9 @@ void end_record(struct record_thread *thread);
 void initialize_signals(struct record_thread *thread);
 long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments);
 long set_signal_mask(struct record_thread *thread, uint64_t mask);
-long execute_sigaction(struct record_thread *thread, const uint64_t *arguments);
-long execute_sigprocmask(struct record_thread *thread, const uint64_t *arguments);
-long execute_sigaltstack(struct record_thread *thread, const uint64_t *arguments);
-long execute_masked_wait(struct record_thread *thread, long number, uint64_t mask_address);
 void deliver_signal(struct record_thread *thread, bool is_after_call);
 void request_preemption(int thread_id);
+void stop_recording(struct record_thread *thread);
 
 // record_run_lock.c
 void acquire_run_lock(struct record_thread *thread);
@@ -165,7 +160,6 @@ void end_parallel(struct record_thread *thread);
 // record_clone.c
 void initialize_process(struct record_thread *thread, struct process *process,
                         struct chunk_header *chunk);
-long execute_clone(struct record_thread *thread, const uint64_t *arguments);
 _Noreturn void exit_thread(struct record_thread *thread, int status);
 _Noreturn void exit_process(struct record_thread *thread, int status);
 

@@ -3,11 +3,8 @@
 
 // Returns the length of the path, which is also terminated, or an error.
 long read_descriptor_path(int descriptor, char *path) {
-  char link[32] = "/proc/self/fd/", *end = link + measure_string(link);
-  for (int rest = descriptor; rest >= 10; rest /= 10)
-    end++;
-  for (char *digit = end; digit == end || descriptor; descriptor /= 10)
-    *digit-- = '0' + descriptor % 10;
+  char link[32];
+  append_number(append_string(link, "/proc/self/fd/"), (uint32_t)descriptor, 10, 1);
   long size = INVOKE(SYS_readlink, link, path, MAX_PATH_SIZE - 1);
   path[size < 0 ? 0 : size] = 0;
   return size;
@@ -87,11 +84,11 @@ static bool is_hooked_library(const char *path) {
 // mapped.
 static bool may_change(const struct call *call, bool is_new) {
   uint64_t flags = call->arguments[3];
-  if (call->arguments[2] & PROT_EXEC || has_prefix(last_path, CONSTANT_FILE_PREFIX))
+  if (call->arguments[2] & PROT_EXEC)
     return false;
-  if (flags & MAP_SHARED)
+  if (flags & MAP_SHARED && !has_prefix(last_path, INSTALLED_FILE_PREFIX))
     return true;
-  return !(flags & (MAP_DENYWRITE | MAP_FIXED)) &&
+  return (flags & MAP_SHARED || !(flags & (MAP_DENYWRITE | MAP_FIXED))) &&
          (is_new ||
           (!has_seccomp_filter && INVOKE(SYS_fcntl, call->arguments[4], F_GETFL) & O_RDWR));
 }

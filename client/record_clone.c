@@ -116,10 +116,16 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
 
 // Signals are blocked until the child has its own gs register. The kernel clears is_in_use
 // instead of the script's thread ID, which exit_thread clears while it still holds the run lock.
-OUT_OF_LINE long execute_clone(struct record_thread *thread, const uint64_t *arguments) {
+OUT_OF_LINE long execute_clone(struct record_thread *thread, struct call *call) {
+  const uint64_t fork_arguments[6] = {SIGCHLD |
+                                      (call->number == SYS_vfork ? CLONE_VM | CLONE_VFORK : 0)};
+  const uint64_t *arguments =
+      call->number == SYS_fork || call->number == SYS_vfork ? fork_arguments : call->arguments;
   uint64_t flags = (arguments[0] & ~(CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) |
                    (arguments[0] & CLONE_VM ? CLONE_CHILD_CLEARTID : 0);
   uint64_t parent_id = arguments[2];
+  if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM && !is_link_final)
+    replace_link_in_child();
   long result = invoke_for_script(thread, SYS_rt_sigprocmask,
                                   ARGUMENTS(SIG_SETMASK, &(uint64_t){~0ul}, 0, 8));
   if (result)
@@ -217,4 +223,18 @@ OUT_OF_LINE void exit_thread(struct record_thread *thread, int status) {
   release_run_lock(thread->process);
   for (;;)
     INVOKE(SYS_exit, status);
+}
+
+long execute_exit(struct record_thread *thread, struct call *call) {
+  (call->number == SYS_exit ? exit_thread : exit_process)(thread, call->arguments[0]);
+  __builtin_unreachable();
+}
+
+long execute_thread_setting(struct record_thread *thread, struct call *call) {
+  if (call->number == SYS_set_tid_address) {
+    thread->exit_futex = (uint32_t *)call->arguments[0];
+    return thread->id;
+  }
+  thread->robust_list = call->arguments[0];
+  return invoke_call(thread);
 }

@@ -157,12 +157,6 @@ bool reserve_scratch(struct record_thread *thread, size_t size) {
   return thread->scratch_size;
 }
 
-static char *append_number(char *cursor, uint32_t value) {
-  for (int shift = 28; shift >= 0; shift -= 4)
-    *cursor++ = "0123456789abcdef"[value >> shift & 15];
-  return cursor;
-}
-
 static long execute_shim(struct record_thread *thread, int program, struct exec_plan *plan,
                          const char *path, const char **argv, const char **environment) {
   size_t argument_count = count_strings(argv), variable_count = count_strings(environment);
@@ -180,13 +174,11 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
       INVOKE(SYS_access, ring->path, W_OK) ?: INVOKE(SYS_open, ring->path, O_RDWR);
   if (ring_descriptor < 0)
     return report_gap(plan, ring_descriptor);
-  memcpy(parameters, PARAMETER_PREFIX, sizeof PARAMETER_PREFIX);
-  char *cursor = append_number(parameters + sizeof PARAMETER_PREFIX - 1,
-                               ring_descriptor | (kept ? KEPT_DESCRIPTOR_BIT : 0));
-  cursor = append_number(cursor, program);
-  cursor = append_number(cursor, get_chunk_index(thread->process->chunk));
-  cursor = append_number(cursor, mapped_chunk_count);
-  memcpy(cursor, path, path_size);
+  char *cursor = append_string(parameters, PARAMETER_PREFIX);
+  cursor = append_number(cursor, ring_descriptor | (kept ? KEPT_DESCRIPTOR_BIT : 0), 16, 8);
+  cursor = append_number(cursor, program, 16, 8);
+  cursor = append_number(cursor, get_chunk_index(thread->process->chunk), 16, 8);
+  append_string(append_number(cursor, mapped_chunk_count, 16, 8), path);
 
   const char **new_argv =
       slot_count <= MAX_STACK_SLOT_COUNT ? stack_slots : (const char **)thread->scratch;
@@ -200,12 +192,15 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   slot[variable_count] = parameters;
   slot[variable_count + 1] = NULL;
   set_kept_descriptor_flags(thread->process, 0);
-  long result = kept ? invoke_exec(thread, SYS_execveat,
-                                   ARGUMENTS(kept + 1, "", new_argv, slot, AT_EMPTY_PATH))
-                     : invoke_exec(thread, SYS_execve, ARGUMENTS(get_shim_path(), new_argv, slot));
+  long shim = kept ? kept + 1 : needs_shim_copy ? open_shim() : AT_FDCWD;
+  long result = invoke_exec(
+      thread, SYS_execveat,
+      ARGUMENTS(shim, shim == AT_FDCWD ? get_shim_path() : "", new_argv, slot, AT_EMPTY_PATH));
   set_kept_descriptor_flags(thread->process, FD_CLOEXEC);
-  if (!kept)
+  if (!kept) {
     INVOKE(SYS_close, ring_descriptor);
+    INVOKE(SYS_close, shim);
+  }
   if (result == -ERRNO_RESTART)
     return result;
   return result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(plan, result);

@@ -1,4 +1,4 @@
-// Implements priority-inheritance futexes on ordinary ones.
+// Implements process-shared semaphores and priority-inheritance futexes on ordinary ones.
 //
 // The kernel would write the futex word while another thread runs the script. Here it changes only
 // under the run lock, and each change is the output of a call. A thread first sets FUTEX_WAITERS
@@ -20,8 +20,8 @@ static long wait_for_owner(struct record_thread *thread, uint32_t *futex, uint32
   return result;
 }
 
-OUT_OF_LINE long execute_inheritance_futex(struct record_thread *thread,
-                                           const uint64_t *arguments) {
+static OUT_OF_LINE long execute_inheritance_futex(struct record_thread *thread,
+                                                  const uint64_t *arguments) {
   uint32_t *futex = (uint32_t *)arguments[0], value, command = arguments[1] & FUTEX_CMD_MASK;
   if (is_in_shared_mapping(arguments[0])) { // the other process may use the kernel's
     write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_futex, futex, command), 0);
@@ -53,4 +53,42 @@ OUT_OF_LINE long execute_inheritance_futex(struct record_thread *thread,
   if (!__sync_bool_compare_and_swap(futex, value, value | new_owner | FUTEX_WAITERS))
     return -ERRNO_RESTART;
   return new_owner ? 0 : result;
+}
+
+long execute_futex(struct record_thread *thread, struct call *call) {
+  if (call->spec->flags & FLAG_FUTEX_WRITE &&
+      (call->arguments[1] & FUTEX_CMD_MASK) != FUTEX_WAKE_OP)
+    return execute_inheritance_futex(thread, call->arguments);
+  return invoke_call(thread);
+}
+
+// The first word of glibc's sem_t has the value in the low half and the number of waiters in the
+// high half.
+#define SEMAPHORE_WAITER (1ul << 32)
+
+OUT_OF_LINE long execute_semaphore(struct record_thread *thread, struct call *call) {
+  uint64_t *semaphore = (uint64_t *)call->arguments[0], deadline = call->arguments[2];
+  int clock = call->arguments[1];
+  if (call->number == CALL_SEMAPHORE_VALUE)
+    return (uint32_t)LOAD(*semaphore);
+  if (call->number == CALL_SEMAPHORE_POST && ADD(*semaphore, 1) >= SEMAPHORE_WAITER)
+    INVOKE(SYS_futex, semaphore, FUTEX_WAKE, 1);
+  while (call->number == CALL_SEMAPHORE_WAIT) {
+    uint64_t state = LOAD(*semaphore);
+    if ((uint32_t)state) {
+      if (__sync_bool_compare_and_swap(semaphore, state, state - 1))
+        break;
+      continue;
+    }
+    if (clock < 0)
+      return -EAGAIN;
+    int operation = FUTEX_WAIT_BITSET | (clock == CLOCK_REALTIME ? FUTEX_CLOCK_REALTIME : 0);
+    ADD(*semaphore, SEMAPHORE_WAITER);
+    long result = invoke_for_script(
+        thread, SYS_futex, ARGUMENTS(semaphore, operation, 0, deadline, 0, FUTEX_BITSET_MATCH_ANY));
+    ADD(*semaphore, -SEMAPHORE_WAITER);
+    if (result && result != -EAGAIN)
+      return result;
+  }
+  return 0;
 }

@@ -3,74 +3,122 @@
 // The kernel lets a process with CAP_CHECKPOINT_RESTORE change that link while no page of the old
 // executable is mapped. Code in an anonymous page therefore unmaps the shim, changes the link and
 // maps the shim again. /proc/self/map_files then leads to the shim, with the same capability.
+//
+// Other users get the capability in a user namespace, which a short-lived child creates in the
+// same memory. That takes longer, and each later exec needs a copy of the shim, so it waits for
+// the first call with FLAG_DAEMON.
 #include "record.h"
+#include <sys/wait.h>
 
+static struct prctl_mm_map description;
 static char mapped_shim_path[64];
+bool is_link_final, needs_shim_copy;
+
+#define SEGMENTS ((const Elf64_Phdr *)(__ehdr_start + ((Elf64_Ehdr *)__ehdr_start)->e_phoff))
+#define TEXT_SIZE ROUND_UP(SEGMENTS[0].p_memsz, PAGE_SIZE)
+// The only page of the second segment that the file backs. Nothing reads its dynamic section.
+#define SPARE_PAGE (__ehdr_start + ROUND_DOWN(SEGMENTS[1].p_vaddr, PAGE_SIZE))
 
 const char *get_shim_path(void) { return *mapped_shim_path ? mapped_shim_path : SELF_EXECUTABLE; }
 
-static char *append_address(char *cursor, uint64_t address, char terminator) {
-  for (int shift = (63 - __builtin_clzl(address)) & ~3; shift >= 0; shift -= 4)
-    *cursor++ = "0123456789abcdef"[address >> shift & 15];
-  *cursor++ = terminator;
-  return cursor;
+// Returns a descriptor from which the shim can be executed.
+long open_shim(void) {
+  struct rlimit limit;
+  long size = SPARE_PAGE + PAGE_SIZE - __ehdr_start;
+  if (!needs_shim_copy)
+    return INVOKE(SYS_open, get_shim_path(), O_PATH | O_CLOEXEC);
+  if (INVOKE(SYS_getrlimit, RLIMIT_FSIZE, &limit) || limit.rlim_cur < (rlim_t)size)
+    return -EFBIG; // and not SIGXFSZ
+  long copy = INVOKE(SYS_memfd_create, SHIM_FILE_NAME, MFD_CLOEXEC | EXECUTABLE_MEMFD);
+  if (copy == -EINVAL)
+    copy = INVOKE(SYS_memfd_create, SHIM_FILE_NAME, MFD_CLOEXEC);
+  INVOKE(SYS_write, copy, __ehdr_start, size); // the exec reports a failure
+  return copy;
+}
+
+static void remap_shim(int shim) {
+  const uint64_t calls[][7] = {
+      {SYS_munmap, (uint64_t)__ehdr_start, TEXT_SIZE},
+      {SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, (uint64_t)&description, sizeof description},
+      {SYS_mmap, (uint64_t)__ehdr_start, TEXT_SIZE, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_FIXED,
+       shim}};
+  if (is_error(INVOKE(SYS_mmap, SPARE_PAGE, PAGE_SIZE, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)))
+    return;
+  memcpy(SPARE_PAGE, invoke_list, invoke_list_end - invoke_list);
+  if (!INVOKE(SYS_mprotect, SPARE_PAGE, PAGE_SIZE, PROT_READ | PROT_EXEC))
+    ((void (*)(const void *, size_t))SPARE_PAGE)(calls, sizeof calls / sizeof *calls);
 }
 
 // The program's arguments and environment are the strings from argv[0] to the shim's parameters.
-static struct prctl_mm_map describe_process(int program, uint64_t *stack, const char *parameters) {
-  uint64_t last_argument = stack[stack[0]], program_break = INVOKE(SYS_brk, 0);
-  uint64_t arguments_end = last_argument + measure_string((char *)last_argument) + 1;
-  return (struct prctl_mm_map){.start_code = (uint64_t)__ehdr_start,
-                               .end_code = (uint64_t)__etext,
-                               .start_data = (uint64_t)__etext,
-                               .end_data = (uint64_t)__etext,
-                               .start_brk = program_break,
-                               .brk = program_break,
-                               .start_stack = (uint64_t)stack,
-                               .arg_start = stack[1],
-                               .arg_end = arguments_end,
-                               .env_start = arguments_end,
-                               .env_end = (uint64_t)parameters,
-                               .exe_fd = program};
+// No signal handler may be installed yet.
+void initialize_identity(int program, uint64_t *stack, const char *parameters) {
+  uint64_t start = (uint64_t)__ehdr_start, program_break = INVOKE(SYS_brk, 0);
+  if ((is_link_final = !stack[0]))
+    return;
+  uint64_t arguments_end = stack[stack[0]] + measure_string((char *)stack[stack[0]]) + 1;
+  description = (struct prctl_mm_map){.start_code = start,
+                                      .end_code = (uint64_t)__etext,
+                                      .start_data = (uint64_t)__etext,
+                                      .end_data = (uint64_t)__etext,
+                                      .start_brk = program_break,
+                                      .brk = program_break,
+                                      .start_stack = (uint64_t)stack,
+                                      .arg_start = stack[1],
+                                      .arg_end = arguments_end,
+                                      .env_start = arguments_end,
+                                      .env_end = (uint64_t)parameters,
+                                      .exe_fd = program};
+  if (INVOKE(SYS_geteuid, 0))
+    return;
+  char *cursor = append_number(append_string(mapped_shim_path, MAPPED_FILES), start, 16, 1);
+  append_number(append_string(cursor, "-"), start + TEXT_SIZE, 16, 1);
+  long shim = INVOKE(SYS_open, mapped_shim_path, O_RDONLY);
+  if ((is_link_final = shim >= 0))
+    remap_shim(shim);
+  else
+    *mapped_shim_path = 0;
+  INVOKE(SYS_close, shim);
 }
 
 // Makes /proc/PID/auxv and /proc/PID/environ those of the program, which needs no capability. A
 // runtime that found the vDSO there would read the clock unrecorded.
-void replace_auxiliary_vector(uint64_t *stack, const char *parameters) {
-  if (!stack[0])
-    return;
-  struct prctl_mm_map description = describe_process(-1, stack, parameters);
+void replace_auxiliary_vector(void) {
+  description.exe_fd = -1;
   description.auxv = (__u64 *)auxiliary_start;
   description.auxv_size = auxiliary_end - auxiliary_start;
   INVOKE(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, &description, sizeof description);
 }
 
-// No signal handler may be installed yet. The only page of the shim's second segment that its file
-// backs holds the dynamic section, which nothing reads.
-void replace_executable_link(int program, uint64_t *stack, const char *parameters) {
-  const Elf64_Phdr *segments = (void *)__ehdr_start + ((Elf64_Ehdr *)__ehdr_start)->e_phoff;
-  uint64_t start = (uint64_t)__ehdr_start, size = ROUND_UP(segments[0].p_memsz, PAGE_SIZE);
-  char *page = __ehdr_start + ROUND_DOWN(segments[1].p_vaddr, PAGE_SIZE);
-  if (!stack[0] || INVOKE(SYS_geteuid, 0))
+static void start_link_child(UNUSED struct thread *child) {
+  long shim = INVOKE(SYS_open, SELF_EXECUTABLE, O_RDONLY);
+  if (shim >= 0)
+    remap_shim(shim);
+  INVOKE(SYS_exit, 0);
+}
+
+// The process has one thread. After one failure no process of the script tries again, since a host
+// that forbids user namespaces may log each attempt.
+OUT_OF_LINE void replace_link_in_child(void) {
+  char stack[1024] __attribute__((aligned(16)));
+  struct stat before, after;
+  uint64_t mask;
+  is_link_final = true;
+  if (ring->is_link_refused || has_seccomp_filter || INVOKE(SYS_prctl, PR_GET_SECCOMP) ||
+      INVOKE(SYS_stat, SELF_EXECUTABLE, &before))
     return;
-  memcpy(mapped_shim_path, MAPPED_FILES, sizeof MAPPED_FILES);
-  append_address(append_address(mapped_shim_path + sizeof MAPPED_FILES - 1, start, '-'),
-                 start + size, 0);
-  long shim = INVOKE(SYS_open, mapped_shim_path, O_RDONLY);
-  if (shim < 0) {
-    *mapped_shim_path = 0;
-    return;
-  }
-  struct prctl_mm_map description = describe_process(program, stack, parameters);
-  const uint64_t calls[][7] = {
-      {SYS_munmap, start, size},
-      {SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, (uint64_t)&description, sizeof description},
-      {SYS_mmap, start, size, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_FIXED, shim}};
-  if (!is_error(INVOKE(SYS_mmap, page, PAGE_SIZE, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0))) {
-    memcpy(page, invoke_list, invoke_list_end - invoke_list);
-    if (!INVOKE(SYS_mprotect, page, PAGE_SIZE, PROT_READ | PROT_EXEC))
-      ((void (*)(const void *, size_t))page)(calls, sizeof calls / sizeof *calls);
-  }
-  INVOKE(SYS_close, shim);
+  description.brk = INVOKE(SYS_brk, 0);
+  description.auxv_size = 0;
+  description.exe_fd = INVOKE(SYS_open, executable_path, O_RDONLY | O_CLOEXEC);
+  set_kernel_mask(~0ul, &mask);
+  long child =
+      invoke_clone(CLONE_VM | CLONE_VFORK | CLONE_NEWUSER,
+                   &(struct thread){.stack_top = stack + sizeof stack}, 0, 0, 0, start_link_child);
+  if (child > 0)
+    INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
+  set_kernel_mask(mask, NULL);
+  needs_shim_copy = INVOKE(SYS_stat, SELF_EXECUTABLE, &after) || after.st_ino != before.st_ino ||
+                    after.st_dev != before.st_dev;
+  if (!INVOKE(SYS_close, description.exe_fd) && !needs_shim_copy)
+    STORE(ring->is_link_refused, true);
 }

@@ -14,8 +14,7 @@ OUT_OF_LINE void check_root(void) {
                      (status.st_dev != ring->root_device || status.st_ino != ring->root_inode);
 }
 
-static long open_at_least(const char *path, int flags, long min_descriptor) {
-  long opened = INVOKE(SYS_open, path, flags | O_CLOEXEC);
+static long move_descriptor(long opened, long min_descriptor) {
   long descriptor = INVOKE(SYS_fcntl, opened, F_DUPFD_CLOEXEC, min_descriptor);
   INVOKE(SYS_close, opened);
   return descriptor;
@@ -26,9 +25,9 @@ OUT_OF_LINE void keep_descriptors(struct process *process) {
   if (process->kept_descriptor || has_seccomp_filter ||
       INVOKE(SYS_getrlimit, RLIMIT_NOFILE, &limit))
     return;
-  long first =
-      open_at_least((char *)ring->path, O_RDWR, MIN(limit.rlim_cur, KEPT_DESCRIPTOR_LIMIT) - 2);
-  long second = open_at_least(get_shim_path(), O_PATH, first + 1);
+  long first = move_descriptor(INVOKE(SYS_open, ring->path, O_RDWR | O_CLOEXEC),
+                               MIN(limit.rlim_cur, KEPT_DESCRIPTOR_LIMIT) - 2);
+  long second = move_descriptor(open_shim(), first + 1);
   if (first > 0 && second == first + 1) {
     process->kept_descriptor = first;
     return;
@@ -42,10 +41,13 @@ void set_kept_descriptor_flags(const struct process *process, int flags) {
     INVOKE(SYS_fcntl, process->kept_descriptor + index, F_SETFD, flags);
 }
 
-// Makes a close, close_range, dup2 or dup3 in a process that has kept descriptors.
-OUT_OF_LINE long execute_close(struct record_thread *thread, const struct call *call) {
+// Makes a close, close_range, dup2 or dup3.
+long execute_close(struct record_thread *thread, struct call *call) {
   const uint64_t *arguments = call->arguments;
   uint32_t kept = thread->process->kept_descriptor, first = arguments[0], second = arguments[1];
+  thread->process->known_descriptors = 0;
+  if (!kept)
+    return invoke_call(thread);
   if (call->number == SYS_close && first - kept < 2)
     return -EBADF;
   if (call->number == SYS_close_range && first <= second && first < kept + 2 && second >= kept)
@@ -56,18 +58,18 @@ OUT_OF_LINE long execute_close(struct record_thread *thread, const struct call *
     INVOKE(SYS_close_range, kept, kept + 1);
     thread->process->kept_descriptor = 0;
   }
-  return invoke_for_script(thread, call->number, arguments);
+  return invoke_call(thread);
 }
 
 // Makes a call that may change the root directory or the mounts, or give up the capability that
 // get_shim_path needs.
-OUT_OF_LINE long execute_isolation(struct record_thread *thread, const struct call *call) {
+OUT_OF_LINE long execute_isolation(struct record_thread *thread, struct call *call) {
   int namespaces = call->number == SYS_unshare ? call->arguments[0]
                    : call->number == SYS_setns ? call->arguments[1]
                                                : 0;
   if (!namespaces || namespaces & (CLONE_NEWNS | CLONE_NEWUSER))
     keep_descriptors(thread->process);
-  long result = invoke_for_script(thread, call->number, call->arguments);
+  long result = invoke_call(thread);
   check_root();
   return result;
 }

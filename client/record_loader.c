@@ -113,7 +113,7 @@ static _Noreturn void start_program(int descriptor, const char *path, uint64_t *
     find_auxiliary(auxiliary, AT_SYSINFO_EHDR)->a_type = AT_IGNORE;
   auxiliary_start = (char *)auxiliary;
   auxiliary_end = (char *)(find_auxiliary(auxiliary, AT_NULL) + 1);
-  replace_auxiliary_vector(stack, path - PARAMETER_HEADER_SIZE);
+  replace_auxiliary_vector();
   for (; *path; path++)
     if (*path == '/')
       name = path + 1;
@@ -176,10 +176,10 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   uint32_t chunk_index = parse_number(&parameters);
   mapped_chunk_count = parse_number(&parameters);
   if (program != NO_PROGRAM)
-    replace_executable_link(program, stack, *slot);
+    initialize_identity(program, stack, *slot);
   struct rlimit limit;
   if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit))
-    execute_address_space_limit(ARGUMENTS(0, RLIMIT_AS, &limit));
+    execute_address_space_limit(NULL, &(struct call){.arguments[2] = (uint64_t)&limit});
 
   // Remove the parameters from the environment by moving its terminator and the auxiliary vector
   // down.

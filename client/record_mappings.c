@@ -19,7 +19,7 @@ struct mapping {
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT];
 int mapping_count;
-bool has_sqlite_lock;
+static bool has_sqlite_lock;
 
 bool is_in_shared_mapping(uint64_t address) {
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
@@ -30,13 +30,19 @@ bool is_in_shared_mapping(uint64_t address) {
 
 // SQLite and glibc's client of nscd make ordinary calls if they cannot map their file. Those are
 // exact at any size and with any other writer, and inference sees them.
-OUT_OF_LINE bool is_mapping_refused(const uint64_t *arguments) {
+OUT_OF_LINE long execute_shared_mmap(struct record_thread *thread, struct call *call) {
   char header[sizeof SQLITE_HEADER] = {0};
-  if (arguments[2] != PROT_READ || arguments[3] != MAP_SHARED || has_seccomp_filter ||
-      INVOKE(SYS_pread64, arguments[4], header, sizeof header, 0) != sizeof header)
-    return false;
-  return *(uint64_t *)header == NSCD_HEADER ||
-         (has_sqlite_lock && !memcmp(header, SQLITE_HEADER, sizeof header));
+  if (!has_seccomp_filter)
+    INVOKE(SYS_pread64, call->arguments[4], header, sizeof header, 0);
+  if (*(uint64_t *)header == NSCD_HEADER ||
+      (has_sqlite_lock && !memcmp(header, SQLITE_HEADER, sizeof header)))
+    return -ENODEV;
+  return invoke_call(thread);
+}
+
+long execute_file_lock(struct record_thread *thread, struct call *call) {
+  has_sqlite_lock |= READ_FIELD(struct flock, call->arguments[2], l_start) == SQLITE_LOCK_OFFSET;
+  return invoke_call(thread);
 }
 
 static bool is_small(const struct mapping *mapping) {
@@ -168,9 +174,9 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
 }
 
 // The kernel may discard the pages of MADV_FREE at any time. Doing so at once is repeatable.
-OUT_OF_LINE long execute_lazy_free(const uint64_t *arguments) {
-  long result = INVOKE(SYS_madvise, arguments[0], arguments[1], MADV_FREE);
+OUT_OF_LINE long execute_lazy_free(struct record_thread *thread, struct call *call) {
+  long result = invoke_call(thread);
   if (!result || result == -ENOMEM)
-    INVOKE(SYS_madvise, arguments[0], arguments[1], MADV_DONTNEED);
+    INVOKE(SYS_madvise, call->arguments[0], call->arguments[1], MADV_DONTNEED);
   return result;
 }

@@ -44,7 +44,7 @@ static long execute_sendfile(struct record_thread *thread, const uint64_t *argum
   return result;
 }
 
-long execute_write(struct record_thread *thread, const struct call *call) {
+long execute_write(struct record_thread *thread, struct call *call) {
   bool is_only_writer = ring->process_count == 1 && thread->process->thread_count == 1;
   struct output_stream *stream = is_only_writer && call->number != SYS_sendfile
                                      ? NULL

@@ -154,6 +154,17 @@ void initialize_signals(struct record_thread *thread) {
   INVOKE(SYS_rt_sigprocmask, SIG_UNBLOCK, &(uint64_t){RESERVED_SIGNALS}, &thread->mask, 8);
 }
 
+// A traced process stops at every signal, so each trap would wait for the debugger, which may
+// itself wait in vfork. The kernel therefore gets the calls and the actions, and an exec is native.
+OUT_OF_LINE void stop_recording(struct record_thread *thread) {
+  attach_chunk(thread->process, &thread->process->private_chunk);
+  INVOKE(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF);
+  for (int number = 1; number < SIGNAL_COUNT; number++)
+    if (number != SIGSEGV) // which patched instructions raise
+      INVOKE(SYS_rt_sigaction, number, &thread->process->actions[number], 0, 8);
+  set_kernel_mask(thread->mask, NULL);
+}
+
 // If a signal is deferred, this returns -ERRNO_RESTART, and the mask takes effect when that signal
 // is delivered.
 OUT_OF_LINE long set_signal_mask(struct record_thread *thread, uint64_t mask) {
@@ -183,7 +194,8 @@ long invoke_exec(struct record_thread *thread, long number, const uint64_t *argu
   return result;
 }
 
-OUT_OF_LINE long execute_sigaction(struct record_thread *thread, const uint64_t *arguments) {
+OUT_OF_LINE long execute_sigaction(struct record_thread *thread, struct call *call) {
+  const uint64_t *arguments = call->arguments;
   int number = arguments[0];
   if (number < 1 || number >= SIGNAL_COUNT || arguments[3] != 8 ||
       (arguments[1] && SIGNAL_BIT(number) & UNCATCHABLE_SIGNALS))
@@ -199,7 +211,8 @@ OUT_OF_LINE long execute_sigaction(struct record_thread *thread, const uint64_t 
   return copy_result(arguments[2], &previous, sizeof previous);
 }
 
-long execute_sigprocmask(struct record_thread *thread, const uint64_t *arguments) {
+long execute_sigprocmask(struct record_thread *thread, struct call *call) {
+  const uint64_t *arguments = call->arguments;
   uint32_t operation = arguments[0];
   uint64_t mask, previous = thread->mask;
   if (arguments[3] != 8 || (arguments[1] && operation > SIG_SETMASK))
@@ -217,7 +230,8 @@ long execute_sigprocmask(struct record_thread *thread, const uint64_t *arguments
   return copy_result(arguments[2], &previous, sizeof previous);
 }
 
-OUT_OF_LINE long execute_sigaltstack(struct record_thread *thread, const uint64_t *arguments) {
+OUT_OF_LINE long execute_sigaltstack(struct record_thread *thread, struct call *call) {
+  const uint64_t *arguments = call->arguments;
   stack_t stack, previous = thread->alternate_stack;
   bool is_on_stack = !find_alternate_top(thread, SA_ONSTACK, thread->base.frame.stack_pointer);
   previous.ss_flags = is_on_stack ? SS_ONSTACK : 0;
@@ -237,10 +251,19 @@ OUT_OF_LINE long execute_sigaltstack(struct record_thread *thread, const uint64_
   return copy_result(arguments[1], &previous, sizeof previous);
 }
 
+long execute_sigreturn(struct record_thread *thread, UNUSED struct call *call) {
+  set_signal_mask(thread, ((struct signal_frame *)thread->base.frame.stack_pointer)->mask);
+  return 0;
+}
+
 // The temporary mask of a call such as sigsuspend also applies to the handler that interrupts it.
-OUT_OF_LINE long execute_masked_wait(struct record_thread *thread, long number,
-                                     uint64_t mask_address) {
-  long result = invoke_for_script(thread, number, thread->base.frame.arguments);
+OUT_OF_LINE long execute_masked_wait(struct record_thread *thread, struct call *call) {
+  uint64_t mask_address = call->number == SYS_rt_sigsuspend ? call->arguments[0]
+                          : call->number == SYS_ppoll       ? call->arguments[3]
+                          : call->number == SYS_pselect6
+                              ? read_integer(call->arguments[5], sizeof(void *))
+                              : call->arguments[4];
+  long result = invoke_call(thread);
   if (result == -EINTR && thread->pending_signal && mask_address)
     thread->mask_change = thread->mask ^ read_integer(mask_address, sizeof thread->mask);
   return result;

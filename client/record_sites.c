@@ -6,7 +6,6 @@
 #include <sys/un.h>
 
 static const struct table_header *table;
-bool has_seccomp_filter;
 
 // Maps the current table, which the agent replaces when it is full.
 void map_site_table(void) {
@@ -117,7 +116,8 @@ OUT_OF_LINE void add_sites(struct thread *thread, const struct call *call,
     write_buffer(thread, ROLE_UNSCANNED, NULL, 0);
 }
 
-OUT_OF_LINE long execute_instruction(const uint64_t *arguments) {
+OUT_OF_LINE long execute_instruction(UNUSED struct record_thread *thread, struct call *call) {
+  const uint64_t *arguments = call->arguments;
   uint32_t *results = memset((void *)arguments[3], 0, 4 * sizeof *results);
   uint64_t *operand = (uint64_t *)results;
   uint8_t *has_carry = (uint8_t *)&results[2];

@@ -85,8 +85,8 @@ static void read_payload(struct replay_thread *thread, void *target, size_t size
 }
 
 // Copies the next buffer of the payload into the script's memory if it has the role.
-static void load_piece(struct thread *base, int role, __attribute__((unused)) size_t buffer_size,
-                       uint64_t address, size_t size) {
+static void load_piece(struct thread *base, int role, UNUSED size_t buffer_size, uint64_t address,
+                       size_t size) {
   struct replay_thread *thread = (struct replay_thread *)base;
   if (role) {
     read_payload(thread, NULL, thread->buffer_size);
@@ -271,7 +271,7 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
                      number == SIGPROF ? CALL_PREEMPT : CALL_FAULT, number == SIGPROF ? 0 : number);
 }
 
-__attribute__((used)) void start_shim(__attribute__((unused)) uint64_t *initial_stack) {
+__attribute__((used)) void start_shim(UNUSED uint64_t *initial_stack) {
   static const uint8_t signals[] = {SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGPROF};
   if (is_error(INVOKE(SYS_mmap, ARENA_ADDRESS, ARENA_SIZE, PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_FIXED_NOREPLACE, ARENA_DESCRIPTOR, 0)))

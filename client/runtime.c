@@ -31,6 +31,18 @@ bool is_equal(const char *left, const char *right) {
   return !memcmp(left, right, measure_string(right) + 1);
 }
 
+// These two terminate the text, and return its end.
+char *append_string(char *cursor, const char *string) {
+  size_t size = measure_string(string);
+  return (char *)memcpy(cursor, string, size + 1) + size;
+}
+
+char *append_number(char *cursor, uint64_t value, unsigned base, int min_digit_count) {
+  if (value >= base || min_digit_count > 1)
+    cursor = append_number(cursor, value / base, base, min_digit_count - 1);
+  return append_string(cursor, (char[]){"0123456789abcdef"[value % base], 0});
+}
+
 // Writes an optional result of a call that the shim emulates.
 long copy_result(uint64_t address, const void *source, size_t size) {
   return address && copy_checked((void *)address, source, size) < 0 ? -EFAULT : 0;

@@ -36,6 +36,7 @@
 // handle_call inlines all that it calls, except these functions. A return that spans a system call
 // is mispredicted.
 #define OUT_OF_LINE __attribute__((noinline))
+#define UNUSED __attribute__((unused))
 #define PAGE_SIZE 4096ul
 #define PSEUDO_CALL(number) ((number) | 1ul << PSEUDO_CALL_BIT)
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
@@ -169,6 +170,8 @@ int memcmp(const void *left, const void *right, size_t size);
 size_t measure_string(const char *string);
 bool has_prefix(const char *string, const char *prefix);
 bool is_equal(const char *left, const char *right);
+char *append_string(char *cursor, const char *string);
+char *append_number(char *cursor, uint64_t value, unsigned base, int min_digit_count);
 void activate_thread(struct thread *thread);
 long copy_result(uint64_t address, const void *source, size_t size);
 bool is_shim_address(uint64_t address);

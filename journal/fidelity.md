@@ -146,3 +146,9 @@ With 79 scripts, 5,056 of 5,056 reproduced at `202c075`, with 16 jobs on 16 CPUs
 Four concurrent recordings at a load average of 240 all had gaps, and all were `overflow`, as in three runs of the full test. The module's `test_ssl` alone stores 600 MB
 of ciphertext, and its bursts outrun the ring of 128 MiB when the agent is short of CPU; at a load average of 75 the whole module had no gap and reproduced, and so did each of its 27 parts. That is the documented bound. Raising `ring_quota`
 did nothing, since 128 MiB is also the maximum. The test now accepts that one kind of gap in that module, and prints the gaps.
+
+## Debuggers
+
+`gdb -ex run` hung. Its `vfork` child calls `PTRACE_TRACEME`, and the next trap of the shim then stopped it for a parent that was still waiting in `vfork`. Postponing that call until the exec would
+break the probes with which `gdb` and `strace` test the kernel. The process now leaves the recording at that call, which was a gap already. Call sites that were patched before still enter the shim, so such a
+process must not start threads without an exec.

@@ -64,7 +64,7 @@ checkpoints, needs `CAP_CHECKPOINT_RESTORE`. Either fails while the old executab
 | Copy the shim to anonymous memory, and write a new file for each exec | Not built: two copies of 100 KiB per program |
 | Unmap the shim for the length of the call, and execute it through `/proc/self/map_files` | Kept. The median `posix_spawn` of `/bin/true` took 1.97 to 2.30 ms with all of these changes and 2.06 to 2.27 ms before, in five alternating runs; the median difference was 0.06 ms |
 | Change the link only when a program first waits | Not built. A daemon that blocks in `read` looks like any short command |
-| Get the capability from a temporary user namespace | Not built. Many hosts forbid those or alert on them. So the link of a script that root does not run still names the shim |
+| Get the capability from a temporary user namespace | Kept for other users than root. A child with `CLONE_VM` changes the link of the shared address space, so the script stays in its namespace. Hosts may log user namespaces, so this waits for a call that daemons make, and is not tried again after a refusal. `map_files` is closed to such users, so each later exec copies the shim from memory |
 
 ## A store that the child undid
 

@@ -1,8 +1,12 @@
 package replay_test
 
 import (
+	"encoding/binary"
+	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim/shimtest"
@@ -51,4 +55,23 @@ func TestRecordingWithUnknownFeaturesIsRefused(t *testing.T) {
 	if _, err := startReplay(t, log, replay.Options{}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "later release") {
 		t.Fatalf("the error is %v, expected one about a later release", err)
 	}
+}
+
+func TestSharedMemoryOfFirstReleaseIsRestored(t *testing.T) {
+	t.Parallel()
+	log, outcome := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -w -xc -o "$0" -`, `
+#include <stdio.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(void) {
+  long *shared = mmap(0, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (!fork()) _exit(!(*shared = getpid()));
+  wait(0);
+  printf("%ld\n", *shared);
+}`))
+	log.Events[0] = slices.DeleteFunc(log.Events[0], func(e event.Event) bool { return e.Call == event.CallMappedChange })
+	exit := &log.Events[0][findEvent(t, log.Events[0], event.KindExit, unix.SYS_WAIT4)]
+	exit.Buffers = exit.Buffers.Append(event.RoleSharedMemory, binary.LittleEndian.AppendUint64(nil, uint64(exit.Result)))
+	requireReproduced(t, log, outcome)
 }

@@ -222,6 +222,7 @@ func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error
 		p.checks.push(check{kind: checkPayloadRest, thread: owner, event: e})
 	default:
 		p.finishCall(owner, e.Result, e.Buffers)
+		p.writeSmallSharedMappings(e)
 	}
 	p.checks.push(check{kind: checkRecorded, thread: owner, event: e})
 	return true, nil

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -24,13 +25,15 @@ func (p *process) passUnscannedCode(e *event.Event) {
 	}
 }
 
-// watchGeneratedCode makes rdtsc fault once a program has executable memory without a file, in which no
-// site is patched. That cannot reproduce the instruction's result, but shows whether it was executed.
-func (p *process) watchGeneratedCode(call, e *event.Event) {
-	isGenerated := e.Call == unix.SYS_MPROTECT || e.Call == unix.SYS_MMAP && call.Arguments[3]&(unix.MAP_ANONYMOUS|unix.MAP_SHARED) != 0
-	if isGenerated && call.Arguments[2]&unix.PROT_EXEC != 0 && !p.memory.hasGeneratedCode && p.memory.features.Has(event.FeatureInstructions) {
-		p.memory.hasGeneratedCode = true
-		p.sendSystemCall(e, 0, unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
+var memoryFile = regexp.MustCompile(`^/proc/[^/]+/(task/\d+/)?mem$`)
+
+// passMemoryFile notes an open through which the process can write memory without a store.
+func (p *process) passMemoryFile(exit *event.Event) {
+	if exit.Call != unix.SYS_OPEN && exit.Call != unix.SYS_OPENAT {
+		return
+	}
+	if opened := p.table.Get(int(exit.Result)); opened != nil && opened.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY && memoryFile.MatchString(opened.Path) {
+		p.passGap(event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: "writes to " + opened.Path + " are not repeated"})
 	}
 }
 
@@ -80,6 +83,8 @@ func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
 		return newGap("code that the program generated executed rdtsc, which is not recorded there")
 	case p.memory.hasGeneratedCode && p.memory.lacksCPUIDFaults:
 		return newGap("this processor cannot make cpuid fault, so code that the program generated saw it instead of the recorded one")
+	case p.memory.hasGeneratedCode && p.hasGeneratedUnrecordedInstruction():
+		return newGap("code that the program generated may have executed an instruction such as rdrand, which is not recorded there")
 	default:
 		return p.findPassedGap(expected)
 	}

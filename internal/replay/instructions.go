@@ -22,6 +22,10 @@ func (p *process) patchSites(e *event.Event, address, length, protection, offset
 		}
 	}
 	for _, site := range event.ListSites(e) {
+		if site.IsUnrecorded() {
+			p.passMemoryGap(e, fmt.Sprintf("%q may have an instruction such as rdtsc or lsl at offset %#x, which is not recorded", e.Buffers.Find(event.RoleFilePath), site.Offset))
+			continue
+		}
 		if site.IsIdentity && p.emulation == nil {
 			continue
 		}

@@ -45,6 +45,7 @@ func TestUnreproducibleMemoryHaltsAtGap(t *testing.T) {
 	t.Parallel()
 	const source = `
 #define _GNU_SOURCE
+#include <fcntl.h>
 #include <sched.h>
 #include <stdio.h>
 #include <sys/mman.h>
@@ -52,12 +53,21 @@ func TestUnreproducibleMemoryHaltsAtGap(t *testing.T) {
 #include <unistd.h>
 static char stack[65536];
 static volatile long value;
+static long run_code(const char *code, int is_discarded) {
+  char *page = __builtin_strcpy(mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), code);
+  long result = ((long (*)(void))page)();
+  return is_discarded ? munmap(page, 4096) + result : result;
+}
 static int store_pid(void *unused) { return !(value = getpid()); }
 int main(void) { STATEMENTS; printf("%ld\n", value); }`
 	path := writeFile(t, filepath.Join(t.TempDir(), "program.c"), source)
 	for detail, statements := range map[string]string{
 		"replay needs that range": `mmap((void *)0x600000000000, 1 << 20, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)`,
 		"madvise discarded code":  `madvise((void *)((long)main & ~4095), 4096, MADV_DONTNEED); value = __builtin_ia32_rdtsc()`,
+		"generated may have":      `value = run_code("\x48\x0f\xc7\xf0\xc3", 0)`,
+		"such as rdrand":          `value = run_code("\x48\x0f\xc7\xf0\xc3", 1)`,
+		"/mem are not repeated":   `pwrite(open("/proc/self/mem", O_RDWR), "1", 1, (long)&value)`,
+		"such as rdtsc or lsl":    `asm(".subsection 1\n1: rdtsc\nret\n.data\n2: .quad 1b\n.text 0\ncall *2b(%%rip)" : "=a"(value) : : "rdx")`,
 		"ran in its memory":       `clone(store_pid, stack + sizeof stack, CLONE_VM | SIGCHLD, 0); wait(0)`,
 	} {
 		log, _ := shimtest.Record(t, runCompiler(t, `gcc -o "$0" "$@"`, "-DSTATEMENTS="+statements, path))
@@ -70,6 +80,26 @@ int main(void) { STATEMENTS; printf("%ld\n", value); }`
 			t.Errorf("%s halted at %+v, expected a gap with %q", statements, gap, detail)
 		}
 	}
+}
+
+func TestTableAmongStrippedCodeKeepsItsContent(t *testing.T) {
+	t.Parallel()
+	log, outcome := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -s -o "$0" -`, `
+#include <stdio.h>
+asm("get_table: lea 1f(%rip), %rax\nret\n1: .long 0xc390310f");
+unsigned *get_table(void);
+int main(void) { printf("%x\n", *get_table()); }`))
+	if outcome.Stdout != "c390310f\n" {
+		t.Fatalf("the outcome is %+v, expected the table's value", outcome)
+	}
+	requireReproduced(t, log, outcome)
+}
+
+func TestDivergenceBesideHarmlessGeneratedCodeIsNoGap(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, compileInstructions(t), "generated")
+	log.Events[0][findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WRITE)].Buffers.Find(event.RolePayload)[0]++
+	startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusDiverged)
 }
 
 func TestInstructionsAreReproduced(t *testing.T) {

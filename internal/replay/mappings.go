@@ -2,8 +2,8 @@ package replay
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -12,8 +12,8 @@ import (
 	"reprise/internal/replay/shm"
 )
 
-// ldconfig replaces this file and never writes it.
-const loaderCachePath = "/etc/ld.so.cache"
+// replacedFiles matches what nearly every program maps, and what glibc's tools and package managers replace instead of writing it.
+var replacedFiles = regexp.MustCompile(`^/etc/ld\.so\.cache$|^/usr/(lib|share)/locale/|^/usr/.*/gconv-modules\.cache$`)
 
 // isReservedMapping reports whether e mapped memory over the replay shim.
 func isReservedMapping(e *event.Event) bool {
@@ -40,7 +40,7 @@ func (p *process) trackMapping(call, e *event.Event) {
 	}
 	// The shim compares small mappings at calls only, and large ones never. Shared writable memory is a gap already.
 	path := string(e.Buffers.Find(event.RoleFilePath))
-	isConstant := !mapped.isShared && flags&(unix.MAP_DENYWRITE|unix.MAP_FIXED) != 0 || strings.HasPrefix(path, event.ConstantFilePrefix) || path == loaderCachePath
+	isConstant := !mapped.isShared && flags&(unix.MAP_DENYWRITE|unix.MAP_FIXED) != 0 || replacedFiles.MatchString(path)
 	if mapped.isFile && !isConstant && (!mapped.isShared || mapped.protection&unix.PROT_WRITE == 0) {
 		p.passMemoryGap(e, fmt.Sprintf("the mapped file %q may have changed between two calls", path))
 	}

@@ -33,11 +33,14 @@ type addressSpace struct {
 	stackStart, stackEnd               uint64 // of the first thread
 	scratchSize                        uint64 // the used part of the area at channel.ScratchAddress
 	// isLayoutChanged is set once an edited script has kept memory that the recorded one released.
-	isLayoutChanged bool
-	objects         []mappedObject // shared with forked children, so never appended to in place
-	regions         regions        // shared mappings, and files whose content is inline
-	locked          regions
-	patched         regions // mappings with sites
+	isLayoutChanged  bool
+	objects          []mappedObject // shared with forked children, so never appended to in place
+	regions          regions        // shared mappings, and files whose content is inline
+	locked           regions
+	patched          regions // mappings with sites
+	generated        regions // executable memory without a file
+	smallShared      smallSharedMappings
+	hasDiscardedCode bool // some of generated was unmapped
 }
 
 // mappedObject is the start of a mapped file, which may be a program or a library.
@@ -52,6 +55,7 @@ func (p *process) applyMemoryCall(call, e *event.Event) error {
 	address, length, result := call.Arguments[0], call.Arguments[1], uint64(e.Result)
 	end := roundUpToPage(address + length)
 	p.watchGeneratedCode(call, e)
+	p.memory.smallShared.applyCall(call, e)
 	switch e.Call {
 	case unix.SYS_MMAP:
 		return p.mapMemory(call, e)

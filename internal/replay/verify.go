@@ -155,6 +155,7 @@ func (p *process) acceptEvent(verified *check) error {
 		accepted.outcome = p.endOutput(owner.verifiedEntry, e)
 		p.table.ApplyExit(owner.verifiedEntry, e)
 		p.noteRewrittenFile(owner.verifiedEntry, e)
+		p.passMemoryFile(e)
 	default:
 		p.table.ApplyInput(e)
 		p.noteRewrittenFile(e, e)

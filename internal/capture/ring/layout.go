@@ -83,6 +83,8 @@ type Header struct {
 	RootDevice, RootInode uint64
 	// AreThreadsParallel is 1 after SetParallelThreads.
 	AreThreadsParallel uint64
+	// IsLinkRefused is set by the shim once the host has refused it a user namespace. See client/record_identity.c.
+	IsLinkRefused uint64
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

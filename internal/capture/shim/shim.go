@@ -19,6 +19,9 @@ import (
 //go:embed all:image
 var images embed.FS
 
+// FileName is that of the in-memory file of an Image.
+const FileName = "reprise-shim"
+
 // Image names one of the embedded executables.
 type Image string
 
@@ -35,7 +38,7 @@ func (image Image) Open() (*os.File, error) {
 	if err != nil {
 		return nil, errors.New("this binary was built without the shim; build it with 'make build'")
 	}
-	const name, flags = "reprise-shim", unix.MFD_CLOEXEC | unix.MFD_ALLOW_SEALING
+	const name, flags = FileName, unix.MFD_CLOEXEC | unix.MFD_ALLOW_SEALING
 	descriptor, err := unix.MemfdCreate(name, flags|unix.MFD_EXEC)
 	if errors.Is(err, unix.EINVAL) { // before Linux 6.3 every such file is executable
 		descriptor, err = unix.MemfdCreate(name, flags)

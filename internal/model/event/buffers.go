@@ -55,7 +55,7 @@ const (
 	// to the script's standard output or error, without the wait for the script's other writers.
 	RoleOutputInterval
 	// RoleSharedMemory is the content of the process's last SharedMappingCount shared writable
-	// mappings of at most MaxSharedMappingSize. It is in the Exit of each blocking access but a send.
+	// mappings of at most MaxSharedMappingSize. Release 0.1.0 wrote it in the Exit of each blocking access but a send.
 	RoleSharedMemory
 	// RoleSites lists each Site in the range of an mmap. The shim has patched them.
 	RoleSites

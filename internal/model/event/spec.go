@@ -17,6 +17,12 @@ const (
 	FlagUnsupported                       // recorded as CallUnsupported, unless a variant applies
 	FlagFutexWrite                        // changes a futex word; FlagUnsupported without FeatureFutexWrites
 	FlagAdded                             // FlagUnsupported without FeatureAddedCalls
+
+	// Only the shim's table has these.
+	FlagDaemon // typical of a program that keeps running; see client/record_identity.c
+	FlagMemory // changes the address space
+	FlagFork   // copies the address space
+	FlagStrict // allowed in seccomp's strict mode
 )
 
 // Direction says when a buffer is captured.

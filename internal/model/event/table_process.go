@@ -131,9 +131,6 @@ func defineClocks() {
 	defineInput(unix.SYS_GETRANDOM, "getrandom", "pli", describeResult(RoleStruct, 0, 1))
 }
 
-// ConstantFilePrefix starts the paths of files that are assumed not to change while they are mapped.
-const ConstantFilePrefix = "/usr/"
-
 func defineMemory() {
 	defineInput(unix.SYS_MMAP, "mmap", "aliidl")
 	defineInput(unix.SYS_MUNMAP, "munmap", "al")

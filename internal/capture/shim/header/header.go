@@ -32,7 +32,7 @@ func Generate() []byte {
 	writeOffsets[shm.Frame](output, "FRAME")
 	writeOffsets[shm.Thread](output, "THREAD")
 	fmt.Fprintf(output, "#define PARAMETER_PREFIX %q\n", shim.ParameterPrefix)
-	fmt.Fprintf(output, "#define CONSTANT_FILE_PREFIX %q\n#define SQLITE_HEADER %q\n", event.ConstantFilePrefix, sqliteHeader)
+	fmt.Fprintf(output, "#define INSTALLED_FILE_PREFIX %q\n#define SQLITE_HEADER %q\n#define SHIM_FILE_NAME %q\n", installedFilePrefix, sqliteHeader, shim.FileName)
 	fmt.Fprintf(output, "#define OWN_BUILD_PATH %q\n", "path\t"+launch.MainPackage+"\n")
 	fmt.Fprintf(output, "#define COMMON_FUNCTIONS \"%s\"\n#define COMMON_FUNCTION_COUNT %d\n", strings.Join(commonFunctions, `\0`), len(commonFunctions))
 
@@ -59,6 +59,7 @@ func Generate() []byte {
 	writeStruct[sites.TableEntry](output, "table_entry")
 	fmt.Fprintf(output, "\n#define VSYSCALLS {%d, %d, %d}\n", event.Vsyscalls[0], event.Vsyscalls[1], event.Vsyscalls[2])
 	writeCallTable(output)
+	writeHandlers(output)
 	writeHookTable(output)
 	writeEthtoolLayouts(output)
 	writeFilters(output)

@@ -13,6 +13,9 @@ const stubSize, maxStubCount = 32, 2048
 
 const sqliteHeader = "SQLite format 3"
 
+// installedFilePrefix starts the paths of files whose mappings are compared only if the file is new or open for writing.
+const installedFilePrefix = "/usr/"
+
 // limits are the shim's limits and policies that do not depend on the configuration.
 var limits = []constant{
 	{"STACK_SIZE", 45 << 10},
@@ -72,7 +75,8 @@ var limits = []constant{
 	{"ADVICE_POPULATE_WRITE", unix.MADV_POPULATE_WRITE},
 	{"RESTORER_FLAG", 0x04000000}, // SA_RESTORER
 	{"SYSTEM_ARCHITECTURE", unix.AUDIT_ARCH_X86_64},
-	{"GET_AUXILIARY_VECTOR", unix.PR_GET_AUXV},
+	{"EXECUTABLE_MEMFD", unix.MFD_EXEC},
+	{"TRACE_ME", unix.PTRACE_TRACEME},
 	{"DISPATCH_SIGNAL_CODE", 2}, // SYS_USER_DISPATCH
 }
 

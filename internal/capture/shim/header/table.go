@@ -3,6 +3,9 @@ package header
 import (
 	"bytes"
 	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
 )
@@ -20,18 +23,40 @@ type callSpec struct {
 	Buffers          [event.MaxBufferCount]event.BufferSpec
 }
 
+// addedFlags are the policies of the recording shim that select calls.
+var addedFlags = map[event.Flags][]event.Call{
+	event.FlagDaemon: {
+		unix.SYS_SETSID, unix.SYS_LISTEN, unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG, unix.SYS_MSGRCV,
+		unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP, unix.SYS_PAUSE, unix.SYS_RT_SIGSUSPEND, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_INOTIFY_ADD_WATCH,
+		unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_SELECT, unix.SYS_PSELECT6, unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2,
+	},
+	event.FlagMemory: {unix.SYS_MMAP, unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MADVISE, unix.SYS_MSYNC},
+	event.FlagFork:   {unix.SYS_CLONE, unix.SYS_FORK},
+	// Natively the clocks are in the vDSO.
+	event.FlagStrict: {unix.SYS_READ, unix.SYS_WRITE, unix.SYS_EXIT, unix.SYS_RT_SIGRETURN, unix.SYS_TIME, unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY},
+}
+
+func addFlags(call event.Call, spec event.Spec) *event.Spec {
+	for flag, calls := range addedFlags {
+		if slices.Contains(calls, call) {
+			spec.Flags |= flag
+		}
+	}
+	return &spec
+}
+
 func writeCallTable(output *bytes.Buffer) {
 	output.WriteString("\n#define CALL_SPECS { \\\n")
 	variantIndex := int(event.CallCount)
 	for call := range event.CallCount {
-		spec := call.GetSpec()
+		spec := addFlags(call, *call.GetSpec())
 		if spec.Name == "" {
 			fmt.Fprintf(output, "  [%d] = {.flags = FLAG_UNSUPPORTED}, \\\n", call)
 			continue
 		}
 		writeSpec(output, int(call), spec, variantIndex, spec.SelectorMask)
 		for _, variant := range spec.Variants {
-			writeSpec(output, variantIndex, &variant.Spec, 0, variant.Selector)
+			writeSpec(output, variantIndex, addFlags(call, variant.Spec), 0, variant.Selector)
 			variantIndex++
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -61,6 +62,8 @@ type Options struct {
 	Processor processor.Identity
 	// Stdout, if not nil, receives the standard output instead of Outcome.
 	Stdout *os.File
+	// Launcher is an unrecorded command that executes its further arguments.
+	Launcher []string
 }
 
 // Record runs a command, and all that it starts, to the end.
@@ -86,7 +89,10 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	defer func() { requireSuccess(t, mapping.Unmap()) }()
 
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(t.Context(), "/proc/self/exe", argv...)
+	executable, err := os.Executable()
+	requireSuccess(t, err)
+	launchedArgv := slices.Concat(options.Launcher, []string{executable}, argv)
+	command := exec.CommandContext(t.Context(), launchedArgv[0], launchedArgv[1:]...)
 	command.Env = append(os.Environ(), ringVariable+"="+ringPath)
 	if command.Stdout, command.Stderr = &stdout, &stderr; options.Stdout != nil {
 		command.Stdout = options.Stdout

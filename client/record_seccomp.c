@@ -1,0 +1,46 @@
+// Lets the script confine itself with seccomp, which would kill the process at the shim's own
+// calls.
+#include "record.h"
+
+bool has_seccomp_filter;
+
+// FILTER_PREFIX precedes the script's filter.
+OUT_OF_LINE long install_filter(struct record_thread *thread, struct call *call) {
+  static const struct sock_filter prefix[] = FILTER_PREFIX;
+  struct sock_fprog program;
+  if (copy_checked(&program, (void *)call->arguments[2], sizeof program) < 0)
+    return invoke_call(thread); // libseccomp probes flags with a null pointer
+  size_t size = program.len * sizeof *prefix;
+  if (!program.len || program.len > BPF_MAXINSNS || !program.filter)
+    return -EINVAL;
+  if (!reserve_scratch(thread, sizeof prefix + size))
+    return -ENOMEM;
+  if (copy_checked(thread->scratch + sizeof prefix, program.filter, size) < 0)
+    return -EFAULT;
+  program.len += sizeof prefix / sizeof *prefix;
+  program.filter = memcpy(thread->scratch, prefix, sizeof prefix);
+  stub_count = MAX_STUB_COUNT; // patching needs mprotect
+  has_seccomp_filter = true;
+  return INVOKE(call->number, call->arguments[0], call->arguments[1], &program);
+}
+
+// A filter confines the shim instead, and the shim the script.
+OUT_OF_LINE long enter_strict_mode(struct record_thread *thread, UNUSED struct call *call) {
+  struct sock_filter filter[] = STRICT_FILTER(thread->id);
+  struct sock_fprog program = {sizeof filter / sizeof *filter, filter};
+  struct call replacement = {.number = SYS_prctl,
+                             .arguments = {PR_SET_SECCOMP, SECCOMP_MODE_FILTER, (long)&program}};
+  if (INVOKE(SYS_prctl, PR_GET_SECCOMP))
+    return -EINVAL;
+  INVOKE(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
+  long result = install_filter(thread, &replacement);
+  thread->is_strict = !result;
+  return result;
+}
+
+// The kernel kills only the thread that makes another call.
+OUT_OF_LINE void kill_strict_thread(struct record_thread *thread) {
+  if (thread->process->thread_count > 1)
+    exit_thread(thread, 0);
+  INVOKE(SYS_tkill, thread->id, SIGKILL);
+}

@@ -1,0 +1,85 @@
+package header
+
+import (
+	"bytes"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+// handler names the C function that the recording shim runs in place of some calls. All others go to the kernel unchanged.
+type handler struct {
+	function string
+	calls    []event.Call
+	// If not empty, the handler applies only if each argument with such an index has the 32-bit value.
+	arguments map[int]int
+	feature   event.Features
+}
+
+// Of several handlers of a call the first that applies is run.
+var handlers = []handler{
+	{function: "execute_clock", calls: []event.Call{unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME}},
+	{function: "execute_with_path", calls: []event.Call{unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_STAT, unix.SYS_NEWFSTATAT,
+		unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_EXECVE, unix.SYS_EXECVEAT}},
+	{function: "execute_write", calls: []event.Call{unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDFILE}},
+	{function: "execute_close", calls: []event.Call{unix.SYS_CLOSE, unix.SYS_CLOSE_RANGE, unix.SYS_DUP2, unix.SYS_DUP3}},
+	{function: "execute_isolation", calls: []event.Call{unix.SYS_UNSHARE, unix.SYS_SETNS, unix.SYS_CHROOT, unix.SYS_PIVOT_ROOT, unix.SYS_CAPSET}},
+
+	{function: "execute_file_lock", calls: []event.Call{unix.SYS_FCNTL}, arguments: map[int]int{1: unix.F_SETLK}},
+	{function: "execute_file_lock", calls: []event.Call{unix.SYS_FCNTL}, arguments: map[int]int{1: unix.F_OFD_SETLK}},
+	{function: "execute_shared_mmap", calls: []event.Call{unix.SYS_MMAP}, arguments: map[int]int{2: unix.PROT_READ, 3: unix.MAP_SHARED}},
+	{function: "execute_lazy_free", calls: []event.Call{unix.SYS_MADVISE}, arguments: map[int]int{2: unix.MADV_FREE}, feature: event.FeatureMappedChanges},
+	{function: "execute_futex", calls: []event.Call{unix.SYS_FUTEX}},
+
+	{function: "read_auxiliary_vector", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_GET_AUXV}},
+	{function: "enter_strict_mode", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_SECCOMP, 1: unix.SECCOMP_MODE_STRICT}},
+	{function: "enter_strict_mode", calls: []event.Call{unix.SYS_SECCOMP}, arguments: map[int]int{0: unix.SECCOMP_SET_MODE_STRICT, 1: 0, 2: 0}},
+	{function: "install_filter", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_SECCOMP, 1: unix.SECCOMP_MODE_FILTER}},
+	{function: "install_filter", calls: []event.Call{unix.SYS_SECCOMP}, arguments: map[int]int{0: unix.SECCOMP_SET_MODE_FILTER}},
+	{function: "execute_address_space_limit", calls: []event.Call{unix.SYS_PRLIMIT64}, arguments: map[int]int{0: 0, 1: unix.RLIMIT_AS}},
+
+	{function: "execute_sigaction", calls: []event.Call{unix.SYS_RT_SIGACTION}},
+	{function: "execute_sigprocmask", calls: []event.Call{unix.SYS_RT_SIGPROCMASK}},
+	{function: "execute_sigreturn", calls: []event.Call{unix.SYS_RT_SIGRETURN}},
+	{function: "execute_sigaltstack", calls: []event.Call{unix.SYS_SIGALTSTACK}},
+	{function: "execute_masked_wait", calls: []event.Call{unix.SYS_RT_SIGSUSPEND, unix.SYS_PPOLL, unix.SYS_PSELECT6, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2}},
+
+	{function: "execute_clone", calls: []event.Call{unix.SYS_CLONE, event.CallThreadCreate, unix.SYS_FORK, unix.SYS_VFORK}},
+	{function: "execute_thread_setting", calls: []event.Call{unix.SYS_SET_TID_ADDRESS, unix.SYS_SET_ROBUST_LIST}},
+	{function: "execute_exit", calls: []event.Call{unix.SYS_EXIT, unix.SYS_EXIT_GROUP}},
+
+	{function: "get_reported_result", calls: []event.Call{event.CallPreempt, event.CallResume, event.CallFault, event.CallParallel,
+		event.CallTLSRead, event.CallTLSWrite, event.CallRandomBytes, event.CallCipherKey}},
+	{function: "execute_instruction", calls: []event.Call{event.CallInstruction}},
+	{function: "execute_semaphore", calls: []event.Call{event.CallSemaphoreWait, event.CallSemaphorePost, event.CallSemaphoreValue}},
+}
+
+// writeHandlers defines CALL_HANDLERS, which declares the functions, and HANDLER_CASES, the body of a switch over call->number.
+func writeHandlers(output *bytes.Buffer) {
+	statements, isDeclared := map[event.Call]string{}, map[string]bool{}
+	output.WriteString("\n#define CALL_HANDLERS")
+	for _, h := range handlers {
+		if !isDeclared[h.function] {
+			fmt.Fprintf(output, " \\\n  call_handler %s;", h.function)
+		}
+		isDeclared[h.function] = true
+		condition := fmt.Sprintf("HAS_FEATURE(%#x)", h.feature)
+		for index := range event.MaxArgumentCount {
+			if value, isRequired := h.arguments[index]; isRequired {
+				condition += fmt.Sprintf(" && (int)call->arguments[%d] == %d", index, value)
+			}
+		}
+		for _, call := range h.calls {
+			statements[call] += fmt.Sprintf(" if (%s) return %s(thread, call);", condition, h.function)
+		}
+	}
+	output.WriteString("\n\n#define HANDLER_CASES")
+	for call := range event.CallCount {
+		if statements[call] != "" {
+			fmt.Fprintf(output, " \\\n  case %d: /* %v */%s break;", call, call, statements[call])
+		}
+	}
+	output.WriteString("\n")
+}
