@@ -96,6 +96,8 @@ type Request struct {
 	// IsOpaque marks a request that no decoder understood. It has no Operations, its
 	// boundaries are a guess, and it may take effect as early as the entry of Send.First.
 	IsOpaque bool
+	// IsParsed marks a request whose Summarize shows its words, also if it is opaque because its effects are unknown.
+	IsParsed bool
 	// IsVerbatim marks a reply whose end only heuristics find, such as the output before a prompt.
 	// A live replay expects exactly its bytes, as it does for an opaque request.
 	IsVerbatim bool

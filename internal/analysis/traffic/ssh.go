@@ -55,6 +55,9 @@ func (d *Decoder) endSSH(connection *Connection) {
 func (d *Decoder) closeSSH(connection *Connection) {
 	socket := connection.ssh.socket
 	d.endSSH(connection)
+	if failure := socket.session.GetFinalFailure(); failure != nil {
+		d.emitSSHFailure(connection, failure)
+	}
 	connection.Statistics = connection.decoder.Close()
 	connection.Statistics.Protocol, connection.Statistics.IsEncrypted = ssh.Name, true
 	if socket.err == nil && socket.session.LacksKey() {
@@ -65,8 +68,27 @@ func (d *Decoder) closeSSH(connection *Connection) {
 	}
 }
 
+// emitSSHFailure emits a failed request without bytes or operations. What a failed command did is in the request of its channel.
+func (d *Decoder) emitSSHFailure(connection *Connection, failure *ssh.Failure) {
+	if int(failure.RequestTag.Process) != d.processIndex { // an ancestor has reported it
+		return
+	}
+	d.emitRequest(connection, &protocol.Request{
+		Send:    protocol.Message{End: 1, First: failure.RequestTag, Last: failure.RequestTag},
+		Reply:   protocol.Message{End: 1, First: failure.ReplyTag, Last: failure.ReplyTag},
+		Outcome: protocol.OutcomeFailed,
+		Summarize: func(request *protocol.Request) string {
+			return protocol.FormatSummary(request, failure.Request, failure.Reply)
+		},
+	})
+}
+
 func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ssh.Message) {
 	parent := d.sockets[description.ID].connections[description.Remote]
+	if message.Kind == ssh.KindFailure {
+		d.emitSSHFailure(parent, message.Failure)
+		return
+	}
 	connection, isKnown := parent.ssh.channels[message.Channel]
 	if !isKnown && message.Kind == ssh.KindData {
 		connection = d.newConnection(description, description.Remote)

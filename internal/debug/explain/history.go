@@ -56,7 +56,8 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	isSelectedKey := inspect.NewKeyMatcher(options.Key)
 	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
 	requests, err := e.loadLatestRequests(ctx, clients, 2*min(options.Limit, math.MaxInt32), func(request *inspect.DecodedRequest) bool {
-		return (len(options.Peers) == 0 || isSelectedChannel[request.Connection.Channel.ID]) && (options.Key == "" || request.FindOperation(isSelectedKey) != nil)
+		return (len(options.Peers) == 0 || isSelectedChannel[request.Connection.Channel.ID]) &&
+			(options.Key == "" || request.FindOperation(isSelectedKey) != nil || request.ChangesRangeOf(options.Key))
 	})
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package inspect
 import (
 	"bytes"
 	"context"
+	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -52,6 +53,23 @@ func (d *DecodedRequest) FindOperation(isMatch func(key string) bool) *protocol.
 		}
 	}
 	return nil
+}
+
+// ChangesRangeOf reports whether the request changed a range or prefix of keys, or deleted all of a namespace,
+// that holds a key of the glob pattern. No target of such a request need spell the key.
+func (d *DecodedRequest) ChangesRangeOf(pattern string) bool {
+	return slices.ContainsFunc(d.Operations, func(operation protocol.Operation) bool {
+		isRange := operation.Extent == protocol.ExtentRange || operation.Extent == protocol.ExtentPrefix
+		if !operation.Kind.IsMutation() || operation.IsIndirect || !isRange && (operation.Kind != protocol.KindDelete || !operation.IsWide()) {
+			return false
+		}
+		key, hasNamespace := strings.CutPrefix(pattern, string(operation.Namespace)+":")
+		selected := protocol.Operation{Namespace: operation.Namespace, Key: []byte(key)}
+		if index := strings.IndexAny(key, "*?"); index >= 0 {
+			selected.Key, selected.Extent = selected.Key[:index], protocol.ExtentPrefix
+		}
+		return (hasNamespace || len(operation.Namespace) == 0) && len(selected.Key) > 0 && protocol.MayOverlap(&operation, &selected)
+	})
 }
 
 // VisitRequests decodes the requests of a process to hidden components and data files.
@@ -120,7 +138,7 @@ func (a *Analyzer) SummarizeRequest(decoded *DecodedRequest) string {
 	if secret := decoded.FindOperation(isSecretKey); secret != nil && !a.Formatter.Reveal {
 		return secret.Kind.String() + " " + a.Formatter.FormatText(secret.FormatTarget()) + " " + display.Mask
 	}
-	if decoded.IsOpaque {
+	if decoded.IsOpaque && !decoded.IsParsed {
 		formatMessage := func(content []byte) string { return string(bytes.TrimSpace(a.Formatter.MaskBytes(content))) }
 		sent, received := formatMessage(decoded.Send.Bytes), formatMessage(decoded.Reply.Bytes)
 		if !a.Formatter.Reveal && decoded.followsPrompt {

@@ -6,6 +6,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/device"
+	"reprise/internal/analysis/protocol/dns"
 	"reprise/internal/analysis/protocol/mysql"
 	"reprise/internal/analysis/protocol/netconf"
 	"reprise/internal/analysis/protocol/opaque"
@@ -15,7 +16,9 @@ import (
 )
 
 // protocols is in order of detection: the more specific protocol comes first.
-var protocols = []*protocol.Protocol{&snmp.Protocol, &mysql.Protocol, &postgres.Protocol, &etcdProtocol, &httpProtocol, &netconf.Protocol, &device.Protocol, &redis.Protocol, &opaque.Protocol}
+var protocols = []*protocol.Protocol{
+	&snmp.Protocol, &mysql.Protocol, &postgres.Protocol, &dns.Protocol, &etcdProtocol, &httpProtocol, &netconf.Protocol, &device.Protocol, &redis.Protocol, &opaque.Protocol,
+}
 
 // ListProtocolNames returns the names that FindProtocol accepts.
 func ListProtocolNames() []string {

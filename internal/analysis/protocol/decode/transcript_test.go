@@ -132,6 +132,12 @@ func TestDeviceCommandsConflictOnlyOnSharedSettings(t *testing.T) {
 		{ios + "no access-list 10", ios + "ip access-list standard 10; permit any", true},
 		{ios + "ip access-list extended EDGE; permit ip any any", ios + "no ip access-list EDGE", true},
 		{ios + "vlan 12; name blue", "show vlan brief", true},
+		{ios + "no vlan 12", "show interfaces Gi0/1 status", true},
+		{ios + "system mtu jumbo 9000", "show interfaces Gi0/1", true},
+		{junos + "delete vlans blue; commit", "show interfaces ge-0/0/1", true},
+		{junos + "rollback 1", "show configuration system", true},
+		{junos + "rollback 0", "show configuration system", true},
+		{junos + "load replace /tmp/changes", "show configuration system", true},
 	} {
 		var operations [2][]protocol.Operation
 		for side, line := range []string{test.first, test.second} {
@@ -145,6 +151,20 @@ func TestDeviceCommandsConflictOnlyOnSharedSettings(t *testing.T) {
 		}
 		if isConflict != test.isConflict {
 			t.Errorf("%q and %q conflict: %t, expected %t", test.first, test.second, isConflict, test.isConflict)
+		}
+	}
+}
+
+func TestWideCommandsInASectionHaveUnknownEffects(t *testing.T) {
+	for _, line := range []string{"discard", "rollback running-config checkpoint a", "commit", "reload", "load replace disk0:a", "configure replace flash:a"} {
+		input := capture{Options{Protocol: &device.ExecProtocol}, []transfer{{true, []byte("configure terminal; interface Gi0/1; " + line + "\n")}, {false, []byte("\n")}}}
+		isUnknown := false
+		connection := NewConnection(input.options, func(request *protocol.Request) { isUnknown = request.HasUnknownEffects })
+		for index, next := range input.transfers {
+			addTransfer(connection, next, index+1)
+		}
+		if connection.MarkEndOfStream(); connection.Close().Protocol != device.Name || !isUnknown {
+			t.Errorf("%q has no unknown effects", line)
 		}
 	}
 }

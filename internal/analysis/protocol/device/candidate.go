@@ -30,7 +30,9 @@ type Candidate struct {
 func MoveOperations(operations []protocol.Operation, namespace string) []protocol.Operation {
 	moved := slices.Clone(operations)
 	for index := range moved {
-		moved[index].Namespace = []byte(namespace)
+		if len(namespace) > 0 || !moved[index].IsIndirect { // a newSideEffect stays one
+			moved[index].Namespace = []byte(namespace)
+		}
 	}
 	return moved
 }

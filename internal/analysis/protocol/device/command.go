@@ -78,7 +78,7 @@ func (i *interpreter) executeCommand(typed *command) result {
 	switch {
 	case !typed.isComplete:
 		executed.operations = slices.DeleteFunc(executed.operations, func(operation protocol.Operation) bool { return !operation.Kind.IsMutation() })
-	case typed.rejection != protocol.RejectionNone && !executed.isUnknown:
+	case typed.rejection != protocol.RejectionNone && (!executed.isUnknown || getRefusalPattern().MatchString(typed.output)):
 		executed = result{operations: Reject(executed.operations, typed.rejection), isFailed: true}
 		if !getSyntaxErrorPattern().MatchString(typed.output) && typed.rejection == protocol.RejectionConstraint && len(executed.operations) > 0 {
 			// Any setting may be the cause, as in "overlaps with Vlan10".
@@ -94,7 +94,10 @@ func (i *interpreter) executeCommand(typed *command) result {
 
 var (
 	getSyntaxErrorPattern = compileLazily(`(?im)^(?:% ?(?:invalid (?:input|command)|incomplete|ambiguous|unrecognized|unknown command)|syntax error|unknown command|missing argument)`)
-	getErrorPattern       = compileLazily(`(?im)^(?:% ?(?:error|invalid|bad|authorization|permission|access denied|failed|cannot|can't|unable|not |.*overlaps with|.*already|.*locked)|` +
+	// getRefusalPattern matches the whole output of a command that the device did not start. One that runs a file also prints other lines.
+	getRefusalPattern = compileLazily(`(?i)\A[\s^]*(?:% ?(?:invalid (?:input|command)|incomplete|ambiguous|unrecognized|unknown command|authorization|permission|access denied)|` +
+		`syntax error|unknown command|command authorization failed|error: permission denied).*\s*(?:\[edit.*\]\s*)?\z`)
+	getErrorPattern = compileLazily(`(?im)^(?:% ?(?:error|invalid|bad|authorization|permission|access denied|failed|cannot|can't|unable|not |.*overlaps with|.*already|.*locked)|` +
 		`command (?:rejected|authorization failed)|error:|invalid value|configuration mode .*locked)`)
 )
 
@@ -181,6 +184,11 @@ func newPrefixOperation(kind protocol.Kind, prefix string) protocol.Operation {
 		operation.Value = protocol.NewExistence(false)
 	}
 	return operation
+}
+
+// newSideEffect stands for what a command may change under other names than its own. It conflicts with every newShowResult.
+func newSideEffect() protocol.Operation {
+	return protocol.Operation{Kind: protocol.KindWrite, Namespace: []byte(RunningNamespace), IsUncertain: true, IsIndirect: true}
 }
 
 // newShowResult reads the settings below each of paths, and those that NETCONF names differently.

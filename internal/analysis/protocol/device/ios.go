@@ -59,8 +59,17 @@ func (d *iosDialect) executeWords(typed *command, words []string) (executed resu
 		d.sections = d.sections[:len(d.sections)-1]
 	case len(verb) > len("com") && isAbbreviation(verb, "commit"):
 		executed = d.commitCandidate(typed)
+	case slices.Contains(wideVerbs, verb):
+		executed.isUnknown = true
+		if isDiscard := len(words) == 1 && (verb == "discard" || verb == "clear"); isDiscard && typed.rejection == protocol.RejectionNone {
+			d.candidate.Clear()
+		} else if d.isStaging && !isDiscard {
+			d.candidate.Stage([]protocol.Operation{newPrefixOperation(protocol.KindWrite, "")})
+		}
 	default:
-		executed.operations = d.executeSetting(typed, words)
+		if executed.operations = d.executeSetting(typed, words); hasSideEffects(executed.operations, words) {
+			executed.operations = append(executed.operations, newSideEffect())
+		}
 		if d.isStaging && typed.rejection == protocol.RejectionNone {
 			executed.operations = d.candidate.Stage(executed.operations)
 		}
@@ -71,8 +80,28 @@ func (d *iosDialect) executeWords(typed *command, words []string) (executed resu
 	return executed
 }
 
+// wideVerbs are commands that some devices accept in any section, and whose words do not say what they change.
+var wideVerbs = strings.Fields("discard clear rollback load replace copy configure reload reboot erase delete install source bash run tclsh")
+
+// hasSideEffects reports whether a line removes a section or is unknown at the top level. Other sections may depend on it.
+func hasSideEffects(operations []protocol.Operation, words []string) bool {
+	isNegated := len(words) > 1 && (strings.EqualFold(words[0], "no") || strings.EqualFold(words[0], "default"))
+	if isNegated {
+		words = words[1:]
+	}
+	if known, _ := matchStatement(getGlobalStatements(), words); known != nil {
+		return isNegated && known.kind == statementSection
+	}
+	return slices.ContainsFunc(operations, func(operation protocol.Operation) bool {
+		return operation.IsWide() && string(operation.Key) == getKeywords(words)
+	})
+}
+
 func (d *iosDialect) commitCandidate(typed *command) result {
 	committed := result{operations: d.candidate.ListCommitted(), isUnknown: !d.candidate.HasChanges() && !d.hasCandidate}
+	if len(committed.operations) == 0 && !committed.isUnknown { // the candidate may hold changes that the traffic does not show
+		committed.operations = append(committed.operations, newSideEffect())
+	}
 	if typed.rejection == protocol.RejectionNone {
 		d.candidate.Clear()
 	}

@@ -89,8 +89,11 @@ func (d *junosDialect) enterConfiguration(typed *command, option string) (entere
 // executeEdit executes a command of configuration mode at the level base.
 func (d *junosDialect) executeEdit(typed *command, base, words []string) result {
 	operands, filter := cutFilter(words[1:])
+	if strings.Contains(typed.output, "load complete") { // it has applied the lines without errors
+		typed.rejection = protocol.RejectionNone
+	}
 	path, isAccepted := expandRoot(slices.Concat(base, operands)), typed.rejection == protocol.RejectionNone
-	switch verb := findKeyword(words[0], "set show delete edit commit rollback run exit quit top up activate deactivate annotate insert status"); {
+	switch verb := findKeyword(words[0], "set show delete edit commit rollback run exit quit top up activate deactivate annotate insert status discard"); {
 	case verb == "run" && len(operands) > 0:
 		return d.executeOperational(typed, words[1:])
 	case verb == "top" && len(operands) > 0:
@@ -104,12 +107,18 @@ func (d *junosDialect) executeEdit(typed *command, base, words []string) result 
 	case verb == "exit" || verb == "quit" || verb == "top" || verb == "up":
 		d.isConfiguring = verb == "top" || verb == "up" || len(d.path) > 0 && len(operands) == 0
 		d.path = nil // the line before the prompt corrects this
-	case verb == "rollback" && isAccepted && (len(operands) == 0 || operands[0] == "0"):
-		return newResult(d.candidate.Discard()...)
+	case isAccepted && (verb == "discard" || verb == "rollback" && (len(operands) == 0 || operands[0] == "0")):
+		return newResult(append(d.candidate.Discard(), newSideEffect())...)
 	case verb != "edit" && verb != "status":
 		changes := parseJunosChange(verb, path)
 		if !isAccepted {
 			return newResult(changes...)
+		}
+		if verb == "" || verb == "rollback" { // a device with the same prompt may apply it at once
+			return newResult(append(d.candidate.Stage(changes), newSideEffect())...)
+		}
+		if verb == "delete" && changes[0].IsWide() { // other statements may depend on those below it
+			changes = append(changes, newSideEffect())
 		}
 		return newResult(d.candidate.Stage(changes)...)
 	}
@@ -141,6 +150,9 @@ func (d *junosDialect) commitCandidate(typed *command, options []string) result 
 	}
 	// A commit that is scheduled or needs a confirmation changes the configuration later.
 	committed := result{operations: d.candidate.ListCommitted(), isUnknown: slices.Contains(options, "at") || slices.Contains(options, "confirmed")}
+	if len(committed.operations) == 0 { // the candidate may hold changes that the traffic does not show
+		committed.operations = append(committed.operations, newSideEffect())
+	}
 	if typed.rejection == protocol.RejectionNone {
 		d.candidate.Clear()
 		d.isConfiguring = !slices.Contains(options, "and-quit")

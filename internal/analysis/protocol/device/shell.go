@@ -171,7 +171,7 @@ func (d *shellDecoder) decodeReplies(isFinal bool) {
 
 // findPrompt returns the prompt in a line and the index of its end, or 0. isLast says that no newline has followed.
 func (d *shellDecoder) findPrompt(line []byte, isLast, isFinal bool) (prompt, int) {
-	start := skipControls(line[:min(len(line), maxPromptSize)])
+	start, _ := skipPager(line[:min(len(line), maxPromptSize)])
 	found, size := parsePrompt(line[start:])
 	rest, isAccepted := line[start+size:], false
 	switch found.kind {
@@ -303,4 +303,5 @@ func (d *shellDecoder) emitLine(line typedLine, replySize int, next prompt) {
 		d.prompt.kind = promptCommand
 	}
 	emitResult(d.conversation, &request, &typed, result)
+	d.discardPagerKeys(request.Reply.Bytes)
 }

@@ -134,7 +134,7 @@ func findUnmodeledCommand(name []byte) command {
 	case "STRLEN", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "TYPE", "DUMP",
 		"HLEN", "HSTRLEN", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD", "LLEN", "LRANGE", "LINDEX", "LPOS", "SCARD", "SSCAN", "SRANDMEMBER",
 		"ZCARD", "ZCOUNT", "ZLEXCOUNT", "ZRANK", "ZREVRANK",
-		"ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZSCAN", "ZRANDMEMBER", "XLEN", "XRANGE", "XREVRANGE", "XPENDING", "GEODIST", "GEOHASH", "GEOPOS", "GEOSEARCH":
+		"ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZSCAN", "ZRANDMEMBER", "XLEN", "XPENDING", "GEODIST", "GEOHASH", "GEOPOS", "GEOSEARCH":
 		return command{interpretKeyRead, 2, classPlain}
 	case "SINTER", "SUNION", "SDIFF", "PFCOUNT", "TOUCH":
 		return command{interpretKeyReads, 2, classPlain}
@@ -142,7 +142,7 @@ func findUnmodeledCommand(name []byte) command {
 		return command{interpretCountedReads, 3, classPlain}
 	case "SETRANGE", "SETBIT", "BITFIELD", "RESTORE", "PFADD", "LSET", "LINSERT", "LREM", "LTRIM", "GEOADD",
 		"ZPOPMIN", "ZPOPMAX", "ZREMRANGEBYSCORE", "ZREMRANGEBYRANK", "ZREMRANGEBYLEX",
-		"XADD", "XDEL", "XTRIM", "XACK", "XCLAIM", "XAUTOCLAIM", "XSETID":
+		"XDEL", "XTRIM", "XACK", "XCLAIM", "XAUTOCLAIM", "XSETID":
 		return command{interpretKeyMutation, 2, classPlain}
 	case "SMOVE":
 		return command{interpretSetMove, 4, classPlain}
@@ -156,6 +156,10 @@ func findUnmodeledCommand(name []byte) command {
 		return command{interpretBlockingCountedMutations, 5, classBlocking}
 	case "BZPOPMIN", "BZPOPMAX":
 		return command{interpretBlockingMutations, 3, classBlocking}
+	case "XADD":
+		return command{interpretStreamAdd, 2, classPlain}
+	case "XRANGE", "XREVRANGE":
+		return command{interpretStreamRange, 2, classPlain}
 	case "XREAD", "XREADGROUP":
 		return command{interpretStreamRead, 4, classBlocking}
 	case "XGROUP":

@@ -168,7 +168,7 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 		d.interpretCommand(command, arguments, reply)
 		d.transaction.rememberReads(d.operations)
 	}
-	request.Operations, request.Queued, request.Server = d.operations, d.queued, d.server
+	request.Operations, request.Queued, request.Server, request.IsParsed = d.operations, d.queued, d.server, true
 	d.conversation.EmitPartlyDecoded(request, d.hasUnknownCommand)
 	return nil
 }

@@ -79,6 +79,12 @@ func TestListingsWatchesAndReplicas(t *testing.T) {
 		{"WATCH vlan;SET vlan c;MULTI;SET copy c;EXEC", "read vlan rejected=condition"},
 		{"ZADD load 2 a 1.50 b;ZINCRBY load 3 a", `counter load[a] "5" previous="2" delta=3`},
 		{"ZRANGE load 0 -1 WITHSCORES", `read load; read load[b] exists; read load[a] "5"`},
+		{"ZADD load 1.5 c", "write load[c] exists previous=absent"},
+		{"ZADD load GT CH 7 a", "write load[a] uncertain"},
+		{"XADD jobs 5-1 state new", "write jobs uncertain"},
+		{"XADD jobs 5-* state new", `write jobs uncertain; publish stream:jobs "5-2" revision=5242882`},
+		{"XREAD STREAMS jobs 5-1", `read jobs; deliver stream:jobs "5-2" revision=5242882`},
+		{"XREVRANGE jobs + - COUNT 1", `read jobs; deliver stream:jobs "5-2" revision=5242882`},
 		{"INFO replication;GET vlan", `read vlan "c"`},
 	} {
 		if actual := server.decodeLast(test[0]); actual != test[1] {

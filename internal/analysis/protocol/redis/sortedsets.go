@@ -19,14 +19,26 @@ func (s *session) getScore(text []byte) protocol.Value {
 }
 
 func interpretScoreAdd(s *session, arguments [][]byte, reply value) {
-	if _, isScore := parseInteger(arguments[2]); !isScore || len(arguments)%2 != 0 { // it may have options
+	pairs, hasOptions, isConditional := arguments[2:], false, false
+	for ; len(pairs) > 0; pairs, hasOptions = pairs[1:], true {
+		option := string(bytes.ToUpper(pairs[0]))
+		if !slices.Contains([]string{"NX", "XX", "GT", "LT", "INCR", "CH"}, option) {
+			break
+		}
+		isConditional = isConditional || option != "CH"
+	}
+	if len(pairs)%2 != 0 {
 		interpretKeyMutation(s, arguments, reply)
 		return
 	}
-	previous := getStateBeforeInsertion(&reply, (len(arguments)-2)/2)
-	for index := 2; index < len(arguments); index += 2 {
-		operation := s.addFieldOperation(protocol.KindWrite, arguments[1], arguments[index+1])
-		operation.Value, operation.Previous = s.getScore(arguments[index]), previous
+	for index := 0; index < len(pairs); index += 2 {
+		operation := s.addFieldOperation(protocol.KindWrite, arguments[1], pairs[index+1])
+		if operation.IsUncertain = isConditional; !isConditional {
+			operation.Value = s.getScore(pairs[index])
+		}
+		if !hasOptions { // they change what the reply counts
+			operation.Previous = getStateBeforeInsertion(&reply, len(pairs)/2)
+		}
 	}
 }
 

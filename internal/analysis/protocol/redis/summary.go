@@ -27,7 +27,7 @@ func summarizeRequest(request *protocol.Request) string {
 		switch {
 		case isSecret:
 			word = "***"
-		case name == "HELLO" && strings.EqualFold(word, "AUTH"):
+		case (name == "HELLO" || name == "MIGRATE") && (strings.EqualFold(word, "AUTH") || strings.EqualFold(word, "AUTH2")):
 			isSecret = true
 		case word == "" || strings.Contains(word, " "):
 			word = `"` + word + `"`

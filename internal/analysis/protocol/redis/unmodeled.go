@@ -1,9 +1,6 @@
 package redis
 
 import (
-	"bytes"
-	"slices"
-
 	"reprise/internal/analysis/protocol"
 )
 
@@ -70,14 +67,4 @@ func interpretBlockingCountedMutations(s *session, arguments [][]byte, reply val
 
 func interpretGroupMutation(s *session, arguments [][]byte, _ value) {
 	s.addKeyOperations(protocol.KindWrite, arguments[2:min(len(arguments), 3)]) // XGROUP HELP has no key
-}
-
-// interpretStreamRead counts XREADGROUP as a write, because it advances its consumer group.
-func interpretStreamRead(s *session, arguments [][]byte, _ value) {
-	kind, options := protocol.KindRead, arguments[1:]
-	if len(arguments[0]) > len("XREAD") {
-		kind, options = protocol.KindWrite, arguments[4:] // after GROUP and two names
-	}
-	keysAndIDs := options[1+slices.IndexFunc(options, func(option []byte) bool { return bytes.EqualFold(option, []byte("STREAMS")) }):]
-	s.addKeyOperations(kind, keysAndIDs[:len(keysAndIDs)/2])
 }

@@ -13,6 +13,9 @@ type Channel struct {
 	// Subsystem is a name such as "netconf".
 	Subsystem string
 
+	// command and commandTag are those of an exec.
+	command    string
+	commandTag protocol.Tag
 	// isHidden marks agent and X11 forwarding, which carry credentials.
 	isHidden bool
 	// isOutputUnreliable is set once the end of the output no longer shows that the program has run.
@@ -29,12 +32,15 @@ const (
 	KindEnd
 	// KindClose is the last message of a channel that has no KindEnd.
 	KindClose
+	// KindFailure says that the command of an exec has failed. It may follow KindEnd.
+	KindFailure
 )
 
 // Message is an event of a Channel. It is valid during the call of Session.Emit.
 type Message struct {
 	Channel *Channel
 	Content []byte
+	Failure *Failure
 	// Tag is that of the access that transferred the last byte of the packet.
 	Tag    protocol.Tag
 	Kind   MessageKind
@@ -49,7 +55,7 @@ type channelTable struct {
 }
 
 // applyMessage returns what a message of the connection protocol emits, or nil.
-func (t *channelTable) applyMessage(sender side, payload []byte) *Message {
+func (t *channelTable) applyMessage(sender side, payload []byte, tag protocol.Tag) *Message {
 	reader := fieldReader{rest: payload[1:]}
 	if payload[0] == messageChannelOpen {
 		kind := string(reader.readString())
@@ -74,7 +80,9 @@ func (t *channelTable) applyMessage(sender side, payload []byte) *Message {
 		t.message.Content = reader.readString()
 	case messageChannelRequest:
 		if sender == client {
-			t.message.Content = channel.startProgram(&reader)
+			t.message.Content = channel.startProgram(&reader, tag)
+		} else if t.message.Failure = channel.parseExit(&reader, tag); t.message.Failure != nil {
+			t.message.Kind = KindFailure
 		}
 	case messageChannelFailure:
 		channel.isOutputUnreliable = channel.isOutputUnreliable || sender == server && channel.Program == "exec"
@@ -92,7 +100,7 @@ func (t *channelTable) applyMessage(sender side, payload []byte) *Message {
 }
 
 // startProgram applies a channel request, and returns the command of an exec.
-func (c *Channel) startProgram(request *fieldReader) []byte {
+func (c *Channel) startProgram(request *fieldReader, tag protocol.Tag) []byte {
 	kind := string(request.readString())
 	request.readBytes(1)
 	switch argument := string(request.readString()); kind {
@@ -101,7 +109,7 @@ func (c *Channel) startProgram(request *fieldReader) []byte {
 	case "subsystem":
 		c.Program, c.Subsystem = kind, argument
 	case "exec":
-		c.Program = kind
+		c.Program, c.command, c.commandTag = kind, argument, tag
 		return []byte(argument + "\n")
 	}
 	return nil

@@ -146,6 +146,23 @@ func TestCompressedSessionIsDecryptedAcrossKeyExchanges(t *testing.T) {
 	}
 }
 
+func TestRefusedLoginIsAFailedRequest(t *testing.T) {
+	t.Parallel()
+	servers, err := services.Start(t.Context(), services.SSH)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = servers.Stop() })
+	port := servers.GetVariable("SSH_PORT")
+	script := `ssh-keygen -q -N "" -t ed25519 -f $2/key; ssh -o BatchMode=yes -i $2/key nobody@127.0.0.1 true || true
+		ssh -i $2/key -i ` + servers.GetVariable("SSH_KEY") + " 127.0.0.1 true"
+	lines, _ := decodeRequests(t, recordScript(t, script, port, isNotRandom), port)
+	failed := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return !strings.HasPrefix(line, "failed ") })
+	if len(failed) != 1 || !strings.HasPrefix(failed[0], `failed login nobody -> authentication failed with "publickey"`) {
+		t.Errorf("decoded %q, expected only the first login to fail", lines)
+	}
+}
+
 func TestNETCONFOfNcclientIsDecoded(t *testing.T) {
 	t.Parallel()
 	port := startRouter(t)

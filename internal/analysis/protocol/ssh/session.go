@@ -1,5 +1,5 @@
 // Package ssh decrypts the client's side of a recorded SSH connection (RFC 4253) into the data of its
-// channels (RFC 4254). Key exchange, user authentication and agent forwarding never leave the package.
+// channels (RFC 4254). Key exchange, credentials and agent forwarding never leave the package.
 //
 // The recording does not say which key belongs to which connection. After each NEWKEYS a direction tries
 // the keys that its process gave to libcrypto, until one decrypts a well-formed message. If none does, it
@@ -62,6 +62,7 @@ type Session struct {
 	isAuthenticated bool
 	isDecrypting    bool
 	channels        channelTable
+	login           login
 }
 
 // NewSession returns a Session at the start of a connection.
@@ -172,6 +173,7 @@ func (s *Session) openPacket(own *direction) (payload []byte, size int, err erro
 }
 
 func (s *Session) applyMessage(sender side, payload []byte, tag protocol.Tag) (err error) {
+	s.login.applyMessage(sender, payload, tag)
 	switch own, number := &s.directions[sender], payload[0]; {
 	case number == messageKexInit:
 		if s.latest.inits[sender] != nil {
@@ -191,7 +193,7 @@ func (s *Session) applyMessage(sender side, payload []byte, tag protocol.Tag) (e
 		if len(s.channels.byNumber[sender]) > maxChannelCount {
 			return fmt.Errorf("the SSH connection has over %d open channels", maxChannelCount)
 		}
-		if message := s.channels.applyMessage(sender, payload); message != nil {
+		if message := s.channels.applyMessage(sender, payload, tag); message != nil {
 			message.Tag, message.IsSent = tag, sender == client
 			s.Emit(message)
 		}

@@ -17,6 +17,8 @@ const (
 	messageNewKeys               = 21
 	messageFirstKexMethod        = 30
 	messageLastKexMethod         = 49
+	messageAuthenticationRequest = 50
+	messageAuthenticationFailure = 51
 	messageAuthenticationSuccess = 52
 	messageGlobalRequest         = 80
 	messageGlobalSuccess         = 81

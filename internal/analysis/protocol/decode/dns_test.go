@@ -1,0 +1,67 @@
+package decode
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+
+	"golang.org/x/net/dns/dnsmessage"
+
+	"reprise/internal/analysis/protocol/dns"
+)
+
+// newDNSTransfer returns a message about the A records of Core-1.Example, with an answer for each last byte of an address.
+func newDNSTransfer(t testing.TB, header dnsmessage.Header, lastBytes ...byte) transfer {
+	name := dnsmessage.MustNewName("Core-1.Example.")
+	message := dnsmessage.Message{Header: header, Questions: []dnsmessage.Question{{Name: name, Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}}}
+	for _, last := range lastBytes {
+		message.Answers = append(message.Answers, dnsmessage.Resource{
+			Header: dnsmessage.ResourceHeader{Name: name, Class: dnsmessage.ClassINET}, Body: &dnsmessage.AResource{A: [4]byte{10, 0, 0, last}},
+		})
+	}
+	content, err := message.Pack()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return transfer{!header.Response, content}
+}
+
+func addLength(content []byte, word int) []byte {
+	return append(binary.BigEndian.AppendUint16(nil, uint16(word)), content...)
+}
+
+func TestDNSResponses(t *testing.T) {
+	query := newDNSTransfer(t, dnsmessage.Header{ID: 1})
+	newResponse := func(code dnsmessage.RCode, lastBytes ...byte) transfer {
+		return newDNSTransfer(t, dnsmessage.Header{ID: 1, Response: true, RCode: code}, lastBytes...)
+	}
+	for expected, transfers := range map[string][]transfer{
+		"acknowledged: A core-1.example -> 10.0.0.1, 10.0.0.2\n    read core-1.example[A] \"10.0.0.1, 10.0.0.2\"": {query, newResponse(0, 2, 1)},
+		"acknowledged: A core-1.example -> NXDOMAIN\n    read core-1.example[A] absent":                           {query, newResponse(dnsmessage.RCodeNameError)},
+		"acknowledged: A core-1.example -> no data\n    read core-1.example[A] absent":                            {query, newResponse(0)},
+		"failed: A core-1.example -> SERVFAIL":                                                                    {query, newResponse(dnsmessage.RCodeServerFailure)},
+		"1-1 0-0 unknown: A core-1.example -> (no reply)":                                                         {query, newDNSTransfer(t, dnsmessage.Header{ID: 2}), newDNSTransfer(t, dnsmessage.Header{ID: 2, Response: true})},
+		"2-2 0-0 unknown opaque": {query, newDNSTransfer(t, dnsmessage.Header{ID: 2, OpCode: 5})},
+	} {
+		var framed []transfer
+		for _, next := range transfers {
+			framed = append(framed, transfer{next.isSent, addLength(next.content, len(next.content))})
+		}
+		for _, input := range []capture{{Options{IsDatagram: true}, transfers}, {Options{}, framed}} {
+			checkInvariants(t, input)
+			if actual := decodeCapture(input, keepWhole); !strings.Contains(actual, expected) {
+				t.Errorf("with %+v:\n%s\nexpected it to contain:\n%s", input.options, actual, expected)
+			}
+		}
+	}
+}
+
+func FuzzDNS(f *testing.F) {
+	var seed []byte
+	for index, next := range []transfer{newDNSTransfer(f, dnsmessage.Header{}), newDNSTransfer(f, dnsmessage.Header{Response: true}, 1)} {
+		framed := addLength(next.content, len(next.content))
+		seed = append(seed, addLength(framed, 2*len(framed)+1-index)...)
+	}
+	f.Add(seed)
+	fuzzTransfers(f, &dns.Protocol)
+}

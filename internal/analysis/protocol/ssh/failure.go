@@ -1,0 +1,72 @@
+package ssh
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// Failure is something that the server refused or reported outside the data of a channel. It holds no credential.
+type Failure struct {
+	Request, Reply       string
+	RequestTag, ReplyTag protocol.Tag
+}
+
+// maxMethodCount bounds the methods that a failed login lists.
+const maxMethodCount = 8
+
+// login follows user authentication (RFC 4252). Clients try several methods, so a refusal counts only if no success follows.
+type login struct {
+	user    string
+	methods []string
+	// lastTag is that of the client's last message.
+	lastTag protocol.Tag
+	failure *Failure
+}
+
+// applyMessage takes every message.
+func (l *login) applyMessage(sender side, payload []byte, tag protocol.Tag) {
+	reader := fieldReader{rest: payload[1:]}
+	switch number := payload[0]; {
+	case sender == client && number == messageAuthenticationRequest:
+		l.user, l.lastTag = string(reader.readString()), tag
+		reader.readString() // the service
+		if method := string(reader.readString()); method != "none" && !slices.Contains(l.methods, method) && len(l.methods) < maxMethodCount {
+			l.methods = append(l.methods, method)
+		}
+	case sender == client:
+		l.lastTag = tag
+	case number == messageAuthenticationSuccess:
+		l.failure = nil
+	case number == messageAuthenticationFailure:
+		l.failure = &Failure{Request: "login " + l.user, RequestTag: l.lastTag, ReplyTag: tag,
+			Reply: fmt.Sprintf("authentication failed with %q; the server accepts %q", strings.Join(l.methods, ","), reader.readString())}
+	case number == messageDisconnect:
+		const reasonByApplication = 11
+		if reason := reader.readNumber(); reason != reasonByApplication && l.lastTag.Access != 0 {
+			l.failure = &Failure{Request: strings.TrimSpace("session " + l.user), RequestTag: l.lastTag, ReplyTag: tag,
+				Reply: fmt.Sprintf("disconnected with reason %d: %s", reason, reader.readString())}
+		}
+	}
+}
+
+// GetFinalFailure returns the refused login or the server's disconnect with which the connection has ended so far, or nil.
+func (s *Session) GetFinalFailure() *Failure { return s.login.failure }
+
+// parseExit returns the Failure that a channel request of the server reports for the command of c, or nil.
+func (c *Channel) parseExit(request *fieldReader, tag protocol.Tag) *Failure {
+	kind, failure := string(request.readString()), Failure{Request: "exec " + c.command, RequestTag: c.commandTag, ReplyTag: tag}
+	if request.readBytes(1); c.Program != "exec" {
+		return nil
+	}
+	if kind == "exit-signal" {
+		failure.Reply = "killed by SIG" + string(request.readString())
+	} else if status := request.readNumber(); kind == "exit-status" && status != 0 {
+		failure.Reply = fmt.Sprint("exit status ", status)
+	} else {
+		return nil
+	}
+	return &failure
+}
