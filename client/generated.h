@@ -46,13 +46,14 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0xff
+#define ALL_FEATURES 0x1ff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
 #define FEATURE_FUTEX_WRITES 0x10
 #define FEATURE_ADDED_CALLS 0x40
 #define FEATURE_PID_NAMESPACES 0x80
+#define FEATURE_SHARED_SECRETS 0x100
 #define FEATURE_PARALLEL_CALLS 0x20
 #define CALL_MAPPED_CHANGE 0x214
 #define CALL_PARALLEL 0x215
@@ -1350,7 +1351,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(CIPHER, EVP_CipherInit_ex_3, "EVP_CipherInit_ex", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), d && e, d, e, original_EVP_CIPHER_CTX_get_key_length_3 ?: original_EVP_CIPHER_CTX_key_length_3, original_EVP_CIPHER_CTX_get_iv_length_3 ?: original_EVP_CIPHER_CTX_iv_length_3) \
   X(CIPHER, EVP_EncryptInit_ex_3, "EVP_EncryptInit_ex", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), d, d, e, original_EVP_CIPHER_CTX_get_key_length_3 ?: original_EVP_CIPHER_CTX_key_length_3, original_EVP_CIPHER_CTX_get_iv_length_3 ?: original_EVP_CIPHER_CTX_iv_length_3) \
   X(CIPHER, EVP_DecryptInit_ex_3, "EVP_DecryptInit_ex", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), d, d, e, original_EVP_CIPHER_CTX_get_key_length_3 ?: original_EVP_CIPHER_CTX_key_length_3, original_EVP_CIPHER_CTX_get_iv_length_3 ?: original_EVP_CIPHER_CTX_iv_length_3) \
-  X(PARALLEL, EVP_DigestUpdate_3, "EVP_DigestUpdate", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x20), c) \
+  X(PARALLEL, EVP_DigestUpdate_3, "EVP_DigestUpdate", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x20), c, (HAS_FEATURE(FEATURE_SHARED_SECRETS) && c >= 32 && c <= 1158 && (4L + __builtin_bswap32(*(uint32_t *)b)) >= 32 && ((c - (4L + __builtin_bswap32(*(uint32_t *)b))) == 0 || ((c - (4L + __builtin_bswap32(*(uint32_t *)b))) > 0 && (c - (4L + __builtin_bswap32(*(uint32_t *)b))) % 8 == 1 && (uint8_t)(((uint8_t *)b)[c - 1 - (c - (4L + __builtin_bswap32(*(uint32_t *)b))) / 2] - 'A') < 6)) ? (4L + __builtin_bswap32(*(uint32_t *)b)) : 0)) \
   X(RANDOM, RAND_bytes_ex_3, "RAND_bytes_ex", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), b, c) \
   X(RANDOM, RAND_priv_bytes_ex_3, "RAND_priv_bytes_ex", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), b, c) \
   X(RANDOM, RAND_priv_bytes_3, "RAND_priv_bytes", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), a, (int)b) \
@@ -1363,7 +1364,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(CIPHER, EVP_CipherInit_ex_2, "EVP_CipherInit_ex", original_RAND_bytes_1 && !original_RAND_bytes_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), d && e, d, e, original_EVP_CIPHER_CTX_get_key_length_2 ?: original_EVP_CIPHER_CTX_key_length_2, original_EVP_CIPHER_CTX_get_iv_length_2 ?: original_EVP_CIPHER_CTX_iv_length_2) \
   X(CIPHER, EVP_EncryptInit_ex_2, "EVP_EncryptInit_ex", original_RAND_bytes_1 && !original_RAND_bytes_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), d, d, e, original_EVP_CIPHER_CTX_get_key_length_2 ?: original_EVP_CIPHER_CTX_key_length_2, original_EVP_CIPHER_CTX_get_iv_length_2 ?: original_EVP_CIPHER_CTX_iv_length_2) \
   X(CIPHER, EVP_DecryptInit_ex_2, "EVP_DecryptInit_ex", original_RAND_bytes_1 && !original_RAND_bytes_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), d, d, e, original_EVP_CIPHER_CTX_get_key_length_2 ?: original_EVP_CIPHER_CTX_key_length_2, original_EVP_CIPHER_CTX_get_iv_length_2 ?: original_EVP_CIPHER_CTX_iv_length_2) \
-  X(PARALLEL, EVP_DigestUpdate_2, "EVP_DigestUpdate", original_RAND_bytes_1 && !original_RAND_bytes_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x20), c) \
+  X(PARALLEL, EVP_DigestUpdate_2, "EVP_DigestUpdate", original_RAND_bytes_1 && !original_RAND_bytes_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x20), c, (HAS_FEATURE(FEATURE_SHARED_SECRETS) && c >= 32 && c <= 1158 && (4L + __builtin_bswap32(*(uint32_t *)b)) >= 32 && ((c - (4L + __builtin_bswap32(*(uint32_t *)b))) == 0 || ((c - (4L + __builtin_bswap32(*(uint32_t *)b))) > 0 && (c - (4L + __builtin_bswap32(*(uint32_t *)b))) % 8 == 1 && (uint8_t)(((uint8_t *)b)[c - 1 - (c - (4L + __builtin_bswap32(*(uint32_t *)b))) / 2] - 'A') < 6)) ? (4L + __builtin_bswap32(*(uint32_t *)b)) : 0)) \
   X(RANDOM, RAND_bytes_ex_2, "RAND_bytes_ex", original_RAND_bytes_1 && !original_RAND_bytes_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), b, c) \
   X(RANDOM, RAND_priv_bytes_ex_2, "RAND_priv_bytes_ex", original_RAND_bytes_1 && !original_RAND_bytes_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), b, c) \
   X(RANDOM, RAND_priv_bytes_2, "RAND_priv_bytes", original_RAND_bytes_1 && !original_RAND_bytes_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), a, (int)b) \
@@ -1376,7 +1377,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(CIPHER, EVP_CipherInit_ex_1, "EVP_CipherInit_ex", original_RAND_bytes_0 && !original_RAND_bytes_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), d && e, d, e, original_EVP_CIPHER_CTX_get_key_length_1 ?: original_EVP_CIPHER_CTX_key_length_1, original_EVP_CIPHER_CTX_get_iv_length_1 ?: original_EVP_CIPHER_CTX_iv_length_1) \
   X(CIPHER, EVP_EncryptInit_ex_1, "EVP_EncryptInit_ex", original_RAND_bytes_0 && !original_RAND_bytes_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), d, d, e, original_EVP_CIPHER_CTX_get_key_length_1 ?: original_EVP_CIPHER_CTX_key_length_1, original_EVP_CIPHER_CTX_get_iv_length_1 ?: original_EVP_CIPHER_CTX_iv_length_1) \
   X(CIPHER, EVP_DecryptInit_ex_1, "EVP_DecryptInit_ex", original_RAND_bytes_0 && !original_RAND_bytes_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), d, d, e, original_EVP_CIPHER_CTX_get_key_length_1 ?: original_EVP_CIPHER_CTX_key_length_1, original_EVP_CIPHER_CTX_get_iv_length_1 ?: original_EVP_CIPHER_CTX_iv_length_1) \
-  X(PARALLEL, EVP_DigestUpdate_1, "EVP_DigestUpdate", original_RAND_bytes_0 && !original_RAND_bytes_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x20), c) \
+  X(PARALLEL, EVP_DigestUpdate_1, "EVP_DigestUpdate", original_RAND_bytes_0 && !original_RAND_bytes_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x20), c, (HAS_FEATURE(FEATURE_SHARED_SECRETS) && c >= 32 && c <= 1158 && (4L + __builtin_bswap32(*(uint32_t *)b)) >= 32 && ((c - (4L + __builtin_bswap32(*(uint32_t *)b))) == 0 || ((c - (4L + __builtin_bswap32(*(uint32_t *)b))) > 0 && (c - (4L + __builtin_bswap32(*(uint32_t *)b))) % 8 == 1 && (uint8_t)(((uint8_t *)b)[c - 1 - (c - (4L + __builtin_bswap32(*(uint32_t *)b))) / 2] - 'A') < 6)) ? (4L + __builtin_bswap32(*(uint32_t *)b)) : 0)) \
   X(RANDOM, RAND_bytes_ex_1, "RAND_bytes_ex", original_RAND_bytes_0 && !original_RAND_bytes_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), b, c) \
   X(RANDOM, RAND_priv_bytes_ex_1, "RAND_priv_bytes_ex", original_RAND_bytes_0 && !original_RAND_bytes_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), b, c) \
   X(RANDOM, RAND_priv_bytes_1, "RAND_priv_bytes", original_RAND_bytes_0 && !original_RAND_bytes_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), a, (int)b) \
@@ -1389,7 +1390,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(CIPHER, EVP_CipherInit_ex_0, "EVP_CipherInit_ex", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x4), d && e, d, e, original_EVP_CIPHER_CTX_get_key_length_0 ?: original_EVP_CIPHER_CTX_key_length_0, original_EVP_CIPHER_CTX_get_iv_length_0 ?: original_EVP_CIPHER_CTX_iv_length_0) \
   X(CIPHER, EVP_EncryptInit_ex_0, "EVP_EncryptInit_ex", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x4), d, d, e, original_EVP_CIPHER_CTX_get_key_length_0 ?: original_EVP_CIPHER_CTX_key_length_0, original_EVP_CIPHER_CTX_get_iv_length_0 ?: original_EVP_CIPHER_CTX_iv_length_0) \
   X(CIPHER, EVP_DecryptInit_ex_0, "EVP_DecryptInit_ex", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x4), d, d, e, original_EVP_CIPHER_CTX_get_key_length_0 ?: original_EVP_CIPHER_CTX_key_length_0, original_EVP_CIPHER_CTX_get_iv_length_0 ?: original_EVP_CIPHER_CTX_iv_length_0) \
-  X(PARALLEL, EVP_DigestUpdate_0, "EVP_DigestUpdate", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x20), c) \
+  X(PARALLEL, EVP_DigestUpdate_0, "EVP_DigestUpdate", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x20), c, (HAS_FEATURE(FEATURE_SHARED_SECRETS) && c >= 32 && c <= 1158 && (4L + __builtin_bswap32(*(uint32_t *)b)) >= 32 && ((c - (4L + __builtin_bswap32(*(uint32_t *)b))) == 0 || ((c - (4L + __builtin_bswap32(*(uint32_t *)b))) > 0 && (c - (4L + __builtin_bswap32(*(uint32_t *)b))) % 8 == 1 && (uint8_t)(((uint8_t *)b)[c - 1 - (c - (4L + __builtin_bswap32(*(uint32_t *)b))) / 2] - 'A') < 6)) ? (4L + __builtin_bswap32(*(uint32_t *)b)) : 0)) \
   X(RANDOM, RAND_bytes_ex_0, "RAND_bytes_ex", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), b, c) \
   X(RANDOM, RAND_priv_bytes_ex_0, "RAND_priv_bytes_ex", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), b, c) \
   X(RANDOM, RAND_priv_bytes_0, "RAND_priv_bytes", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), a, (int)b) \
@@ -1402,7 +1403,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(SEMAPHORE, sem_post, "sem_post", true && HAS_FEATURE(0x0), CALL_SEMAPHORE_POST, 0, 0) \
   X(CUSTOM, sem_getvalue, "sem_getvalue", true && HAS_FEATURE(0x0), ) \
   X(CUSTOM, getenv, "getenv", true && HAS_FEATURE(0x0), ) \
-  X(PARALLEL, deflate, "deflate", true && HAS_FEATURE(0x20), a ? ((uint32_t *)a)[2] : 0) \
+  X(PARALLEL, deflate, "deflate", true && HAS_FEATURE(0x20), a ? ((uint32_t *)a)[2] : 0, 0) \
   X(CUSTOM, memcpy, "memcpy", true && HAS_FEATURE(0x0), ) \
   X(STEP, malloc, "malloc", true && HAS_FEATURE(0x0), ) \
   X(STEP, pthread_mutex_lock, "pthread_mutex_lock", true && HAS_FEATURE(0x0), ) \

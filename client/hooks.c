@@ -79,8 +79,10 @@ typedef long function(long, long, long, long);
   DEFINE_RESULT_HOOK(name, buffer, size, 0, size, CALL_RANDOM_BYTES)
 
 // Other threads run during a long function that allocates nothing and touches only its arguments.
-#define DEFINE_PARALLEL_HOOK(name, input_size)                                                     \
+#define DEFINE_PARALLEL_HOOK(name, input_size, secret_size)                                        \
   static int hook_##name(long a, long b, long c) {                                                 \
+    if (secret_size)                                                                               \
+      issue_pseudo_call(b, secret_size, 0, 0, CALL_CIPHER_KEY);                                    \
     if ((size_t)(input_size) < MIN_PARALLEL_SIZE)                                                  \
       return original_##name(a, b, c, 0);                                                          \
     issue_pseudo_call(PARALLEL_FUNCTION, 0, 0, 0, CALL_PARALLEL);                                  \

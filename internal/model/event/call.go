@@ -59,6 +59,7 @@ const (
 	CallInstruction
 	// CallCipherKey is an input: the thread gave libcrypto a symmetric key, an IV or both. Arguments: the key, its
 	// size, the IV, its size. Each that is not null is a RoleStruct. They decrypt SSH, and are never displayed.
+	// The key may also be the shared secret of a key exchange, with its length, that the thread hashed.
 	CallCipherKey
 	// CallSSHRead and CallSSHWrite are never recorded. They display the data of an SSH channel, which is their RolePayload.
 	CallSSHRead

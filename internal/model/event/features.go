@@ -29,6 +29,8 @@ const (
 	FeatureAddedCalls
 	// FeaturePIDNamespaces says that the agent watches the processes of a new PID namespace, which is then no gap.
 	FeaturePIDNamespaces
+	// FeatureSharedSecrets says that the shim records the shared secret of an SSH key exchange as a CallCipherKey.
+	FeatureSharedSecrets
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

@@ -50,10 +50,17 @@ func recordScript(t *testing.T, script, port string, isKept func(*event.Event) b
 	return log
 }
 
-func isCipherKey(input *event.Event) bool    { return input.Call == event.CallCipherKey }
+func isCipherKey(input *event.Event) bool { return input.Call == event.CallCipherKey }
+
+// isSharedSecret keeps what is recorded of a client that has libcrypto linked in, except for hashlib.
+func isSharedSecret(input *event.Event) bool {
+	key, _ := event.SplitCipherKey(input)
+	return isCipherKey(input) && ssh.IsSharedSecret(key)
+}
+
 func isNotCipherKey(input *event.Event) bool { return !isCipherKey(input) }
 func isNotRandom(input *event.Event) bool {
-	return input.Call != event.CallRandomBytes && input.Call.String() != "getrandom"
+	return input.Call != event.CallRandomBytes && input.Call.String() != "getrandom" && !isSharedSecret(input)
 }
 
 // decodeRequests returns a line for each request to port and for each of its operations, and the reasons of fallbacks.
@@ -105,6 +112,11 @@ func TestRealClientsAreDecrypted(t *testing.T) {
 		"paramiko CBC":     {"client paramiko aes128-cbc diffie-hellman-group14-sha1", isNotRandom},
 		"asyncssh GCM":     {"client asyncssh aes128-gcm@openssh.com", isNotRandom},
 		"asyncssh ChaCha":  {"client asyncssh chacha20-poly1305@openssh.com", isNotRandom},
+
+		"secret paramiko X25519":   {"client paramiko aes128-ctr curve25519-sha256@libssh.org", isSharedSecret},
+		"secret paramiko P-384":    {"client paramiko aes256-ctr ecdh-sha2-nistp384", isSharedSecret},
+		"secret paramiko group 14": {"client paramiko aes128-cbc diffie-hellman-group14-sha1", isSharedSecret},
+		"secret asyncssh":          {"client asyncssh chacha20-poly1305@openssh.com", isSharedSecret},
 
 		"random X25519":   {runOpenSSH("-o KexAlgorithms=curve25519-sha256 -c aes128-gcm@openssh.com"), isNotCipherKey},
 		"random P-256":    {"client paramiko aes128-ctr ecdh-sha2-nistp256", isNotCipherKey},

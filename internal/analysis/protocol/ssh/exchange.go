@@ -81,25 +81,37 @@ func (e *keyExchange) hashParts(parts ...[]byte) []byte {
 	return digest.Sum(nil)
 }
 
-// searchSecret sets secret and hash if one of randomInputs is the client's private key (RFC 4253, section 8; RFC 4419).
-func (e *keyExchange) searchSecret(versions [2][]byte, randomInputs [][]byte) {
+// exchangedValues are what the method's messages hold (RFC 4253, section 8; RFC 4419).
+type exchangedValues struct{ groupRequest, group, clientPublic, hostKey, serverPublic []byte }
+
+func (e *keyExchange) parseValues() (values exchangedValues) {
 	const messageInit, messageReply, groupExchangeOffset = 30, 31, 2
-	if e.isSearched {
-		return
-	}
-	e.isSearched = true
-	method, offset := e.negotiateName(listKex), byte(0)
-	var groupRequest, group []byte
-	if strings.Contains(method, "group-exchange") {
+	offset := byte(0)
+	if strings.Contains(e.negotiateName(listKex), "group-exchange") {
 		const messageGroupRequest = 34
-		groupRequest, group, offset = e.messages[client][messageGroupRequest], e.messages[server][messageReply], groupExchangeOffset
+		values.groupRequest, values.group, offset = e.messages[client][messageGroupRequest], e.messages[server][messageReply], groupExchangeOffset
 	}
 	request, reply := fieldReader{rest: e.messages[client][messageInit+offset]}, fieldReader{rest: e.messages[server][messageReply+offset]}
-	clientPublic, hostKey, serverPublic := request.readString(), reply.readString(), reply.readString()
-	if e.secret = computeSecret(method, group, clientPublic, serverPublic, randomInputs); e.secret != nil {
+	values.clientPublic, values.hostKey, values.serverPublic = request.readString(), reply.readString(), reply.readString()
+	return values
+}
+
+// setSecret also sets the hash that follows from secret, which may be nil.
+func (e *keyExchange) setSecret(versions [2][]byte, secret []byte) {
+	if e.secret, e.hash = secret, nil; secret != nil {
+		values := e.parseValues()
 		e.hash = e.hashParts(encodeString(versions[client]), encodeString(versions[server]), encodeString(e.inits[client]), encodeString(e.inits[server]),
-			encodeString(hostKey), groupRequest, group, encodeString(clientPublic), encodeString(serverPublic), e.secret)
+			encodeString(values.hostKey), values.groupRequest, values.group, encodeString(values.clientPublic), encodeString(values.serverPublic), secret)
 	}
+}
+
+// searchSecret sets secret and hash if one of randomInputs is the client's private key.
+func (e *keyExchange) searchSecret(versions [2][]byte, randomInputs [][]byte) {
+	if !e.isSearched && e.secret == nil {
+		values := e.parseValues()
+		e.setSecret(versions, computeSecret(e.negotiateName(listKex), values.group, values.clientPublic, values.serverPublic, randomInputs))
+	}
+	e.isSearched = true
 }
 
 // deriveCipher follows RFC 4253, section 7.2.

@@ -2,6 +2,7 @@ package ssh
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -11,6 +12,15 @@ import (
 // maxInputCount bounds each list of Keys. One key generation of NTRU Prime takes up to 1,524 random inputs.
 const maxInputCount = 4096
 
+// maxSecretCount bounds the shared secrets. A client derives its keys right after the exchange.
+const maxSecretCount = 512
+
+// IsSharedSecret tells a shared secret from the key of a cipher.
+func IsSharedSecret(key []byte) bool {
+	const lengthSize = 4
+	return len(key) > lengthSize && int(binary.BigEndian.Uint32(key)) == len(key)-lengthSize
+}
+
 // maxRandomSize is the size of the largest random input of a key generation.
 const maxRandomSize = 4 * ntruDegree
 
@@ -19,6 +29,8 @@ type Keys struct {
 	candidates   []keyCandidate
 	lastIV       []byte
 	randomInputs [][]byte
+	// secrets may be values of K, in its wire encoding.
+	secrets [][]byte
 }
 
 type keyCandidate struct{ key, iv []byte }
@@ -28,7 +40,14 @@ func appendRecent[T any](list []T, added T) []T {
 }
 
 // AddCipherKey takes the arguments of one initialization of a cipher. A key without an IV gets the previous one.
+// It also takes a shared secret as key, which starts with its length.
 func (k *Keys) AddCipherKey(key, iv []byte) {
+	if IsSharedSecret(key) {
+		if !slices.ContainsFunc(k.secrets, func(known []byte) bool { return bytes.Equal(known, key) }) {
+			k.secrets = append(k.secrets[max(len(k.secrets)+1-maxSecretCount, 0):], bytes.Clone(key))
+		}
+		return
+	}
 	if len(iv) > 0 {
 		k.lastIV = bytes.Clone(iv)
 	}

@@ -2,8 +2,8 @@
 // channels (RFC 4254). Key exchange, credentials and agent forwarding never leave the package.
 //
 // The recording does not say which key belongs to which connection. After each NEWKEYS a direction tries
-// the keys that its process gave to libcrypto, until one decrypts a well-formed message. If none does, it
-// searches the random bytes of the process for the private key of the exchange, and derives the keys.
+// the keys that its process gave to libcrypto, until one decrypts a well-formed message. If none does, it derives
+// the keys from each shared secret that the process has hashed, and then searches its random bytes for the private key of the exchange.
 package ssh
 
 import (
@@ -24,7 +24,7 @@ const (
 )
 
 // ErrNoKey is the error of a Session that waits in vain.
-var ErrNoKey = errors.New("no recorded key decrypts the SSH connection")
+var ErrNoKey = errors.New("no recorded key decrypts the SSH connection: the client has its own copy of OpenSSL for both ciphers and hashes, or an older agent recorded it")
 
 // IsVersionLine reports whether the first bytes of a connection are those of SSH.
 func IsVersionLine(content []byte) bool { return bytes.HasPrefix(content, []byte("SSH-")) }
@@ -149,6 +149,15 @@ func (s *Session) readPacket(sender side) (payload []byte, size int, err error) 
 			own.exchange, s.isDecrypting = nil, true
 			return payload, size, nil
 		}
+	}
+	for index := len(s.Keys.secrets) - 1; index >= 0 && own.exchange.secret == nil; index-- {
+		if own.exchange.setSecret(s.versions, s.Keys.secrets[index]); s.first.hash != nil {
+			own.cipher, own.inflater = own.exchange.deriveCipher(own.suite, sender, s.first.hash), nil
+			if payload, _, err = s.openPacket(own); err == nil && isWellFormed(payload, s.channels.byNumber[1-sender]) {
+				break
+			}
+		}
+		own.exchange.setSecret(s.versions, nil)
 	}
 	if own.exchange.searchSecret(s.versions, s.Keys.randomInputs); own.exchange.secret == nil || s.first.hash == nil {
 		return nil, 0, errIncomplete

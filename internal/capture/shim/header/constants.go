@@ -68,6 +68,7 @@ var constants = []constant{
 	{"FEATURE_FUTEX_WRITES", uint64(event.FeatureFutexWrites)},
 	{"FEATURE_ADDED_CALLS", uint64(event.FeatureAddedCalls)},
 	{"FEATURE_PID_NAMESPACES", uint64(event.FeaturePIDNamespaces)},
+	{"FEATURE_SHARED_SECRETS", uint64(event.FeatureSharedSecrets)},
 	{"FEATURE_PARALLEL_CALLS", uint64(event.FeatureParallelCalls)},
 	{"CALL_MAPPED_CHANGE", uint64(event.CallMappedChange)},
 	{"CALL_PARALLEL", uint64(event.CallParallel)},

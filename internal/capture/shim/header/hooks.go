@@ -23,6 +23,19 @@ const libraryCopyCount = 4
 const cipherSizeFunctions = "original_EVP_CIPHER_CTX_get_key_length$ ?: original_EVP_CIPHER_CTX_key_length$, " +
 	"original_EVP_CIPHER_CTX_get_iv_length$ ?: original_EVP_CIPHER_CTX_iv_length$"
 
+// A client whose ciphers are linked statically still derives its SSH keys with hashlib (RFC 4253, section 7.2).
+// It hashes the shared secret with its length, either alone or followed by a hash, a letter from A to F and another hash.
+// sharedSecretSize is the size of that secret if the c bytes at b have this form, and otherwise 0.
+const (
+	leadingStringSize = "(4L + __builtin_bswap32(*(uint32_t *)b))"
+	restSize          = "(c - " + leadingStringSize + ")"
+	// From X25519 with leading zero bytes up to a group of 8,192 bits with SHA-512.
+	hasSecretSize    = "c >= 32 && c <= 1158 && " + leadingStringSize + " >= 32"
+	hasKeyLetter     = restSize + " > 0 && " + restSize + " % 8 == 1 && (uint8_t)(((uint8_t *)b)[c - 1 - " + restSize + " / 2] - 'A') < 6"
+	isSharedSecret   = "HAS_FEATURE(FEATURE_SHARED_SECRETS) && " + hasSecretSize + " && (" + restSize + " == 0 || (" + hasKeyLetter + "))"
+	sharedSecretSize = "(" + isSharedSecret + " ? " + leadingStringSize + " : 0)"
+)
+
 // copiedLibraries have a set of hooks for each copy. "$" stands for the suffix of the copy's
 // identifiers. Every version of a library has its last function, which marks the set as used.
 var copiedLibraries = [][]hookedFunction{{
@@ -43,8 +56,8 @@ var copiedLibraries = [][]hookedFunction{{
 	{"CIPHER", "EVP_CipherInit_ex", "d && e, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
 	{"CIPHER", "EVP_EncryptInit_ex", "d, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
 	{"CIPHER", "EVP_DecryptInit_ex", "d, d, e, " + cipherSizeFunctions, event.FeatureCipherKeys},
-	// The size of the input.
-	{"PARALLEL", "EVP_DigestUpdate", "c", event.FeatureParallelCalls},
+	// The size of the input, and that of the secret at its start, or 0.
+	{"PARALLEL", "EVP_DigestUpdate", "c, " + sharedSecretSize, event.FeatureParallelCalls},
 	// The buffer and its size.
 	{"RANDOM", "RAND_bytes_ex", "b, c", 0},
 	{"RANDOM", "RAND_priv_bytes_ex", "b, c", 0},
@@ -62,7 +75,7 @@ var libcFunctions = []hookedFunction{
 	{"SEMAPHORE", "sem_post", "CALL_SEMAPHORE_POST, 0, 0", 0},
 	{"CUSTOM", "sem_getvalue", "", 0},
 	{"CUSTOM", "getenv", "", 0},
-	{"PARALLEL", "deflate", "a ? ((uint32_t *)a)[2] : 0", event.FeatureParallelCalls}, // avail_in of zlib's z_stream
+	{"PARALLEL", "deflate", "a ? ((uint32_t *)a)[2] : 0, 0", event.FeatureParallelCalls}, // avail_in of zlib's z_stream
 
 	{"CUSTOM", "memcpy", "", 0},
 	{"STEP", "malloc", "", 0},
