@@ -13,6 +13,7 @@ import (
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
+	"reprise/internal/recording/export"
 )
 
 func init() { registerCommand(newExportCommand) }
@@ -32,7 +33,7 @@ nothing that the others sent, received or were started with.`,
 		GroupID: groupRecord,
 		Args:    cobra.ExactArgs(1),
 	}
-	var options recording.ExportOptions
+	var options export.Options
 	path := command.Flags().StringP("output", "o", "", "write to `FILE`, or to standard output if it is -")
 	command.Flags().StringVar(&options.StoreName, "store", "", "read segments and code only from the store `NAME`")
 	command.Flags().StringArrayVarP(&options.Patterns, "process", "p", nil, "export only the script `NAME` and its descendants (a glob; repeatable)")
@@ -49,7 +50,7 @@ nothing that the others sent, received or were started with.`,
 				printSecretSources(record.Secrets)
 			}
 		}
-		var result recording.ExportResult
+		var result export.Result
 		switch *path {
 		case "":
 			return newUsageError("expected -o FILE")
@@ -57,10 +58,10 @@ nothing that the others sent, received or were started with.`,
 			if *isJSON || term.IsTerminal(int(os.Stdout.Fd())) {
 				return newUsageError("-o %s needs a standard output that is not a terminal, and excludes --json", *path)
 			}
-			_, err := catalog.ExportRecording(ctx, arguments[0], options, command.OutOrStdout())
+			_, err := export.Write(ctx, catalog, arguments[0], options, command.OutOrStdout())
 			return err
 		}
-		if result, err = catalog.ExportToFile(ctx, arguments[0], options, *path); err != nil {
+		if result, err = export.WriteFile(ctx, catalog, arguments[0], options, *path); err != nil {
 			return err
 		}
 		if record.recordingRecord, record.FileBytes = newRecordingRecord(&result.Summary), result.FileSize; *isJSON {
@@ -126,7 +127,7 @@ func printSecretSources(sources []secretSource) {
 }
 
 // writeExportSummary gives the size of the file, which unlike that of a recording includes the code.
-func writeExportSummary(output io.Writer, result recording.ExportResult) error {
+func writeExportSummary(output io.Writer, result export.Result) error {
 	result.StoredBytes = uint64(result.FileSize)
 	return writeRecordingSummary(output, "Exported", &result.Summary, false)
 }

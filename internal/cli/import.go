@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"reprise/internal/recording"
+	"reprise/internal/recording/export"
 )
 
 func init() { registerCommand(newImportCommand) }
@@ -23,7 +24,7 @@ stores. An imported recording is kept until 'reprise rm'.`,
 	}
 	isJSON := addJSONFlag(command)
 	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) error {
-		summary, err := catalog.ImportFile(ctx, arguments[0])
+		summary, err := export.Import(ctx, catalog, arguments[0])
 		if err != nil {
 			return err
 		}

@@ -37,26 +37,10 @@ type runState struct {
 // buildManifest is deterministic: it reads no clock, and iterates over no map in map order.
 func buildManifest(set *scanSet) *Manifest {
 	manifest := &Manifest{Version: manifestVersion}
-	blobs, peers, resources := map[event.Hash]bool{}, map[string]bool{}, map[resource.Use]bool{}
 	for _, scan := range set.scans {
 		manifest.Streams = append(manifest.Streams, scan.Stream)
-		maps.Copy(blobs, scan.Blobs)
-		maps.Copy(resources, scan.Resources)
-		for sockaddr := range scan.Peers {
-			if address := descriptor.ParseAddress([]byte(sockaddr)); !address.IsZero() {
-				peers[address.String()] = true
-			}
-		}
 	}
-	for hash := range blobs {
-		manifest.Blobs = append(manifest.Blobs, Hash(hash))
-	}
-	slices.SortFunc(manifest.Blobs, compareHashes)
-	manifest.Peers, manifest.Resources = slices.Sorted(maps.Keys(peers)), slices.Sorted(maps.Keys(resources))
-	if len(resources) > resource.MaxCount {
-		manifest.Resources = []resource.Use{resource.Any}
-	}
-
+	manifest.setReferences(set.scans)
 	trees := collectTrees(set)
 	for _, run := range set.runs {
 		manifest.Runs = append(manifest.Runs, run.name)
@@ -74,6 +58,28 @@ func buildManifest(set *scanSet) *Manifest {
 		manifest.Processes = tree.appendProcesses(manifest.Processes)
 	}
 	return manifest
+}
+
+// setReferences lists the blobs, peers and resources that the ranges of scans name.
+func (m *Manifest) setReferences(scans []*streamScan) {
+	blobs, peers, resources := map[event.Hash]bool{}, map[string]bool{}, map[resource.Use]bool{}
+	for _, scan := range scans {
+		maps.Copy(blobs, scan.Blobs)
+		maps.Copy(resources, scan.Resources)
+		for sockaddr := range scan.Peers {
+			if address := descriptor.ParseAddress([]byte(sockaddr)); !address.IsZero() {
+				peers[address.String()] = true
+			}
+		}
+	}
+	for hash := range blobs {
+		m.Blobs = append(m.Blobs, Hash(hash))
+	}
+	slices.SortFunc(m.Blobs, compareHashes)
+	m.Peers, m.Resources = slices.Sorted(maps.Keys(peers)), slices.Sorted(maps.Keys(resources))
+	if len(resources) > resource.MaxCount {
+		m.Resources = []resource.Use{resource.Any}
+	}
 }
 
 // newMissingScripts returns the entry that stands for whatever scripts are missing entirely.

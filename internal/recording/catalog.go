@@ -13,6 +13,7 @@ import (
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/recording/archive"
 	"reprise/internal/recording/cache"
 	"reprise/internal/storage/quorum"
 )
@@ -112,16 +113,16 @@ func (c *Catalog) notify(format string, arguments ...any) {
 // resolved is a recording and where its data is.
 type resolved struct {
 	manifest *sealedManifest
-	source   source
+	source   archive.Source
 	runs     []*quorum.Run // nil for an export file
-	archive  *archive      // nil unless it is an export file
+	file     *archive.File // nil unless it is an export file
 	// saveErr says why the stores lack a manifest that has just been sealed.
 	saveErr error
 }
 
 func (r *resolved) close() {
-	if r.archive != nil {
-		r.archive.close()
+	if r.file != nil {
+		r.file.Close()
 	}
 }
 
@@ -141,12 +142,12 @@ func (c *Catalog) resolveTarget(ctx context.Context, found *target) (*resolved, 
 			return nil, err
 		}
 		if !found.isImported {
-			if err := opened.verifyContent(ctx); err != nil {
+			if err := archive.Verify(ctx, opened.file.Contents, opened.file); err != nil {
 				opened.close()
 				return nil, err
 			}
 		}
-		return &resolved{manifest: opened.manifest, source: opened, archive: opened}, nil
+		return opened, nil
 	}
 	result := &resolved{manifest: found.manifest, runs: found.runs}
 	if result.manifest == nil {

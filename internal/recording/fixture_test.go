@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording/archive"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
@@ -35,7 +36,7 @@ type memorySource struct {
 	blobs   event.Log
 }
 
-func (s *memorySource) readStream(_ context.Context, streamIndex int, visit segmentVisitor) error {
+func (s *memorySource) ReadStream(_ context.Context, streamIndex int, visit archive.SegmentVisitor) error {
 	var position quorum.Position
 	for _, stored := range s.streams[streamIndex].Segments {
 		position = position.Advance(stored)
@@ -46,7 +47,7 @@ func (s *memorySource) readStream(_ context.Context, streamIndex int, visit segm
 	return nil
 }
 
-func (s *memorySource) readBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
+func (s *memorySource) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
 	return s.blobs.ReadBlob(ctx, hash)
 }
 
@@ -56,7 +57,7 @@ func (s *memorySource) sealSource(t testing.TB) *sealedManifest {
 	set := scanSet{runs: []runState{{name: "test", isVerified: true}}, isLive: isNeverLive}
 	for index, stream := range s.streams {
 		scan := newStreamScan(StreamKey{Run: "test", Name: stream.Name})
-		requireNoError(t, s.readStream(context.Background(), index, scan.addSegment))
+		requireNoError(t, s.ReadStream(context.Background(), index, scan.addSegment))
 		set.scans = append(set.scans, scan)
 	}
 	manifest, err := sealManifest(buildManifest(&set))

@@ -2,7 +2,6 @@ package recording
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -97,36 +96,19 @@ func (d importDirectory) findArchive(name string) (string, error) {
 	}
 }
 
-// ImportFile checks an untrusted export file completely and keeps a copy of it, which
-// commands then find by run name or ID. A file that fails a check changes nothing.
-func (c *Catalog) ImportFile(ctx context.Context, path string) (Summary, error) {
-	found, err := c.resolveTarget(ctx, &target{archivePath: path})
-	if err != nil {
-		return Summary{}, err
-	}
-	// Building the pack decodes every event, and proves that the manifest's spans exist.
-	opened, err := c.openResolved(ctx, found)
-	if err != nil {
-		return Summary{}, fmt.Errorf("export file %s: %w", path, err)
-	}
-	defer opened.Close()
-	summary := opened.GetSummary()
+// AddImport keeps the export file that write writes, whose recording has the summary.
+func (c *Catalog) AddImport(summary *Summary, write func(*os.File) error) error {
 	encoded, err := json.Marshal(summary)
 	if err != nil {
-		return Summary{}, fmt.Errorf("export file %s: %w", path, err)
+		return fmt.Errorf("encode the summary of recording %s: %w", FormatID(summary.Recording), err)
 	}
 	if err := os.MkdirAll(string(c.imports), privateDirectoryMode); err != nil {
-		return Summary{}, err
-	}
-	err = atomicfile.WriteWith(c.imports.getPath(summary.Recording, archiveExtension), privateFileMode, func(file *os.File) error {
-		// Copying verifies again, so a file that changes meanwhile is not imported.
-		_, err := writeArchive(ctx, emptyFile{file}, opened.manifest, opened.source)
 		return err
-	})
-	if err != nil {
-		return Summary{}, err
 	}
-	return summary, atomicfile.WriteFile(c.imports.getPath(summary.Recording, summaryExtension), encoded, privateFileMode)
+	if err := atomicfile.WriteWith(c.imports.getPath(summary.Recording, archiveExtension), privateFileMode, write); err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(c.imports.getPath(summary.Recording, summaryExtension), encoded, privateFileMode)
 }
 
 func removeImport(archivePath string) error {

@@ -13,14 +13,11 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/model/resource"
+	"reprise/internal/recording/archive"
 	"reprise/internal/recording/pack"
 )
 
-const (
-	manifestVersion = 1
-	// maxManifestSize allows for about 500,000 processes.
-	maxManifestSize = 128 << 20
-)
+const manifestVersion = 1
 
 // Hash is an event.Hash that is hexadecimal in JSON.
 type Hash event.Hash
@@ -123,8 +120,8 @@ func sealManifest(manifest *Manifest) (*sealedManifest, error) {
 
 // parseManifest decodes and validates untrusted bytes.
 func parseManifest(encoded []byte) (*sealedManifest, error) {
-	if len(encoded) > maxManifestSize {
-		return nil, fmt.Errorf("manifest of %d bytes exceeds the limit of %d", len(encoded), maxManifestSize)
+	if len(encoded) > archive.MaxManifestSize {
+		return nil, fmt.Errorf("manifest of %d bytes exceeds the limit of %d", len(encoded), archive.MaxManifestSize)
 	}
 	// An object decodes to as much as 250 bytes, however short its text is. Real ones have
 	// more than 32 bytes of text, and a null only follows a key.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording/archive"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
@@ -47,7 +48,7 @@ func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack.Pack, error) 
 // validatePack checks the bounds on which readers rely.
 func validatePack(p *pack.Index, processCount int) error {
 	isInvalid := func(block pack.StoredBlock) bool {
-		return block.Chunk < 0 || block.Chunk >= len(p.Chunks) || block.Offset < 0 || block.Size < 0 || block.Size > maxBlobSize
+		return block.Chunk < 0 || block.Chunk >= len(p.Chunks) || block.Offset < 0 || block.Size < 0 || block.Size > archive.MaxBlobSize
 	}
 	if len(p.Blocks) != processCount || slices.ContainsFunc(p.Blocks, func(blocks []pack.StoredBlock) bool { return slices.ContainsFunc(blocks, isInvalid) }) {
 		return errors.New("the published pack does not match the manifest")

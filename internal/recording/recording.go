@@ -14,7 +14,7 @@
 // is kept, published beside the stores, from where a reader fetches only the chunks of the
 // processes that it opens.
 //
-// A Catalog resolves names, and lists, exports, imports and removes recordings. It also says which objects are
+// A Catalog resolves names, and lists and removes recordings; package export writes and imports their files. It also says which objects are
 // garbage (ownership.go); package retention decides what expires. docs/internals/recordings.md gives the formats.
 package recording
 
@@ -174,7 +174,7 @@ func (r *Recording) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, erro
 	if _, isListed := slices.BinarySearchFunc(r.manifest.Blobs, Hash(hash), compareHashes); !isListed {
 		return nil, fmt.Errorf("blob %s is not part of recording %s", hash, FormatID(r.ID))
 	}
-	return r.source.readBlob(ctx, hash)
+	return r.source.ReadBlob(ctx, hash)
 }
 
 // GetSummary returns the counts and times of the recording.

@@ -80,7 +80,7 @@ func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) erro
 	s.decoder.Reset()
 	header, _, err := pack.SplitSegment(&s.decoder, stored)
 	if err != nil {
-		return s.Stream.wrapError(undecodableError{fmt.Errorf("segment %d: %w", end.Length-1, err)})
+		return s.Stream.WrapError(undecodableError{fmt.Errorf("segment %d: %w", end.Length-1, err)})
 	}
 	s.Stream.SegmentCount, s.Stream.ByteCount, s.Stream.Head = end.Length, end.Size, Hash(end.Head)
 	s.Stream.LastTime = header.Time
@@ -101,14 +101,18 @@ func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) erro
 			s.Processes[summary.Key] = process
 		}
 		process.addRange(summary)
-		for _, hash := range summary.Blobs {
-			s.Blobs[hash] = true
-		}
-		for _, peer := range summary.Peers {
-			s.addPeer(peer)
-		}
+		s.addReferences(summary)
 	}
 	return nil
+}
+
+func (s *streamScan) addReferences(summary *segment.Range) {
+	for _, hash := range summary.Blobs {
+		s.Blobs[hash] = true
+	}
+	for _, peer := range summary.Peers {
+		s.addPeer(peer)
+	}
 }
 
 func (s *streamScan) addPeer(sockaddr string) {

@@ -12,25 +12,14 @@ import (
 	"reprise/internal/base/stall"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/recording/archive"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
 )
 
-// maxBlobSize bounds one code file. Blobs are held in memory.
-const maxBlobSize = 1 << 30
-
-type segmentVisitor func(quorum.Segment, quorum.Position) error
-
-// source supplies the data that one manifest names. Only a nil error proves that
-// what was read has the hash in the manifest.
-type source interface {
-	readStream(ctx context.Context, streamIndex int, visit segmentVisitor) error
-	readBlob(ctx context.Context, hash event.Hash) ([]byte, error)
-}
-
-// wrapError names the stream in an error of reading it, and the remedy if its agent wrote what cannot be decoded.
-func (k StreamKey) wrapError(err error) error {
+// WrapError names the stream in an error of reading it, and the remedy if its agent wrote what cannot be decoded.
+func (k StreamKey) WrapError(err error) error {
 	if agent := storerpc.GetOwner(k.Name); agent != "" && errors.Is(err, segment.ErrMalformed) {
 		err = fmt.Errorf("%w; 'reprise seal --exclude-agent %s' writes a recording of the rest", err, agent)
 	}
@@ -51,11 +40,11 @@ type quorumSource struct {
 	manifest *Manifest
 }
 
-func (s quorumSource) readStream(ctx context.Context, streamIndex int, visit segmentVisitor) error {
+func (s quorumSource) ReadStream(ctx context.Context, streamIndex int, visit archive.SegmentVisitor) error {
 	return s.catalog.client.ReadStream(ctx, s.manifest.Streams[streamIndex].getRange(quorum.Position{}), visit)
 }
 
-func (s quorumSource) readBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
+func (s quorumSource) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
 	return s.catalog.fetchBlob(ctx, hash)
 }
 
@@ -87,8 +76,8 @@ func downloadBlob(ctx context.Context, client *quorum.Client, hash event.Hash) (
 type boundedBuffer struct{ buffer bytes.Buffer }
 
 func (b *boundedBuffer) Write(chunk []byte) (int, error) {
-	if b.buffer.Len()+len(chunk) > maxBlobSize {
-		return 0, fmt.Errorf("blob exceeds the limit of %d bytes", maxBlobSize)
+	if b.buffer.Len()+len(chunk) > archive.MaxBlobSize {
+		return 0, fmt.Errorf("blob exceeds the limit of %d bytes", archive.MaxBlobSize)
 	}
 	return b.buffer.Write(chunk)
 }
@@ -109,7 +98,7 @@ func (c *Catalog) newStoreSource(manifest *Manifest, storeName string) (*storeSo
 	return &storeSource{client: client, storeName: storeName, manifest: manifest, lagTimeout: c.timeouts.lag}, err
 }
 
-func (s *storeSource) readStream(ctx context.Context, streamIndex int, visit segmentVisitor) error {
+func (s *storeSource) ReadStream(ctx context.Context, streamIndex int, visit archive.SegmentVisitor) error {
 	var position quorum.Position
 	var visitErr error
 	err := s.retryRead(ctx, func() error {
@@ -125,7 +114,7 @@ func (s *storeSource) readStream(ctx context.Context, streamIndex int, visit seg
 	return cmp.Or(visitErr, err)
 }
 
-func (s *storeSource) readBlob(ctx context.Context, hash event.Hash) (content []byte, err error) {
+func (s *storeSource) ReadBlob(ctx context.Context, hash event.Hash) (content []byte, err error) {
 	err = s.retryRead(ctx, func() error {
 		content, err = downloadBlob(ctx, s.client, hash)
 		return err
@@ -149,13 +138,13 @@ func (s *storeSource) retryRead(ctx context.Context, read func() error) error {
 }
 
 // describePack returns what the pack of the manifest is built from.
-func (m *Manifest) describePack(from source) *pack.Input {
+func (m *Manifest) describePack(from archive.Source) *pack.Input {
 	input := &pack.Input{}
 	for index, stream := range m.Streams {
 		input.Streams = append(input.Streams, pack.Stream{
-			BootID: stream.BootID, WrapError: stream.wrapError,
+			BootID: stream.BootID, WrapError: stream.WrapError,
 			ReadSegments: func(ctx context.Context, visit func(quorum.Segment, quorum.Position) error) error {
-				return from.readStream(ctx, index, visit)
+				return from.ReadStream(ctx, index, visit)
 			},
 		})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/base/stall"
 	"reprise/internal/model/event"
+	"reprise/internal/recording/archive"
 	"reprise/internal/storage/quorum"
 )
 
@@ -36,7 +37,7 @@ func (c *Catalog) findTarget(ctx context.Context, name string) (*target, error) 
 	}
 	status, err := os.Stat(name)
 	isFile := err == nil && status.Mode().IsRegular()
-	if isFile && (strings.Contains(name, "/") || strings.HasSuffix(name, archiveExtension)) && hasArchiveMagic(name) {
+	if isFile && (strings.Contains(name, "/") || strings.HasSuffix(name, archiveExtension)) && archive.HasMagic(name) {
 		return &target{archivePath: name}, nil
 	}
 	found, storeErr := c.findInStores(ctx, name)
@@ -48,7 +49,7 @@ func (c *Catalog) findTarget(ctx context.Context, name string) (*target, error) 
 		return nil, err
 	case path != "":
 		return &target{archivePath: path, isImported: true}, nil
-	case isFile && hasArchiveMagic(name):
+	case isFile && archive.HasMagic(name):
 		return &target{archivePath: name}, nil
 	case isFile:
 		return nil, fmt.Errorf("the file %q is not an export file, and %w", name, storeErr)

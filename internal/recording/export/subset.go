@@ -1,18 +1,17 @@
-package recording
+package export
 
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"sync"
 
 	"reprise/internal/capture/segment"
-	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/recording"
+	"reprise/internal/recording/archive"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
@@ -22,11 +21,10 @@ import (
 // host, so each is encoded again without the other scripts' events, registrations and commands.
 // Process names and access numbers stay the same.
 type subsetWriter struct {
-	original *resolved
-	manifest *Manifest
-	isKept   map[event.ScriptID]bool
-	blobs    map[Hash]bool
-	peers    map[string]bool
+	original   *recording.Content
+	manifest   *recording.Manifest
+	isKept     map[event.ScriptID]bool
+	references recording.References
 
 	output  *bufio.Writer
 	decoder segment.Decoder
@@ -36,42 +34,36 @@ var rangeEncoders = sync.Pool{New: func() any { return new(segment.RangeEncoder)
 
 // subsetSource reads streams from an unlinked file, and blobs from the original recording.
 type subsetSource struct {
-	*archive
-	original source
+	*archive.File
+	original archive.Source
 }
 
-func (s subsetSource) readBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
-	return s.original.readBlob(ctx, hash)
+func (s subsetSource) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
+	return s.original.ReadBlob(ctx, hash)
 }
 
-// selectScripts returns the subset of original that patterns select. It is valid until either is closed.
-func (c *Catalog) selectScripts(ctx context.Context, original *resolved, patterns []string) (_ *resolved, err error) {
-	writer := &subsetWriter{original: original, isKept: map[event.ScriptID]bool{}, blobs: map[Hash]bool{}, peers: map[string]bool{}}
+// selectScripts returns the subset of original that patterns select. It needs original and the empty file streams to stay open.
+func selectScripts(ctx context.Context, original *recording.Content, patterns []string, streams *os.File) (*recording.Content, error) {
+	writer := &subsetWriter{original: original, isKept: map[event.ScriptID]bool{}, references: recording.NewReferences()}
 	if err := writer.selectProcesses(patterns); err != nil {
 		return nil, err
 	}
-	file, err := c.cache.CreateScratchFile()
-	if err != nil {
+	if err := writer.writeStreams(ctx, streams); err != nil {
 		return nil, err
 	}
-	streams := &archive{name: "of the selected scripts", content: file, close: func() { _ = file.Close() }}
-	if streams.streamOffsets, err = writer.writeStreams(ctx, file); err == nil {
-		streams.manifest, err = sealManifest(writer.manifest)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &resolved{manifest: streams.manifest, source: subsetSource{streams, original.source}, archive: streams}, nil
+	return original.DeriveContent(writer.manifest, writer.references, func(contents *archive.Contents) archive.Source {
+		return subsetSource{archive.NewStreamFile("of the selected scripts", streams, contents), original}
+	})
 }
 
 // selectProcesses fills the scripts and processes of the manifest. Their spans still name the original streams.
 func (w *subsetWriter) selectProcesses(patterns []string) error {
-	original := w.original.manifest
-	selected, err := SelectProcesses(original.listProcesses(), patterns)
+	original := w.original.Manifest
+	selected, err := recording.SelectProcesses(w.original.ListProcesses(), patterns)
 	if err != nil {
 		return err
 	}
-	w.manifest = &Manifest{Version: manifestVersion}
+	w.manifest = &recording.Manifest{Version: original.Version}
 	newIndexes := map[int]int{event.NoParent: event.NoParent}
 	slices.Sort(selected)
 	for index, process := range original.Processes {
@@ -96,31 +88,29 @@ func (w *subsetWriter) selectProcesses(patterns []string) error {
 	return nil
 }
 
-// writeStreams writes each stream that a span names, completes the manifest, and returns the offsets of the streams.
-func (w *subsetWriter) writeStreams(ctx context.Context, file *os.File) (offsets []int64, err error) {
-	w.output = bufio.NewWriterSize(file, archiveBufferSize)
-	newIndexes, offset := map[int]int{}, int64(0)
+// writeStreams writes each stream that a span names, and adds it to the manifest.
+func (w *subsetWriter) writeStreams(ctx context.Context, file *os.File) error {
+	w.output = bufio.NewWriterSize(file, 1<<20)
+	newIndexes := map[int]int{}
 	for _, process := range w.manifest.Processes {
 		for index := range process.Spans {
 			span := &process.Spans[index]
 			if _, isWritten := newIndexes[span.Stream]; !isWritten {
 				stream, err := w.writeStream(ctx, span.Stream)
 				if err != nil {
-					return nil, stream.wrapError(err)
+					return stream.WrapError(err)
 				}
 				newIndexes[span.Stream], w.manifest.Streams = len(w.manifest.Streams), append(w.manifest.Streams, stream)
-				offsets, offset = append(offsets, offset), offset+int64(stream.ByteCount)
 			}
 			span.Stream = newIndexes[span.Stream]
 		}
 	}
-	w.manifest.Blobs, w.manifest.Peers = slices.SortedFunc(maps.Keys(w.blobs), compareHashes), slices.Sorted(maps.Keys(w.peers))
-	return offsets, w.output.Flush()
+	return w.output.Flush()
 }
 
-func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (Stream, error) {
-	stream, end := w.original.manifest.Streams[streamIndex], object.Position{}
-	err := w.original.source.readStream(ctx, streamIndex, func(stored quorum.Segment, _ quorum.Position) error {
+func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (recording.Stream, error) {
+	stream, end := w.original.Manifest.Streams[streamIndex], object.Position{}
+	err := w.original.ReadStream(ctx, streamIndex, func(stored quorum.Segment, _ quorum.Position) error {
 		encoded, err := w.filterSegment(stored)
 		if encoded != nil {
 			encoded, end = object.EncodeEntry(end, object.Entry{Data: encoded})
@@ -128,7 +118,7 @@ func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (Stream
 		}
 		return err
 	})
-	stream.SegmentCount, stream.ByteCount, stream.Head = end.Length, end.Size, Hash(end.Head)
+	stream.SegmentCount, stream.ByteCount, stream.Head = end.Length, end.Size, recording.Hash(end.Head)
 	return stream, err
 }
 
@@ -165,14 +155,7 @@ func (w *subsetWriter) filterSegment(stored quorum.Segment) ([]byte, error) {
 }
 
 func (w *subsetWriter) encodeRange(summary *segment.Range, events []event.Event) *segment.RangeEncoder {
-	for _, hash := range summary.Blobs {
-		w.blobs[Hash(hash)] = true
-	}
-	for _, sockaddr := range summary.Peers {
-		if address := descriptor.ParseAddress([]byte(sockaddr)); !address.IsZero() {
-			w.peers[address.String()] = true
-		}
-	}
+	w.references.AddRange(summary)
 	encoder := rangeEncoders.Get().(*segment.RangeEncoder)
 	encoder.Reset(summary.Key, summary.FirstAccessCount)
 	for index := range events {

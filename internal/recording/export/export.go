@@ -1,0 +1,105 @@
+// Package export writes recordings to self-contained files, whole or as a subset of their scripts
+// (subset.go), and imports such files. Package archive has the file format.
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"reprise/internal/base/atomicfile"
+	"reprise/internal/recording"
+	"reprise/internal/recording/archive"
+)
+
+// privateFileMode is for files that hold secrets.
+const privateFileMode = 0o600
+
+// Options say what Write writes.
+type Options struct {
+	// StoreName, if it is not empty, is the store that supplies all segments and blobs.
+	StoreName string
+	// Patterns, if there are any, select the scripts. The result is then another recording.
+	Patterns []string
+	// Inspect, if it is not nil, receives the exported recording, or the error of opening it, before anything is written.
+	Inspect func(*recording.Recording, error)
+}
+
+// Result describes an export file.
+type Result struct {
+	recording.Summary
+	// FileSize includes the code, which Summary.StoredBytes does not.
+	FileSize int64
+}
+
+// Write writes the recording that name stands for to output as one self-contained file.
+func Write(ctx context.Context, catalog *recording.Catalog, name string, options Options, output io.Writer) (result Result, err error) {
+	exported, err := catalog.OpenContent(ctx, name, options.StoreName)
+	if err != nil {
+		return result, err
+	}
+	defer exported.Close()
+	if len(options.Patterns) > 0 {
+		streams, err := catalog.CreateScratchFile()
+		if err != nil {
+			return result, err
+		}
+		defer streams.Close()
+		if exported, err = selectScripts(ctx, exported, options.Patterns, streams); err != nil {
+			return result, err
+		}
+		defer exported.Close()
+	}
+	if options.Inspect != nil {
+		opened, err := exported.OpenRecording(ctx)
+		if options.Inspect(opened, err); err == nil {
+			_ = opened.Close()
+		}
+	}
+	result.Summary = exported.GetSummary()
+	result.FileSize, err = archive.Write(ctx, output, exported.ListContents(), exported)
+	return result, err
+}
+
+// WriteFile is Write to path, which only its owner can read. The file appears
+// once it is complete and durable.
+func WriteFile(ctx context.Context, catalog *recording.Catalog, name string, options Options, path string) (result Result, err error) {
+	if status, err := os.Stat(path); err == nil && !status.Mode().IsRegular() {
+		// A rename would replace a device or FIFO, such as /dev/null.
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return result, err
+		}
+		result, err = Write(ctx, catalog, name, options, file)
+		return result, errors.Join(err, file.Close())
+	}
+	err = atomicfile.WriteWith(path, privateFileMode, func(file *os.File) error {
+		result, err = Write(ctx, catalog, name, options, archive.EmptyFile{File: file})
+		return err
+	})
+	return result, err
+}
+
+// Import checks an untrusted export file completely and keeps a copy of it, which
+// commands then find by run name or ID. A file that fails a check changes nothing.
+func Import(ctx context.Context, catalog *recording.Catalog, path string) (recording.Summary, error) {
+	content, err := catalog.OpenFileContent(ctx, path)
+	if err != nil {
+		return recording.Summary{}, err
+	}
+	defer content.Close()
+	// Building the pack decodes every event, and proves that the manifest's spans exist.
+	opened, err := content.OpenRecording(ctx)
+	if err != nil {
+		return recording.Summary{}, fmt.Errorf("export file %s: %w", path, err)
+	}
+	defer opened.Close()
+	summary := opened.GetSummary()
+	return summary, catalog.AddImport(&summary, func(file *os.File) error {
+		// Copying verifies again, so a file that changes meanwhile is not imported.
+		_, err := archive.Write(ctx, archive.EmptyFile{File: file}, content.ListContents(), content)
+		return err
+	})
+}
