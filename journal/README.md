@@ -51,6 +51,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Reading SSH, device command lines and NETCONF](ssh.md)
 - [Inferring order when values repeat](inference.md)
 - [Ordering footprints in one search](footprints.md)
+- [Stating what a stale read missed](stale-reads.md)
 - [Dividing a large component](large-components.md)
 - [The causal index](causal-index.md)
 - [What the causal index and the Redis decoder assume](index-assumptions.md)

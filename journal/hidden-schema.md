@@ -34,11 +34,16 @@ where the linearization agrees left none, and the orderings found stayed the sam
 **A queue has initial content too.** A pop of an element that the list held from the start made a later push of an equal element its proven source. The proof now needs a
 request of the same host that saw the queue empty. Comparing across hosts made the set of `proven` edges depend on the clocks, which a test forbids.
 
-**A length can be the initial one.** An unrecorded delete between a read and an append of the same length reversed a `proven` edge. The length now proves the order only after
-a shorter one was read or an append was answered. Comparing content would cost a second hash of every read, and fails on equal content.
+**A length can be the initial one.** An unrecorded delete between a read and an append of the same length reversed a `proven` edge. A first fix required a shorter read
+beforehand, which an unrecorded writer that restores the shorter value defeats. Comparing content would cost a second hash of every read, and fails on equal content. So only the times order a read after an append.
+
+**An unrecorded writer is a property of the server.** It was judged per key, although a script that is not recorded writes the same keys as its recorded twins. One unexplained value now lowers the
+overlaps of all keys. We also weighed lowering every overlap of a short or common value. A twin writes the same bytes however long they are, so no measure of a value helps, and requiring
+disjoint times would leave no `proven` edge between hosts. That assumption stays, and the manual states it.
 
 **A repeated response may be cached.** A cache without headers that repeats a count looks like a count that did not change, so the edges from the writes in between are guesses.
-Marking those reads as stale would also have removed them from the search, on servers that mostly have no cache.
+Marking those reads as stale would also have removed them from the search, on servers that mostly have no cache. The first response of a URL is treated alike, because another client may have filled the cache. In the
+order check that turned 5% of the `likely` edges of REST and a quarter of its `proven` ones into lower grades, and changed no ordering.
 
 **No order depends on a guess alone.** On separate machines a cycle rejected two guessed read-write edges, and with them the only path to the next write. Such a request now also gets an edge to
 the first write that certainly follows it. A first version used only the times and did not help, because both reads overlapped that write: their value gave the order.
@@ -48,4 +53,3 @@ the first write that certainly follows it. A first version used only the times a
 - Files are identified by path. Hard links and renamed open files need the inode, and a listing as a wide read would put every Python import into one search.
 - `citext` keys, and MyISAM writes that others see before the commit, need the schema.
 - A trigger or rule that changes a table which scripts also write is noticed only when a row's value changes. A count, or the first read of a row, shows nothing.
-- Appends are compared by length, not content. An unrecorded writer that restores a length after a read has shown a shorter one is not noticed.

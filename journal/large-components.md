@@ -6,7 +6,9 @@
 
 - If a store without derived state has few wide operations, a part is a shard of keys with a copy of each wide operation. Every key keeps its whole history.
 - Otherwise a part is a window of time with margins. One short operation between two windows is a barrier, with `timing` edges from and to every actor.
-  The price is that a read has no direct edge from a write in an earlier window, and that replay is serialized at each barrier.
+  The price is that replay is serialized at each barrier.
+- A further pass over each key's whole history adds the direct edges between windows, by time. Carrying the last writes into each window would take memory for every key in every window,
+  and a carried value would look stale wherever a wide write had replaced it.
 
 Considered and not built: carrying each region's state from window to window, which keeps the direct edges but is sequential; and shards for SQL and HTTP, where
 a row has several keys and a view overlaps everything.
@@ -43,4 +45,4 @@ Three saturated recordings of 52,000 to 107,000 requests (`ordercheck -operation
 - A barrier that was a stale read, and a stale read that was taken for the initial value of a window, gave seven more wrong `likely` edges.
 - The simulation gave a wrong `proven` edge: any one unexplained state counted as the initial value, although a range delete could have left it.
 
-Aliases and the isolation level are still judged in each window alone. A component is not divided if another feeds it, or if it needs windows and a host's clock was not measured.
+Aliases and the isolation level were first judged in each window alone, so a window without evidence fell back to the default. The review now sums their votes. A component is not divided if another feeds it, or if it needs windows and a host's clock was not measured.

@@ -152,3 +152,14 @@ func TestNotificationOfATriggerFollowsTheWrite(t *testing.T) {
 	s.nameAccess("event", listener.ReceivePayload(storeSocket, encodePostgresMessage("A", "\x00\x00\x00\x01changes\x00t\x00")))
 	s.requireEdges(t, "update -> event message guess")
 }
+
+func TestQueryOfWritingTransactionPrecedesLaterWrites(t *testing.T) {
+	s := newScenario()
+	reader, writer := s.addSQLClient("reader"), s.addSQLClient("writer")
+	reader.addStatement("begin", 0, "BEGIN ISOLATION LEVEL REPEATABLE READ", "")
+	reader.addStatement("snapshot", 10, "UPDATE u SET w = 6 WHERE id = 2", "")
+	writer.addStatement("unseen", 20, "UPDATE t SET v = 5 WHERE id = 1", "")
+	reader.addStatement("query", 30, "SELECT v FROM t WHERE id = 1", "0")
+	writer.addStatement("later", 40, "UPDATE t SET v = 6 WHERE id = 1", "")
+	s.requireEdges(t, "snapshot -> unseen read_write likely", "query -> later read_write likely")
+}

@@ -67,11 +67,14 @@ func (o *Orderer) spreadPipelines() bool {
 	s.isInterleaved, g.estimates = true, make([]int64, len(g.operations))
 	for _, pipeline := range s.units {
 		indexes := s.sequence[pipeline.first:pipeline.end]
-		isSingle := isSameRequest(&g.operations[indexes[0]], &g.operations[indexes[len(indexes)-1]])
-		for position, index := range indexes {
+		first := g.operations[indexes[0]].Request
+		requestCount := int64(g.operations[indexes[len(indexes)-1]].Request-first) + 1
+		for _, index := range indexes {
 			operation := &g.operations[index]
-			if g.estimates[index] = operation.estimateEffect(); !isSingle && operation.End != NoEnd {
-				g.estimates[index] = operation.Start + (operation.End-operation.Start)*int64(position+1)/int64(len(indexes))
+			requestNumber := int64(operation.Request-first) + 1
+			if g.estimates[index] = operation.Start; operation.End != NoEnd {
+				// The reply follows the last request in a quarter of the time between two requests.
+				g.estimates[index] += (operation.End - operation.Start) * 4 * requestNumber / (4*requestCount + 1)
 			}
 		}
 	}
