@@ -121,9 +121,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	hosts, labels := map[string]bool{}, map[string]bool{}
 	summary.Resources = slices.Clone(m.Resources)
 	for _, script := range m.Scripts {
-		if len(m.Resources) > 0 { // the summary of what version 0.1.0 recorded must not change
-			summary.Resources = append(summary.Resources, resource.ListInheritedUses(&script)...)
-		}
+		summary.Resources = append(summary.Resources, resource.ListInheritedUses(&script)...)
 		if !script.StartTime.IsZero() && script.StartTime.Before(summary.StartTime) {
 			summary.StartTime = script.StartTime.UTC()
 		}

@@ -244,3 +244,17 @@ func TestRunsThatShareAFileOrDatagramsAreNeighbors(t *testing.T) {
 	f.requireRuns("failed-lister", "failed-reader", "failed-receiver", "failed-sender", "failed-writer",
 		"passed-checker", "passed-creator", "passed-receiver", "passed-renamer", "passed-sender", "passed-writer")
 }
+
+func TestRedirectedOutputIsAWriteThatConflictsWithNoOtherRedirection(t *testing.T) {
+	f := startFixture(t)
+	newScript := func(outputPath string) *eventtest.Process {
+		script := eventtest.NewLog().AddScript("job", "10.0.0.1")
+		script.Script.Descriptors = []event.Inherited{{Descriptor: 1, Mode: unix.S_IFREG, Path: outputPath}}
+		return script
+	}
+	f.SaveStream("failed", recordingtest.NewStream("first", newScript("/var/log/jobs").OpenFile(3, "/srv/report", unix.O_RDONLY).ExitProcess(1)))
+	f.SaveStream("producer", recordingtest.NewStream("first", newScript("/srv/report").ExitProcess(0)))
+	f.SaveStream("unrelated", recordingtest.NewStream("first", newScript("/var/log/jobs").ExitProcess(0)))
+	f.expireRuns()
+	f.requireRuns("failed", "producer")
+}
