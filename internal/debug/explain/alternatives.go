@@ -359,11 +359,25 @@ func (g *conflictGraph) answerRequest(peerAddress string, sent []byte) []byte {
 	return g.findSimilarReply(&request{channelID: known.channelID, sent: sent})
 }
 
+// countWritesOfActor counts the requests in which the actor of write changed the footprint of read.
+func (g *conflictGraph) countWritesOfActor(read, write *operation) int {
+	requests := map[*request]bool{}
+	for _, other := range slices.Concat(g.listNeighbors(read)) {
+		if other.isWrite() && g.isSameActor(other.request, write.request) {
+			requests[other.request] = true
+		}
+	}
+	return len(requests)
+}
+
 // isKnown reports whether the reply with an alternative can be written down. The value before the first recorded write cannot.
 func (g *conflictGraph) isKnown(subject *operation, other alternative) bool {
 	if other.isSuccess {
 		return true
 	}
 	write := cmp.Or(other.restored, other.undone)
+	if len(subject.Field) == 0 && len(write.Field) > 0 && g.countWritesOfActor(subject, write) > 1 {
+		return false // the other order moves all of those writes, and a reply is rewritten for one
+	}
 	return isFaithful(subject) && subject.KeyColumns == write.KeyColumns && (g.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.isInsert())
 }

@@ -148,6 +148,13 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 	if last.Value.State == protocol.StateAbsent && other.Kind == protocol.KindDelete {
 		found = g.newCycle(CheckThenAct, other, "%s found %s, but %s deleted it before %s used it.", name, g.formatKey(other), otherName, name)
 	}
+	later, _ := g.listActorRequests(last.request, maxSpanLength)
+	if index := slices.IndexFunc(later, func(own *request) bool {
+		return own.position > other.position && !own.isFile && slices.ContainsFunc(own.operations, func(action *operation) bool { return action.isWrite() && mayOverlap(action, last) })
+	}); index >= 0 {
+		found.kind, found.notes[later[index]] = CheckThenAct, "acts on the old state"
+		found.description = fmt.Sprintf("%s read %s, %s then changed it, and %s acted on the old state with %s.", name, g.formatKey(other), otherName, name, later[index].formatSent())
+	}
 	found.addAlternative(last, alternative{undone: other, isExact: true})
 	return found.addNote(first, "first read").addNote(other, "changes it").addNote(last, "second read")
 }
@@ -281,5 +288,9 @@ func (g *conflictGraph) areConsecutive(first, second *operation) bool {
 // isCopiedInto reports whether the value of a write contains the one that was read, which is long enough to be no accident.
 func isCopiedInto(read, write *operation) bool {
 	const minValueSize = 3
-	return len(read.Value.Bytes) >= minValueSize && containsWord(string(write.Value.Bytes), string(read.Value.Bytes))
+	value, written := bytes.TrimSpace(read.Value.Bytes), write.Value.Bytes
+	if write.Value.State == protocol.StateUnknown && write.isWrite() {
+		written = getBody(write.sent)
+	}
+	return len(value) >= minValueSize && containsWord(string(written), string(value))
 }

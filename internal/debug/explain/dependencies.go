@@ -61,7 +61,7 @@ func (g *conflictGraph) listFindings(ctx context.Context, observed *operation) [
 		} else if observed.isRead() {
 			findings = append(findings, g.listCyclesAcrossFootprints(observed)...)
 		}
-		findings = append(findings, g.findObservedWrite(ctx, observed), g.findMissedWrite(observed), g.findLaterWrite(ctx, observed))
+		findings = append(findings, g.findObservedWrite(ctx, observed), g.findMissedWrite(observed), g.findLaterWrite(ctx, observed), g.findLateHiddenWrite(observed))
 	}
 	findings = slices.DeleteFunc(findings, func(found *finding) bool { return found == nil })
 	for _, found := range findings {
@@ -214,6 +214,9 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 		found = g.newFinding(UnexpectedValue, read, "%s had a time to live, and had expired when %s read it.", g.formatKey(read), reader)
 		found.addNote(previous, "last value").addNote(read, "finds nothing")
 	default:
+		if found = g.findHiddenWrite(previous, read); found != nil {
+			break
+		}
 		found = g.newFinding(ExternalWrite, read, "%s changed before %s read it, and no recorded request changed it.", g.formatKey(read), reader)
 		found.addNote(previous, "last known value").addNote(read, "reads another value")
 	}

@@ -86,11 +86,9 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	// That nothing changes says little if the reply is a list, in which the change may be in the wrong place.
 	isInformative := found.fault != nil || !found.isCycle || isFaithful(found.subject) || isAggregate(found.subject)
 	try := func(changes counterfactual.Changes, isExact bool) (isDone bool) {
-		outcome := i.followChange(ctx, found.getTrialStart(), changes)
-		if outcome.effect == effectAvoided && slices.ContainsFunc(i.observations, func(later *request) bool {
-			return slices.Contains(outcome.skipped, later.getAccessID()) && i.isSubstantial(later)
-		}) || outcome.effect == effectAvoided && found.subject == nil {
-			outcome.effect = effectUnknown // it did not get as far as the failure
+		outcome := i.runChange(ctx, found.getTrialStart(), changes)
+		if outcome.effect == effectAvoided && found.subject == nil {
+			outcome.effect = effectUnknown
 		}
 		// If the true result of the other order does anything but repeat the failure, that some other value repeats it means nothing.
 		isInformative = isInformative && (!isExact || outcome.effect != effectUnknown)
@@ -141,15 +139,17 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 			}
 		}
 	}
-	if found.fault == nil && (!found.isRefuted || found.final != nil) && found.effect < effectAvoided {
-		isInformative = false
-		for _, changes := range i.listProbes(ctx, found.subject) {
-			if try(changes, false) {
-				found.isDerived = false
-				return
-			}
-		}
+}
+
+// runChange is followChange, in which a script that stops short of the failure has not avoided it.
+func (i *investigation) runChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes) trialOutcome {
+	outcome := i.followChange(ctx, start, changes)
+	if (outcome.effect == effectAvoided || outcome.effect == effectMessage) && slices.ContainsFunc(i.observations, func(later *request) bool {
+		return slices.Contains(outcome.skipped, later.getAccessID()) && i.isSubstantial(later)
+	}) {
+		outcome.effect = effectUnknown
 	}
+	return outcome
 }
 
 // dependsOnFirstRead reports whether the earlier of the two reads of a read skew may matter too.

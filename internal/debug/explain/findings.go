@@ -73,8 +73,8 @@ type finding struct {
 	isCycle, isAcrossFootprints bool
 	// isOrdered marks a dependency whose direction was fixed, so that it is no race.
 	isOrdered bool
-	// isGuess marks a finding that rests on undecoded bytes.
-	isGuess bool
+	// isGuess marks a finding that rests on undecoded bytes, and isAmbiguous one whose other actor was chosen only by time.
+	isGuess, isAmbiguous bool
 	// key and channel are raw.
 	key, channel string
 	description  string

@@ -2,9 +2,11 @@ package explain
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
@@ -21,7 +23,7 @@ func (i *investigation) listInputs(count int) (reads []*operation) {
 		if observed.isOpaque && !observed.hasMutation() {
 			read = getMainOperation(observed)
 		}
-		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || read.isOnLock() || observed.isFile && (read.Value.State != protocol.StateKnown || strings.HasPrefix(read.target, "/etc/") && len(reads) > 0) ||
+		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || read.isOnLock() || observed.isFile && (read.Value.State != protocol.StateKnown && !i.hasOtherWriter(read) || strings.HasPrefix(read.target, "/etc/") && len(reads) > 0) ||
 			slices.ContainsFunc(reads, func(later *operation) bool { return later.target == read.target && later.channelID == read.channelID }) {
 			continue
 		}
@@ -58,7 +60,7 @@ func (i *investigation) listInputFindings() (findings []*finding) {
 		}
 		for _, match := range getQuotationPattern().FindAllStringSubmatch(i.failure.summary, -1) {
 			if quoted := match[1] + match[2]; len(i.failure.tracebackAccesses) > 0 && containsWord(string(getBody(read.received)), quoted) && !containsWord(string(read.sent), quoted) {
-				found := i.newFinding(UnexpectedValue, read, "The value %s that the exception quotes is in %s. %s", i.Formatter.FormatText(quoted), i.describeInput(read), i.describeSource(read))
+				found := i.newFinding(UnexpectedValue, read, "The value %s that the exception quotes is in %s. %s", i.Formatter.FormatText(quoted), i.describeInput(read), i.describeSource(read, ""))
 				found.isNamed = true
 				findings = append(findings, found.addNote(read, "has the value"))
 				break
@@ -107,4 +109,67 @@ func (i *investigation) explainByElimination(findings []*finding) *finding {
 		}
 	}
 	return found
+}
+
+// readsSharedFileAfter reports whether the script went on to read a file that another actor writes, such as an SQLite database.
+func (i *investigation) readsSharedFileAfter(instant time.Time) bool {
+	return slices.ContainsFunc(i.observations, func(later *request) bool {
+		read := getMainOperation(later)
+		return later.isFile && later.sendTime.After(instant) && i.isOwn(later.id.Process) && read.isRead() && !read.isOnLock() && !read.isRejected() && i.hasOtherWriter(read)
+	})
+}
+
+// explainInput describes a decisive input that no conflict explains.
+func (i *investigation) explainInput(decisive *dependence) *finding {
+	read := decisive.read
+	value := i.describeInput(read)
+	if field := i.Formatter.FormatText(decisive.Field); field != "" {
+		value = "the field " + field + " of " + value
+	}
+	found := i.newFinding(UnexpectedValue, read, "The failure depends on %s. %s", value, i.describeSource(read, decisive.Field))
+	found.subject = read
+	return found.addNote(read, "decides the failure")
+}
+
+// findIgnoredError matches a read of a state that the script had tried to change, in a request that the peer refused. It may return nil.
+func (i *investigation) findIgnoredError(ctx context.Context, read *operation) *finding {
+	earlier, _ := i.listActorRequests(read.request, maxObservationCount)
+	tokens := i.listRareTokens(read.request)
+	for _, own := range earlier {
+		attempt := getMainOperation(own)
+		if own.channelID != read.channelID || own.isFile || !mayOverlap(attempt, read) && (!attempt.isGuessed && !attempt.isRejected() || countTokens(own, tokens) == 0) {
+			continue
+		} else if !attempt.isRejected() && attempt.isWrite() {
+			return nil
+		} else if attempt.isRejected() && !getQueryPattern().MatchString(own.summary) {
+			found := i.explainFailedReply(ctx, own, i.getScriptName(own))
+			found.description = fmt.Sprintf("%s. %s went on, and then read the state without that change: %s", strings.TrimRight(found.description, "."), i.getScriptName(own), read.summary)
+			found.subject, found.alternatives, found.isNamed = read, []alternative{{restored: attempt}}, false
+			return found.addNote(read, "lacks the change")
+		}
+	}
+	return nil
+}
+
+// describeSource says which write made the value of a read. field, if not empty, is the part that matters.
+func (g *conflictGraph) describeSource(read *operation, field string) string {
+	before, _ := g.listNeighbors(read)
+	write := findLast(before, (*operation).isWrite)
+	switch {
+	case write == nil:
+		return "No recorded request wrote it."
+	case field != "" && !containsWord(string(write.sent), field):
+		return fmt.Sprintf("The last recorded write, %s, does not name that field.", g.FormatAccess(write.id.Process, write.access))
+	default:
+		return fmt.Sprintf("The last recorded write before it is %s: %s.", g.FormatAccess(write.id.Process, write.access), write.formatSent())
+	}
+}
+
+// mayComeFromRecordedWrite reports whether a recorded request can have produced the value of a read, in a way that the graph does not show.
+func (g *conflictGraph) mayComeFromRecordedWrite(read *operation) bool {
+	isOtherTask := func(other *operation) bool { return g.getRelation(other.request, read.request) == sameThread } // of one event loop
+	return !read.isFile && slices.ContainsFunc(g.listOverlapping(read), isOtherTask) || !read.isFile && slices.ContainsFunc(g.requests, func(other *request) bool {
+		return other.channelID == read.channelID && other != read.request && other.mayHaveWritten() && (read.isOpaque || read.KeyColumns != "" &&
+			slices.ContainsFunc(other.operations, func(own *operation) bool { return bytes.Equal(own.Namespace, read.Namespace) }))
+	})
 }

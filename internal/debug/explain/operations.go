@@ -53,7 +53,7 @@ func (o *operation) isWrite() bool {
 	case protocol.KindExpire, protocol.KindSubscribe, protocol.KindUnsubscribe, protocol.KindUnlock:
 		return false
 	default:
-		return o.Kind.IsMutation() && o.outcome != protocol.OutcomeFailed && !o.isOnLock() && !o.IsIndirect
+		return o.Kind.IsMutation() && o.outcome != protocol.OutcomeFailed && !(o.isOpaque && o.isFailed()) && !o.isOnLock() && !o.IsIndirect
 	}
 }
 

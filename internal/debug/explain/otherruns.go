@@ -23,6 +23,9 @@ func (i *investigation) explainWithOtherRuns(ctx context.Context, own *Explanati
 			overlap.Peers = append(overlap.Peers, observed.address)
 		}
 	}
+	if own.Cause != nil && own.Cause.Channel != "" && own.finding.subject == nil && !slices.Contains(overlap.Peers, own.Cause.Channel) {
+		overlap.Peers = append(overlap.Peers, own.Cause.Channel) // of a connect
+	}
 	if len(overlap.Peers) == 0 && overlap.Host == "" {
 		return own, nil
 	}
@@ -67,7 +70,9 @@ func (i *investigation) explainWithOtherRuns(ctx context.Context, own *Explanati
 // always precedes the failure there, so that alone counts only if experiments were impossible and the run itself has no cause.
 func isBetterExplanation(wider, own *Explanation) bool {
 	if tier := wider.finding.getTier(); tier >= tierLast {
-		return tier == tierLast && (own.Cause == nil || own.Cause.Kind == ExternalWrite) && wider.finding.subject != nil && (wider.finding.subject.isEncrypted || wider.graph.Tools.NewTrialRunner == nil)
+		isUnexplained := own.Cause == nil || own.Cause.Confidence == Unconfirmed
+		isSameRead := own.Cause != nil && own.finding.subject != nil && wider.finding.subject != nil && own.finding.subject.id == wider.finding.subject.id
+		return isSameRead && own.Cause.Kind == ExternalWrite && tier <= tierPreceding || tier == tierLast && isUnexplained && wider.finding.subject != nil
 	}
 	return own.Cause == nil || wider.finding.getTier() <= own.finding.getTier() || wider.finding.fault != nil || own.Cause.Kind == ExternalWrite
 }
@@ -84,7 +89,8 @@ func (i *investigation) explainInCombination(ctx context.Context, combined *insp
 		isIrrelevant := found.fault == nil && found.subject != nil && slices.ContainsFunc(i.observations, func(own *request) bool {
 			return own.id == found.subject.id && i.effects[own] == effectNone && i.hasOtherWriter(getMainOperation(own))
 		})
-		return isIrrelevant || !slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) })
+		return isIrrelevant || !slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) }) &&
+			!slices.ContainsFunc(found.accessSteps, func(step *Step) bool { return step.ID.Process >= len(i.Processes) })
 	})
 	if err != nil || len(findings) == 0 {
 		return nil, err

@@ -1,12 +1,10 @@
 package explain
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"reprise/internal/analysis/protocol"
@@ -14,56 +12,120 @@ import (
 	"reprise/internal/replay/counterfactual/reply"
 )
 
-// listProbes returns changes of a reply that no order suggests: nearby numbers, and the values that the message or
-// the script's code mentions. If one of them ends the failure, the failure depends on that reply.
-func (i *investigation) listProbes(ctx context.Context, subject *operation) (changes []counterfactual.Changes) {
-	const maxNumberCount, maxWordCount = 4, 10
-	if subject.isEncrypted || !subject.isRead() && subject.Kind != protocol.KindPop && subject.Kind != protocol.KindCounter {
-		return nil
-	}
-	var numbers []int64
-	var words []string
-	value := string(subject.Value.Bytes)
-	_, notNumber := strconv.ParseInt(strings.TrimSpace(value), 10, 64)
-	for _, token := range i.listExpectedValues(ctx, subject) {
-		if number, err := strconv.ParseInt(token, 10, 64); err == nil && len(numbers) < maxNumberCount && !slices.Contains(numbers, number) {
-			numbers = append(numbers, number)
-		} else if err != nil && notNumber != nil && len(words) < maxWordCount && token != value && !slices.Contains(words, token) {
-			words = append(words, token)
-		}
-	}
-	format, received := reply.FindFormat(i.getProtocol(subject.request)), subject.received
-	replies := format.ListNumberChanges(received, numbers)
-	for _, word := range words {
-		if subject.Value.State == protocol.StateKnown {
-			replies = append(replies, format.ReplaceValue(received, string(subject.Field), subject.Value.Bytes, []byte(word)))
-		}
-	}
-	for _, rewritten := range replies {
-		switch {
-		case rewritten == nil:
-		case subject.isFile:
-			changes = append(changes, counterfactual.Changes{Files: []counterfactual.FileChange{{Path: subject.target, Content: rewritten}}})
-		default:
-			changes = append(changes, newReplyChange(subject.request, received, rewritten))
-		}
-	}
-	return changes
+// The result of another order often cannot be computed. Whether the failure depends on an input at all can
+// still be found, by replaying the script with mutations of it. That needs no knowledge of who wrote it.
+
+// dependence is the strongest effect that a mutation of one input had on the failure.
+type dependence struct {
+	read *operation
+	trialOutcome
+	reply.Mutation
 }
 
-// getComparisonPattern matches a literal with which code compares something.
-var getComparisonPattern = compileLazily(`(?:[=!<>]=?|\b(?:eq|ne|in|ge|le|gt|lt))\s*[(\[]*\s*b?(?:"([^"\\$]{1,64})"|'([^'\\]{1,64})'|([0-9]{1,15})\b)`)
-
-// listExpectedValues returns the tokens of a message that quotes the value of a read, and then the literals
-// that the script compares anything with, nearest first to a line that names the key.
-func (i *investigation) listExpectedValues(ctx context.Context, read *operation) (values []string) {
-	if containsWord(i.failure.summary, strings.TrimSpace(string(read.Value.Bytes))) {
-		values = listTokens([]byte(i.failure.summary))
-		slices.Reverse(values)
+// probeInputs tests the last inputs of the script and those of the open findings. It credits the findings whose
+// write can have made the decisive value, and returns an explanation for each decisive input that has none.
+func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (added []*finding) {
+	const maxInputCount, maxProbedCount = 5, 8
+	reads := i.listInputs(maxInputCount)
+	for _, found := range findings {
+		isListed := func(read *operation) bool { return read.request == found.subject.request }
+		if found.isOpen() && len(reads) < maxProbedCount && !slices.ContainsFunc(reads, isListed) {
+			reads = append(reads, found.subject)
+		}
 	}
-	files, err := i.LoadScriptFiles(ctx, i.failure.ID.Process)
-	if err != nil {
-		return values // the probes are optional
+	if i.Processes[i.failure.getOrigin().id.Process].EventCount > maxQuickEventCount {
+		reads = reads[:min(len(reads), 2)]
+	}
+	slices.SortStableFunc(reads, func(first, second *operation) int { return first.sendTime.Compare(second.sendTime) }) // one replay then serves all
+	for index, read := range reads {
+		i.reportProgress(fmt.Sprintf("testing input %d of %d by replay", index+1, len(reads)))
+		found := i.searchDependence(ctx, read)
+		if found.effect < effectMessage {
+			continue
+		}
+		isCredited := false
+		for _, open := range findings {
+			if open.isOpen() && open.subject.request == read.request && open.mayHaveWritten(found) {
+				isCredited, open.writes = true, append(open.writes, found.writes...)
+				if found.effect > open.effect {
+					open.effect, open.skipped, open.isRefuted, open.isDerived = found.effect, found.skipped, false, false
+				}
+			}
+		}
+		if !isCredited {
+			explained := i.explainInput(found)
+			explained.effect, explained.skipped, explained.writes = found.effect, found.skipped, found.writes
+			added = append(added, explained)
+		}
+	}
+	slices.Reverse(added) // the latest first, as all findings are
+	return added
+}
+
+// isOpen reports whether a finding explains a value, and no exact trial has decided it.
+func (f *finding) isOpen() bool {
+	return f.fault == nil && f.subject != nil && !f.isDissolved && (!f.isRefuted || f.final != nil)
+}
+
+// mayHaveWritten is false if the failure depends on a named field, and the writes of the finding are all to other fields.
+func (f *finding) mayHaveWritten(found *dependence) bool {
+	isRelevant := func(write *operation) bool {
+		return write.isWrite() && !write.isBookkeeping() && (len(write.Field) == 0 || string(write.Field) == found.Field)
+	}
+	writers := slices.DeleteFunc(f.listRequests(), func(part *request) bool { return !part.hasMutation() })
+	return found.Field == "" || len(writers) == 0 || slices.ContainsFunc(writers, func(writer *request) bool {
+		isPatch := strings.HasPrefix(writer.summary, "PATCH ") // its reply has the whole document
+		return containsWord(string(writer.sent), found.Field) || !isPatch && (len(f.subject.KeyColumns) == 0 || slices.ContainsFunc(writer.operations, isRelevant) ||
+			!slices.ContainsFunc(f.subject.operations, func(own *operation) bool { return string(own.Field) == found.Field }))
+	})
+}
+
+// searchDependence tries mutations of an input until the script passes.
+func (i *investigation) searchDependence(ctx context.Context, read *operation) *dependence {
+	const maxTrialCount, maxFurtherCount = 64, 8
+	best := &dependence{read: read}
+	if read.isEncrypted || !read.isRead() && read.Kind != protocol.KindPop && read.Kind != protocol.KindCounter {
+		return best
+	}
+	mutations := reply.FindFormat(i.getProtocol(read.request)).ListMutations(read.received, i.listExpectedValues(ctx, read))
+	for index, limit := 0, min(len(mutations), maxTrialCount); index < limit && best.effect != effectPassed && ctx.Err() == nil; index++ {
+		mutation := mutations[index]
+		changes := newReplyChange(read.request, read.received, mutation.Reply)
+		if read.isFile {
+			changes = counterfactual.Changes{Files: []counterfactual.FileChange{{Path: read.target, Content: mutation.Reply}}}
+		} else if len(mutation.Reply) == 0 || read.received == nil {
+			continue
+		}
+		if outcome := i.runChange(ctx, read.getStart(), changes); outcome.effect > best.effect {
+			if best.trialOutcome, best.Mutation = outcome, mutation; outcome.effect >= effectMessage {
+				limit = min(limit, index+maxFurtherCount)
+			}
+		}
+	}
+	i.effects[read.request] = max(i.effects[read.request], best.effect)
+	return best
+}
+
+// getLiteralPattern matches a literal, with the operator before it if that compares.
+var getLiteralPattern = compileLazily(`((?:[=!<>]=|[<>]|\b(?:eq|ne|in|ge|le|gt|lt))\s*[(\[]*\s*)?b?(?:"([^"\\$]{1,64})"|'([^'\\]{1,64})'|\b([0-9]{1,15})\b)`)
+
+// listExpectedValues returns what the script may have expected of a read: the values that it had written there, the words of a
+// message that quotes the read, and the literals of its code, nearest first to the line that failed or to one that names the key.
+func (i *investigation) listExpectedValues(ctx context.Context, read *operation) (values []string) {
+	const maxValueCount, maxOwnCount, maxPlainDistance = 16, 3, 2
+	before, _ := i.listNeighbors(read)
+	for _, write := range slices.Backward(before) {
+		if write.Value.State == protocol.StateKnown && len(values) < maxOwnCount && len(write.Value.Bytes) < maxMessageSize/16 {
+			values = append(values, strings.TrimSpace(string(write.Value.Bytes)))
+		}
+	}
+	for _, match := range getQuotationPattern().FindAllStringSubmatch(i.failure.summary, maxOwnCount) {
+		values = append(values, match[1]+match[2])
+	}
+	if containsWord(i.failure.summary, strings.TrimSpace(string(read.Value.Bytes))) {
+		tokens := listTokens([]byte(i.failure.summary))
+		slices.Reverse(tokens)
+		values = append(values, tokens[:min(len(tokens), maxValueCount/2)]...)
 	}
 	type literal struct {
 		text     string
@@ -71,14 +133,19 @@ func (i *investigation) listExpectedValues(ctx context.Context, read *operation)
 	}
 	var literals []literal
 	keyWords := slices.DeleteFunc(splitLetterWords(read.target), func(word string) bool { return len(word) < 3 })
-	for _, file := range files {
-		distance := maxSearchDistance
-		for line := range strings.Lines(string(file.Content)) {
-			if distance++; len(keyWords) > 0 && slices.Contains(splitLetterWords(line), keyWords[len(keyWords)-1]) {
-				distance = 0
+	for _, file := range i.loadFailingCode(ctx) {
+		keyDistance := maxSearchDistance
+		for index, line := range file.lines {
+			if keyDistance++; len(keyWords) > 0 && slices.Contains(splitLetterWords(line), keyWords[len(keyWords)-1]) {
+				keyDistance = 0
 			}
-			for _, match := range getComparisonPattern().FindAllStringSubmatch(line, -1) {
-				literals = append(literals, literal{match[1] + match[2] + match[3], distance})
+			distance := file.measureDistanceToFailure(index)
+			for _, match := range getLiteralPattern().FindAllStringSubmatch(line, -1) {
+				if text := match[2] + match[3] + match[4]; match[1] != "" {
+					literals = append(literals, literal{text, 2 * min(distance, keyDistance+1)})
+				} else if distance <= maxPlainDistance && !strings.Contains(i.failure.summary, text) {
+					literals = append(literals, literal{text, 2*distance + 1})
+				}
 			}
 		}
 	}
@@ -86,37 +153,11 @@ func (i *investigation) listExpectedValues(ctx context.Context, read *operation)
 	for _, found := range literals {
 		values = append(values, found.text)
 	}
-	return values
-}
-
-// probeReplies returns the finding for the last reply of the failing script on which the failure depends although no other actor influenced it, or nil.
-func (i *investigation) probeReplies(ctx context.Context) (last *finding) {
-	const maxProbedCount = 3
-	for _, read := range slices.Backward(i.listInputs(maxProbedCount)) { // in order of access
-		found := i.newFinding(UnexpectedValue, read, "The failure depends on %s. %s", i.describeInput(read), i.describeSource(read))
-		if found.subject = read; read.Value.State == protocol.StateAbsent {
-			found.alternatives = []alternative{{restored: read, value: []byte("1")}}
-		}
-		if i.testFinding(ctx, found); found.effect >= effectMessage {
-			found.isDerived, last = false, found.addNote(read, "decides the failure")
-		}
-	}
-	return last
-}
-
-func (g *conflictGraph) describeSource(read *operation) string {
-	before, _ := g.listNeighbors(read)
-	if write := findLast(before, (*operation).isWrite); write != nil {
-		return fmt.Sprintf("The last recorded write before it is %s.", g.FormatAccess(write.id.Process, write.access))
-	}
-	return "No write of that state was identified."
-}
-
-// mayComeFromRecordedWrite reports whether a recorded request can have produced the value of a read, in a way that the graph does not show.
-func (g *conflictGraph) mayComeFromRecordedWrite(read *operation) bool {
-	isOtherTask := func(other *operation) bool { return g.getRelation(other.request, read.request) == sameThread } // of one event loop
-	return !read.isFile && slices.ContainsFunc(g.listOverlapping(read), isOtherTask) || !read.isFile && slices.ContainsFunc(g.requests, func(other *request) bool {
-		return other.channelID == read.channelID && other != read.request && other.mayHaveWritten() && (read.isOpaque || read.KeyColumns != "" &&
-			slices.ContainsFunc(other.operations, func(own *operation) bool { return bytes.Equal(own.Namespace, read.Namespace) }))
+	isSeen := map[string]bool{"": true}
+	values = slices.DeleteFunc(values, func(value string) bool {
+		wasSeen := isSeen[value]
+		isSeen[value] = true
+		return wasSeen
 	})
+	return values[:min(len(values), maxValueCount)]
 }

@@ -210,6 +210,22 @@ func (g *conflictGraph) haveCommonValue(first, second *request) bool {
 	return countTokens(second, g.listRareTokens(first)) > 0
 }
 
+// listCopiedTokenFindings returns the finding of findCopiedToken, after those for the anomalies that led to its write.
+func (g *conflictGraph) listCopiedTokenFindings(ctx context.Context, observed *request) (findings []*finding) {
+	copied := g.findCopiedToken(observed)
+	if copied == nil {
+		return nil
+	}
+	write := getMainOperation(copied.alternatives[len(copied.alternatives)-1].undone.request)
+	for _, cycle := range append([]*finding{g.findCycleOnOneFootprint(ctx, write)}, g.listCyclesAcrossFootprints(write)...) {
+		if cycle != nil {
+			cycle.subject, cycle.alternatives = copied.subject, copied.alternatives
+			findings = append(findings, cycle.addNote(copied.subject, "sees the result"))
+		}
+	}
+	return append(findings, copied)
+}
+
 // findCopiedToken matches a reply without a decoded value that contains a token which only another actor had sent to the component.
 func (g *conflictGraph) findCopiedToken(observed *request) *finding {
 	const minTokenSize = 3

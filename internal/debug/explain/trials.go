@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/inspect"
 	"reprise/internal/replay/counterfactual"
 )
 
@@ -24,7 +25,7 @@ type effect uint8
 const (
 	effectUnknown effect = iota // no trial ran, or the script failed in another way, as it does on any garbled reply
 	effectNone                  // it failed in the same way
-	effectMessage               // it failed in the same way, and its message had the changed value
+	effectMessage               // it failed at the same line with another message, or its message had the changed value
 	effectAvoided               // it went past the failure, to something that the recording cannot answer
 	effectPassed                // it exited with 0
 )
@@ -119,6 +120,16 @@ func getLastLine(result *counterfactual.Result) []byte {
 	return output[bytes.LastIndexByte(output, '\n')+1:]
 }
 
+// findFailingFrame returns the innermost frame of a Python traceback that is not in a library, or nil.
+func findFailingFrame(result *counterfactual.Result) (frame []byte) {
+	for line := range bytes.Lines(result.Stderr) {
+		if path, isFrame := bytes.CutPrefix(line, []byte(`  File "`)); isFrame && path[0] != '<' && !inspect.IsLibraryPath(string(path)) {
+			frame = line
+		}
+	}
+	return frame
+}
+
 // hasPrinted reports whether the trial printed a line that resembles the given one. An empty one is a silent failure, which any other resembles.
 func (c *comparison) hasPrinted(expected []byte) bool {
 	for line := range bytes.Lines(slices.Concat(c.result.Stderr, c.result.Stdout)) {
@@ -140,6 +151,8 @@ func (c *comparison) getEffect(injected []byte) effect {
 		return effectUnknown
 	case (!c.result.HasExited || c.result.NewSendCount > c.control.NewSendCount || lacksModule) && !c.hasPrinted(expected):
 		return effectAvoided
+	case c.result.HasExited && !bytes.Equal(expected, actual) && findFailingFrame(c.control) != nil && bytes.Equal(findFailingFrame(c.control), findFailingFrame(c.result)):
+		return effectMessage
 	case !c.result.HasExited || c.result.ExitCode != c.control.ExitCode || !counterfactual.IsSimilar(expected, actual):
 		return effectUnknown
 	}

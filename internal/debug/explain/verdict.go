@@ -77,6 +77,7 @@ type investigation struct {
 	deadline time.Time
 	// isCombined means that only the findings with a request of another run are considered.
 	isCombined bool
+	codeFiles  []*codeFile
 	// trialProblem says why a trial could not run.
 	trialProblem string
 }
@@ -159,13 +160,16 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 				own = append(own, found)
 			}
 		}
+		if read := findLast(observed.operations, (*operation).isRead); read != nil && !observed.hasMutation() && !observed.isFailed() && !observed.isFile {
+			if found := i.findIgnoredError(ctx, read); found != nil {
+				own = append([]*finding{found}, own...)
+			}
+		}
 		isVague := !slices.ContainsFunc(own, func(found *finding) bool {
 			return found.isCycle || found.lost == nil || !found.lost.hasUnknownFootprint()
 		})
 		if isVague && !observed.isFile && observed.received != nil && !observed.hasMutation() && len(findings) < maxSpanLength && (observed.isOpaque || isLast || len(own) > 0) {
-			if found := i.findCopiedToken(observed); found != nil {
-				own = append(own, found)
-			}
+			own = append(own, i.listCopiedTokenFindings(ctx, observed)...)
 		}
 		if found := i.findRepeatedCommand(observed); found != nil && !slices.ContainsFunc(own, func(known *finding) bool { return known.kind == DuplicateRetry }) {
 			own = append(own, found)
@@ -210,6 +214,12 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	} else if signal != nil {
 		faults = append(faults, signal)
 	}
+	for _, found := range faults {
+		found.isLast = found.isLast && !i.readsSharedFileAfter(found.fault.time)
+		if found.kind == KindError && found.fault.request != nil && len(found.notes) == 1 {
+			i.addChangeBeforeError(found, found.fault.request)
+		}
+	}
 	findings := slices.Concat(faults, i.listValueFindings(ctx, faults), i.listInputFindings())
 	if getDefectPattern().MatchString(i.failure.summary) {
 		exception, _, _ := strings.Cut(i.failure.summary, "\n")
@@ -234,10 +244,13 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	defer cancel()
 	i.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
 	i.rankFindings(findings)
-	if !i.isCombined && (len(findings) == 0 || findings[0].getTier() >= tierNamed) {
-		if found := i.probeReplies(trialContext); found != nil {
-			findings = append(findings, found)
+	if len(findings) == 0 || findings[0].getTier() >= tierAvoided {
+		if added := i.probeInputs(trialContext, findings); !i.isCombined {
+			findings = append(findings, added...)
 		}
+		i.rankFindings(findings)
+	}
+	if !i.isCombined && (len(findings) == 0 || findings[0].getTier() >= tierNamed) {
 		i.discountIrrelevantReplies(findings)
 		if found := i.explainByElimination(findings); found != nil {
 			findings = append(findings, found)
@@ -425,6 +438,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 	} else if cause.Confidence != Refuted && found.kind == ExternalWrite {
 		// A replay shows only that the value matters. That no recorded request wrote it rests on the decoders.
 		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" A recorded request whose effect was not decoded may also have changed it."
+	} else if cause.Confidence != Refuted && found.isAmbiguous {
+		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Nothing shows which request changed it, and an unrecorded client may have."
 	} else if cause.Confidence == Confirmed && found.isUnattributed {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" That shows that the error ends the script, but not that the other request caused the error."
 	} else if cause.Confidence == Confirmed && found.isGuess {

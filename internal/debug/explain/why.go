@@ -186,5 +186,7 @@ func (x *Explanation) involvesOtherActor() bool {
 		return false
 	}
 	requests := x.finding.listRequests()
-	return len(x.finding.accessSteps) > 1 && x.Cause.Kind != Timeout || x.finding.isCycle || x.Cause.Kind == ScriptError && x.finding.isNamed || slices.ContainsFunc(requests, func(other *request) bool { return !x.graph.isSameActor(other, requests[0]) })
+	return slices.ContainsFunc(x.finding.accessSteps, func(step *Step) bool {
+		return x.graph.GetScriptIndex(step.ID.Process) != x.graph.GetScriptIndex(x.Failure.ID.Process)
+	}) || x.finding.isCycle || x.Cause.Kind == ScriptError && x.finding.isNamed || slices.ContainsFunc(requests, func(other *request) bool { return !x.graph.isSameActor(other, requests[0]) })
 }

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	sourceExtensions   = []string{".py", ".pl", ".pm", ".tcl", ".tm", ".exp", ".rb", ".sh", ".bash", ".lua", ".js"}
+	sourceExtensions   = []string{".py", ".pyx", ".pxd", ".pxi", ".pl", ".pm", ".tcl", ".tm", ".exp", ".rb", ".sh", ".bash", ".lua", ".js"}
 	libraryDirectories = []string{"/usr/lib/", "/usr/share/", "/usr/local/share/", "/lib/python", "/lib/perl", "/lib/ruby", "/lib/tcl", "/etc/python", "/etc/perl/"}
 	// runtimeSuffixes and runtimePrefixes identify what interpreters and libc load by themselves.
 	runtimeSuffixes = []string{".pyc", ".so", ".pth", "._pth", ".enc", ".gemspec", "/tclIndex", "/pyvenv.cfg", "/pybuilddir.txt", "/openssl.cnf"}
