@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -150,7 +151,9 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 	}
 	later, _ := g.listActorRequests(last.request, maxSpanLength)
 	if index := slices.IndexFunc(later, func(own *request) bool {
-		return own.position > other.position && !own.isFile && slices.ContainsFunc(own.operations, func(action *operation) bool { return action.isWrite() && mayOverlap(action, last) })
+		return own.position > other.position && !own.isFile && slices.ContainsFunc(own.operations, func(action *operation) bool {
+			return action.isWrite() && action.channelID == last.channelID && (mayOverlap(action, last) || strings.HasPrefix(action.target, strings.TrimSuffix(last.target, "*")))
+		})
 	}); index >= 0 {
 		found.kind, found.notes[later[index]] = CheckThenAct, "acts on the old state"
 		found.description = fmt.Sprintf("%s read %s, %s then changed it, and %s acted on the old state with %s.", name, g.formatKey(other), otherName, name, later[index].formatSent())
@@ -289,7 +292,7 @@ func (g *conflictGraph) areConsecutive(first, second *operation) bool {
 func isCopiedInto(read, write *operation) bool {
 	const minValueSize = 3
 	value, written := bytes.TrimSpace(read.Value.Bytes), write.Value.Bytes
-	if write.Value.State == protocol.StateUnknown && write.isWrite() {
+	if write.Value.State != protocol.StateKnown && write.isWrite() {
 		written = getBody(write.sent)
 	}
 	return len(value) >= minValueSize && containsWord(string(written), string(value))

@@ -34,15 +34,15 @@ func (f *finding) getTrialStart() causal.AccessID {
 }
 
 // runExperiments tests the findings, which are in order of rank. It takes them in order of access, so that one replay of each
-// process serves them all. In a long script it tests only the first few, in their order and from one common access.
+// process serves a series of them. In a long script it tests only the first few, in their order and from one common access.
 func (i *investigation) runExperiments(ctx context.Context, findings []*finding) {
-	const maxLongTestCount = 4
+	const maxSeriesLength = 4
 	findings = slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool { return found.getTrialStart().Number == 0 })
 	isLong := slices.ContainsFunc(findings, func(found *finding) bool {
 		return i.Processes[found.getTrialStart().Process].EventCount > maxQuickEventCount
 	})
 	if isLong {
-		findings = findings[:min(len(findings), maxLongTestCount)]
+		findings = findings[:min(len(findings), maxSeriesLength)]
 		for _, found := range findings {
 			start := found.getTrialStart()
 			i.commonStarts[start.Process] = min(start.Number, cmp.Or(i.commonStarts[start.Process], start.Number))
@@ -52,12 +52,16 @@ func (i *investigation) runExperiments(ctx context.Context, findings []*finding)
 			return cmp.Compare(first.getTrialStart().Number, second.getTrialStart().Number)
 		})
 	}
-	for index, found := range findings {
-		i.reportProgress(fmt.Sprintf("testing suspect %d of %d by replay", index+1, len(findings)))
-		if i.testFinding(ctx, found); isLong && found.effect >= effectMessage {
-			return
+	series, testedCount := slices.Collect(slices.Chunk(findings, maxSeriesLength)), 0
+	i.runSeries(ctx, len(series), func(ctx context.Context, index int) {
+		for _, found := range series[index] {
+			testedCount++
+			i.reportProgress(fmt.Sprintf("testing suspect %d of %d by replay", testedCount, len(findings)))
+			if i.testFinding(ctx, found); isLong && found.effect >= effectMessage {
+				return
+			}
 		}
-	}
+	})
 	// A cycle is tested at its stale read and at the read of its result. The second sees what a stand-in hides from the first.
 	for _, found := range findings {
 		found.isRefuted = found.isRefuted || found.effect == effectUnknown && slices.ContainsFunc(findings, func(other *finding) bool { return other.isRefuted && other.description == found.description })
@@ -74,11 +78,16 @@ func (i *investigation) runExperiments(ctx context.Context, findings []*finding)
 			joint.Streams, joint.Files = append(joint.Streams, found.bestChanges.Streams...), append(joint.Files, found.bestChanges.Files...)
 		}
 	}
-	if len(joint.Streams)+len(joint.Files) > 1 && i.followChange(ctx, cycles[0].getTrialStart(), joint).effect == effectPassed {
-		for _, found := range cycles {
-			found.effect, found.isRefuted, found.isJoint = effectPassed, false, true
-		}
+	if len(joint.Streams)+len(joint.Files) < 2 {
+		return
 	}
+	i.runSeries(ctx, 1, func(ctx context.Context, _ int) {
+		if i.followChange(ctx, cycles[0].getTrialStart(), joint).effect == effectPassed {
+			for _, found := range cycles {
+				found.effect, found.isRefuted, found.isJoint = effectPassed, false, true
+			}
+		}
+	})
 }
 
 // testFinding tries the alternatives of a finding until one ends the failure.
@@ -87,7 +96,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	isInformative := found.fault != nil || !found.isCycle || isFaithful(found.subject) || isAggregate(found.subject)
 	try := func(changes counterfactual.Changes, isExact bool) (isDone bool) {
 		outcome := i.runChange(ctx, found.getTrialStart(), changes)
-		if outcome.effect == effectAvoided && found.subject == nil {
+		if outcome.effect == effectAvoided && found.subject == nil || outcome.effect == effectLine {
 			outcome.effect = effectUnknown
 		}
 		// If the true result of the other order does anything but repeat the failure, that some other value repeats it means nothing.
@@ -144,7 +153,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 // runChange is followChange, in which a script that stops short of the failure has not avoided it.
 func (i *investigation) runChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes) trialOutcome {
 	outcome := i.followChange(ctx, start, changes)
-	if (outcome.effect == effectAvoided || outcome.effect == effectMessage) && slices.ContainsFunc(i.observations, func(later *request) bool {
+	if (outcome.effect == effectAvoided || outcome.effect == effectLine) && slices.ContainsFunc(i.observations, func(later *request) bool {
 		return slices.Contains(outcome.skipped, later.getAccessID()) && i.isSubstantial(later)
 	}) {
 		outcome.effect = effectUnknown

@@ -44,11 +44,12 @@ type trace struct {
 	errors []failedCall
 	waits  []wait
 	lines  []inspect.OutputLine
+	// diagnostics is the last run of lines that it wrote to a log or to a redirected standard error, if it did little after them.
+	diagnostics []inspect.OutputLine
 	// last is the last access, if it is near id, and unfinished holds the calls that never returned.
 	last       *inspect.Record
 	unfinished []*inspect.Record
-	// listings holds the last reads of directories, and failedLock the last attempt at a file lock that no success followed.
-	listings   []*inspect.Record
+	// failedLock is the last attempt at a file lock that no success followed.
 	failedLock *inspect.Record
 	// activityCount counts the accesses that neither load code nor print.
 	activityCount int
@@ -110,16 +111,15 @@ func appendBounded[T any](elements []T, added T, limit int) []T {
 
 // readTrace reads a process up to an access.
 func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, error) {
-	const maxErrorCount, maxWaitCount, maxListingCount, maxLastDistance = 16, 4096, 4, 24
+	const maxErrorCount, maxWaitCount, maxLastDistance = 16, 4096, 24
 	found := &trace{id: id}
-	var output inspect.OutputCollector
+	var output, diagnostics inspect.OutputCollector
+	const maxCleanUpCount = 12
+	laterCount := 0 // of the transfers since the last diagnostic
 	err := e.VisitRecords(ctx, id.Process, func(record *inspect.Record) (bool, error) {
 		made := record.Access
 		if record.Event != nil && record.Event.Call == event.CallThreadCreate && record.Event.GetErrno() == 0 {
 			found.threadCount++
-		}
-		if made == nil && record.GetCall() == unix.SYS_GETDENTS64 && record.Event.Result > 0 && record.Description != nil && !inspect.IsLibraryPath(record.Description.Path+"/") {
-			found.listings = appendBounded(found.listings, record.CloneRecord(), maxListingCount)
 		}
 		if made == nil && record.GetErrno() == 0 || record.AccessNumber > id.Number {
 			return true, nil
@@ -150,10 +150,21 @@ func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, 
 			isClosed := made.Exit != nil && made.IsReceive() && (made.Exit.Result == 0 || made.GetErrno() == unix.ECONNRESET)
 			found.waits = appendBounded(found.waits, wait{record.AccessNumber, made.Entry.Thread, made.GetExitTime(), isClosed}, maxWaitCount)
 		}
+		if isDiagnostic(record) {
+			diagnostics.DropLinesBefore(maxOutputLineCount)
+			if err := diagnostics.AddWrite(ctx, record, "stderr"); err != nil {
+				return false, err
+			}
+			laterCount = 0
+		} else if made != nil && record.Description.IsSocket() && made.IsReceive() {
+			if laterCount++; laterCount > maxCleanUpCount {
+				diagnostics = inspect.OutputCollector{}
+			}
+		}
 		output.DropLinesBefore(maxOutputLineCount)
 		return record.AccessNumber != id.Number || !e.isChosen(id), output.AddRecord(ctx, record)
 	})
-	found.lines = output.Lines
+	found.lines, found.diagnostics = output.Lines, diagnostics.Lines
 	return found, err
 }
 
@@ -173,7 +184,7 @@ func (e *Explainer) readFailure(ctx context.Context, id causal.AccessID) (*Failu
 			return nil, err
 		}
 		failure.chain = append(failure.chain, current)
-		e.addMessage(failure, current)
+		e.addMessages(failure, current)
 		if id, isFound, err = e.findFailedChild(current); err != nil {
 			return nil, err
 		}

@@ -169,32 +169,3 @@ func joinFileReads(requests []*request, getTransfer func(*request) *fileTransfer
 	}
 	return joined
 }
-
-// firstListingNumber lies above the number of any decoded request.
-const firstListingNumber = 1 << 31
-
-// addListings adds a read of the paths below each directory that was listed, if a request changes one of its entries.
-func (e *Explainer) addListings(requests []*request, traces []*trace) []*request {
-	for _, source := range traces {
-		for index, record := range source.listings {
-			directory := record.Description.Path
-			change := slices.IndexFunc(requests, func(other *request) bool {
-				return other.isFile && e.Processes[other.id.Process].Script.BootID == e.Processes[record.Process].Script.BootID &&
-					slices.ContainsFunc(other.operations, func(own *operation) bool { return own.isWrite() && path.Dir(own.target) == directory })
-			})
-			if change < 0 {
-				continue
-			}
-			listing := &request{id: traffic.RequestID{Process: record.Process, Number: firstListingNumber + uint32(index)}, access: record.AccessNumber, firstAccess: record.AccessNumber,
-				replyAccess: record.AccessNumber, sendTime: record.GetTime(), replyTime: record.GetTime(), thread: record.Event.Thread, channelID: requests[change].channelID,
-				channel: requests[change].channel, outcome: protocol.OutcomeAcknowledged, isFile: true, summary: "getdents64 " + e.Formatter.FormatText(directory)}
-			read := protocol.Operation{Kind: protocol.KindRead, Key: []byte(directory + "/"), Extent: protocol.ExtentPrefix}
-			listing.operations = []*operation{{Operation: read, request: listing, target: read.FormatTarget()}}
-			position, _ := slices.BinarySearchFunc(requests, listing, func(first, second *request) int {
-				return cmp.Or(cmp.Compare(first.id.Process, second.id.Process), cmp.Compare(first.access, second.access))
-			})
-			requests = slices.Insert(requests, position, listing)
-		}
-	}
-	return requests
-}

@@ -119,9 +119,35 @@ func (i *investigation) readsSharedFileAfter(instant time.Time) bool {
 	})
 }
 
-// explainInput describes a decisive input that no conflict explains.
-func (i *investigation) explainInput(decisive *dependence) *finding {
+// findForeignWrite matches the last write of another actor to a decisive input, whatever the script itself did after that. It may return nil.
+func (i *investigation) findForeignWrite(decisive *dependence) *finding {
 	read := decisive.read
+	before, _ := i.listNeighbors(read)
+	write := findLast(before, func(other *operation) bool { return other.isWrite() && !i.isSameActor(other.request, read.request) })
+	if write == nil {
+		return nil
+	}
+	reader, writer := i.getActorName(read.request, write.request), i.getActorName(write.request, read.request)
+	found := i.newFinding(ObservedWrite, write, "%s wrote %s before %s read it.", writer, i.formatKey(write), reader)
+	if first := findLast(before, func(own *operation) bool { return own.position < write.position && i.isSameActor(own.request, read.request) }); first != nil {
+		found = i.newCycle(CheckThenAct, write, "%s changed %s while %s was working with it.", writer, i.formatKey(write), reader).addNote(first, "starts from the old state")
+		if action := findLast(before, func(own *operation) bool { return own.position > write.position && own.isWrite() }); action != nil {
+			found.addNote(action, "acts on the old state")
+		}
+	}
+	found.subject, found.lost = read, write
+	if found.addNote(write, "changes it"); !found.mayHaveWritten(decisive) {
+		return nil
+	}
+	return found.addNote(read, "sees the result")
+}
+
+// explainInput describes a decisive input that none of the findings explains.
+func (i *investigation) explainInput(decisive *dependence, findings []*finding) *finding {
+	read := decisive.read
+	if found := i.findForeignWrite(decisive); found != nil && !slices.ContainsFunc(findings, func(known *finding) bool { return known.isRefuted && known.notes[found.lost.request] != "" }) {
+		return found
+	}
 	value := i.describeInput(read)
 	if field := i.Formatter.FormatText(decisive.Field); field != "" {
 		value = "the field " + field + " of " + value
@@ -139,7 +165,7 @@ func (i *investigation) findIgnoredError(ctx context.Context, read *operation) *
 		attempt := getMainOperation(own)
 		if own.channelID != read.channelID || own.isFile || !mayOverlap(attempt, read) && (!attempt.isGuessed && !attempt.isRejected() || countTokens(own, tokens) == 0) {
 			continue
-		} else if !attempt.isRejected() && attempt.isWrite() {
+		} else if !attempt.isRejected() && attempt.isWrite() && mayOverlap(attempt, read) || own.formatSent() == read.formatSent() {
 			return nil
 		} else if attempt.isRejected() && !getQueryPattern().MatchString(own.summary) {
 			found := i.explainFailedReply(ctx, own, i.getScriptName(own))
@@ -167,9 +193,17 @@ func (g *conflictGraph) describeSource(read *operation, field string) string {
 
 // mayComeFromRecordedWrite reports whether a recorded request can have produced the value of a read, in a way that the graph does not show.
 func (g *conflictGraph) mayComeFromRecordedWrite(read *operation) bool {
-	isOtherTask := func(other *operation) bool { return g.getRelation(other.request, read.request) == sameThread } // of one event loop
-	return !read.isFile && slices.ContainsFunc(g.listOverlapping(read), isOtherTask) || !read.isFile && slices.ContainsFunc(g.requests, func(other *request) bool {
-		return other.channelID == read.channelID && other != read.request && other.mayHaveWritten() && (read.isOpaque || read.KeyColumns != "" &&
-			slices.ContainsFunc(other.operations, func(own *operation) bool { return bytes.Equal(own.Namespace, read.Namespace) }))
+	tokens := g.listRareTokens(read.request)
+	return !read.isFile && slices.ContainsFunc(g.requests[:read.position], func(other *request) bool {
+		switch {
+		case other.channelID != read.channelID || !other.mayHaveWritten() || other.isFailed():
+			return false
+		case read.isOpaque:
+			return len(other.operations) == 0 || countTokens(other, tokens) > 0
+		}
+		return slices.ContainsFunc(other.operations, func(own *operation) bool {
+			isOtherTask := g.getRelation(other, read.request) == sameThread // of one event loop
+			return own.isWrite() && (isOtherTask && mayOverlap(own, read) || read.KeyColumns != "" && bytes.Equal(own.Namespace, read.Namespace) && !g.isSameActor(other, read.request))
+		})
 	})
 }

@@ -2,12 +2,14 @@ package explain
 
 import (
 	"bytes"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
 
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 // A message is found among the last maxOutputLineCount lines, and maxMessageLineCount of it are shown.
@@ -33,10 +35,33 @@ var (
 	getSecondaryPattern = compileLazily(`^(Exception ignored|Exception in thread|Error in atexit|Task was destroyed|Fatal error on|future: )`)
 )
 
-// addMessage adds the message of a process to a failure. That of a child comes first.
-func (e *Explainer) addMessage(failure *Failure, source *trace) {
+// isDiagnostic reports whether a record writes to a log, or to a standard error that is not the script's.
+func isDiagnostic(record *inspect.Record) bool {
+	if record.Access == nil || record.Description == nil || !record.Access.IsSend() || record.GetStreamName() != "" {
+		return false
+	}
+	return record.Access.Entry.Arguments[0] == uint64(syscall.Stderr) || path.Ext(record.Description.Path) == ".log" || record.Description.Remote.Path == "/dev/log"
+}
+
+// addMessages adds the output of a process, and the error that it last logged or that its parent captured or discarded.
+func (e *Explainer) addMessages(failure *Failure, source *trace) {
+	e.addMessage(failure, source.id.Process, source.lines)
+	lines := source.diagnostics
+	_, _, tracebackEnd := findTraceback(slices.DeleteFunc(slices.Clone(lines), isBlank))
+	last := lines[max(len(lines)-maxMessageLineCount, 0):]
+	isOnlyMessage := len(source.lines) == 0 && e.Processes[source.id.Process].Parent != event.NoParent
+	if _, hasTraceback := failure.tracebackAccesses[source.id.Process]; !hasTraceback && (tracebackEnd > 0 || isOnlyMessage || getErrorPattern().MatchString(joinLines(last))) &&
+		!strings.Contains(failure.recent, joinLines(last)) {
+		e.addMessage(failure, source.id.Process, lines)
+	}
+}
+
+func isBlank(line inspect.OutputLine) bool { return len(bytes.TrimSpace(line.Payload)) == 0 }
+
+// addMessage adds the message among some lines of a process to a failure. A later one comes first, such as that of a child.
+func (e *Explainer) addMessage(failure *Failure, processIndex int, lines []inspect.OutputLine) {
 	const maxLineLength, maxRecentCount = 400, 16
-	lines := slices.DeleteFunc(slices.Clone(source.lines), func(line inspect.OutputLine) bool { return len(bytes.TrimSpace(line.Payload)) == 0 })
+	lines = slices.DeleteFunc(slices.Clone(lines), isBlank)
 	failure.recent = joinLines(lines[max(len(lines)-2*maxRecentCount, 0):]) + failure.recent
 	// Standard error has the message, unless it has only warnings and standard output then reports an error.
 	recent := lines[max(len(lines)-maxRecentCount, 0):]
@@ -58,7 +83,7 @@ func (e *Explainer) addMessage(failure *Failure, source *trace) {
 		if failure.tracebackAccesses == nil {
 			failure.tracebackAccesses = map[int]uint64{}
 		}
-		failure.tracebackAccesses[source.id.Process] = lines[start].Access
+		failure.tracebackAccesses[processIndex] = lines[start].Access
 	} else {
 		end = len(lines)
 		start = slices.IndexFunc(lines, func(line inspect.OutputLine) bool { return line.Access == lines[end-1].Access })

@@ -3,11 +3,11 @@ package explain
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/model/display"
 	"reprise/internal/replay/counterfactual"
 	"reprise/internal/replay/counterfactual/reply"
 )
@@ -36,29 +36,30 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 	if i.Processes[i.failure.getOrigin().id.Process].EventCount > maxQuickEventCount {
 		reads = reads[:min(len(reads), 2)]
 	}
-	slices.SortStableFunc(reads, func(first, second *operation) int { return first.sendTime.Compare(second.sendTime) }) // one replay then serves all
-	for index, read := range reads {
-		i.reportProgress(fmt.Sprintf("testing input %d of %d by replay", index+1, len(reads)))
-		found := i.searchDependence(ctx, read)
-		if found.effect < effectMessage {
+	slices.SortStableFunc(reads, func(first, second *operation) int { return second.sendTime.Compare(first.sendTime) })
+	i.reportProgress("testing " + display.FormatCount(len(reads), "input", "inputs") + " by replay")
+	dependences := make([]*dependence, len(reads))
+	i.runSeries(ctx, len(reads), func(ctx context.Context, index int) { dependences[index] = i.searchDependence(ctx, reads[index]) })
+	for _, found := range dependences {
+		if found == nil || found.effect < effectLine {
 			continue
 		}
 		isCredited := false
 		for _, open := range findings {
-			if open.isOpen() && open.subject.request == read.request && open.mayHaveWritten(found) {
+			isPoll := open.kind == Timeout && open.notes[found.read.request] != ""
+			if isPoll || open.isOpen() && open.subject.request == found.read.request && (!open.isRefuted || found.effect >= effectAvoided) && open.mayHaveWritten(found) {
 				isCredited, open.writes = true, append(open.writes, found.writes...)
 				if found.effect > open.effect {
-					open.effect, open.skipped, open.isRefuted, open.isDerived = found.effect, found.skipped, false, false
+					open.effect, open.skipped, open.isRefuted, open.isDerived, open.isProbed = found.effect, found.skipped, false, false, true
 				}
 			}
 		}
 		if !isCredited {
-			explained := i.explainInput(found)
-			explained.effect, explained.skipped, explained.writes = found.effect, found.skipped, found.writes
+			explained := i.explainInput(found, findings)
+			explained.effect, explained.skipped, explained.writes, explained.isProbed = found.effect, found.skipped, found.writes, true
 			added = append(added, explained)
 		}
 	}
-	slices.Reverse(added) // the latest first, as all findings are
 	return added
 }
 
@@ -96,8 +97,17 @@ func (i *investigation) searchDependence(ctx context.Context, read *operation) *
 		} else if len(mutation.Reply) == 0 || read.received == nil {
 			continue
 		}
-		if outcome := i.runChange(ctx, read.getStart(), changes); outcome.effect > best.effect {
-			if best.trialOutcome, best.Mutation = outcome, mutation; outcome.effect >= effectMessage {
+		outcome := i.runChange(ctx, read.getStart(), changes)
+		// A garbled input changes the error of any script that parses it. Only the value that the error is about counts.
+		if outcome.effect == effectMessage && !containsWord(i.failure.summary, mutation.Old) || outcome.effect == effectLine {
+			outcome.effect = map[bool]effect{true: effectLine}[mutation.IsAddition && len(i.failure.tracebackAccesses) > 0]
+		}
+		// A tool such as git reads many files of its own, and takes another path if any of them is garbled.
+		if outcome.effect == effectAvoided && read.isFile && read.id.Process != i.failure.ID.Process {
+			outcome.effect = effectUnknown
+		}
+		if outcome.effect > best.effect {
+			if best.trialOutcome, best.Mutation = outcome, mutation; outcome.effect >= effectLine {
 				limit = min(limit, index+maxFurtherCount)
 			}
 		}

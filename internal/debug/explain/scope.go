@@ -184,8 +184,6 @@ type graphScope struct {
 	isRelevant func(*inspect.DecodedRequest) bool
 	// focus is the time around which all requests are kept.
 	focus time.Time
-	// traces supply the listings of directories, which are not requests of the causal index.
-	traces []*trace
 }
 
 // newFootprintSelector returns a test for the requests that may overlap those that are given.
@@ -245,7 +243,7 @@ func (e *Explainer) loadGraph(ctx context.Context, scope graphScope) (*conflictG
 	if err != nil {
 		return nil, err
 	}
-	return e.newConflictGraph(ctx, e.addListings(requests, scope.traces))
+	return e.newConflictGraph(ctx, requests)
 }
 
 // trimRequests keeps maxKeyedCount requests of each process on either side of a time.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/replay/counterfactual"
 )
@@ -25,7 +27,8 @@ type effect uint8
 const (
 	effectUnknown effect = iota // no trial ran, or the script failed in another way, as it does on any garbled reply
 	effectNone                  // it failed in the same way
-	effectMessage               // it failed at the same line with another message, or its message had the changed value
+	effectLine                  // it failed at the same line of its code with another message
+	effectMessage               // it failed in the same way, and its message had the changed value
 	effectAvoided               // it went past the failure, to something that the recording cannot answer
 	effectPassed                // it exited with 0
 )
@@ -90,13 +93,38 @@ func (i *investigation) isInChain(processIndex int) bool {
 }
 
 func (i *investigation) runTrial(ctx context.Context, trial counterfactual.Trial) *counterfactual.Result {
-	result, err := i.runner.RunTrial(ctx, &trial)
+	// Only the replays run in parallel. The analysis, which Respond is part of, holds the mutex.
+	respond := trial.Respond
+	trial.Respond = func(peerAddress string, sent []byte) []byte {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		return respond(peerAddress, sent)
+	}
+	i.mutex.Unlock()
+	result, err := ctx.Value(runnerKey{}).(TrialRunner).RunTrial(ctx, &trial)
+	i.mutex.Lock()
 	if ctx.Err() != nil {
 		i.trialProblem = "the time for experiments ran out"
 	} else if err != nil {
 		i.trialProblem = i.Formatter.FormatText(err.Error())
 	}
 	return result
+}
+
+// runnerKey is the context key of the TrialRunner of a series.
+type runnerKey struct{}
+
+// runSeries calls runTrials for the indexes [0, count) in parallel. Each call has a runner of its own, and so should go forward through each process.
+func (i *investigation) runSeries(ctx context.Context, count int, runTrials func(ctx context.Context, index int)) {
+	const maxRunnerCount = 8
+	_ = parallel.RunWithLimit(ctx, count, min(maxRunnerCount, runtime.GOMAXPROCS(0)), func(ctx context.Context, index int) error { // runTrial notes an expired context
+		runner := i.Tools.NewTrialRunner(i.Analyzer)
+		i.mutex.Lock()
+		runTrials(context.WithValue(ctx, runnerKey{}, runner), index)
+		i.mutex.Unlock()
+		_ = runner.Close() // its results are complete
+		return nil
+	})
 }
 
 // listChangedWrites returns the writes that differ from those of the control.
@@ -151,15 +179,21 @@ func (c *comparison) getEffect(injected []byte) effect {
 		return effectUnknown
 	case (!c.result.HasExited || c.result.NewSendCount > c.control.NewSendCount || lacksModule) && !c.hasPrinted(expected):
 		return effectAvoided
-	case c.result.HasExited && !bytes.Equal(expected, actual) && findFailingFrame(c.control) != nil && bytes.Equal(findFailingFrame(c.control), findFailingFrame(c.result)):
-		return effectMessage
-	case !c.result.HasExited || c.result.ExitCode != c.control.ExitCode || !counterfactual.IsSimilar(expected, actual):
+	case !c.result.HasExited || c.result.ExitCode != c.control.ExitCode:
 		return effectUnknown
+	}
+	frame := findFailingFrame(c.control)
+	isAtSameLine := frame != nil && bytes.Equal(frame, findFailingFrame(c.result)) && !bytes.Equal(expected, actual)
+	if !counterfactual.IsSimilar(expected, actual) {
+		return map[bool]effect{true: effectLine}[isAtSameLine]
 	}
 	for _, token := range listTokens(actual) {
 		if !containsWord(string(expected), token) && containsWord(string(injected), token) {
 			return effectMessage
 		}
+	}
+	if isAtSameLine {
+		return effectLine
 	}
 	return effectNone
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -52,6 +53,8 @@ type evidence struct {
 	writes      []changedWrite
 	// isDerived means that the trial which passed had the result of another order, and isJoint that it changed other replies too.
 	isDerived, isJoint bool
+	// isProbed means that its effect is that of an arbitrary mutation.
+	isProbed bool
 	// isDissolved means that the writer of a cycle did not use its stale read.
 	isRefuted, isDissolved bool
 }
@@ -67,7 +70,8 @@ type investigation struct {
 	observations []*request
 	readCount    int
 
-	runner   TrialRunner
+	// mutex is held by the series of trials that is not waiting for a replay.
+	mutex    sync.Mutex
 	controls map[string]*counterfactual.Result
 	// commonStarts holds, for a long process, the access from which all its trials start.
 	commonStarts map[int]uint64
@@ -104,7 +108,7 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 	if i.traces, err = e.readTraces(ctx, i.failure, i.ancestors); err != nil {
 		return nil, err
 	}
-	scope := graphScope{processIndexes, newFootprintSelector(observations), i.failure.Time, i.traces}
+	scope := graphScope{processIndexes, newFootprintSelector(observations), i.failure.Time}
 	if len(observations) > 0 {
 		scope.focus = observations[0].sendTime
 	}
@@ -112,7 +116,6 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 		return nil, err
 	}
 	i.readCount = len(processIndexes)
-	observations = append(observations, slices.DeleteFunc(slices.Clone(i.requests), func(other *request) bool { return other.id.Number < firstListingNumber })...)
 	for _, observed := range observations {
 		requests := i.byScript[e.GetScriptIndex(observed.id.Process)]
 		for _, candidate := range slices.Backward(requests) {
@@ -236,7 +239,6 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	if i.Tools.NewTrialRunner == nil || i.failure.isChosen || i.failure.isKilled || i.Processes[i.failure.ID.Process].WaitStatus <= 0 {
 		return findings, nil
 	}
-	i.runner = i.Tools.NewTrialRunner(i.Analyzer)
 	if i.deadline.IsZero() {
 		i.deadline = time.Now().Add(cmp.Or(i.ExperimentTimeout, DefaultExperimentTimeout))
 	}
@@ -257,7 +259,7 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 		}
 		i.rankFindings(findings)
 	}
-	return findings, cmp.Or(i.runner.Close(), ctx.Err())
+	return findings, ctx.Err()
 }
 
 // discountIrrelevantReplies lets an untested finding count as the last if no change of any later reply had an effect.
@@ -271,7 +273,7 @@ func (i *investigation) discountIrrelevantReplies(findings []*finding) {
 		}
 		found.isLast = !slices.ContainsFunc(i.observations, func(other *request) bool {
 			return isLater(other) && !other.isFile && i.isSubstantial(other) && (other.isFailed() || !other.hasMutation()) && i.effects[other] != effectNone
-		}) && (found.isCycle || !slices.ContainsFunc(i.observations, func(other *request) bool { return isLater(other) && other.channelID == found.fault.getChannelID() }))
+		}) && (found.fault == nil || !i.readsSharedFileAfter(found.fault.time)) && (found.isCycle || !slices.ContainsFunc(i.observations, func(other *request) bool { return isLater(other) && other.channelID == found.fault.getChannelID() }))
 	}
 }
 
@@ -337,7 +339,7 @@ func (f *finding) getTier() tier {
 		return tierLastError
 	case f.fault != nil:
 		return tierPreceding
-	case f.kind == UnexpectedValue && len(f.notes) == 1 && f.effect >= effectMessage:
+	case f.kind == UnexpectedValue && len(f.notes) == 1 && f.effect >= effectLine:
 		return tierDependent
 	case f.effect == effectPassed:
 		return tierPassed
@@ -345,7 +347,7 @@ func (f *finding) getTier() tier {
 		return tierSuspect
 	case f.effect == effectAvoided:
 		return tierAvoided
-	case f.effect == effectMessage:
+	case f.effect >= effectLine:
 		return tierDependent
 	case f.isNamed && (isUntested || f.isCycle):
 		return tierNamed
@@ -421,7 +423,14 @@ func (i *investigation) newCause(found *finding) *Cause {
 	case tier == tierRemaining:
 		cause.Confidence, cause.Evidence = Unconfirmed, "No error was found before it, and the conflicts that were found did not matter in replays."
 	case tier == tierAvoided:
+		if found.isProbed {
+			replaced = "another value in that reply"
+		}
 		cause.Evidence = fmt.Sprintf("Replayed with %s, %s gets past the failure, to work that the recording lacks.", replaced, name)
+	case tier == tierDependent && found.effect == effectLine:
+		cause.Evidence = "Replayed with a value in place of the missing one, the script no longer raises this error."
+	case tier == tierDependent && found.effect == effectAvoided:
+		cause.Evidence = fmt.Sprintf("Replayed with another value in that reply, %s gets past the failure.", name)
 	case tier == tierDependent:
 		cause.Evidence = "The script's message changes with that reply."
 	case tier == tierNamed:

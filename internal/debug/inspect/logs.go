@@ -70,10 +70,14 @@ func (c *OutputCollector) DropLinesBefore(keptCount int) {
 
 // AddRecord adds the output or the gap of a record, if it has any.
 func (c *OutputCollector) AddRecord(ctx context.Context, record *Record) error {
-	stream := record.GetStreamName()
-	if stream == "" && record.Gap == nil {
-		return nil
+	if stream := record.GetStreamName(); stream != "" || record.Gap != nil {
+		return c.AddWrite(ctx, record, stream)
 	}
+	return nil
+}
+
+// AddWrite adds a gap, or the payload of any write as lines of stream.
+func (c *OutputCollector) AddWrite(ctx context.Context, record *Record, stream string) error {
 	line := OutputLine{ProcessIndex: record.Process, Process: c.processName, Access: record.AccessNumber, Time: record.GetTime().UTC(), Stream: stream}
 	if record.Gap != nil {
 		line.Access, line.Stream, line.Payload = record.Gap.FirstAccess, StreamGap, []byte(display.FormatGap(*record.Gap))

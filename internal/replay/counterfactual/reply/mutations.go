@@ -15,12 +15,17 @@ type Mutation struct {
 	Reply []byte
 	// Field is the column or the JSON member that differs, and Old its recorded value. Both may be empty.
 	Field, Old string
+	// IsAddition means that it supplies a value or an element where the recorded reply had none.
+	IsAddition bool
 	// rank is lower for a mutation that is more likely to change what a script decides.
 	rank int
 }
 
 // maxLeafCount bounds the values of one reply that are mutated, and maxRemovalCount the rows, elements or lines that are removed singly.
 const maxLeafCount, maxRemovalCount = 24, 4
+
+// missingValue is the Mutation.Old of a row, an element or a member that the recorded reply lacks.
+const missingValue = "(missing)"
 
 // mutator collects the mutations of one reply.
 type mutator struct {
@@ -69,7 +74,7 @@ func (m *mutator) addMutation(rank int, field, old string, reply []byte) {
 	if field != "" && !slices.Contains(m.words, field) {
 		rank = 2*rank + 2
 	}
-	m.mutations = append(m.mutations, Mutation{reply, field, old, rank})
+	m.mutations = append(m.mutations, Mutation{reply, field, old, old == "null" || old == missingValue, rank})
 }
 
 func (m *mutator) mutateRows(parsed *table) {
@@ -80,7 +85,7 @@ func (m *mutator) mutateRows(parsed *table) {
 	for _, rows := range listResizedLists(parsed.rows, newRow("1"), func(row [][]byte, suffix string) [][]byte {
 		return append([][]byte{append(slices.Clip(row[0]), suffix...)}, row[1:]...)
 	}) {
-		m.addMutation(0, "", "", parsed.encode(rows))
+		m.addMutation(0, "", map[bool]string{true: missingValue}[len(parsed.rows) == 0], parsed.encode(rows))
 	}
 	for index, word := range m.words {
 		if !isSingleCell {
@@ -116,6 +121,7 @@ func listResizedLists[T any](list []T, filler T, newVariant func(element T, suff
 
 func (m *mutator) mutateCell(field string, cell []byte, encode func([]byte) []byte) {
 	if cell == nil {
+		m.addMutation(0, field, "null", encode([]byte("1")))
 		m.mutateText(field, "", func(text string) []byte { return encode([]byte(text)) })
 		return
 	}
@@ -135,7 +141,7 @@ func (m *mutator) mutateJSON(field string, value any, encode func(any) []byte) {
 		}
 		for index, word := range m.words {
 			if _, isPresent := value[word]; !isPresent {
-				m.addMutation(index+1, word, "", encode(withMember(value, word, "1")))
+				m.addMutation(index+1, word, missingValue, encode(withMember(value, word, "1")))
 			}
 		}
 	case []any:
@@ -145,7 +151,7 @@ func (m *mutator) mutateJSON(field string, value any, encode func(any) []byte) {
 			}
 			return element
 		}) {
-			m.addMutation(0, field, "", encode(list))
+			m.addMutation(0, field, map[bool]string{true: missingValue}[len(value) == 0], encode(list))
 		}
 		for index, word := range m.words {
 			m.addMutation(index+1, field, "", encode(append(slices.Clip(value), word)))
