@@ -240,7 +240,7 @@ func (g *conflictGraph) newCrossCycle(first, other, second, last *operation) *fi
 			found = g.newCycle(CheckThenInsert, last, "%s and %s each checked %s and then inserted. Neither saw the other's insert.", name, otherName, g.formatKey(first))
 		}
 		found.addNote(first, "misses "+otherName+"'s write").addNote(second, "misses "+name+"'s write").addNote(other, "writes").addNote(last, "writes")
-	case first.isRead() && last.isRead() && !last.isRejected() && !last.isCumulative() && second != other && !mayOverlap(first, last) && g.areAdjacent(first, last) && g.areAdjacent(other, second) &&
+	case first.isRead() && last.isRead() && !last.isRejected() && !last.isCumulative() && second != other && !mayOverlap(first, last) && g.areConsecutive(first, last) && g.areConsecutive(other, second) &&
 		(first.channelID == last.channelID || g.isReadModifyWrite(other) == g.isReadModifyWrite(second)):
 		found = g.newCycle(ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name, g.formatKey(first), otherName, g.formatTarget(last))
 		found.addAlternative(last, alternative{undone: second, isExact: true})
@@ -283,8 +283,10 @@ func (g *conflictGraph) areAdjacent(first, second *operation) bool {
 func (g *conflictGraph) areConsecutive(first, second *operation) bool {
 	before, after := g.listActorRequests(first.request, maxSpanLength)
 	span := slices.Concat(before, after)
-	return g.areAdjacent(first, second) || !first.isFile && first.channelID == second.channelID && slices.Contains(span, second.request) && !slices.ContainsFunc(span, func(other *request) bool {
-		return other.channelID == first.channelID && min(first.position, second.position) < other.position && other.position < max(first.position, second.position)
+	return g.areAdjacent(first, second) || first.channelID == second.channelID && slices.Contains(span, second.request) && !slices.ContainsFunc(span, func(other *request) bool {
+		main := getMainOperation(other)
+		isPart := other.isFile && (main.target == first.target || main.target == second.target || main.isRead() && main.Value.State != protocol.StateKnown)
+		return other.channelID == first.channelID && !isPart && min(first.position, second.position) < other.position && other.position < max(first.position, second.position)
 	})
 }
 

@@ -1,10 +1,8 @@
 package explain
 
 import (
-	"cmp"
 	"context"
 	"maps"
-	"path"
 	"slices"
 	"syscall"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/event"

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
 
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
 
@@ -70,6 +74,27 @@ func (i *investigation) listInputFindings() (findings []*finding) {
 	return findings
 }
 
+// explainFailedProgram matches a child that passed on its error without having heard from a peer, a shared file or another process.
+func (i *investigation) explainFailedProgram() *finding {
+	origin := i.failure.getOrigin()
+	process := &i.Processes[origin.id.Process]
+	if len(i.failure.chain) == 1 || len(origin.lines)+len(origin.diagnostics) == 0 || len(i.failure.Output) == 0 || isSignaled(process) || len(process.Argv) == 0 {
+		return nil
+	}
+	received, err := i.listRecentEdges(origin.id, origin.id.Number, func(edge *causal.Edge) bool { return edge.Rule != infer.RuleForkStart })
+	if err != nil || len(received) > 0 || slices.ContainsFunc(i.observations, func(observed *request) bool {
+		return observed.id.Process == origin.id.Process && (!observed.isFile || i.hasOtherWriter(getMainOperation(observed)))
+	}) || slices.ContainsFunc(i.listInputs(maxSpanLength), func(read *operation) bool {
+		return len(read.Value.Bytes) > 1 && containsWord(strings.Join(process.Argv, " "), strings.TrimSpace(string(read.Value.Bytes)))
+	}) {
+		return nil
+	}
+	return &finding{kind: KindError, notes: map[*request]string{}, evidence: evidence{isLast: true}, description: fmt.Sprintf("%s (%s) %s before it used any peer: %s",
+		i.Formatter.FormatText(path.Base(process.Argv[0])), i.GetProcessName(origin.id.Process), inspect.FormatEnd(process.WaitStatus), i.failure.Output[0])}
+}
+
+var getComputationErrorPattern = compileLazily(`(?m)^(Type|ZeroDivision|Index|Key|Value|Attribute|UnboundLocal|Recursion|Overflow|Unicode\w+)Error\b`)
+
 // explainByElimination blames the script's own code or input, if the replays have cleared every finding and no traffic that it shared was hidden. Otherwise it returns nil.
 func (i *investigation) explainByElimination(findings []*finding) *finding {
 	const maxInputCount = 3
@@ -102,8 +127,12 @@ func (i *investigation) explainByElimination(findings []*finding) *finding {
 	message, _, _ := strings.Cut(i.failure.summary, "\n")
 	found := &finding{kind: ScriptError, notes: map[*request]string{},
 		description: fmt.Sprintf("%s may have failed because of its own code or input, with: %s.", i.GetProcessName(i.failure.ID.Process), strings.TrimRight(i.Formatter.FormatText(message), "."))}
+	isUntested := func(read *operation) bool { return i.effects[read.request] == effectUnknown }
+	if getComputationErrorPattern().MatchString(i.failure.summary) && i.trialProblem == "" && !slices.ContainsFunc(i.listInputs(maxInputCount), isUntested) {
+		found.isSelfContained, found.description = true, strings.Replace(found.description, "may have failed", "failed", 1)
+	}
 	for _, read := range i.listInputs(maxSpanLength) {
-		if !i.hasOtherWriter(read) && len(found.notes) < maxInputCount {
+		if !i.hasOtherWriter(read) && len(found.notes) < maxInputCount && (i.effects[read.request] != effectNone || read.Value.State == protocol.StateKnown) {
 			found.description += fmt.Sprintf(" It had read %s.", i.describeInput(read))
 			found.addNote(read, "input")
 		}

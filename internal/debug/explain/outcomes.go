@@ -106,6 +106,9 @@ func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *fi
 		found.kind, found.notes[earlier[0]] = HalfApplied, "acknowledged"
 		found.description += fmt.Sprintf(" The change is half applied: %s had made it to %s, and made no further request.", g.getScriptName(change.request), g.formatTarget(getMainOperation(earlier[0])))
 	}
+	if change.replyAccess != 0 && waited != "" && found.kind != HalfApplied && !isApplied[change.channel] {
+		return nil // an error reply, which says more than that its outcome is unknown
+	}
 	return found
 }
 

@@ -53,6 +53,8 @@ type evidence struct {
 	writes      []changedWrite
 	// isDerived means that the trial which passed had the result of another order, and isJoint that it changed other replies too.
 	isDerived, isJoint bool
+	// isSelfContained means that a computation raised the exception, and every input near it was tested.
+	isSelfContained bool
 	// isProbed means that its effect is that of an arbitrary mutation.
 	isProbed bool
 	// isDissolved means that the writer of a cycle did not use its stale read.
@@ -217,6 +219,7 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	} else if signal != nil {
 		faults = append(faults, signal)
 	}
+	faults = slices.DeleteFunc(faults, i.isSuperseded)
 	for _, found := range faults {
 		found.isLast = found.isLast && !i.readsSharedFileAfter(found.fault.time)
 		if found.kind == KindError && found.fault.request != nil && len(found.notes) == 1 {
@@ -229,8 +232,19 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 		findings = append(findings, &finding{kind: ScriptError, evidence: evidence{isNamed: true},
 			description: fmt.Sprintf("%s ended with %s", i.GetProcessName(i.failure.getOrigin().id.Process), i.Formatter.FormatText(exception))})
 	}
+	if found := i.explainFailedProgram(); found != nil && len(faults) == 0 {
+		findings = append(findings, found)
+	}
 	i.rankFindings(findings)
 	return findings, nil
+}
+
+// isSuperseded reports whether a finding is a plain error reply, and the script repeated the request and got an answer.
+func (i *investigation) isSuperseded(found *finding) bool {
+	failed := found.fault.request
+	return found.kind == KindError && !found.isNamed && failed != nil && !failed.isFile && slices.ContainsFunc(i.observations, func(retry *request) bool {
+		return i.isRetryOf(retry, failed) && retry.replyAccess != 0 && !retry.isFailed()
+	})
 }
 
 // testCandidates runs the experiments, and returns the findings with the best supported first.
@@ -420,6 +434,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Confidence, cause.Evidence = Confirmed, "The process was ended while it waited for this."
 	case tier == tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
+	case tier == tierRemaining && found.isSelfContained:
+		cause.Evidence = "No other order of its requests, and no other value of its last inputs, avoided it in replays."
 	case tier == tierRemaining:
 		cause.Confidence, cause.Evidence = Unconfirmed, "No error was found before it, and the conflicts that were found did not matter in replays."
 	case tier == tierAvoided:

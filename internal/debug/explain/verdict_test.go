@@ -137,7 +137,7 @@ func FuzzMessage(f *testing.F) {
 				source.lines = append(source.lines, inspect.OutputLine{Stream: stream, Payload: []byte(line), Access: uint64(len(source.lines) / 2)})
 			}
 		}
-		if New(&inspect.Analyzer{Engine: &inspect.Engine{}}).addMessage(failure, source); len(failure.Output) > maxMessageLineCount {
+		if New(&inspect.Analyzer{Engine: &inspect.Engine{}}).addMessage(failure, 0, source.lines); len(failure.Output) > maxMessageLineCount {
 			t.Errorf("the message has %d lines", len(failure.Output))
 		}
 	})

@@ -159,6 +159,11 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 	if len(findings) > 0 && findings[0].getTier() <= tierPreceding {
 		explanation.finding, explanation.Cause, findings = findings[0], i.newCause(findings[0]), findings[1:]
 	}
+	for _, found := range findings {
+		if cause := explanation.finding; cause != nil && found.kind == UnknownOutcome && found.getTier() == cause.getTier() && found.subject == cause.subject && cause.kind != UnknownOutcome {
+			explanation.Cause.Description += " " + found.description // how the write came to be late
+		}
+	}
 	isSupported := explanation.Cause != nil && explanation.Cause.Confidence != Unconfirmed
 	for _, found := range findings {
 		isPart := explanation.finding != nil && (found == explanation.finding.feeds || found.subject != nil && explanation.finding.notes[found.subject.request] != "")
