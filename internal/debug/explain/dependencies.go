@@ -149,7 +149,7 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 		return nil
 	}
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
-	found := g.newFinding(ObservedWrite, write, "%s wrote %s, and %s read that state.", writer, g.formatKey(write), reader)
+	found := g.newFinding(ObservedWrite, write, "%s %s %s, and %s read that state.", writer, map[bool]string{false: "wrote", true: "deleted"}[write.Kind == protocol.KindDelete], g.formatKey(write), reader)
 	found.addAlternative(read, alternative{undone: write, isExact: true}).addNote(write, "sets the value").addNote(read, "reads "+writer+"'s value").lost = write
 	switch next := findFirst(after, (*operation).isWrite); {
 	case !g.haveOverlapped(write.request, read.request):
@@ -164,6 +164,11 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 		found.addNote(write, "begins the update").addNote(read, "reads the intermediate state").addNote(next, "continues the update")
 	default:
 		found.description += " Nothing orders the two, so the read could have come first."
+	}
+	if rival := findLast(before, func(other *operation) bool { return other.isWrite() && !g.isSameActor(other.request, write.request) }); rival != nil && found.kind == ObservedWrite &&
+		!g.isSameActor(rival.request, read.request) && g.haveOverlapped(rival.request, write.request) && !g.isRecordedBefore(ctx, rival.request, write.request) {
+		found.description += fmt.Sprintf(" %s had written it before %s did, and nothing orders those two writes.", g.getActorName(rival.request, write.request), writer)
+		found.addNote(rival, "writes first")
 	}
 	return found
 }

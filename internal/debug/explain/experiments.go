@@ -163,7 +163,7 @@ func (i *investigation) runChange(ctx context.Context, start causal.AccessID, ch
 
 // dependsOnFirstRead reports whether the earlier of the two reads of a read skew may matter too.
 func (i *investigation) dependsOnFirstRead(ctx context.Context, found *finding) bool {
-	changes := i.listChanges(found.stale, alternative{restored: found.lost})
+	changes := i.listChanges(found.stale, alternative{restored: i.findFinalWrite(found.lost)})
 	return len(changes) == 0 || !isFaithful(found.stale) || i.followChange(ctx, found.stale.getStart(), changes[0]).effect > effectNone
 }
 

@@ -27,7 +27,7 @@ func (i *investigation) listInputs(count int) (reads []*operation) {
 		if observed.isOpaque && !observed.hasMutation() {
 			read = getMainOperation(observed)
 		}
-		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || read.isOnLock() || observed.isFile && (read.Value.State != protocol.StateKnown && !i.hasOtherWriter(read) || strings.HasPrefix(read.target, "/etc/") && len(reads) > 0) ||
+		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || read.isOnLock() || observed.isFile && (read.Value.State != protocol.StateKnown && (read.Value.State != protocol.StateUnknown || !i.hasOtherWriter(read)) || strings.HasPrefix(read.target, "/etc/") && len(reads) > 0) ||
 			slices.ContainsFunc(reads, func(later *operation) bool { return later.target == read.target && later.channelID == read.channelID }) {
 			continue
 		}
@@ -57,7 +57,7 @@ func (i *investigation) listInputFindings() (findings []*finding) {
 		if i.hasOtherWriter(read) {
 			continue
 		}
-		if attempts := i.describeAttempts(read.request); attempts != "" {
+		if attempts := i.describeAttempts(read.request); attempts != "" && (!read.isFile || read.id.Process == i.failure.ID.Process) {
 			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s. No recorded script changed it.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
 			found.isNamed, found.isLast = getTimeoutPattern().MatchString(i.failure.full), index == 0
 			findings = append(findings, found.addNote(read, "last attempt"))
@@ -158,7 +158,9 @@ func (i *investigation) findForeignWrite(decisive *dependence) *finding {
 	}
 	reader, writer := i.getActorName(read.request, write.request), i.getActorName(write.request, read.request)
 	found := i.newFinding(ObservedWrite, write, "%s wrote %s before %s read it.", writer, i.formatKey(write), reader)
-	if first := findLast(before, func(own *operation) bool { return own.position < write.position && i.isSameActor(own.request, read.request) }); first != nil {
+	if first := findLast(before, func(own *operation) bool {
+		return own.position < write.position && i.isSameActor(own.request, read.request)
+	}); first != nil {
 		found = i.newCycle(CheckThenAct, write, "%s changed %s while %s was working with it.", writer, i.formatKey(write), reader).addNote(first, "starts from the old state")
 		if action := findLast(before, func(own *operation) bool { return own.position > write.position && own.isWrite() }); action != nil {
 			found.addNote(action, "acts on the old state")

@@ -49,7 +49,9 @@ func (g *conflictGraph) findInterference(earlier, later, observer *request) *int
 		case countTokens(other, tokens) > 0 && (isSamePeer || !other.isFile || other.operations[0].Value.State == protocol.StateKnown):
 			level = affinityValue
 		case !isSamePeer:
-		case observer.isFailed() && slices.ContainsFunc(ownRequests, func(own *request) bool { return own.channelID == other.channelID && own.formatSent() == other.formatSent() }):
+		case observer.isFailed() && slices.ContainsFunc(ownRequests, func(own *request) bool {
+			return own.channelID == other.channelID && own.formatSent() == other.formatSent()
+		}):
 			level = affinitySameStep
 		case len(other.operations) == 0 || slices.ContainsFunc(other.operations, (*operation).hasUnknownFootprint):
 			level = affinityUnknown

@@ -113,6 +113,9 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 		if len(shortened.Value.Bytes) > maxMessageSize {
 			shortened.Value.Bytes = shortened.Value.Bytes[:inspect.MaxValueSize]
 		}
+		if decoded.File.IsListing {
+			shortened = protocol.Operation{Kind: protocol.KindRead, Key: append(slices.Clip(shortened.Key), '/'), Extent: protocol.ExtentPrefix}
+		}
 		kept.operations = append(kept.operations, &operation{shortened.Clone(), kept, shortened.FormatTarget(), len(decoded.Request.Operations) == 0})
 	}
 	return kept

@@ -322,7 +322,9 @@ func (i *investigation) linkFaults(found *finding, faults []*finding) {
 			return write.process == failed.fault.id.Process && (slices.Contains(write.Accesses, failed.fault.id.Number) || write.Accesses == nil)
 		})
 		isCopied := len(value) >= minValueSize && containsWord(failed.fault.text, value) && found.subject.sendTime.Before(failed.fault.time)
-		if (isCopied || isChanged) && failed.kind == KindError && (found.kind != EarlyRead || found.lost.sendTime.Before(failed.fault.time)) && !found.isOrdered {
+		// Two actors that derive a name from one stale read collide when they use it.
+		isCollision := failed.kind == WriteConflict && found.isCycle && found.lost != nil && slices.ContainsFunc(failed.listRequests(), func(part *request) bool { return i.isSameActor(part, found.lost.request) })
+		if (isCopied || isChanged) && (failed.kind == KindError || isCollision) && (found.kind != EarlyRead || found.lost.sendTime.Before(failed.fault.time)) && !found.isOrdered {
 			if found.feeds = failed; found.kind == EarlyRead {
 				i.markAsActedOn(found, found.subject, found.lost)
 			}
