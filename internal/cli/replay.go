@@ -120,7 +120,7 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 	summary := report.NewSummary(opened, options, result, &f.formatter)
 	summary.AddRejectedEdges(opened.ListProcesses(), f.rejectedEdges)
 	summary.LiveRequestCount, summary.LiveStaleCount, summary.LiveInjectedCount = f.live.forwardedCount, f.live.counts.StaleCount, f.live.counts.InjectedCount
-	summary.LiveReorderedCount, summary.LiveRestartCount = f.live.counts.ReorderedCount, f.live.counts.RestartCount
+	summary.LiveReorderedCount, summary.LiveRestartCount, summary.LiveUnenforcedCount = f.live.counts.ReorderedCount, f.live.counts.RestartCount, f.live.counts.UnenforcedCount
 	if f.isJSON {
 		err = display.WriteJSONLines(command.OutOrStdout(), summary)
 	} else {

@@ -132,6 +132,9 @@ type Operation struct {
 	// have made by a trigger, a cascade or a generated column. If it has a Value, the key had that value
 	// after the request, and may have had it before.
 	IsIndirect bool
+	// IsFailedUpsert is true for the RejectionDuplicate of an INSERT with ON CONFLICT. It can come from a concurrent
+	// insert of the same row, which a unique index other than the arbiter detects, and then no serial order repeats it.
+	IsFailedUpsert bool
 }
 
 // ChannelNamespace is the Namespace of publish, deliver and subscribe operations on channels.
@@ -158,6 +161,7 @@ func (o *Operation) String() string {
 		{o.MayBeStale, "may_be_stale"},
 		{o.IsUncertain, "uncertain"},
 		{o.IsIndirect, "indirect"},
+		{o.IsFailedUpsert, "upsert"},
 	} {
 		if part.isSet {
 			text.WriteString(" " + part.text)

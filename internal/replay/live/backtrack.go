@@ -19,17 +19,21 @@ import (
 const (
 	// maxFailedPassCount bounds the passes in a row that get no further than an earlier one.
 	maxFailedPassCount = 32
-	// maxSuspectCount bounds the earlier steps that are examined after a divergence.
-	maxSuspectCount = 48
+	// After a divergence, the latest maxSuspectCount steps that overlap the failed one are examined, and then up to
+	// maxSourceCount in all that may have supplied a value to it.
+	maxSuspectCount, maxSourceCount = 48, 512
 	// staleAlternativeDistance is the progress, in requests, after which the alternatives of an earlier divergence are dropped.
 	staleAlternativeDistance = 100
 )
 
-// The costs of an alternative, in addition to 1 for each more recent suspect.
+// The costs of an alternative, in addition to 1 for every two more recent suspects that conflict with another.
 const (
 	costUnsureOverlap  = 3  // for each pair of footprints that overlap only because nothing rules it out
+	costNoConflict     = 6  // they may use one row, but neither changes a column that the other uses
 	costHiddenOverlap  = 10 // only a cascade, a trigger or a lock of a gap can make them overlap
 	costAgainstReplies = 3  // the reversed order is not that of the recorded replies
+	costSpan           = 2  // one statement is executed before another and committed after it
+	costKnownMismatch  = 6  // a trial has shown that the reply differs at the earlier point too
 	costFurtherPair    = 12 // it builds on a pass that made no progress
 )
 
@@ -39,10 +43,16 @@ type action struct {
 	isLastResort bool
 	// isPlain means that the request matched at once, so that it can be repeated without a trial.
 	isPlain bool
+	// version is that of the state on which it was forwarded.
+	version int
 }
 
-// reversal says that first is forwarded before second.
-type reversal struct{ first, second *step }
+// reversal says that first is forwarded before second. If spansSecond, first is a statement outside
+// a transaction that is only executed before second, and committed in its own turn.
+type reversal struct {
+	first, second *step
+	spansSecond   bool
+}
 
 // alternative describes a pass.
 type alternative struct {
@@ -169,42 +179,89 @@ func (q *sequencer) listSuspects() (suspects []suspect, snapshot *step) {
 	if suspects = []suspect{{failed, len(q.actions), 0}}; snapshot != failed && (len(failed.statement.snapshotReads) > 0 || q.statements.TakeSnapshot != "") {
 		suspects[0].cost = 2 * costUnsureOverlap
 	}
+	snapshotIndex := len(q.actions)
+	if index := slices.IndexFunc(q.actions, func(earlier action) bool { return earlier.step == snapshot }); index >= 0 {
+		snapshotIndex = index
+	}
 	hasEnded := map[*scratchConnection]bool{} // the transaction of the connection's current action has ended
+	isConfirmed := map[cell]bool{}            // a later action has read its recorded value
 	for index, earlier := range slices.Backward(q.actions) {
 		info := &earlier.statement
+		for _, read := range info.footprints {
+			if read.Kind == protocol.KindRead && read.Value.State == protocol.StateKnown && !read.IsSnapshotRead && info.isObserver && index < snapshotIndex {
+				isConfirmed[getCell(&read)] = true
+			}
+		}
 		hasEnded[earlier.connection] = hasEnded[earlier.connection] || info.transaction.IsCommitted || info.transaction.IsAborted || info.transaction.ID == 0
-		cost := rateOverlap(failed, earlier.step)
+		cost := rateConflict(failed, earlier.step)
 		switch {
 		case earlier.step == failed:
 			suspects[0].actionIndex = index
 		case earlier.step == snapshot:
 			suspects = append(suspects, suspect{earlier.step, index, 0})
-		case info.isObserver && !info.isFailed, len(info.footprints) == 0, len(suspects) > maxSuspectCount:
+		case info.isObserver && !info.isFailed, len(info.footprints) == 0, len(suspects) > maxSourceCount:
+		case len(suspects) > maxSuspectCount:
+			if !isBlocked && mayHaveSupplied(earlier.step, failed, isConfirmed) {
+				suspects = append(suspects, suspect{earlier.step, index, cost})
+			}
 		case isBlocked && !hasEnded[earlier.connection]: // it may hold the lock
 			suspects = append(suspects, suspect{earlier.step, index, cost/2 - 2*costUnsureOverlap})
 		case failed.wouldWait && !hasEnded[earlier.connection] && cost < costHiddenOverlap:
 			suspects = append(suspects, suspect{earlier.step, index, cost - costUnsureOverlap})
-		case cost < costHiddenOverlap, earlier.overlapsEffect(snapshot.effect):
+		case earlier.overlapsEffect(snapshot.effect), mayHaveSupplied(earlier.step, failed, isConfirmed):
 			suspects = append(suspects, suspect{earlier.step, index, cost})
+		case cost < costHiddenOverlap:
+			suspects = append(suspects, suspect{earlier.step, index, max(cost, costNoConflict)})
 		}
 	}
 	return suspects, snapshot
 }
 
-// rateOverlap returns a cost of 0 if the steps name one row.
-func rateOverlap(first, second *step) int {
+// hasConflict reports whether one operation changes or locks what the other uses. A change of a column leaves a row's existence as it was.
+func hasConflict(first, second *protocol.Operation) bool {
+	changes := func(write, other *protocol.Operation) bool {
+		isHypothetical := write.IsIndirect && write.Extent != protocol.ExtentDescendants && write.Extent != protocol.ExtentComponent // a trigger's write to the same row
+		return write.Kind.IsMutation() && !isHypothetical && (len(write.Field) == 0 || len(other.Field) > 0 || other.IsWide())
+	}
+	return (changes(first, second) || changes(second, first)) && protocol.MayOverlap(first, second)
+}
+
+func selectsByColumn(operation *protocol.Operation, column []byte) bool {
+	return slices.ContainsFunc(operation.Constraints, func(constraint protocol.Constraint) bool { return constraint.Column == string(column) })
+}
+
+// rateConflict returns a cost of 0 if the steps conflict on a row that both name, or one changes a column by which the other selects.
+func rateConflict(first, second *step) int {
 	cost := costHiddenOverlap
-	for _, one := range first.statement.footprints {
-		for _, other := range second.statement.footprints {
-			if !protocol.MayOverlap(&one, &other) {
-				continue
-			}
-			if cost = costUnsureOverlap; !one.IsWide() && one.KeyColumns == other.KeyColumns && slices.Equal(one.Key, other.Key) {
+	for index := range first.statement.footprints {
+		for otherIndex := range second.statement.footprints {
+			switch one, other := &first.statement.footprints[index], &second.statement.footprints[otherIndex]; {
+			case !protocol.MayOverlap(one, other):
+			case !hasConflict(one, other):
+				cost = min(cost, costNoConflict)
+			case !one.IsWide() && one.KeyColumns == other.KeyColumns && slices.Equal(one.Key, other.Key), selectsByColumn(one, other.Field), selectsByColumn(other, one.Field):
 				return 0
+			default:
+				cost = costUnsureOverlap
 			}
 		}
 	}
 	return cost
+}
+
+// cell names a column of a row.
+type cell struct{ row, keyColumns, field string }
+
+func getCell(operation *protocol.Operation) cell {
+	return cell{formatRow(*operation), operation.KeyColumns, string(operation.Field)}
+}
+
+// mayHaveSupplied reports whether the failed step may have read a value of the writer that no step in between has confirmed.
+func mayHaveSupplied(writer, failed *step, isConfirmed map[cell]bool) bool {
+	return slices.ContainsFunc(writer.statement.footprints, func(write protocol.Operation) bool {
+		return write.Kind.IsMutation() && (write.IsWide() || !isConfirmed[getCell(&write)]) &&
+			slices.ContainsFunc(failed.statement.footprints, func(read protocol.Operation) bool { return hasConflict(&write, &read) })
+	})
 }
 
 // ratePair returns the cost of reversing two suspects, by how likely their order is to matter to the failed step.
@@ -223,7 +280,7 @@ func (q *sequencer) ratePair(first, second suspect, snapshot *step) (cost int) {
 	case first.step != q.failedStep && first.statement.isPublishing() != second.statement.isPublishing():
 		cost += costUnsureOverlap
 	}
-	return cost + rateOverlap(first.step, second.step)
+	return cost + rateConflict(first.step, second.step)
 }
 
 // listAlternatives returns a pass for each pair of suspects that overlapped and that only a guess, if anything, orders.
@@ -231,28 +288,53 @@ func (q *sequencer) listAlternatives(parent alternative) (alternatives []alterna
 	suspects, snapshot := q.listSuspects()
 	rank := 0
 	for index, later := range suspects {
-		previousCount := len(alternatives)
+		hasConflictingPair := false
 		for _, earlier := range suspects[index+1:] {
 			first, second := later, earlier
 			if first.actionIndex < second.actionIndex { // the failed step had begun to wait
 				first, second = second, first
 			}
 			if first.connection == second.connection || !first.overlapsEffect(second.effect) || slices.Contains(first.required, second.step) ||
-				slices.Contains(parent.reversals, reversal{first.step, second.step}) || slices.Contains(parent.reversals, reversal{second.step, first.step}) {
+				slices.Contains(second.deferredTo, first.step) || slices.Contains(first.deferredTo, second.step) || second.spannedBy == first.step {
 				continue
 			}
+			hasConflictingPair = hasConflictingPair || max(first.cost, second.cost, rateConflict(first.step, second.step)) < costNoConflict
 			cost := parent.cost + q.ratePair(first, second, snapshot)
 			if first.step != snapshot && second.step != snapshot {
 				cost += rank / 2
 			}
-			alternatives = append(alternatives, alternative{prefix: q.actions[:second.actionIndex], cost: cost,
-				reversals: append(slices.Clip(parent.reversals), reversal{first.step, second.step}), remainingCount: len(q.byReplyTime)})
+			if slices.Contains(first.mismatchVersions, q.actions[second.actionIndex].version) {
+				cost += costKnownMismatch
+			}
+			addAlternative := func(cost int, reversals ...reversal) {
+				alternatives = append(alternatives, alternative{q.actions[:second.actionIndex], slices.Concat(parent.reversals, reversals), cost, len(q.byReplyTime)})
+			}
+			if addAlternative(cost, reversal{first: first.step, second: second.step}); first.step == q.failedStep && q.maySpan(first.step, second) {
+				addAlternative(cost+costSpan, q.listSpanReversals(first.step, second)...)
+			}
 		}
-		if len(alternatives) > previousCount {
+		if hasConflictingPair {
 			rank++
 		}
 	}
 	return alternatives
+}
+
+// maySpan reports whether statement may have chosen its rows before the commit of other, and have committed after it.
+func (q *sequencer) maySpan(statement *step, other suspect) bool {
+	info := &statement.statement
+	return q.statements.WaitAtLock != "" && info.transaction.ID == 0 && info.isUndoable && !info.isObserver && !info.isFailed && info.hasSeveralRows() && other.statement.isPublishing() && other.cost < costNoConflict
+}
+
+// listSpanReversals also advances the writes that were answered between the two, where the locks of statement could block them.
+func (q *sequencer) listSpanReversals(statement *step, spanned suspect) (reversals []reversal) {
+	for _, between := range q.actions[spanned.actionIndex+1:] {
+		if !between.statement.isObserver && between.connection != spanned.connection && between.connection != statement.connection && between.overlapsEffect(spanned.effect) &&
+			compareReplyTimes(between.step, statement) < 0 && rateConflict(between.step, statement) < costHiddenOverlap && rateConflict(between.step, spanned.step) > 0 {
+			reversals = append(reversals, reversal{first: between.step, second: spanned.step})
+		}
+	}
+	return append(reversals, reversal{statement, spanned.step, true})
 }
 
 // countReversedEdges returns the number of requests that were complete before one that an inferred edge puts first.

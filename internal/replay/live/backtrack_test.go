@@ -1,11 +1,15 @@
 package live
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/sql/sqltest"
@@ -62,7 +66,7 @@ func TestDatabaseIsRestoredToReverseCommits(t *testing.T) {
 			server := sqltest.StartServer(t, protocolName)
 			administrator := server.Connect(t)
 			replayStatements := func(t *testing.T, statements []timedStatement, change func([]*step)) (*replay.Divergence, Counts) {
-				const resetJobs = "DROP TABLE IF EXISTS extra; DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id serial PRIMARY KEY, state int); INSERT INTO jobs (state) VALUES (0)"
+				const resetJobs = "DROP TABLE IF EXISTS extra; DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id serial PRIMARY KEY, state int, worker int); INSERT INTO jobs (state) VALUES (0)"
 				administrator.RequireStatement(resetJobs)
 				log := recordStatements(t, server, statements)
 				administrator.RequireStatement(resetJobs)
@@ -71,6 +75,34 @@ func TestDatabaseIsRestoredToReverseCommits(t *testing.T) {
 			t.Run("rows and generated IDs", func(t *testing.T) {
 				if divergence, counts := replayStatements(t, lateEvidence, func([]*step) {}); divergence != nil || counts != (Counts{RestartCount: 1, ReorderedCount: 1}) {
 					t.Errorf("divergence %+v and counts %+v, expected 1 restart and 1 reordered statement", divergence, counts)
+				}
+			})
+			t.Run("a cause behind many writes of another column", func(t *testing.T) {
+				statements := []timedStatement{{client: 0, text: "UPDATE jobs SET state = state * 10 WHERE id = 1", start: 8, end: 30}, {client: 1, text: "UPDATE jobs SET state = state + 1 WHERE id = 1", start: 5, end: 10}}
+				for index := range 2 * maxSuspectCount {
+					start := 40 + index/2*10 + index%2
+					statements = append(statements, timedStatement{client: index % 2, text: fmt.Sprintf("UPDATE jobs SET worker = %d WHERE id = 1", index), start: start, end: start + 5})
+				}
+				statements = append(statements, timedStatement{client: 1, text: "SELECT state FROM jobs WHERE id = 1", start: 1000, end: 1001})
+				if divergence, counts := replayStatements(t, statements, func([]*step) {}); divergence != nil || counts.RestartCount != 1 {
+					t.Errorf("divergence %+v and counts %+v, expected 1 restart", divergence, counts)
+				}
+			})
+			t.Run("a statement that may begin early must not end early", func(t *testing.T) {
+				statements := []timedStatement{{client: 0, text: "UPDATE ports SET vlan = 7 WHERE vlan + 0 = 9", start: 5, end: 10}, {client: 1, text: "UPDATE ports SET vlan = 9 WHERE id = 1", start: 8, end: 30}}
+				if divergence, _ := replayStatements(t, statements, func(steps []*step) {
+					first, second := findStep(steps, "vlan = 7"), findStep(steps, "vlan = 9 WHERE")
+					first.requiredToEnd, second.predecessors, second.required = []*step{second}, nil, nil
+				}); divergence == nil {
+					t.Error("the replay reproduced, expected a divergence")
+				}
+			})
+			t.Run("not without inferred edges", func(t *testing.T) {
+				options := newOptions(t, recordStatements(t, server, lostUpdate), server.Address, 0, 1)
+				options.UseInferred = false
+				standIn, err := Prepare(t.Context(), options)
+				if requireNoError(t, err); len(standIn.sequencers) > 0 || slices.ContainsFunc(standIn.clients[1].effects, func(current *effect) bool { return len(current.dependencies) > 0 }) {
+					t.Error("the requests have a sequencer or dependencies, expected neither")
 				}
 			})
 			t.Run("not after a change of the schema", func(t *testing.T) {
@@ -127,5 +159,70 @@ func TestNoCheckpointCoversSeveralDatabases(t *testing.T) {
 	}
 	if err := created.createCheckpoint(); err == nil || !strings.Contains(err.Error(), "2 databases") {
 		t.Errorf("the error is %v, expected a refusal of 2 databases", err)
+	}
+}
+
+// The servers choose by what no recording shows, so the scratch table differs here in a way that leads to the other choice.
+func TestRacesInsideStatementsAreImposed(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.PostgreSQL)
+	administrator := server.Connect(t)
+	const upsert, insert = "INSERT INTO jobs VALUES (3, 9) ON CONFLICT (id) DO UPDATE SET state = 9", "INSERT INTO jobs VALUES (3, 9)"
+	for _, current := range []struct {
+		name, recordedRows, scratchRows string
+		statements                      []timedStatement
+		isReproduced                    bool
+	}{
+		{"an upsert beside an insert", "(1, 9)", "(1, 1)", []timedStatement{
+			{client: 0, text: "INSERT INTO jobs VALUES (3, 3)", start: 1, end: 10}, {client: 1, text: upsert, start: 2, end: 11}}, true},
+		{"an upsert alone", "(1, 9)", "(1, 1)", []timedStatement{
+			{client: 0, text: "INSERT INTO jobs VALUES (3, 3)", start: 1, end: 2}, {client: 1, text: upsert, start: 5, end: 11}}, false},
+		{"a plain insert", "(1, 9)", "(1, 1)", []timedStatement{
+			{client: 0, text: "INSERT INTO jobs VALUES (4, 4)", start: 1, end: 10}, {client: 1, text: insert, start: 2, end: 11}}, false},
+		{"a changed row that is stored before a locked one", "(1, 1), (2, 2)", "(2, 2), (1, 1)", []timedStatement{
+			{client: 1, text: "BEGIN ISOLATION LEVEL REPEATABLE READ", start: 1, end: 2}, {client: 1, text: "SELECT count(*) FROM jobs", start: 3, end: 4},
+			{client: 0, text: "UPDATE jobs SET state = 5 WHERE id = 1", start: 5, end: 6}, {client: 0, text: "BEGIN; UPDATE jobs SET state = 6 WHERE id = 2", start: 7, end: 8},
+			{client: 1, text: "UPDATE jobs SET state = state + 10", start: 9, end: 10}, {client: 1, text: "ROLLBACK", start: 11, end: 12}, {client: 0, text: "COMMIT", start: 13, end: 14}}, true},
+	} {
+		t.Run(current.name, func(t *testing.T) {
+			const resetJobs = "DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id int PRIMARY KEY, state int UNIQUE); INSERT INTO jobs VALUES "
+			administrator.RequireStatement(resetJobs + current.recordedRows)
+			log := recordStatements(t, server, current.statements)
+			administrator.RequireStatement(resetJobs + current.scratchRows)
+			if divergence, counts := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func([]*step) {}); (divergence == nil) != current.isReproduced || (counts.InjectedCount == 1) != current.isReproduced {
+				t.Errorf("divergence %+v and counts %+v, expected that reproduction with 1 imposed error is %t", divergence, counts, current.isReproduced)
+			}
+		})
+	}
+}
+
+func TestDeadlockVictimMayPrecedeTheHolder(t *testing.T) {
+	interval := protocol.Recorded{SendTime: time.Unix(1, 0)}
+	holder := &effect{Recorded: interval, recordedDuration: time.Second, statement: statementInfo{mayWait: true}}
+	victim := &effect{Recorded: interval, recordedDuration: time.Second, statement: statementInfo{mayWait: true, rejection: protocol.RejectionDeadlock}}
+	for _, isReversed := range []bool{false, true} {
+		held, released := newEdgeDependency(holder, victim, infer.Likely), newEdgeDependency(victim, holder, infer.Likely)
+		dependencies := []*dependency{held, released}
+		if isReversed {
+			slices.Reverse(dependencies)
+		}
+		if breakCycles(dependencies); !held.isDropped || released.isDropped {
+			t.Errorf("the dependencies are %+v and %+v, expected that only the first is dropped", held, released)
+		}
+	}
+}
+
+// The last update chose its rows before the first one, and was still uncommitted at the query. The unrecorded statement gives it that reply.
+func TestStatementSpansAnotherCommit(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.PostgreSQL)
+	log := recordStatements(t, server, []timedStatement{
+		{client: 0, text: "UPDATE ports SET vlan = 1 WHERE id = 2", start: 5, end: 10}, {client: 0, text: "SELECT count(*) FROM ports WHERE vlan = 1", start: 12, end: 14},
+		{client: 0, text: "UPDATE ports SET vlan = 2 WHERE id = 2", isUnrecorded: true}, {client: 1, text: "UPDATE ports SET vlan = 5 WHERE vlan = 1", start: 4, end: 30}})
+	if divergence, _ := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func([]*step) {}); divergence != nil {
+		t.Fatalf("divergence %+v, expected none", divergence)
+	}
+	if summary := server.Connect(t).RequireStatement("SELECT sum(id * vlan) FROM ports").Summary; !strings.HasSuffix(summary, `["7"]`) {
+		t.Errorf("the table gives %s, expected 7 from the committed VLANs 5 and 1", summary)
 	}
 }

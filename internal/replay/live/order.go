@@ -26,6 +26,9 @@ const (
 	strengthRepair
 	// strengthClock is that of the order of requests that did not overlap.
 	strengthClock
+	// strengthLockFailure is that of a likely or proven edge to a request that failed at a lock, from one that overlapped
+	// it. The holder may have been in progress, waiting for another lock, so this edge is the first of a deadlock to give way.
+	strengthLockFailure
 	strengthLikely
 	strengthProven
 	// strengthImplied is that of the order of a connection or a process, or of a gate of the replay.
@@ -42,6 +45,8 @@ type dependency struct {
 func newEdgeDependency(from, to *effect, confidence infer.Confidence) *dependency {
 	added := &dependency{from: from, to: to, strength: strengthProven}
 	switch {
+	case confidence != infer.Guess && to.statement.hasFailedAtLock() && from.statement.mayWait && from.overlapsEffect(to):
+		added.strength = strengthLockFailure
 	case confidence == infer.Likely:
 		added.strength = strengthLikely
 	case confidence == infer.Guess && (from.listing.omitsWrites(to) || to.listing.omitsWrites(from) || to.precedesUnknownVersion(from)):
@@ -93,6 +98,9 @@ func (s *StandIn) loadEdges(ctx context.Context, concurrent []*effect, further [
 	for _, edge := range inferred[:edgeCount] {
 		if edge.isDropped {
 			isReordered[edge.to] = true
+		}
+		if edge.isDropped && edge.strength >= strengthLockFailure {
+			s.unenforcedCount++
 		}
 	}
 	s.reorderedCount = len(isReordered)

@@ -75,7 +75,11 @@ func (q *sequencer) runPass(planned alternative) error {
 	}
 	slices.SortStableFunc(q.byReplyTime, compareReplyTimes)
 	for _, pair := range planned.reversals {
-		pair.first.isAdvanced, pair.second.deferredTo = true, append(pair.second.deferredTo, pair.first)
+		if pair.spansSecond {
+			pair.second.spannedBy = pair.first
+		} else {
+			pair.first.isAdvanced, pair.second.deferredTo = true, append(pair.second.deferredTo, pair.first)
+		}
 	}
 	err := q.repeatActions(planned.prefix)
 	for q.admitSteps(); err == nil && len(q.admitted) > 0; q.admitSteps() {
@@ -111,7 +115,18 @@ func (q *sequencer) repeatActions(actions []action) error {
 
 // runAction appends next to q.actions unless it is undone.
 func (q *sequencer) runAction(next action) (err error) {
-	if next.isPlain && q.waitingCount == 0 {
+	next.version = q.version
+	if early := next.spannedBy; early != nil && !early.isDone && !early.isWaiting && !early.isUncommitted && early.previous != nil && early.previous.isDone {
+		if err := q.newTrial(early).executeUncommitted(); err != nil {
+			return err
+		}
+	}
+	if next.isUncommitted {
+		if err = q.finishStep(trialResult{next.step, q.newTrial(next.step).runStatements(q.statements.Alone.Keep), true}); err == nil {
+			err = q.settleTrials()
+		}
+		next.hasWaited = true
+	} else if next.isPlain && q.waitingCount == 0 {
 		err = q.finishStep(trialResult{next.step, q.newTrial(next.step).forwardOnce(), true})
 	} else {
 		next.hasWaited = false
@@ -140,7 +155,7 @@ func (q *sequencer) admitSteps() {
 		}
 		index, _ := slices.BinarySearchFunc(q.admitted, current, compareReplyTimes)
 		current.isAdmitted, q.admitted = true, slices.Insert(q.admitted, index, current)
-		pending = append(append(pending, current.previous), current.predecessors...)
+		pending = append(append(append(pending, current.previous), current.predecessors...), current.requiredToEnd...)
 	}
 	q.admitted = slices.DeleteFunc(q.admitted, func(current *step) bool { return current.isDone })
 }
@@ -156,11 +171,14 @@ func (q *sequencer) selectStep() (next *step, isLastResort bool) {
 			deferred = cmp.Or(deferred, current)
 			continue
 		}
-		switch first = cmp.Or(first, current); {
-		case current.triedVersion == q.version && current.statement.mayBeVictim() && !current.isWaiting:
+		if first == nil || first.isPremature() && !current.isPremature() {
+			first = current
+		}
+		switch {
+		case current.triedVersion == q.version && current.statement.mayBeVictim() && !current.isWaiting && !current.isPremature():
 			victim = cmp.Or(victim, current)
 		case current.triedVersion == q.version, current.isWaiting:
-		case current.isEager, current.statement.isObserver && current.statement.transaction.TakesSnapshot && q.isReady(current):
+		case current.isEager && !current.isUncommitted, current.statement.isObserver && current.statement.transaction.TakesSnapshot && q.isReady(current):
 			return current, false
 		case ready == nil && (victim == nil || !current.statement.mayWait) && q.isReady(current):
 			ready = current
@@ -200,13 +218,14 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 		if errors.Is(err, errWouldWait) && (info.isObserver || current.isEager || current.isAdvanced) && q.statements.WaitAtLock != "" {
 			return q.startWaiting(current, false, func() error { return attempt.runTrial(q.statements.WaitAtLock) })
 		}
-		if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch && info.usesSequence && info.mayBeVictim() { // another trial would use up another ID
+		if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch && info.usesSequence && info.mayBeVictim() && !attempt.isPremature { // another trial would use up another ID
 			err = cmp.Or(attempt.injectAbort(), errInjected)
 		}
 		if err = q.finishStep(trialResult{current, err, false}); !current.isDone || !info.isFailed {
 			return err
 		}
-	case info.mayBeVictim():
+	// Which of several rows a statement meets first depends on where the server has stored them.
+	case info.mayBeVictim(), current.wouldWait && info.rejection == protocol.RejectionSerialization && info.hasSeveralRows():
 		err = q.finishStep(trialResult{current, cmp.Or(attempt.injectAbort(), errInjected), true})
 	case current.wouldWait: // only a session that has just been closed can still release the lock
 		time.Sleep(slowDelay)
@@ -265,7 +284,7 @@ func (q *sequencer) closeMonitor() {
 }
 
 func (q *sequencer) newTrial(current *step) *trial {
-	return &trial{current, q.standIn.lifetime, q.standIn.options.ReplyTimeout, q.statements}
+	return &trial{current, q.standIn.lifetime, q.standIn.options.ReplyTimeout, q.statements, current.isPremature()}
 }
 
 // startWaiting runs forward while other steps go on, unless it ends at once.
@@ -310,10 +329,15 @@ func (q *sequencer) collectResult(timeout <-chan time.Time) error {
 
 func (q *sequencer) finishStep(result trialResult) error {
 	if _, isMismatch := errors.AsType[*mismatchError](result.err); isMismatch && !result.isFinal {
-		result.triedVersion, result.wouldWait = q.version, errors.Is(result.err, errWouldWait)
+		if result.triedVersion, result.wouldWait = q.version, errors.Is(result.err, errWouldWait); !result.wouldWait {
+			result.mismatchVersions = append(result.mismatchVersions, q.version)
+		}
 		return nil
 	}
 	err := result.err
+	if (err == nil || errors.Is(err, errInjected)) && result.isPremature() {
+		err = errPremature
+	}
 	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch || !result.isSnapshot {
 		if result.closesConnection {
 			result.connection.closeSocket()

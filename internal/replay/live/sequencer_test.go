@@ -16,6 +16,8 @@ type timedStatement struct {
 	start, end int
 	// waits means that the next statement is executed while this one waits for a lock.
 	waits bool
+	// isUnrecorded leaves the statement out of the log.
+	isUnrecorded bool
 }
 
 type databaseCase struct {
@@ -80,7 +82,9 @@ func recordStatements(t *testing.T, server *sqltest.Server, statements []timedSt
 			}
 			continue
 		}
-		addTimedExchange(processes[statement.client], clients[statement.client].ReadReply(), statement.start, statement.end)
+		if exchange := clients[statement.client].ReadReply(); !statement.isUnrecorded {
+			addTimedExchange(processes[statement.client], exchange, statement.start, statement.end)
+		}
 		if waiter := statements[max(index-1, 0)]; waiter.waits {
 			addTimedExchange(processes[waiter.client], clients[waiter.client].ReadReply(), waiter.start, waiter.end)
 		}

@@ -67,12 +67,14 @@ const (
 type Counts struct {
 	// StaleCount reads got a different reply, but may have come from a cache or a replica.
 	StaleCount int
-	// InjectedCount deadlocks and serialization failures were imposed on the scratch service.
+	// InjectedCount errors from races, such as deadlocks, were imposed on the scratch service.
 	InjectedCount int
 	// ReorderedCount requests did not wait for one that an inferred edge puts first.
 	ReorderedCount int
 	// RestartCount is how often a scratch database was restored to try another order.
 	RestartCount int
+	// UnenforcedCount proven and likely edges lay on a cycle of whole requests, and were dropped.
+	UnenforcedCount int
 }
 
 // StandIn answers for the routed components during one replay. Its Control and Observe
@@ -88,9 +90,9 @@ type StandIn struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 
-	mutex                        sync.Mutex
-	outcomeCounts                [outcomeCount]int // of the complete effects
-	restartCount, reorderedCount int
+	mutex                                         sync.Mutex
+	outcomeCounts                                 [outcomeCount]int // of the complete effects
+	restartCount, reorderedCount, unenforcedCount int
 	// activeCount is the number of exchanges in progress, and stepCount grows at any progress.
 	activeCount, stepCount int
 	failure                error
@@ -422,7 +424,7 @@ func (s *StandIn) finishSequencer(reorderedCount int) {
 func (s *StandIn) GetCounts() Counts {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Counts{s.outcomeCounts[outcomeStale], s.outcomeCounts[outcomeInjected], s.reorderedCount, s.restartCount}
+	return Counts{s.outcomeCounts[outcomeStale], s.outcomeCounts[outcomeInjected], s.reorderedCount, s.restartCount, s.unenforcedCount}
 }
 
 // Finish closes the scratch connections and returns the number of forwarded requests. If result

@@ -15,8 +15,9 @@ const maxRestartSize = 64
 type step struct {
 	*effect
 	previous *step // of its connection
-	// required has those of the predecessors whose edges are not guesses. No search reverses them.
-	predecessors, required []*step
+	// The edges that are not guesses lead from the steps in required, which end before this one
+	// begins, or in requiredToEnd, which end before it ends. No search reverses them.
+	predecessors, required, requiredToEnd []*step
 	// If the request takes a snapshot, transactionStart holds the earlier requests of its transaction, laterQueries those that
 	// can be tried in advance, and uncheckedReads what the others read in the snapshot.
 	transactionStart, laterQueries []*effect
@@ -38,9 +39,20 @@ type passState struct {
 	triedVersion int
 	wouldWait    bool
 	doneIndex    int
+	// mismatchVersions are those at which a trial got another reply.
+	mismatchVersions []int
 	// The pass puts the step after those of deferredTo. isAdvanced marks these.
 	deferredTo []*step
 	isAdvanced bool
+	// spannedBy is executed just before the step, and then has isUncommitted.
+	spannedBy     *step
+	isUncommitted bool
+}
+
+// isPremature reports whether the step would go against a proven or likely edge by ending now. Two steps that
+// wait at the same time are ordered by the server.
+func (s *step) isPremature() bool {
+	return slices.ContainsFunc(s.requiredToEnd, func(earlier *step) bool { return !earlier.isDone && !earlier.isWaiting })
 }
 
 // createSequencers creates one for each scratch database. Several routes may lead to the same.
@@ -84,6 +96,9 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 		}
 	}
 	for _, current := range created.steps {
+		current.statement.mayHaveRaced = current.statement.mayHaveRaced && slices.ContainsFunc(created.steps, func(other *step) bool {
+			return other.connection != current.connection && other.overlapsEffect(current.effect) && !other.statement.isFailed && rateConflict(current, other) < costNoConflict
+		})
 		for _, edge := range current.dependencies {
 			earlier := steps[edge.from]
 			if earlier == nil {
@@ -91,8 +106,12 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 			}
 			// A statement that has waited for a lock began before the request that released it.
 			mayBeginEarlier := current.isSnapshot || current.isBlocking && created.statements.WaitAtLock != "" && earlier.overlapsEffect(current.effect) &&
-				(current.isEager || current.statement.isObserver)
-			if edge.strength >= strengthLikely && !mayBeginEarlier {
+				(current.isEager || current.statement.isObserver) && !current.statement.hasFailedAtLock()
+			isRequired := edge.strength >= strengthLockFailure
+			if isRequired && mayBeginEarlier && !current.isSnapshot {
+				current.requiredToEnd = append(current.requiredToEnd, earlier)
+			}
+			if isRequired && !mayBeginEarlier {
 				current.predecessors, current.required = append(current.predecessors, earlier), append(current.required, earlier)
 			} else if !standIn.contradictsClock(edge) && isEdgeNeeded(earlier, current, edge.strength <= strengthGuess) {
 				current.predecessors = append(current.predecessors, earlier)

@@ -2,6 +2,7 @@ package live
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type statementInfo struct {
 	isPartial    bool
 	usesSequence bool
 	mayWait      bool // for a lock
+	// mayHaveRaced marks an upsert with a duplicate key error, which a concurrent insert of its row can cause.
+	mayHaveRaced bool
 	rejection    protocol.Rejection
 	// snapshotReads and writes are the footprints that it reads in a snapshot, and that it changes or commits.
 	snapshotReads, writes []protocol.Operation
@@ -36,6 +39,7 @@ func newStatementInfo(request *protocol.Request) statementInfo {
 		operation := &request.Operations[index]
 		info.usesSequence = info.usesSequence || bytes.HasPrefix(operation.Namespace, []byte(protocol.SequenceNamespace+":"))
 		info.isObserver = info.isObserver && (operation.Kind == protocol.KindRead || operation.Kind == protocol.KindUnlock)
+		info.mayHaveRaced = info.mayHaveRaced || operation.IsFailedUpsert
 		info.rejection = max(info.rejection, operation.Rejection)
 		if !operation.IsWide() && operation.Kind != protocol.KindRead {
 			hasUncertainRow = hasUncertainRow || operation.IsUncertain && !operation.IsIndirect
@@ -67,9 +71,20 @@ func (i *statementInfo) isPublishing() bool {
 	return i.transaction.IsCommitted || i.transaction.ID == 0
 }
 
+// hasSeveralRows reports whether the request may have met more than one row.
+func (i *statementInfo) hasSeveralRows() bool {
+	return slices.ContainsFunc(i.footprints, func(footprint protocol.Operation) bool {
+		return footprint.IsWide() || !bytes.Equal(footprint.Key, i.footprints[0].Key)
+	})
+}
+
+func (i *statementInfo) hasFailedAtLock() bool {
+	return i.rejection == protocol.RejectionDeadlock || i.rejection == protocol.RejectionLocked
+}
+
 // mayBeVictim reports whether the server aborted the request's transaction because of what others did at that moment.
 func (i *statementInfo) mayBeVictim() bool {
-	return i.isFailed && (i.rejection == protocol.RejectionDeadlock || i.rejection == protocol.RejectionSerialization && i.transaction.Isolation == protocol.IsolationSerializable)
+	return i.isFailed && (i.mayHaveRaced || i.rejection == protocol.RejectionDeadlock || i.rejection == protocol.RejectionSerialization && i.transaction.Isolation == protocol.IsolationSerializable)
 }
 
 // trial executes one request so that it can be undone.
@@ -78,10 +93,15 @@ type trial struct {
 	lifetime     context.Context
 	replyTimeout time.Duration
 	statements   *protocol.Trials
+	// isPremature means that the request may begin to wait for a lock, but not end.
+	isPremature bool
 }
 
 // errWouldWait is the result of a trial that met the lock of another transaction.
 var errWouldWait = &mismatchError{actual: "the statement waits for a lock"}
+
+// errPremature is the result of a trial that ended before a request that a proven or likely edge puts first.
+var errPremature = &mismatchError{actual: "the statement ends before one that a proven or likely edge puts first"}
 
 func (t *trial) getSteps() *protocol.TrialSteps {
 	if t.statement.transaction.ID != 0 {
@@ -143,6 +163,8 @@ func (t *trial) runTrial(lockStatement string) error {
 	}
 	// The other statements of a deadlock come later, and a timeout takes long, so for these it is enough that the request would wait.
 	switch rejection := t.statement.rejection; {
+	case t.isPremature && lockStatement == t.statements.FailAtLock:
+		err = cmp.Or(err, error(errPremature))
 	case wouldWait && rejection == protocol.RejectionDeadlock:
 		return t.runStatements(steps.Abort)
 	case wouldWait && rejection == protocol.RejectionLocked, err == nil && t.statement.isFailed:
@@ -155,6 +177,19 @@ func (t *trial) runTrial(lockStatement string) error {
 	if undoErr := t.undoRequest(steps); undoErr != nil {
 		return undoErr
 	}
+	return err
+}
+
+// executeUncommitted sets isUncommitted if the reply matches, and otherwise undoes the request.
+func (t *trial) executeUncommitted() error {
+	statements := *t.statements
+	statements.Alone.Keep = []string{statements.WaitAtLock} // any statement other than the commit
+	t.statements, t.isPremature = &statements, false
+	err := t.runTrial(statements.FailAtLock)
+	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch {
+		return nil
+	}
+	t.isUncommitted = err == nil
 	return err
 }
 

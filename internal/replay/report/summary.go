@@ -34,12 +34,14 @@ type Summary struct {
 	LiveRequestCount int `json:"live_request_count,omitempty"`
 	// LiveStaleCount is the number of other reads, whose recorded reply may have come from a cache or a replica.
 	LiveStaleCount int `json:"live_stale_count,omitempty"`
-	// LiveInjectedCount is the number of deadlocks and serialization failures that a scratch database did not produce by itself.
+	// LiveInjectedCount is the number of errors from races, such as deadlocks, that a scratch database did not produce by itself.
 	LiveInjectedCount int `json:"live_injected_count,omitempty"`
 	// LiveReorderedCount is the number of requests that were forwarded against an inferred edge, and
 	// LiveRestartCount how often the database was restored to try another order.
 	LiveReorderedCount int `json:"live_reordered_count,omitempty"`
 	LiveRestartCount   int `json:"live_restart_count,omitempty"`
+	// LiveUnenforcedCount is the number of proven and likely edges that no order of whole requests can follow.
+	LiveUnenforcedCount int `json:"live_unenforced_count,omitempty"`
 }
 
 // ProcessSummary is the state in which the replay left one process.
@@ -215,11 +217,14 @@ func (s *Summary) WriteText(output io.Writer) error {
 		fmt.Fprintf(&text, "reprise: %s that a cache or a replica may have answered got a different reply\n", display.FormatCount(s.LiveStaleCount, "read", "reads"))
 	}
 	if s.LiveInjectedCount > 0 {
-		fmt.Fprintf(&text, "reprise: %s rolled back as recorded, without a check of the deadlock or serialization failure\n",
+		fmt.Fprintf(&text, "reprise: %s rolled back as recorded, without a check of the conflict that caused the error\n",
 			display.FormatCount(s.LiveInjectedCount, "transaction was", "transactions were"))
 	}
 	if s.LiveReorderedCount > 0 {
 		fmt.Fprintf(&text, "reprise: %s forwarded without waiting for an overlapping one that an inferred edge puts first\n", display.FormatCount(s.LiveReorderedCount, "request was", "requests were"))
+	}
+	if s.LiveUnenforcedCount > 0 {
+		fmt.Fprintf(&text, "reprise: this replay does not confirm %s, which no order of whole requests can follow\n", display.FormatCount(s.LiveUnenforcedCount, "proven or likely edge", "proven or likely edges"))
 	}
 	if s.LiveRestartCount > 0 {
 		fmt.Fprintf(&text, "reprise: the scratch database was restored %s, to try another order of overlapping statements\n", display.FormatCount(s.LiveRestartCount, "time", "times"))

@@ -29,6 +29,7 @@ func (a *access) applyFailure() {
 		rejection = protocol.RejectionNone
 	case rejection == protocol.RejectionDuplicate:
 		read := a.newOperation(protocol.KindRead, a.findDuplicateKey(proposed), "")
+		read.IsFailedUpsert = !a.Dialect.IsMySQL && a.table.Conflict != syntax.ConflictFail
 		if read.Rejection = rejection; read.Key != nil {
 			read.Value = protocol.NewExistence(true)
 		}
