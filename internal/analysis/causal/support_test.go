@@ -95,9 +95,11 @@ var windowEventCount = flag.Int("window", 0, "WindowEventCount of the indexes th
 // scenario is a log in which a test gives names to accesses.
 type scenario struct {
 	*eventtest.Log
-	config    infer.Config
-	names     map[string]string // by PROCESS:NUMBER
-	portCount int
+	config infer.Config
+	// hasUnseenConflicts makes describeEdges include the edges that order a database's requests whatever their footprints.
+	hasUnseenConflicts bool
+	names              map[string]string // by PROCESS:NUMBER
+	portCount          int
 }
 
 func newScenario() *scenario { return &scenario{Log: eventtest.NewLog(), names: map[string]string{}} }
@@ -172,6 +174,9 @@ func (s *scenario) describeEdges(t *testing.T) []string {
 	index := openIndex(t, s.Log, s.config)
 	requireVersionedIndex(t, index)
 	for _, edge := range listEdges(t, index) {
+		if edge.Rule == infer.RuleUnseenConflict && !s.hasUnseenConflicts {
+			continue
+		}
 		line := fmt.Sprintf("%s -> %s %s %s", getName(edge.From), getName(edge.To), edge.Rule, edge.Confidence)
 		if edge.IsRejected {
 			line += " rejected"

@@ -48,6 +48,9 @@ type group struct {
 	// hasUnknownWriter is Address.hasUnknownWriter, or means that the group itself shows such a writer.
 	hasUnknownWriter bool
 
+	// edgeSources is nil unless the group is a database; see noteEdge.
+	edgeSources map[requestName][]edgeSource
+
 	// While isHoldingEdges, Orderer.edges is not emitted and edgeKeys has the Key of each edge.
 	isHoldingEdges bool
 	edgeKeys       []uint64
@@ -111,8 +114,14 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	if own.Protocol == "http" {
 		o.listResponses(&found)
 	}
+	if own.Protocol == "postgres" || own.Protocol == "mysql" {
+		o.group.edgeSources = map[requestName][]edgeSource{}
+	}
 	order := o.orderRegions()
-	o.emitWaits(order, releases)
+	if o.emitWaits(order, releases); o.group.edgeSources != nil {
+		o.emitUnseenConflicts()
+		o.group.edgeSources = nil
+	}
 	hints.addEffects(operations, order)
 }
 

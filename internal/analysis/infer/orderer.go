@@ -140,6 +140,7 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	} else if (from.flags|to.flags)&flagRelayed != 0 {
 		graded = grade{RuleTwoHops, Guess, BasisFeeder, 0}
 	}
+	o.group.noteEdge(from, to, graded)
 	if len(o.edges) >= edgeBatchSize && !o.group.isHoldingEdges {
 		o.edges = o.EmitEdges(o.edges)[:0]
 	}

@@ -52,11 +52,12 @@ const (
 	RuleRequestReply                                    // one process sent a request, and another received its reply
 	RuleCachedCopy                                      // a cache answered a request with the response to an earlier one
 	RuleStaleRead                                       // a read missed an earlier write; replay does not enforce it
+	RuleUnseenConflict                                  // a write and another request to a database did not overlap, and its schema may link them
 )
 
 var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",
 	"write_read", "read_write", "write_write", "revision", "chain", "release_acquire", "message", "timing", "overlap", "content",
-	"two_hops", "configured", "request_reply", "cached_copy", "stale_read"}
+	"two_hops", "configured", "request_reply", "cached_copy", "stale_read", "unseen_conflict"}
 
 func (r Rule) String() string {
 	if int(r) < len(ruleNames) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
@@ -106,7 +107,7 @@ func (g *conflictGraph) orderRequests(ctx context.Context, requests []*request) 
 			if err != nil {
 				return nil, err
 			}
-			if !edge.IsRejected && byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
+			if !edge.IsRejected && edge.Rule != infer.RuleUnseenConflict && byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
 				edges = append(edges, edge)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/recording"
@@ -41,7 +42,7 @@ func (e *Explainer) listRecentEdges(id causal.AccessID, accessCount uint64, isSe
 		if err != nil {
 			return nil, err
 		}
-		if !edge.IsRejected && edge.From.Process != id.Process && isSelected(&edge) {
+		if !edge.IsRejected && edge.Rule != infer.RuleUnseenConflict && edge.From.Process != id.Process && isSelected(&edge) {
 			edges = append(edges[max(len(edges)-maxRecentEdgeCount+1, 0):], edge)
 		}
 	}
