@@ -48,6 +48,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The SQL parser](sql-parser.md)
 - [Footprints of SQL statements](sql-footprints.md)
 - [What the traffic does not show of a server](hidden-schema.md)
+- [Files that share state under different paths](file-identity.md)
 - [Reading SSH, device command lines and NETCONF](ssh.md)
 - [Inferring order when values repeat](inference.md)
 - [Ordering footprints in one search](footprints.md)

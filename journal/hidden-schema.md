@@ -25,7 +25,7 @@ transactions into guesses. It remains for the reads that no vote decides. A firs
 **Aliases need evidence.** Ordering every request against every write would find all views, as an opaque service does, but then an edge would say nothing about tables.
 Two tables are linked if the first read of a row in one returns the last write of that row and column in the other, four times as often as a read misses it, or if their names follow the
 customs of views and partitions. The first version counted IDs and ETags, which equal rows of any two collections share. It linked `/jobs` with `/ports` in the
-order check, lost all 1,255 `proven` edges of a recording, tripled the wrong guesses and broke live replay. Two blind writes through an arbitrarily named view stay unordered.
+order check, lost all 1,255 `proven` edges of a recording, tripled the wrong guesses and broke live replay.
 
 **A stall is a wait.** Modelling the locks of foreign keys, unique indexes, gaps and DDL needs the schema. The times do not: the statement spans most of the time to another
 transaction's end and is answered right after it. The first version emitted that guess unconditionally, and 5 were rejected for cycles in two saturated recordings. Emitting it only
@@ -48,8 +48,12 @@ order check that turned 5% of the `likely` edges of REST and a quarter of its `p
 **No order depends on a guess alone.** On separate machines a cycle rejected two guessed read-write edges, and with them the only path to the next write. Such a request now also gets an edge to
 the first write that certainly follows it. A first version used only the times and did not help, because both reads overlapped that write: their value gave the order.
 
+**What no value shows is ordered by time.** Blind writes through a view, triggers on a table that scripts also write, `citext` keys and MyISAM all left a decoded server with
+less order than an opaque one. A rule for each needs the schema. Covers between tables would reuse the crossings, but miss the last two and guess the order of overlapping requests.
+So a write gets an edge to and from each request that it does not overlap, reduced to the last preceding writes and without the pairs that a stronger edge between the same two actors implies.
+The edges have a rule of their own, so that the others still say something about tables and `why` can ignore them. On two saturated recordings of the order check (seed 77) they added 7,323 edges to 11,812 for MariaDB and 7,698 to 10,486 for PostgreSQL.
+The indexes grew from 421 to 625 kB and from 396 to 618 kB. No edge was rejected, and both replayed live.
+
 ## Not solved
 
-- Files are identified by path. Hard links and renamed open files need the inode, and a listing as a wide read would put every Python import into one search.
-- `citext` keys, and MyISAM writes that others see before the commit, need the schema.
-- A trigger or rule that changes a table which scripts also write is noticed only when a row's value changes. A count, or the first read of a row, shows nothing.
+- A hidden link between two statements that overlap in time has no edge until a value shows it.

@@ -33,8 +33,19 @@ CPU seconds inside the recorded script, as the median and range of seven alterna
 
 One cost was outside the shim: regular expressions at package level allocated 158 kB in every `reprise record`. They are now compiled on first use.
 
-**Not solved:** the `cryptography` wheel links OpenSSL statically, and draws its X25519 key from a generator whose nonce has addresses and times. A hook on
-the digests with which paramiko derives its keys could cover it. That is a hot function, and no such wheel was at hand for a test.
+## A libcrypto that is linked in
+
+The `cryptography` wheel links OpenSSL statically and exports none of it, so paramiko as pip installs it stayed ciphertext.
+
+| Option | Result |
+|---|---|
+| Run OpenSSL's generator in Go on the recorded entropy | Rejected untried. Its nonce has addresses and times, and every draw since the start would have to be counted |
+| Find the cipher functions by their code | Rejected untried. It changes with each release of the wheel |
+| Record the shared secret when `hashlib` hashes it | Chosen. `EVP_DigestUpdate` had a hook already |
+
+Both paramiko and asyncssh derive their keys in Python. The hook reports an input that is one SSH string, or one followed by two hashes and a letter. The decoder computes the
+exchange hash for each recent candidate, and takes the one whose keys give a well-formed message. With the wheel of cryptography 48, paramiko 2.12 and 5.0, netmiko 2.4 and asyncssh 2.24 decode and replay.
+A Python that links OpenSSL statically too still gives no key.
 
 ## Bundled libraries
 
