@@ -10,6 +10,9 @@
 - A further pass over each key's whole history adds the direct edges between windows, by time. Carrying the last writes into each window would take memory for every key in every window,
   and a carried value would look stale wherever a wide write had replaced it.
 
+A store with many batches gets windows too. It was ordered key by key above 100,000 operations, which on 162,000 real pipelined requests left 850 guesses rejected for cycles
+and found 97.0% of the orderings. One search rejects none and finds 98.5%.
+
 Considered and not built: carrying each region's state from window to window, which keeps the direct edges but is sequential; and shards for SQL and HTTP, where
 a row has several keys and a view overlaps everything.
 

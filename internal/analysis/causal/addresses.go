@@ -47,15 +47,16 @@ type addressUsage struct {
 	operationCount           int
 	isDeclared, isSocketPath bool
 	hasWrites                bool
-	// hasBatches means that a request or a pipeline used several keys.
-	hasWideFootprints, hasBatches bool
+	hasWideFootprints        bool
+	// batchedCount counts the operations that follow one on another key in their request or pipeline.
+	batchedCount int
 }
 
 func (u *addressUsage) addUsage(added *addressUsage) {
 	u.protocol, u.localHost, u.server.ID = cmp.Or(u.protocol, added.protocol), added.localHost, cmp.Or(u.server.ID, added.server.ID)
 	u.server.IsReplica, u.operationCount = u.server.IsReplica || added.server.IsReplica, u.operationCount+added.operationCount
 	u.isDeclared, u.isSocketPath = u.isDeclared || added.isDeclared, u.isSocketPath || added.isSocketPath
-	u.hasWrites, u.hasWideFootprints, u.hasBatches = u.hasWrites || added.hasWrites, u.hasWideFootprints || added.hasWideFootprints, u.hasBatches || added.hasBatches
+	u.hasWrites, u.hasWideFootprints, u.batchedCount = u.hasWrites || added.hasWrites, u.hasWideFootprints || added.hasWideFootprints, u.batchedCount+added.batchedCount
 }
 
 // hasDerivedState reports whether the servers of a protocol may compute one key from others, as
@@ -79,6 +80,7 @@ func (i *inference) describeAddresses() {
 		described := &infer.Address{
 			ChannelID: current.channel.ID, ComponentID: current.channel.ID, LocalHost: current.usage.localHost, Server: current.usage.server,
 			IsDeclared: current.usage.isDeclared, IsSocketPath: current.usage.isSocketPath, HasWrites: current.usage.hasWrites, HasDerivedState: isDerived[current.channel],
+			HasManyBatches: current.usage.batchedCount*operationsPerBatch > current.usage.operationCount,
 		}
 		if !current.channel.IsFile && !i.isRecorded[current.channel] {
 			described.Protocol = current.usage.protocol
@@ -88,9 +90,9 @@ func (i *inference) describeAddresses() {
 	}
 }
 
-// maxBatchedOperationCount is the size of a component up to which batches alone make it coupled. One search
-// uses one core, and without it the keys of a batch only risk guesses that are rejected for a cycle.
-const maxBatchedOperationCount = 100_000
+// Batches couple the keys of a component if it has at most maxBatchedOperationCount operations, or more than one batched
+// operation in operationsPerBatch. One search costs more, and without it a rare batch only risks a guess that is rejected for a cycle.
+const maxBatchedOperationCount, operationsPerBatch = 100_000, 64
 
 // listCoupledComponents numbers the components whose keys are ordered in one search, by their IDs.
 func (i *inference) listCoupledComponents(fed map[uint64][]uint64) map[uint64]int {
@@ -99,7 +101,7 @@ func (i *inference) listCoupledComponents(fed map[uint64][]uint64) map[uint64]in
 		usage, id := &i.addresses.addresses[index].usage, address.ComponentID
 		isOpaque := usage.operationCount == 0
 		operationCounts[id] += usage.operationCount
-		hasBatches[id], hasOverlaps[id] = hasBatches[id] || usage.hasBatches, hasOverlaps[id] || isOpaque || usage.hasWideFootprints || address.HasDerivedState
+		hasBatches[id], hasOverlaps[id] = hasBatches[id] || usage.batchedCount > 0, hasOverlaps[id] || address.HasManyBatches || isOpaque || usage.hasWideFootprints || address.HasDerivedState
 	}
 	for _, targets := range fed {
 		for _, id := range targets {

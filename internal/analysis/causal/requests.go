@@ -170,7 +170,9 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	usage.operationCount, usage.hasWideFootprints = usage.operationCount+1, usage.hasWideFootprints || source.IsWide()
 	usage.hasWrites = usage.hasWrites || operation.IsMutation() && !source.IsUncertain && request.Outcome == protocol.OutcomeAcknowledged
 	if !request.IsNotification {
-		usage.hasBatches = usage.hasBatches || operation.Key != connection.lastKey && operation.Start < connection.lastEnd
+		if operation.Key != connection.lastKey && operation.Start < connection.lastEnd {
+			usage.batchedCount++
+		}
 		connection.lastKey, connection.lastEnd = operation.Key, operation.End
 	}
 	if s.dependsOnUnknownLevel(request, source) {

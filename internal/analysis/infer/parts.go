@@ -10,7 +10,7 @@ import (
 
 // A large component is divided into parts, which are searched separately and in parallel.
 //
-// If only a few wide operations couple its keys, each part is a shard: some keys with their whole
+// If only a few wide operations couple its keys, and no pipelines do, each part is a shard: some keys with their whole
 // histories, and a copy of every wide operation. That is all the evidence that a grade uses.
 //
 // Otherwise each part is a window of time with a margin on both sides, and is graded as a recording that
@@ -87,19 +87,20 @@ type Division struct {
 // by another, or needs windows and has a host whose clock was not measured.
 func (c *Context) DivideComponent(componentID uint64, sample *ComponentSample, partSize int) Division {
 	division := Division{[]Part{{}}, c, sample.minHost != sample.maxHost}
-	isFed, hasDerivedState := false, false
+	isFed, hasDerivedState, hasManyBatches := false, false, false
 	for _, address := range c.Addresses {
 		if address.ComponentID == componentID {
-			isFed, hasDerivedState = isFed || address.isFed, hasDerivedState || address.HasDerivedState
+			isFed, hasDerivedState, hasManyBatches = isFed || address.isFed, hasDerivedState || address.HasDerivedState, hasManyBatches || address.HasManyBatches
 		}
 	}
+	isMeasured := !division.hasSeveralHosts || sample.maxClockError != UnknownError
 	switch partCount := min(sample.operationCount/partSize, maxPartCount); {
 	case partCount < minPartCount || isFed:
-	case !hasDerivedState && sample.wideCount*partCount*operationsPerCopy <= sample.operationCount:
+	case !hasDerivedState && sample.wideCount*partCount*operationsPerCopy <= sample.operationCount && !(hasManyBatches && isMeasured):
 		division.Parts = append(division.Parts, slices.Repeat([]Part{{isLaterShard: true}}, partCount-1)...)
 	case !division.hasSeveralHosts:
 		division.Parts = listWindows(sample.operations, partCount, 0)
-	case sample.maxClockError != UnknownError:
+	case isMeasured:
 		division.Parts = listWindows(sample.operations, partCount, int64(sample.maxClockError))
 	}
 	return division

@@ -117,6 +117,7 @@ func (w workload) simulate(seed uint64) (*recording, []*simulatedRequest) {
 		executed.position, executed.name = position, fmt.Sprint(position)
 		executed.execute(values)
 	}
+	recorded.context.Addresses[0].HasManyBatches = w.pipelineSize > 1
 	for _, sent := range requests {
 		recorded.addRequest(&sent.request)
 	}
@@ -254,6 +255,7 @@ func TestDividedComponents(t *testing.T) {
 		"windows":                    {8, 1200, 300, 4, 1, 1, append(slices.Repeat(singles, 3), "scan", "scan", "clear"), 1e5, 1e5},
 		"windows with unique values": {8, 1500, 3000, 1 << 40, 1, 1, append(slices.Repeat(singles, 3), "scan", "mset"), 1e5, 1e5},
 		"windows of opaque requests": {8, 1600, 300, 1 << 40, 1, 1, append(slices.Repeat(singles, 9), "script"), 1e5, 1e5},
+		"windows of pipelines":       {8, 500, 300, 1 << 40, 6, 1, singles, 2e4, 1e5},
 		"shards":                     {8, 1600, 300, 4, 1, 1, append(slices.Repeat(singles, 1000), "scan", "clear", "script"), 1e5, 1e5},
 	} {
 		t.Run(name, func(t *testing.T) {
