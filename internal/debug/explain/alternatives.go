@@ -217,7 +217,7 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 		replies = append(replies, g.findRecordedReply(subject, other))
 	}
 	if isAggregate(subject) {
-		return append(replies, format.ListNumberChanges(subject.received, nil)...)
+		return append(replies, format.ListNumberChanges(subject.received)...)
 	}
 	write, value := other.restored, g.getAlternativeValue(other)
 	if write == nil {
@@ -378,6 +378,9 @@ func (g *conflictGraph) isKnown(subject *operation, other alternative) bool {
 	write := cmp.Or(other.restored, other.undone)
 	if len(subject.Field) == 0 && len(write.Field) > 0 && g.countWritesOfActor(subject, write) > 1 {
 		return false // the other order moves all of those writes, and a reply is rewritten for one
+	}
+	if subject.isGuessed && !slices.ContainsFunc(g.listOverlapping(subject), func(other *operation) bool { return other.isWrite() && subject.hasObserved(other) }) {
+		return false // nothing shows where the reply has the value
 	}
 	return isFaithful(subject) && subject.KeyColumns == write.KeyColumns && (g.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.isInsert())
 }

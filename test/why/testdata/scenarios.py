@@ -1580,6 +1580,86 @@ def sql_check_violated_by_literal():
                 lambda _: run_sql("update link set " + ("mtu = 90000" if A else "note = 'spine'") + " where id = 1"))
 
 
+# Failures that no footprint explains.
+
+@scenario("overwritten_write", "rollback", "b ", quick=True)
+def command_with_wider_effect():
+    if not SETUP:
+        step(0 if A else 1)
+        send_command(f"set {NAME} mtu 9100" if A else f"rollback {NAME[:-1]}1")
+        if A:
+            step(2)
+            check(send_command(f"show {NAME} mtu") == "mtu 9100")
+
+
+@scenario("error", "Invalid input", "went on", roles="a", quick=True)
+def ignored_rejection():
+    if SETUP:
+        return send_command(f"set {NAME} vlan 1")
+    send_command(f"set {NAME} vlan 4095")
+    send_command(f"set {NAME} description quarantine")
+    check(send_command(f"show {NAME} vlan") == "vlan 4095")
+
+
+@scenario("intermediate_read", "prefixes", "b's")
+def set_read_during_rebuild():
+    key = get_key("prefixes")
+    if SETUP:
+        return get_redis().sadd(key, "p1", "p2", "p3"), get_redis().set(get_key("minimum"), 3)
+    step(1 if A else 0)
+    if A:
+        return check(len(get_redis().smembers(key)) >= int(get_redis().get(get_key("minimum"))))
+    get_redis().delete(key)
+    get_redis().sadd(key, "p1")
+    step(2)
+    get_redis().sadd(key, "p2")
+    get_redis().sadd(key, "p3")
+
+
+@scenario("unexpected_value", "field address", quick=True)
+def null_field_beside_other_write():
+    if SETUP:
+        return call_api("PUT", "device", json={"address": None, "comment": ""})
+    step(1 if A else 0)
+    if B:
+        return call_api("PATCH", "device", json={"comment": "racked"})
+    print(call_api("GET", "device").json()["address"]["ip"])
+
+
+@scenario("non_repeatable_read|check_then_act", "inventory", "b ")
+def sqlite_row_renamed():
+    import sqlite3
+    database = sqlite3.connect(get_path("inventory"), isolation_level=None)
+    if SETUP:
+        return database.executescript("create table nodes(name, audited); insert into nodes values ('sw1', 0)")
+    step(0 if A else 1)
+    if B:
+        return database.execute("update nodes set name = 'oslo'")
+    ((name,),) = database.execute("select name from nodes").fetchall()
+    send_command(f"version {NAME}")
+    step(2)
+    if not database.execute("update nodes set audited = 1 where name = ?", (name,)).rowcount:
+        sys.exit("verification failed")
+
+
+@scenario("error", "before it used any peer", "unrecognized option", roles="a")
+def program_with_discarded_error():
+    if A and subprocess.run(["ls", "--no-such-option"], stderr=subprocess.DEVNULL).returncode:
+        sys.exit("verification failed")
+
+
+@scenario("script_error", "NameError", roles="a")
+def traceback_only_in_log():
+    import logging
+    logging.basicConfig(filename=get_path("job.log"))
+    if A:
+        try:
+            eval("undefined_name")
+        except NameError:
+            logging.exception("job")
+            sys.exit("see the log")
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):

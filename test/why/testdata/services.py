@@ -125,9 +125,12 @@ class Device(socketserver.StreamRequestHandler):
         elif verb == "reserve":
             if settings.setdefault(("reserved", words[0]), words[1]) != words[1]:
                 return "ERROR resource busy"
+        elif verb == "rollback":
+            for key in [key for key in settings if key[0].startswith(words[0][:-1])]:
+                settings[key] = "1500"
         elif verb == "crash":
             self.connection.shutdown(socket.SHUT_RDWR)
-        elif verb in ("set", "mtu"):
+        elif verb in ("set", "mtu") and words[-1] != "4095":
             settings[tuple(words[:-1])] = words[-1]
         else:
             return "% Invalid input detected"

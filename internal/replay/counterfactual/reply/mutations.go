@@ -1,13 +1,14 @@
 package reply
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // Mutation is a well-formed reply that differs from the recorded one in one value, or in its rows.
@@ -18,11 +19,12 @@ type Mutation struct {
 	// IsAddition means that it supplies a value or an element where the recorded reply had none.
 	IsAddition bool
 	// rank is lower for a mutation that is more likely to change what a script decides.
-	rank int
+	rank        int
+	isIncrement bool
 }
 
 // maxLeafCount bounds the values of one reply that are mutated, and maxRemovalCount the rows, elements or lines that are removed singly.
-const maxLeafCount, maxRemovalCount = 24, 4
+const maxLeafCount, maxRemovalCount = 64, 4
 
 // missingValue is the Mutation.Old of a row, an element or a member that the recorded reply lacks.
 const missingValue = "(missing)"
@@ -69,12 +71,25 @@ func (f Format) ListMutations(reply []byte, dictionary []string) []Mutation {
 	})
 }
 
+var getIntegerPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`-?\b[0-9]{1,15}\b`) })
+
+// ListNumberChanges returns copies of the reply in which one of its first numbers is one less or one more.
+func (f Format) ListNumberChanges(reply []byte) (changed [][]byte) {
+	const maxChangeCount = 6
+	for _, mutation := range f.ListMutations(reply, nil) {
+		if mutation.isIncrement && len(changed) < maxChangeCount {
+			changed = append(changed, mutation.Reply)
+		}
+	}
+	return changed
+}
+
 // addMutation prefers a field that the dictionary names.
 func (m *mutator) addMutation(rank int, field, old string, reply []byte) {
 	if field != "" && !slices.Contains(m.words, field) {
 		rank = 2*rank + 2
 	}
-	m.mutations = append(m.mutations, Mutation{reply, field, old, old == "null" || old == missingValue, rank})
+	m.mutations = append(m.mutations, Mutation{Reply: reply, Field: field, Old: old, IsAddition: old == "null" || old == missingValue, rank: rank})
 }
 
 func (m *mutator) mutateRows(parsed *table) {
@@ -125,15 +140,18 @@ func (m *mutator) mutateCell(field string, cell []byte, encode func([]byte) []by
 		m.mutateText(field, "", func(text string) []byte { return encode([]byte(text)) })
 		return
 	}
-	switch parsed := parseJSON(cell); {
-	case parsed != nil && bytes.ContainsAny(cell, `"[{el`): // more than a number
-		m.mutateJSON(field, parsed, func(changed any) []byte { return encode(formatJSON(changed)) })
-	default:
+	switch parsed := parseJSON(cell).(type) {
+	case nil, json.Number:
 		m.mutateText(field, string(cell), func(text string) []byte { return encode([]byte(text)) })
+	default:
+		m.mutateJSON(field, parsed, func(changed any) []byte { return encode(formatJSON(changed)) })
 	}
 }
 
 func (m *mutator) mutateJSON(field string, value any, encode func(any) []byte) {
+	if m.leafCount++; m.leafCount > maxLeafCount {
+		return
+	}
 	switch value := value.(type) {
 	case map[string]any:
 		for _, name := range slices.Sorted(maps.Keys(value)) {
@@ -189,6 +207,7 @@ func (m *mutator) mutateText(field, text string, encode func(string) []byte) {
 		number, _ := strconv.ParseInt(text[span[0]:span[1]], 10, 64) // the pattern bounds it
 		for index, other := range slices.Concat([]int64{number - 1, number + 1}, m.numbers, []int64{0, 1000*number + 1}) {
 			m.addMutation(max(index-1, 0), field, text[span[0]:span[1]], encode(text[:span[0]]+strconv.FormatInt(other, 10)+text[span[1]:]))
+			m.mutations[len(m.mutations)-1].isIncrement = index < 2
 		}
 	}
 	trimmed := strings.TrimRight(text, "\r\n")

@@ -10,11 +10,8 @@ import (
 	"encoding/json"
 	"maps"
 	"reflect"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 )
 
 // table holds the values of a reply. A reply that says "absent" has no rows, and a nil cell is a null.
@@ -249,30 +246,4 @@ func (f Format) AddValue(reply []byte, valuesByField map[string][]byte) []byte {
 		}
 		return parsed.rows
 	})
-}
-
-var getIntegerPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`-?\b[0-9]{1,15}\b`) })
-
-// ListNumberChanges returns copies of the reply in which one of its first numbers is one less, one more, or one of others.
-func (f Format) ListNumberChanges(reply []byte, others []int64) (changed [][]byte) {
-	const maxNumberCount = 3
-	parsed, numberCount := f.parseTable(reply), 0
-	if parsed == nil {
-		return nil
-	}
-	for _, row := range parsed.rows {
-		for index, cell := range row {
-			for _, span := range getIntegerPattern().FindAllIndex(cell, maxNumberCount-numberCount) {
-				number, _ := strconv.ParseInt(string(cell[span[0]:span[1]]), 10, 64) // the pattern bounds it
-				for _, other := range append([]int64{number - 1, number + 1}, others...) {
-					if row[index] = slices.Concat(cell[:span[0]], strconv.AppendInt(nil, other, 10), cell[span[1]:]); other != number {
-						changed = append(changed, parsed.encode(parsed.rows))
-					}
-				}
-				row[index] = cell
-				numberCount++
-			}
-		}
-	}
-	return changed
 }

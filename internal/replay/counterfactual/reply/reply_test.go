@@ -2,6 +2,7 @@ package reply
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -32,10 +33,10 @@ func TestEditsKeepTheFraming(t *testing.T) {
 	for name, example := range examples {
 		format, present := FindFormat(name), []byte(example.present)
 		for edit, replies := range map[string][2]string{
-			"ReplaceValue":      {string(format.ReplaceValue(present, "v", []byte("7"), []byte("12"))), example.changed},
-			"RemoveValue":       {string(format.RemoveValue(present)), example.absent},
-			"AddValue":          {string(format.AddValue([]byte(example.absent), map[string][]byte{"": []byte("7"), "v": []byte("7")})), example.present},
-			"ListNumberChanges": {string(format.ListNumberChanges(present, []int64{12})[2]), example.changed},
+			"ReplaceValue":  {string(format.ReplaceValue(present, "v", []byte("7"), []byte("12"))), example.changed},
+			"RemoveValue":   {string(format.RemoveValue(present)), example.absent},
+			"AddValue":      {string(format.AddValue([]byte(example.absent), map[string][]byte{"": []byte("7"), "v": []byte("7")})), example.present},
+			"ListMutations": {findMutation(format.ListMutations(present, []string{"12"}), example.changed), example.changed},
 		} {
 			if replies[0] != replies[1] {
 				t.Errorf("%s of %s returned %q, expected %q", edit, name, replies[0], replies[1])
@@ -43,6 +44,32 @@ func TestEditsKeepTheFraming(t *testing.T) {
 		}
 		if edited := format.ReplaceValue(present, "", []byte("other"), []byte("12")); edited != nil {
 			t.Errorf("%s replaced a value that the reply lacks: %q", name, edited)
+		}
+	}
+}
+
+func findMutation(mutations []Mutation, expected string) string {
+	for _, mutation := range mutations {
+		if string(mutation.Reply) == expected {
+			return expected
+		}
+	}
+	return ""
+}
+
+func TestMutationsNameTheirField(t *testing.T) {
+	mutations := FindFormat("").ListMutations([]byte(`{"ip":null,"state":"down","tags":[]}`), []string{"up", "site"})
+	for reply, expected := range map[string]Mutation{
+		`{"ip":null,"state":"up","tags":[]}`:              {Field: "state", Old: "down"},
+		`{"ip":{},"state":"down","tags":[]}`:              {Field: "ip", Old: "null", IsAddition: true},
+		`{"ip":null,"state":"down","tags":["1"]}`:         {Field: "tags", Old: missingValue, IsAddition: true},
+		`{"ip":null,"site":"1","state":"down","tags":[]}`: {Field: "site", Old: missingValue, IsAddition: true},
+	} {
+		index := slices.IndexFunc(mutations, func(mutation Mutation) bool { return string(mutation.Reply) == reply })
+		if index < 0 {
+			t.Errorf("no mutation is %s", reply)
+		} else if actual := mutations[index]; actual.Field != expected.Field || actual.Old != expected.Old || actual.IsAddition != expected.IsAddition {
+			t.Errorf("the mutation is %+v, expected %+v", actual, expected)
 		}
 	}
 }
@@ -71,7 +98,7 @@ func FuzzEdits(f *testing.F) {
 		format.SwapValues(reply, value, []byte("12"))
 		format.RemoveValue(reply, value)
 		format.AddValue(reply, map[string][]byte{"": value})
-		format.ListNumberChanges(reply, nil)
+		format.ListMutations(reply, []string{string(value), "12"})
 		format.NewSuccess(reply, value)
 		if !bytes.Equal(reply, original) {
 			t.Errorf("an edit changed its argument %q to %q", original, reply)
