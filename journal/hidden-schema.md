@@ -53,6 +53,7 @@ less order than an opaque one. A rule for each needs the schema. Covers between 
 So a write gets an edge to and from each request that it does not overlap, reduced to the last preceding writes and without the pairs that a stronger edge between the same two actors implies.
 The edges have a rule of their own, so that the others still say something about tables and `why` can ignore them. On two saturated recordings of the order check (seed 77) they added 7,323 edges to 11,812 for MariaDB and 7,698 to 10,486 for PostgreSQL.
 The indexes grew from 421 to 625 kB and from 396 to 618 kB. No edge was rejected, and both replayed live.
+The same reasoning holds for HTTP servers and devices, so they get these edges too. Redis and etcd do not: their requests name every key that they use.
 
 ## Not solved
 

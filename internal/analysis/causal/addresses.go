@@ -101,7 +101,7 @@ func (i *inference) listCoupledComponents(fed map[uint64][]uint64) map[uint64]in
 		usage, id := &i.addresses.addresses[index].usage, address.ComponentID
 		isOpaque := usage.operationCount == 0
 		operationCounts[id] += usage.operationCount
-		hasBatches[id], hasOverlaps[id] = hasBatches[id] || usage.batchedCount > 0, hasOverlaps[id] || address.HasManyBatches || isOpaque || usage.hasWideFootprints || address.HasDerivedState
+		hasBatches[id], hasOverlaps[id] = hasBatches[id] || usage.batchedCount > 0, hasOverlaps[id] || address.HasManyBatches || isOpaque || usage.hasWideFootprints || address.HasHiddenSchema()
 	}
 	for _, targets := range fed {
 		for _, id := range targets {

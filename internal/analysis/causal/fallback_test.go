@@ -89,3 +89,17 @@ func TestEveryWriteIsOrderedAgainstTheStatementsThatItDoesNotOverlap(t *testing.
 		t.Errorf("%d edges for %d statements, expected at most two each", unseenCount, len(statements))
 	}
 }
+
+func TestWritesToDifferentResourcesAndSettingsAreOrdered(t *testing.T) {
+	const noContent, prompt = "HTTP/1.1 204 No Content\r\n\r\n", "\r\nr1(config)#"
+	s := newScenario()
+	s.hasUnseenConflicts = true
+	s.addClient("p", "10.0.0.1", "10.0.0.100:80").addExchange("port", 0, 5, "DELETE /ports/1 HTTP/1.1\r\n\r\n", noContent)
+	s.addClient("q", "10.0.0.1", "10.0.0.100:80").addExchange("link", 10, 15, "DELETE /links/2 HTTP/1.1\r\n\r\n", noContent)
+	for index, line := range []string{"ip routing", "hostname r1"} {
+		session := s.addClient(fmt.Sprint("session", index), "10.0.0.1", "10.0.0.101:23")
+		session.ReceivePayload(storeSocket, "r1(config)#")
+		session.addExchange(line, 100+20*index, 105+20*index, line+"\n", line+prompt)
+	}
+	s.requireEdges(t, "port -> link unseen_conflict guess", "ip routing -> hostname r1 unseen_conflict guess")
+}

@@ -6,10 +6,15 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-// The traffic of a database does not show its schema. Through a view, a trigger, a collation or a table without
-// transactions, any write may conflict with any other request, and no value need reveal it. So the decoded
-// footprints only add to what an opaque server would get: a write and another actor's request that do not overlap
-// in time are always ordered. The direction of such an edge is certain, and the conflict is the guess.
+// The traffic of a database, an API or a device does not show its schema. Through a view, a trigger, a collation, a table
+// without transactions or settings that depend on each other, any write may conflict with any other request, and no value need
+// reveal it. So the decoded footprints only add to what an opaque server would get: a write and another actor's request that
+// do not overlap in time are always ordered. The direction of such an edge is certain, and the conflict is the guess.
+
+// HasHiddenSchema reports whether the address is such a server. In Redis and etcd, a request names all the keys that it uses.
+func (a *Address) HasHiddenSchema() bool {
+	return a.HasDerivedState || a.Protocol == "device" || a.Protocol == "netconf" || a.Protocol == "snmp"
+}
 
 // timedRequest is the first and the last operation of a request.
 type timedRequest struct {
@@ -32,7 +37,7 @@ type edgeSource struct {
 
 // noteEdge keeps an edge that OrderComponent emits, so that emitUnseenConflicts does not repeat it.
 func (g *group) noteEdge(from, to *Operation, graded grade) {
-	if g.edgeSources != nil && graded.confidence > Guess && graded.rule != RuleUnseenConflict && graded.rule != RuleStaleRead {
+	if g.edgeSources != nil && (graded.confidence > Guess || isBefore(from, to)) && graded.rule != RuleUnseenConflict && graded.rule != RuleStaleRead {
 		name := requestName{to.Process, to.Request}
 		g.edgeSources[name] = append(g.edgeSources[name], edgeSource{from.getActor(), from.Start})
 	}

@@ -48,7 +48,7 @@ type group struct {
 	// hasUnknownWriter is Address.hasUnknownWriter, or means that the group itself shows such a writer.
 	hasUnknownWriter bool
 
-	// edgeSources is nil unless the group is a database; see noteEdge.
+	// edgeSources is nil unless the component has a hidden schema; see noteEdge.
 	edgeSources map[requestName][]edgeSource
 
 	// While isHoldingEdges, Orderer.edges is not emitted and edgeKeys has the Key of each edge.
@@ -114,7 +114,7 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	if own.Protocol == "http" {
 		o.listResponses(&found)
 	}
-	if own.Protocol == "postgres" || own.Protocol == "mysql" {
+	if own.HasHiddenSchema() {
 		o.group.edgeSources = map[requestName][]edgeSource{}
 	}
 	order := o.orderRegions()

@@ -52,7 +52,7 @@ const (
 	RuleRequestReply                                    // one process sent a request, and another received its reply
 	RuleCachedCopy                                      // a cache answered a request with the response to an earlier one
 	RuleStaleRead                                       // a read missed an earlier write; replay does not enforce it
-	RuleUnseenConflict                                  // a write and another request to a database did not overlap, and its schema may link them
+	RuleUnseenConflict                                  // a write and another request to a server did not overlap, and its schema may link them
 )
 
 var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",

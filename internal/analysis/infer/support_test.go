@@ -97,10 +97,11 @@ func forEachGroup(operations []infer.Operation, getGroup func(*infer.Operation) 
 	}
 }
 
-// inferEdges surveys the addresses, and then orders each component.
+// inferEdges surveys the addresses, and then orders each component. It leaves out RuleUnseenConflict,
+// which would hide an ordering that the other rules miss. Package causal tests that rule.
 func (r *recording) inferEdges() (edges []infer.Edge) {
 	orderer := infer.NewOrderer(&r.context, func(batch []infer.Edge) []infer.Edge {
-		edges = append(edges, batch...)
+		edges = append(edges, slices.DeleteFunc(batch, func(edge infer.Edge) bool { return edge.Rule == infer.RuleUnseenConflict })...)
 		return batch
 	})
 	survey, getKey := infer.NewSurvey(&r.context), func(operation *infer.Operation) uint64 { return operation.Key }
