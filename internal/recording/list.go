@@ -168,10 +168,18 @@ func (c *Catalog) SummarizeRun(ctx context.Context, run *quorum.Run) (status Run
 	isReadOnly.Store(true)
 	if status = DescribeRun(run); !status.IsSealed {
 		err = c.summarizeUnsealed(ctx, run, &status, &isReadOnly)
-	} else if status.needsMigration() || status.isTruncated() {
+	} else if status.needsMigration() || status.IsTruncated() {
 		err = c.completeSummary(ctx, &status.Summary)
 	}
 	return status, err
+}
+
+// CompleteStatus gives a listed run all its peers, resources and failures, of which a saved summary has only the first.
+func (c *Catalog) CompleteStatus(ctx context.Context, status *RunStatus) error {
+	if !status.IsSealed {
+		return nil
+	}
+	return c.completeSummary(ctx, &status.Summary)
 }
 
 // completeSummary computes a saved summary again from its manifest, with all peers and failures.

@@ -88,8 +88,8 @@ type Summary struct {
 	ResourceCount int            `json:"resource_count,omitempty"`
 }
 
-// isTruncated reports whether the manifest may have more peers, resources or failures than the summary.
-func (s *Summary) isTruncated() bool {
+// IsTruncated reports whether the manifest may have more peers, resources or failures than the summary.
+func (s *Summary) IsTruncated() bool {
 	return len(s.Peers) < s.PeerCount || len(s.Resources) < s.ResourceCount || len(s.Failures) == maxFailureCount
 }
 

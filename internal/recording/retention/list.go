@@ -38,7 +38,11 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 		}
 	}
 	options := catalog.GetOptions()
-	neighbors, statuses := policy{options.Retention}.findNeighbors(subjects), make([]Status, len(listed))
+	rules := policy{options.Retention}
+	if slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return isClean(&status.Summary) }) {
+		rules.completeSubjects(ctx, catalog, subjects)
+	}
+	neighbors, statuses := rules.findNeighbors(subjects), make([]Status, len(listed))
 	return statuses, parallel.RunWithLimit(ctx, len(listed), runConcurrency, func(ctx context.Context, index int) error {
 		status := &statuses[index]
 		status.RunStatus = listed[index]
@@ -58,6 +62,22 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 		slices.Sort(status.KeptFor)
 		if status.KeptFor = slices.Compact(status.KeptFor); len(status.KeptFor) == 0 {
 			status.ExpiryTime = getExpiryTime(ctx, options, &status.RunStatus)
+		}
+		return nil
+	})
+}
+
+// completeSubjects reads the manifests that the stores read to find neighbors: those of failed runs, and of the runs that overlap one.
+func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog, subjects []subject) {
+	var lifetimes []recording.Interval
+	for _, run := range subjects {
+		if run.IsFailed() || run.IsRunning {
+			lifetimes = append(lifetimes, run.listLifetimes()...)
+		}
+	}
+	_ = parallel.RunWithLimit(ctx, len(subjects), runConcurrency, func(ctx context.Context, index int) error {
+		if run := subjects[index]; run.IsTruncated() && overlaps(run.listLifetimes(), lifetimes, p.getOverlapMargin()) {
+			_ = catalog.CompleteStatus(ctx, run.RunStatus) // one unreadable manifest must not hide the listing
 		}
 		return nil
 	})

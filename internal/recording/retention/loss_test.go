@@ -96,6 +96,9 @@ func TestEveryFailedStartOfAReusedNameKeepsItsNeighbors(t *testing.T) {
 	f.runMaintenance()
 	f.expireRuns()
 	f.requireRuns("cron", "writer")
+	statuses, err := ListRuns(f.ctx, f.newCatalog(), recording.Filter{RunPattern: "writer"})
+	requireNoError(t, err)
+	requireEqual(t, "what keeps the writer", statuses[0].KeptFor, []string{"cron"})
 }
 
 func TestNeighborLimitAppliesToEachFailedStartAndSparesReusedNames(t *testing.T) {
