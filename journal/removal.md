@@ -121,6 +121,7 @@ combinations, a tombstone that waits for a pin's copy, and a look at the restore
 | **A set of histories, taken over only after a complete copy** | Chosen. Three empty stores may each found one at the same moment, so a disk relies on its own only once both peers have had it |
 
 The price is that a backup which is restored into a rebuilt group brings back what was removed after it was taken. That is what restoring a backup means.
+Backups on two stores used to split the group, and the third store's log advised deleting their directories, although the two had been confirming writes. They now merge in the same way.
 
 **One store's tombstone, with the third store down,** is either a saved `rm` that the second store missed, or wrong. The client cannot tell, but the second store can: it copies a signed
 tombstone within 250 ms. The listing waits for that, and otherwise shows the object and is not verified. Letting the first store say whether its tombstone was signed would need no wait, but takes

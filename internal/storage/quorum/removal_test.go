@@ -263,3 +263,33 @@ func TestDiskThatReturnsToARebuiltGroupKeepsItsData(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoRestoredBackupsRejoinTheThirdStoreWithWhatTheySavedMeanwhile(t *testing.T) {
+	t.Parallel()
+	epochLength := time.Hour
+	cluster := storetest.StartGroups(t, 1, func(_ int, options *store.Options) { options.EpochLength = epochLength })
+	client, backups := cluster.NewClient(pki.RoleAdmin), []string{t.TempDir(), t.TempDir()}
+	requireSuccess(t, client.PutRecord(t.Context(), "early", "record", nil))
+	cluster.WaitUntilReplicated()
+	epochLength = 20 * time.Millisecond
+	for index := range quorum.GroupSize {
+		if cluster.StopStore(index); index < len(backups) {
+			requireSuccess(t, os.CopyFS(backups[index], os.DirFS(cluster.GetDirectory(index))))
+		}
+		cluster.StartStore(index)
+	}
+	cluster.WaitUntil("the backups are stale", func() bool { return cluster.GetStatus(2).Epoch >= 8 })
+	requireSuccess(t, client.PutRecord(t.Context(), "later", "record", nil))
+	cluster.WaitUntilReplicated()
+	epochLength = time.Hour
+	cluster.StopStore(2)
+	for index, backup := range backups {
+		cluster.EraseStore(index)
+		requireSuccess(t, os.CopyFS(cluster.GetDirectory(index), os.DirFS(backup)))
+	}
+	cluster.StartStore(0)
+	cluster.StartStore(1)
+	requireSuccess(t, client.PutRecord(t.Context(), "meanwhile", "record", nil))
+	cluster.StartStore(2)
+	requireRunNames(t, cluster, client, "early", "later", "meanwhile")
+}

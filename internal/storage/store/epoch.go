@@ -126,8 +126,11 @@ func (e *engine) notePeerEpoch(peerIndex int, encodedStatus []byte) bool {
 	}
 	own := state.number.Load()
 	// Two peers without any history are ahead only because they have adopted the epoch of a disk that is gone.
-	if isUnrelated := state.isForeign(peerIndex) || state.hasAnswered[1-peerIndex] && !state.hasSuccessor(); isUnrelated && status.Epoch > own && state.number.CompareAndSwap(own, status.Epoch) {
-		e.logger.Warn("a peer has data of another history; both will keep all of it", "peer", e.options.Peers[peerIndex].Name)
+	isUnrelated := state.isForeign(peerIndex) || state.hasAnswered[1-peerIndex] && !state.hasSuccessor()
+	// Two old disks are a quorum, and may have saved data that the third store lacks.
+	isRestoredPair := state.isConfirmed && status.Epoch > own+staleDistance
+	if (isUnrelated || isRestoredPair) && status.Epoch > own && state.number.CompareAndSwap(own, status.Epoch) {
+		e.logger.Warn("a peer is epochs ahead and may lack this store's data; both will keep all that they have", "peer", e.options.Peers[peerIndex].Name)
 		own = status.Epoch
 		e.journal.checkpointWakeup.notify()
 	}
@@ -145,7 +148,7 @@ func (e *engine) notePeerEpoch(peerIndex int, encodedStatus []byte) bool {
 	}
 	isPeerStale := status.Epoch+staleDistance < own
 	if isPeerStale && isChanged && status.Epoch > 0 {
-		e.logger.Warn("ignoring a peer whose data directory is too old; if it does not empty that by itself, stop it and delete the directory",
+		e.logger.Warn("ignoring a peer whose data directory is too old, until it has emptied that or joined this epoch",
 			"peer", e.options.Peers[peerIndex].Name, "its_epoch", status.Epoch, "epoch", own)
 	}
 	return state.isConfirmed && !isPeerStale
