@@ -65,9 +65,51 @@ On 16 further recordings, 15 were reproduced within 50 s. The other got further 
 Two faults were found only by the test of a changed schema. The MySQL decoder calls an error of a compound statement acknowledged, so a failed restore went unnoticed.
 That had hidden the second: MariaDB reduces `SELECT *` inside `EXISTS` to one column, so the check of the restored rows always failed.
 
-## What remains
+## The first measurement with restores
 
 Seeds 901 to 903, which nothing was tuned on, gave 25 of 27 idle and 25 of 27 saturated recordings. The first two seeds ran on the build before the two faults above were fixed. The target of 99% is missed.
 One divergence came from a pair about 300 steps back, probably beyond the 48 suspects, and one was a 23505 from concurrent upserts. A MariaDB lock wait and a replay that ran out of 3 minutes were not traced.
 
 A run in which many pairs are wrong is slow, and a database that cannot be restored has only the greedy search. Snapshots of PostgreSQL that a locking statement takes cause most restores.
+
+## A restore could lose data
+
+Reading the two restore scripts showed these ways to lose rows that the user had loaded:
+
+| Server | Cause |
+|---|---|
+| MariaDB | `TRUNCATE` commits at once, and the only copy was in temporary tables. An error, a crash or an interrupt left the tables empty, and a trigger's changes stayed even when the check found them |
+| MariaDB | The check compared by collation, so it missed a trigger that changed only the letter case |
+| PostgreSQL | A table without plain columns was emptied and not refilled, `TRUNCATE` of a parent reaches foreign partitions, and `setval` is not rolled back |
+| Both | What another client wrote after the checkpoint was discarded, in MariaDB in every database of the server |
+
+The options for the last were these:
+
+- **Search on a clone, and send only the last attempt to the user's database.** It overwrites nothing, but doubles the time of every replay, leaves a database behind after a crash, and needs `TEMPLATE`, which MariaDB lacks.
+- **Check who wrote each row.** `xmin` shows neither deletions nor which subtransactions were ours, and InnoDB shows nothing.
+- **Chosen: account for sessions.** The server's count of all sessions must have grown by exactly those that the replay opened, and each older session must be idle since the checkpoint. It also refuses after a client that only read.
+  It does not see a PostgreSQL background worker that starts and ends between two checks, such as a job of pg_cron in that mode.
+
+The check runs again while the restore holds its locks, and all rows are compared before the commit. That comparison caught a fault of the new code at once: MariaDB resets `sql_mode` at the end of a
+compound statement, so a row with the ID 0 came back with a generated one.
+
+## Races inside statements
+
+Of 86 new recordings, 4 diverged, and no order of whole statements fixed any of them.
+
+| Recording | Cause | Change |
+|---|---|---|
+| MariaDB, REPEATABLE READ | `UPDATE ... IN (0, 1)` held row 0 and waited for row 1, whose holder asked for row 0 and was the victim. Both edges between the two requests are right, and the wrong one was dropped from the cycle | The edge into the victim gives way |
+| PostgreSQL, REPEATABLE READ | A join met a changed row first, and failed with 40001. On the scratch server it met a locked row first, since undone trials move rows | The error is imposed and counted |
+| PostgreSQL, threads | Two upserts inserted one row at once, and the index that was not the arbiter raised 23505 | The error is imposed and counted, if a write of that row overlapped |
+| PostgreSQL, threads | An `UPDATE ... WHERE vlan = 40` outside a transaction chose its rows before another commit, and committed after a later read | An attempt may execute a statement and commit it later |
+
+Wrong guess for the last: that all writes between the two should go first. Two that were answered after the statement then overtook a read. Splitting every such statement into an execution and a commit was rejected,
+since an early execution holds locks that the greedy search cannot give back.
+
+Every `UPDATE` has an indirect write of its whole row, so all updates of a row had counted as suspects of a wrong value, and 48 of them hid the cause. Suspects are now rated by column, and beyond the 48 the search follows
+the writers of what the failed statement read, back to a read that confirmed the value. A test with 96 updates of another column in between needs 1 restore.
+On 16 saturated recordings that were reproduced before and after, the attempts were 36 and 35, so this helps only distant causes.
+
+Restoring from a later point was not built. Six saturated clients almost never have a moment without an open transaction, and a snapshot cannot be restored, so a result would need one more attempt from the start.
+Of those 16 recordings, 14 needed at most two restores, for which that is no gain.

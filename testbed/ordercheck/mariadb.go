@@ -57,8 +57,8 @@ func startMariaDB(ctx context.Context, s *service) error {
 	port, err := s.programs.StartProgram(ctx, services.Program{
 		Name: "mariadb",
 		GetCommands: func(port string) (server, probe []string) {
-			const start = `exec /usr/sbin/mariadbd --no-defaults --datadir="$PWD" --socket="$PWD/socket" --bind-address=127.0.0.1 --port="$0"` +
-				` --skip-grant-tables --innodb-flush-log-at-trx-commit=0 --innodb-log-file-size=16M --gdb` // --gdb lets SIGINT end it
+			const start = `exec /usr/sbin/mariadbd --no-defaults --datadir="$PWD" --tmpdir="$PWD" --socket="$PWD/socket" --bind-address=127.0.0.1 --port="$0"` +
+				` --skip-grant-tables --innodb-flush-log-at-trx-commit=0 --innodb-log-file-size=16M --gdb` // --gdb lets SIGINT end it, and a server that starts empties its tmpdir
 			return []string{"sh", "-c", start, port}, []string{"mariadb", "--no-defaults", "-h", "127.0.0.1", "-P", port, "-u", "fleet", "-e", setup}
 		},
 	})

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ const (
 	// After a divergence, the latest maxSuspectCount steps that overlap the failed one are examined, and then up to
 	// maxSourceCount in all that may have supplied a value to it.
 	maxSuspectCount, maxSourceCount = 48, 512
+	// suspectsPerCost more recent suspects add 1 to the cost of a pair.
+	suspectsPerCost = 6
 	// staleAlternativeDistance is the progress, in requests, after which the alternatives of an earlier divergence are dropped.
 	staleAlternativeDistance = 100
 )
@@ -34,6 +37,7 @@ const (
 	costAgainstReplies = 3  // the reversed order is not that of the recorded replies
 	costSpan           = 2  // one statement is executed before another and committed after it
 	costKnownMismatch  = 6  // a trial has shown that the reply differs at the earlier point too
+	costRecordedValue  = -6 // the write of the recorded value then comes last
 	costFurtherPair    = 12 // it builds on a pass that made no progress
 )
 
@@ -170,7 +174,8 @@ type suspect struct {
 func (q *sequencer) listSuspects() (suspects []suspect, snapshot *step) {
 	failed := q.failedStep
 	snapshot = failed
-	isBlocked := failed.wouldWait && failed.statement.rejection != protocol.RejectionSerialization
+	// A reply that differed before the lock was taken shows that the lock is not the cause.
+	isBlocked := failed.wouldWait && len(failed.mismatchVersions) == 0 && failed.statement.rejection != protocol.RejectionSerialization
 	for earlier := failed; earlier != nil && !isBlocked && earlier.statement.transaction.ID == failed.statement.transaction.ID; earlier = earlier.previous {
 		if earlier.statement.transaction.TakesSnapshot {
 			snapshot = earlier
@@ -264,10 +269,25 @@ func mayHaveSupplied(writer, failed *step, isConfirmed map[cell]bool) bool {
 	})
 }
 
+// overwritesRecordedValue reports whether source wrote a value that reader got in the recording, and overwriter another to the same cell.
+func overwritesRecordedValue(overwriter, source, reader *step) bool {
+	hasWrite := func(writer *step, read *protocol.Operation, isSameValue bool) bool {
+		return slices.ContainsFunc(writer.statement.writes, func(write protocol.Operation) bool {
+			return len(write.Field) > 0 && protocol.MayOverlap(&write, read) && bytes.Equal(write.Value.Bytes, read.Value.Bytes) == isSameValue
+		})
+	}
+	return slices.ContainsFunc(reader.statement.footprints, func(read protocol.Operation) bool {
+		return read.Kind == protocol.KindRead && read.Value.State == protocol.StateKnown && hasWrite(source, &read, true) && hasWrite(overwriter, &read, false)
+	})
+}
+
 // ratePair returns the cost of reversing two suspects, by how likely their order is to matter to the failed step.
 func (q *sequencer) ratePair(first, second suspect, snapshot *step) (cost int) {
 	if cost = first.cost + second.cost; compareReplyTimes(first.step, second.step) > 0 {
 		cost += costAgainstReplies
+	}
+	if overwritesRecordedValue(first.step, second.step, q.failedStep) {
+		cost += costRecordedValue
 	}
 	if second.step == snapshot {
 		first, second = second, first
@@ -301,7 +321,7 @@ func (q *sequencer) listAlternatives(parent alternative) (alternatives []alterna
 			hasConflictingPair = hasConflictingPair || max(first.cost, second.cost, rateConflict(first.step, second.step)) < costNoConflict
 			cost := parent.cost + q.ratePair(first, second, snapshot)
 			if first.step != snapshot && second.step != snapshot {
-				cost += rank / 2
+				cost += rank/2 + min(index, maxSuspectCount)/suspectsPerCost
 			}
 			if slices.Contains(first.mismatchVersions, q.actions[second.actionIndex].version) {
 				cost += costKnownMismatch
@@ -337,16 +357,25 @@ func (q *sequencer) listSpanReversals(statement *step, spanned suspect) (reversa
 	return append(reversals, reversal{statement, spanned.step, true})
 }
 
-// countReversedEdges returns the number of requests that were complete before one that an inferred edge puts first.
-func (q *sequencer) countReversedEdges() (count int) {
+// countReversedEdges returns the number of requests that were complete before one that an inferred
+// edge puts first, and the number of those edges that are more than guesses.
+func (q *sequencer) countReversedEdges() (reorderedCount, unenforcedCount int) {
 	doneIndexes := map[*effect]int{}
 	for _, current := range q.steps {
 		doneIndexes[current.effect] = current.doneIndex
 	}
 	for _, current := range q.steps {
-		if !current.isSnapshot && slices.ContainsFunc(current.dependencies, func(edge *dependency) bool { return doneIndexes[edge.from] > current.doneIndex }) {
-			count++
+		isReordered := false
+		for _, edge := range current.dependencies {
+			if !current.isSnapshot && doneIndexes[edge.from] > current.doneIndex {
+				if isReordered = true; edge.strength >= strengthLockFailure {
+					unenforcedCount++
+				}
+			}
+		}
+		if isReordered {
+			reorderedCount++
 		}
 	}
-	return count
+	return reorderedCount, unenforcedCount
 }

@@ -27,7 +27,7 @@ const (
 	// strengthClock is that of the order of requests that did not overlap.
 	strengthClock
 	// strengthLockFailure is that of a likely or proven edge to a request that failed at a lock, from one that overlapped
-	// it. The holder may have been in progress, waiting for another lock, so this edge is the first of a deadlock to give way.
+	// it. The holder may have been in progress, waiting for another lock, so the edge does not order the whole requests.
 	strengthLockFailure
 	strengthLikely
 	strengthProven

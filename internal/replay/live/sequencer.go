@@ -147,7 +147,7 @@ func (q *sequencer) admitSteps() {
 	for ; len(q.bySendTime) > 0 && (len(q.byReplyTime) == 0 || !q.bySendTime[0].SendTime.After(q.byReplyTime[0].getReplyTime())); q.bySendTime = q.bySendTime[1:] {
 		pending = append(pending, q.bySendTime[0])
 	}
-	// An edge outranks the times, which come from different clocks.
+	// An edge outranks the times, unless it is a guess and they come from one clock.
 	for len(pending) > 0 {
 		current := pending[len(pending)-1]
 		if pending = pending[:len(pending)-1]; current == nil || current.isAdmitted || current.isDone {
@@ -155,7 +155,12 @@ func (q *sequencer) admitSteps() {
 		}
 		index, _ := slices.BinarySearchFunc(q.admitted, current, compareReplyTimes)
 		current.isAdmitted, q.admitted = true, slices.Insert(q.admitted, index, current)
-		pending = append(append(append(pending, current.previous), current.predecessors...), current.requiredToEnd...)
+		pending = append(append(append(pending, current.previous), current.required...), current.requiredToEnd...)
+		for _, earlier := range current.predecessors {
+			if !q.standIn.hasSameClock(earlier.effect, current.effect) {
+				pending = append(pending, earlier)
+			}
+		}
 	}
 	q.admitted = slices.DeleteFunc(q.admitted, func(current *step) bool { return current.isDone })
 }
@@ -163,6 +168,7 @@ func (q *sequencer) admitSteps() {
 // selectStep returns the step to try next. isLastResort means that it has been tried on the current state, and that nothing better is left.
 func (q *sequencer) selectStep() (next *step, isLastResort bool) {
 	var first, ready, victim, unready, deferred *step
+	isLockAwaited := false // by a step with an earlier reply, which should get it first
 	for _, current := range q.admitted {
 		if current.previous != nil && !current.previous.isDone || slices.ContainsFunc(current.required, func(earlier *step) bool { return !earlier.isDone }) {
 			continue
@@ -178,9 +184,10 @@ func (q *sequencer) selectStep() (next *step, isLastResort bool) {
 		case current.triedVersion == q.version && current.statement.mayBeVictim() && !current.isWaiting && !current.isPremature():
 			victim = cmp.Or(victim, current)
 		case current.triedVersion == q.version, current.isWaiting:
+			isLockAwaited = isLockAwaited || current.wouldWait && !current.statement.isObserver
 		case current.isEager && !current.isUncommitted, current.statement.isObserver && current.statement.transaction.TakesSnapshot && q.isReady(current):
 			return current, false
-		case ready == nil && (victim == nil || !current.statement.mayWait) && q.isReady(current):
+		case ready == nil && (victim == nil && !isLockAwaited || !current.statement.mayWait) && q.isReady(current):
 			ready = current
 		default:
 			unready = cmp.Or(unready, current)

@@ -73,7 +73,7 @@ type Counts struct {
 	ReorderedCount int
 	// RestartCount is how often a scratch database was restored to try another order.
 	RestartCount int
-	// UnenforcedCount proven and likely edges lay on a cycle of whole requests, and were dropped.
+	// UnenforcedCount proven and likely edges lay on a cycle of whole requests, or came from a request that was still in progress.
 	UnenforcedCount int
 }
 
@@ -413,11 +413,12 @@ func (s *StandIn) countRestart() {
 	s.restartCount++
 }
 
-func (s *StandIn) finishSequencer(reorderedCount int) {
+func (s *StandIn) finishSequencer(reorderedCount, unenforcedCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.activeCount--
 	s.reorderedCount += reorderedCount
+	s.unenforcedCount += unenforcedCount
 }
 
 // GetCounts is final after Finish.

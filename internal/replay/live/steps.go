@@ -107,7 +107,7 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 			// A statement that has waited for a lock began before the request that released it.
 			mayBeginEarlier := current.isSnapshot || current.isBlocking && created.statements.WaitAtLock != "" && earlier.overlapsEffect(current.effect) &&
 				(current.isEager || current.statement.isObserver) && !current.statement.hasFailedAtLock()
-			isRequired := edge.strength >= strengthLockFailure
+			isRequired := edge.strength >= strengthLikely
 			if isRequired && mayBeginEarlier && !current.isSnapshot {
 				current.requiredToEnd = append(current.requiredToEnd, earlier)
 			}
@@ -131,9 +131,13 @@ func splitSnapshot(statement *effect) *step {
 	return &step{effect: snapshot, isSnapshot: true}
 }
 
+func (s *StandIn) hasSameClock(first, second *effect) bool {
+	return s.summaries[first.id.Process].Script.BootID == s.summaries[second.id.Process].Script.BootID
+}
+
 // contradictsClock reports whether an edge leads from a request to one that the same host saw answered before it was sent.
 func (s *StandIn) contradictsClock(edge *dependency) bool {
-	return s.summaries[edge.from.id.Process].Script.BootID == s.summaries[edge.to.id.Process].Script.BootID && edge.to.hasReply && edge.from.SendTime.After(edge.to.getReplyTime())
+	return s.hasSameClock(edge.from, edge.to) && edge.to.hasReply && edge.from.SendTime.After(edge.to.getReplyTime())
 }
 
 // isEdgeNeeded reports whether an inferred edge says more about two requests than their trials and the times of their replies.
