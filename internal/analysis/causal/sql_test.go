@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 const postgresAddress = "10.0.0.100:5432"
@@ -162,4 +163,16 @@ func TestQueryOfWritingTransactionPrecedesLaterWrites(t *testing.T) {
 	reader.addStatement("query", 30, "SELECT v FROM t WHERE id = 1", "0")
 	writer.addStatement("later", 40, "UPDATE t SET v = 6 WHERE id = 1", "")
 	s.requireEdges(t, "snapshot -> unseen read_write likely", "query -> later read_write likely")
+}
+
+func TestClosedConnectionReleasesItsLocks(t *testing.T) {
+	s := newScenario()
+	holder, waiter := s.addSQLClient("holder"), s.addSQLClient("waiter")
+	holder.addStatement("begin", 0, "BEGIN", "")
+	holder.addStatement("lock", 10, "UPDATE t SET v = 1 WHERE id = 1", "")
+	waiter.duration = 40
+	waiter.addStatement("begin-other", 0, "BEGIN", "")
+	waiter.addStatement("wait", 50, "UPDATE t SET v = 2 WHERE id = 1", "")
+	s.nameAccess("exit", holder.SetTime(time.Second+85*time.Millisecond).ExitProcess(1))
+	s.requireEdges(t, "exit -> wait release_acquire guess") // no reply shows when the server released it
 }

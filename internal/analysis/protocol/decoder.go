@@ -64,6 +64,12 @@ type Resumer interface {
 	ResumeAfterGap(conversation *Conversation) Decoder
 }
 
+// Disconnecter is a Decoder whose server releases a client's locks when the connection ends.
+type Disconnecter interface {
+	// Disconnect adds those releases to request. It is the last call.
+	Disconnect(request *Request)
+}
+
 // Match is the result of detection.
 type Match uint8
 

@@ -89,6 +89,8 @@ type Request struct {
 	// IsBlocking marks a request that can wait in the component for a later request of
 	// another client, such as a blocking pop or a lock.
 	IsBlocking bool
+	// IsDisconnect marks the close of a connection that holds locks. It has no bytes and no reply, and its operations release them.
+	IsDisconnect bool
 	// IsUndoable marks a request that only reads or changes rows, so that a savepoint can undo it; see Trials.
 	IsUndoable bool
 	// AnswersChallenge marks an authentication step that no other server would accept.

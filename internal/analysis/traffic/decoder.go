@@ -189,8 +189,22 @@ func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.
 	d.closeShared(description.ID)
 	if released := d.sockets[description.ID]; released != nil {
 		d.sshReader.Release(description)
+		d.disconnectSocket(released.connections[description.Remote], lastEntry)
 		delete(d.sockets, description.ID)
 		d.closeConnections(slices.Collect(maps.Values(released.connections)))
+	}
+}
+
+// disconnectSocket takes the connection of a socket that is being closed, or nil.
+func (d *Decoder) disconnectSocket(connection *Connection, lastEntry *event.Event) {
+	if connection == nil {
+		return
+	}
+	closing := protocol.Tag{Access: lastEntry.Access, Time: max(lastEntry.Time, d.lastTime+1), Process: int32(d.processIndex), Thread: lastEntry.Thread}
+	if connection.decoder.Disconnect(closing); connection.ssh != nil {
+		for _, channel := range sortConnections(slices.Collect(maps.Values(connection.ssh.channels))) {
+			channel.decoder.Disconnect(closing)
+		}
 	}
 }
 

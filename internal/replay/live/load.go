@@ -80,7 +80,7 @@ type connectionLoader struct {
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
 	isOpaque := request.IsOpaque || request.IsVerbatim
-	if request.IsNotification || request.AnswersChallenge {
+	if request.IsNotification || request.AnswersChallenge || request.IsDisconnect {
 		if isOpaque && !request.Connection.Endpoint.IsDatagram {
 			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)
 		}

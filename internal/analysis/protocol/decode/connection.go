@@ -73,6 +73,22 @@ func (c *Connection) AddReceived(content []byte, tag protocol.Tag) {
 // MarkEndOfStream says that the client has received everything that the server sent.
 func (c *Connection) MarkEndOfStream() { c.conversation.HasServerClosed = true }
 
+// Disconnect emits the releases of the locks that the connection holds when the access closing ends it. Call it before Close.
+// It emits nothing while a request is unanswered, since that leaves open which locks are held.
+func (c *Connection) Disconnect(closing protocol.Tag) {
+	decoder, hasLocks := c.decoder.(protocol.Disconnecter)
+	if !hasLocks || c.resumer != nil || c.conversation.Sent.GetSize()+c.conversation.Received.GetSize() > 0 {
+		return
+	}
+	request := protocol.Request{
+		Send: protocol.Message{Bytes: []byte{}, End: 1, First: closing, Last: closing}, IsDisconnect: true,
+		Summarize: func(*protocol.Request) string { return "(connection closed)" },
+	}
+	if decoder.Disconnect(&request); len(request.Operations) > 0 {
+		c.conversation.Emit(&request)
+	}
+}
+
 // Close emits the requests that have no reply. It is the last call.
 func (c *Connection) Close() Statistics {
 	if c.resumer != nil {

@@ -189,3 +189,24 @@ func fuzzTranscripts(f *testing.F, selected *protocol.Protocol, pattern string) 
 func FuzzDevice(f *testing.F)     { fuzzTranscripts(f, &device.Protocol, "[eij]*os") }
 func FuzzDeviceExec(f *testing.F) { fuzzTranscripts(f, &device.ExecProtocol, "exec") }
 func FuzzNETCONF(f *testing.F)    { fuzzTranscripts(f, &netconf.Protocol, "netconf") }
+
+func TestDisconnectReleasesTheLockOfADevice(t *testing.T) {
+	const hello = `<hello xmlns="urn:ietf:params:xml:ns:netconf:base:1.0"/>]]>]]>`
+	for _, transfers := range [][]string{
+		{"", "ops@edge1> ", "configure exclusive\n", "configure exclusive\r\n[edit]\r\nops@edge1# "},
+		{hello, hello, `<rpc message-id="1"><lock><target><candidate/></target></lock></rpc>]]>]]>`, `<rpc-reply message-id="1"><ok/></rpc-reply>]]>]]>`},
+	} {
+		var releases []string
+		connection := NewConnection(Options{}, func(request *protocol.Request) {
+			for index := 0; request.IsDisconnect && index < len(request.Operations); index++ {
+				releases = append(releases, request.Operations[index].String())
+			}
+		})
+		for index, content := range transfers {
+			addTransfer(connection, transfer{index%2 == 0, []byte(content)}, index+1)
+		}
+		if connection.Disconnect(protocol.Tag{Access: 9}); !slices.Equal(releases, []string{"unlock lock:candidate"}) {
+			t.Errorf("%q ends with %q, expected the release of lock:candidate", transfers, releases)
+		}
+	}
+}

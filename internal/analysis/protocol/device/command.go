@@ -37,6 +37,8 @@ type dialect interface {
 	executeWords(typed *command, words []string) result
 	// applyMode takes the mode of every prompt, also after a line that was not understood.
 	applyMode(mode string)
+	// releaseLock returns the release of the session's lock, if it holds one.
+	releaseLock() []protocol.Operation
 }
 
 // interpreter selects the dialect by the first prompt, and applies what dialects have in common.

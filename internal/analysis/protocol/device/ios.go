@@ -74,10 +74,17 @@ func (d *iosDialect) executeWords(typed *command, words []string) (executed resu
 			executed.operations = d.candidate.Stage(executed.operations)
 		}
 	}
-	if hasLeft := len(d.sections) == 0 || typed.next.kind == promptCommand && typed.next.mode == ""; hasLeft && d.holdsLock {
-		executed.operations, d.holdsLock = append(executed.operations, NewLockOperation(protocol.KindUnlock, RunningNamespace)), false
+	if hasLeft := len(d.sections) == 0 || typed.next.kind == promptCommand && typed.next.mode == ""; hasLeft {
+		executed.operations = append(executed.operations, d.releaseLock()...)
 	}
 	return executed
+}
+
+func (d *iosDialect) releaseLock() (releases []protocol.Operation) {
+	if d.holdsLock {
+		releases, d.holdsLock = append(releases, NewLockOperation(protocol.KindUnlock, RunningNamespace)), false
+	}
+	return releases
 }
 
 // wideVerbs are commands that some devices accept in any section, and whose words do not say what they change.

@@ -48,10 +48,17 @@ func (d *junosDialect) executeWords(typed *command, words []string) (executed re
 	if match := getEditPathPattern().FindStringSubmatch(typed.output); match != nil {
 		d.path = splitWords(match[1])
 	}
-	if hasLeft := !d.isConfiguring && typed.next.kind == promptNone || typed.next.kind == promptCommand && typed.next.mode == ""; hasLeft && d.holdsLock {
-		executed.operations, d.holdsLock = append(executed.operations, NewLockOperation(protocol.KindUnlock, CandidateNamespace)), false
+	if hasLeft := !d.isConfiguring && typed.next.kind == promptNone || typed.next.kind == promptCommand && typed.next.mode == ""; hasLeft {
+		executed.operations = append(executed.operations, d.releaseLock()...)
 	}
 	return executed
+}
+
+func (d *junosDialect) releaseLock() (releases []protocol.Operation) {
+	if d.holdsLock {
+		releases, d.holdsLock = append(releases, NewLockOperation(protocol.KindUnlock, CandidateNamespace)), false
+	}
+	return releases
 }
 
 func (d *junosDialect) executeOperational(typed *command, words []string) result {

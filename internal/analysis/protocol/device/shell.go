@@ -145,6 +145,12 @@ func (d *shellDecoder) Finish() {
 	sent.Consume(sent.GetSize(), &protocol.Message{}) // the device has not executed an incomplete line
 }
 
+func (d *shellDecoder) Disconnect(request *protocol.Request) {
+	if d.interpreter.dialect != nil {
+		request.Operations = d.interpreter.dialect.releaseLock()
+	}
+}
+
 func (d *shellDecoder) peekLine() typedLine {
 	return parseTypedLine(d.conversation.Sent.GetBytes(), d.followsReturn)
 }

@@ -119,6 +119,8 @@ func (d *decoder) Decode() error {
 	return nil
 }
 
+func (d *decoder) Disconnect(request *protocol.Request) { d.session.Disconnect(request) }
+
 func (d *decoder) Finish() {
 	for d.scanRequest() == nil && d.requestSize > 0 && d.emitRequest() == nil {
 		continue

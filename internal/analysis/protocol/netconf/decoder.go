@@ -156,6 +156,10 @@ func (d *decoder) Decode() error {
 	}
 }
 
+func (d *decoder) Disconnect(request *protocol.Request) {
+	request.Operations = d.session.releaseLocks(func(string) bool { return true })
+}
+
 func (d *decoder) Finish() {
 	for d.readCall() == nil && d.call != nil {
 		d.emitCall(nil, 0)

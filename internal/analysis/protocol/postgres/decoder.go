@@ -160,6 +160,8 @@ func (d *decoder) isAnsweredUpToFlush() bool {
 		d.replyScanner.size > 0
 }
 
+func (d *decoder) Disconnect(request *protocol.Request) { d.session.Disconnect(request) }
+
 func (d *decoder) Finish() {
 	for d.scanRequest() == nil && d.requestScanner.isComplete && d.emitRequest() == nil {
 		d.replyScanner = messageScanner{}

@@ -94,6 +94,13 @@ func (s *Session) Reset() {
 	s.settings, s.prepared = s.resetSettings, nil
 }
 
+// Disconnect implements protocol.Disconnecter.
+func (s *Session) Disconnect(request *protocol.Request) {
+	s.StartRequest(request)
+	s.Reset()
+	s.FinishRequest(false)
+}
+
 // Prepare notes that the server has analyzed a statement, for which PostgreSQL takes the transaction's snapshot.
 func (s *Session) Prepare(statement *syntax.Statement) {
 	switch statement.Kind {
