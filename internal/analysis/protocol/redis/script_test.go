@@ -81,10 +81,10 @@ func TestListingsWatchesAndReplicas(t *testing.T) {
 		{"ZRANGE load 0 -1 WITHSCORES", `read load; read load[b] exists; read load[a] "5"`},
 		{"ZADD load 1.5 c", "write load[c] exists previous=absent"},
 		{"ZADD load GT CH 7 a", "write load[a] uncertain"},
-		{"XADD jobs 5-1 state new", "write jobs uncertain"},
-		{"XADD jobs 5-* state new", `write jobs uncertain; publish stream:jobs "5-2" revision=5242882`},
-		{"XREAD STREAMS jobs 5-1", `read jobs; deliver stream:jobs "5-2" revision=5242882`},
-		{"XREVRANGE jobs + - COUNT 1", `read jobs; deliver stream:jobs "5-2" revision=5242882`},
+		{"XADD jobs 4000000000000-* state new", "write jobs uncertain"},
+		{"XADD jobs * state new", `write jobs uncertain; publish stream:jobs "4000000000000-1" revision=4194304000000000001`},
+		{"XREAD STREAMS jobs 4000000000000-0", `read jobs; deliver stream:jobs "4000000000000-1" revision=4194304000000000001`},
+		{"XREVRANGE jobs + - COUNT 1", `read jobs; deliver stream:jobs "4000000000000-1" revision=4194304000000000001`},
 		{"INFO replication;GET vlan", `read vlan "c"`},
 	} {
 		if actual := server.decodeLast(test[0]); actual != test[1] {

@@ -29,7 +29,11 @@ func (s *session) addStreamEntry(kind protocol.Kind, key, id []byte) {
 
 // interpretStreamAdd takes only generated IDs for revisions: explicit ones may start again after the stream is deleted.
 func interpretStreamAdd(s *session, arguments [][]byte, reply value) {
-	if interpretKeyMutation(s, arguments, reply); !slices.ContainsFunc(arguments[2:], func(argument []byte) bool { return bytes.Equal(argument, reply.content) }) {
+	timeText, _, _ := bytes.Cut(reply.content, []byte("-"))
+	if interpretKeyMutation(s, arguments, reply); !slices.ContainsFunc(arguments[2:], func(argument []byte) bool {
+		explicit, _, _ := bytes.Cut(argument, []byte("-"))
+		return bytes.Equal(explicit, timeText)
+	}) {
 		s.addStreamEntry(protocol.KindPublish, arguments[1], reply.content)
 	}
 }
