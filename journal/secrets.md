@@ -35,6 +35,13 @@ cannot be variables are learned, and short values are masked only as whole words
 A run can have a session token for every request, and the old search took time proportional to secrets times bytes. The values are now sorted, behind a filter on
 their first four bytes. Tokens often share a long prefix, so the search at an offset is a binary search and not a hash bucket.
 
+## Escaped values
+
+A password with quotes, a space and an accent was shown in `json.dumps`, `repr`, `urllib.parse.quote`, `shlex.quote`, `html.escape` and `bash -x`, by `dump`, `logs`, `why`, `races` and `replay`.
+The search knew only Go's quoting and a query string. Listing more spellings fails at the first nesting, such as the `repr` of JSON. So a second search runs on the text with every numeric
+escape and entity decoded and all quotes and backslashes dropped, for the secrets reduced in the same way. It runs only if a secret has punctuation and the text has an escape or a quote.
+A quote at either end of a secret stays visible. Base64 has three alignments, which are searched as further values.
+
 ## `export -p`
 
 A segment mixes all processes of a host, and its header has their command lines. Dropping processes from the manifest alone would leave their payloads in the file.

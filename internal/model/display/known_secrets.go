@@ -29,31 +29,45 @@ func hashSecretPrefix(content []byte) uint32 {
 	return binary.LittleEndian.Uint32(content) * multiplier >> (32 - prefixFilterBits)
 }
 
-// AddSecrets masks the values wherever they appear, also quoted or in a URL. It must not run concurrently with formatting.
+// AddSecrets masks the values wherever they appear, also escaped or in base64. It must not run concurrently with formatting.
 func (f *Formatter) AddSecrets(values []string) {
-	previous := f.listKnownSecrets()
-	var added []string
-	for _, value := range values {
-		if _, isKnown := slices.BinarySearch(previous, value); !isKnown && len(value) >= minSecretLength {
-			quoted := strconv.Quote(value)
-			added = append(added, value, quoted[1:len(quoted)-1], url.QueryEscape(value))
+	var added, reduced []string
+	for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
+		if len(value) < minSecretLength {
+			continue
+		}
+		added = appendBase64Forms(append(added, value), value)
+		if mayBeEscaped(value) {
+			quoted := strconv.Quote(value) // as in a decoder's summary, which may be cut inside it
+			added = append(added, quoted[1:len(quoted)-1], url.QueryEscape(value))
+			for _, form := range []string{value, quoted} { // they differ in a line feed, for example
+				content, _ := removeEscapes([]byte(form))
+				reduced = append(reduced, string(content))
+			}
 		}
 	}
-	if len(added) == 0 {
-		return
+	f.known, f.escaped = f.known.addValues(added), f.escaped.addValues(reduced)
+}
+
+// addValues returns a new set, or nil if that is empty. s may be nil.
+func (s *secretSet) addValues(values []string) *secretSet {
+	values = slices.DeleteFunc(append(values, s.listValues()...), func(value string) bool { return len(value) < minSecretLength })
+	if len(values) == 0 {
+		return nil
 	}
-	next := &secretSet{values: slices.Compact(slices.Sorted(slices.Values(append(added, previous...))))}
+	slices.Sort(values)
+	next := &secretSet{values: slices.Compact(values)}
 	for _, value := range next.values {
 		next.hasPrefix[hashSecretPrefix(viewBytes(value))] = true
 	}
-	f.known = next
+	return next
 }
 
-func (f *Formatter) listKnownSecrets() []string {
-	if f.known == nil {
+func (s *secretSet) listValues() []string {
+	if s == nil {
 		return nil
 	}
-	return f.known.values
+	return s.values
 }
 
 // findSpans returns the longest value at each offset of content. s may be nil.

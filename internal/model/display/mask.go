@@ -17,7 +17,8 @@ type Formatter struct {
 	// PayloadLimit, if positive, is the number of bytes shown of each payload.
 	PayloadLimit int
 
-	known *secretSet
+	// escaped has the results of removeEscapes for the known secrets that may be escaped.
+	known, escaped *secretSet
 }
 
 // MaskBytes returns content with each secret replaced by Mask. It does not modify content.
@@ -25,7 +26,7 @@ func (f *Formatter) MaskBytes(content []byte) []byte {
 	if f.Reveal {
 		return content
 	}
-	spans := append(f.known.findSpans(content), matchSecretPatterns(content)...)
+	spans := slices.Concat(f.known.findSpans(content), f.escaped.findEscapedSpans(content), matchSecretPatterns(content))
 	if len(spans) == 0 {
 		return content
 	}
@@ -48,7 +49,7 @@ func (f *Formatter) FormatText(text string) string { return Escape(f.maskText(te
 func (f *Formatter) FormatSummary(text string) string {
 	const ellipsis = "..."
 	if kept, isCut := strings.CutSuffix(text, ellipsis); isCut && !f.Reveal {
-		secrets := f.listKnownSecrets()
+		secrets := f.known.listValues()
 		for start := range len(kept) - minSecretLength + 1 {
 			if index, _ := slices.BinarySearch(secrets, kept[start:]); index < len(secrets) && strings.HasPrefix(secrets[index], kept[start:]) {
 				return f.FormatText(kept[:start]) + Mask + ellipsis
