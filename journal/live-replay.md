@@ -116,3 +116,16 @@ Deriving the gates from the edges left a stall in 1 of 42 random histories, beca
 
 Sending Redis through the SQL sequencer was the alternative. It needs no model, but REST services cannot be restored, and blocking commands need concurrency.
 The search weakens the replay as a test of guesses, so the number of requests for which an edge gave way is printed.
+
+## Can inference replace these rules?
+
+Each was switched off in turn, on two saturated recordings of each workload that were all reproduced with it.
+
+| Without | Reproduced |
+|---|---|
+| `listing.go` | REST 2 of 4 |
+| The order of numbered objects | REST 2 of 4 |
+| `repair.go` | Redis and REST 7 of 8; a device recording diverged |
+| The preference of `If-Match` | REST 4 of 4, too few recordings to delete it |
+
+So they hold knowledge that the edges lack. They stay until inference orders whole requests and uses what a listing leaves out.

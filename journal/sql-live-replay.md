@@ -113,3 +113,18 @@ On 16 saturated recordings that were reproduced before and after, the attempts w
 
 Restoring from a later point was not built. Six saturated clients almost never have a moment without an open transaction, and a snapshot cannot be restored, so a result would need one more attempt from the start.
 Of those 16 recordings, 14 needed at most two restores, for which that is no gain.
+
+## Faults of the greedy order
+
+Of the next 56 recordings, one ran out of time and two diverged. The traces of those and of the slow ones showed that most restores only undid mistakes of the greedy order.
+
+| Change | Attempts before | After |
+|---|---|---|
+| A guess no longer admits a later request of the same host. A chain of guesses had let statements overtake one that was answered 40 ms before they were sent | more than 22 | 1 |
+| A statement that may take locks does not go ahead while one with an earlier reply waits for a lock | 9 | 1 |
+| The same, and a wrong reply before the lock wait makes the snapshot a suspect | 17 | 4 |
+| An edge from a lock holder to a deadlock victim is only a preference. With a cascade or three transactions there was no cycle to break, and the holder could not end | more than 16, twice | 3 and 2 |
+| Prefer the pair that puts the write of the recorded value last | 7 and 8 | 2 and 9 |
+
+The first three were made together, and each row is the recording that suggested it. The two divergences had ended early, with a refused restore: a MariaDB that starts deletes the
+temporary tables of every other server that shares its `tmpdir`. The test servers now have their own.

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/sql/sqltest"
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
 
@@ -49,6 +51,10 @@ var databaseCases = []databaseCase{
 	{name: "a lock that is not free", statements: []timedStatement{
 		{client: 0, text: "BEGIN", start: 1, end: 2}, {client: 0, text: "UPDATE ports SET vlan = 7 WHERE id = 1", start: 3, end: 4},
 		{client: 1, text: "SELECT vlan FROM ports WHERE id = 1 FOR UPDATE NOWAIT", start: 8, end: 30}, {client: 0, text: "COMMIT", start: 5, end: 10}}},
+	{name: "a deadlock with a statement that holds one of its rows", protocolName: sqltest.PostgreSQL, injectedCount: 1, statements: []timedStatement{
+		{client: 0, text: "SET deadlock_timeout = '1min'; BEGIN", start: 1, end: 2}, {client: 1, text: "SET deadlock_timeout = 1; BEGIN", start: 1, end: 2},
+		{client: 1, text: "UPDATE ports SET vlan = 8 WHERE id = 2", start: 3, end: 4}, {client: 0, text: "UPDATE ports SET vlan = 7 WHERE id IN (1, 2)", start: 5, end: 30, waits: true},
+		{client: 1, text: "UPDATE ports SET vlan = 8 WHERE id = 1", start: 10, end: 20}, {client: 1, text: "ROLLBACK", start: 21, end: 22}, {client: 0, text: "COMMIT", start: 31, end: 32}}},
 	{name: "write skew", protocolName: sqltest.PostgreSQL, injectedCount: 1, statements: []timedStatement{
 		{client: 0, text: "BEGIN ISOLATION LEVEL SERIALIZABLE", start: 1, end: 2}, {client: 1, text: "BEGIN ISOLATION LEVEL SERIALIZABLE", start: 1, end: 2},
 		{client: 0, text: "SELECT sum(vlan) FROM ports", start: 3, end: 4}, {client: 1, text: "SELECT sum(vlan) FROM ports", start: 3, end: 4},
@@ -136,4 +142,39 @@ func TestPreparedStatementsGetTheIDsOfTheScratchServer(t *testing.T) {
 		t.Fatal(executed.Summary)
 	}
 	requireReproduced(t, newOptions(t, log, server.Address, 0), 3)
+}
+
+func newTimedStep(startSeconds, endSeconds int64) *step {
+	created := &step{effect: &effect{hasReply: true, recordedDuration: time.Duration(endSeconds-startSeconds) * time.Second}}
+	created.SendTime = time.Unix(startSeconds, 0)
+	return created
+}
+
+func TestGuessAdmitsNoLaterRequestOfTheSameHost(t *testing.T) {
+	due, long, later := newTimedStep(1, 3), newTimedStep(2, 9), newTimedStep(7, 8)
+	long.predecessors = []*step{later}
+	created := &sequencer{standIn: &StandIn{summaries: []event.Process{{Script: &event.Script{}}}}, pass: pass{bySendTime: []*step{due, long, later}, byReplyTime: []*step{due, later, long}}}
+	if created.admitSteps(); !due.isAdmitted || !long.isAdmitted || later.isAdmitted {
+		t.Errorf("%d steps are admitted, expected the 2 that were sent before the first reply", len(created.admitted))
+	}
+}
+
+func TestAwaitedLockIsNotGivenToALaterStatement(t *testing.T) {
+	blocked, commit, rival := newTimedStep(1, 6), newTimedStep(4, 5), newTimedStep(2, 7)
+	blocked.triedVersion, blocked.wouldWait, rival.statement.mayWait, commit.predecessors = 1, true, true, []*step{rival}
+	created := &sequencer{pass: pass{version: 1, admitted: []*step{commit, blocked, rival}}}
+	if next, _ := created.selectStep(); next != commit {
+		t.Errorf("the next step was sent at %v, expected the commit", next.SendTime)
+	}
+}
+
+func TestWriteOfTheRecordedValueIsPreferredLast(t *testing.T) {
+	newAccess := func(kind protocol.Kind, value string) *step {
+		operations := []protocol.Operation{{Kind: kind, Key: []byte("id=1"), Field: []byte("vlan"), Value: protocol.NewValue([]byte(value))}}
+		return &step{effect: &effect{statement: statementInfo{footprints: operations, writes: operations}}}
+	}
+	source, other, reader := newAccess(protocol.KindWrite, "7"), newAccess(protocol.KindWrite, "8"), newAccess(protocol.KindRead, "7")
+	if !overwritesRecordedValue(other, source, reader) || overwritesRecordedValue(source, other, reader) {
+		t.Error("expected that only the write of 8 overwrites the recorded value 7")
+	}
 }
