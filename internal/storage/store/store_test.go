@@ -49,8 +49,12 @@ func startIsolatedStore(t *testing.T, options store.Options) (*store.Store, erro
 }
 
 func handleRequest(opened *store.Store, request *storerpc.Request) *storerpc.Response {
+	return handleRequestAs(opened, pki.RoleAdmin, request)
+}
+
+func handleRequestAs(opened *store.Store, role pki.Role, request *storerpc.Request) *storerpc.Response {
 	responses := make(chan *storerpc.Response, 1)
-	opened.HandleRequest(pki.Principal{Role: pki.RoleAdmin}, request, func(response *storerpc.Response) { responses <- response })
+	opened.HandleRequest(pki.Principal{Role: role}, request, func(response *storerpc.Response) { responses <- response })
 	return <-responses
 }
 
