@@ -11,7 +11,6 @@ package store
 // epoch has applied those. The store removes them on entering n+forgetDistance, when no other disk is admitted.
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,9 +20,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -62,7 +61,7 @@ func getEpochPath(number uint64) string { return fmt.Sprintf("%s/%020d", epochDi
 // loadEpoch follows the recovery of the objects. A disk of version 0.1.0 has no epoch file, and is in epoch 1 of unknown age.
 func (e *engine) loadEpoch() error {
 	names, err := e.disk.ListDirectory(epochDirectory)
-	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) { // a full disk may lack the directory
+	if err != nil && !disk.IsFull(err) { // a full disk may lack the directory
 		return err
 	}
 	if err := e.loadHistories(len(names) == 0 && len(e.filesByFingerprint) > 0); err != nil {
@@ -165,14 +164,7 @@ func listDataDirectories() []string {
 // emptyDisk deletes what a stale disk holds. The peers have all of it that was not removed. The epoch goes last, so that a crash leaves the disk stale.
 func (s *Store) emptyDisk() error {
 	for _, directory := range append(listDataDirectories(), historyDirectory, epochDirectory) {
-		names, err := s.disk.ListDirectory(directory)
-		for _, name := range names {
-			err = cmp.Or(err, s.disk.Remove(directory+"/"+name))
-		}
-		if err != nil {
-			return err
-		}
-		if err := s.disk.Sync(directory); err != nil {
+		if err := disk.EmptyDirectory(s.disk, directory); err != nil {
 			return err
 		}
 	}
@@ -271,11 +263,7 @@ func (e *engine) forgetTombstones(number uint64) error {
 }
 
 func (e *engine) removeListedTombstones(path string) error {
-	size, err := e.disk.GetSize(path)
-	content := make([]byte, size)
-	if err == nil && size > 0 {
-		_, err = e.disk.ReadAt(path, content, 0)
-	}
+	content, err := disk.ReadFile(e.disk, path)
 	var tombstone object.Tombstone
 	for name := range strings.FieldsSeq(string(content)) { // a damaged name matches no tombstone
 		if file, _ := e.findFile(object.Key{Kind: object.KindTombstone, Name: name}); file != nil {

@@ -11,7 +11,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"syscall"
+
+	"reprise/internal/storage/disk"
 )
 
 const (
@@ -59,7 +60,7 @@ func (e *engine) loadHistories(isUpgraded bool) error {
 		}
 		state.isShared = state.isShared || name == sharedFileName
 	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if disk.IsFull(err) {
 		return nil
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 )
 
@@ -252,14 +253,10 @@ func (j *journal) replayRecords() (map[string][]byte, error) {
 			continue
 		}
 		j.current.number = number
-		size, err := e.disk.GetSize(getJournalPath(number))
-		contents := make([]byte, size)
-		if err == nil {
-			_, err = e.disk.ReadAt(getJournalPath(number), contents, 0)
-		}
+		contents, err := disk.ReadFile(e.disk, getJournalPath(number))
 		if err != nil && !errors.Is(err, io.EOF) {
 			e.logger.Error("journal file is unreadable; peers must supply its records", "error", err)
-		} else if size > 0 {
+		} else if len(contents) > 0 {
 			replayed[getJournalPath(number)] = contents
 		}
 		// Recorded bytes could imitate a record, so nothing after damage is trusted.

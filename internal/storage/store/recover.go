@@ -8,10 +8,10 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -47,7 +47,7 @@ func (e *engine) recoverState() error {
 	}
 	if err == nil {
 		err = e.journal.writeCheckpoint()
-		if e.ctx.Err() == nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+		if e.ctx.Err() == nil && disk.IsFull(err) {
 			e.logger.Error("disk is full; keeping the journal's records in memory", "error", err)
 			err = e.publishWithoutCheckpoint(journalFiles)
 		}

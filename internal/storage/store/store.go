@@ -54,6 +54,7 @@ import (
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/transport"
+	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -67,6 +68,9 @@ const (
 )
 
 var errStopped = errors.New("store is stopping")
+
+// Disk holds a store's files.
+type Disk = disk.Disk
 
 // Options configures a Store. Zero values select the defaults.
 type Options struct {
@@ -148,7 +152,7 @@ func Open(options Options) (*Store, error) {
 	}
 	if s.disk == nil {
 		var err error
-		if s.disk, err = openDisk(options.Directory); err != nil {
+		if s.disk, err = disk.Lock(options.Directory); err != nil {
 			return nil, err
 		}
 	}
@@ -285,8 +289,8 @@ func (s *Store) closeResources() {
 	for _, connection := range s.connections {
 		connection.Close()
 	}
-	if disk, isOwned := s.disk.(*osDisk); isOwned {
-		disk.releaseLock()
+	if directory, isOwned := s.disk.(*disk.Directory); isOwned {
+		directory.Unlock()
 	}
 }
 

@@ -1,6 +1,8 @@
-package store
+// Package disk is the file operations of a log store, which tests replace by a disk that can lose power.
+package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -30,14 +32,15 @@ type Disk interface {
 	GetFreeBytes() (uint64, error)
 }
 
-// osDisk opens a file for each operation, which costs a few microseconds and
+// Directory is a Disk on the file system. It opens a file for each operation, which costs a few microseconds and
 // leaves the number of objects independent of the descriptor limit.
-type osDisk struct {
+type Directory struct {
 	root string
 	lock *os.File
 }
 
-func openDisk(root string) (*osDisk, error) {
+// Lock creates the directory root if needed, and fails if another process has locked it.
+func Lock(root string) (*Directory, error) {
 	if err := os.MkdirAll(root, 0o700); err != nil {
 		return nil, err
 	}
@@ -45,7 +48,7 @@ func openDisk(root string) (*osDisk, error) {
 	if err != nil {
 		return nil, err
 	}
-	disk := &osDisk{root: root, lock: lock}
+	disk := &Directory{root: root, lock: lock}
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s is in use by another store: %w", root, err), lock.Close())
 	}
@@ -55,13 +58,13 @@ func openDisk(root string) (*osDisk, error) {
 	return disk, nil
 }
 
-// releaseLock does not rely on close: a child process holds a copy of the descriptor until its exec.
-func (d *osDisk) releaseLock() {
+// Unlock does not rely on close: a child process holds a copy of the descriptor until its exec.
+func (d *Directory) Unlock() {
 	_ = unix.Flock(int(d.lock.Fd()), unix.LOCK_UN)
 	_ = d.lock.Close()
 }
 
-func (d *osDisk) useFile(operation, path string, flags int, use func(descriptor int) error) error {
+func (d *Directory) useFile(operation, path string, flags int, use func(descriptor int) error) error {
 	path = d.root + "/" + path
 	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
 	if err == nil {
@@ -76,7 +79,8 @@ func (d *osDisk) useFile(operation, path string, flags int, use func(descriptor 
 	return err
 }
 
-func (d *osDisk) ReadAt(path string, buffer []byte, offset int64) (total int, err error) {
+// ReadAt implements Disk.
+func (d *Directory) ReadAt(path string, buffer []byte, offset int64) (total int, err error) {
 	err = d.useFile("read", path, unix.O_RDONLY, func(descriptor int) error {
 		for total < len(buffer) {
 			count, err := unix.Pread(descriptor, buffer[total:], offset+int64(total))
@@ -93,7 +97,8 @@ func (d *osDisk) ReadAt(path string, buffer []byte, offset int64) (total int, er
 	return total, err
 }
 
-func (d *osDisk) WriteAt(path string, data []byte, offset int64) error {
+// WriteAt implements Disk.
+func (d *Directory) WriteAt(path string, data []byte, offset int64) error {
 	flags := unix.O_WRONLY
 	if offset == 0 {
 		flags |= unix.O_CREAT
@@ -110,22 +115,25 @@ func (d *osDisk) WriteAt(path string, data []byte, offset int64) error {
 	})
 }
 
-func (d *osDisk) Truncate(path string, size int64) error {
+// Truncate implements Disk.
+func (d *Directory) Truncate(path string, size int64) error {
 	return os.Truncate(filepath.Join(d.root, path), size)
 }
 
 // Sync opens the file anew. Since Linux 4.17 that still reports a failed writeback that no one has
 // seen, unless the inode has left the cache; checksums then find the damage.
-func (d *osDisk) Sync(path string) error {
+func (d *Directory) Sync(path string) error {
 	if !strings.Contains(path, "/") { // a directory, for whose entries fsync(2) promises nothing of fdatasync
 		return d.useFile("sync", path, unix.O_RDONLY, unix.Fsync)
 	}
 	return d.useFile("sync", path, unix.O_RDONLY, unix.Fdatasync)
 }
 
-func (d *osDisk) Remove(path string) error { return os.Remove(filepath.Join(d.root, path)) }
+// Remove implements Disk.
+func (d *Directory) Remove(path string) error { return os.Remove(filepath.Join(d.root, path)) }
 
-func (d *osDisk) GetSize(path string) (int64, error) {
+// GetSize implements Disk.
+func (d *Directory) GetSize(path string) (int64, error) {
 	info, err := os.Stat(filepath.Join(d.root, path))
 	if err != nil {
 		return 0, err
@@ -133,7 +141,8 @@ func (d *osDisk) GetSize(path string) (int64, error) {
 	return info.Size(), nil
 }
 
-func (d *osDisk) GetModificationTime(path string) (time.Time, error) {
+// GetModificationTime implements Disk.
+func (d *Directory) GetModificationTime(path string) (time.Time, error) {
 	info, err := os.Stat(filepath.Join(d.root, path))
 	if err != nil {
 		return time.Time{}, err
@@ -141,7 +150,8 @@ func (d *osDisk) GetModificationTime(path string) (time.Time, error) {
 	return info.ModTime(), nil
 }
 
-func (d *osDisk) ListDirectory(path string) ([]string, error) {
+// ListDirectory implements Disk.
+func (d *Directory) ListDirectory(path string) ([]string, error) {
 	path = filepath.Join(d.root, path)
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
@@ -155,7 +165,7 @@ func (d *osDisk) ListDirectory(path string) ([]string, error) {
 }
 
 // GetFreeBytes may run while the store closes, since a status can be requested at any time.
-func (d *osDisk) GetFreeBytes() (uint64, error) {
+func (d *Directory) GetFreeBytes() (uint64, error) {
 	lock, err := d.lock.SyscallConn()
 	if err != nil {
 		return 0, err
@@ -163,4 +173,29 @@ func (d *osDisk) GetFreeBytes() (uint64, error) {
 	var statistics unix.Statfs_t
 	controlErr := lock.Control(func(descriptor uintptr) { err = unix.Fstatfs(int(descriptor), &statistics) })
 	return statistics.Bavail * uint64(statistics.Frsize), errors.Join(controlErr, err)
+}
+
+// IsFull reports whether err says that the file system or a quota has no room.
+func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+// ReadFile returns the content of a file.
+func ReadFile(disk Disk, path string) ([]byte, error) {
+	size, err := disk.GetSize(path)
+	content := make([]byte, size)
+	if err == nil && size > 0 {
+		_, err = disk.ReadAt(path, content, 0)
+	}
+	return content, err
+}
+
+// EmptyDirectory deletes the files of a directory durably.
+func EmptyDirectory(disk Disk, directory string) error {
+	names, err := disk.ListDirectory(directory)
+	for _, name := range names {
+		err = cmp.Or(err, disk.Remove(directory+"/"+name))
+	}
+	if err != nil {
+		return err
+	}
+	return disk.Sync(directory)
 }
