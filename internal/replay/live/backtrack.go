@@ -49,6 +49,8 @@ type action struct {
 	isPlain bool
 	// version is that of the state on which it was forwarded.
 	version int
+	// waitingTrialCount trials were in progress then. Any other had timed out and released its locks.
+	waitingTrialCount int
 }
 
 // reversal says that first is forwarded before second. If spansSecond, first is a statement outside

@@ -95,7 +95,7 @@ func (q *sequencer) runPass(planned alternative) error {
 // repeatActions forwards and compares each request again. It stops at one that has to be undone this time.
 func (q *sequencer) repeatActions(actions []action) error {
 	for _, repeated := range actions {
-		for repeated.isWaiting || repeated.previous != nil && repeated.previous.isWaiting {
+		for repeated.isWaiting || repeated.previous != nil && repeated.previous.isWaiting || q.waitingTrialCount > repeated.waitingTrialCount {
 			if err := q.collectResult(nil); err != nil {
 				return err
 			}
@@ -115,7 +115,7 @@ func (q *sequencer) repeatActions(actions []action) error {
 
 // runAction appends next to q.actions unless it is undone.
 func (q *sequencer) runAction(next action) (err error) {
-	next.version = q.version
+	next.version, next.waitingTrialCount = q.version, q.waitingTrialCount
 	if early := next.spannedBy; early != nil && !early.isDone && !early.isWaiting && !early.isUncommitted && early.previous != nil && early.previous.isDone {
 		if err := q.newTrial(early).executeUncommitted(); err != nil {
 			return err
