@@ -441,7 +441,13 @@ func runRetentionSchedule(seed int, directory string, isPinning bool) (err error
 }
 
 func (s *retentionSimulation) runUntilPassed(check func() error) error {
-	return cmp.Or(s.runUntil(time.Now().Add(5*time.Minute), func() bool { return check() == nil }), check())
+	isPassed := func() bool {
+		for _, node := range s.stores { // removeDuringWrite may crash one after the last fault
+			s.healStore(node, false)
+		}
+		return check() == nil
+	}
+	return cmp.Or(s.runUntil(time.Now().Add(5*time.Minute), isPassed), check())
 }
 
 // checkForgotten returns nil once no store remembers the removal of removedRun.
