@@ -109,3 +109,17 @@ The order was 150 agents on one machine, 21 machines, and then 513.
 - **400 runs** have a flat profile: compression is 18 to 34%, the drain loop 25 to 33% and system calls 10 to 15%.
 - **The tighter memory bound costs nothing measurable.** Three alternated runs against commit 80cb96d, on 32 vCPUs that waited 120 to 280 s per minute for their host: `burst` took 1.36 to 1.49 cores before and
   1.40 to 1.46 after, at a p99 of 87 to 149 and 77 to 89 ms. `burst-runs` took 1.62 to 1.97 and 1.69 to 1.85 cores, at 88 to 123 and 78 to 121 ms.
+
+## Slow links
+
+A host lost 899 ms of its tail with slow links and one store down. The agent took any confirmation that was 60 ms old for overload, and then sent only every 200 ms. With a round trip over 60 ms that was
+permanent, and whatever waited in the agent died with the host. The rule also explains a p99 that is either under 100 ms or over 250 ms, as on 1,000 machines. Now the round trip of the probes is subtracted, and the wait grows with the lateness.
+
+Six typical scripts, one store down, a proxy that delays each direction by 40 ms, on a machine at a load average of 85; three runs each, at the same time:
+
+| Link | p50 and p99 of release 0.1.0, ms | Now |
+|---|---|---|
+| No loss | 128 to 132; 221 to 230 | 106 to 108; 149 to 189 |
+| 1% of the writes are held for 280 ms, as by a retransmission | 142 to 151; 468 to 486 | 113 to 119; 394 to 554 |
+
+The second row remains, and the 899 ms were not reproduced. With one store down every retransmission on either connection delays the quorum, and two in a row take 600 ms plus the round trips. Only a second connection to each store would hide that.

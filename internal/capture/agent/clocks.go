@@ -29,6 +29,8 @@ type clockProber struct {
 	mutex           sync.Mutex
 	results         map[string]probeResult // by store name
 	hasQuorum       atomic.Bool            // checkQuorum succeeded after the latest probe
+	// quorumRoundTrip is the time in nanoseconds in which two stores of every group answered their latest probes.
+	quorumRoundTrip atomic.Int64
 }
 
 type probeResult struct {
@@ -55,6 +57,7 @@ func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, nam
 		c.results[name] = result
 		c.mutex.Unlock()
 		c.hasQuorum.Store(c.checkQuorum(stores.GetStoreNames()) == nil)
+		c.quorumRoundTrip.Store(c.getQuorumRoundTrip(stores.GetStoreNames()))
 		if result.err == nil {
 			delay = probeInterval
 		} else { // a starting cluster is noticed quickly, and a dead store costs little
@@ -105,6 +108,23 @@ func (c *clockProber) getSamples() (samples []event.ClockSample) {
 		return []event.ClockSample{readClocks()}
 	}
 	return samples
+}
+
+func (c *clockProber) getQuorumRoundTrip(storeNames []string) (slowest int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for group := range slices.Chunk(storeNames, quorum.GroupSize) {
+		var roundTrips []int64
+		for _, name := range group {
+			if sample := c.results[name].sample; sample.Reference != "" {
+				roundTrips = append(roundTrips, 2*sample.ErrorBound)
+			}
+		}
+		if slices.Sort(roundTrips); len(roundTrips) >= 2 {
+			slowest = max(slowest, roundTrips[1])
+		}
+	}
+	return slowest
 }
 
 // checkQuorum fails unless two stores of each group accepted writes when they were last probed.

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// slowFlushInterval applies while a segment has awaited confirmation for longer than
-	// maxConfirmationDelay, so that stores that fall behind get fewer and larger segments.
+	// A confirmation is late after a round trip and maxConfirmationDelay. The time between segments then grows
+	// by as much, up to slowFlushInterval, so that stores that fall behind get fewer and larger segments.
 	slowFlushInterval    = 200 * time.Millisecond
 	maxConfirmationDelay = 3 * flushInterval / 2
 	// maxBatchSize is the uncompressed size at which a batch is flushed early.
@@ -171,12 +171,12 @@ func (a *Agent) markPending(r *run) {
 
 // flushDueRuns flushes every batch, except those that may wait while their stores are slow.
 func (a *Agent) flushDueRuns() {
-	now := time.Now()
+	now, roundTrip := time.Now(), time.Duration(a.clocks.quorumRoundTrip.Load())
 	a.pendingSize = 0
 	a.pendingRuns = slices.DeleteFunc(a.pendingRuns, func(r *run) bool {
 		switch {
 		case len(r.batch.processes) == 0 && !r.batch.isUrgent:
-		case r.batch.isUrgent, !r.events.isLagging(now), now.Sub(r.batch.startTime) >= slowFlushInterval-flushInterval:
+		case r.batch.isUrgent, now.Sub(r.batch.startTime) >= getHoldTime(r.events.getUnsavedAge(now), roundTrip):
 			a.flushRun(r)
 		default:
 			return false
@@ -184,6 +184,11 @@ func (a *Agent) flushDueRuns() {
 		r.isPending = false
 		return true
 	})
+}
+
+// getHoldTime returns how long a batch waits for more events. What waits is lost with the host, so a distant store is no reason.
+func getHoldTime(unsavedAge, roundTrip time.Duration) time.Duration {
+	return min(unsavedAge-roundTrip-maxConfirmationDelay, slowFlushInterval-flushInterval)
 }
 
 func (a *Agent) writeHeartbeats(now time.Time) {

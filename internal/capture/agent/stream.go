@@ -114,10 +114,14 @@ func (s *stream) isIdle() bool {
 	return s.addedCount == s.savedCount
 }
 
-func (s *stream) isLagging(now time.Time) bool {
+// getUnsavedAge returns how long the oldest upload has awaited its confirmation, or 0.
+func (s *stream) getUnsavedAge(now time.Time) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.addedCount != s.savedCount && now.Sub(s.waitStartTime) > maxConfirmationDelay
+	if s.addedCount == s.savedCount {
+		return 0
+	}
+	return now.Sub(s.waitStartTime)
 }
 
 // notifyWhenSaved returns a channel that is closed once all uploads so far are saved.
