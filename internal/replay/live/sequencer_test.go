@@ -178,3 +178,15 @@ func TestWriteOfTheRecordedValueIsPreferredLast(t *testing.T) {
 		t.Error("expected that only the write of 8 overwrites the recorded value 7")
 	}
 }
+
+func TestRepeatedPassWaitsForTheSameTimeouts(t *testing.T) {
+	for _, recordedCount := range []int{0, 1} {
+		waiter, next := newTimedStep(1, 9), newTimedStep(2, 3)
+		waiter.isWaiting, next.isDone = true, true
+		created := &sequencer{standIn: &StandIn{lifetime: t.Context()}, results: make(chan trialResult, 1), pass: pass{waitingCount: 1, waitingTrialCount: 1}}
+		created.results <- trialResult{step: waiter, err: errWouldWait}
+		if requireNoError(t, created.repeatActions([]action{{step: next, waitingTrialCount: recordedCount}})); created.waitingTrialCount != recordedCount {
+			t.Errorf("%d trials wait, expected %d as in the first pass", created.waitingTrialCount, recordedCount)
+		}
+	}
+}
