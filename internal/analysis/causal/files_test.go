@@ -115,3 +115,11 @@ func TestByteRangeLocks(t *testing.T) {
 	s.nameAccess("lock-part", lockRange(second, unix.F_WRLCK, 50, 10))
 	s.requireEdges(t, "close -> lock-part release_acquire likely")
 }
+
+func TestRefusedLinkReadsItsName(t *testing.T) {
+	s, holder, waiter := newScriptPair()
+	paths := eventtest.NewBuffers(event.RolePath, "owner").Append(event.RolePath, []byte("/run/lock"))
+	s.nameAccess("link", holder.EnterAccess(unix.SYS_SYMLINK, paths).ExitAccess(0, nil))
+	s.nameAccess("refused", waiter.EnterAccess(unix.SYS_SYMLINK, paths).ExitAccess(-int(unix.EEXIST), nil))
+	s.requireEdges(t, "link -> refused write_read likely")
+}

@@ -176,3 +176,15 @@ func TestClosedConnectionReleasesItsLocks(t *testing.T) {
 	s.nameAccess("exit", holder.SetTime(time.Second+85*time.Millisecond).ExitProcess(1))
 	s.requireEdges(t, "exit -> wait release_acquire guess") // no reply shows when the server released it
 }
+
+// The agent sees the end of a killed process only after the server has.
+func TestKilledHolderReleasesItsLocksBeforeItsEndIsSeen(t *testing.T) {
+	s := newScenario()
+	holder, waiter := s.addSQLClient("holder"), s.addSQLClient("waiter")
+	holder.addStatement("lock", 10, "SELECT pg_advisory_lock(4)", " ")
+	waiter.duration = 40
+	waiter.addStatement("wait", 50, "SELECT pg_advisory_lock(4)", " ")
+	s.nameAccess("kill", holder.SetTime(time.Second+85*time.Millisecond).SendSignal(holder.Process, 9))
+	holder.SetTime(2 * time.Second).EndProcess(9)
+	s.requireEdges(t, "kill -> wait release_acquire guess")
+}

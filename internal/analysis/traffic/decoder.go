@@ -95,6 +95,9 @@ type Connection struct {
 	RequestCount int64
 	Statistics   decode.Statistics
 
+	// lastTransferTime is the time of the last Tag on the socket.
+	lastTransferTime int64
+
 	decoder *decode.Connection
 	tls     *tlsState // set if the connection began with a TLS handshake
 	ssh     *sshState
@@ -200,7 +203,7 @@ func (d *Decoder) disconnectSocket(connection *Connection, lastEntry *event.Even
 	if connection == nil {
 		return
 	}
-	closing := protocol.Tag{Access: lastEntry.Access, Time: max(lastEntry.Time, d.lastTime+1), Process: int32(d.processIndex), Thread: lastEntry.Thread}
+	closing := protocol.Tag{Access: lastEntry.Access, Time: max(lastEntry.Time, connection.lastTransferTime+1), Process: int32(d.processIndex), Thread: lastEntry.Thread}
 	if connection.decoder.Disconnect(closing); connection.ssh != nil {
 		for _, channel := range sortConnections(slices.Collect(maps.Values(connection.ssh.channels))) {
 			channel.decoder.Disconnect(closing)
@@ -249,7 +252,11 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		if len(message.Payload) == 0 {
 			continue
 		}
-		switch connection, err := d.getConnection(ctx, made.Description, message, isSend, table); {
+		connection, err := d.getConnection(ctx, made.Description, message, isSend, table)
+		if connection != nil {
+			connection.lastTransferTime = tag.Time
+		}
+		switch {
 		case err != nil:
 			return err
 		case connection == nil:

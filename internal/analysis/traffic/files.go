@@ -16,6 +16,9 @@ import (
 // removalCalls fail with ENOENT if their first path is absent. A rename also does if the directory of its second one is.
 var removalCalls = []event.Call{unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
 
+// linkCalls fail with EEXIST if their second path exists, which scripts use as a lock.
+var linkCalls = []event.Call{unix.SYS_LINK, unix.SYS_LINKAT, unix.SYS_SYMLINK, unix.SYS_SYMLINKAT, unix.SYS_RENAMEAT2}
+
 // FileUse is what a request to a file system shows besides the paths of its operations.
 type FileUse struct {
 	// Device and Inode are those of the file whose content or locks the request used, or 0.
@@ -73,6 +76,8 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 		}
 	case made.GetErrno() == unix.EEXIST && (call == unix.SYS_MKDIR || call == unix.SYS_MKDIRAT):
 		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
+	case made.GetErrno() == unix.EEXIST && slices.Contains(linkCalls, call):
+		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[1], protocol.StateExists)
 	case made.GetErrno() == unix.ENOENT && slices.Contains(removalCalls, call):
 		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateAbsent)
 	case made.GetErrno() != 0:

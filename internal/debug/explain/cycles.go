@@ -66,7 +66,7 @@ func (g *conflictGraph) findPooledRead(previous, last *operation, before []*oper
 func (g *conflictGraph) findCycleOnOneFootprint(ctx context.Context, last *operation) *finding {
 	before, _ := splitAt(g.listVersions(last), last.getStatePosition())
 	first, isForeign := g.findOwnPrevious(last, before)
-	if first == nil {
+	if first == nil || last.Kind == protocol.KindPublish { // a message replaces nothing that its sender has received
 		return nil
 	}
 	_, between := splitAt(before, first.getStatePosition())

@@ -132,7 +132,7 @@ func findCollectionCommand(name []byte) command {
 func findUnmodeledCommand(name []byte) command {
 	switch string(name) {
 	case "STRLEN", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "TYPE", "DUMP",
-		"HLEN", "HSTRLEN", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD", "LLEN", "LRANGE", "LINDEX", "LPOS", "SCARD", "SSCAN", "SRANDMEMBER",
+		"HLEN", "HSTRLEN", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD", "LLEN", "LINDEX", "LPOS", "SCARD", "SSCAN", "SRANDMEMBER",
 		"ZCARD", "ZCOUNT", "ZLEXCOUNT", "ZRANK", "ZREVRANK",
 		"ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZSCAN", "ZRANDMEMBER", "XLEN", "XPENDING", "GEODIST", "GEOHASH", "GEOPOS", "GEOSEARCH":
 		return command{interpretKeyRead, 2, classPlain}
@@ -156,6 +156,8 @@ func findUnmodeledCommand(name []byte) command {
 		return command{interpretBlockingCountedMutations, 5, classBlocking}
 	case "BZPOPMIN", "BZPOPMAX":
 		return command{interpretBlockingMutations, 3, classBlocking}
+	case "LRANGE":
+		return command{interpretIndexRange, 4, classPlain}
 	case "XADD":
 		return command{interpretStreamAdd, 2, classPlain}
 	case "XRANGE", "XREVRANGE":

@@ -63,8 +63,18 @@ func interpretScoreGet(s *session, arguments [][]byte, reply value) {
 	}
 }
 
+// interpretIndexRange reads a list or a sorted set. Only a range of all indexes shows whether the key exists.
+func interpretIndexRange(s *session, arguments [][]byte, reply value) {
+	isByIndex := len(arguments[0]) <= len("ZREVRANGE") && (len(arguments) == 4 || len(arguments) == 5 && bytes.EqualFold(arguments[4], []byte("WITHSCORES")))
+	if isByIndex && string(arguments[2]) == "0" && string(arguments[3]) == "-1" {
+		s.addCollectionRead(arguments[1], &reply)
+	} else {
+		interpretKeyRead(s, arguments, reply)
+	}
+}
+
 func interpretScoreRange(s *session, arguments [][]byte, reply value) {
-	interpretKeyRead(s, arguments, reply)
+	interpretIndexRange(s, arguments, reply)
 	hasScores := slices.ContainsFunc(arguments[4:], func(option []byte) bool { return bytes.EqualFold(option, []byte("WITHSCORES")) })
 	for reply.childCount > 0 {
 		member, score := reply.takeChild(), value{}
