@@ -51,3 +51,8 @@ So each segment is decoded and encoded again with only the selected scripts' ran
 
 Packs, blobs and the causal index were verified when read, but the debugger's own files (output lines, lanes, the list of secrets) were plain gobs. A flipped bit
 changed a printed value, or a secret so that it no longer matched. They now go through `cache.LoadValue`, whose checksum covers the file's name too.
+
+## The cost of reading everything
+
+Finding the secrets of 699,000 accesses of the load generator took 0.40 s of CPU, once: 0.57 µs per access. The next `ps` took 0.03 s, as with `--reveal`. For the typical run that is about 110 s of CPU,
+which a store spends beside the index.

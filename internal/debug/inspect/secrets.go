@@ -66,12 +66,15 @@ func (e *Engine) learnSecrets(ctx context.Context) (err error) {
 		}
 		return e.findAllSecrets(ctx)
 	})
+	if err != nil {
+		return fmt.Errorf("find the secrets to mask, which --reveal skips: %w", err)
+	}
 	values := make([]string, len(e.Secrets))
 	for index, secret := range e.Secrets {
 		values[index] = secret.Value
 	}
 	e.Formatter.AddSecrets(values)
-	return err
+	return nil
 }
 
 func (e *Engine) fetchPublishedSecrets(ctx context.Context) (secrets []Secret, isPublished bool) {
