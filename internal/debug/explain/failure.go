@@ -40,17 +40,14 @@ func (f *Failure) getOrigin() *trace { return f.chain[len(f.chain)-1] }
 // trace holds what the records of a process show, up to an access, beyond its requests.
 type trace struct {
 	id causal.AccessID
-	// errors and waits hold the last ones, in order.
+	// errors holds the last ones, in order.
 	errors []failedCall
-	waits  []wait
 	lines  []inspect.OutputLine
 	// diagnostics is the last run of lines that it wrote to a log or to a redirected standard error, if it did little after them.
 	diagnostics []inspect.OutputLine
 	// last is the last access, if it is near id, and unfinished holds the calls that never returned.
 	last       *inspect.Record
 	unfinished []*inspect.Record
-	// failedLock is the last attempt at a file lock that no success followed.
-	failedLock *inspect.Record
 	// activityCount counts the accesses that neither load code nor print.
 	activityCount int
 	// threadCount counts the threads that the process created.
@@ -64,16 +61,6 @@ type failedCall struct {
 	thread uint32
 	// activityCount is that of the trace at the time.
 	activityCount int
-}
-
-// wait is a call that waited for a peer and got no data.
-type wait struct {
-	access uint64
-	thread uint32
-	// end is zero if the call never returned.
-	end time.Time
-	// isClosed means that the peer ended the connection.
-	isClosed bool
 }
 
 // ListFailures returns the last access of each script that exited nonzero or was killed,
@@ -111,7 +98,7 @@ func appendBounded[T any](elements []T, added T, limit int) []T {
 
 // readTrace reads a process up to an access.
 func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, error) {
-	const maxErrorCount, maxWaitCount, maxLastDistance = 16, 4096, 24
+	const maxErrorCount, maxLastDistance = 16, 24
 	found := &trace{id: id}
 	var output, diagnostics inspect.OutputCollector
 	const maxCleanUpCount = 12
@@ -138,17 +125,6 @@ func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, 
 			found.errors = appendBounded(found.errors, failedCall{record.CloneRecord(), record.GetErrno(), thread, found.activityCount}, maxErrorCount)
 		} else if !record.IsCodeLoading() && record.GetStreamName() == "" {
 			found.activityCount++
-		}
-		if lock, isLock := parseFileLock(record); isLock && lock.mode != unix.LOCK_UN && (made.Exit == nil || made.Exit.Result < 0) {
-			found.failedLock = record.CloneRecord()
-		} else if isLock && found.failedLock != nil && lock.mode != unix.LOCK_UN && made.Entry.Arguments == found.failedLock.Access.Entry.Arguments {
-			if failed, _ := parseFileLock(found.failedLock); failed == lock {
-				found.failedLock = nil
-			}
-		}
-		if record.IsWait() && (made.Exit == nil || made.Exit.Result <= 0) {
-			isClosed := made.Exit != nil && made.IsReceive() && (made.Exit.Result == 0 || made.GetErrno() == unix.ECONNRESET)
-			found.waits = appendBounded(found.waits, wait{record.AccessNumber, made.Entry.Thread, made.GetExitTime(), isClosed}, maxWaitCount)
 		}
 		if isDiagnostic(record) {
 			diagnostics.DropLinesBefore(maxOutputLineCount)
@@ -222,17 +198,6 @@ func (e *Explainer) findFailedChild(parent *trace) (end causal.AccessID, isFound
 
 func isSignaled(process *event.Process) bool {
 	return process.WaitStatus > 0 && unix.WaitStatus(process.WaitStatus).Signaled()
-}
-
-// measureWait returns the last wait of a process for the reply to a request, or nil if it did not wait.
-// The waits of other threads count only if isAnyThread, since a library's reader thread also polls when idle.
-func (t *trace) measureWait(waiting *request, nextAccess uint64, isAnyThread bool) *wait {
-	for index := len(t.waits) - 1; index >= 0 && t.waits[index].access > waiting.access; index-- {
-		if candidate := &t.waits[index]; candidate.access < nextAccess && (isAnyThread || candidate.thread == waiting.thread) {
-			return candidate
-		}
-	}
-	return nil
 }
 
 func (e *Explainer) describeDuration(start, end time.Time) string {

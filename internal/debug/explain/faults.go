@@ -5,12 +5,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"path"
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -77,6 +75,7 @@ func (i *investigation) listFaults(ctx context.Context) []*finding {
 	const maxFaultCount, maxRequestDistance = 6, 16
 	var findings []*finding
 	distance := 0
+	i.enableTimelines(ctx, i.failure.Time)
 	for _, observed := range i.observations {
 		if !observed.isFile {
 			distance++
@@ -90,12 +89,8 @@ func (i *investigation) listFaults(ctx context.Context) []*finding {
 			findings = append(findings, found)
 		}
 	}
+	findings = i.addWaitFaults(ctx, findings)
 	for _, source := range i.traces {
-		if source.failedLock != nil && !slices.ContainsFunc(findings, func(found *finding) bool { return found.kind == LockWait || found.kind == Deadlock }) {
-			if found := i.explainFailedLock(ctx, source); found != nil {
-				findings = append(findings, found)
-			}
-		}
 		for _, call := range slices.Backward(source.errors) {
 			if found := i.explainFailedCall(ctx, source, call, findings); found != nil {
 				findings = append(findings, found)
@@ -125,35 +120,24 @@ func (i *investigation) findTrace(processIndex int) *trace {
 	return &trace{}
 }
 
-// findWait returns the last wait for the reply to a request, before its thread's next request.
-func (i *investigation) findWait(waiting *request) *wait {
-	source, nextAccess := i.findTrace(waiting.id.Process), uint64(math.MaxUint64)
-	isAnyThread := getTimeoutPattern().MatchString(i.failure.full) || i.failure.isKilled
-	for _, later := range i.observations {
-		// An event loop sends other requests while it waits.
-		if later.id.Process == waiting.id.Process && later.thread == waiting.thread && later.access > waiting.access && !later.isFile &&
-			(later.connection == waiting.connection || source.measureWait(waiting, later.access, isAnyThread) != nil) {
-			nextAccess = later.access
-		}
-	}
-	return source.measureWait(waiting, nextAccess, isAnyThread)
-}
-
 // explainRequestFault returns the finding for a request that was rejected or timed out, or nil.
 func (i *investigation) explainRequestFault(ctx context.Context, subject *request) *finding {
-	name, peer := i.GetProcessName(subject.id.Process), display.Escape(subject.channel)
+	name := i.GetProcessName(subject.id.Process)
 	if i.GetScriptIndex(subject.id.Process) == i.failure.ID.Process && len(i.failure.chain) == 1 {
 		name = i.getScriptName(subject)
 	}
 	if found := i.findMisattributedReply(subject, func(abandoned, next *request) bool {
-		return i.findTrace(abandoned.id.Process).measureWait(abandoned, next.access, false) != nil || next.sendTime.Sub(abandoned.sendTime) > 50*time.Millisecond
+		return i.hasExpiredBlock(abandoned, next) || next.sendTime.Sub(abandoned.sendTime) > 50*time.Millisecond
 	}); found != nil {
 		return found
 	}
 	if found := i.findMergedRequests(subject); found != nil {
 		return found
 	}
-	if rejected := findFirst(subject.operations, (*operation).isRejected); rejected != nil || subject.isFailed() {
+	if found := i.explainMissingReply(ctx, subject, name); found != nil {
+		return found
+	}
+	if subject.isRefused() {
 		return i.explainFailedReply(ctx, subject, name)
 	}
 	if isMissing := bytes.HasPrefix(subject.received, []byte("HTTP/")) && getMainOperation(subject).Value.State == protocol.StateAbsent && !subject.hasMutation(); isMissing && quotesReply(i.failure.full, subject) {
@@ -163,46 +147,7 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 		}
 		return i.explainFailedReply(ctx, subject, name)
 	}
-	awaited := i.findWait(subject)
-	saysTimeout := getTimeoutPattern().MatchString(i.failure.full)
-	// A terminal echoes a command, and only the script knows whether the rest of its reply is complete.
-	isIncomplete := subject.isOpaque && subject.replyAccess != 0 && awaited != nil && awaited.access > subject.replyAccess && !awaited.isClosed &&
-		(bytes.Equal(bytes.TrimSpace(subject.received), bytes.TrimSpace(subject.sent)) || saysTimeout && !i.isFollowedByWork(subject.id.Process, subject.getEndTime()))
-	isPendingLock := subject.isFile && subject.outcome == protocol.OutcomeUnknown
-	if !isPendingLock && (subject.isFile || subject.isNotification || awaited == nil || subject.replyAccess != 0 && !isIncomplete || awaited.isClosed && len(subject.operations) == 0 && !subject.isOpaque) {
-		return nil
-	}
-	// Ciphertext does not show whether a reply was due, so only the script's own word makes it a timeout.
-	isCiphertext := subject.isOpaque && !utf8.Valid(subject.sent)
-	if isCiphertext && !saysTimeout && !i.failure.isKilled {
-		return nil
-	}
-	end := i.failure.Time
-	if awaited != nil && !awaited.end.IsZero() {
-		end = awaited.end
-	}
-	waited := fmt.Sprintf("%s timed out: it waited %s for a reply from %s to %s.", name, i.describeDuration(subject.sendTime, end), peer, subject.formatSent())
-	if isIncomplete {
-		waited = fmt.Sprintf("%s timed out: %s stopped answering %s, and sent nothing more in %s.", name, peer, subject.formatSent(), i.describeDuration(subject.replyTime, end))
-	}
-	var found *finding
-	if awaited != nil && awaited.isClosed {
-		waited = fmt.Sprintf("%s closed the connection %s after %s sent %s, with no reply.", peer, i.describeDuration(subject.sendTime, end), name, subject.formatSent())
-		if found = i.findUnknownOutcome(getMainOperation(subject), waited); found == nil {
-			found = &finding{kind: KindError, channel: subject.channel, description: waited, notes: map[*request]string{subject: "gets no reply"}}
-		}
-	} else {
-		found = i.explainTimeout(ctx, subject, waited, end)
-		found.isNamed = saysTimeout || awaited == nil || awaited.end.IsZero()
-	}
-	for _, call := range i.findTrace(subject.id.Process).errors {
-		if awaited != nil && call.AccessNumber == awaited.access {
-			found.accessSteps = append(found.accessSteps, i.newErrorStep(call))
-		}
-	}
-	found.isGuess = isCiphertext
-	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !getQueryPattern().MatchString(subject.summary)}}
-	return found
+	return nil
 }
 
 // findMergedRequests matches a command without a decoder that timed out, after which the script sent another on the
@@ -230,14 +175,18 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 		rejected = getMainOperation(subject)
 	}
 	var found *finding
-	if reply := subject.summary[len(subject.formatSent()):]; getTimeoutPattern().MatchString(reply) && subject.isFailed() {
-		found = i.explainTimeout(ctx, subject, fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime),
-			display.Escape(subject.channel), subject.summary), subject.replyTime)
+	if reply := subject.formatReply(); subject.isFailed() && (getTimeoutPattern().MatchString(reply) || getCancellationPattern().MatchString(reply)) {
+		found = i.explainTimeout(ctx, i.newRequestWait(subject, subject.replyTime), fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime),
+			display.Escape(subject.channel), subject.summary))
 	}
 	for _, own := range append([]*operation{rejected}, subject.operations...) {
 		if found == nil && (own == rejected || own.isRejected() && !own.isBookkeeping()) {
 			found = i.explainRejection(ctx, own)
 		}
+	}
+	isOccupied := getCapacityPattern().MatchString(subject.formatReply()) || getOccupiedPattern().MatchString(subject.formatReply())
+	if found == nil && isOccupied {
+		found = i.findLockWait(subject, "")
 	}
 	if found == nil {
 		found = i.findUnknownOutcome(rejected, "The reply was "+subject.summary+".")
@@ -247,7 +196,7 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 			description: fmt.Sprintf("%s answered %s with an error: %s", display.Escape(subject.channel), name, subject.summary)}
 		i.addPartialChange(found, rejected)
 	}
-	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !getQueryPattern().MatchString(subject.summary) && !subject.isOpaque}}
+	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !getQueryPattern().MatchString(subject.summary) && !subject.isOpaque && !isOccupied}}
 	found.isNamed = (subject.isFailed() || getStatusPattern().Match(subject.received)) && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
 		return call.AccessNumber == subject.access && quotesErrno(i.failure.full, call.errno)
 	})
@@ -262,66 +211,6 @@ func (i *investigation) addPartialChange(found *finding, failed *operation) {
 			found.description += fmt.Sprintf(". The change is half applied: %s has it and %s does not.", display.Escape(earlier.channel), display.Escape(failed.channel))
 			return
 		}
-	}
-}
-
-// waitsForMessage reports whether a request is a blocking pop, which takes long without loading its peer.
-func (r *request) waitsForMessage() bool {
-	return r.isBlocking && slices.ContainsFunc(r.operations, func(own *operation) bool {
-		return own.Kind == protocol.KindPop || !own.isOnLock() && own.isRead() && own.Value.State == protocol.StateAbsent && own.KeyColumns == ""
-	})
-}
-
-// explainTimeout names what a request waited for until end: a lock, or a peer that was busy.
-func (g *conflictGraph) explainTimeout(ctx context.Context, waiter *request, waited string, end time.Time) *finding {
-	if found := g.findLockWait(waiter, waited); found != nil {
-		return found
-	}
-	subject := getMainOperation(waiter)
-	if found := g.findAwaitedKey(waiter); found != nil {
-		return found
-	} else if found := g.findMessageRace(ctx, subject); found != nil && subject.Kind != protocol.KindPush {
-		found.description = waited + " " + found.description
-		return found.addNote(subject, "times out")
-	}
-	found := g.findUnknownOutcome(subject, waited)
-	if found == nil {
-		found = g.newFinding(Timeout, subject, "%s", waited).addNote(subject, "times out")
-	}
-	if getLockErrorPattern().MatchString(waiter.summary) {
-		found.description += " No recorded request is known to have held that lock."
-	}
-	g.addBusyRequests(found, waiter, end)
-	return found
-}
-
-// addBusyRequests says what else the peer of a request did until end.
-func (g *conflictGraph) addBusyRequests(found *finding, waiter *request, end time.Time) {
-	var longest *request
-	answeredCount, pendingCount, middle := 0, 0, waiter.sendTime.Add(end.Sub(waiter.sendTime)/2)
-	for _, other := range g.requests {
-		switch {
-		case other.channelID != waiter.channelID || other.isNotification || g.getRelation(other, waiter) == sameConnection || g.isRetryOf(waiter, other) || other.sendTime.After(end):
-		case other.replyAccess != 0 && other.sendTime.After(waiter.sendTime) && other.replyTime.Before(middle):
-			answeredCount++
-		case other.sendTime.Before(waiter.sendTime) && other.replyTime.After(middle) && !other.waitsForMessage():
-			if pendingCount++; longest == nil || other.sendTime.Before(longest.sendTime) {
-				longest = other
-			}
-		}
-	}
-	switch {
-	case longest != nil:
-		format := " %s kept the service busy: its request %s came first and took %s."
-		if answeredCount > 0 {
-			format = " The service answered other requests, but %s's request %s came first and took %s."
-		}
-		found.description += fmt.Sprintf(format, g.getActorName(longest, waiter), longest.formatSent(), g.describeDuration(longest.sendTime, longest.replyTime))
-		if found.notes[longest] = "keeps the service busy"; pendingCount > 1 {
-			found.description += " " + display.FormatCount(pendingCount-1, "other request was", "other requests were") + " also waiting."
-		}
-	case answeredCount > 0:
-		found.description += " The service answered " + display.FormatCount(answeredCount, "other request", "other requests") + " meanwhile."
 	}
 }
 
@@ -341,26 +230,19 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 	}
 	isOnPath := !call.Description.IsSocket() && target != ""
 	isQuotedIn := func(text string) bool {
-		if call.errno == 0 || call.errno == unix.EAGAIN {
-			return getTimeoutPattern().MatchString(text)
-		}
 		return quotesErrno(text, call.errno) && (!isOnPath || strings.Contains(text, path.Base(target)) || call.errno != unix.ENOENT && call.errno != unix.EEXIST)
 	}
 	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH, unix.ENOSYS, unix.EINVAL}, call.errno) ||
 		call.GetCall() == unix.SYS_EXECVE && distance > 0 // a search along PATH
-	if call.errno == unix.EINTR && (call.GetCall() == unix.SYS_FLOCK || call.GetCall() == unix.SYS_FCNTL) {
-		isRoutine = false // a timer ended the wait for a lock
-	}
-	isInChain := (slices.Contains(i.failure.chain, source) || i.Processes[call.Process].WaitStatus > 0) && (source.last == nil || call.thread == source.last.Access.Entry.Thread || call.errno != 0 && call.errno != unix.EAGAIN)
+	isInChain := slices.Contains(i.failure.chain, source) || i.Processes[call.Process].WaitStatus > 0
 	isRecent := distance <= maxErrorDistance && (call.errno != unix.ENOENT || distance <= maxMissingFileDistance)
 	isNamed, isFollowed := isQuotedIn(i.failure.full), i.isFollowedByWork(call.Process, call.GetTime())
-	isWait := call.errno == 0 || call.errno == unix.EAGAIN
-	isCandidate := isNamed || !isRoutine && (isInChain && isRecent || !isWait && !isFollowed && isQuotedIn(i.failure.recent))
+	isCandidate := isNamed || !isRoutine && (isInChain && isRecent || !isFollowed && isQuotedIn(i.failure.recent))
 	isExplained := slices.ContainsFunc(known, func(found *finding) bool {
-		isOwnRequest := found.fault.request != nil && found.fault.id.Process == call.Process
-		return isOwnRequest && (found.fault.id.Number == call.AccessNumber || found.fault.id.Number < call.AccessNumber && (isWait || call.errno == unix.ECONNRESET))
+		return found.fault.id.Process == call.Process && (found.fault.id.Number == call.AccessNumber || found.fault.request != nil && found.fault.id.Number < call.AccessNumber && call.errno == unix.ECONNRESET)
 	})
-	if call.Gap != nil || isWait && isFollowed || !isCandidate || isExplained {
+	isInTraceback := call.AccessNumber > cmp.Or(i.failure.tracebackAccesses[call.Process], call.AccessNumber)
+	if isWait := call.errno == 0 || call.errno == unix.EAGAIN; call.Gap != nil || isWait || isInTraceback || !isCandidate || isExplained {
 		return nil
 	}
 	step := i.newErrorStep(call)
@@ -368,29 +250,23 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 	if found == nil {
 		found = &finding{kind: KindError, description: step.FormatLocation() + ": " + step.Text, notes: map[*request]string{}, accessSteps: []*Step{step}}
 	}
-	found.fault = &fault{id: step.ID, time: call.GetTime(), text: target, isIdleWait: isWait || call.errno == unix.EINTR && !isNamed}
-	if isWait || call.errno == unix.ETIMEDOUT {
-		found.kind, found.description = Timeout, fmt.Sprintf("%s timed out%s: %s", i.GetProcessName(call.Process), i.describePendingConnect(ctx, call), step.Text)
+	found.fault = &fault{id: step.ID, time: call.GetTime(), text: target, isIdleWait: call.errno == unix.EINTR && !isNamed}
+	if call.errno == unix.ETIMEDOUT {
+		found.kind, found.description = Timeout, fmt.Sprintf("%s timed out: %s", i.GetProcessName(call.Process), step.Text)
 	}
-	if call.Description.IsSocket() && !isWait {
+	if call.Description.IsSocket() {
 		if found.channel = target; call.Access == nil || call.Access.Entry.Call == unix.SYS_CONNECT {
 			found.fault.socketAccess = call.Description.ID.Access
 		}
 	}
-	if call.errno == unix.ECONNREFUSED || call.errno == unix.EADDRINUSE {
-		i.addListener(ctx, found, call)
+	if call.errno == unix.ECONNREFUSED || call.errno == unix.EADDRINUSE || call.errno == unix.ENOENT && call.Description.IsSocket() {
+		i.addListener(found, call)
+	}
+	if found.kind == KindError && (call.errno == unix.ECONNREFUSED || call.errno == unix.ECONNRESET || call.errno == unix.EPIPE) && call.Description.IsSocket() {
+		i.addOccupants(found, call)
 	}
 	found.isNamed, found.isLast = isNamed, !isFollowed
 	return found
-}
-
-// describePendingConnect names the peer of a connect that was still in progress when a wait expired.
-func (i *investigation) describePendingConnect(ctx context.Context, expired failedCall) string {
-	previous, err := i.ReadAccess(ctx, causal.AccessID{Process: expired.Process, Number: expired.AccessNumber - 1})
-	if err != nil || previous == nil || previous.GetErrno() != unix.EINPROGRESS {
-		return ""
-	}
-	return " while it connected to " + display.Escape(previous.GetTarget())
 }
 
 // explainFileError returns the race that made a call find a file missing or present, or nil.

@@ -40,6 +40,7 @@ type conflictGraph struct {
 	isWritten      map[uint64]bool // by channel
 	lockHolds      []*lockInterval
 	recorded       *plan.RecordedOrder
+	timelines      timelineCache
 }
 
 // namespaceID has no name for the operations that cover a whole component.

@@ -1,7 +1,6 @@
 package explain
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -45,7 +44,7 @@ func (g *conflictGraph) findLockIntervals() {
 			}
 			held = slices.DeleteFunc(slices.Clone(held), func(interval *lockInterval) bool {
 				// A lock of the kernel or of a transaction is released by its owner, whichever process or thread does that.
-				isOwner := g.isSameActor(interval.acquisition.request, current)
+				isOwner := g.isSameActor(interval.acquisition.request, current) || current.sent == nil && interval.acquisition.id.Process == current.id.Process && interval.acquisition.connection == current.connection && !current.isFile
 				if own.Kind == protocol.KindUnlock {
 					isOwner = own.isFile || interval.acquisition.id.Process == current.id.Process && interval.acquisition.connection == current.connection
 				}
@@ -141,162 +140,19 @@ func (g *conflictGraph) blameBrokenLock(found *finding) {
 	}
 }
 
-// listNeededLocks returns the footprints of the locks for which a request may have waited: those that it names, and those of the rows that it changes.
-func listNeededLocks(waiter *request) (needed []*operation) {
-	for _, own := range waiter.operations {
-		switch {
-		case own.Kind == protocol.KindUnlock || own.IsIndirect || own.isBookkeeping():
-		case own.isOnLock() || own.Kind == protocol.KindLock || own.Rejection != protocol.RejectionNone && own.KeyColumns == "":
-			needed = append(needed, own)
-		case len(own.Namespace) > 0:
-			// A plain read waits only for a lock on its whole table, which findLockHolder checks.
-			rowLock := *own
-			rowLock.Namespace, rowLock.Field = append([]byte(protocol.LockNamespace+":"), own.Namespace...), nil
-			needed = append(needed, &rowLock)
-		}
+// findLockWait names the holder of what a refused request needed, or returns nil. opening states the wait, and may be empty.
+func (g *conflictGraph) findLockWait(refused *request, opening string) *finding {
+	waited := g.newRequestWait(refused, refused.getEndTime())
+	attempts := ""
+	if waited.attemptCount > 1 {
+		attempts = fmt.Sprintf(" %d times in %s", waited.attemptCount, display.FormatDuration(waited.getDuration()))
 	}
-	return needed
-}
-
-// findLockHolder returns the interval of another connection or actor in which a request was sent, on a lock that it needs.
-func (g *conflictGraph) findLockHolder(waiter *request) *lockInterval {
-	neededLocks := listNeededLocks(waiter)
-	isPlainRead := !waiter.isBlocking && waiter.outcome != protocol.OutcomeFailed && !waiter.hasMutation() &&
-		!slices.ContainsFunc(waiter.operations, func(own *operation) bool { return own.isOnLock() || own.Rejection != protocol.RejectionNone })
-	for _, interval := range slices.Backward(g.lockHolds) {
-		held := interval.acquisition
-		if held.request == waiter || !held.sendTime.Before(waiter.getEndTime()) || held.replyTime.After(waiter.getEndTime()) ||
-			interval.release != nil && interval.release.getEndTime().Before(waiter.sendTime) ||
-			g.getRelation(held.request, waiter) == sameConnection || isPlainRead && (!held.IsWide() || len(held.Constraints) > 0) {
-			continue
-		}
-		if slices.ContainsFunc(neededLocks, func(needed *operation) bool { return mayOverlap(needed, held) }) {
-			return interval
-		}
+	format := "%s did not get a lock%s: %s."
+	if getCapacityPattern().MatchString(refused.formatReply()) {
+		format = "%s was turned away%s: %s."
 	}
-	return nil
-}
-
-// findDeadlock follows the holders for which a request waited, and returns their cycle or nil.
-func (g *conflictGraph) findDeadlock(victim *request) *finding {
-	const maxCycleLength = 8
-	found := &finding{kind: Deadlock, isCycle: true, notes: map[*request]string{}}
-	for waiter := victim; len(found.notes) < 2*maxCycleLength; {
-		interval := g.findLockHolder(waiter)
-		if interval == nil {
-			return nil
-		}
-		held := interval.acquisition
-		if found.description == "" {
-			found.key, found.channel = held.target, held.channel
-		}
-		found.notes[waiter], found.notes[held.request] = "waits for "+g.getActorName(held.request, waiter), "takes the lock"
-		found.description += fmt.Sprintf("%s waited for %s, which %s held. ", g.getActorName(waiter, held.request), g.formatKey(held), g.getActorName(held.request, waiter))
-		if waiter != victim && g.getRelation(held.request, victim) <= g.getHolderRelation(held) {
-			found.description += "None of them could go on."
-			return found
-		}
-		waiter = g.findPendingRequest(held, victim)
-		if waiter == nil {
-			return nil
-		}
-	}
-	return nil
-}
-
-// getHolderRelation returns how closely a request must be related to an acquisition to be made by its holder.
-func (g *conflictGraph) getHolderRelation(acquisition *operation) relation {
-	if acquisition.isOnLock() && !acquisition.isFile {
-		return sameConnection
-	}
-	return sequentialProcesses
-}
-
-// findPendingRequest returns the request of a lock's holder that waited for another lock while victim did.
-func (g *conflictGraph) findPendingRequest(held *operation, victim *request) *request {
-	for _, candidate := range slices.Backward(g.byScript[g.GetScriptIndex(held.id.Process)]) {
-		isConcurrent := (victim.replyTime.IsZero() || candidate.sendTime.Before(victim.replyTime)) && (candidate.replyTime.IsZero() || candidate.replyTime.After(victim.sendTime))
-		// A lock that is polled is awaited between its attempts too.
-		isPolled := !candidate.isBlocking && candidate.sendTime.Before(victim.getEndTime()) && victim.sendTime.Sub(candidate.sendTime) < maxPollInterval
-		if (isConcurrent || isPolled) && candidate.sendTime.After(held.sendTime) && g.getRelation(candidate, held.request) <= g.getHolderRelation(held) && g.findLockHolder(candidate) != nil {
-			return candidate
-		}
-	}
-	return nil
-}
-
-// findLockWait names the holder of a lock that a request did not get. waited describes the wait, and may be empty.
-func (g *conflictGraph) findLockWait(waiter *request, waited string) *finding {
-	if found := g.findDeadlock(waiter); found != nil {
+	if found, hasBlocker := g.explainWait(waited, cmp.Or(opening, fmt.Sprintf(format, g.getScriptName(refused), attempts, refused.summary))); hasBlocker {
 		return found
-	}
-	interval := g.findLockHolder(waiter)
-	if interval == nil {
-		return g.findOpenTransaction(waiter, waited)
-	}
-	held, holder := interval.acquisition, g.getActorName(interval.acquisition.request, waiter)
-	if waited == "" {
-		waited = fmt.Sprintf("%s did not get a lock%s: %s.", g.getActorName(waiter, held.request), g.describeAttempts(waiter), waiter.summary)
-	}
-	found := g.newFinding(LockWait, held, "%s %s held %s", waited, holder, g.formatKey(held))
-	if found.addNote(held, "takes the lock").notes[waiter] = "waits for it"; interval.release == nil {
-		found.description += " and did not release it in this recording."
-		return found
-	}
-	found.description += " for " + display.FormatDuration(interval.release.sendTime.Sub(held.sendTime)) + "."
-	return found.addNote(interval.release, "releases it")
-}
-
-// findOpenTransaction matches a wait for a lock that no request names: that of a table which another transaction has used and not yet ended.
-func (g *conflictGraph) findOpenTransaction(waiter *request, waited string) *finding {
-	if waited == "" && !getLockErrorPattern().MatchString(waiter.summary) {
-		return nil
-	}
-	for _, user := range slices.Backward(g.requests) {
-		if user.channelID != waiter.channelID || user.transaction.ID == 0 || !user.getEndTime().Before(waiter.sendTime) || g.getRelation(user, waiter) == sameConnection {
-			continue
-		}
-		used := findFirst(user.operations, func(own *operation) bool {
-			table := string(own.Namespace[bytes.LastIndexAny(own.Namespace, ".:")+1:])
-			return !own.IsIndirect && containsWord(waiter.formatSent(), table) && (own.isOnLock() || own.Kind.IsMutation() || getDefinitionPattern().MatchString(waiter.summary))
-		})
-		if used == nil {
-			continue
-		}
-		_, later := splitRequests(g.byScript[g.GetScriptIndex(user.id.Process)], user)
-		endIndex := slices.IndexFunc(later, func(other *request) bool {
-			return g.getRelation(other, user) == sameConnection && (other.transaction.IsCommitted || other.transaction.IsAborted || other.transaction.ID != user.transaction.ID)
-		})
-		if user.transaction.IsCommitted || user.transaction.IsAborted || endIndex >= 0 && later[endIndex].sendTime.Before(waiter.sendTime) {
-			continue
-		}
-		found := g.newFinding(LockWait, used, "%s %s held a lock on that table: it had used %s in a transaction that was still open.",
-			cmp.Or(waited, g.getScriptName(waiter)+" did not get a lock: "+waiter.summary+"."), g.getActorName(user, waiter), g.formatKey(used))
-		found.notes[user], found.notes[waiter] = "uses the table", "waits for it"
-		if endIndex >= 0 {
-			found.notes[later[endIndex]] = "ends the transaction"
-		}
-		return found
-	}
-	return nil
-}
-
-var getDefinitionPattern = compileLazily(`(?i)^\W*(alter|drop|truncate|rename|lock|vacuum|reindex|cluster|create\s+(unique\s+)?index)\b`)
-
-// findAwaitedKey matches a lock that is built from a watch, as that of etcd is: the waiter watches a key that another actor holds under a lease.
-func (g *conflictGraph) findAwaitedKey(waiter *request) *finding {
-	own, _ := splitRequests(g.byScript[g.GetScriptIndex(waiter.id.Process)], waiter)
-	for _, recent := range slices.Concat([]*request{waiter}, own[max(len(own)-maxSpanLength, 0):]) {
-		for _, watch := range recent.operations {
-			if watch.Kind != protocol.KindSubscribe || recent.id.Process != waiter.id.Process {
-				continue
-			}
-			before, _ := g.listNeighbors(watch)
-			if held := findLast(before, (*operation).isWrite); held != nil && held.Expires && held.id.Process != waiter.id.Process {
-				found := g.newFinding(LockWait, held, "%s timed out while it watched %s, which %s held under a lease.", g.getActorName(waiter, held.request), g.formatKey(held), g.getActorName(held.request, waiter))
-				return found.addNote(held, "takes the lock").addNote(watch, "waits for its removal")
-			}
-		}
 	}
 	return nil
 }
@@ -308,11 +164,11 @@ func (g *conflictGraph) findSkippedRow(read *operation) *finding {
 	if !read.isRead() || !getSkipLockedPattern().Match(read.sent) {
 		return nil
 	}
-	interval := g.findLockHolder(read.request)
-	if interval == nil {
+	holders := g.newPeerActivity(g.newRequestWait(read.request, read.getEndTime())).listLockHolders()
+	if len(holders) == 0 {
 		return nil
 	}
-	held := interval.acquisition
+	held := findFirst(holders[0].request.operations, func(own *operation) bool { return own.target == holders[0].key })
 	found := g.newFinding(LockWait, held, "%s's query skipped locked rows, and %s held %s.", g.getActorName(read.request, held.request), g.getActorName(held.request, read.request), g.formatKey(held))
 	return found.addAlternative(read, alternative{isSuccess: true, restored: held}).addNote(held, "takes the lock").addNote(read, "skips the row")
 }

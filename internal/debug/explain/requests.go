@@ -14,6 +14,7 @@ import (
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
 )
 
 // maxMessageSize bounds the requests and replies whose bytes are kept.
@@ -32,12 +33,14 @@ type request struct {
 	channelID     uint64
 	// channel is the raw name of the component, and address that of the socket's peer.
 	channel, address string
+	local            descriptor.Address
 	outcome          protocol.Outcome
 	transaction      protocol.Transaction
 
 	isBlocking, isOpaque, isFile, isEncrypted, isNotification bool
 	// sent and received are raw. They are nil in a multiplexed protocol and above maxMessageSize.
 	sent, received []byte
+	receivedSize   int64
 	operations     []*operation
 	// summary is masked and escaped, as in `GET vlan/12 -> "7"`.
 	summary string
@@ -103,10 +106,10 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 		isFile: connection.Channel.IsFile, isEncrypted: connection.IsTLS || connection.IsSSH, isNotification: decoded.IsNotification,
 		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), summary: e.SummarizeRequest(decoded)}
 	if !kept.isFile {
-		kept.address = connection.Endpoint.Address.String()
+		kept.address, kept.local = connection.Endpoint.Address.String(), connection.Local
 	}
 	if decoded.Reply.IsPresent() {
-		kept.replyAccess, kept.replyTime = decoded.GetReplyAccess(), decoded.GetReplyTime()
+		kept.replyAccess, kept.replyTime, kept.receivedSize = decoded.GetReplyAccess(), decoded.GetReplyTime(), decoded.Reply.End-decoded.Reply.Start
 	}
 	for index := range decoded.Operations {
 		shortened := decoded.Operations[index]

@@ -149,7 +149,9 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 	words, isSeen, isLast := listMessageWords(i.failure.summary), map[string]bool{}, !i.failure.isKilled
 	isShared := func(found *finding) bool { return !found.isHousekeeping }
 	for _, observed := range i.observations {
-		if slices.ContainsFunc(faults, func(found *finding) bool { return found.subject != nil && found.subject.request == observed }) {
+		if slices.ContainsFunc(faults, func(found *finding) bool {
+			return found.subject != nil && (found.subject.request == observed || found.subject.summary == observed.summary && i.isRetryOf(found.subject.request, observed))
+		}) {
 			continue
 		}
 		var own []*finding

@@ -1,0 +1,292 @@
+package explain
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
+)
+
+// unprovenOpening introduces the holds that the evidence neither links to a wait nor rules out.
+const unprovenOpening = "Nothing shows that it was the cause, but"
+
+// waitChain follows the wait-for graph from one wait, and describes it in a finding.
+type waitChain struct {
+	*conflictGraph
+	found *finding
+	waits []*wait
+	// hasBlocker means that the first wait has one.
+	hasBlocker bool
+}
+
+// explainWait returns a finding whose description continues opening, which states the wait. Its kind is Timeout unless a blocker gives it another.
+func (g *conflictGraph) explainWait(waited *wait, opening string) (found *finding, hasBlocker bool) {
+	chain := &waitChain{conflictGraph: g, found: &finding{kind: Timeout, description: opening, notes: map[*request]string{}}}
+	if sent := waited.request; sent != nil {
+		chain.found.key, chain.found.channel = getMainOperation(sent).target, sent.channel
+	} else if waited.awaited != nil {
+		chain.found.channel = waited.awaited.Peer.String()
+	}
+	chain.followWait(waited)
+	return chain.found, chain.hasBlocker
+}
+
+func (c *waitChain) addSentence(format string, arguments ...any) {
+	c.found.description += " " + fmt.Sprintf(format, arguments...) + "."
+}
+
+// listBlockers returns the candidates for a wait, and a text on its peer in case none of them is named.
+func (g *conflictGraph) listBlockers(waited *wait) (blockers []*blocker, peerText string) {
+	switch awaited := waited.awaited; {
+	case waited.hasBlock(inspect.BlockOnFileLock):
+		return g.listFileLockHolders(waited), ""
+	case waited.request == nil && awaited == nil:
+		if waited.hasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) {
+			return g.listThreadBlockers(waited), ""
+		}
+		return g.listLateOpeners(waited), ""
+	case waited.request == nil && awaited.Peer.IsZero():
+		return g.listPipeBlockers(waited), ""
+	}
+	activity := g.newPeerActivity(waited)
+	if blockers = activity.listBlockers(); !slices.ContainsFunc(blockers, func(held *blocker) bool { return held.strength >= strengthRelated }) {
+		blockers = append(blockers, g.listProducers(waited)...)
+	}
+	if waited.awaited != nil && !g.IsHidden[activity.sent.channelID] && !slices.ContainsFunc(blockers, func(held *blocker) bool { return held.strength > strengthOpen }) {
+		if server := g.findListener(waited, waited.awaited.Peer); server != nil && server.process != waited.process {
+			blockers = append(blockers, server)
+		}
+	}
+	return blockers, activity.describeActivity()
+}
+
+// listProducers returns the actor that wrote, after a wait, the key or the message that it was for. If none did, it is the last one that had.
+func (g *conflictGraph) listProducers(waited *wait) []*blocker {
+	sent := waited.request
+	if sent == nil || !sent.waitsForMessage() && (waited.attemptCount < 2 || sent.hasMutation() || sent.isRefused() && !sent.isNotFound()) {
+		return nil
+	}
+	for _, needed := range slices.Backward(sent.operations) {
+		isProduction := func(other *operation) bool {
+			return other.isWrite() && other.Kind != protocol.KindPop && !other.hasUnknownFootprint() && !g.isSameActor(other.request, sent) && !needed.hasObserved(other)
+		}
+		operations := g.listOverlapping(needed)
+		last := findLast(operations, func(other *operation) bool {
+			return other.isWrite() && other.Kind != protocol.KindPop && !other.hasUnknownFootprint() && other.sendTime.Before(waited.getMiddle())
+		})
+		late := findFirst(operations, func(other *operation) bool { return isProduction(other) && other.getEndTime().After(waited.end) })
+		isForeign := last != nil && !g.isSameActor(last.request, sent)
+		// A key that an actor created, and whose removal another polls for, is a lock.
+		if isForeign && !sent.waitsForMessage() && last.Kind != protocol.KindDelete && needed.Value.State != protocol.StateAbsent &&
+			(late != nil && late.Kind == protocol.KindDelete || late == nil && needed.Value.State != protocol.StateKnown) {
+			found := newRequestBlocker(last.request, LockWait, strengthRelated, "creates it", "held it: it had written %s, and did not remove it in time", g.formatKey(last))
+			if late != nil {
+				found.setRelease(late.request, "removes it")
+			}
+			return []*blocker{found}
+		} else if late != nil {
+			found := newRequestBlocker(late.request, EarlyRead, strengthOverlapping, "late write", "wrote %s only %s after that, with %s", g.formatKey(late), g.describeDuration(waited.end, late.getEndTime()), late.formatSent())
+			found.start, found.key = waited.start, late.target
+			return []*blocker{found}
+		} else if isForeign {
+			return []*blocker{newRequestBlocker(last.request, Timeout, strengthRelated, "last write", "had last written %s, with %s, and did not write it again", g.formatKey(last), last.formatSent())}
+		}
+	}
+	return g.listWorkers(waited)
+}
+
+// listWorkers returns the actor that took the last element which the waiter had pushed before a wait, and so owed it a result.
+func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
+	earlier, _ := g.listActorRequests(waited.request, waited.attemptCount+maxSpanLength)
+	for _, own := range earlier {
+		if push := findFirst(own.operations, func(push *operation) bool { return push.Kind == protocol.KindPush }); push != nil {
+			taken := findFirst(g.listOverlapping(push), func(pop *operation) bool {
+				return pop.Kind == protocol.KindPop && pop.hasEqualValue(push) && pop.replyTime.After(push.sendTime) && !g.isSameActor(pop.request, own)
+			})
+			if taken == nil {
+				return nil
+			}
+			found := newRequestBlocker(taken.request, Timeout, strengthRelated, "takes the job", "had taken the element of %s, and wrote no result in this recording", own.formatSent())
+			found.notes[own] = "adds the job"
+			return []*blocker{found}
+		}
+	}
+	return nil
+}
+
+func (r *request) isNotFound() bool {
+	status := getStatusPattern().FindSubmatch(r.received)
+	return status != nil && string(status[1]) == "404"
+}
+
+// getHolderName returns the shortest name that tells an actor from the one that waits.
+func (g *conflictGraph) getHolderName(processIndex int, thread uint32, waited *wait) string {
+	switch script := g.GetScriptIndex(processIndex); {
+	case script != g.GetScriptIndex(waited.process):
+		return g.GetProcessName(script)
+	case processIndex == waited.process && thread != waited.thread:
+		return fmt.Sprintf("%s (thread %d)", g.GetProcessName(processIndex), thread)
+	default:
+		return g.GetProcessName(processIndex)
+	}
+}
+
+func (g *conflictGraph) getBlockerName(held *blocker, waited *wait) string {
+	if held.request != nil && waited.request != nil && g.GetScriptIndex(held.process) == g.GetScriptIndex(waited.process) {
+		return g.getActorName(held.request, waited.request)
+	}
+	return g.getHolderName(held.process, held.thread, waited)
+}
+
+func (c *waitChain) addWaitStep(waited *wait, note string) {
+	if waited.request != nil {
+		c.found.notes[waited.request] = cmp.Or(c.found.notes[waited.request], note)
+	} else if waited.block.Record != nil {
+		c.found.accessSteps = append(c.found.accessSteps, c.newNotedStep(waited.block.Record, note))
+	}
+}
+
+// followWait names the blockers of a wait, and goes on with what the first of them waited for.
+func (c *waitChain) followWait(waited *wait) {
+	const maxChainLength = 8
+	if c.waits = append(c.waits, waited); len(c.waits) > maxChainLength {
+		return
+	}
+	isFirst := len(c.waits) == 1
+	if waited.hasBlock(inspect.BlockOnChild) {
+		c.addWaitStep(waited, "waits for its child")
+		child := c.findSourceProcess(waited, waited.getMiddle())
+		if inner := c.findActiveWait(child, 0, waited); inner != nil {
+			c.hasBlocker = true
+			c.followActor(inner, c.GetProcessName(inner.process))
+		}
+		return
+	}
+	blockers, peerText := c.listBlockers(waited)
+	slices.SortStableFunc(blockers, func(first, second *blocker) int { return cmp.Compare(second.strength, first.strength) })
+	if len(blockers) == 0 || blockers[0].strength == strengthOpen {
+		c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits"}[isFirst])
+		if isFirst || c.waits[0].hasBlock(inspect.BlockOnChild) && len(c.waits) == 2 {
+			c.found.description += peerText
+			c.addCandidates(unprovenOpening, blockers, waited)
+		}
+		return
+	}
+	held := blockers[0]
+	rivals := slices.DeleteFunc(slices.Clone(blockers[1:]), func(other *blocker) bool { return other.strength < held.strength })
+	c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits for it"}[isFirst && held.kind == Timeout])
+	c.addSentence("%s %s", c.getBlockerName(held, waited), held.text)
+	c.addBlocker(held)
+	if held.isOutstanding && len(rivals) > 0 && held.kind == Timeout && rivals[0].isOutstanding {
+		c.addSentence("%s also outstanding, first %s's %s", display.FormatCount(len(rivals), "other request was", "other requests were"), c.getBlockerName(rivals[0], waited), rivals[0].request.formatSent())
+	} else {
+		c.addCandidates("At the same time,", slices.DeleteFunc(slices.Clone(rivals), func(other *blocker) bool { return c.getBlockerName(other, waited) == c.getBlockerName(held, waited) }), waited)
+	}
+	c.hasBlocker = true
+	if c.found.kind == Timeout {
+		c.found.kind, c.found.key = held.kind, cmp.Or(held.key, c.found.key)
+	}
+	c.found.isUnattributed = c.found.isUnattributed || isFirst && held.strength == strengthCircumstantial && held.kind != Timeout
+	if held.kind == Deadlock {
+		return
+	}
+	// Of several holders, the one that closes a cycle matters.
+	var next *wait
+	for _, holder := range append([]*blocker{held}, rivals...) {
+		if inner := c.findHolderWait(holder, waited); holder == held || inner != nil && slices.ContainsFunc(c.waits, inner.isSame) && !slices.ContainsFunc(c.waits, cmp.Or(next, &wait{}).isSame) {
+			next, held = inner, holder
+		}
+	}
+	if next == nil {
+		c.addActorEnd(held, waited)
+	} else if held.isOutstanding && !slices.ContainsFunc(c.waits, next.isSame) {
+		c.followQueuedRequest(next, c.getBlockerName(held, waited))
+	} else {
+		c.followActor(next, c.getHolderName(next.process, next.thread, waited))
+	}
+}
+
+func (c *waitChain) addBlocker(held *blocker) {
+	c.found.accessSteps = append(c.found.accessSteps, held.steps...)
+	maps.Copy(c.found.notes, held.notes)
+}
+
+// addCandidates lists further blockers, one for each actor.
+func (c *waitChain) addCandidates(opening string, blockers []*blocker, waited *wait) {
+	const maxListedCount = 3
+	var texts, names []string
+	for _, other := range blockers {
+		name := c.getBlockerName(other, waited)
+		if slices.Contains(names, name) {
+			continue
+		}
+		if names = append(names, name); len(names) <= maxListedCount {
+			texts = append(texts, name+" "+other.text)
+			if other.strength > strengthOpen {
+				c.addBlocker(other)
+			}
+		}
+	}
+	if len(names) > maxListedCount {
+		texts = append(texts, "and "+display.FormatCount(len(names)-maxListedCount, "more actor did", "more actors did")+" likewise")
+	}
+	if len(texts) > 0 {
+		c.addSentence("%s %s", opening, strings.Join(texts, "; "))
+	}
+}
+
+// findHolderWait returns what a blocker's actor waited for while it blocked waited, or nil.
+func (c *waitChain) findHolderWait(held *blocker, waited *wait) *wait {
+	if held.isOutstanding {
+		return c.newRequestWait(held.request, cmp.Or(held.end, waited.end))
+	}
+	inner := c.findActiveWait(held.process, held.thread, waited)
+	// The tasks of an event loop share its thread, and do not wait for each other.
+	if inner != nil && held.process == waited.process && held.thread == waited.thread && (inner.block != nil && len(inner.block.Awaited) > 1 || waited.request != nil && waited.attemptCount > 1 && inner.request == nil) {
+		return nil
+	}
+	return inner
+}
+
+// followQueuedRequest goes on from a request that was ahead of the waiter, if it waited for a lock itself.
+func (c *waitChain) followQueuedRequest(queued *wait, name string) {
+	blockers, _ := c.listBlockers(queued)
+	if slices.ContainsFunc(blockers, func(held *blocker) bool { return held.strength >= strengthRelated && !held.isOutstanding }) {
+		c.addSentence("That request of %s was waiting too", name)
+		c.followWait(queued)
+	}
+}
+
+// followActor says what an actor did meanwhile, and goes on from there unless that closes a cycle.
+func (c *waitChain) followActor(next *wait, name string) {
+	if index := slices.IndexFunc(c.waits, next.isSame); index >= 0 {
+		c.found.kind, c.found.isCycle = Deadlock, true
+		c.addSentence("None of them could go on, since that leads back to the wait of %s", c.getHolderName(c.waits[index].process, c.waits[index].thread, c.waits[len(c.waits)-1]))
+		return
+	}
+	if parent := c.Processes[next.process].Parent; parent >= 0 && next.request == nil && !next.hasBlock(inspect.BlockInSleep) && !strings.Contains(c.found.description, c.formatCommand(next.process)) {
+		c.addSentence("Meanwhile %s ran %s, which %s", c.GetProcessName(c.GetScriptIndex(next.process)), c.formatCommand(next.process), c.describeWait(next))
+	} else {
+		c.addSentence("Meanwhile %s %s", name, c.describeWait(next))
+	}
+	if !next.hasBlock(inspect.BlockInSleep) {
+		c.followWait(next)
+	}
+}
+
+// addActorEnd says so if the script of a blocker had ended.
+func (c *waitChain) addActorEnd(held *blocker, waited *wait) {
+	script := c.GetScriptIndex(held.process)
+	if c.Processes[held.process].WaitStatus > 0 || c.Processes[held.process].WaitStatus == event.UnknownStatus {
+		script = held.process
+	}
+	if c.hasEndedBefore(script, waited.end) && c.hasEndedBefore(held.process, waited.end) && (held.end.IsZero() || held.kind == KindError) {
+		c.addSentence("%s was gone by then (%s)", c.GetProcessName(script), inspect.FormatEnd(c.Processes[script].WaitStatus))
+	}
+}

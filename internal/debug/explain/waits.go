@@ -1,0 +1,507 @@
+package explain
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/base/parallel"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
+)
+
+// The wait-for graph has two kinds of node. A wait (this file) is an interval in which an actor made no progress, with
+// what was outstanding. A blocker (blockers.go, localblockers.go) is another actor's hold on what it needed. A chain
+// (waitchain.go) alternates between the two, from a wait of the failing script to the root holder or around a cycle.
+
+// timeTolerance bounds the difference between the times at which two actors see one event.
+const timeTolerance = 40 * time.Millisecond
+
+// wait is an interval in which an actor made no progress. It has a request, a block or both.
+type wait struct {
+	process    int
+	thread     uint32
+	start, end time.Time
+	// request was outstanding, or was the last of attemptCount equal attempts.
+	request      *request
+	attemptCount int
+	block        *inspect.Block
+	// awaited is the descriptor of the block that mattered, or nil.
+	awaited *inspect.Awaited
+	// isIdle means that request had its whole reply, so that the actor waited for more output or for a notification.
+	isIdle bool
+	// focus is the middle of the wait that led to this one, or zero.
+	focus time.Time
+}
+
+func (w *wait) getDuration() time.Duration { return w.end.Sub(w.start) }
+
+// getMiddle returns an instant at which whatever delayed the wait was certainly held.
+func (w *wait) getMiddle() time.Time {
+	if w.attemptCount > 1 {
+		return w.request.sendTime
+	} else if !w.focus.IsZero() {
+		return w.focus
+	}
+	return w.start.Add(w.getDuration() / 2)
+}
+
+func (w *wait) hasBlock(kinds ...inspect.BlockKind) bool {
+	return w.block != nil && slices.Contains(kinds, w.block.Kind)
+}
+
+func (w *wait) isSame(other *wait) bool {
+	if w.request == nil || other.request == nil {
+		return w.request == other.request && w.block == other.block
+	}
+	return w.request == other.request || w.attemptCount > 1 && w.start.Equal(other.start)
+}
+
+// timelineCache reads each process at most once, and only when a wait leads to it.
+type timelineCache struct {
+	read      func(processIndexes []int) []*inspect.Timeline
+	byProcess map[int]*inspect.Timeline
+	// eventCount is the size of the processes that were read.
+	eventCount uint64
+}
+
+// enableTimelines lets the graph read the blocks and handles that began before until. Without it, waits are explained from requests alone.
+func (g *conflictGraph) enableTimelines(ctx context.Context, until time.Time) {
+	g.timelines = timelineCache{byProcess: map[int]*inspect.Timeline{}, read: func(processIndexes []int) []*inspect.Timeline {
+		// The index was built from these processes, so only a cancellation fails here, which the caller reports.
+		timelines, _ := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (*inspect.Timeline, error) {
+			return g.ReadTimeline(ctx, processIndex, until)
+		})
+		return timelines
+	}}
+}
+
+// loadTimelines reads processes in parallel, up to maxScanEventCount events in all.
+func (g *conflictGraph) loadTimelines(processIndexes []int) {
+	cache := &g.timelines
+	var missing []int
+	for _, index := range processIndexes {
+		if size := g.Processes[index].EventCount; cache.read != nil && cache.byProcess[index] == nil && (cache.eventCount+size <= maxScanEventCount || len(processIndexes) == 1) {
+			missing, cache.eventCount = append(missing, index), cache.eventCount+size
+		}
+	}
+	if len(missing) > 0 {
+		for position, timeline := range cache.read(missing) {
+			cache.byProcess[missing[position]] = timeline
+		}
+	}
+}
+
+func (g *conflictGraph) getTimeline(processIndex int) *inspect.Timeline {
+	g.loadTimelines([]int{processIndex})
+	return cmp.Or(g.timelines.byProcess[processIndex], &inspect.Timeline{})
+}
+
+// listHandles returns the handles of some processes that isSelected accepts.
+func (g *conflictGraph) listHandles(processIndexes []int, isSelected func(*inspect.Handle) bool) (handles []*inspect.Handle) {
+	g.loadTimelines(processIndexes)
+	for _, index := range processIndexes {
+		for _, handle := range cmp.Or(g.timelines.byProcess[index], &inspect.Timeline{}).Handles {
+			if isSelected(handle) {
+				handles = append(handles, handle)
+			}
+		}
+	}
+	return handles
+}
+
+func (e *Explainer) isRunningAt(processIndex int, instant time.Time) bool {
+	start, end := e.GetTimeSpan(processIndex)
+	return !start.After(instant) && !end.Before(instant)
+}
+
+// listRunningProcesses returns the processes that ran at instant and that isSelected accepts.
+func (e *Explainer) listRunningProcesses(instant time.Time, isSelected func(processIndex int) bool) []int {
+	return slices.DeleteFunc(e.ListProcessIndexes(), func(index int) bool { return !isSelected(index) || !e.isRunningAt(index, instant) })
+}
+
+// isSentOn reports whether a request used the socket of a handle.
+func (r *request) isSentOn(handle *inspect.Handle) bool {
+	return !r.isFile && r.id.Process == handle.Process && (r.local == handle.Description.Local || r.local.IsZero()) && handle.IsOpenAt(r.sendTime) && r.address == handle.Peer.String()
+}
+
+// findSocket returns the handle on which a request was sent, or nil.
+func (g *conflictGraph) findSocket(sent *request) *inspect.Handle {
+	if handles := g.listHandles([]int{sent.id.Process}, sent.isSentOn); len(handles) > 0 {
+		return handles[len(handles)-1]
+	}
+	return nil
+}
+
+// isOutstandingAt reports whether the request had been sent at instant, and its reply was not complete.
+func (r *request) isOutstandingAt(instant time.Time) bool {
+	return !r.isNotification && !r.sendTime.After(instant) && (r.replyAccess == 0 || r.replyTime.After(instant))
+}
+
+// listProcessRequests returns the requests that a process sent up to an instant, latest first.
+func (g *conflictGraph) listProcessRequests(processIndex int, until time.Time) (requests []*request) {
+	for _, candidate := range slices.Backward(g.byScript[g.GetScriptIndex(processIndex)]) {
+		if candidate.id.Process == processIndex && !candidate.isNotification && !candidate.sendTime.After(until) {
+			requests = append(requests, candidate)
+		}
+	}
+	slices.SortStableFunc(requests, func(first, second *request) int { return second.sendTime.Compare(first.sendTime) })
+	return requests[:min(len(requests), maxSearchDistance)]
+}
+
+// newRequestWait returns the wait for a reply that came at end or later, or for a loop that ends with the request.
+func (g *conflictGraph) newRequestWait(last *request, end time.Time) *wait {
+	waited := &wait{process: last.id.Process, thread: last.thread, start: last.sendTime, end: end, request: last, attemptCount: 1}
+	earlier, _ := splitRequests(g.byScript[g.GetScriptIndex(last.id.Process)], last)
+	for _, previous := range slices.Backward(earlier[max(len(earlier)-4*maxSearchDistance, 0):]) {
+		if previous.channelID != last.channelID || previous.formatSent() != last.formatSent() || last.isFile && previous.operations[0].target != last.operations[0].target || !g.isSameActor(previous, last) {
+			continue
+		} else if last.replyAccess == 0 || previous.summary != last.summary || previous.isRefused() != last.isRefused() || waited.start.Sub(previous.sendTime) > maxPollInterval {
+			break
+		}
+		waited.start, waited.attemptCount = previous.sendTime, waited.attemptCount+1
+	}
+	return waited
+}
+
+// formatReply returns the part of the summary that formatSent leaves out.
+func (r *request) formatReply() string { return r.summary[len(r.formatSent()):] }
+
+func (r *request) isRefused() bool {
+	return r.isFailed() || slices.ContainsFunc(r.operations, (*operation).isRejected)
+}
+
+// newBlockWait attributes a block to the descriptor on which most was outstanding. focus may be zero.
+func (g *conflictGraph) newBlockWait(processIndex int, block *inspect.Block, focus time.Time) *wait {
+	waited := &wait{process: processIndex, thread: block.Thread, start: block.Start, end: block.End, block: block, focus: focus}
+	var requests []*request
+	if len(block.Awaited) > 0 || block.Kind == inspect.BlockOnThread || block.Kind == inspect.BlockWithoutCall {
+		requests = g.listProcessRequests(processIndex, waited.getMiddle())
+	}
+	candidates := block.Awaited
+	// A library's reader thread waits on the socket for the thread that sent the request.
+	for _, reading := range g.getTimeline(processIndex).Blocks {
+		if len(block.Awaited) == 0 && !reading.Start.After(waited.getMiddle()) && reading.End.After(waited.getMiddle()) {
+			for _, awaited := range reading.Awaited {
+				if index := slices.IndexFunc(requests, func(own *request) bool { return own.thread == block.Thread }); index >= 0 && requests[index].isSentOn(awaited.Handle) &&
+					block.Start.Sub(requests[index].getEndTime()) < inspect.MaxLoopWork {
+					candidates = append(slices.Clip(candidates), awaited)
+				}
+			}
+		}
+	}
+	bestRank := 0
+	for index := range candidates {
+		awaited := &candidates[index]
+		var last *request
+		for _, own := range requests {
+			if own.isSentOn(awaited.Handle) && (last == nil || rankRequest(own, waited.getMiddle()) > rankRequest(last, waited.getMiddle())) {
+				last = own
+			}
+		}
+		if rank := rankDescriptor(awaited, last, waited.getMiddle()); rank > bestRank {
+			bestRank, waited.awaited, waited.request = rank, awaited, last
+		}
+	}
+	if waited.request != nil {
+		waited.attemptCount, waited.isIdle = 1, !waited.request.isOutstandingAt(waited.getMiddle())
+		if !waited.isIdle {
+			waited.focus, waited.start = waited.getMiddle(), waited.request.sendTime
+			if block.IsSatisfied || waited.request.replyTime.After(block.End) && !focus.IsZero() {
+				waited.end = cmp.Or(waited.request.replyTime, block.End)
+			}
+		}
+	}
+	return waited
+}
+
+// rankRequest orders the decoded requests of one connection by how likely a wait was for them. Of equal ones the last counts.
+func rankRequest(sent *request, instant time.Time) int {
+	switch {
+	case sent.isOutstandingAt(instant) && !sent.isOpaque:
+		return 2
+	case findSubscription(sent) != nil:
+		return 1
+	default:
+		return 0
+	}
+}
+
+// rankDescriptor is 0 for a descriptor by which an event loop wakes itself.
+func rankDescriptor(awaited *inspect.Awaited, last *request, instant time.Time) int {
+	switch description := awaited.Description; {
+	case last != nil && (last.isOutstandingAt(instant) || findSubscription(last) != nil):
+		return 5
+	case awaited.IsConnecting || awaited.IsOutput:
+		return 4
+	case description.IsSocket() && !description.IsPair:
+		return 3
+	case description.Kind == descriptor.KindPipe || description.Kind == descriptor.KindDevice:
+		return 2
+	case description.Stream == descriptor.Stdin:
+		return 1
+	default:
+		return 0
+	}
+}
+
+// findReplyWait returns the wait of a process for the reply to a request, or nil if it did not wait.
+// The blocks of other threads count only if isAnyThread, since a library's reader thread also polls when idle.
+func (g *conflictGraph) findReplyWait(sent *request, isAnyThread bool) *wait {
+	limit := time.Time{}
+	for _, later := range g.byScript[g.GetScriptIndex(sent.id.Process)] {
+		if later.id.Process == sent.id.Process && later.connection == sent.connection && later.access > sent.access && !later.isNotification && sent.sent != nil && (limit.IsZero() || later.sendTime.Before(limit)) {
+			limit = later.sendTime
+		}
+	}
+	for _, block := range slices.Backward(g.getTimeline(sent.id.Process).Blocks) {
+		if !block.End.After(sent.getEndTime()) || !limit.IsZero() && !block.Start.Before(limit) {
+			continue
+		}
+		waited := &wait{process: sent.id.Process, thread: sent.thread, start: sent.sendTime, end: block.End, request: sent, attemptCount: 1, block: block, isIdle: !sent.isOutstandingAt(block.End)}
+		if index := slices.IndexFunc(block.Awaited, func(awaited inspect.Awaited) bool { return sent.isSentOn(awaited.Handle) }); index >= 0 && (isAnyThread || block.Thread == sent.thread) {
+			waited.awaited = &block.Awaited[index]
+		} else if block.Thread == sent.thread && block.Kind == inspect.BlockOnThread && !block.IsSatisfied {
+			if reading := g.newBlockWait(sent.id.Process, block, time.Time{}); reading.request == sent {
+				waited.awaited = reading.awaited
+			}
+		}
+		if waited.awaited != nil {
+			return waited
+		}
+	}
+	return nil
+}
+
+// findActiveWait returns what an actor waited for during most of outer, or nil. An actor continues in the parent of
+// a process that has ended, and in the child or the writer of a pipe for which a process waits.
+func (g *conflictGraph) findActiveWait(processIndex int, thread uint32, outer *wait) *wait {
+	const maxDepth = 16
+	for processIndex >= 0 && !g.isRunningAt(processIndex, outer.getMiddle()) {
+		processIndex, thread = g.Processes[processIndex].Parent, 0
+	}
+	if processIndex < 0 {
+		return nil
+	}
+	waited := g.findThreadWait(processIndex, thread, outer)
+	// In a runtime that moves its tasks between threads, the one that made a request is idle afterwards.
+	for _, block := range g.getTimeline(processIndex).Blocks {
+		if isIdle := waited == nil || waited.isIdle && !waited.request.isOpaque || waited.request == nil && waited.hasBlock(inspect.BlockWithoutCall); isIdle && block.Kind == inspect.BlockOnChild && block.Start.Before(outer.getMiddle()) && block.End.After(outer.getMiddle()) {
+			waited = g.newBlockWait(processIndex, block, outer.getMiddle())
+		}
+	}
+	for depth := 0; waited != nil && !waited.isSame(outer) && depth < maxDepth; depth++ {
+		source := g.findSourceProcess(waited, outer.getMiddle())
+		if source < 0 {
+			break
+		}
+		inner := g.findThreadWait(source, 0, outer)
+		if inner == nil || inner.isSame(outer) && outer.hasBlock(inspect.BlockOnChild) {
+			break
+		}
+		waited = inner
+	}
+	if waited == nil || waited.hasBlock(inspect.BlockInSleep) {
+		return cmp.Or(g.findRetryLoop(processIndex, outer), waited)
+	}
+	return waited
+}
+
+// findThreadWait prefers an outstanding request to a block, and any other block to a sleep, which may be part of a loop.
+func (g *conflictGraph) findThreadWait(processIndex int, thread uint32, outer *wait) *wait {
+	var best *inspect.Block
+	middle := outer.getMiddle()
+	for _, block := range g.getTimeline(processIndex).Blocks {
+		if block.Thread == thread && !block.Start.After(middle) && !block.End.Before(middle) && (best == nil || best.Kind == inspect.BlockInSleep) {
+			best = block
+		}
+	}
+	var waited *wait
+	if best != nil {
+		waited = g.newBlockWait(processIndex, best, middle)
+	}
+	if waited == nil || waited.request == nil && waited.hasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) {
+		for _, own := range g.listProcessRequests(processIndex, middle) {
+			if own.thread == thread && own.replyTime.After(middle) && !own.isFile {
+				return g.newRequestWait(own, own.replyTime)
+			}
+		}
+	}
+	return waited
+}
+
+// findRetryLoop returns the loop of refused attempts that a process or its children made during outer, or nil.
+func (g *conflictGraph) findRetryLoop(processIndex int, outer *wait) *wait {
+	for _, own := range slices.Backward(g.byScript[g.GetScriptIndex(processIndex)]) {
+		if own.sendTime.After(outer.start) && own.sendTime.Before(outer.end) && own.isRefused() && g.isInSubtree(own.id.Process, processIndex) {
+			if loop := g.newRequestWait(own, own.getEndTime()); loop.attemptCount > 1 {
+				return loop
+			}
+		}
+	}
+	return nil
+}
+
+// findSourceProcess returns the child for whose end a wait was, or the process whose output it read, or -1.
+func (g *conflictGraph) findSourceProcess(waited *wait, instant time.Time) int {
+	var sources []int
+	switch {
+	case waited.hasBlock(inspect.BlockOnChild):
+		sources = g.listRunningProcesses(instant, func(index int) bool { return g.Processes[index].Parent == waited.process })
+		if index := slices.IndexFunc(sources, func(child int) bool {
+			return uint64(g.Processes[child].PID) == waited.block.Record.Access.Entry.Arguments[0]
+		}); index >= 0 {
+			return sources[index]
+		}
+	case waited.awaited != nil && !waited.awaited.IsOutput && (len(waited.awaited.LastPayload) == 0 || !waited.awaited.Description.IsTerminalMaster):
+		for _, end := range g.listOtherEnds(waited.awaited.Handle, instant) {
+			sources = append(sources, end.Process)
+		}
+	}
+	if len(sources) == 0 {
+		return -1
+	}
+	// Of several, it is the first to end with the wait or after it. A background job lasts longer.
+	getDelay := func(index int) time.Duration {
+		_, end := g.GetTimeSpan(index)
+		return end.Sub(waited.end).Abs()
+	}
+	return slices.MinFunc(sources, func(first, second int) int { return cmp.Compare(getDelay(first), getDelay(second)) })
+}
+
+// listOtherEnds returns the handles by which other processes had the opposite end of a pipe, a socket pair or a terminal open at instant.
+func (g *conflictGraph) listOtherEnds(end *inspect.Handle, instant time.Time) []*inspect.Handle {
+	own := end.Description
+	isFIFO := own.Kind == descriptor.KindPipe && !own.IsPair && path.IsAbs(own.Path)
+	if !own.IsPair && own.Terminal == "" && !isFIFO {
+		return nil
+	}
+	processIndexes := g.listRunningProcesses(instant, func(index int) bool {
+		return index != end.Process && (g.GetScriptIndex(index) == g.GetScriptIndex(end.Process) || isFIFO && g.isOnSameHost(index, end.Process))
+	})
+	return g.listHandles(processIndexes, func(handle *inspect.Handle) bool {
+		other := handle.Description
+		return handle.IsOpenAt(instant) && (own.IsPair && other.ID.Process == own.ID.Process && other.ID.Access == own.ID.Access && other.ID.Ordinal != own.ID.Ordinal ||
+			own.Terminal != "" && other.Terminal == own.Terminal && other.IsTerminalMaster != own.IsTerminalMaster || isFIFO && other.Path == own.Path && other.OpenFlags&3 != own.OpenFlags&3)
+	})
+}
+
+func (e *Explainer) isOnSameHost(first, second int) bool {
+	return e.Processes[first].Script.BootID == e.Processes[second].Script.BootID
+}
+
+// describeWait returns the predicate of a sentence, such as "waited 2s for a reply from 10.0.0.9:6379 to GET k".
+func (g *conflictGraph) describeWait(waited *wait) string {
+	duration, sent := display.FormatDuration(waited.getDuration()), waited.request
+	switch {
+	case sent != nil && waited.attemptCount > 1:
+		return fmt.Sprintf("tried %d times in %s: %s", waited.attemptCount, duration, sent.summary)
+	case sent != nil && waited.block == nil && sent.waitsForMessage() && findSubscription(sent) == nil:
+		return fmt.Sprintf("waited %s at %s: %s", duration, display.Escape(sent.channel), sent.summary)
+	case sent != nil && sent.isFile:
+		return fmt.Sprintf("waited %s in %s", duration, sent.summary)
+	case sent != nil && waited.awaited != nil && waited.awaited.IsOutput:
+		return fmt.Sprintf("waited %s for %s to read the rest of %s", duration, display.Escape(sent.channel), sent.formatSent())
+	case sent != nil && findSubscription(sent) != nil:
+		return fmt.Sprintf("waited %s for a notification from %s after %s", duration, display.Escape(sent.channel), sent.formatSent())
+	case sent != nil && waited.isIdle && !sent.isOpaque && sent.outcome == protocol.OutcomeUnknown:
+		return fmt.Sprintf("waited %s for the rest of the reply from %s to %s, of which %s had arrived", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel),
+			sent.formatSent(), display.FormatByteCount(sent.receivedSize))
+	case sent != nil && waited.isIdle:
+		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel), sent.formatSent(), cmp.Or(g.describeLastOutput(sent.received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
+	case sent != nil:
+		return fmt.Sprintf("waited %s for a reply from %s to %s", duration, display.Escape(sent.channel), sent.formatSent())
+	case waited.awaited != nil:
+		return "waited " + duration + " " + g.describeDescriptor(waited.awaited)
+	}
+	switch record := waited.block.Record; waited.block.Kind {
+	case inspect.BlockOnFileLock:
+		return fmt.Sprintf("waited %s for the lock of %s", duration, g.Formatter.FormatText(record.Description.Path))
+	case inspect.BlockOnThread:
+		return "waited " + duration + " for a lock, a queue or a thread of its own process"
+	case inspect.BlockWithoutCall:
+		return "made no system call for " + duration + ", so it computed or waited for a lock of its own process"
+	case inspect.BlockInSleep:
+		return "slept for " + duration
+	case inspect.BlockOnChild:
+		if child := g.findSourceProcess(waited, waited.getMiddle()); child >= 0 {
+			return fmt.Sprintf("waited %s for its child %s", duration, g.describeProcess(child))
+		}
+		return "waited " + duration + " for a signal"
+	case inspect.BlockOnDescriptors:
+		return "waited " + duration + " in its event loop, with no request outstanding"
+	default:
+		if name := getOpenedPath(waited.block); name != "" {
+			return fmt.Sprintf("waited %s to open %s, as for a FIFO whose other end nobody has open", duration, g.Formatter.FormatText(name))
+		}
+		return fmt.Sprintf("waited %s in %s", duration, g.FormatRecord(record))
+	}
+}
+
+func (g *conflictGraph) describeDescriptor(awaited *inspect.Awaited) string {
+	description, peer := awaited.Description, display.Escape(awaited.Peer.String())
+	name := cmp.Or(peer, g.Formatter.FormatText(description.Path), "a pipe")
+	if description.Stream == descriptor.Stdin {
+		name = "its standard input"
+	} else if description.IsTerminalMaster {
+		name = "the terminal of its child"
+	}
+	switch {
+	case awaited.IsConnecting:
+		return "to connect to " + peer
+	case awaited.IsOutput:
+		return "to write to " + name + ", whose buffer was full"
+	case description.IsSocket() && !description.IsPair && peer == "":
+		return "for a client on " + display.Escape(description.Local.String())
+	case len(awaited.LastPayload) > 0:
+		return "for more output from " + name + g.describeLastOutput(awaited.LastPayload)
+	case description.IsSocket() && awaited.FirstReceive.IsZero():
+		return "for the first byte from " + name
+	default:
+		return "for input from " + name
+	}
+}
+
+// describeLastOutput quotes the last line of what had arrived, which is where a pager or a question shows.
+func (g *conflictGraph) describeLastOutput(received []byte) string {
+	const maxLineLength = 100
+	masked := bytes.TrimSpace(g.Formatter.MaskBytes(received))
+	line := bytes.TrimSpace(masked[max(bytes.LastIndexAny(masked, "\r\n")+1, len(masked)-maxLineLength):])
+	if len(line) == 0 || !utf8.Valid(line) || bytes.ContainsFunc(line, func(character rune) bool {
+		return unicode.IsControl(character) && character != '\t' && character != '\x1b'
+	}) {
+		return ""
+	}
+	return "; the output had stopped at " + display.Quote(line, maxLineLength)
+}
+
+// describeProcess returns the name and the command line.
+func (e *Explainer) describeProcess(processIndex int) string {
+	return fmt.Sprintf("%s (%s)", e.GetProcessName(processIndex), e.formatCommand(processIndex))
+}
+
+func (e *Explainer) formatCommand(processIndex int) string {
+	const maxCommandLength = 80
+	return display.Truncate(e.Formatter.FormatArgv(e.Processes[processIndex].Argv), maxCommandLength)
+}
+
+// getOpenedPath returns the path whose open blocked, or "".
+func getOpenedPath(block *inspect.Block) string {
+	if block.Kind != inspect.BlockInCall || !isOpenCall(block.Record.GetCall()) {
+		return ""
+	}
+	return string(block.Record.Access.Entry.Buffers.Find(event.RolePath))
+}
+
+func findSubscription(sent *request) *operation {
+	return findFirst(sent.operations, func(own *operation) bool { return own.Kind == protocol.KindSubscribe })
+}
