@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 )
 
-const countsHeader = "PROVEN\tLIKELY\tGUESS\tWRITE-READ\tWRITE-WRITE\tREAD-WRITE\tSTALE READ-WRITE\tALL"
+const countsHeader = "PROVEN\tLIKELY\tGUESS\tUNSEEN\tWRITE-READ\tWRITE-WRITE\tREAD-WRITE\tSTALE READ-WRITE\tALL"
 
 func (c *Counts) formatCells() string {
 	var cells []string

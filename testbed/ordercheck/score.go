@@ -14,6 +14,9 @@ import (
 // An edge of staleReadRule says that a read missed a write. One of cachedCopyRule says that two requests got one response.
 const staleReadRule, cachedCopyRule = "stale_read", "cached_copy"
 
+// An edge of unseenConflictRule guesses only that its requests conflict. Counting it among the guesses would hide their error rate.
+const unseenConflictRule = "unseen_conflict"
+
 var grades = []string{"proven", "likely", "guess"}
 
 // edge is a line of `edges --json`.
@@ -36,7 +39,7 @@ type OrderingCounts struct{ Total, Found, FoundWithoutGuesses int }
 
 // Counts are the figures of all requests or of one kind.
 type Counts struct {
-	Edges     [3]EdgeCounts // in the order of grades
+	Edges     [4]EdgeCounts // in the order of grades, and then those of unseenConflictRule
 	Orderings [orderingTypeCount]OrderingCounts
 }
 
@@ -157,6 +160,9 @@ func (s *Score) addEdge(truth *Truth, edge edge, sources, targets []int, counted
 	grade := slices.Index(grades, edge.Confidence)
 	if grade < 0 {
 		return fmt.Errorf("edge %s -> %s has confidence %q, expected one of %v", edge.From, edge.To, edge.Confidence, grades)
+	}
+	if edge.Rule == unseenConflictRule {
+		grade = len(grades)
 	}
 	if len(sources) > 0 && len(targets) > 0 {
 		stated := claim{sources[0], targets[0], grade}

@@ -119,13 +119,13 @@ func TestRandomHistories(t *testing.T) {
 		for _, test := range []struct {
 			name              string
 			edges             []edge
-			expectedEdges     [3]EdgeCounts
+			expectedEdges     [4]EdgeCounts
 			expectedOrderings OrderingCounts
 		}{
-			{"no edges", nil, [3]EdgeCounts{}, OrderingCounts{count, 0, 0}},
-			{"each conflict twice", append(exact, exact...), [3]EdgeCounts{{Total: count}}, OrderingCounts{count, count, count}},
-			{"a chain of guesses", chain, [3]EdgeCounts{2: {Total: len(chain)}}, OrderingCounts{count, count, 0}},
-			{"reversed", reversed, [3]EdgeCounts{1: {Total: count, Wrong: count, WrongConflicting: count}}, OrderingCounts{count, 0, 0}},
+			{"no edges", nil, [4]EdgeCounts{}, OrderingCounts{count, 0, 0}},
+			{"each conflict twice", append(exact, exact...), [4]EdgeCounts{{Total: count}}, OrderingCounts{count, count, count}},
+			{"a chain of guesses", chain, [4]EdgeCounts{2: {Total: len(chain)}}, OrderingCounts{count, count, 0}},
+			{"reversed", reversed, [4]EdgeCounts{1: {Total: count, Wrong: count, WrongConflicting: count}}, OrderingCounts{count, 0, 0}},
 		} {
 			score := h.scoreEdges(t, test.edges...)
 			if score.Edges != test.expectedEdges {
