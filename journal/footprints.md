@@ -61,3 +61,17 @@ Keys hash without their address for that. A feeder's requests were first only po
 Sharing the estimates left 3. Turning `set mtu 9000` into a write of `device:mtu` left none, and cut wrong guesses from 248 to 11.
 
 Tokens used to be followed between two keys of one component. An initial value that was also written elsewhere then made a guess that reversed a true order of two multi-key requests, and a live replay diverged.
+
+## A blocked request drained the others
+
+With 6 keys and 10 scripts, SQL in autocommit mode found only 90-96% of the orderings. A query whose value came from a write by another column does not fit exactly, so the search first took every
+other request in flight, including writes that were waiting for a lock and took effect much later. That made further queries misfit, and the short runs made the search take the server for one that
+interleaves pipelines. Now a request that takes effect at the earliest reply lets only the requests pass that can leave the value it needs.
+
+| Change, on five such recordings | Wrong guesses | Lowest share found |
+|---|---|---|
+| Before | 2,416 | 90.3% |
+| Only pulling the needed writes forward | 2,821 | 88.9% |
+| Parts of single requests no longer count as interleaving | 1,327 | 95.6% |
+| And the earliest request is excused at once | 366 | 98.8% |
+| And only the needed writes pass it | 218 | 99.5% |

@@ -63,7 +63,7 @@ func (o *Orderer) mayUnblock(unitIndex int32) bool {
 			operation, current := &g.operations[index], &g.regions[g.entries[index].region]
 			s.work++
 			if current.mark == s.mark && (current.needed == digestUnknown || operation.IsMutation() && matchDigests(operation.Installed, current.needed)) ||
-				operation.IsMutation() && o.isCoverMarked(current) {
+				operation.IsMutation() && o.mayUnblockCover(current, operation) {
 				return true
 			}
 		}
@@ -105,6 +105,18 @@ func (o *Orderer) markRegion(index int32, needed Digest) {
 	for _, sideIndex := range blocker.sides {
 		o.group.sides[sideIndex^1].mark = s.mark
 	}
+}
+
+// mayUnblockCover reports whether a mutation of current may leave what a marked region that it overlaps needs.
+func (o *Orderer) mayUnblockCover(current *region, mutation *Operation) bool {
+	g := &o.group
+	return o.isCoverMarked(current) && slices.ContainsFunc(o.search.conflict, func(index int32) bool {
+		blocker := &g.regions[index]
+		return (blocker.acceptsIndirect || !mutation.isSpeculative()) && slices.ContainsFunc(blocker.sides, func(sideIndex int32) bool {
+			return slices.Contains(current.sides, sideIndex^1) && !g.sides[sideIndex^1].isPassive &&
+				matchDigests(g.getCoverValue(sideIndex^1, mutation, g.getFirst(index)), blocker.needed)
+		})
+	})
 }
 
 // isCoverMarked reports whether a region overlaps a marked one.

@@ -1,6 +1,7 @@
 package infer_test
 
 import (
+	"slices"
 	"testing"
 
 	"reprise/internal/analysis/infer"
@@ -127,4 +128,19 @@ func TestTimeOrderDoesNotDependOnGuess(t *testing.T) {
 		r.add("later", 2, 40, 50, newWrite("k", "2"))
 		r.requireEdges(t, "write -> overlapping write_write guess", "overlapping -> later write_write likely", "write -> later write_write likely")
 	})
+}
+
+// Both statements wait for a lock, and so take effect at their replies. Only a write by another column explains what the first read.
+func TestValueOfAnotherColumnDoesNotDelayItsRead(t *testing.T) {
+	r := newRecording(infer.Address{Protocol: "sql", HasDerivedState: true})
+	r.add("", 0, 0, 5, newWrite("port:id=1.vlan", "7"))
+	r.add("", 3, 3, 8, newWrite("port:id=1.vlan", "6"))
+	r.add("", 0, 10, 15, newWrite("port:name=a.vlan", "7"))
+	r.add("first", 1, 20, 30, newOperation(protocol.KindLock, "lock:a", unknown), newRead("port:id=1.vlan", "7"), newWrite("job:id=1.state", "a"))
+	r.add("second", 2, 25, 100, newOperation(protocol.KindLock, "lock:b", unknown), newWrite("job:id=1.state", "b"))
+	if !slices.ContainsFunc(r.inferEdges(), func(edge infer.Edge) bool {
+		return r.getRequest(edge.From).name == "first" && r.getRequest(edge.To).name == "second"
+	}) {
+		t.Error("first does not precede second")
+	}
 }

@@ -49,6 +49,18 @@ func (o *Orderer) takeRemainder(unitIndex int32, mode applyMode) bool {
 	return isTaken
 }
 
+// isDue reports whether a request takes effect just before its reply, which is the earliest. If it does
+// not fit, only the units that it needs may precede it. Any other would be taken long before its own estimate.
+func (o *Orderer) isDue(current *candidate) bool {
+	s := &o.search
+	return current.end == s.deadline && current.end-current.estimate <= (current.end-current.start)/4 &&
+		!s.isInterleaved && s.isSingleRequest(o.group.operations, current.unit) && !o.group.operations[s.getPending(current.unit)[0]].hasFlag(flagMayBeStale)
+}
+
+func (s *search) isSingleRequest(operations []Operation, unitIndex int32) bool {
+	return isSameRequest(&operations[s.sequence[s.units[unitIndex].first]], &operations[s.sequence[s.units[unitIndex].end-1]])
+}
+
 // takeWholeUnit takes the unit with the earliest estimate that fits, or first the reads that it would invalidate.
 func (o *Orderer) takeWholeUnit() bool {
 	s := &o.search
@@ -57,6 +69,9 @@ func (o *Orderer) takeWholeUnit() bool {
 			current := s.active[position]
 			count := s.getRemainingCount(current.unit)
 			if current.start > s.deadline != isLate || !o.isMinimal(&current) || !o.tryRun(current.unit, count, modeExact) {
+				if o.isDue(&current) {
+					return false
+				}
 				continue
 			}
 			if current.region == regionOfMutation && len(s.active) > 1 && o.listInvalidatedReads(count) {
@@ -148,7 +163,7 @@ func (o *Orderer) takeBlockedUnit() bool {
 		}
 	}
 	if best.count > 0 {
-		if best.count < minRunSize {
+		if best.count < minRunSize && !s.isSingleRequest(o.group.operations, best.unit) {
 			s.shortRunCount++
 		}
 		o.applyUnit(best.unit, best.count, modeExcused)

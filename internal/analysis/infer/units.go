@@ -72,9 +72,9 @@ func (o *Orderer) spreadPipelines() bool {
 		for _, index := range indexes {
 			operation := &g.operations[index]
 			requestNumber := int64(operation.Request-first) + 1
-			if g.estimates[index] = operation.Start; operation.End != NoEnd {
+			if g.estimates[index] = operation.estimateEffect(); operation.End != NoEnd && !operation.hasFlag(flagWaits) {
 				// The reply follows the last request in a quarter of the time between two requests.
-				g.estimates[index] += (operation.End - operation.Start) * 4 * requestNumber / (4*requestCount + 1)
+				g.estimates[index] = operation.Start + (operation.End-operation.Start)*4*requestNumber/(4*requestCount+1)
 			}
 		}
 	}
