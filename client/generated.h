@@ -46,7 +46,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0x1ff
+#define ALL_FEATURES 0x3ff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -165,7 +165,10 @@
 #define STALL_SLEEP 0xc350
 #define MAX_WATCHED_SIZE 0x100000
 #define WATCHED_MAPPING_COUNT 0x20
+#define SETTLED_TIME_DIVISOR 0x14
 #define SQLITE_LOCK_OFFSET 0x40000000
+#define WAL_REGION_SIZE 0x8000
+#define WAL_HEADER_SIZE 0x88
 #define NSCD_HEADER 0x7800000002
 #define MIN_PARALLEL_SIZE 0x10000
 #define RACE_TIME_SLICE 0x186a0
@@ -210,10 +213,12 @@
 #define THREAD_ALTERNATE_TOP 184
 #define THREAD_INSTRUCTION_TOP 192
 #define PARAMETER_PREFIX "REPRISE_SHIM="
-#define INSTALLED_FILE_PREFIX "/usr/"
-#define SQLITE_HEADER "SQLite format 3"
 #define SHIM_FILE_NAME "reprise-shim"
 #define OWN_BUILD_PATH "path\treprise/cmd/reprise\n"
+#define INSTALLED_FILE_PREFIX "/usr/"
+#define SQLITE_HEADER "SQLite format 3"
+#define DOUBLE_MAPPED_FILE "doublemapper"
+#define WAL_INDEX_SUFFIX "-shm"
 #define COMMON_FUNCTIONS "mmap\0__open64_nocancel\0__close_nocancel\0fstatat64\0write"
 #define COMMON_FUNCTION_COUNT 5
 
@@ -1243,6 +1248,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler execute_isolation; \
   call_handler execute_file_lock; \
   call_handler execute_shared_mmap; \
+  call_handler execute_memfd_create; \
   call_handler execute_lazy_free; \
   call_handler execute_futex; \
   call_handler read_auxiliary_vector; \
@@ -1305,6 +1311,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) return execute_address_space_limit(thread, call); break; \
   case 308: /* setns */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 317: /* seccomp */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 0 && (int)call->arguments[2] == 0) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1) return install_filter(thread, call); break; \
+  case 319: /* memfd_create */ if (HAS_FEATURE(0x0)) return execute_memfd_create(thread, call); break; \
   case 322: /* execveat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
   case 436: /* close_range */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
   case 441: /* epoll_pwait2 */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
@@ -1404,12 +1411,14 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(CUSTOM, sem_getvalue, "sem_getvalue", true && HAS_FEATURE(0x0), ) \
   X(CUSTOM, getenv, "getenv", true && HAS_FEATURE(0x0), ) \
   X(PARALLEL, deflate, "deflate", true && HAS_FEATURE(0x20), a ? ((uint32_t *)a)[2] : 0, 0) \
+  X(ARGUMENT, gdbm_open, "gdbm_open", true && HAS_FEATURE(0x200), a, b, c | 0x80, d, e) \
+  X(ARGUMENT, gdbm_fd_open, "gdbm_fd_open", true && HAS_FEATURE(0x200), a, b, c, d | 0x80, e) \
   X(CUSTOM, memcpy, "memcpy", true && HAS_FEATURE(0x0), ) \
   X(STEP, malloc, "malloc", true && HAS_FEATURE(0x0), ) \
   X(STEP, pthread_mutex_lock, "pthread_mutex_lock", true && HAS_FEATURE(0x0), ) \
   X(STEP, pthread_mutex_unlock, "pthread_mutex_unlock", true && HAS_FEATURE(0x0), )
 
-#define HOOKED_LIBRARIES(X) X("libc.so.", 0x0) X("libpthread", 0x0) X("libssl.so.", 0x0) X("libcrypto.so.", 0x0) X("libssl-", 0x2) X("libcrypto-", 0x2) X("libz.so.", 0x20)
+#define HOOKED_LIBRARIES(X) X("libc.so.", 0x0) X("libpthread", 0x0) X("libssl.so.", 0x0) X("libcrypto.so.", 0x0) X("libssl-", 0x2) X("libcrypto-", 0x2) X("libz.so.", 0x20) X("libgdbm.so.", 0x200)
 
 #define DEFAULT_VARIABLES(X) X("OPENBLAS_NUM_THREADS", "1") X("GOMP_SPINCOUNT", "0")
 

@@ -139,6 +139,11 @@ static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, fu
     return is_requested ? preempt_step(a, b, c, hook_##name) : original_##name(a, b, c, d);        \
   }
 
+#define DEFINE_ARGUMENT_HOOK(name, ...)                                                            \
+  static long hook_##name(long a, long b, long c, long d, long e) {                                \
+    return ((typeof(hook_##name) *)(void *)original_##name)(__VA_ARGS__);                          \
+  }
+
 #define DEFINE_LOOKUP_HOOK(name, ...) static void *const hook_##name = NULL;
 #define DEFINE_CUSTOM_HOOK(...)
 #define DEFINE_HOOK(kind, name, symbol, condition, ...)                                            \

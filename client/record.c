@@ -13,8 +13,9 @@ static void record_call(struct record_thread *thread) {
   const struct call_spec *spec = call.spec;
   bool is_access = spec->flags & FLAG_ACCESS;
   // A child can undo the script's stores before the fork has returned.
-  if (mapping_count && spec->flags & (FLAG_BLOCKING | FLAG_FORK))
-    record_changes(thread, false, false);
+  bool is_synchronizing = spec->flags & (FLAG_MEMORY | FLAG_ACCESS | FLAG_BLOCKING);
+  if (mapping_count && is_synchronizing)
+    record_changes(thread, &call, false);
   if (spec->flags & FLAG_DAEMON && !is_link_final)
     replace_link_in_child();
   thread->is_sending = spec->flags & FLAG_SEND;
@@ -46,8 +47,8 @@ static void record_call(struct record_thread *thread) {
   annotate_call(thread, &call);
   end_record(thread);
   thread->is_sending = false;
-  if (mapping_count && spec->flags & (FLAG_MEMORY | FLAG_ACCESS | FLAG_BLOCKING))
-    record_changes(thread, true, call.number == SYS_wait4 && call.result > 0);
+  if (mapping_count && is_synchronizing)
+    record_changes(thread, &call, true);
   if (mapping_count && spec->flags & FLAG_SEND && call.result > 0)
     record_file_write(thread, &call);
   if (call.number == CALL_UNSUPPORTED && call.arguments[0] == SYS_ptrace &&

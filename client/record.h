@@ -109,10 +109,12 @@ void add_sites(struct thread *thread, const struct call *call, const struct stat
 // record_mappings.c
 extern int mapping_count;
 bool is_in_shared_mapping(uint64_t address);
-bool watch_mapping(const struct call *call, const struct stat *status, size_t content_size);
+bool watch_mapping(const struct call *call, const struct stat *status, size_t content_size,
+                   bool is_settled);
 void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
-void record_changes(struct record_thread *thread, bool is_after_call, bool has_child_ended);
+void record_changes(struct record_thread *thread, const struct call *call, bool is_after_call);
+bool create_view(const struct call *call, const struct stat *status, const char *path);
 
 // record_seccomp.c
 extern bool has_seccomp_filter;

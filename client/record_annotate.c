@@ -80,19 +80,6 @@ static bool is_hooked_library(const char *path) {
   return HOOKED_LIBRARIES(MATCH_LIBRARY) false;
 }
 
-// Reports whether the file that call mapped, which is at last_path, may be written while it is
-// mapped.
-static bool may_change(const struct call *call, bool is_new) {
-  uint64_t flags = call->arguments[3];
-  if (call->arguments[2] & PROT_EXEC)
-    return false;
-  if (flags & MAP_SHARED && !has_prefix(last_path, INSTALLED_FILE_PREFIX))
-    return true;
-  return (flags & MAP_SHARED || !(flags & (MAP_DENYWRITE | MAP_FIXED))) &&
-         (is_new ||
-          (!has_seccomp_filter && INVOKE(SYS_fcntl, call->arguments[4], F_GETFL) & O_RDWR));
-}
-
 static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call *call) {
   uint64_t length = call->arguments[1], protection = call->arguments[2];
   uint64_t flags = call->arguments[3], offset = call->arguments[5];
@@ -117,9 +104,17 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   bool is_foreign =
       has_foreign_root || (((struct record_thread *)thread)->process->kept_descriptor &&
                            status.st_dev != ring->root_device);
-  bool is_changing = S_ISREG(status.st_mode) && may_change(call, is_new);
+  bool is_data = S_ISREG(status.st_mode) && !(protection & PROT_EXEC) &&
+                 (flags & MAP_SHARED || !(flags & (MAP_DENYWRITE | MAP_FIXED)));
+  bool is_settled =
+      is_data && !is_new &&
+      (has_seccomp_filter || !(INVOKE(SYS_fcntl, call->arguments[4], F_GETFL) & O_RDWR));
+  bool is_changing =
+      is_data &&
+      (!is_settled || (flags & MAP_SHARED && !has_prefix(last_path, INSTALLED_FILE_PREFIX)));
   is_new |= is_changing && size <= NEW_FILE_MAX_SIZE;
-  if (is_changing && watch_mapping(call, &status, size))
+  if (create_view(call, &status, last_path) ||
+      (is_changing && watch_mapping(call, &status, size, is_settled)))
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
   else if ((is_new || is_foreign || !status.st_nlink || !S_ISREG(status.st_mode)) &&
            protection & PROT_READ && size <= MAX_INLINE_SIZE)
@@ -170,7 +165,7 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS))
     add_mapped_file(&thread->base, call);
   else if (call->number == SYS_mmap && call->arguments[3] & MAP_SHARED)
-    watch_mapping(call, &(struct stat){0}, call->arguments[1]);
+    watch_mapping(call, &(struct stat){0}, call->arguments[1], false);
   if (thread->child_number) {
     write_buffer(&thread->base, ROLE_CHILD, &thread->child_number, sizeof thread->child_number);
     thread->child_number = 0;

@@ -5,6 +5,11 @@
 // call through which the script can learn of a change, and each difference is a
 // CALL_MAPPED_CHANGE. Of a large mapping, what the process writes to the file is recorded, and a
 // shared one of up to SHARED_FILE_MAX_SIZE is compared when the process has waited for a child.
+//
+// That misses a change between two calls. Where the protocol on the memory is known to tolerate a
+// delay, the script gets a private view instead, which changes only at calls: its stores reach the
+// shared memory before a call, and those of others reach the view after it. These are the first
+// region of SQLite's WAL index and a packet ring; journal/mappings.md has the argument.
 #include "record.h"
 
 struct mapping {
@@ -12,9 +17,13 @@ struct mapping {
   uint64_t device, inode, file_start; // the last is where the file's first byte would be mapped
   uint64_t
       shadow_size; // 0 if the mapping is not compared, and over MAX_WATCHED_SIZE if it is large
+  uint64_t comparison_count, next_ticks; // the latter is when a settled mapping is compared again
   char *shadow;
+  char *source; // the shared memory, if address is a view of it
+  int socket;   // the descriptor of a packet ring plus 1, or 0
   bool is_shared, is_writable;
-  bool is_stale; // what replay holds is unknown
+  bool is_stale;   // what replay holds is unknown
+  bool is_settled; // its file is old and not open for writing, and it has not changed
 };
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT];
@@ -40,6 +49,17 @@ OUT_OF_LINE long execute_shared_mmap(struct record_thread *thread, struct call *
   return invoke_call(thread);
 }
 
+// .NET maps each page of its code twice, unless it cannot extend the file that holds them.
+OUT_OF_LINE long execute_memfd_create(struct record_thread *thread, struct call *call) {
+  char name[sizeof DOUBLE_MAPPED_FILE];
+  if (has_seccomp_filter || copy_checked(name, (void *)call->arguments[0], sizeof name) < 0 ||
+      !is_equal(name, DOUBLE_MAPPED_FILE))
+    return invoke_call(thread);
+  long descriptor = INVOKE(SYS_memfd_create, name, call->arguments[1] | MFD_ALLOW_SEALING);
+  INVOKE(SYS_fcntl, descriptor, F_ADD_SEALS, F_SEAL_GROW);
+  return descriptor;
+}
+
 long execute_file_lock(struct record_thread *thread, struct call *call) {
   has_sqlite_lock |= READ_FIELD(struct flock, call->arguments[2], l_start) == SQLITE_LOCK_OFFSET;
   return invoke_call(thread);
@@ -49,7 +69,7 @@ static bool is_small(const struct mapping *mapping) {
   return mapping->shadow_size == MAX_WATCHED_SIZE;
 }
 
-// Adds a range that is like model, and returns whether it is compared at each access.
+// Adds a range that is like model, and returns whether it has a shadow.
 static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
   if (mapping_count == WATCHED_MAPPING_COUNT || start >= end)
     return false;
@@ -60,13 +80,42 @@ static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
   model.address = start;
   model.size = ROUND_UP(end - start, PAGE_SIZE);
   mappings[mapping_count++] = model;
-  return is_small(&model);
+  return model.shadow_size;
+}
+
+static bool is_packet_socket(int descriptor) {
+  int domain = 0;
+  INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &(socklen_t){sizeof domain});
+  return domain == AF_PACKET;
+}
+
+// Replaces the mapping that call has just made by a view. Its content follows as changes.
+OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status, const char *path) {
+  const uint64_t size = call->arguments[1], descriptor = call->arguments[4];
+  const int protection = PROT_READ | PROT_WRITE;
+  bool is_socket = S_ISSOCK(status->st_mode);
+  if (call->arguments[2] != protection || call->arguments[3] != MAP_SHARED || call->arguments[5] ||
+      size > SHARED_FILE_MAX_SIZE || has_seccomp_filter || ring->are_threads_parallel ||
+      !HAS_FEATURE(FEATURE_MAPPED_CHANGES) ||
+      !(is_socket
+            ? is_packet_socket(descriptor)
+            : has_sqlite_lock && size == WAL_REGION_SIZE && has_suffix(path, WAL_INDEX_SUFFIX)))
+    return false;
+  struct mapping model = {
+      .shadow_size = size, .socket = is_socket ? descriptor + 1 : 0, .is_shared = true};
+  model.source = (char *)INVOKE(SYS_mmap, 0, size, protection, MAP_SHARED, descriptor, 0);
+  if (!is_error((long)model.source) && add_mapping(model, call->result, call->result + size))
+    return INVOKE(SYS_mmap, call->result, size, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED,
+                  -1, 0);
+  INVOKE(SYS_munmap, model.source, size);
+  return false;
 }
 
 // Returns whether the content of the mapping that call made will follow as changes.
 OUT_OF_LINE bool watch_mapping(const struct call *call, const struct stat *status,
-                               size_t content_size) {
-  struct mapping model = {.device = status->st_dev,
+                               size_t content_size, bool is_settled) {
+  struct mapping model = {.is_settled = is_settled,
+                          .device = status->st_dev,
                           .inode = status->st_ino,
                           .file_start = call->result - call->arguments[5],
                           .is_shared = call->arguments[3] & MAP_SHARED,
@@ -75,7 +124,7 @@ OUT_OF_LINE bool watch_mapping(const struct call *call, const struct stat *statu
   if (content_size <= (model.is_shared ? SHARED_FILE_MAX_SIZE : MAX_WATCHED_SIZE))
     model.shadow_size = MAX(ROUND_UP(content_size, PAGE_SIZE), MAX_WATCHED_SIZE);
   return HAS_FEATURE(FEATURE_MAPPED_CHANGES) && call->arguments[1] != SEMAPHORE_SIZE &&
-         add_mapping(model, call->result, call->result + call->arguments[1]);
+         add_mapping(model, call->result, call->result + call->arguments[1]) && is_small(&model);
 }
 
 // Replaces a mapping by what remains of it after a call that unmapped or moved [start, end).
@@ -85,6 +134,10 @@ static void split_mapping(struct mapping *mapping, const struct call *call, uint
   *mapping = mappings[--mapping_count];
   if (old.shadow_size)
     INVOKE(SYS_munmap, old.shadow, old.shadow_size);
+  if (old.source) { // the users of views unmap them whole
+    INVOKE(SYS_munmap, old.source, old.size);
+    return;
+  }
   old.is_stale = true;
   if (call->number == SYS_mremap) {
     struct mapping moved = old;
@@ -105,7 +158,7 @@ OUT_OF_LINE void update_mappings(const struct call *call) {
     if (end <= mapping->address || start >= mapping->address + mapping->size)
       continue;
     if (call->number == SYS_mprotect)
-      mapping->is_writable |= call->arguments[2] & PROT_WRITE;
+      mapping->is_writable |= call->arguments[2] & PROT_WRITE && !mapping->source;
     else if (call->number == SYS_madvise)
       mapping->is_stale |= !mapping->is_shared || call->arguments[2] == MADV_REMOVE;
     else if (call->number != SYS_msync)
@@ -121,12 +174,24 @@ static void write_change(struct record_thread *thread, uint64_t address, const v
   end_record(thread);
 }
 
+// SQLite reads the fields of its header in a certain order, so those must be of one instant.
+static bool read_page(const struct mapping *mapping, size_t offset, void *page) {
+  const char *source = (mapping->source ?: (char *)mapping->address) + offset;
+  uint64_t header[WAL_HEADER_SIZE / 8];
+  do {
+    if (copy_checked(page, source, PAGE_SIZE) < 0)
+      return false;
+  } while (mapping->source && !offset && copy_checked(header, source, sizeof header) >= 0 &&
+           memcmp(header, page, sizeof header));
+  return true;
+}
+
 // Returns false if the page is unreadable, as it is beyond the end of the file.
-static bool record_page(struct record_thread *thread, const struct mapping *mapping, size_t offset,
+static bool record_page(struct record_thread *thread, struct mapping *mapping, size_t offset,
                         bool is_after_call) {
   uint64_t page[PAGE_SIZE / 8], *shadow = (uint64_t *)(mapping->shadow + offset);
   size_t first = 0, end = PAGE_SIZE / 8;
-  if (copy_checked(page, (char *)mapping->address + offset, PAGE_SIZE) < 0)
+  if (!read_page(mapping, offset, page))
     return false;
   while (!mapping->is_stale && first < end && page[first] == shadow[first])
     first++;
@@ -134,35 +199,66 @@ static bool record_page(struct record_thread *thread, const struct mapping *mapp
     return true;
   while (!mapping->is_stale && page[end - 1] == shadow[end - 1])
     end--;
+  mapping->is_settled &= !mapping->comparison_count;
   memcpy(shadow, page, PAGE_SIZE);
+  if (mapping->source)
+    memcpy((char *)mapping->address + offset, page, PAGE_SIZE);
   write_change(thread, mapping->address + offset + first * 8, page + first, (end - first) * 8,
                is_after_call);
   return true;
 }
 
+// As SQLite does, this writes the tables first, and the second copy of the header before the first.
+static void publish_stores(const struct mapping *view) {
+  uint32_t *words = (uint32_t *)view->address, *shadow = (uint32_t *)view->shadow;
+  for (size_t index = WAL_HEADER_SIZE / 4, count = view->size / 4; index < count; index++)
+    if (words[index] != shadow[index])
+      STORE(((uint32_t *)view->source)[index], shadow[index] = words[index]);
+  for (size_t index = WAL_HEADER_SIZE / 4; index--;)
+    if (words[index] != shadow[index])
+      STORE(((uint32_t *)view->source)[index], shadow[index] = words[index]);
+}
+
 // The comparison before a call takes in the script's own stores, which another process may undo
-// during the call.
-OUT_OF_LINE void record_changes(struct record_thread *thread, bool is_after_call,
-                                bool has_child_ended) {
+// during the call. Other threads may have stored to a view meanwhile.
+OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call *call,
+                                bool is_after_call) {
+  bool has_child_ended = is_after_call && call->number == SYS_wait4 && call->result > 0;
+  bool is_compared = is_after_call || call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if (!(is_small(mapping) || has_child_ended) || (!is_after_call && !mapping->is_writable))
+    if (mapping->socket && !(call->spec->flags & (FLAG_DAEMON | FLAG_FORK)) &&
+        (int)call->arguments[0] != mapping->socket - 1)
+      continue;
+    if (mapping->source && (!is_after_call || thread->process->last_thread_number))
+      publish_stores(mapping);
+    if (!(mapping->source || is_small(mapping) || has_child_ended) || !is_compared ||
+        (!is_after_call && !mapping->is_writable))
+      continue;
+    uint64_t ticks = __builtin_ia32_rdtsc();
+    if (mapping->is_settled && !mapping->is_stale && !has_child_ended &&
+        ticks < mapping->next_ticks)
       continue;
     for (size_t offset = 0; offset < MIN(mapping->size, mapping->shadow_size); offset += PAGE_SIZE)
       if (!record_page(thread, mapping, offset, is_after_call))
         break;
+    if (mapping->comparison_count++) // the first one also copies
+      mapping->next_ticks =
+          ticks + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
     mapping->is_stale = false;
   }
 }
 
 // Follows a call that sent call->result bytes.
 OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct call *call) {
-  struct stat status;
+  struct stat status = {0};
   bool has_offset = call->spec->argument_count > 3 && (long)call->arguments[3] >= 0;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if (is_small(mapping) || !mapping->inode || has_seccomp_filter ||
-        INVOKE(SYS_fstat, call->arguments[0], &status) || status.st_ino != mapping->inode ||
-        status.st_dev != mapping->device)
+    if ((is_small(mapping) && !mapping->is_settled) || !mapping->inode || has_seccomp_filter ||
+        (!status.st_ino && INVOKE(SYS_fstat, call->arguments[0], &status)) ||
+        status.st_ino != mapping->inode || status.st_dev != mapping->device)
       continue;
+    mapping->is_settled = false;
+    mapping->is_stale |= is_small(mapping);
     uint64_t start =
         mapping->file_start +
         (has_offset ? (long)call->arguments[3]

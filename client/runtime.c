@@ -27,6 +27,11 @@ bool has_prefix(const char *string, const char *prefix) {
   return !memcmp(string, prefix, measure_string(prefix));
 }
 
+bool has_suffix(const char *string, const char *suffix) {
+  long offset = measure_string(string) - measure_string(suffix);
+  return offset >= 0 && is_equal(string + offset, suffix);
+}
+
 bool is_equal(const char *left, const char *right) {
   return !memcmp(left, right, measure_string(right) + 1);
 }

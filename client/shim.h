@@ -169,6 +169,7 @@ void *memset(void *target, int value, size_t size);
 int memcmp(const void *left, const void *right, size_t size);
 size_t measure_string(const char *string);
 bool has_prefix(const char *string, const char *prefix);
+bool has_suffix(const char *string, const char *suffix);
 bool is_equal(const char *left, const char *right);
 char *append_string(char *cursor, const char *string);
 char *append_number(char *cursor, uint64_t value, unsigned base, int min_digit_count);

@@ -140,7 +140,7 @@ func runTrials(t *testing.T, trials []*trial, step func(context.Context, *trial)
 
 // buildCommands compile the programs that scripts find in $PROGRAMS.
 var buildCommands = []string{
-	`CGO_ENABLED=0 go build -o "$PROGRAMS" ./staticprobe ./programs/goworkers`,
+	`CGO_ENABLED=0 go build -o "$PROGRAMS" ./staticprobe ./programs/goworkers ./programs/gocompute`,
 	`g++ -O1 -o "$PROGRAMS/random_device" programs/random_device.cc`,
 	`gcc -w -o "$PROGRAMS/memory" ../../internal/capture/shim/testdata/memory.c`,
 	`gcc -w -pthread -o "$PROGRAMS/waits" ../../internal/capture/shim/testdata/waits.c`,

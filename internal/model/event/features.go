@@ -31,6 +31,8 @@ const (
 	FeaturePIDNamespaces
 	// FeatureSharedSecrets says that the shim records the shared secret of an SSH key exchange as a CallCipherKey.
 	FeatureSharedSecrets
+	// FeatureUnmappedGDBM says that the shim makes GDBM read and write its file instead of mapping it.
+	FeatureUnmappedGDBM
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1
@@ -52,6 +54,7 @@ type HookedLibrary struct {
 var HookedLibraries = []HookedLibrary{
 	{"libc.so.", 0}, {"libpthread", 0}, {"libssl.so.", 0}, {"libcrypto.so.", 0},
 	{"libssl-", FeatureBundledLibraries}, {"libcrypto-", FeatureBundledLibraries}, {"libz.so.", FeatureParallelCalls},
+	{"libgdbm.so.", FeatureUnmappedGDBM},
 }
 
 // IsHookedLibrary reports whether a shim with features f hooks the library at libraryPath.

@@ -30,6 +30,7 @@ var handlers = []handler{
 	{function: "execute_file_lock", calls: []event.Call{unix.SYS_FCNTL}, arguments: map[int]int{1: unix.F_SETLK}},
 	{function: "execute_file_lock", calls: []event.Call{unix.SYS_FCNTL}, arguments: map[int]int{1: unix.F_OFD_SETLK}},
 	{function: "execute_shared_mmap", calls: []event.Call{unix.SYS_MMAP}, arguments: map[int]int{2: unix.PROT_READ, 3: unix.MAP_SHARED}},
+	{function: "execute_memfd_create", calls: []event.Call{unix.SYS_MEMFD_CREATE}},
 	{function: "execute_lazy_free", calls: []event.Call{unix.SYS_MADVISE}, arguments: map[int]int{2: unix.MADV_FREE}, feature: event.FeatureMappedChanges},
 	{function: "execute_futex", calls: []event.Call{unix.SYS_FUTEX}},
 

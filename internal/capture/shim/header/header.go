@@ -15,7 +15,6 @@ import (
 
 	"reprise/internal/capture/launch"
 	"reprise/internal/capture/ring"
-	"reprise/internal/capture/shim"
 	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
@@ -31,9 +30,9 @@ func Generate() []byte {
 	}
 	writeOffsets[shm.Frame](output, "FRAME")
 	writeOffsets[shm.Thread](output, "THREAD")
-	fmt.Fprintf(output, "#define PARAMETER_PREFIX %q\n", shim.ParameterPrefix)
-	fmt.Fprintf(output, "#define INSTALLED_FILE_PREFIX %q\n#define SQLITE_HEADER %q\n#define SHIM_FILE_NAME %q\n", installedFilePrefix, sqliteHeader, shim.FileName)
-	fmt.Fprintf(output, "#define OWN_BUILD_PATH %q\n", "path\t"+launch.MainPackage+"\n")
+	for _, text := range texts {
+		fmt.Fprintf(output, "#define %s %q\n", text.name, text.value)
+	}
 	fmt.Fprintf(output, "#define COMMON_FUNCTIONS \"%s\"\n#define COMMON_FUNCTION_COUNT %d\n", strings.Join(commonFunctions, `\0`), len(commonFunctions))
 
 	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <stdint.h>\n")

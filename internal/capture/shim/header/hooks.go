@@ -76,6 +76,9 @@ var libcFunctions = []hookedFunction{
 	{"CUSTOM", "sem_getvalue", "", 0},
 	{"CUSTOM", "getenv", "", 0},
 	{"PARALLEL", "deflate", "a ? ((uint32_t *)a)[2] : 0, 0", event.FeatureParallelCalls}, // avail_in of zlib's z_stream
+	// The arguments, with GDBM_NOMMAP. GDBM maps its whole file again each time that it grows.
+	{"ARGUMENT", "gdbm_open", "a, b, c | 0x80, d, e", event.FeatureUnmappedGDBM},
+	{"ARGUMENT", "gdbm_fd_open", "a, b, c, d | 0x80, e", event.FeatureUnmappedGDBM},
 
 	{"CUSTOM", "memcpy", "", 0},
 	{"STEP", "malloc", "", 0},

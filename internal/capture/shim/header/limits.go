@@ -4,6 +4,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/launch"
+	"reprise/internal/capture/shim"
 )
 
 // The kernel never raises SIGSTKFLT, so the shim uses it to preempt a thread.
@@ -11,10 +14,16 @@ const preemptSignal = unix.SIGSTKFLT
 
 const stubSize, maxStubCount = 32, 2048
 
-const sqliteHeader = "SQLite format 3"
-
-// installedFilePrefix starts the paths of files whose mappings are compared only if the file is new or open for writing.
-const installedFilePrefix = "/usr/"
+// texts are the string constants of the shim.
+var texts = []struct{ name, value string }{
+	{"PARAMETER_PREFIX", shim.ParameterPrefix},
+	{"SHIM_FILE_NAME", shim.FileName},
+	{"OWN_BUILD_PATH", "path\t" + launch.MainPackage + "\n"},
+	{"INSTALLED_FILE_PREFIX", "/usr/"}, // a mapping of such a file is compared only if that is new or open for writing
+	{"SQLITE_HEADER", "SQLite format 3"},
+	{"DOUBLE_MAPPED_FILE", "doublemapper"},
+	{"WAL_INDEX_SUFFIX", "-shm"},
+}
 
 // limits are the shim's limits and policies that do not depend on the configuration.
 var limits = []constant{
@@ -45,7 +54,10 @@ var limits = []constant{
 	// Comparing a mapping with its shadow copy takes about 90 µs per MiB, up to twice for each access.
 	{"MAX_WATCHED_SIZE", 1 << 20},
 	{"WATCHED_MAPPING_COUNT", 32},
-	{"SQLITE_LOCK_OFFSET", 0x40000000},                  // PENDING_BYTE, which SQLite locks before it reads a database
+	{"SETTLED_TIME_DIVISOR", 20},       // comparing the mappings of old files that have not changed takes at most 1/20 of the time
+	{"SQLITE_LOCK_OFFSET", 0x40000000}, // PENDING_BYTE, which SQLite locks before it reads a database
+	{"WAL_REGION_SIZE", 32 << 10},
+	{"WAL_HEADER_SIZE", 136},                            // two copies of the index header, and the checkpoint information
 	{"NSCD_HEADER", 120<<32 | 2},                        // the version and the header size of a database
 	{"MIN_PARALLEL_SIZE", 64 << 10},                     // of an input that takes longer to process than a thread takes to wake
 	{"RACE_TIME_SLICE", uint64(100 * time.Microsecond)}, // for each waiting thread, if the running one has data races
