@@ -80,6 +80,8 @@
 #define ROLE_SITES 0x13
 #define ROLE_UNSCANNED 0x14
 #define SITE_TABLE_SIZE 0x40000
+#define JUMP_SIZE 0x5
+#define MATCH_OFFSET 0x19
 #define UNSCANNED 0xffffffff
 #define ANY_SUBLEAF 0xffffffff
 #define XCR0_LEAF 0x7fffffff
@@ -115,6 +117,10 @@
 #define SHAPE_VECTOR 0xa
 #define SHAPE_MESSAGE 0xb
 #define SHAPE_MESSAGE_ARRAY 0xc
+#define OBSTACLE_PRIVILEGES 0x1
+#define OBSTACLE_FORMAT 0x2
+#define OBSTACLE_LOADER 0x3
+#define OBSTACLE_REPRISE 0x4
 #define NO_PROGRAM 0xffffffff
 #define RING_HEADER_SIZE 0x1000
 #define CHUNK_SIZE 0x8000
@@ -212,6 +218,9 @@
 #define THREAD_TIMESTAMP 176
 #define THREAD_ALTERNATE_TOP 184
 #define THREAD_INSTRUCTION_TOP 192
+#define THREAD_BREAKPOINT 200
+#define THREAD_BREAKPOINT_STUB 208
+#define THREAD_BREAKPOINT_SCRATCH 216
 #define PARAMETER_PREFIX "REPRISE_SHIM="
 #define SHIM_FILE_NAME "reprise-shim"
 #define OWN_BUILD_PATH "path\treprise/cmd/reprise\n"
@@ -352,8 +361,11 @@ struct thread {
   uint64_t timestamp;
   uint64_t alternate_top;
   uint64_t instruction_top;
+  uint64_t breakpoint;
+  uint64_t breakpoint_stub;
+  uint64_t breakpoint_scratch;
 };
-_Static_assert(sizeof(struct thread) == 200, "layout differs from Go");
+_Static_assert(sizeof(struct thread) == 224, "layout differs from Go");
 
 struct context {
   uint8_t floating_point[512];
@@ -415,6 +427,15 @@ struct site {
   uint16_t padding_6;
 };
 _Static_assert(sizeof(struct site) == 8, "layout differs from Go");
+
+struct preemption_position {
+  uint64_t address;
+  uint64_t registers[16];
+  uint64_t shim_start;
+  uint64_t shim_end;
+  uint8_t code[24];
+};
+_Static_assert(sizeof(struct preemption_position) == 176, "layout differs from Go");
 
 struct table_header {
   struct processor_table processor;

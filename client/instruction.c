@@ -7,6 +7,10 @@
 
 const struct processor_table *processor;
 
+const uint8_t register_indexes[] = {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP,
+                                    REG_RSI, REG_RDI, REG_R8,  REG_R9,  REG_R10, REG_R11,
+                                    REG_R12, REG_R13, REG_R14, REG_R15};
+
 struct instruction {
   int kind, size, operand_size, operand; // operand is the number of a register
   bool is_recorded;
@@ -53,13 +57,10 @@ void find_leaf(uint32_t number, uint32_t subleaf, uint32_t *results) {
 // Gives the registers of context the results of its instruction, and skips that.
 OUT_OF_LINE void finish_instruction(struct signal_frame *context) {
   enum { CARRY_FLAG = 1, ARITHMETIC_FLAGS = 0x8d5 };
-  static const uint8_t operands[] = {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP,
-                                     REG_RSI, REG_RDI, REG_R8,  REG_R9,  REG_R10, REG_R11,
-                                     REG_R12, REG_R13, REG_R14, REG_R15};
   uint64_t *registers = context->registers;
   const uint32_t *results = context->results;
   struct instruction decoded = decode_instruction(registers[REG_RIP]);
-  uint64_t *operand = &registers[operands[decoded.operand]];
+  uint64_t *operand = &registers[register_indexes[decoded.operand]];
   registers[REG_RIP] += decoded.size;
   switch (decoded.kind) {
   case INSTRUCTION_CPUID:

@@ -11,7 +11,7 @@
 // while it is written. Other sites keep trapping, which is slower and equivalent.
 #include "shim.h"
 
-enum { JUMP_OPCODE = 0xe9, JUMP_SIZE = 5, SYSCALL_OPCODE = 0x050f, STUB_RETURN_OFFSET = 20 };
+enum { JUMP_OPCODE = 0xe9, SYSCALL_OPCODE = 0x050f, STUB_RETURN_OFFSET = 20 };
 #define GET_PAGE(address) ((uint8_t *)ROUND_DOWN((uint64_t)(address), PAGE_SIZE))
 
 char *stub_area;

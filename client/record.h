@@ -12,6 +12,8 @@
 #define MAPPED_FILES "/proc/self/map_files/"
 #define KEPT_DESCRIPTOR_BIT (1u << 31) // in the parameter that has the ring's descriptor
 
+enum { KEPT_RING, KEPT_SHIM, KEPT_TABLE, KEPT_COUNT }; // offsets from kept_descriptor
+
 // A vfork child shares memory with its parent, so nothing that differs between
 // processes is a global variable.
 struct process {
@@ -33,7 +35,7 @@ struct process {
   // A child inherits the remaining fields.
   uint64_t handled_signals;
   struct action actions[SIGNAL_COUNT]; // as the script set them
-  int kept_descriptor;                 // the first of two, or 0; see record_isolation.c
+  int kept_descriptor;                 // the first of them, or 0; see record_isolation.c
 };
 
 struct record_thread {
@@ -103,7 +105,7 @@ void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
 
 // record_sites.c
-void map_site_table(void);
+void map_site_table(int kept_descriptor);
 void add_sites(struct thread *thread, const struct call *call, const struct stat *status);
 
 // record_mappings.c
@@ -172,5 +174,6 @@ struct program {
   char interpreter[256];
 };
 bool read_program(int descriptor, struct program *program);
+int find_obstacle(int descriptor);
 bool reserve_scratch(struct record_thread *thread, size_t size);
 long execute_exec(struct record_thread *thread, const struct call *call);

@@ -60,29 +60,30 @@ static bool is_reprise(int descriptor, const Elf64_Phdr *segment) {
 }
 
 // Root gains nothing from file capabilities, such as those of ping.
-static bool gains_privileges(int descriptor, const struct stat *status) {
-  if (status->st_mode & (S_ISUID | S_ISGID))
+static bool gains_privileges(int descriptor) {
+  struct stat status;
+  if (INVOKE(SYS_fstat, descriptor, &status) || status.st_mode & (S_ISUID | S_ISGID))
     return true;
   if (INVOKE(SYS_fgetxattr, descriptor, "security.capability", 0, 0) <= 0)
     return false;
   return INVOKE(SYS_getuid, 0) || INVOKE(SYS_geteuid, 0) || INVOKE(SYS_prctl, PR_GET_SECUREBITS);
 }
 
-// launch.checkExecutable is the twin of this function. reprise itself holds the private keys of its
-// host, and starts scripts of its own.
-static bool is_recordable(int descriptor, const struct stat *status) {
+// Returns 0 if the shim can enter the program, and otherwise a shim.Obstacle.
+int find_obstacle(int descriptor) {
   struct program program;
-  if (gains_privileges(descriptor, status))
-    return false;
-  if (!read_program(descriptor, &program) ||
-      (program.interpreter[0] && INVOKE(SYS_access, program.interpreter, R_OK | X_OK)))
-    return false;
+  if (gains_privileges(descriptor))
+    return OBSTACLE_PRIVILEGES;
+  if (!read_program(descriptor, &program))
+    return OBSTACLE_FORMAT;
+  if (program.interpreter[0] && INVOKE(SYS_access, program.interpreter, R_OK | X_OK))
+    return OBSTACLE_LOADER;
   for (const Elf64_Phdr *segment = program.segments;
        segment < program.segments + program.header.e_phnum; segment++)
     if (segment->p_type == PT_LOAD && segment->p_flags & PF_W && program.header.e_type == ET_EXEC &&
         is_reprise(descriptor, segment))
-      return false;
-  return true;
+      return OBSTACLE_REPRISE;
+  return 0;
 }
 
 static bool is_blank(char character) { return character == ' ' || character == '\t'; }
@@ -122,7 +123,7 @@ static long open_program(const char *path, struct exec_plan *plan) {
       return descriptor == -EACCES ? NOT_RECORDABLE : report_gap(plan, descriptor);
     long size = INVOKE(SYS_pread64, descriptor, line, MAX_LINE_SIZE, 0);
     line[size < 0 ? 0 : size] = 0;
-    if (!has_prefix(line, "#!") && is_recordable(descriptor, &status))
+    if (!has_prefix(line, "#!") && !find_obstacle(descriptor))
       return descriptor;
     INVOKE(SYS_close, descriptor);
     const char *interpreter, *argument;
@@ -192,7 +193,7 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   slot[variable_count] = parameters;
   slot[variable_count + 1] = NULL;
   set_kept_descriptor_flags(thread->process, 0);
-  long shim = kept ? kept + 1 : needs_shim_copy ? open_shim() : AT_FDCWD;
+  long shim = kept ? kept + KEPT_SHIM : needs_shim_copy ? open_shim() : AT_FDCWD;
   long result = invoke_exec(
       thread, SYS_execveat,
       ARGUMENTS(shim, shim == AT_FDCWD ? get_shim_path() : "", new_argv, slot, AT_EMPTY_PATH));

@@ -1,8 +1,8 @@
 // Keeps a process recorded in a chroot or another mount namespace.
 //
-// An exec needs the ring and the shim's executable. Before a call after which their paths may lead
-// nowhere, the shim opens both as two adjacent high descriptors, which the script cannot close.
-// Neither is a directory, so neither leads out of a chroot.
+// An exec needs the ring, the shim's executable and the table of sites. Before a call after which
+// their paths may lead nowhere, the shim opens them as adjacent high descriptors, which the script
+// cannot close. None is a directory, so none leads out of a chroot.
 #include "record.h"
 
 bool has_foreign_root;
@@ -14,30 +14,31 @@ OUT_OF_LINE void check_root(void) {
                      (status.st_dev != ring->root_device || status.st_ino != ring->root_inode);
 }
 
-static long move_descriptor(long opened, long min_descriptor) {
-  long descriptor = INVOKE(SYS_fcntl, opened, F_DUPFD_CLOEXEC, min_descriptor);
-  INVOKE(SYS_close, opened);
-  return descriptor;
-}
-
 OUT_OF_LINE void keep_descriptors(struct process *process) {
   struct rlimit limit;
   if (process->kept_descriptor || has_seccomp_filter ||
       INVOKE(SYS_getrlimit, RLIMIT_NOFILE, &limit))
     return;
-  long first = move_descriptor(INVOKE(SYS_open, ring->path, O_RDWR | O_CLOEXEC),
-                               MIN(limit.rlim_cur, KEPT_DESCRIPTOR_LIMIT) - 2);
-  long second = move_descriptor(open_shim(), first + 1);
-  if (first > 0 && second == first + 1) {
-    process->kept_descriptor = first;
-    return;
+  long table = INVOKE(SYS_open, ring->site_table_path, O_RDONLY);
+  long opened[KEPT_COUNT] = {INVOKE(SYS_open, ring->path, O_RDWR), open_shim(),
+                             table < 0 ? INVOKE(SYS_eventfd, 0) : table},
+       kept[KEPT_COUNT];
+  bool are_adjacent = true;
+  for (int index = 0; index < KEPT_COUNT; index++) {
+    kept[index] = INVOKE(SYS_fcntl, opened[index], F_DUPFD_CLOEXEC,
+                         MIN(limit.rlim_cur, KEPT_DESCRIPTOR_LIMIT) - KEPT_COUNT);
+    are_adjacent &= kept[index] > 0 && kept[index] == kept[0] + index;
   }
-  INVOKE(SYS_close, first);
-  INVOKE(SYS_close, second);
+  for (int index = 0; index < KEPT_COUNT; index++) {
+    INVOKE(SYS_close, opened[index]);
+    if (!are_adjacent)
+      INVOKE(SYS_close, kept[index]);
+  }
+  process->kept_descriptor = are_adjacent ? kept[0] : 0;
 }
 
 void set_kept_descriptor_flags(const struct process *process, int flags) {
-  for (int index = 0; process->kept_descriptor && index < 2; index++)
+  for (int index = 0; process->kept_descriptor && index < KEPT_COUNT; index++)
     INVOKE(SYS_fcntl, process->kept_descriptor + index, F_SETFD, flags);
 }
 
@@ -48,14 +49,16 @@ long execute_close(struct record_thread *thread, struct call *call) {
   thread->process->known_descriptors = 0;
   if (!kept)
     return invoke_call(thread);
-  if (call->number == SYS_close && first - kept < 2)
+  if (call->number == SYS_close && first - kept < KEPT_COUNT)
     return -EBADF;
-  if (call->number == SYS_close_range && first <= second && first < kept + 2 && second >= kept)
+  if (call->number == SYS_close_range && first <= second && first < kept + KEPT_COUNT &&
+      second >= kept)
     return (first < kept ? INVOKE(SYS_close_range, first, kept - 1, arguments[2]) : 0)
-               ?: (second >= kept + 2 ? INVOKE(SYS_close_range, kept + 2, second, arguments[2])
-                                      : 0);
-  if ((call->number == SYS_dup2 || call->number == SYS_dup3) && second - kept < 2) {
-    INVOKE(SYS_close_range, kept, kept + 1);
+               ?: (second >= kept + KEPT_COUNT
+                       ? INVOKE(SYS_close_range, kept + KEPT_COUNT, second, arguments[2])
+                       : 0);
+  if ((call->number == SYS_dup2 || call->number == SYS_dup3) && second - kept < KEPT_COUNT) {
+    INVOKE(SYS_close_range, kept, kept + KEPT_COUNT - 1);
     thread->process->kept_descriptor = 0;
   }
   return invoke_call(thread);

@@ -166,7 +166,9 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   char **environment = (char **)stack + stack[0] + 2, **slot = environment;
   while (*slot)
     slot++;
-  if (slot == environment || !has_prefix(*--slot, PARAMETER_PREFIX))
+  if (slot == environment) // see shim.CheckExecutable
+    INVOKE(SYS_exit_group, find_obstacle(0));
+  if (!has_prefix(*--slot, PARAMETER_PREFIX))
     INVOKE(SYS_exit_group, 126);
   const char *parameters = *slot + sizeof PARAMETER_PREFIX - 1;
   uint32_t ring_descriptor = parse_number(&parameters);
@@ -212,7 +214,7 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
     start_script(parameters, stack + 1, environment);
 
   if (HAS_FEATURE(FEATURE_INSTRUCTIONS))
-    map_site_table();
+    map_site_table(process->kept_descriptor);
   thread->access = process->chunk->access_count;
   write_event(thread, KIND_EXIT, SYS_execve, 0, NULL, 0);
   start_program(program, parameters, stack, auxiliary);

@@ -8,12 +8,13 @@
 static const struct table_header *table;
 
 // Maps the current table, which the agent replaces when it is full.
-void map_site_table(void) {
+void map_site_table(int kept_descriptor) {
   long descriptor = INVOKE(SYS_open, ring->site_table_path, O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0)
+  if (descriptor < 0 && !kept_descriptor)
     return;
-  long address = INVOKE(SYS_mmap, table, SITE_TABLE_SIZE, PROT_READ,
-                        MAP_SHARED | (table ? MAP_FIXED : 0), descriptor, 0);
+  long address =
+      INVOKE(SYS_mmap, table, SITE_TABLE_SIZE, PROT_READ, MAP_SHARED | (table ? MAP_FIXED : 0),
+             descriptor < 0 ? kept_descriptor + KEPT_TABLE : descriptor, 0);
   INVOKE(SYS_close, descriptor);
   if (is_error(address))
     return;
@@ -62,7 +63,7 @@ static void request_scan(int descriptor) {
   if (!result)
     STORE(ring->scan_timeout, 0);
   INVOKE(SYS_close, server);
-  map_site_table();
+  map_site_table(0);
 }
 
 // Patches all sites or none. base is where the file's first byte would be mapped.

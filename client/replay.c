@@ -264,6 +264,19 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   if (number != SIGPROF && !is_in_script)
     INVOKE(SYS_exit_group, 126);
   uint64_t *registers = context->registers;
+  // See sites.Breakpoint. The script must not stop in its stub.
+  const struct thread *thread = get_thread();
+  uint64_t offset = registers[REG_RIP] - thread->breakpoint,
+           stub_offset = registers[REG_RIP] - thread->breakpoint_stub;
+  if (thread->breakpoint && stub_offset == MATCH_OFFSET) {
+    registers[REG_RIP] = thread->breakpoint;
+    number = SIGPROF;
+  } else if (thread->breakpoint && number == SIGSEGV && offset < JUMP_SIZE) {
+    registers[REG_RIP] = thread->breakpoint_stub + offset * JUMP_SIZE;
+    return;
+  } else if (thread->breakpoint && number == SIGPROF && stub_offset < PAGE_SIZE) {
+    return;
+  }
   if (number == SIGSEGV && info->si_code == SI_KERNEL && emulate_timestamp(registers))
     return;
   if (number != SIGPROF || (is_in_script && !is_shim_address(registers[REG_RIP])))

@@ -207,6 +207,7 @@ void hook_library(char *address, size_t length, uint64_t offset);
 
 // instruction.c
 extern const struct processor_table *processor; // what the script sees instead of the real one
+extern const uint8_t register_indexes[16]; // in a signal frame, by the number in an instruction
 void find_leaf(uint32_t number, uint32_t subleaf, uint32_t *results);
 bool handle_instruction(struct signal_frame *context);
 void finish_instruction(struct signal_frame *context);

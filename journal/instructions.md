@@ -85,8 +85,7 @@ has only the trap. The padding between functions would have been the obvious pla
 A program under Go's CPU profiler still had such preemptions, in `mallocgc` itself. The wrong guess was another loop in the runtime. The addresses were first writes to new memory, and the likely cause is that a page fault counts as
 CPU time: the request for a step and its deadline both passed within one fault. A thread now gets until the next request. Recordings with such a gap fell from 4 of 7 to 0 of 12, on a busy machine.
 
-What remains is a loop that runs for 100 ms without allocating or copying while other goroutines compute. A test with three such goroutines halted at its gap in 3 of 3 recordings.
-Matching the registers at replay would find that point exactly, but takes a trap per iteration.
+A loop that runs for 100 ms without allocating or copying is [found by its registers](threads.md#finding-a-preemption-by-its-registers).
 
 ## Go's TLS
 

@@ -18,8 +18,37 @@ SQLite is recognized by its header and by the process having taken SQLite's lock
 One comparison after each call is not enough. If the script stores B over A and another process restores A, the copy shows no change while replay still
 holds B. Writable mappings are therefore compared before the call too.
 
-A change between two calls is still missed. Two processes that insert into one WAL database at once replayed 6 of 12 times, against 0 of 12 with 0.1.0, and the
-rest halted at the gap. SQLite has no fallback for that mapping.
+### Changes between two calls
+
+Two processes that insert into one WAL database at once replayed 6 of 12 times, against 0 of 12 with 0.1.0, and the rest halted at the gap. SQLite has no fallback for that mapping, nor has libpcap for its ring.
+
+| Option | Result |
+|---|---|
+| Protect the pages, and step over each access | Not built. It keeps every order, but costs two signals for each of about 100 accesses per transaction |
+| Let the users of a mapping take turns | Not built. Unrecorded users and the kernel would not |
+| A private view, whose stores are published before each call and which is refreshed after it | Kept, for these two uses only. Replay is exact by construction |
+
+A view delays stores and loads, which would break a protocol in which two processes store and then load without a call between. SQLite's has a file lock at each such point. It needs three more things:
+
+- The tables are written before the header, and the second copy of the header before the first. Words are published in that order, and page numbers before hash slots, which recovery from a crash relies on.
+- A reader loads `nBackfill` before it checks the header again. An ascending copy reverses that, so the 136 bytes are read until two readings agree.
+- Only the first region is a view. It has the header, and a reader ignores entries of the others that are newer than its header.
+
+Two recorded writers, a recorded reader, an unrecorded writer and reader, and 40 recorded writers that were killed after 0.2 s shared one database for 12 s, with checkpoints of all kinds. Every read saw a consistent sum,
+`integrity_check` passed, and the 370,131 accesses replayed. The recorded writers lost most races for the write lock to the unrecorded one: 86 transactions against 3,218.
+
+A packet ring is refreshed only at waits and at calls on its socket, since `tcpdump -l` writes once for each packet.
+
+### PowerShell and GDBM
+
+PowerShell took 26 s instead of 0.4 s when recorded. It maps its libraries shared and read-only, and the shim compared 32 of them at each of 14,000 writes. Exempting more paths than `/usr` would only move the problem.
+Mappings of old files that have not changed now get 5% of the time, which gives 0.9 s. One that is small is still compared at almost every access.
+
+.NET also maps one memory file twice, to write and to execute its code. Aliases in replay were not built. A default for `DOTNET_EnableWriteXorExecute` in the `getenv` hook had no effect. The runtime
+falls back by itself if it cannot extend that file, so the shim seals it.
+
+GDBM maps its whole file again at each extension, and the copies overflowed the ring. Keeping the unmapped pages in the shim and in replay would serve any such program, in about 25 more lines of C. Passing `GDBM_NOMMAP`
+took 4, and lets inference see the accesses. Other programs that map a growing file hundreds of times can still overflow.
 
 `MADV_FREE` lets the kernel discard pages at any time. Ignoring it would be repeatable but could exhaust memory, so the shim discards them at once. For
 an `MADV_DONTNEED` that fails halfway, replay follows `mlock` to know where the kernel stopped. For `SIGBUS`, it maps a page beyond the end of its code file just before the recorded fault.
@@ -52,7 +81,6 @@ which begins at each child with the ID 1. That process also ignores signals with
 | `numpy.memmap`, LMDB with `writemap` | Files of 8 and 10 MB had changed when the agent read them | Shared mappings of up to 16 MiB go through the ring |
 | `multiprocessing`'s `SharedMemory` of 4 MiB | The child's result was missed | Shared mappings of up to 16 MiB are compared after each `wait4` that returns a child. At each access that would cost milliseconds |
 | A child of `vfork` that reads a flag of another thread, and `clone` with `CLONE_VM` alone | Both diverged without a gap | Both are `concurrent_threads` gaps if a call differs |
-| GDBM with 3,000 growing records | It maps its file again at each extension, and the copies overflow the ring, as with 0.1.0 | None. Replay would have to keep unmapped pages |
 
 ## The executable link
 

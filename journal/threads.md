@@ -53,6 +53,19 @@ A preemption has no position, as there is no branch counter in these virtual mac
 time or at its next call, and carries on, since every call is still checked. That replays both spin loops in the tests, and CPython's
 `test_threading` with its two preemptions.
 
+## Finding a preemption by its registers
+
+The approximation is not enough for Go, whose scheduler looks at the interrupted instruction. Ten kinds of computation ran in three goroutines beside a ticker, four recordings each. Eight kinds always replayed, `gzip` in 2 of 4,
+and one that publishes its progress in 0 of 4.
+
+Matching the registers had been rejected because a breakpoint takes microseconds for each of millions of iterations. A jump to a stub that compares them takes nanoseconds. The stub uses `lea` and `jrcxz`, so it needs neither the flags nor the stack.
+The jump covers up to five instructions, and any of them may be the target of a branch. Each byte of its distance is therefore a privileged opcode, and the shim redirects the fault to the moved instruction. That fixes the stub's
+address, for which six opcodes give six choices. All of it but the redirection is in Go.
+
+The search starts after the 20 ms of the approximation, so registers that recur stop the thread no earlier than before. `gzip`, the progress counter and three other kinds then replayed 6 of 6 times each. A tight loop replays about half as fast as it ran.
+
+It fails for a loop whose state is only in memory, and it gives up after 3 s of CPU time if a hot branch leads into the jump. Moving the preemption to a better instruction while recording would fix the latter, and was not built.
+
 ## The cost in fidelity
 
 A race that needs a switch between two calls, such as an unlocked `counter += 1`, becomes rare under recording. Races across I/O,

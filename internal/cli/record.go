@@ -82,7 +82,7 @@ func (f *recordFlags) recordCommand(command *cobra.Command, argv []string) error
 		return newExecError(err)
 	}
 	if f.isRequired {
-		if paths, err := launch.ListPrograms(script.Argv); errors.Is(err, launch.ErrUnrecordable) {
+		if paths, err := shim.ListPrograms(script.Argv); errors.Is(err, shim.ErrUnrecordable) {
 			return &exitError{status: exitNotRecorded, cause: fmt.Errorf("cannot record %s: %w", paths[len(paths)-1], err)}
 		}
 	}

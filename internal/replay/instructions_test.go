@@ -228,27 +228,6 @@ func TestUnscannedCodeIsGapIfItMatters(t *testing.T) {
 	}
 }
 
-func TestDifferenceAfterApproximatedPreemptionIsGap(t *testing.T) {
-	t.Parallel()
-	log, _ := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -pthread -o "$0" -`, `
-#include <pthread.h>
-#include <stdio.h>
-#include <unistd.h>
-volatile long count;
-void *increment(void *unused) { for (;;) count++; }
-int main(void) {
-  pthread_t thread;
-  pthread_create(&thread, NULL, increment, NULL);
-  while (!count) usleep(1000);
-  printf("%ld\n", count);
-}`))
-	forEachMode(t, func(t *testing.T, options replay.Options) {
-		if gap := startReplay(t, log, options).requireStatus(t, replay.StatusGap).Divergence.Gap; gap.Kind != event.GapConcurrentThreads {
-			t.Errorf("the gap is %+v, expected concurrent_threads", gap)
-		}
-	})
-}
-
 func TestExecutableStackIsReproduced(t *testing.T) {
 	t.Parallel()
 	log, outcome := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -zexecstack -o "$0" -`, `

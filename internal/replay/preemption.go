@@ -12,10 +12,9 @@ import (
 	"reprise/internal/replay/shm"
 )
 
-// A preemption after a step has no position, so replay can only approximate it: from that
-// step the thread runs for a fraction of the CPU time after which it was preempted, or to its
-// next step or call. That is exact if the other threads did not touch what it was computing,
-// and any other outcome halts the replay.
+// A preemption after a step has no count. From that step the thread runs for a fraction of the CPU time
+// after which it was preempted, or to its next step or call, and then a preemptionSearch follows. If that
+// fails, replay is still exact unless other threads touched what it was computing, and otherwise halts.
 const preemptionDelay = 20 * time.Millisecond
 
 // feedPreemption runs the owner to the point at which it was preempted, or to its next call
@@ -44,14 +43,24 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 		}
 	}
 	if p.needsResume && !isAtStep {
-		p.setAlternateTop(e)
-		p.setPreemptionTimer(e, preemptionDelay)
-		p.setStepLimit(min(stepCount, 1) + 1) // the last step begins again
-		p.resume()
-		p.setStepLimit(noStepLimit)
-		p.setPreemptionTimer(e, 0)
+		p.runUntilPreempted(e, preemptionDelay, min(stepCount, 1)+1) // the last step begins again
+		owner.search = p.newPreemptionSearch(e)
 	}
+	if owner.search != nil && (!p.checks.isEmpty() || !p.advanceSearch(owner, e)) {
+		return false, nil
+	}
+	owner.search = nil
 	return true, nil
+}
+
+// runUntilPreempted resumes the current thread for the CPU time timeout, or up to the start of its step number stepLimit.
+func (p *process) runUntilPreempted(preemption *event.Event, timeout time.Duration, stepLimit uint64) {
+	p.setAlternateTop(preemption)
+	p.setPreemptionTimer(preemption, timeout)
+	p.setStepLimit(stepLimit)
+	p.resume()
+	p.setStepLimit(noStepLimit)
+	p.setPreemptionTimer(preemption, 0)
 }
 
 // noStepLimit is the sign bit of the counter of steps.
@@ -62,9 +71,11 @@ func (p *process) setStepLimit(stepCount uint64) {
 	p.writeUint64(p.channel.GetFrameAddress()+shm.StepCountOffset, noStepLimit-stepCount)
 }
 
-func (p *process) setPreemptionTimer(e *event.Event, period time.Duration) {
-	value := binary.LittleEndian.AppendUint64(make([]byte, 8), uint64(period.Microseconds())) // a timeval
-	p.sendSystemCall(e, 0, unix.SYS_SETITIMER, unix.ITIMER_PROF, p.channel.SendArgument(append(value, value...)))
+// setPreemptionTimer stops the timer if timeout is 0. It repeats, because the shim ignores a signal at which the script cannot stop.
+func (p *process) setPreemptionTimer(e *event.Event, timeout time.Duration) {
+	timer := unix.Itimerval{Interval: unix.NsecToTimeval(int64(min(timeout, time.Millisecond))), Value: unix.NsecToTimeval(int64(timeout))}
+	encoded, _ := binary.Append(nil, binary.LittleEndian, &timer) // the type has a fixed size
+	p.sendSystemCall(e, 0, unix.SYS_SETITIMER, unix.ITIMER_PROF, p.channel.SendArgument(encoded))
 }
 
 // endPreemption lets the thread continue, unless it reached a call before it was preempted.

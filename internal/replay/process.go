@@ -78,9 +78,10 @@ type thread struct {
 	// The Entry of the access in progress, as the feeder and the verifier see it.
 	fedEntry, verifiedEntry *event.Event
 	exitFutex               uint64
-	followsCPUID            bool // its last recorded call was cpuid, and the processor is emulated
-	isSkipping              bool // an edited script did not make the access in progress
-	isCountingSteps         bool // towards the preemption that is being fed
+	followsCPUID            bool              // its last recorded call was cpuid, and the processor is emulated
+	isSkipping              bool              // an edited script did not make the access in progress
+	isCountingSteps         bool              // towards the preemption that is being fed
+	search                  *preemptionSearch // for that preemption
 }
 
 func newProcess(session *Session, index int, summary *event.Process) *process {

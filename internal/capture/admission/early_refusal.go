@@ -70,6 +70,8 @@ func GetCString(start *byte) string {
 	return unsafe.String(start, length)
 }
 
+var fleetHome = []byte(config.FleetHome + "\x00")
+
 // addDefaultDirectory adds the refusal directory that config.FindHome and the default settings give.
 func (t *earlyText) addDefaultDirectory(environment []*byte, isFallback bool) {
 	fleetPath, relativePath := "/var/lib/reprise/agent.refusals", "/data/agent.refusals"
@@ -79,7 +81,7 @@ func (t *earlyText) addDefaultDirectory(environment []*byte, isFallback bool) {
 	home, dataHome := getVariable(environment, config.HomeVariable), getVariable(environment, "XDG_DATA_HOME")
 	switch {
 	case home == config.FleetHome,
-		home == "" && callKernel(unix.SYS_ACCESS, uintptr(unsafe.Pointer(unsafe.StringData(config.FleetHome+"\x00"))), unix.F_OK, 0) == 0:
+		home == "" && callKernel(unix.SYS_ACCESS, uintptr(unsafe.Pointer(&fleetHome[0])), unix.F_OK, 0) == 0:
 		t.add(fleetPath)
 	case home != "":
 		t.add(home, relativePath)

@@ -5,7 +5,6 @@
 // and closed descriptors as it starts, and crashes under low resource limits. So the binary's entry
 // point (entry.go) runs first: it saves that state and raises the soft limits, or executes the command
 // unrecorded if a hard limit is too low. Exec restores the state just before execve (inherited.go).
-// recordable.go tells in advance whether the shim can enter a command.
 package launch
 
 import (
@@ -23,7 +22,7 @@ import (
 // ResolveCommand finds the file and arguments to execute as execvp(3) does: it searches
 // PATH, and gives a text file without a "#!" line to the shell.
 func ResolveCommand(argv []string) (path string, resolvedArgv []string, err error) {
-	path, err = findExecutable(argv[0])
+	path, err = FindExecutable(argv[0])
 	if err != nil {
 		return "", nil, err
 	}
@@ -34,7 +33,8 @@ func ResolveCommand(argv []string) (path string, resolvedArgv []string, err erro
 	return path, argv, nil
 }
 
-func findExecutable(name string) (string, error) {
+// FindExecutable searches PATH as execvp(3) does.
+func FindExecutable(name string) (string, error) {
 	if _, hasPath := os.LookupEnv("PATH"); !hasPath && !strings.Contains(name, "/") {
 		for _, directory := range []string{"/bin", "/usr/bin"} { // glibc's default
 			if path, err := exec.LookPath(filepath.Join(directory, name)); err == nil {

@@ -9,7 +9,8 @@ import (
 )
 
 // The code in this file, and all that it calls, runs before the Go runtime has started. It
-// must not allocate, panic, or read a variable that a package initializer sets.
+// must not allocate, panic, or read a variable that a package initializer sets. Nor may it pass the
+// kernel a string constant, whose page may not be mapped yet (segments.go).
 
 // startProcess is the entry point that the Makefile names in the linker's -E flag. loadSegments precedes it.
 func startProcess() //nolint:unused // see above
@@ -97,9 +98,11 @@ func simulateReservations(handler uintptr) (isActive bool) {
 	return true
 }
 
+// With an adjustment of 0, nice is execvp(3) and the exit statuses of env(1). The linker initializes these.
+var nicePath, niceAdjustment, endOfOptions = []byte("/usr/bin/nice\x00"), []byte("-n0\x00"), []byte("--\x00")
+
 // execWithoutRuntime runs the command of `reprise record` unrecorded. It returns only if there is none.
 func execWithoutRuntime(stack *initialStack, lowLimit string) {
-	const nice = "/usr/bin/nice\x00" // with an adjustment of 0 it is execvp(3) and the exit statuses of env(1)
 	index, isRequired := findCommand(stack)
 	if index >= stack.getArgumentCount() {
 		return
@@ -114,9 +117,9 @@ func execWithoutRuntime(stack *initialStack, lowLimit string) {
 	}
 	ReportRefusal(stack.getArgument(index), " runs unrecorded: ", lowLimit, " is too low", warning)
 	argv := stack[index-2:]
-	argv[0], argv[1], argv[2] = unsafe.StringData(nice), unsafe.StringData("-n0\x00"), unsafe.StringData("--\x00")
+	argv[0], argv[1], argv[2] = &nicePath[0], &niceAdjustment[0], &endOfOptions[0]
 	_ = inherited.exec(argv[0], &argv[0], unsafe.SliceData(inherited.environment))
-	writeMessage(standardError, messagePrefix, "cannot execute ", nice[:len(nice)-1])
+	writeMessage(standardError, messagePrefix, "cannot execute ", admission.GetCString(argv[0]))
 	unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
 }
 

@@ -21,6 +21,9 @@ const (
 		"mmBmBBBm........" + "mmmmmmmmmmmmmmmm" + "mmmmmmmmmmmmmmmm" + "mmmmmmmmmmmmmmmm"
 )
 
+// modRMForms are those that have a ModRM byte.
+const modRMForms = "mBZtT"
+
 const (
 	maxInstructionSize = 15
 	escapeOpcode       = 0x0f

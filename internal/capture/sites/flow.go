@@ -158,11 +158,10 @@ func (f *controlFlow) isReferenced(address uint64, kinds ...referenceKind) bool 
 
 // isModRM reports whether code[index] is the ModRM byte of an instruction, and not part of an immediate.
 func isModRM(code []byte, index int) bool {
-	const forms = "mBZtT"
 	if index >= 2 && code[index-2] == escapeOpcode && isInstruction(code, index-2) {
-		return strings.IndexByte(forms, twoByteMap[code[index-1]]) >= 0
+		return strings.IndexByte(modRMForms, twoByteMap[code[index-1]]) >= 0
 	}
-	return strings.IndexByte(forms, oneByteMap[code[index-1]]) >= 0 && isInstruction(code, index-1)
+	return strings.IndexByte(modRMForms, oneByteMap[code[index-1]]) >= 0 && isInstruction(code, index-1)
 }
 
 func (f *controlFlow) traceWindows() {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"reprise/internal/capture/launch"
+	"reprise/internal/capture/shim"
 )
 
 const commandCheck = "command"
@@ -24,7 +24,7 @@ var unreplayableFunctions = map[string]string{
 
 // CheckCommand checks, without running it, that a command and the programs that it names can be recorded and replayed.
 func CheckCommand(argv []string) Finding {
-	paths, err := launch.ListPrograms(argv)
+	paths, err := shim.ListPrograms(argv)
 	chain := strings.Join(paths, " -> ")
 	if err != nil {
 		return NewFinding(commandCheck, StatusFailed, "%s: %v", chain, err)
@@ -33,7 +33,7 @@ func CheckCommand(argv []string) Finding {
 	problems := listReplayProblems(program)
 	if slices.Contains(shells, filepath.Base(program)) {
 		for _, name := range listShellCommands(paths[:len(paths)-1], argv[1:]) {
-			if childPaths, err := launch.ListPrograms([]string{name}); errors.Is(err, launch.ErrUnrecordable) {
+			if childPaths, err := shim.ListPrograms([]string{name}); errors.Is(err, shim.ErrUnrecordable) {
 				problems = append(problems, name+": "+err.Error())
 			} else if err == nil {
 				problems = append(problems, listReplayProblems(childPaths[len(childPaths)-1])...)
@@ -49,7 +49,7 @@ func CheckCommand(argv []string) Finding {
 func listReplayProblems(path string) (problems []string) {
 	executable, err := elf.Open(path)
 	if err != nil {
-		return nil // launch.ListPrograms has parsed it
+		return nil // shim.ListPrograms has parsed it
 	}
 	defer executable.Close()
 	symbols, _ := executable.ImportedSymbols() // a static program has none

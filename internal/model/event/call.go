@@ -28,7 +28,7 @@ const (
 	// CallPreempt is an input: the thread was interrupted between calls. Its result is the
 	// number of steps (client/hooks.c) that the thread had begun since its last call. Arguments:
 	// 1 if it stopped at the last of them, and 0 if at an unknown point after it; top of the
-	// alternate stack that held its registers or 0. CallResume follows.
+	// alternate stack that held its registers or 0. See PreemptionPosition. CallResume follows.
 	CallPreempt
 	// CallFault is an input: the thread raised a synchronous signal. Arguments: signal number,
 	// top of the alternate stack that its handler switched to or 0, address that was accessed.

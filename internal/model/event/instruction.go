@@ -87,3 +87,11 @@ func ListSites(e *Event) []Site {
 	_, _ = binary.Decode(content, binary.LittleEndian, sites) // content is long enough
 	return sites
 }
+
+// PreemptionPosition is the RoleStruct of a CallPreempt that is not at a step. Release 0.1.0 did not record it.
+type PreemptionPosition struct {
+	Address            uint64
+	Registers          [16]uint64 // by the number that encodes each in an instruction
+	ShimStart, ShimEnd uint64
+	Code               [24]uint8 // at Address
+}

@@ -142,6 +142,8 @@ type Thread struct {
 	AlternateTop uint64
 	// InstructionTop ends the area that holds the kernel's frame during an event.CallInstruction.
 	InstructionTop uint64
+	// Breakpoint is the address of a sites.Breakpoint during replay, or 0. The next two are its stub and its scratch memory.
+	Breakpoint, BreakpointStub, BreakpointScratch uint64
 }
 
 // Offsets in a Thread, and so from its Frame.
@@ -150,6 +152,10 @@ const (
 	HasDataRacesOffset = uint64(unsafe.Offsetof(Thread{}.HasDataRaces))
 	TimestampOffset    = uint64(unsafe.Offsetof(Thread{}.Timestamp))
 	AlternateTopOffset = uint64(unsafe.Offsetof(Thread{}.AlternateTop))
+
+	BreakpointOffset        = uint64(unsafe.Offsetof(Thread{}.Breakpoint))
+	BreakpointStubOffset    = uint64(unsafe.Offsetof(Thread{}.BreakpointStub))
+	BreakpointScratchOffset = uint64(unsafe.Offsetof(Thread{}.BreakpointScratch))
 )
 
 // Context is a thread that is not running.

@@ -53,6 +53,7 @@ func Generate() []byte {
 	writeStruct[processor.Leaf](output, "leaf")
 	writeStruct[processor.Table](output, "processor_table")
 	writeStruct[event.Site](output, "site")
+	writeStruct[event.PreemptionPosition](output, "preemption_position")
 	writeStruct[sites.TableHeader](output, "table_header")
 	writeStruct[sites.FileVersion](output, "file_version")
 	writeStruct[sites.TableEntry](output, "table_entry")

@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/capture/launch"
 	"reprise/internal/capture/shim"
 )
 
@@ -18,7 +17,7 @@ const stubSize, maxStubCount = 32, 2048
 var texts = []struct{ name, value string }{
 	{"PARAMETER_PREFIX", shim.ParameterPrefix},
 	{"SHIM_FILE_NAME", shim.FileName},
-	{"OWN_BUILD_PATH", "path\t" + launch.MainPackage + "\n"},
+	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
 	{"INSTALLED_FILE_PREFIX", "/usr/"}, // a mapping of such a file is compared only if that is new or open for writing
 	{"SQLITE_HEADER", "SQLite format 3"},
 	{"DOUBLE_MAPPED_FILE", "doublemapper"},

@@ -1,8 +1,7 @@
-package launch
+package shim
 
 import (
 	"bytes"
-	"debug/buildinfo"
 	"debug/elf"
 	"errors"
 	"fmt"
@@ -13,8 +12,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
-	"golang.org/x/sys/unix"
+	"reprise/internal/capture/launch"
 )
 
 const (
@@ -34,10 +34,10 @@ var ErrUnrecordable = errors.New("it runs unrecorded, as a hidden component")
 var wrappers = []string{"env", "nice", "ionice", "chrt", "taskset", "nohup", "setsid", "stdbuf", "timeout", "flock"}
 
 // ListPrograms returns the files that argv leads to, through "#!" lines and wrappers such as env(1).
-// An error concerns the last of them. The shim decides the same for each exec, in client/record_exec.c.
+// An error concerns the last of them.
 func ListPrograms(argv []string) (paths []string, err error) {
 	for len(argv) > 0 {
-		path, resolvedArgv, err := ResolveCommand(argv)
+		path, resolvedArgv, err := launch.ResolveCommand(argv)
 		if lookupError, isLookupError := errors.AsType[*exec.Error](err); isLookupError {
 			return append(paths, argv[0]), lookupError.Err
 		}
@@ -67,12 +67,12 @@ func findNextCommand(path string, arguments []string) ([]string, error) {
 	if !bytes.HasPrefix(header, []byte(elf.ELFMAG)) {
 		return parseShebang(header)
 	}
-	if err := checkExecutable(file); err != nil || !slices.Contains(wrappers, filepath.Base(path)) {
+	if err := CheckExecutable(file); err != nil || !slices.Contains(wrappers, filepath.Base(path)) {
 		return nil, err
 	}
 	// The command is the first argument that names a program. The others are options and their operands.
 	for index, argument := range arguments {
-		if _, err := findExecutable(argument); err == nil {
+		if _, err := launch.FindExecutable(argument); err == nil {
 			return arguments[index:], nil
 		}
 	}
@@ -96,28 +96,42 @@ func parseShebang(header []byte) ([]string, error) {
 	return words, nil
 }
 
-func checkExecutable(file *os.File) error {
-	information, err := file.Stat()
+// Obstacle is why the shim cannot enter a program.
+type Obstacle uint8
+
+// The results of find_obstacle in client/record_exec.c.
+const (
+	ObstaclePrivileges Obstacle = iota + 1
+	ObstacleFormat
+	ObstacleLoader
+	ObstacleReprise
+)
+
+var obstacleErrors = map[Obstacle]error{
+	ObstaclePrivileges: fmt.Errorf("it is setuid, setgid or has file capabilities, so %w; if it runs a command, put 'reprise record' inside it", ErrUnrecordable),
+	ObstacleFormat:     fmt.Errorf("it is an invalid ELF file or not an x86-64 program, so %w", ErrUnrecordable),
+	ObstacleLoader:     errors.New("its dynamic loader is missing or not readable"),
+	ObstacleReprise:    fmt.Errorf("it is Reprise itself, so %w", ErrUnrecordable),
+}
+
+// CheckExecutable asks the shim whether it can enter an ELF file. Without an environment it examines its standard input and exits with any Obstacle.
+func CheckExecutable(file *os.File) error {
+	image, err := RecordImage.Open()
 	if err != nil {
 		return err
 	}
-	_, capabilityError := unix.Fgetxattr(int(file.Fd()), "security.capability", nil)
-	isRoot := os.Getuid() == 0 && os.Geteuid() == 0 // who gains nothing from file capabilities
-	if information.Mode()&(fs.ModeSetuid|fs.ModeSetgid) != 0 || capabilityError == nil && !isRoot {
-		return fmt.Errorf("it is setuid, setgid or has file capabilities, so %w; if it runs a command, put 'reprise record' inside it", ErrUnrecordable)
-	}
-	executable, err := elf.NewFile(file)
+	defer image.Close()
+	const imagePath = "/proc/self/fd/1"
+	pid, err := syscall.ForkExec(imagePath, []string{FileName}, &syscall.ProcAttr{Files: []uintptr{file.Fd(), image.Fd()}})
 	if err != nil {
-		return fmt.Errorf("invalid ELF file: %w", err)
+		return fmt.Errorf("start the shim: %w", err)
 	}
-	if executable.Class != elf.ELFCLASS64 || executable.Machine != elf.EM_X86_64 {
-		return fmt.Errorf("it is not an x86-64 program (%v, %v), so %w", executable.Class, executable.Machine, ErrUnrecordable)
+	var status syscall.WaitStatus
+	for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
+		_, err = syscall.Wait4(pid, &status, 0, nil)
 	}
-	if executable.Section(".go.buildinfo") == nil { // Read would search all of its data
-		return nil
+	if err != nil || !status.Exited() {
+		return errors.Join(fmt.Errorf("the shim's check ended with the wait status %#x", status), err)
 	}
-	if build, err := buildinfo.Read(file); err == nil && build.Path == MainPackage {
-		return fmt.Errorf("it is Reprise itself, so %w", ErrUnrecordable)
-	}
-	return nil
+	return obstacleErrors[Obstacle(status.ExitStatus())]
 }

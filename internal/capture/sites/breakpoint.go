@@ -1,0 +1,127 @@
+package sites
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+)
+
+// The layout of the code of a Breakpoint.
+const (
+	// JumpSize is the size of the jump that replaces the program's code, and of each entry of the stub.
+	JumpSize = 5
+	// MatchOffset is that of the instruction that faults when the condition holds.
+	MatchOffset = JumpSize * JumpSize
+)
+
+// FaultingOpcodes are privileged instructions of one byte that the shim does not use for sites.
+var FaultingOpcodes = []byte{0x6d, 0xed, 0x6f, 0xe5, 0xef, 0xfb}
+
+// Breakpoint stops a program at Address once its registers have certain values, without a trap for each other pass.
+//
+// A jump to a stub replaces the instructions in the first JumpSize bytes, which move to the stub. Each byte of the jump's distance
+// is FaultingOpcode, so a branch to one of the later instructions faults, and the shim continues at the stub's entry for that offset.
+type Breakpoint struct {
+	Address        uint64
+	Code           []byte // at Address
+	FaultingOpcode byte
+	// Registers has the expected low halves, by the number that encodes each register.
+	Registers map[uint8]uint32
+	// ScratchOffset locates 8 bytes from the gs register.
+	ScratchOffset uint32
+}
+
+// GetJump returns the bytes to write at Address.
+func (b *Breakpoint) GetJump() []byte {
+	return append([]byte{jumpOpcode}, slices.Repeat([]byte{b.FaultingOpcode}, JumpSize-1)...)
+}
+
+// GetStubAddress returns the target of the jump.
+func (b *Breakpoint) GetStubAddress() uint64 {
+	return b.Address + JumpSize + uint64(int32(order.Uint32(b.GetJump()[1:])))
+}
+
+// BuildStub returns the code to write at GetStubAddress, or an error if an instruction cannot be moved there.
+func (b *Breakpoint) BuildStub() ([]byte, error) {
+	const counterRegister, faultOpcode = 1, 0xed
+	base := b.GetStubAddress()
+	stub := slices.Repeat([]byte{faultOpcode}, MatchOffset+1)
+	setJump := func(offset int) { // to the end of the stub
+		stub[offset] = jumpOpcode
+		order.PutUint32(stub[offset+1:], uint32(len(stub)-offset-JumpSize))
+	}
+	restoreCounter := order.AppendUint32([]byte{0x65, 0x48, 0x8b, 0x0c, 0x25}, b.ScratchOffset) // mov %gs:ScratchOffset, %rcx
+
+	// The comparison leaves the flags alone.
+	setJump(0)
+	stub = order.AppendUint32(append(stub, 0x65, 0x48, 0x89, 0x0c, 0x25), b.ScratchOffset) // mov %rcx, %gs:ScratchOffset
+	var mismatchJumps []int
+	for _, register := range []uint8{counterRegister, 0, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 5, 4} {
+		if expected, isCompared := b.Registers[register]; isCompared {
+			stub = order.AppendUint32(append(stub, 0x40|register>>3, 0x8d, 0x8c, 0x20|register&7), -expected) // lea -expected(register), %ecx
+			stub = append(stub, 0xe3, JumpSize)                                                               // jrcxz over the jump
+			mismatchJumps, stub = append(mismatchJumps, len(stub)), append(stub, make([]byte, JumpSize)...)
+		}
+	}
+	stub = appendTarget(append(append(stub, restoreCounter...), jumpOpcode), base, base+MatchOffset)
+	for _, offset := range mismatchJumps {
+		setJump(offset)
+	}
+	stub = append(stub, restoreCounter...)
+
+	position := 0
+	for position < JumpSize {
+		size, prefixSize := measureInstruction(b.Code[min(position, len(b.Code)):])
+		if size == 0 {
+			return nil, errImmovable
+		}
+		if position > 0 {
+			setJump(position * JumpSize)
+		}
+		var err error
+		if stub, err = appendMoved(stub, base, b.Code[position:][:size], prefixSize, b.Address+uint64(position+size)); err != nil {
+			return nil, err
+		}
+		position += size
+	}
+	return appendTarget(append(stub, jumpOpcode), base, b.Address+uint64(position)), nil
+}
+
+var errImmovable = errors.New("the instruction cannot be moved")
+
+// appendMoved adds the equivalent of the instruction that ends at next to stub, which starts at base.
+func appendMoved(stub []byte, base uint64, instruction []byte, prefixSize int, next uint64) ([]byte, error) {
+	const operandMask, relativeOperand, conditionMask = 0xc7, 0x05, 0x0f
+	code := instruction[prefixSize:]
+	successor, distance, isBranch := decodeSuccessors(code)
+	switch target := next + uint64(distance); {
+	case code[0] == callOpcode: // the return address must be the original one
+		stub = append(stub, 0x48, 0x8d, 0x64, 0x24, 0xf8)                                 // lea -8(%rsp), %rsp
+		stub = order.AppendUint32(append(stub, 0xc7, 0x04, 0x24), uint32(next))           // movl, (%rsp)
+		stub = order.AppendUint32(append(stub, 0xc7, 0x44, 0x24, 0x04), uint32(next>>32)) // movl, 4(%rsp)
+		return appendTarget(append(stub, jumpOpcode), base, target), nil
+	case successor == nextIfReturning, code[0]&0xfc == 0xe0: // other calls, and loop
+		return nil, errImmovable
+	case code[0]&0xf0 == 0xa0 && prefixSize > 0 && instruction[0]&0xfe == 0xf2: // a repeated instruction is interrupted halfway
+		return nil, errImmovable
+	case isBranch && successor == noSuccessor:
+		return appendTarget(append(stub, jumpOpcode), base, target), nil
+	case isBranch && code[0] == escapeOpcode:
+		return appendTarget(append(stub, code[:2]...), base, target), nil
+	case isBranch:
+		return appendTarget(append(stub, escapeOpcode, 0x80|code[0]&conditionMask), base, target), nil
+	}
+	stub = append(stub, instruction...)
+	form, opcodeSize := classifyOpcode(append(slices.Clone(code), make([]byte, maxInstructionSize)...))
+	if strings.IndexByte(modRMForms, form) < 0 || code[opcodeSize]&operandMask != relativeOperand {
+		return stub, nil
+	}
+	operand := stub[len(stub)-len(code)+opcodeSize+1:]
+	moved := int64(next + uint64(int32(order.Uint32(operand))) - base - uint64(len(stub)))
+	if moved < math.MinInt32 || moved > math.MaxInt32 {
+		return nil, errImmovable
+	}
+	order.PutUint32(operand, uint32(moved))
+	return stub, nil
+}

@@ -1,0 +1,91 @@
+package replay
+
+import (
+	"encoding/binary"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/sites"
+	"reprise/internal/model/event"
+	"reprise/internal/replay/shm"
+)
+
+// searchTimeout bounds the CPU time in which a thread must reach the recorded registers.
+const searchTimeout = 3 * time.Second
+
+// preemptionSearch runs a thread on from an approximate preemption to the instruction and the registers that were
+// recorded. Those identify the iteration of nearly every loop. If they recur, the thread stops early, as it does without a search.
+type preemptionSearch struct {
+	breakpoint  sites.Breakpoint
+	opcodeIndex int    // the next of sites.FaultingOpcodes to try
+	stub        []byte // for which memory was requested
+}
+
+// newPreemptionSearch returns nil if the recording lacks the position, or this replay runs other instructions.
+func (p *process) newPreemptionSearch(preemption *event.Event) *preemptionSearch {
+	var position event.PreemptionPosition
+	if _, err := binary.Decode(preemption.Buffers.Find(event.RoleStruct), binary.LittleEndian, &position); err != nil ||
+		p.editor != nil || p.emulation != nil && len(p.emulation.MissingFeatures) > 0 {
+		return nil
+	}
+	registers := map[uint8]uint32{}
+	for number, value := range position.Registers {
+		if value < position.ShimStart || value >= position.ShimEnd { // the shim of a replay is elsewhere
+			registers[uint8(number)] = uint32(value)
+		}
+	}
+	return &preemptionSearch{breakpoint: sites.Breakpoint{Address: position.Address, Code: position.Code[:], Registers: registers, ScratchOffset: uint32(shm.BreakpointScratchOffset)}}
+}
+
+// getPages returns the whole pages that hold size bytes at address.
+func getPages(address uint64, size int) (start, length uint64) {
+	start = address &^ (pageSize - 1)
+	return start, roundUpToPage(address+uint64(size)) - start
+}
+
+// advanceSearch reports whether the search is over. No check may be queued.
+func (p *process) advanceSearch(owner *thread, preemption *event.Event) (isOver bool) {
+	search := owner.search
+	if owner.call.Call != event.CallPreempt || owner.call.Arguments[0] != 0 { // it has reached a call or a step
+		return true
+	}
+	if search.stub != nil && p.record.GetErrno() == 0 {
+		p.runToBreakpoint(owner, preemption)
+		return true
+	}
+	for search.opcodeIndex < len(sites.FaultingOpcodes) {
+		search.breakpoint.FaultingOpcode = sites.FaultingOpcodes[search.opcodeIndex]
+		search.opcodeIndex++
+		var err error
+		if search.stub, err = search.breakpoint.BuildStub(); err == nil {
+			start, length := getPages(search.breakpoint.GetStubAddress(), len(search.stub))
+			p.attemptSystemCall(preemption, unix.SYS_MMAP, start, length, readWrite|unix.PROT_EXEC, anonymousFlags|unix.MAP_FIXED_NOREPLACE)
+			return false
+		}
+	}
+	return true
+}
+
+func (p *process) runToBreakpoint(owner *thread, preemption *event.Event) {
+	breakpoint, stub := &owner.search.breakpoint, owner.search.stub
+	stubAddress, frame := breakpoint.GetStubAddress(), p.channel.GetFrameAddress()
+	writeCode := func(code []byte) {
+		start, length := getPages(breakpoint.Address, len(code))
+		p.attemptSystemCall(preemption, unix.SYS_MPROTECT, start, length, readWrite|unix.PROT_EXEC)
+		p.channel.Send(shm.CommandWrite, code, breakpoint.Address)
+		if p.memory.generated.clip(start, start+length) == nil {
+			p.attemptSystemCall(preemption, unix.SYS_MPROTECT, start, length, unix.PROT_READ|unix.PROT_EXEC)
+		}
+	}
+	p.channel.Send(shm.CommandWrite, stub, stubAddress)
+	writeCode(breakpoint.GetJump())
+	p.writeUint64(frame+shm.BreakpointOffset, breakpoint.Address)
+	p.writeUint64(frame+shm.BreakpointStubOffset, stubAddress)
+	p.finishCall(owner, 0, nil)
+	p.runUntilPreempted(preemption, searchTimeout, 1)
+	p.writeUint64(frame+shm.BreakpointOffset, 0)
+	writeCode(breakpoint.Code[:sites.JumpSize])
+	start, length := getPages(stubAddress, len(stub))
+	p.sendSystemCall(preemption, 0, unix.SYS_MUNMAP, start, length)
+}

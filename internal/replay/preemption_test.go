@@ -1,0 +1,63 @@
+package replay_test
+
+import (
+	"slices"
+	"testing"
+
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
+	"reprise/internal/replay"
+)
+
+// recordCounter records a thread that repeats loopBody, which is assembly, while another prints the count.
+func recordCounter(t *testing.T, loopBody string, flags ...string) (*shimtest.Log, shimtest.Outcome) {
+	t.Helper()
+	log, outcome := shimtest.Record(t, runCompiler(t, `source=$1; shift; printf %s "$source" | gcc -xc -pthread -o "$0" "$@" -`, append([]string{`
+#include <pthread.h>
+#include <stdio.h>
+#include <unistd.h>
+volatile long count;
+void *increment(void *unused) { asm("1: ` + loopBody + `; jmp 1b; .nops 5"); }
+int main(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, increment, NULL);
+  for (long previous = 0, index = 0; index < 2; index++) {
+    while (count == previous) usleep(1000);
+    printf("%ld\n", previous = count);
+  }
+}`}, flags...)...))
+	if !slices.ContainsFunc(log.Events[0], func(e event.Event) bool { return e.Call == event.CallPreempt && e.Arguments[0] == 0 }) {
+		t.Fatal("no thread was preempted between steps")
+	}
+	return log, outcome
+}
+
+// No branch of these loops leads to the first bytes after another instruction's start, where each pass would trap.
+func TestPreemptionIsFoundByItsRegisters(t *testing.T) {
+	t.Parallel()
+	const padding = "; .nops 5"
+	for name, loopBody := range map[string]string{
+		"relative operands": "mov count(%rip), %rax; inc %rax; mov %rax, count(%rip); cmpq $0, count(%rip); jz 1b",
+		"calls":             "call 2f; mov %rcx, count(%rip); jmp 1b" + padding + "; 2: inc %rcx; ret" + padding,
+		"flags":             "stc; inc %r13; mov %r13, %rdx; adc $0, %rdx; mov %rdx, count(%rip)",
+	} {
+		for _, flag := range []string{"-pie", "-static"} {
+			t.Run(name+flag, func(t *testing.T) {
+				t.Parallel()
+				log, outcome := recordCounter(t, loopBody, flag)
+				requireReproduced(t, log, outcome)
+			})
+		}
+	}
+}
+
+// The registers are the same in each iteration.
+func TestDifferenceAfterApproximatedPreemptionIsGap(t *testing.T) {
+	t.Parallel()
+	log, _ := recordCounter(t, "incq count(%rip)")
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		if gap := startReplay(t, log, options).requireStatus(t, replay.StatusGap).Divergence.Gap; gap.Kind != event.GapConcurrentThreads {
+			t.Errorf("the gap is %+v, expected concurrent_threads", gap)
+		}
+	})
+}
