@@ -24,6 +24,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Where an unsaved event lives](agent-durability.md)
 - [Making a refusal durable](agent-refusals.md)
 - [Segment encoding](segment-encoding.md)
+- [Chained segments](chained-segments.md)
 - [Recording at scale](recording-at-scale.md)
 
 ## Stores

@@ -24,10 +24,12 @@ type scriptCopier struct {
 	script          event.Script
 	segmentLength   int
 	hasClockSamples bool
+	isChained       bool
 
 	writer *quorum.StreamWriter
 	end    quorum.Position
 	blobs  []quorum.Blob
+	chain  segment.ChainEncoder
 }
 
 func (c *scriptCopier) copyScript(ctx context.Context, processIndexes []int) (end quorum.Position, err error) {
@@ -96,7 +98,13 @@ func (c *scriptCopier) appendSegment(ctx context.Context, metadata *segment.Meta
 	if err != nil {
 		return err
 	}
-	header, body := segment.Split(encoded, object.MaxMetadataSize)
+	var header, body []byte
+	if c.isChained {
+		header, body = c.chain.Encode(encoded)
+	}
+	if header == nil {
+		header, body = segment.Split(encoded, object.MaxMetadataSize)
+	}
 	if c.end, err = c.writer.Append(quorum.Segment{Metadata: header, Data: body}); err != nil || c.writer.GetUnsavedBytes() < maxUnsavedSize {
 		return err
 	}

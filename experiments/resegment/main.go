@@ -23,9 +23,10 @@ import (
 func main() {
 	segmentLength := flag.Int("events", 10, "events per segment")
 	copyCount := flag.Int("copies", 0, "save this many runs TARGET-NUMBER instead of the run TARGET")
+	isChained := flag.Bool("chain", false, "chain the segments as an agent does; release 0.1.0 cannot read them")
 	flag.Parse()
 	if flag.NArg() != 2 || *segmentLength < 1 {
-		fmt.Fprintln(os.Stderr, "usage: resegment [-events COUNT] [-copies COUNT] SOURCE TARGET")
+		fmt.Fprintln(os.Stderr, "usage: resegment [-events COUNT] [-copies COUNT] [-chain] SOURCE TARGET")
 		os.Exit(2)
 	}
 	targets := []string{flag.Arg(1)}
@@ -35,13 +36,13 @@ func main() {
 			targets = append(targets, fmt.Sprintf("%s-%d", flag.Arg(1), number))
 		}
 	}
-	if err := resegmentRun(context.Background(), flag.Arg(0), targets, *segmentLength); err != nil {
+	if err := resegmentRun(context.Background(), flag.Arg(0), targets, *segmentLength, *isChained); err != nil {
 		fmt.Fprintln(os.Stderr, "resegment:", err)
 		os.Exit(1)
 	}
 }
 
-func resegmentRun(ctx context.Context, source string, targets []string, segmentLength int) error {
+func resegmentRun(ctx context.Context, source string, targets []string, segmentLength int, isChained bool) error {
 	opened, client, err := home.OpenRecording(ctx, source)
 	if err != nil {
 		return err
@@ -65,7 +66,7 @@ func resegmentRun(ctx context.Context, source string, targets []string, segmentL
 	for _, target := range targets {
 		for index, script := range scripts {
 			group.Go(func() error {
-				copier := scriptCopier{client: client, log: opened, script: *script, segmentLength: segmentLength, hasClockSamples: index == 0}
+				copier := scriptCopier{client: client, log: opened, script: *script, segmentLength: segmentLength, hasClockSamples: index == 0, isChained: isChained}
 				copier.script.Run = target
 				end, err := copier.copyScript(ctx, processIndexes[script])
 				segmentCount.Add(end.Length)

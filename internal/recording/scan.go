@@ -6,7 +6,6 @@ import (
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/model/resource"
-	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
 
@@ -28,6 +27,7 @@ type streamScan struct {
 	Blobs        map[event.Hash]bool
 	Peers        map[string]bool       // by sockaddr
 	Resources    map[resource.Use]bool // at most one more than resource.MaxCount
+	Chain        segment.Chain
 
 	decoder segment.Decoder
 }
@@ -78,7 +78,7 @@ func (e undecodableError) Unwrap() error { return e.error }
 // addSegment adds the segment that ends at end. It needs the Data only if there is no Metadata.
 func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) error {
 	s.decoder.Reset()
-	header, _, err := pack.SplitSegment(&s.decoder, stored)
+	header, _, err := s.decoder.DecodeEntry(&s.Chain, stored.Metadata, stored.Data)
 	if err != nil {
 		return s.Stream.WrapError(undecodableError{fmt.Errorf("segment %d: %w", end.Length-1, err)})
 	}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"reprise/internal/capture/segment"
 	"reprise/internal/storage/quorum"
 )
 
@@ -66,6 +67,10 @@ func (s *runScanner) scanStream(ctx context.Context, scan *streamScan, selected 
 		}
 		return scan.addSegment(stored, end)
 	})
+	if errors.Is(err, segment.ErrMissingChain) && selected.From.Length > 0 { // release 0.1.0 has rewritten the checkpoint
+		*scan = *newStreamScan(scan.Stream.StreamKey)
+		return s.scanStream(ctx, scan, selected)
+	}
 	if errors.Is(err, errHeaderInData) {
 		selected.From = scan.Stream.getEnd()
 		return s.client.ReadStream(ctx, selected, scan.addSegment)

@@ -209,6 +209,20 @@ func TestCheckpointsAndHeaderPlacementDoNotChangeTheProcesses(t *testing.T) {
 	requireEqual(t, "processes", opened.ListProcesses(), log.ListProcesses())
 }
 
+func TestCheckpointWithoutItsChainIsNotUsed(t *testing.T) {
+	f := startFixture(t)
+	stream := recordingtest.NewStream("first", recordingtest.NewScript(eventtest.NewLog(), "script", 10, 0))
+	f.SaveStream("test", &recordingtest.StreamBuilder{Name: stream.Name, Segments: stream.Segments[:3]})
+	run, err := f.client.GetRun(f.ctx, "test")
+	requireNoError(t, err)
+	scanner := &runScanner{client: f.client}
+	requireNoError(t, scanner.scanRun(f.ctx, run))
+	scanner.scans["first"].Chain = segment.Chain{} // release 0.1.0 does not know the field
+	requireNoError(t, scanner.saveCheckpoint(f.ctx, 1))
+	f.SaveStream("test", stream)
+	requireEqual(t, "ID", f.openRecording(f.newCatalog(), "test").ID, (&memorySource{streams: []*recordingtest.StreamBuilder{stream}}).sealSource(t).id)
+}
+
 func TestReaderOfAPublishedPackFetchesOnlyItsOwnScript(t *testing.T) {
 	f := startFixture(t)
 	log := eventtest.NewLog()

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/capture/ring"
+	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
@@ -31,11 +33,15 @@ type clockProber struct {
 	hasQuorum       atomic.Bool            // checkQuorum succeeded after the latest probe
 	// quorumRoundTrip is the time in nanoseconds in which two stores of every group answered their latest probes.
 	quorumRoundTrip atomic.Int64
+	// segmentVersions has the latest answer of each store that has given one, and canSealChains says that none is too old.
+	segmentVersions map[string]int
+	canSealChains   atomic.Bool
 }
 
 type probeResult struct {
-	sample event.ClockSample // has no Reference if the store did not answer
-	err    error             // why the store cannot confirm a write
+	sample         event.ClockSample // has no Reference if the store did not answer
+	err            error             // why the store cannot confirm a write
+	segmentVersion int
 }
 
 // probeStores probes each store until ctx ends, also those of the groups that the probes make known.
@@ -53,9 +59,7 @@ func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
 	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; {
 		result := c.measureClock(ctx, stores, name)
-		c.mutex.Lock()
-		c.results[name] = result
-		c.mutex.Unlock()
+		c.addResult(name, result)
 		c.hasQuorum.Store(c.checkQuorum(stores.GetStoreNames()) == nil)
 		c.quorumRoundTrip.Store(c.getQuorumRoundTrip(stores.GetStoreNames()))
 		if result.err == nil {
@@ -63,6 +67,15 @@ func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, nam
 		} else { // a starting cluster is noticed quickly, and a dead store costs little
 			delay = min(delay+delay/4+5*time.Millisecond, probeInterval)
 		}
+	}
+}
+
+func (c *clockProber) addResult(name string, result probeResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.results[name] = result; result.sample.Reference != "" {
+		c.segmentVersions[name] = result.segmentVersion
+		c.canSealChains.Store(slices.Min(slices.Collect(maps.Values(c.segmentVersions))) >= segment.ChainedVersion)
 	}
 }
 
@@ -84,7 +97,7 @@ func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, n
 		if result.sample.Reference == "" || sample.ErrorBound < result.sample.ErrorBound {
 			result.sample = sample
 		}
-		if result.err = nil; !status.IsWritable {
+		if result.err, result.segmentVersion = nil, status.SegmentVersion; !status.IsWritable {
 			result.err = fmt.Errorf("store %s does not accept writes", name)
 		}
 	}

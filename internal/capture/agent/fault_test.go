@@ -62,6 +62,32 @@ func TestOneDeadOrFrozenStoreChangesNothing(t *testing.T) {
 	h.finishScript(s)
 }
 
+func TestChainedStreamSurvivesSpoolingAndRestarts(t *testing.T) {
+	h := startHarness(t)
+	s := h.admitScript("run")
+	writeSegments := func(count int) {
+		for range count {
+			s.writeRequests(3)
+			h.waitUntilDurable(s)
+		}
+	}
+	writeSegments(15)
+	h.killStores()
+	writeSegments(2)
+	h.StartNodes()
+	writeSegments(3) // the same stream continues with segments that it had sent, and with spooled ones
+	h.flushRun("run")
+	chainedCount := h.readRun("run").chainedCount
+	h.killStores()
+	writeSegments(2)
+	h.KillNode("agent")
+	h.StartNodes()
+	writeSegments(15)
+	if saved := h.finishScript(s); chainedCount == 0 || saved.chainedCount <= chainedCount {
+		t.Errorf("%d segments were chained before the restart and %d in all, expected some on both sides", chainedCount, saved.chainedCount)
+	}
+}
+
 // spoolRequests makes events durable while the stores are down.
 func (h *harness) spoolRequests(s *testScript, roundCount int) {
 	for range roundCount {

@@ -170,6 +170,7 @@ type savedRun struct {
 	metadata       []segment.Metadata
 	events         map[event.ProcessKey]map[uint64]event.Event
 	duplicateCount int
+	chainedCount   int
 }
 
 func (h *harness) readRun(name string) *savedRun {
@@ -184,10 +185,14 @@ func (h *harness) readStreams(streams ...quorum.Object) *savedRun {
 	saved := &savedRun{scripts: map[event.ScriptID]event.Script{}, events: map[event.ProcessKey]map[uint64]event.Event{}}
 	for _, stream := range streams {
 		isRegistered := map[event.ScriptID]bool{}
+		var chain segment.Chain
 		h.requireNoError(h.stores.ReadStream(h.t.Context(), stream.GetRange(), func(stored quorum.Segment, _ quorum.Position) error {
-			decoded, err := segment.Decode(append(bytes.Clone(stored.Metadata), stored.Data...))
+			decoded, err := new(segment.Decoder).DecodeWholeEntry(&chain, stored.Metadata, stored.Data)
 			if err != nil {
 				return err
+			}
+			if decoded.IsChained() {
+				saved.chainedCount++
 			}
 			return saved.addSegment(decoded, isRegistered)
 		}))

@@ -13,7 +13,6 @@ import (
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
-	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
 
@@ -50,8 +49,9 @@ type stream struct {
 
 	queue               []*upload // not yet saved
 	writer              *quorum.StreamWriter
-	name                string // of the writer's stream
-	length, savedLength uint64 // of the writer's stream
+	name                string                // of the writer's stream
+	length, savedLength uint64                // of the writer's stream
+	chain               *segment.ChainEncoder // of the writer's stream, or nil
 	registered          map[event.ScriptID]bool
 	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
 	savingBlobs []*upload
@@ -139,6 +139,7 @@ func (s *stream) notifyWhenSaved() <-chan struct{} {
 
 func (s *stream) serve(ctx context.Context) {
 	defer func() { s.writer.Close() }()
+	defer s.releaseChain()
 	spoolTimer, spoolTime := time.NewTimer(0), time.Time{}
 	for {
 		select {
@@ -201,6 +202,7 @@ func (s *stream) openWriter() {
 	if err != nil {
 		panic(err) // validateRun has accepted the run's name
 	}
+	s.releaseChain()
 	s.writer, s.registered = writer, map[event.ScriptID]bool{}
 }
 
@@ -258,13 +260,14 @@ func (s *stream) appendUpload(next *upload) error {
 				continue
 			}
 		}
-		header, body := segment.Split(encoded, object.MaxMetadataSize)
-		end, err := s.writer.Append(quorum.Segment{Metadata: header, Data: body})
+		entry := s.encodeEntry(encoded)
+		end, err := s.writer.Append(entry)
 		if err != nil {
+			s.releaseChain()
 			return err
 		}
 		s.length = end.Length
-		s.metrics.segmentBytes.Add(float64(len(encoded)))
+		s.metrics.segmentBytes.Add(float64(len(entry.Metadata) + len(entry.Data)))
 	}
 	if next.isAppended, next.endLength = true, s.length; next.file != nil {
 		next.segments, next.scripts = nil, nil

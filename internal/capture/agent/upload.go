@@ -25,6 +25,7 @@ type uploader struct {
 
 	goroutines   sync.WaitGroup
 	encoderSlots chan struct{}
+	chains       chainBudget
 	memorySize   atomic.Int64 // the sum over all streams
 	// volatileCount is the number of uploads that are neither saved nor spooled.
 	volatileCount atomic.Int64

@@ -80,8 +80,15 @@ func (p *predictor) getClock(clockID uint64) *int64 { return &p.clocks[clockID%c
 // parseClockReading returns the nanoseconds of a clock_gettime event whose buffers
 // appendClockReading reproduces exactly.
 func parseClockReading(call event.Call, buffers event.Buffers) (nanoseconds int64, ok bool) {
+	if call != unix.SYS_CLOCK_GETTIME {
+		return 0, false
+	}
+	return parseTimespec(buffers)
+}
+
+func parseTimespec(buffers event.Buffers) (nanoseconds int64, ok bool) {
 	const maxSeconds = 1 << 33
-	if call != unix.SYS_CLOCK_GETTIME || len(buffers) != clockBuffersSize {
+	if len(buffers) != clockBuffersSize {
 		return 0, false
 	}
 	seconds, fraction := binary.LittleEndian.Uint64(buffers[event.BufferHeaderSize:]), binary.LittleEndian.Uint64(buffers[event.BufferHeaderSize+8:])

@@ -99,6 +99,10 @@ func (r *Range) decode(input *scanner, script *event.ScriptID) {
 	r.EventCount = int(min(input.readUvarint(), MaxEventCount+1))
 	r.FirstAccessCount = input.readUvarint()
 	r.NextAccessCount = r.FirstAccessCount + input.readUvarint()
+	r.decodeDetails(input, flags)
+}
+
+func (r *Range) decodeDetails(input *scanner, flags byte) {
 	if flags&rangeHasStart != 0 {
 		r.Start = &Start{Parent: uint32(input.readUvarint()), Ordinal: uint32(input.readUvarint()),
 			PID: uint32(input.readUvarint()), ForkAccess: input.readUvarint(), Time: int64(input.readUvarint())}

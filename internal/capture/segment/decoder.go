@@ -47,7 +47,12 @@ func (d *Decoder) Reset() {
 
 // Decode decodes a whole segment.
 func (d *Decoder) Decode(encoded []byte) (*Segment, error) {
-	header, body, err := d.DecodeHeader(encoded)
+	return d.DecodeWholeEntry(nil, nil, encoded)
+}
+
+// DecodeWholeEntry is DecodeEntry and DecodeBody.
+func (d *Decoder) DecodeWholeEntry(chain *Chain, metadata, data []byte) (*Segment, error) {
+	header, body, err := d.DecodeEntry(chain, metadata, data)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +78,11 @@ func (d *Decoder) DecodeHeader(encoded []byte) (header *Header, body []byte, err
 }
 
 // DecodeBody returns the events of all ranges of header, in order. They do not alias body.
+// If header.IsChained, the calls for its stream must be in order and not concurrent.
 func (d *Decoder) DecodeBody(header *Header, body []byte) ([]event.Event, error) {
+	if header.IsChained() {
+		return d.decodeChainedBody(header, body)
+	}
 	columns, err := d.decompressBody(body, header.GetBodySize())
 	if err != nil {
 		return nil, err

@@ -131,19 +131,26 @@ func appendRange(header []byte, summary *Range, hasScript bool) []byte {
 	}
 	header = appendUvarints(header, uint64(summary.Key.Number), summary.FirstIndex, summary.NextIndex-summary.FirstIndex,
 		uint64(summary.EventCount), summary.FirstAccessCount, summary.NextAccessCount-summary.FirstAccessCount)
+	header, detailFlags := appendDetails(header, summary)
+	header[flagsOffset] |= detailFlags
+	return header
+}
+
+// appendDetails appends the optional parts of a range, and returns their flags.
+func appendDetails(header []byte, summary *Range) (_ []byte, flags byte) {
 	if start := summary.Start; start != nil {
-		header[flagsOffset] |= rangeHasStart
+		flags |= rangeHasStart
 		header = appendUvarints(header, uint64(start.Parent), uint64(start.Ordinal), uint64(start.PID), start.ForkAccess, uint64(start.Time))
 	}
 	if end := summary.End; end != nil {
-		header[flagsOffset] |= rangeHasEnd
+		flags |= rangeHasEnd
 		header = appendUvarints(header, uint64(end.WaitStatus), uint64(end.Time))
 	}
 	if len(summary.Execs)+len(summary.Gaps)+len(summary.Blobs)+len(summary.Forks)+len(summary.Waits)+len(summary.Peers) != 0 {
-		header[flagsOffset] |= rangeHasLists
+		flags |= rangeHasLists
 		header = appendLists(header, summary)
 	}
-	return header
+	return header, flags
 }
 
 func appendLists(header []byte, summary *Range) []byte {

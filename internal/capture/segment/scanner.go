@@ -38,10 +38,9 @@ func (s *scanner) readUvarint() uint64 {
 	return 0
 }
 
-func (s *scanner) readVarint() int64 {
-	zigzag := s.readUvarint()
-	return int64(zigzag>>1) ^ -int64(zigzag&1)
-}
+func (s *scanner) readVarint() int64 { return decodeZigzag(s.readUvarint()) }
+
+func decodeZigzag(zigzag uint64) int64 { return int64(zigzag>>1) ^ -int64(zigzag&1) }
 
 // readCount reads the length of a list whose elements take at least elementSize bytes each.
 func (s *scanner) readCount(elementSize int) int {

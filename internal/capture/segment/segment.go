@@ -9,6 +9,7 @@
 // The header is not compressed. It names the event range of each process and summarizes
 // it, so sealing never reads a body. The body is one zstd frame of three columns
 // (control, times, buffers), each of which holds all ranges in header order.
+// An agent may store a small segment in a chained form, which refers to earlier ones (chain.go).
 // docs/formats.md gives the byte layouts.
 package segment
 
@@ -73,8 +74,13 @@ type LostChildren struct {
 type Header struct {
 	Metadata
 	Ranges []Range
+	// StartsChain says that the segment is chained, but needs no earlier one.
+	StartsChain bool
 
+	// A chained segment has only the size of its buffers.
 	columnSizes [columnCount]int
+	chain       *Chain
+	bodyIndex   int // among the segments of chain that have ranges
 }
 
 // Segment is a decoded segment.

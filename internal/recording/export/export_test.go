@@ -113,6 +113,19 @@ func writeTestFile(t testing.TB, content []byte) string {
 	return path
 }
 
+// requireEvents checks the first process, which must fit in one batch.
+func requireEvents(t *testing.T, opened *recording.Recording, expected []event.Event) {
+	t.Helper()
+	reader, err := opened.OpenEvents(t.Context(), 0)
+	requireNoError(t, err)
+	defer reader.Close()
+	events, err := reader.ReadBatch()
+	requireNoError(t, err)
+	requireEqual(t, "events", events, expected)
+	_, err = reader.ReadBatch()
+	requireEqual(t, "error after the events", err, io.EOF)
+}
+
 func TestImportNeedsNoStores(t *testing.T) {
 	script, content := exportTestRun(t)
 	catalog, path := newLocalCatalog(t), writeTestFile(t, content)
@@ -121,14 +134,7 @@ func TestImportNeedsNoStores(t *testing.T) {
 		opened, err := catalog.OpenRecording(t.Context(), name)
 		requireNoError(t, err)
 		defer opened.Close()
-		reader, err := opened.OpenEvents(t.Context(), 0)
-		requireNoError(t, err)
-		defer reader.Close()
-		events, err := reader.ReadBatch()
-		requireNoError(t, err)
-		requireEqual(t, "events", events, script.Events)
-		_, err = reader.ReadBatch()
-		requireEqual(t, "error after the events", err, io.EOF)
+		requireEvents(t, opened, script.Events)
 		code, err := opened.ReadBlob(t.Context(), sha256.Sum256([]byte(recordingtest.Code)))
 		requireNoError(t, err)
 		requireEqual(t, "code", string(code), recordingtest.Code)
@@ -246,4 +252,18 @@ func TestExportToAFileEqualsExportToAStream(t *testing.T) {
 	if !bytes.Equal(actual, expected.Bytes()) {
 		t.Errorf("the file of %d bytes differs from the stream of %d", len(actual), expected.Len())
 	}
+}
+
+func TestSubsetOfAChainedStreamHasOnlyItsScript(t *testing.T) {
+	f, log := startFixture(t), eventtest.NewLog()
+	omitted, kept := recordingtest.NewScript(log, "omitted", 20, 0), recordingtest.NewScript(log, "kept", 20, 0)
+	f.SaveStream("run", recordingtest.NewStream("host", omitted, kept))
+	path := filepath.Join(t.TempDir(), "export")
+	_, err := export.WriteFile(t.Context(), f.newCatalog(), "run", export.Options{Patterns: []string{"kept"}}, path)
+	requireNoError(t, err)
+	opened, err := newLocalCatalog(t).OpenRecording(t.Context(), path)
+	requireNoError(t, err)
+	defer opened.Close()
+	requireEqual(t, "process count", len(opened.ListProcesses()), 1)
+	requireEvents(t, opened, kept.Events)
 }

@@ -12,7 +12,6 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/recording/archive"
-	"reprise/internal/recording/pack"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -28,6 +27,7 @@ type subsetWriter struct {
 
 	output  *bufio.Writer
 	decoder segment.Decoder
+	chain   segment.Chain
 }
 
 var rangeEncoders = sync.Pool{New: func() any { return new(segment.RangeEncoder) }}
@@ -110,6 +110,7 @@ func (w *subsetWriter) writeStreams(ctx context.Context, file *os.File) error {
 
 func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (recording.Stream, error) {
 	stream, end := w.original.Manifest.Streams[streamIndex], object.Position{}
+	w.chain = segment.Chain{}
 	err := w.original.ReadStream(ctx, streamIndex, func(stored quorum.Segment, _ quorum.Position) error {
 		encoded, err := w.filterSegment(stored)
 		if encoded != nil {
@@ -125,12 +126,12 @@ func (w *subsetWriter) writeStream(ctx context.Context, streamIndex int) (record
 // filterSegment returns nil if nothing of the segment is kept.
 func (w *subsetWriter) filterSegment(stored quorum.Segment) ([]byte, error) {
 	w.decoder.Reset()
-	header, body, err := pack.SplitSegment(&w.decoder, stored)
+	header, body, err := w.decoder.DecodeEntry(&w.chain, stored.Metadata, stored.Data)
 	if err != nil {
 		return nil, err
 	}
 	var ranges []*segment.RangeEncoder
-	if slices.ContainsFunc(header.Ranges, func(summary segment.Range) bool { return w.isKept[summary.Key.Script] }) {
+	if header.IsChained() || slices.ContainsFunc(header.Ranges, func(summary segment.Range) bool { return w.isKept[summary.Key.Script] }) {
 		events, err := w.decoder.DecodeBody(header, body)
 		if err != nil {
 			return nil, err

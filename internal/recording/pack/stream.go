@@ -3,7 +3,6 @@ package pack
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sort"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +25,7 @@ type streamRepacker struct {
 	*repacker
 	stream *Stream
 	routes map[event.ProcessKey]*processRoute
+	chain  segment.Chain
 	// batch is being collected while writer writes the previous one.
 	batch                  *segmentBatch
 	writer                 errgroup.Group
@@ -75,7 +75,7 @@ func (s *streamRepacker) repackStream(ctx context.Context) error {
 
 func (s *streamRepacker) addSegment(ctx context.Context, stored quorum.Segment) error {
 	batch := s.batch
-	header, body, err := SplitSegment(&batch.decoders[0], stored)
+	header, body, err := batch.decoders[0].DecodeEntry(&s.chain, stored.Metadata, stored.Data)
 	if err != nil {
 		return err
 	}
@@ -118,9 +118,17 @@ func (s *streamRepacker) releaseBatch(batch *segmentBatch) {
 }
 
 func (s *streamRepacker) writeBatch(batch *segmentBatch) error {
-	err := s.runInParallel(len(batch.segments), func(workerIndex, index int) (err error) {
-		current := &batch.segments[index]
-		current.events, err = batch.decoders[workerIndex].DecodeBody(current.header, current.body)
+	// The first task decodes all chained segments, in order, and each further task at most one other segment.
+	err := s.runInParallel(1+len(batch.segments), func(workerIndex, taskIndex int) (err error) {
+		segments, isChained := batch.segments, taskIndex == 0
+		if !isChained {
+			segments = segments[taskIndex-1 : taskIndex]
+		}
+		for index := 0; index < len(segments) && err == nil; index++ {
+			if current := &segments[index]; current.header.IsChained() == isChained {
+				current.events, err = batch.decoders[workerIndex].DecodeBody(current.header, current.body)
+			}
+		}
 		return err
 	})
 	if err != nil {
@@ -157,17 +165,4 @@ func (s *streamRepacker) writeRoute(route *processRoute) error {
 	clear(route.pending)
 	route.pending = route.pending[:0]
 	return nil
-}
-
-// SplitSegment returns the header of a segment and its body, which is empty if only the metadata
-// was read. Agents store the header as metadata where it fits.
-func SplitSegment(decoder *segment.Decoder, stored quorum.Segment) (header *segment.Header, body []byte, err error) {
-	if len(stored.Metadata) == 0 {
-		return decoder.DecodeHeader(stored.Data)
-	}
-	header, body, err = decoder.DecodeHeader(stored.Metadata)
-	if len(body) != 0 {
-		return nil, nil, fmt.Errorf("%w: %d bytes follow the header in the metadata", segment.ErrMalformed, len(body))
-	}
-	return header, stored.Data, err
 }

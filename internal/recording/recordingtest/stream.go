@@ -18,6 +18,8 @@ type StreamBuilder struct {
 	Name     string
 	Segments []quorum.Segment
 	Time     time.Time // of every segment; the default is EndTime
+
+	chain segment.ChainEncoder
 }
 
 // EndTime is the default time of segments.
@@ -30,7 +32,14 @@ func (b *StreamBuilder) AddSegment(metadata segment.Metadata, ranges ...*segment
 	if err != nil {
 		panic(err)
 	}
-	header, body := segment.Split(encoded, object.MaxMetadataSize)
+	// Every third segment stays as it is, as when an agent has no time to chain it.
+	var header, body []byte
+	if len(b.Segments)%3 != 0 {
+		header, body = b.chain.Encode(encoded)
+	}
+	if header == nil {
+		header, body = segment.Split(encoded, object.MaxMetadataSize)
+	}
 	b.Segments = append(b.Segments, quorum.Segment{Metadata: header, Data: body})
 	return b
 }

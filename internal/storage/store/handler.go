@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/segment"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -201,5 +202,6 @@ func (e *engine) getStatus() storerpc.Status {
 		Name: e.options.Name, Incarnation: e.view.Load().Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
+		SegmentVersion: segment.ChainedVersion,
 	}
 }
