@@ -15,9 +15,12 @@ import (
 // unsigned varints; differences are from the previous edge of the block:
 //
 //	header   toAccess difference   toRequest difference, zigzag-encoded
-//	fromProcess   fromAccess   fromRequest   detail   label number
+//	fromProcess   fromAccess and fromRequest differences, zigzag-encoded   detail   label number
+//
+// The differences of the source are from the previous edge whose fromProcess is equal modulo sourceCount.
 const (
 	edgesPerBlock      = 4096
+	sourceCount        = 512
 	maxEncodedEdgeSize = 7*binary.MaxVarintLen32 + binary.MaxVarintLen64 + 3 // for putUvarint
 )
 
@@ -112,26 +115,32 @@ func (c *compiler) countEdges(stored *processMetadata, edges []storedEdge) {
 	}
 }
 
+type lastSource struct{ access, request uint32 }
+
+func encodeZigzag(difference uint32) uint32 { return difference<<1 ^ -(difference >> 31) }
+func decodeZigzag(encoded uint32) uint32    { return encoded>>1 ^ -(encoded & 1) }
+
 // encodeEdges needs a capacity of maxEncodedEdgeSize for each edge.
 func encodeEdges(encoded []byte, edges []storedEdge) []byte {
 	output, size := encoded[:cap(encoded)], 0
 	var lastAccess, lastRequest uint32
+	var sources [sourceCount]lastSource
 	for index := range edges {
 		edge := &edges[index]
-		requestDifference := int32(edge.toRequest - lastRequest)
+		source := &sources[edge.fromProcess%sourceCount]
 		size = putUvarint(output, size, uint32(edge.header))
 		size = putUvarint(output, size, edge.toAccess-lastAccess)
-		size = putUvarint(output, size, uint32(requestDifference<<1^requestDifference>>31))
+		size = putUvarint(output, size, encodeZigzag(edge.toRequest-lastRequest))
 		size = putUvarint(output, size, edge.fromProcess)
-		size = putUvarint(output, size, edge.fromAccess)
-		size = putUvarint(output, size, edge.fromRequest)
+		size = putUvarint(output, size, encodeZigzag(edge.fromAccess-source.access))
+		size = putUvarint(output, size, encodeZigzag(edge.fromRequest-source.request))
 		if edge.detail <= math.MaxUint32 {
 			size = putUvarint(output, size, uint32(edge.detail))
 		} else {
 			size += binary.PutUvarint(output[size:], edge.detail)
 		}
 		size = putUvarint(output, size, edge.label)
-		lastAccess, lastRequest = edge.toAccess, edge.toRequest
+		lastAccess, lastRequest, *source = edge.toAccess, edge.toRequest, lastSource{edge.fromAccess, edge.fromRequest}
 	}
 	return output[:size]
 }
@@ -148,12 +157,16 @@ func putUvarint(output []byte, offset int, value uint32) int {
 // decodeEdges appends edges without toProcess and the offsets of effects.
 func decodeEdges(edges []storedEdge, content []byte) []storedEdge {
 	var edge storedEdge
+	var sources [sourceCount]lastSource
 	for reader := (varintReader{content: content}); reader.hasMore(); edges = append(edges, edge) {
 		edge.header = edgeHeader(reader.readNumber())
 		edge.toAccess += reader.readNumber()
-		zigzag := reader.readNumber()
-		edge.toRequest += zigzag>>1 ^ -(zigzag & 1)
-		edge.fromProcess, edge.fromAccess, edge.fromRequest = reader.readNumber(), reader.readNumber(), reader.readNumber()
+		edge.toRequest += decodeZigzag(reader.readNumber())
+		edge.fromProcess = reader.readNumber()
+		source := &sources[edge.fromProcess%sourceCount]
+		source.access += decodeZigzag(reader.readNumber())
+		source.request += decodeZigzag(reader.readNumber())
+		edge.fromAccess, edge.fromRequest = source.access, source.request
 		edge.detail, edge.label = reader.readUnsigned(), reader.readNumber()
 	}
 	return edges

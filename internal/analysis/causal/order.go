@@ -18,7 +18,7 @@ import (
 //	OpcodeWait | process<<8   access        slot   an edge into an Entry or Exit
 //	OpcodeEntered             count         slot   the next wait follows that many entries, not its own access
 //
-// Fixed-width words take more space than varints, but let the reader load slots ahead.
+// Fixed-width words let the reader load slots ahead. A block is stored by spill.AppendPacked.
 const (
 	OpcodeSave = iota + 1
 	OpcodeJoin
@@ -53,7 +53,7 @@ type orderLog struct {
 	file      *blockFile
 	allocator *slotAllocator
 	progress  progressTable
-	// locations has every placed block. Its checksum is set later, by its writer.
+	// locations has every placed block. Its fields are set later, by its writer.
 	locations []*blockLocation
 }
 
@@ -65,8 +65,8 @@ type orderWriter struct {
 	// cursors is the buffer of sweep.cursors.
 	cursors []processCursor
 
-	encoded  []byte
-	requests [slotShardCount][]slotRequest
+	encoded, packed []byte
+	requests        [slotShardCount][]slotRequest
 	// marks has the last access that each block names of each process. lastMarks indexes it by process.
 	marks     []progressMark
 	lastMarks []int32
@@ -165,16 +165,14 @@ func (w *orderWriter) writeWait(process uint32, waiting *step, node nodeID, isIn
 	w.addAccessInstruction(opcode, process, waiting.access, node, useChange)
 }
 
-// placeBlocks appends the buffered blocks to the log and reserves their space in the file, so
-// that a replay reads it sequentially. The previous window must have done so.
+// placeBlocks appends the buffered blocks to the log. The previous window must have done so.
 func (w *orderWriter) placeBlocks() {
 	for _, mark := range w.marks {
 		w.progress.addAccess(len(w.locations)+int(mark.block), mark.process, mark.access)
 	}
 	w.blocks = w.blocks[:0]
-	offset := w.file.reserveBlock(len(w.encoded)).Offset
-	for content := range slices.Chunk(w.encoded, orderBlockSize) {
-		w.blocks, offset = append(w.blocks, &blockLocation{Offset: offset, Size: int64(len(content))}), offset+orderBlockSize
+	for range slices.Chunk(w.encoded, orderBlockSize) {
+		w.blocks = append(w.blocks, &blockLocation{})
 	}
 	w.locations = append(w.locations, w.blocks...)
 }
@@ -189,11 +187,18 @@ func (w *orderWriter) writeBlocks(releaseShard func()) {
 		w.allocator.assignSlots(shard, requests, w.encoded)
 		releaseShard()
 	}
+	w.packed = w.packed[:0]
 	for index, location := range w.blocks {
-		location.Checksum = crc32.ChecksumIEEE(w.encoded[index*orderBlockSize:][:location.Size])
+		start, content := len(w.packed), w.encoded[index*orderBlockSize:]
+		w.packed = spill.AppendPacked(w.packed, ListInstructions(content[:min(len(content), orderBlockSize)]))
+		*location = blockLocation{int64(start), int64(len(w.packed) - start), crc32.ChecksumIEEE(w.packed[start:])}
 	}
 	if len(w.blocks) > 0 {
-		w.err = cmp.Or(w.err, w.file.writeAt(w.encoded, w.blocks[0].Offset))
+		offset := w.file.reserveBlock(len(w.packed)).Offset
+		for _, location := range w.blocks {
+			location.Offset += offset
+		}
+		w.err = cmp.Or(w.err, w.file.writeAt(w.packed, offset))
 	}
 	w.clearBuffers()
 }

@@ -2,7 +2,10 @@ package causal
 
 import (
 	"fmt"
+	"sync"
 	"unsafe"
+
+	"reprise/internal/base/spill"
 )
 
 // OrderLog reads the order log of an index, whose format order.go describes.
@@ -32,8 +35,18 @@ func (l OrderLog) SliceBlocks(first, count int) OrderLog {
 
 // ReadBlock returns the verified content of a block. It reuses buffer.
 func (l OrderLog) ReadBlock(block int, buffer []byte) ([]byte, error) {
-	return l.index.readBlock(l.blocks[block], buffer)
+	packed := idlePackedBlocks.Get().(*[]byte)
+	defer idlePackedBlocks.Put(packed)
+	content, err := l.index.readBlock(l.blocks[block], *packed)
+	if err != nil {
+		return nil, err
+	}
+	*packed = content
+	instructions := spill.UnpackRecords(ListInstructions(buffer[:cap(buffer)]), content)
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(instructions))), cap(instructions)*instructionSize)[:len(instructions)*instructionSize], nil
 }
+
+var idlePackedBlocks = sync.Pool{New: func() any { return new([]byte) }}
 
 // FindBlocks returns the blocks [first, end) of the whole log that contain every path from the Entry of before to the Entry of after.
 func (l OrderLog) FindBlocks(before, after AccessID) (first, end int) {

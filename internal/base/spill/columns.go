@@ -3,6 +3,7 @@ package spill
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -71,8 +72,8 @@ func packColumns(output *[maxPackedSize]byte, words []uint32, columnCount int) [
 	return output[:size+packedSlack]
 }
 
-// unpackColumns fills words with the records from skippedCount on, of a block that has recordCount.
-func unpackColumns(words []uint32, columnCount int, packed []byte, skippedCount, recordCount int) {
+// unpackColumns fills words with the records from skippedCount on, of a block that has recordCount. It returns the bytes after the columns.
+func unpackColumns(words []uint32, columnCount int, packed []byte, skippedCount, recordCount int) []byte {
 	for first := range columnCount {
 		column, width := words[first:], int(packed[wordSize])
 		values := unsafe.Pointer(&packed[columnHeaderSize : columnHeaderSize+recordCount*width+packedSlack][0])
@@ -84,4 +85,27 @@ func unpackColumns(words []uint32, columnCount int, packed []byte, skippedCount,
 		}
 		packed = packed[columnHeaderSize+recordCount*width:]
 	}
+	return packed
+}
+
+// AppendPacked appends records in the format above, after their count.
+func AppendPacked[T any](output []byte, records []T) []byte {
+	output = binary.LittleEndian.AppendUint32(output, uint32(len(records)))
+	for block := range slices.Chunk(records, blockSize/GetRecordSize[T]()) {
+		output = slices.Grow(output, maxPackedSize)
+		words, columnCount := viewWords(block)
+		output = output[:len(output)+len(packColumns((*[maxPackedSize]byte)(output[len(output):][:maxPackedSize]), words, columnCount))]
+	}
+	return output
+}
+
+// UnpackRecords returns the records that AppendPacked stored in packed, whose checksum has been verified. It reuses records.
+func UnpackRecords[T any](records []T, packed []byte) []T {
+	count := int(binary.LittleEndian.Uint32(packed))
+	records, packed = slices.Grow(records[:0], count)[:count], packed[wordSize:]
+	for block := range slices.Chunk(records, blockSize/GetRecordSize[T]()) {
+		words, columnCount := viewWords(block)
+		packed = unpackColumns(words, columnCount, packed, 0, len(block))[packedSlack:]
+	}
+	return records
 }
