@@ -100,3 +100,8 @@ million events. The two changes were measured together, and not side by side wit
   not prove a recording, and one run in 2,000 is kept, so the stores' disks are mostly the segments of runs that pass.
 - The manifest does not hold the hashes of blocks. Compressed bytes may change with the library's version, and hashing decoded
   events would make every seal read bodies.
+
+## Compressing the published index
+
+The index was the largest part of a kept run after its segments. Level 1 of zstd leaves 45 to 56% of three indexes, and level 9 leaves 37 to 46%. The chunks are compressed at the fastest level, and the cache holds them
+decompressed, so that a read still takes only the bytes that it needs. Packs gain under 4% from a second compression.

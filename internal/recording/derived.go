@@ -2,12 +2,17 @@ package recording
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 
+	"github.com/klauspost/compress/zstd"
+
 	"reprise/internal/model/event"
+	"reprise/internal/recording/cache"
 )
 
 // A derived file is one that another package computes from a recording, such as the causal
@@ -29,8 +34,9 @@ type Deriver struct {
 }
 
 type chunkList struct {
-	Size   int64
-	Chunks []event.Hash
+	Size int64
+	// Chunks are the hashes of the content, and Blobs those of the zstd frames in which the stores hold it. That halves an index.
+	Chunks, Blobs []event.Hash
 }
 
 func (l *chunkList) countChunks() int { return int((l.Size + derivedChunkSize - 1) / derivedChunkSize) }
@@ -49,12 +55,18 @@ func (r *Recording) publishFile(ctx context.Context, name, path string) error {
 	if err != nil {
 		return err
 	}
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(uploadConcurrency), zstd.WithEncoderCRC(false))
+	if err != nil {
+		return err
+	}
 	list := chunkList{Size: status.Size()}
-	list.Chunks, err = r.saveChunks(ctx, list.countChunks(), func(index int) ([]byte, error) {
+	list.Chunks = make([]event.Hash, list.countChunks())
+	list.Blobs, err = r.saveChunks(ctx, list.countChunks(), func(index int) ([]byte, error) {
 		offset := int64(index) * derivedChunkSize
 		chunk := make([]byte, min(derivedChunkSize, list.Size-offset))
 		_, err := file.ReadAt(chunk, offset)
-		return chunk, err
+		list.Chunks[index] = sha256.Sum256(chunk)
+		return compressor.EncodeAll(chunk, nil), err
 	})
 	if err != nil {
 		return err
@@ -69,7 +81,7 @@ func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.Sec
 	if err := r.fetchAnnouncedValue(ctx, getDerivedRecordPrefix(r.ID, name), &file.chunkList); err != nil {
 		return nil, err
 	}
-	if file.Size < 0 || file.countChunks() != len(file.Chunks) {
+	if file.Size < 0 || file.countChunks() != len(file.Chunks) || len(file.Blobs) != len(file.Chunks) {
 		return nil, fmt.Errorf("published file %s has %d chunks for %d bytes", name, len(file.Chunks), file.Size)
 	}
 	file.states = make([]chunkState, len(file.Chunks))
@@ -111,8 +123,25 @@ func (f *publishedFile) requestChunks(first int) {
 	}
 }
 
+var getChunkDecompressor = sync.OnceValue(func() *zstd.Decoder {
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(maxDownloadCount), zstd.WithDecoderMaxMemory(2*derivedChunkSize))
+	if err != nil {
+		panic(err) // the options are constant
+	}
+	return decoder
+})
+
 func (f *publishedFile) fetchChunk(index int) ([]byte, error) {
-	chunk, err := f.catalog.fetchBlob(f.ctx, f.Chunks[index])
+	chunk, err := f.catalog.fetchContent(f.ctx, f.Chunks[index], func(ctx context.Context) ([]byte, error) {
+		content, err := downloadBlob(ctx, f.catalog.client, f.Blobs[index])
+		if err == nil {
+			content, err = getChunkDecompressor().DecodeAll(content, nil)
+		}
+		if err == nil && sha256.Sum256(content) != f.Chunks[index] {
+			err = fmt.Errorf("chunk %d of a published file: %w", index, cache.ErrHashMismatch)
+		}
+		return content, err
+	})
 	f.states[index].isVerified.Store(err == nil)
 	return chunk, err
 }

@@ -48,14 +48,19 @@ func (s quorumSource) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, er
 	return s.catalog.fetchBlob(ctx, hash)
 }
 
-// fetchBlob returns a blob of the stores. Concurrent requests for one blob share a transfer.
+// fetchBlob returns a blob of the stores.
 func (c *Catalog) fetchBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
+	return c.fetchContent(ctx, hash, func(ctx context.Context) ([]byte, error) { return downloadBlob(ctx, c.client, hash) })
+}
+
+// fetchContent returns the content with the hash from the cache, or else from download. Concurrent requests for it share a transfer.
+func (c *Catalog) fetchContent(ctx context.Context, hash event.Hash, download func(context.Context) ([]byte, error)) ([]byte, error) {
 	results := c.blobFetches.DoChan(string(hash[:]), func() (any, error) {
 		// The transfer outlives a canceled caller, since others may be waiting for it.
 		return c.cache.ReadBlob(hash, func() ([]byte, error) {
 			c.downloadSlots <- struct{}{}
 			defer func() { <-c.downloadSlots }()
-			return downloadBlob(context.WithoutCancel(ctx), c.client, hash)
+			return download(context.WithoutCancel(ctx))
 		})
 	})
 	select {
