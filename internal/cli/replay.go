@@ -31,9 +31,8 @@ type replayFlags struct {
 	omitsInferred, runsAhead          bool
 	usesAllWorkers                    bool
 
-	rejectedEdges []causal.Edge // found by buildOptions
-	untilAccess   *replay.Until
-	live          liveReplay
+	untilAccess *replay.Until
+	live        liveReplay
 }
 
 func newReplayCommand() *cobra.Command {
@@ -118,7 +117,11 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 		}
 	}
 	summary := report.NewSummary(opened, options, result, &f.formatter)
-	summary.AddRejectedEdges(opened.ListProcesses(), f.rejectedEdges)
+	if !f.omitsInferred {
+		if err := summary.AddRejectedEdges(opened.ListProcesses(), index); err != nil {
+			return err
+		}
+	}
 	summary.LiveRequestCount, summary.LiveStaleCount, summary.LiveInjectedCount = f.live.forwardedCount, f.live.counts.StaleCount, f.live.counts.InjectedCount
 	summary.LiveReorderedCount, summary.LiveRestartCount, summary.LiveUnenforcedCount = f.live.counts.ReorderedCount, f.live.counts.RestartCount, f.live.counts.UnenforcedCount
 	if f.isJSON {
@@ -145,11 +148,6 @@ func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Record
 	}
 	options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
 		return plan.StreamGates(ctx, index, options.Selected, !f.omitsInferred, deliver)
-	}
-	if !f.omitsInferred {
-		if f.rejectedEdges, err = index.ListRejected(); err != nil {
-			return nil, err
-		}
 	}
 	if err := f.live.prepareStandIn(ctx, options, index, !f.omitsInferred); err != nil {
 		return nil, err

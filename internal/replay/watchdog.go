@@ -106,7 +106,7 @@ func (p *process) checkAlignment(e *event.Event) error {
 // readUsage returns the zero value for a process that cannot be found, whose stall is thus measured in real time.
 func (p *process) readUsage() cpu.Usage {
 	if p.hostID == 0 {
-		p.hostID = p.session.sandbox.MapProcessIDs()[p.channel.GetProcessID()]
+		p.hostID = p.session.sandbox.FindHostID(p.channel.GetProcessID())
 	}
 	return cpu.ReadUsage(p.hostID)
 }

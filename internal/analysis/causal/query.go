@@ -103,11 +103,14 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 	return nil
 }
 
-// ListRejected returns the edges that were rejected for a cycle.
-func (i *Index) ListRejected() ([]Edge, error) {
+// CountRejected returns the number of edges that were rejected for a cycle.
+func (i *Index) CountRejected() int { return len(i.metadata.Rejections) }
+
+// ListRejected returns the first maxCount of those edges, with their cycles.
+func (i *Index) ListRejected(maxCount int) ([]Edge, error) {
 	var edges []Edge
 	cycleBlocks := blockCache{}
-	for _, rejected := range i.metadata.Rejections {
+	for _, rejected := range i.metadata.Rejections[:min(maxCount, i.CountRejected())] {
 		cycle, err := i.readCycle(cycleBlocks, rejected.Cycle)
 		if err != nil {
 			return nil, err

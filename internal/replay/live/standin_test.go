@@ -224,7 +224,7 @@ func TestImpossibleHistoriesEnd(t *testing.T) {
 		})
 		options := newOptions(t, log, scratch, 0)
 		requireReproduced(t, options, clientCount+requestCount)
-		rejected, err := options.Index.ListRejected()
+		rejected, err := options.Index.ListRejected(options.Index.CountRejected())
 		requireNoError(t, err)
 		rejectedCount += len(rejected)
 	}

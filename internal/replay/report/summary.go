@@ -12,6 +12,9 @@ import (
 	"reprise/internal/replay"
 )
 
+// maxListedCount bounds the lists whose whole content another command shows.
+const maxListedCount = 10
+
 // Summary is the last line of `replay --json`.
 type Summary struct {
 	Status            replay.Status    `json:"status"`
@@ -27,9 +30,10 @@ type Summary struct {
 	UnrecordedProcesses []string `json:"unrecorded_processes,omitempty"`
 	// SerializedProcesses names the processes whose threads computed in turns, where natively they may have raced.
 	SerializedProcesses []string `json:"serialized_processes,omitempty"`
-	// RejectedCycles has, for each inferred edge that is not enforced, the edges of the
-	// cycle that it would close, itself first.
-	RejectedCycles [][]string `json:"rejected_cycles,omitempty"`
+	// RejectedEdgeCount is the number of inferred edges that are not enforced. RejectedCycles has, for
+	// the first maxListedCount of them, the edges of the cycle that it would close, itself first.
+	RejectedEdgeCount int        `json:"rejected_edge_count,omitempty"`
+	RejectedCycles    [][]string `json:"rejected_cycles,omitempty"`
 	// LiveRequestCount is the number of requests that scratch services answered as recorded.
 	LiveRequestCount int `json:"live_request_count,omitempty"`
 	// LiveStaleCount is the number of other reads, whose recorded reply may have come from a cache or a replica.
@@ -144,8 +148,16 @@ func hasPassedUnsupportedCall(processes []event.Process, index int, access uint6
 	return false
 }
 
+// RejectionSource is the part of a causal.Index that has the rejected edges.
+type RejectionSource interface {
+	CountRejected() int
+	ListRejected(maxCount int) ([]causal.Edge, error)
+}
+
 // AddRejectedEdges reports the inferred edges that the plan leaves out.
-func (s *Summary) AddRejectedEdges(processes []event.Process, rejected []causal.Edge) {
+func (s *Summary) AddRejectedEdges(processes []event.Process, source RejectionSource) error {
+	rejected, err := source.ListRejected(maxListedCount)
+	s.RejectedEdgeCount = source.CountRejected()
 	for index := range rejected {
 		var cycle []string
 		for _, edge := range rejected[index].Cycle {
@@ -153,6 +165,7 @@ func (s *Summary) AddRejectedEdges(processes []event.Process, rejected []causal.
 		}
 		s.RejectedCycles = append(s.RejectedCycles, cycle)
 	}
+	return err
 }
 
 func (s *Summary) addGap(process *event.Process, gap event.Gap, hasHalted bool) {
@@ -174,7 +187,6 @@ func describeDivergence(processName string, divergence *replay.Divergence, forma
 
 // WriteText writes the summary for people.
 func (s *Summary) WriteText(output io.Writer) error {
-	const maxListedCount = 10
 	var text strings.Builder
 	accessCount := uint64(0)
 	for _, process := range s.Processes {
@@ -203,12 +215,11 @@ func (s *Summary) WriteText(output io.Writer) error {
 		}
 		fmt.Fprintf(&text, "reprise: %s %s a gap: %s\n", display.Escape(gap.Process), verb, gap.description)
 	}
-	for index, cycle := range s.RejectedCycles {
-		if index == maxListedCount {
-			fmt.Fprintf(&text, "reprise: %d more rejected edges; see 'reprise edges'\n", len(s.RejectedCycles)-index)
-			break
-		}
+	for _, cycle := range s.RejectedCycles {
 		fmt.Fprintf(&text, "reprise: rejected the first edge of this cycle: %s\n", display.Escape(strings.Join(cycle, ", ")))
+	}
+	if unlistedCount := s.RejectedEdgeCount - len(s.RejectedCycles); unlistedCount > 0 {
+		fmt.Fprintf(&text, "reprise: %d more rejected edges; see 'reprise edges --rejected'\n", unlistedCount)
 	}
 	if s.LiveRequestCount > 0 {
 		fmt.Fprintf(&text, "reprise: scratch services answered %s as recorded\n", display.FormatCount(s.LiveRequestCount, "request", "requests"))

@@ -1,9 +1,11 @@
 package report_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -67,5 +69,25 @@ func TestSummaryNamesUnrecordedChildren(t *testing.T) {
 	var text strings.Builder
 	if err := summary.WriteText(&text); err != nil || !strings.Contains(text.String(), "not recorded and not run, so any requests are missing: 1 process (push/1)") {
 		t.Errorf("the text is %q and the error %v", text.String(), err)
+	}
+}
+
+// rejectionSource has that many rejected edges.
+type rejectionSource int
+
+func (s rejectionSource) CountRejected() int { return int(s) }
+
+func (s rejectionSource) ListRejected(maxCount int) ([]causal.Edge, error) {
+	return make([]causal.Edge, min(maxCount, int(s))), nil
+}
+
+func TestRejectedEdgesAreCountedAndFewAreListed(t *testing.T) {
+	var summary report.Summary
+	var text strings.Builder
+	if err := errors.Join(summary.AddRejectedEdges(nil, rejectionSource(20_000)), summary.WriteText(&text)); err != nil {
+		t.Fatal(err)
+	}
+	if summary.RejectedEdgeCount != 20_000 || len(summary.RejectedCycles) != 10 || !strings.Contains(text.String(), "19990 more rejected edges") {
+		t.Errorf("counted %d edges and listed %d, expected 20000 and 10:\n%s", summary.RejectedEdgeCount, len(summary.RejectedCycles), &text)
 	}
 }

@@ -18,14 +18,35 @@ func (s *Sandbox) MapProcessIDs() map[int]int {
 	}
 	hostIDs := map[int]int{}
 	for _, name := range append(strings.Fields(string(children)), strconv.Itoa(template)) {
-		status, _ := os.ReadFile("/proc/" + name + "/status")
-		_, rest, _ := strings.Cut(string(status), "\nNSpid:")
-		line, _, _ := strings.Cut(rest, "\n")
-		if ids := strings.Fields(line); len(ids) > 0 { // from the outermost namespace to the innermost
-			hostID, _ := strconv.Atoi(name)
-			innerID, _ := strconv.Atoi(ids[len(ids)-1])
+		hostID, _ := strconv.Atoi(name)
+		if innerID := readInnerID(hostID); innerID != 0 {
 			hostIDs[innerID] = hostID
 		}
 	}
 	return hostIDs
+}
+
+// FindHostID returns the host's PID of the process that has innerID inside the sandbox, or 0. It
+// lists the processes only if the last listing lacks that one, so finding all of them takes linear time.
+func (s *Sandbox) FindHostID(innerID int) int {
+	if innerID == 0 {
+		return 0
+	}
+	s.hostIDMutex.Lock()
+	defer s.hostIDMutex.Unlock()
+	if readInnerID(s.hostIDs[innerID]) != innerID { // PIDs are reused
+		s.hostIDs = s.MapProcessIDs()
+	}
+	return s.hostIDs[innerID]
+}
+
+// readInnerID returns 0 if no process has hostID.
+func readInnerID(hostID int) (innerID int) {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(hostID) + "/status")
+	_, rest, _ := strings.Cut(string(status), "\nNSpid:")
+	line, _, _ := strings.Cut(rest, "\n")
+	if ids := strings.Fields(line); len(ids) > 0 { // from the outermost namespace to the innermost
+		innerID, _ = strconv.Atoi(ids[len(ids)-1])
+	}
+	return innerID
 }

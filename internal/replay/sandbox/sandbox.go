@@ -46,6 +46,9 @@ type Sandbox struct {
 	mutex    sync.Mutex
 	template *shm.Channel
 	doorbell *shm.Doorbell
+
+	hostIDMutex sync.Mutex
+	hostIDs     map[int]int // the last result of MapProcessIDs in FindHostID
 }
 
 // TemplateDoorbell is the index of the doorbell that the sandbox itself uses.
