@@ -12,7 +12,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"reprise/internal/model/event"
-	"reprise/internal/recording/cache"
 )
 
 // A derived file is one that another package computes from a recording, such as the causal
@@ -134,13 +133,10 @@ var getChunkDecompressor = sync.OnceValue(func() *zstd.Decoder {
 func (f *publishedFile) fetchChunk(index int) ([]byte, error) {
 	chunk, err := f.catalog.fetchContent(f.ctx, f.Chunks[index], func(ctx context.Context) ([]byte, error) {
 		content, err := downloadBlob(ctx, f.catalog.client, f.Blobs[index])
-		if err == nil {
-			content, err = getChunkDecompressor().DecodeAll(content, nil)
+		if err != nil {
+			return nil, err
 		}
-		if err == nil && sha256.Sum256(content) != f.Chunks[index] {
-			err = fmt.Errorf("chunk %d of a published file: %w", index, cache.ErrHashMismatch)
-		}
-		return content, err
+		return getChunkDecompressor().DecodeAll(content, nil)
 	})
 	f.states[index].isVerified.Store(err == nil)
 	return chunk, err
