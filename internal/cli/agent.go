@@ -10,6 +10,7 @@ import (
 
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/agent"
+	"reprise/internal/cli/record"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/node"
 	"reprise/internal/model/processor"
@@ -59,7 +60,7 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 		SpoolQuota: int64(settings.SpoolQuota), RingQuota: int64(settings.RingQuota),
 		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),
 		AdmissionTimeout: settings.AdmissionTimeout.Duration, OnPass: node.NewProcessorGovernor().AdjustCount, Logger: host.Logger, Registerer: host.Registerer,
-		DescribeScript: func(refusal *admission.Refusal) error { return describeRefusedScript(configuration, refusal) },
+		DescribeScript: func(refusal *admission.Refusal) error { return record.DescribeRefusedScript(configuration, refusal) },
 	})
 	if err != nil {
 		return err

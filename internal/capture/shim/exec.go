@@ -53,23 +53,23 @@ func getMappedChunkCount() uint64 {
 	return min(ring.ChunkCount, limit.Max/limitDivisor/ring.ChunkSize)
 }
 
-// CheckKernel returns an error if the shim could not run on this kernel.
+// CheckKernel returns an error if the kernel lacks a feature that the shim needs.
 func CheckKernel() error {
-	image, err := OpenRecordImage()
-	if err != nil {
-		return err
-	}
-	return image.Close()
-}
-
-// OpenRecordImage opens RecordImage if the kernel can run it.
-func OpenRecordImage() (*os.File, error) {
 	if err := unix.Prctl(unix.PR_SET_SYSCALL_USER_DISPATCH, unix.PR_SYS_DISPATCH_OFF, 0, 0, 0); err != nil {
-		return nil, fmt.Errorf("the kernel lacks Syscall User Dispatch: %w", err)
+		return fmt.Errorf("the kernel lacks Syscall User Dispatch: %w", err)
 	}
 	// With a length of 0 the kernel only validates the advice.
 	if _, _, errno := unix.RawSyscall(unix.SYS_MADVISE, 0, 0, unix.MADV_POPULATE_WRITE); errno != 0 {
-		return nil, fmt.Errorf("the kernel lacks MADV_POPULATE_WRITE (Linux 5.14): %w", errno)
+		return fmt.Errorf("the kernel lacks MADV_POPULATE_WRITE (Linux 5.14): %w", errno)
 	}
-	return RecordImage.Open()
+	return nil
+}
+
+// CheckHost returns an error if the shim could not run on this host.
+func CheckHost() error {
+	image, err := RecordImage.Open()
+	if err != nil {
+		return err
+	}
+	return errors.Join(CheckKernel(), image.Close())
 }

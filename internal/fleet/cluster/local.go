@@ -39,8 +39,6 @@ func requireLocal(configuration *config.Config) error {
 	return nil
 }
 
-func getFirstStartPath(home string) string { return filepath.Join(home, "run", "first-start") }
-
 // lockCluster creates home if necessary and waits for other Start and Stop calls on it.
 func lockCluster(ctx context.Context, home string) (unlock func(), err error) {
 	path := filepath.Join(home, "run", "cluster.lock")
@@ -77,10 +75,10 @@ func LoadOrCreateLocal(home string) (*config.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(filepath.Dir(getFirstStartPath(home)), 0o755); err != nil {
+	if err := os.MkdirAll(filepath.Dir(config.GetFirstStartPath(home)), 0o755); err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(getFirstStartPath(home), nil, 0o600); err != nil {
+	if err := os.WriteFile(config.GetFirstStartPath(home), nil, 0o600); err != nil {
 		return nil, err
 	}
 	content := fmt.Appendf(nil, localFileTemplate, config.Version, firstPort)

@@ -35,9 +35,8 @@ func LoadOrStart(ctx context.Context) (*config.Config, error) {
 	}
 	configuration, err := config.LoadHome(home)
 	isFirstStart := errors.Is(err, config.ErrNotConfigured) && home != config.FleetHome
-	if err == nil && configuration.Local != nil {
-		_, markerError := os.Stat(getFirstStartPath(home))
-		isFirstStart = markerError == nil
+	if err == nil {
+		isFirstStart = configuration.IsFirstStartPending()
 	}
 	if !isFirstStart {
 		return configuration, err
@@ -65,7 +64,7 @@ func Start(ctx context.Context, home string) ([]NodeStatus, error) {
 		return nil, err
 	}
 	defer unlock()
-	defer os.Remove(getFirstStartPath(home))
+	defer os.Remove(config.GetFirstStartPath(home))
 	configuration, err := LoadOrCreateLocal(home)
 	if err != nil {
 		return nil, err

@@ -42,7 +42,7 @@ func Stop(ctx context.Context, home string) error {
 	// The directories are not empty while a ring holds unsaved events, and then they stay.
 	_ = os.Remove(layout.GetDefaultRingDirectory())
 	_ = os.Remove(layout.GetSharedMemoryDirectory())
-	_ = os.Remove(getFirstStartPath(home))
+	_ = os.Remove(config.GetFirstStartPath(home))
 	return err
 }
 

@@ -158,6 +158,18 @@ func LoadHome(home string) (*Config, error) {
 	return config.complete(document)
 }
 
+// GetFirstStartPath returns the file that exists while a local cluster starts for the first time.
+func GetFirstStartPath(home string) string { return filepath.Join(home, "run", "first-start") }
+
+// IsFirstStartPending reports whether c is that of a local cluster that has not yet been up.
+func (c *Config) IsFirstStartPending() bool {
+	if c.Local == nil {
+		return false
+	}
+	_, err := os.Stat(GetFirstStartPath(c.Home))
+	return err == nil
+}
+
 // Decode is LoadHome for a file that has not been written yet.
 func Decode(home string, content []byte) (*Config, error) {
 	config := newDefaultConfig(home)

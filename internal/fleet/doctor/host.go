@@ -20,7 +20,7 @@ func CheckKernel() Finding {
 		return NewFinding(check, StatusFailed, "uname: %v", err)
 	}
 	release := unix.ByteSliceToString(system.Release[:])
-	if err := shim.CheckKernel(); err != nil {
+	if err := shim.CheckHost(); err != nil {
 		return NewFinding(check, StatusFailed, "Linux %s: %v", release, err)
 	}
 	return NewFinding(check, StatusOK, "Linux %s with Syscall User Dispatch", release)
