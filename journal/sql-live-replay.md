@@ -128,3 +128,13 @@ Of the next 56 recordings, one ran out of time and two diverged. The traces of t
 
 The first three were made together, and each row is the recording that suggested it. The two divergences had ended early, with a refused restore: a MariaDB that starts deletes the
 temporary tables of every other server that shares its `tmpdir`. The test servers now have their own.
+
+## What remains
+
+Seeds 2001 to 2004 were stopped at 119 of 121. One failure was an empty `ZRANGE` that the decoder did not take for an absent key, which is fixed. The other was an `UPDATE ... IN` that had waited behind two
+transactions in turn, and it still diverges. Wrong guess: a lower cost for the commit that woke it would find the pair. It did not, and was removed. Its trace did show that a repeated pass
+skipped the timeout of a waiting trial, and so used up alternatives 2,500 steps before they applied.
+
+With that fixed, seeds 3001 to 3006 gave 223 of 228, and 103 of the 108 with SQL. The target of 99% is missed. Three of the five are errors from a race inside one statement that the rules for
+imposing them do not cover: a cascade hides that a `DELETE` has several rows, an upsert can fail with 40001 when its row is deleted between its check and its lock, and one 23505 of an upsert was not imposed, for a reason that was not traced.
+In MariaDB a deadlock victim was never tried before the statement that got its lock. The wrong read was not traced.
