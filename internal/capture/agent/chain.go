@@ -55,7 +55,12 @@ func (b *chainBudget) chargeTime(startTime time.Time, duration time.Duration) {
 // encodeEntry returns the entry of the writer's next segment. Only entries are chained, so a segment that
 // is spooled, or sent again in another stream, depends on nothing.
 func (s *stream) encodeEntry(encoded []byte) (entry quorum.Segment) {
-	if now := time.Now(); s.length >= minChainedLength && len(encoded) <= segment.MaxChainableSize && s.chains.tryAcquire(now, s.chain != nil) {
+	if len(encoded) > segment.MaxChainableSize {
+		s.largeLength = s.length
+	}
+	// The remainders between the full segments of a busy stream would cost as much time as those, and save little.
+	isBusy := s.length-s.largeLength < 2
+	if now := time.Now(); s.length >= minChainedLength && !isBusy && s.chains.tryAcquire(now, s.chain != nil) {
 		if s.chain == nil {
 			s.chain = new(segment.ChainEncoder)
 		}

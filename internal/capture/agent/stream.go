@@ -52,6 +52,7 @@ type stream struct {
 	name                string                // of the writer's stream
 	length, savedLength uint64                // of the writer's stream
 	chain               *segment.ChainEncoder // of the writer's stream, or nil
+	largeLength         uint64                // the length before the latest segment that was too large to chain
 	registered          map[event.ScriptID]bool
 	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
 	savingBlobs []*upload
@@ -332,7 +333,7 @@ func (s *stream) removeSaved(ctx context.Context) {
 		_ = retry.SleepFor(ctx, time.Second) // the new one will probably be rejected too
 	}
 	s.openWriter()
-	s.length, s.savedLength = 0, 0
+	s.length, s.savedLength, s.largeLength = 0, 0, 0
 	for _, unsaved := range s.queue {
 		unsaved.isAppended, unsaved.appendedCount = false, 0
 	}

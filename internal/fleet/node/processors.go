@@ -39,8 +39,23 @@ func NewProcessorGovernor() *ProcessorGovernor {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return &ProcessorGovernor{}
 	}
+	slowRuntimeMonitor()
 	maxCount := min(runtime.GOMAXPROCS(1), maxProcessorCount)
 	return &ProcessorGovernor{count: 1, maxCount: maxCount, trialDelay: minTrialDelay, windowTime: time.Now(), windowCPUTime: getProcessCPUTime()}
+}
+
+// slowRuntimeMonitor gives the runtime's monitor thread, which is the second of the process, a timer slack. Each time
+// the process leaves idleness, that thread sleeps for 20 µs fifty times. Only root may change another thread's slack.
+func slowRuntimeMonitor() {
+	const slackNanoseconds = "500000"
+	directory, err := os.Open("/proc/self/task")
+	if err != nil {
+		return
+	}
+	defer directory.Close()
+	if threads, _ := directory.Readdirnames(2); len(threads) == 2 {
+		_ = os.WriteFile("/proc/"+threads[1]+"/timerslack_ns", []byte(slackNanoseconds), 0)
+	}
 }
 
 // AdjustCount must be called often, from one goroutine. hasBacklog says that the caller is behind with its work.
