@@ -131,8 +131,8 @@ temporary tables of every other server that shares its `tmpdir`. The test server
 
 ## What remains
 
-Seeds 2001 to 2004 were stopped at 119 of 121. One failure was an empty `ZRANGE` that the decoder did not take for an absent key, which is fixed. The other was an `UPDATE ... IN` that had waited behind two
-transactions in turn, and it still diverges. Wrong guess: a lower cost for the commit that woke it would find the pair. It did not, and was removed. Its trace did show that a repeated pass
+Seeds 2001 to 2004 were stopped at 119 of 122. One failure was an empty `ZRANGE` that the decoder did not take for an absent key, which it now does, and one was a lock wait in PostgreSQL that was not traced.
+The third was an `UPDATE ... IN` that had waited behind two transactions in turn, and no change is known to fix it. Wrong guess: a lower cost for the commit that woke it would find the pair. It did not, and was removed. Its trace did show that a repeated pass
 skipped the timeout of a waiting trial, and so used up alternatives 2,500 steps before they applied.
 
 With that fixed, seeds 3001 to 3006 gave 223 of 228, and 103 of the 108 with SQL. The target of 99% is missed. Three of the five are errors from a race inside one statement that the rules for
