@@ -137,6 +137,15 @@ type Operation struct {
 	IsFailedUpsert bool
 }
 
+// ReuseOperations returns an empty slice with the memory of operations that a Handler has received, unless that is large.
+func ReuseOperations(operations []Operation) []Operation {
+	const maxIdleCount = 256
+	if cap(operations) > maxIdleCount {
+		return nil
+	}
+	return operations[:0]
+}
+
 // ChannelNamespace is the Namespace of publish, deliver and subscribe operations on channels.
 const ChannelNamespace = "channel"
 

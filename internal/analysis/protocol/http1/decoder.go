@@ -54,6 +54,7 @@ func ParseExchange(request, response []byte) (exchange rest.Exchange, isValid bo
 }
 
 type decoder struct {
+	operations   []protocol.Operation // of the last request
 	conversation *protocol.Conversation
 	api          rest.API
 	upgrade      Upgrader
@@ -197,7 +198,7 @@ func (d *decoder) consumeRequest(send *protocol.Message) {
 }
 
 func (d *decoder) emitRequest() {
-	var request protocol.Request
+	request := protocol.Request{Operations: protocol.ReuseOperations(d.operations)}
 	if d.streamingSend != nil {
 		request.Send, request.IsNotification = *d.streamingSend, true
 	} else {
@@ -206,7 +207,8 @@ func (d *decoder) emitRequest() {
 	}
 	d.conversation.Received.Consume(d.responseScanner.offset, &request.Reply)
 	d.responseScanner.offset = 0
-	if rest.InterpretExchange(d.api, &d.exchange, &request); request.IsOpaque {
+	rest.InterpretExchange(d.api, &d.exchange, &request)
+	if d.operations = request.Operations; request.IsOpaque {
 		d.conversation.EmitOpaque(&request)
 	} else {
 		d.conversation.Emit(&request)

@@ -50,6 +50,8 @@ type decoder struct {
 	session                     sql.Session
 	isImplicit                  bool // the transaction began with a request that ended at a Flush, so the next Sync may commit it
 	request                     *protocol.Request
+	rowFormats                  map[string]rowFormat // by the body of their message
+	dataRow                     pgproto3.DataRow     // reused
 }
 
 func newDecoder(conversation *protocol.Conversation) protocol.Decoder {

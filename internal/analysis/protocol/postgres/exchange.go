@@ -16,13 +16,13 @@ import (
 
 // prepared is a parsed statement or, with its parameters, a portal.
 type prepared struct {
-	text                        string
-	instance                    syntax.Instance
-	parameterTypes, columnTypes []uint32
-	columns                     []sql.Column
-	parameters                  []sql.Datum
-	resultFormats               []int16
-	isSuspended                 bool // a row limit interrupted the portal, which has already taken effect
+	text           string
+	instance       syntax.Instance
+	parameterTypes []uint32
+	rowFormat
+	parameters    []sql.Datum
+	resultFormats []int16
+	isSuspended   bool // a row limit interrupted the portal, which has already taken effect
 }
 
 // exchange walks the messages of one request and of its reply in lockstep.
@@ -139,10 +139,12 @@ func (x *exchange) applyQuery(body []byte) error {
 	if err := query.Decode(body); err != nil {
 		return err
 	}
-	x.statements = append(x.statements, &prepared{text: query.String})
+	portal := &prepared{text: query.String}
+	x.statements = append(x.statements, portal)
 	for _, instance := range syntax.Parse(query.String, x.session.Dialect) {
 		if x.errorText == "" {
-			x.executePortal(&prepared{instance: instance})
+			*portal = prepared{text: query.String, instance: instance}
+			x.executePortal(portal)
 		}
 	}
 	if messageType, _ := x.readReply("C"); messageType != 0 { // the server found more statements
@@ -237,24 +239,39 @@ func (x *exchange) applyDescribe(body []byte) error {
 		}
 	}
 	if messageType, reply := x.readReply("Tn"); messageType == 'T' {
-		described.setColumns(reply)
+		described.rowFormat = x.decodeRowFormat(reply)
 		// A driver may describe only the first portal of a statement.
 		if bound := x.boundStatement; bound != nil && bound.text == described.text {
-			bound.columns, bound.columnTypes = described.columns, described.columnTypes
+			bound.rowFormat = described.rowFormat
 		}
 	}
 	return nil
 }
 
-func (p *prepared) setColumns(body []byte) {
+// rowFormat is the content of a RowDescription.
+type rowFormat struct {
+	columns     []sql.Column
+	columnTypes []uint32
+}
+
+// decodeRowFormat returns no columns if body is malformed. A simple query gets a description each time, so they are cached.
+func (d *decoder) decodeRowFormat(body []byte) rowFormat {
+	const maxCachedCount, maxCachedSize = 64, 4 << 10
+	format, isCached := d.rowFormats[string(body)]
 	var description pgproto3.RowDescription
-	if p.columns, p.columnTypes = nil, nil; description.Decode(body) != nil {
-		return
+	if isCached || description.Decode(body) != nil {
+		return format
 	}
 	for _, field := range description.Fields {
-		p.columns = append(p.columns, sql.Column{Name: string(field.Name)})
-		p.columnTypes = append(p.columnTypes, field.DataTypeOID)
+		format.columns, format.columnTypes = append(format.columns, sql.Column{Name: string(field.Name)}), append(format.columnTypes, field.DataTypeOID)
 	}
+	if d.rowFormats == nil || len(d.rowFormats) == maxCachedCount {
+		d.rowFormats = map[string]rowFormat{}
+	}
+	if len(body) <= maxCachedSize {
+		d.rowFormats[string(body)] = format
+	}
+	return format
 }
 
 // readResult reads the reply to one statement. isAnswered is false if it has no end.
@@ -262,15 +279,17 @@ func (x *exchange) readResult(portal *prepared, execution *sql.Execution) (tag s
 	for {
 		switch messageType, body := x.readReply("TDCIs"); messageType {
 		case 'T':
-			portal.setColumns(body)
+			portal.rowFormat = x.decodeRowFormat(body)
 		case 'D':
 			if execution.ReserveRow() {
-				execution.Rows = append(execution.Rows, portal.decodeRow(body))
+				execution.Rows = append(execution.Rows, portal.decodeRow(&x.dataRow, body))
 			}
 		case 'C':
 			tag = strings.TrimRight(string(body), "\x00")
-			if rowCount, err := strconv.Atoi(tag[strings.LastIndexByte(tag, ' ')+1:]); err == nil {
-				execution.RowCount = rowCount
+			if separator := strings.LastIndexByte(tag, ' '); separator >= 0 {
+				if rowCount, err := strconv.Atoi(tag[separator+1:]); err == nil {
+					execution.RowCount = rowCount
+				}
 			}
 			return tag, true
 		case 's':
@@ -283,8 +302,7 @@ func (x *exchange) readResult(portal *prepared, execution *sql.Execution) (tag s
 	}
 }
 
-func (p *prepared) decodeRow(body []byte) []sql.Datum {
-	var row pgproto3.DataRow
+func (p *prepared) decodeRow(row *pgproto3.DataRow, body []byte) []sql.Datum {
 	if row.Decode(body) != nil {
 		return nil
 	}

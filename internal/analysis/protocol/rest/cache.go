@@ -62,7 +62,8 @@ func isReusable(header http.Header) bool {
 	if hasLifetime {
 		return isPositive
 	}
-	return parseTime(header.Get("Expires")).After(parseTime(header.Get("Date")))
+	expiry := header.Get("Expires")
+	return expiry != "" && parseTime(expiry).After(parseTime(header.Get("Date")))
 }
 
 // parseTime returns the zero time for an invalid date, which counts as past.

@@ -3,7 +3,6 @@ package rest
 import (
 	"bytes"
 	"encoding/json"
-	"io"
 	"maps"
 	"net/url"
 	"path"
@@ -40,10 +39,8 @@ func parseDocument(body []byte) document {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.UseNumber()
 	var parsed any
-	if err := decoder.Decode(&parsed); err == nil {
-		if _, err := decoder.Token(); err == io.EOF {
-			return newDocument(parsed)
-		}
+	if decoder.Decode(&parsed) == nil && len(bytes.TrimLeft(body[decoder.InputOffset():], " \t\r\n")) == 0 {
+		return newDocument(parsed)
 	}
 	return document{value: protocol.NewValue(bytes.TrimSpace(body))}
 }
@@ -53,9 +50,42 @@ func newDocument(parsed any) document {
 	return document{formatJSON(parsed), parsed, members}
 }
 
-func formatJSON(parsed any) protocol.Value {
-	text, _ := json.Marshal(parsed) // it was decoded from JSON
-	return protocol.NewValue(text)
+// formatJSON gives the result of json.Marshal, which needs reflection and sorts through copies.
+func formatJSON(parsed any) protocol.Value { return protocol.NewValue(appendJSON(nil, parsed)) }
+
+func appendJSON(text []byte, parsed any) []byte {
+	needsEscape := func(character rune) bool {
+		return character < ' ' || character > '~' || strings.ContainsRune(`"\<>&`, character)
+	}
+	switch value := parsed.(type) {
+	case json.Number:
+		return append(text, value...)
+	case string:
+		if !strings.ContainsFunc(value, needsEscape) {
+			return append(append(append(slices.Grow(text, len(value)+2), '"'), value...), '"')
+		}
+	case object:
+		const typicalMemberSize = 32
+		text = append(slices.Grow(text, typicalMemberSize*len(value)), '{')
+		for _, name := range listNames(value) {
+			text = append(appendJSON(append(appendJSON(text, name), ':'), value[name]), ',')
+		}
+		return append(bytes.TrimSuffix(text, []byte(",")), '}')
+	case []any:
+		text = append(text, '[')
+		for _, element := range value {
+			text = append(appendJSON(text, element), ',')
+		}
+		return append(bytes.TrimSuffix(text, []byte(",")), ']')
+	}
+	encoded, _ := json.Marshal(parsed) // it was decoded from JSON
+	return append(text, encoded...)
+}
+
+func listNames(members object) []string {
+	names := slices.AppendSeq(make([]string, 0, len(members)), maps.Keys(members))
+	slices.Sort(names)
+	return names
 }
 
 // isScalar reports whether the body is a JSON string, number or Boolean.
@@ -69,7 +99,7 @@ func listFields(members object) []string {
 	if _, hasEmptyName := members[""]; hasEmptyName || len(members) > maxFieldCount {
 		return nil
 	}
-	return slices.Sorted(maps.Keys(members))
+	return listNames(members)
 }
 
 // isRepresentationOf reports whether a response shows the resource that sent was written to, and
@@ -153,6 +183,9 @@ func normalizePath(target *url.URL) string {
 
 // normalizeQuery sorts the parameters by name.
 func normalizeQuery(target *url.URL) string {
+	if target.RawQuery == "" {
+		return ""
+	}
 	if parameters, err := url.ParseQuery(target.RawQuery); err == nil {
 		return parameters.Encode()
 	}

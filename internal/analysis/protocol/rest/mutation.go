@@ -15,10 +15,13 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-// getMaintainedPattern matches the names of members that a server changes at each write.
-var getMaintainedPattern = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)version|revision|generation|etag|updated|modified|changed|mtime|^_?rev$|^metadata$`)
-})
+// isMaintained reports whether a member has the name of one that a server changes at each write.
+func isMaintained(name string) bool {
+	name = strings.ToLower(name)
+	return name == "rev" || name == "_rev" || name == "metadata" || slices.ContainsFunc(maintainedWords, func(word string) bool { return strings.Contains(name, word) })
+}
+
+var maintainedWords = []string{"version", "revision", "generation", "etag", "updated", "modified", "changed", "mtime"}
 
 // getWrittenDocument returns the state after a write: the one that the response shows, or else the one that was sent.
 func (i *interpreter) getWrittenDocument(sent *document) (written document, isReturned bool) {
@@ -125,7 +128,7 @@ func (i *interpreter) addPatch(key string, sent, written *document, isReturned b
 	for _, name := range listFields(written.members) {
 		if _, isSent := sent.members[name]; !isSent {
 			operation := protocol.Operation{Kind: protocol.KindRead, Field: []byte(name), Value: formatJSON(written.members[name])}
-			if getMaintainedPattern().MatchString(name) {
+			if isMaintained(name) {
 				operation.Kind = protocol.KindWrite
 			}
 			i.addOperation(key, operation)

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"reprise/internal/analysis/protocol"
@@ -131,7 +132,8 @@ func (e *Execution) listReturnedRows(table *syntax.Table) (rows []row, hasOtherR
 	if len(e.Rows) == 0 {
 		return nil, false
 	}
-	template, indexes, width := row{}, []int{}, len(e.Rows[0])
+	const typicalWidth = 8
+	template, indexes, width := make(row, 0, typicalWidth), make([]int, 0, typicalWidth), len(e.Rows[0])
 	for index, result := range e.expandResults(width) {
 		var column Column
 		if len(e.Columns) == width {
@@ -161,6 +163,9 @@ func (e *Execution) listReturnedRows(table *syntax.Table) (rows []row, hasOtherR
 
 // expandResults returns a Result for each of width columns, or nil if they cannot be assigned.
 func (e *Execution) expandResults(width int) (expanded []syntax.Result) {
+	if len(e.Results) == width && !slices.ContainsFunc(e.Results, func(result syntax.Result) bool { return result.IsStar }) {
+		return e.Results
+	}
 	starCount := 0
 	for _, result := range e.Results {
 		count := 1

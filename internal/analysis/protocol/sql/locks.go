@@ -3,6 +3,7 @@ package sql
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"reprise/internal/analysis/protocol"
@@ -12,7 +13,8 @@ import (
 // heldLock is a lock that a transaction or a session holds. A shared one is a read of the exclusive one, which was absent.
 type heldLock struct {
 	acquisition protocol.Operation
-	count       int // of a session's acquisitions, of which others notice only the first
+	name        string // of formatLockName, for a transaction's lock
+	count       int    // of a session's acquisitions, of which others notice only the first
 }
 
 func (l *heldLock) newRelease() protocol.Operation {
@@ -25,7 +27,10 @@ func (l *heldLock) newRelease() protocol.Operation {
 
 // formatLockName returns a text that is equal for equal acquisitions.
 func formatLockName(acquisition *protocol.Operation) string {
-	return acquisition.KeyColumns + " " + acquisition.String()
+	const typicalSize = 128
+	name := append(append(make([]byte, 0, typicalSize), acquisition.KeyColumns...), ' ')
+	name = acquisition.AppendTarget(append(append(name, acquisition.Kind.String()...), ' '))
+	return string(strconv.AppendBool(append(name, 0, byte(acquisition.Value.State)), acquisition.IsUncertain))
 }
 
 func (a *access) newLock(kind protocol.Kind, rows footprint) protocol.Operation {
@@ -66,7 +71,7 @@ func (s *Session) addTransactionLock(acquisition protocol.Operation) bool {
 	if s.isLocked == nil {
 		s.isLocked = map[string]bool{}
 	}
-	s.isLocked[name], s.locks = true, append(s.locks, heldLock{acquisition: acquisition})
+	s.isLocked[name], s.locks = true, append(s.locks, heldLock{acquisition: acquisition, name: name})
 	return true
 }
 
@@ -74,7 +79,7 @@ func (s *Session) addTransactionLock(acquisition protocol.Operation) bool {
 // both takes and releases, the reply does not show when it was held, so it has no operations.
 func (s *Session) releaseTransactionLocks(keptCount int) {
 	for index := keptCount; index < len(s.locks); index++ {
-		if delete(s.isLocked, formatLockName(&s.locks[index].acquisition)); index < s.reportedLockCount {
+		if delete(s.isLocked, s.locks[index].name); index < s.reportedLockCount {
 			s.addOperation(s.locks[index].newRelease())
 		}
 	}
@@ -91,7 +96,7 @@ func (s *Session) addSessionLock(acquisition protocol.Operation) {
 		return
 	}
 	if len(s.sessionLocks) < maxUncommittedCount {
-		s.sessionLocks[name] = &heldLock{acquisition, 1}
+		s.sessionLocks[name] = &heldLock{acquisition: acquisition, count: 1}
 	}
 	s.addOperation(acquisition)
 }

@@ -3,19 +3,24 @@ package sql
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"reprise/internal/analysis/protocol"
 )
 
-// writeTarget is a footprint that can be a key of a map. Without a key it stands for any rows of the table.
-type writeTarget struct{ namespace, keyColumns, key, field string }
+// writeTarget holds the hashes of the parts of a footprint. Without a key it stands for any rows of the table.
+type writeTarget struct{ namespace, keyColumns, key, field uint64 }
 
 func getRowTarget(write *protocol.Operation) writeTarget {
-	return writeTarget{namespace: string(write.Namespace), keyColumns: write.KeyColumns, key: string(write.Key)}
+	return writeTarget{namespace: xxhash.Sum64(write.Namespace), keyColumns: xxhash.Sum64String(write.KeyColumns), key: xxhash.Sum64(write.Key)}
 }
 
 // mergeWrites leaves one write for each column of a row, because no other session sees the values in between.
 // It also drops repeated notifications, as PostgreSQL does, and repeated side effects.
 func mergeWrites(writes []protocol.Operation) []protocol.Operation {
+	if len(writes) == 0 {
+		return nil
+	}
 	dropOutdatedSideEffects(writes)
 	indexes := map[writeTarget]int{}
 	for index := range writes {
@@ -26,14 +31,14 @@ func mergeWrites(writes []protocol.Operation) []protocol.Operation {
 		case write.Kind == 0, isRepeatable && write.Key == nil && write.Constraints != nil:
 			continue
 		case isRepeatable:
-			target.field = string(write.Value.Bytes)
+			target.field = xxhash.Sum64(write.Value.Bytes)
 		case write.IsUncertain || len(write.Field) == 0: // writes are not merged across it
 			if len(indexes) > 0 {
 				indexes = map[writeTarget]int{}
 			}
 			continue
 		default:
-			target.field = string(write.Field)
+			target.field = xxhash.Sum64(write.Field)
 		}
 		if earlierIndex, isRepeated := indexes[target]; isRepeated && isRepeatable {
 			write.Kind = 0
@@ -54,7 +59,7 @@ func dropOutdatedSideEffects(writes []protocol.Operation) {
 		switch write := &writes[index]; {
 		case len(write.Field) == 0 && write.IsUncertain:
 			isUpdatedLater[getRowTarget(write)] = true
-		case len(write.Field) > 0 && write.IsIndirect && (isUpdatedLater[getRowTarget(write)] || isUpdatedLater[writeTarget{namespace: string(write.Namespace)}]):
+		case len(write.Field) > 0 && write.IsIndirect && (isUpdatedLater[getRowTarget(write)] || isUpdatedLater[getRowTarget(&protocol.Operation{Namespace: write.Namespace})]):
 			write.Kind = 0
 		}
 	}

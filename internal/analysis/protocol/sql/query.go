@@ -79,7 +79,12 @@ func (r row) hasValue() bool {
 
 // isKeyColumn reports whether the key has the value of the column.
 func (f footprint) isKeyColumn(column string) bool {
-	return slices.Contains(strings.Split(f.keyColumns[strings.LastIndexByte(f.keyColumns, '.')+1:], ","), column)
+	for keyColumn := range strings.SplitSeq(f.keyColumns[strings.LastIndexByte(f.keyColumns, '.')+1:], ",") {
+		if keyColumn == column {
+			return true
+		}
+	}
+	return false
 }
 
 // applyQuery adds the reads and locks of a table that the statement does not change.

@@ -60,8 +60,11 @@ func (s *Session) SetReplica(isReplica bool) {
 // IsInTransaction reports whether a transaction is open.
 func (s *Session) IsInTransaction() bool { return s.isOpen }
 
-// StartRequest makes request the one that collects the operations.
+// StartRequest makes request the one that collects the operations. It takes over the memory of the previous one.
 func (s *Session) StartRequest(request *protocol.Request) {
+	if s.request != nil && request.Operations == nil {
+		request.Operations = protocol.ReuseOperations(s.request.Operations)
+	}
 	if s.request, s.firstOperationIndex, s.hasStatement = request, 0, false; s.isOpen {
 		request.Transaction.ID = s.transactionCount
 	}
@@ -70,12 +73,13 @@ func (s *Session) StartRequest(request *protocol.Request) {
 // FinishRequest completes the request. hasError means that its reply ends with an error.
 func (s *Session) FinishRequest(hasError bool) {
 	request := s.request
-	var started []protocol.Operation
-	for _, lock := range s.locks[s.reportedLockCount:] {
-		started = append(started, lock.acquisition)
+	readCount := len(s.deferredReads)
+	for index := s.reportedLockCount; index < len(s.locks); index++ {
+		s.deferredReads = append(s.deferredReads, s.locks[index].acquisition)
 	}
-	request.Operations = slices.Insert(request.Operations, s.firstOperationIndex, append(started, s.deferredReads...)...)
-	s.reportedLockCount, s.deferredReads, request.Server = len(s.locks), nil, s.server
+	request.Operations = slices.Insert(request.Operations, s.firstOperationIndex, s.deferredReads[:readCount]...)
+	request.Operations = slices.Insert(request.Operations, s.firstOperationIndex, s.deferredReads[readCount:]...)
+	s.reportedLockCount, s.deferredReads, request.Server = len(s.locks), protocol.ReuseOperations(s.deferredReads), s.server
 	if s.isOpen && request.Transaction.ID == s.transactionCount {
 		request.Transaction.Isolation = s.getIsolation()
 	}
@@ -222,7 +226,7 @@ func (s *Session) applyTables(e *Execution) {
 		if s.usedTables == nil {
 			s.usedTables = map[string]bool{}
 		}
-		if len(s.usedTables) < maxUncommittedCount {
+		if len(s.usedTables) < maxUncommittedCount && !s.usedTables[string(current.namespace)] {
 			s.usedTables[string(current.namespace)] = true
 		}
 		current.applyAction()

@@ -25,7 +25,7 @@ type writtenTable struct {
 	isMixed    bool
 }
 
-// transaction is the state that ends with a commit or a rollback. Between statements that commit by themselves it is zero.
+// transaction is the state that ends with a commit or a rollback. Between statements that commit by themselves it is empty.
 type transaction struct {
 	isOpen    bool // it does not end with its request
 	isolation protocol.Isolation
@@ -77,8 +77,14 @@ func (s *Session) EndTransaction(isCommitted bool) {
 	s.endLocalSettings()
 	ended := s.transaction
 	// MySQL's SET TRANSACTION applies to the next one that uses a table.
-	if s.transaction = (transaction{}); s.Dialect.IsMySQL && !ended.isOpen && ended.usedTables == nil {
+	if s.transaction = (transaction{}); s.Dialect.IsMySQL && !ended.isOpen && len(ended.usedTables) == 0 {
 		s.isolation = ended.isolation
+	}
+	const maxIdleCount = 64
+	s.uncommitted, s.deferredReads = protocol.ReuseOperations(ended.uncommitted), protocol.ReuseOperations(ended.deferredReads)
+	if cap(ended.locks) <= maxIdleCount && len(ended.usedTables) <= maxIdleCount {
+		s.locks, s.isLocked, s.usedTables = ended.locks, ended.isLocked, ended.usedTables // the locks have been released
+		clear(s.usedTables)
 	}
 }
 

@@ -117,7 +117,7 @@ func (a *access) getWrittenValue(datum Datum) protocol.Value {
 func (a *access) listColumnWrites(changed returnedRow, isCertain bool) []protocol.Operation {
 	sideEffect := a.newOperation(protocol.KindWrite, changed.footprint, "")
 	sideEffect.IsUncertain, sideEffect.IsIndirect = true, true
-	writes := []protocol.Operation{sideEffect}
+	writes := append(make([]protocol.Operation, 0, 1+len(a.table.Assignments)), sideEffect)
 	for _, assignment := range a.table.Assignments {
 		write := a.newColumnWrite(changed, assignment)
 		if !isCertain {
