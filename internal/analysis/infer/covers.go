@@ -44,13 +44,43 @@ func (g *group) addCover(first, second []int32, isPassive bool) *side {
 
 // listMutations fills in side.mutations for the covers that were added since its last call.
 func (g *group) listMutations() {
-	first := int32(g.listedSideCount)
-	for rank := 0; int(first) < len(g.sides) && rank < len(g.operations); rank++ {
+	if g.listedSideCount == len(g.sides) {
+		return
+	}
+	// The lists share two arrays, since growing each would take several times the memory.
+	counts, total := make([][2]int, len(g.sides)), 0
+	isAdded := func(sideIndex int32) bool {
+		return int(sideIndex) >= g.listedSideCount && !g.sides[sideIndex].isPassive
+	}
+	for index := range g.regions {
+		current, regionCounts := &g.regions[index], [2]int{}
+		if !current.hasMutation || !slices.ContainsFunc(current.sides, isAdded) {
+			continue
+		}
+		for position := current.start; position < current.end; position++ {
+			if operation := &g.operations[position]; operation.changesValue() {
+				regionCounts[operation.getListIndex()]++
+			}
+		}
+		for _, sideIndex := range current.sides {
+			if isAdded(sideIndex) {
+				counts[sideIndex], total = [2]int{counts[sideIndex][0] + regionCounts[0], counts[sideIndex][1] + regionCounts[1]}, total+regionCounts[0]+regionCounts[1]
+			}
+		}
+	}
+	indexes, ends := make([]int32, total), make([]int64, total)
+	for sideIndex := g.listedSideCount; sideIndex < len(g.sides); sideIndex++ {
+		for listIndex, list := range [...]*intervalList{&g.sides[sideIndex].mutations.direct, &g.sides[sideIndex].mutations.indirect} {
+			count := counts[sideIndex][listIndex]
+			*list, indexes, ends = intervalList{indexes[:0:count], ends[:0:count]}, indexes[count:], ends[count:]
+		}
+	}
+	for rank := 0; total > 0 && rank < len(g.operations); rank++ {
 		index := g.getIndex(rank)
 		if operation := &g.operations[index]; operation.changesValue() {
 			for _, sideIndex := range g.regions[g.regionsByStart[rank]].sides {
-				if own := &g.sides[sideIndex]; sideIndex >= first && !own.isPassive {
-					own.mutations.addMutation(index, operation)
+				if isAdded(sideIndex) {
+					g.sides[sideIndex].mutations.addMutation(index, operation)
 				}
 			}
 		}

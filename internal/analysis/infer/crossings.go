@@ -15,13 +15,19 @@ const maxDirectCount = 8
 
 type crossing struct {
 	// previous and current hold the last operation of each actor in the last two blocks.
-	previous, current []int32
+	previous, current []blockMember
 	// first is the first operation of the current block, and side the set that it is from.
 	first, side int32
 	// detached holds the last reads that observed an earlier state, and so follow no block. The first linkedCount precede a mutation.
 	detached     []int32
 	linkedCount  int
 	detachedSide int32
+}
+
+// blockMember repeats the process of the operation at index, so that a block is searched without loading its operations.
+type blockMember struct {
+	process uint32
+	index   int32
 }
 
 // crossingEmitter emits the edges of all covers of a group.
@@ -68,27 +74,30 @@ func (o *Orderer) emitCrossings(order []int32) {
 func (e *crossingEmitter) addOperation(target *crossing, side, index int32) {
 	operations := e.group.operations
 	operation := &operations[index]
-	if operation.hasFlag(flagAfterSnapshot) || e.getOriginal(operation) != nil {
+	if operation.hasFlag(flagAfterSnapshot|flagMayBeStale) && (operation.hasFlag(flagAfterSnapshot) || e.getOriginal(operation) != nil) {
 		e.addDetachedRead(target, side, index)
 		return
 	}
-	e.linkDetachedReads(target, side, operation)
+	if len(target.detached) > 0 {
+		e.linkDetachedReads(target, side, operation)
+	}
 	if side != target.side || len(target.current) == 0 {
 		target.previous, target.current, target.first, target.side = target.current, target.previous[:0], index, side
 	}
-	position := slices.IndexFunc(target.current[max(len(target.current)-maxWindowSize, 0):], func(other int32) bool {
-		return isInProgramOrder(&operations[other], operation) || operations[other].Node == operation.Node
-	})
-	if position >= 0 { // the earlier operation of the actor has the edges
-		target.current[max(len(target.current)-maxWindowSize, 0)+position] = index
-		return
+	added, recent := blockMember{operation.Process, index}, target.current[max(len(target.current)-maxWindowSize, 0):]
+	for position := range recent {
+		// The earlier operation of the actor has the edges.
+		if other := &recent[position]; other.process == added.process && (isInProgramOrder(&operations[other.index], operation) || operations[other.index].Node == operation.Node) {
+			*other = added
+			return
+		}
 	}
-	if target.current = append(target.current, index); len(target.previous) > maxDirectCount && len(target.current) > maxDirectCount {
+	if target.current = append(target.current, added); len(target.previous) > maxDirectCount && len(target.current) > maxDirectCount {
 		e.addCrossingEdge(&operations[target.first], operation, RuleTiming)
 		return
 	}
 	for _, other := range target.previous {
-		e.addCrossingEdge(&operations[other], operation, selectRule(&operations[other], operation))
+		e.addCrossingEdge(&operations[other.index], operation, selectRule(&operations[other.index], operation))
 	}
 }
 

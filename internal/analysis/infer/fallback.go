@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"cmp"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
@@ -22,41 +23,33 @@ type timedRequest struct {
 	mayWrite    bool
 }
 
-type actorName struct {
-	process uint32
-	thread  uint16
+// actorName is a process and a thread.
+type actorName uint64
+
+func newActorName(process uint32, thread uint16) actorName {
+	return actorName(process)<<16 | actorName(thread)
 }
 
-func (o *Operation) getActor() actorName { return actorName{o.Process, o.Thread} }
+func (o *Operation) getActor() actorName { return newActorName(o.Process, o.Thread) }
 
-// edgeSource is the actor and the Start of the source of an edge.
+// edgeSource describes an edge whose direction is certain, so that emitUnseenConflicts does not repeat it.
 type edgeSource struct {
-	actorName
-	start int64
-}
-
-// noteEdge keeps an edge that OrderComponent emits, so that emitUnseenConflicts does not repeat it.
-func (g *group) noteEdge(from, to *Operation, graded grade) {
-	if g.edgeSources != nil && (graded.confidence > Guess || isBefore(from, to)) && graded.rule != RuleUnseenConflict && graded.rule != RuleStaleRead {
-		name := requestName{to.Process, to.Request}
-		g.edgeSources[name] = append(g.edgeSources[name], edgeSource{from.getActor(), from.Start})
-	}
+	fromActor          actorName
+	toRequest          uint64
+	fromStart, toStart int64
 }
 
 // listTimedRequests returns the answered requests of the group by Start. One that locks rows may already have written them.
 func (g *group) listTimedRequests() (requests []timedRequest) {
-	indexes := map[requestName]int{}
 	for rank := range g.operations {
 		operation := &g.operations[g.getIndex(rank)]
 		if operation.End == NoEnd || operation.Effect == 0 || operation.hasFlag(flagOpaque|flagRelayed|flagMayBeStale) {
 			continue
 		}
-		name := requestName{operation.Process, operation.Request}
-		index, isKnown := indexes[name]
-		if !isKnown {
-			index, indexes[name], requests = len(requests), len(requests), append(requests, timedRequest{first: operation, last: operation})
+		if len(requests) == 0 || !isSameRequest(requests[len(requests)-1].first, operation) {
+			requests = append(requests, timedRequest{first: operation, last: operation})
 		}
-		current := &requests[index]
+		current := &requests[len(requests)-1]
 		if operation.Effect < current.first.Effect {
 			current.first = operation
 		} else if operation.Effect > current.last.Effect {
@@ -70,19 +63,21 @@ func (g *group) listTimedRequests() (requests []timedRequest) {
 // emitUnseenConflicts emits about the transitive reduction of that order.
 func (o *Orderer) emitUnseenConflicts() {
 	// reached has, for two actors, the Start of the latest request of the first that precedes the current one of the second.
-	reached := map[[2]actorName]int64{}
+	reached, sources := map[uint64]int64{}, o.group.edgeSources
 	var writes, reads []timedRequest // those that may directly precede a later request
 	for _, current := range o.group.listTimedRequests() {
 		to := current.first
-		for _, source := range o.group.edgeSources[requestName{to.Process, to.Request}] {
-			if start, isKnown := reached[[2]actorName{source.actorName, to.getActor()}]; !isKnown || start < source.start {
-				reached[[2]actorName{source.actorName, to.getActor()}] = source.start
+		getPair := func(from actorName) uint64 { return CombineHashes(uint64(from), uint64(to.getActor())) }
+		for ; len(sources) > 0 && cmp.Or(cmp.Compare(sources[0].toStart, to.Start), cmp.Compare(sources[0].toRequest, to.getRequestKey())) <= 0; sources = sources[1:] {
+			pair := getPair(sources[0].fromActor)
+			if start, isKnown := reached[pair]; sources[0].toRequest == to.getRequestKey() && (!isKnown || start < sources[0].fromStart) {
+				reached[pair] = sources[0].fromStart
 			}
 		}
 		var latestWrite *Operation // the preceding write that started last
 		linkRequests := func(candidates []timedRequest) {
 			for _, earlier := range slices.Backward(candidates) {
-				from, pair := earlier.last, [2]actorName{earlier.last.getActor(), to.getActor()}
+				from, pair := earlier.last, getPair(earlier.last.getActor())
 				if !isBefore(from, to) || latestWrite != nil && isBefore(from, latestWrite) {
 					continue
 				}

@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"cmp"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
@@ -48,24 +47,24 @@ type group struct {
 	// hasUnknownWriter is Address.hasUnknownWriter, or means that the group itself shows such a writer.
 	hasUnknownWriter bool
 
-	// edgeSources is nil unless the component has a hidden schema; see noteEdge.
-	edgeSources map[requestName][]edgeSource
+	// edgeSources is filled only if hasHiddenSchema.
+	hasHiddenSchema bool
+	edgeSources     []edgeSource
 
-	// While isHoldingEdges, Orderer.edges is not emitted and edgeKeys has the Key of each edge.
+	// While isHoldingEdges, Orderer.edges is not emitted and held has an element for each edge.
 	isHoldingEdges bool
-	edgeKeys       []uint64
+	held           []heldEdge
 
 	// capacity is the size of the largest group since the buffers were freed.
 	capacity                                 int
 	entryBuffer                              spill.Buffer[entry]
 	byStartBuffer, regionBuffer, indexBuffer spill.Buffer[int32]
 	edgeBuffer                               spill.Buffer[Edge]
-	edgeKeyBuffer                            spill.Buffer[uint64]
-	pairBuffer                               spill.Buffer[requestPair]
+	heldBuffer                               spill.Buffer[heldEdge]
 }
 
 func (g *group) freeBuffers() {
-	spill.FreeBuffers(&g.entryBuffer, &g.byStartBuffer, &g.regionBuffer, &g.indexBuffer, &g.edgeBuffer, &g.edgeKeyBuffer, &g.pairBuffer)
+	spill.FreeBuffers(&g.entryBuffer, &g.byStartBuffer, &g.regionBuffer, &g.indexBuffer, &g.edgeBuffer, &g.heldBuffer)
 	*g = group{}
 }
 
@@ -114,13 +113,11 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	if own.Protocol == "http" {
 		o.listResponses(&found)
 	}
-	if own.HasHiddenSchema() {
-		o.group.edgeSources = map[requestName][]edgeSource{}
-	}
+	o.group.hasHiddenSchema = own.HasHiddenSchema()
 	order := o.orderRegions()
-	if o.emitWaits(order, releases); o.group.edgeSources != nil {
+	if o.emitWaits(order, releases); o.group.hasHiddenSchema {
 		o.emitUnseenConflicts()
-		o.group.edgeSources = nil
+		o.group.hasHiddenSchema, o.group.edgeSources = false, nil
 	}
 	hints.addEffects(operations, order)
 }
@@ -216,11 +213,8 @@ func (o *Orderer) selectRegion(index int) {
 // orderRegions returns the linearization, unless revisions made it needless.
 func (o *Orderer) orderRegions() []int32 {
 	g := &o.group
-	if g.listMutations(); len(g.sides) > 0 {
-		const edgesPerOperation = 3 // more move to the heap
-		defer o.releaseEdges(o.edges)
-		o.edges, g.edgeKeys = g.edgeBuffer.Resize(edgesPerOperation * len(g.operations))[:0], g.edgeKeyBuffer.Resize(edgesPerOperation * len(g.operations))[:0]
-		g.isHoldingEdges = true
+	if g.listMutations(); len(g.sides) > 0 || g.hasHiddenSchema {
+		defer o.releaseEdges(o.holdEdges())
 	}
 	g.listExpiries()
 	for index := range g.regions {
@@ -280,45 +274,4 @@ func (o *Orderer) analyzeRegion(regionIndex int) {
 		}
 		o.findSources()
 	}
-}
-
-// requestPair is the sort key of the held edge at index.
-type requestPair struct {
-	to, from, key uint64
-	index         int32
-}
-
-// releaseEdges ends isHoldingEdges, and continues the batch kept. Of the edges between two requests it keeps the strongest
-// for each key, since the fields of a key and the footprints that cover it repeat one another.
-func (o *Orderer) releaseEdges(kept []Edge) {
-	g, edges := &o.group, o.edges
-	pairs := g.pairBuffer.Resize(len(edges))
-	for index := range edges {
-		from, to := &edges[index].From, &edges[index].To
-		pairs[index] = requestPair{uint64(to.Process)<<32 | uint64(to.Request), uint64(from.Process)<<32 | uint64(from.Request), g.edgeKeys[index], int32(index)}
-	}
-	slices.SortFunc(pairs, func(first, second requestPair) int {
-		if first.to != second.to {
-			return cmp.Compare(first.to, second.to)
-		}
-		return cmp.Or(cmp.Compare(first.from, second.from), cmp.Compare(first.key, second.key), cmp.Compare(first.index, second.index))
-	})
-	for position, pair := range pairs {
-		previous := pairs[max(position-1, 0)]
-		if position == 0 || pair.to != previous.to || pair.from != previous.from || pair.key != previous.key {
-			if len(kept) >= edgeBatchSize {
-				kept = o.EmitEdges(kept)[:0]
-			}
-			kept = append(kept, edges[pair.index])
-		} else if last := &kept[len(kept)-1]; isStronger(&edges[pair.index], last) {
-			*last = edges[pair.index]
-		}
-	}
-	o.edges, g.isHoldingEdges, g.edgeKeys = kept, false, nil
-}
-
-// isStronger prefers, at equal confidence, the later edge. That is the one of a field, or of a region rather than a cover.
-func isStronger(later, earlier *Edge) bool {
-	restsOnTime := func(edge *Edge) bool { return edge.Basis == BasisDisjoint || edge.Basis == BasisEstimate }
-	return later.Confidence > earlier.Confidence || later.Confidence == earlier.Confidence && (restsOnTime(earlier) || !restsOnTime(later))
 }

@@ -21,6 +21,14 @@ type intervalList struct {
 // isSpeculative reports whether a mutation stands only for what a trigger or cascade might do.
 func (o *Operation) isSpeculative() bool { return o.hasFlag(flagIndirect) && o.hasFlag(flagUncertain) }
 
+// getListIndex returns 0 for a direct mutation, and 1 for an indirect one.
+func (o *Operation) getListIndex() int {
+	if o.isSpeculative() {
+		return 1
+	}
+	return 0
+}
+
 // addMutation takes the mutations by Start.
 func (l *mutationList) addMutation(index int32, mutation *Operation) {
 	intervals, end := &l.direct, mutation.End

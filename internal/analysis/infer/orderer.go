@@ -140,7 +140,6 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	} else if (from.flags|to.flags)&flagRelayed != 0 {
 		graded = grade{RuleTwoHops, Guess, BasisFeeder, 0}
 	}
-	o.group.noteEdge(from, to, graded)
 	if len(o.edges) >= edgeBatchSize && !o.group.isHoldingEdges {
 		o.edges = o.EmitEdges(o.edges)[:0]
 	}
@@ -163,7 +162,8 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 		edge.Label = to.Field
 	}
 	if o.group.isHoldingEdges {
-		o.group.edgeKeys = append(o.group.edgeKeys, labeled.Key)
+		isCertain := graded.confidence > Guess || isBefore(from, to)
+		o.group.held = append(o.group.held, heldEdge{labeled.Key, from.Start, to.Start, from.Thread, isCertain})
 	}
 }
 

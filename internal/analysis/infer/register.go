@@ -123,6 +123,10 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 	if analysis.producer >= 0 && !g.entries[current.start+analysis.producer].isTaken && mode != modeForced {
 		return false
 	}
+	// The register keeps this even if the operation does not fit, since it depends only on the earlier steps.
+	for operation.IsMutation() && int(current.firstPending) < len(current.runEnds) && g.entries[current.start+current.runEnds[current.firstPending].index].isTaken {
+		current.firstPending++
+	}
 	next := current.register
 	if len(current.sides) > 0 {
 		o.applyCovers(current, operation, &next)
@@ -222,9 +226,6 @@ func (o *Orderer) updateState(current *region, next *register, index int32, isRe
 // observer of that, has ended. A mutation and its observers are contiguous in any linearization.
 func (o *Orderer) isDeadEnd(current *region, state *register, mutation int32) bool {
 	operations, entries := o.group.getOperations(current), o.group.entries[current.start:current.end]
-	for int(state.firstPending) < len(current.runEnds) && entries[current.runEnds[state.firstPending].index].isTaken {
-		state.firstPending++
-	}
 	latest := &operations[entries[mutation].latestStart]
 	for _, other := range current.runEnds[state.firstPending:] {
 		if other.time >= latest.Start {

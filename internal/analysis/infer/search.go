@@ -24,6 +24,8 @@ const (
 	maxWork, workPerStep = 1 << 22, 256
 	// maxBacktrackDistance is the number of runs that backtracking may undo.
 	maxBacktrackDistance = 2048
+	// maxShortRunCount is the number of short parts of pipelines after which a search decides whether they are interleaved.
+	maxShortRunCount = 1024
 	// maxForcedShare is the number of operations per forced step below which a model is dropped.
 	maxForcedShare = 100
 )
@@ -130,22 +132,25 @@ func (o *Orderer) findLinearization() []int32 {
 		}
 	}
 	o.search.isFIFO, o.search.isInterleaved = queueSize > 0, false
-	if forcedCount := o.runSearch(); o.search.isFIFO && forcedCount*maxForcedShare > queueSize {
-		o.search.isFIFO = false
-		o.runSearch()
-	}
+	forcedCount := o.runSearch()
 	if o.spreadPipelines() {
-		o.runSearch()
+		forcedCount = o.runSearch()
+	}
+	if o.search.isFIFO && forcedCount*maxForcedShare > queueSize {
+		o.search.isFIFO = false
+		if o.runSearch(); o.spreadPipelines() {
+			o.runSearch()
+		}
 	}
 	return o.search.order
 }
 
 // runSearch fills search.order. Where no order explains the values it takes the request
-// that ended first, and it returns the number of such steps.
+// that ended first, and it returns the number of such steps. It stops early if spreadPipelines will restart it.
 func (o *Orderer) runSearch() (forcedCount int) {
 	s := &o.search
 	o.resetSearch()
-	for len(s.order) < len(s.sequence) {
+	for len(s.order) < len(s.sequence) && (s.shortRunCount < maxShortRunCount || !o.seemsInterleaved()) {
 		if len(s.order) >= s.levelSize {
 			s.level = levelStrict
 		}

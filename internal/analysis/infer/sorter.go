@@ -11,6 +11,7 @@ import (
 type Sorter struct {
 	keys    []sortKey
 	offsets []int32
+	times   []int64
 }
 
 // maxInsertionCount is the length up to which insertion is the fastest sort.
@@ -21,7 +22,7 @@ func (s *Sorter) SortOperations(operations []Operation) {
 	if len(operations) < 2 {
 		return
 	}
-	s.distributeKeys(operations)
+	s.distributeKeys(len(operations), func(index int) int64 { return operations[index].Start })
 	start := int32(0)
 	for _, end := range s.offsets {
 		if end-start > 1 {
@@ -43,26 +44,27 @@ func (s *Sorter) SortOperations(operations []Operation) {
 	}
 }
 
-// distributeKeys is a counting sort into one range of time for each operation. It leaves the end of each range in s.offsets.
-func (s *Sorter) distributeKeys(operations []Operation) {
+// distributeKeys is a counting sort into one range of time for each element. It leaves the end of each range in s.offsets.
+func (s *Sorter) distributeKeys(count int, getTime func(index int) int64) {
+	s.keys, s.offsets, s.times = slices.Grow(s.keys[:0], count)[:count], slices.Grow(s.offsets[:0], count)[:count], slices.Grow(s.times[:0], count)[:count]
 	first, last := int64(math.MaxInt64), int64(math.MinInt64)
-	for index := range operations {
-		first, last = min(first, operations[index].Start), max(last, operations[index].Start)
+	for index := range s.times {
+		s.times[index] = getTime(index)
+		first, last = min(first, s.times[index]), max(last, s.times[index])
 	}
-	rangesPerNanosecond := float64(len(operations)-1) / (float64(uint64(last-first)) + 1)
+	rangesPerNanosecond := float64(count-1) / (float64(uint64(last-first)) + 1)
 	findRange := func(time int64) int { return int(float64(uint64(time-first)) * rangesPerNanosecond) }
-	s.keys, s.offsets = slices.Grow(s.keys[:0], len(operations))[:len(operations)], slices.Grow(s.offsets[:0], len(operations))[:len(operations)]
 	clear(s.offsets)
-	for index := range operations {
-		s.offsets[findRange(operations[index].Start)]++
+	for _, time := range s.times {
+		s.offsets[findRange(time)]++
 	}
 	total := int32(0)
 	for index, count := range s.offsets {
 		s.offsets[index], total = total, total+count
 	}
-	for index := range operations {
-		offset := &s.offsets[findRange(operations[index].Start)]
-		s.keys[*offset] = sortKey{operations[index].Start, int32(index)}
+	for index, time := range s.times {
+		offset := &s.offsets[findRange(time)]
+		s.keys[*offset] = sortKey{time, int32(index)}
 		*offset++
 	}
 }

@@ -56,12 +56,17 @@ type openUnit struct {
 	request, connection uint32
 }
 
-// spreadPipelines reports whether the last search had to cut many pipelines into short parts. The server then
-// interleaves their requests, so it spreads their estimated effects over their round trips.
-func (o *Orderer) spreadPipelines() bool {
+// seemsInterleaved reports whether the search has had to cut many pipelines into short parts.
+func (o *Orderer) seemsInterleaved() bool {
 	const unitsPerShortRun = 32
+	s := &o.search
+	return s.shortRunCount >= minRunSize && s.shortRunCount*unitsPerShortRun >= int(s.admittedCount) && len(o.group.estimates) == 0 && !s.hasLongUnits
+}
+
+// spreadPipelines reports seemsInterleaved. If so, it spreads the estimated effects of each pipeline over its round trip.
+func (o *Orderer) spreadPipelines() bool {
 	s, g := &o.search, &o.group
-	if s.shortRunCount < minRunSize || s.shortRunCount*unitsPerShortRun < len(s.units) || len(g.estimates) > 0 || s.hasLongUnits {
+	if !o.seemsInterleaved() {
 		return false
 	}
 	s.isInterleaved, g.estimates = true, make([]int64, len(g.operations))
