@@ -171,6 +171,8 @@ var getRemovalPattern = compileLazily(`^(unlink|rmdir|rename)`)
 func (g *conflictGraph) listFileChanges(subject *operation, other alternative) []counterfactual.Changes {
 	value := g.getAlternativeValue(other)
 	switch {
+	case subject.isLink:
+		return nil
 	case other.isSuccess:
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.access}}}
 	case subject.IsWide(): // a listing

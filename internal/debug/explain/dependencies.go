@@ -144,7 +144,7 @@ func (g *conflictGraph) haveCommonToken(claim, action *request) bool {
 // findObservedWrite matches a write-read dependency: B writes, and A reads that state.
 func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) *finding {
 	before, after := splitAt(g.listVersions(read), read.getStatePosition())
-	write := findLast(before, (*operation).isWrite)
+	write := findLast(before, func(other *operation) bool { return other.isWrite() && !read.ignoresUpdate(other) })
 	if write == nil || g.isSameActor(write.request, read.request) || read.hasMissed(write) {
 		return nil
 	}
@@ -231,7 +231,7 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 // findLaterWrite matches a read-write dependency: A reads, and B then writes with nothing recorded between them.
 func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *finding {
 	_, after := g.listNeighbors(read)
-	write := findFirst(after, (*operation).isWrite)
+	write := findFirst(after, func(other *operation) bool { return other.isWrite() && !read.ignoresUpdate(other) })
 	if !read.isRead() || write == nil || g.isSameActor(write.request, read.request) || read.hasObserved(write) || read.isBlocking && write.getEndTime().Before(read.replyTime) ||
 		write.hasUnknownFootprint() && write.outcome != protocol.OutcomeAcknowledged || g.isRecordedBefore(ctx, read.request, write.request) {
 		return nil

@@ -104,7 +104,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		if found.subject != nil {
 			i.effects[found.subject.request] = max(i.effects[found.subject.request], outcome.effect)
 		}
-		if outcome.effect == effectNone && (!isInformative || found.fault != nil && found.subject != nil && (found.subject.isOpaque || !isExact && len(outcome.writes) > 0)) {
+		if outcome.effect == effectNone && (!isInformative || found.fault != nil && i.isMissedByLaterRead(found.fault.request) || found.fault != nil && found.subject != nil && (found.subject.isOpaque || !isExact && len(outcome.writes) > 0)) {
 			outcome.effect = effectUnknown
 		}
 		if outcome.effect > found.effect {
@@ -148,6 +148,14 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 			}
 		}
 	}
+}
+
+// isMissedByLaterRead reports whether a success in place of an error would have changed a later reply, which a stand-in gives as recorded. failed may be nil.
+func (i *investigation) isMissedByLaterRead(failed *request) bool {
+	return failed != nil && slices.ContainsFunc(i.observations, func(later *request) bool {
+		read := findLast(later.operations, (*operation).isRead)
+		return later.channelID == failed.channelID && later.position > failed.position && read != nil && !read.isImplicitRead() && len(i.listLostChanges(failed, read)) > 0
+	})
 }
 
 // runChange is followChange, in which a script that stops short of the failure has not avoided it.

@@ -1,8 +1,10 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"syscall"
 	"time"
@@ -64,7 +66,24 @@ func (e *Explainer) loadFileContents(ctx context.Context, requests []*request) (
 		}
 	}
 	trackFileWrites(requests, getTransfer)
-	return joinFileReads(requests, getTransfer), err
+	requests = joinFileReads(requests, getTransfer)
+	for _, current := range requests {
+		current.addLinkRead()
+	}
+	return requests, err
+}
+
+// addLinkRead adds the read of the symbolic link through which a file was opened: the part in which the named path differs from the file's.
+func (r *request) addLinkRead() {
+	if r.linkPath == "" || r.hasMutation() {
+		return
+	}
+	link, target := r.linkPath, r.operations[0].target
+	for path.Base(link) == path.Base(target) && len(link) > 1 && len(target) > 1 {
+		link, target = path.Dir(link), path.Dir(target)
+	}
+	read := protocol.Operation{Kind: protocol.KindRead, Key: []byte(link), Value: protocol.NewValue([]byte(target))}
+	r.operations = append(r.operations, &operation{Operation: read, request: r, target: link, isLink: true})
 }
 
 func isOpenCall(call event.Call) bool {
@@ -155,12 +174,13 @@ func joinFileReads(requests []*request, getTransfer func(*request) *fileTransfer
 			}
 			joined, open, openIndex, isAtEnd = append(joined, current), read, len(joined), false
 		}
+		open.linkPath = cmp.Or(open.linkPath, current.linkPath)
 		if transfer.isSequential && !isAtEnd {
 			open.received = append(open.received, transfer.payload...)
 			open.Value, isAtEnd = protocol.NewValue(open.received), len(transfer.payload) == 0
 		}
 		if isContinued && isRead && len(open.received) == len(transfer.payload) && open.formatCallName() != current.formatCallName() {
-			current.firstAccess, current.received, read.Value = open.firstAccess, open.received, open.Value
+			current.firstAccess, current.received, current.linkPath, read.Value = open.firstAccess, open.received, open.linkPath, open.Value
 			joined[openIndex], open = current, read
 		}
 	}

@@ -2,17 +2,12 @@ package explain
 
 import (
 	"bytes"
-	"context"
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 	"time"
 
-	"reprise/internal/analysis/causal"
-	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
 
@@ -22,13 +17,15 @@ var getQuotationPattern = compileLazily(`'([^'\n]{2,80})'|"([^"\n]{2,80})"`)
 func (i *investigation) listInputs(count int) (reads []*operation) {
 	for _, observed := range i.observations {
 		read := findLast(observed.operations, func(own *operation) bool {
-			return own.isRead() && !own.isBookkeeping() && own.Extent != protocol.ExtentDescendants
+			return own.isRead() && !own.isBookkeeping() && !own.isLink && own.Extent != protocol.ExtentDescendants
 		})
 		if observed.isOpaque && !observed.hasMutation() {
 			read = getMainOperation(observed)
 		}
-		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || read.isOnLock() || observed.isFile && (read.Value.State != protocol.StateKnown && (read.Value.State != protocol.StateUnknown || !i.hasOtherWriter(read)) || strings.HasPrefix(read.target, "/etc/") && len(reads) > 0) ||
-			slices.ContainsFunc(reads, func(later *operation) bool { return later.target == read.target && later.channelID == read.channelID }) {
+		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || read.isOnLock() || observed.isFile && (read.Value.State != protocol.StateKnown && (read.Value.State != protocol.StateUnknown || !i.hasOtherWriter(read)) || strings.HasPrefix(read.target, "/etc/") && (len(reads) > 0 || observed.id.Process != i.failure.ID.Process)) ||
+			slices.ContainsFunc(reads, func(later *operation) bool {
+				return later.channelID == read.channelID && (later.target == read.target || len(observed.operations) == 0 && bytes.Equal(later.received, observed.received))
+			}) {
 			continue
 		}
 		if reads = append(reads, read); len(reads) == count {
@@ -72,25 +69,6 @@ func (i *investigation) listInputFindings() (findings []*finding) {
 		}
 	}
 	return findings
-}
-
-// explainFailedProgram matches a child that passed on its error without having heard from a peer, a shared file or another process.
-func (i *investigation) explainFailedProgram() *finding {
-	origin := i.failure.getOrigin()
-	process := &i.Processes[origin.id.Process]
-	if len(i.failure.chain) == 1 || len(origin.lines)+len(origin.diagnostics) == 0 || len(i.failure.Output) == 0 || isSignaled(process) || len(process.Argv) == 0 {
-		return nil
-	}
-	received, err := i.listRecentEdges(origin.id, origin.id.Number, func(edge *causal.Edge) bool { return edge.Rule != infer.RuleForkStart })
-	if err != nil || len(received) > 0 || slices.ContainsFunc(i.observations, func(observed *request) bool {
-		return observed.id.Process == origin.id.Process && (!observed.isFile || i.hasOtherWriter(getMainOperation(observed)))
-	}) || slices.ContainsFunc(i.listInputs(maxSpanLength), func(read *operation) bool {
-		return len(read.Value.Bytes) > 1 && containsWord(strings.Join(process.Argv, " "), strings.TrimSpace(string(read.Value.Bytes)))
-	}) {
-		return nil
-	}
-	return &finding{kind: KindError, notes: map[*request]string{}, evidence: evidence{isLast: true}, description: fmt.Sprintf("%s (%s) %s before it used any peer: %s",
-		i.Formatter.FormatText(path.Base(process.Argv[0])), i.GetProcessName(origin.id.Process), inspect.FormatEnd(process.WaitStatus), i.failure.Output[0])}
 }
 
 var getComputationErrorPattern = compileLazily(`(?m)^(Type|ZeroDivision|Index|Key|Value|Attribute|UnboundLocal|Recursion|Overflow|Unicode\w+)Error\b`)
@@ -186,26 +164,6 @@ func (i *investigation) explainInput(decisive *dependence, findings []*finding) 
 	found := i.newFinding(UnexpectedValue, read, "The failure depends on %s. %s", value, i.describeSource(read, decisive.Field))
 	found.subject = read
 	return found.addNote(read, "decides the failure")
-}
-
-// findIgnoredError matches a read of a state that the script had tried to change, in a request that the peer refused. It may return nil.
-func (i *investigation) findIgnoredError(ctx context.Context, read *operation) *finding {
-	earlier, _ := i.listActorRequests(read.request, maxObservationCount)
-	tokens := i.listRareTokens(read.request)
-	for _, own := range earlier {
-		attempt := getMainOperation(own)
-		if own.channelID != read.channelID || own.isFile || !mayOverlap(attempt, read) && (!attempt.isGuessed && !attempt.isRejected() || countTokens(own, tokens) == 0) {
-			continue
-		} else if !attempt.isRejected() && attempt.isWrite() && mayOverlap(attempt, read) || own.formatSent() == read.formatSent() {
-			return nil
-		} else if attempt.isRejected() && !getQueryPattern().MatchString(own.summary) {
-			found := i.explainFailedReply(ctx, own, i.getScriptName(own))
-			found.description = fmt.Sprintf("%s. %s went on, and then read the state without that change: %s", strings.TrimRight(found.description, "."), i.getScriptName(own), read.summary)
-			found.subject, found.alternatives, found.isNamed = read, []alternative{{restored: attempt}}, false
-			return found.addNote(read, "lacks the change")
-		}
-	}
-	return nil
 }
 
 // describeSource says which write made the value of a read. field, if not empty, is the part that matters.

@@ -16,6 +16,9 @@ import (
 // another. When a peer's answer is known to have changed between two requests, the change was made by one of the
 // requests between them, or by nobody that was recorded. This file ranks those requests without relying on footprints.
 
+// maxInterferenceCount bounds the requests of other actors that a finding shows.
+const maxInterferenceCount = 3
+
 // affinity says how plausibly a request changed what another one saw.
 type affinity uint8
 
@@ -37,7 +40,6 @@ type interference struct {
 
 // findInterference returns what other actors changed between two requests that saw different states, or nil. observer is the one of the two whose actor is affected.
 func (g *conflictGraph) findInterference(earlier, later, observer *request) *interference {
-	const maxRequestCount = 3
 	found, tokens := &interference{}, g.listIdentifyingTokens(earlier, later)
 	ownRequests, _ := g.listActorRequests(observer, maxObservationCount)
 	for _, other := range g.requests[max(min(earlier.position+1, later.position), later.position-maxSearchDistance):later.position] {
@@ -69,7 +71,7 @@ func (g *conflictGraph) findInterference(earlier, later, observer *request) *int
 		return nil
 	}
 	found.isOneActor = !slices.ContainsFunc(found.requests, func(other *request) bool { return !g.isSameActor(other, found.requests[0]) })
-	found.requests = found.requests[max(len(found.requests)-maxRequestCount, 0):]
+	found.requests = found.requests[max(len(found.requests)-maxInterferenceCount, 0):]
 	return found
 }
 
@@ -156,16 +158,79 @@ func (g *conflictGraph) addChangeBeforeError(found *finding, failed *request) {
 			slices.ContainsFunc(listTokens(getBody(own.received)), func(token string) bool { return isIssuedToken(token, own, failed) }))
 	})
 	if index < 0 {
+		g.addChangesOfSharedState(found, failed)
 		return
 	}
 	between := g.findInterference(earlier[index], failed, failed)
-	if between == nil || between.affinity < affinityUnknown {
+	if between == nil || between.affinity < affinityUnknown || failed.isFailed() && !failed.isOpaque && !bytes.HasPrefix(failed.received, []byte("HTTP/")) {
 		return
 	}
 	found.notes[earlier[index]] = cmp.Or(found.notes[earlier[index]], "is accepted")
 	found.description = fmt.Sprintf("%s. It had accepted %s %s earlier. In between, %s, which may have caused the refusal.", strings.TrimRight(found.description, "."),
 		earlier[index].formatSent(), g.describeDuration(earlier[index].sendTime, failed.sendTime), g.describeInterference(between, failed))
 	found.addInterference(between, "comes in between")
+}
+
+// addChangesOfSharedState names the changes of other actors that a refused command without operands, such as commit, would have applied.
+func (g *conflictGraph) addChangesOfSharedState(found *finding, failed *request) {
+	if len(strings.Fields(failed.formatSent())) != 1 || !failed.isOpaque && !slices.ContainsFunc(failed.operations, func(own *operation) bool { return own.IsWide() }) {
+		return
+	}
+	pending := &interference{}
+	for _, other := range slices.Backward(g.requests[max(failed.position-maxSearchDistance, 0):failed.position]) {
+		if other.channelID != failed.channelID || other.isFailed() {
+			continue
+		} else if other.formatSent() == failed.formatSent() || len(pending.requests) == maxInterferenceCount {
+			break
+		} else if other.hasMutation() && !g.isSameActor(other, failed) {
+			pending.requests = slices.Insert(pending.requests, 0, other)
+		}
+	}
+	if len(pending.requests) > 0 {
+		found.description = fmt.Sprintf("%s. Before it, %s, with no %s after that, which may have caused the refusal.", strings.TrimRight(found.description, "."), g.describeInterference(pending, failed), failed.formatSent())
+		found.addInterference(pending, "is still pending")
+	}
+}
+
+// findInterleavedCommand matches a query of a peer without a decoder, after commands of the script between which another actor sent
+// one of unknown effect. A peer with one context for all its clients then applies the script's later commands elsewhere. It may return nil.
+func (g *conflictGraph) findInterleavedCommand(query *request) *finding {
+	if !query.isOpaque || query.mayHaveWritten() || query.isFailed() || query.received == nil {
+		return nil
+	}
+	commands := g.listOwnCommands(query)
+	if len(commands) < 2 {
+		return nil
+	}
+	first, last := commands[len(commands)-1], commands[0]
+	between := g.findInterference(first, last, query)
+	if between == nil || between.affinity < affinityUnknown {
+		return nil
+	}
+	read := getMainOperation(query)
+	found := g.newCycle(WriteCycle, read, "The commands of two scripts interleaved on %s: between %s's %s and its %s, %s.", display.Escape(query.channel), g.getActorName(query, between.requests[0]),
+		first.formatSent(), last.formatSent(), g.describeInterference(between, query))
+	for _, command := range commands {
+		found.notes[command] = ""
+	}
+	found.subject, found.isGuess, found.isAmbiguous = read, true, !between.isOneActor
+	return found.addInterference(between, "comes in between").addNote(read, "sees the result")
+}
+
+// listOwnCommands returns the last requests that may have changed the peer of a query and that its script made since its previous query there, latest first.
+func (g *conflictGraph) listOwnCommands(query *request) (commands []*request) {
+	const maxCommandCount = 6
+	earlier, _ := splitRequests(g.byScript[g.GetScriptIndex(query.id.Process)], query)
+	for _, own := range slices.Backward(earlier[max(len(earlier)-maxSearchDistance, 0):]) {
+		if own.channelID != query.channelID || own.isNotification || !g.isSameActor(own, query) {
+			continue
+		} else if len(commands) == maxCommandCount || !own.mayHaveWritten() && len(commands) > 0 {
+			break
+		} else if own.mayHaveWritten() {
+			commands = append(commands, own)
+		}
+	}
+	return commands
 }
 
 // isIssuedToken reports whether a peer made up a value in its reply to one request, and the script sent it back in another.

@@ -31,6 +31,8 @@ var (
 	// getDefectPattern matches the exceptions that no input should cause.
 	getDefectPattern = compileLazily(`(?m)^(NameError|SyntaxError|IndentationError|ImportError|ModuleNotFoundError|ReferenceError|AttributeError: module|` +
 		`TypeError: [\w.<>]+\(\) (takes|missing|got an))\b|: command not found$|: unbound variable$|: syntax error|^Undefined subroutine|^invalid command name`)
+	// getTrailerPattern matches the lines that follow an error message: the frames of Node, Java and Ruby, and the advice of git.
+	getTrailerPattern = compileLazily(`^(\s+(at|from) |hint: |Node\.js v|\s*[}\]]\s*$)`)
 	// getSecondaryPattern matches the line before a traceback that did not end the script.
 	getSecondaryPattern = compileLazily(`^(Exception ignored|Exception in thread|Error in atexit|Task was destroyed|Fatal error on|future: )`)
 )
@@ -85,7 +87,10 @@ func (e *Explainer) addMessage(failure *Failure, processIndex int, lines []inspe
 		}
 		failure.tracebackAccesses[processIndex] = lines[start].Access
 	} else {
-		end = len(lines)
+		for end = len(lines); end > 1 && getTrailerPattern().Match(lines[end-1].Payload); {
+			end--
+		}
+		lines = lines[:end]
 		start = slices.IndexFunc(lines, func(line inspect.OutputLine) bool { return line.Access == lines[end-1].Access })
 		if exception, shown = start, lines[end-1:]; isOnStderr(lines[0]) {
 			shown = lines[max(end-maxMessageLineCount, 0):]

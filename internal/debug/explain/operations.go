@@ -53,7 +53,7 @@ func (o *operation) isWrite() bool {
 	case protocol.KindExpire, protocol.KindSubscribe, protocol.KindUnsubscribe, protocol.KindUnlock:
 		return false
 	default:
-		return o.Kind.IsMutation() && o.outcome != protocol.OutcomeFailed && !(o.isOpaque && o.isFailed()) && !o.isOnLock() && !o.IsIndirect
+		return o.Kind.IsMutation() && o.outcome != protocol.OutcomeFailed && (!o.isOpaque || !o.isFailed()) && !o.isOnLock() && !o.IsIndirect
 	}
 }
 
@@ -95,6 +95,13 @@ func (o *operation) isRowCreation(row *operation) bool {
 func (o *operation) isImplicitRead() bool {
 	return o.isRead() && o.Rejection == protocol.RejectionNone && o.Value.State != protocol.StateAbsent && o.hasMutation() && !o.isFile && !getSelectPattern().MatchString(o.summary) &&
 		(o.KeyColumns != "" || len(o.Key) == 0)
+}
+
+// ignoresUpdate reports whether the operation is a query that names its columns, and write updates another column.
+func (o *operation) ignoresUpdate(write *operation) bool {
+	query := strings.ToLower(string(o.sent))
+	return len(write.Field) > 0 && !write.isInsert() && getSelectPattern().MatchString(o.summary) && strings.Contains(query, "select") &&
+		!strings.Contains(query, "*") && !containsWord(query, strings.ToLower(string(write.Field)))
 }
 
 // hasObserved reports whether the operation returned what write installed.

@@ -93,7 +93,7 @@ func (i *investigation) searchDependence(ctx context.Context, read *operation) *
 		mutation := mutations[index]
 		changes := newReplyChange(read.request, read.received, mutation.Reply)
 		if read.isFile {
-			changes = counterfactual.Changes{Files: []counterfactual.FileChange{{Path: read.target, Content: mutation.Reply}}}
+			changes = counterfactual.Changes{Files: []counterfactual.FileChange{{Path: read.operations[0].target, Content: mutation.Reply}}}
 		} else if len(mutation.Reply) == 0 || read.received == nil {
 			continue
 		}
@@ -101,6 +101,12 @@ func (i *investigation) searchDependence(ctx context.Context, read *operation) *
 		// A garbled input changes the error of any script that parses it. Only the value that the error is about counts.
 		if outcome.effect == effectMessage && !containsWord(i.failure.summary, mutation.Old) || outcome.effect == effectLine {
 			outcome.effect = map[bool]effect{true: effectLine}[mutation.IsAddition && len(i.failure.tracebackAccesses) > 0]
+		}
+		// A value that makes the script end early avoids any failure.
+		if outcome.effect == effectPassed && slices.ContainsFunc(i.observations, func(later *request) bool {
+			return slices.Contains(outcome.skipped, later.getAccessID()) && !later.isFile && later.channelID != read.channelID && !later.hasMutation() && (later.replyAccess == 0 || i.isSubstantial(later))
+		}) {
+			outcome.effect = effectUnknown
 		}
 		// A tool such as git reads many files of its own, and takes another path if any of them is garbled.
 		if outcome.effect == effectAvoided && read.isFile && read.id.Process != i.failure.ID.Process {
@@ -117,7 +123,7 @@ func (i *investigation) searchDependence(ctx context.Context, read *operation) *
 }
 
 // getLiteralPattern matches a literal, with the operator before it if that compares.
-var getLiteralPattern = compileLazily(`((?:[=!<>]=|[<>]|\b(?:eq|ne|in|ge|le|gt|lt))\s*[(\[]*\s*)?b?(?:"([^"\\$]{1,64})"|'([^'\\]{1,64})'|\b([0-9]{1,15})\b)`)
+var getLiteralPattern = compileLazily(`((?:[=!<>]=|[<>]|\b(?:eq|ne|in|ge|le|gt|lt))\s*[(\[]*\s*)?b?(?:"([^"\\$]{1,64})"|'([^'\\]{1,64})'|\b([0-9]{1,15})\b|([[:alpha:]][\w-]*) \]\]?)`)
 
 // listExpectedValues returns what the script may have expected of a read: the values that it had written there, the words of a
 // message that quotes the read, and the literals of its code, nearest first to the line that failed or to one that names the key.
@@ -151,7 +157,7 @@ func (i *investigation) listExpectedValues(ctx context.Context, read *operation)
 			}
 			distance := file.measureDistanceToFailure(index)
 			for _, match := range getLiteralPattern().FindAllStringSubmatch(line, -1) {
-				if text := match[2] + match[3] + match[4]; match[1] != "" {
+				if text := match[2] + match[3] + match[4] + match[5]; match[1] != "" {
 					literals = append(literals, literal{text, 2 * min(distance, keyDistance+1)})
 				} else if distance <= maxPlainDistance && !strings.Contains(i.failure.summary, text) {
 					literals = append(literals, literal{text, 2*distance + 1})

@@ -208,7 +208,11 @@ func (p *propagation) passWrite(sender int, write counterfactual.Write) {
 
 // passThroughService changes the later replies that returned the value of a request, and reports whether it could change them all.
 func (p *propagation) passThroughService(sender int, write counterfactual.Write) (isPassed bool) {
-	isPassed = true
+	// A stand-in gives a changed query its recorded reply, and does not know what a changed command does to later ones.
+	changed := p.findRequest(changedWrite{write, sender})
+	isPassed = changed == nil || changed.hasMutation() && !changed.isRefused() && !(changed.isOpaque && slices.ContainsFunc(p.observations, func(later *request) bool {
+		return later.channelID == changed.channelID && later.position > changed.position && !later.hasMutation()
+	})) || changed.transaction.ID != 0 && !changed.isRefused() && !getQueryPattern().MatchString(changed.summary)
 	for _, pair := range p.listReadsBack(sender, write.Accesses) {
 		written, read := pair[0], pair[1]
 		var changes []counterfactual.Changes

@@ -19,7 +19,7 @@ var (
 	getComputedValuePattern = compileLazily("(?i)=\\s*\\(?[a-z_\"`][\\w.\"`]*\\s*[-+*/|(]|\\bselect\\b")
 	getLockNamePattern      = compileLazily(`(?i)(^|[^a-z])(lock|lease|mutex|exclusive)s?([^a-z]|$)`)
 	// getTextErrorPattern matches a line in which a peer without a decoder reports an error.
-	getTextErrorPattern = compileLazily(`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d\b)`)
+	getTextErrorPattern = compileLazily(`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d[ -][[:alpha:]])`)
 )
 
 // isFailed reports whether the peer answered with an error.
@@ -54,8 +54,10 @@ func (r *request) violatesCheckByItself() bool {
 
 // explainRejection returns the request of another actor that made the peer refuse one, or nil.
 func (g *conflictGraph) explainRejection(ctx context.Context, rejected *operation) *finding {
-	if !rejected.isConflict() || rejected.violatesCheckByItself() {
+	if rejected.violatesCheckByItself() {
 		return nil
+	} else if !rejected.isConflict() {
+		return g.findUnstatedConflict(ctx, rejected)
 	}
 	found := g.findDuplicateRetry(rejected)
 	if found == nil && !rejected.isOnLock() {
@@ -77,6 +79,21 @@ func (g *conflictGraph) explainRejection(ctx context.Context, rejected *operatio
 		found.isUnattributed = (found.kind == WriteConflict || found.kind == CheckThenAct) && (rejected.Rejection == protocol.RejectionConstraint || rejected.IsWide() && !found.isCycle)
 		g.blameBrokenLock(found)
 	}
+	return found
+}
+
+// findUnstatedConflict matches an error that gives no reason, if the script had read the refused value and another actor then sent the same one.
+func (g *conflictGraph) findUnstatedConflict(ctx context.Context, rejected *operation) *finding {
+	if status := getStatusPattern().FindSubmatch(rejected.received); rejected.isFile || !rejected.isOpaque && (status == nil || !slices.Contains([]string{"400", "422", "500"}, string(status[1]))) {
+		return nil
+	}
+	found := g.findRejectingWrite(ctx, rejected)
+	if found == nil || !found.isCycle || !slices.ContainsFunc(found.listRequests(), func(other *request) bool {
+		return !g.isSameActor(other, rejected.request) && other.formatCallName() == rejected.formatCallName() && g.haveCommonValue(rejected.request, other)
+	}) {
+		return nil
+	}
+	found.subject, found.alternatives, found.isUnattributed = rejected, []alternative{{isSuccess: true, isExact: true}}, true
 	return found
 }
 

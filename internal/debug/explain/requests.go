@@ -42,6 +42,8 @@ type request struct {
 	sent, received []byte
 	receivedSize   int64
 	operations     []*operation
+	// linkPath is traffic.FileUse.LinkPath.
+	linkPath string
 	// summary is masked and escaped, as in `GET vlan/12 -> "7"`.
 	summary string
 
@@ -59,6 +61,8 @@ type operation struct {
 	target string
 	// isGuessed marks an operation that was taken from the words of a request, not from a decoder.
 	isGuessed bool
+	// isLink marks the read of a symbolic link on the path of a file.
+	isLink bool
 }
 
 // getAccessID returns the access by which edges name the request.
@@ -104,7 +108,7 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 		thread: decoded.Send.First.Thread, connection: connection.Number, clientProcess: connection.ClientProcess, channelID: connection.Channel.ID, channel: connection.Channel.Name,
 		outcome: decoded.Outcome, transaction: decoded.Transaction, isBlocking: decoded.IsBlocking, isOpaque: decoded.IsOpaque,
 		isFile: connection.Channel.IsFile, isEncrypted: connection.IsTLS || connection.IsSSH, isNotification: decoded.IsNotification,
-		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), summary: e.SummarizeRequest(decoded)}
+		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), summary: e.SummarizeRequest(decoded), linkPath: decoded.File.LinkPath}
 	if !kept.isFile {
 		kept.address, kept.local = connection.Endpoint.Address.String(), connection.Local
 	}
@@ -119,7 +123,7 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 		if decoded.File.IsListing {
 			shortened = protocol.Operation{Kind: protocol.KindRead, Key: append(slices.Clip(shortened.Key), '/'), Extent: protocol.ExtentPrefix}
 		}
-		kept.operations = append(kept.operations, &operation{shortened.Clone(), kept, shortened.FormatTarget(), len(decoded.Request.Operations) == 0})
+		kept.operations = append(kept.operations, &operation{Operation: shortened.Clone(), request: kept, target: shortened.FormatTarget(), isGuessed: len(decoded.Request.Operations) == 0})
 	}
 	return kept
 }

@@ -54,8 +54,8 @@ func (i *investigation) addSteps(ctx context.Context, explanation *Explanation) 
 	}
 	steps := found.accessSteps
 	if fed := found.feeds; fed != nil {
-		if steps = fed.accessSteps; fed.fault.request != nil {
-			steps = append(steps, i.newRequestStep(fed.fault.request, "fails"))
+		if steps = slices.Concat(steps, fed.accessSteps); fed.getSymptomAccess().request != nil {
+			steps = append(steps, i.newRequestStep(fed.getSymptomAccess().request, "decides the failure"))
 		}
 	}
 	for _, step := range steps {

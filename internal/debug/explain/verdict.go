@@ -2,16 +2,11 @@ package explain
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/analysis/protocol"
-	"reprise/internal/base/parallel"
 	"reprise/internal/replay/counterfactual"
 )
 
@@ -43,7 +38,9 @@ type evidence struct {
 	isHousekeeping bool
 	// isUnattributed means that the peer's error does not say that it refused a request because of another one.
 	isUnattributed bool
-	// feeds is the error whose request has the value that was read, or nil.
+	// isProgram marks the error with which a child ended.
+	isProgram bool
+	// feeds is the symptom that the finding leads to, or nil.
 	feeds *finding
 
 	// effect is the strongest of the trials, and bestChanges what caused it.
@@ -59,238 +56,6 @@ type evidence struct {
 	isProbed bool
 	// isDissolved means that the writer of a cycle did not use its stale read.
 	isRefuted, isDissolved bool
-}
-
-// investigation is the search for the cause of one failure.
-type investigation struct {
-	*conflictGraph
-	failure   *Failure
-	ancestors []*ancestor
-	// traces are those of the ancestors that belong to the failing script.
-	traces []*trace
-	// observations are the requests whose replies may have led to the failure, latest first.
-	observations []*request
-	readCount    int
-
-	// mutex is held by the series of trials that is not waiting for a replay.
-	mutex    sync.Mutex
-	controls map[string]*counterfactual.Result
-	// commonStarts holds, for a long process, the access from which all its trials start.
-	commonStarts map[int]uint64
-	// effects holds the strongest effect of any change of each reply.
-	effects map[*request]effect
-	// deadline ends the experiments. It is zero before the first.
-	deadline time.Time
-	// isCombined means that only the findings with a request of another run are considered.
-	isCombined bool
-	codeFiles  []*codeFile
-	// trialProblem says why a trial could not run.
-	trialProblem string
-}
-
-// startInvestigation reads what a failure may depend on.
-func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) (i *investigation, err error) {
-	i = &investigation{effects: map[*request]effect{}, commonStarts: map[int]uint64{}, controls: map[string]*counterfactual.Result{}}
-	e.reportProgress("reading the failed script")
-	if i.failure, err = e.readFailure(ctx, id); err != nil {
-		return nil, err
-	}
-	if i.ancestors, err = e.listAncestors(i.failure); err != nil {
-		return nil, err
-	}
-	observations, err := e.loadObservations(ctx, i.failure, i.ancestors)
-	if err != nil {
-		return nil, err
-	}
-	processIndexes, err := e.selectProcesses(observations)
-	if err != nil {
-		return nil, err
-	}
-	e.reportProgress(fmt.Sprintf("reading the requests of %d processes", len(processIndexes)))
-	if i.traces, err = e.readTraces(ctx, i.failure, i.ancestors); err != nil {
-		return nil, err
-	}
-	scope := graphScope{processIndexes, newFootprintSelector(observations), i.failure.Time}
-	if len(observations) > 0 {
-		scope.focus = observations[0].sendTime
-	}
-	if i.conflictGraph, err = e.loadGraph(ctx, scope); err != nil {
-		return nil, err
-	}
-	i.readCount = len(processIndexes)
-	for _, observed := range observations {
-		requests := i.byScript[e.GetScriptIndex(observed.id.Process)]
-		for _, candidate := range slices.Backward(requests) {
-			if candidate.id == observed.id {
-				i.observations = append(i.observations, candidate)
-				break
-			}
-		}
-	}
-	slices.SortStableFunc(i.observations, func(first, second *request) int { return second.sendTime.Compare(first.sendTime) })
-	return i, nil
-}
-
-// readTraces returns the traces of the ancestors that belong to the failing script.
-func (e *Explainer) readTraces(ctx context.Context, failure *Failure, ancestors []*ancestor) ([]*trace, error) {
-	own := slices.DeleteFunc(slices.Clone(ancestors), func(current *ancestor) bool {
-		return e.GetScriptIndex(current.id.Process) != e.GetScriptIndex(failure.ID.Process)
-	})
-	return parallel.MapSlice(ctx, own, func(ctx context.Context, current *ancestor) (*trace, error) {
-		if index := slices.IndexFunc(failure.chain, func(link *trace) bool { return link.id.Process == current.id.Process }); index >= 0 {
-			return failure.chain[index], nil
-		}
-		return e.readTrace(ctx, current.id)
-	})
-}
-
-// listValueFindings returns the findings for the values that the failing script and its sources read, latest first.
-func (i *investigation) listValueFindings(ctx context.Context, faults []*finding) (findings []*finding) {
-	words, isSeen, isLast := listMessageWords(i.failure.summary), map[string]bool{}, !i.failure.isKilled
-	isShared := func(found *finding) bool { return !found.isHousekeeping }
-	for _, observed := range i.observations {
-		if slices.ContainsFunc(faults, func(found *finding) bool {
-			return found.subject != nil && (found.subject.request == observed || found.subject.summary == observed.summary && i.isRetryOf(found.subject.request, observed))
-		}) {
-			continue
-		}
-		var own []*finding
-		for _, subject := range slices.Backward(observed.operations[:min(len(observed.operations), maxObservationCount)]) {
-			if subject.isBookkeeping() || subject.isImplicitRead() {
-				continue
-			}
-			for _, found := range i.listFindings(ctx, subject) {
-				if found.kind == WriteCycle && !i.hasReadAllWrites(found) {
-					continue
-				}
-				found.isNamed = words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.key]
-				own = append(own, found)
-			}
-		}
-		if read := findLast(observed.operations, (*operation).isRead); read != nil && !observed.hasMutation() && !observed.isFailed() && !observed.isFile {
-			if found := i.findIgnoredError(ctx, read); found != nil {
-				own = append([]*finding{found}, own...)
-			}
-		}
-		isVague := !slices.ContainsFunc(own, func(found *finding) bool {
-			return found.isCycle || found.lost == nil || !found.lost.hasUnknownFootprint()
-		})
-		if isVague && !observed.isFile && observed.received != nil && !observed.hasMutation() && len(findings) < maxSpanLength && (observed.isOpaque || isLast || len(own) > 0) {
-			own = append(own, i.listCopiedTokenFindings(ctx, observed)...)
-		}
-		if found := i.findRepeatedCommand(observed); found != nil && !slices.ContainsFunc(own, func(known *finding) bool { return known.kind == DuplicateRetry }) {
-			own = append(own, found)
-		}
-		for _, found := range own {
-			if identity := fmt.Sprint(found.kind, found.description, observed.id); !isSeen[identity] {
-				isSeen[identity], found.isLast, found.isHousekeeping = true, isLast, i.isHousekeeping(found)
-				findings = append(findings, found)
-			}
-		}
-		isLast = isLast && !(i.isSubstantial(observed) && (observed.isOpaque && !observed.hasMutation() || slices.ContainsFunc(observed.operations, func(subject *operation) bool {
-			return subject.isRead() && !subject.isImplicitRead() && (!subject.isFile || subject.Value.State == protocol.StateKnown && len(own) == 0 || slices.ContainsFunc(own, isShared)) || subject.Kind == protocol.KindPop
-		})))
-	}
-	return findings
-}
-
-// hasReadAllWrites reports whether the failure may depend on every footprint that the requests of a finding wrote.
-func (i *investigation) hasReadAllWrites(found *finding) bool {
-	return !slices.ContainsFunc(found.listRequests(), func(part *request) bool {
-		return part.hasMutation() && !slices.ContainsFunc(i.observations, func(observed *request) bool {
-			return slices.ContainsFunc(observed.operations, func(read *operation) bool {
-				return read.isRead() && slices.Contains(i.listVersions(read), getMainOperation(part))
-			})
-		})
-	})
-}
-
-// isHousekeeping reports whether a finding is about files that only the failing script uses, as seen by a process of it that
-// did not fail. A tool with workers and daemons, such as Ansible, creates and removes such files at any time.
-func (i *investigation) isHousekeeping(found *finding) bool {
-	reader := found.subject.id.Process
-	return found.subject.isFile && !i.isInChain(reader) && i.Processes[reader].WaitStatus <= 0 &&
-		!slices.ContainsFunc(found.listRequests(), func(part *request) bool { return !i.isOwn(part.id.Process) })
-}
-
-// listCandidates returns the findings of a failure, ranked without experiments.
-func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) {
-	faults := i.listFaults(ctx)
-	if signal, err := i.explainSignal(); err != nil {
-		return nil, err
-	} else if signal != nil {
-		faults = append(faults, signal)
-	}
-	faults = slices.DeleteFunc(faults, i.isSuperseded)
-	for _, found := range faults {
-		found.isLast = found.isLast && !i.readsSharedFileAfter(found.fault.time)
-		if found.kind == KindError && found.fault.request != nil && len(found.notes) == 1 {
-			i.addChangeBeforeError(found, found.fault.request)
-		}
-	}
-	findings := slices.Concat(faults, i.listValueFindings(ctx, faults), i.listInputFindings())
-	if getDefectPattern().MatchString(i.failure.summary) {
-		exception, _, _ := strings.Cut(i.failure.summary, "\n")
-		findings = append(findings, &finding{kind: ScriptError, evidence: evidence{isNamed: true},
-			description: fmt.Sprintf("%s ended with %s", i.GetProcessName(i.failure.getOrigin().id.Process), i.Formatter.FormatText(exception))})
-	}
-	if found := i.explainFailedProgram(); found != nil && len(faults) == 0 {
-		findings = append(findings, found)
-	}
-	i.rankFindings(findings)
-	return findings, nil
-}
-
-// isSuperseded reports whether a finding is a plain error reply, and the script repeated the request and got an answer.
-func (i *investigation) isSuperseded(found *finding) bool {
-	failed := found.fault.request
-	return found.kind == KindError && !found.isNamed && failed != nil && !failed.isFile && slices.ContainsFunc(i.observations, func(retry *request) bool {
-		return i.isRetryOf(retry, failed) && retry.replyAccess != 0 && !retry.isFailed()
-	})
-}
-
-// testCandidates runs the experiments, and returns the findings with the best supported first.
-func (i *investigation) testCandidates(ctx context.Context, findings []*finding) ([]*finding, error) {
-	const maxTestedCount = 16
-	if i.Tools.NewTrialRunner == nil || i.failure.isChosen || i.failure.isKilled || i.Processes[i.failure.ID.Process].WaitStatus <= 0 {
-		return findings, nil
-	}
-	if i.deadline.IsZero() {
-		i.deadline = time.Now().Add(cmp.Or(i.ExperimentTimeout, DefaultExperimentTimeout))
-	}
-	trialContext, cancel := context.WithDeadline(ctx, i.deadline)
-	defer cancel()
-	i.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
-	i.rankFindings(findings)
-	if len(findings) == 0 || findings[0].getTier() >= tierAvoided {
-		if added := i.probeInputs(trialContext, findings); !i.isCombined {
-			findings = append(findings, added...)
-		}
-		i.rankFindings(findings)
-	}
-	if !i.isCombined && (len(findings) == 0 || findings[0].getTier() >= tierNamed) {
-		i.discountIrrelevantReplies(findings)
-		if found := i.explainByElimination(findings); found != nil {
-			findings = append(findings, found)
-		}
-		i.rankFindings(findings)
-	}
-	return findings, ctx.Err()
-}
-
-// discountIrrelevantReplies lets an untested finding count as the last if no change of any later reply had an effect.
-func (i *investigation) discountIrrelevantReplies(findings []*finding) {
-	for _, found := range findings {
-		if found.effect != effectUnknown || found.isLast || found.fault == nil && (found.subject == nil || !found.isCycle || found.isAcrossFootprints) {
-			continue
-		}
-		isLater := func(other *request) bool {
-			return found.fault != nil && other.sendTime.After(found.fault.time) || found.fault == nil && other.sendTime.After(found.subject.sendTime)
-		}
-		found.isLast = !slices.ContainsFunc(i.observations, func(other *request) bool {
-			return isLater(other) && !other.isFile && i.isSubstantial(other) && (other.isFailed() || !other.hasMutation()) && i.effects[other] != effectNone
-		}) && (found.fault == nil || !i.readsSharedFileAfter(found.fault.time)) && (found.isCycle || !slices.ContainsFunc(i.observations, func(other *request) bool { return isLater(other) && other.channelID == found.fault.getChannelID() }))
-	}
 }
 
 // tier orders the kinds of evidence, from the strongest.
@@ -311,31 +76,6 @@ const (
 	tierRefuted
 )
 
-// linkFaults notes which value became part of a request that failed, and which trials passed only by leaving out that request.
-func (i *investigation) linkFaults(found *finding, faults []*finding) {
-	const minValueSize = 3
-	found.feeds = nil
-	for _, failed := range faults {
-		if found.fault != nil || found.subject == nil || failed.isRefuted || !failed.isNamed && !failed.isLast || failed.fault.isIdleWait {
-			continue
-		}
-		value := string(found.subject.Value.Bytes)
-		isChanged := slices.ContainsFunc(found.writes, func(write changedWrite) bool {
-			return write.process == failed.fault.id.Process && (slices.Contains(write.Accesses, failed.fault.id.Number) || write.Accesses == nil)
-		})
-		isCopied := len(value) >= minValueSize && containsWord(failed.fault.text, value) && found.subject.sendTime.Before(failed.fault.time)
-		// Two actors that derive a name from one stale read collide when they use it.
-		isCollision := failed.kind == WriteConflict && found.isCycle && found.lost != nil && slices.ContainsFunc(failed.listRequests(), func(part *request) bool { return i.isSameActor(part, found.lost.request) })
-		if (isCopied || isChanged) && (failed.kind == KindError || isCollision) && (found.kind != EarlyRead || found.lost.sendTime.Before(failed.fault.time)) && !found.isOrdered {
-			if found.feeds = failed; found.kind == EarlyRead {
-				i.markAsActedOn(found, found.subject, found.lost)
-			}
-		} else if slices.Contains(found.skipped, failed.fault.id) || slices.Contains(found.skipped, causal.AccessID{Process: failed.fault.id.Process, Number: failed.fault.socketAccess}) {
-			found.effect = effectNone // leaving early avoids any later error
-		}
-	}
-}
-
 func (f *finding) getTier() tier {
 	isUntested := f.effect == effectUnknown
 	switch {
@@ -345,6 +85,8 @@ func (f *finding) getTier() tier {
 		return tierQuotedError
 	case f.kind == ScriptError:
 		return tierRemaining
+	case f.isProgram && !f.isLast:
+		return tierRemaining
 	case f.fault != nil && f.fault.isIdleWait:
 		return tierIdleWait
 	case f.fault != nil && f.isNamed && (f.isLast || !f.isRefuted):
@@ -353,7 +95,7 @@ func (f *finding) getTier() tier {
 		return tierRefuted
 	case f.fault != nil && f.effect == effectPassed:
 		return tierQuotedError
-	case f.fault != nil && f.isLast && isUntested:
+	case f.fault != nil && f.isLast && (isUntested || f.effect == effectAvoided):
 		return tierLastError
 	case f.fault != nil:
 		return tierPreceding
@@ -401,9 +143,9 @@ func (f *finding) getGenerality() int {
 
 // rankFindings sorts by the tier of evidence and then by generality. The order of time decides the rest.
 func (i *investigation) rankFindings(findings []*finding) {
-	faults := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool { return found.fault == nil })
+	symptoms := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool { return !found.isSymptom() })
 	for _, found := range findings {
-		i.linkFaults(found, faults)
+		i.linkSymptom(found, symptoms)
 	}
 	slices.SortStableFunc(findings, func(first, second *finding) int {
 		return cmp.Or(cmp.Compare(first.getTier(), second.getTier()), cmp.Compare(first.getGenerality(), second.getGenerality()))
@@ -419,9 +161,14 @@ func (i *investigation) newCause(found *finding) *Cause {
 		replaced = "a success in place of this error"
 	}
 	switch tier := found.getTier(); {
-	case found.feeds != nil:
+	case found.feeds != nil && found.fault != nil:
+		cause.Evidence = "That aborted the transaction, so the peer also refused the statement at which the script failed."
+	case found.feeds != nil && found.feeds.fault != nil:
 		cause.Description += " The value went into a request that failed. " + found.feeds.description
 		cause.Evidence = "The request that failed was made from that value."
+	case found.feeds != nil:
+		cause.Description += " The script's later requests were made from that value. " + found.feeds.description
+		cause.Evidence = "Replayed with another reply there, the script no longer fails in this way."
 	case tier == tierRefuted && found.isDissolved:
 		cause.Confidence, cause.Evidence = Refuted, "Replayed with a fresh read, the script that made it does the same."
 	case tier == tierRefuted:
@@ -438,6 +185,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Confidence, cause.Evidence = Confirmed, "The process was ended while it waited for this."
 	case tier == tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
+	case tier == tierRemaining && found.isProgram:
+		cause.Confidence, cause.Evidence = Unconfirmed, "Nothing shows why that program failed."
 	case tier == tierRemaining && found.isSelfContained:
 		cause.Evidence = "No other order of its requests, and no other value of its last inputs, avoided it in replays."
 	case tier == tierRemaining:
@@ -470,7 +219,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 	} else if cause.Confidence != Refuted && found.isAmbiguous {
 		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Nothing shows which request changed it, and an unrecorded client may have."
 	} else if cause.Confidence == Confirmed && found.isUnattributed {
-		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" That shows that the error ends the script, but not that the other request caused the error."
+		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+map[bool]string{
+			false: " That shows that the error ends the script, but not that the other request caused the error.", true: " The holder is inferred from timing alone."}[found.kind == LockWait]
 	} else if cause.Confidence == Confirmed && found.isGuess {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" The traffic was not fully decoded, so the requests were matched by their form."
 	}

@@ -1642,7 +1642,7 @@ def sqlite_row_renamed():
         sys.exit("verification failed")
 
 
-@scenario("error", "before it used any peer", "unrecognized option", roles="a")
+@scenario("error", "ls (a/1) exited with 2", "unrecognized option", roles="a")
 def program_with_discarded_error():
     if A and subprocess.run(["ls", "--no-such-option"], stderr=subprocess.DEVNULL).returncode:
         sys.exit("verification failed")
@@ -1658,6 +1658,58 @@ def traceback_only_in_log():
         except NameError:
             logging.exception("job")
             sys.exit("see the log")
+
+
+# Symptoms of an earlier cause.
+
+@scenario("overwritten_write|lost_update", "uplink", "b ", quick=True)
+def stale_value_selects_query():
+    key = get_key("uplink")
+    if SETUP:
+        return send_command(f"set {NAME} xe0 down"), send_command(f"set {NAME} xe1 up")
+    step(0 if A else 1)
+    get_redis().set(key, "xe1" if A else "xe0")
+    if A:
+        step(2)
+        port = get_redis().get(key)
+        if send_command(f"show {NAME} {port}") != f"{port} up":
+            sys.exit("verification failed")
+
+
+@scenario("write_conflict", "version", "b ")
+def unchecked_conditional_update():
+    if SETUP:
+        return run_sql("create table peer(id int primary key, quota int, version int); insert into peer values (3, 100, 1)")
+    race_on(lambda: run_sql("select version from peer where id = 3")[0][0],
+            lambda version: run_sql(f"update peer set {'quota = 500,' if A else ''} version = %s where id = 3 and version = %s", version + 1, version))
+    check(run_sql("select quota from peer") == [(500,)])
+
+
+@scenario("error", "22001", roles="a")
+def error_in_aborted_transaction():
+    if SETUP:
+        return run_sql("create table port(name varchar(4))")
+    run_sql("begin")
+    with contextlib.suppress(Exception):
+        run_sql("insert into port values ('too long')")
+    run_sql("insert into port values ('xe1')")
+
+
+@scenario("non_repeatable_read", "current", "b ")
+def link_switched_between_reads():
+    if SETUP:
+        for release in ("v1", "v2"):
+            os.mkdir(get_path(release))
+            for name in ("first", "second"):
+                write_file(f"{release}/{name}", release)
+        return os.symlink(get_path("v1"), get_path("current"))
+    step(0 if A else 1)
+    if B:
+        os.symlink(get_path("v2"), get_path("next"))
+        return os.rename(get_path("next"), get_path("current"))
+    first = read_file("current/first")
+    step(2)
+    check(read_file("current/second") == first)
 
 
 def run_harmless_race():

@@ -1,0 +1,182 @@
+package explain
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/inspect"
+)
+
+// The error or the value at which a script fails is often a symptom. The script built that request from an earlier input, or the
+// peer's state lacks a change that had been refused earlier. This file follows a symptom back to such an origin.
+
+// isSymptom reports whether a finding is linked to the failure, and leaves open why the peer answered as it did.
+func (f *finding) isSymptom() bool {
+	if f.fault != nil {
+		return !f.isRefuted && (f.isNamed || f.isLast) && !f.fault.isIdleWait
+	}
+	return (f.kind == UnexpectedValue || f.kind == ExternalWrite) && f.subject != nil && f.effect >= effectLine
+}
+
+// getSymptomAccess returns the access of a symptom, with its request unless it is a call.
+func (f *finding) getSymptomAccess() *fault {
+	if f.fault != nil {
+		return f.fault
+	}
+	return &fault{id: f.subject.getAccessID(), time: f.subject.sendTime, request: f.subject.request, text: string(f.subject.sent)}
+}
+
+var getAbortedTransactionPattern = compileLazily(`(?i)transaction is aborted|EXECABORT`)
+
+// linkSymptom sets the symptom that a finding leads to. It also discounts a trial that passed only by leaving out a request that failed.
+func (i *investigation) linkSymptom(found *finding, symptoms []*finding) {
+	found.feeds = nil
+	for _, symptom := range symptoms {
+		switch shown := symptom.getSymptomAccess(); {
+		case found == symptom || found.subject == nil || found.subject.request == shown.request:
+		case found.fault != nil:
+			if failed := found.fault.request; failed != nil && shown.request != nil && i.getRelation(failed, shown.request) == sameConnection && failed.transaction.ID == shown.request.transaction.ID &&
+				getAbortedTransactionPattern().MatchString(shown.request.summary) && !getAbortedTransactionPattern().MatchString(failed.summary) {
+				found.feeds = symptom
+			}
+		case i.flowsInto(found, symptom):
+			if found.feeds = symptom; found.kind == EarlyRead {
+				i.markAsActedOn(found, found.subject, found.lost)
+			}
+		case symptom.fault != nil && (slices.Contains(found.skipped, shown.id) || slices.Contains(found.skipped, causal.AccessID{Process: shown.id.Process, Number: shown.socketAccess})):
+			found.effect = effectNone
+		}
+	}
+}
+
+// flowsInto reports whether the value that a finding explains went into the request of a symptom, or into a change of the state that this request saw.
+func (i *investigation) flowsInto(found, symptom *finding) bool {
+	const minValueSize = 3
+	shown := symptom.getSymptomAccess()
+	// Two actors that derive a name from one stale read collide when they use it.
+	isCollision := symptom.kind == WriteConflict && found.isCycle && found.lost != nil && slices.ContainsFunc(symptom.listRequests(), func(part *request) bool { return i.isSameActor(part, found.lost.request) })
+	if symptom.fault != nil && symptom.kind != KindError && !isCollision || found.isOrdered || found.isDissolved || !found.subject.sendTime.Before(shown.time) ||
+		found.kind == EarlyRead && (found.lost == nil || !found.lost.sendTime.Before(shown.time)) || found.kind == UnexpectedValue && found.isProbed {
+		return false
+	}
+	value := string(bytes.TrimSpace(found.subject.Value.Bytes))
+	return !found.isRefuted && len(value) >= minValueSize && containsWord(shown.text, value) || slices.ContainsFunc(found.writes, func(write changedWrite) bool {
+		if write.process == shown.id.Process && (slices.Contains(write.Accesses, shown.id.Number) || write.Accesses == nil) {
+			return true
+		}
+		changed := i.findRequest(write)
+		return changed != nil && shown.request != nil && changed.channelID == shown.request.channelID && changed.position < shown.request.position && changed.mayHaveWritten() &&
+			slices.ContainsFunc(i.listRareTokens(shown.request), func(token string) bool {
+				return containsWord(string(write.New), token) != containsWord(string(write.Old), token)
+			})
+	})
+}
+
+// findRequest returns the recorded request that a changed write stands for, or nil.
+func (g *conflictGraph) findRequest(write changedWrite) *request {
+	for _, made := range g.byScript[g.GetScriptIndex(write.process)] {
+		if made.id.Process == write.process && !made.isFile && len(write.Accesses) > 0 && made.firstAccess <= write.Accesses[0] && write.Accesses[0] <= made.lastSendAccess {
+			return made
+		}
+	}
+	return nil
+}
+
+// isSuperseded reports whether a finding is a plain error reply, and the script repeated the request and got an answer.
+func (i *investigation) isSuperseded(found *finding) bool {
+	failed := found.fault.request
+	return found.kind == KindError && !found.isNamed && failed != nil && !failed.isFile && slices.ContainsFunc(i.observations, func(retry *request) bool {
+		return i.isRetryOf(retry, failed) && retry.replyAccess != 0 && !retry.isFailed()
+	})
+}
+
+// listLostChanges returns the changes that an error cost the script and that a later read would have seen: the refused
+// request, and those of the transaction that it aborted. It leaves out the ones that the script repeated.
+func (g *conflictGraph) listLostChanges(failed *request, read *operation) (lost []*request) {
+	earlier, later := g.listActorRequests(failed, maxObservationCount)
+	tokens := g.listRareTokens(read.request)
+	for _, attempt := range append([]*request{failed}, earlier...) {
+		isAborted := failed.transaction.ID != 0 && failed.isFailed() && attempt.transaction.ID == failed.transaction.ID && g.getRelation(attempt, failed) == sameConnection
+		isSeen := slices.ContainsFunc(attempt.operations, func(own *operation) bool {
+			return mayOverlap(own, read) || (own.isGuessed || attempt.isFailed() && len(own.Namespace) == 0) && countTokens(attempt, tokens) > 0
+		})
+		if (attempt == failed || isAborted) && isSeen && !getQueryPattern().MatchString(attempt.summary) && attempt.formatSent() != read.formatSent() && !slices.ContainsFunc(later, func(other *request) bool {
+			main := getMainOperation(other)
+			return other.position < read.position && !other.isRefused() && (g.isRetryOf(other, attempt) || main.isWrite() && main.target == getMainOperation(attempt).target)
+		}) {
+			lost = append(lost, attempt)
+		}
+	}
+	return lost
+}
+
+// findIgnoredError matches a read of a state that the script had tried to change, in a request that the peer refused. It may return nil.
+func (i *investigation) findIgnoredError(ctx context.Context, read *operation) *finding {
+	earlier, _ := i.listActorRequests(read.request, maxObservationCount)
+	for _, failed := range earlier {
+		if failed.channelID != read.channelID || failed.isFile || !failed.isRefused() {
+			continue
+		}
+		lost := i.listLostChanges(failed, read)
+		if len(lost) == 0 {
+			continue
+		}
+		found := i.explainFailedReply(ctx, failed, i.getScriptName(failed))
+		found.description = fmt.Sprintf("%s. %s went on without repeating %s, and then read the state without that change: %s", strings.TrimRight(found.description, "."),
+			i.getScriptName(failed), lost[0].formatSent(), read.summary)
+		found.subject, found.isNamed, found.lost, found.final, found.alternatives = read, false, nil, nil, nil
+		if attempt := getMainOperation(lost[0]); attempt.Kind != protocol.KindRead {
+			found.alternatives = []alternative{{restored: attempt}}
+		}
+		return found.addNote(getMainOperation(lost[0]), "is rolled back").addNote(read, "lacks the change")
+	}
+	return nil
+}
+
+// addMissingInput says that a request which failed directly follows a read that found nothing.
+func (i *investigation) addMissingInput(found *finding, failed *request) {
+	earlier, _ := i.listActorRequests(failed, maxSpanLength)
+	if index := slices.IndexFunc(earlier, func(own *request) bool { return !own.isFile }); index >= 0 && !earlier[index].hasMutation() && !earlier[index].isFailed() && earlier[index].channelID != failed.channelID {
+		if read := getMainOperation(earlier[index]); read.Value.State == protocol.StateAbsent && !i.hasOtherWriter(read) && !bytes.HasPrefix(read.received, []byte("HTTP/")) && failed.sendTime.Sub(read.replyTime) < maxPollInterval/10 {
+			found.description = fmt.Sprintf("%s. Just before, it had found no %s, which no recorded request wrote.", strings.TrimRight(found.description, "."), i.formatKey(read))
+			found.addNote(read, "finds nothing")
+		}
+	}
+}
+
+// explainFailedProgram matches the last child that ended with an error message, whether or not the script passed that on. It may return nil.
+func (i *investigation) explainFailedProgram() *finding {
+	var last *trace
+	for _, source := range i.traces {
+		if process := &i.Processes[source.id.Process]; source.id != i.failure.ID && process.WaitStatus > 0 && !isSignaled(process) && len(source.lines)+len(source.diagnostics) > 0 &&
+			len(process.Argv) > 0 && (last == nil || source.id.Process > last.id.Process) {
+			last = source
+		}
+	}
+	if last == nil {
+		return nil
+	}
+	var said Failure
+	process := &i.Processes[last.id.Process]
+	if i.addMessages(&said, last); len(said.Output) == 0 {
+		return nil
+	}
+	_, end := i.GetTimeSpan(last.id.Process)
+	received, err := i.listRecentEdges(last.id, last.id.Number, func(edge *causal.Edge) bool {
+		return edge.Rule != infer.RuleForkStart && edge.Confidence != infer.Guess
+	})
+	hasInput := err != nil || len(received) > 0 || slices.ContainsFunc(i.listInputs(maxSpanLength), func(read *operation) bool {
+		return read.id.Process == last.id.Process && (!read.isFile || i.hasOtherWriter(read)) || len(read.Value.Bytes) > 1 && containsWord(strings.Join(process.Argv, " "), strings.TrimSpace(string(read.Value.Bytes)))
+	})
+	found := &finding{kind: KindError, notes: map[*request]string{}, description: fmt.Sprintf("%s (%s) %s: %s", i.Formatter.FormatText(path.Base(process.Argv[0])),
+		i.GetProcessName(last.id.Process), inspect.FormatEnd(process.WaitStatus), strings.Join(said.Output, " "))}
+	found.isProgram, found.isLast = true, !hasInput && !i.isFollowedByWork(last.id.Process, end)
+	return found
+}
