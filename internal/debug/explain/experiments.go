@@ -152,7 +152,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 
 // isMissedByLaterRead reports whether a success in place of an error would have changed a later reply, which a stand-in gives as recorded. failed may be nil.
 func (i *investigation) isMissedByLaterRead(failed *request) bool {
-	return failed != nil && slices.ContainsFunc(i.observations, func(later *request) bool {
+	return failed != nil && !failed.isFile && slices.ContainsFunc(i.observations, func(later *request) bool {
 		read := findLast(later.operations, (*operation).isRead)
 		return later.channelID == failed.channelID && later.position > failed.position && read != nil && !read.isImplicitRead() && len(i.listLostChanges(failed, read)) > 0
 	})

@@ -67,24 +67,34 @@ func (e *Explainer) loadFileContents(ctx context.Context, requests []*request) (
 	}
 	trackFileWrites(requests, getTransfer)
 	requests = joinFileReads(requests, getTransfer)
-	for _, current := range requests {
-		current.addLinkRead()
-	}
+	addLinkReads(requests)
 	return requests, err
 }
 
-// addLinkRead adds the read of the symbolic link through which a file was opened: the part in which the named path differs from the file's.
-func (r *request) addLinkRead() {
-	if r.linkPath == "" || r.hasMutation() {
-		return
+// addLinkReads gives each read of a file a read of the links and directories on its path that some request replaces.
+func addLinkReads(requests []*request) {
+	isReplaced := map[string]bool{}
+	for _, current := range requests {
+		for _, own := range current.operations {
+			if own.isFile && own.Kind == protocol.KindWrite && getReplacementPattern().MatchString(own.summary) {
+				isReplaced[own.target] = true
+			}
+		}
 	}
-	link, target := r.linkPath, r.operations[0].target
-	for path.Base(link) == path.Base(target) && len(link) > 1 && len(target) > 1 {
-		link, target = path.Dir(link), path.Dir(target)
+	for _, current := range requests {
+		if !current.isFile || len(isReplaced) == 0 || current.hasMutation() || current.operations[0].isOnLock() {
+			continue
+		}
+		for name := cmp.Or(current.linkPath, current.operations[0].target); len(name) > 1; name = path.Dir(name) {
+			if isReplaced[name] && name != current.operations[0].target {
+				read := protocol.Operation{Kind: protocol.KindRead, Key: []byte(name)}
+				current.operations = append(current.operations, &operation{Operation: read, request: current, target: name, isLink: true})
+			}
+		}
 	}
-	read := protocol.Operation{Kind: protocol.KindRead, Key: []byte(link), Value: protocol.NewValue([]byte(target))}
-	r.operations = append(r.operations, &operation{Operation: read, request: r, target: link, isLink: true})
 }
+
+var getReplacementPattern = compileLazily(`^(rename|symlink)`)
 
 func isOpenCall(call event.Call) bool {
 	return call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT

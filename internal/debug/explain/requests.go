@@ -61,7 +61,7 @@ type operation struct {
 	target string
 	// isGuessed marks an operation that was taken from the words of a request, not from a decoder.
 	isGuessed bool
-	// isLink marks the read of a symbolic link on the path of a file.
+	// isLink marks the read of a symbolic link or a directory on the path of a file.
 	isLink bool
 }
 
