@@ -89,6 +89,9 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
                  const uint64_t *arguments, long result);
 _Noreturn void run_script(struct record_thread *thread);
 
+// record_loader.c
+_Noreturn void start_program(int descriptor, const char *path);
+
 // record_execute.c
 void find_clocks(char *vdso);
 int64_t read_clock(clockid_t clock);

@@ -37,7 +37,7 @@ static bool add_file_status(struct thread *thread, int descriptor, struct stat *
 // The file that was last opened or mapped. A mapping usually follows its open, and then needs no
 // lookup in /proc.
 static struct stat last_status;
-static char last_path[MAX_PATH_SIZE];
+static char last_path[MAX_PATH_SIZE] SPARSE;
 
 void remember_file(int descriptor, const char *path) {
   if (INVOKE(SYS_fstat, descriptor, &last_status))
@@ -83,8 +83,10 @@ static bool is_hooked_library(const char *path) {
 static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call *call) {
   uint64_t length = call->arguments[1], protection = call->arguments[2];
   uint64_t flags = call->arguments[3], offset = call->arguments[5];
-  struct stat status;
-  if (!add_file_status(thread, call->arguments[4], &status))
+  struct stat status = last_status;
+  if (!auxiliary_start) // the loader maps the file that it has just passed to remember_file
+    write_buffer(thread, ROLE_FILE_STATUS, &status, sizeof status);
+  else if (!add_file_status(thread, call->arguments[4], &status))
     return;
   if (status.st_ino != last_status.st_ino || status.st_dev != last_status.st_dev ||
       status.st_ctim.tv_nsec != last_status.st_ctim.tv_nsec)

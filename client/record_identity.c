@@ -51,7 +51,7 @@ static void remap_shim(int shim) {
 }
 
 // The program's arguments and environment are the strings from argv[0] to the shim's parameters.
-// No signal handler may be installed yet.
+// All signals must be blocked.
 void initialize_identity(int program, uint64_t *stack, const char *parameters) {
   uint64_t start = (uint64_t)__ehdr_start, program_break = INVOKE(SYS_brk, 0);
   if ((is_link_final = !stack[0]))

@@ -6,7 +6,7 @@
 #include "record.h"
 
 // These describe the program. The kernel knows only those of the shim.
-char executable_path[MAX_PATH_SIZE], *auxiliary_start, *auxiliary_end;
+char executable_path[MAX_PATH_SIZE] SPARSE, *auxiliary_start, *auxiliary_end;
 #define first_thread (*(struct record_thread *)initial_stack_top)
 _Static_assert(sizeof first_thread <= INITIAL_THREAD_SIZE, "entry.S reserves the memory");
 
@@ -88,8 +88,22 @@ static Elf64_auxv_t *find_auxiliary(Elf64_auxv_t *entry, uint64_t type) {
   return entry;
 }
 
-static _Noreturn void start_program(int descriptor, const char *path, uint64_t *stack,
-                                    Elf64_auxv_t *auxiliary) {
+// What the kernel gave the shim.
+static uint64_t *initial_stack;
+static Elf64_auxv_t *auxiliary;
+static const char *parameter_variable;
+
+// path is in the initial stack.
+void start_program(int descriptor, const char *path) {
+  uint64_t *stack = initial_stack, mask;
+  set_kernel_mask(~0ul, &mask);
+  initialize_identity(descriptor, stack, parameter_variable);
+  set_kernel_mask(mask, NULL);
+  if (HAS_FEATURE(FEATURE_INSTRUCTIONS))
+    map_site_table(first_thread.process->kept_descriptor);
+  first_thread.access = first_thread.process->chunk->access_count;
+  write_event(&first_thread, KIND_EXIT, SYS_execve, 0, NULL, 0);
+
   struct program program, interpreter;
   uint64_t segments_address = 0, unused;
   read_descriptor_path(descriptor, executable_path);
@@ -177,15 +191,15 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   uint32_t program = parse_number(&parameters);
   uint32_t chunk_index = parse_number(&parameters);
   mapped_chunk_count = parse_number(&parameters);
-  if (program != NO_PROGRAM)
-    initialize_identity(program, stack, *slot);
+  initial_stack = stack;
+  parameter_variable = *slot;
   struct rlimit limit;
   if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit))
     execute_address_space_limit(NULL, &(struct call){.arguments[2] = (uint64_t)&limit});
 
   // Remove the parameters from the environment by moving its terminator and the auxiliary vector
   // down.
-  Elf64_auxv_t *auxiliary = (Elf64_auxv_t *)(slot + 1);
+  auxiliary = (Elf64_auxv_t *)(slot + 1);
   for (char **end = (char **)(find_auxiliary((Elf64_auxv_t *)(slot + 2), AT_NULL) + 1);
        slot + 1 < end; slot++)
     slot[0] = slot[1];
@@ -212,10 +226,5 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   initialize_signals(thread);
   if (program == NO_PROGRAM)
     start_script(parameters, stack + 1, environment);
-
-  if (HAS_FEATURE(FEATURE_INSTRUCTIONS))
-    map_site_table(process->kept_descriptor);
-  thread->access = process->chunk->access_count;
-  write_event(thread, KIND_EXIT, SYS_execve, 0, NULL, 0);
-  start_program(program, parameters, stack, auxiliary);
+  start_program(program, parameters);
 }

@@ -26,7 +26,7 @@ struct mapping {
   bool is_settled; // its file is old and not open for writing, and it has not changed
 };
 
-static struct mapping mappings[WATCHED_MAPPING_COUNT];
+static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
 int mapping_count;
 static bool has_sqlite_lock;
 

@@ -36,6 +36,8 @@
 // handle_call inlines all that it calls, except these functions. A return that spans a system call
 // is mispredicted.
 #define OUT_OF_LINE __attribute__((noinline))
+// Keeps a large variable out of the page of the others, since each page costs a fault.
+#define SPARSE __attribute__((section(".bss.sparse")))
 #define UNUSED __attribute__((unused))
 #define PAGE_SIZE 4096ul
 #define PSEUDO_CALL(number) ((number) | 1ul << PSEUDO_CALL_BIT)
