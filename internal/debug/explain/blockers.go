@@ -446,7 +446,8 @@ func (a *peerActivity) findRelease(index int, write *operation) *request {
 // listOutstandingRequests returns the earlier requests that the peer had not answered, first one first. One kept it
 // busy if the peer answered nothing newer, and otherwise matters only if it names what the waiter needs.
 func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
-	isFull := getCapacityPattern().MatchString(a.reply) || getOccupiedPattern().MatchString(a.reply) && !a.isTimed()
+	isFull := getCapacityPattern().MatchString(a.reply) || getOccupiedPattern().MatchString(a.reply) && (!a.isTimed() || !a.isConcurrentPeer()) ||
+		a.sent.isBareConflict() && !a.hasOtherWriter(getMainOperation(a.sent))
 	isDraining := slices.ContainsFunc(a.others, func(other *request) bool {
 		return other.sendTime.Before(a.waited.start) && other.replyTime.After(a.waited.start) && other.replyTime.Before(a.waited.end.Add(-timeTolerance))
 	})
@@ -469,7 +470,7 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 		switch {
 		case !isDraining && !isFull && a.isVictim(other):
 			continue
-		case isFull && other.isFailed():
+		case isFull && (other.isFailed() || a.sent.isBareConflict() && !other.hasMutation()):
 		case isFull:
 			found.kind, found.strength = LockWait, strengthCircumstantial
 		case a.sharesOperand(other) && (!other.isPlainRead() || !a.sent.isPlainRead() || isLocking) && (isLocking || len(a.answered) > 0):
@@ -487,6 +488,9 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 	}
 	return blockers
 }
+
+// isBareConflict reports whether the reply is a 409 whose body the client did not read.
+func (r *request) isBareConflict() bool { return r.formatReply() == " -> 409" }
 
 // isVictim reports whether an outstanding request is no heavier than the waiter's: the two are equal and it never got
 // a reply, or the peer answered an equal one quickly at another time.

@@ -37,6 +37,8 @@ type fault struct {
 	text string
 	// isIdleWait marks a wait that expired while no request was open.
 	isIdleWait bool
+	// isWait marks a wait without a request of its own.
+	isWait bool
 }
 
 // getChannelID returns 0 for a call.
@@ -184,7 +186,7 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 			found = i.explainRejection(ctx, own)
 		}
 	}
-	isOccupied := getCapacityPattern().MatchString(subject.formatReply()) || getOccupiedPattern().MatchString(subject.formatReply())
+	isOccupied := subject.isBareConflict() || getCapacityPattern().MatchString(subject.formatReply()) || getOccupiedPattern().MatchString(subject.formatReply())
 	if found == nil && isOccupied {
 		found = i.findLockWait(subject, "")
 	}
@@ -239,6 +241,10 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 	isNamed, isFollowed := isQuotedIn(i.failure.full), i.isFollowedByWork(call.Process, call.GetTime())
 	isCandidate := isNamed || !isRoutine && (isInChain && isRecent || !isFollowed && isQuotedIn(i.failure.recent))
 	isExplained := slices.ContainsFunc(known, func(found *finding) bool {
+		// A child loses its terminal or its pipe when its parent gives up waiting for it.
+		if found.fault.isWait && found.fault.id.Process != call.Process && i.isInSubtree(call.Process, found.fault.id.Process) && call.GetTime().After(found.fault.time) && (call.errno == unix.EIO || call.errno == unix.EPIPE) {
+			return true
+		}
 		return found.fault.id.Process == call.Process && (found.fault.id.Number == call.AccessNumber || found.fault.request != nil && found.fault.id.Number < call.AccessNumber && call.errno == unix.ECONNRESET)
 	})
 	isInTraceback := call.AccessNumber > cmp.Or(i.failure.tracebackAccesses[call.Process], call.AccessNumber)

@@ -130,16 +130,24 @@ func (a *peerActivity) isUsuallyFast() bool {
 	})
 }
 
-// listListeners returns the sockets by which recorded processes served an address that client used, in order of time.
-func (g *conflictGraph) listListeners(client int, address descriptor.Address) []*inspect.Handle {
-	if address.IsZero() || !g.isSmall() {
+// listScannableProcesses returns every process of a small run. No index says who listens or opens a FIFO, so a large one has none.
+func (e *Explainer) listScannableProcesses() []int {
+	if !e.isSmall() {
 		return nil
 	}
-	listeners := g.listHandles(slices.DeleteFunc(g.ListProcessIndexes(), func(index int) bool { return !g.isSamePeer(index, client, address) }), func(handle *inspect.Handle) bool {
-		local := handle.Description.Local
-		isWildcard := local.IP.Port() == address.IP.Port() && address.Path == "" && (local.IP.Addr().IsUnspecified() || address.IP.Addr().IsUnspecified()) && g.isOnSameHost(handle.Process, client)
-		return handle.Setup != nil && handle.Setup.GetCall() != unix.SYS_CONNECT && (local == address || isWildcard)
-	})
+	return e.ListProcessIndexes()
+}
+
+// isListeningOn reports whether a socket is bound to an address that client used.
+func (e *Explainer) isListeningOn(socket *inspect.Handle, client int, address descriptor.Address) bool {
+	local := socket.Description.Local
+	isWildcard := local.IP.Port() == address.IP.Port() && address.Path == "" && (local.IP.Addr().IsUnspecified() || address.IP.Addr().IsUnspecified()) && e.isOnSameHost(socket.Process, client)
+	return !address.IsZero() && socket.Setup != nil && socket.Setup.GetCall() != unix.SYS_CONNECT && (isWildcard || local == address && e.isSamePeer(socket.Process, client, address))
+}
+
+// listListeners returns the sockets by which recorded processes served an address that client used, in order of time.
+func (g *conflictGraph) listListeners(client int, address descriptor.Address) []*inspect.Handle {
+	listeners := g.listHandles(g.listScannableProcesses(), func(handle *inspect.Handle) bool { return g.isListeningOn(handle, client, address) })
 	slices.SortStableFunc(listeners, func(first, second *inspect.Handle) int { return first.Setup.GetTime().Compare(second.Setup.GetTime()) })
 	return listeners
 }
@@ -257,18 +265,23 @@ func (g *conflictGraph) listPipeBlockers(waited *wait) (blockers []*blocker) {
 	return blockers
 }
 
-// listLateOpeners returns the process that opened a FIFO only after another had given up its own open.
+// listLateOpeners returns the first process that opened a FIFO, or connected to a listener, after another had given up waiting for that.
 func (g *conflictGraph) listLateOpeners(waited *wait) []*blocker {
-	name := getOpenedPath(waited.block)
-	if name == "" || !g.isSmall() {
+	name, verb := getOpenedPath(waited.block), "opened it"
+	isOpener := func(handle *inspect.Handle) bool {
+		return handle.Description.Kind == descriptor.KindPipe && path.Base(handle.Description.Path) == path.Base(name) && g.isOnSameHost(handle.Process, waited.process)
+	}
+	if listener := waited.awaited; listener != nil && listener.Setup != nil && listener.Setup.GetCall() == unix.SYS_LISTEN {
+		verb, isOpener = "connected", func(handle *inspect.Handle) bool { return g.isListeningOn(listener.Handle, handle.Process, handle.Peer) }
+	} else if name == "" {
 		return nil
 	}
-	for _, end := range g.listHandles(slices.DeleteFunc(g.ListProcessIndexes(), func(index int) bool { return !g.isOnSameHost(index, waited.process) }), func(handle *inspect.Handle) bool {
-		return handle.Description.Kind == descriptor.KindPipe && path.Base(handle.Description.Path) == path.Base(name) && handle.Start.After(waited.end)
-	}) {
-		return []*blocker{g.newHandleBlocker(end, EarlyRead, strengthExact, "", "opened it only %s after that", g.describeDuration(waited.end, end.Start))}
+	ends := g.listHandles(g.listScannableProcesses(), func(handle *inspect.Handle) bool { return handle.Start.After(waited.end) && isOpener(handle) })
+	if len(ends) == 0 {
+		return nil
 	}
-	return nil
+	end := slices.MinFunc(ends, func(first, second *inspect.Handle) int { return first.Start.Compare(second.Start) })
+	return []*blocker{g.newHandleBlocker(end, EarlyRead, strengthExact, "comes too late", "%s only %s after that", verb, g.describeDuration(waited.end, end.Start))}
 }
 
 // listThreadBlockers returns the other threads of a process that waits for one, and its connections that were left in a transaction.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
@@ -147,14 +148,16 @@ func (g *conflictGraph) findLockWait(refused *request, opening string) *finding 
 	if waited.attemptCount > 1 {
 		attempts = fmt.Sprintf(" %d times in %s", waited.attemptCount, display.FormatDuration(waited.getDuration()))
 	}
+	found, hasBlocker := g.explainWait(waited, "")
+	if !hasBlocker || found.kind == Timeout {
+		return nil
+	}
 	format := "%s did not get a lock%s: %s."
-	if getCapacityPattern().MatchString(refused.formatReply()) {
+	if found.isUnattributed && !getLockNamePattern().MatchString(refused.summary) && !getLockErrorPattern().MatchString(refused.summary) {
 		format = "%s was turned away%s: %s."
 	}
-	if found, hasBlocker := g.explainWait(waited, cmp.Or(opening, fmt.Sprintf(format, g.getScriptName(refused), attempts, refused.summary))); hasBlocker {
-		return found
-	}
-	return nil
+	found.description = cmp.Or(opening, fmt.Sprintf(format, g.getScriptName(refused), attempts, strings.TrimRight(refused.summary, "."))) + found.description
+	return found
 }
 
 var getSkipLockedPattern = compileLazily(`(?i)skip\s+locked`)

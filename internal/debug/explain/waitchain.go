@@ -52,7 +52,7 @@ func (g *conflictGraph) listBlockers(waited *wait) (blockers []*blocker, peerTex
 		}
 		return g.listLateOpeners(waited), ""
 	case waited.request == nil && awaited.Peer.IsZero():
-		return g.listPipeBlockers(waited), ""
+		return append(g.listPipeBlockers(waited), g.listLateOpeners(waited)...), ""
 	}
 	activity := g.newPeerActivity(waited)
 	if blockers = activity.listBlockers(); !slices.ContainsFunc(blockers, func(held *blocker) bool { return held.strength >= strengthRelated }) {

@@ -52,7 +52,7 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	isEcho := bytes.Equal(bytes.TrimSpace(subject.received), bytes.TrimSpace(subject.sent))
 	// Ciphertext does not show whether a reply was due, so only the script's own word makes it a timeout.
 	isCiphertext := subject.isOpaque && !utf8.Valid(subject.sent) && (waited == nil || !waited.awaited.Description.IsDatagram())
-	if waited == nil || isPartial && (waited.block.IsSatisfied || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
+	if waited == nil || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
 		return nil
 	}
 	if waited.block.IsUnfinished && i.Processes[waited.process].WaitStatus == event.UnknownStatus && i.failure.Time.After(waited.end) {
@@ -161,6 +161,11 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 		opening = fmt.Sprintf("%s did not get the lock of %s.", i.GetProcessName(waited.process), i.Formatter.FormatText(waited.block.Record.Description.Path))
 	}
 	found, hasBlocker := i.explainWait(waited, opening)
+	// What another thread is told after the script has given up is no cause.
+	known = slices.DeleteFunc(known, func(other *finding) bool {
+		late := other.fault.request
+		return late != nil && waited.block != nil && late.id.Process == waited.process && late.thread != waited.thread && late.replyTime.Sub(waited.end) > timeTolerance
+	})
 	found.fault = &fault{id: causal.AccessID{Process: waited.process}, time: waited.end, text: opening}
 	if waited.block != nil && waited.block.Record != nil {
 		found.fault.id.Number = waited.block.Record.AccessNumber
@@ -186,7 +191,11 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 		return known // the signal or the error says more
 	}
 	found.isNamed = i.saysTimeout() || isEnded && !isVague || isLock && getLockErrorPattern().MatchString(i.failure.full)
-	found.isLast, found.fault.isIdleWait = !i.isFollowedByWork(waited.process, waited.end) && (!isVague || found.isNamed || isEnded), isVague
+	isFollowed := i.isFollowedByWork(waited.process, waited.end) || slices.ContainsFunc(i.listInputs(1), func(read *operation) bool {
+		return read.isFile && read.id.Process == i.failure.ID.Process && read.sendTime.After(waited.end)
+	})
+	found.fault.isWait = !isVague
+	found.isLast, found.fault.isIdleWait = !isFollowed && (!isVague || found.isNamed || isEnded), isVague
 	return append(known, found)
 }
 

@@ -255,8 +255,12 @@ func rankDescriptor(awaited *inspect.Awaited, last *request, instant time.Time) 
 }
 
 // findReplyWait returns the wait of a process for the reply to a request, or nil if it did not wait.
-// The blocks of other threads count only if isAnyThread, since a library's reader thread also polls when idle.
+// The blocks of other threads count only if isAnyThread or the sender sleeps in a loop, since a library's reader thread also polls when idle.
 func (g *conflictGraph) findReplyWait(sent *request, isAnyThread bool) *wait {
+	const minPollCount = 5
+	isAnyThread = isAnyThread || slices.ContainsFunc(g.getTimeline(sent.id.Process).Blocks, func(block *inspect.Block) bool {
+		return block.Kind == inspect.BlockInSleep && block.Thread == sent.thread && block.CallCount >= minPollCount && block.Start.Sub(sent.sendTime).Abs() < inspect.MaxLoopWork && block.End.Sub(sent.getEndTime()) > inspect.MaxLoopWork
+	})
 	limit := time.Time{}
 	for _, later := range g.byScript[g.GetScriptIndex(sent.id.Process)] {
 		if later.id.Process == sent.id.Process && later.connection == sent.connection && later.access > sent.access && !later.isNotification && sent.sent != nil && (limit.IsZero() || later.sendTime.Before(limit)) {
@@ -401,6 +405,7 @@ func (e *Explainer) isOnSameHost(first, second int) bool {
 
 // describeWait returns the predicate of a sentence, such as "waited 2s for a reply from 10.0.0.9:6379 to GET k".
 func (g *conflictGraph) describeWait(waited *wait) string {
+	const tlsHandshakeType, tlsMajorVersion = 22, 3
 	duration, sent := display.FormatDuration(waited.getDuration()), waited.request
 	switch {
 	case sent != nil && waited.attemptCount > 1:
@@ -418,6 +423,8 @@ func (g *conflictGraph) describeWait(waited *wait) string {
 			sent.formatSent(), display.FormatByteCount(sent.receivedSize))
 	case sent != nil && waited.isIdle:
 		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel), sent.formatSent(), cmp.Or(g.describeLastOutput(sent.received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
+	case sent != nil && bytes.HasPrefix(sent.sent, []byte{tlsHandshakeType, tlsMajorVersion}):
+		return fmt.Sprintf("waited %s for a reply from %s to its TLS handshake", duration, display.Escape(sent.channel))
 	case sent != nil:
 		return fmt.Sprintf("waited %s for a reply from %s to %s", duration, display.Escape(sent.channel), sent.formatSent())
 	case waited.awaited != nil:

@@ -41,7 +41,7 @@ type Block struct {
 	Kind       BlockKind
 	Thread     uint32
 	Start, End time.Time
-	// Record is the last call. It is nil for BlockOnThread and BlockWithoutCall.
+	// Record is the last call, or one of the sleeps. It is nil for BlockOnThread and BlockWithoutCall.
 	Record    *Record
 	CallCount int
 	Awaited   []Awaited
@@ -66,6 +66,10 @@ type threadState struct {
 	loop               *Block
 	loopStart, loopEnd int64
 	isLoopKept         bool
+	// sleeps stands for the sleeps since the last other access, or is nil. The first began at sleepStart.
+	sleeps     *Block
+	sleepStart int64
+	areSleepsKept bool
 }
 
 func (b *timelineBuilder) updateBlocks(record *Record) {
@@ -165,8 +169,10 @@ func (b *timelineBuilder) addAccess(thread *threadState, record *Record) {
 	kind, isSatisfied := classifyCall(record)
 	isLong, loop := made.Exit != nil && end-start >= minBlockDuration, thread.loop
 	if kind == BlockInSleep {
-		thread.lastSleepEnd = end
-	} else if made.IsSend() && isSatisfied && loop != nil && slices.ContainsFunc(loop.Awaited, func(awaited Awaited) bool { return !awaited.IsOutput && awaited.Description == record.Description }) {
+		b.addSleep(thread, record, start, isSatisfied)
+		return
+	}
+	if thread.sleeps = nil; made.IsSend() && isSatisfied && loop != nil && slices.ContainsFunc(loop.Awaited, func(awaited Awaited) bool { return !awaited.IsOutput && awaited.Description == record.Description }) {
 		thread.loop, loop = nil, nil // the next call waits for the reply to this one
 	}
 	if isSatisfied && !isLong && (loop == nil || loop.Kind != kind) {
@@ -181,7 +187,7 @@ func (b *timelineBuilder) addAccess(thread *threadState, record *Record) {
 		block.CallCount, block.Start = loop.CallCount+1, loop.Start
 		*loop, block, start = *block, loop, thread.loopStart
 		isKept = isKept || block.CallCount > 2 && end-start >= minBlockDuration
-	} else if !isSatisfied && kind != BlockInSleep {
+	} else if !isSatisfied {
 		thread.loop, thread.loopStart, thread.isLoopKept = block, start, false
 	}
 	if isKept || block == thread.loop {
@@ -196,6 +202,22 @@ func (b *timelineBuilder) addAccess(thread *threadState, record *Record) {
 		if thread.loopEnd, thread.isLoopKept = end, thread.isLoopKept || isKept; isSatisfied {
 			thread.loop = nil
 		}
+	}
+}
+
+// addSleep joins consecutive sleeps, between which a thread polls memory that another thread changes.
+func (b *timelineBuilder) addSleep(thread *threadState, record *Record, start int64, isSatisfied bool) {
+	if thread.sleeps == nil {
+		thread.sleeps, thread.sleepStart, thread.areSleepsKept = &Block{Kind: BlockInSleep, Thread: record.Access.Entry.Thread}, start, false
+	}
+	block, end := thread.sleeps, record.monotonic
+	block.CallCount++
+	block.IsSatisfied, block.IsUnfinished, thread.lastSleepEnd = isSatisfied, record.Access.Exit == nil, end
+	if thread.areSleepsKept {
+		block.End = record.GetTime()
+	} else if thread.areSleepsKept = block.IsUnfinished || end-thread.sleepStart >= minBlockDuration; thread.areSleepsKept {
+		block.Record = record.CloneRecord()
+		b.addBlock(block, thread.sleepStart, end)
 	}
 }
 
