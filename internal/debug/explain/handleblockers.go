@@ -272,7 +272,9 @@ func (g *conflictGraph) listLateOpeners(waited *wait) []*blocker {
 		return handle.Description.Kind == descriptor.KindPipe && path.Base(handle.Description.Path) == path.Base(name) && g.isOnSameHost(handle.Process, waited.process)
 	}
 	if listener := waited.awaited; listener != nil && listener.Setup != nil && listener.Setup.GetCall() == unix.SYS_LISTEN {
-		verb, isOpener = "connected", func(handle *inspect.Handle) bool { return g.isListeningOn(listener.Handle, handle.Process, handle.Peer) }
+		verb, isOpener = "connected", func(handle *inspect.Handle) bool {
+			return g.isListeningOn(listener.Handle, handle.Process, handle.Peer)
+		}
 	} else if name == "" {
 		return nil
 	}

@@ -67,8 +67,8 @@ type threadState struct {
 	loopStart, loopEnd int64
 	isLoopKept         bool
 	// sleeps stands for the sleeps since the last other access, or is nil. The first began at sleepStart.
-	sleeps     *Block
-	sleepStart int64
+	sleeps        *Block
+	sleepStart    int64
 	areSleepsKept bool
 }
 
