@@ -130,11 +130,16 @@ func (g *conflictGraph) newPeerActivity(waited *wait) *peerActivity {
 func listOperands(sent *request) []string {
 	const minTokenSize = 3
 	tokens := listTokens([]byte(sent.formatSent()))
+	if strings.HasPrefix(sent.summary, "(prepare") {
+		tokens = listTokens(sent.sent)
+	}
 	return slices.DeleteFunc(tokens[min(len(tokens), 1):], func(token string) bool { return len(token) < minTokenSize || isSQLKeyword(token) })
 }
 
 // isSessionSetup reports whether a request only opens a session, which another process of a server may do while it is busy.
-func (r *request) isSessionSetup() bool { return strings.HasPrefix(r.summary, "(") }
+func (r *request) isSessionSetup() bool {
+	return strings.HasPrefix(r.summary, "(") && !strings.HasPrefix(r.summary, "(prepare")
+}
 
 // isServed reports whether the reply to a request shows that its peer had capacity.
 func (r *request) isServed() bool {
@@ -171,7 +176,7 @@ func (a *peerActivity) listBlockers() []*blocker {
 		}
 	}
 	if !slices.ContainsFunc(blockers, func(held *blocker) bool { return held.strength > strengthOpen }) {
-		blockers = slices.Concat(blockers, a.listHeavyClients(), a.listOpenConnections())
+		blockers = slices.Concat(blockers, a.listDisruptions(), a.listBackendLocks(), a.listHeavyClients(), a.listOpenConnections())
 	}
 	return blockers
 }
@@ -248,7 +253,7 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 			}
 			found.text += " for " + a.describeDuration(held.sendTime, found.end) + ", until its connection closed"
 		}
-		if findFirst(neededLocks, func(needed *operation) bool { return needed.target == held.target && !held.IsWide() }) != nil {
+		if findFirst(neededLocks, func(needed *operation) bool { return needed.target == held.target && !held.IsWide() }) != nil || held.IsWide() && hasCommonKey(held.request, a.sent) {
 			found.strength = strengthExact
 		}
 		blockers = append(blockers, found)
@@ -327,6 +332,8 @@ func (a *peerActivity) gradeStatement(statement *request) *blocker {
 		}
 	}
 	switch {
+	case !isSameTable && !statement.isPlainRead() && slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return containsWord(statement.formatSent(), getTableName(needed)) }):
+		found.strength, found.text = strengthRelated, "held locks on the rows that it had read: it "+found.text
 	case found.strength > strengthOpen:
 		found.text = fmt.Sprintf("held a lock that a foreign key or a trigger can need: it %s, and the two statements share a value", found.text)
 	case len(statement.operations) == 0 && !isExclusive && !getWritePattern().MatchString(statement.summary):
@@ -371,7 +378,9 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 		(a.sent.isOpaque || a.sent.isFile || getStatusPattern().Match(a.sent.received)) && getClaimPattern().MatchString(a.sent.formatSent()))
 	touchesWaiter := func(other *request) *operation {
 		return findFirst(other.operations, func(own *operation) bool {
-			return own.isWrite() && !own.isBookkeeping() && !own.hasUnknownFootprint() && slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return !needed.isBookkeeping() && mayOverlap(needed, own) })
+			return own.isWrite() && !own.isBookkeeping() && !own.hasUnknownFootprint() && slices.ContainsFunc(a.sent.operations, func(needed *operation) bool {
+				return !needed.isBookkeeping() && (!needed.IsWide() || needed.Kind == protocol.KindSubscribe) && mayOverlap(needed, own)
+			})
 		})
 	}
 	isSuperseded := false
@@ -447,7 +456,7 @@ func (a *peerActivity) findRelease(index int, write *operation) *request {
 // busy if the peer answered nothing newer, and otherwise matters only if it names what the waiter needs.
 func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 	isFull := getCapacityPattern().MatchString(a.reply) || getOccupiedPattern().MatchString(a.reply) && (!a.isTimed() || !a.isConcurrentPeer()) ||
-		a.sent.isBareConflict() && !a.hasOtherWriter(getMainOperation(a.sent))
+		a.sent.isBareConflict() && !slices.ContainsFunc(a.others, func(other *request) bool { return other.hasMutation() && other.getEndTime().Before(a.sent.sendTime) })
 	isDraining := slices.ContainsFunc(a.others, func(other *request) bool {
 		return other.sendTime.Before(a.waited.start) && other.replyTime.After(a.waited.start) && other.replyTime.Before(a.waited.end.Add(-timeTolerance))
 	})
@@ -490,7 +499,7 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 }
 
 // isBareConflict reports whether the reply is a 409 whose body the client did not read.
-func (r *request) isBareConflict() bool { return r.formatReply() == " -> 409" }
+func (r *request) isBareConflict() bool { return strings.TrimSpace(r.formatReply()) == "-> 409" }
 
 // isVictim reports whether an outstanding request is no heavier than the waiter's: the two are equal and it never got
 // a reply, or the peer answered an equal one quickly at another time.
@@ -506,6 +515,46 @@ func (a *peerActivity) isConcurrentPeer() bool {
 		name := component.Statistics.Protocol
 		return component.ChannelID == a.sent.channelID && (name == "postgres" || name == "mysql")
 	})
+}
+
+var getDisruptionPattern = compileLazily(`(?i)\b(reload|reboot|restart|shutdown|halt|poweroff|failover|switchover|kill|pg_terminate_backend)\b`)
+
+// listDisruptions returns the other actor whose restart or shutdown was the last request that the peer took before it fell silent.
+func (a *peerActivity) listDisruptions() []*blocker {
+	for _, last := range slices.Backward(a.others) {
+		isDisruption := getDisruptionPattern().MatchString(last.formatSent()) && !last.isFailed() && !a.isSameActor(last, a.sent)
+		switch {
+		case last.sendTime.After(a.waited.end) || !a.isTimed():
+		case isDisruption:
+			return []*blocker{newRequestBlocker(last, Timeout, strengthCircumstantial, "interrupts the service", "had sent %s, and the service answered nobody from then on", last.formatSent())}
+		case last.replyAccess != 0 && last.replyTime.Before(a.waited.end) && last.isServed():
+			return nil
+		}
+	}
+	return nil
+}
+
+// listBackendLocks returns the locks, in a database, of the table and the row that the URL of an unanswered request names.
+func (a *peerActivity) listBackendLocks() (blockers []*blocker) {
+	if !a.isTimed() || !bytes.Contains(a.sent.sent, []byte(" HTTP/1.")) {
+		return nil
+	}
+	for _, interval := range a.lockHolds {
+		held := interval.acquisition
+		table := getTableName(held)
+		if _, key, _ := bytes.Cut(held.Key, []byte("=")); held.channelID == a.sent.channelID || !containsWord(a.sent.formatSent(), table[strings.LastIndexByte(table, '_')+1:]) ||
+			len(key) > 0 && !containsWord(a.sent.formatSent(), string(key)) || !a.sent.hasMutation() && !getTableLockPattern().MatchString(held.summary) {
+			continue
+		}
+		found := newRequestBlocker(held.request, LockWait, strengthCircumstantial, "takes the lock", "held %s, which the request names and the service may use", a.formatKey(held))
+		if found.end = a.getSessionEnd(held.request); interval.release != nil {
+			found.setRelease(interval.release.request, "releases it")
+		}
+		if found.coversWait(a.waited) {
+			blockers = append(blockers, found)
+		}
+	}
+	return blockers
 }
 
 // listHeavyClients returns the script that made most of the requests before a rate limit refused one.

@@ -129,7 +129,7 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 		name = i.getScriptName(subject)
 	}
 	if found := i.findMisattributedReply(subject, func(abandoned, next *request) bool {
-		return i.hasExpiredBlock(abandoned, next) || next.sendTime.Sub(abandoned.sendTime) > 50*time.Millisecond
+		return i.hasExpiredBlock(abandoned, next) || abandoned.firstReplyAccess >= next.access && next.sendTime.Sub(abandoned.sendTime) > 50*time.Millisecond
 	}); found != nil {
 		return found
 	}
@@ -180,6 +180,10 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 	if reply := subject.formatReply(); subject.isFailed() && (getTimeoutPattern().MatchString(reply) || getCancellationPattern().MatchString(reply)) {
 		found = i.explainTimeout(ctx, i.newRequestWait(subject, subject.replyTime), fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime),
 			display.Escape(subject.channel), subject.summary))
+	}
+	// A request that is refused for a lock, or again and again, is a wait whatever its footprint conflicts with.
+	if found == nil && (strings.HasPrefix(subject.formatReply(), " -> 423") || i.newRequestWait(subject, subject.replyTime).attemptCount > 2) {
+		found = i.findLockWait(subject, "")
 	}
 	for _, own := range append([]*operation{rejected}, subject.operations...) {
 		if found == nil && (own == rejected || own.isRejected() && !own.isBookkeeping()) {
@@ -269,7 +273,10 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 		i.addListener(found, call)
 	}
 	if found.kind == KindError && (call.errno == unix.ECONNREFUSED || call.errno == unix.ECONNRESET || call.errno == unix.EPIPE) && call.Description.IsSocket() {
-		i.addOccupants(found, call)
+		i.addOccupants(found, call.Process, call.Description.ID, call.GetTime())
+	}
+	if call.errno == unix.ECONNREFUSED {
+		i.addRefusedAttempts(found, call)
 	}
 	found.isNamed, found.isLast = isNamed, !isFollowed
 	return found

@@ -47,7 +47,10 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 		return nil
 	}
 	isRefused := getCapacityPattern().MatchString(a.reply) || getOccupiedPattern().MatchString(a.reply) && !a.isTimed()
-	isDropped := !own.Disconnect.IsZero() && own.Disconnect.Sub(own.Start) < inspect.MaxLoopWork && a.reply == ""
+	if a.reply != "" && !isRefused {
+		return a.listNamedSessions()
+	}
+	isDropped := !own.Disconnect.IsZero() && own.Disconnect.Sub(own.Start) < inspect.MaxLoopWork && !isRefused
 	isRefused = isRefused || isDropped && getCapacityPattern().Match(own.GetLastPayload())
 	if !isRefused && !isDropped && !own.FirstReceive.IsZero() && own.FirstReceive.Before(a.waited.end.Add(-timeTolerance)) {
 		return a.listNamedSessions()

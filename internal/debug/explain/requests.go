@@ -40,8 +40,10 @@ type request struct {
 	isBlocking, isOpaque, isFile, isEncrypted, isNotification bool
 	// sent and received are raw. They are nil in a multiplexed protocol and above maxMessageSize.
 	sent, received []byte
-	receivedSize   int64
-	operations     []*operation
+	// firstReplyAccess received the first byte of the reply, which had receivedSize bytes.
+	firstReplyAccess uint64
+	receivedSize     int64
+	operations       []*operation
 	// linkPath is traffic.FileUse.LinkPath.
 	linkPath string
 	// summary is masked and escaped, as in `GET vlan/12 -> "7"`.
@@ -114,6 +116,7 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 	}
 	if decoded.Reply.IsPresent() {
 		kept.replyAccess, kept.replyTime, kept.receivedSize = decoded.GetReplyAccess(), decoded.GetReplyTime(), decoded.Reply.End-decoded.Reply.Start
+		kept.firstReplyAccess = decoded.Reply.First.Access
 	}
 	for index := range decoded.Operations {
 		shortened := decoded.Operations[index]

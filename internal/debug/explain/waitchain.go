@@ -72,6 +72,10 @@ func (g *conflictGraph) listProducers(waited *wait) []*blocker {
 	if sent == nil || !sent.waitsForMessage() && (waited.attemptCount < 2 || sent.hasMutation() || sent.isRefused() && !sent.isNotFound()) {
 		return nil
 	}
+	workers := g.listWorkers(waited)
+	if len(workers) > 0 && workers[0].strength > strengthRelated {
+		return workers
+	}
 	for _, needed := range slices.Backward(sent.operations) {
 		isProduction := func(other *operation) bool {
 			return other.isWrite() && other.Kind != protocol.KindPop && !other.hasUnknownFootprint() && !g.isSameActor(other.request, sent) && !needed.hasObserved(other)
@@ -98,26 +102,46 @@ func (g *conflictGraph) listProducers(waited *wait) []*blocker {
 			return []*blocker{newRequestBlocker(last.request, Timeout, strengthRelated, "last write", "had last written %s, with %s, and did not write it again", g.formatKey(last), last.formatSent())}
 		}
 	}
-	return g.listWorkers(waited)
+	return workers
 }
 
-// listWorkers returns the actor that took the last element which the waiter had pushed before a wait, and so owed it a result.
+// listWorkers follows the last element that the waiter had pushed before a wait. It returns the actor
+// whose elements were ahead of it during the whole wait, or the one that took it and so owed a result.
 func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
 	earlier, _ := g.listActorRequests(waited.request, waited.attemptCount+maxSpanLength)
+	var push *operation
 	for _, own := range earlier {
-		if push := findFirst(own.operations, func(push *operation) bool { return push.Kind == protocol.KindPush }); push != nil {
-			taken := findFirst(g.listOverlapping(push), func(pop *operation) bool {
-				return pop.Kind == protocol.KindPop && pop.hasEqualValue(push) && pop.replyTime.After(push.sendTime) && !g.isSameActor(pop.request, own)
-			})
-			if taken == nil {
-				return nil
-			}
-			found := newRequestBlocker(taken.request, Timeout, strengthRelated, "takes the job", "had taken the element of %s, and wrote no result in this recording", own.formatSent())
-			found.notes[own] = "adds the job"
-			return []*blocker{found}
-		}
+		push = cmp.Or(push, findFirst(own.operations, func(candidate *operation) bool { return candidate.Kind == protocol.KindPush }))
 	}
-	return nil
+	if push == nil {
+		return nil
+	}
+	operations := g.listOverlapping(push)
+	findPop := func(added *operation) *operation {
+		return findFirst(operations, func(pop *operation) bool {
+			return pop.Kind == protocol.KindPop && pop.hasEqualValue(added) && pop.replyTime.After(added.sendTime)
+		})
+	}
+	taken := findPop(push)
+	if taken != nil && taken.replyTime.Before(waited.end) {
+		found := newRequestBlocker(taken.request, Timeout, strengthRelated, "takes the job", "had taken the element of %s, and wrote no result in this recording", push.formatSent())
+		found.notes[push.request] = "adds the job"
+		return []*blocker{found}
+	}
+	ahead := slices.DeleteFunc(slices.Clone(operations), func(other *operation) bool {
+		if other.Kind != protocol.KindPush || other.position > push.position || g.isSameActor(other.request, push.request) {
+			return true
+		}
+		pop := findPop(other)
+		return pop != nil && pop.replyTime.Before(push.sendTime)
+	})
+	if len(ahead) == 0 {
+		return nil
+	}
+	found := newRequestBlocker(ahead[0].request, Timeout, strengthExact, "is ahead in the queue", "had filled the queue: %s ahead of %s in %s, and no consumer reached it in time",
+		display.FormatCount(len(ahead), "element was", "elements were"), push.formatSent(), g.formatKey(push))
+	found.notes[push.request], found.end = "adds the job", waited.end
+	return []*blocker{found}
 }
 
 func (r *request) isNotFound() bool {
@@ -179,7 +203,9 @@ func (c *waitChain) followWait(waited *wait) {
 		return
 	}
 	held := blockers[0]
-	rivals := slices.DeleteFunc(slices.Clone(blockers[1:]), func(other *blocker) bool { return other.strength < held.strength })
+	rivals := slices.DeleteFunc(slices.Clone(blockers[1:]), func(other *blocker) bool {
+		return other.strength < held.strength || other.isOutstanding != held.isOutstanding
+	})
 	c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits for it"}[isFirst && held.kind == Timeout])
 	c.addSentence("%s %s", c.getBlockerName(held, waited), held.text)
 	c.addBlocker(held)
@@ -204,7 +230,9 @@ func (c *waitChain) followWait(waited *wait) {
 		}
 	}
 	if next == nil {
-		c.addActorEnd(held, waited)
+		if held.strength > strengthCircumstantial {
+			c.addActorEnd(held, waited)
+		}
 	} else if held.isOutstanding && !slices.ContainsFunc(c.waits, next.isSame) {
 		c.followQueuedRequest(next, c.getBlockerName(held, waited))
 	} else {
@@ -266,7 +294,10 @@ func (c *waitChain) followQueuedRequest(queued *wait, name string) {
 // followActor says what an actor did meanwhile, and goes on from there unless that closes a cycle.
 func (c *waitChain) followActor(next *wait, name string) {
 	if index := slices.IndexFunc(c.waits, next.isSame); index >= 0 {
-		c.found.kind, c.found.isCycle = Deadlock, true
+		// A program that asks a question on its terminal is not thought of as deadlocked.
+		if first := c.waits[0].awaited; first == nil || !first.Description.IsTerminalMaster {
+			c.found.kind, c.found.isCycle = Deadlock, true
+		}
 		c.addSentence("None of them could go on, since that leads back to the wait of %s", c.getHolderName(c.waits[index].process, c.waits[index].thread, c.waits[len(c.waits)-1]))
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -84,18 +85,25 @@ func (i *investigation) explainDisconnect(subject *request, socket *inspect.Hand
 }
 
 // explainTimeout names the blockers of a wait for a request. Without a lock, it also says what became of a change.
-func (g *conflictGraph) explainTimeout(ctx context.Context, waited *wait, opening string) *finding {
+func (i *investigation) explainTimeout(ctx context.Context, waited *wait, opening string) *finding {
 	subject := getMainOperation(waited.request)
-	found, hasBlocker := g.explainWait(waited, opening)
+	found, hasBlocker := i.explainWait(waited, opening)
 	if found.kind == LockWait || found.kind == Deadlock {
 		return found
 	}
-	if race := g.findMessageRace(ctx, subject); race != nil && subject.Kind != protocol.KindPush && waited.request.waitsForMessage() {
+	if race := i.findMessageRace(ctx, subject); race != nil && subject.Kind != protocol.KindPush && waited.request.waitsForMessage() {
 		race.description = opening + " " + race.description
 		return race.addNote(subject, "times out")
 	}
-	if change := g.findUnknownOutcome(subject, opening); change != nil && found.kind == Timeout {
-		change.description, change.accessSteps = change.description+found.description[len(opening):], found.accessSteps
+	if change := i.findUnknownOutcome(subject, opening); change != nil && found.kind == Timeout {
+		// The outcome is the heading only if the change took effect, or the script went on without knowing.
+		isApplied := slices.Contains(slices.Collect(maps.Values(change.notes)), "has the change")
+		if _, outcome, _ := strings.Cut(change.description, opening); change.kind == UnknownOutcome && !isApplied && !i.isFollowedByWork(waited.process, waited.end) {
+			change.kind, change.description = Timeout, found.description+outcome
+		} else {
+			change.description += found.description[len(opening):]
+		}
+		change.accessSteps = found.accessSteps
 		maps.Copy(found.notes, change.notes)
 		change.notes, found = found.notes, change
 	}
@@ -128,6 +136,9 @@ func (i *investigation) addWaitFaults(ctx context.Context, known []*finding) []*
 		// A message that came before its subscription has a finding of its own.
 		if waited := i.findLastWait(source); waited != nil && (waited.request == nil || findSubscription(waited.request) == nil || i.findMessageRace(ctx, findSubscription(waited.request)) == nil) {
 			known = i.addWaitFault(known, waited)
+		}
+		if found := i.findDroppedConnection(source.id.Process); found != nil {
+			known = append(known, found)
 		}
 	}
 	if waited := i.findLastLoop(); waited != nil {
@@ -326,22 +337,69 @@ func (e *Explainer) wasTerminated(processIndex int) bool {
 	return isSignaled(process) && slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGKILL, unix.SIGALRM, unix.SIGINT}, unix.WaitStatus(process.WaitStatus).Signal())
 }
 
-func trimSentenceEnd(text string) string { return string(bytes.TrimRight([]byte(text), ".")) }
+func trimSentenceEnd(text string) string { return strings.TrimRight(text, ".") }
+
+// addRefusedAttempts makes a refused connect a timeout if it ended a loop of them.
+func (i *investigation) addRefusedAttempts(found *finding, last failedCall) {
+	const minAttemptCount = 3
+	start, count := last.GetTime(), 0
+	for _, source := range i.traces {
+		for _, call := range source.errors {
+			if call.errno == last.errno && call.GetTarget() == last.GetTarget() && !call.GetTime().After(last.GetTime()) {
+				if count++; call.GetTime().Before(start) {
+					start = call.GetTime()
+				}
+			}
+		}
+	}
+	if count < minAttemptCount || last.GetTime().Sub(start) < inspect.MaxLoopWork {
+		return
+	}
+	found.description = fmt.Sprintf("%s gave up: it tried to connect to %s at least %d times in %s, and each attempt was refused. %s", i.GetProcessName(i.failure.ID.Process),
+		display.Escape(last.GetTarget()), count, i.describeDuration(start, last.GetTime()), found.description)
+	if found.kind == KindError {
+		found.kind = Timeout
+	}
+}
+
+// findDroppedConnection returns the fault of a last connection that its peer closed before either side had sent anything, or nil.
+func (i *investigation) findDroppedConnection(processIndex int) *finding {
+	sockets := i.listHandles([]int{processIndex}, func(handle *inspect.Handle) bool {
+		return handle.Setup != nil && handle.Setup.GetCall() == unix.SYS_CONNECT
+	})
+	if len(sockets) == 0 {
+		return nil
+	}
+	last := sockets[len(sockets)-1]
+	if last.Disconnect.IsZero() || !last.FirstReceive.IsZero() || slices.ContainsFunc(i.observations, func(own *request) bool { return own.isSentOn(last) }) ||
+		slices.ContainsFunc(i.findTrace(processIndex).errors, func(call failedCall) bool {
+			return call.Description != nil && call.Description.ID == last.Description.ID
+		}) {
+		return nil
+	}
+	step := i.newNotedStep(last.Setup, "is closed by the peer")
+	found := &finding{kind: KindError, channel: last.Peer.String(), notes: map[*request]string{}, accessSteps: []*Step{step},
+		description: fmt.Sprintf("%s closed the connection of %s after %s, without sending anything.", display.Escape(last.Peer.String()), i.GetProcessName(processIndex), i.describeDuration(last.Start, last.Disconnect))}
+	found.fault, found.isLast = &fault{id: step.ID, time: last.Disconnect, text: found.channel}, !i.isFollowedByWork(processIndex, last.Disconnect)
+	i.addOccupants(found, processIndex, last.Description.ID, last.Disconnect)
+	return found
+}
 
 // addOccupants names the connections that a peer served when it refused or dropped a new one.
-func (i *investigation) addOccupants(found *finding, call failedCall) {
-	for _, socket := range i.listHandles([]int{call.Process}, func(handle *inspect.Handle) bool {
-		return handle.Description.ID == call.Description.ID && !handle.Peer.IsZero()
-	}) {
-		waited := &wait{process: call.Process, thread: call.thread, start: call.GetTime(), end: call.GetTime(), awaited: &inspect.Awaited{Handle: socket}}
-		if occupants := i.newPeerActivity(waited).listOpenConnections(); len(occupants) > 0 {
+func (i *investigation) addOccupants(found *finding, processIndex int, id descriptor.ID, instant time.Time) {
+	for _, socket := range i.listHandles([]int{processIndex}, func(handle *inspect.Handle) bool { return handle.Description.ID == id && !handle.Peer.IsZero() }) {
+		waited := &wait{process: processIndex, thread: socket.GetThread(), start: instant, end: instant, awaited: &inspect.Awaited{Handle: socket}}
+		activity := i.newPeerActivity(waited)
+		if occupants := append(activity.listDisruptions(), activity.listOpenConnections()...); len(occupants) > 0 {
 			chain := &waitChain{conflictGraph: i.conflictGraph, found: found}
 			found.description = trimSentenceEnd(found.description) + "."
 			if occupants[0].strength == strengthOpen {
 				chain.addCandidates(unprovenOpening, occupants, waited)
 			} else {
-				found.kind, found.isUnattributed = LockWait, true
-				chain.addCandidates("At that time", occupants, waited)
+				if found.isUnattributed = true; occupants[0].kind == LockWait {
+					found.kind = LockWait
+				}
+				chain.addCandidates("At that time", slices.DeleteFunc(occupants, func(other *blocker) bool { return other.kind != occupants[0].kind }), waited)
 			}
 		}
 	}

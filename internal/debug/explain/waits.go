@@ -423,6 +423,8 @@ func (g *conflictGraph) describeWait(waited *wait) string {
 			sent.formatSent(), display.FormatByteCount(sent.receivedSize))
 	case sent != nil && waited.isIdle:
 		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel), sent.formatSent(), cmp.Or(g.describeLastOutput(sent.received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
+	case sent != nil && waited.awaited != nil && sent.replyAccess == 0 && !sent.isEncrypted && !sent.isFile && g.describeLastOutput(waited.awaited.LastPayload) != "":
+		return fmt.Sprintf("waited %s for more output from %s after %s%s", duration, display.Escape(sent.channel), sent.formatSent(), g.describeLastOutput(waited.awaited.LastPayload))
 	case sent != nil && bytes.HasPrefix(sent.sent, []byte{tlsHandshakeType, tlsMajorVersion}):
 		return fmt.Sprintf("waited %s for a reply from %s to its TLS handshake", duration, display.Escape(sent.channel))
 	case sent != nil:
