@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -64,89 +63,6 @@ func (g *conflictGraph) listBlockers(waited *wait) (blockers []*blocker, peerTex
 		}
 	}
 	return blockers, activity.describeActivity()
-}
-
-// listProducers returns the actor that wrote, after a wait, the key or the message that it was for. If none did, it is the last one that had.
-func (g *conflictGraph) listProducers(waited *wait) []*blocker {
-	sent := waited.request
-	if sent == nil || !sent.waitsForMessage() && (waited.attemptCount < 2 || sent.hasMutation() || sent.isRefused() && !sent.isNotFound()) {
-		return nil
-	}
-	workers := g.listWorkers(waited)
-	if len(workers) > 0 && workers[0].strength > strengthRelated {
-		return workers
-	}
-	for _, needed := range slices.Backward(sent.operations) {
-		isProduction := func(other *operation) bool {
-			return other.isWrite() && other.Kind != protocol.KindPop && !other.hasUnknownFootprint() && !g.isSameActor(other.request, sent) && !needed.hasObserved(other)
-		}
-		operations := g.listOverlapping(needed)
-		last := findLast(operations, func(other *operation) bool {
-			return other.isWrite() && other.Kind != protocol.KindPop && !other.hasUnknownFootprint() && other.sendTime.Before(waited.getMiddle())
-		})
-		late := findFirst(operations, func(other *operation) bool { return isProduction(other) && other.getEndTime().After(waited.end) })
-		isForeign := last != nil && !g.isSameActor(last.request, sent)
-		// A key that an actor created, and whose removal another polls for, is a lock.
-		if isForeign && !sent.waitsForMessage() && last.Kind != protocol.KindDelete && needed.Value.State != protocol.StateAbsent &&
-			(late != nil && late.Kind == protocol.KindDelete || late == nil && needed.Value.State != protocol.StateKnown) {
-			found := newRequestBlocker(last.request, LockWait, strengthRelated, "creates it", "held it: it had written %s, and did not remove it in time", g.formatKey(last))
-			if late != nil {
-				found.setRelease(late.request, "removes it")
-			}
-			return []*blocker{found}
-		} else if late != nil {
-			found := newRequestBlocker(late.request, EarlyRead, strengthOverlapping, "late write", "wrote %s only %s after that, with %s", g.formatKey(late), g.describeDuration(waited.end, late.getEndTime()), late.formatSent())
-			found.start, found.key = waited.start, late.target
-			return []*blocker{found}
-		} else if isForeign {
-			return []*blocker{newRequestBlocker(last.request, Timeout, strengthRelated, "last write", "had last written %s, with %s, and did not write it again", g.formatKey(last), last.formatSent())}
-		}
-	}
-	return workers
-}
-
-// listWorkers follows the last element that the waiter had pushed before a wait. It returns the actor
-// whose elements were ahead of it during the whole wait, or the one that took it and so owed a result.
-func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
-	earlier, _ := g.listActorRequests(waited.request, waited.attemptCount+maxSpanLength)
-	var push *operation
-	for _, own := range earlier {
-		push = cmp.Or(push, findFirst(own.operations, func(candidate *operation) bool { return candidate.Kind == protocol.KindPush }))
-	}
-	if push == nil {
-		return nil
-	}
-	operations := g.listOverlapping(push)
-	findPop := func(added *operation) *operation {
-		return findFirst(operations, func(pop *operation) bool {
-			return pop.Kind == protocol.KindPop && pop.hasEqualValue(added) && pop.replyTime.After(added.sendTime)
-		})
-	}
-	taken := findPop(push)
-	if taken != nil && taken.replyTime.Before(waited.end) {
-		found := newRequestBlocker(taken.request, Timeout, strengthRelated, "takes the job", "had taken the element of %s, and wrote no result in this recording", push.formatSent())
-		found.notes[push.request] = "adds the job"
-		return []*blocker{found}
-	}
-	ahead := slices.DeleteFunc(slices.Clone(operations), func(other *operation) bool {
-		if other.Kind != protocol.KindPush || other.position > push.position || g.isSameActor(other.request, push.request) {
-			return true
-		}
-		pop := findPop(other)
-		return pop != nil && pop.replyTime.Before(push.sendTime)
-	})
-	if len(ahead) == 0 {
-		return nil
-	}
-	found := newRequestBlocker(ahead[0].request, Timeout, strengthExact, "is ahead in the queue", "had filled the queue: %s ahead of %s in %s, and no consumer reached it in time",
-		display.FormatCount(len(ahead), "element was", "elements were"), push.formatSent(), g.formatKey(push))
-	found.notes[push.request], found.end = "adds the job", waited.end
-	return []*blocker{found}
-}
-
-func (r *request) isNotFound() bool {
-	status := getStatusPattern().FindSubmatch(r.received)
-	return status != nil && string(status[1]) == "404"
 }
 
 // getHolderName returns the shortest name that tells an actor from the one that waits.

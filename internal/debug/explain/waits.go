@@ -1,26 +1,19 @@
 package explain
 
 import (
-	"bytes"
 	"cmp"
-	"context"
-	"fmt"
 	"path"
 	"slices"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/descriptor"
-	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
 
 // The wait-for graph has two kinds of node. A wait (this file) is an interval in which an actor made no progress, with
-// what was outstanding. A blocker (blockers.go, localblockers.go) is another actor's hold on what it needed. A chain
+// what was outstanding. A blocker (blockers.go and the files named after its kinds) is another actor's hold on what it needed. A chain
 // (waitchain.go) alternates between the two, from a wait of the failing script to the root holder or around a cycle.
 
 // timeTolerance bounds the difference between the times at which two actors see one event.
@@ -64,82 +57,6 @@ func (w *wait) isSame(other *wait) bool {
 		return w.request == other.request && w.block == other.block
 	}
 	return w.request == other.request || w.attemptCount > 1 && w.start.Equal(other.start)
-}
-
-// timelineCache reads each process at most once, and only when a wait leads to it.
-type timelineCache struct {
-	read      func(processIndexes []int) []*inspect.Timeline
-	byProcess map[int]*inspect.Timeline
-	// eventCount is the size of the processes that were read.
-	eventCount uint64
-}
-
-// enableTimelines lets the graph read the blocks and handles that began before until. Without it, waits are explained from requests alone.
-func (g *conflictGraph) enableTimelines(ctx context.Context, until time.Time) {
-	g.timelines = timelineCache{byProcess: map[int]*inspect.Timeline{}, read: func(processIndexes []int) []*inspect.Timeline {
-		// The index was built from these processes, so only a cancellation fails here, which the caller reports.
-		timelines, _ := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (*inspect.Timeline, error) {
-			return g.ReadTimeline(ctx, processIndex, until)
-		})
-		return timelines
-	}}
-}
-
-// loadTimelines reads processes in parallel, up to maxScanEventCount events in all.
-func (g *conflictGraph) loadTimelines(processIndexes []int) {
-	cache := &g.timelines
-	var missing []int
-	for _, index := range processIndexes {
-		if size := g.Processes[index].EventCount; cache.read != nil && cache.byProcess[index] == nil && (cache.eventCount+size <= maxScanEventCount || len(processIndexes) == 1) {
-			missing, cache.eventCount = append(missing, index), cache.eventCount+size
-		}
-	}
-	if len(missing) > 0 {
-		for position, timeline := range cache.read(missing) {
-			cache.byProcess[missing[position]] = timeline
-		}
-	}
-}
-
-func (g *conflictGraph) getTimeline(processIndex int) *inspect.Timeline {
-	g.loadTimelines([]int{processIndex})
-	return cmp.Or(g.timelines.byProcess[processIndex], &inspect.Timeline{})
-}
-
-// listHandles returns the handles of some processes that isSelected accepts.
-func (g *conflictGraph) listHandles(processIndexes []int, isSelected func(*inspect.Handle) bool) (handles []*inspect.Handle) {
-	g.loadTimelines(processIndexes)
-	for _, index := range processIndexes {
-		for _, handle := range cmp.Or(g.timelines.byProcess[index], &inspect.Timeline{}).Handles {
-			if isSelected(handle) {
-				handles = append(handles, handle)
-			}
-		}
-	}
-	return handles
-}
-
-func (e *Explainer) isRunningAt(processIndex int, instant time.Time) bool {
-	start, end := e.GetTimeSpan(processIndex)
-	return !start.After(instant) && !end.Before(instant)
-}
-
-// listRunningProcesses returns the processes that ran at instant and that isSelected accepts.
-func (e *Explainer) listRunningProcesses(instant time.Time, isSelected func(processIndex int) bool) []int {
-	return slices.DeleteFunc(e.ListProcessIndexes(), func(index int) bool { return !isSelected(index) || !e.isRunningAt(index, instant) })
-}
-
-// isSentOn reports whether a request used the socket of a handle.
-func (r *request) isSentOn(handle *inspect.Handle) bool {
-	return !r.isFile && r.id.Process == handle.Process && (r.local == handle.Description.Local || r.local.IsZero()) && handle.IsOpenAt(r.sendTime) && r.address == handle.Peer.String()
-}
-
-// findSocket returns the handle on which a request was sent, or nil.
-func (g *conflictGraph) findSocket(sent *request) *inspect.Handle {
-	if handles := g.listHandles([]int{sent.id.Process}, sent.isSentOn); len(handles) > 0 {
-		return handles[len(handles)-1]
-	}
-	return nil
 }
 
 // isOutstandingAt reports whether the request had been sent at instant, and its reply was not complete.
@@ -401,106 +318,6 @@ func (g *conflictGraph) listOtherEnds(end *inspect.Handle, instant time.Time) []
 
 func (e *Explainer) isOnSameHost(first, second int) bool {
 	return e.Processes[first].Script.BootID == e.Processes[second].Script.BootID
-}
-
-// describeWait returns the predicate of a sentence, such as "waited 2s for a reply from 10.0.0.9:6379 to GET k".
-func (g *conflictGraph) describeWait(waited *wait) string {
-	const tlsHandshakeType, tlsMajorVersion = 22, 3
-	duration, sent := display.FormatDuration(waited.getDuration()), waited.request
-	switch {
-	case sent != nil && waited.attemptCount > 1:
-		return fmt.Sprintf("tried %d times in %s: %s", waited.attemptCount, duration, sent.summary)
-	case sent != nil && waited.block == nil && sent.waitsForMessage() && findSubscription(sent) == nil:
-		return fmt.Sprintf("waited %s at %s: %s", duration, display.Escape(sent.channel), sent.summary)
-	case sent != nil && sent.isFile:
-		return fmt.Sprintf("waited %s in %s", duration, sent.summary)
-	case sent != nil && waited.awaited != nil && waited.awaited.IsOutput:
-		return fmt.Sprintf("waited %s for %s to read the rest of %s", duration, display.Escape(sent.channel), sent.formatSent())
-	case sent != nil && findSubscription(sent) != nil:
-		return fmt.Sprintf("waited %s for a notification from %s after %s", duration, display.Escape(sent.channel), sent.formatSent())
-	case sent != nil && waited.isIdle && !sent.isOpaque && sent.outcome == protocol.OutcomeUnknown:
-		return fmt.Sprintf("waited %s for the rest of the reply from %s to %s, of which %s had arrived", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel),
-			sent.formatSent(), display.FormatByteCount(sent.receivedSize))
-	case sent != nil && waited.isIdle:
-		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel), sent.formatSent(), cmp.Or(g.describeLastOutput(sent.received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
-	case sent != nil && waited.awaited != nil && sent.replyAccess == 0 && !sent.isEncrypted && !sent.isFile && g.describeLastOutput(waited.awaited.LastPayload) != "":
-		return fmt.Sprintf("waited %s for more output from %s after %s%s", duration, display.Escape(sent.channel), sent.formatSent(), g.describeLastOutput(waited.awaited.LastPayload))
-	case sent != nil && bytes.HasPrefix(sent.sent, []byte{tlsHandshakeType, tlsMajorVersion}):
-		return fmt.Sprintf("waited %s for a reply from %s to its TLS handshake", duration, display.Escape(sent.channel))
-	case sent != nil:
-		return fmt.Sprintf("waited %s for a reply from %s to %s", duration, display.Escape(sent.channel), sent.formatSent())
-	case waited.awaited != nil:
-		return "waited " + duration + " " + g.describeDescriptor(waited.awaited)
-	}
-	switch record := waited.block.Record; waited.block.Kind {
-	case inspect.BlockOnFileLock:
-		return fmt.Sprintf("waited %s for the lock of %s", duration, g.Formatter.FormatText(record.Description.Path))
-	case inspect.BlockOnThread:
-		return "waited " + duration + " for a lock, a queue or a thread of its own process"
-	case inspect.BlockWithoutCall:
-		return "made no system call for " + duration + ", so it computed or waited for a lock of its own process"
-	case inspect.BlockInSleep:
-		return "slept for " + duration
-	case inspect.BlockOnChild:
-		if child := g.findSourceProcess(waited, waited.getMiddle()); child >= 0 {
-			return fmt.Sprintf("waited %s for its child %s", duration, g.describeProcess(child))
-		}
-		return "waited " + duration + " for a signal"
-	case inspect.BlockOnDescriptors:
-		return "waited " + duration + " in its event loop, with no request outstanding"
-	default:
-		if name := getOpenedPath(waited.block); name != "" {
-			return fmt.Sprintf("waited %s to open %s, as for a FIFO whose other end nobody has open", duration, g.Formatter.FormatText(name))
-		}
-		return fmt.Sprintf("waited %s in %s", duration, g.FormatRecord(record))
-	}
-}
-
-func (g *conflictGraph) describeDescriptor(awaited *inspect.Awaited) string {
-	description, peer := awaited.Description, display.Escape(awaited.Peer.String())
-	name := cmp.Or(peer, g.Formatter.FormatText(description.Path), "a pipe")
-	if description.Stream == descriptor.Stdin {
-		name = "its standard input"
-	} else if description.IsTerminalMaster {
-		name = "the terminal of its child"
-	}
-	switch {
-	case awaited.IsConnecting:
-		return "to connect to " + peer
-	case awaited.IsOutput:
-		return "to write to " + name + ", whose buffer was full"
-	case description.IsSocket() && !description.IsPair && peer == "":
-		return "for a client on " + display.Escape(description.Local.String())
-	case len(awaited.LastPayload) > 0:
-		return "for more output from " + name + g.describeLastOutput(awaited.LastPayload)
-	case description.IsSocket() && awaited.FirstReceive.IsZero():
-		return "for the first byte from " + name
-	default:
-		return "for input from " + name
-	}
-}
-
-// describeLastOutput quotes the last line of what had arrived, which is where a pager or a question shows.
-func (g *conflictGraph) describeLastOutput(received []byte) string {
-	const maxLineLength = 100
-	masked := bytes.TrimSpace(g.Formatter.MaskBytes(received))
-	line := bytes.TrimSpace(masked[max(bytes.LastIndexAny(masked, "\r\n")+1, len(masked)-maxLineLength):])
-	if len(line) == 0 || !utf8.Valid(line) || bytes.ContainsFunc(line, func(character rune) bool {
-		return unicode.IsControl(character) && character != '\t' && character != '\x1b'
-	}) {
-		return ""
-	}
-	return "; the output had stopped at " + display.Quote(line, maxLineLength)
-}
-
-// describeProcess returns the name and the command line.
-func (e *Explainer) describeProcess(processIndex int) string {
-	return fmt.Sprintf("%s (%s)", e.GetProcessName(processIndex), e.formatCommand(processIndex))
-}
-
-func (e *Explainer) formatCommand(processIndex int) string {
-	const maxCommandLength = 80
-	return display.Truncate(e.Formatter.FormatArgv(e.Processes[processIndex].Argv), maxCommandLength)
 }
 
 // getOpenedPath returns the path whose open blocked, or "".

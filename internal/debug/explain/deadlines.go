@@ -1,0 +1,88 @@
+package explain
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/debug/inspect"
+)
+
+// A wait that succeeds can still use up a time limit, so that the script fails later.
+
+// findLongestDelay returns the longest wait that the script completed between two times and that has a blocker, with its finding.
+func (i *investigation) findLongestDelay(start, end time.Time) (*wait, *finding) {
+	var waits []*wait
+	for _, own := range i.byScript[i.GetScriptIndex(i.failure.ID.Process)] {
+		if !own.isFile && !own.sendTime.Before(start) && own.replyAccess != 0 && !own.replyTime.After(end) && (own.isRefused() || own.replyTime.Sub(own.sendTime) > inspect.MaxLoopWork) {
+			waits = append(waits, i.newRequestWait(own, own.replyTime))
+		}
+	}
+	for _, source := range i.traces {
+		for _, block := range i.getTimeline(source.id.Process).Blocks {
+			if block.Kind == inspect.BlockOnFileLock && !block.Start.Before(start) && !block.End.After(end) {
+				waits = append(waits, i.newBlockWait(source.id.Process, block, time.Time{}))
+			}
+		}
+	}
+	if len(waits) == 0 {
+		return nil, nil
+	}
+	longest := slices.MaxFunc(waits, func(first, second *wait) int { return int(first.getDuration() - second.getDuration()) })
+	if longest.getDuration() < max(end.Sub(start)/8, inspect.MaxLoopWork) {
+		return nil, nil
+	}
+	delay, hasBlocker := i.explainWait(longest, fmt.Sprintf(" %s %s.", i.GetProcessName(longest.process), i.describeWait(longest)))
+	if !hasBlocker {
+		return nil, nil
+	}
+	return longest, delay
+}
+
+// addEarlierDelay finds a completed wait that used up a time limit: one between a refused request and the previous
+// request to its peer, or one that took more of the script's time than the wait in which a deadline ended it.
+func (i *investigation) addEarlierDelay(known []*finding) []*finding {
+	scriptStart, _ := i.GetTimeSpan(i.GetScriptIndex(i.failure.ID.Process))
+	for _, found := range known {
+		refused := found.fault.request
+		isImmediate := refused != nil && refused.replyAccess != 0 && refused.replyTime.Sub(refused.sendTime) < timeTolerance
+		if refused == nil || found.kind != KindError && found.kind != UnknownOutcome && (found.kind != Timeout || !isImmediate) || refused.isFile {
+			continue
+		}
+		earlier := slices.DeleteFunc(slices.Clone(i.observations), func(own *request) bool { return !own.sendTime.Before(refused.sendTime) || own.isSessionSetup() })
+		index := slices.IndexFunc(earlier, func(own *request) bool { return own.channelID == refused.channelID })
+		if index < 0 || !getExpiryPattern().MatchString(refused.summary+" "+i.failure.summary) && refused.replyAccess != 0 {
+			continue
+		}
+		if waited, delay := i.findLongestDelay(earlier[index].getEndTime(), refused.sendTime); delay != nil && waited.getDuration() > refused.sendTime.Sub(earlier[index].getEndTime())/2 {
+			found.description = trimSentenceEnd(found.description) + fmt.Sprintf(". That came %s after %s, and a wait had used up that time.", i.describeDuration(earlier[index].getEndTime(), refused.sendTime), earlier[index].formatSent())
+			found.notes[earlier[index]] = "starts the time limit"
+			found.addDelay(delay)
+			found.kind, found.isUnattributed = delay.kind, true
+		}
+	}
+	isDeadline := i.wasTerminated(i.failure.getOrigin().id.Process) || getExpiryPattern().MatchString(i.failure.summary)
+	if !isDeadline || slices.ContainsFunc(known, func(found *finding) bool {
+		return found.isLast && found.kind != Timeout && found.kind != UnknownOutcome
+	}) {
+		return known
+	}
+	waited, delay := i.findLongestDelay(scriptStart, i.failure.Time)
+	if delay == nil || waited.getDuration() < i.failure.Time.Sub(waited.end) || slices.ContainsFunc(known, func(found *finding) bool { return found.notes[waited.request] != "" }) {
+		return known
+	}
+	delay.description = fmt.Sprintf("%s ran out of time %s after the end of a longer wait.%s", i.GetProcessName(i.failure.ID.Process), i.describeDuration(waited.end, i.failure.Time), delay.description)
+	delay.fault, delay.isLast, delay.isNamed, delay.isUnattributed = &fault{id: i.failure.ID, time: i.failure.Time, text: delay.description}, true, true, true
+	return append(known, delay)
+}
+
+// wasTerminated reports whether a process ended by a signal that a timer or a supervisor sends.
+func (e *Explainer) wasTerminated(processIndex int) bool {
+	process := &e.Processes[processIndex]
+	return isSignaled(process) && slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGKILL, unix.SIGALRM, unix.SIGINT}, unix.WaitStatus(process.WaitStatus).Signal())
+}
+
+func trimSentenceEnd(text string) string { return strings.TrimRight(text, ".") }

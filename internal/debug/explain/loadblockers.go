@@ -1,0 +1,140 @@
+package explain
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
+)
+
+// These blockers changed how a peer treats everyone: they kept it busy, used up its quota or restarted it.
+
+// listOutstandingRequests returns the earlier requests that the peer had not answered, first one first. One kept it
+// busy if the peer answered nothing newer, and otherwise matters only if it names what the waiter needs.
+func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
+	isFull := getCapacityPattern().MatchString(a.reply) || getOccupiedPattern().MatchString(a.reply) && (!a.isTimed() || !a.isConcurrentPeer()) ||
+		a.sent.isBareConflict() && !slices.ContainsFunc(a.others, func(other *request) bool { return other.hasMutation() && other.getEndTime().Before(a.sent.sendTime) })
+	isDraining := slices.ContainsFunc(a.others, func(other *request) bool {
+		return other.sendTime.Before(a.waited.start) && other.replyTime.After(a.waited.start) && other.replyTime.Before(a.waited.end.Add(-timeTolerance))
+	})
+	isOvertaken := func(other *request) bool {
+		return slices.ContainsFunc(a.others, func(later *request) bool {
+			return later.sendTime.Sub(other.sendTime) > timeTolerance && later.replyAccess != 0 && later.replyTime.Before(a.waited.getMiddle()) && later.isServed()
+		})
+	}
+	earlier := slices.DeleteFunc(slices.Clone(a.outstanding), func(other *request) bool { return other.sendTime.After(a.sent.sendTime) || !a.isTimed() && !isFull })
+	// A pool of workers is full only since the last of the requests came.
+	isSaturated := len(earlier) > 0 && len(a.answered) == 0 && !isOvertaken(earlier[len(earlier)-1]) && !a.isConcurrentPeer()
+	for _, other := range earlier {
+		duration := "had no reply"
+		if other.replyAccess != 0 {
+			duration = "took " + a.describeDuration(other.sendTime, other.replyTime)
+		}
+		found := newRequestBlocker(other, Timeout, strengthOpen, "keeps the service busy", "kept the service busy: its request %s came first and %s", other.formatSent(), duration)
+		found.end, found.isOutstanding = other.replyTime, true
+		isLocking := other.isBlocking || getClaimPattern().MatchString(other.formatSent()) || getTableLockPattern().MatchString(other.summary) || getTableLockPattern().MatchString(a.sent.summary)
+		switch {
+		case !isDraining && !isFull && a.isVictim(other):
+			continue
+		case isFull && (other.isFailed() || a.sent.isBareConflict() && !other.hasMutation()):
+		case isFull:
+			found.kind, found.strength = LockWait, strengthCircumstantial
+		case a.sharesOperand(other) && (!other.isPlainRead() || !a.sent.isPlainRead() || isLocking) && (isLocking || len(a.answered) > 0):
+			found.strength, found.notes[other] = strengthRelated, "comes first"
+			found.text = fmt.Sprintf("was ahead of it on the same resource: its request %s came first and %s", other.formatSent(), duration)
+			if isLocking {
+				found.kind = LockWait
+			}
+		case isSaturated:
+			found.strength = strengthCircumstantial
+		default:
+			found.text = fmt.Sprintf("had sent %s, which %s", other.formatSent(), duration)
+		}
+		blockers = append(blockers, found)
+	}
+	return blockers
+}
+
+// isBareConflict reports whether the reply is a 409 whose body the client did not read.
+func (r *request) isBareConflict() bool { return strings.TrimSpace(r.formatReply()) == "-> 409" }
+
+// isVictim reports whether an outstanding request is no heavier than the waiter's: the two are equal and it never got
+// a reply, or the peer answered an equal one quickly at another time.
+func (a *peerActivity) isVictim(other *request) bool {
+	return other.replyAccess == 0 && other.formatSent() == a.sent.formatSent() || slices.ContainsFunc(a.others, func(equal *request) bool {
+		return equal.formatSent() == other.formatSent() && equal.replyAccess != 0 && !equal.isFailed() && equal.replyTime.Sub(equal.sendTime) < a.waited.getDuration()/8
+	})
+}
+
+// isConcurrentPeer reports whether the peer is a SQL server, which runs each session by itself.
+func (a *peerActivity) isConcurrentPeer() bool {
+	return slices.ContainsFunc(a.Index.ListComponents(), func(component causal.Component) bool {
+		name := component.Statistics.Protocol
+		return component.ChannelID == a.sent.channelID && (name == "postgres" || name == "mysql")
+	})
+}
+
+var getDisruptionPattern = compileLazily(`(?i)\b(reload|reboot|restart|shutdown|halt|poweroff|failover|switchover|kill|pg_terminate_backend)\b`)
+
+// listDisruptions returns the other actor whose restart or shutdown was the last request that the peer took before it fell silent.
+func (a *peerActivity) listDisruptions() []*blocker {
+	for _, last := range slices.Backward(a.others) {
+		isDisruption := getDisruptionPattern().MatchString(last.formatSent()) && !last.isFailed() && !a.isSameActor(last, a.sent)
+		switch {
+		case last.sendTime.After(a.waited.end) || !a.isTimed():
+		case isDisruption:
+			return []*blocker{newRequestBlocker(last, Timeout, strengthCircumstantial, "interrupts the service", "had sent %s, and the service answered nobody from then on", last.formatSent())}
+		case last.replyAccess != 0 && last.replyTime.Before(a.waited.end) && last.isServed():
+			return nil
+		}
+	}
+	return nil
+}
+
+// listPromptChanges returns the actor that had set a word of the line at which the output stopped, such as the host name in a prompt.
+func (a *peerActivity) listPromptChanges() []*blocker {
+	const minTokenSize = 3
+	if a.waited.awaited == nil || !a.sent.isOpaque && a.sent.replyAccess != 0 && a.sent.outcome != protocol.OutcomeUnknown {
+		return nil
+	}
+	output := a.waited.awaited.LastPayload
+	if a.sent.isEncrypted {
+		output = a.sent.received
+	}
+	words := listTokens(cutLastLine(output))
+	for _, change := range slices.Backward(a.others) {
+		if write := getMainOperation(change); write.isWrite() && change.sendTime.Before(a.waited.end) && len(write.Value.Bytes) >= minTokenSize &&
+			slices.Contains(words, string(write.Value.Bytes)) && !a.isSameActor(change, a.sent) && !containsWord(a.sent.formatSent(), string(write.Value.Bytes)) {
+			return []*blocker{newRequestBlocker(change, Timeout, strengthCircumstantial, "changes the prompt", "had changed that line, with %s", change.formatSent())}
+		}
+	}
+	return nil
+}
+
+// listHeavyClients returns the script that made most of the requests before a rate limit refused one.
+func (a *peerActivity) listHeavyClients() (blockers []*blocker) {
+	const window, minRequestCount = time.Minute, 3
+	if !getRateLimitPattern().MatchString(a.reply) {
+		return nil
+	}
+	byScript, totalCount := map[int][]*request{}, 0
+	for _, other := range a.others {
+		if age := a.sent.sendTime.Sub(other.sendTime); age > 0 && age < window && !other.isFailed() {
+			byScript[a.GetScriptIndex(other.id.Process)] = append(byScript[a.GetScriptIndex(other.id.Process)], other)
+			totalCount++
+		}
+	}
+	for _, script := range slices.Sorted(maps.Keys(byScript)) {
+		if made := byScript[script]; len(made) >= minRequestCount && len(made)*(len(byScript)+1) > totalCount {
+			blockers = append(blockers, newRequestBlocker(made[len(made)-1], LockWait, strengthCircumstantial, "uses up the rate limit",
+				"used up the rate limit: it had made %d of the %d other requests, in the %s before", len(made), totalCount, a.describeDuration(made[0].sendTime, a.sent.sendTime)))
+		}
+	}
+	return blockers
+}
+
+var getRateLimitPattern = compileLazily(`(?i)\b429\b|rate.limit|too many requests|throttl|quota`)

@@ -1,0 +1,289 @@
+package explain
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// These blockers hold something: a decoded lock, an open transaction, or a claim that only the words of a request show.
+
+// listNeededLocks returns the footprints of the locks for which a request may have waited: those that it names, and those of the rows that it changes.
+func listNeededLocks(waiter *request) (needed []*operation) {
+	for _, own := range waiter.operations {
+		switch {
+		case own.Kind == protocol.KindUnlock || own.IsIndirect || own.isBookkeeping():
+		case own.isOnLock() || own.Kind == protocol.KindLock || own.Rejection != protocol.RejectionNone && own.KeyColumns == "":
+			needed = append(needed, own)
+		case len(own.Namespace) > 0:
+			// A plain read waits only for a lock on its whole table, which listLockHolders checks.
+			rowLock := *own
+			rowLock.Namespace, rowLock.Field = append([]byte(protocol.LockNamespace+":"), own.Namespace...), nil
+			needed = append(needed, &rowLock)
+		}
+	}
+	return needed
+}
+
+// isPlainRead reports whether a request neither changes nor locks anything.
+func (r *request) isPlainRead() bool {
+	return !r.isBlocking && !r.hasMutation() && !getTableLockPattern().MatchString(r.summary) && !getWritePattern().MatchString(r.summary) &&
+		!slices.ContainsFunc(r.operations, func(own *operation) bool { return own.isOnLock() || own.Rejection != protocol.RejectionNone })
+}
+
+var getWritePattern = compileLazily(`(?i)^\W*(insert|update|delete|replace|merge|call|copy|load|create)\b|\bfor (update|share|no key|key share)|lock in share mode`)
+
+// listLockHolders returns the decoded locks whose footprints overlap those that the request needs, latest first.
+func (a *peerActivity) listLockHolders() (blockers []*blocker) {
+	neededLocks, isPlainRead, end := listNeededLocks(a.sent), a.sent.isPlainRead() && !getSkipLockedPattern().Match(a.sent.sent), a.waited.getMiddle()
+	isSuperseded := map[string]bool{}
+	for _, interval := range slices.Backward(a.lockHolds) {
+		held := interval.acquisition
+		needed := findFirst(neededLocks, func(needed *operation) bool { return mayOverlap(needed, held) })
+		if needed == nil && findSubscription(a.sent) != nil && held.Expires && mayOverlap(findSubscription(a.sent), held) {
+			needed = held // a lock that is built from a watch, as that of etcd is
+		}
+		if needed == nil || held.request == a.sent || !held.sendTime.Before(a.waited.end) || held.replyTime.After(a.waited.end.Add(-a.waited.getDuration()/8)) && a.waited.attemptCount == 1 || isSuperseded[held.target] {
+			continue
+		}
+		isSuperseded[held.target] = !held.isOnLock()
+		if interval.release != nil && interval.release.getEndTime().Before(end) || a.getRelation(held.request, a.sent) == sameConnection && (held.isOnLock() || !held.Expires) ||
+			isPlainRead && (!held.IsWide() || len(held.Constraints) > 0 || !getTableLockPattern().MatchString(held.summary)) {
+			continue
+		}
+		found := newRequestBlocker(held.request, LockWait, strengthOverlapping, "takes the lock", "held %s", a.formatKey(held))
+		switch found.key = held.target; {
+		case interval.release != nil:
+			found.setRelease(interval.release.request, "releases it").text += " for " + a.describeDuration(held.sendTime, found.end)
+		case !held.isOnLock() || held.isFile:
+			found.text += " and did not release it in this recording"
+		default:
+			if found.end = a.getSessionEnd(held.request); found.end.Before(end) {
+				continue
+			}
+			found.text += " for " + a.describeDuration(held.sendTime, found.end) + ", until its connection closed"
+		}
+		if findFirst(neededLocks, func(needed *operation) bool { return needed.target == held.target && !held.IsWide() }) != nil || held.IsWide() && hasCommonKey(held.request, a.sent) {
+			found.strength = strengthExact
+		}
+		blockers = append(blockers, found)
+	}
+	return blockers
+}
+
+// listOpenTransactions returns the transactions that were open during the wait. They hold locks that no statement spells out.
+func (a *peerActivity) listOpenTransactions() (blockers []*blocker) {
+	type transactionID struct {
+		process            int
+		connection, number uint32
+	}
+	statements, ends := map[transactionID][]*request{}, map[transactionID]*request{}
+	for _, other := range a.others {
+		id := transactionID{other.id.Process, other.connection, other.transaction.ID}
+		if id.number != 0 && (other.transaction.IsCommitted || other.transaction.IsAborted) {
+			ends[id] = other
+		} else if id.number != 0 && !other.isOutstandingAt(a.waited.getMiddle()) && other.sendTime.Before(a.waited.getMiddle()) {
+			statements[id] = append(statements[id], other)
+		}
+	}
+	for id, executed := range statements {
+		if end := ends[id]; !a.isTimed() && !getOccupiedPattern().MatchString(a.reply) || end != nil && end.getEndTime().Before(a.waited.getMiddle()) {
+			continue
+		}
+		var best *blocker
+		for _, statement := range executed {
+			if found := a.gradeStatement(statement); found != nil && (best == nil || found.strength > best.strength) {
+				best = found
+			}
+		}
+		if best == nil {
+			continue
+		} else if best.setRelease(ends[id], "ends the transaction"); ends[id] == nil {
+			best.end = a.getSessionEnd(best.request)
+		}
+		if best.coversWait(a.waited) {
+			blockers = append(blockers, best)
+		}
+	}
+	slices.SortFunc(blockers, func(first, second *blocker) int { return first.request.position - second.request.position })
+	return blockers
+}
+
+var getWholeDatabasePattern = compileLazily(`(?i)\bconcurrently\b|^\W*flush\s+tables`)
+
+// gradeStatement returns the hold that a statement of an open transaction has on the waiter, or nil if the two cannot conflict.
+func (a *peerActivity) gradeStatement(statement *request) *blocker {
+	text := a.sent.formatSent()
+	isExclusive := getTableLockPattern().MatchString(text) || getTableLockPattern().MatchString(statement.summary)
+	if !isExclusive && (a.sent.isPlainRead() && !getOccupiedPattern().MatchString(a.reply) || statement.isPlainRead() && statement.transaction.Isolation != protocol.IsolationSerializable) || statement.isFailed() {
+		return nil
+	}
+	found := newRequestBlocker(statement, LockWait, strengthOpen, "runs in the open transaction", "had run %s in a transaction that was still open", statement.formatSent())
+	// The tables of a foreign key are not in the traffic. One names the other in a column, or the two statements share a key.
+	isReferenced := func(table, text string) bool {
+		stem := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(table), "s"), "ie")
+		return len(stem) > 2 && strings.Contains(strings.ToLower(text), stem)
+	}
+	isSameTable := false
+	for _, own := range statement.operations {
+		table := getTableName(own)
+		isSameTable = isSameTable || containsWord(text, table)
+		switch {
+		case own.IsIndirect || table == "":
+		case containsWord(text, table) && isExclusive:
+			found.strength, found.key = strengthRelated, own.target
+			found.text = fmt.Sprintf("held a lock on that table: it had used %s in a transaction that was still open", a.formatKey(own))
+			return found
+		case isSameTable || isExclusive:
+		case hasCommonKey(statement, a.sent) && (isReferenced(table, text) || slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return isReferenced(getTableName(needed), statement.formatSent()) })):
+			found.strength, found.key = strengthRelated, own.target
+		case hasCommonKey(statement, a.sent):
+			found.strength, found.key = max(found.strength, strengthCircumstantial), own.target
+		}
+	}
+	switch {
+	case !isSameTable && !statement.isPlainRead() && slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return containsWord(statement.formatSent(), getTableName(needed)) }):
+		found.strength, found.text = strengthRelated, "held locks on the rows that it had read: it "+found.text
+	case found.strength > strengthOpen:
+		found.text = fmt.Sprintf("held a lock that a foreign key or a trigger can need: it %s, and the two statements share a value", found.text)
+	case len(statement.operations) == 0 && !isExclusive && !getWritePattern().MatchString(statement.summary):
+		return nil // such as BEGIN
+	case isExclusive && a.sharesOperand(statement) && len(statement.operations) == 0:
+		found.strength = strengthRelated
+	case len(statement.operations) > 0 && (getOccupiedPattern().MatchString(a.reply) || getWholeDatabasePattern().MatchString(text)), isSameTable && a.sharesOperand(statement) && a.sent.isInsertStatement():
+		found.strength, found.text = strengthCircumstantial, "can have held the lock: it "+found.text
+	}
+	return found
+}
+
+func (r *request) isInsertStatement() bool { return getInsertPattern().MatchString(r.summary) }
+
+func getTableName(own *operation) string {
+	if string(own.Namespace) == protocol.LockNamespace {
+		return ""
+	}
+	return string(own.Namespace[bytes.LastIndexAny(own.Namespace, ".:")+1:])
+}
+
+var getSQLLiteralPattern = compileLazily(`'[^']+'|"[^"]+"|\b\d+\b`)
+
+// hasCommonKey reports whether two statements have a literal in common.
+func hasCommonKey(first, second *request) bool {
+	listLiterals := func(statement *request) (literals []string) {
+		for _, literal := range getSQLLiteralPattern().FindAllString(getPlaceholderPattern().ReplaceAllString(statement.formatSent(), ""), -1) {
+			literals = append(literals, strings.Trim(literal, `'"`))
+		}
+		return literals
+	}
+	others := listLiterals(second)
+	return slices.ContainsFunc(listLiterals(first), func(literal string) bool { return slices.Contains(others, literal) })
+}
+
+var getPlaceholderPattern = compileLazily(`\$\d+`)
+
+// listClaims returns the acknowledged requests that took something without a decoded lock, and that their actors had not undone.
+// Such a request is the one that the waiter is refused, or wrote the key that it polls or watches, or has a verb such as "lock" or "pause".
+func (a *peerActivity) listClaims() (blockers []*blocker) {
+	isRefusedAsOccupied := a.reply != "" && (getOccupiedPattern().MatchString(a.reply) || a.waited.attemptCount > 1 ||
+		(a.sent.isOpaque || a.sent.isFile || getStatusPattern().Match(a.sent.received)) && getClaimPattern().MatchString(a.sent.formatSent()))
+	touchesWaiter := func(other *request) *operation {
+		return findFirst(other.operations, func(own *operation) bool {
+			return own.isWrite() && !own.isBookkeeping() && !own.hasUnknownFootprint() && slices.ContainsFunc(a.sent.operations, func(needed *operation) bool {
+				return !needed.isBookkeeping() && (!needed.IsWide() || needed.Kind == protocol.KindSubscribe) && mayOverlap(needed, own)
+			})
+		})
+	}
+	isSuperseded := false
+	for index, claim := range slices.Backward(a.others) {
+		if !claim.getEndTime().Before(a.waited.getMiddle()) || claim.replyAccess == 0 || claim.isRefused() || claim.transaction.ID != 0 && !getTableLockPattern().MatchString(claim.summary) || a.isSameActor(claim, a.sent) && !claim.isOpaque && !a.isTimed() {
+			continue
+		}
+		write, isEqual := touchesWaiter(claim), hasSameVerbAndOperand(claim, a.sent)
+		isClaim := !claim.isFile && getClaimPattern().MatchString(claim.formatSent()) && !getReleasePattern().MatchString(claim.formatSent()) && findFirst(claim.operations, (*operation).isDecodedLock) == nil &&
+			(claim.isOpaque || !claim.isPlainRead() || len(claim.operations) == 0)
+		found := newRequestBlocker(claim, LockWait, strengthRelated, "takes the lock", "held it: it had sent %s", claim.formatSent())
+		switch {
+		case isSuperseded:
+			continue
+		case isEqual && a.waited.attemptCount == 1 && claim.isOpaque && !getLockNamePattern().MatchString(a.sent.summary):
+			continue // a write conflict
+		case write != nil && (isRefusedAsOccupied || findSubscription(a.sent) != nil && write.Expires):
+			if isSuperseded = true; write.Kind == protocol.KindDelete || getReleasePattern().MatchString(claim.formatSent()) {
+				continue
+			}
+			found.key, found.text = write.target, "held it: it had taken "+a.formatKey(write)
+			if write.Expires {
+				found.text = "held " + a.formatKey(write) + " under a lease"
+			}
+		case isEqual && isRefusedAsOccupied:
+			isSuperseded = true
+		case !isClaim || a.sent.waitsForMessage() || !isRefusedAsOccupied && !a.isTimed():
+			continue
+		case slices.ContainsFunc(a.others[index+1:], func(later *request) bool { return a.disprovesClaim(later, claim) }):
+			continue
+		case !a.sharesOperand(claim) && !getGlobalClaimPattern().MatchString(claim.formatSent()) && (a.isTimed() || !claim.isOpaque && len(claim.operations) > 0 && getStatusPattern().Match(claim.received)):
+			continue
+		case !a.sharesOperand(claim):
+			if found.strength = strengthCircumstantial; a.isTimed() {
+				found.text = "blocked the service: it had sent " + claim.formatSent()
+			}
+		}
+		if release := a.findRelease(index, write); release != nil {
+			found.setRelease(release, "releases it").text += ", and released it after " + a.describeDuration(claim.sendTime, release.sendTime)
+		} else if a.isConcurrentPeer() {
+			found.end = a.getSessionEnd(claim)
+		} else {
+			found.text += ", and did not release it in this recording"
+		}
+		if found.coversWait(a.waited) {
+			blockers = append(blockers, found)
+		}
+	}
+	return blockers
+}
+
+func (o *operation) isDecodedLock() bool { return o.Kind == protocol.KindLock && !o.IsUncertain }
+
+// disprovesClaim reports whether a request like the waiter's got through for a third actor after a claim.
+func (a *peerActivity) disprovesClaim(later, claim *request) bool {
+	return later.sendTime.After(claim.getEndTime()) && later.replyAccess != 0 && later.replyTime.Before(a.waited.getMiddle()) && !later.isRefused() &&
+		!a.isSameActor(later, claim) && later.formatCallName() == a.sent.formatCallName() && later.hasMutation() == a.sent.hasMutation()
+}
+
+// findRelease returns the request by which the actor of others[index] undid it, or nil. write may be nil.
+func (a *peerActivity) findRelease(index int, write *operation) *request {
+	claim := a.others[index]
+	for _, later := range a.others[index+1:] {
+		isRemoval := write != nil && slices.ContainsFunc(later.operations, func(own *operation) bool { return own.isRelease() && own.target == write.target })
+		if !later.isRefused() && (isRemoval || !claim.isFile && a.isSameActor(later, claim) && (getReleasePattern().MatchString(later.formatSent()) || claim.transaction.ID != 0 && !claim.transaction.IsCommitted && later.transaction.IsCommitted && !strings.Contains(strings.ToUpper(claim.summary), "TABLES"))) {
+			return later
+		}
+	}
+	return nil
+}
+
+// listBackendLocks returns the locks, in a database, of the table and the row that the URL of an unanswered request names.
+func (a *peerActivity) listBackendLocks() (blockers []*blocker) {
+	if !a.isTimed() || !bytes.Contains(a.sent.sent, []byte(" HTTP/1.")) {
+		return nil
+	}
+	for _, interval := range a.lockHolds {
+		held := interval.acquisition
+		table := getTableName(held)
+		if _, key, _ := bytes.Cut(held.Key, []byte("=")); held.channelID == a.sent.channelID || !containsWord(a.sent.formatSent(), table[strings.LastIndexByte(table, '_')+1:]) ||
+			len(key) > 0 && !containsWord(a.sent.formatSent(), string(key)) || !a.sent.hasMutation() && !getTableLockPattern().MatchString(held.summary) {
+			continue
+		}
+		found := newRequestBlocker(held.request, LockWait, strengthCircumstantial, "takes the lock", "held %s, which the request names and the service may use", a.formatKey(held))
+		if found.end = a.getSessionEnd(held.request); interval.release != nil {
+			found.setRelease(interval.release.request, "releases it")
+		}
+		if found.coversWait(a.waited) {
+			blockers = append(blockers, found)
+		}
+	}
+	return blockers
+}

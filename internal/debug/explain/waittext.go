@@ -1,0 +1,119 @@
+package explain
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"unicode"
+	"unicode/utf8"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/display"
+)
+
+// describeWait returns the predicate of a sentence, such as "waited 2s for a reply from 10.0.0.9:6379 to GET k".
+func (g *conflictGraph) describeWait(waited *wait) string {
+	const tlsHandshakeType, tlsMajorVersion = 22, 3
+	duration, sent := display.FormatDuration(waited.getDuration()), waited.request
+	switch {
+	case sent != nil && waited.attemptCount > 1:
+		return fmt.Sprintf("tried %d times in %s: %s", waited.attemptCount, duration, sent.summary)
+	case sent != nil && waited.block == nil && sent.waitsForMessage() && findSubscription(sent) == nil:
+		return fmt.Sprintf("waited %s at %s: %s", duration, display.Escape(sent.channel), sent.summary)
+	case sent != nil && sent.isFile:
+		return fmt.Sprintf("waited %s in %s", duration, sent.summary)
+	case sent != nil && waited.awaited != nil && waited.awaited.IsOutput:
+		return fmt.Sprintf("waited %s for %s to read the rest of %s", duration, display.Escape(sent.channel), sent.formatSent())
+	case sent != nil && findSubscription(sent) != nil:
+		return fmt.Sprintf("waited %s for a notification from %s after %s", duration, display.Escape(sent.channel), sent.formatSent())
+	case sent != nil && waited.isIdle && !sent.isOpaque && sent.outcome == protocol.OutcomeUnknown:
+		return fmt.Sprintf("waited %s for the rest of the reply from %s to %s, of which %s had arrived", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel),
+			sent.formatSent(), display.FormatByteCount(sent.receivedSize))
+	case sent != nil && waited.isIdle:
+		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel), sent.formatSent(), cmp.Or(g.describeLastOutput(sent.received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
+	case sent != nil && waited.awaited != nil && sent.replyAccess == 0 && !sent.isEncrypted && !sent.isFile && g.describeLastOutput(waited.awaited.LastPayload) != "":
+		return fmt.Sprintf("waited %s for more output from %s after %s%s", duration, display.Escape(sent.channel), sent.formatSent(), g.describeLastOutput(waited.awaited.LastPayload))
+	case sent != nil && bytes.HasPrefix(sent.sent, []byte{tlsHandshakeType, tlsMajorVersion}):
+		return fmt.Sprintf("waited %s for a reply from %s to its TLS handshake", duration, display.Escape(sent.channel))
+	case sent != nil:
+		return fmt.Sprintf("waited %s for a reply from %s to %s", duration, display.Escape(sent.channel), sent.formatSent())
+	case waited.awaited != nil:
+		return "waited " + duration + " " + g.describeDescriptor(waited.awaited)
+	}
+	switch record := waited.block.Record; waited.block.Kind {
+	case inspect.BlockOnFileLock:
+		return fmt.Sprintf("waited %s for the lock of %s", duration, g.Formatter.FormatText(record.Description.Path))
+	case inspect.BlockOnThread:
+		return "waited " + duration + " for a lock, a queue or a thread of its own process"
+	case inspect.BlockWithoutCall:
+		return "made no system call for " + duration + ", so it computed or waited for a lock of its own process"
+	case inspect.BlockInSleep:
+		return "slept for " + duration
+	case inspect.BlockOnChild:
+		if child := g.findSourceProcess(waited, waited.getMiddle()); child >= 0 {
+			return fmt.Sprintf("waited %s for its child %s", duration, g.describeProcess(child))
+		}
+		return "waited " + duration + " for a signal"
+	case inspect.BlockOnDescriptors:
+		return "waited " + duration + " in its event loop, with no request outstanding"
+	default:
+		if name := getOpenedPath(waited.block); name != "" {
+			return fmt.Sprintf("waited %s to open %s, as for a FIFO whose other end nobody has open", duration, g.Formatter.FormatText(name))
+		}
+		return fmt.Sprintf("waited %s in %s", duration, g.FormatRecord(record))
+	}
+}
+
+func (g *conflictGraph) describeDescriptor(awaited *inspect.Awaited) string {
+	description, peer := awaited.Description, display.Escape(awaited.Peer.String())
+	name := cmp.Or(peer, g.Formatter.FormatText(description.Path), "a pipe")
+	if description.Stream == descriptor.Stdin {
+		name = "its standard input"
+	} else if description.IsTerminalMaster {
+		name = "the terminal of its child"
+	}
+	switch {
+	case awaited.IsConnecting:
+		return "to connect to " + peer
+	case awaited.IsOutput:
+		return "to write to " + name + ", whose buffer was full"
+	case description.IsSocket() && !description.IsPair && peer == "":
+		return "for a client on " + display.Escape(description.Local.String())
+	case len(awaited.LastPayload) > 0:
+		return "for more output from " + name + g.describeLastOutput(awaited.LastPayload)
+	case description.IsSocket() && awaited.FirstReceive.IsZero():
+		return "for the first byte from " + name
+	default:
+		return "for input from " + name
+	}
+}
+
+// describeLastOutput quotes the last line of what had arrived, which is where a pager or a question shows.
+func (g *conflictGraph) describeLastOutput(received []byte) string {
+	const maxLineLength = 100
+	line := cutLastLine(g.Formatter.MaskBytes(received))
+	line = line[max(len(line)-maxLineLength, 0):]
+	if len(line) == 0 || !utf8.Valid(line) || bytes.ContainsFunc(line, func(character rune) bool {
+		return unicode.IsControl(character) && character != '\t' && character != '\x1b'
+	}) {
+		return ""
+	}
+	return "; the output had stopped at " + display.Quote(line, maxLineLength)
+}
+
+func cutLastLine(output []byte) []byte {
+	output = bytes.TrimSpace(output)
+	return bytes.TrimSpace(output[bytes.LastIndexAny(output, "\r\n")+1:])
+}
+
+// describeProcess returns the name and the command line.
+func (e *Explainer) describeProcess(processIndex int) string {
+	return fmt.Sprintf("%s (%s)", e.GetProcessName(processIndex), e.formatCommand(processIndex))
+}
+
+func (e *Explainer) formatCommand(processIndex int) string {
+	const maxCommandLength = 80
+	return display.Truncate(e.Formatter.FormatArgv(e.Processes[processIndex].Argv), maxCommandLength)
+}
