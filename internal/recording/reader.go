@@ -35,21 +35,25 @@ var idleBlockMemory = sync.Pool{New: func() any { return new(blockMemory) }}
 // OpenEventsAt is OpenEvents from the start of the block that has the entry of access, or
 // of the last block before it. The first events may be exits of earlier accesses.
 func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error) {
-	if processIndex < 0 || processIndex >= len(r.processes) {
-		return nil, fmt.Errorf("process index %d is outside [0, %d)", processIndex, len(r.processes))
+	cursor, err := r.newCursor(processIndex)
+	if err != nil {
+		return nil, err
 	}
-	cursor := &eventCursor{recording: r, processIndex: processIndex, gaps: r.manifest.Processes[processIndex].Gaps}
 	for _, block := range r.pack.Load().Blocks[processIndex] {
 		if block.FirstAccess > access {
 			break
 		}
-		cursor.index = block.FirstIndex
-	}
-	for len(cursor.gaps) > 0 && cursor.gaps[0].EventIndex < cursor.index {
-		cursor.gaps = cursor.gaps[1:]
+		cursor.seekEvent(block.FirstIndex)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	return &eventReader{ctx: ctx, cancel: cancel, cursor: cursor}, nil
+}
+
+func (r *Recording) newCursor(processIndex int) (*eventCursor, error) {
+	if processIndex < 0 || processIndex >= len(r.processes) {
+		return nil, fmt.Errorf("process index %d is outside [0, %d)", processIndex, len(r.processes))
+	}
+	return &eventCursor{recording: r, processIndex: processIndex, gaps: r.manifest.Processes[processIndex].Gaps}, nil
 }
 
 // eventCursor interleaves the blocks of a process with the gaps that the manifest lists.
@@ -74,48 +78,77 @@ func (c *eventCursor) isAtEnd() bool {
 	return c.index >= c.recording.processes[c.processIndex].EventCount && !c.skipImpliedGaps()
 }
 
-func (c *eventCursor) readBatch(ctx context.Context) ([]event.Event, error) {
-	process := &c.recording.processes[c.processIndex]
-	if c.skipImpliedGaps() && (c.gaps[0].EventIndex <= c.index || c.index >= process.EventCount) {
-		gapEvent := event.NewGapEvent(c.gaps[0].Gap, c.gaps[0].EventCount)
-		c.gaps, c.index = c.gaps[1:], max(c.index, gapEvent.GetNextIndex())
-		return []event.Event{gapEvent}, nil
+// seekEvent moves forward to the event with the index.
+func (c *eventCursor) seekEvent(index uint64) {
+	for c.index = index; len(c.gaps) > 0 && c.gaps[0].EventIndex < index; {
+		c.gaps = c.gaps[1:]
 	}
-	current := c.recording.pack.Load()
-	events, err := c.readFromPack(ctx, current)
-	if err != nil && ctx.Err() == nil {
-		// A pack is derived data, so the segments can replace one that is damaged or gone.
-		if current, err = c.recording.replacePack(ctx, current); err == nil {
-			events, err = c.readFromPack(ctx, current)
-		}
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read event %d of process %s: %w", c.index, process.Name, err)
-	}
-	c.index += uint64(len(events))
-	return events, nil
 }
 
-func (c *eventCursor) readFromPack(ctx context.Context, source *pack.Pack) ([]event.Event, error) {
-	blocks := source.Blocks[c.processIndex]
-	index := sort.Search(len(blocks), func(index int) bool { return blocks[index].NextIndex > c.index })
-	if index == len(blocks) || blocks[index].FirstIndex > c.index {
-		return nil, fmt.Errorf("the pack has no block for event %d", c.index)
+// readGap returns the next event if it is a gap, and otherwise nil.
+func (c *eventCursor) readGap() []event.Event {
+	if !c.skipImpliedGaps() || c.gaps[0].EventIndex > c.index && c.index < c.recording.processes[c.processIndex].EventCount {
+		return nil
+	}
+	gapEvent := event.NewGapEvent(c.gaps[0].Gap, c.gaps[0].EventCount)
+	c.gaps, c.index = c.gaps[1:], max(c.index, gapEvent.GetNextIndex())
+	return []event.Event{gapEvent}
+}
+
+func (c *eventCursor) readBatch(ctx context.Context) (events []event.Event, err error) {
+	if events = c.readGap(); events != nil {
+		return events, nil
 	}
 	memory := c.memory
 	if memory == nil {
 		memory = new(blockMemory)
 	}
-	memory.decoder.Reset()
-	memory.encoded = slices.Grow(memory.encoded[:0], blocks[index].Size)[:blocks[index].Size]
-	if err := c.recording.readEncodedBlock(ctx, source, &blocks[index], memory.encoded); err != nil {
-		return nil, err
+	err = c.readStoredBlock(ctx, memory, func(stored *pack.StoredBlock, skippedCount uint64) error {
+		memory.decoder.Reset()
+		decoded, err := stored.Decode(&memory.decoder, memory.encoded)
+		if err == nil {
+			events = decoded[skippedCount:]
+		}
+		return err
+	})
+	return events, err
+}
+
+// blockDecoder decodes blockMemory.encoded, whose first skippedCount events precede the cursor.
+type blockDecoder func(stored *pack.StoredBlock, skippedCount uint64) error
+
+// readStoredBlock reads the block with the next event into memory, and moves past it.
+func (c *eventCursor) readStoredBlock(ctx context.Context, memory *blockMemory, decode blockDecoder) error {
+	current := c.recording.pack.Load()
+	err := c.readFromPack(ctx, current, memory, decode)
+	if err != nil && ctx.Err() == nil {
+		// A pack is derived data, so the segments can replace one that is damaged or gone.
+		if current, err = c.recording.replacePack(ctx, current); err == nil {
+			err = c.readFromPack(ctx, current, memory, decode)
+		}
 	}
-	events, err := blocks[index].Decode(&memory.decoder, memory.encoded)
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("read event %d of process %s: %w", c.index, c.recording.processes[c.processIndex].Name, err)
 	}
-	return events[c.index-blocks[index].FirstIndex:], nil
+	return nil
+}
+
+func (c *eventCursor) readFromPack(ctx context.Context, source *pack.Pack, memory *blockMemory, decode blockDecoder) error {
+	blocks := source.Blocks[c.processIndex]
+	index := sort.Search(len(blocks), func(index int) bool { return blocks[index].NextIndex > c.index })
+	if index == len(blocks) || blocks[index].FirstIndex > c.index {
+		return fmt.Errorf("the pack has no block for event %d", c.index)
+	}
+	stored := &blocks[index]
+	memory.encoded = slices.Grow(memory.encoded[:0], stored.Size)[:stored.Size]
+	if err := c.recording.readEncodedBlock(ctx, source, stored, memory.encoded); err != nil {
+		return err
+	}
+	if err := decode(stored, c.index-stored.FirstIndex); err != nil {
+		return err
+	}
+	c.index = stored.NextIndex
+	return nil
 }
 
 // eventReader fetches and decodes the next batch while its caller uses the current one. It

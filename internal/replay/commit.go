@@ -19,11 +19,19 @@ const (
 
 // verifiedEvent is an Entry or Exit that has been compared, and has not taken effect.
 type verifiedEvent struct {
-	event      *event.Event
 	outcome    *outcome // nil for most
 	outputTime int64    // the process enters no write before it, from this event on
-	access     uint32   // copied from event, which is no longer in the processor's cache
+	access     uint32
+	call       event.Call
 	phase      causal.Phase
+}
+
+// describeEvent returns what is known of the event, whose memory has been reused.
+func (v *verifiedEvent) describeEvent() event.Event {
+	if v.phase == causal.PhaseExit {
+		return event.Event{Kind: event.KindExit, Access: uint64(v.access), Call: v.call}
+	}
+	return event.Event{Kind: event.KindEntry, Access: uint64(v.access), Call: v.call}
 }
 
 // outcome is what an event shows to the user: output or, in place of the event, a divergence.
@@ -61,7 +69,7 @@ func (q *commitQueue) getEvent(position uint64) *verifiedEvent {
 }
 
 func (q *commitQueue) addEvent(e *event.Event, outputTime int64, result *outcome) {
-	*q.getEvent(q.addedCount) = verifiedEvent{e, result, outputTime, uint32(e.Access), getPhase(e)}
+	*q.getEvent(q.addedCount) = verifiedEvent{result, outputTime, uint32(e.Access), e.Call, getPhase(e)}
 	q.addedCount++
 }
 
@@ -84,6 +92,7 @@ type committer struct {
 	ready         []*process
 	waiters       [][]*process // by the process whose counter they wait for
 	retries       []*process
+	described     event.Event // the argument of Options.Control and Options.Observe
 }
 
 func (c *committer) enqueueProcess(processIndex int) {
@@ -160,14 +169,20 @@ func (c *committer) releaseWaiters(processIndex int) {
 func (c *committer) commitProcess(p *process) {
 	queue, enteredCount := &p.commits, p.counter.enteredCount.Load()
 	verifiedCount, outputTime := queue.verifiedCount.Load(), int64(0)
+	hasCallbacks := c.session.options.Control != nil || c.session.options.Observe != nil
 	for queue.state = StateNotStarted; queue.committedCount < verifiedCount; queue.committedCount++ {
 		next := queue.getEvent(queue.committedCount)
 		outputTime = max(outputTime, next.outputTime)
-		if isPermitted, state := p.checkGates(next, enteredCount, nil); !isPermitted {
+		isPermitted, state := p.checkGates(next.access, next.phase, enteredCount, nil)
+		if isPermitted && hasCallbacks {
+			c.described = next.describeEvent()
+			isPermitted, state = p.askControl(&c.described)
+		}
+		if !isPermitted {
 			queue.state = state
 			break
 		}
-		if err := p.applyOutcome(next); err != nil {
+		if err := p.applyOutcome(&c.described, next.outcome); err != nil {
 			queue.state = StateFailed
 			c.session.recordFailure(err)
 			break
@@ -196,8 +211,8 @@ func (c *committer) commitProcess(p *process) {
 }
 
 // applyOutcome shows an event whose gates are open.
-func (p *process) applyOutcome(verified *verifiedEvent) error {
-	if result := verified.outcome; result != nil {
+func (p *process) applyOutcome(e *event.Event, result *outcome) error {
+	if result != nil {
 		if result.divergence != nil {
 			return result.divergence
 		}
@@ -206,7 +221,7 @@ func (p *process) applyOutcome(verified *verifiedEvent) error {
 		}
 	}
 	if observe := p.session.options.Observe; observe != nil {
-		return observe(p.index, verified.event)
+		return observe(p.index, e)
 	}
 	return nil
 }

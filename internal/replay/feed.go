@@ -42,33 +42,6 @@ func (p *process) feedAvailable() (hasProgress bool, err error) {
 	return hasProgress, nil
 }
 
-// peekEvent returns the next event, or nil if the prefetcher has not delivered it yet.
-func (p *process) peekEvent() (*event.Event, error) {
-	if len(p.batch) == 0 {
-		select {
-		case next, isOpen := <-p.events:
-			if next.err != nil {
-				return nil, next.err
-			}
-			p.batch = next.events
-			if !isOpen {
-				p.batch = []event.Event{event.NewGapEvent(p.findTrailingGap(), 0)}
-			}
-		default:
-			return nil, nil
-		}
-	}
-	return &p.batch[0], nil
-}
-
-// findTrailingGap explains why the events stop before the process's end.
-func (p *process) findTrailingGap() event.Gap {
-	if gaps := p.summary.Gaps; len(gaps) > 0 {
-		return gaps[len(gaps)-1]
-	}
-	return event.Gap{Kind: event.GapLostTail, FirstAccess: p.fedCount + 1, AccessCount: event.UnknownCount}
-}
-
 // feedEvent reports whether it consumed e. If not, it is called again with the same event.
 func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if gap, isGap := event.FindGap(e, p.fedCount); isGap && !event.IsGapApproximated(e) {
@@ -115,7 +88,10 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	}
 	if e.Kind != event.KindInput && !p.session.options.RunsAhead {
 		var isPermitted bool
-		if isPermitted, p.state = p.checkGates(&verifiedEvent{event: e, access: uint32(e.Access), phase: getPhase(e)}, p.fedCount, p.poller); !isPermitted {
+		if isPermitted, p.state = p.checkGates(uint32(e.Access), getPhase(e), p.fedCount, p.poller); isPermitted {
+			isPermitted, p.state = p.askControl(e)
+		}
+		if !isPermitted {
 			if p.state == StateWaiting && p.checks.isEmpty() {
 				p.advanceOutputTime(e.Time)
 			}
@@ -192,7 +168,7 @@ func (p *process) feedEntry(owner *thread, e *event.Event) bool {
 	if child != nil && !p.checks.isEmpty() {
 		return false
 	}
-	owner.fedEntry, p.fedCount = e, e.Access
+	owner.fedEntry, p.fedCount = *e, e.Access
 	p.queueComparison(owner, e)
 	if child != nil {
 		p.isForking = true
@@ -204,11 +180,11 @@ func (p *process) feedEntry(owner *thread, e *event.Event) bool {
 func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error) {
 	isExec := (e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT) && e.Result == 0
 	if isExec { // thread 0 of the new program records the Exit, whichever thread made the call
-		owner = p.threads[max(0, slices.IndexFunc(p.threads, func(other *thread) bool { return other.fedEntry != nil && other.fedEntry.Access == e.Access }))]
+		owner = p.threads[max(0, slices.IndexFunc(p.threads, func(other *thread) bool { return other.fedEntry.Access == e.Access }))]
 	}
-	entry := owner.fedEntry
+	entry := &owner.fedEntry
 	switch {
-	case entry == nil || entry.Access != e.Access || entry.Call != e.Call && (!isExec || entry.Call != unix.SYS_EXECVEAT): // the new program says execve
+	case entry.Kind == 0 || entry.Access != e.Access || entry.Call != e.Call && (!isExec || entry.Call != unix.SYS_EXECVEAT): // the new program says execve
 		return false, p.describeDamage(e, "it has no Entry")
 	case p.children[e.Access] != nil && !p.isForkComplete(owner, e):
 		return false, nil
@@ -276,7 +252,7 @@ func (p *process) applyInput(owner *thread, e *event.Event) error {
 		p.releaseFutexes(owner, e)
 	case unix.SYS_CLOCK_GETTIME:
 		if isRawClockRead(e) {
-			p.rawClockRead = e
+			p.rawClockRead = new(*e)
 		}
 	case unix.SYS_SET_TID_ADDRESS:
 		owner.exitFutex = call.Arguments[0]

@@ -151,10 +151,9 @@ func (s *Session) throttleGateStream() {
 	}
 }
 
-// checkGates reports whether the gates of an Entry or Exit are open and Options.Control
-// proceeds. enteredCount is the number of entries before the event. A process that is not
-// permitted but StateRunning waits for its gates to be planned, or for Session.Wake.
-func (p *process) checkGates(next *verifiedEvent, enteredCount uint64, watcher *poller) (isPermitted bool, state State) {
+// checkGates reports whether the gates of an Entry or Exit are open. enteredCount is the number of
+// entries before the event. A process that is not permitted but StateRunning waits for its gates to be planned.
+func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uint64, watcher *poller) (isPermitted bool, state State) {
 	for gates := &p.gates; ; {
 		if len(gates.current) == 0 {
 			if enteredCount < gates.coveredCount {
@@ -172,7 +171,7 @@ func (p *process) checkGates(next *verifiedEvent, enteredCount uint64, watcher *
 			break
 		}
 		gate := &gates.current[0]
-		if gate.Access != next.access || gate.Phase != next.phase {
+		if gate.Access != access || gate.Phase != phase {
 			break
 		}
 		if !p.session.counters[gate.Process].hasReached(uint64(gate.EnteredAccess), watcher) {
@@ -181,8 +180,13 @@ func (p *process) checkGates(next *verifiedEvent, enteredCount uint64, watcher *
 		}
 		gates.current = gates.current[1:]
 	}
+	return true, StateRunning
+}
+
+// askControl reports whether Options.Control proceeds. A process that is not permitted but StateRunning waits for Session.Wake.
+func (p *process) askControl(e *event.Event) (isPermitted bool, state State) {
 	if control := p.session.options.Control; control != nil {
-		if decision := control(p.index, next.event); decision == Hold {
+		if decision := control(p.index, e); decision == Hold {
 			return false, StateHeld
 		} else if decision == Wait {
 			return false, StateRunning

@@ -66,6 +66,7 @@ func (p *process) closeChannel() bool {
 // forkChild runs when the Entry of the fork has been verified. A vfork child really
 // shares its parent's memory, since both may depend on what the child writes.
 func (p *process) forkChild(owner *thread, entry *event.Event) error {
+	entry = new(*entry) // the checks that follow outlive its chunk
 	child, arguments := p.children[entry.Access], owner.call.Arguments
 	if p.channel == nil || child.state != StateNotStarted {
 		return p.describeDamage(entry, "it cannot have created "+child.summary.Name)
@@ -149,5 +150,6 @@ func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
 	if p.waitStatus == event.UnknownStatus {
 		p.waitStatus = end.Result
 	}
+	p.events.releaseEvents()
 	return true, p.output.removeProcess(p)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,24 +12,22 @@ import (
 	"reprise/internal/replay/sandbox"
 )
 
-const (
-	prefetchedBatchCount = 2
-	concurrentBlobReads  = 8
-)
+const concurrentBlobReads = 8
 
-// batch is what a prefetcher delivers. It closes its channel after the last.
-type batch struct {
-	events []event.Event
-	err    error
+// prefetchedBlock is what a prefetcher delivers. It closes its channel after the last.
+type prefetchedBlock struct {
+	block event.Block
+	err   error
 }
 
-// startPrefetcher reads the process's events, and the code that they name, ahead of the poller.
-func (p *process) startPrefetcher() <-chan batch {
-	batches := make(chan batch, prefetchedBatchCount)
+// startPrefetcher reads the process's events from firstIndex on, and the code that they name, ahead of the poller.
+func (p *process) startPrefetcher(firstIndex uint64) {
+	blocks := make(chan prefetchedBlock, 1)
+	p.events = eventSource{blocks: blocks}
 	ctx := p.session.lifetime
-	deliver := func(next batch) bool {
+	deliver := func(next prefetchedBlock) bool {
 		select {
-		case batches <- next:
+		case blocks <- next:
 			p.doorbell.Load().Ring()
 			return true
 		case <-ctx.Done():
@@ -38,40 +35,42 @@ func (p *process) startPrefetcher() <-chan batch {
 		}
 	}
 	p.session.prefetchers.Go(func() {
-		if err := p.readEvents(ctx, deliver); err != nil {
-			deliver(batch{err: fmt.Errorf("read the events of %s: %w", p.summary.Name, err)})
+		if err := p.readBlocks(ctx, firstIndex, deliver); err != nil {
+			deliver(prefetchedBlock{err: fmt.Errorf("read the events of %s: %w", p.summary.Name, err)})
 		}
-		close(batches)
+		close(blocks)
 		p.doorbell.Load().Ring()
 	})
-	return batches
 }
 
-func (p *process) readEvents(ctx context.Context, deliver func(batch) bool) error {
-	reader, err := p.session.options.Log.OpenEvents(ctx, p.index)
+func (p *process) readBlocks(ctx context.Context, firstIndex uint64, deliver func(prefetchedBlock) bool) error {
+	reader, err := event.OpenBlocks(ctx, p.session.options.Log, p.index, firstIndex)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	for {
-		events, err := reader.ReadBatch()
+		block, err := reader.ReadBlock()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err == nil {
-			events, err = p.session.resolveReferences(ctx, events)
+		if err == nil && block.HasReferences() {
+			block, err = p.session.resolveReferences(ctx, block)
 		}
-		if err != nil || !deliver(batch{events: events}) {
+		if err != nil || !deliver(prefetchedBlock{block: block}) {
 			return err
 		}
 	}
 }
 
 // resolveReferences inlines the payloads that are stored by hash, and loads mapped files into the sandbox.
-func (s *Session) resolveReferences(ctx context.Context, events []event.Event) ([]event.Event, error) {
+func (s *Session) resolveReferences(ctx context.Context, block event.Block) (event.Block, error) {
+	events, err := decodeRemaining(block)
+	if err != nil {
+		return nil, err
+	}
 	var group errgroup.Group
 	group.SetLimit(concurrentBlobReads)
-	isCopy := false
 	for index := range events {
 		e := &events[index]
 		for role, content := range e.Buffers.All() {
@@ -88,15 +87,11 @@ func (s *Session) resolveReferences(ctx context.Context, events []event.Event) (
 				})
 				break
 			}
-			if !isCopy {
-				events, isCopy = slices.Clone(events), true
-			}
-			resolved := &events[index]
-			group.Go(func() error { return s.inlinePayloads(ctx, resolved) })
+			group.Go(func() error { return s.inlinePayloads(ctx, e) })
 			break
 		}
 	}
-	return events, group.Wait()
+	return new(event.DecodedBlock(events)), group.Wait()
 }
 
 func (s *Session) loadCode(ctx context.Context, hash event.Hash) (sandbox.Extent, error) {

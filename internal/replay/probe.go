@@ -144,11 +144,11 @@ func (p *Probe) CallFunction(serve func(call *event.Event) (edit.Answer, error),
 }
 
 func (p *Probe) awaitChecks() error {
-	for checks := &p.process.checks; !checks.isEmpty(); checks.head++ {
+	for checks := &p.process.checks; !checks.isEmpty(); checks.poppedCount++ {
 		if err := p.process.channel.Await(p.doorbell, &p.process.record, probeTimeout); err != nil {
 			return err
 		}
-		if err := p.process.runCheck(&checks.checks[checks.head]); err != nil {
+		if err := p.process.runCheck(checks.getFirst()); err != nil {
 			return err
 		}
 	}

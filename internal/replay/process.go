@@ -37,14 +37,14 @@ type process struct {
 	placement placement
 
 	// The feeder.
-	events              <-chan batch
-	batch               []event.Event
-	fedCount            uint64       // entries
-	needsResume         bool         // the running thread's call is finished
-	isLoading           bool         // between an exec and its image
-	passedGaps          []event.Gap  // of the current program
-	rawClockRead        *event.Event // the finished call, if it read CLOCK_MONOTONIC_RAW
-	thread              *thread      // the one whose registers are in the shim's frame
+	events              eventSource
+	batch               []event.Event // decoded and not yet fed; see eventChunk
+	fedCount            uint64        // entries
+	needsResume         bool          // the running thread's call is finished
+	isLoading           bool          // between an exec and its image
+	passedGaps          []event.Gap   // of the current program
+	rawClockRead        *event.Event  // the finished call, if it read CLOCK_MONOTONIC_RAW
+	thread              *thread       // the one whose registers are in the shim's frame
 	threads             []*thread
 	memory              addressSpace
 	isForking           bool                 // the Entry of a fork is fed and not yet verified
@@ -76,7 +76,7 @@ type thread struct {
 	// call is the last call that the thread made. The feeder may read it when no check is queued.
 	call event.Event
 	// The Entry of the access in progress, as the feeder and the verifier see it.
-	fedEntry, verifiedEntry *event.Event
+	fedEntry, verifiedEntry event.Event
 	exitFutex               uint64
 	followsCPUID            bool              // its last recorded call was cpuid, and the processor is emulated
 	isSkipping              bool              // an edited script did not make the access in progress
@@ -117,7 +117,7 @@ func (p *process) activate(startTime int64) {
 	if p.session.options.RunsAhead {
 		p.commits.allocate(p.summary.EventCount)
 	}
-	p.events = p.startPrefetcher()
+	p.startPrefetcher(0)
 	p.output.addProcess(p, startTime)
 	p.session.liveCount.Add(1)
 	p.session.startedCount.Add(1)
@@ -185,9 +185,9 @@ func (p *process) getStatus() ProcessStatus {
 	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.counter.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits(),
 		HasCompetingThreads: p.hasCompetingThreads}
 	if queue := &p.commits; queue.committedCount < queue.addedCount {
-		status.State, status.Next = max(queue.state, StateRunning), queue.getEvent(queue.committedCount).event
+		status.State, status.Next = max(queue.state, StateRunning), new(queue.getEvent(queue.committedCount).describeEvent())
 	} else if p.state == StateWaiting || p.state == StateHeld {
-		status.Next = &p.batch[0]
+		status.Next = new(p.batch[0])
 	}
 	if status.State == StateWaiting {
 		status.Gate = p.gates.closed

@@ -54,7 +54,7 @@ const (
 )
 
 // Options configure a Session. The functions are called concurrently for different
-// processes, and must not block.
+// processes, must not block, and must not keep the pointer to an event.
 type Options struct {
 	Log event.Log
 	// Selected are the indexes of the processes to run, as ExpandSelection returns them.
@@ -63,7 +63,8 @@ type Options struct {
 	// StreamGates, if not nil, supplies the gates during the replay, like causal.Index.StreamGates.
 	StreamGates func(ctx context.Context, deliver func([]plan.GateUpdate) error) error
 	// RunsAhead lets a script compute past a closed gate or a Hold. Its calls still take effect
-	// only after the gate has opened, but a stopped process cannot be probed. Edited sources exclude it.
+	// only after the gate has opened, but a stopped process cannot be probed, and the events of Control, Observe
+	// and ProcessStatus have only their Kind, Access and Call. Edited sources exclude it.
 	RunsAhead bool
 	// IsPartial says that gates also name processes that run elsewhere, whose counters arrive
 	// through SetCounter. Run then returns StatusStopped unless a process diverges; see NewResult.

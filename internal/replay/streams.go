@@ -46,7 +46,8 @@ func (p *process) getOutputLimits() OutputLimits {
 
 // streamWrite is a write to a standard stream whose Exit has not been verified.
 type streamWrite struct {
-	entry  *event.Event
+	access uint64
+	time   int64
 	stream descriptor.Stream
 }
 
@@ -75,13 +76,13 @@ func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
 		p.outputLimits.HasPassedStream = true
 	}
 	if stream := p.table.Get(int(entry.Arguments[0])).GetOutput(); stream != descriptor.NoStream && !isReplaced {
-		p.streamWrites = append(p.streamWrites, streamWrite{entry, stream})
+		p.streamWrites = append(p.streamWrites, streamWrite{entry.Access, entry.Time, stream})
 	}
 }
 
 // endOutput returns the recorded payload, which has been verified to be what the script wrote, or nil.
 func (p *process) endOutput(entry, exit *event.Event) *outcome {
-	index := slices.IndexFunc(p.streamWrites, func(write streamWrite) bool { return write.entry == entry })
+	index := slices.IndexFunc(p.streamWrites, func(write streamWrite) bool { return write.access == entry.Access })
 	if index < 0 {
 		return nil
 	}
@@ -139,7 +140,7 @@ func (p *process) noteRewrittenFile(entry, exit *event.Event) {
 // limitOutputTime keeps time from passing a write that has not returned.
 func (p *process) limitOutputTime(time int64) int64 {
 	if len(p.streamWrites) > 0 {
-		return min(time, p.streamWrites[0].entry.Time)
+		return min(time, p.streamWrites[0].time)
 	}
 	return time
 }

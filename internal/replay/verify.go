@@ -2,7 +2,9 @@ package replay
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 
 	"reprise/internal/model/event"
 )
@@ -33,20 +35,34 @@ type check struct {
 	kind   checkKind
 }
 
-// checkQueue is a FIFO queue that reuses its memory.
+// checkQueue is a FIFO queue in a ring, whose size is a power of two.
 type checkQueue struct {
-	checks []check
-	head   int
+	checks                   []check
+	pushedCount, poppedCount uint64
 }
 
-func (q *checkQueue) getLength() int { return len(q.checks) - q.head }
-func (q *checkQueue) isEmpty() bool  { return len(q.checks) == q.head }
+func (q *checkQueue) getLength() int { return int(q.pushedCount - q.poppedCount) }
+func (q *checkQueue) isEmpty() bool  { return q.pushedCount == q.poppedCount }
+
+func (q *checkQueue) getCheck(position uint64) *check {
+	return &q.checks[position&uint64(len(q.checks)-1)]
+}
+func (q *checkQueue) getFirst() *check { return q.getCheck(q.poppedCount) }
 
 func (q *checkQueue) push(next check) {
-	if q.head > 0 && len(q.checks) == cap(q.checks) && q.head >= q.getLength() {
-		q.checks, q.head = q.checks[:copy(q.checks, q.checks[q.head:])], 0
+	if q.getLength() == len(q.checks) {
+		q.growRing()
 	}
-	q.checks = append(q.checks, next)
+	*q.getCheck(q.pushedCount) = next
+	q.pushedCount++
+}
+
+// growRing doubles a full ring. Each position then has its check in either half.
+func (q *checkQueue) growRing() {
+	const initialSize = 32
+	if q.checks = slices.Concat(q.checks, q.checks); len(q.checks) == 0 {
+		q.checks = make([]check, initialSize)
+	}
 }
 
 // maxChecksPerStep bounds the delay before other processes see the progress.
@@ -55,12 +71,12 @@ const maxChecksPerStep = 1024
 func (p *process) verifyAvailable() (hasProgress bool, err error) {
 	checkCount := 0
 	for ; checkCount < maxChecksPerStep && !p.checks.isEmpty() && err == nil; checkCount++ {
-		next := p.checks.checks[p.checks.head]
+		next := *p.checks.getFirst()
 		var isReady bool
 		if isReady, err = p.prepareCheck(&next); !isReady {
 			break
 		}
-		p.checks.head++
+		p.checks.poppedCount++
 		err = p.runCheck(&next)
 	}
 	switch {
@@ -94,7 +110,7 @@ func (p *process) prepareCheck(next *check) (isReady bool, err error) {
 
 // isAwaitingRecord reports whether the verifier needs the script to go on.
 func (p *process) isAwaitingRecord() bool {
-	return !p.checks.isEmpty() && p.checks.checks[p.checks.head].kind < checkEqual
+	return !p.checks.isEmpty() && p.checks.getFirst().kind < checkEqual
 }
 
 func (p *process) runCheck(next *check) error {
@@ -115,7 +131,7 @@ func (p *process) runCheck(next *check) error {
 		p.memory.lacksCPUIDFaults = p.record.Result != 0
 	case checkPayloadRest:
 		if !bytes.Equal(p.record.Buffers.Find(event.RolePayloadRest), next.event.Buffers.Find(event.RolePayloadRest)) {
-			return p.newDivergence(appendPayloadRest(next.thread.verifiedEntry, next.event), appendPayloadRest(&next.thread.call, &p.record), "the call differs")
+			return p.newDivergence(appendPayloadRest(&next.thread.verifiedEntry, next.event), appendPayloadRest(&next.thread.call, &p.record), "the call differs")
 		}
 	case checkEqual:
 		if !isEqualCall(next.event, &next.thread.call, p.editor != nil) {
@@ -141,20 +157,21 @@ func appendPayloadRest(entry, exit *event.Event) *event.Event {
 func (p *process) acceptEvent(verified *check) error {
 	e, owner := verified.event, verified.thread
 	p.recordedTime = max(p.recordedTime, e.Time)
-	accepted := verifiedEvent{event: e, outputTime: p.limitOutputTime(p.recordedTime)}
+	entry, outputTime := &owner.verifiedEntry, p.limitOutputTime(p.recordedTime)
+	var result *outcome
 	switch e.Kind {
 	case event.KindEntry:
-		owner.verifiedEntry = e
+		*entry = *e
 		p.beginOutput(e, verified.kind == checkSkipped)
 		p.table.ApplyEntry(e)
 	case event.KindExit:
-		if gap, isGap := p.findOutputGap(owner.verifiedEntry, e); isGap {
+		if gap, isGap := p.findOutputGap(entry, e); isGap {
 			p.state, p.gap, p.checks = StateAtGap, gap, checkQueue{}
 			return nil
 		}
-		accepted.outcome = p.endOutput(owner.verifiedEntry, e)
-		p.table.ApplyExit(owner.verifiedEntry, e)
-		p.noteRewrittenFile(owner.verifiedEntry, e)
+		result = p.endOutput(entry, e)
+		p.table.ApplyExit(entry, e)
+		p.noteRewrittenFile(entry, e)
 		p.passMemoryFile(e)
 	default:
 		p.table.ApplyInput(e)
@@ -162,8 +179,8 @@ func (p *process) acceptEvent(verified *check) error {
 		return nil
 	}
 	if p.session.options.RunsAhead {
-		p.commits.addEvent(e, accepted.outputTime, accepted.outcome)
-	} else if err := p.applyOutcome(&accepted); err != nil {
+		p.commits.addEvent(e, outputTime, result)
+	} else if err := p.applyOutcome(e, result); err != nil {
 		return err
 	}
 	if e.Kind == event.KindEntry {
@@ -173,9 +190,9 @@ func (p *process) acceptEvent(verified *check) error {
 }
 
 func (p *process) newDivergence(expected, actual *event.Event, reason string) *Divergence {
-	divergence := &Divergence{Process: p.index, Access: p.enteredCount + 1, Expected: expected, Reason: reason, Gap: p.findLikelyCause(expected)}
-	if expected != nil && expected.Access != 0 {
-		divergence.Access = expected.Access
+	divergence := &Divergence{Process: p.index, Access: p.enteredCount + 1, Reason: reason, Gap: p.findLikelyCause(expected)}
+	if expected != nil {
+		divergence.Expected, divergence.Access = new(*expected), cmp.Or(expected.Access, divergence.Access)
 	}
 	if actual != nil {
 		clone := actual.Clone()
@@ -186,11 +203,12 @@ func (p *process) newDivergence(expected, actual *event.Event, reason string) *D
 
 // listUnverified iterates over the events that the verifier has yet to pass, as far as they are loaded.
 func (p *process) listUnverified(yield func(*event.Event) bool) {
-	for _, queued := range p.checks.checks[p.checks.head:] {
-		if queued.kind >= checkEqual && !yield(queued.event) {
+	for position := p.checks.poppedCount; position < p.checks.pushedCount; position++ {
+		if queued := p.checks.getCheck(position); queued.kind >= checkEqual && !yield(queued.event) {
 			return
 		}
 	}
+	p.decodeWholeBlock()
 	for index := range p.batch {
 		if !yield(&p.batch[index]) {
 			return

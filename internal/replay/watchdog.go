@@ -74,7 +74,7 @@ func (p *process) checkLiveness(interval time.Duration) error {
 		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")
 	}
 	p.stall.advance(interval, p.readUsage)
-	if timeout := p.getStallTimeout(); p.stall.stallTime > timeout {
+	if timeout, isExceeded := p.checkStallTime(p.stall.stallTime); isExceeded {
 		return p.newDivergence(p.findNextEvent(), nil, fmt.Sprintf("the process made no call for %v", timeout.Round(time.Second)))
 	}
 	return nil
@@ -82,22 +82,22 @@ func (p *process) checkLiveness(interval time.Duration) error {
 
 // alignment is the wait of the feeder for an edited script to make one recorded call.
 type alignment struct {
-	event     *event.Event
-	stall     stallTimer
-	checkTime time.Time
-	wakeCount int // the attempts of wakeThread
+	eventIndex uint64
+	stall      stallTimer
+	checkTime  time.Time
+	wakeCount  int // the attempts of wakeThread
 }
 
 // checkAlignment reports a script that keeps making added calls, which checkLiveness takes for
 // progress. Such a script sleeps only while it waits for the poller, so no real time counts.
 func (p *process) checkAlignment(e *event.Event) error {
 	current, now := &p.alignment, time.Now()
-	if current.event != e {
-		*current = alignment{event: e, checkTime: now}
+	if current.eventIndex != e.Index {
+		*current = alignment{eventIndex: e.Index, checkTime: now}
 	}
 	current.stall.advance(now.Sub(current.checkTime), func() cpu.Usage { return cpu.Usage{IsRunnable: true, CPUTime: p.readUsage().CPUTime} })
 	current.stall.stallTime, current.checkTime = current.stall.stallTime+addedCallTime, now
-	if timeout := p.getStallTimeout(); current.stall.stallTime > timeout {
+	if timeout, isExceeded := p.checkStallTime(current.stall.stallTime); isExceeded {
 		return p.newDivergence(e, nil, fmt.Sprintf("the process made only calls that are not recorded for %v", timeout.Round(time.Second)))
 	}
 	return nil
@@ -111,13 +111,17 @@ func (p *process) readUsage() cpu.Usage {
 	return cpu.ReadUsage(p.hostID)
 }
 
-// getStallTimeout returns how long the process may take to make its next recorded call.
-func (p *process) getStallTimeout() time.Duration {
+// checkStallTime reports whether the process has taken too long to make its next recorded call.
+func (p *process) checkStallTime(stallTime time.Duration) (timeout time.Duration, isExceeded bool) {
 	const recordedTimeFactor = 10
+	if timeout = p.session.options.StallTimeout; stallTime <= timeout {
+		return timeout, false
+	}
 	for e := range p.listUnverified {
 		if e.Time != 0 {
-			return p.session.options.StallTimeout + recordedTimeFactor*time.Duration(max(0, e.Time-p.recordedTime))
+			timeout += recordedTimeFactor * time.Duration(max(0, e.Time-p.recordedTime))
+			break
 		}
 	}
-	return p.session.options.StallTimeout
+	return timeout, stallTime > timeout
 }

@@ -31,15 +31,24 @@ func (d *bodyDecoder) isComplete() bool {
 
 // decodeRange fills events, which are zero, and reports whether they agree with summary.
 func (d *bodyDecoder) decodeRange(summary *Range, events []event.Event) bool {
+	d.startRange(summary)
+	return d.decodeEvents(events, len(events)) && events[0].Index == summary.FirstIndex && d.predictor.index == summary.NextIndex
+}
+
+func (d *bodyDecoder) startRange(summary *Range) {
 	d.predictor = predictor{index: summary.FirstIndex, lastEntry: summary.FirstAccessCount}
+}
+
+// decodeEvents fills events, which are zero, with the first of the remainingCount events of a range. It reports whether their kinds are valid.
+func (d *bodyDecoder) decodeEvents(events []event.Event, remainingCount int) bool {
 	for index := range events {
 		e := &events[index]
-		d.decodeEvent(e, len(events)-index)
+		d.decodeEvent(e, remainingCount-index)
 		if e.Kind < event.KindStart || e.Kind > event.KindEnd {
 			return false
 		}
 	}
-	return events[0].Index == summary.FirstIndex && d.predictor.index == summary.NextIndex
+	return true
 }
 
 func (d *bodyDecoder) decodeEvent(e *event.Event, remainingCount int) {

@@ -1,0 +1,53 @@
+package segment
+
+import "reprise/internal/model/event"
+
+// Block is an event.Block that decodes a segment with one range.
+type Block struct {
+	decoder        bodyDecoder
+	summary        Range
+	remainingCount int
+}
+
+// OpenBlock decompresses a segment that has one range and is not chained. The result does not alias encoded.
+func OpenBlock(encoded []byte) (*Block, error) {
+	var memory Decoder // never reset, so what it allocates belongs to the events
+	header, body, err := memory.DecodeHeader(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if len(header.Ranges) != 1 || header.IsChained() {
+		return nil, newMalformedError("a block is chained or has %d ranges, expected 1", len(header.Ranges))
+	}
+	columns, err := memory.decompressBody(body, header.GetBodySize())
+	if err != nil {
+		return nil, err
+	}
+	block := &Block{decoder: newBodyDecoder(header, columns, new(arena[byte])), summary: header.Ranges[0], remainingCount: int(header.Ranges[0].EventCount)}
+	block.decoder.startRange(&block.summary)
+	return block, nil
+}
+
+// DecodeEvents implements event.Block.
+func (b *Block) DecodeEvents(events []event.Event) (int, error) {
+	events, decoder := events[:min(len(events), b.remainingCount)], &b.decoder
+	clear(events)
+	isValid := decoder.decodeEvents(events, b.remainingCount) && !decoder.control.hasFailed && !decoder.times.hasFailed && !decoder.buffers.hasFailed
+	if b.remainingCount -= len(events); !isValid || b.remainingCount == 0 && (!decoder.isComplete() || decoder.predictor.index != b.summary.NextIndex) {
+		return 0, newMalformedError("the events from index %d on do not match their header", b.summary.FirstIndex)
+	}
+	return len(events), nil
+}
+
+// CountRemaining implements event.Block.
+func (b *Block) CountRemaining() int { return b.remainingCount }
+
+// HasReferences implements event.Block.
+func (b *Block) HasReferences() bool {
+	for role := range event.Buffers(b.decoder.buffers.data[b.decoder.buffers.offset:]).All() {
+		if role&event.RoleReference != 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,120 @@
+package replay
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"reprise/internal/model/event"
+)
+
+// eventChunk is the memory into which the feeder decodes a few events at a time. It is reused
+// once the verifier has passed them, so whatever needs an event for longer copies it.
+type eventChunk struct {
+	events [32]event.Event
+	// checkCount is the number of checks of the process that were queued when the feeder left the chunk.
+	checkCount uint64
+	next       *eventChunk
+}
+
+var idleChunks = sync.Pool{New: func() any { return new(eventChunk) }}
+
+// eventSource is the feeder's side of a prefetcher.
+type eventSource struct {
+	blocks      <-chan prefetchedBlock
+	block       event.Block // nil before the first
+	first, last *eventChunk // the list of those in use
+}
+
+// peekEvent returns the next event, or nil if the prefetcher has not delivered it yet.
+func (p *process) peekEvent() (*event.Event, error) {
+	if len(p.batch) == 0 {
+		if err := p.decodeBatch(); len(p.batch) == 0 {
+			return nil, err
+		}
+	}
+	return &p.batch[0], nil
+}
+
+func (p *process) decodeBatch() error {
+	source := &p.events
+	for source.block == nil || source.block.CountRemaining() == 0 {
+		select {
+		case next, isOpen := <-source.blocks:
+			if next.err != nil {
+				return next.err
+			}
+			if source.block = next.block; !isOpen {
+				source.block = &event.DecodedBlock{event.NewGapEvent(p.findTrailingGap(), 0)}
+			}
+		default:
+			return nil
+		}
+	}
+	events := source.addChunk(&p.checks).events[:]
+	count, err := source.block.DecodeEvents(events)
+	if err != nil {
+		return fmt.Errorf("read the events of %s: %w", p.summary.Name, err)
+	}
+	p.batch = events[:count]
+	return nil
+}
+
+// addChunk releases the chunks to which no check refers, and returns another.
+func (s *eventSource) addChunk(checks *checkQueue) *eventChunk {
+	if s.last != nil {
+		s.last.checkCount = checks.pushedCount
+	}
+	var added *eventChunk
+	for s.first != nil && s.first.checkCount <= checks.poppedCount {
+		if added != nil {
+			idleChunks.Put(added)
+		}
+		added, s.first = s.first, s.first.next
+	}
+	if added == nil {
+		added = idleChunks.Get().(*eventChunk)
+	}
+	if added.next = nil; s.first == nil {
+		s.first = added
+	} else {
+		s.last.next = added
+	}
+	s.last = added
+	return added
+}
+
+// releaseEvents follows the end of the process.
+func (s *eventSource) releaseEvents() {
+	for s.first != nil {
+		released := s.first
+		s.first = released.next
+		idleChunks.Put(released)
+	}
+	*s = eventSource{}
+}
+
+// decodeWholeBlock extends the batch to the end of its block.
+func (p *process) decodeWholeBlock() {
+	if block := p.events.block; block != nil && block.CountRemaining() > 0 {
+		if events, err := decodeRemaining(block); err == nil {
+			p.batch = slices.Concat(p.batch, events)
+		} else {
+			p.fail(fmt.Errorf("read the events of %s: %w", p.summary.Name, err))
+		}
+	}
+}
+
+func decodeRemaining(block event.Block) ([]event.Event, error) {
+	events := make([]event.Event, block.CountRemaining())
+	_, err := block.DecodeEvents(events)
+	return events, err
+}
+
+// findTrailingGap explains why the events stop before the process's end.
+func (p *process) findTrailingGap() event.Gap {
+	if gaps := p.summary.Gaps; len(gaps) > 0 {
+		return gaps[len(gaps)-1]
+	}
+	return event.Gap{Kind: event.GapLostTail, FirstAccess: p.fedCount + 1, AccessCount: event.UnknownCount}
+}
