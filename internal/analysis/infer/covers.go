@@ -34,12 +34,26 @@ func (g *group) addCover(first, second []int32, isPassive bool) *side {
 	for position, regions := range [][]int32{first, second} {
 		added := side{isPassive: isPassive && position == 0}
 		added.hasMutation = !added.isPassive && slices.ContainsFunc(regions, hasMutation)
-		for _, index := range regions {
-			g.regions[index].sides = append(g.regions[index].sides, int32(len(g.sides)))
-		}
 		g.sides = append(g.sides, added)
 	}
+	for position, regions := range [][]int32{first, second} {
+		sideIndex := int32(len(g.sides) - 2 + position)
+		for _, index := range regions {
+			current := &g.regions[index]
+			if current.sides = append(current.sides, sideIndex); g.sides[sideIndex^1].hasMutation {
+				current.writtenSides = append(current.writtenSides, sideIndex)
+			}
+		}
+	}
 	return &g.sides[len(g.sides)-2]
+}
+
+// getSides returns the sides that concern an operation of the region.
+func (r *region) getSides(operation *Operation) []int32 {
+	if operation.IsMutation() {
+		return r.sides
+	}
+	return r.writtenSides
 }
 
 // listMutations fills in side.mutations for the covers that were added since its last call.
@@ -202,6 +216,7 @@ const coversPerOperation, minCoverBudget = 16, 1 << 18
 
 func (g *group) coverNamespace(targets []*target) {
 	classes, operationCount := g.listClasses(targets)
+	classes = g.mergeListings(classes)
 	slices.SortStableFunc(classes, func(first, second class) int { return cmp.Compare(first.cost, second.cost) })
 	budget := coversPerOperation*operationCount + minCoverBudget
 	for len(classes) > 0 && classes[0].cost <= budget {
@@ -232,8 +247,28 @@ func (g *group) coverClass(current class) *side {
 			overlapping = append(overlapping, candidate.region)
 		}
 	}
-	isListing := len(current.regions) == 1 && current.footprint.Extent == protocol.ExtentSubtree && !g.getFirst(current.regions[0]).hasFlag(flagWide)
-	return g.addCover(current.regions, overlapping, isListing)
+	return g.addCover(current.regions, overlapping, g.isListing(current))
+}
+
+// isListing reports whether a class holds URLs that may list or select the paths below them.
+func (g *group) isListing(current class) bool {
+	return current.footprint.Extent == protocol.ExtentSubtree && !g.getFirst(current.regions[0]).hasFlag(flagWide)
+}
+
+// mergeListings gives the queries of one path one cover, if separate ones would be large. A query may then follow a write only through another query.
+func (g *group) mergeListings(classes []class) (merged []class) {
+	for _, same := range groupBy(classes, func(current class) string { return string(current.footprint.Key) }) {
+		listings := slices.DeleteFunc(slices.Clone(same), func(current class) bool { return !g.isListing(current) })
+		if len(listings) < 2 || len(listings)*listings[0].cost <= minCoverBudget/coversPerOperation {
+			merged = append(merged, same...)
+			continue
+		}
+		for _, other := range listings[1:] {
+			listings[0].regions = append(listings[0].regions, other.regions...)
+		}
+		merged = append(append(merged, listings[0]), slices.DeleteFunc(same, g.isListing)...)
+	}
+	return merged
 }
 
 // listClasses sorts the targets of a namespace so that the candidates of each class follow it, which finds each overlap once.

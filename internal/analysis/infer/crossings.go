@@ -52,7 +52,7 @@ func (o *Orderer) emitCrossings(order []int32) {
 	emitter, crossings := crossingEmitter{o, map[[2]uint32]crossingEdge{}}, make([]crossing, len(g.sides))
 	for _, index := range order {
 		isMutation := g.operations[index].IsMutation()
-		for _, sideIndex := range g.regions[g.entries[index].region].sides {
+		for _, sideIndex := range g.regions[g.entries[index].region].getSides(&g.operations[index]) {
 			ofMutations, ofReads := &crossings[sideIndex&^1], &crossings[sideIndex|1]
 			switch isFirstSide := sideIndex&1 == 0; {
 			case isFirstSide && (!isMutation || g.sides[sideIndex].isPassive):

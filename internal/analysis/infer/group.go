@@ -12,7 +12,8 @@ type region struct {
 	// start and end delimit its operations in group.operations.
 	start, end int32
 	// sides are the sides of covers to which the region belongs.
-	sides []int32
+	// writtenSides are those whose other side has mutations. Only they matter to a read.
+	sides, writtenSides []int32
 	// whole is the region of the whole key if this one is a field of it, or nil.
 	whole *region
 	// expiries are the operations after which the key may expire.

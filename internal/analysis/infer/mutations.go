@@ -91,7 +91,7 @@ func (g *group) isStatedBy(current *region, mutation *Operation) bool {
 
 // hasCoverBetween reports whether a mutation of another region can have produced, after earlier, what observer found.
 func (o *Orderer) hasCoverBetween(current *region, earlier, observer *Operation) bool {
-	for _, sideIndex := range current.sides {
+	for _, sideIndex := range current.writtenSides {
 		mutations := &o.group.sides[sideIndex^1].mutations
 		mayExplain := func(mutation *Operation) bool {
 			return matchDigests(o.group.getCoverValue(sideIndex^1, mutation, observer), observer.Observed) && !o.group.isStatedBy(current, mutation)

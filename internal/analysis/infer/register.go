@@ -128,7 +128,7 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 		current.firstPending++
 	}
 	next := current.register
-	if len(current.sides) > 0 {
+	if len(current.writtenSides) > 0 {
 		o.applyCovers(current, operation, &next)
 	}
 	isMatch, isReplaced := o.matchState(current, &next, operation, analysis), operation.IsMutation()
@@ -155,7 +155,7 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 		o.updateState(current, &next, index, isReplaced)
 	}
 	current.register = next
-	for _, sideIndex := range current.sides {
+	for _, sideIndex := range current.getSides(operation) {
 		own := &g.sides[sideIndex]
 		if own.hash += mixBits(uint64(index) + 1); operation.changesValue() && !own.isPassive {
 			taken := &own.taken[own.classifyMutation(operation)]
@@ -241,7 +241,7 @@ func (o *Orderer) isDeadEnd(current *region, state *register, mutation int32) bo
 // applyCovers updates the state of a region for the certain mutations of overlapping ones since it was set.
 func (o *Orderer) applyCovers(current *region, observer *Operation, state *register) {
 	g := &o.group
-	for _, sideIndex := range current.sides {
+	for _, sideIndex := range current.writtenSides {
 		if taken := g.sides[sideIndex^1].taken[takenCertain]; len(taken) > 0 && taken[len(taken)-1] >= state.orderSize {
 			state.orderSize = taken[len(taken)-1] + 1
 			mutation := &g.operations[o.search.order[state.orderSize-1]]
@@ -257,7 +257,7 @@ func (o *Orderer) applyCovers(current *region, observer *Operation, state *regis
 // hasTakenCover reports whether an uncertain mutation of an overlapping region, since the state was set, may have produced what observer found.
 func (o *Orderer) hasTakenCover(current *region, observer *Operation, state *register, mode applyMode) bool {
 	g := &o.group
-	for _, sideIndex := range current.sides {
+	for _, sideIndex := range current.writtenSides {
 		for kind, taken := range g.sides[sideIndex^1].taken {
 			for count, position := range slices.Backward(taken) {
 				if position < state.orderSize || kind == takenSpeculative && !current.acceptsIndirect {
@@ -288,7 +288,7 @@ func (o *Orderer) undoOperations(count int32) {
 		if len(s.values) > 0 {
 			o.restoreValues(index)
 		}
-		for _, sideIndex := range current.sides {
+		for _, sideIndex := range current.getSides(operation) {
 			own := &g.sides[sideIndex]
 			if own.hash -= mixBits(uint64(index) + 1); operation.changesValue() && !own.isPassive {
 				taken := &own.taken[own.classifyMutation(operation)]
